@@ -1,0 +1,101 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+)
+
+// bucket holds the records of a range of key hashes in two blocks without
+// pointers, which the garbage collector need not look into. A bucket is small,
+// so tidying, splitting or listing one takes microseconds however large its
+// slot is.
+type bucket struct {
+	// from and to bound the hashes: from <= hash < to.
+	from, to Position
+	// index has one entry for each record, hash<<32 | offset, in hash order.
+	index []uint64
+	arena []byte
+	// unused counts the arena's bytes that no record has.
+	unused     int
+	tombstones int
+	digest     Digest
+}
+
+func entryHash(entry uint64) Position { return Position(entry >> 32) }
+
+func (b *bucket) record(i int) Record { return b.arena[uint32(b.index[i]):] }
+
+// seek returns the first entry whose hash is at least hash. Hashes are spread
+// evenly, so a guess in proportion lands within a cache line or two of it.
+func (b *bucket) seek(hash Position) int {
+	i := int((hash - b.from) * Position(len(b.index)) / (b.to - b.from))
+	for i > 0 && entryHash(b.index[i-1]) >= hash {
+		i--
+	}
+	for i < len(b.index) && entryHash(b.index[i]) < hash {
+		i++
+	}
+	return i
+}
+
+// find returns the key's entry, or else the place for it and nil.
+func (b *bucket) find(hash Position, key []byte) (int, Record) {
+	i := b.seek(hash)
+	for ; i < len(b.index) && entryHash(b.index[i]) == hash; i++ {
+		if r := b.record(i); bytes.Equal(r.Key(), key) {
+			return i, r
+		}
+	}
+	return i, nil
+}
+
+// place inserts a record of the given size as entry i, and returns it blank.
+func (b *bucket) place(i int, hash Position, size int, scratch *[]byte) Record {
+	if len(b.arena)+size > cap(b.arena) {
+		b.repack(size, scratch)
+	}
+	offset := len(b.arena)
+	b.arena = b.arena[:offset+size]
+	b.index = slices.Insert(b.index, i, uint64(hash)<<32|uint64(offset))
+	r := Record(b.arena[offset:])
+	le.PutUint16(r[atSize:], uint16(size))
+	return r
+}
+
+func (b *bucket) remove(i int) {
+	b.unused += b.record(i).size()
+	b.index = slices.Delete(b.index, i, i+1)
+}
+
+// repack closes the gaps in the arena and leaves room for extra bytes. It keeps
+// the same memory while that fits well, so that steady traffic makes no garbage.
+func (b *bucket) repack(extra int, scratch *[]byte) {
+	packed := (*scratch)[:0]
+	for i, entry := range b.index {
+		r := b.record(i)
+		size := roomFor(r.used())
+		le.PutUint16(r[atSize:], uint16(size))
+		b.index[i] = entry>>32<<32 | uint64(len(packed))
+		packed = append(packed, r[:size]...)
+	}
+	need := len(packed) + extra
+	if have := cap(b.arena); have < need+need/8 || have > 2*need {
+		b.arena = slices.Grow([]byte(nil), need+need/4)
+	}
+	b.arena, b.unused, *scratch = append(b.arena[:0], packed...), 0, packed
+}
+
+// absorb appends those of other's records that lie in b's range.
+func (b *bucket) absorb(other *bucket, scratch *[]byte) {
+	for i, entry := range other.index {
+		if hash := entryHash(entry); b.from <= hash && hash < b.to {
+			r := other.record(i)
+			copy(b.place(len(b.index), hash, r.size(), scratch), r[:r.size()])
+			if r.Live() {
+				b.digest.add(r.digest())
+			} else {
+				b.tombstones++
+			}
+		}
+	}
+}

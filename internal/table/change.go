@@ -1,0 +1,111 @@
+package table
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/wire"
+)
+
+const (
+	// MaxHead bounds the piece of a state that always travels whole.
+	MaxHead = 2048
+	// MaxKey bounds a key: a client's 1 KiB and one byte for its space.
+	MaxKey = 1025
+)
+
+// Change is one register's state, as it is sent in an accept and written to
+// disk: the whole head, and the parts as a difference.
+type Change struct {
+	Key []byte
+	// Ballot is the one under which the state is proposed. Stamp is the one
+	// that first proposed it, and so identifies it.
+	Ballot, Stamp Ballot
+	// Removed makes the change a tombstone, which has only a key and a ballot.
+	Removed bool
+
+	Head []byte
+	// Receipts and ReceiptBytes are the totals that the state holds.
+	Receipts, ReceiptBytes uint32
+	// Sum is the running hash of the state's parts, zero if there are none. The
+	// difference applies to any holder whom it brings to that sum.
+	Sum  uint64
+	Add  []Part
+	Drop []Ballot
+}
+
+const (
+	changeRemoved = 1 << iota
+	changeRestamped
+	changeHasParts
+)
+
+// Reset empties c and keeps its lists' memory.
+func (c *Change) Reset() {
+	clear(c.Add)
+	*c = Change{Add: c.Add[:0], Drop: c.Drop[:0]}
+}
+
+func (c *Change) flags() (flags byte) {
+	if c.Removed {
+		return changeRemoved
+	}
+	if c.Stamp != c.Ballot {
+		flags |= changeRestamped
+	}
+	if c.Sum != 0 {
+		flags |= changeHasParts
+	}
+	return flags
+}
+
+// Append encodes c.
+func (c *Change) Append(dst []byte) []byte {
+	flags := c.flags()
+	dst = c.Ballot.Append(wire.AppendBytes(append(dst, flags), c.Key))
+	if c.Removed {
+		return dst
+	}
+	if flags&changeRestamped != 0 {
+		dst = c.Stamp.Append(dst)
+	}
+	dst = wire.AppendBytes(dst, c.Head)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Receipts)), uint64(c.ReceiptBytes))
+	if flags&changeHasParts == 0 {
+		return dst
+	}
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, c.Sum), uint64(len(c.Add)))
+	for _, part := range c.Add {
+		dst = wire.AppendBytes(part.ID.Append(dst), part.Data)
+	}
+	return AppendBallots(dst, c.Drop)
+}
+
+// Read decodes a change, whose bytes then share the reader's memory.
+func (c *Change) Read(r *wire.Reader) {
+	c.Reset()
+	flags := r.Byte()
+	c.Key, c.Ballot = r.Bytes(), ReadBallot(r)
+	c.Removed = flags&changeRemoved != 0
+	if !c.Removed {
+		c.readState(r, flags)
+	}
+	if len(c.Key) == 0 || len(c.Key) > MaxKey || len(c.Head) > MaxHead {
+		r.Fail()
+	}
+}
+
+func (c *Change) readState(r *wire.Reader, flags byte) {
+	c.Stamp = c.Ballot
+	if flags&changeRestamped != 0 {
+		c.Stamp = ReadBallot(r)
+	}
+	c.Head, c.Receipts, c.ReceiptBytes = r.Bytes(), r.Uint32(), r.Uint32()
+	if flags&changeHasParts == 0 {
+		return
+	}
+	c.Sum = r.Uint64()
+	for range r.Count() {
+		c.Add = append(c.Add, Part{ReadBallot(r), r.Bytes()})
+	}
+	c.Drop = ReadBallots(r, c.Drop)
+}
