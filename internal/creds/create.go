@@ -1,0 +1,121 @@
+package creds
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+)
+
+const (
+	// lifetime is long because an expired certificate stops the whole cluster.
+	lifetime = 10 * 365 * 24 * time.Hour
+	// backdate lets a node whose clock is behind use fresh credentials.
+	backdate = 24 * time.Hour
+)
+
+var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+
+// Create writes new credentials to dir, which must be empty or missing. The node
+// certificate is valid for loopback and for hosts, which are names or addresses.
+func Create(dir string, hosts []string) error {
+	node, err := nodeTemplate(hosts)
+	if err != nil {
+		return err
+	}
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; credentials are never overwritten", dir)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for _, file := range []string{ReaderFile, WriterFile, AdminFile} {
+		if err := os.WriteFile(filepath.Join(dir, file), []byte(rand.Text()+"\n"), 0o600); err != nil {
+			return err
+		}
+	}
+	if err := issue(authorityTemplate(), nil, filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile)); err != nil {
+		return err
+	}
+	return issueNode(dir, node)
+}
+
+// Renew replaces the node certificate in dir with one for hosts. Nodes with the
+// old one and nodes with the new one accept each other.
+func Renew(dir string, hosts []string) error {
+	node, err := nodeTemplate(hosts)
+	if err != nil {
+		return err
+	}
+	return issueNode(dir, node)
+}
+
+func issueNode(dir string, node *x509.Certificate) error {
+	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	if err != nil {
+		return fmt.Errorf("certificate authority in %s: %w", dir, err)
+	}
+	return issue(node, &authority, filepath.Join(dir, nodeCertFile), filepath.Join(dir, nodeKeyFile))
+}
+
+func authorityTemplate() *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "regrid authority " + rand.Text()[:8]},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}
+}
+
+func nodeTemplate(hosts []string) (*x509.Certificate, error) {
+	node := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: NodeName},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range append([]string{NodeName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+		switch ip := net.ParseIP(host); {
+		case ip != nil:
+			node.IPAddresses = append(node.IPAddresses, ip)
+		case hostName.MatchString(host):
+			node.DNSNames = append(node.DNSNames, host)
+		default:
+			return nil, fmt.Errorf("%q is neither a host name nor an IP address (give no port)", host)
+		}
+	}
+	return node, nil
+}
+
+// issue writes a new key and its certificate, self-signed if signer is nil.
+func issue(template *x509.Certificate, signer *tls.Certificate, certFile, keyFile string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
+	certDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644)
+}

@@ -1,0 +1,168 @@
+// Package remote is how the command line reaches a running node.
+package remote
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/creds"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// maxReply is far above the status of a thousand nodes.
+	maxReply = 256 << 20
+)
+
+// Flags say where a cluster is and how to get in. Embed them in a kong command.
+type Flags struct {
+	Addr     []string `default:"127.0.0.1:7400" help:"Client addresses of nodes." placeholder:"ADDR"`
+	Creds    string   `help:"Directory from 'regrid creds'. Stands for --ca and the admin's --password." placeholder:"DIR"`
+	CA       string   `name:"ca" help:"The cluster's ca.pem. Turns TLS on." placeholder:"FILE"`
+	Password string   `help:"Password of a role. Prefer the environment variable, which ps does not show."`
+}
+
+// Target is Flags with its files read.
+type Target struct {
+	Addrs []string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Password is empty if none is to be sent.
+	Password string
+}
+
+// Target reads the files that the flags name.
+func (f *Flags) Target() (Target, error) {
+	target, ca := Target{Addrs: f.Addr, Password: f.Password}, f.CA
+	if len(f.Addr) == 0 {
+		return Target{}, errors.New("--addr names no node")
+	}
+	var err error
+	if f.Creds != "" {
+		ca = cmp.Or(ca, filepath.Join(f.Creds, creds.CAFile))
+		if target.Password == "" {
+			target.Password, err = creds.ReadPassword(filepath.Join(f.Creds, creds.AdminFile))
+		}
+	}
+	if err == nil && ca != "" {
+		target.TLS, err = creds.ClientTLS(ca)
+	}
+	return target, err
+}
+
+// Refusal is a node's error reply, as opposed to a failure to reach the node.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// Call is CallNode on the first of the addresses that answers.
+func (t Target) Call(ctx context.Context, verb string, in, out any) error {
+	var failures []error
+	for _, addr := range t.Addrs {
+		err := t.CallNode(ctx, addr, verb, in, out)
+		if _, refused := errors.AsType[Refusal](err); err == nil || refused {
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// CallNode sends `REGRID verb json` to one node, with in as the JSON, and
+// decodes the reply into out unless that is nil.
+func (t Target) CallNode(ctx context.Context, addr, verb string, in, out any) error {
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	reply, err := t.Do(ctx, addr, "REGRID", verb, string(body))
+	if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(reply, out)
+}
+
+// Do runs one command whose reply is a string or a number, on a connection of
+// its own. A nil reply is returned as nil.
+func (t Target) Do(ctx context.Context, addr string, args ...string) ([]byte, error) {
+	reply, err := t.do(ctx, addr, args)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", addr, cmp.Or(ctx.Err(), err))
+	}
+	return reply, nil
+}
+
+func (t Target) do(ctx context.Context, addr string, args []string) ([]byte, error) {
+	conn, err := t.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	replies := bufio.NewReader(conn)
+	if t.Password != "" {
+		if _, err := exchange(conn, replies, "AUTH", t.Password); err != nil {
+			return nil, err
+		}
+	}
+	return exchange(conn, replies, args...)
+}
+
+// Dial opens a connection that has not yet sent its password.
+func (t Target) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: dialTimeout}
+	if t.TLS == nil {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: t.TLS}).DialContext(ctx, "tcp", addr)
+}
+
+func exchange(conn io.Writer, replies *bufio.Reader, args ...string) ([]byte, error) {
+	request := fmt.Appendf(nil, "*%d\r\n", len(args))
+	for _, arg := range args {
+		request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(arg), arg)
+	}
+	if _, err := conn.Write(request); err != nil {
+		return nil, err
+	}
+	return readReply(replies)
+}
+
+func readReply(replies *bufio.Reader) ([]byte, error) {
+	line, err := replies.ReadSlice('\n')
+	if err != nil {
+		return nil, fmt.Errorf("no reply (a node with credentials needs --creds or --ca): %w", err)
+	}
+	text := strings.TrimRight(string(line[1:]), "\r\n")
+	switch line[0] {
+	case '+', ':':
+		return []byte(text), nil
+	case '-':
+		return nil, Refusal(text)
+	case '$':
+		if size, err := strconv.Atoi(text); err == nil && size <= maxReply {
+			return readBulk(replies, size)
+		}
+	}
+	return nil, fmt.Errorf("unexpected reply %.40q: is this a node's client port?", line)
+}
+
+func readBulk(replies io.Reader, size int) ([]byte, error) {
+	if size < 0 {
+		return nil, nil
+	}
+	bulk := make([]byte, size+len("\r\n"))
+	_, err := io.ReadFull(replies, bulk)
+	return bulk[:size], err
+}
