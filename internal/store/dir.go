@@ -1,0 +1,132 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// The names of the store's files in a data directory.
+const (
+	DataFile    = "data"
+	DamagedFile = "data.damaged"
+	lockFile    = "lock"
+)
+
+// ErrLocked means that another process has the directory, or the marker, open.
+var ErrLocked = errors.New("in use by another process")
+
+// Dir says where a node keeps its data.
+type Dir struct {
+	Path string
+	Node uint64
+	// MarkerDir is where the marker goes. It must lie outside Path, and should be
+	// a tmpfs. Empty means DefaultMarkerDir.
+	MarkerDir string
+}
+
+// Disk is a Store in a real directory.
+type Disk struct {
+	*Store
+	// NoMarker says why this run has no marker, if it has none. The node is then
+	// safe, but starts untrusted now and next time.
+	NoMarker error
+	open     []io.Closer
+}
+
+// OpenDir locks a directory, making it if need be, and opens its data file as
+// Open does. After ErrDamaged, ResetDir lets the node go on.
+func OpenDir(dir Dir, load func(payload []byte) error) (*Disk, error) {
+	return openDir(dir, false, load)
+}
+
+// ResetDir renames the data file to DamagedFile, replacing any earlier one, and
+// starts empty under a new incarnation.
+func ResetDir(dir Dir) (*Disk, error) {
+	return openDir(dir, true, nil)
+}
+
+func openDir(dir Dir, reset bool, load func([]byte) error) (*Disk, error) {
+	d := &Disk{}
+	if err := d.start(dir, reset, load); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir.Path, err), d.Close())
+	}
+	return d, nil
+}
+
+func (d *Disk) start(dir Dir, reset bool, load func([]byte) error) error {
+	if err := os.MkdirAll(dir.Path, 0o700); err != nil {
+		return err
+	}
+	lock, err := openLocked(filepath.Join(dir.Path, lockFile))
+	if err != nil {
+		return err
+	}
+	d.open = append(d.open, lock)
+
+	path := filepath.Join(dir.Path, DataFile)
+	if reset {
+		if err := os.Rename(path, filepath.Join(dir.Path, DamagedFile)); err != nil {
+			return err
+		}
+	}
+	file, err := openDataFile(path)
+	if err != nil {
+		return err
+	}
+	d.open = append(d.open, file)
+	if err := syncDir(dir.Path); err != nil {
+		return err
+	}
+
+	opts := Options{Node: dir.Node}
+	marker, err := openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Node)
+	if d.NoMarker = err; err == nil {
+		opts.Marker = marker
+		d.open = append(d.open, marker)
+	}
+	d.Store, err = Open(file, opts, load)
+	return err
+}
+
+// Close releases the directory. The marker stays, so that the next run can
+// resume. It must not overlap a Commit, and later ones fail.
+func (d *Disk) Close() error {
+	if d.Store != nil {
+		d.failed = os.ErrClosed
+	}
+	var err error
+	for i := len(d.open) - 1; i >= 0; i-- {
+		err = errors.Join(err, d.open[i].Close())
+	}
+	d.open = nil
+	return err
+}
+
+func openLocked(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
+	}
+	return file, nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"errors"
+	"os"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// openDataFile bypasses the page cache where the file system allows it. States
+// are served from memory, so the cache would only hold a second copy.
+func openDataFile(path string) (osFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DIRECT, 0o600)
+	if errors.Is(err, unix.EINVAL) {
+		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	}
+	return osFile{file}, err
+}
+
+func (f osFile) Sync() error {
+	return f.call("fdatasync", unix.Fdatasync)
+}
+
+func (f osFile) Allocate(offset, length int64) error {
+	err := f.fallocate(0, offset, length)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return f.writeZeros(offset, length)
+	}
+	return err
+}
+
+func (f osFile) Release(offset, length int64) error {
+	return f.fallocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+}
+
+func (f osFile) fallocate(mode uint32, offset, length int64) error {
+	return f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, mode, offset, length) })
+}
+
+// call repeats a system call that a signal cut short, as package os does.
+func (f osFile) call(name string, syscall func(fd int) error) error {
+	for {
+		if err := syscall(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError(name, err)
+		}
+	}
+}
+
+// bootID differs each time that the machine starts.
+func bootID() (uint64, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return xxh3.Hash(id), err
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// FormatVersion is the version of the data file that this build reads and writes.
+const FormatVersion = 1
+
+const (
+	// BlockSize is the unit of all I/O. A commit starts on a fresh block, so a
+	// torn write cannot harm the one before it.
+	BlockSize = 4096
+	// DefaultExtentSize is the unit in which space is taken and given back.
+	DefaultExtentSize = 1 << 20
+	maxExtentSize     = 64 << 20
+
+	// The file starts with the label and the stamp, each in a block of its own.
+	stampOffset  = BlockSize
+	extentOffset = 2 * BlockSize
+
+	magic = "regrid\x00\n"
+	// labelSize, and the places of the magic, the version and the checksum in
+	// it, are the same in every version. That is how a newer file is told from
+	// a flipped bit.
+	labelSize  = 64
+	stampSize  = 24
+	headerSize = 88
+)
+
+var le = binary.LittleEndian
+
+// Footprint is the space that a commit with a payload of that size takes. One
+// that crosses into another extent may take a block more.
+func Footprint(payload int) int {
+	return (headerSize + payload + BlockSize - 1) / BlockSize * BlockSize
+}
+
+// seal writes a checksum of the rest of a record into its last 8 bytes. It
+// covers the record's place in the file, so a misplaced copy does not count.
+func seal(record []byte, offset int64) {
+	end := len(record) - 8
+	le.PutUint64(record[end:], xxh3.HashSeed(record[:end], uint64(offset)))
+}
+
+func sealed(record []byte, offset int64) bool {
+	end := len(record) - 8
+	return le.Uint64(record[end:]) == xxh3.HashSeed(record[:end], uint64(offset))
+}
+
+// label is written once, when the file is made.
+type label struct {
+	extentSize int
+	node       uint64
+	// salt opens every commit header. It is random and never leaves the file,
+	// so no value that a client stores can pass for a header.
+	salt [16]byte
+}
+
+func (l *label) encode(b []byte) {
+	copy(b, magic)
+	le.PutUint32(b[8:], FormatVersion)
+	le.PutUint32(b[12:], uint32(l.extentSize))
+	le.PutUint64(b[16:], l.node)
+	copy(b[24:], l.salt[:])
+	seal(b[:labelSize], 0)
+}
+
+func decodeLabel(b []byte) (label, error) {
+	if string(b[:len(magic)]) != magic || !sealed(b[:labelSize], 0) {
+		return label{}, damaged("the file's label is unreadable")
+	}
+	if version := le.Uint32(b[8:]); version != FormatVersion {
+		return label{}, fmt.Errorf("%w: it has version %d, and this build reads version %d", ErrFormat, version, FormatVersion)
+	}
+	l := label{extentSize: int(le.Uint32(b[12:])), node: le.Uint64(b[16:]), salt: [16]byte(b[24:])}
+	if !validExtentSize(l.extentSize) {
+		return label{}, damaged("the label names an extent size of %d", l.extentSize)
+	}
+	return l, nil
+}
+
+func validExtentSize(n int) bool {
+	return n >= BlockSize && n <= maxExtentSize && n%BlockSize == 0
+}
+
+// stamp names the run that opened the file last. It lies in the data file so
+// that an old copy of the data brings its old stamp along.
+type stamp struct{ incarnation, run uint64 }
+
+func (s stamp) encode(b []byte) {
+	le.PutUint64(b, s.incarnation)
+	le.PutUint64(b[8:], s.run)
+	seal(b[:stampSize], stampOffset)
+}
+
+// decodeStamp gives the zero stamp, which matches no marker, for a torn one.
+func decodeStamp(b []byte) stamp {
+	if !sealed(b[:stampSize], stampOffset) {
+		return stamp{}
+	}
+	return stamp{incarnation: le.Uint64(b), run: le.Uint64(b[8:])}
+}
+
+// header precedes each fragment: the piece of a commit that lies in one extent.
+type header struct {
+	number   uint64
+	keepFrom uint64
+	// priorKeepFrom is the previous commit's, which holds if this one is torn.
+	priorKeepFrom uint64
+	// chain is the checksum of the header written before this one, so that
+	// pieces of two different histories never join up.
+	chain uint64
+	// The fragment holds size bytes, from position start, of a payload of total.
+	total, start uint64
+	size         uint32
+	// extents is how many the file is known to have, which reveals truncation.
+	extents uint32
+	bodySum uint64
+	sum     uint64
+}
+
+func (h *header) final() bool { return h.start+uint64(h.size) == h.total }
+
+// encode also sets h.sum.
+func (h *header) encode(b []byte, l *label, offset int64) {
+	copy(b, l.salt[:])
+	le.PutUint64(b[16:], h.number)
+	le.PutUint64(b[24:], h.keepFrom)
+	le.PutUint64(b[32:], h.priorKeepFrom)
+	le.PutUint64(b[40:], h.chain)
+	le.PutUint64(b[48:], h.total)
+	le.PutUint64(b[56:], h.start)
+	le.PutUint32(b[64:], h.size)
+	le.PutUint32(b[68:], h.extents)
+	le.PutUint64(b[72:], h.bodySum)
+	seal(b[:headerSize], offset)
+	h.sum = le.Uint64(b[80:])
+}
+
+func decodeHeader(b []byte, l *label, offset int64) (header, bool) {
+	if !bytes.HasPrefix(b, l.salt[:]) || !sealed(b[:headerSize], offset) {
+		return header{}, false
+	}
+	h := header{
+		number:        le.Uint64(b[16:]),
+		keepFrom:      le.Uint64(b[24:]),
+		priorKeepFrom: le.Uint64(b[32:]),
+		chain:         le.Uint64(b[40:]),
+		total:         le.Uint64(b[48:]),
+		start:         le.Uint64(b[56:]),
+		size:          le.Uint32(b[64:]),
+		extents:       le.Uint32(b[68:]),
+		bodySum:       le.Uint64(b[72:]),
+		sum:           le.Uint64(b[80:]),
+	}
+	ordered := 0 < h.priorKeepFrom && h.priorKeepFrom <= h.keepFrom && h.keepFrom <= h.number
+	return h, ordered && h.start <= h.total && uint64(h.size) <= h.total-h.start
+}

@@ -1,0 +1,64 @@
+package store
+
+// Mark is what a marker holds: the run that last used a node's id on this
+// machine, and the newest commit for which it may have vouched.
+type Mark struct {
+	Node, Run, Commit uint64
+}
+
+// Marker is a note in memory that outlives the process but not the machine. A
+// disk cannot tell that it is an old copy. A marker that agrees with it shows
+// that it is not, so that a node whose process crashed can keep its incarnation.
+type Marker interface {
+	// Read returns the zero Mark if there is none.
+	Read() Mark
+	Write(Mark) error
+	// Advance sets the commit number. It runs between every sync and the
+	// replies that follow, so it must be cheap.
+	Advance(commit uint64)
+	Delete()
+}
+
+type noMarker struct{}
+
+func (noMarker) Read() Mark       { return Mark{} }
+func (noMarker) Write(Mark) error { return nil }
+func (noMarker) Advance(uint64)   {}
+func (noMarker) Delete()          {}
+
+// beginRun chooses the incarnation and the run. Its sync also covers what was
+// just loaded, which after a crash of the process may have been only in a cache.
+// The marker comes last, so that it never vouches for a stamp that is not on disk.
+func (s *Store) beginRun(opts Options) error {
+	mark := s.marker.Read()
+	s.resumed = mark.Run != 0 && mark.Node == opts.Node && mark.Run == s.stamp.run && mark.Commit <= s.last
+	if !s.resumed {
+		s.stamp.incarnation = nonZero(opts.Random)
+	}
+	s.stamp.run = nonZero(opts.Random)
+
+	block := alignedBuffer(BlockSize)
+	s.stamp.encode(block)
+	if err := s.write(block, stampOffset); err != nil {
+		return err
+	}
+	if err := s.sync(); err != nil {
+		return err
+	}
+	if err := s.marker.Write(Mark{Node: opts.Node, Run: s.stamp.run, Commit: s.last}); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+func nonZero(random func() uint64) uint64 { return max(random(), 1) }
+
+// Incarnation is new whenever the node may have forgotten something.
+func (s *Store) Incarnation() uint64 { return s.stamp.incarnation }
+
+// Run is new at every Open.
+func (s *Store) Run() uint64 { return s.stamp.run }
+
+// Resumed reports that the marker vouched for the file, so that the incarnation
+// is that of the previous run.
+func (s *Store) Resumed() bool { return s.resumed }

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// DefaultMarkerDir is a tmpfs on Linux.
+const DefaultMarkerDir = "/dev/shm"
+
+// A marker file holds four words: the commit, the node, the run and the boot.
+const markerSize = 32
+
+// fileMarker is a Marker in a mapped file. It is locked for as long as it is
+// open, so that a copy of a node cannot touch the marker of its live original.
+type fileMarker struct {
+	file *os.File
+	// boot keeps a marker from outliving the machine even if its directory does.
+	boot   uint64
+	mapped []byte
+}
+
+func openMarker(parent string, node uint64) (*fileMarker, error) {
+	boot, err := bootID()
+	if err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(parent, fmt.Sprintf("regrid-%d", os.Geteuid()))
+	if err := makePrivateDir(dir); err != nil {
+		return nil, err
+	}
+	file, err := openLocked(filepath.Join(dir, fmt.Sprintf("%016x", node)))
+	if err != nil {
+		return nil, err
+	}
+	return &fileMarker{file: file, boot: boot}, nil
+}
+
+// makePrivateDir refuses a directory that another user could have prepared,
+// since anyone may create names in /dev/shm.
+func makePrivateDir(dir string) error {
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Lstat(dir, &stat); err != nil {
+		return &fs.PathError{Op: "lstat", Path: dir, Err: err}
+	}
+	if stat.Mode&unix.S_IFMT != unix.S_IFDIR || stat.Mode&0o077 != 0 || int(stat.Uid) != os.Geteuid() {
+		return fmt.Errorf("%s is not a directory that only this user can use", dir)
+	}
+	return nil
+}
+
+func (m *fileMarker) Read() Mark {
+	var b [markerSize]byte
+	if _, err := m.file.ReadAt(b[:], 0); err != nil || le.Uint64(b[24:]) != m.boot {
+		return Mark{}
+	}
+	return Mark{Commit: le.Uint64(b[:]), Node: le.Uint64(b[8:]), Run: le.Uint64(b[16:])}
+}
+
+// Write goes through the file before mapping it, so that a full tmpfs is an
+// error here and not a signal in Advance.
+func (m *fileMarker) Write(mark Mark) error {
+	var b []byte
+	for _, word := range []uint64{mark.Commit, mark.Node, mark.Run, m.boot} {
+		b = le.AppendUint64(b, word)
+	}
+	_, err := m.file.WriteAt(b, 0)
+	if err == nil && m.mapped == nil {
+		m.mapped, err = unix.Mmap(int(m.file.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	return err
+}
+
+// Advance is one store, so a crash cannot leave half a number.
+func (m *fileMarker) Advance(commit uint64) {
+	var b [8]byte
+	le.PutUint64(b[:], commit)
+	atomic.StoreUint64((*uint64)(unsafe.Pointer(&m.mapped[0])), binary.NativeEndian.Uint64(b[:]))
+}
+
+// Delete also blanks the file, for a process that has it open already.
+func (m *fileMarker) Delete() {
+	_, _ = m.file.WriteAt(make([]byte, markerSize), 0)
+	_ = os.Remove(m.file.Name())
+}
+
+func (m *fileMarker) Close() error {
+	var err error
+	if m.mapped != nil {
+		err = unix.Munmap(m.mapped)
+	}
+	return errors.Join(err, m.file.Close())
+}

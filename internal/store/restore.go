@@ -1,0 +1,220 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+)
+
+// head is the header in an extent's first block. Extents are filled one after
+// another, so their heads put them in order.
+type head struct {
+	extent        int
+	number, start uint64
+}
+
+// restore loads the kept commits and readies the file for the next one.
+func (s *Store) restore(size int64, node uint64, load func([]byte) error) error {
+	if err := s.readLabel(size, node); err != nil {
+		return err
+	}
+	heads, err := s.readHeads()
+	if err != nil {
+		return err
+	}
+	if err := s.findLast(heads); err != nil {
+		return err
+	}
+	if err := s.checkHeadless(); err != nil {
+		return err
+	}
+	if err := s.loadKept(span(heads, s.keptFrom, s.last), load); err != nil {
+		return err
+	}
+	return s.eraseTorn(heads)
+}
+
+func (s *Store) readLabel(size int64, node uint64) error {
+	start := alignedBuffer(extentOffset)
+	if err := s.read(start, 0); err != nil {
+		return err
+	}
+	l, err := decodeLabel(start)
+	if err != nil {
+		return err
+	}
+	if l.node != node {
+		return damaged("it belongs to node %016x, not to %016x", l.node, node)
+	}
+	s.adopt(l)
+	s.stamp = decodeStamp(start[stampOffset:])
+	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)
+	return nil
+}
+
+// readHeads returns the heads, oldest first, and marks their extents as free.
+func (s *Store) readHeads() ([]head, error) {
+	var heads []head
+	for f, err := range s.scan(s.holes(), BlockSize) {
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, head{extent: f.extent, number: f.number, start: f.start})
+		s.space.states[f.extent] = free
+		s.space.spare++
+	}
+	slices.SortFunc(heads, func(a, b head) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.start, b.start))
+	})
+	return heads, nil
+}
+
+func (s *Store) holes() []int {
+	var holes []int
+	for index, state := range s.space.states {
+		if state == hole {
+			holes = append(holes, index)
+		}
+	}
+	return holes
+}
+
+// span lists, in order, the extents in which the commits from first to last lie.
+func span(heads []head, first, last uint64) []int {
+	var extents []int
+	for _, h := range heads {
+		if h.number > last {
+			break
+		}
+		if h.number < first || h.number == first && h.start == 0 {
+			extents = extents[:0]
+		}
+		extents = append(extents, h.extent)
+	}
+	return extents
+}
+
+// findLast sets last and keptFrom from the newest commit, or from the one
+// before it if the newest is torn.
+func (s *Store) findLast(heads []head) error {
+	if len(heads) == 0 {
+		return nil
+	}
+	var newest header
+	for f, err := range s.scan([]int{heads[len(heads)-1].extent}, s.label.extentSize) {
+		if err != nil {
+			return err
+		}
+		if f.number > newest.number {
+			newest = f.header
+		}
+	}
+	var whole bool
+	next := cursor{number: newest.number}
+	for f, err := range s.scan(span(heads, newest.number, newest.number), s.label.extentSize) {
+		if err != nil {
+			return err
+		}
+		if next.advance(f) && f.final() {
+			whole = true
+		}
+	}
+	if whole {
+		s.last, s.keptFrom = newest.number, newest.keepFrom
+	} else {
+		s.last, s.keptFrom = newest.number-1, newest.priorKeepFrom
+	}
+	return nil
+}
+
+// checkHeadless looks for commits that a damaged head would hide.
+func (s *Store) checkHeadless() error {
+	for f, err := range s.scan(s.holes(), s.label.extentSize) {
+		if err != nil {
+			return err
+		}
+		if f.number > s.last {
+			return damaged("commit %d lies in an extent whose first block is unreadable", f.number)
+		}
+	}
+	return nil
+}
+
+// cursor says which fragment must come next.
+type cursor struct {
+	number, start uint64
+	// chain is zero until a fragment has been seen.
+	chain uint64
+}
+
+// advance moves past f if it is the next fragment and intact.
+func (c *cursor) advance(f *fragment) bool {
+	if !f.intact || f.number != c.number || f.start != c.start || c.chain != 0 && f.chain != c.chain {
+		return false
+	}
+	c.start, c.chain = f.start+uint64(f.size), f.sum
+	if f.final() {
+		c.number, c.start = c.number+1, 0
+	}
+	return true
+}
+
+func (s *Store) loadKept(extents []int, load func([]byte) error) error {
+	next := cursor{number: s.keptFrom}
+	var joined []byte
+	for f, err := range s.scan(extents, s.label.extentSize) {
+		if err != nil {
+			return err
+		}
+		if f.number > s.last || !next.advance(f) {
+			continue
+		}
+		if f.number == s.last && int(f.extents) > len(s.space.states) {
+			return damaged("it was cut from %d extents to %d", f.extents, len(s.space.states))
+		}
+		s.keep(f)
+		payload := f.body
+		if uint64(f.size) < f.total {
+			joined = append(joined[:f.start], f.body...)
+			payload = joined
+		}
+		if f.final() {
+			if err := load(payload); err != nil {
+				return damaged("commit %d: %w", f.number, err)
+			}
+		}
+	}
+	if next.number != s.last+1 {
+		return damaged("commit %d is missing or fails its checksum; %d to %d are needed", next.number, s.keptFrom, s.last)
+	}
+	return nil
+}
+
+// keep makes f the newest fragment, as writing it once did.
+func (s *Store) keep(f *fragment) {
+	if s.space.states[f.extent] != inUse {
+		s.space.use(f.extent)
+	}
+	s.space.extend(f.number)
+	s.filled, s.chain = f.end, f.sum
+}
+
+// eraseTorn wipes every block in which a torn commit can have left a header.
+// The next commit has the same number, and must not meet them.
+func (s *Store) eraseTorn(heads []head) error {
+	var offsets []int64
+	if s.filled < s.label.extentSize {
+		offsets = append(offsets, s.space.extend(s.last)+int64(s.filled))
+	}
+	for _, h := range heads {
+		if h.number > s.last {
+			offsets = append(offsets, s.space.offset(h.extent))
+		}
+	}
+	zeros := alignedBuffer(BlockSize)
+	for _, offset := range offsets {
+		if err := s.write(zeros, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}

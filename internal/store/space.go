@@ -1,0 +1,133 @@
+package store
+
+import "slices"
+
+const (
+	// The reserve is minReserve extents and one more for every reserveShare in
+	// use. It is what a node lives on after its disk has filled up.
+	minReserve   = 4
+	reserveShare = 8
+	// maxReleases bounds the extents given back after one commit, and so the
+	// delay that shrinking adds to it.
+	maxReleases = 32
+)
+
+type extentState uint8
+
+const (
+	// hole may have no room on the disk behind it.
+	hole extentState = iota
+	// unwritten is free, and has room that was never written.
+	unwritten
+	// free holds only commits that are no longer needed.
+	free
+	inUse
+)
+
+func (e extentState) spare() bool { return e == free || e == unwritten }
+
+// keptExtent is an extent in use, and the newest commit with a fragment in it.
+type keptExtent struct {
+	index  int
+	newest uint64
+}
+
+// space tracks the extents of the file. It takes from the front and gives back
+// from the end, so that the file can get shorter.
+type space struct {
+	file       File
+	extentSize int64
+	states     []extentState
+	// kept lists the extents in use, oldest first.
+	kept []keptExtent
+	// spare counts the extents that are free or unwritten.
+	spare int
+	// durable is how many extents the file has even after a power cut.
+	durable int
+}
+
+func (sp *space) offset(index int) int64 { return extentOffset + int64(index)*sp.extentSize }
+
+func (sp *space) reserve() int { return minReserve + len(sp.kept)/reserveShare }
+
+func (sp *space) synced() { sp.durable = len(sp.states) }
+
+// provide allocates until n extents are spare.
+func (sp *space) provide(n int) error {
+	for index := 0; sp.spare < n; index++ {
+		if index < len(sp.states) && sp.states[index] != hole {
+			continue
+		}
+		if err := sp.file.Allocate(sp.offset(index), sp.extentSize); err != nil {
+			return err
+		}
+		if index == len(sp.states) {
+			sp.states = append(sp.states, hole)
+		}
+		sp.states[index] = unwritten
+		sp.spare++
+	}
+	return nil
+}
+
+// take makes a spare extent the newest in use, and reports if it is unwritten.
+func (sp *space) take() bool {
+	index := slices.IndexFunc(sp.states, extentState.spare)
+	was := sp.states[index]
+	sp.use(index)
+	return was == unwritten
+}
+
+func (sp *space) use(index int) {
+	sp.states[index] = inUse
+	sp.spare--
+	sp.kept = append(sp.kept, keptExtent{index: index})
+}
+
+// extend notes that a commit goes into the newest extent, and returns its offset.
+func (sp *space) extend(number uint64) int64 {
+	newest := &sp.kept[len(sp.kept)-1]
+	newest.newest = number
+	return sp.offset(newest.index)
+}
+
+func (sp *space) freeBelow(keepFrom uint64) {
+	n := 0
+	for ; sp.kept[n].newest < keepFrom; n++ {
+		sp.states[sp.kept[n].index] = free
+	}
+	sp.spare += n
+	sp.kept = slices.Delete(sp.kept, 0, n)
+}
+
+// needed is the number of extents up to the last that is not a hole.
+func (sp *space) needed() int {
+	n := len(sp.states)
+	for n > 0 && sp.states[n-1] == hole {
+		n--
+	}
+	return n
+}
+
+// promise is a number of extents below which the file will not fall for as
+// long as the next commit is the newest.
+func (sp *space) promise() int { return min(sp.durable, sp.needed()) }
+
+// shrink gives back spare extents beyond twice the reserve, and cuts holes off
+// the end of the file as far as the newest commit's promise allows. Errors are
+// ignored: they cost space, and no data.
+func (sp *space) shrink(promised int) {
+	excess := min(sp.spare-2*sp.reserve(), maxReleases)
+	for index := len(sp.states) - 1; excess > 0; index-- {
+		if sp.states[index].spare() {
+			_ = sp.file.Release(sp.offset(index), sp.extentSize)
+			sp.states[index] = hole
+			sp.spare--
+			excess--
+		}
+	}
+	if n := max(promised, sp.needed()); n < len(sp.states) {
+		_ = sp.file.Truncate(sp.offset(n))
+		sp.states, sp.durable = sp.states[:n], n
+	}
+}

@@ -1,0 +1,295 @@
+// Package store keeps a node's states in one file, with no log to prune.
+//
+// The caller packs states into numbered commits, and says with each one which
+// older commits it no longer needs. Their space is then used again. So the file
+// holds a moving window of commits, whose size follows the live data, and
+// start-up hands that window back. docs/storage.md describes the format.
+//
+// The package also decides whether a node that starts can have forgotten
+// anything; see [Marker].
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
+
+var (
+	// ErrDamaged means that something needed is missing from the file or wrong.
+	// Whatever was loaded from it must be thrown away.
+	ErrDamaged = errors.New("the data file is damaged")
+	// ErrFormat means that the file is sound, but not for this build.
+	ErrFormat = errors.New("the data file has an unknown format")
+	// ErrFull means that there was no room for a commit. Nothing was written,
+	// and the same commit may be tried again.
+	ErrFull = errors.New("the disk is full")
+	// ErrFailed means that a write or a sync failed. What the file holds is then
+	// unknown, so the store refuses everything from there on.
+	ErrFailed = errors.New("the disk has failed")
+)
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrDamaged, fmt.Errorf(format, args...))
+}
+
+// File is what the store needs of a disk. Offsets, lengths and the addresses of
+// buffers are multiples of BlockSize. Reads may run concurrently with each other.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	// Sync makes all earlier changes durable.
+	Sync() error
+	Size() (int64, error)
+	// Allocate secures room for a range that holds nothing needed, extending the
+	// file if it must. An error means only that the room is not there.
+	Allocate(offset, length int64) error
+	// Release gives the room of a range back. Its contents become unspecified.
+	Release(offset, length int64) error
+	Truncate(size int64) error
+}
+
+// Options are the surroundings of a store. The zero value works.
+type Options struct {
+	// Node is the id of the node whose file this is.
+	Node uint64
+	// Marker may be nil, and then every start is a new incarnation.
+	Marker Marker
+	// ExtentSize applies to a new file only. Zero means DefaultExtentSize.
+	ExtentSize int
+	// Random makes the salt, incarnations and runs. Nil means crypto/rand.
+	Random func() uint64
+}
+
+// Stats are a store's sizes and counters.
+type Stats struct {
+	// AllocatedBytes is the disk space that the file takes, and UsedBytes the
+	// part of it in extents that hold kept commits.
+	AllocatedBytes, UsedBytes int64
+	// WrittenBytes and Commits count from Open.
+	WrittenBytes, Commits uint64
+}
+
+// Store is an open data file. Full and Stats may be called from any goroutine,
+// and the other methods from one at a time.
+type Store struct {
+	file   File
+	label  label
+	marker Marker
+	stamp  stamp
+	// resumed is set if the incarnation is that of the previous run.
+	resumed bool
+
+	last, keptFrom uint64
+	chain          uint64
+	space          space
+	// filled is how much of the newest extent is taken.
+	filled int
+	buffer []byte
+	failed error
+
+	full             atomic.Bool
+	allocated, used  atomic.Int64
+	written, commits atomic.Uint64
+}
+
+// Open reads a data file, or starts one if it is empty, and passes each kept
+// commit to load, oldest first. A payload is valid only during the call. An
+// error from load counts as damage.
+//
+// On return, what was loaded is durable, and so are the incarnation and the run.
+func Open(file File, opts Options, load func(payload []byte) error) (*Store, error) {
+	if opts.Random == nil {
+		opts.Random = secureRandom
+	}
+	if opts.Marker == nil {
+		opts.Marker = noMarker{}
+	}
+	s := &Store{file: file, marker: opts.Marker, keptFrom: 1}
+	if err := s.open(opts, load); err != nil {
+		if errors.Is(err, ErrDamaged) {
+			s.marker.Delete()
+		}
+		return nil, err
+	}
+	s.Replenish()
+	return s, nil
+}
+
+func (s *Store) open(opts Options, load func([]byte) error) error {
+	size, err := s.file.Size()
+	if err != nil {
+		return err
+	}
+	if size == 0 {
+		err = s.create(opts)
+	} else {
+		err = s.restore(size, opts.Node, load)
+	}
+	if err != nil {
+		return err
+	}
+	return s.beginRun(opts)
+}
+
+func (s *Store) create(opts Options) error {
+	l := label{extentSize: opts.ExtentSize, node: opts.Node}
+	if l.extentSize == 0 {
+		l.extentSize = DefaultExtentSize
+	}
+	if !validExtentSize(l.extentSize) {
+		return fmt.Errorf("an extent size of %d is not a multiple of %d up to %d", l.extentSize, BlockSize, maxExtentSize)
+	}
+	le.PutUint64(l.salt[:], opts.Random())
+	le.PutUint64(l.salt[8:], opts.Random())
+	s.adopt(l)
+
+	start := alignedBuffer(extentOffset)
+	l.encode(start)
+	return s.write(start, 0)
+}
+
+func (s *Store) adopt(l label) {
+	s.label = l
+	s.buffer = alignedBuffer(l.extentSize)
+	s.filled = l.extentSize
+	s.space = space{file: s.file, extentSize: int64(l.extentSize)}
+}
+
+// Commit stores a payload as commit Last()+1. On return it is durable, the
+// marker knows of it, and commits numbered below keepFrom are free. The new
+// commit is always kept, and a commit that was freed stays so.
+func (s *Store) Commit(payload []byte, keepFrom uint64) error {
+	if s.failed != nil {
+		return s.failed
+	}
+	if err := s.space.provide(s.extentsFor(len(payload))); err != nil {
+		s.publish(true)
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	h := header{
+		number:        s.last + 1,
+		keepFrom:      min(max(keepFrom, s.keptFrom), s.last+1),
+		priorKeepFrom: s.keptFrom,
+		total:         uint64(len(payload)),
+		extents:       uint32(s.space.promise()),
+	}
+	for more := true; more; more = h.start < h.total {
+		if err := s.writeFragment(&h, payload[h.start:]); err != nil {
+			return err
+		}
+		h.start += uint64(h.size)
+	}
+	if err := s.sync(); err != nil {
+		return err
+	}
+	s.last, s.keptFrom = h.number, h.keepFrom
+	s.marker.Advance(s.last)
+	s.commits.Add(1)
+	s.space.freeBelow(s.keptFrom)
+	s.space.shrink(int(h.extents))
+	s.Replenish()
+	return nil
+}
+
+// extentsFor is how many free extents a payload needs beyond the newest one.
+func (s *Store) extentsFor(payload int) int {
+	room := s.label.extentSize - s.filled - headerSize
+	if payload <= room {
+		return 0
+	}
+	each := s.label.extentSize - headerSize
+	return max(1, (payload-max(room, 0)+each-1)/each)
+}
+
+// writeFragment writes as much of rest as fits into one extent, and sets h.size.
+func (s *Store) writeFragment(h *header, rest []byte) error {
+	unwritten := false
+	if s.filled == s.label.extentSize {
+		unwritten = s.space.take()
+		s.filled = 0
+	}
+	body := rest[:min(len(rest), s.label.extentSize-s.filled-headerSize)]
+	offset := s.space.extend(h.number) + int64(s.filled)
+	s.filled += Footprint(len(body))
+
+	out := s.buffer[:Footprint(len(body))]
+	if unwritten {
+		// The first write to allocated space changes the file's metadata, which
+		// slows the sync. Pay for that once for the whole extent.
+		out = s.buffer
+	}
+	h.size, h.chain, h.bodySum = uint32(len(body)), s.chain, xxh3.Hash(body)
+	h.encode(out, &s.label, offset)
+	s.chain = h.sum
+	clear(out[headerSize+copy(out[headerSize:], body):])
+	return s.write(out, offset)
+}
+
+func (s *Store) write(b []byte, offset int64) error {
+	if _, err := s.file.WriteAt(b, offset); err != nil {
+		return s.fail(err)
+	}
+	s.written.Add(uint64(len(b)))
+	return nil
+}
+
+func (s *Store) sync() error {
+	if err := s.file.Sync(); err != nil {
+		return s.fail(err)
+	}
+	s.space.synced()
+	return nil
+}
+
+// fail stops the store for good. A retry could report success for data that the
+// kernel has already dropped.
+func (s *Store) fail(err error) error {
+	s.marker.Delete()
+	s.failed = fmt.Errorf("%w: %w", ErrFailed, err)
+	return s.failed
+}
+
+// Replenish tops up the reserve of free space. Commit does so too; call it now
+// and then while Full is true and there is nothing to commit.
+func (s *Store) Replenish() {
+	if s.failed == nil {
+		s.publish(s.space.provide(s.space.reserve()) != nil)
+	}
+}
+
+func (s *Store) publish(full bool) {
+	s.full.Store(full)
+	s.used.Store(int64(len(s.space.kept)) * s.space.extentSize)
+	s.allocated.Store(s.space.offset(len(s.space.kept) + s.space.spare))
+}
+
+// Full reports that the disk has refused the file more room. Commits go on in
+// the reserve, and the node should stop its data from growing.
+func (s *Store) Full() bool { return s.full.Load() }
+
+// Last is the number of the newest commit. The first is 1.
+func (s *Store) Last() uint64 { return s.last }
+
+// KeptFrom is the number of the oldest kept commit, or 1 if there is none yet.
+func (s *Store) KeptFrom() uint64 { return s.keptFrom }
+
+// Stats returns the current figures.
+func (s *Store) Stats() Stats {
+	return Stats{
+		AllocatedBytes: s.allocated.Load(),
+		UsedBytes:      s.used.Load(),
+		WrittenBytes:   s.written.Load(),
+		Commits:        s.commits.Load(),
+	}
+}
+
+func secureRandom() uint64 {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // documented never to fail
+	return le.Uint64(b[:])
+}
