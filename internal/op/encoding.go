@@ -1,0 +1,148 @@
+package op
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// An encoded operation is an optional id, a fixed part, and then each field
+// that is not zero, behind a byte that names it. One operation has one
+// encoding, so a hash of the bytes after the id identifies the command.
+const (
+	idMark    = 0xff
+	idSize    = 17
+	fixedSize = 6
+)
+
+const (
+	fieldNumber = iota
+	fieldMin
+	fieldMax
+	fieldMillis
+	fieldVersion
+	fieldToken
+	fieldValue
+	fieldMatch
+	fieldFloatMin
+	fieldFloatMax
+	fieldItems
+)
+
+// Append encodes o.
+func (o *Op) Append(dst []byte) []byte {
+	if o.ID != (ID{}) {
+		dst = append(dst, idMark)
+		dst = binary.LittleEndian.AppendUint64(dst, o.ID.Lane)
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(o.ID.Time))
+	}
+	dst = append(dst, byte(o.Code), byte(o.Shape), byte(o.If), byte(o.Expiry), byte(o.Flags), byte(o.Flags>>8))
+	dst = appendNumber(dst, fieldNumber, o.Number)
+	dst = appendNumber(dst, fieldMin, o.Min)
+	dst = appendNumber(dst, fieldMax, o.Max)
+	dst = appendNumber(dst, fieldMillis, o.Millis)
+	dst = appendNumber(dst, fieldVersion, int64(o.Version))
+	dst = appendNumber(dst, fieldToken, int64(o.Token))
+	dst = appendText(dst, fieldValue, o.Value)
+	dst = appendText(dst, fieldMatch, o.Match)
+	dst = appendText(dst, fieldFloatMin, o.FloatMin)
+	dst = appendText(dst, fieldFloatMax, o.FloatMax)
+	return appendText(dst, fieldItems, o.Items)
+}
+
+func appendNumber(dst []byte, field byte, n int64) []byte {
+	if n == 0 {
+		return dst
+	}
+	return binary.AppendVarint(append(dst, field), n)
+}
+
+func appendText(dst []byte, field byte, text []byte) []byte {
+	if len(text) == 0 {
+		return dst
+	}
+	return wire.AppendBytes(append(dst, field), text)
+}
+
+// Command returns an encoded operation without its id.
+func Command(encoded []byte) []byte {
+	if len(encoded) >= idSize && encoded[0] == idMark {
+		return encoded[idSize:]
+	}
+	return encoded
+}
+
+// Decode overwrites o, and reports whether the bytes were a valid operation.
+// The byte fields of o point into encoded.
+func (o *Op) Decode(encoded []byte) bool {
+	*o = Op{}
+	b := Command(encoded)
+	if len(b) < fixedSize || len(encoded) > MaxSize {
+		return false
+	}
+	if len(b) < len(encoded) {
+		o.ID = ID{Lane: binary.LittleEndian.Uint64(encoded[1:]), Time: int64(binary.LittleEndian.Uint64(encoded[9:]))}
+		if o.ID.Time <= 0 {
+			return false
+		}
+	}
+	o.Code, o.Shape, o.If, o.Expiry = Code(b[0]), Shape(b[1]), Condition(b[2]), Expiry(b[3])
+	o.Flags = Flags(binary.LittleEndian.Uint16(b[4:]))
+	return o.decodeFields(b[fixedSize:]) && o.valid()
+}
+
+func (o *Op) decodeFields(b []byte) bool {
+	r := wire.NewReader(b)
+	for r.Len() > 0 && r.Err() == nil {
+		switch r.Byte() {
+		case fieldNumber:
+			o.Number = r.Varint()
+		case fieldMin:
+			o.Min = r.Varint()
+		case fieldMax:
+			o.Max = r.Varint()
+		case fieldMillis:
+			o.Millis = r.Varint()
+		case fieldVersion:
+			o.Version = uint64(r.Varint())
+		case fieldToken:
+			o.Token = uint64(r.Varint())
+		case fieldValue:
+			o.Value = r.Bytes()
+		case fieldMatch:
+			o.Match = r.Bytes()
+		case fieldFloatMin:
+			o.FloatMin = r.Bytes()
+		case fieldFloatMax:
+			o.FloatMax = r.Bytes()
+		case fieldItems:
+			o.Items = r.Bytes()
+		default:
+			return false
+		}
+	}
+	return r.Err() == nil
+}
+
+func (o *Op) valid() bool {
+	switch o.Code {
+	case Patch:
+		if o.Number < 0 {
+			return false
+		}
+	case Acquire, Renew:
+		if o.Millis <= 0 {
+			return false
+		}
+	case Resolve:
+		if o.ID.Time == 0 {
+			return false
+		}
+	case Restore, RaiseFloor:
+		if o.Version > MaxRestoredVersion || o.Token > o.Version || (o.Token != 0 && o.Millis <= 0) {
+			return false
+		}
+	}
+	return o.Code > 0 && o.Code < codeEnd && o.Shape < shapeEnd && o.If < conditionEnd &&
+		o.Expiry < expiryEnd && len(o.Value) <= MaxValue
+}

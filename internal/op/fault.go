@@ -1,0 +1,50 @@
+package op
+
+// Fault is a well-known error, which takes one byte in a reply. The zero Fault
+// is none. Receipts store these numbers, so add new ones at the end.
+type Fault uint8
+
+// The faults.
+const (
+	NotInteger Fault = iota + 1
+	NotFloat
+	Overflow
+	NotFinite
+	TooLong
+	HeldLease
+	NotLease
+	NotApplied
+	IDExpired
+	LaneMovedOn
+	IDReused
+	IDAhead
+	ReceiptsFull
+	DiskFull
+	ReplyTooLong
+	Malformed
+	Damaged
+	faultEnd
+)
+
+var faultTexts = [faultEnd][]byte{
+	NotInteger:   []byte("ERR value is not an integer or out of range"),
+	NotFloat:     []byte("ERR value is not a valid float"),
+	Overflow:     []byte("ERR increment or decrement would overflow"),
+	NotFinite:    []byte("ERR increment would produce NaN or Infinity"),
+	TooLong:      []byte("ERR string exceeds maximum allowed size (1 MiB)"),
+	HeldLease:    []byte("WRONGTYPE Operation against a key holding a lease"),
+	NotLease:     []byte("WRONGTYPE Operation against a key holding a value that is not a lease"),
+	NotApplied:   []byte("NOTAPPLIED the operation did not run, and its id is closed"),
+	IDExpired:    []byte("IDEXPIRED the register has dropped receipts as recent as this id"),
+	LaneMovedOn:  []byte("IDEXPIRED the id's lane has moved on to a later operation"),
+	IDReused:     []byte("IDREUSED the id was used on this key for a different command"),
+	IDAhead:      []byte("ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks"),
+	ReceiptsFull: []byte("TRYAGAIN the memory for receipts is full"),
+	DiskFull:     []byte("TRYAGAIN the disk is full"),
+	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
+	Malformed:    []byte("ERR malformed operation"),
+	Damaged:      []byte("ERR the register's stored state cannot be read"),
+}
+
+// Error returns the line that a client sees.
+func (f Fault) Error() string { return string(faultTexts[f]) }

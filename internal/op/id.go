@@ -1,0 +1,89 @@
+package op
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// MaxLane bounds the name of a lane.
+const MaxLane = 64
+
+// ID identifies one write to one register.
+type ID struct {
+	// Lane is a hash of the lane's name, or of the whole of a single-use id.
+	// If two lanes collide, one may be refused as having moved on.
+	Lane uint64
+	// Time is when the id was made, in Unix microseconds. It is positive.
+	Time int64
+}
+
+// ErrBadID is the reply to an id of no known form.
+var ErrBadID = errors.New("ERR invalid operation id: use a UUIDv7, a ULID, or lane:micros with a lane of 1 to 64 bytes and positive Unix microseconds")
+
+// ParseID reads a UUIDv7, a ULID or lane:micros.
+func ParseID(text []byte) (ID, error) {
+	var id ID
+	switch colon := bytes.LastIndexByte(text, ':'); {
+	case colon > 0 && colon <= MaxLane:
+		if micros, ok := ParseInt(text[colon+1:]); ok {
+			id = ID{Lane: xxh3.Hash(text[:colon]), Time: micros}
+		}
+	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
+		var digits [32]byte
+		n := 0
+		for _, group := range [...][]byte{text[:8], text[9:13], text[14:18], text[19:23], text[24:]} {
+			n += copy(digits[n:], group)
+		}
+		id = parseUUID(digits[:])
+	case len(text) == 32:
+		id = parseUUID(text)
+	case len(text) == 26:
+		id = parseULID(text)
+	}
+	if id.Time <= 0 {
+		return ID{}, ErrBadID
+	}
+	return id, nil
+}
+
+func parseUUID(digits []byte) ID {
+	var raw [16]byte
+	if _, err := hex.Decode(raw[:], digits); err != nil || raw[6]>>4 != 7 || raw[8]>>6 != 2 {
+		return ID{}
+	}
+	return singleUse(&raw)
+}
+
+func parseULID(text []byte) ID {
+	const alphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+	if text[0] > '7' { // more than 128 bits
+		return ID{}
+	}
+	var high, low uint64
+	for _, c := range text {
+		if c >= 'a' && c <= 'z' {
+			c -= 'a' - 'A'
+		}
+		digit := strings.IndexByte(alphabet, c)
+		if digit < 0 {
+			return ID{}
+		}
+		high, low = high<<5|low>>59, low<<5|uint64(digit)
+	}
+	var raw [16]byte
+	binary.BigEndian.PutUint64(raw[:], high)
+	binary.BigEndian.PutUint64(raw[8:], low)
+	return singleUse(&raw)
+}
+
+// singleUse relies on UUIDv7 and ULID both starting with 48 bits of Unix
+// milliseconds.
+func singleUse(raw *[16]byte) ID {
+	millis := int64(binary.BigEndian.Uint64(raw[:]) >> 16)
+	return ID{Lane: xxh3.Hash(raw[:]), Time: millis * 1000}
+}

@@ -1,0 +1,80 @@
+package op
+
+import (
+	"bytes"
+	"math"
+	"math/big"
+)
+
+// ParseInt reads a signed 64-bit decimal as strictly as Redis does: no plus
+// sign, spaces or leading zeros. So each number has one spelling.
+func ParseInt(text []byte) (int64, bool) {
+	digits, limit := text, uint64(math.MaxInt64)
+	if len(text) > 0 && text[0] == '-' {
+		digits, limit = text[1:], limit+1
+	}
+	if len(digits) == 0 || len(digits) > 19 || (digits[0] == '0' && len(text) > 1) {
+		return 0, false
+	}
+	var n uint64
+	for _, c := range digits {
+		if c < '0' || c > '9' {
+			return 0, false
+		}
+		n = n*10 + uint64(c-'0')
+	}
+	if len(digits) < len(text) {
+		return -int64(n), n <= limit
+	}
+	return int64(n), n <= limit
+}
+
+// Redis adds floats in x86's long double. The same precision and range give
+// the same digits, so that 0.1 plus 0.2 is 0.3.
+const (
+	floatPrecision = 64
+	maxFloatExp    = 16384
+	minFloatExp    = -16444
+	maxFloatText   = 5 << 10
+	floatDecimals  = 17
+)
+
+// ParseFloat reads a number as INCRBYFLOAT does. It may be infinite.
+func ParseFloat(text []byte) (*big.Float, bool) {
+	if len(text) >= maxFloatText || bytes.IndexByte(text, '_') >= 0 {
+		return nil, false
+	}
+	text = bytes.Replace(bytes.ToLower(text), []byte("infinity"), []byte("inf"), 1)
+	base := 0
+	if !bytes.Contains(text, []byte("0x")) {
+		base = 10
+		if bytes.IndexByte(text, 'p') >= 0 {
+			return nil, false
+		}
+	}
+	f, _, err := big.ParseFloat(string(text), base, floatPrecision, big.ToNearestEven)
+	if err != nil || (f.IsInf() && !bytes.HasSuffix(text, []byte("inf"))) {
+		return nil, false
+	}
+	exp := f.MantExp(nil)
+	return f, exp >= minFloatExp && exp <= maxFloatExp
+}
+
+// Finite reports whether f is within the range of a stored float.
+func Finite(f *big.Float) bool {
+	return !f.IsInf() && f.MantExp(nil) <= maxFloatExp
+}
+
+// AppendFloat writes a finite f without an exponent or trailing zeros.
+func AppendFloat(dst []byte, f *big.Float) []byte {
+	// Anything this small prints as zero, and working that out is slow.
+	if f.MantExp(nil) < -floatPrecision {
+		return append(dst, '0')
+	}
+	text := f.Append(nil, 'f', floatDecimals)
+	text = bytes.TrimSuffix(bytes.TrimRight(text, "0"), []byte("."))
+	if string(text) == "-0" {
+		text = text[1:]
+	}
+	return append(dst, text...)
+}

@@ -1,0 +1,135 @@
+// Package op encodes the operations on one register, and their replies. It is
+// the language between the node that a client talks to, which parses commands
+// (package command), and the slot's owner, which runs them (package register).
+//
+// Many commands share one operation. SETNX, GETSET and REG.SET are all a Set:
+// they differ in its condition, its expiry and the shape of its reply.
+package op
+
+// Limits on what a client may send and get.
+const (
+	MaxKey   = 1 << 10
+	MaxValue = 1 << 20
+	// MaxSize bounds an encoded operation. It has room for a value and for
+	// another to compare with.
+	MaxSize = 2*MaxValue + 1<<10
+	// MaxReply bounds the reply of a script or a transaction.
+	MaxReply = MaxValue + 1<<16
+	// MaxRestoredVersion leaves a restored register 2^52 changes before its
+	// version would reach 2^53, where JSON and Lua numbers stop being exact.
+	MaxRestoredVersion = 1 << 52
+)
+
+// Code says what an operation does.
+type Code uint8
+
+// The comments name the fields of Op that each operation reads.
+const (
+	Get        Code = iota + 1
+	GetRange        // Min and Max, as GETRANGE counts them
+	Wait            // Version; a Get that the owner may hold back
+	Set             // Value, If, Expiry
+	Patch           // Value, Number (the offset) or AtEnd, If
+	Add             // Number, Min, Max, Expiry
+	AddFloat        // Value, FloatMin, FloatMax, Expiry
+	Delete          // If
+	Expire          // Expiry
+	Acquire         // Value (the holder), Millis
+	Renew           // Token, Millis
+	Release         // Token
+	Resolve         // ID
+	Restore         // Version, Value, Expiry; for a lease, Token and Millis
+	RaiseFloor      // Version
+	Multi           // Items, each an encoded operation
+	Eval            // Value (the script), Items (its arguments)
+	codeEnd
+)
+
+// Shape says which facts the reply holds.
+type Shape uint8
+
+// Wait, GetRange, Resolve, Multi and Eval have one reply each, and ignore the
+// shape.
+const (
+	Verdict       Shape = iota // [applied, version]
+	VerdictNumber              // [applied, version, number]
+	VerdictValue               // [applied, version, value]
+	Versioned                  // [version, value or nil]
+	Applied                    // 1 or 0
+	OKOrNil                    // OK if applied
+	OldValue                   // the value before the operation, or nil
+	OldValueList               // the same in a list of one
+	Length                     // the length of the value
+	Sum                        // the result of an addition
+	SumAndStep                 // [result, what was added]
+	TypeName                   // string or none
+	TTLSeconds
+	TTLMillis
+	DeadlineSeconds
+	DeadlineMillis
+	Dump  // nil or [version, value, ttl, deadline, token]
+	Floor // the version from which the slot's new registers count
+	shapeEnd
+)
+
+// Condition is what must hold for an operation to apply.
+type Condition uint8
+
+// The conditions.
+const (
+	Always Condition = iota
+	IfAbsent
+	IfPresent
+	IfVersion  // the version is Op.Version, 0 if absent
+	IfEqual    // present, with the value Op.Match
+	IfNotEqual // absent, or with another value than Op.Match
+	conditionEnd
+)
+
+// Expiry says what a write does to the register's expiry.
+type Expiry uint8
+
+// The changes to an expiry.
+const (
+	KeepExpiry Expiry = iota
+	NoExpiry
+	ExpireIn // Op.Millis from now
+	ExpireAt // Op.Millis is a Unix time
+	expiryEnd
+)
+
+// Flags are an operation's options.
+type Flags uint16
+
+// The flags.
+const (
+	HasMin Flags = 1 << iota
+	HasMax
+	Saturate   // stop at a bound instead of refusing
+	AtEnd      // patch at the end of the value
+	IfLasting  // set the expiry only if there is none
+	IfExpiring // only if there is one
+	IfLater    // only if that lengthens the register's life
+	IfSooner   // only if that shortens it
+	ReadOnly   // the script may not write
+	NoKey      // the script names no register
+)
+
+// Op is one operation. Fields that its Code does not read are left zero.
+type Op struct {
+	Code   Code
+	Shape  Shape
+	If     Condition
+	Expiry Expiry
+	Flags  Flags
+	// ID makes a write run at most once. The zero ID is none.
+	ID ID
+
+	Number, Min, Max, Millis int64
+	Version, Token           uint64
+
+	Value, Match       []byte
+	FloatMin, FloatMax []byte
+	// Items is a series of byte strings, each written by wire.AppendBytes.
+	Items []byte
+}

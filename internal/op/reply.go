@@ -1,0 +1,149 @@
+package op
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// Kind is the type of a reply.
+type Kind uint8
+
+// The kinds of reply, which are those of RESP.
+const (
+	Nil Kind = iota
+	Int
+	Bulk
+	Status
+	Error
+	Double
+	Array
+)
+
+// A reply is kept in every receipt, so it is compact: it starts with its Kind,
+// or with a byte that holds the whole of a common reply or an array's length.
+const (
+	tagOK         = 0x0f
+	tagShortArray = 0x10
+	tagFault      = 0x20
+	tagSmallInt   = 0x80
+)
+
+// MaxDepth bounds the nesting of arrays in a reply.
+const MaxDepth = 32
+
+// AppendNil appends a reply that holds nothing.
+func AppendNil(dst []byte) []byte { return append(dst, byte(Nil)) }
+
+// AppendOK appends the status OK.
+func AppendOK(dst []byte) []byte { return append(dst, tagOK) }
+
+// AppendInt appends an integer.
+func AppendInt(dst []byte, n int64) []byte {
+	if uint64(n) < tagSmallInt {
+		return append(dst, tagSmallInt|byte(n))
+	}
+	return binary.AppendVarint(append(dst, byte(Int)), n)
+}
+
+// AppendText appends a Bulk, a Status, an Error or a Double.
+func AppendText[T string | []byte](dst []byte, kind Kind, text T) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(kind)), uint64(len(text)))
+	return append(dst, text...)
+}
+
+// AppendArray starts an array. Its n items must follow.
+func AppendArray(dst []byte, n int) []byte {
+	if n < tagFault-tagShortArray {
+		return append(dst, tagShortArray|byte(n))
+	}
+	return binary.AppendVarint(append(dst, byte(Array)), int64(n))
+}
+
+// AppendFault appends a well-known error.
+func AppendFault(dst []byte, f Fault) []byte { return append(dst, tagFault+byte(f)) }
+
+// Token is one step through a reply: a scalar, or the start of an array.
+type Token struct {
+	Kind Kind
+	// Int is an integer, or the length of an array.
+	Int  int64
+	Text []byte
+}
+
+var textOK = []byte("OK")
+
+// NextToken reads the first token of a reply without allocating. The token's
+// text must not be changed.
+func NextToken(reply []byte) (t Token, rest []byte, ok bool) {
+	if len(reply) == 0 {
+		return Token{}, nil, false
+	}
+	tag, rest := reply[0], reply[1:]
+	switch kind := Kind(tag); {
+	case tag >= tagSmallInt:
+		return Token{Kind: Int, Int: int64(tag - tagSmallInt)}, rest, true
+	case tag > tagFault && Fault(tag-tagFault) < faultEnd:
+		return Token{Kind: Error, Text: faultTexts[tag-tagFault]}, rest, true
+	case tag >= tagShortArray && tag < tagFault:
+		return Token{Kind: Array, Int: int64(tag - tagShortArray)}, rest, true
+	case tag == tagOK:
+		return Token{Kind: Status, Text: textOK}, rest, true
+	case kind == Nil:
+		return Token{}, rest, true
+	case kind == Int || kind == Array:
+		if n, size := binary.Varint(rest); size > 0 && (kind == Int || uint64(n) <= uint64(len(rest))) {
+			return Token{Kind: kind, Int: n}, rest[size:], true
+		}
+	case kind < Array:
+		if n, size := binary.Uvarint(rest); size > 0 && n <= uint64(len(rest)-size) {
+			return Token{Kind: kind, Text: rest[size:][:n]}, rest[size:][n:], true
+		}
+	}
+	return Token{}, nil, false
+}
+
+// Reply is a whole decoded reply, for callers off the hot path.
+type Reply struct {
+	Token
+	Items []Reply
+}
+
+// ErrBadReply reports bytes that are not a reply.
+var ErrBadReply = errors.New("ERR malformed reply from the register's owner")
+
+// ParseReply decodes a reply. Its texts point into encoded.
+func ParseReply(encoded []byte) (Reply, error) {
+	reply, rest, ok := parseReply(encoded, 0)
+	if !ok || len(rest) > 0 {
+		return Reply{}, ErrBadReply
+	}
+	return reply, nil
+}
+
+func parseReply(b []byte, depth int) (reply Reply, rest []byte, ok bool) {
+	reply.Token, rest, ok = NextToken(b)
+	if reply.Kind != Array {
+		return reply, rest, ok
+	}
+	ok = depth <= MaxDepth
+	for i := int64(0); ok && i < reply.Int; i++ {
+		var item Reply
+		item, rest, ok = parseReply(rest, depth+1)
+		reply.Items = append(reply.Items, item)
+	}
+	return reply, rest, ok
+}
+
+// Err returns an error reply as an error, and nil for any other. A well-known
+// one is a Fault.
+func (r Reply) Err() error {
+	if r.Kind != Error {
+		return nil
+	}
+	for f := Fault(1); f < faultEnd; f++ {
+		if string(faultTexts[f]) == string(r.Text) {
+			return f
+		}
+	}
+	return errors.New(string(r.Text))
+}
