@@ -78,3 +78,15 @@ func AppendFloat(dst []byte, f *big.Float) []byte {
 	}
 	return append(dst, text...)
 }
+
+// FloatBounds returns the bounds of an AddFloat. A missing one is infinite.
+func (o *Op) FloatBounds() (low, high *big.Float, ok bool) {
+	low, high, ok = new(big.Float).SetInf(true), new(big.Float).SetInf(false), true
+	if o.Flags&HasMin != 0 {
+		low, ok = ParseFloat(o.FloatMin)
+	}
+	if ok && o.Flags&HasMax != 0 {
+		high, ok = ParseFloat(o.FloatMax)
+	}
+	return low, high, ok
+}

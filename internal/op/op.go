@@ -15,6 +15,8 @@ const (
 	MaxSize = 2*MaxValue + 1<<10
 	// MaxReply bounds the reply of a script or a transaction.
 	MaxReply = MaxValue + 1<<16
+	// MaxSteps bounds the commands of a transaction or a script.
+	MaxSteps = 1000
 	// MaxRestoredVersion leaves a restored register 2^52 changes before its
 	// version would reach 2^53, where JSON and Lua numbers stop being exact.
 	MaxRestoredVersion = 1 << 52

@@ -1,0 +1,48 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// ErrSeveralKeys refuses what Redis would do atomically across keys.
+var ErrSeveralKeys = errors.New("ERR regrid is atomic for one key only: send one command, script or transaction for each key")
+
+// Clients match on Redis's texts, so those are kept to the letter.
+var (
+	errSyntax       = errors.New("ERR syntax error")
+	errExpireTime   = errors.New("ERR invalid expire time")
+	errOffset       = errors.New("ERR offset is out of range")
+	errDecrement    = errors.New("ERR decrement would overflow")
+	errNXAndOthers  = errors.New("ERR NX and XX, GT or LT options at the same time are not compatible")
+	errGTAndLT      = errors.New("ERR GT and LT options at the same time are not compatible")
+	errNegativeKeys = errors.New("ERR Number of keys can't be negative")
+	errTooFewArgs   = errors.New("ERR Number of keys can't be greater than number of args")
+	errNoScript     = errors.New("NOSCRIPT No matching script. Please use EVAL.") //nolint:staticcheck,revive // Redis's text
+)
+
+var (
+	errKeyTooLong  = fmt.Errorf("ERR key is longer than %d bytes", op.MaxKey)
+	errTooLarge    = fmt.Errorf("ERR command is larger than %d bytes", op.MaxSize)
+	errMultiLength = fmt.Errorf("ERR a transaction holds 1 to %d commands", op.MaxSteps)
+	errIDInMulti   = errors.New("ERR a transaction cannot hold operation ids: use ONCE id EVAL")
+	errVersion     = errors.New("ERR version or token is not an integer or out of range")
+	errTimeout     = errors.New("ERR timeout is not an integer or out of range")
+	errBounds      = errors.New("ERR the lower bound is above the upper bound")
+	errENX         = errors.New("ERR ENX needs EX, PX, EXAT or PXAT")
+	errDigest      = errors.New("ERR IFDEQ and IFDNE are not supported: use IFEQ, IFNE or REG.SET with IFVER")
+)
+
+func errArity(name string) error {
+	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
+}
+
+// ErrOtherKey refuses a script's command on a key that the script did not name.
+var ErrOtherKey = errors.New("ERR a script can use only the one key that it was given as KEYS[1]")
+
+var (
+	errUnknownCall    = errors.New("ERR Unknown command called from script")
+	errCallNotAllowed = errors.New("ERR This command is not allowed from script")
+)

@@ -1,0 +1,137 @@
+package command
+
+import (
+	"math"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// This file parses regrid's own commands: REG.* and LEASE.*.
+
+func parseRegSet(o op.Op, args [][]byte) (op.Op, error) {
+	var expiry expiryOption
+	o.Value, args = args[0], args[1:]
+	for len(args) > 0 {
+		if used := expiry.take(args, "keepttl", op.KeepExpiry); used > 0 {
+			args = args[used:]
+			continue
+		}
+		var err error
+		if o, err = parseIfVersion(o, args[:min(len(args), 2)]); err != nil {
+			return o, err
+		}
+		args = args[2:]
+	}
+	err := expiry.apply(&o)
+	return o, err
+}
+
+// parseIfVersion reads arguments that are either none or IFVER and a version.
+func parseIfVersion(o op.Op, args [][]byte) (_ op.Op, err error) {
+	if len(args) == 0 {
+		return o, nil
+	}
+	if len(args) != 2 || !is(args[0], "ifver") || o.If != op.Always {
+		return o, errSyntax
+	}
+	o.If = op.IfVersion
+	o.Version, err = parseVersion(args[1])
+	return o, err
+}
+
+func parseRegAdd(o op.Op, args [][]byte) (_ op.Op, err error) {
+	o.Number, err = parseInt(args[0])
+	for args = args[1:]; err == nil && len(args) >= 2; args = args[2:] {
+		switch {
+		case is(args[0], "min") && o.Flags&op.HasMin == 0:
+			o.Flags |= op.HasMin
+			o.Min, err = parseInt(args[1])
+		case is(args[0], "max") && o.Flags&op.HasMax == 0:
+			o.Flags |= op.HasMax
+			o.Max, err = parseInt(args[1])
+		default:
+			err = errSyntax
+		}
+	}
+	switch {
+	case err != nil:
+		return o, err
+	case len(args) > 0:
+		return o, errSyntax
+	case hasBothBounds(&o) && o.Min > o.Max:
+		return o, errBounds
+	}
+	return o, nil
+}
+
+func hasBothBounds(o *op.Op) bool { return o.Flags&op.HasMin != 0 && o.Flags&op.HasMax != 0 }
+
+func parseRegPatch(o op.Op, args [][]byte) (op.Op, error) {
+	o, err := parseRange(o, args)
+	if err != nil {
+		return o, err
+	}
+	return parseIfVersion(o, args[2:])
+}
+
+func parseWait(o op.Op, args [][]byte) (_ op.Op, err error) {
+	// Half the range of a Duration, so that adding it to a clock cannot overflow.
+	const maxMillis = math.MaxInt64 / 2 / int64(time.Millisecond)
+	millis, ok := op.ParseInt(args[1])
+	if !ok || millis < 0 || millis > maxMillis {
+		return o, errTimeout
+	}
+	o.Millis = millis
+	o.Version, err = parseVersion(args[0])
+	return o, err
+}
+
+func parseResolve(o op.Op, args [][]byte) (_ op.Op, err error) {
+	o.ID, err = op.ParseID(args[0])
+	return o, err
+}
+
+func parseAcquire(o op.Op, args [][]byte) (op.Op, error) {
+	o.Value = args[0]
+	err := inMillis.setPositive(&o, args[1])
+	return o, err
+}
+
+func parseRenew(o op.Op, args [][]byte) (op.Op, error) {
+	if err := inMillis.setPositive(&o, args[1]); err != nil {
+		return o, err
+	}
+	return parseRelease(o, args)
+}
+
+func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
+	o.Token, err = parseVersion(args[0])
+	return o, err
+}
+
+func parseRestoredVersion(o op.Op, args [][]byte) (_ op.Op, err error) {
+	if o.Version, err = parseVersion(args[0]); o.Version > op.MaxRestoredVersion {
+		err = errVersion
+	}
+	return o, err
+}
+
+func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
+	o, err := parseRestoredVersion(o, args)
+	if err != nil {
+		return o, err
+	}
+	o.Value, args = args[1], args[2:]
+	switch {
+	case len(args) == 2 && is(args[0], "pxat"):
+		err = atMillis.setPositive(&o, args[1])
+	case len(args) == 3 && is(args[0], "lease"):
+		if o, err = parseRenew(o, args[1:]); err == nil && (o.Token == 0 || o.Token > o.Version) {
+			err = errVersion
+		}
+	case len(args) > 0:
+		err = errSyntax
+	}
+	return o, err
+}

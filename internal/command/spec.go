@@ -1,0 +1,213 @@
+// Package command turns the commands that clients send into operations on one
+// register, and compact replies into RESP. It knows spellings, options and
+// Redis's error texts; what an operation does is up to package register.
+package command
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// Spec describes a command, in the terms of Redis's COMMAND.
+type Spec struct {
+	// Name is in lower case.
+	Name string
+	// Arity counts the name too. A negative one is a minimum.
+	Arity int
+	// Write is set if the command may change its register.
+	Write bool
+	// Flags are those that COMMAND lists.
+	Flags                      []string
+	FirstKey, LastKey, KeyStep int
+
+	form form
+	// base is the operation before parse has filled in the arguments.
+	base  op.Op
+	parse parser
+}
+
+// A parser gets the arguments after the key. It takes and returns the operation
+// by value, since a pointer passed to a function value would be allocated.
+type parser func(o op.Op, args [][]byte) (op.Op, error)
+
+// form says where a command's key is, and whether it wraps something.
+type form uint8
+
+const (
+	formPlain form = iota
+	formOnce
+	formEval
+	formEvalSHA
+)
+
+// Parsed is a command that is ready to be sent to its register's owner.
+type Parsed struct {
+	// Key points into the arguments.
+	Key []byte
+	// Op is the buffer that was passed in, with the operation appended.
+	Op           []byte
+	Write, HasID bool
+	// Wait marks REG.WAIT, which polls for as long as Timeout.
+	Wait    bool
+	Timeout time.Duration
+}
+
+const maxName = 16
+
+var byName = indexSpecs()
+
+func indexSpecs() map[string]*Spec {
+	index := make(map[string]*Spec, len(specs))
+	for _, s := range specs {
+		index[s.Name] = s
+	}
+	return index
+}
+
+// Specs lists the commands. The caller must not change them.
+func Specs() []*Spec { return specs }
+
+// Lookup finds a command in any case, or returns nil.
+func Lookup(name []byte) *Spec {
+	var folded [maxName]byte
+	return byName[string(fold(&folded, name))]
+}
+
+// fold returns a short word in lower case, and nil for a longer one.
+func fold(into *[maxName]byte, word []byte) []byte {
+	if len(word) > maxName {
+		return nil
+	}
+	for i, c := range word {
+		if c >= 'A' && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		into[i] = c
+	}
+	return into[:len(word)]
+}
+
+// Parse checks a command, whose name is args[0], and appends its operation to
+// buf. The text of an error is the line to send to the client.
+func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
+	return s.parseWithID(op.ID{}, args, buf, scripts)
+}
+
+func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
+	if len(args) != s.Arity && (s.Arity > 0 || len(args) < -s.Arity) {
+		return Parsed{}, errArity(s.Name)
+	}
+	switch s.form {
+	case formOnce:
+		return parseOnce(args, buf, scripts)
+	case formEval, formEvalSHA:
+		p, err = s.parseEval(id, args, buf, scripts)
+	case formPlain:
+		p, err = s.parsePlain(id, args, buf)
+	}
+	switch {
+	case err != nil:
+		return Parsed{}, err
+	case len(p.Key) > op.MaxKey:
+		return Parsed{}, errKeyTooLong
+	case len(p.Op)-len(buf) > op.MaxSize:
+		return Parsed{}, errTooLarge
+	}
+	return p, nil
+}
+
+func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
+	if err := s.checkOneKey(args); err != nil {
+		return Parsed{}, err
+	}
+	o := s.base
+	o.ID = id
+	if s.parse != nil {
+		var err error
+		if o, err = s.parse(o, args[2:]); err != nil {
+			return Parsed{}, s.named(err)
+		}
+	}
+	if len(o.Value) > op.MaxValue {
+		return Parsed{}, op.TooLong
+	}
+	p := Parsed{Key: args[1], Write: s.Write, HasID: o.ID != op.ID{}}
+	if o.Code == op.Wait {
+		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
+	}
+	p.Op = o.Append(buf)
+	return p, nil
+}
+
+func (s *Spec) checkOneKey(args [][]byte) error {
+	switch {
+	case s.LastKey >= 0:
+		return nil
+	case (len(args)-1)%s.KeyStep != 0:
+		return errArity(s.Name)
+	case len(args)-1 > s.KeyStep:
+		return ErrSeveralKeys
+	}
+	return nil
+}
+
+// named puts the command's name into the one error in which Redis has it.
+func (s *Spec) named(err error) error {
+	if errors.Is(err, errExpireTime) {
+		return fmt.Errorf("%w in '%s' command", err, s.Name)
+	}
+	return err
+}
+
+func parseOnce(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
+	id, err := op.ParseID(args[1])
+	if err != nil {
+		return Parsed{}, err
+	}
+	inner := Lookup(args[2])
+	if inner == nil || !inner.Write || inner.form == formOnce || inner.base.Code == op.Resolve {
+		return Parsed{}, fmt.Errorf("ERR ONCE needs a write command, and '%s' is not one", printable(args[2]))
+	}
+	return inner.parseWithID(id, args[2:], buf, scripts)
+}
+
+// Multi joins the commands of a transaction, of which there must be at least
+// one, into one operation that it appends to buf.
+func Multi(ops []Parsed, buf []byte) (Parsed, error) {
+	if len(ops) == 0 || len(ops) > op.MaxSteps {
+		return Parsed{}, errMultiLength
+	}
+	joined := Parsed{Key: ops[0].Key}
+	var items []byte
+	for _, p := range ops {
+		switch {
+		case string(p.Key) != string(joined.Key):
+			return Parsed{}, ErrSeveralKeys
+		case p.HasID:
+			return Parsed{}, errIDInMulti
+		}
+		joined.Write = joined.Write || p.Write
+		items = wire.AppendBytes(items, p.Op)
+	}
+	joined.Op = (&op.Op{Code: op.Multi, Items: items}).Append(buf)
+	if len(joined.Op)-len(buf) > op.MaxSize {
+		return Parsed{}, errTooLarge
+	}
+	return joined, nil
+}
+
+// printable makes a client's word fit to quote in an error line.
+func printable(word []byte) string {
+	const maxQuoted = 128
+	return strings.Map(func(c rune) rune {
+		if c < ' ' {
+			return ' '
+		}
+		return c
+	}, string(word[:min(len(word), maxQuoted)]))
+}
