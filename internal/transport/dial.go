@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// connectTimeout is below the kernel's first SYN retry, which comes after a
+	// second: a fresh attempt finds a healed network sooner.
+	connectTimeout = 500 * time.Millisecond
+	// The pause after a failed dial doubles from minBackoff to maxBackoff. The
+	// cap costs a returning peer nothing, because it dials too.
+	minBackoff = 5 * time.Millisecond
+	maxBackoff = 400 * time.Millisecond
+)
+
+var errNoAddress = errors.New("the peer's address is not known yet")
+
+// dial is the state of the attempts to reach one peer. Transport.mu guards it.
+type dial struct {
+	// busy covers an attempt and the pause after it; greeting, the part of an
+	// attempt in which the peer may have this node's hello.
+	busy, greeting bool
+	backoff        time.Duration
+	// refusal is the last one logged, so that each is logged once.
+	refusal verdict
+}
+
+// Dial makes one attempt, in the background, at a link to a peer. It does
+// nothing if there is one, or if an attempt has only just failed.
+func (t *Transport) Dial(id paxos.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.links[id] != nil || t.ctx.Err() != nil {
+		return
+	}
+	d := t.dials[id]
+	if d == nil {
+		d = &dial{}
+		t.dials[id] = d
+	}
+	if !d.busy {
+		d.busy = true
+		t.workers.Go(func() { t.attempt(id, d) })
+	}
+}
+
+func (t *Transport) attempt(id paxos.NodeID, d *dial) {
+	l, err := t.open(id, d)
+	if err == nil {
+		t.serve(l)
+		return
+	}
+	select {
+	case <-time.After(t.failed(id, d, err)):
+	case <-t.ctx.Done():
+	}
+	t.mu.Lock()
+	d.busy = false
+	t.mu.Unlock()
+}
+
+// failed records a failed attempt, and returns the pause before the next.
+func (t *Transport) failed(id paxos.NodeID, d *dial, err error) time.Duration {
+	t.mu.Lock()
+	level := slog.LevelDebug
+	if v, ok := errors.AsType[verdict](err); ok && v != crossed && v != unclaimed && v != d.refusal {
+		level, d.refusal = slog.LevelWarn, v
+	}
+	d.greeting, d.backoff = false, min(max(2*d.backoff, minBackoff), maxBackoff)
+	pause := d.backoff/2 + rand.N(d.backoff/2)
+	t.mu.Unlock()
+	t.config.Log.Log(t.ctx, level, "no link to a peer", "peer", hexID(id), "error", err)
+	return pause
+}
+
+// open returns an installed link.
+func (t *Transport) open(id paxos.NodeID, d *dial) (*link, error) {
+	if t.config.Directory.ClusterID() == 0 {
+		return nil, unclaimed
+	}
+	addr, ok := t.config.Directory.PeerAddr(id)
+	if !ok {
+		return nil, errNoAddress
+	}
+	c, err := t.connect(t.ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(t.ctx, func() { c.socket.Close() })()
+	l, err := t.greet(c, id, d)
+	if err != nil {
+		c.socket.Close()
+	}
+	return l, err
+}
+
+func (t *Transport) connect(ctx context.Context, addr string) (connection, error) {
+	// Links have their own test of silence, so they need no keep-alive probes.
+	conn, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return connection{}, err
+	}
+	c, err := t.wrap(conn, tls.Client)
+	if secure, ok := c.Conn.(*tls.Conn); ok && err == nil {
+		err = secure.HandshakeContext(ctx)
+	}
+	if err != nil {
+		conn.Close()
+	}
+	return c, err
+}
+
+func (t *Transport) greet(c connection, id paxos.NodeID, d *dial) (*link, error) {
+	if err := t.whileUnlinked(id, func() { d.greeting = true }); err != nil {
+		return nil, err
+	}
+	peer, err := t.exchangeHellos(c, id)
+	if err != nil {
+		return nil, err
+	}
+	l := newLink(c, peer, true)
+	return l, t.whileUnlinked(id, func() {
+		t.install(l)
+		delete(t.dials, id)
+	})
+}
+
+// whileUnlinked runs f under the lock, unless the peer's own dial got in first.
+func (t *Transport) whileUnlinked(id paxos.NodeID, f func()) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.links[id] != nil {
+		return crossed
+	}
+	f()
+	return nil
+}
+
+func (t *Transport) exchangeHellos(c connection, id paxos.NodeID) (hello, error) {
+	if _, err := c.Write(t.helloTo(id).append(preamble(purposeLink))); err != nil {
+		return hello{}, err
+	}
+	answer, err := readPreamble(c)
+	if err != nil {
+		return hello{}, err
+	}
+	peer, err := readHello(c)
+	switch {
+	case err != nil:
+		return hello{}, err
+	case verdict(answer) != accepted:
+		return hello{}, verdict(answer)
+	case peer.id != id:
+		return hello{}, otherNode
+	}
+	if v := t.judge(peer); v != accepted {
+		return hello{}, v
+	}
+	return peer, nil
+}

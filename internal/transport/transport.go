@@ -1,0 +1,213 @@
+// Package transport keeps one TCP link to each peer that the protocol core wants
+// to talk to, and shares the peer port with the cluster's control traffic.
+//
+// A link is one ordered, reliable session with one run of a peer. Whenever a
+// frame may have been lost the link ends: the Handler sees PeerDown before the
+// next PeerUp, and no frame of the old link after it.
+//
+// Take, Deliver and Send belong to whoever drives the core, one goroutine at a
+// time, and never block. Everything else is safe for concurrent use.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// tick is the step in which silence is counted. Counting steps, not reading a
+	// clock, keeps a process that was itself paused from blaming its peers.
+	tick = 250 * time.Millisecond
+	// silentTicks end a link. It exceeds any request's deadline, and is short
+	// enough that a healed partition never waits out a long TCP backoff.
+	silentTicks = 8
+	// heardTicks is how long a silent link keeps another run of its peer out.
+	heardTicks = 3
+)
+
+var (
+	errSilent   = errors.New("nothing heard")
+	errReplaced = errors.New("the peer connected again")
+)
+
+// Directory is what the transport needs to know of the cluster.
+type Directory interface {
+	// ClusterID is zero until this node belongs to a cluster; it has no links until then.
+	ClusterID() uint64
+	PeerAddr(paxos.NodeID) (string, bool)
+	Admits(paxos.NodeID) bool
+}
+
+// Config describes this end of all links.
+type Config struct {
+	ID               paxos.NodeID
+	Incarnation, Run uint64
+	Directory        Directory
+	// TLS serves for both dialling and accepting. Nil means plain TCP.
+	TLS *tls.Config
+	// Notify is called, with no lock held, when Take has something new. It may
+	// call Take, Deliver and Send.
+	Notify func()
+	Log    *slog.Logger
+}
+
+// Stats count traffic on links, without the overhead of TLS and TCP.
+type Stats struct {
+	SentBytes, ReceivedBytes, SentFrames, Resets uint64
+	Links                                        int
+}
+
+// Transport is a node's end of its links.
+type Transport struct {
+	config   Config
+	listener net.Listener
+	control  *controlListener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+
+	sentBytes, receivedBytes, sentFrames, resets atomic.Uint64
+
+	// mu orders changes of links with the events that report them.
+	mu     sync.Mutex
+	links  map[paxos.NodeID]*link
+	dials  map[paxos.NodeID]*dial
+	events []event
+
+	// These belong to the driver of the core. sessions lags links: it is what the
+	// Handler has been told, so that a frame meant for an old link never enters a
+	// new one.
+	taken    []event
+	sessions map[paxos.NodeID]*link
+}
+
+// New makes a transport that owns listener. It accepts nothing until Start.
+func New(config Config, listener net.Listener) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config:   config,
+		listener: listener,
+		control:  newControlListener(ctx, listener.Addr()),
+		ctx:      ctx,
+		cancel:   cancel,
+		links:    map[paxos.NodeID]*link{},
+		dials:    map[paxos.NodeID]*dial{},
+		sessions: map[paxos.NodeID]*link{},
+	}
+}
+
+// Start begins to accept connections.
+func (t *Transport) Start() {
+	t.workers.Go(t.acceptAll)
+	t.workers.Go(t.watchSilence)
+}
+
+// Close ends all links and waits for the transport's goroutines.
+func (t *Transport) Close() {
+	t.listener.Close()
+	t.mu.Lock()
+	t.cancel()
+	for _, l := range t.links {
+		l.close(net.ErrClosed)
+	}
+	t.mu.Unlock()
+	t.workers.Wait()
+}
+
+// Stats returns the counters.
+func (t *Transport) Stats() Stats {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Stats{
+		SentBytes:     t.sentBytes.Load(),
+		ReceivedBytes: t.receivedBytes.Load(),
+		SentFrames:    t.sentFrames.Load(),
+		Resets:        t.resets.Load(),
+		Links:         len(t.links),
+	}
+}
+
+// Send sends a frame on the link that the Handler knows, or drops it if there is
+// none. It keeps no reference to frame.
+func (t *Transport) Send(to paxos.NodeID, frame []byte) {
+	l := t.sessions[to]
+	if l == nil {
+		return
+	}
+	if err := l.send(frame); err != nil {
+		l.close(err)
+		return
+	}
+	t.sentFrames.Add(1)
+	t.sentBytes.Add(uint64(headerSize + len(frame)))
+}
+
+// install makes l the link to its peer. The caller holds mu, and then runs serve.
+func (t *Transport) install(l *link) {
+	if old := t.links[l.peer.id]; old != nil {
+		old.close(errReplaced)
+		t.remove(old)
+	}
+	if t.ctx.Err() != nil {
+		l.close(net.ErrClosed)
+	}
+	t.links[l.peer.id] = l
+	t.events = append(t.events, event{kind: linkUp, link: l})
+}
+
+// remove reports the end of l, once. The caller holds mu.
+func (t *Transport) remove(l *link) {
+	if t.links[l.peer.id] == l {
+		delete(t.links, l.peer.id)
+		t.events = append(t.events, event{kind: linkDown, link: l})
+		t.resets.Add(1)
+	}
+}
+
+// serve reads from an installed link until it ends.
+func (t *Transport) serve(l *link) {
+	t.config.Notify()
+	l.close(l.receive(func(c chunk) { t.post(l, c) }))
+	t.mu.Lock()
+	t.remove(l)
+	t.mu.Unlock()
+	t.config.Notify()
+
+	// Silence is how every on-demand link ends, so it is no news.
+	level := slog.LevelInfo
+	if errors.Is(l.cause, errSilent) || t.ctx.Err() != nil {
+		level = slog.LevelDebug
+	}
+	t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.socket.RemoteAddr(), "cause", l.cause)
+}
+
+func (t *Transport) watchSilence() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+			t.countSilence()
+		}
+	}
+}
+
+func (t *Transport) countSilence() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.links {
+		if l.silence.tick() >= silentTicks {
+			l.close(errSilent)
+		}
+	}
+}
