@@ -41,26 +41,23 @@ type Disk struct {
 }
 
 // OpenDir locks a directory, making it if need be, and opens its data file as
-// Open does. After ErrDamaged, ResetDir lets the node go on.
-func OpenDir(dir Dir, load func(payload []byte) error) (*Disk, error) {
-	return openDir(dir, false, load)
-}
+// Open does. Load must follow. After ErrDamaged from either, and Close, ResetDir
+// lets the node go on.
+func OpenDir(dir Dir) (*Disk, error) { return openDir(dir, false) }
 
 // ResetDir renames the data file to DamagedFile, replacing any earlier one, and
-// starts empty under a new incarnation.
-func ResetDir(dir Dir) (*Disk, error) {
-	return openDir(dir, true, nil)
-}
+// then does as OpenDir does: the node starts empty, under a new incarnation.
+func ResetDir(dir Dir) (*Disk, error) { return openDir(dir, true) }
 
-func openDir(dir Dir, reset bool, load func([]byte) error) (*Disk, error) {
+func openDir(dir Dir, reset bool) (*Disk, error) {
 	d := &Disk{}
-	if err := d.start(dir, reset, load); err != nil {
+	if err := d.start(dir, reset); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir.Path, err), d.Close())
 	}
 	return d, nil
 }
 
-func (d *Disk) start(dir Dir, reset bool, load func([]byte) error) error {
+func (d *Disk) start(dir Dir, reset bool) error {
 	if err := os.MkdirAll(dir.Path, 0o700); err != nil {
 		return err
 	}
@@ -91,7 +88,7 @@ func (d *Disk) start(dir Dir, reset bool, load func([]byte) error) error {
 		opts.Marker = marker
 		d.open = append(d.open, marker)
 	}
-	d.Store, err = Open(file, opts, load)
+	d.Store, err = Open(file, opts)
 	return err
 }
 

@@ -26,17 +26,21 @@ func (noMarker) Write(Mark) error { return nil }
 func (noMarker) Advance(uint64)   {}
 func (noMarker) Delete()          {}
 
-// beginRun chooses the incarnation and the run. Its sync also covers what was
-// just loaded, which after a crash of the process may have been only in a cache.
-// The marker comes last, so that it never vouches for a stamp that is not on disk.
-func (s *Store) beginRun(opts Options) error {
+// chooseRun keeps the incarnation only if the file is the very one that the
+// marker's run used, and has every commit for which that run may have vouched.
+func (s *Store) chooseRun(random func() uint64) {
 	mark := s.marker.Read()
-	s.resumed = mark.Run != 0 && mark.Node == opts.Node && mark.Run == s.stamp.run && mark.Commit <= s.last
+	s.resumed = mark.Run != 0 && mark.Node == s.label.node && mark.Run == s.stamp.run && mark.Commit <= s.last
 	if !s.resumed {
-		s.stamp.incarnation = nonZero(opts.Random)
+		s.stamp.incarnation = nonZero(random)
 	}
-	s.stamp.run = nonZero(opts.Random)
+	s.stamp.run = nonZero(random)
+}
 
+// recordRun writes the stamp. Its sync also covers what was just loaded, which
+// after a crash of the process may have been only in a cache. The marker comes
+// last, so that it never vouches for a stamp that is not on disk.
+func (s *Store) recordRun() error {
 	block := alignedBuffer(BlockSize)
 	s.stamp.encode(block)
 	if err := s.write(block, stampOffset); err != nil {
@@ -45,7 +49,7 @@ func (s *Store) beginRun(opts Options) error {
 	if err := s.sync(); err != nil {
 		return err
 	}
-	if err := s.marker.Write(Mark{Node: opts.Node, Run: s.stamp.run, Commit: s.last}); err != nil {
+	if err := s.marker.Write(Mark{Node: s.label.node, Run: s.stamp.run, Commit: s.last}); err != nil {
 		return s.fail(err)
 	}
 	return nil

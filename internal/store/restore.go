@@ -8,29 +8,22 @@ import (
 // head is the header in an extent's first block. Extents are filled one after
 // another, so their heads put them in order.
 type head struct {
-	extent        int
-	number, start uint64
+	header
+	extent int
 }
 
-// restore loads the kept commits and readies the file for the next one.
-func (s *Store) restore(size int64, node uint64, load func([]byte) error) error {
+// survey finds out which commits the file must hold, and where.
+func (s *Store) survey(size int64, node uint64) error {
 	if err := s.readLabel(size, node); err != nil {
 		return err
 	}
-	heads, err := s.readHeads()
-	if err != nil {
+	if err := s.readHeads(); err != nil {
 		return err
 	}
-	if err := s.findLast(heads); err != nil {
+	if err := s.findLast(); err != nil {
 		return err
 	}
-	if err := s.checkHeadless(); err != nil {
-		return err
-	}
-	if err := s.loadKept(span(heads, s.keptFrom, s.last), load); err != nil {
-		return err
-	}
-	return s.eraseTorn(heads)
+	return s.checkHeadless()
 }
 
 func (s *Store) readLabel(size int64, node uint64) error {
@@ -51,21 +44,20 @@ func (s *Store) readLabel(size int64, node uint64) error {
 	return nil
 }
 
-// readHeads returns the heads, oldest first, and marks their extents as free.
-func (s *Store) readHeads() ([]head, error) {
-	var heads []head
+// readHeads lists the heads, oldest first, and marks their extents as free.
+func (s *Store) readHeads() error {
 	for f, err := range s.scan(s.holes(), BlockSize) {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		heads = append(heads, head{extent: f.extent, number: f.number, start: f.start})
+		s.heads = append(s.heads, head{f.header, f.extent})
 		s.space.states[f.extent] = free
 		s.space.spare++
 	}
-	slices.SortFunc(heads, func(a, b head) int {
+	slices.SortFunc(s.heads, func(a, b head) int {
 		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.start, b.start))
 	})
-	return heads, nil
+	return nil
 }
 
 func (s *Store) holes() []int {
@@ -79,9 +71,9 @@ func (s *Store) holes() []int {
 }
 
 // span lists, in order, the extents in which the commits from first to last lie.
-func span(heads []head, first, last uint64) []int {
+func (s *Store) span(first, last uint64) []int {
 	var extents []int
-	for _, h := range heads {
+	for _, h := range s.heads {
 		if h.number > last {
 			break
 		}
@@ -95,12 +87,13 @@ func span(heads []head, first, last uint64) []int {
 
 // findLast sets last and keptFrom from the newest commit, or from the one
 // before it if the newest is torn.
-func (s *Store) findLast(heads []head) error {
-	if len(heads) == 0 {
+func (s *Store) findLast() error {
+	if len(s.heads) == 0 {
 		return nil
 	}
-	var newest header
-	for f, err := range s.scan([]int{heads[len(heads)-1].extent}, s.label.extentSize) {
+	top := s.heads[len(s.heads)-1]
+	newest := top.header
+	for f, err := range s.scan([]int{top.extent}, s.label.extentSize) {
 		if err != nil {
 			return err
 		}
@@ -110,7 +103,7 @@ func (s *Store) findLast(heads []head) error {
 	}
 	var whole bool
 	next := cursor{number: newest.number}
-	for f, err := range s.scan(span(heads, newest.number, newest.number), s.label.extentSize) {
+	for f, err := range s.scan(s.span(newest.number, newest.number), s.label.extentSize) {
 		if err != nil {
 			return err
 		}
@@ -158,10 +151,10 @@ func (c *cursor) advance(f *fragment) bool {
 	return true
 }
 
-func (s *Store) loadKept(extents []int, load func([]byte) error) error {
+func (s *Store) loadKept(load func([]byte) error) error {
 	next := cursor{number: s.keptFrom}
 	var joined []byte
-	for f, err := range s.scan(extents, s.label.extentSize) {
+	for f, err := range s.scan(s.span(s.keptFrom, s.last), s.label.extentSize) {
 		if err != nil {
 			return err
 		}
@@ -200,12 +193,12 @@ func (s *Store) keep(f *fragment) {
 
 // eraseTorn wipes every block in which a torn commit can have left a header.
 // The next commit has the same number, and must not meet them.
-func (s *Store) eraseTorn(heads []head) error {
+func (s *Store) eraseTorn() error {
 	var offsets []int64
 	if s.filled < s.label.extentSize {
 		offsets = append(offsets, s.space.extend(s.last)+int64(s.filled))
 	}
-	for _, h := range heads {
+	for _, h := range s.heads {
 		if h.number > s.last {
 			offsets = append(offsets, s.space.offset(h.extent))
 		}

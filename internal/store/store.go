@@ -31,6 +31,8 @@ var (
 	// ErrFailed means that a write or a sync failed. What the file holds is then
 	// unknown, so the store refuses everything from there on.
 	ErrFailed = errors.New("the disk has failed")
+
+	errNotLoaded = errors.New("the data file has not been loaded")
 )
 
 func damaged(format string, args ...any) error {
@@ -83,6 +85,8 @@ type Store struct {
 	stamp  stamp
 	// resumed is set if the incarnation is that of the previous run.
 	resumed bool
+	// heads is what Open leaves for Load.
+	heads []head
 
 	last, keptFrom uint64
 	chain          uint64
@@ -97,43 +101,57 @@ type Store struct {
 	written, commits atomic.Uint64
 }
 
-// Open reads a data file, or starts one if it is empty, and passes each kept
-// commit to load, oldest first. A payload is valid only during the call. An
-// error from load counts as damage.
-//
-// On return, what was loaded is durable, and so are the incarnation and the run.
-func Open(file File, opts Options, load func(payload []byte) error) (*Store, error) {
+// Open finds the newest commit of a data file, or starts one if the file is
+// empty, and chooses the incarnation and the run. Load must follow.
+func Open(file File, opts Options) (*Store, error) {
 	if opts.Random == nil {
 		opts.Random = secureRandom
 	}
 	if opts.Marker == nil {
 		opts.Marker = noMarker{}
 	}
-	s := &Store{file: file, marker: opts.Marker, keptFrom: 1}
-	if err := s.open(opts, load); err != nil {
-		if errors.Is(err, ErrDamaged) {
-			s.marker.Delete()
-		}
+	size, err := file.Size()
+	if err != nil {
 		return nil, err
 	}
-	s.Replenish()
-	return s, nil
-}
-
-func (s *Store) open(opts Options, load func([]byte) error) error {
-	size, err := s.file.Size()
-	if err != nil {
-		return err
-	}
+	s := &Store{file: file, marker: opts.Marker, keptFrom: 1, failed: errNotLoaded}
 	if size == 0 {
 		err = s.create(opts)
 	} else {
-		err = s.restore(size, opts.Node, load)
+		err = s.survey(size, opts.Node)
 	}
 	if err != nil {
+		return nil, s.distrust(err)
+	}
+	s.chooseRun(opts.Random)
+	return s, nil
+}
+
+// Load passes each kept commit to load, oldest first. A payload is valid only
+// during the call. An error from load counts as damage.
+//
+// On return, what was loaded is durable, and so are the incarnation and the run.
+func (s *Store) Load(load func(payload []byte) error) error {
+	if err := s.loadKept(load); err != nil {
+		return s.distrust(err)
+	}
+	if err := s.eraseTorn(); err != nil {
 		return err
 	}
-	return s.beginRun(opts)
+	if err := s.recordRun(); err != nil {
+		return err
+	}
+	s.failed, s.heads = nil, nil
+	s.Replenish()
+	return nil
+}
+
+// distrust deletes the marker if err is damage.
+func (s *Store) distrust(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		s.marker.Delete()
+	}
+	return err
 }
 
 func (s *Store) create(opts Options) error {
