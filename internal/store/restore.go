@@ -41,6 +41,9 @@ func (s *Store) readLabel(size int64, node uint64) error {
 	s.adopt(l)
 	s.stamp = decodeStamp(start[stampOffset:])
 	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)
+	if len(s.space.states) == 0 {
+		return damaged("it was cut to %d bytes", size)
+	}
 	return nil
 }
 

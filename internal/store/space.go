@@ -120,14 +120,22 @@ func (sp *space) shrink(promised int) {
 	excess := min(sp.spare-2*sp.reserve(), maxReleases)
 	for index := len(sp.states) - 1; excess > 0; index-- {
 		if sp.states[index].spare() {
-			_ = sp.file.Release(sp.offset(index), sp.extentSize)
-			sp.states[index] = hole
-			sp.spare--
+			sp.release(index)
 			excess--
 		}
+	}
+	// A spare extent at the end is swapped for a hole further forward.
+	if n := sp.needed(); n > len(sp.kept)+sp.spare && sp.states[n-1].spare() && sp.provide(sp.spare+1) == nil {
+		sp.release(n - 1)
 	}
 	if n := max(promised, sp.needed()); n < len(sp.states) {
 		_ = sp.file.Truncate(sp.offset(n))
 		sp.states, sp.durable = sp.states[:n], n
 	}
+}
+
+func (sp *space) release(index int) {
+	_ = sp.file.Release(sp.offset(index), sp.extentSize)
+	sp.states[index] = hole
+	sp.spare--
 }

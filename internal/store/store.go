@@ -165,7 +165,9 @@ func (s *Store) create(opts Options) error {
 	le.PutUint64(l.salt[:], opts.Random())
 	le.PutUint64(l.salt[8:], opts.Random())
 	s.adopt(l)
-
+	if err := s.space.provide(1); err != nil {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
 	start := alignedBuffer(extentOffset)
 	l.encode(start)
 	return s.write(start, 0)
