@@ -1,0 +1,166 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// The cluster's limits on a register.
+const (
+	MaxKey   = 1 << 10
+	MaxValue = 1 << 20
+)
+
+// keptBuffer is the largest buffer that is kept for reuse.
+const keptBuffer = 128 << 10
+
+// form is the way in which a call's command is sent.
+type form uint8
+
+const (
+	plain   form = iota // as it is
+	once                // under ONCE and the id
+	resolve             // not at all: REG.RESOLVE asks what became of the id
+)
+
+// call is one operation, through all its attempts. Calls are pooled, so that an
+// operation allocates only the value that it returns.
+type call struct {
+	key  string
+	slot uint16
+	form form
+	id   []byte
+	// givenID is set if the id is the caller's, and so may have been sent before.
+	givenID bool
+	body    []byte // the command's words, encoded
+	words   int
+	// thenRead sends REG.GET right behind the command.
+	thenRead bool
+	// hold is how long the node may rightly sit on the command.
+	hold time.Duration
+
+	// From submit until done is signalled, the rest belongs to the connection.
+	done    chan struct{}
+	place   uint64 // in the connection's queue of unsent or sent calls
+	sent    bool   // the node may have received this attempt
+	awaited int    // replies still to come
+	failure error  // why this attempt has no reply
+	reply   resp.Value
+	read    resp.Value    // the reply to thenRead
+	elems   [3]resp.Value // room for the usual reply's elements
+}
+
+var calls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+
+// newCall starts a command that concerns key, with no words yet.
+func newCall(f form, key string) *call {
+	c := calls.Get().(*call)
+	c.form, c.key = f, key
+	c.body = append(c.body, key...) // borrowed, to hash the key without allocating
+	c.slot = keyslot.Of(c.body)
+	c.body = c.body[:0]
+	return c
+}
+
+// command starts a command whose first argument is the key.
+func command(f form, name, key string) *call { return newCall(f, key).word(name).word(key) }
+
+func (c *call) free() {
+	if cap(c.body) <= keptBuffer {
+		*c = call{done: c.done, id: c.id[:0], body: c.body[:0]}
+		calls.Put(c)
+	}
+}
+
+func (c *call) word(s string) *call {
+	c.body, c.words = resp.AppendBulk(c.body, s), c.words+1
+	return c
+}
+
+func (c *call) data(b []byte) *call {
+	c.body, c.words = resp.AppendBulk(c.body, b), c.words+1
+	return c
+}
+
+func (c *call) number(n int64) *call {
+	c.body, c.words = resp.AppendBulkInt(c.body, n), c.words+1
+	return c
+}
+
+func (c *call) all(words []string) *call {
+	for _, word := range words {
+		c.word(word)
+	}
+	return c
+}
+
+// check refuses a command for which a node would close the connection, and so
+// disturb the other calls on it.
+func (c *call) check() error {
+	const envelopeWords, envelopeBytes = 2, 64
+	switch {
+	case c.givenID && len(c.id) == 0:
+		return fmt.Errorf("%w: an empty operation id", ErrInvalid)
+	case len(c.key) > MaxKey:
+		return fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(c.key), MaxKey)
+	case c.words+envelopeWords > resp.MaxArgs || len(c.body)+len(c.id)+envelopeBytes > resp.MaxCommand:
+		return fmt.Errorf("%w: a command of %d words and %d bytes is too large", ErrInvalid, c.words, len(c.body))
+	}
+	return nil
+}
+
+// replies is the number of replies that an attempt gets.
+func (c *call) replies() int {
+	if c.thenRead {
+		return 2
+	}
+	return 1
+}
+
+// appendTo appends the bytes of an attempt.
+func (c *call) appendTo(dst []byte) []byte {
+	switch c.form {
+	case plain:
+		dst = append(resp.AppendArray(dst, c.words), c.body...)
+	case once:
+		dst = resp.AppendBulk(resp.AppendArray(dst, c.words+2), "ONCE")
+		dst = append(resp.AppendBulk(dst, c.id), c.body...)
+	case resolve:
+		dst = resp.AppendCommand(dst, "REG.RESOLVE", c.key, string(c.id))
+	}
+	if c.thenRead {
+		dst = resp.AppendCommand(dst, "REG.GET", c.key)
+	}
+	return dst
+}
+
+// receive copies a reply out of the connection's buffer.
+func (c *call) receive(v resp.Value) {
+	switch first := c.awaited == c.replies(); {
+	case !first:
+		c.read = v.Clone()
+	case len(v.Elems) > len(c.elems):
+		c.reply = v.Clone()
+	default:
+		c.reply = resp.Value{Kind: v.Kind, Int: v.Int, Bytes: bytes.Clone(v.Bytes), Elems: c.elems[:len(v.Elems)]}
+		for i, elem := range v.Elems {
+			c.elems[i] = elem.Clone()
+		}
+	}
+	if c.awaited--; c.awaited == 0 {
+		signal(c.done)
+	}
+}
+
+// fail ends an attempt that still awaits a reply. A nil call is ignored.
+func (c *call) fail(err error) {
+	if c != nil && c.awaited > 0 {
+		c.failure, c.awaited = err, 0
+		signal(c.done)
+	}
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Client is a connection to a cluster. It is safe for concurrent use, and works
+// best when a whole process shares one.
+type Client struct {
+	config Config
+	// life ends at Close, and with it every connection and background task.
+	life context.Context
+	end  context.CancelCauseFunc
+	// seed makes this client's choice of nodes differ from the next one's.
+	seed maphash.Seed
+
+	routes atomic.Pointer[routes]
+	// stale asks for an early refresh of the routes.
+	stale chan struct{}
+	// used is set if a call was made since the last refresh.
+	used atomic.Bool
+
+	calls, waits limit
+	lanes        lanes
+	folders      folders
+}
+
+// Dial connects to one of the nodes in config.Addrs and learns of the others.
+// It fails if none answers. ctx bounds only the dialling.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	config = config.withDefaults()
+	if err := config.check(); err != nil {
+		return nil, fmt.Errorf("regrid: %w: %w", ErrInvalid, err)
+	}
+	config.Addrs = slices.Compact(slices.Sorted(slices.Values(config.Addrs)))
+	c := &Client{config: config, seed: maphash.MakeSeed(), stale: make(chan struct{}, 1)}
+	c.life, c.end = context.WithCancelCause(context.Background())
+	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
+	c.lanes.init(time.Now())
+	c.routes.Store(&routes{})
+	c.install(topology{})
+	if err := c.greet(ctx); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("regrid: connect: %w", err)
+	}
+	if !config.NoDiscovery {
+		go c.keepRoutes()
+	}
+	return c, nil
+}
+
+// greet gets the first routes. A node that is merely slow is passed over in
+// the first round, and awaited in the second.
+func (c *Client) greet(ctx context.Context) error {
+	nodes := c.routes.Load().nodes
+	failures := make([]error, len(nodes))
+	for i := range 2 * len(nodes) {
+		err := c.refresh(ctx, nodes[i%len(nodes)])
+		if err == nil || errors.Is(err, ErrDenied) || ctx.Err() != nil {
+			return err
+		}
+		failures[i%len(nodes)] = err
+	}
+	return errors.Join(failures...)
+}
+
+// Close ends the calls in progress and closes the connections. Leases that are
+// still held signal their loss, and expire in their own time.
+func (c *Client) Close() { c.end(ErrClosed) }
+
+// limit counts the users of something, and refuses those beyond a bound.
+type limit struct {
+	users atomic.Int64
+	most  int64
+}
+
+func (l *limit) enter() error {
+	if l.users.Add(1) > l.most {
+		l.leave()
+		return fmt.Errorf("%w: this client has %d such calls in progress", ErrOverloaded, l.most)
+	}
+	return nil
+}
+
+func (l *limit) leave() { l.users.Add(-1) }

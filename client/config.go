@@ -1,0 +1,71 @@
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// Config says how to reach a cluster. Only Addrs is required.
+type Config struct {
+	// Addrs are the client addresses of some nodes. The rest are discovered.
+	Addrs []string
+	// NoDiscovery keeps to Addrs, for a cluster behind a proxy or a tunnel.
+	NoDiscovery bool
+
+	// TLS, if set, secures every connection.
+	TLS *tls.Config
+	// Username may be empty, since a password alone identifies a role.
+	Username, Password string
+
+	// RetryFor is how long a call keeps trying if its context does not end
+	// first. Keep it well under the cluster's retry window. Default 30 s.
+	RetryFor time.Duration
+	// Silence is how long a node may owe replies and send nothing before its
+	// calls go to another. Keep it above the round trip. Default 250 ms.
+	Silence time.Duration
+
+	// MaxNodes bounds the nodes in use, each over one connection. In a larger
+	// cluster the client picks that many at random, and they forward.
+	// Default 16, at most 255.
+	MaxNodes int
+	// MaxCalls bounds the calls in progress. Default 65,536.
+	MaxCalls int
+	// MaxWaits bounds the calls of Wait in progress, each of which occupies a
+	// connection. Default 256.
+	MaxWaits int
+}
+
+// maxNodes lets a route be one byte.
+const maxNodes = 255
+
+func (c Config) withDefaults() Config {
+	c.RetryFor = cmp.Or(c.RetryFor, 30*time.Second)
+	c.Silence = cmp.Or(c.Silence, 250*time.Millisecond)
+	c.MaxNodes = cmp.Or(c.MaxNodes, 16)
+	c.MaxCalls = cmp.Or(c.MaxCalls, 1<<16)
+	c.MaxWaits = cmp.Or(c.MaxWaits, 256)
+	return c
+}
+
+func (c Config) check() error {
+	switch {
+	case len(c.Addrs) == 0:
+		return errors.New("no address of a node")
+	case c.RetryFor < 0 || c.MaxCalls < 0 || c.MaxWaits < 0:
+		return errors.New("RetryFor, MaxCalls and MaxWaits must not be negative")
+	case c.Silence < time.Millisecond:
+		return fmt.Errorf("a Silence of %v is under a millisecond", c.Silence)
+	case c.MaxNodes < 0 || c.MaxNodes > maxNodes:
+		return fmt.Errorf("MaxNodes is %d, not between 1 and %d", c.MaxNodes, maxNodes)
+	}
+	for _, addr := range c.Addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return err
+		}
+	}
+	return nil
+}

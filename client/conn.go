@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/resp"
+)
+
+const (
+	// connectTimeout covers TCP, TLS and the greeting.
+	connectTimeout = 5 * time.Second
+	// batchBytes ends a batch, so that a pile of large values is not copied at once.
+	batchBytes = 64 << 10
+)
+
+// conn is one pipelined connection. It takes calls from the moment it is made,
+// and sends them once it is established. After a failure it is not used again.
+type conn struct {
+	node *node
+	// hold is how long the node may rightly sit on each command.
+	hold  time.Duration
+	life  context.Context
+	close context.CancelCauseFunc
+	wake  chan struct{} // there is something to write
+	heard atomic.Uint64 // rises whenever bytes arrive
+
+	mu     sync.Mutex
+	unsent queue
+	// sent has a place for each reply that the node owes.
+	sent     queue
+	watching bool
+	failure  error
+}
+
+func newConn(n *node, hold time.Duration) *conn {
+	c := &conn{node: n, hold: hold, wake: make(chan struct{}, 1)}
+	c.life, c.close = context.WithCancelCause(n.life)
+	go c.run()
+	return c
+}
+
+// exchange makes one attempt, and leaves its reply or failure in the call.
+func (c *conn) exchange(ctx context.Context, call *call) {
+	c.submit(call)
+	select {
+	case <-call.done:
+	case <-ctx.Done():
+		c.withdraw(call, ctx.Err())
+		<-call.done
+	}
+}
+
+func (c *conn) submit(call *call) {
+	call.sent, call.failure, call.awaited = false, nil, call.replies()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure != nil {
+		call.fail(c.failure)
+		return
+	}
+	if c.unsent.empty() {
+		signal(c.wake)
+	}
+	call.place = c.unsent.push(call)
+	if !c.watching {
+		c.watching = true
+		go c.watch()
+	}
+}
+
+// withdraw fails a call, unless it has just ended.
+func (c *conn) withdraw(call *call, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case call.awaited == 0:
+	case call.sent:
+		for i := range uint64(call.replies()) {
+			c.sent.withdraw(call.place + i).fail(err)
+		}
+	default:
+		c.unsent.withdraw(call.place).fail(err)
+	}
+}
+
+// evict fails every call. Replies that still arrive for them are dropped.
+// The caller holds mu.
+func (c *conn) evict(err error) {
+	for !c.unsent.empty() {
+		c.unsent.pop().fail(err)
+	}
+	for place := c.sent.head; place < c.sent.tail; place++ {
+		c.sent.withdraw(place).fail(err)
+	}
+}
+
+func (c *conn) run() {
+	c.close(c.node.unavailable(c.serve()))
+	err := context.Cause(c.life)
+	if !errors.Is(err, errRetired) {
+		c.node.lost()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failure = err
+	c.evict(err)
+}
+
+func (c *conn) serve() error {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	raw, err := dialer.DialContext(c.life, "tcp", c.node.addr)
+	if err != nil {
+		return err
+	}
+	// Closing beneath TLS cannot block on a frozen peer.
+	context.AfterFunc(c.life, func() { _ = raw.Close() })
+	socket := c.secure(raw)
+	reader := resp.NewReader(listener{socket, &c.heard})
+	if err := c.greet(socket, reader); err != nil {
+		return err
+	}
+	c.node.answered()
+	go c.write(socket)
+	return c.read(reader)
+}
+
+func (c *conn) secure(raw net.Conn) net.Conn {
+	config := c.node.client.config.TLS
+	if config == nil {
+		return raw
+	}
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(c.node.addr) // it was just dialled
+	}
+	return tls.Client(raw, config)
+}
+
+// greet logs in, or pings. No call is sent before the answer, so that calls
+// queued for a node that is frozen or refuses us are known not to have run.
+func (c *conn) greet(socket net.Conn, reader *resp.Reader) error {
+	timer := time.AfterFunc(connectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
+	defer timer.Stop()
+	if _, err := socket.Write(resp.AppendCommand(nil, greeting(&c.node.client.config)...)); err != nil {
+		return err
+	}
+	reply, err := reader.Read()
+	if err == nil && reply.Kind == resp.Error {
+		return ServerError(reply.Bytes)
+	}
+	return err
+}
+
+func greeting(config *Config) []string {
+	switch {
+	case config.Username != "":
+		return []string{"AUTH", config.Username, config.Password}
+	case config.Password != "":
+		return []string{"AUTH", config.Password}
+	default:
+		return []string{"PING"}
+	}
+}
+
+// write sends what is waiting, with no timer.
+func (c *conn) write(socket net.Conn) {
+	var batch []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-c.life.Done():
+			return
+		}
+		// Callers that one read has woken get to queue their next calls.
+		runtime.Gosched()
+		batch = c.nextBatch(batch[:0])
+		if _, err := socket.Write(batch); err != nil {
+			c.close(c.node.unavailable(err))
+		}
+		if cap(batch) > keptBuffer {
+			batch = nil
+		}
+	}
+}
+
+func (c *conn) nextBatch(batch []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for !c.unsent.empty() && len(batch) < batchBytes {
+		call := c.unsent.pop()
+		if call == nil {
+			continue
+		}
+		batch = call.appendTo(batch)
+		call.sent, call.place = true, c.sent.tail
+		for range call.replies() {
+			c.sent.push(call)
+		}
+	}
+	if !c.unsent.empty() {
+		signal(c.wake)
+	}
+	return batch
+}
+
+func (c *conn) read(reader *resp.Reader) error {
+	for {
+		reply, err := reader.Read()
+		if err != nil {
+			return err
+		}
+		c.node.answered()
+		if !c.deliver(reply) {
+			return fmt.Errorf("a reply to no command: %.100s", reply)
+		}
+	}
+}
+
+func (c *conn) deliver(reply resp.Value) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sent.empty() {
+		return false
+	}
+	if call := c.sent.pop(); call != nil {
+		call.receive(reply)
+	}
+	return true
+}
+
+// listener notes that bytes arrive, so that a long reply is not taken for silence.
+type listener struct {
+	source io.Reader
+	heard  *atomic.Uint64
+}
+
+func (l listener) Read(p []byte) (int, error) {
+	n, err := l.source.Read(p)
+	l.heard.Add(1)
+	return n, err
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	firstRedial = 20 * time.Millisecond
+	lastRedial  = time.Second
+	// idleHolders bounds the connections that a node keeps between waits.
+	idleHolders = 4
+)
+
+// errRetired closes a connection through no fault of its node.
+var errRetired = fmt.Errorf("%w: the connection is no longer in use", ErrUnavailable)
+
+// node is the client's view of one address.
+type node struct {
+	client *Client
+	addr   string
+	life   context.Context
+	retire context.CancelCauseFunc
+	// down is set from a failure or a silence until the node next answers.
+	down atomic.Bool
+	// shared carries every call that the node answers promptly.
+	shared atomic.Pointer[conn]
+	// holders are idle connections for waits. Replies come in order, so a wait
+	// would hold up everything behind it on the shared connection.
+	holders chan *conn
+
+	mu       sync.Mutex
+	redials  int
+	nextDial time.Time
+}
+
+func (c *Client) newNode(addr string) *node {
+	n := &node{client: c, addr: addr, holders: make(chan *conn, idleHolders)}
+	n.life, n.retire = context.WithCancelCause(c.life)
+	return n
+}
+
+func (n *node) unavailable(err error) error {
+	if errors.Is(err, ErrDenied) {
+		return fmt.Errorf("%s: %w", n.addr, err)
+	}
+	return fmt.Errorf("%s is %w: %w", n.addr, ErrUnavailable, err)
+}
+
+func (n *node) answered() {
+	if n.down.Load() {
+		n.down.Store(false)
+	}
+}
+
+func (n *node) lost() { n.down.Store(true) }
+
+// connect returns the shared connection. Soon after a failure that is still
+// the failed one, which refuses calls with its reason.
+func (n *node) connect() *conn {
+	if c := n.shared.Load(); c != nil && c.life.Err() == nil {
+		return c
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c, now := n.shared.Load(), time.Now()
+	if c != nil && (c.life.Err() == nil || now.Before(n.nextDial)) {
+		return c
+	}
+	if now.Sub(n.nextDial) > connectTimeout+lastRedial {
+		n.redials = 0 // a new outage
+	}
+	n.nextDial = now.Add(jitter(doubled(firstRedial, n.redials, lastRedial)))
+	n.redials++
+	c = newConn(n, 0)
+	n.shared.Store(c)
+	return c
+}
+
+// exchange makes one attempt, and leaves its reply or failure in the call.
+func (n *node) exchange(ctx context.Context, call *call) {
+	if call.hold == 0 {
+		n.connect().exchange(ctx, call)
+		return
+	}
+	c := n.holder(call.hold)
+	c.exchange(ctx, call)
+	if call.failure == nil {
+		select {
+		case n.holders <- c:
+			return
+		default:
+		}
+	}
+	c.close(errRetired)
+}
+
+func (n *node) holder(hold time.Duration) *conn {
+	select {
+	case c := <-n.holders:
+		return c
+	default:
+		return newConn(n, hold)
+	}
+}

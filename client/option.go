@@ -1,0 +1,47 @@
+package client
+
+import "time"
+
+// Option modifies a write. One that the write does not take is an error.
+type Option struct {
+	name   string
+	number int64
+	id     string
+}
+
+// IfVersion applies a Set, Patch or Delete only at that version; 0 means absent.
+func IfVersion(version uint64) Option { return Option{name: "IFVER", number: int64(version)} }
+
+// TTL makes the value of a Set expire, after d rounded up to a millisecond.
+func TTL(d time.Duration) Option { return Option{name: "PX", number: millis(d)} }
+
+// Min refuses an Add that would end below n.
+func Min(n int64) Option { return Option{name: "MIN", number: n} }
+
+// Max refuses an Add that would end above n.
+func Max(n int64) Option { return Option{name: "MAX", number: n} }
+
+// WithID runs a write under the given operation id: the ID of an Error, or a
+// UUIDv7 or ULID that the caller keeps across its own restarts. Within the retry
+// window, the same call with the same id gives the first result again.
+func WithID(id string) Option { return Option{id: id} }
+
+func (c *call) with(options []Option) *call {
+	for _, o := range options {
+		if o.name == "" {
+			c.id, c.givenID = append(c.id[:0], o.id...), true
+		} else {
+			c.word(o.name).number(o.number)
+		}
+	}
+	return c
+}
+
+// millis rounds up, so that nothing ends sooner than was asked.
+func millis(d time.Duration) int64 {
+	ms := d.Milliseconds()
+	if d%time.Millisecond > 0 {
+		ms++
+	}
+	return ms
+}

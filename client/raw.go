@@ -1,0 +1,39 @@
+package client
+
+import "context"
+
+// Eval runs a Lua script on one register at its owner, at most once. The script
+// sees KEYS[1] and ARGV, as in Redis, and changes nothing if it fails. It takes
+// WithID.
+//
+// The reply is nil, an int64, a string or a []any of these.
+func (c *Client) Eval(ctx context.Context, script, key string, args []string, options ...Option) (any, error) {
+	call := newCall(once, key).word("EVAL").word(script).number(1).word(key).all(args)
+	return do(ctx, c, call.with(options), decodeAny)
+}
+
+// Exec runs any write command whose first argument is its key, at most once.
+// The reply is as for Eval.
+func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (any, error) {
+	return do(ctx, c, command(once, name, key).all(args), decodeAny)
+}
+
+// Query runs any command that only reads and does not block, such as PTTL or
+// SCAN. It has no id and may be sent several times, over a connection that
+// other calls share. The reply is as for Eval.
+func (c *Client) Query(ctx context.Context, name string, args ...string) (any, error) {
+	var key string
+	if len(args) > 0 {
+		key = args[0]
+	}
+	return do(ctx, c, newCall(plain, key).word(name).all(args), decodeAny)
+}
+
+// Resolve settles a write whose outcome is unknown, without running it. If it
+// took effect or was refused by a condition, Resolve returns its reply, as for
+// Eval. Otherwise the error is ErrNotApplied, and the write can never run. The
+// error is ErrUnknown while the cluster is out of reach, and for good once the
+// id is older than the retry window.
+func (c *Client) Resolve(ctx context.Context, key, id string) (any, error) {
+	return do(ctx, c, newCall(resolve, key).with([]Option{WithID(id)}), decodeAny)
+}

@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	faults "github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+const (
+	firstBackoff = 2 * time.Millisecond
+	lastBackoff  = 250 * time.Millisecond
+)
+
+// operation is what a call has learned from its attempts so far.
+type operation struct {
+	*call
+	client *Client
+	// ownID is set for a write whose id the client makes, in lane.
+	ownID bool
+	lane  lane
+	// doubt is set while some attempt may have run, or may yet. Only the
+	// register's own word ends it: the refusal of a later attempt does not.
+	doubt    bool
+	clockSet bool
+	avoid    *node
+}
+
+// run makes attempts until the call has a reply that is not an error, or fails
+// with an *Error.
+func (c *Client) run(ctx context.Context, call *call) error {
+	op := operation{call: call, client: c, doubt: call.givenID, ownID: call.form == once && !call.givenID}
+	if err := c.admit(ctx, call); err != nil {
+		return op.failed(err)
+	}
+	defer c.calls.leave()
+	if op.ownID {
+		op.lane, op.id = c.lanes.take(call.key, call.id)
+	}
+	cause := op.persist(ctx)
+	if op.ownID {
+		c.lanes.give(op.lane, !op.doubt)
+	}
+	if cause != nil {
+		return op.failed(cause)
+	}
+	return nil
+}
+
+func (op *operation) failed(cause error) *Error {
+	if op.doubt {
+		return &Error{Key: op.key, Outcome: ErrUnknown, ID: string(op.id), Cause: cause}
+	}
+	return notApplied(op.key, cause)
+}
+
+func (c *Client) admit(ctx context.Context, call *call) error {
+	if err := errors.Join(call.check(), ctx.Err()); err != nil {
+		return err
+	}
+	if !c.used.Load() {
+		c.used.Store(true)
+	}
+	return c.calls.enter()
+}
+
+func (op *operation) persist(ctx context.Context) error {
+	var first time.Time
+	var last error
+	for attempt := 0; ; attempt++ {
+		n := op.client.pick(op.slot, op.avoid)
+		n.exchange(ctx, op.call)
+		again, cause := op.judge(ctx, n)
+		if !again {
+			return cause
+		}
+		if attempt == 0 {
+			first = time.Now()
+		}
+		if ctx.Err() == nil {
+			last = cause
+		}
+		if time.Since(first) > op.client.config.RetryFor {
+			return cause
+		}
+		if err := op.client.pause(ctx, backoff(attempt, cause)); err != nil {
+			return interrupted(err, last)
+		}
+	}
+}
+
+// backoff lets the first retry go at once, unless the trouble is load.
+func backoff(attempt int, cause error) time.Duration {
+	if attempt == 0 && !errors.Is(cause, ErrOverloaded) {
+		return 0
+	}
+	return jitter(doubled(firstBackoff, attempt, lastBackoff))
+}
+
+func interrupted(reason, last error) error {
+	if last == nil || errors.Is(last, reason) {
+		return reason
+	}
+	return fmt.Errorf("%w, after: %w", reason, last)
+}
+
+// judge takes in the result of an attempt through n.
+func (op *operation) judge(ctx context.Context, n *node) (again bool, cause error) {
+	switch {
+	case op.failure != nil:
+		op.doubt = op.doubt || op.sent && op.form != plain
+		op.avoid = n
+		return true, op.failure
+	case op.reply.Kind == resp.Error:
+		refusal := ServerError(op.reply.Bytes)
+		return op.judgeRefusal(ctx, n, refusal), refusal
+	default:
+		op.doubt = false
+		return false, nil
+	}
+}
+
+func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerError) (again bool) {
+	switch refusal.Prefix() {
+	case "UNKNOWN":
+		op.doubt, op.avoid = op.form != plain, n
+		return true
+	case "CLUSTERDOWN":
+		op.avoid = n
+		return true
+	case "TRYAGAIN":
+		op.avoid = nil
+		op.settleFirst()
+		return true
+	case "NOTAPPLIED":
+		op.doubt = false
+		return op.renewID()
+	case "IDEXPIRED":
+		return !op.doubt && op.followClock(ctx, n)
+	case "IDREUSED", "NOAUTH", "NOPERM":
+		return false
+	}
+	switch string(refusal) {
+	case faults.IDAhead.Error():
+		return !op.doubt && op.followClock(ctx, n)
+	case faults.Damaged.Error():
+		return false
+	}
+	// Any other error is the command's own, which every attempt would have met:
+	// either it cannot be parsed, or it ran once and this is its saved reply.
+	op.doubt = false
+	return false
+}
+
+// settleFirst turns from repeating a write in doubt to resolving it. Should the
+// refusals last, the caller then learns "not applied" rather than "unknown".
+func (op *operation) settleFirst() {
+	if op.doubt && op.ownID {
+		op.form = resolve
+	}
+}
+
+// renewID starts afresh once the old id is known not to have run.
+func (op *operation) renewID() bool {
+	if op.ownID {
+		op.client.lanes.give(op.lane, true)
+		op.lane, op.id = op.client.lanes.take(op.key, op.id[:0])
+		op.form = once
+	}
+	return op.ownID
+}
+
+// followClock dates ids by the clock of a node that found one too old or too
+// new. It is tried once for an operation.
+func (op *operation) followClock(ctx context.Context, n *node) bool {
+	if !op.ownID || op.clockSet {
+		return false
+	}
+	op.clockSet = true
+	ask := newCall(plain, "").word("TIME")
+	defer ask.free()
+	n.exchange(ctx, ask)
+	if ask.failure != nil || len(ask.reply.Elems) != 2 {
+		return false
+	}
+	seconds, okSeconds := resp.ParseInt(ask.reply.Elems[0].Bytes)
+	micros, okMicros := resp.ParseInt(ask.reply.Elems[1].Bytes)
+	if !okSeconds || !okMicros {
+		return false
+	}
+	op.client.lanes.setClock(seconds*1e6 + micros)
+	return op.renewID()
+}

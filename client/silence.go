@@ -1,0 +1,61 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// silenceChecks is the number of checks within Config.Silence. Counting
+	// checks, not time, keeps a pause of this process from being blamed on a node.
+	silenceChecks = 8
+	// deadAfter is the further silence after which a connection is closed. A
+	// working node answers every command within a second.
+	deadAfter = 3 * time.Second
+)
+
+var errSilent = errors.New("no answer")
+
+// watch runs while the connection has calls, and acts if the node goes silent.
+//
+// The calls then move to another node, but the connection stays open. The node
+// may only have been waiting out another's failover, and its next reply puts
+// it back in use with no storm of new connections.
+func (c *conn) watch() {
+	client := c.node.client
+	interval := client.config.Silence / silenceChecks
+	suspect := silenceChecks + int(c.hold/interval)
+	dead := suspect + int(deadAfter/interval)
+	heard, quiet := c.heard.Load(), 0
+	for client.pause(c.life, interval) == nil && c.keepWatching() {
+		quiet++
+		if now := c.heard.Load(); now != heard {
+			heard, quiet = now, 0
+		}
+		switch {
+		case quiet >= dead:
+			c.close(c.node.unavailable(errSilent))
+		case quiet >= suspect:
+			c.suspect()
+		}
+	}
+}
+
+func (c *conn) keepWatching() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watching = !c.unsent.empty() || !c.sent.empty()
+	return c.watching
+}
+
+// suspect moves the calls away, unless there is nowhere better: then waiting
+// is what lets them finish on a slow network or an overloaded cluster.
+func (c *conn) suspect() {
+	c.node.down.Store(true)
+	if !c.node.client.routes.Load().anyUp() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.evict(c.node.unavailable(errSilent))
+}
