@@ -33,17 +33,17 @@ func parseIncrEx(o op.Op, args [][]byte) (op.Op, error) {
 	for len(args) > 0 {
 		used, hasArg := 2, len(args) > 1
 		switch word := args[0]; {
-		case hasArg && !hasStep && is(word, "byint"):
+		case hasArg && !hasStep && Is(word, "byint"):
 			hasStep, o.Value = true, args[1]
-		case hasArg && !hasStep && is(word, "byfloat"):
+		case hasArg && !hasStep && Is(word, "byfloat"):
 			hasStep, o.Value, o.Code = true, args[1], op.AddFloat
-		case hasArg && o.Flags&op.HasMin == 0 && is(word, "lbound"):
+		case hasArg && o.Flags&op.HasMin == 0 && Is(word, "lbound"):
 			o.Flags, o.FloatMin = o.Flags|op.HasMin, args[1]
-		case hasArg && o.Flags&op.HasMax == 0 && is(word, "ubound"):
+		case hasArg && o.Flags&op.HasMax == 0 && Is(word, "ubound"):
 			o.Flags, o.FloatMax = o.Flags|op.HasMax, args[1]
-		case is(word, "saturate"):
+		case Is(word, "saturate"):
 			o.Flags, used = o.Flags|op.Saturate, 1
-		case is(word, "enx"):
+		case Is(word, "enx"):
 			o.Flags, used = o.Flags|op.IfLasting, 1
 		default:
 			if used = expiry.take(args, "persist", op.NoExpiry); used == 0 {

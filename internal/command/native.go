@@ -32,7 +32,7 @@ func parseIfVersion(o op.Op, args [][]byte) (_ op.Op, err error) {
 	if len(args) == 0 {
 		return o, nil
 	}
-	if len(args) != 2 || !is(args[0], "ifver") || o.If != op.Always {
+	if len(args) != 2 || !Is(args[0], "ifver") || o.If != op.Always {
 		return o, errSyntax
 	}
 	o.If = op.IfVersion
@@ -44,10 +44,10 @@ func parseRegAdd(o op.Op, args [][]byte) (_ op.Op, err error) {
 	o.Number, err = parseInt(args[0])
 	for args = args[1:]; err == nil && len(args) >= 2; args = args[2:] {
 		switch {
-		case is(args[0], "min") && o.Flags&op.HasMin == 0:
+		case Is(args[0], "min") && o.Flags&op.HasMin == 0:
 			o.Flags |= op.HasMin
 			o.Min, err = parseInt(args[1])
-		case is(args[0], "max") && o.Flags&op.HasMax == 0:
+		case Is(args[0], "max") && o.Flags&op.HasMax == 0:
 			o.Flags |= op.HasMax
 			o.Max, err = parseInt(args[1])
 		default:
@@ -124,9 +124,9 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 	}
 	o.Value, args = args[1], args[2:]
 	switch {
-	case len(args) == 2 && is(args[0], "pxat"):
+	case len(args) == 2 && Is(args[0], "pxat"):
 		err = atMillis.setPositive(&o, args[1])
-	case len(args) == 3 && is(args[0], "lease"):
+	case len(args) == 3 && Is(args[0], "lease"):
 		if o, err = parseRenew(o, args[1:]); err == nil && (o.Token == 0 || o.Token > o.Version) {
 			err = errVersion
 		}

@@ -6,8 +6,8 @@ import (
 	"github.com/regrid/regrid/internal/op"
 )
 
-// is reports whether arg is the given lower-case word, in any case.
-func is(arg []byte, word string) bool {
+// Is reports whether arg is the given lower-case word, in any case.
+func Is(arg []byte, word string) bool {
 	var folded [maxName]byte
 	return len(arg) == len(word) && string(fold(&folded, arg)) == word
 }
@@ -80,15 +80,15 @@ type expiryOption struct {
 func (e *expiryOption) take(args [][]byte, word string, meaning op.Expiry) int {
 	next, used := expiryOption{given: true}, 2
 	switch {
-	case is(args[0], word):
+	case Is(args[0], word):
 		next.unit, used = unit{expiry: meaning}, 1
-	case is(args[0], "ex"):
+	case Is(args[0], "ex"):
 		next.unit = inSeconds
-	case is(args[0], "px"):
+	case Is(args[0], "px"):
 		next.unit = inMillis
-	case is(args[0], "exat"):
+	case Is(args[0], "exat"):
 		next.unit = atSeconds
-	case is(args[0], "pxat"):
+	case Is(args[0], "pxat"):
 		next.unit = atMillis
 	default:
 		return 0
@@ -116,11 +116,11 @@ func takeComparison(o *op.Op, args [][]byte) error {
 	switch {
 	case len(args) < 2 || o.If != op.Always:
 		return errSyntax
-	case is(args[0], "ifeq"):
+	case Is(args[0], "ifeq"):
 		o.If = op.IfEqual
-	case is(args[0], "ifne"):
+	case Is(args[0], "ifne"):
 		o.If = op.IfNotEqual
-	case is(args[0], "ifdeq"), is(args[0], "ifdne"):
+	case Is(args[0], "ifdeq"), Is(args[0], "ifdne"):
 		return errDigest
 	default:
 		return errSyntax

@@ -24,11 +24,11 @@ func parseSet(o op.Op, args [][]byte) (op.Op, error) {
 	for len(args) > 0 {
 		used := 1
 		switch {
-		case is(args[0], "nx") && (o.If == op.Always || o.If == op.IfAbsent):
+		case Is(args[0], "nx") && (o.If == op.Always || o.If == op.IfAbsent):
 			o.If = op.IfAbsent
-		case is(args[0], "xx") && (o.If == op.Always || o.If == op.IfPresent):
+		case Is(args[0], "xx") && (o.If == op.Always || o.If == op.IfPresent):
 			o.If = op.IfPresent
-		case is(args[0], "get"):
+		case Is(args[0], "get"):
 			o.Shape = op.OldValue
 		default:
 			if used = expiry.take(args, "keepttl", op.KeepExpiry); used > 0 {
@@ -103,13 +103,13 @@ func parseExpire(u unit) parser {
 func parseExpireFlags(args [][]byte) (flags op.Flags, _ error) {
 	for _, arg := range args {
 		switch {
-		case is(arg, "nx"):
+		case Is(arg, "nx"):
 			flags |= op.IfLasting
-		case is(arg, "xx"):
+		case Is(arg, "xx"):
 			flags |= op.IfExpiring
-		case is(arg, "gt"):
+		case Is(arg, "gt"):
 			flags |= op.IfLater
-		case is(arg, "lt"):
+		case Is(arg, "lt"):
 			flags |= op.IfSooner
 		default:
 			return 0, fmt.Errorf("ERR Unsupported option %s", printable(arg))

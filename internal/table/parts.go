@@ -120,3 +120,11 @@ func (p *Parts) drop(id Ballot) {
 	p.sum -= old.sum
 	p.bytes -= len(old.Data)
 }
+
+// DescendFrom visits the parts from the given ID downward, while visit returns
+// true.
+func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
+	if p != nil {
+		p.tree.Descend(heldPart{Part: Part{ID: from}}, func(h heldPart) bool { return visit(h.Part) })
+	}
+}

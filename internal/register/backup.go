@@ -1,0 +1,41 @@
+package register
+
+import "github.com/regrid/regrid/internal/op"
+
+// restore gives the register its exported version, or the next that it has
+// never had. It leaves a held lease alone, whose holder may be relying on it.
+func (r *Register) restore(o *op.Op) bool {
+	if r.expiry.token != 0 {
+		return false
+	}
+	r.set(o)
+	r.version = max(r.version, o.Version)
+	if o.Token != 0 && r.present {
+		r.expiry = leaseExpiry(o.Token, o.Millis)
+	}
+	return true
+}
+
+// raiseFloor makes an absent register look as if it was deleted at the given
+// version. Removing its record then raises the slot's base, and with it the
+// first version of every key that an export did not hold.
+func (r *Register) raiseFloor(version uint64) bool {
+	if r.present {
+		return false
+	}
+	r.version = max(r.version, r.env.BaseVersion)
+	if version > r.version {
+		r.version, r.changed = version, true
+	}
+	return true
+}
+
+func (r *Register) appendDump(reply []byte) []byte {
+	if !r.present {
+		return op.AppendNil(reply)
+	}
+	reply = r.appendValue(op.AppendInt(op.AppendArray(reply, 5), int64(r.version)))
+	reply = op.AppendInt(reply, r.expiry.millisLeft())
+	reply = op.AppendInt(reply, r.expiry.unixMillis(r.env.Wall))
+	return op.AppendInt(reply, int64(r.expiry.token))
+}

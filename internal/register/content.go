@@ -1,0 +1,66 @@
+package register
+
+// visibleVersion is the version that clients see.
+func (r *Register) visibleVersion() uint64 {
+	if !r.present {
+		return 0
+	}
+	return r.version
+}
+
+// touch gives the register its next version. Each change calls it once.
+func (r *Register) touch() {
+	if !r.present {
+		r.version = max(r.version, r.env.BaseVersion)
+	}
+	r.version++
+	r.present, r.changed = true, true
+}
+
+// setValue copies in a whole value.
+func (r *Register) setValue(value []byte) {
+	r.hold(append(r.buffer[:0], value...))
+}
+
+// hold makes the value what was just built in the buffer.
+func (r *Register) hold(buffer []byte) {
+	r.buffer, r.value = buffer, buffer
+	r.owned, r.rewrote = true, true
+}
+
+func (r *Register) remove() {
+	r.touch()
+	r.clear()
+}
+
+func (r *Register) clear() {
+	r.setValue(nil)
+	r.present, r.expiry, r.loaded = false, expiry{}, true
+}
+
+// checkpoint is a content to which the register can return. Checkpoints nest,
+// and each must be passed to finish.
+type checkpoint struct {
+	content
+	undoAt int
+}
+
+func (r *Register) checkpoint() checkpoint {
+	c := checkpoint{r.content, len(r.undo)}
+	if r.owned {
+		r.undo = append(r.undo, r.value...)
+	}
+	return c
+}
+
+// finish keeps or undoes the changes since a checkpoint.
+func (r *Register) finish(c *checkpoint, keep bool) {
+	if !keep {
+		r.content = c.content
+		if c.owned {
+			r.buffer = append(r.buffer[:0], r.undo[c.undoAt:]...)
+			r.value = r.buffer
+		}
+	}
+	r.undo = r.undo[:c.undoAt]
+}

@@ -1,0 +1,117 @@
+package register
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// expiry counts down on the monotonic clock: a head holds the time that was
+// left when it was sealed, and each node subtracts how long it has held it.
+type expiry struct {
+	set bool
+	// left is in microseconds.
+	left int64
+	// deadline, in Unix milliseconds, stands in for the time that a node could
+	// not count because it was down. A lease has none, and so ends late instead.
+	deadline int64
+	// token is the fencing token of a lease, and zero for a plain expiry.
+	token uint64
+}
+
+const (
+	// maxMillis, 140,000 years, keeps arithmetic in microseconds from overflowing.
+	maxMillis = 1 << 52
+	// A lease lasts 1% and 1 ms longer than asked, since the holder's stopwatch
+	// may run slower than a node's. NTP slews a clock by at most 0.05%.
+	leaseMicrosPerMilli = 1010
+	leaseSlackMicros    = 1000
+)
+
+func clampMillis(millis int64) int64 { return max(-maxMillis, min(millis, maxMillis)) }
+
+// requestedExpiry returns the plain expiry that an operation asks for.
+func requestedExpiry(o *op.Op, wall int64) expiry {
+	switch o.Expiry {
+	case op.ExpireIn:
+		return expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: wall/1000 + clampMillis(o.Millis)}
+	case op.ExpireAt:
+		return expiry{set: true, left: clampMillis(o.Millis)*1000 - wall, deadline: o.Millis}
+	default:
+		return expiry{}
+	}
+}
+
+func leaseExpiry(token uint64, millis int64) expiry {
+	return expiry{set: true, token: token, left: clampMillis(millis)*leaseMicrosPerMilli + leaseSlackMicros}
+}
+
+func (e *expiry) age(s *Stored, wall int64) {
+	e.left -= s.Age.Microseconds()
+	if !s.AgeExact && e.token == 0 {
+		// The deadline was rounded down to a millisecond.
+		e.left = min(e.left, (clampMillis(e.deadline)+1)*1000-wall)
+	}
+}
+
+func (e *expiry) until() time.Duration {
+	if !e.set || e.left >= Never.Microseconds()/2 {
+		return Never
+	}
+	return time.Duration(max(e.left, 0)) * time.Microsecond
+}
+
+// millisLeft returns -1 if there is no expiry.
+func (e *expiry) millisLeft() int64 {
+	if !e.set {
+		return -1
+	}
+	return (e.left + 999) / 1000
+}
+
+// unixMillis returns -1 if there is no expiry.
+func (e *expiry) unixMillis(wall int64) int64 {
+	switch {
+	case !e.set:
+		return -1
+	case e.token != 0:
+		return (wall + e.left) / 1000
+	}
+	return e.deadline
+}
+
+// expire is EXPIRE and its kin, and reports whether it changed anything.
+func (r *Register) expire(o *op.Op) bool {
+	if !r.present || !r.takesExpiry(o) {
+		return false
+	}
+	r.touch()
+	r.setExpiry(o)
+	return true
+}
+
+func (r *Register) takesExpiry(o *op.Op) bool {
+	if o.Expiry == op.KeepExpiry {
+		return false
+	}
+	if !r.expiry.set {
+		return o.Expiry != op.NoExpiry && o.Flags&(op.IfExpiring|op.IfLater) == 0
+	}
+	// Compare on the clock that the client used, so that equal times are equal.
+	next, now := o.Millis, r.expiry.deadline
+	if o.Expiry == op.ExpireIn {
+		now = r.expiry.millisLeft()
+	}
+	return o.Flags&op.IfLasting == 0 && (o.Flags&op.IfLater == 0 || next > now) && (o.Flags&op.IfSooner == 0 || next < now)
+}
+
+// setExpiry ends a write. An expiry in the past deletes the register.
+func (r *Register) setExpiry(o *op.Op) {
+	if !r.takesExpiry(o) {
+		return
+	}
+	r.expiry = requestedExpiry(o, r.env.Wall)
+	if r.expiry.set && r.expiry.left <= 0 {
+		r.clear()
+	}
+}

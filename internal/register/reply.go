@@ -1,0 +1,107 @@
+package register
+
+import "github.com/regrid/regrid/internal/op"
+
+// appendBefore appends the replies that tell of the state before the operation.
+func (r *Register) appendBefore(reply []byte, shape op.Shape) []byte {
+	switch shape {
+	case op.OldValue:
+		return r.appendValue(reply)
+	case op.OldValueList:
+		return r.appendValue(op.AppendArray(reply, 1))
+	default:
+		return reply
+	}
+}
+
+// appendAfter appends all other replies.
+func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
+	switch o.Shape {
+	case op.Verdict:
+		return r.appendVerdict(op.AppendArray(reply, 2), out)
+	case op.VerdictNumber:
+		return op.AppendInt(r.appendVerdict(op.AppendArray(reply, 3), out), out.sum)
+	case op.VerdictValue:
+		return r.appendValue(r.appendVerdict(op.AppendArray(reply, 3), out))
+	case op.Versioned:
+		return r.appendVersioned(reply)
+	case op.Applied:
+		return appendBool(reply, out.applied)
+	case op.OKOrNil:
+		if out.applied {
+			return op.AppendOK(reply)
+		}
+		return op.AppendNil(reply)
+	case op.Length:
+		return op.AppendInt(reply, int64(len(r.value)))
+	case op.Sum, op.SumAndStep:
+		return appendSum(reply, o, out)
+	case op.TypeName:
+		if r.present {
+			return op.AppendText(reply, op.Status, "string")
+		}
+		return op.AppendText(reply, op.Status, "none")
+	case op.TTLSeconds, op.TTLMillis:
+		return r.appendTime(reply, r.expiry.millisLeft(), o.Shape == op.TTLSeconds)
+	case op.DeadlineSeconds, op.DeadlineMillis:
+		return r.appendTime(reply, r.expiry.unixMillis(r.env.Wall), o.Shape == op.DeadlineSeconds)
+	case op.Dump:
+		return r.appendDump(reply)
+	case op.Floor:
+		return op.AppendInt(reply, int64(r.env.BaseVersion))
+	default:
+		return reply
+	}
+}
+
+// appendVerdict gives a deletion its own version, though the register then
+// reads as version 0.
+func (r *Register) appendVerdict(reply []byte, out *outcome) []byte {
+	version := r.version
+	if !out.applied {
+		version = r.visibleVersion()
+	}
+	return op.AppendInt(appendBool(reply, out.applied), int64(version))
+}
+
+func (r *Register) appendVersioned(reply []byte) []byte {
+	return r.appendValue(op.AppendInt(op.AppendArray(reply, 2), int64(r.visibleVersion())))
+}
+
+func (r *Register) appendValue(reply []byte) []byte {
+	if !r.present {
+		return op.AppendNil(reply)
+	}
+	return op.AppendText(reply, op.Bulk, r.value)
+}
+
+// appendTime follows TTL: -2 if absent, -1 with no expiry, and seconds rounded
+// to the nearest.
+func (r *Register) appendTime(reply []byte, millis int64, inSeconds bool) []byte {
+	switch {
+	case !r.present:
+		return op.AppendInt(reply, -2)
+	case inSeconds && millis >= 0:
+		return op.AppendInt(reply, millis/1000+millis%1000/500)
+	}
+	return op.AppendInt(reply, millis)
+}
+
+func appendSum(reply []byte, o *op.Op, out *outcome) []byte {
+	switch isFloat := o.Code == op.AddFloat; {
+	case o.Shape == op.Sum && isFloat:
+		return op.AppendText(reply, op.Bulk, out.floatSum)
+	case o.Shape == op.Sum:
+		return op.AppendInt(reply, out.sum)
+	case isFloat:
+		return op.AppendText(op.AppendText(op.AppendArray(reply, 2), op.Double, out.floatSum), op.Double, out.floatStep)
+	}
+	return op.AppendInt(op.AppendInt(op.AppendArray(reply, 2), out.sum), out.step)
+}
+
+func appendBool(reply []byte, b bool) []byte {
+	if b {
+		return op.AppendInt(reply, 1)
+	}
+	return op.AppendInt(reply, 0)
+}

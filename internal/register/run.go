@@ -1,0 +1,174 @@
+package register
+
+import (
+	"bytes"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// outcome is what an operation did. Its shape then picks the facts to report.
+type outcome struct {
+	applied bool
+	fault   op.Fault
+	// sum and step are the result of an addition and what it added. For floats
+	// they are text.
+	sum, step           int64
+	floatSum, floatStep []byte
+}
+
+// runIfRoom runs an operation, unless it would grow the register on a full disk.
+func (r *Register) runIfRoom(o *op.Op, reply []byte) (_ []byte, ran bool) {
+	if r.host != nil {
+		r.host.engine.Refuel()
+	}
+	if !r.env.DiskFull {
+		return r.run(o, reply), true
+	}
+	start, before := len(reply), r.checkpoint()
+	reply = r.run(o, reply)
+	grew := len(r.value) > len(before.value) || (r.present && !before.present)
+	r.finish(&before, !grew)
+	if grew {
+		return op.AppendFault(reply[:start], op.DiskFull), false
+	}
+	return reply, true
+}
+
+func (r *Register) run(o *op.Op, reply []byte) []byte {
+	switch o.Code {
+	case op.Multi:
+		return r.runMulti(o, reply)
+	case op.Eval:
+		return r.runScript(o, reply)
+	case op.Wait:
+		return r.appendVersioned(reply)
+	case op.GetRange:
+		return op.AppendText(reply, op.Bulk, substring(r.value, o.Min, o.Max))
+	}
+	start := len(reply)
+	reply = r.appendBefore(reply, o.Shape)
+	var out outcome
+	r.perform(o, &out)
+	if out.fault != 0 {
+		return op.AppendFault(reply[:start], out.fault)
+	}
+	return r.appendAfter(reply, o, &out)
+}
+
+func (r *Register) perform(o *op.Op, out *outcome) {
+	if r.expiry.token != 0 && overwrites(o) {
+		out.fault = op.HeldLease
+		return
+	}
+	if !r.meets(o) {
+		return
+	}
+	switch o.Code {
+	case op.Get:
+		out.applied = r.present
+	case op.Set:
+		out.applied = r.set(o)
+	case op.Patch:
+		out.applied, out.fault = r.patch(o)
+	case op.Add:
+		r.add(o, out)
+	case op.AddFloat:
+		r.addFloat(o, out)
+	case op.Delete:
+		out.applied = r.deleteIf(r.present)
+	case op.Expire:
+		out.applied = r.expire(o)
+	case op.Acquire:
+		out.applied, out.fault = r.acquire(o)
+	case op.Renew:
+		out.applied = r.renew(o)
+	case op.Release:
+		out.applied = r.deleteIf(r.leasedTo(o.Token))
+	case op.Restore:
+		out.applied = r.restore(o)
+	case op.RaiseFloor:
+		out.applied = r.raiseFloor(o.Version)
+	default:
+		out.fault = op.Malformed
+	}
+}
+
+// overwrites reports whether the operation is one that a lease refuses.
+func overwrites(o *op.Op) bool {
+	return o.Code == op.Set || o.Code == op.Patch || o.Code == op.Add || o.Code == op.AddFloat ||
+		(o.Code == op.Expire && o.Expiry != op.KeepExpiry)
+}
+
+func (r *Register) meets(o *op.Op) bool {
+	switch o.If {
+	case op.IfAbsent:
+		return !r.present
+	case op.IfPresent:
+		return r.present
+	case op.IfVersion:
+		return r.visibleVersion() == o.Version
+	case op.IfEqual:
+		return r.present && bytes.Equal(r.value, o.Match)
+	case op.IfNotEqual:
+		return !r.present || !bytes.Equal(r.value, o.Match)
+	default:
+		return true
+	}
+}
+
+func (r *Register) set(o *op.Op) bool {
+	r.touch()
+	r.setValue(o.Value)
+	r.setExpiry(o)
+	return true
+}
+
+// patch follows SETRANGE and APPEND: it pads with zeros, and an empty patch
+// neither pads nor creates the register, though an empty append creates it.
+func (r *Register) patch(o *op.Op) (bool, op.Fault) {
+	offset := o.Number
+	switch {
+	case o.Flags&op.AtEnd != 0:
+		offset = int64(len(r.value))
+	case len(o.Value) == 0 && !r.present:
+		return false, 0
+	case len(o.Value) == 0:
+		offset = 0
+	}
+	if offset > int64(op.MaxValue-len(o.Value)) {
+		return false, op.TooLong
+	}
+	r.touch()
+	if !r.owned {
+		r.setValue(r.value)
+	}
+	padding := max(int(offset)+len(o.Value)-len(r.value), 0)
+	r.hold(append(r.value, make([]byte, padding)...))
+	copy(r.value[offset:], o.Value)
+	return true, 0
+}
+
+func (r *Register) deleteIf(condition bool) bool {
+	if condition {
+		r.remove()
+	}
+	return condition
+}
+
+// substring follows GETRANGE: both ends count, and from the back if negative.
+func substring(value []byte, first, last int64) []byte {
+	size := int64(len(value))
+	if last < 0 && first < 0 && first > last {
+		return nil
+	}
+	if first < 0 {
+		first = max(first+size, 0)
+	}
+	if last < 0 {
+		last = max(last+size, 0)
+	}
+	if last = min(last, size-1); first > last {
+		return nil
+	}
+	return value[first : last+1]
+}
