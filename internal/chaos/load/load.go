@@ -1,0 +1,158 @@
+// Package load plays the clients of a fault run. It sends an uneven mix of
+// commands through all nodes, records each with its reply, and has the record
+// checked as it goes.
+//
+// It speaks RESP itself instead of using the Go client, because it must see
+// every attempt, and must misbehave in ways that the client never would.
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/remote"
+)
+
+// Config describes a load.
+type Config struct {
+	Target remote.Target
+	Seed   uint64
+	// Callers is the number of clients that each run one visit at a time.
+	Callers int
+	// Rate is the commands a second to aim for. Zero is as many as possible.
+	Rate int
+	// Cold is the number of registers that are written once and left alone.
+	Cold int
+	// RetryWindow is the cluster's.
+	RetryWindow time.Duration
+	// WrongClocks says that nodes' wall clocks may be wrong, which permits
+	// refusals of good ids and early plain expiry.
+	WrongClocks bool
+	// EvidenceDir receives the history of each register that breaks a promise.
+	EvidenceDir string
+}
+
+// Load is a set of clients and the record of what they saw.
+type Load struct {
+	*Tally
+
+	config Config
+	start  time.Time
+	// prefix keeps this run's keys and lanes apart from any other's.
+	prefix  string
+	classes []*class
+	archive archive
+
+	endpoints             atomic.Pointer[[]*Endpoint]
+	nextID, nextKey       atomic.Uint64
+	nextConn, nextAddress atomic.Uint32
+}
+
+// New returns a load on the target's addresses that sends nothing yet.
+func New(config Config) *Load {
+	l := &Load{config: config, start: time.Now(), Tally: newTally(config.EvidenceDir)}
+	l.prefix = fmt.Sprintf("chaos-%x", l.start.UnixMicro())
+	l.endpoints.Store(new([]*Endpoint))
+	for _, addr := range config.Target.Addrs {
+		l.Add(addr)
+	}
+	l.classes = l.newClasses()
+	return l
+}
+
+// Now is the time on the clock of the record.
+func (l *Load) Now() time.Duration { return time.Since(l.start) }
+
+// Add makes the clients use one more node. Nodes are numbered from 1, in the
+// order in which they are added.
+func (l *Load) Add(addr string) *Endpoint {
+	e := &Endpoint{load: l, addr: addr, number: uint16(l.nextAddress.Add(1))}
+	l.editEndpoints(func(all []*Endpoint) []*Endpoint { return append(all, e) })
+	return e
+}
+
+// Remove makes the clients leave a node.
+func (l *Load) Remove(e *Endpoint) {
+	l.editEndpoints(func(all []*Endpoint) []*Endpoint {
+		return slices.DeleteFunc(all, func(other *Endpoint) bool { return other == e })
+	})
+	e.removed.Store(true)
+}
+
+func (l *Load) editEndpoints(edit func([]*Endpoint) []*Endpoint) {
+	for {
+		old := l.endpoints.Load()
+		edited := edit(slices.Clone(*old))
+		if l.endpoints.CompareAndSwap(old, &edited) {
+			return
+		}
+	}
+}
+
+// Close ends all connections.
+func (l *Load) Close() {
+	for _, e := range *l.endpoints.Load() {
+		l.Remove(e)
+	}
+}
+
+// Preload writes the first half of the cold registers. Run writes the rest
+// among its other traffic.
+func (l *Load) Preload(ctx context.Context) {
+	l.each(ctx, "p", func(c *caller) bool { return c.writeCold(l.config.Cold / 2) })
+}
+
+// Run sends traffic until stop ends. A caller then finishes its visit, retries
+// included, unless ctx ends too.
+func (l *Load) Run(ctx, stop context.Context) {
+	l.each(ctx, "r", func(c *caller) bool {
+		c.visit()
+		c.pace()
+		return stop.Err() == nil
+	})
+}
+
+// ReadBack reads every register that was ever used, and checks the rest of the
+// record. Call it when Run has returned and the cluster is whole.
+func (l *Load) ReadBack(ctx context.Context) {
+	// By now every expiry is due, even a lease that a restart began anew.
+	sleep(ctx, longestTTL+expiryGrace)
+	all := l.archive.takeAll()
+	for _, class := range l.classes {
+		all = append(all, class.registers...)
+	}
+	var next atomic.Int64
+	l.each(ctx, "b", func(c *caller) bool {
+		i := int(next.Add(1)) - 1
+		if i < len(all) && c.conclude(all[i]) {
+			l.readBack(all[i])
+		}
+		return i < len(all)
+	})
+}
+
+// each runs the callers, each until step returns false.
+func (l *Load) each(ctx context.Context, stage string, step func(*caller) bool) {
+	var callers sync.WaitGroup
+	for i := range l.config.Callers {
+		c := l.newCaller(ctx, stage, i, rand.New(rand.NewPCG(l.config.Seed, uint64(i))))
+		callers.Go(func() {
+			defer c.own.close()
+			for ctx.Err() == nil && step(c) {
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,190 @@
+package load
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/regrid/regrid/internal/history"
+)
+
+const (
+	// answerLimit is the promised time for any reply.
+	answerLimit = time.Second
+	// A node refuses at once when it has had no majority for half a second. Both
+	// figures leave room for a busy machine.
+	cutOffNotice, atOnce = 800 * time.Millisecond, 200 * time.Millisecond
+	// maxBreaches bounds the breaches that are kept; all are counted.
+	maxBreaches = 20
+)
+
+// Tally sums up what the clients saw.
+type Tally struct {
+	evidenceDir string
+	phase       atomic.Pointer[Phase]
+	broken      chan struct{}
+
+	sent, checked, undecided, unread, registers atomic.Int64
+
+	mu       sync.Mutex
+	phases   []*Phase
+	breaches []string
+	breached int
+}
+
+// Phase gathers the commands that were sent under one condition, such as a kind
+// of fault.
+type Phase struct {
+	name string
+
+	mu    sync.Mutex
+	waits *hdrhistogram.Histogram // in microseconds
+	PhaseCounts
+}
+
+// PhaseCounts are a phase's commands that went wrong without being wrong.
+type PhaseCounts struct {
+	// Errors counts CLUSTERDOWN, TRYAGAIN and UNKNOWN from any node.
+	Errors int64
+	// Late counts commands that a running node took over a second to answer.
+	Late int64
+	// SlowRefusals counts commands that a node held though it had long been cut off.
+	SlowRefusals int64
+}
+
+// PhaseReport is a phase's figures. Waits are those through nodes that were not
+// themselves at fault.
+type PhaseReport struct {
+	PhaseCounts
+	Name              string
+	Commands          int64
+	P50, P99, Longest time.Duration
+}
+
+// Totals are the figures of a whole run.
+type Totals struct {
+	// Sent counts commands. Checked counts those whose segment has passed, and
+	// Undecided those for which the search timed out.
+	Sent, Checked, Undecided int64
+	// ReadBack counts registers that were read at the end; Unread, those that
+	// could not be.
+	ReadBack, Unread int64
+	Breached         int
+	Breaches         []string
+	Phases           []PhaseReport
+}
+
+func newTally(evidenceDir string) *Tally {
+	t := &Tally{evidenceDir: evidenceDir, broken: make(chan struct{})}
+	t.Enter("start")
+	return t
+}
+
+// Enter counts the commands that are sent from now on under that name.
+func (t *Tally) Enter(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := slices.IndexFunc(t.phases, func(p *Phase) bool { return p.name == name })
+	if i < 0 {
+		i = len(t.phases)
+		t.phases = append(t.phases, &Phase{name: name, waits: hdrhistogram.New(1, time.Hour.Microseconds(), 2)})
+	}
+	t.phase.Store(t.phases[i])
+}
+
+func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, now time.Duration) {
+	t.sent.Add(1)
+	if (outcome == history.OK || outcome == history.NotApplied) && e.CutOff.covers(c.Call) {
+		t.Breach(fmt.Sprintf("%s answered at %v while it was cut off from the majority: %s %v", e.addr, now, c.key, c.Op))
+	}
+	p, wait := c.phase, now-c.Call
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if (outcome == history.Refused || outcome == history.Unknown) && c.dated < c.Call+fastClock {
+		p.Errors++
+	}
+	if c.watch != 0 || e.Frozen.touches(c.Call) {
+		return
+	}
+	if wait > answerLimit {
+		p.Late++
+	}
+	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice) {
+		p.SlowRefusals++
+	}
+	if !e.Faulty.touches(c.Call) {
+		_ = p.waits.RecordValue(wait.Microseconds()) // Clients hang up long before the hour.
+	}
+}
+
+// Breach records a broken promise.
+func (t *Tally) Breach(text string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.breached++; t.breached == 1 {
+		close(t.broken)
+	}
+	if len(t.breaches) < maxBreaches {
+		t.breaches = append(t.breaches, text)
+	}
+}
+
+// Broken is closed at the first breach.
+func (t *Tally) Broken() <-chan struct{} { return t.broken }
+
+// saveEvidence records a breach, and writes its segment as JSON.
+func (t *Tally) saveEvidence(segment *history.Segment, breach error) {
+	path := filepath.Join(t.evidenceDir, "breach-"+segment.Key+".json")
+	t.mu.Lock()
+	full := len(t.breaches) == maxBreaches
+	t.mu.Unlock()
+	if !full {
+		data, err := json.Marshal(segment)
+		if err == nil {
+			err = os.WriteFile(path, data, 0o600)
+		}
+		if err != nil {
+			path = "not saved: " + err.Error()
+		}
+	}
+	t.Breach(fmt.Sprintf("%s: %v\n\tevidence: %s", segment.Key, breach, path))
+}
+
+// readBack counts a register that passed its last check.
+func (l *Load) readBack(r *register) {
+	l.registers.Add(1)
+	if state := r.carry.State; state.Expiry != 0 && !l.config.WrongClocks {
+		l.Breach(fmt.Sprintf("%s should have expired soon after %v, but is there at %v: %+v", r.key, state.Expiry, l.Now(), state))
+	}
+}
+
+// Totals returns the figures so far.
+func (t *Tally) Totals() Totals {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	totals := Totals{
+		Sent: t.sent.Load(), Checked: t.checked.Load(), Undecided: t.undecided.Load(),
+		ReadBack: t.registers.Load(), Unread: t.unread.Load(),
+		Breached: t.breached, Breaches: slices.Clone(t.breaches),
+	}
+	for _, p := range t.phases {
+		totals.Phases = append(totals.Phases, p.report())
+	}
+	return totals
+}
+
+func (p *Phase) report() PhaseReport {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := func(percent float64) time.Duration {
+		return time.Duration(p.waits.ValueAtQuantile(percent)) * time.Microsecond
+	}
+	return PhaseReport{p.PhaseCounts, p.name, p.waits.TotalCount(), at(50), at(99), at(100)}
+}
