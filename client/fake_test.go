@@ -1,0 +1,211 @@
+package client
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// request is a command as a fake node received it.
+type request struct {
+	node int
+	id   string   // from ONCE
+	args []string // without ONCE and the id
+}
+
+// Special answers of a script.
+const (
+	hangUp = "hang up"
+	freeze = "freeze"
+)
+
+// fakes is a set of nodes that answer as a script says. They deal with PING
+// and CLUSTER SLOTS themselves.
+type fakes struct {
+	addrs  []string
+	script func(request) string
+	ended  chan struct{}
+
+	mu    sync.Mutex
+	owner func(slot int) int
+	log   []request
+	conns int
+}
+
+func startFakes(t testing.TB, nodes int, script func(request) string) *fakes {
+	f := &fakes{script: script, owner: func(int) int { return 0 }, ended: make(chan struct{})}
+	t.Cleanup(func() { close(f.ended) })
+	var listeners []net.Listener
+	for range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		listeners, f.addrs = append(listeners, listener), append(f.addrs, listener.Addr().String())
+	}
+	for node, listener := range listeners {
+		go f.accept(node, listener)
+	}
+	return f
+}
+
+// inTurn is a script that gives the answers in order, and then repeats the last.
+func inTurn(answers ...string) func(request) string {
+	var mu sync.Mutex
+	return func(request) string {
+		mu.Lock()
+		defer mu.Unlock()
+		answer := answers[0]
+		if len(answers) > 1 {
+			answers = answers[1:]
+		}
+		return answer
+	}
+}
+
+// dial never suspects a node unless the test sets Silence, since a busy machine
+// would otherwise add attempts that the script does not expect.
+func (f *fakes) dial(t testing.TB, config Config) *Client {
+	config.Addrs = f.addrs[:1]
+	if config.Silence == 0 {
+		config.Silence = time.Minute
+	}
+	c, err := Dial(t.Context(), config)
+	must(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func (f *fakes) accept(node int, listener net.Listener) {
+	for {
+		socket, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		f.mu.Lock()
+		f.conns++
+		f.mu.Unlock()
+		go f.serve(node, socket)
+	}
+}
+
+func (f *fakes) serve(node int, socket net.Conn) {
+	defer socket.Close()
+	for reader := resp.NewReader(socket); ; {
+		command, err := reader.Read()
+		if err != nil {
+			return
+		}
+		r := request{node: node}
+		for _, arg := range command.Elems {
+			r.args = append(r.args, string(arg.Bytes))
+		}
+		switch answer := f.answer(r); answer {
+		case hangUp:
+			return
+		case freeze:
+			<-f.ended
+			return
+		default:
+			_, _ = socket.Write([]byte(answer + "\r\n")) // the next read fails too
+		}
+	}
+}
+
+func (f *fakes) answer(r request) string {
+	switch r.args[0] {
+	case "PING":
+		return "+PONG"
+	case "CLUSTER":
+		return f.slots()
+	case "ONCE":
+		r.id, r.args = r.args[1], r.args[2:]
+	}
+	f.mu.Lock()
+	f.log = append(f.log, r)
+	f.mu.Unlock()
+	return f.script(r)
+}
+
+// slots names an owner for each 256 slots, and the next node as its replica.
+func (f *fakes) slots() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	member := func(node int) string {
+		host, port, _ := net.SplitHostPort(f.addrs[node%len(f.addrs)])
+		return array(bulk(host), ":"+port)
+	}
+	var ranges []string
+	for slot := 0; slot < 16384; slot += 256 {
+		ranges = append(ranges, array(integer(slot), integer(slot+255), member(f.owner(slot)), member(f.owner(slot)+1)))
+	}
+	return array(ranges...)
+}
+
+func (f *fakes) setOwner(owner func(slot int) int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.owner = owner
+}
+
+func (f *fakes) requests() []request {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.log)
+}
+
+func (f *fakes) count(name string) (n int) {
+	for _, r := range f.requests() {
+		if r.args[0] == name {
+			n++
+		}
+	}
+	return n
+}
+
+func integer(n int) string { return ":" + strconv.Itoa(n) }
+
+func bulk(s string) string { return fmt.Sprintf("$%d\r\n%s", len(s), s) }
+
+func array(elems ...string) string {
+	return strings.Join(append([]string{"*" + strconv.Itoa(len(elems))}, elems...), "\r\n")
+}
+
+func integers(numbers ...int) string {
+	var elems []string
+	for _, n := range numbers {
+		elems = append(elems, integer(n))
+	}
+	return array(elems...)
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// eventually waits for a condition. Its limit only keeps a failure from hanging.
+func eventually(t testing.TB, what string, condition func() bool) {
+	t.Helper()
+	for start := time.Now(); !condition(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > 30*time.Second {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func parallel(n int, work func(int)) {
+	var group sync.WaitGroup
+	for i := range n {
+		group.Go(func() { work(i) })
+	}
+	group.Wait()
+}

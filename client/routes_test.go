@@ -1,0 +1,110 @@
+package client
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+func addToMany(t *testing.T, c *Client) {
+	for i := range 500 {
+		_, err := c.Add(t.Context(), strconv.Itoa(i), 1)
+		must(t, err)
+	}
+}
+
+func TestCallsGoToOwners(t *testing.T) {
+	f := startFakes(t, 4, inTurn(added))
+	owner := func(slot int) int { return slot / 256 % 4 }
+	f.setOwner(owner)
+	addToMany(t, f.dial(t, Config{}))
+	for _, r := range f.requests() {
+		if want := owner(int(keyslot.Of([]byte(r.args[1])))); r.node != want {
+			t.Fatalf("%v went to node %d, not %d", r.args, r.node, want)
+		}
+	}
+}
+
+func TestConnectionsAreBoundedInALargeCluster(t *testing.T) {
+	f := startFakes(t, 64, inTurn(added))
+	f.setOwner(func(slot int) int { return slot / 256 })
+	addToMany(t, f.dial(t, Config{MaxNodes: 4}))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.conns > 4+1 { // and the one that was dialled
+		t.Errorf("%d connections", f.conns)
+	}
+}
+
+func TestNoDiscoveryKeepsToTheGivenAddress(t *testing.T) {
+	f := startFakes(t, 2, inTurn(added))
+	f.setOwner(func(int) int { return 1 })
+	_, err := f.dial(t, Config{NoDiscovery: true}).Add(t.Context(), "k", 1)
+	if err != nil || f.requests()[0].node != 0 {
+		t.Errorf("%v after %v", err, f.requests())
+	}
+}
+
+func TestTroubleRefreshesTheRoutes(t *testing.T) {
+	f := startFakes(t, 3, func(r request) string { return []string{"-CLUSTERDOWN x", added, added}[r.node] })
+	c := f.dial(t, Config{})
+	f.setOwner(func(int) int { return 2 }) // a node that the client has not heard of
+	eventually(t, "a call goes to the new owner", func() bool {
+		_, err := c.Add(t.Context(), "k", 1)
+		must(t, err)
+		requests := f.requests()
+		return requests[len(requests)-1].node == 2
+	})
+}
+
+func TestWaitHoldsUpNoOtherCall(t *testing.T) {
+	changed, polls := make(chan struct{}), inTurn(array(integer(3), bulk("old")), array(integer(4), bulk("")))
+	f := startFakes(t, 1, func(r request) string {
+		if r.args[0] != "REG.WAIT" {
+			return added
+		}
+		<-changed
+		return polls(r)
+	})
+	c := f.dial(t, Config{MaxWaits: 1})
+	result := make(chan Value)
+	go func() { value, _ := c.Wait(t.Context(), "k", 3); result <- value }()
+	eventually(t, "the wait arrives", func() bool { return f.count("REG.WAIT") == 1 })
+	_, err := c.Add(t.Context(), "k", 1)
+	must(t, err)
+	if _, err := c.Wait(t.Context(), "k", 3); !errors.Is(err, ErrOverloaded) {
+		t.Errorf("over the limit: %v", err)
+	}
+	close(changed)
+	if value := <-result; value.Version != 4 || !value.Exists() {
+		t.Errorf("got %v", value)
+	}
+}
+
+func TestPasswordComesFirstAndItsRefusalFailsDial(t *testing.T) {
+	f := startFakes(t, 1, inTurn("-WRONGPASS x"))
+	_, err := Dial(t.Context(), Config{Addrs: f.addrs, Password: "secret"})
+	if requests := f.requests(); !errors.Is(err, ErrDenied) || len(requests) != 1 || requests[0].args[1] != "secret" {
+		t.Errorf("%v after %v", err, requests)
+	}
+}
+
+func TestBadTopologyIsAnError(t *testing.T) {
+	member := array(bulk("127.0.0.1"), integer(1))
+	for _, entry := range []string{
+		integer(1),
+		array(integer(0), integer(1)),
+		array(integer(-1), integer(1), member),
+		array(integer(0), integer(16384), member),
+		array(integer(0), integer(1), array(bulk("127.0.0.1"))),
+	} {
+		reply, _, err := new(resp.Decoder).Decode([]byte(array(entry) + "\r\n"))
+		must(t, err)
+		if _, err := parseTopology(reply, "source:1"); err == nil {
+			t.Errorf("accepted %v", reply)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync"
+	"testing"
+)
+
+// cell is a fake register that knows REG.GET and REG.SET with IFVER.
+type cell struct {
+	mu      sync.Mutex
+	version int
+	value   string
+	// gate, if set, holds back each swap until it is closed.
+	gate chan struct{}
+}
+
+func (c *cell) answer(r request) string {
+	if r.args[0] == "REG.SET" && c.gate != nil {
+		<-c.gate
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case r.args[0] == "REG.GET":
+		return array(integer(c.version), bulk(c.value))
+	case r.args[4] != strconv.Itoa(c.version):
+		return integers(0, c.version)
+	}
+	c.version, c.value = c.version+1, r.args[2]
+	return integers(1, c.version)
+}
+
+func (c *cell) set(value string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.version, c.value = c.version+1, value
+}
+
+func increment(current []byte) ([]byte, error) {
+	n, _ := strconv.Atoi(string(current)) // absent counts as 0
+	return strconv.AppendInt(current[:0], int64(n+1), 10), nil
+}
+
+func waiting(c *Client, key string) int {
+	c.folders.mu.Lock()
+	defer c.folders.mu.Unlock()
+	if f := c.folders.working[key]; f != nil {
+		return f.callers
+	}
+	return 0
+}
+
+func TestWaitingUpdatesShareASwapAndFailAlone(t *testing.T) {
+	register := &cell{version: 1, value: "0", gate: make(chan struct{})}
+	f := startFakes(t, 1, register.answer)
+	c, refusal := f.dial(t, Config{}), errors.New("no")
+	odd := []UpdateFunc{
+		func(current []byte) ([]byte, error) { current[0] = 'x'; return nil, refusal },
+		func([]byte) ([]byte, error) { return make([]byte, MaxValue+1), nil },
+		func([]byte) ([]byte, error) { panic("mine") },
+	}
+	results := make([]any, 100+len(odd))
+	var group sync.WaitGroup
+	for i := range results {
+		group.Go(func() {
+			defer func() {
+				if p := recover(); p != nil {
+					results[i] = p
+				}
+			}()
+			if i < len(odd) {
+				_, results[i] = c.Update(t.Context(), "k", odd[i])
+			} else {
+				value, _ := c.Update(t.Context(), "k", increment)
+				results[i] = string(value.Data)
+			}
+		})
+		if i == len(odd) { // the odd ones may be over already, so make the count certain
+			eventually(t, "a swap arrives", func() bool { return f.count("REG.SET") == 1 })
+		}
+	}
+	eventually(t, "all wait", func() bool { return waiting(c, "k") >= 100 })
+	close(register.gate)
+	group.Wait()
+
+	distinct := map[any]bool{}
+	for _, result := range results[len(odd):] {
+		distinct[result] = true
+	}
+	if swaps := f.count("REG.SET"); len(distinct) != 100 || !distinct["100"] || swaps > 3 {
+		t.Errorf("%d distinct results from %d swaps", len(distinct), swaps)
+	}
+	if !errors.Is(results[0].(error), refusal) || !errors.Is(results[1].(error), ErrInvalid) || results[2] != "mine" {
+		t.Errorf("the odd ones got %v", results[:len(odd)])
+	}
+}
+
+func TestUpdateReadsOnlyWhenItMust(t *testing.T) {
+	register := &cell{version: 1, value: "0"}
+	f := startFakes(t, 1, register.answer)
+	c := f.dial(t, Config{})
+	for range 10 {
+		_, err := c.Update(t.Context(), "k", increment)
+		must(t, err)
+	}
+	if reads := f.count("REG.GET"); reads != 1 {
+		t.Errorf("%d reads", reads)
+	}
+	register.set("500")
+	if value, err := c.Update(t.Context(), "k", increment); err != nil || string(value.Data) != "501" {
+		t.Errorf("after another's write: %q, %v", value.Data, err)
+	}
+}
+
+func TestRefusalIsNeverBasedOnARememberedValue(t *testing.T) {
+	register := &cell{version: 1, value: "0"}
+	c := startFakes(t, 1, register.answer).dial(t, Config{})
+	takeFirst := func(current []byte) ([]byte, error) {
+		if string(current) != "0" {
+			return nil, errors.New("sold out")
+		}
+		return []byte("1"), nil
+	}
+	_, err := c.Update(t.Context(), "k", takeFirst)
+	must(t, err)
+	register.set("0")
+	_, err = c.Update(t.Context(), "k", takeFirst)
+	must(t, err)
+	if _, err = c.Update(t.Context(), "k", takeFirst); !errors.Is(err, ErrNotApplied) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCancelledUpdateSaysWhetherItWasSent(t *testing.T) {
+	register := &cell{version: 1, value: "0", gate: make(chan struct{})}
+	f := startFakes(t, 1, register.answer)
+	c := f.dial(t, Config{})
+	ctx, cancel := context.WithCancel(t.Context())
+	sent, queued := make(chan error), make(chan error)
+	go func() { _, err := c.Update(ctx, "k", increment); sent <- err }()
+	eventually(t, "the swap arrives", func() bool { return f.count("REG.SET") == 1 })
+	patient := make(chan Value)
+	go func() { value, _ := c.Update(t.Context(), "k", increment); patient <- value }()
+	go func() { _, err := c.Update(ctx, "k", increment); queued <- err }()
+	eventually(t, "all wait", func() bool { return waiting(c, "k") == 3 })
+	cancel()
+	if a, b := <-sent, <-queued; !errors.Is(a, ErrUnknown) || !errors.Is(b, ErrNotApplied) {
+		t.Errorf("sent: %v; queued: %v", a, b)
+	}
+	close(register.gate)
+	if value := <-patient; string(value.Data) != "2" {
+		t.Errorf("the last one made %q", value.Data)
+	}
+}
+
+func TestRememberedValuesAreBounded(t *testing.T) {
+	var fs folders
+	for i := range 100 {
+		f := fs.wake(nil, strconv.Itoa(i))
+		f.state.Data = make([]byte, MaxValue)
+		fs.rest(f)
+	}
+	if len(fs.resting) == 0 || len(fs.resting)*MaxValue > restingBytes {
+		t.Errorf("%d values are kept", len(fs.resting))
+	}
+}
