@@ -68,14 +68,15 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	line := n.commandLine()
+	line := n.CommandLine()
 	cmd := exec.Command(line[0], line[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(environment(), n.Env...)
 	n.process, err = spawn(cmd)
 	return err
 }
 
-func (n *Node) commandLine() []string {
+// CommandLine is what Start runs.
+func (n *Node) CommandLine() []string {
 	line := slices.Clone(n.Wrap)
 	if n.CPUs != "" {
 		line = append(line, "taskset", "-c", n.CPUs)

@@ -2,7 +2,6 @@
 package remote
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -12,18 +11,13 @@ import (
 	"io"
 	"net"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/resp"
 )
 
-const (
-	dialTimeout = 3 * time.Second
-	// maxReply is far above the status of a thousand nodes.
-	maxReply = 256 << 20
-)
+const dialTimeout = 3 * time.Second
 
 // Flags say where a cluster is and how to get in. Embed them in a kong command.
 type Flags struct {
@@ -90,30 +84,29 @@ func (t Target) CallNode(ctx context.Context, addr, verb string, in, out any) er
 	if err != nil || out == nil {
 		return err
 	}
-	return json.Unmarshal(reply, out)
+	return json.Unmarshal(reply.Bytes, out)
 }
 
-// Do runs one command whose reply is a string or a number, on a connection of
-// its own. A nil reply is returned as nil.
-func (t Target) Do(ctx context.Context, addr string, args ...string) ([]byte, error) {
+// Do runs one command on a connection of its own. An error reply is a Refusal.
+func (t Target) Do(ctx context.Context, addr string, args ...string) (resp.Value, error) {
 	reply, err := t.do(ctx, addr, args)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", addr, cmp.Or(ctx.Err(), err))
+		return resp.Value{}, fmt.Errorf("%s: %w", addr, cmp.Or(ctx.Err(), err))
 	}
 	return reply, nil
 }
 
-func (t Target) do(ctx context.Context, addr string, args []string) ([]byte, error) {
+func (t Target) do(ctx context.Context, addr string, args []string) (resp.Value, error) {
 	conn, err := t.Dial(ctx, addr)
 	if err != nil {
-		return nil, err
+		return resp.Value{}, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	replies := bufio.NewReader(conn)
+	replies := resp.NewReader(conn)
 	if t.Password != "" {
 		if _, err := exchange(conn, replies, "AUTH", t.Password); err != nil {
-			return nil, err
+			return resp.Value{}, err
 		}
 	}
 	return exchange(conn, replies, args...)
@@ -128,41 +121,16 @@ func (t Target) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return (&tls.Dialer{NetDialer: dialer, Config: t.TLS}).DialContext(ctx, "tcp", addr)
 }
 
-func exchange(conn io.Writer, replies *bufio.Reader, args ...string) ([]byte, error) {
-	request := fmt.Appendf(nil, "*%d\r\n", len(args))
-	for _, arg := range args {
-		request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(arg), arg)
+func exchange(conn io.Writer, replies *resp.Reader, args ...string) (resp.Value, error) {
+	if _, err := conn.Write(resp.AppendCommand(nil, args...)); err != nil {
+		return resp.Value{}, err
 	}
-	if _, err := conn.Write(request); err != nil {
-		return nil, err
+	reply, err := replies.Read()
+	switch {
+	case err != nil:
+		return resp.Value{}, fmt.Errorf("no reply (is this a client port, and does it need --creds or --ca?): %w", err)
+	case reply.Kind == resp.Error:
+		return resp.Value{}, Refusal(reply.Bytes)
 	}
-	return readReply(replies)
-}
-
-func readReply(replies *bufio.Reader) ([]byte, error) {
-	line, err := replies.ReadSlice('\n')
-	if err != nil {
-		return nil, fmt.Errorf("no reply (a node with credentials needs --creds or --ca): %w", err)
-	}
-	text := strings.TrimRight(string(line[1:]), "\r\n")
-	switch line[0] {
-	case '+', ':':
-		return []byte(text), nil
-	case '-':
-		return nil, Refusal(text)
-	case '$':
-		if size, err := strconv.Atoi(text); err == nil && size <= maxReply {
-			return readBulk(replies, size)
-		}
-	}
-	return nil, fmt.Errorf("unexpected reply %.40q: is this a node's client port?", line)
-}
-
-func readBulk(replies io.Reader, size int) ([]byte, error) {
-	if size < 0 {
-		return nil, nil
-	}
-	bulk := make([]byte, size+len("\r\n"))
-	_, err := io.ReadFull(replies, bulk)
-	return bulk[:size], err
+	return reply, nil
 }

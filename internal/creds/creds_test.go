@@ -1,0 +1,98 @@
+package creds
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/front"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func create(t *testing.T, hosts ...string) (string, *Bundle) {
+	t.Helper()
+	dir := t.TempDir()
+	must(t, Create(dir, hosts))
+	bundle, err := Load(dir)
+	must(t, err)
+	return dir, bundle
+}
+
+func TestPasswordSelectsRole(t *testing.T) {
+	_, bundle := create(t)
+	p := bundle.Passwords
+	for password, want := range map[string]front.Role{
+		p.Reader: front.ReadOnly, p.Writer: front.ReadWrite, p.Admin: front.Admin,
+		"": front.NoRole, p.Admin[1:]: front.NoRole, p.Admin + " ": front.NoRole,
+	} {
+		if got := p.Authenticate("admin", password); got != want {
+			t.Errorf("password %q has role %d, want %d", password, got, want)
+		}
+	}
+}
+
+func TestSecretsArePrivateAndNeverOverwritten(t *testing.T) {
+	dir, _ := create(t)
+	for _, file := range []string{caKeyFile, nodeKeyFile, ReaderFile, WriterFile, AdminFile} {
+		info, err := os.Stat(filepath.Join(dir, file))
+		must(t, err)
+		if info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %v", file, info.Mode())
+		}
+	}
+	if Create(dir, nil) == nil {
+		t.Error("a second Create succeeded")
+	}
+}
+
+func TestRenewChangesOnlyTheHosts(t *testing.T) {
+	dir, old := create(t, "a.example.com")
+	must(t, Renew(dir, []string{"*.grid.example.com", "192.0.2.7"}))
+	renewed, err := Load(dir)
+	must(t, err)
+	for host, valid := range map[string]bool{"n1.grid.example.com": true, "192.0.2.7": true, "localhost": true, "a.example.com": false} {
+		if err := renewed.node.Leaf.VerifyHostname(host); (err == nil) != valid {
+			t.Errorf("%s: %v", host, err)
+		}
+	}
+	if renewed.Passwords != old.Passwords || !renewed.authority.Equal(old.authority) {
+		t.Error("the passwords or the authority changed")
+	}
+}
+
+func TestBadHostWritesNothing(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "creds")
+	if Create(dir, []string{"example.com:7400"}) == nil {
+		t.Error("a host with a port was accepted")
+	}
+	if _, err := os.Stat(dir); err == nil {
+		t.Error("the directory was made")
+	}
+}
+
+func TestLoadRefusesBrokenDirectories(t *testing.T) {
+	otherDir, _ := create(t)
+	otherCA, err := os.ReadFile(filepath.Join(otherDir, CAFile))
+	must(t, err)
+	for want, files := range map[string]map[string]string{
+		"is empty":          {AdminFile: "\n"},
+		"same password":     {AdminFile: "secret", ReaderFile: "secret\n"},
+		"no PEM":            {CAFile: "text"},
+		"unknown authority": {CAFile: string(otherCA)},
+	} {
+		dir, _ := create(t)
+		for file, text := range files {
+			must(t, os.WriteFile(filepath.Join(dir, file), []byte(text), 0o600))
+		}
+		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}

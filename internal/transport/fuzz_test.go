@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"testing"
+	"testing/iotest"
+)
+
+// readerFunc lets a test watch the buffers that readChunk offers.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// FuzzFraming checks that chunks are whole frames, that together they are the
+// start of the stream, and that memory follows bytes received, not bytes claimed.
+func FuzzFraming(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x02hi\x00\x00\x00\x00\x00\x00\x00\x09part"), true)
+	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame), false)
+	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame+1), false)
+	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
+		var source io.Reader = bytes.NewReader(stream)
+		if trickle {
+			source = iotest.OneByteReader(source)
+		}
+		watched := readerFunc(func(p []byte) (int, error) {
+			if len(p) > minBuffer+2*len(stream) {
+				t.Fatalf("a buffer of %d bytes for a stream of %d", len(p), len(stream))
+			}
+			return source.Read(p)
+		})
+		var rebuilt []byte
+		for c, rest, err := readChunk(watched, nil); err == nil; c, rest, err = readChunk(watched, bytes.Clone(rest)) {
+			for len(c) > 0 {
+				var frame []byte
+				frame, c = c.cut()
+				rebuilt = append(binary.BigEndian.AppendUint32(rebuilt, uint32(len(frame))), frame...)
+			}
+		}
+		missed, _ := wholeFrames(stream[len(rebuilt):])
+		if !bytes.HasPrefix(stream, rebuilt) || missed > 0 {
+			t.Fatalf("read %x from %x", rebuilt, stream)
+		}
+	})
+}
+
+// FuzzHandshake checks that only a valid hello gets a link, whatever follows it.
+func FuzzHandshake(f *testing.F) {
+	valid := hello{version: protocolVersion, cluster: 7, id: 1, to: 2, incarnation: 1, run: 1}
+	f.Add(append(valid.append(preamble(purposeLink)), "\x00\x00\x00\x02hi\xff\xff\xff\xff"...))
+	f.Add(hello{version: protocolVersion + 1}.append(preamble(purposeLink)))
+	f.Add(preamble(purposeControl))
+	f.Add([]byte("*1\r\n$4\r\nPING\r\n"))
+	e := newEnd(f, Config{ID: 2, Directory: &directory{cluster: 7}})
+	e.control.Close()
+	f.Fuzz(func(t *testing.T, opening []byte) {
+		e.t, e.downs, e.received = t, 0, nil
+		conn, err := net.Dial("tcp", e.addr())
+		must(t, err)
+		defer conn.Close()
+		_ = conn.(*net.TCPConn).SetLinger(0) // or a long run uses up the ports
+		_, _ = conn.Write(opening)           // the other end may hang up at any point
+		_ = conn.(*net.TCPConn).CloseWrite()
+		hungUp := make(chan struct{}, 1)
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			hungUp <- struct{}{}
+		}()
+		until(t, func() bool { return len(hungUp) > 0 && e.Stats().Links == 0 }, e)
+		e.Take()
+		e.Deliver(e)
+
+		rest, isLink := bytes.CutPrefix(opening, preamble(purposeLink))
+		h, err := readHello(bytes.NewReader(rest))
+		want := isLink && err == nil && h.version == protocolVersion && h.cluster == 7 &&
+			h.to == 2 && h.id != 0 && h.id != 2 && h.incarnation != 0 && h.run != 0
+		if linked := e.downs == 1; linked != want {
+			t.Fatalf("linked: %v, want %v", linked, want)
+		}
+	})
+}
