@@ -13,6 +13,8 @@ import (
 // cli lists the subcommands. Each has a Run method, which may ask for a
 // context.Context that ends at the first SIGINT or SIGTERM.
 type cli struct {
+	Export  exportCmd  `cmd:"" help:"Write all registers as JSON Lines."`
+	Import  importCmd  `cmd:"" help:"Restore registers from an export."`
 	Creds   credsCmd   `cmd:"" help:"Make a cluster's certificates and passwords."`
 	Version versionCmd `cmd:"" help:"Print the version."`
 }

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/backup"
+	"github.com/regrid/regrid/internal/remote"
+)
+
+// standardStream is the file name that stands for standard input or output.
+const standardStream = "-"
+
+type exportCmd struct {
+	remote.Flags `embed:""`
+	File         string `arg:"" default:"-" help:"File to write; it appears only once it is complete. Default: standard output."`
+}
+
+func (cmd *exportCmd) Run(ctx context.Context) error {
+	c, err := dialCluster(ctx, &cmd.Flags)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	start := time.Now()
+	var contents backup.Contents
+	err = writeWhole(cmd.File, func(w io.Writer) (err error) {
+		contents, err = backup.Export(ctx, c, w, backup.Report(os.Stderr, time.Second))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the export is incomplete: %w", err)
+	}
+	fmt.Fprintf(os.Stderr, "exported %v in %.1f s\n", contents, time.Since(start).Seconds())
+	return nil
+}
+
+// writeWhole keeps an earlier backup at path until the new one is on disk.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if path == standardStream {
+		return write(os.Stdout)
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; name one, or redirect standard output", path)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+type importCmd struct {
+	remote.Flags `embed:""`
+	File         string `arg:"" default:"-" help:"File from 'regrid export'. Default: standard input."`
+	Check        bool   `help:"Only check the file and say what it holds. Needs no cluster."`
+	Partial      bool   `help:"Accept a file that was filtered or cut short."`
+	Overwrite    bool   `help:"Replace the values of keys that exist, instead of keeping them."`
+}
+
+func (cmd *importCmd) Run(ctx context.Context) error {
+	file := os.Stdin
+	if cmd.File != standardStream {
+		var err error
+		if file, err = os.Open(cmd.File); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	progress := backup.Report(os.Stderr, time.Second)
+	if !cmd.Check {
+		return cmd.restore(ctx, file, progress)
+	}
+	contents, err := backup.Check(ctx, file, cmd.Partial, progress)
+	if err == nil {
+		fmt.Printf("the file holds %v\n", contents)
+	}
+	return err
+}
+
+func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backup.Progress) error {
+	c, err := dialCluster(ctx, &cmd.Flags)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	start := time.Now()
+	// The input is read twice, which a pipe does not allow.
+	if offset, err := file.Seek(0, io.SeekCurrent); err != nil || offset != 0 {
+		if file, err = spool(file); err != nil {
+			return fmt.Errorf("copy the input to a temporary file: %w", err)
+		}
+		defer file.Close()
+	}
+	options := backup.ImportOptions{Partial: cmd.Partial, Overwrite: cmd.Overwrite, Progress: progress}
+	imported, err := backup.Import(ctx, c, file, options)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("read %v\nrestored %d and kept %d that the cluster already had, in %.1f s\n",
+		imported.Contents, imported.Registers-imported.Kept, imported.Kept, time.Since(start).Seconds())
+	return nil
+}
+
+// spool copies source to a file with no name, which vanishes when it is closed.
+func spool(source io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp("", "regrid-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(file, source)
+	}
+	if err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+func dialCluster(ctx context.Context, flags *remote.Flags) (*client.Client, error) {
+	target, err := flags.Target()
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+}

@@ -1,0 +1,135 @@
+// Package backup exports a live cluster's registers as JSON Lines, and imports them.
+//
+// A file has a header line, a line for each register, and an end line that
+// counts them, so that a file that was cut short is never taken for a backup.
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/op"
+)
+
+const (
+	formatName    = "regrid-export"
+	formatVersion = 1
+
+	// floorMargin is added to the highest exported version to get the one from
+	// which new keys count after an import. It covers the versions that the
+	// export could not see: keys deleted just before it, and changes after it.
+	floorMargin = 1 << 32
+	maxVersion  = op.MaxRestoredVersion - floorMargin
+	// maxMillis is the largest integer that every JSON reader keeps exact.
+	maxMillis = 1<<53 - 1
+	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.
+	minExpiry = 1e12
+)
+
+// line is any line of a file. Which fields are set says which kind it is.
+type line struct {
+	Format        string    `json:"format,omitzero"`
+	FormatVersion int       `json:"format_version,omitzero"`
+	Started       time.Time `json:"started,omitzero"`
+
+	// A key or value is text if it is valid UTF-8, and base64 otherwise.
+	Key         *string `json:"key,omitzero"`
+	KeyBase64   []byte  `json:"key_base64,omitzero"`
+	Version     int64   `json:"version,omitzero"`
+	Value       *string `json:"value,omitzero"`
+	ValueBase64 []byte  `json:"value_base64,omitzero"`
+	Expires     *int64  `json:"expires_unix_ms,omitzero"`
+	LeaseToken  int64   `json:"lease_token,omitzero"`
+	LeaseTTL    int64   `json:"lease_ttl_ms,omitzero"`
+
+	Registers *int64 `json:"registers,omitzero"`
+	// HighestVersion covers deleted keys too.
+	HighestVersion int64 `json:"highest_version,omitzero"`
+}
+
+// register is one key's state.
+type register struct {
+	key, value string
+	version    int64
+	// expires is in Unix milliseconds, or zero for never.
+	expires int64
+	// token is zero unless the register is a lease, which has ttl milliseconds left.
+	token, ttl int64
+}
+
+func (r *register) line() *line {
+	l := &line{Version: r.version, LeaseToken: r.token, LeaseTTL: r.ttl}
+	l.Key, l.KeyBase64 = spell(&r.key)
+	l.Value, l.ValueBase64 = spell(&r.value)
+	if r.expires != 0 {
+		l.Expires = &r.expires
+	}
+	return l
+}
+
+func spell(s *string) (text *string, binary []byte) {
+	if utf8.ValidString(*s) {
+		return s, nil
+	}
+	return nil, []byte(*s)
+}
+
+func (l *line) isHeader() bool { return l.Format != "" || l.FormatVersion != 0 || !l.Started.IsZero() }
+
+func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 }
+
+func (l *line) isRegister() bool {
+	return l.Key != nil || l.KeyBase64 != nil || l.Value != nil || l.ValueBase64 != nil ||
+		l.Version != 0 || l.Expires != nil || l.LeaseToken != 0 || l.LeaseTTL != 0
+}
+
+// register checks everything for which the cluster would refuse the line.
+func (l *line) register() (r register, err error) {
+	r = register{version: l.Version, token: l.LeaseToken, ttl: l.LeaseTTL}
+	if l.isHeader() || l.isEnd() {
+		return r, errors.New("a register has a field that belongs to the header or the end line")
+	}
+	if r.key, err = either("key", l.Key, l.KeyBase64, client.MaxKey); err != nil {
+		return r, err
+	}
+	if r.value, err = either("value", l.Value, l.ValueBase64, client.MaxValue); err != nil {
+		return r, err
+	}
+	if err := within("version", r.version, 1, maxVersion); err != nil {
+		return r, err
+	}
+	switch lease := r.token != 0 || r.ttl != 0; {
+	case lease && l.Expires != nil:
+		err = errors.New(`a lease has "lease_ttl_ms", not "expires_unix_ms"`)
+	case lease:
+		err = errors.Join(within("lease_token", r.token, 1, r.version), within("lease_ttl_ms", r.ttl, 1, maxMillis))
+	case l.Expires != nil:
+		r.expires = *l.Expires
+		err = within("expires_unix_ms", r.expires, minExpiry, maxMillis)
+	}
+	return r, err
+}
+
+func either(name string, text *string, binary []byte, limit int) (string, error) {
+	if (text == nil) == (binary == nil) {
+		return "", fmt.Errorf(`a register needs exactly one of %q and "%s_base64"`, name, name)
+	}
+	s := string(binary)
+	if text != nil {
+		s = *text
+	}
+	if len(s) > limit {
+		return "", fmt.Errorf("the %s has %d bytes, over the limit of %d", name, len(s), limit)
+	}
+	return s, nil
+}
+
+func within(name string, n, least, most int64) error {
+	if n < least || n > most {
+		return fmt.Errorf("%q is %d, but must be from %d to %d", name, n, least, most)
+	}
+	return nil
+}

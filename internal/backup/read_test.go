@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/text/encoding/unicode"
+)
+
+const (
+	header = `{"format":"regrid-export","format_version":1,"started":"2027-01-05T14:00:00Z"}` + "\n"
+	sample = header +
+		`{"key":"zone:é","version":3,"value":"1.5"}` + "\n" +
+		`{"key_base64":"/w==","version":9,"value":"","expires_unix_ms":1799157600000}` + "\n" +
+		`{"key":"lease","version":8,"value":"north","lease_token":7,"lease_ttl_ms":3000}` + "\n" +
+		`{"registers":3,"highest_version":12}` + "\n"
+)
+
+func quiet(string, int64, int64) {}
+
+func check(t *testing.T, text string, partial bool) (Contents, error) {
+	return Check(t.Context(), strings.NewReader(text), partial, quiet)
+}
+
+func TestFileMayBeSavedInOtherWays(t *testing.T) {
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sample)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := Contents{Registers: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12}
+	for name, text := range map[string]string{
+		"as written":       sample,
+		"CRLF":             strings.ReplaceAll(sample, "\n", "\r\n"),
+		"blank lines":      strings.ReplaceAll(sample, "\n", "\n \n"),
+		"no last newline":  strings.TrimSpace(sample),
+		"byte-order mark":  "\ufeff" + sample,
+		"UTF-16":           wide,
+		"escaped":          strings.ReplaceAll(sample, "é", `\u00e9`),
+		"in another order": strings.TrimPrefix(sample, header) + header,
+	} {
+		if got, err := check(t, text, false); err != nil || got != want {
+			t.Errorf("%s: %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestEveryTruncationIsDetected(t *testing.T) {
+	for size := range len(sample) - 1 {
+		if _, err := check(t, sample[:size], false); err == nil {
+			t.Errorf("accepted %q", sample[:size])
+		}
+	}
+}
+
+func TestPartialAcceptsAFilteredFile(t *testing.T) {
+	lines := strings.SplitAfter(sample, "\n")
+	for _, text := range []string{lines[1], lines[0] + lines[1], lines[0] + lines[1] + lines[4]} {
+		if _, err := check(t, text, false); err == nil || !strings.Contains(err.Error(), "--partial") {
+			t.Errorf("without partial, %q: %v", text, err)
+		}
+		if got, err := check(t, text, true); err != nil || got.Registers != 1 {
+			t.Errorf("%q: %+v, %v", text, got, err)
+		}
+	}
+}
+
+func TestBadLineIsNamed(t *testing.T) {
+	for _, test := range [][2]string{
+		{`{"key":"zone:é","version":1,"value":"v"}`, "also on line 2"},
+		{`{"key":"k","version":1}`, `one of "value"`},
+		{`{"key":"k","version":1,"value":null}`, `one of "value"`},
+		{`{"key":"k","key_base64":"aw==","version":1,"value":"v"}`, `one of "key"`},
+		{`{"key":"k","value":"v"}`, `"version" is 0`},
+		{`{"key":"k","version":9007199254740992,"value":"v"}`, `"version" is 9007199254740992`},
+		{`{"key":"k","version":"1","value":"v"}`, `"version" must be a whole number`},
+		{`{"key":"k","version":1,"value":12}`, `"value" must be a string`},
+		{`{"key":"k","version":1,"value_base64":"*"}`, "base64"},
+		{`{"key":"k","version":1,"value":"v","ttl":5}`, `unknown field "ttl"`},
+		{`{"key":"k","version":1,"value":"v","value":"w"}`, "duplicate"},
+		{`{"key":"k","version":1,"value":"` + "\xe9" + `"}`, "UTF-8"},
+		{`{"key":"k","version":1,"value":"\ud800"}`, "surrogate"},
+		{`{"key":"k","version":1,"value":"v","expires_unix_ms":1799157600}`, `"expires_unix_ms" is 1799157600`},
+		{`{"key":"k","version":1,"value":"v","lease_token":2,"lease_ttl_ms":5}`, `"lease_token" is 2`},
+		{`{"key":"k","version":1,"value":"v","lease_token":1}`, `"lease_ttl_ms" is 0`},
+		{`{"key":"` + strings.Repeat("k", 1025) + `","version":1,"value":"v"}`, "over the limit"},
+		{`{"key":"k","version":1,"value":"v"} {}`, "not valid JSON"},
+		{`{"key":"k",`, "cut short"},
+		{`[1]`, "not a JSON object"},
+		{`{}`, "neither"},
+		{`{"registers":3}`, "second end line"},
+		{header, "second header"},
+		{strings.Repeat(" ", maxLine), "bytes long"},
+	} {
+		_, err := check(t, sample+test[0], true)
+		if err == nil || !strings.HasPrefix(err.Error(), "line 6: ") || !strings.Contains(err.Error(), test[1]) {
+			t.Errorf("%.100s: got %v, want %q", test[0], err, test[1])
+		}
+	}
+}
+
+func TestLaterFormatIsNamed(t *testing.T) {
+	_, err := check(t, `{"format":"regrid-export","format_version":2,"new":1}`, false)
+	if err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzAnyBytesSurviveALine(f *testing.F) {
+	f.Add("", "")
+	f.Add("a\nb\u2028", "\xff\x00\"")
+	f.Add("\xed\xa0\x80", "\ufeff\r")
+	f.Fuzz(func(t *testing.T, key, value string) {
+		want := register{key: key[:min(len(key), 1024)], value: value[:min(len(value), 1<<20)], version: 1}
+		text, err := json.Marshal(want.line())
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got register
+		err = readLines(t.Context(), bytes.NewReader(text), func(_ int, l *line) (err error) {
+			got, err = l.register()
+			return err
+		})
+		if err != nil || got != want {
+			t.Errorf("%s gave %+v, %v", text, got, err)
+		}
+	})
+}
