@@ -98,7 +98,7 @@ func check(s *Segment) (Carry, error) {
 			return Carry{}, err
 		}
 	}
-	if err := checkConnections(e.known); err != nil {
+	if err := checkConnections(e.known, s.Hot); err != nil {
 		return Carry{}, err
 	}
 	if s.Hot {

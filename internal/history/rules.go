@@ -92,11 +92,12 @@ func checkRealTime(chain []*Op, _ State) error {
 
 func (o *Op) removes() bool { return o.Kind == Del || o.Kind == Release }
 
-// checkConnections takes operations sorted by their place on a connection.
-func checkConnections(known []*Op) error {
+// checkConnections takes operations sorted by their place on a connection. Only
+// on a register that is never deleted does "absent" come before every version.
+func checkConnections(known []*Op, neverDeleted bool) error {
 	var last *Op
 	for _, op := range known {
-		if op.Conn == 0 || op.Version == 0 {
+		if op.Conn == 0 || (op.Version == 0 && !neverDeleted) {
 			continue
 		}
 		if last != nil && last.Conn == op.Conn && op.precedes(last) {
