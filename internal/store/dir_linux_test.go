@@ -11,19 +11,19 @@ import (
 	"github.com/regrid/regrid/internal/store"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newDir(t *testing.T) store.Dir {
+func newDir(t testing.TB) store.Dir {
 	return store.Dir{Path: filepath.Join(t.TempDir(), "node"), Node: 7, MarkerDir: t.TempDir()}
 }
 
 // openDisk returns the disk, and its payloads joined together.
-func openDisk(t *testing.T, open func(store.Dir) (*store.Disk, error), dir store.Dir) (*store.Disk, []byte) {
+func openDisk(t testing.TB, open func(store.Dir) (*store.Disk, error), dir store.Dir) (*store.Disk, []byte) {
 	t.Helper()
 	d, err := open(dir)
 	must(t, err)
