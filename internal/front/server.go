@@ -2,25 +2,208 @@ package front
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
 	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/regrid/regrid/internal/command"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/resp"
 )
 
-// Server serves clients.
-type Server struct{}
+// acceptPause is the wait after a failed accept, which mostly means that the
+// process is out of file descriptors.
+const acceptPause = 100 * time.Millisecond
+
+// Server serves clients. Its methods are safe for concurrent use.
+type Server struct {
+	config    Config
+	backend   Backend
+	newPoller func(*loop) (poller, error)
+	loops     []*loop
+	started   time.Time
+	scripts   command.Scripts
+	view      atomic.Pointer[clusterView]
+	jobs      chan struct{} // holds a token for each running job
+
+	clients            atomic.Int64
+	accepted, rejected atomic.Uint64
+	// open counts the accept loop and the connections, for Shutdown.
+	open sync.WaitGroup
+
+	closing      context.Context
+	beginClosing context.CancelFunc
+	mu           sync.Mutex // orders Serve and Shutdown
+	serving      bool
+}
 
 // New returns a Server. It starts nothing and does not call the backend.
-func New(Config, Backend) *Server { return &Server{} }
+func New(config Config, backend Backend) *Server {
+	s := &Server{
+		config:    config.withDefaults(),
+		backend:   backend,
+		newPoller: newPlatformPoller,
+		started:   time.Now(),
+		jobs:      make(chan struct{}, maxJobs),
+	}
+	s.closing, s.beginClosing = context.WithCancel(context.Background())
+	for range s.config.Loops {
+		s.loops = append(s.loops, newLoop(s))
+	}
+	return s
+}
 
-// Serve accepts clients until Shutdown, and then returns ErrClosed.
-func (s *Server) Serve(net.Listener) error { return ErrClosed }
+func (c Config) withDefaults() Config {
+	if c.Loops <= 0 {
+		c.Loops = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+	}
+	c.Loops = min(c.Loops, maxLoops)
+	if c.MaxClients <= 0 {
+		c.MaxClients = DefaultMaxClients
+	}
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	if c.TLS != nil {
+		// Each record is a system call, so small first records would only cost.
+		c.TLS = c.TLS.Clone()
+		c.TLS.DynamicRecordSizingDisabled = true
+	}
+	return c
+}
 
-// Complete hands back finished requests. It never blocks, and does not keep the slice.
-func (s *Server) Complete([]*paxos.Request) {}
+// Serve accepts clients from a TCP listener until Shutdown, and then returns
+// ErrClosed. It closes the listener, and may be called once.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	if err := s.start(); err != nil {
+		return err
+	}
+	defer s.open.Done()
+	defer context.AfterFunc(s.closing, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admit(conn)
+		case s.closing.Err() != nil:
+			return ErrClosed
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.config.Log.Warn("cannot accept a client", "error", err)
+			time.Sleep(acceptPause)
+		}
+	}
+}
 
-// Shutdown stops reading commands, answers those in flight and closes all connections.
-func (s *Server) Shutdown(context.Context) error { return nil }
+func (s *Server) start() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closing.Err() != nil {
+		return ErrClosed
+	}
+	if s.serving {
+		return errors.New("the server is already serving")
+	}
+	s.serving = true
+	for _, l := range s.loops {
+		if err := l.start(); err != nil {
+			return fmt.Errorf("start an event loop: %w", err)
+		}
+	}
+	s.open.Add(1)
+	return nil
+}
 
-// Stats returns the counters.
-func (s *Server) Stats() Stats { return Stats{} }
+func (s *Server) admit(conn net.Conn) {
+	if s.clients.Load() >= int64(s.config.MaxClients) {
+		s.rejected.Add(1)
+		refuseConn(conn, "ERR max number of clients reached")
+		return
+	}
+	s.clients.Add(1)
+	s.open.Add(1)
+	id := s.accepted.Add(1)
+	if s.config.TLS == nil {
+		s.loopOf(id).attach(id, conn, nil)
+		return
+	}
+	go s.admitTLS(id, conn)
+}
+
+// admitTLS shakes hands off the loops, which could not wait for the client.
+func (s *Server) admitTLS(id uint64, conn net.Conn) {
+	ctx, cancel := context.WithTimeout(s.closing, handshakeTimeout)
+	defer cancel()
+	secure, err := shakeHands(ctx, conn, s.config.TLS)
+	if err == nil {
+		s.loopOf(id).attach(id, conn, secure)
+		return
+	}
+	s.config.Log.Debug("a client's TLS handshake failed", "client", conn.RemoteAddr(), "error", err)
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		refuseConn(conn, "ERR this port needs TLS")
+	}
+	conn.Close()
+	s.rejected.Add(1)
+	s.leave()
+}
+
+// refuseConn cannot block, because a new socket has room for one line.
+func refuseConn(conn net.Conn, text string) {
+	_, _ = conn.Write(resp.AppendError(nil, text)) // the client may be gone already
+	conn.Close()
+}
+
+func (s *Server) leave() {
+	s.clients.Add(-1)
+	s.open.Done()
+}
+
+func (s *Server) loopOf(session uint64) *loop {
+	return s.loops[uint32(session)%uint32(len(s.loops))]
+}
+
+// Complete hands back finished requests. It may be called from inside Submit,
+// never waits for a client, and does not keep the slice.
+func (s *Server) Complete(done []*paxos.Request) {
+	for _, req := range done {
+		if req.Session == 0 {
+			req.Context.(*sync.WaitGroup).Done()
+		}
+	}
+	for _, l := range s.loops {
+		l.deliver(done)
+	}
+}
+
+// Shutdown stops accepting clients, refuses new requests with TRYAGAIN, and closes
+// each connection once its replies are out. The backend must keep working until it
+// returns. If ctx ends first, the remaining connections are cut.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.beginClosing()
+	s.eachLoop((*loop).drain)
+	stopCutting := context.AfterFunc(ctx, func() { s.eachLoop((*loop).stop) })
+	s.open.Wait()
+	inTime := stopCutting()
+	s.eachLoop((*loop).stop)
+	if !inTime {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (s *Server) eachLoop(f func(*loop)) {
+	for _, l := range s.loops {
+		l.do(func() { f(l) })
+	}
+}

@@ -1,0 +1,78 @@
+package front
+
+import "slices"
+
+// received is called with bytes from the socket, and does not keep them.
+func (s *session) received(data []byte) {
+	s.loop.counters.bytesRead += uint64(len(data))
+	s.touch()
+	if s.tls != nil {
+		s.tls.decrypt(data, s)
+	} else {
+		s.consume(data)
+	}
+}
+
+// consume runs the commands that data completes. Mostly it holds whole ones, which
+// are parsed where they lie.
+func (s *session) consume(data []byte) {
+	total := len(s.input) + len(data)
+	switch {
+	case s.leaving || len(data) == 0:
+	case len(s.input) == 0:
+		s.run(data)
+	case total >= s.need && total <= 2*readSize && !s.stalled():
+		l := s.loop
+		l.joined = append(append(l.joined[:0], s.input...), data...)
+		s.run(l.joined)
+	default:
+		s.extendInput(data)
+	}
+}
+
+// extendInput grows the buffer by what has arrived, not by what a client claims
+// will come, but avoids doubling it past the end of the command.
+func (s *session) extendInput(data []byte) {
+	if total := len(s.input) + len(data); total > cap(s.input) {
+		room := max(total, min(2*total, s.need+keptInputBytes))
+		s.input = slices.Grow(s.input, room-len(s.input))
+	}
+	s.input = append(s.input, data...)
+}
+
+func (s *session) hasCommand() bool { return len(s.input) > 0 && len(s.input) >= s.need }
+
+// run runs commands from the start of input while it may, and keeps the rest in
+// place of s.input, which input may be.
+func (s *session) run(input []byte) {
+	s.need = 0
+	for len(input) > 0 && !s.stalled() && !s.leaving {
+		args, size, err := s.loop.parser.Parse(input)
+		switch {
+		case err != nil:
+			s.fail("ERR " + err.Error())
+		case s.role == NoRole && size > maxGuestBytes:
+			s.fail("ERR Protocol error: unauthenticated command is too long")
+		case size > len(input):
+			s.need = size
+			s.keep(input)
+			return
+		default:
+			s.execute(args)
+			input = input[size:]
+		}
+	}
+	s.keep(input)
+}
+
+func (s *session) keep(rest []byte) {
+	if !s.leaving {
+		s.input = append(reuse(s.input, max(keptInputBytes, 2*len(rest))), rest...)
+	}
+}
+
+// fail gives the last reply on a connection that cannot go on.
+func (s *session) fail(text string) {
+	s.replyError(text)
+	s.leave()
+}

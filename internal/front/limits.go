@@ -1,0 +1,70 @@
+package front
+
+import "time"
+
+// Limits of one connection. At any of the first three, the connection's further
+// commands wait, and TCP pushes back on the client.
+const (
+	// maxPipeline bounds the commands that await their replies. At 4 ms a round,
+	// it lets one connection carry a million a second.
+	maxPipeline = 4096
+	// maxExpectedBytes bounds the replies that the requests in flight are likely
+	// to bring, going by the latest ones.
+	maxExpectedBytes = 16 << 20
+	// maxUnsentBytes bounds replies that the client has not taken. It is generous,
+	// because some clients write a whole pipeline before they read.
+	maxUnsentBytes = 32 << 20
+
+	// firstReplyGuess is the size expected of a new connection's replies. It lets
+	// 64 requests out at first, and small replies soon shrink it.
+	firstReplyGuess = 256 << 10
+	// maxReadAhead is how much is read of a connection whose commands must wait.
+	// Reading on is how the server notices that a waiting client has gone.
+	maxReadAhead = 64 << 10
+
+	maxNameBytes = 256
+
+	// A client that has not logged in gets little room and time.
+	maxGuestBytes    = 16 << 10
+	maxLoginFailures = 8
+	loginTimeout     = time.Minute
+	handshakeTimeout = 10 * time.Second
+
+	// lingerTime is how long a closing connection's input is read and dropped.
+	// Closing with unread input would reset it, and could cost the last reply.
+	lingerTime = 500 * time.Millisecond
+)
+
+// Limits of the whole server, shared evenly among its loops.
+const (
+	// At either of these, new requests get TRYAGAIN. REG.WAIT does not count toward
+	// the first, since a connection has only one at a time.
+	maxInFlight      = 64 << 10
+	maxInFlightBytes = 128 << 20
+	// maxHeldBytes bounds partial commands, open transactions and unsent replies.
+	// Beyond it, the connections that hold the most are closed.
+	maxHeldBytes = 256 << 20
+
+	// maxJobs bounds the scans and admin commands that run at once. Others wait for
+	// up to jobWait, and then get TRYAGAIN.
+	maxJobs = 64
+	jobWait = 500 * time.Millisecond
+
+	maxLoops = 64
+)
+
+// Sizes of buffers, and of those that are kept for reuse.
+const (
+	readSize       = 64 << 10
+	writeSize      = 64 << 10
+	keptCallBytes  = 2 << 10
+	keptInputBytes = 512
+)
+
+// reuse empties b, and lets go of it if it has grown beyond limit.
+func reuse(b []byte, limit int) []byte {
+	if cap(b) > limit {
+		return nil
+	}
+	return b[:0]
+}

@@ -1,0 +1,141 @@
+package front
+
+import (
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// redisVersion is the Redis whose handshake the server follows. From version 8 on,
+// some clients would ask for more than they need.
+const redisVersion = "7.2.0"
+
+const defaultUser = "default"
+
+func (r Role) String() string {
+	return [...]string{"no", "read-only", "read-write", "admin"}[r]
+}
+
+// logOut gives the session the standing of a new connection.
+func (s *session) logOut() {
+	if s.loop.server.config.Auth == nil {
+		s.role = Admin
+		return
+	}
+	s.role = NoRole
+	s.closeAfter(loginTimeout)
+}
+
+// logIn replies only if it fails.
+func (s *session) logIn(user, password string) bool {
+	auth := s.loop.server.config.Auth
+	if auth == nil {
+		s.replyError("ERR AUTH <password> called without any password configured for the default user: this node was started without credentials")
+		return false
+	}
+	if role := auth.Authenticate(user, password); role != NoRole {
+		s.role = role
+		s.stopTimer()
+		return true
+	}
+	s.replyError("WRONGPASS invalid username-password pair or user is disabled.")
+	if s.profile.loginFailures++; s.profile.loginFailures == maxLoginFailures {
+		s.leave()
+	}
+	return false
+}
+
+func (s *session) auth(args [][]byte) {
+	user := defaultUser
+	if len(args) == 2 {
+		user, args = string(args[0]), args[1:]
+	}
+	if len(args) != 1 {
+		s.replyError(errSyntax)
+	} else if s.logIn(user, string(args[0])) {
+		s.replyOK()
+	}
+}
+
+// greeting is what HELLO asks for.
+type greeting struct {
+	resp3       bool
+	credentials [][]byte // none, or the user and the password
+	name        string
+}
+
+func (g *greeting) parse(args [][]byte) (err error) {
+	if len(args) == 0 {
+		return nil
+	}
+	switch version, ok := resp.ParseInt(args[0]); {
+	case !ok:
+		return refusal("ERR Protocol version is not an integer or out of range")
+	case version != 2 && version != 3:
+		return refusal("NOPROTO unsupported protocol version")
+	default:
+		g.resp3 = version == 3
+	}
+	for args = args[1:]; len(args) > 0 && err == nil; {
+		switch option := lower(args[0]); {
+		case option == "auth" && len(args) >= 3:
+			g.credentials, args = args[1:3], args[3:]
+		case option == "setname" && len(args) >= 2:
+			g.name, err = parseName(args[1])
+			args = args[2:]
+		default:
+			return refusal("ERR Syntax error in HELLO option '" + string(printable(args[0])) + "'")
+		}
+	}
+	return err
+}
+
+func (s *session) hello(args [][]byte) {
+	g := greeting{resp3: s.resp3, name: s.profile.name}
+	if err := g.parse(args); err != nil {
+		s.replyError(err.Error())
+		return
+	}
+	if g.credentials != nil && !s.logIn(string(g.credentials[0]), string(g.credentials[1])) {
+		return
+	}
+	if s.role == NoRole {
+		s.replyError("NOAUTH this node needs a password: send AUTH first, or HELLO 3 AUTH default <password>")
+		return
+	}
+	s.resp3, s.profile.name = g.resp3, g.name
+	b := resp.AppendMap(s.scratch(), 7, s.resp3)
+	b = appendField(b, "server", "regrid")
+	b = appendField(b, "version", redisVersion)
+	b = appendIntField(b, "proto", s.protocol())
+	b = appendIntField(b, "id", int64(s.id))
+	b = appendField(b, "mode", "cluster")
+	b = appendField(b, "role", "master")
+	s.reply(resp.AppendArray(resp.AppendBulk(b, "modules"), 0))
+}
+
+func (s *session) protocol() int64 {
+	if s.resp3 {
+		return 3
+	}
+	return 2
+}
+
+func appendField(b []byte, name, value string) []byte {
+	return resp.AppendBulk(resp.AppendBulk(b, name), value)
+}
+
+func appendIntField(b []byte, name string, value int64) []byte {
+	return resp.AppendInt(resp.AppendBulk(b, name), value)
+}
+
+func (s *session) quit([][]byte) {
+	s.replyOK()
+	s.leave()
+}
+
+func (s *session) reset([][]byte) {
+	s.resp3, s.transaction, s.profile.name = false, nil, ""
+	if s.role != NoRole { // or RESET would extend the time to log in
+		s.logOut()
+	}
+	s.replySimple("RESET")
+}

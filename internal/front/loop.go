@@ -1,0 +1,212 @@
+package front
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// loop serves a share of the connections in batches: it reads all that have input,
+// submits their requests together, and writes once to each that has replies.
+type loop struct {
+	server *Server
+	inbox  inbox
+
+	// mu guards the rest, and the loop's sessions. The loop's goroutine holds it for
+	// a batch at a time, and other goroutines take it through do.
+	mu       sync.Mutex
+	poller   poller
+	sessions map[uint64]*session
+	now      time.Duration // since the server's start, as of this batch
+	batch    []*paxos.Request
+	done     []*paxos.Request
+	dirty    []*session // those that this batch has touched
+	spare    []*call
+
+	inFlight, inFlightBytes, heldBytes quota
+	counters                           counters
+	draining, stopped                  bool
+
+	// Scratch space, which is why an idle connection needs no buffers.
+	parser resp.Parser
+	joined []byte
+	output []byte
+	plain  [maxRecord]byte
+}
+
+// quota is a loop's share of one of the server's limits.
+type quota struct{ used, limit int }
+
+func (q quota) spent() bool { return q.used >= q.limit }
+
+// inbox carries finished requests to a loop. It has its own lock, so that the
+// backend never waits for a batch.
+type inbox struct {
+	mu     sync.Mutex
+	done   []*paxos.Request
+	asleep poller // set while the loop needs a call of wake
+	closed bool
+}
+
+func newLoop(s *Server) *loop {
+	return &loop{
+		server:        s,
+		sessions:      map[uint64]*session{},
+		inFlight:      quota{limit: maxInFlight / s.config.Loops},
+		inFlightBytes: quota{limit: maxInFlightBytes / s.config.Loops},
+		heldBytes:     quota{limit: maxHeldBytes / s.config.Loops},
+	}
+}
+
+func (l *loop) start() (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.poller, err = l.server.newPoller(l); err == nil {
+		go l.run(l.poller)
+	}
+	return err
+}
+
+func (l *loop) run(p poller) {
+	defer p.close()
+	for {
+		maySleep, closed := l.inbox.prepareToWait(p)
+		if closed {
+			return
+		}
+		p.wait(maySleep)
+		l.do(l.turn)
+	}
+}
+
+func (l *loop) turn() {
+	l.done = l.inbox.take(l.done[:0])
+	l.poller.dispatch()
+	l.submit()
+	for _, req := range l.done {
+		c := req.Context.(*call)
+		c.session.completed(c)
+	}
+	clear(l.done)
+}
+
+// do runs f as a batch.
+func (l *loop) do(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.now = time.Since(l.server.started)
+	f()
+	l.settle()
+	for l.heldBytes.spent() {
+		l.evictLargest()
+	}
+	l.submit()
+}
+
+func (l *loop) settle() {
+	for _, s := range l.dirty {
+		s.settle()
+		s.dirty = false
+	}
+	clear(l.dirty)
+	l.dirty = l.dirty[:0]
+}
+
+func (l *loop) submit() {
+	if len(l.batch) > 0 {
+		l.server.backend.Submit(l.batch)
+		clear(l.batch)
+		l.batch = l.batch[:0]
+	}
+}
+
+func (l *loop) evictLargest() {
+	var largest *session
+	for _, s := range l.sessions {
+		if largest == nil || s.held > largest.held {
+			largest = s
+		}
+	}
+	l.server.config.Log.Warn("closing the client that holds the most memory, in half-sent commands or unread replies",
+		"client", largest.addr, "bytes", largest.held)
+	l.counters.evicted++
+	largest.close()
+}
+
+// attach makes a session of a connection that the server has counted.
+func (l *loop) attach(id uint64, conn net.Conn, secure *tlsSocket) {
+	l.do(func() {
+		if l.stopped {
+			conn.Close()
+			l.server.leave()
+		} else if err := newSession(l, id, conn.RemoteAddr()).open(conn, secure); err != nil {
+			l.server.config.Log.Warn("cannot serve a client", "error", err)
+			l.server.leave()
+		}
+	})
+}
+
+// drain has each session close as soon as it owes no reply.
+func (l *loop) drain() {
+	l.draining = true
+	for _, s := range l.sessions {
+		s.touch()
+	}
+}
+
+func (l *loop) stop() {
+	l.stopped = true
+	for _, s := range l.sessions {
+		s.close()
+	}
+	l.inbox.close()
+}
+
+// deliver takes this loop's share of done.
+func (l *loop) deliver(done []*paxos.Request) {
+	in := &l.inbox
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, req := range done {
+		if req.Session != 0 && l.server.loopOf(req.Session) == l {
+			in.done = append(in.done, req)
+		}
+	}
+	if len(in.done) > 0 {
+		in.wake()
+	}
+}
+
+// wake runs under the lock, so that the poller cannot be closed meanwhile.
+func (in *inbox) wake() {
+	if in.asleep != nil {
+		in.asleep.wake()
+		in.asleep = nil
+	}
+}
+
+func (in *inbox) prepareToWait(p poller) (maySleep, closed bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.done) == 0 && !in.closed {
+		in.asleep = p
+	}
+	return in.asleep != nil, in.closed
+}
+
+func (in *inbox) take(spare []*paxos.Request) (done []*paxos.Request) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	done, in.done, in.asleep = in.done, spare, nil
+	return done
+}
+
+func (in *inbox) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.closed = true
+	in.wake()
+}

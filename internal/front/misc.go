@@ -1,0 +1,86 @@
+package front
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// ping serves ECHO too.
+func (s *session) ping(args [][]byte) {
+	switch len(args) {
+	case 0:
+		s.replySimple("PONG")
+	case 1:
+		s.reply(resp.AppendBulk(s.scratch(), args[0]))
+	default:
+		s.replyError(errArity("ping"))
+	}
+}
+
+func (s *session) selectDatabase(args [][]byte) {
+	if string(args[0]) == "0" {
+		s.replyOK()
+	} else {
+		s.replyError("ERR DB index is out of range: there is only database 0")
+	}
+}
+
+func (s *session) time([][]byte) {
+	now := time.Now()
+	b := resp.AppendBulkInt(resp.AppendArray(s.scratch(), 2), now.Unix())
+	s.reply(resp.AppendBulkInt(b, int64(now.Nanosecond()/1000)))
+}
+
+// admin serves REGRID verb [body].
+func (s *session) admin(args [][]byte) {
+	server, verb := s.loop.server, lower(args[0])
+	switch {
+	case len(args) > 2:
+		s.replyError(errArity("regrid"))
+	case verb != "status" && s.role < Admin:
+		s.replyError(s.denial("regrid "+string(printable(args[0])), Admin))
+	default:
+		body := bytes.Join(args[1:], nil)
+		s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) {
+			reply, err := server.backend.Admin(ctx, verb, body)
+			if err != nil {
+				return nil, refusal("ERR " + err.Error())
+			}
+			return resp.AppendBulk(nil, reply), nil
+		}))
+	}
+}
+
+var scriptCommands = map[string]builtin{
+	"load":   {arity: 3, role: ReadOnly, run: (*session).loadScript},
+	"exists": {arity: -3, role: ReadOnly, run: (*session).scriptsExist},
+	"flush":  {arity: -2, role: ReadWrite, run: (*session).flushScripts},
+}
+
+func (s *session) loadScript(args [][]byte) {
+	if sha, err := s.loop.server.scripts.Load(args[0]); err != nil {
+		s.replyError(err.Error())
+	} else {
+		s.replyBulk(sha)
+	}
+}
+
+func (s *session) scriptsExist(shas [][]byte) {
+	b := resp.AppendArray(s.scratch(), len(shas))
+	for _, sha := range shas {
+		var exists int64
+		if s.loop.server.scripts.Exists(sha) {
+			exists = 1
+		}
+		b = resp.AppendInt(b, exists)
+	}
+	s.reply(b)
+}
+
+func (s *session) flushScripts([][]byte) {
+	s.loop.server.scripts.Flush()
+	s.replyOK()
+}

@@ -1,0 +1,133 @@
+package front
+
+import (
+	"github.com/regrid/regrid/internal/command"
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+const (
+	errClusterDown = "CLUSTERDOWN no majority of the key's replicas can be reached, so the command did not take effect; regrid status tells why"
+	errOverloaded  = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
+	errUnknown     = "UNKNOWN the write may or may not have taken effect; read the key, or send writes as ONCE id command ... so that they can be repeated"
+	errUnknownOnce = "UNKNOWN the write may or may not have taken effect; repeat it with the same id to find out"
+	errClosing     = "TRYAGAIN this node is shutting down, so the command did not take effect; any other node can serve it"
+	errNoWrite     = "NOPERM this password is read-only"
+	errNeedsID     = "ERR this node requires an id on every write: send it as ONCE id command ..."
+)
+
+// runRegisterCommand parses the operation straight into its request's buffer.
+func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
+	c := s.loop.newCall()
+	parsed, err := spec.Parse(args, c.request.Op, &s.loop.server.scripts)
+	switch {
+	case err != nil:
+		s.refuse(err.Error())
+	case parsed.Write && s.role < ReadWrite:
+		s.refuse(errNoWrite)
+	case s.transaction != nil:
+		s.queue(parsed)
+	case parsed.Wait:
+		s.startWatch(c, parsed)
+		return
+	default:
+		s.startRequest(c, parsed)
+		return
+	}
+	s.loop.release(c)
+}
+
+func (s *session) startRequest(c *call, parsed command.Parsed) {
+	if refusal := s.loop.admit(parsed); refusal != "" {
+		s.loop.release(c)
+		s.replyError(refusal)
+		return
+	}
+	s.prepare(c, parsed)
+	s.inFlight++
+	s.loop.inFlight.used++
+	s.loop.inFlightBytes.used += len(c.request.Op)
+	s.loop.batch = append(s.loop.batch, &c.request)
+}
+
+// admit returns the error with which to refuse an operation, if any.
+func (l *loop) admit(parsed command.Parsed) string {
+	switch {
+	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID:
+		return errNeedsID
+	case l.draining:
+		return errClosing
+	case l.inFlight.spent() || l.inFlightBytes.spent() && len(parsed.Op) > keptCallBytes:
+		return errOverloaded
+	}
+	return ""
+}
+
+func (s *session) prepare(c *call, parsed command.Parsed) {
+	fill(&c.request, parsed)
+	c.request.Session = s.id
+	s.enqueue(c, submitted)
+}
+
+// fill makes req ask for an operation, and takes over parsed.Op.
+func fill(req *paxos.Request, parsed command.Parsed) {
+	req.Slot, req.Kind, req.Hold = keyslot.Of(parsed.Key), kindOf(parsed), 0
+	req.Key = append(append(req.Key[:0], paxos.UserSpace), parsed.Key...)
+	req.Op = parsed.Op
+}
+
+func kindOf(parsed command.Parsed) paxos.Kind {
+	switch {
+	case parsed.Wait:
+		return paxos.Watch
+	case !parsed.Write:
+		return paxos.Read
+	case parsed.HasID:
+		return paxos.WriteOnce
+	}
+	return paxos.Write
+}
+
+// completed is called when the backend hands c's request back.
+func (s *session) completed(c *call) {
+	l, req := s.loop, &c.request
+	if req.Kind == paxos.Watch {
+		s.continueWatch(c)
+		return
+	}
+	s.inFlight--
+	l.inFlight.used--
+	l.inFlightBytes.used -= len(req.Op)
+	l.counters.observe(req.Kind, l.now-c.started)
+	s.answerRequest(c)
+}
+
+func (s *session) answerRequest(c *call) {
+	if req := &c.request; req.Status != paxos.OK {
+		s.answerError(c, failure(req))
+	} else {
+		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/16)
+		s.answer(c, compactReply)
+	}
+}
+
+func (s *session) answerError(c *call, text string) {
+	c.request.Reply = resp.AppendError(c.request.Reply[:0], text)
+	s.answer(c, encodedReply)
+}
+
+// failure words the status of a request that got no reply.
+func failure(req *paxos.Request) string {
+	switch {
+	case req.Status == paxos.Overloaded:
+		return errOverloaded
+	case req.Status == paxos.Unavailable:
+		return errClusterDown
+	case req.Kind == paxos.WriteOnce:
+		return errUnknownOnce
+	case req.Kind == paxos.Write:
+		return errUnknown
+	}
+	return errClusterDown // a read has no effect to be unsure of
+}

@@ -1,0 +1,181 @@
+package front
+
+import (
+	"net"
+	"time"
+)
+
+// session is one client's connection. Its loop's lock guards it.
+type session struct {
+	loop   *loop
+	socket socket
+	tls    *tlsSocket // also the socket, if the client uses TLS
+	id     uint64
+
+	input []byte // received but not yet run
+	need  int    // the length of input at which its first command may be whole
+
+	calls      callQueue
+	inFlight   int
+	replyGuess int     // the likely size of the next reply from the backend
+	unsent     int     // bytes of the answered calls and of the backlog
+	backlog    []chunk // encoded replies that the socket has not taken
+	held       int     // what counts toward the loop's heldBytes
+
+	role  Role
+	resp3 bool
+	dirty bool
+	// full is set from a short write until the socket is writable again.
+	full bool
+	// watching is what the socket was last asked to report.
+	watching struct{ input, writable bool }
+
+	// A session ends by stages, and may skip any of them.
+	leaving    bool // no more commands are run
+	inputEnded bool // the client sends no more
+	lingering  bool // all replies are out, and the client has been told so
+	closed     bool
+
+	// While either of these is set, later commands wait.
+	watch *watch
+	job   *job
+
+	transaction *transaction
+	timer       *time.Timer
+	addr        net.Addr
+	profile     profile
+}
+
+func newSession(l *loop, id uint64, addr net.Addr) *session {
+	s := &session{loop: l, id: id, addr: addr, replyGuess: firstReplyGuess}
+	s.watching.input = true
+	s.profile.connected = l.now
+	return s
+}
+
+func (s *session) open(conn net.Conn, secure *tlsSocket) (err error) {
+	if s.socket, err = s.loop.poller.adopt(conn, s); err != nil {
+		return err
+	}
+	s.loop.sessions[s.id] = s
+	s.logOut()
+	if secure != nil {
+		secure.moveTo(s.socket)
+		s.socket, s.tls = secure, secure
+	}
+	s.received(nil) // the handshake may have read the first command too
+	return nil
+}
+
+// touch has the session settled at the end of this batch.
+func (s *session) touch() {
+	if !s.dirty {
+		s.dirty = true
+		s.loop.dirty = append(s.loop.dirty, s)
+	}
+}
+
+// stalled reports whether the next command must wait.
+func (s *session) stalled() bool {
+	return s.watch != nil || s.job != nil || s.calls.length >= maxPipeline ||
+		s.unsent >= maxUnsentBytes || s.inFlight*s.replyGuess >= maxExpectedBytes
+}
+
+// settle sends the replies that are ready, runs the commands for which that makes
+// room, and decides what to wait for.
+func (s *session) settle() {
+	for s.sendReplies(); s.hasCommand() && !s.stalled(); s.sendReplies() {
+		s.run(s.input)
+	}
+	if s.job != nil {
+		s.startJob()
+	}
+	if s.owesNothing() && (s.leaving || s.inputEnded || s.loop.draining) {
+		s.finish()
+	}
+	if !s.closed {
+		s.account()
+		s.updateWatch()
+	}
+}
+
+func (s *session) owesNothing() bool { return s.calls.length == 0 && !s.full }
+
+func (s *session) account() {
+	held := cap(s.input) + s.unsent
+	if s.transaction != nil {
+		held += s.transaction.bytes
+	}
+	if s.tls != nil {
+		held += cap(s.tls.wire.unsent)
+	}
+	s.loop.heldBytes.used += held - s.held
+	s.held = held
+}
+
+func (s *session) updateWatch() {
+	input := !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
+	if s.watching.input == input && s.watching.writable == s.full {
+		return
+	}
+	s.watching.input, s.watching.writable = input, s.full
+	if s.socket.watch(input, s.full) != nil {
+		s.close()
+	}
+}
+
+// ended is called at the end of the input. The client may still await replies.
+func (s *session) ended() {
+	s.inputEnded = true
+	s.touch()
+}
+
+// leave drops all further input, and closes once the replies so far are out.
+func (s *session) leave() {
+	s.leaving, s.input, s.transaction = true, nil, nil
+}
+
+func (s *session) finish() {
+	switch {
+	case s.closed:
+	case s.inputEnded:
+		s.close()
+	case !s.lingering:
+		s.leave()
+		s.lingering = true
+		s.socket.closeWrite()
+		s.closeAfter(lingerTime)
+	}
+}
+
+func (s *session) closeAfter(wait time.Duration) {
+	s.stopTimer()
+	s.timer = time.AfterFunc(wait, func() { s.loop.do(s.close) })
+}
+
+func (s *session) stopTimer() {
+	if s.timer != nil {
+		s.timer.Stop()
+		s.timer = nil
+	}
+}
+
+// close may be called again. Requests in flight still take effect, and their calls
+// are left to the garbage collector.
+func (s *session) close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	s.leave()
+	s.stopTimer()
+	s.cancelJob()
+	for s.calls.length > 0 {
+		s.calls.pop().next = nil // or one call in flight would keep all later ones
+	}
+	s.backlog = nil
+	s.socket.close()
+	s.loop.heldBytes.used -= s.held
+	delete(s.loop.sessions, s.id)
+	s.loop.server.leave()
+}

@@ -1,0 +1,97 @@
+package front
+
+import (
+	"context"
+	"sync"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// maxWave bounds the requests that one job has in flight.
+const maxWave = 1024
+
+// position is a place in the keyspace. As a SCAN cursor it is slot<<32 | offset.
+type position struct {
+	slot   int
+	offset uint32
+}
+
+func (p position) cursor() int64 { return int64(p.slot)<<32 | int64(p.offset) }
+
+// after returns where the page that follows the one at p starts.
+func (p position) after(page paxos.ScanPage) position {
+	if page.More {
+		return position{p.slot, page.Next}
+	}
+	return position{slot: p.slot + 1}
+}
+
+// wave returns from, and the starts of the following slots below end, up to width in all.
+func wave(from position, width, end int) []position {
+	positions := []position{from}
+	for slot := from.slot + 1; slot < min(from.slot+width, end); slot++ {
+		positions = append(positions, position{slot: slot})
+	}
+	return positions
+}
+
+// execute runs a job's requests at once, and returns how many of the first ones
+// succeeded. The backend answers each within a second, so there is no timeout.
+func (s *Server) execute(ctx context.Context, reqs []*paxos.Request) (succeeded int, err error) {
+	if ctx.Err() != nil || s.closing.Err() != nil {
+		return 0, refusal(errClosing)
+	}
+	var pending sync.WaitGroup
+	pending.Add(len(reqs))
+	for _, req := range reqs {
+		req.Context = &pending
+	}
+	s.backend.Submit(reqs)
+	pending.Wait()
+	for i, req := range reqs {
+		if req.Status != paxos.OK {
+			return i, refusal(failure(req))
+		}
+	}
+	return len(reqs), nil
+}
+
+// fetchPages asks for the page at each position. With an error, it still returns
+// the pages before the first that failed.
+func (s *Server) fetchPages(ctx context.Context, positions []position, countOnly bool) ([]paxos.ScanPage, error) {
+	reqs := make([]*paxos.Request, len(positions))
+	for i, p := range positions {
+		reqs[i] = &paxos.Request{Kind: paxos.Scan, Slot: uint16(p.slot), Op: paxos.AppendScanOp(nil, p.offset, countOnly)}
+	}
+	succeeded, failed := s.execute(ctx, reqs)
+	pages := make([]paxos.ScanPage, 0, succeeded)
+	for _, req := range reqs[:succeeded] {
+		page, err := paxos.ParseScanReply(req.Reply)
+		if err != nil {
+			return pages, refusal("ERR " + err.Error())
+		}
+		pages = append(pages, page)
+	}
+	return pages, failed
+}
+
+// walk visits every page of the keyspace, in no order, a wave of them at a time.
+func (s *Server) walk(ctx context.Context, width int, countOnly bool, visit func([]paxos.ScanPage) error) error {
+	for todo := wave(position{}, keyslot.Count, keyslot.Count); len(todo) > 0; {
+		pages, err := s.fetchPages(ctx, todo[:min(width, len(todo))], countOnly)
+		if err == nil {
+			err = visit(pages)
+		}
+		if err != nil {
+			return err
+		}
+		for i, page := range pages {
+			if page.More {
+				todo = append(todo, todo[i].after(page))
+			}
+		}
+		todo = todo[len(pages):]
+	}
+	return nil
+}
