@@ -15,6 +15,10 @@ import (
 type cli struct {
 	Export  exportCmd  `cmd:"" help:"Write all registers as JSON Lines."`
 	Import  importCmd  `cmd:"" help:"Restore registers from an export."`
+	Init    initCmd    `cmd:"" help:"Found a cluster from waiting nodes."`
+	Status  statusCmd  `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
+	Node    nodeCmd    `cmd:"" help:"Change the membership."`
+	Recover recoverCmd `cmd:"" help:"Go on after a majority of disks is gone for good. May lose data."`
 	Creds   credsCmd   `cmd:"" help:"Make a cluster's certificates and passwords."`
 	Version versionCmd `cmd:"" help:"Print the version."`
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/paxos"
 )
 
@@ -41,4 +42,11 @@ type Config struct {
 	// rebuilt elsewhere. Zero means never.
 	RepairAfter time.Duration
 	Log         *slog.Logger
+}
+
+// Validate refuses a name, a domain or an address that the map cannot hold.
+func (c Config) Validate() error { return c.describe(1).Validate() }
+
+func (c Config) describe(id paxos.NodeID) clustermap.Node {
+	return clustermap.Node{ID: id, Name: c.Name, Host: c.Host, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr}
 }

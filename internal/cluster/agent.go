@@ -1,0 +1,196 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/control"
+	"github.com/regrid/regrid/internal/cluster/identity"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+var errNotFounded = errors.New("this node is not part of a cluster yet: found one with 'regrid init', or check its --join")
+
+// LoadIdentity reads a data directory's identity, or gives an empty one its own.
+func LoadIdentity(dir string) (*identity.File, error) { return identity.Load(dir) }
+
+// Agent is one node's part in running the cluster. Its methods are safe for
+// concurrent use.
+type Agent struct {
+	config Config
+	self   clustermap.Node
+	// run tells this process from another on a copy of the same disk.
+	run   uint64
+	file  *identity.File
+	node  Node
+	peers *control.Client
+	local control.Handlers // what other nodes may call
+	admin control.Handlers // what the operator may call
+
+	// advising orders what is written to the file and then told to the core.
+	advising sync.Mutex
+	// unvetted is set while the map gives this node's id another address, at which
+	// the disk's original may still be running.
+	unvetted atomic.Bool
+
+	contacts contacts
+	board    board
+	stewards stewards
+	topology topologyCache
+
+	news   chan struct{} // there is something to tell the neighbours
+	review chan struct{} // the map may no longer describe this node
+	offers chan offer
+	edits  chan edit
+}
+
+// New returns an Agent that does nothing until Run.
+func New(config Config, file *identity.File, node Node) *Agent {
+	a := &Agent{
+		config: config,
+		self:   config.describe(file.NodeID()),
+		run:    rand.Uint64(),
+		file:   file,
+		node:   node,
+		peers:  control.NewClient(node.DialControl),
+		news:   make(chan struct{}, 1),
+		review: make(chan struct{}, 1),
+		offers: make(chan offer, maxOffers),
+		edits:  make(chan edit, clustermap.MaxNodes),
+	}
+	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
+	a.unvetted.Store(a.moved())
+	return a
+}
+
+// Run works until ctx ends. An error means that the process must stop.
+func (a *Agent) Run(ctx context.Context) error {
+	if err := a.self.Validate(); err != nil {
+		return err
+	}
+	defer a.peers.Close()
+	a.advising.Lock()
+	a.advise(new(identity.Record))
+	a.advising.Unlock()
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
+	group.Go(func() error { return a.belong(ctx) })
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.balance} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+// ClusterID is zero while the node must have no links: before it has a cluster,
+// and while it may be a copy of a running node.
+func (a *Agent) ClusterID() uint64 {
+	if a.unvetted.Load() {
+		return 0
+	}
+	return a.file.Record().Cluster
+}
+
+// Founded reports whether the node has a cluster map.
+func (a *Agent) Founded() bool { return a.currentMap() != nil }
+
+// Admits reports whether a node of this cluster may have a link. It need not be
+// in the map, which may be behind.
+func (a *Agent) Admits(id paxos.NodeID) bool { return !slices.Contains(a.file.Record().Lost, id) }
+
+// PeerAddr returns where to dial a node.
+func (a *Agent) PeerAddr(id paxos.NodeID) (string, bool) {
+	n, ok := a.locate(id)
+	return n.PeerAddr, ok && a.Admits(id)
+}
+
+// locate prefers a node's own recent word to the map.
+func (a *Agent) locate(id paxos.NodeID) (clustermap.Node, bool) {
+	if n, ok := a.contacts.find(id); ok {
+		return n, true
+	}
+	if m := a.currentMap(); m != nil {
+		return m.Node(id)
+	}
+	return clustermap.Node{}, false
+}
+
+// currentMap is nil until the node is part of a founded cluster.
+func (a *Agent) currentMap() *clustermap.Map { return a.file.Record().Map }
+
+// remember stores a change to the identity, and then passes it on to the core.
+func (a *Agent) remember(change func(*identity.Record) error) error {
+	a.advising.Lock()
+	defer a.advising.Unlock()
+	before := a.file.Record()
+	if err := a.file.Update(change); err != nil {
+		if errors.Is(err, errKnown) {
+			return nil
+		}
+		return err
+	}
+	a.advise(before)
+	signal(a.review)
+	if before.Map != nil {
+		signal(a.news) // a node's first map is no news to the others
+	}
+	return nil
+}
+
+// errKnown ends a change to the identity that has turned out to be none.
+var errKnown = errors.New("known already")
+
+// advise tells the core what is new in the identity.
+func (a *Agent) advise(before *identity.Record) {
+	now := a.file.Record()
+	a.node.Do(func(core *paxos.Node) {
+		for _, id := range now.Lost[len(before.Lost):] {
+			core.DeclareLost(id)
+		}
+		if now.Map != before.Map {
+			core.SetRetryWindow(now.Map.RetryWindow)
+			core.SetPlacement(now.Map.Members)
+		}
+	})
+}
+
+// adopt makes m the current map if it is newer, and spreads it. The first map
+// ties an unclaimed node to its cluster.
+func (a *Agent) adopt(m *clustermap.Map) error {
+	return a.remember(func(r *identity.Record) error {
+		if r.Cluster != 0 && r.Cluster != m.Cluster {
+			return errStranger
+		}
+		if !m.Revision().After(r.Map.Revision()) {
+			return errKnown
+		}
+		r.Cluster, r.Map = m.Cluster, m
+		return nil
+	})
+}
+
+// signal wakes the goroutine that waits on c, which must have room for one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,148 @@
+package clustermap
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/regrid/regrid/internal/cluster/placement"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// Draft collects changes to a map, so that many cost one plan and one write. A
+// change that is refused leaves it as it was, and any may be repeated.
+type Draft struct {
+	Contents
+	base *Map
+}
+
+// Edit starts the next revision.
+func (m *Map) Edit() *Draft {
+	d := &Draft{Contents: m.Contents, base: m}
+	d.Nodes, d.Removed, d.Owners = slices.Clone(m.Nodes), slices.Clone(m.Removed), maps.Clone(m.Owners)
+	return d
+}
+
+// Finish returns the next revision, or the map that was edited if nothing has
+// changed.
+func (d *Draft) Finish() (*Map, error) {
+	if reflect.DeepEqual(d.Contents, d.base.Contents) {
+		return d.base, nil
+	}
+	if active := d.active(); !slices.Equal(active, d.base.active()) {
+		d.Layout = placement.Plan(d.Layout, active, d.Replicas)
+	}
+	natural := placement.NewTable(d.Layout, nil)
+	maps.DeleteFunc(d.Owners, func(slot uint16, owner paxos.NodeID) bool {
+		return slices.Index(natural.Members(slot), owner) <= 0
+	})
+	d.Number++
+	return d.seal()
+}
+
+func (d *Draft) find(id paxos.NodeID) *Node {
+	if i := slices.IndexFunc(d.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+		return &d.Nodes[i]
+	}
+	return nil
+}
+
+// Holder returns the node, other than n, that has n's name.
+func (c *Contents) Holder(n Node) (Node, bool) {
+	for _, other := range c.Nodes {
+		if other.Name == n.Name && other.ID != n.ID && !other.State.Departing() {
+			return other, true
+		}
+	}
+	return Node{}, false
+}
+
+// Join adds a node, or brings its entry up to date. If another holds its name,
+// and is the one that the caller has found silent, the node takes its places.
+func (d *Draft) Join(n Node, silent paxos.NodeID) error {
+	if err := n.Validate(); err != nil {
+		return err
+	}
+	entry := d.find(n.ID)
+	holder, taken := d.Holder(n)
+	switch {
+	case d.WasRemoved(n.ID):
+		return errors.New("this disk was removed from the cluster")
+	case entry != nil && entry.State.Departing():
+		entry.ClientAddr, entry.PeerAddr = n.ClientAddr, n.PeerAddr
+		return nil
+	case taken && (holder.ID != silent || entry != nil):
+		return fmt.Errorf("the name %s belongs to the node at %s", n.Name, holder.ClientAddr)
+	case entry == nil && len(d.Nodes) >= MaxNodes:
+		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
+	}
+	n.State = Active
+	if entry != nil {
+		*entry = n
+		return nil
+	}
+	if taken {
+		d.find(holder.ID).State = Replaced
+		d.Layout = d.Layout.Replace(holder.ID, n.ID)
+	}
+	d.Nodes = append(d.Nodes, n)
+	return nil
+}
+
+// Remove starts to take a node out for good. Unless forced, it refuses to leave
+// fewer nodes than replicas.
+func (d *Draft) Remove(id paxos.NodeID, force bool) error {
+	entry := d.find(id)
+	if entry == nil || entry.State.Departing() {
+		return nil
+	}
+	if left := len(d.active()) - 1; entry.State == Active {
+		if left == 0 {
+			return fmt.Errorf("%s is the last node", entry.Name)
+		}
+		if left < d.Replicas && !force {
+			return fmt.Errorf("without %s, %d nodes would be left for %d replicas: add a node first, or pass --force to keep fewer copies", entry.Name, left, d.Replicas)
+		}
+	}
+	entry.State = Leaving
+	return nil
+}
+
+// Evict takes a dead node's slots away until it returns. It does nothing if the
+// other nodes could not keep as many copies, as well spread.
+func (d *Draft) Evict(id paxos.NodeID) {
+	entry := d.find(id)
+	if entry == nil || entry.State != Active || len(d.active()) <= d.Replicas {
+		return
+	}
+	before := d.Spread()
+	entry.State = Out
+	if after := d.Spread(); after.PerHost > before.PerHost || after.PerZone > before.PerZone {
+		entry.State = Active
+	}
+}
+
+// Forget drops a departing node, which must hold no slot any more.
+func (d *Draft) Forget(id paxos.NodeID) {
+	if entry := d.find(id); entry == nil || !entry.State.Departing() {
+		return
+	}
+	d.Nodes = slices.DeleteFunc(d.Nodes, func(n Node) bool { return n.ID == id })
+	d.Removed = append(d.Removed, id)
+	d.Removed = d.Removed[max(0, len(d.Removed)-maxRemoved):]
+}
+
+// Prefer names a slot's preferred owner, unless MaxOwners slots have one. Zero
+// gives the slot back to the layout.
+func (d *Draft) Prefer(slot uint16, owner paxos.NodeID) {
+	delete(d.Owners, slot)
+	if owner == 0 || slot >= paxos.Slots || len(d.Owners) >= MaxOwners {
+		return
+	}
+	if d.Owners == nil {
+		d.Owners = map[uint16]paxos.NodeID{}
+	}
+	d.Owners[slot] = owner
+}

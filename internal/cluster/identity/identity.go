@@ -1,0 +1,157 @@
+// Package identity keeps the small file that says whose a data directory is.
+package identity
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// FileName is the file's name in the data directory. Its first line holds the
+// format and a checksum of the rest, which is a Record in JSON.
+const FileName = "identity"
+
+const (
+	format       = 1
+	headerLayout = "regrid identity %d %x"
+)
+
+// ErrDamaged means that the file is there but cannot be believed.
+var ErrDamaged = errors.New("the identity file is damaged")
+
+// Record is what a node knows of itself and its cluster.
+type Record struct {
+	Node paxos.NodeID `json:"node"`
+	// Cluster is zero until init claims the node or it joins. It never changes.
+	Cluster uint64 `json:"cluster,omitempty"`
+	// Founding is the first map, from the claim until its slots are founded here.
+	Founding *clustermap.Map `json:"founding,omitempty"`
+	// Map is the newest that the node has seen.
+	Map *clustermap.Map `json:"map,omitempty"`
+	// Lost lists the disks that the operator has declared gone for good.
+	Lost []paxos.NodeID `json:"lost,omitempty"`
+}
+
+// File is a Record on disk. It is safe for concurrent use.
+type File struct {
+	dir     string
+	current atomic.Pointer[Record]
+	writing sync.Mutex
+}
+
+// Load reads a directory's identity. An empty directory is given a new one.
+func Load(dir string) (*File, error) {
+	f := &File{dir: dir}
+	path := filepath.Join(dir, FileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = f.create(); err == nil || errors.Is(err, fs.ErrExist) {
+			data, err = os.ReadFile(path)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	record, err := decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	f.current.Store(record)
+	return f, nil
+}
+
+// create links the file into place, which fails if it exists: the directory is
+// not locked yet, and of two processes that start on it only one may name it.
+func (f *File) create() error {
+	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+		return err
+	}
+	record := &Record{Node: paxos.NodeID(max(1, rand.Uint64()))}
+	if err := f.write(record, fmt.Sprintf(".%x", record.Node), os.Link); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(filepath.Clean(f.dir)))
+}
+
+// NodeID names the directory for life.
+func (f *File) NodeID() paxos.NodeID { return f.Record().Node }
+
+// Record returns what is on disk. The caller must not change it.
+func (f *File) Record() *Record { return f.current.Load() }
+
+// Update makes a change durable, and then visible. The function must replace,
+// not alter, what the record points to.
+func (f *File) Update(change func(*Record) error) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	next := *f.Record()
+	if err := change(&next); err != nil {
+		return err
+	}
+	if err := f.write(&next, ".new", os.Rename); err != nil {
+		return fmt.Errorf("writing the identity file: %w", err)
+	}
+	f.current.Store(&next)
+	return nil
+}
+
+func (f *File) write(record *Record, suffix string, install func(from, to string) error) error {
+	body, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(f.dir, FileName)
+	file, err := os.OpenFile(path+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
+	_, err = fmt.Fprintf(file, headerLayout+"\n%s", format, xxh3.Hash(body), body)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := install(file.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(f.dir)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func decode(data []byte) (*Record, error) {
+	header, body, _ := bytes.Cut(data, []byte("\n"))
+	var version int
+	var sum uint64
+	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.Hash(body) {
+		return nil, fmt.Errorf("%w: empty the directory and start the node again, and it will be refilled from the others", ErrDamaged)
+	}
+	if version != format {
+		return nil, fmt.Errorf("the file has format %d, and this release reads only format %d", version, format)
+	}
+	record := new(Record)
+	if err := json.Unmarshal(body, record); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if record.Node == 0 {
+		return nil, fmt.Errorf("%w: it has no node id", ErrDamaged)
+	}
+	return record, nil
+}

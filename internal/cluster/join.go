@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// restingPoll is the pause between a settled node's checks that it has missed
+	// no news. It must be under the time for which an idle connection is kept.
+	restingPoll = 3 * time.Second
+	// A node that is not yet as it should be in the map tries again after a pause
+	// that grows from firstRetry to lastRetry.
+	firstRetry, lastRetry = 100 * time.Millisecond, 1500 * time.Millisecond
+)
+
+// belong gets this node into the map, and keeps it there and up to date.
+func (a *Agent) belong(ctx context.Context) error {
+	a.search(ctx)
+	retry, complaint, removed := firstRetry, "", false
+	for {
+		wait := restingPoll
+		err := a.settle(ctx)
+		if _, fatal := errors.AsType[fatalError](err); fatal {
+			return err
+		}
+		if err == nil {
+			retry, complaint = firstRetry, ""
+		} else if wait, retry = retry, min(2*retry, lastRetry); complaint != err.Error() && ctx.Err() == nil {
+			complaint = err.Error()
+			a.config.Log.Info("waiting to take part in the cluster", "reason", complaint)
+		}
+		if m := a.currentMap(); !removed && m != nil && m.WasRemoved(a.self.ID) {
+			removed = true
+			a.config.Log.Warn("this node has been removed from the cluster: stop it, and empty its directory before using it again")
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.review:
+		case <-time.After(wait):
+			if err != nil || !a.pollSuccessor(ctx) {
+				a.search(ctx)
+			}
+		}
+	}
+}
+
+// fatalError is a reason for which this process must not be in the cluster.
+type fatalError struct{ error }
+
+// search gossips with everyone who is likely to know something.
+func (a *Agent) search(ctx context.Context) {
+	for _, seed := range a.seeds() {
+		if a.Founded() {
+			break
+		}
+		_ = a.exchange(ctx, seed) // one at a time, as each would send the whole map
+	}
+	if a.Founded() {
+		a.exchangeAll(ctx, slices.Concat(a.seeds(), a.neighbours(), a.strangers(1)))
+	}
+}
+
+// pollSuccessor is all the gossip of a node at rest. It reports whether all is
+// well, so that there is no need to look further.
+func (a *Agent) pollSuccessor(ctx context.Context) bool {
+	m := a.currentMap()
+	ring := m.Layout.Ring
+	next := ring[(slices.Index(ring, a.self.ID)+1)%len(ring)]
+	moved, _ := a.contacts.unlisted(m)
+	return a.exchangeAll(ctx, a.addresses(next)) && a.Admits(next) && len(moved) == 0
+}
+
+// moved reports whether the map has this node's id at another peer address.
+func (a *Agent) moved() bool {
+	m := a.currentMap()
+	if m == nil {
+		return false
+	}
+	entry, ok := m.Node(a.self.ID)
+	return ok && entry.PeerAddr != a.self.PeerAddr
+}
+
+// settle makes one attempt to get the map to describe this node.
+func (a *Agent) settle(ctx context.Context) error {
+	m := a.currentMap()
+	if m == nil {
+		return errNotFounded
+	}
+	if !a.Admits(a.self.ID) {
+		return fatalError{errors.New("this disk was declared lost, so it may not come back: empty the directory and start the node again")}
+	}
+	entry, _ := m.Node(a.self.ID)
+	if entry == a.self || m.WasRemoved(a.self.ID) || entry.State.Departing() && listed(m, a.self) {
+		a.unvetted.Store(false)
+		return nil
+	}
+	if err := a.vet(ctx, m, entry); err != nil {
+		return err
+	}
+	_, err := callSteward(ctx, a, joinCall, editTimeout+2*callTimeout, a.self)
+	if err != nil {
+		return err
+	}
+	a.search(ctx)
+	return errors.New("the map with this node's entry is on its way")
+}
+
+// vet makes sure that this process displaces no running node.
+func (a *Agent) vet(ctx context.Context, m *clustermap.Map, entry clustermap.Node) error {
+	if a.moved() && a.runsElsewhere(ctx, a.self.ID, entry.PeerAddr) {
+		return fatalError{fmt.Errorf("this directory is a copy of that of %s, which is running at %s: start a new node on an empty directory", entry.Name, entry.ClientAddr)}
+	}
+	if !entry.State.Departing() {
+		if _, err := a.silentHolder(ctx, m, a.self); err != nil {
+			return fatalError{err}
+		}
+	}
+	if a.unvetted.Swap(false) {
+		a.search(ctx) // only now may it say where it is
+	}
+	return nil
+}
+
+// silentHolder returns the node, if any, from which n would take its name. That
+// node must not answer.
+func (a *Agent) silentHolder(ctx context.Context, m *clustermap.Map, n clustermap.Node) (paxos.NodeID, error) {
+	holder, ok := m.Holder(n)
+	if addr, known := a.PeerAddr(holder.ID); ok && known && (holder.ID == a.self.ID || a.runsElsewhere(ctx, holder.ID, addr)) {
+		return 0, fmt.Errorf("the name %s belongs to the node that is running at %s: choose another --name", n.Name, holder.ClientAddr)
+	}
+	return holder.ID, nil
+}
+
+// runsElsewhere reports whether another process answers at addr with that id.
+func (a *Agent) runsElsewhere(ctx context.Context, id paxos.NodeID, addr string) bool {
+	hello, err := HelloCall.Call(ctx, a.peers, addr, callTimeout, None{})
+	return err == nil && hello.Node.ID == id && hello.Run != a.run
+}
+
+// admit writes a node's entry for it. Nodes ask the steward, so that hundreds
+// that start together share a few revisions.
+func (a *Agent) admit(ctx context.Context, n clustermap.Node) (None, error) {
+	m := a.currentMap()
+	var silent paxos.NodeID
+	if _, known := m.Node(n.ID); !known {
+		var err error
+		if silent, err = a.silentHolder(ctx, m, n); err != nil {
+			return None{}, err
+		}
+	}
+	return None{}, a.edit(ctx, func(d *clustermap.Draft) error { return d.Join(n, silent) })
+}

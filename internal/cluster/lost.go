@@ -1,0 +1,161 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/identity"
+	"github.com/regrid/regrid/internal/cluster/slotset"
+	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// maxLost bounds the losses declared in a cluster's life. None can be forgotten,
+// since the disk could then come back and vote.
+const maxLost = 16384
+
+// declareLost tells every node directly, because the map may be waiting for this
+// very declaration. Gossip brings it to those that are down now.
+func (a *Agent) declareLost(ctx context.Context, name string, ids []paxos.NodeID) ([]paxos.NodeID, error) {
+	ids = slices.DeleteFunc(ids, func(id paxos.NodeID) bool {
+		addr, ok := a.PeerAddr(id)
+		return id == a.self.ID || ok && a.runsElsewhere(ctx, id, addr)
+	})
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%s is running, so its disk is not lost: remove it without --lost, or stop it first", name)
+	}
+	if err := a.learnLost(ids); err != nil {
+		return nil, err
+	}
+	lostCall.broadcast(ctx, a, ids)
+	return ids, nil
+}
+
+func (a *Agent) learnLost(ids []paxos.NodeID) error {
+	if !slices.ContainsFunc(ids, a.Admits) {
+		return nil
+	}
+	return a.remember(func(r *identity.Record) error {
+		r.Lost = slices.Clip(r.Lost)
+		for _, id := range ids {
+			if len(r.Lost) >= maxLost {
+				return fmt.Errorf("at most %d disks can be declared lost", maxLost)
+			}
+			if id != 0 && !slices.Contains(r.Lost, id) {
+				r.Lost = append(r.Lost, id)
+				a.config.Log.Warn("a disk was declared lost", "id", clustermap.FormatID(id))
+			}
+		}
+		return nil
+	})
+}
+
+// removeLost is part of every change to the map.
+func (a *Agent) removeLost(d *clustermap.Draft) {
+	for _, id := range a.file.Record().Lost {
+		_ = d.Remove(id, true) // the last node stays until another has joined
+	}
+}
+
+// Recovery lists the slots that may have lost data.
+type Recovery struct {
+	// Salvaged slots go on from a minority of their members, which may lack the
+	// latest writes.
+	Salvaged slotset.Set `json:"salvaged"`
+	// Emptied slots had no member left.
+	Emptied slotset.Set `json:"emptied"`
+}
+
+// salvage is one node's part in a recovery.
+type salvage struct {
+	Map   *clustermap.Map `json:"map"`
+	Lost  []paxos.NodeID  `json:"lost"`
+	Empty slotset.Set     `json:"empty"`
+}
+
+// recover gives up on the members that were declared lost, even where they were
+// a majority. It needs an answer from every other node, lest one that is merely
+// down holds a slot that would be started empty.
+func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
+	if !a.Founded() {
+		return Recovery{}, errNotFounded
+	}
+	survey := a.survey(ctx)
+	if err := everyoneAccounted(survey); err != nil {
+		return Recovery{}, err
+	}
+	// The map's own slot may be among those to recover, so this revision goes
+	// straight to the nodes. The next ordinary change writes it to the register.
+	draft := survey.Map.Edit()
+	a.removeLost(draft)
+	if err := a.admitWaiting(draft, survey); err != nil {
+		return Recovery{}, err
+	}
+	next, err := draft.Finish()
+	if err == nil {
+		err = a.adopt(next)
+	}
+	if err != nil {
+		return Recovery{}, err
+	}
+	recovery := Recovery{Emptied: survey.Unheld()}
+	answers := salvageCall.broadcast(ctx, a, salvage{next, survey.Lost, recovery.Emptied})
+	for _, slots := range answers {
+		recovery.Salvaged.AddAll(slots)
+	}
+	recovery.Salvaged = recovery.Salvaged.Without(recovery.Emptied)
+	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
+	return recovery, nil
+}
+
+// admitWaiting adds the nodes that could not join while the map was down, so
+// that the slots are rebuilt on them at once.
+func (a *Agent) admitWaiting(d *clustermap.Draft, survey status.Survey) error {
+	for _, n := range survey.Waiting() {
+		holder, _ := d.Holder(n)
+		if a.Admits(holder.ID) && holder.ID != 0 {
+			continue
+		}
+		if err := d.Join(n, holder.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func everyoneAccounted(survey status.Survey) error {
+	var silent []string
+	for _, n := range survey.Map.Nodes {
+		report := survey.Reports[n.ID]
+		if report == nil && !slices.Contains(survey.Lost, n.ID) {
+			silent = append(silent, n.Name)
+		}
+		if report != nil && report.Revision.After(survey.Map.Revision()) {
+			return errMapChanged
+		}
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("no answer from %s: start each, or declare its disk gone with 'regrid node remove NAME --lost'", strings.Join(silent, ", "))
+	}
+	return nil
+}
+
+func (a *Agent) salvage(ctx context.Context, s salvage) (salvaged slotset.Set, err error) {
+	if s.Map == nil {
+		return salvaged, errNotFounded
+	}
+	if err = a.learnLost(s.Lost); err == nil {
+		err = a.adopt(s.Map)
+	}
+	if err != nil {
+		return salvaged, err
+	}
+	a.node.Do(func(core *paxos.Node) {
+		salvaged = slotset.Of(core.Recover()...)
+		core.Refound(slices.Collect(s.Empty.All()))
+	})
+	return salvaged, a.awaitDurable(ctx)
+}

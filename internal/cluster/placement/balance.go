@@ -1,0 +1,58 @@
+package placement
+
+import "github.com/regrid/regrid/internal/paxos"
+
+const (
+	// balanceMargin is by how many times a slot's rate its owner must be busier
+	// than the receiver. At 1 a move would merely swap the two nodes' roles, and
+	// noise would then move the slot back.
+	balanceMargin = 1.3
+	// minShare is the least part of its owner's load for which a slot is worth a
+	// hand-over.
+	minShare = 0.1
+)
+
+// HotSlot is a busy slot.
+type HotSlot struct {
+	Slot      uint16       `json:"slot"`
+	Owner     paxos.NodeID `json:"owner"`
+	PerSecond float64      `json:"perSecond"`
+	// Takers are the members that could own it now. Without any it stays, but
+	// still counts toward its owner's load.
+	Takers []paxos.NodeID `json:"takers"`
+}
+
+// Balance returns new owners for the slots that should change hands. Each move
+// lowers the sum of the squares of the nodes' loads, so steady loads come to rest.
+func Balance(hot []HotSlot) map[uint16]paxos.NodeID {
+	load := map[paxos.NodeID]float64{}
+	for _, h := range hot {
+		load[h.Owner] += h.PerSecond
+	}
+	moves := map[uint16]paxos.NodeID{}
+	for {
+		h, taker := bestMove(hot, load, moves)
+		if taker == 0 {
+			return moves
+		}
+		moves[h.Slot] = taker
+		load[h.Owner] -= h.PerSecond
+		load[taker] += h.PerSecond
+	}
+}
+
+func bestMove(hot []HotSlot, load map[paxos.NodeID]float64, moved map[uint16]paxos.NodeID) (best HotSlot, to paxos.NodeID) {
+	most := 0.0
+	for _, h := range hot {
+		if moved[h.Slot] != 0 || h.PerSecond < minShare*load[h.Owner] {
+			continue
+		}
+		for _, taker := range h.Takers {
+			gap := load[h.Owner] - load[taker]
+			if gain := h.PerSecond * (gap - h.PerSecond); gap > balanceMargin*h.PerSecond && gain > most {
+				best, to, most = h, taker, gain
+			}
+		}
+	}
+	return best, to
+}

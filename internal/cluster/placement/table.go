@@ -1,0 +1,48 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// Table is a layout spread out for look-up. It is immutable.
+type Table struct {
+	lists  [][]paxos.NodeID
+	listOf [paxos.Slots]uint16
+}
+
+// NewTable spreads out a valid layout. Owners names the slots whose preferred
+// owner is not their group's leader; an entry that names no member is ignored.
+//
+// Each of a group's followers comes second for an equal share of its slots, so
+// that a dead owner's work is divided among them all.
+func NewTable(l Layout, owners map[uint16]paxos.NodeID) *Table {
+	t := new(Table)
+	for group, slots := range l.slotsByGroup() {
+		members := l.members(group)
+		shares := max(1, len(members)-1)
+		for share := range shares {
+			list := slices.Concat(members[:1], members[1+share:], members[1:1+share])
+			t.set(list, slots[share*len(slots)/shares:(share+1)*len(slots)/shares]...)
+		}
+	}
+	for slot, owner := range owners {
+		members := t.Members(slot)
+		if i := slices.Index(members, owner); i > 0 {
+			t.set(slices.Concat(members[i:i+1], members[:i], members[i+1:]), slot)
+		}
+	}
+	return t
+}
+
+func (t *Table) set(list []paxos.NodeID, slots ...uint16) {
+	for _, slot := range slots {
+		t.listOf[slot] = uint16(len(t.lists))
+	}
+	t.lists = append(t.lists, list)
+}
+
+// Members returns a slot's members in rank order, the preferred owner first.
+// The caller must not change them.
+func (t *Table) Members(slot uint16) []paxos.NodeID { return t.lists[t.listOf[slot]] }

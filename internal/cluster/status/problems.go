@@ -1,0 +1,176 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/slotset"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// maxNames and maxRangeText keep a sentence readable in a large outage.
+	maxNames     = 8
+	maxRangeText = 60
+
+	noAction = "Nothing: this passes by itself."
+)
+
+type problems []Problem
+
+// add notes a problem with count things, if there are any.
+func (p *problems) add(count int, what, action string) {
+	if count > 0 {
+		*p = append(*p, Problem{what, action})
+	}
+}
+
+// about notes a problem with the nodes that match, if any do. The text has a %s
+// for their names, and in the action NAME stands for one of them.
+func (p *problems) about(nodes []Node, match func(Node) bool, what, action string) {
+	var names []string
+	for _, n := range nodes {
+		if match(n) {
+			names = append(names, n.Name)
+		}
+	}
+	if len(names) == 1 {
+		action = strings.ReplaceAll(action, "NAME", names[0])
+	}
+	p.add(len(names), fmt.Sprintf(what, list(names)), action)
+}
+
+func (s Survey) problems(st *Status) []Problem {
+	p := s.stalls(st)
+	p.about(st.Nodes, func(n Node) bool { return n.State == Down },
+		"No answer from %s.",
+		"Start it again; an empty disk will do. To do without it: regrid node remove NAME")
+	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Unreachable > 0 },
+		"Some owners cannot reach %s, though it is running.",
+		"If this lasts, check the network between the peer addresses.")
+	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Untrusted+n.Behind > 0 },
+		"Catching up, or not trusted yet: %s.", noAction)
+	p.about(st.Nodes, func(n Node) bool { return n.State == Joining }, "Waiting to join: %s.", noAction)
+	p.add(st.Slots.Moving, count(st.Slots.Moving, "slot is", "slots are")+" moving to other nodes.", noAction)
+	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", noAction)
+	p.add(s.outOfStep(), "A change to the cluster map has not reached every node yet.", noAction)
+	if len(p) == 0 {
+		p.about(st.Nodes, func(n Node) bool { return n.State == Lost && n.Slots > 0 }, "The slots of %s are about to be rebuilt.", noAction)
+		p.add(st.Slots.Degraded, count(st.Slots.Degraded, "slot lacks", "slots lack")+" a working member.", noAction)
+	}
+	return p
+}
+
+// stalls explains the slots that have no owner.
+func (s Survey) stalls(st *Status) problems {
+	var waiting, beyond, unfounded, electing slotset.Set
+	awaited := map[string]bool{}
+	unheld := s.Unheld()
+	for slot, members := range s.ownerlessMembers(st.Slots.Ownerless) {
+		lost, silent := s.absent(members)
+		switch {
+		case len(silent) > 0:
+			waiting.Add(slot)
+			for _, id := range silent {
+				awaited[clustermap.FormatID(id)] = true
+			}
+		case 2*lost >= len(members):
+			beyond.Add(slot)
+		case unheld.Has(slot):
+			unfounded.Add(slot)
+		default:
+			electing.Add(slot)
+		}
+	}
+	p := problems{}
+	p.about(st.Nodes, func(n Node) bool { return awaited[n.ID] }, noOwner(waiting)+", waiting for %s.",
+		"Start it again with its disk. If that disk is gone for good: regrid node remove NAME --lost")
+	if len(p) == 0 { // they wait for nodes that this map does not know
+		electing.AddAll(waiting)
+	}
+	p.add(beyond.Len(), noOwner(beyond)+": a majority of the members was declared lost.",
+		"To go on with what is left, which may lack saved writes: regrid recover --accept-data-loss")
+	p.add(unfounded.Len(), noOwner(unfounded)+", and no node has a copy.",
+		"If init was cut short, run it again. If the data is gone: regrid recover --accept-data-loss")
+	p.add(electing.Len(), noOwner(electing)+", though the members are running.",
+		"This should pass in a moment. If not, check the network between the peer addresses, and the nodes' logs for damaged disks.")
+	return p
+}
+
+// ownerlessMembers goes by the headers that nodes hold, and failing those by the map.
+func (s Survey) ownerlessMembers(ownerless slotset.Set) map[uint16][]paxos.NodeID {
+	members := map[uint16][]paxos.NodeID{}
+	for slot := range ownerless.All() {
+		members[slot] = s.Map.Members(slot)
+	}
+	for _, r := range s.Reports {
+		for _, stall := range r.Stalled {
+			for slot := range stall.Slots.All() {
+				if ownerless.Has(slot) && len(stall.Members) > 0 {
+					members[slot] = stall.Members
+				}
+			}
+		}
+	}
+	return members
+}
+
+func (s Survey) absent(members []paxos.NodeID) (lost int, silent []paxos.NodeID) {
+	for _, id := range members {
+		if slices.Contains(s.Lost, id) {
+			lost++
+		} else if s.Reports[id] == nil {
+			silent = append(silent, id)
+		}
+	}
+	return lost, silent
+}
+
+func (s Survey) notes(st *Status) []Problem {
+	p := problems{}
+	active := len(s.Map.Layout.Ring)
+	p.add(s.Map.Replicas-active,
+		fmt.Sprintf("Slots have only %s, not %d.", count(active, "copy", "copies"), s.Map.Replicas),
+		"Start more nodes with --join.")
+	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
+		"Dead for too long, and given no slots: %s.",
+		"Start it again to bring it back, or forget it: regrid node remove NAME")
+	hosts, zones := map[string]bool{}, map[string]bool{}
+	for _, n := range s.Map.Nodes {
+		if n.State == clustermap.Active {
+			hosts[n.Host], zones[n.Zone] = true, true
+		}
+	}
+	spread, minority := s.Map.Spread(), max(1, (min(active, s.Map.Replicas)-1)/2)
+	if len(hosts) > 1 && spread.PerHost > minority {
+		p.add(1, "The loss of one host can stop slots.", "Add nodes on more hosts.")
+	}
+	if len(zones) > 1 && spread.PerZone > minority {
+		p.add(1, "The loss of one zone can stop slots.", "Spread the nodes evenly over at least three zones.")
+	}
+	return p
+}
+
+func noOwner(slots slotset.Set) string {
+	ranges := slots.String()
+	if len(ranges) > maxRangeText {
+		ranges = ranges[:strings.LastIndexByte(ranges[:maxRangeText], ',')] + ",..."
+	}
+	return fmt.Sprintf("%s no owner (%s)", count(slots.Len(), "slot has", "slots have"), ranges)
+}
+
+func count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
+}
+
+func list(names []string) string {
+	if len(names) > maxNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNames], ", "), len(names)-maxNames)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,157 @@
+// Package status turns what each node says of its slots into one account of the
+// cluster: whether all is well, and if not, what to do. It does no I/O.
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/slotset"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// maxHotKeys bounds the busy registers of a report, and of a status.
+const maxHotKeys = 10
+
+// Report is what one node says of itself. Its size follows the node's neighbours,
+// not its slots.
+type Report struct {
+	Revision clustermap.Revision `json:"revision"`
+	Held     slotset.Set         `json:"held,omitzero"`
+	// Untrusted counts the slots that the node should hold but has no vote in.
+	Untrusted int `json:"untrusted,omitempty"`
+
+	Serving slotset.Set `json:"serving,omitzero"`
+	// Moving, Degraded and Members are about the slots that it serves.
+	Moving   slotset.Set              `json:"moving,omitzero"`
+	Degraded slotset.Set              `json:"degraded,omitzero"`
+	Members  map[paxos.NodeID]*Member `json:"members,omitempty"`
+	// StandIn holds those whose preferred owner is another node.
+	StandIn slotset.Set `json:"standIn,omitzero"`
+
+	Stalled []*Stall          `json:"stalled,omitempty"`
+	Joining []clustermap.Node `json:"joining,omitempty"`
+	HotKeys []HotKey          `json:"hotKeys,omitempty"`
+}
+
+// Member counts the slots in which one node is a member, and those in which it
+// falls short. Each slot counts for its worst fault only.
+type Member struct {
+	Slots       int `json:"slots"`
+	Unreachable int `json:"unreachable,omitempty"`
+	Untrusted   int `json:"untrusted,omitempty"`
+	Behind      int `json:"behind,omitempty"`
+}
+
+// Stall is slots with the same members, for which a node hears no owner.
+type Stall struct {
+	Members []paxos.NodeID `json:"members"`
+	Slots   slotset.Set    `json:"slots"`
+}
+
+// HotKey is a busy register.
+type HotKey struct {
+	Key       string  `json:"key"`
+	Slot      uint16  `json:"slot"`
+	Owner     string  `json:"owner"`
+	PerSecond float64 `json:"perSecond"`
+}
+
+// Tally builds a Report slot by slot.
+type Tally struct {
+	m       *clustermap.Map
+	self    paxos.NodeID
+	report  Report
+	members []paxos.NodeID
+}
+
+// NewTally starts a node's report.
+func NewTally(m *clustermap.Map, self paxos.NodeID) *Tally {
+	return &Tally{m: m, self: self, report: Report{Revision: m.Revision(), Members: map[paxos.NodeID]*Member{}}}
+}
+
+// Add counts one slot. It runs on the core's goroutine, so it is quick.
+func (t *Tally) Add(r *paxos.SlotReport) {
+	t.report.Held.Add(r.Slot)
+	if !r.Trusted && slices.Contains(t.m.Members(r.Slot), t.self) {
+		t.report.Untrusted++
+	}
+	if r.Serving {
+		t.addServing(r)
+	} else if r.Owner == 0 || r.Owner == t.self {
+		t.addStalled(r)
+	}
+}
+
+// addServing compares the members with the map itself, since the core may not
+// have got round to this slot since the map changed.
+func (t *Tally) addServing(r *paxos.SlotReport) {
+	wanted := t.m.Members(r.Slot)
+	t.report.Serving.Add(r.Slot)
+	if wanted[0] != t.self {
+		t.report.StandIn.Add(r.Slot)
+	}
+	moving := r.Moving || len(r.Members) != len(wanted)
+	for _, m := range r.Members {
+		moving = moving || !m.Voter || !slices.Contains(wanted, m.ID)
+		if !t.member(m.ID).count(m) {
+			t.report.Degraded.Add(r.Slot)
+		}
+	}
+	if moving {
+		t.report.Moving.Add(r.Slot)
+	}
+}
+
+func (t *Tally) member(id paxos.NodeID) *Member {
+	if t.report.Members[id] == nil {
+		t.report.Members[id] = new(Member)
+	}
+	return t.report.Members[id]
+}
+
+// count reports whether all is well with the member in this slot.
+func (m *Member) count(r paxos.MemberReport) bool {
+	m.Slots++
+	switch {
+	case !r.Reachable:
+		m.Unreachable++
+	case !r.Trusted:
+		m.Untrusted++
+	case !r.CaughtUp:
+		m.Behind++
+	default:
+		return true
+	}
+	return false
+}
+
+func (t *Tally) addStalled(r *paxos.SlotReport) {
+	t.members = t.members[:0]
+	for _, m := range r.Members {
+		t.members = append(t.members, m.ID)
+	}
+	slices.Sort(t.members)
+	i := slices.IndexFunc(t.report.Stalled, func(s *Stall) bool { return slices.Equal(s.Members, t.members) })
+	if i < 0 {
+		i = len(t.report.Stalled)
+		t.report.Stalled = append(t.report.Stalled, &Stall{Members: slices.Clone(t.members)})
+	}
+	t.report.Stalled[i].Slots.Add(r.Slot)
+}
+
+// Report ends the tally.
+func (t *Tally) Report(hot []paxos.HotKey) *Report {
+	self, _ := t.m.Node(t.self)
+	for _, h := range hot {
+		t.report.HotKeys = append(t.report.HotKeys, HotKey{h.Key, h.Slot, self.Name, h.PerSecond})
+	}
+	t.report.HotKeys = hottest(t.report.HotKeys)
+	return &t.report
+}
+
+func hottest(keys []HotKey) []HotKey {
+	slices.SortStableFunc(keys, func(a, b HotKey) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
+	return keys[:min(len(keys), maxHotKeys)]
+}

@@ -1,0 +1,101 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/slotset"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+// Survey is the answers of all nodes, taken at about one time.
+type Survey struct {
+	Map  *clustermap.Map
+	Lost []paxos.NodeID
+	// Reports has nothing for a node that did not answer.
+	Reports map[paxos.NodeID]*Report
+	// Joining holds the surveyor, if the map lacks it.
+	Joining []clustermap.Node
+}
+
+func (s Survey) union(part func(*Report) slotset.Set) slotset.Set {
+	var all slotset.Set
+	for _, r := range s.Reports {
+		all.AddAll(part(r))
+	}
+	return all
+}
+
+func (s Survey) serving() slotset.Set {
+	return s.union(func(r *Report) slotset.Set { return r.Serving })
+}
+
+func (s Survey) moving() slotset.Set {
+	return s.union(func(r *Report) slotset.Set { return r.Moving })
+}
+
+// Unheld returns the slots of which no node that answered has a copy.
+func (s Survey) Unheld() slotset.Set {
+	return s.union(func(r *Report) slotset.Set { return r.Held }).Complement()
+}
+
+// outOfStep counts the nodes whose map is not the surveyor's. What such a node
+// says about moves is about another placement.
+func (s Survey) outOfStep() int {
+	n := 0
+	for _, r := range s.Reports {
+		if r.Revision != s.Map.Revision() {
+			n++
+		}
+	}
+	return n
+}
+
+// Settled reports whether every slot has an owner, and the members that the map
+// wants, whether or not they are up.
+func (s Survey) Settled() bool {
+	return s.outOfStep() == 0 && s.serving().Len() == paxos.Slots && s.moving().IsZero()
+}
+
+// Drained returns the departing nodes that no slot needs any more. That is known
+// only while every slot has an owner, and each has heard that they are departing.
+func (s Survey) Drained() []paxos.NodeID {
+	if s.outOfStep() > 0 || s.serving().Len() < paxos.Slots {
+		return nil
+	}
+	members := s.members()
+	var drained []paxos.NodeID
+	for _, n := range s.Map.Nodes {
+		if n.State.Departing() && members[n.ID].Slots == 0 {
+			drained = append(drained, n.ID)
+		}
+	}
+	return drained
+}
+
+// members sums up what the owners say of each node.
+func (s Survey) members() map[paxos.NodeID]Member {
+	sums := map[paxos.NodeID]Member{}
+	for _, r := range s.Reports {
+		for id, m := range r.Members {
+			sum := sums[id]
+			sums[id] = Member{sum.Slots + m.Slots, sum.Unreachable + m.Unreachable, sum.Untrusted + m.Untrusted, sum.Behind + m.Behind}
+		}
+	}
+	return sums
+}
+
+// Waiting returns the nodes that want to join, and are not in the map yet.
+func (s Survey) Waiting() []clustermap.Node {
+	all := slices.Clone(s.Joining)
+	for _, r := range s.Reports {
+		all = append(all, r.Joining...)
+	}
+	all = slices.DeleteFunc(all, func(n clustermap.Node) bool {
+		_, listed := s.Map.Node(n.ID)
+		return listed || s.Map.WasRemoved(n.ID)
+	})
+	slices.SortFunc(all, func(a, b clustermap.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(all, func(a, b clustermap.Node) bool { return a.ID == b.ID })
+}

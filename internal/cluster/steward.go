@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// restPerNode spaces the steward's surveys, each of which calls every node.
+	restPerNode = 10 * time.Millisecond
+	minRest     = 500 * time.Millisecond
+
+	// No node is repaired while more than one in outageShare is out. That is a
+	// zone or the network, whose slots would crowd the rest and are coming back.
+	outageShare = 5
+	// One in repairShare of the nodes is repaired at a time.
+	repairShare = 100
+)
+
+// steward does the map's chores: it takes out nodes that are lost or long dead,
+// and forgets those that have handed everything over.
+func (a *Agent) steward(ctx context.Context) {
+	for rest := minRest; pause(ctx, rest); {
+		rest = minRest
+		m, dead := a.currentMap(), a.reportedDead()
+		if m == nil || !a.hasChores(m, dead) || !a.isSteward(ctx, m) {
+			continue
+		}
+		survey := a.survey(ctx)
+		drained, overdue := survey.Drained(), repairable(survey, dead)
+		if len(drained)+len(overdue) > 0 || !a.allAdmitted(m.Layout.Ring) {
+			a.tidy(ctx, survey.Map, drained, overdue)
+		}
+		rest += restPerNode * time.Duration(len(m.Nodes))
+	}
+}
+
+func (a *Agent) tidy(ctx context.Context, surveyed *clustermap.Map, drained, overdue []paxos.NodeID) {
+	err := a.edit(ctx, func(d *clustermap.Draft) error {
+		if d.Number != surveyed.Number {
+			return errMapChanged
+		}
+		for _, id := range drained {
+			d.Forget(id)
+		}
+		for _, id := range overdue {
+			d.Evict(id)
+		}
+		return nil
+	})
+	if err != nil {
+		a.config.Log.Debug("the map's chores must wait", "error", err)
+		return
+	}
+	for _, id := range overdue {
+		if n, _ := a.currentMap().Node(id); n.State == clustermap.Out {
+			a.config.Log.Warn("rebuilding a dead node's slots elsewhere", "name", n.Name)
+		}
+	}
+}
+
+func (a *Agent) allAdmitted(ids []paxos.NodeID) bool {
+	return !slices.ContainsFunc(a.file.Record().Lost, func(id paxos.NodeID) bool { return slices.Contains(ids, id) })
+}
+
+func (a *Agent) hasChores(m *clustermap.Map, dead []paxos.NodeID) bool {
+	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) ||
+		slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.State.Departing() })
+}
+
+// isSteward reports whether this node is a candidate, and none before it answers.
+func (a *Agent) isSteward(ctx context.Context, m *clustermap.Map) bool {
+	ids := candidates(m)
+	rank := slices.Index(ids, a.self.ID)
+	return rank >= 0 && !slices.ContainsFunc(ids[:rank], func(id paxos.NodeID) bool {
+		addr, ok := a.PeerAddr(id)
+		return ok && a.runsElsewhere(ctx, id, addr)
+	})
+}
+
+func (a *Agent) reportedDead() []paxos.NodeID {
+	var dead []paxos.NodeID
+	for _, p := range a.board.pulses() {
+		dead = append(dead, p.Dead...)
+	}
+	slices.Sort(dead)
+	return slices.Compact(dead)
+}
+
+// repairable picks the dead nodes whose slots should be rebuilt now. There are
+// none during a large outage, or until the last repair has ended.
+func repairable(survey status.Survey, dead []paxos.NodeID) []paxos.NodeID {
+	m := survey.Map
+	silent := 0
+	for _, n := range m.Nodes {
+		if survey.Reports[n.ID] == nil && !n.State.Departing() {
+			silent++
+		}
+	}
+	if silent > max(1, len(m.Nodes)/outageShare) || !survey.Settled() {
+		return nil
+	}
+	dead = slices.DeleteFunc(slices.Clone(dead), func(id paxos.NodeID) bool {
+		return survey.Reports[id] != nil || !slices.Contains(m.Layout.Ring, id)
+	})
+	return dead[:min(len(dead), max(1, len(m.Nodes)/repairShare))]
+}

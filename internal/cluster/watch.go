@@ -1,0 +1,135 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/cluster/placement"
+	"github.com/regrid/regrid/internal/cluster/slotset"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// glanceEvery is how soon a change in the number of owned slots is noticed.
+	glanceEvery = 250 * time.Millisecond
+	// scanEvery is how often rates are measured, and the steward reminded.
+	scanEvery = time.Second
+
+	// A slot is hot at hotRate operations a second, if that is also hotFactor
+	// times the rate of its owner's median slot.
+	hotRate, hotFactor = 200, 4
+	// maxHot bounds the hot slots that one node reports.
+	maxHot = 32
+)
+
+// pulse is what a node tells the steward. At rest it is empty, and is not sent.
+type pulse struct {
+	From paxos.NodeID `json:"from"`
+	// StandIn holds the slots that the node owns though the map prefers another.
+	StandIn slotset.Set         `json:"standIn,omitzero"`
+	Hot     []placement.HotSlot `json:"hot,omitempty"`
+	// Dead lists the neighbours that have been silent for Config.RepairAfter.
+	Dead []paxos.NodeID `json:"dead,omitempty"`
+}
+
+func (p pulse) empty() bool { return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead) == 0 }
+
+// watcher is what the scans of one node remember.
+type watcher struct {
+	scanned     time.Time
+	owned       int
+	tenures     map[uint16]tenure
+	silentSince map[paxos.NodeID]time.Time
+	rates       []float64
+}
+
+type tenure struct {
+	epoch      uint32
+	operations uint64
+}
+
+// watch looks at the slots that this node owns, and reports what is unusual.
+func (a *Agent) watch(ctx context.Context) {
+	w := &watcher{tenures: map[uint16]tenure{}}
+	told := false
+	for pause(ctx, glanceEvery) {
+		var p pulse
+		a.node.Do(func(core *paxos.Node) {
+			if owned := core.Stats().OwnedSlots; a.Founded() && (owned != w.owned || time.Since(w.scanned) >= scanEvery) {
+				w.owned, p = owned, w.scan(a, core)
+			}
+		})
+		if p.From != 0 && (told || !p.empty()) {
+			_, _ = callSteward(ctx, a, pulseCall, scanEvery/2, p) // the next scan repeats it
+			told = !p.empty()
+		}
+	}
+}
+
+func (w *watcher) scan(a *Agent, core *paxos.Node) pulse {
+	now, m := time.Now(), a.currentMap()
+	elapsed := now.Sub(w.scanned).Seconds()
+	p, silent := pulse{From: a.self.ID}, map[paxos.NodeID]time.Time{}
+	w.scanned, w.rates = now, w.rates[:0]
+	core.Report(func(r *paxos.SlotReport) {
+		if !r.Serving {
+			return
+		}
+		if m.Members(r.Slot)[0] != a.self.ID {
+			p.StandIn.Add(r.Slot)
+		}
+		for _, member := range r.Members {
+			if !member.Reachable && member.ID != a.self.ID {
+				silent[member.ID] = cmp.Or(w.silentSince[member.ID], now)
+			}
+		}
+		rate := float64(w.operationsSinceScan(r)) / elapsed
+		if w.rates = append(w.rates, rate); rate >= hotRate {
+			p.Hot = append(p.Hot, placement.HotSlot{Slot: r.Slot, Owner: a.self.ID, PerSecond: rate, Takers: takers(r, a.self.ID)})
+		}
+	})
+	p.Hot, w.silentSince = hottest(p.Hot, w.rates), silent
+	for id, since := range silent {
+		if a.config.RepairAfter > 0 && now.Sub(since) >= a.config.RepairAfter {
+			p.Dead = append(p.Dead, id)
+		}
+	}
+	return p
+}
+
+func (w *watcher) operationsSinceScan(r *paxos.SlotReport) uint64 {
+	if r.Operations == 0 {
+		return 0
+	}
+	last := w.tenures[r.Slot]
+	w.tenures[r.Slot] = tenure{r.Epoch, r.Operations}
+	if last.epoch != r.Epoch || last.operations > r.Operations {
+		return r.Operations
+	}
+	return r.Operations - last.operations
+}
+
+func takers(r *paxos.SlotReport, self paxos.NodeID) []paxos.NodeID {
+	var ids []paxos.NodeID
+	for _, m := range r.Members {
+		// Under load every member is a little behind, so CaughtUp is not asked for.
+		if m.ID != self && m.Voter && m.Reachable && m.Trusted {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// hottest keeps the busy slots that stand out from their owner's others.
+func hottest(busy []placement.HotSlot, rates []float64) []placement.HotSlot {
+	if len(busy) == 0 {
+		return nil
+	}
+	slices.Sort(rates)
+	bar := hotFactor * rates[(len(rates)-1)/2]
+	busy = slices.DeleteFunc(busy, func(h placement.HotSlot) bool { return h.PerSecond < bar })
+	slices.SortFunc(busy, func(a, b placement.HotSlot) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
+	return busy[:min(len(busy), maxHot)]
+}
