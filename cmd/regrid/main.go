@@ -20,6 +20,7 @@ type cli struct {
 	Node    nodeCmd    `cmd:"" help:"Change the membership."`
 	Recover recoverCmd `cmd:"" help:"Go on after a majority of disks is gone for good. May lose data."`
 	Creds   credsCmd   `cmd:"" help:"Make a cluster's certificates and passwords."`
+	Chaos   chaosCmd   `cmd:"" help:"Run a cluster under faults, and check every answer."`
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

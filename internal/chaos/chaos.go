@@ -1,0 +1,178 @@
+// Package chaos runs real node processes under load and seeded faults, and
+// checks what the clients saw against the promises.
+//
+// A seed fixes the faults, their victims and their lengths. It cannot fix how
+// they interleave with real processes, so a failure may need several runs to
+// show again. That is why the evidence is saved.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/chaos/load"
+)
+
+// Config describes a run.
+type Config struct {
+	// Load describes the clients. If its target has addresses, the run only loads
+	// and checks that cluster, and starts and disturbs nothing.
+	Load load.Config
+	// Dir gets the nodes' data and logs, and the evidence. It must exist.
+	Dir string
+	// The run goes on until it has reached all three of these.
+	Duration   time.Duration
+	Operations int64
+	FaultCount int64
+
+	// Faults names the kinds to inject. Nil means all that the set-up allows.
+	Faults []string
+	Mode   Mode
+	// Binary is the regrid executable for the nodes. Empty means the running one.
+	Binary          string
+	Nodes, Replicas int
+	// Port is the first of PortSpan ports. Zero picks free ones.
+	Port int
+	// CPUs pins the nodes; it is a list as taskset takes it.
+	CPUs string
+	// OwnDisks gives each node a file system of its own on a loop device, which
+	// needs root and allows the disk faults.
+	OwnDisks bool
+
+	// Progress receives a line for each fault, and the figures now and then.
+	Progress io.Writer
+}
+
+const (
+	progressInterval = 5 * time.Second
+	// windDownLimit bounds the last retries and the reading back.
+	windDownLimit = 2 * time.Minute
+)
+
+type run struct {
+	Config
+	load *load.Load
+	// grid is nil if the cluster is someone else's.
+	grid *grid
+
+	faults atomic.Int64
+
+	mu       sync.Mutex
+	injected map[string]int
+	episodes map[string]*Episodes
+}
+
+// Run carries a run out. The error is for a run that could not be made; broken
+// promises are in the report. When ctx ends, the run winds down and reports.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	r := &run{Config: config, injected: map[string]int{}, episodes: map[string]*Episodes{}}
+	if err := r.validate(); err != nil {
+		return nil, err
+	}
+	r.Load.EvidenceDir = r.Dir
+	r.load = load.New(r.Load)
+	defer r.load.Close()
+	if len(r.Load.Target.Addrs) > 0 {
+		if _, err := r.Load.Target.Do(ctx, r.Load.Target.Addrs[0], "PING"); err != nil {
+			return nil, err
+		}
+		return r.exercise(ctx, r.watch)
+	}
+	kinds, err := r.chooseFaults()
+	if err != nil {
+		return nil, err
+	}
+	r.grid = &grid{run: r}
+	defer r.grid.close()
+	if err := r.grid.found(ctx); err != nil {
+		return nil, err
+	}
+	return r.exercise(ctx, newNemesis(r, kinds).disturb)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Load.Callers < 1 || c.Load.Rate < 0 || c.Load.Cold < 0:
+		return errors.New("callers must be at least 1, and the rate and the cold registers at least 0")
+	case c.Load.RetryWindow < 5*time.Second:
+		return errors.New("the retry window must be at least 5s, to outlast the faults")
+	case len(c.Load.Target.Addrs) > 0 && (c.FaultCount > 0 || c.Faults != nil):
+		return errors.New("faults are only injected into a cluster that the run starts itself")
+	case c.Nodes < 3 || c.Nodes > maxNodes || (c.Replicas != 3 && c.Replicas != 5) || c.Replicas > c.Nodes:
+		return fmt.Errorf("a run needs 3 or 5 replicas, and from that many to %d nodes", maxNodes)
+	}
+	_, err := os.Stat(c.Dir)
+	return err
+}
+
+// exercise runs the load for as long as disturb takes, and then reads back.
+func (r *run) exercise(ctx context.Context, disturb func(context.Context) error) (*Report, error) {
+	calls, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	go r.showProgress(calls)
+	r.load.Preload(ctx)
+
+	visits, stop := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.load.Run(calls, visits) })
+	err := disturb(ctx)
+	stop()
+
+	r.load.Enter("read back")
+	limit := windDownLimit
+	if err != nil || ctx.Err() != nil {
+		limit = 10 * time.Second
+	}
+	defer time.AfterFunc(limit, abandon).Stop()
+	clients.Wait()
+	r.load.ReadBack(calls)
+	if calls.Err() != nil {
+		err = errors.Join(err, fmt.Errorf("not every register could be read back within %v", limit))
+	}
+	return r.report(err), nil
+}
+
+// over reports whether the run has done enough, or has found what it looks for.
+func (r *run) over(ctx context.Context) bool {
+	totals := r.load.Totals()
+	return ctx.Err() != nil || totals.Breached > 0 ||
+		(r.load.Now() >= r.Duration && totals.Checked >= r.Operations && r.faults.Load() >= r.FaultCount)
+}
+
+// watch lets time pass for faults that come from outside, and reports each
+// stretch of it as a phase.
+func (r *run) watch(ctx context.Context) error {
+	for !r.over(ctx) {
+		r.load.Enter(fmt.Sprintf("from %v", r.load.Now().Truncate(progressInterval)))
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+func (r *run) logf(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.Progress, "%s %9.3fs  %s\n", time.Now().Format("15:04:05.000"), r.load.Now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for sent := int64(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		totals := r.load.Totals()
+		r.logf("%.0f commands/s, %d checked, %d faults, %d breaches",
+			float64(totals.Sent-sent)/progressInterval.Seconds(), totals.Checked, r.faults.Load(), totals.Breached)
+		sent = totals.Sent
+	}
+}

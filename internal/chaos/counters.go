@@ -1,0 +1,50 @@
+package chaos
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+)
+
+// counts are the metrics that a report shows.
+type counts struct{ takeovers, repairs int64 }
+
+// counters follows the nodes' counters, which start again with each process.
+type counters struct{ byPid map[int]counts }
+
+// advance returns how far the members' counters have risen since the last call.
+// What a process counted between that call and its death is missed.
+func (c *counters) advance(members []*member) (risen counts) {
+	latest := map[int]counts{}
+	for _, m := range members {
+		now, err := scrape(m.HTTPAddr)
+		before := c.byPid[m.Pid()]
+		if err != nil {
+			now = before
+		}
+		latest[m.Pid()] = now
+		risen.takeovers += now.takeovers - before.takeovers
+		risen.repairs += now.repairs - before.repairs
+	}
+	c.byPid = latest
+	return risen
+}
+
+func scrape(addr string) (counts, error) {
+	response, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + addr + "/metrics")
+	if err != nil {
+		return counts{}, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	total := func(name string) (sum int64) {
+		for _, metric := range families[name].GetMetric() {
+			sum += int64(metric.GetCounter().GetValue())
+		}
+		return sum
+	}
+	return counts{total("regrid_takeovers_total"), total("regrid_repair_writes_total")}, err
+}

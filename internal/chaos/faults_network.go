@@ -1,0 +1,96 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/chaos/proxy"
+)
+
+func (f *fault) isVictim(host proxy.Host) bool { return slices.Contains(f.victims, host.(*member)) }
+
+// border cuts all traffic between the victims and the rest.
+func (f *fault) border(from, to proxy.Host) proxy.Effect {
+	return proxy.Effect{Cut: f.isVictim(from) != f.isVictim(to)}
+}
+
+// impose holds a rule for the length of the fault. The cutOff nodes can complete
+// no round under it, so any result from them is a breach. Half of the time the
+// connections do not survive, and what was held back is lost instead of late.
+func (f *fault) impose(rule proxy.Rule, cutOff []*member) error {
+	defer f.grid.network.Impose(rule)()
+	if f.rng.IntN(2) == 0 {
+		defer f.grid.network.Reset(rule)
+	}
+	for _, m := range cutOff {
+		defer f.load.During(&m.endpoint.CutOff)()
+	}
+	f.hold()
+	return nil
+}
+
+func (f *fault) split() error { return f.impose(f.border, f.victims) }
+
+func (f *fault) shatter() error {
+	return f.impose(func(from, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: from != to} }, f.victims)
+}
+
+func (f *fault) mute() error {
+	return f.impose(func(from, _ proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(from)} }, f.victims)
+}
+
+func (f *fault) deafen() error {
+	return f.impose(func(_, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(to)} }, f.victims)
+}
+
+// partial leaves the victim within reach of some nodes only.
+func (f *fault) partial() error {
+	others := slices.DeleteFunc(shuffled(f.rng, f.members), func(m *member) bool { return f.isVictim(m) })
+	far := others[:1+f.rng.IntN(len(others)-1)]
+	isFar := func(host proxy.Host) bool { return slices.Contains(far, host.(*member)) }
+	for _, m := range far {
+		defer f.load.During(&m.endpoint.Faulty)()
+	}
+	return f.impose(func(from, to proxy.Host) proxy.Effect {
+		return proxy.Effect{Cut: (f.isVictim(from) && isFar(to)) || (isFar(from) && f.isVictim(to))}
+	}, nil)
+}
+
+// flap cuts the victim off again and again, for times on both sides of the
+// failure detector's.
+func (f *fault) flap() error {
+	const longest = int64(400 * time.Millisecond)
+	for end := time.Now().Add(2 * f.length); time.Now().Before(end) && f.ctx.Err() == nil; {
+		lift := f.grid.network.Impose(f.border)
+		f.sleep(time.Duration(f.rng.Int64N(longest)))
+		lift()
+		f.sleep(time.Duration(f.rng.Int64N(longest)))
+	}
+	return nil
+}
+
+// resetLinks breaks the victim's connections while all processes live on.
+func (f *fault) resetLinks() error {
+	for range 3 {
+		f.grid.network.Reset(f.border)
+		f.sleep(f.length / 3)
+	}
+	return nil
+}
+
+func (f *fault) slowNode() error {
+	delay := time.Duration(f.rng.Int64N(int64(150 * time.Millisecond)))
+	return f.impose(func(from, to proxy.Host) proxy.Effect {
+		if f.border(from, to).Cut {
+			return proxy.Effect{Delay: delay}
+		}
+		return proxy.Effect{}
+	}, nil)
+}
+
+// addedRoundTrip is what the delay fault adds between any two nodes.
+const addedRoundTrip = 20 * time.Millisecond
+
+func delayAll(_, _ proxy.Host) proxy.Effect { return proxy.Effect{Delay: addedRoundTrip / 2} }
+
+func (f *fault) delay() error { return f.impose(delayAll, nil) }

@@ -1,0 +1,110 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/regrid/regrid/internal/chaos/load"
+)
+
+// afterwards marks the phase that runs from the end of a fault until the cluster
+// is healthy.
+const afterwards = ", after"
+
+// Report is the outcome of a run.
+type Report struct {
+	load.Totals
+	Seed    uint64
+	Elapsed time.Duration
+	// Injected counts the faults by kind.
+	Injected map[string]int
+	// Episodes are keyed by the name of their phase.
+	Episodes map[string]*Episodes
+	// Failure says why the run was cut short or the cluster did not recover.
+	Failure string `json:",omitempty"`
+}
+
+// Episodes sums up the episodes of one kind.
+type Episodes struct {
+	Count int
+	// Takeovers counts slots; Repairs, the registers that they found split.
+	Takeovers, Repairs int64
+	// SlowestHealing is the longest time from the end of a fault to good health.
+	SlowestHealing time.Duration
+}
+
+func (e *Episodes) add(healing time.Duration, risen counts) {
+	e.Count++
+	e.Takeovers += risen.takeovers
+	e.Repairs += risen.repairs
+	e.SlowestHealing = max(e.SlowestHealing, healing)
+}
+
+func (r *run) report(failure error) *Report {
+	report := &Report{Totals: r.load.Totals(), Seed: r.Load.Seed, Elapsed: r.load.Now(), Injected: r.injected, Episodes: r.episodes}
+	if failure != nil {
+		report.Failure = failure.Error()
+	}
+	return report
+}
+
+// Err is nil if no answer was wrong and the cluster recovered. Slow answers do
+// not count, since they depend on the machine.
+func (r *Report) Err() error {
+	switch {
+	case r.Breached > 0:
+		return fmt.Errorf("%d breaches with seed %d", r.Breached, r.Seed)
+	case r.Failure != "":
+		return fmt.Errorf("the run with seed %d did not finish", r.Seed)
+	case r.Checked == 0:
+		return errors.New("nothing was checked")
+	}
+	return nil
+}
+
+// Render writes the report for people.
+func (r *Report) Render(w io.Writer) {
+	r.renderPhases(w)
+	faults, late := 0, int64(0)
+	for _, count := range r.Injected {
+		faults += count
+	}
+	for _, p := range r.Phases {
+		late += p.Late
+	}
+	fmt.Fprintf(w, "\nseed %d: %d faults in %v; %d commands checked, %d undecided; %d registers read back, %d unreadable\n",
+		r.Seed, faults, r.Elapsed.Round(time.Second), r.Checked, r.Undecided, r.ReadBack, r.Unread)
+	fmt.Fprintf(w, "late (over 1 s from a running node): %d\nbreaches: %d\n", late, r.Breached)
+	for _, breach := range r.Breaches {
+		fmt.Fprintf(w, "\n%s\n", breach)
+	}
+	if r.Failure != "" {
+		fmt.Fprintf(w, "\nfailure: %s\n", r.Failure)
+	}
+}
+
+func (r *Report) renderPhases(w io.Writer) {
+	phases := slices.Clone(r.Phases)
+	if len(r.Episodes) > 0 {
+		slices.SortFunc(phases, func(a, b load.PhaseReport) int { return strings.Compare(a.Name, b.Name) })
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tlate\tslow refusals\ttimes\ttakeovers\trepairs\thealed in ms")
+	for _, p := range phases {
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d\t%d", p.Name, p.Commands,
+			millis(p.P50), millis(p.P99), millis(p.Longest), p.Errors, p.Late, p.SlowRefusals)
+		if e := r.Episodes[p.Name]; e != nil {
+			fmt.Fprintf(table, "\t%d\t%d\t%d\t%.0f\n", e.Count, e.Takeovers, e.Repairs, millis(e.SlowestHealing))
+		} else {
+			fmt.Fprintln(table, "\t\t\t\t")
+		}
+	}
+	_ = table.Flush() // Nothing is left to do about a report that cannot be printed.
+}
+
+func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
