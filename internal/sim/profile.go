@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+const (
+	// maxDrift is how far a clock's rate may be from true time.
+	maxDrift = 0.004
+	maxSlots = 3
+)
+
+// profile is the character of one run. Each seed leaves most kinds of fault out
+// and draws the rest far more often, which reaches rare orders of events sooner
+// than an even mix would.
+type profile struct {
+	nodes, replicas, slots int
+	limits                 paxos.Limits
+	window                 time.Duration
+
+	// latency, syncTime and batching are typical times for a frame, a commit, and
+	// from an input to the step that takes it.
+	latency, syncTime, batching time.Duration
+	// hiccups and unruly are the chances that a frame is slow, and mishandled.
+	hiccups, unruly float64
+
+	clients, keys int
+	uses          []use
+	// think is a client's typical pause, and patience its wait for a reply before
+	// it tries another node.
+	think, patience time.Duration
+	// These are shares of the commands.
+	reads, deletes, withoutID, singleUse float64
+	skewedClients, wrongClocks           bool
+
+	length, faultGap time.Duration
+	// outage is the longest that a fault lasts.
+	outage time.Duration
+	// ambush is the chance of a fault just as a node's standing in a slot changes.
+	ambush float64
+}
+
+func drawProfile(t *timeline) profile {
+	rng := t.rng
+	p := profile{
+		replicas: pick(rng, 3, 3, 3, 3, 3, 3, 5, 5, 5, 1),
+		slots:    pick(rng, 1, 1, 1, 2, maxSlots),
+		limits:   drawLimits(t),
+		window:   pick(rng, 200*time.Millisecond, 400*time.Millisecond, time.Second, 2*time.Minute),
+
+		latency:  t.between(50*time.Microsecond, 8*time.Millisecond),
+		syncTime: t.between(100*time.Microsecond, 15*time.Millisecond),
+		batching: t.between(5*time.Microsecond, 500*time.Microsecond),
+		hiccups:  pick(rng, 0, 0, 0.003, 0.03),
+		unruly:   pick(rng, 0, 0, 0, 0.003, 0.03),
+
+		clients:   2 + rng.IntN(3),
+		keys:      pick(rng, 2, 4, 8, 16),
+		uses:      []use{counter, setting, use(rng.IntN(int(uses))), use(rng.IntN(int(uses)))}[rng.IntN(3):],
+		think:     t.between(20*time.Millisecond, 150*time.Millisecond),
+		patience:  t.between(20*time.Millisecond, time.Second),
+		reads:     pick(rng, 0.2, 0.5, 0.8),
+		deletes:   pick(rng, 0, 0.1, 0.4),
+		withoutID: pick(rng, 0, 0.1, 0.5),
+		singleUse: pick(rng, 0, 0.5, 1),
+
+		skewedClients: t.chance(0.1),
+		wrongClocks:   t.chance(0.25),
+
+		length:   t.between(time.Second, 5*time.Second),
+		faultGap: t.between(40*time.Millisecond, 600*time.Millisecond),
+		outage:   t.between(50*time.Millisecond, 3*time.Second),
+		ambush:   pick(rng, 0, 0.03, 0.1, 0.3),
+	}
+	p.nodes = max(3, p.replicas+pick(rng, 0, 0, 1, 2))
+	return p
+}
+
+func drawFaults(rng *rand.Rand) (drawn []fault) {
+	for range 2 + rng.IntN(5) {
+		drawn = append(drawn, pick(rng, faults...))
+	}
+	return drawn
+}
+
+// drawLimits makes limits small enough for a few keys to reach them.
+func drawLimits(t *timeline) paxos.Limits {
+	l, rng := paxos.DefaultLimits(), t.rng
+	l.Pending = pick(rng, l.Pending, l.Pending, 4)
+	l.Waiting = pick(rng, l.Waiting, l.Waiting, 3)
+	l.Watches = pick(rng, l.Watches, 1)
+	l.UnstoredBytes = pick(rng, l.UnstoredBytes, l.UnstoredBytes, 6000)
+	l.LargeChange = pick(rng, l.LargeChange, 2000)
+	l.PageRecords = pick(rng, l.PageRecords, 1, 3)
+	l.PageBytes = pick(rng, l.PageBytes, 3000)
+	l.CatchUps = pick(rng, l.CatchUps, 1)
+	l.Moves = pick(rng, l.Moves, 1)
+	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)
+	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
+	return l
+}
