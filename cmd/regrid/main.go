@@ -13,6 +13,8 @@ import (
 // cli lists the subcommands. Each has a Run method, which may ask for a
 // context.Context that ends at the first SIGINT or SIGTERM.
 type cli struct {
+	Dev     devCmd     `cmd:"" help:"Run a cluster on this machine, to try things out."`
+	Serve   serveCmd   `cmd:"" help:"Run one node."`
 	Export  exportCmd  `cmd:"" help:"Write all registers as JSON Lines."`
 	Import  importCmd  `cmd:"" help:"Restore registers from an export."`
 	Init    initCmd    `cmd:"" help:"Found a cluster from waiting nodes."`
@@ -21,7 +23,10 @@ type cli struct {
 	Recover recoverCmd `cmd:"" help:"Go on after a majority of disks is gone for good. May lose data."`
 	Creds   credsCmd   `cmd:"" help:"Make a cluster's certificates and passwords."`
 	Chaos   chaosCmd   `cmd:"" help:"Run a cluster under faults, and check every answer."`
+	Bench   benchCmd   `cmd:"" help:"Generate load, check every answer and report the waits."`
 	Version versionCmd `cmd:"" help:"Print the version."`
+
+	BenchWorker benchWorkerCmd `cmd:"" hidden:""`
 }
 
 func main() {
@@ -33,6 +38,7 @@ func main() {
 		kong.Name("regrid"),
 		kong.Description("Linearizable registers on in-place Paxos, spoken to as Redis."),
 		kong.DefaultEnvars("REGRID"),
+		serveDefaults,
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command.FatalIfErrorf(command.Run())

@@ -1,0 +1,197 @@
+//go:build linux
+
+package drive
+
+import (
+	"crypto/tls"
+	"errors"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// readSize is the most that one read takes.
+const readSize = 128 << 10
+
+// conn is a connection that belongs to the event loop. It stays on one node.
+type conn struct {
+	*socket
+	tls  *tls.Conn
+	node *node
+	// owed holds what each coming reply is for.
+	owed    queue[slot]
+	decoder resp.Decoder
+	// partial is the start of a reply.
+	partial []byte
+	// plain is the batch that TLS has yet to seal.
+	plain []byte
+	// held are writes that have their reply and wait for their barrier's.
+	held []*task
+	uses int
+
+	// free and dirty say whether it is in node.free and loop.dirty.
+	free, dirty         bool
+	needsBarrier        bool
+	awaitsRoom, dropped bool
+}
+
+// slot is a command in flight. With no task and no barrier it was abandoned: its
+// task went to another node, and its reply only shows that this one is back.
+type slot struct {
+	task    *task
+	barrier bool
+}
+
+var errUnasked = errors.New("a reply came that no command asked for")
+
+// batch returns the buffer to which commands are appended.
+func (c *conn) batch() *[]byte {
+	if c.tls != nil {
+		return &c.plain
+	}
+	return &c.out
+}
+
+func (l *loop) hasRoom(c *conn) bool {
+	return !c.dropped && c.owed.size < l.depth && !l.usedUp(c)
+}
+
+func (l *loop) usedUp(c *conn) bool {
+	return l.cfg.ConnUses > 0 && l.phase.Stage == Load && c.uses >= l.cfg.ConnUses
+}
+
+// offer puts a connection at the back of its node's line, so that all get used.
+func (l *loop) offer(c *conn) {
+	if !c.free && l.hasRoom(c) {
+		c.free = true
+		c.node.free.push(c)
+	}
+}
+
+func (l *loop) expect(c *conn, s slot) {
+	if c.node.owed == 0 {
+		c.node.heard = l.now
+	}
+	c.node.owed++
+	c.owed.push(s)
+}
+
+// flush sends each connection's batch with one system call.
+func (l *loop) flush() {
+	// A failure sends tasks elsewhere, which adds to the list.
+	for i := 0; i < len(l.dirty); i++ {
+		c := l.dirty[i]
+		c.dirty = false
+		if c.node.filling == c {
+			c.node.filling = nil
+		}
+		if c.dropped {
+			continue
+		}
+		if c.needsBarrier {
+			c.needsBarrier = false
+			*c.batch() = resp.AppendCommand(*c.batch(), "WAITAOF", "1", strconv.Itoa(l.cfg.Barrier), "0")
+			l.expect(c, slot{barrier: true})
+		}
+		l.offer(c)
+		if err := l.write(c); err != nil {
+			l.broken(c, err)
+		}
+	}
+	l.dirty = l.dirty[:0]
+}
+
+func (l *loop) write(c *conn) error {
+	if len(c.plain) > 0 {
+		if _, err := c.tls.Write(c.plain); err != nil {
+			return err
+		}
+		c.plain = c.plain[:0]
+	}
+	left, err := c.push()
+	if err != nil || left == c.awaitsRoom {
+		return err
+	}
+	c.awaitsRoom = left
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}
+	if left {
+		event.Events |= unix.EPOLLOUT
+	}
+	return unix.EpollCtl(l.epoll, unix.EPOLL_CTL_MOD, c.fd, &event)
+}
+
+// ready serves one event.
+func (l *loop) ready(c *conn, events uint32) {
+	var err error
+	if events&unix.EPOLLOUT != 0 {
+		err = l.write(c)
+	}
+	if err == nil && events != unix.EPOLLOUT {
+		err = l.read(c)
+	}
+	switch {
+	case err != nil:
+		l.broken(c, err)
+	case l.usedUp(c) && c.owed.size == 0:
+		l.drop(c)
+	default:
+		l.offer(c)
+	}
+}
+
+func (l *loop) read(c *conn) error {
+	c.mayRead = true
+	for {
+		var n int
+		var err error
+		if c.tls != nil {
+			n, err = c.tls.Read(l.scratch)
+		} else {
+			n, err = c.Read(l.scratch)
+		}
+		if n > 0 {
+			l.now = Now()
+			l.hear(c.node)
+			err = errors.Join(l.consume(c, l.scratch[:n]), unlessBlocked(err))
+		}
+		if err != nil {
+			return unlessBlocked(err)
+		}
+	}
+}
+
+func unlessBlocked(err error) error {
+	if wouldBlock(err) {
+		return nil
+	}
+	return err
+}
+
+// consume handles the replies that data completes.
+func (l *loop) consume(c *conn, data []byte) error {
+	if len(c.partial) > 0 {
+		c.partial = append(c.partial, data...)
+		data = c.partial
+	}
+	for len(data) > 0 {
+		reply, size, err := c.decoder.Decode(data)
+		if err != nil {
+			return err
+		}
+		if size == 0 {
+			break
+		}
+		if c.owed.size == 0 {
+			return errUnasked
+		}
+		c.node.owed--
+		l.replied(c, c.owed.pop(), reply)
+		data = data[size:]
+	}
+	if len(data) != len(c.partial) {
+		c.partial = append(c.partial[:0], data...)
+	}
+	return nil
+}

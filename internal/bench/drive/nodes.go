@@ -1,0 +1,221 @@
+//go:build linux
+
+package drive
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxDials bounds the connections that a worker is opening to one node.
+	maxDials = 8
+	// redialRate bounds the connections a second that all workers together open
+	// to a node under load, so that one which returns is not stampeded.
+	redialRate = 4000
+	// probeGap is the wait between attempts to reach a node that is down.
+	probeGap = 100 * time.Millisecond
+)
+
+type health uint8
+
+const (
+	// down lasts until a new connection is answered.
+	down health = iota
+	// silent lasts until any byte arrives.
+	silent
+	up
+)
+
+// node is a server, with this worker's connections to it.
+type node struct {
+	addr   string
+	health health
+	// free is the connections with room; filling is the one whose batch is open.
+	free    queue[*conn]
+	filling *conn
+	backlog queue[*task]
+	// owed counts the replies to come, and heard is when the wait for one began.
+	owed  int
+	heard time.Duration
+
+	want, open, dials int
+	nextDial          time.Duration
+	refused           bool
+}
+
+type dialed struct {
+	node *node
+	conn *conn
+	err  error
+}
+
+var errNoReply = errors.New("no reply within the timeout")
+
+// choose returns the node for a task, or nil if none is up.
+func (l *loop) choose(t *task) *node {
+	if owner := l.routes[t.op.Slot].Load(); l.cfg.ToOwner && owner > 0 {
+		// An owner that is still being reconnected gets what it has room for.
+		n := l.nodes[owner-1]
+		if n.health == up && n != t.avoid && (n.open == n.want || l.connFor(n) != nil) {
+			return n
+		}
+	}
+	var busy *node
+	for range l.nodes {
+		l.turn = (l.turn + 1) % len(l.nodes)
+		switch n := l.nodes[l.turn]; {
+		case n.health != up:
+		case n != t.avoid && l.connFor(n) != nil:
+			return n
+		case busy == nil || busy == t.avoid || n != t.avoid && n.backlog.size < busy.backlog.size:
+			busy = n
+		}
+	}
+	return busy
+}
+
+// connFor returns a connection with room, or nil. It returns the same one until
+// that is full or flushed, so that a batch is one write.
+func (l *loop) connFor(n *node) *conn {
+	for n.filling == nil || !l.hasRoom(n.filling) {
+		if n.free.size == 0 {
+			return nil
+		}
+		n.filling = n.free.pop()
+		n.filling.free = false
+	}
+	return n.filling
+}
+
+func (l *loop) hear(n *node) {
+	n.heard = l.now
+	if n.health == silent {
+		n.health = up
+	}
+}
+
+// watch acts on a node that has owed replies for too long.
+func (l *loop) watch(n *node) {
+	switch wait := l.now - n.heard; {
+	case n.owed == 0:
+	case wait > l.cfg.Timeout:
+		for _, c := range l.conns {
+			if c != nil && c.node == n && c.owed.size > 0 {
+				l.broken(c, errNoReply)
+			}
+		}
+	case wait > l.cfg.Silence && n.health == up && l.otherIsUp(n):
+		l.evacuate(n, silent, failSilent)
+	}
+}
+
+func (l *loop) otherIsUp(n *node) bool {
+	for _, other := range l.nodes {
+		if other != n && other.health == up {
+			return true
+		}
+	}
+	return false
+}
+
+// evacuate takes a node out of use, and sends elsewhere whatever waits for it
+// and is safe to send twice. Its connections stay open.
+func (l *loop) evacuate(n *node, h health, why string) {
+	n.health = h
+	for _, c := range l.conns {
+		if c == nil || c.node != n {
+			continue
+		}
+		for i := range c.owed.size {
+			if s := c.owed.at(i); s.task != nil && s.task.idempotent() {
+				t := s.task
+				s.task = nil
+				l.attemptFailed(t, n, why, n.addr)
+			}
+		}
+	}
+	for n.backlog.size > 0 {
+		l.route(n.backlog.pop())
+	}
+}
+
+// broken handles a connection that failed. The first one stands for all of its
+// node's, because a dying process takes a long time to close thousands.
+func (l *loop) broken(c *conn, err error) {
+	n := c.node
+	l.drop(c)
+	if n.health != down {
+		l.evacuate(n, down, failBroken)
+	}
+	tasks := c.held
+	for n.owed -= c.owed.size; c.owed.size > 0; {
+		if t := c.owed.pop().task; t != nil {
+			tasks = append(tasks, t)
+		}
+	}
+	for _, t := range tasks {
+		l.attemptFailed(t, n, failBroken, n.addr+": "+err.Error())
+	}
+}
+
+func (l *loop) drop(c *conn) {
+	c.dropped = true
+	c.node.open--
+	l.conns[c.fd] = nil
+	_ = unix.Close(c.fd)
+}
+
+// replenish starts to open the connections that a node lacks.
+func (l *loop) replenish(n *node) {
+	for n.nextDial <= l.now {
+		switch {
+		case n.health == down && n.dials == 0:
+			n.nextDial = l.now + probeGap
+		case n.health != up || n.dials == maxDials || n.open+n.dials >= n.want:
+			return
+		case l.phase.Stage != Connect && l.cfg.ConnUses == 0:
+			n.nextDial = max(n.nextDial, l.now-time.Millisecond) + time.Second*time.Duration(l.cfg.Workers)/redialRate
+		}
+		n.dials++
+		go func() {
+			c, err := dial(l.target, n.addr)
+			l.dialed <- dialed{n, c, err}
+		}()
+	}
+}
+
+// adopt takes the result of a dial.
+func (l *loop) adopt(d dialed) {
+	n, c := d.node, d.conn
+	n.dials--
+	if d.err == nil {
+		d.err = l.enlist(n, c)
+	}
+	if n.refused = d.err != nil; n.refused {
+		l.dialError, n.nextDial = d.err.Error(), l.now+probeGap
+		return
+	}
+	if n.health == down {
+		n.health, n.heard, n.nextDial = up, l.now, l.now
+	}
+	if n.open > n.want {
+		l.drop(c)
+	}
+	l.offer(c)
+}
+
+func (l *loop) enlist(n *node, c *conn) error {
+	if err := unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}); err != nil {
+		_ = unix.Close(c.fd)
+		return err
+	}
+	for len(l.conns) <= c.fd {
+		l.conns = append(l.conns, nil)
+	}
+	l.conns[c.fd], c.node = c, n
+	n.open++
+	return nil
+}

@@ -1,0 +1,172 @@
+//go:build linux
+
+package drive
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// maxBurst bounds the operations started in one turn of the loop.
+	maxBurst = 1024
+	// maxOpen bounds a worker's unfinished operations. Those beyond it fail.
+	maxOpen = 1 << 19
+	// A preload or an audit keeps up to bulkOps operations, or bulkBytes of
+	// values, in flight in all, with up to bulkDepth on a connection.
+	bulkOps, bulkBytes, bulkDepth = 8192, 32 << 20, 256
+)
+
+// schedule is the progress of the current phase.
+type schedule struct {
+	phase    Phase
+	active   bool
+	arrivals *rand.Rand
+	// depth is the most operations in flight on a connection.
+	depth int
+	// window is the operations that a closed loop keeps going, or 0 in an open one.
+	window int
+	// next is when an open loop's next operation is due, in fractional nanoseconds
+	// from the start, and gathered is when it last took some up.
+	next     float64
+	gathered time.Duration
+	// register is the next one for this worker to preload or audit.
+	register int
+	// seconds are those not yet reported, and reported counts the others.
+	seconds  queue[*Second]
+	reported int
+}
+
+func (l *loop) begin(p Phase) {
+	l.schedule = schedule{phase: p, active: true, arrivals: l.arrivals, depth: l.cfg.Pipeline, register: l.worker}
+	switch {
+	case p.Stage == Preload || p.Stage == Audit:
+		l.depth = max(l.depth, bulkDepth)
+		l.window = max(min(bulkOps, bulkBytes/l.plan.LargestValue)/l.cfg.Workers, 1)
+	case p.Rate > 0:
+		l.advance()
+	default:
+		l.window = l.cfg.share(l.worker, p.Callers)
+	}
+	for _, c := range l.conns {
+		if c != nil {
+			c.uses = 0
+			l.offer(c)
+		}
+	}
+}
+
+// advance draws the next arrival of a Poisson process.
+func (l *loop) advance() {
+	l.next += l.arrivals.ExpFloat64() * float64(time.Second) * float64(l.cfg.Workers) / l.phase.Rate
+}
+
+// frontier is the earliest time at which an operation may yet be due, or never.
+func (l *loop) frontier() time.Duration {
+	due := max(l.now, l.phase.Start)
+	if l.phase.Rate > 0 {
+		due = l.phase.Start + time.Duration(min(l.next, float64(l.phase.Length)))
+	}
+	switch stage := l.phase.Stage; {
+	case !l.active, stage == Connect, l.register >= l.plan.Total && stage != Load:
+		return never
+	case stage == Load && due >= l.phase.Start+l.phase.Length:
+		return never
+	}
+	return due
+}
+
+// nextWork is when generate will have something to do, if no reply comes first.
+func (l *loop) nextWork() time.Duration {
+	switch {
+	case l.phase.Rate > 0:
+		return max(l.frontier(), l.gathered+l.cfg.Gather)
+	case l.open < l.window:
+		return l.frontier()
+	}
+	return never
+}
+
+// generate starts the operations that are due.
+func (l *loop) generate() {
+	for i := range maxBurst {
+		if l.nextWork() > l.now {
+			if i > 0 {
+				l.gathered = l.now
+			}
+			return
+		}
+		due, t := l.frontier(), l.newTask()
+		if l.fill(t) {
+			l.admit(t, due)
+		} else {
+			l.idle = append(l.idle, t)
+		}
+	}
+}
+
+// fill gives a task the phase's next operation, unless that is skipped.
+func (l *loop) fill(t *task) bool {
+	if l.phase.Stage == Load {
+		if l.phase.Rate > 0 {
+			l.advance()
+		}
+		l.source.Next(&t.op, l.now)
+		return true
+	}
+	n := l.register
+	l.register += l.cfg.Workers
+	if l.phase.Stage == Preload {
+		return l.source.Preload(&t.op, n)
+	}
+	return l.source.Audit(&t.op, n)
+}
+
+func (l *loop) admit(t *task, due time.Duration) {
+	t.due, t.second = due, l.second(int((due-l.phase.Start)/time.Second))
+	t.second.open++
+	l.open++
+	if l.phase.Rate > 0 {
+		t.second.Lag.Record(l.now - due)
+	}
+	if l.open > maxOpen {
+		t.second.countError(failBacklog, "too many operations are unanswered", 1)
+		l.fail(t)
+		return
+	}
+	l.route(t)
+}
+
+func (l *loop) second(index int) *Second {
+	for n := l.reported + l.seconds.size; n <= index; n++ {
+		l.seconds.push(NewSecond(n, len(l.plan.Classes)))
+	}
+	return *l.seconds.at(index - l.reported)
+}
+
+// report hands over the seconds that are complete, and ends the phase after the last.
+func (l *loop) report() {
+	frontier := l.frontier()
+	for l.seconds.size > 0 {
+		s := *l.seconds.at(0)
+		if s.open > 0 || frontier < l.phase.Start+time.Duration(s.Index+1)*time.Second {
+			return
+		}
+		l.reports <- Report{Second: l.seconds.pop()}
+		l.reported++
+	}
+	if frontier != never {
+		return
+	}
+	conns := 0
+	for _, n := range l.nodes {
+		if l.phase.Stage == Connect && n.open < n.want && !n.refused {
+			return
+		}
+		conns += n.open
+	}
+	l.active = false
+	l.reports <- Report{Conns: conns, DialError: l.dialError}
+}

@@ -1,0 +1,68 @@
+//go:build linux
+
+package bench
+
+import (
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// spareFiles are left for what a process opens besides client connections.
+const spareFiles = 256
+
+// machine is what this computer offers a run.
+type machine struct {
+	// cores is what the whole run may use, and workerCores the generator's part.
+	cores, workerCores int
+	// files is the number of connections that one process can hold.
+	files int
+	// With pinning, these are lists as taskset takes them.
+	nodeCPUs   []string
+	workerCPUs string
+}
+
+func surveyMachine(o *Options) (machine, error) {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return machine{}, err
+	}
+	// GOMAXPROCS knows of a container's CPU limit.
+	m := machine{cores: runtime.GOMAXPROCS(0), files: max(int(min(limit.Cur, maxConns))-spareFiles, 1)}
+	m.workerCores = m.cores
+	if o.local() {
+		m.workerCores = max(m.cores/3, 1)
+	}
+	if o.CoresPerNode == 0 {
+		return m, nil
+	}
+	cpus, err := allowedCPUs()
+	if err != nil {
+		return m, err
+	}
+	if o.CoresPerNode >= len(cpus) || o.Nodes*o.CoresPerNode >= len(cpus) {
+		return m, fmt.Errorf("%d nodes with %d cores each leave none of %d for the generator", o.Nodes, o.CoresPerNode, len(cpus))
+	}
+	for range o.Nodes {
+		m.nodeCPUs = append(m.nodeCPUs, strings.Join(cpus[:o.CoresPerNode], ","))
+		cpus = cpus[o.CoresPerNode:]
+	}
+	m.workerCPUs, m.workerCores = strings.Join(cpus, ","), len(cpus)
+	return m, nil
+}
+
+func allowedCPUs() (cpus []string, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, err
+	}
+	for i := 0; len(cpus) < set.Count(); i++ {
+		if set.IsSet(i) {
+			cpus = append(cpus, strconv.Itoa(i))
+		}
+	}
+	return cpus, nil
+}

@@ -1,0 +1,120 @@
+//go:build linux
+
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+const progressHeader = "  second      ops/s   p50 ms   p99 ms   max ms   lag ms"
+
+// lagShare is the part of the p99 beyond which the generator's own lag is pointed out.
+const lagShare, lagFloor = 0.5, Millis(1)
+
+func (p Point) line(warmup bool) string {
+	line := fmt.Sprintf("%8d %10d %8v %8v %8v %8v", p.Second, p.Ops, p.P50, p.P99, p.Max, p.LagP99)
+	if warmup {
+		line += "  warm-up"
+	}
+	if len(p.Errors) > 0 {
+		line += "  " + describeErrors(p.Errors, nil)
+	}
+	if p.Wrong > 0 {
+		line += fmt.Sprintf("  %d WRONG", p.Wrong)
+	}
+	return line
+}
+
+func describeErrors(counts map[string]int64, texts map[string]string) string {
+	var parts []string
+	for _, prefix := range slices.Sorted(maps.Keys(counts)) {
+		// The prefix is the server's text, which must not reach a terminal raw.
+		part := fmt.Sprintf("%s %d", strings.Trim(fmt.Sprintf("%q", prefix), `"`), counts[prefix])
+		if text, ok := texts[prefix]; ok {
+			part += fmt.Sprintf(" (%q)", text)
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (s *Step) title() string {
+	if s.Callers > 0 {
+		return fmt.Sprintf("closed loop of %d callers for %d s", s.Callers, s.Seconds)
+	}
+	return fmt.Sprintf("open loop at %.0f ops/s for %d s", s.Offered, s.Seconds)
+}
+
+// WriteText prints the result for people.
+func (r *Result) WriteText(w io.Writer) {
+	fmt.Fprintf(w, "\n%s on %s: %d nodes, %d registers, %d connections (pipeline %d, route %s), ids %s, seed %d\n",
+		r.Workload.Name, r.System, r.Nodes, r.Workload.Registers, r.Conns, r.Pipeline, r.Route, r.IDs, r.Workload.Seed)
+	for _, step := range r.Steps {
+		step.writeText(w)
+	}
+	if r.SearchLimit > 0 {
+		fmt.Fprintf(w, "\nhighest rate with p99 within %v ms: %.0f ops/s\n", r.SearchLimit, r.HighestRate)
+	}
+	fmt.Fprintf(w, "\n%d answers checked, %d registers read back: %d wrong\n", r.Checked+r.Wrong, r.ReadBack, r.Wrong)
+	for _, example := range r.Examples {
+		fmt.Fprintln(w, " ", example)
+	}
+}
+
+func (s *Step) writeText(w io.Writer) {
+	fmt.Fprintf(w, "\n%s: %.0f ops/s answered\n", s.title(), s.Rate)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "class\tops\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
+	for _, c := range slices.Concat(s.Classes, []Waits{s.All}) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%v\t%v\t%v\t%v\t\n", c.Class, c.Ops, c.Failed, c.P50, c.P99, c.P999, c.Max)
+	}
+	_ = table.Flush()
+	for _, e := range s.Events {
+		fmt.Fprintf(w, "%s %s at %.2f s\n", e.Node, e.What, e.At)
+	}
+	if len(s.Errors) > 0 {
+		fmt.Fprintln(w, "failed attempts:", describeErrors(s.Errors, s.ErrorTexts))
+	}
+	s.writeGenerator(w)
+	s.writeServers(w)
+}
+
+func (s *Step) writeGenerator(w io.Writer) {
+	fmt.Fprintf(w, "generator: %.2f cores", s.GeneratorCores)
+	if s.Callers == 0 {
+		fmt.Fprintf(w, ", own lag p99 %v ms, max %v ms", s.Lag.P99, s.Lag.Max)
+	}
+	if s.Lag.P99 > max(s.All.P99*lagShare, lagFloor) {
+		fmt.Fprint(w, " (short of CPU: much of the wait above is its own)")
+	}
+	fmt.Fprintln(w)
+}
+
+func (s *Step) writeServers(w io.Writer) {
+	if len(s.Servers) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "servers: %.1f µs of CPU an operation", s.ServerCPU)
+	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
+		fmt.Fprintf(w, ", %s %.0f", name, s.Counters[name])
+	}
+	fmt.Fprintln(w)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "node\tcores\tRSS MB first, peak, last\tdisk MB first, peak, last\t")
+	for _, u := range s.Servers {
+		fmt.Fprintf(table, "%s\t%.2f\t%s\t%s\t\n", u.Name, sum(u.Cores[s.Warmup:])/float64(s.Seconds), course(u.RSS), course(u.Disk))
+	}
+	_ = table.Flush()
+}
+
+func course(samples []float64) string {
+	if slices.Max(samples) == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f, %.0f, %.0f", samples[0], slices.Max(samples), samples[len(samples)-1])
+}

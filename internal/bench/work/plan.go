@@ -1,0 +1,191 @@
+package work
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	maxPrefix    = 24
+	maxRegisters = 200_000_000
+	maxValue     = 1 << 20
+	zipfExponent = 0.99
+	movingPeriod = 2 * time.Second
+)
+
+// Options choose and size a workload.
+type Options struct {
+	Name      string  `json:"name"`
+	Registers int     `json:"registers"`
+	HotShare  float64 `json:"hot_share"`
+	Writes    float64 `json:"write_share"`
+	ValueSize int     `json:"value_size"`
+	Prefix    string  `json:"prefix"`
+	Seed      uint64  `json:"seed"`
+	// Shared says that other generators use the same keys. It drops the checks
+	// that need to know of every write, and preloading overwrites nothing.
+	Shared bool `json:"shared"`
+	// Absent starts from registers that do not exist, in place of preloading.
+	Absent bool `json:"absent"`
+	// Redis spells operations as GET and INCRBY, whose replies hold no version.
+	Redis bool `json:"redis"`
+}
+
+// spread is how a stream's traffic falls on its registers.
+type spread uint8
+
+const (
+	uniform spread = iota
+	zipf
+	moving
+)
+
+// group is the registers of one kind. Its reads and its writes are each a class
+// of traffic.
+type group struct {
+	name string
+	kind kind
+}
+
+// stream is a share of the traffic, on registers of its own that are dealt to
+// its groups in turn.
+type stream struct {
+	share  float64
+	count  int
+	spread spread
+	groups []group
+	tagged bool
+	// transient streams use a new key for each operation, and need no preloading.
+	transient bool
+
+	prefix                string
+	firstCell, firstClass int
+	zipfLow, zipfWidth    float64
+}
+
+// Plan is a workload laid out. It is immutable, and the same in every process
+// that builds it from the same Options.
+type Plan struct {
+	Options
+	// Classes names the classes of traffic, by Op.Class.
+	Classes []string
+	// Total is the number of registers in all streams.
+	Total int
+	// LargestValue is the size of the largest value, in bytes.
+	LargestValue int
+	streams      []stream
+}
+
+// NewPlan checks the options and lays the workload out.
+func NewPlan(o Options) (*Plan, error) {
+	w, ok := workloads[o.Name]
+	if !ok {
+		return nil, fmt.Errorf("no workload %q: choose from %s", o.Name, strings.Join(Names(), ", "))
+	}
+	if err := o.check(); err != nil {
+		return nil, err
+	}
+	p := &Plan{Options: o, LargestValue: stampSize, streams: w.streams(o)}
+	for i := range p.streams {
+		if err := p.layOut(i); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func (o Options) check() error {
+	switch {
+	case o.Registers < 1 || o.Registers > maxRegisters:
+		return fmt.Errorf("--registers must be from 1 to %d", maxRegisters)
+	case !(o.HotShare >= 0 && o.HotShare <= 1 && o.Writes >= 0 && o.Writes <= 1):
+		return errors.New("--hot-share and --writes must be from 0 to 1")
+	case o.ValueSize < stampSize || o.ValueSize > maxValue:
+		return fmt.Errorf("--value-size must be from %d to %d", stampSize, maxValue)
+	case len(o.Prefix) > maxPrefix || strings.ContainsAny(o.Prefix, "{}"):
+		return fmt.Errorf("--prefix must be at most %d bytes, without braces", maxPrefix)
+	case o.Shared && o.Absent:
+		return errors.New("--shared needs preloading")
+	}
+	return nil
+}
+
+func (p *Plan) layOut(i int) error {
+	s := &p.streams[i]
+	s.firstCell, s.firstClass = p.Total, len(p.Classes)
+	p.Total += s.count
+	for _, g := range s.groups {
+		if p.Redis && g.kind != plain {
+			return fmt.Errorf("workload %s needs regrid: other systems run plain counters only", p.Name)
+		}
+		if b, ok := g.kind.(blob); ok {
+			p.LargestValue = max(p.LargestValue, b.size)
+		}
+		p.Classes = append(p.Classes, g.name+" read", g.name+" write")
+	}
+	s.prefix = p.keyPrefix(i)
+	// The bounds of the integral that pick inverts. The lower one gives rank 1
+	// exactly its weight; rank 2 gets 2% too much, and later ranks are closer.
+	const power = 1 - zipfExponent
+	s.zipfLow = math.Pow(1.5, power) - power
+	s.zipfWidth = math.Pow(float64(s.count)+0.5, power) - s.zipfLow
+	return nil
+}
+
+// keyPrefix names a stream. Large streams keep their names from run to run, so
+// that repeated runs do not fill a cluster. Small ones take the seed, so that no
+// result rests on one lucky placement of the hot keys.
+func (p *Plan) keyPrefix(i int) string {
+	s := &p.streams[i]
+	name := p.Prefix + ":" + s.groups[0].name[:2]
+	if !p.Shared && (p.Absent || s.count <= hotRegisters) {
+		name += strconv.FormatUint(mix(p.Seed)>>34, 36)
+	}
+	if s.tagged {
+		return "{" + name + "}"
+	}
+	return name + ":"
+}
+
+// choose draws a stream by its share.
+func (p *Plan) choose(rng *rand.Rand) *stream {
+	total := 0.0
+	for i := range p.streams {
+		total += p.streams[i].share
+	}
+	u := rng.Float64() * total
+	for i := range p.streams {
+		if u -= p.streams[i].share; u < 0 {
+			return &p.streams[i]
+		}
+	}
+	return &p.streams[0]
+}
+
+// locate finds a register by its number in the whole plan.
+func (p *Plan) locate(n int) (s *stream, index int) {
+	i := len(p.streams) - 1
+	for p.streams[i].firstCell > n {
+		i--
+	}
+	return &p.streams[i], n - p.streams[i].firstCell
+}
+
+// pick draws one of the stream's registers.
+func (s *stream) pick(rng *rand.Rand, now time.Duration) int {
+	switch s.spread {
+	case zipf:
+		// The standard library's Zipf needs an exponent above 1.
+		rank := math.Pow(s.zipfLow+rng.Float64()*s.zipfWidth, 1/(1-zipfExponent))
+		return min(max(int(rank+0.5), 1), s.count) - 1
+	case moving:
+		return (int(now/movingPeriod)*hotRegisters + rng.IntN(hotRegisters)) % s.count
+	default:
+		return rng.IntN(s.count)
+	}
+}

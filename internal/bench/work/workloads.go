@@ -1,0 +1,117 @@
+// Package work says what the load generator sends and judges what comes back.
+// It does no I/O. A Plan lays out a workload's registers, a Ledger holds what is
+// known of each of them, and each worker's Source makes operations and checks
+// their replies against the Ledger.
+package work
+
+import (
+	"maps"
+	"slices"
+)
+
+// Workload is a mix of traffic, with the load at which it runs unless the user
+// names another.
+type Workload struct {
+	About string
+	// Rate is in operations a second. Zero means a closed loop of Callers.
+	Rate    float64
+	Callers int
+	// Conns and Pipeline are the connections, and the operations in flight on each.
+	Conns, Pipeline int
+	// ConnUses closes a connection after that many commands. Zero means never.
+	ConnUses  int
+	Registers int
+	// Writes is the share of operations that write.
+	Writes float64
+	// streams divides the traffic.
+	streams func(Options) []stream
+}
+
+const (
+	kestrelRegisters = 2_000_000
+	kestrelRate      = 300_000
+	kestrelConns     = 40_000
+	hotRegisters     = 10
+	// quotaLimit is low enough for the popular quotas to sell out in a short run.
+	quotaLimit = 1000
+	// movingRegisters is the range over which the hot registers wander.
+	movingRegisters = 1000
+	largeRegisters  = 1000
+)
+
+var (
+	plain   = counter{}
+	kestrel = []group{{"surge", blob{size: stampSize}}, {"quota", counter{limit: quotaLimit}}, {"promo", plain}, {"lease", lease{}}}
+)
+
+var workloads = map[string]Workload{
+	"rush": rush("ten hot counters, and Zipf traffic on surge multipliers, quotas, promo counters and leases", func(o Options) []stream {
+		return []stream{hot(o, hotRegisters, uniform), rest(o, kestrel...)}
+	}),
+	"counters": rush("the rush with counters only, which other systems can run too", func(o Options) []stream {
+		return []stream{hot(o, hotRegisters, uniform), rest(o, group{"cold", plain})}
+	}),
+	"moving": rush("the rush, with other hot registers every two seconds", func(o Options) []stream {
+		return []stream{hot(o, movingRegisters, moving), rest(o, kestrel...)}
+	}),
+	"mixed": rush("the rush, with one operation in a hundred on large values", func(o Options) []stream {
+		large := stream{share: 0.01, count: largeRegisters, groups: []group{{"large", blob{size: o.ValueSize}}}}
+		return []stream{hot(o, hotRegisters, uniform), rest(o, kestrel...), large}
+	}),
+	"hot":     {About: "adds to one register", Callers: 1024, Conns: 64, Pipeline: 256, Registers: 1, Writes: 1, streams: only("counter", plain)},
+	"spread":  {About: "adds spread evenly", Callers: 8192, Conns: 64, Pipeline: 256, Registers: kestrelRegisters, Writes: 1, streams: only("counter", plain)},
+	"single":  {About: "one caller, one add at a time", Callers: 1, Conns: 1, Pipeline: 1, Registers: 1, Writes: 1, streams: only("counter", plain)},
+	"cas":     {About: "adds to one register by read and compare-and-swap, until each succeeds", Callers: 16, Conns: 80, Pipeline: 1, Registers: 1, Writes: 1, streams: only("loop", counter{by: swap})},
+	"script":  {About: "adds to one register by a Lua script", Callers: 1024, Conns: 64, Pipeline: 256, Registers: 1, Writes: 1, streams: only("script", counter{by: script})},
+	"rewrite": values("whole values, rewritten with random bytes", blob{}),
+	"edit":    values("whole values, sent with eight bytes changed", blob{steady: true}),
+	"patch":   values("eight bytes of a value, sent as a patch", blob{steady: true, patch: true}),
+	"churn":   {About: "new keys, each set, read, deleted and read again", Callers: 1024, Conns: 64, Pipeline: 256, Registers: 1, Writes: 1, streams: transient("cycle", churn{})},
+	"expiry":  {About: "new keys that expire together every five seconds", Rate: 100_000, Conns: 64, Pipeline: 256, Registers: 1, Writes: 0.8, streams: transient("key", expiring{})},
+	"tag": {About: "counters that share one hash tag, and so one slot", Callers: 4096, Conns: 64, Pipeline: 256, Registers: 1_000_000, Writes: 0.5, streams: func(o Options) []stream {
+		return []stream{{share: 1, count: o.Registers, tagged: true, groups: []group{{"counter", plain}}}}
+	}},
+	"vanish": {About: "clients that connect, send three commands and reset the connection", Rate: 15_000, Conns: 200, Pipeline: 1, ConnUses: 3, Registers: 100_000, Writes: 0.5, streams: only("counter", plain)},
+	"storm":  {About: "100,000 reads a second on counters that are being written", Rate: 110_000, Conns: 64, Pipeline: 256, Registers: 1000, Writes: 1.0 / 11, streams: only("counter", plain)},
+}
+
+// Names lists the workloads.
+func Names() []string { return slices.Sorted(maps.Keys(workloads)) }
+
+// Lookup finds a workload by name.
+func Lookup(name string) (Workload, bool) {
+	w, ok := workloads[name]
+	return w, ok
+}
+
+func rush(about string, streams func(Options) []stream) Workload {
+	return Workload{About: about, Rate: kestrelRate, Conns: kestrelConns, Pipeline: 1, Registers: kestrelRegisters, Writes: 0.5, streams: streams}
+}
+
+func values(about string, b blob) Workload {
+	return Workload{About: about, Callers: 64, Conns: 320, Pipeline: 1, Registers: largeRegisters, Writes: 1, streams: func(o Options) []stream {
+		sized := b
+		sized.size = o.ValueSize
+		return only("value", sized)(o)
+	}}
+}
+
+func hot(o Options, count int, s spread) stream {
+	return stream{share: o.HotShare, count: count, spread: s, groups: []group{{"hot", plain}}}
+}
+
+func rest(o Options, groups ...group) stream {
+	return stream{share: 1 - o.HotShare, count: o.Registers, spread: zipf, groups: groups}
+}
+
+func only(name string, k kind) func(Options) []stream {
+	return func(o Options) []stream {
+		return []stream{{share: 1, count: o.Registers, groups: []group{{name, k}}}}
+	}
+}
+
+func transient(name string, k kind) func(Options) []stream {
+	return func(Options) []stream {
+		return []stream{{share: 1, count: 1, transient: true, groups: []group{{name, k}}}}
+	}
+}
