@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/regrid/regrid/internal/creds"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -38,6 +40,10 @@ type Config struct {
 	// connection. Default 256.
 	MaxWaits int
 }
+
+// LoadTLS returns a Config.TLS that trusts the nodes of one cluster, given the
+// ca.pem that `regrid creds` made for it.
+func LoadTLS(caFile string) (*tls.Config, error) { return creds.ClientTLS(caFile) }
 
 // maxNodes lets a route be one byte.
 const maxNodes = 255
