@@ -93,7 +93,7 @@ func check(s *Segment) (Carry, error) {
 		return Carry{}, err
 	}
 	chain := byVersion(e.known)
-	for _, rule := range []func([]*Op, State) error{checkVersions, checkQuota, checkLeases, checkRealTime} {
+	for _, rule := range []func([]*Op, State) error{checkVersions, checkQuota, e.checkLeases, checkRealTime} {
 		if err := rule(chain, s.Before.State); err != nil {
 			return Carry{}, err
 		}

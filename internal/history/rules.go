@@ -124,7 +124,7 @@ func (c *Command) allows(number int64) bool {
 // checkLeases goes through the grants in the order of their tokens. Each must
 // arrive only after the holder before it has seen its own time run out, or has
 // begun to let go. Together with checkRealTime, that makes tokens rise.
-func checkLeases(chain []*Op, before State) error {
+func (e *effects) checkLeases(chain []*Op, before State) error {
 	var holder *Op
 	var until time.Duration
 	if before.Token != 0 {
@@ -133,7 +133,7 @@ func checkLeases(chain []*Op, before State) error {
 	for _, op := range chain {
 		switch {
 		case !op.Applied:
-		case op.Kind == Acquire && op.Return < until:
+		case op.Kind == Acquire && op.Return < until && !e.mayHaveEnded(holder.Version, op.Return):
 			return breach(LeasesExclude, fmt.Sprintf("the first holder's stopwatch ran until %v", until), holder, op)
 		case op.Kind == Acquire:
 			holder, until = op, op.Call+op.TTL
@@ -144,4 +144,11 @@ func checkLeases(chain []*Op, before State) error {
 		}
 	}
 	return nil
+}
+
+// mayHaveEnded reports whether a write with no reply could have ended a lease by then.
+func (e *effects) mayHaveEnded(token uint64, by time.Duration) bool {
+	return slices.ContainsFunc(e.open, func(op *Op) bool {
+		return op.Call <= by && (op.Kind == Del || op.Kind == Release && op.If == token)
+	})
 }
