@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/regrid/regrid/internal/cluster"
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/front"
+	"github.com/regrid/regrid/internal/node"
+	"github.com/regrid/regrid/internal/web"
+)
+
+type serveCmd struct {
+	Dir  string `required:"" placeholder:"DIR" help:"Data directory. It is made if missing."`
+	Name string `required:"" help:"This node's name, unique in the cluster."`
+	Host string `help:"The machine, as a failure domain. Default: the host name."`
+	Zone string `help:"The zone or rack, as a failure domain."`
+
+	Ports portFlags `embed:"" group:"Addresses"`
+
+	Creds       string `group:"Access" placeholder:"DIR" xor:"access" help:"Directory from 'regrid creds'. Turns on TLS and passwords for every port."`
+	Insecure    bool   `group:"Access" xor:"access" help:"Listen beyond loopback without credentials. Whoever reaches a port then controls the cluster."`
+	RequireIDs  bool   `group:"Access" name:"require-ids" help:"Refuse writes that have no operation id."`
+	EnableFlush bool   `group:"Access" help:"Allow FLUSHALL and FLUSHDB."`
+	MaxClients  uint   `group:"Access" default:"${maxClients}" help:"Limit on client connections."`
+
+	RepairAfter time.Duration `default:"${repairAfter}" help:"Rebuild a dead node's slots elsewhere after this long; 0 for never."`
+	MarkerDir   string        `default:"/dev/shm" help:"A tmpfs, for the marker that tells a process restart from a reboot."`
+	LogLevel    slog.Level    `default:"info" help:"debug, info, warn or error."`
+	LogFormat   string        `default:"text" enum:"text,json" help:"text or json."`
+}
+
+// serveDefaults lets the flags' defaults stand once, in the packages that explain them.
+var serveDefaults = kong.Vars{
+	"repairAfter": cluster.DefaultRepairAfter.String(),
+	"maxClients":  strconv.Itoa(front.DefaultMaxClients),
+}
+
+// Validate is called by kong.
+func (c *serveCmd) Validate() error {
+	if c.RepairAfter < 0 {
+		return errors.New("--repair-after must not be negative")
+	}
+	return nil
+}
+
+func (c *serveCmd) Run(ctx context.Context) error {
+	log := c.logger()
+	ports, err := c.Ports.resolve(c.Creds != "" || c.Insecure)
+	if err != nil {
+		return err
+	}
+	config, webConfig, err := c.configs(ports, log)
+	if err != nil {
+		return err
+	}
+	node.TuneRuntime()
+	data, err := node.Load(c.Dir, c.MarkerDir, log)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	// The ports open only now, so that clients fail over and do not wait for the load.
+	if err := ports.listen(); err != nil {
+		return err
+	}
+	config.Clients, config.Peers = ports.clients.listener, ports.peers.listener
+	n := node.New(config, data)
+	if ports.http.listener != nil {
+		defer web.Serve(ports.http.listener, webConfig, n).Close()
+	}
+	if c.Insecure {
+		log.Warn("--insecure: no port has TLS or a password")
+	}
+	log.Info("serving", "clients", config.Cluster.ClientAddr, "peers", config.Cluster.PeerAddr,
+		"http", c.Ports.HTTP, "tls", c.Creds != "", "version", version())
+	if err := n.Run(ctx); err != nil {
+		log.Error("stopped after a failure", "error", err)
+		return err
+	}
+	log.Info("stopped")
+	return nil
+}
+
+func (c *serveCmd) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", c.Name)
+}
+
+// configs fills in everything but the listeners.
+func (c *serveCmd) configs(ports *ports, log *slog.Logger) (node.Config, web.Config, error) {
+	config := node.Config{
+		Cluster: cluster.Config{
+			Name: c.Name, Host: cmp.Or(c.Host, hostname()), Zone: c.Zone, Join: c.Ports.Join, RepairAfter: c.RepairAfter, Log: log,
+			ClientAddr: ports.clients.advertised(c.Ports.Join), PeerAddr: ports.peers.advertised(c.Ports.Join),
+		},
+		Front: front.Config{
+			RequireIDs: c.RequireIDs, AllowFlush: c.EnableFlush, MaxClients: int(c.MaxClients), Version: version(), Log: log,
+		},
+	}
+	webConfig := web.Config{LoopbackOnly: c.Creds == "" && !c.Insecure, Version: version(), Log: log}
+	if err := config.Cluster.Validate(); err != nil || c.Creds == "" {
+		return config, webConfig, err
+	}
+	bundle, err := creds.Load(c.Creds)
+	if err != nil {
+		return config, webConfig, fmt.Errorf("--creds: %w", err)
+	}
+	config.PeerTLS = bundle.PeerTLS()
+	config.Front.TLS, config.Front.Auth = bundle.ServerTLS(), bundle.Passwords
+	webConfig.TLS, webConfig.Auth = bundle.ServerTLS(), bundle.Passwords
+	return config, webConfig, nil
+}
+
+func hostname() string {
+	name, _ := os.Hostname()
+	return cmp.Or(name, "localhost")
+}

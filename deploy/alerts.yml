@@ -1,0 +1,65 @@
+# Sample Prometheus rules. They assume a scrape job named regrid.
+groups:
+  - name: regrid
+    rules:
+      - alert: RegridNodeDown
+        expr: up{job="regrid"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Run regrid status."
+
+      - alert: RegridSlotsWithoutOwner
+        expr: regrid_slots_ownerless > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} hears no owner for {{ $value }} slots. regrid status names the nodes that they wait for."
+
+      - alert: RegridRequestsFailing
+        expr: sum(rate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[1m])) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Clients get {{ $value | humanize }} errors a second for want of a majority."
+
+      - alert: RegridDiskFull
+        expr: regrid_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no disk space left to grow into."
+
+      - alert: RegridSlotsDegraded
+        expr: sum(regrid_slots_degraded) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} slots have been a member short for longer than repair should take."
+
+      - alert: RegridOverloaded
+        expr: rate(regrid_errors_total{prefix="TRYAGAIN"}[5m]) > 0.01 * ignoring(prefix) rate(regrid_commands_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 1% of its commands."
+
+      - alert: RegridSlowWrites
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(regrid_command_seconds_bucket{kind="write"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of writes through {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: RegridSlowDisk
+        expr: histogram_quantile(0.99, rate(regrid_disk_commit_seconds_bucket[5m])) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of commits on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: RegridOwnersFlapping
+        expr: sum(increase(regrid_takeovers_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Slots keep changing owner. Look for a bad link or a stalling disk."

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/store"
+)
+
+// fullDiskPoll is how often a full disk is asked for room.
+const fullDiskPoll = time.Second
+
+// disk is what a committer needs of a store.
+type disk interface {
+	Commit(payload []byte, keepFrom uint64) error
+	Full() bool
+	Replenish()
+}
+
+// committer stores the core's commits, one at a time.
+type committer struct {
+	disk disk
+	loop *loop
+	log  *slog.Logger
+	// observe is told how long each commit took.
+	observe func(time.Duration)
+	// full is what the core was last told.
+	full bool
+}
+
+// run returns nil when ctx ends. After an error the node must stop: what a file
+// holds after a failed write or sync is unknown, and trying again would hide that.
+func (c *committer) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-c.pollIfFull():
+			c.disk.Replenish()
+			c.setFull(c.disk.Full())
+		case commit := <-c.loop.commits:
+			if err := c.store(ctx, commit); err != nil {
+				return fmt.Errorf("commit %d: %w", commit.Number, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *committer) pollIfFull() <-chan time.Time {
+	if !c.full {
+		return nil
+	}
+	return time.After(fullDiskPoll)
+}
+
+// store waits for room if it must, since ErrFull means that nothing was written.
+func (c *committer) store(ctx context.Context, commit paxos.Commit) error {
+	for {
+		began := time.Now()
+		err := c.disk.Commit(commit.Payload, commit.KeepFrom)
+		if err == nil {
+			c.observe(time.Since(began))
+			c.setFull(c.disk.Full())
+			c.loop.stored.Store(true)
+			c.loop.assist()
+			return nil
+		}
+		if !errors.Is(err, store.ErrFull) {
+			return err
+		}
+		c.setFull(true)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.pollIfFull():
+		}
+	}
+}
+
+func (c *committer) setFull(full bool) {
+	if full == c.full {
+		return
+	}
+	c.full = full
+	c.loop.post(func(core *paxos.Node) { core.SetDiskFull(full) })
+	if full {
+		c.log.Error("the disk is full: refusing writes that add data")
+	} else {
+		c.log.Info("the disk has room again")
+	}
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+func requests(count int, op []byte) []*paxos.Request {
+	all := make([]*paxos.Request, count)
+	for i := range all {
+		all[i] = &paxos.Request{Op: op}
+	}
+	return all
+}
+
+func TestInboxRefusesOnlyWhatDoesNotFit(t *testing.T) {
+	for _, c := range []struct{ size, fit, batch int }{
+		{1, maxInboxRequests, maxBatchRequests},
+		{1 << 20, maxInboxBytes >> 20, maxBatchBytes >> 20},
+	} {
+		var in inbox
+		offered := requests(c.fit+3, make([]byte, c.size))
+		refused := in.put(offered, 0)
+		if !slices.Equal(refused, offered[c.fit:]) || refused[0].Status != paxos.Overloaded {
+			t.Fatalf("size %d: %d were refused", c.size, len(refused))
+		}
+		if batch, more := in.take(nil); len(batch) != c.batch || !more {
+			t.Fatalf("size %d: a batch of %d, more: %v", c.size, len(batch), more)
+		}
+		if len(in.put(refused, 0)) > 0 {
+			t.Fatalf("size %d: a batch made no room", c.size)
+		}
+		var rest []arrival
+		for more := true; more; {
+			rest, more = in.take(rest)
+		}
+		if !slices.EqualFunc(rest, offered[c.batch:], func(a arrival, r *paxos.Request) bool { return a.request == r }) {
+			t.Errorf("size %d: the order changed", c.size)
+		}
+	}
+}
+
+func TestClosedInboxHandsEverythingBack(t *testing.T) {
+	var in inbox
+	in.put(requests(2, nil), 0)
+	back := append(in.close(), in.put(requests(1, nil), 0)...)
+	if len(back) != 3 || slices.ContainsFunc(back, func(r *paxos.Request) bool { return r.Status != paxos.Unavailable }) {
+		t.Errorf("got %v", back)
+	}
+}

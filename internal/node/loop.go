@@ -1,0 +1,250 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/transport"
+)
+
+var errStopped = errors.New("the node has stopped")
+
+// loop drives the core in steps: take what is waiting, feed it in, and start the
+// I/O that results. Inputs that arrive during a step make up the next batch, so
+// batches grow with the load and no timer delays anything.
+//
+// Any goroutine may run a step, but only one at a time. One that brings an input
+// to an idle core runs the step itself (assist), which spares waking another
+// thread. A busy core is driven by the goroutine in run.
+type loop struct {
+	core  *paxos.Node
+	peers *transport.Transport
+	// complete takes clients' finished requests.
+	complete func([]*paxos.Request)
+	// commits has room for the one commit that the core may have out.
+	commits chan paxos.Commit
+	started time.Time
+
+	inbox  inbox
+	stored atomic.Bool
+	steps  atomic.Uint64
+
+	mu    sync.Mutex
+	calls []func(*paxos.Node)
+
+	// dirty is set after each new input and cleared before a step takes any.
+	// Whoever gives up driving looks at it afterwards, so no input is missed.
+	dirty, driving atomic.Bool
+	wakeups        chan struct{}
+	stopped        chan struct{}
+
+	// These belong to whoever is driving.
+	timer *time.Timer
+	alarm time.Duration // when timer fires
+	batch []arrival
+	done  []*paxos.Request
+}
+
+func newLoop(core *paxos.Node) *loop {
+	return &loop{
+		core:    core,
+		commits: make(chan paxos.Commit, 1),
+		started: time.Now(),
+		wakeups: make(chan struct{}, 1),
+		stopped: make(chan struct{}),
+		timer:   time.NewTimer(0),
+	}
+}
+
+// run drives the core until ctx ends. No step runs after it returns.
+func (l *loop) run(ctx context.Context) {
+	defer l.stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-l.wakeups:
+		case <-l.timer.C:
+			l.dirty.Store(true)
+		}
+		for l.dirty.Load() && ctx.Err() == nil && l.tryStep() {
+		}
+	}
+}
+
+func (l *loop) stop() {
+	for !l.driving.CompareAndSwap(false, true) {
+		time.Sleep(time.Millisecond)
+	}
+	close(l.stopped)
+	l.complete(l.inbox.close())
+}
+
+// wake leaves a new input to the goroutine in run.
+func (l *loop) wake() {
+	l.dirty.Store(true)
+	if !l.driving.Load() {
+		select {
+		case l.wakeups <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// assist deals with a new input at once if the core is idle. It runs one step at
+// most, because its caller has a socket or the disk to get back to.
+func (l *loop) assist() {
+	l.dirty.Store(true)
+	if l.tryStep() && l.dirty.Load() {
+		l.wake()
+	}
+}
+
+func (l *loop) tryStep() bool {
+	if !l.driving.CompareAndSwap(false, true) {
+		return false
+	}
+	l.dirty.Store(false)
+	l.step()
+	l.driving.Store(false)
+	return true
+}
+
+func (l *loop) step() {
+	stored, calls, moreFrames := l.stored.Swap(false), l.takeCalls(), l.peers.Take()
+	batch, moreRequests := l.inbox.take(l.batch[:0])
+	if moreFrames || moreRequests {
+		l.dirty.Store(true)
+	}
+
+	// The clocks are read after the inputs are taken, so that none seems to have
+	// arrived earlier than it did. A lease counts on that.
+	wall := time.Now()
+	now := wall.Sub(l.started)
+	l.core.Advance(now, wall)
+
+	// Work that is under way comes before new work.
+	if stored {
+		l.core.Stored()
+	}
+	l.peers.Deliver(l.core)
+	for _, call := range calls {
+		call(l.core)
+	}
+	for _, a := range batch {
+		a.request.Queued = now - a.at
+		l.core.Submit(a.request)
+	}
+	clear(batch)
+	l.batch = batch
+	l.perform(l.core.Flush(), now)
+	l.steps.Add(1)
+}
+
+// perform starts the slowest I/O first.
+func (l *loop) perform(ready *paxos.Ready, now time.Duration) {
+	if ready.Commit != nil {
+		l.commits <- *ready.Commit
+	}
+	for _, frame := range ready.Frames {
+		l.peers.Send(frame.To, frame.Data)
+	}
+	l.finish(ready.Done)
+	for _, id := range ready.Dial {
+		l.peers.Dial(id)
+	}
+	l.setAlarm(now, ready.Wake)
+}
+
+// setAlarm leaves a timer that is due sooner alone: a spare step now and then
+// costs less than moving the timer at every step.
+func (l *loop) setAlarm(now, wait time.Duration) {
+	switch {
+	case wait <= 0:
+		l.dirty.Store(true)
+	case l.alarm <= now || wait < l.alarm-now:
+		l.alarm = now + wait
+		l.timer.Reset(l.alarm - time.Since(l.started))
+	}
+}
+
+// ownRequest is the Context of a request from Execute, closed when it is done.
+type ownRequest chan struct{}
+
+func (l *loop) finish(requests []*paxos.Request) {
+	for _, r := range requests {
+		if own, ok := r.Context.(ownRequest); ok {
+			close(own)
+		} else {
+			l.done = append(l.done, r)
+		}
+	}
+	if len(l.done) > 0 {
+		l.complete(l.done)
+		clear(l.done)
+		l.done = l.done[:0]
+	}
+}
+
+// Submit queues clients' requests, or refuses them at once.
+func (l *loop) Submit(requests []*paxos.Request) {
+	if refused := l.inbox.put(requests, time.Since(l.started)); len(refused) > 0 {
+		l.complete(refused)
+	}
+	l.wake()
+}
+
+// post has f run in the next step. Callers wait for the outcome, or post rarely,
+// which is what bounds this queue.
+func (l *loop) post(f func(*paxos.Node)) {
+	l.mu.Lock()
+	l.calls = append(l.calls, f)
+	l.mu.Unlock()
+	l.wake()
+}
+
+func (l *loop) takeCalls() []func(*paxos.Node) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls := l.calls
+	l.calls = nil
+	return calls
+}
+
+// Do runs f with the core to itself, and waits. Once the loop has stopped it
+// returns without running f.
+func (l *loop) Do(f func(*paxos.Node)) {
+	done := make(chan struct{})
+	l.post(func(core *paxos.Node) {
+		f(core)
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-l.stopped:
+	}
+}
+
+// Execute runs one of the node's own requests, ahead of clients'.
+func (l *loop) Execute(ctx context.Context, r *paxos.Request) error {
+	// The core gets a copy, because it may hold it for longer than ctx lasts.
+	done := make(ownRequest)
+	own := &paxos.Request{
+		Slot: r.Slot, Kind: r.Kind, Key: slices.Clone(r.Key), Op: slices.Clone(r.Op),
+		Session: r.Session, Hold: r.Hold, Context: done,
+	}
+	l.post(func(core *paxos.Node) { core.Submit(own) })
+	select {
+	case <-done:
+		r.Status, r.Reply = own.Status, own.Reply
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-l.stopped:
+		return errStopped
+	}
+}

@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Builds dist/regrid-VERSION-linux-ARCH.tar.gz for each architecture named (by
+# default amd64 and arm64): a static binary, the manual and the deployment files.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+version=$(git describe --tags --always --dirty)
+[ $# -gt 0 ] || set -- amd64 arm64
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+mkdir -p dist
+
+for arch in "$@"; do
+	name=regrid-$version-linux-$arch
+	mkdir "$stage/$name"
+	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -o "$stage/$name/regrid" ./cmd/regrid
+	git ls-files -z README.md 'LICENSE*' docs deploy | xargs -0 cp --parents -t "$stage/$name"
+	tar -C "$stage" --sort=name --owner=0 --group=0 --mtime="@$(git log -1 --format=%ct)" -czf "dist/$name.tar.gz" "$name"
+	(cd dist && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
+	echo "dist/$name.tar.gz"
+done

@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/remote"
+)
+
+func makeCreds(t *testing.T) (dir string, passwords creds.Passwords, anonymous remote.Target) {
+	dir = filepath.Join(t.TempDir(), "creds")
+	if out, err := regrid(t, nil, "creds", "--out", dir); err != nil {
+		t.Fatal(out)
+	}
+	must(t, os.Remove(filepath.Join(dir, "ca.key"))) // nodes must not need it
+	bundle, err := creds.Load(dir)
+	must(t, err)
+	anonymous.TLS, err = creds.ClientTLS(filepath.Join(dir, creds.CAFile))
+	must(t, err)
+	return dir, bundle.Passwords, anonymous
+}
+
+func TestCredentialsGuardEveryPort(t *testing.T) {
+	dir, passwords, anonymous := makeCreds(t)
+	grid := found(t, local.Options{Nodes: 3, Creds: dir, Flags: []string{"--enable-flush"}})
+	node := grid.Nodes[0]
+	as := func(password string) remote.Target { return remote.Target{TLS: anonymous.TLS, Password: password} }
+
+	t.Run("clients", func(t *testing.T) {
+		expect(t, remote.Target{Password: passwords.Admin}, node.Addr, "PING", "no reply")
+		expect(t, anonymous, node.Addr, "GET k", "NOAUTH")
+		expect(t, anonymous, node.Addr, "REGRID status {}", "NOAUTH")
+		expect(t, as("guess"), node.Addr, "GET k", "WRONGPASS")
+		expect(t, as(passwords.Reader), node.Addr, "SET k v", "NOPERM")
+		expect(t, as(passwords.Writer), node.Addr, "SET k v", "OK")
+		expect(t, as(passwords.Writer), node.Addr, "FLUSHALL", "NOPERM")
+		expect(t, as(passwords.Writer), node.Addr, "REGRID remove {}", "NOPERM")
+		for _, addr := range grid.Addrs() {
+			expect(t, as(passwords.Reader), addr, "GET k", "v")
+		}
+		expect(t, as(passwords.Admin), node.Addr, "FLUSHALL", "OK")
+		expect(t, as(passwords.Reader), node.Addr, "GET k", "nil")
+	})
+
+	t.Run("http", func(t *testing.T) {
+		for path, reader := range map[string]int{"/": 200, "/healthz": 200, "/readyz": 200, "/metrics": 200, "/debug/pprof/heap": 403} {
+			for password, want := range map[string]int{"": 401, "guess": 401, passwords.Reader: reader, passwords.Admin: 200} {
+				if got, body := fetch(t, "https://"+node.HTTPAddr+path, anonymous.TLS, password); got != want {
+					t.Errorf("%s with %q: got %d, want %d: %.100s", path, password, got, want, body)
+				}
+			}
+			if got, _ := fetch(t, "http://"+node.HTTPAddr+path, nil, passwords.Admin); got == http.StatusOK {
+				t.Errorf("%s is served without TLS", path)
+			}
+		}
+	})
+
+	t.Run("status with a password from the environment", func(t *testing.T) {
+		env := []string{"REGRID_PASSWORD=" + passwords.Reader, "REGRID_CA=" + filepath.Join(dir, creds.CAFile), "REGRID_ADDR=" + node.Addr}
+		if out, err := regrid(t, env, "status", "--wait", patience.String()); err != nil || !strings.Contains(out, "n3") {
+			t.Errorf("%v: %s", err, out)
+		}
+	})
+}
+
+func TestServeRefusesBadFlagsBeforeTouchingAnything(t *testing.T) {
+	spare := layOut(t, local.Options{Nodes: 1}).Nodes[0]
+	for flags, want := range map[string]string{
+		"--listen 0.0.0.0:0":         "needs credentials",
+		"--peer-listen :0":           "needs credentials",
+		"--http [::]:0":              "needs credentials",
+		"--listen 127.0.0.1":         "missing port",
+		"--join 127.0.0.1":           "a host and a port",
+		"--advertise 0.0.0.0:7400":   "a host and a port",
+		"--creds missing":            "ca.pem",
+		"--creds missing --insecure": "can't be used together",
+		"--listen 127.0.0.1:0":       "a fixed port",
+		"--zone <b>":                 "letters, digits",
+		"--log-level loud":           "log-level",
+		"--repair-after=-1s":         "negative",
+	} {
+		dir := filepath.Join(t.TempDir(), "data")
+		env := []string{"REGRID_DIR=" + dir, "REGRID_NAME=n1", "REGRID_LISTEN=" + spare.Addr, "REGRID_PEER_LISTEN=" + spare.PeerAddr}
+		out, err := regrid(t, env, strings.Fields("serve "+flags)...)
+		if err == nil || !strings.Contains(out, want) {
+			t.Errorf("%s: got %v, %q; want an error with %q", flags, err, out, want)
+		}
+		if _, err := os.Stat(dir); err == nil {
+			t.Errorf("%s: the data directory was made", flags)
+		}
+	}
+}
+
+func TestRequireIDsAndDefaults(t *testing.T) {
+	grid := layOut(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	node.Env = []string{"REGRID_REQUIRE_IDS=true"}
+	must(t, grid.Start(t.Context()))
+	expect(t, plain, node.Addr, "GET k", "CLUSTERDOWN")
+	if status, body := get(t, node, "/readyz"); status != http.StatusServiceUnavailable || !strings.Contains(body, "regrid init") {
+		t.Errorf("/readyz before init: %d %s", status, body)
+	}
+	must(t, grid.Init(t.Context()))
+	expect(t, plain, node.Addr, "SET k v", "ERR")
+	expect(t, plain, node.Addr, fmt.Sprintf("ONCE lane:%d SET k v", time.Now().UnixMicro()), "OK")
+	expect(t, plain, node.Addr, "FLUSHALL", "ERR")
+	expect(t, plain, node.Addr, "GET k", "v")
+
+	if out, err := regrid(t, nil, node.CommandLine()[1:]...); err == nil || !strings.Contains(out, "in use") {
+		t.Errorf("a second process on the directory: %v, %q", err, out)
+	}
+}

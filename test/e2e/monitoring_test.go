@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"context"
+	"html"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/local"
+)
+
+func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
+	node := found(t, local.Options{Nodes: 3}).Nodes[0]
+	expect(t, plain, node.Addr, "ONCE not-an-id SET k v", "ERR")
+	expect(t, plain, node.Addr, "SET k v", "OK")
+	_, metrics := get(t, node, "/metrics")
+	for _, name := range []string{
+		"regrid_register_accepts_total", "regrid_peer_sent_bytes_total", "regrid_disk_written_bytes_total",
+		`regrid_errors_total{prefix="ERR"}`, `regrid_command_seconds_count{kind="write"}`,
+	} {
+		if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` [1-9]`).MatchString(metrics) {
+			t.Errorf("%s is missing or zero", name)
+		}
+	}
+	for _, file := range []string{"../../docs/monitoring.md", "../../deploy/alerts.yml"} {
+		text, err := os.ReadFile(file)
+		must(t, err)
+		for _, name := range regexp.MustCompile(`regrid_\w+`).FindAllString(string(text), -1) {
+			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `\b`).MatchString(metrics) {
+				t.Errorf("%s names %s, which no node exports", file, name)
+			}
+		}
+	}
+}
+
+func TestOpenHTTPPortAnswersOnlyToLoopbackNames(t *testing.T) {
+	grid := layOut(t, local.Options{Nodes: 1})
+	must(t, grid.Start(t.Context()))
+	for host, want := range map[string]int{"localhost:9400": http.StatusOK, "[::1]": http.StatusOK, "example.com": http.StatusForbidden} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+grid.Nodes[0].HTTPAddr+"/", nil)
+		must(t, err)
+		request.Host = host
+		response, err := new(http.Transport).RoundTrip(request)
+		must(t, err)
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("Host %s: got %d, want %d", host, response.StatusCode, want)
+		}
+	}
+}
+
+// render returns the page's DOM as Chromium has it once scripts, if any, have run.
+func render(t *testing.T, chromium, url string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	args := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--dump-dom", url,
+	}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox")
+	}
+	dom, err := exec.CommandContext(ctx, chromium, args...).Output()
+	must(t, err)
+	return string(dom)
+}
+
+func TestStatusPageInABrowser(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	const hostileKey = `</td><img/src=x/onerror=alert(1)><script>document.title='owned'</script>`
+	grid := found(t, local.Options{Nodes: 3, Flags: []string{"--zone", "east"}})
+	grid.Nodes[2].Kill()
+	startLoad(t, func(lane int) func(string) (int64, bool) {
+		add := retryingCaller(t, grid.Addrs()[:2], lane)
+		return func(string) (int64, bool) { return add(hostileKey) }
+	})
+	var owner *local.Node
+	eventually(t, "a page lists the hot key", func() bool {
+		for _, owner = range grid.Nodes[:2] {
+			if _, page := get(t, owner, "/"); strings.Contains(page, "onerror") {
+				return true
+			}
+		}
+		return false
+	})
+
+	dom := render(t, chromium, "http://"+owner.HTTPAddr+"/")
+	for _, tag := range []string{"<img", "<script", "<title>owned"} {
+		if strings.Contains(dom, tag) {
+			t.Errorf("a user's text became markup: %s", tag)
+		}
+	}
+	shown := html.UnescapeString(regexp.MustCompile(`<[^>]*>`).ReplaceAllString(dom, " "))
+	for _, want := range []string{hostileKey, "east", "n1", "n2", "n3", "down", "16,384", "p99"} {
+		if !strings.Contains(shown, want) {
+			t.Errorf("the page does not show %q:\n%s", want, shown)
+		}
+	}
+}
