@@ -26,7 +26,7 @@ const (
 // linearizably, but at its own moment, so the file is not one instant's picture.
 func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progress) (Contents, error) {
 	e := &exporter{client: c, progress: progress, out: bufio.NewWriterSize(w, 256<<10)}
-	header := &line{Format: formatName, FormatVersion: formatVersion, Started: time.Now().UTC().Truncate(time.Second)}
+	header := &line{Format: formatName, FormatVersion: formatVersion, Started: time.Now().UTC().Format(time.RFC3339)}
 	if err := e.write(header, nil); err != nil {
 		return Contents{}, err
 	}

@@ -7,7 +7,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"time"
 	"unicode/utf8"
 
 	"github.com/regrid/regrid/client"
@@ -31,9 +30,10 @@ const (
 
 // line is any line of a file. Which fields are set says which kind it is.
 type line struct {
-	Format        string    `json:"format,omitzero"`
-	FormatVersion int       `json:"format_version,omitzero"`
-	Started       time.Time `json:"started,omitzero"`
+	Format        string `json:"format,omitzero"`
+	FormatVersion int    `json:"format_version,omitzero"`
+	// Started is only for people, so any spelling of it will do.
+	Started string `json:"started,omitzero"`
 
 	// A key or value is text if it is valid UTF-8, and base64 otherwise.
 	Key         *string `json:"key,omitzero"`
@@ -77,7 +77,7 @@ func spell(s *string) (text *string, binary []byte) {
 	return nil, []byte(*s)
 }
 
-func (l *line) isHeader() bool { return l.Format != "" || l.FormatVersion != 0 || !l.Started.IsZero() }
+func (l *line) isHeader() bool { return l.Format != "" || l.FormatVersion != 0 || l.Started != "" }
 
 func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 }
 

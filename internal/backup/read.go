@@ -64,7 +64,7 @@ func explain(err error, partial *line) error {
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("the JSON object is incomplete: the file was cut short, or has objects that span lines")
 	case !ok:
-		return fmt.Errorf("not valid JSON in UTF-8: %w", err)
+		return fmt.Errorf("not one JSON object in UTF-8, ended by a line feed: %w", err)
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.60q", semantic.JSONPointer.LastToken())
 	case semantic.JSONPointer == "":
@@ -80,8 +80,6 @@ func kindOf(t reflect.Type) string {
 		return "a string"
 	case reflect.Slice:
 		return "a string of padded base64"
-	case reflect.Struct:
-		return "a time such as 2027-01-05T14:00:00Z"
 	default:
 		return "a whole number in plain digits, without quotes"
 	}

@@ -85,7 +85,7 @@ func TestBadLineIsNamed(t *testing.T) {
 		{`{"key":"k","version":1,"value":"v","lease_token":2,"lease_ttl_ms":5}`, `"lease_token" is 2`},
 		{`{"key":"k","version":1,"value":"v","lease_token":1}`, `"lease_ttl_ms" is 0`},
 		{`{"key":"` + strings.Repeat("k", 1025) + `","version":1,"value":"v"}`, "over the limit"},
-		{`{"key":"k","version":1,"value":"v"} {}`, "not valid JSON"},
+		{`{"key":"k","version":1,"value":"v"} {}`, "not one JSON object"},
 		{`{"key":"k",`, "cut short"},
 		{`[1]`, "not a JSON object"},
 		{`{}`, "neither"},
