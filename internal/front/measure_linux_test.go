@@ -26,7 +26,7 @@ import (
 
 var (
 	measureAddr  = flag.String("addr", "", "address to serve or load")
-	measureMode  = flag.String("mode", "", "any of goroutines, blocking, cooked, deadline")
+	measureMode  = flag.String("mode", "", "any of goroutines, blocking, cooked, deadline, oneshot, timerfd")
 	measureLoops = flag.Int("loops", 0, "event loops")
 	measureRound = flag.Duration("round", 0, "how long the backend takes for a batch")
 	measurePause = flag.Duration("pause", 0, "sleep between batches instead of waiting for events")
@@ -84,6 +84,7 @@ func TestMeasureServer(t *testing.T) {
 	}
 	has := func(word string) bool { return strings.Contains(*measureMode, word) }
 	expBlocking, expCooked, expDeadline, expPause = has("blocking"), has("cooked"), has("deadline"), *measurePause
+	expOneShot, expTimerFD = has("oneshot"), has("timerfd")
 	b := &batchingBackend{woken: make(chan struct{}, 1)}
 	if b.server = New(Config{Loops: *measureLoops}, b); has("goroutines") {
 		b.server.newPoller = newGoroutinePoller
@@ -108,11 +109,11 @@ func TestMeasureServer(t *testing.T) {
 	cpu, switches := cpuTime()
 	n := float64(b.server.Stats().Commands - before.Commands)
 	var memory runtime.MemStats
-	time.Sleep(measureTime / 4)
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	fmt.Printf("cpu %5.2f us/req, sleeps %.3f/req, %5d B/conn\n", float64((cpu-cpuBefore).Microseconds())/n,
 		float64(switches-switchesBefore)/n, int(memory.HeapAlloc+memory.StackInuse)/before.Clients)
+	time.Sleep(measureTime / 4)
 }
 
 // TestMeasureLoad spins, so that its own wake-ups are not part of the latency.
@@ -173,6 +174,7 @@ func TestMeasureLoad(t *testing.T) {
 			}
 		}
 	}
+	time.Sleep(200 * time.Millisecond)
 	total := len(latencies)
 	latencies = latencies[total/6:]
 	slices.Sort(latencies)

@@ -26,16 +26,20 @@ type epoller struct {
 	// pollFunc is bound once, since a method value allocates.
 	pollFunc func(uintptr) bool
 
-	sockets []*epollSocket // by file descriptor
-	events  [maxEvents]unix.EpollEvent
-	count   int
-	buf     [readSize]byte
+	parkFD, timerFD int
+	timer           syscall.RawConn
+	timerFile       *os.File
+	armed           bool
+	sockets         []*epollSocket // by file descriptor
+	events          [maxEvents]unix.EpollEvent
+	count           int
+	buf             [readSize]byte
 }
 
 // Experiments, to be removed once measured.
 var (
-	expBlocking, expCooked, expDeadline bool
-	expPause                            time.Duration
+	expBlocking, expCooked, expDeadline, expOneShot, expTimerFD bool
+	expPause                                                    time.Duration
 )
 
 func newPlatformPoller(*loop) (poller, error) {
@@ -54,10 +58,18 @@ func newPlatformPoller(*loop) (poller, error) {
 
 func (p *epoller) open() (err error) {
 	// The runtime polls a new file only if it is non-blocking.
-	if !expBlocking {
-		err = unix.SetNonblock(p.fd, true)
+	p.parkFD = p.fd
+	if expOneShot {
+		p.parkFD, _ = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		_ = unix.EpollCtl(p.parkFD, unix.EPOLL_CTL_ADD, p.fd, &unix.EpollEvent{})
 	}
-	p.file = os.NewFile(uintptr(p.fd), "epoll")
+	p.timerFD, _ = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
+	p.timerFile = os.NewFile(uintptr(p.timerFD), "timer")
+	p.timer, _ = p.timerFile.SyscallConn()
+	if !expBlocking {
+		err = unix.SetNonblock(p.parkFD, true)
+	}
+	p.file = os.NewFile(uintptr(p.parkFD), "epoll")
 	if err != nil {
 		return err
 	}
@@ -78,6 +90,22 @@ func (p *epoller) close() {
 
 func (p *epoller) wait(maySleep bool) {
 	switch {
+	case expTimerFD:
+		if p.count == maxEvents {
+			p.poll(0)
+			return
+		}
+		p.armed = false
+		_ = p.timer.Read(func(uintptr) bool {
+			if p.armed {
+				return true
+			}
+			spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(expPause))}
+			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerFD), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+			p.armed = true
+			return false
+		})
+		p.poll(0)
 	case expPause > 0:
 		ts := unix.NsecToTimespec(int64(expPause))
 		if expCooked {
@@ -91,6 +119,23 @@ func (p *epoller) wait(maySleep bool) {
 	case expBlocking:
 		n, _ := unix.EpollWait(p.fd, p.events[:], -1)
 		p.count = max(n, 0)
+	case expOneShot:
+		if p.poll(0) {
+			return
+		}
+		p.armed = false
+		event := unix.EpollEvent{Events: unix.EPOLLIN}
+		_ = p.parking.Read(func(uintptr) bool {
+			if p.armed {
+				return true
+			}
+			_ = unix.EpollCtl(p.parkFD, unix.EPOLL_CTL_MOD, p.fd, &event)
+			p.armed = true
+			return false
+		})
+		event.Events = 0
+		_ = unix.EpollCtl(p.parkFD, unix.EPOLL_CTL_MOD, p.fd, &event)
+		p.poll(0)
 	default:
 		p.count = 0
 		if err := p.parking.Read(p.pollFunc); err != nil {
