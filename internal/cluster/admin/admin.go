@@ -42,7 +42,7 @@ func (c *Client) Carry(ctx context.Context, addr, method string, body []byte) ([
 	if refusal, ok := errors.AsType[remote.Refusal](err); ok {
 		return nil, control.Refusal(strings.TrimPrefix(string(refusal), "ERR "))
 	}
-	return reply, err
+	return reply.Bytes, err
 }
 
 // Status asks the first node that answers and is part of a cluster.

@@ -1,0 +1,131 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+func node(i int) clustermap.Node {
+	return clustermap.Node{ID: paxos.NodeID(i), Name: fmt.Sprint("n", i), ClientAddr: "a:1", PeerAddr: "a:2"}
+}
+
+func founded(t *testing.T, n int) *clustermap.Map {
+	t.Helper()
+	var nodes []clustermap.Node
+	for i := range n {
+		nodes = append(nodes, node(i+1))
+	}
+	m, err := clustermap.Found(nodes, 5, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// surveyOf is the survey of a cluster whose slots are where actual puts them,
+// whose nodes have heard of the map heard, and of which some are down.
+func surveyOf(actual, heard *clustermap.Map, down ...paxos.NodeID) Survey {
+	tallies := map[paxos.NodeID]*Tally{}
+	for _, n := range heard.Nodes {
+		tallies[n.ID] = NewTally(heard, n.ID)
+	}
+	for slot := range uint16(paxos.Slots) {
+		r := paxos.SlotReport{Slot: slot, Trusted: true}
+		var live []paxos.NodeID
+		for _, id := range actual.Members(slot) {
+			up := !slices.Contains(down, id)
+			if r.Members = append(r.Members, paxos.MemberReport{ID: id, Voter: true, Reachable: up, Trusted: true, CaughtUp: up}); up {
+				live = append(live, id)
+			}
+		}
+		if len(live) >= 3 {
+			r.Owner = live[0]
+		}
+		for _, id := range live {
+			r.Serving = id == r.Owner
+			tallies[id].Add(&r)
+		}
+	}
+	s := Survey{Map: heard, Reports: map[paxos.NodeID]*Report{}}
+	for id, tally := range tallies {
+		if !slices.Contains(down, id) {
+			s.Reports[id] = tally.Report(nil)
+		}
+	}
+	return s
+}
+
+func expect(t *testing.T, s Survey, healthy bool, texts ...string) string {
+	t.Helper()
+	var out strings.Builder
+	st := s.Status()
+	if err := st.Render(&out, false); err != nil || st.Healthy != healthy {
+		t.Errorf("healthy is %v, error %v:\n%s", st.Healthy, err, &out)
+	}
+	for _, text := range texts {
+		if !strings.Contains(out.String(), text) {
+			t.Errorf("%q is missing from:\n%s", text, &out)
+		}
+	}
+	return out.String()
+}
+
+func TestTroubleIsNamedWithItsWayOut(t *testing.T) {
+	m := founded(t, 5)
+	expect(t, surveyOf(m, m), true, "5 up", "16384 of 16384 serving")
+	expect(t, surveyOf(m, m, 2), false, "No answer from n2.", "regrid node remove n2", "16384 degraded")
+	s := surveyOf(m, m, 1, 2, 3)
+	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "remove NAME --lost")
+	s.Lost = []paxos.NodeID{1, 2}
+	expect(t, s, false, "waiting for n3.", "regrid node remove n3 --lost")
+	s.Lost = []paxos.NodeID{1, 2, 3}
+	expect(t, s, false, "regrid recover")
+}
+
+func TestAChangeIsPendingFromTheMomentThatTheMapHasIt(t *testing.T) {
+	before := founded(t, 6)
+	d := before.Edit()
+	if err := d.Remove(6, false); err != nil {
+		t.Fatal(err)
+	}
+	after, err := d.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	unheard := surveyOf(before, before)
+	unheard.Map = after
+	unmoved, done := surveyOf(before, after), surveyOf(after, after)
+	expect(t, unheard, false, "has not reached every node")
+	expect(t, unmoved, false, "slots are moving")
+	expect(t, done, true, "1 leaving")
+	if got := fmt.Sprint(unheard.Drained(), unmoved.Drained(), done.Drained(), surveyOf(after, after, 1, 2, 3).Drained()); got != "[] [] [6] []" {
+		t.Errorf("drained: %s", got)
+	}
+}
+
+func TestAWaitingNodeIsPending(t *testing.T) {
+	m := founded(t, 5)
+	s := surveyOf(m, m)
+	s.Reports[1].Joining = []clustermap.Node{node(6), node(5)}
+	s.Reports[2].Joining = []clustermap.Node{node(6)}
+	expect(t, s, false, "Waiting to join: n6.")
+}
+
+func TestAThousandNodesFitOnAScreen(t *testing.T) {
+	m := founded(t, 1000)
+	var down []paxos.NodeID
+	for id := range paxos.NodeID(333) {
+		down = append(down, 3*id+1)
+	}
+	healthy := expect(t, surveyOf(m, m), true, "1000 up")
+	outage := expect(t, surveyOf(m, m, down...), false, "667 up, 333 down", "and 325 more")
+	if a, b := strings.Count(healthy, "\n"), strings.Count(outage, "\n"); a > 10 || b > 50 {
+		t.Errorf("%d and %d lines", a, b)
+	}
+}

@@ -1,0 +1,138 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/placement"
+	"github.com/regrid/regrid/internal/cluster/slotset"
+	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+func testMap(t *testing.T, n int) *clustermap.Map {
+	t.Helper()
+	var nodes []clustermap.Node
+	for i := 1; i <= n; i++ {
+		nodes = append(nodes, clustermap.Node{ID: paxos.NodeID(i), Name: fmt.Sprintf("n%03d", i), ClientAddr: "a:1", PeerAddr: "a:2"})
+	}
+	m, err := clustermap.Found(nodes, 5, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestRepairIsPacedAndHeldBackInAnOutage(t *testing.T) {
+	m := testMap(t, 200)
+	// Nodes 1 to silent do not answer, and node 200 reports on every slot.
+	survey := func(silent int, change func(*status.Report)) status.Survey {
+		s := status.Survey{Map: m, Reports: map[paxos.NodeID]*status.Report{}}
+		for _, n := range m.Nodes[silent:] {
+			s.Reports[n.ID] = &status.Report{Revision: m.Revision()}
+		}
+		s.Reports[200].Serving = slotset.Set{}.Complement()
+		change(s.Reports[200])
+		return s
+	}
+	calm := func(*status.Report) {}
+	for name, c := range map[string]struct {
+		survey status.Survey
+		want   []paxos.NodeID
+	}{
+		"one dead, two only cut off": {survey(1, calm), []paxos.NodeID{1}},
+		"a machine of ten":           {survey(10, calm), []paxos.NodeID{1, 2}},
+		"a zone":                     {survey(66, calm), nil},
+		"a repair under way":         {survey(10, func(r *status.Report) { r.Moving.Add(1) }), nil},
+		"a slot without an owner":    {survey(10, func(r *status.Report) { r.Serving = r.Serving.Without(slotset.Of(9)) }), nil},
+	} {
+		if got := repairable(c.survey, []paxos.NodeID{1, 2, 3}); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// runBalancer feeds a balancer each second's rates for slots 0 to 9, which start
+// on one node, and returns the last map and the number of moves.
+func runBalancer(t *testing.T, seconds int, rate func(second int, slot uint16, owner paxos.NodeID) float64) (*clustermap.Map, int) {
+	t.Helper()
+	m, b, moves := testMap(t, 5), &balancer{slots: map[uint16]*slotHistory{}}, 0
+	for second := range seconds {
+		var p posted
+		for slot := range uint16(10) {
+			members := m.Members(slot)
+			if r := rate(second, slot, members[0]); r > 0 {
+				p.Hot = append(p.Hot, placement.HotSlot{Slot: slot, Owner: members[0], PerSecond: r, Takers: members[1:]})
+			}
+		}
+		d := m.Edit()
+		for slot, owner := range b.decide(time.Unix(int64(second), 0), m, []posted{p}) {
+			d.Prefer(slot, owner)
+			moves++
+		}
+		var err error
+		if m, err = d.Finish(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return m, moves
+}
+
+func TestBalancer(t *testing.T) {
+	burst := func(length int) func(int, uint16, paxos.NodeID) float64 {
+		return func(second int, slot uint16, _ paxos.NodeID) float64 {
+			if second >= length {
+				return 0
+			}
+			return float64(19000 + (second*7+int(slot)*13)%20*100)
+		}
+	}
+	for _, c := range []struct {
+		name                          string
+		seconds, hotFor, moves, moved int
+	}{
+		{"a steady rush is spread at once", 2, 2, 8, 8},
+		{"and then left alone", 300, 300, 8, 8},
+		{"a burst moves nothing", 10, 1, 0, 0},
+		{"slots that have cooled go home", 700, 5, 16, 0},
+	} {
+		if m, moves := runBalancer(t, c.seconds, burst(c.hotFor)); moves != c.moves || len(m.Owners) != c.moved {
+			t.Errorf("%s: %d moves, and %d slots away from home", c.name, moves, len(m.Owners))
+		}
+	}
+}
+
+func TestASwingingLoadIsNotChased(t *testing.T) {
+	_, moves := runBalancer(t, 600, func(second int, _ uint16, owner paxos.NodeID) float64 {
+		if int(owner) == second/5%5+1 {
+			return 20000
+		}
+		return 1000
+	})
+	if moves > 10*6 { // stays of 10, 20, ... 320 s fill the ten minutes
+		t.Errorf("%d moves", moves)
+	}
+}
+
+func TestTheLatestContactWins(t *testing.T) {
+	m := testMap(t, 5)
+	at := func(addr string, age time.Duration) contact {
+		n := m.Nodes[0]
+		n.PeerAddr = addr
+		return contact{n, age}
+	}
+	var c contacts
+	for _, word := range []contact{at("b:1", 5*time.Second), at("c:1", 0), at("b:1", 5*time.Second), at("d:1", -time.Hour), at("bad", 0)} {
+		c.note(m, word)
+	}
+	if n, _ := c.find(1); n.PeerAddr != "c:1" {
+		t.Errorf("found at %q", n.PeerAddr)
+	}
+	c.note(m, at(m.Nodes[0].PeerAddr, 0))
+	if moved, joining := c.unlisted(m); len(moved)+len(joining) > 0 {
+		t.Errorf("a node that is back where the map has it is unlisted: %v %v", moved, joining)
+	}
+}
