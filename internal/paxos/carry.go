@@ -1,0 +1,161 @@
+package paxos
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/table"
+)
+
+// carrier keeps disk use in proportion to live data. Beside its new states each
+// commit carries about as many bytes of unchanged ones, taking the slots in turn.
+// When every slot has had a turn since some commit, that commit holds nothing
+// that is needed, and its space is free.
+type carrier struct {
+	// turns is ordered by commit. The slot whose turn is under way is in it
+	// twice: at the front, and with the commit at which that turn began.
+	turns []turn
+	// underWay is that second entry, and cursor says how far the turn has come.
+	underWay turn
+	cursor   carryCursor
+	// credit is the bytes that may be carried; a large part overdraws it.
+	credit int
+	// written is the size of all commits so far.
+	written int64
+	// shrinking asks for a commit even without new states.
+	shrinking bool
+	// loaded and loadedTurns are needed only between Load and Start.
+	loaded      []int64
+	loadedTurns map[*slot]uint64
+}
+
+// turn says that a slot needs no commit before this one, which starts at offset.
+type turn struct {
+	slot   *slot
+	commit uint64
+	offset int64
+}
+
+type carryCursor struct {
+	position table.Position
+	// key and part are set if only some of a register's parts have been carried.
+	key  []byte
+	part table.Ballot
+}
+
+const (
+	// commitFraming is about what the store adds to a payload. commitOverhead also
+	// leaves room in a block for the last record carried.
+	commitFraming  = 88
+	commitOverhead = commitFraming + 300
+	// shrinkStep is what a commit carries when live data has shrunk.
+	shrinkStep = 256 << 10
+)
+
+func (d *persister) enlist(s *slot) {
+	d.turns = append(d.turns, turn{s, d.commit.Number + 1, d.written})
+}
+
+func (d *persister) keepFrom() uint64 { return d.turns[0].commit }
+
+func (d *persister) keptBytes() int64 {
+	if len(d.turns) == 0 {
+		return 0
+	}
+	return d.written - d.turns[0].offset
+}
+
+func (d *persister) noteCarried(s *slot, commit uint64) {
+	if d.loadedTurns == nil {
+		d.loadedTurns = map[*slot]uint64{}
+	}
+	d.loadedTurns[s] = commit
+}
+
+// resume restores the turns, so that frequent restarts do not keep the disk full.
+func (d *persister) resume(keptFrom uint64) {
+	for i := range d.turns {
+		t := &d.turns[i]
+		t.commit, t.offset = min(max(d.loadedTurns[t.slot], keptFrom), max(d.commit.Number, 1)), 0
+		if back := int(d.commit.Number + 1 - t.commit); back > 0 && back <= len(d.loaded) {
+			t.offset = d.loaded[len(d.loaded)-back]
+		}
+	}
+	d.loaded, d.loadedTurns = nil, nil
+}
+
+func (n *Node) onDisk(payload int) int64 {
+	return int64(((payload+commitFraming)/n.limits.BlockBytes + 1) * n.limits.BlockBytes)
+}
+
+// keepsTooMuch reports whether deletions have left the disk far larger than what
+// is live, which new writes alone might never mend.
+func (n *Node) keepsTooMuch() bool {
+	const stanceBytes = 256 // with a pointer, at most
+	return n.disk.keptBytes() > 3*(n.table.Bytes+int64(len(n.known))*stanceBytes)+4*n.limits.KeptBytes+2*shrinkStep
+}
+
+// carry adds a commit's share of unchanged states to its new ones. A small
+// commit fills the rest of its block with them, which costs nothing.
+func (n *Node) carry(payload []byte) []byte {
+	d := &n.disk
+	if d.keptBytes() <= n.limits.KeptBytes {
+		return payload
+	}
+	d.credit = min(d.credit, 0) + max(len(payload), n.limits.BlockBytes-commitOverhead-len(payload))
+	if d.shrinking {
+		d.credit, d.shrinking = d.credit+shrinkStep, false
+	}
+	end := len(payload) + d.credit
+	for number := d.commit.Number + 1; len(payload) < end && d.turns[0].commit < number; {
+		s := d.turns[0].slot
+		if d.underWay.slot == nil {
+			d.enlist(s)
+			d.underWay, d.cursor = d.turns[len(d.turns)-1], carryCursor{}
+			payload = appendStance(payload, s)
+		}
+		if payload = n.carryRecords(payload, s, end); d.cursor.position == table.End && d.cursor.key == nil {
+			payload = binary.AppendUvarint(appendRecord(payload, recordCarried, s), d.underWay.commit)
+			d.turns, d.underWay = d.turns[1:], turn{}
+		}
+	}
+	d.credit = end - len(payload)
+	return payload
+}
+
+// carryRecords goes on with a slot's turn until the payload reaches size end.
+func (n *Node) carryRecords(payload []byte, s *slot, end int) []byte {
+	cursor := &n.disk.cursor
+	if cursor.key != nil {
+		key := cursor.key
+		cursor.key = nil
+		if r := s.registers.Get(key); r != nil {
+			payload = n.carryRecord(payload, s, r, cursor.part, end)
+		}
+		return payload
+	}
+	cursor.position = s.registers.Walk(cursor.position, table.End, func(r table.Record) bool {
+		payload = n.carryRecord(payload, s, r, table.Ballot{}, end)
+		return len(payload) < end && cursor.key == nil
+	})
+	return payload
+}
+
+// carryRecord appends a record with its parts from the given one on. If they do
+// not fit, it leaves the cursor at the first that is left.
+func (n *Node) carryRecord(payload []byte, s *slot, r table.Record, from table.Ballot, end int) []byte {
+	c, cursor := &n.change, &n.disk.cursor
+	r.Describe(c)
+	if parts := s.registers.Parts(r); parts != nil {
+		room := end - len(payload)
+		parts.Ascend(from, func(part table.Part) bool {
+			if room <= 0 && len(c.Add) > 0 && cursor.key == nil {
+				cursor.key, cursor.part = bytes.Clone(c.Key), part.ID
+				return false
+			}
+			c.Add, room = append(c.Add, part), room-len(part.Data)
+			return true
+		})
+	}
+	return c.Append(appendRecord(payload, recordChange, s))
+}

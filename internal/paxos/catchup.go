@@ -1,0 +1,277 @@
+package paxos
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A member is caught up by a sweep. If its digest does not match, the owner
+// offers a listing of the spans that differ, supplies what the member wants, and
+// sweeps again. New accepts flow to the member all the while, in order with the
+// rest, so a register that has once been repaired stays current, and the last
+// sweep finds the slot as the owner held it when it sent that sweep.
+
+type followerState byte
+
+const (
+	// away: it is not heard.
+	away followerState = iota
+	// resting: its catch-up starts at retryAt.
+	resting
+	// spared: the same, because it has been left out of a large change.
+	spared
+	// queued: its catch-up starts when the peer has room for another.
+	queued
+	// syncing and current members are sent every accept.
+	syncing
+	current
+)
+
+const (
+	retryCatchUpAfter = 100 * time.Millisecond
+	// spareFor is how long a member may go without a large value. Rewrites within
+	// that time are skipped.
+	spareFor = 500 * time.Millisecond
+	// recallSparedAfter is the wait for a bare majority after which all are asked.
+	recallSparedAfter = 20 * time.Millisecond
+)
+
+type catchUp struct {
+	retryAt time.Duration
+	// sweptAt and ranges describe the last sweep, while it is unanswered.
+	sweptAt uint64
+	ranges  []table.Range
+	// todo is what is left to offer.
+	todo spans
+}
+
+func (f *follower) become(state followerState) {
+	if f.state == syncing {
+		f.peer.catchingUp--
+	}
+	if state == syncing {
+		f.peer.catchingUp++
+	}
+	f.state, f.catchUp = state, catchUp{}
+}
+
+func (n *Node) queueCatchUp(s *slot, f *follower) {
+	switch {
+	case f.peer == n.self:
+	case !f.peer.alive:
+		f.become(away)
+	case f.state != queued:
+		f.become(queued)
+		f.peer.backlog = append(f.peer.backlog, s)
+	}
+}
+
+func (n *Node) retryCatchUp(s *slot, f *follower, after time.Duration) {
+	if after == 0 {
+		n.queueCatchUp(s, f)
+	} else if f.peer != n.self {
+		f.become(resting)
+		f.retryAt = n.awake + after
+		n.activate(s)
+	}
+}
+
+// pumpCatchUps starts as many catch-ups as each peer has room for.
+func (n *Node) pumpCatchUps() {
+	for _, p := range n.peerList {
+		for len(p.backlog) > 0 && p.catchingUp < n.limits.CatchUps && p.flags&flagStalled == 0 {
+			s := p.backlog[0]
+			p.backlog = p.backlog[1:]
+			if f := s.follower(p); f != nil && f.state == queued {
+				n.startCatchUp(s, f)
+			}
+		}
+	}
+}
+
+func (n *Node) startCatchUp(s *slot, f *follower) {
+	f.become(syncing)
+	n.activate(s)
+	n.sendSweep(s, f)
+	if i := s.header.index(f.peer); !s.header.members[i].present() {
+		s.lead.steering = true
+		n.touchLead(s)
+	}
+}
+
+// tickCatchUps reports whether any member's catch-up still needs the timers.
+func (n *Node) tickCatchUps(s *slot) (waiting bool) {
+	for i := range s.lead.followers {
+		if f := &s.lead.followers[i]; f.state == resting || f.state == spared || f.state == syncing {
+			if waiting = true; n.awake >= f.retryAt {
+				n.queueCatchUp(s, f)
+			}
+		}
+	}
+	return waiting
+}
+
+// sweepFor returns a sweep at the present ballot, with a grant of trust if the
+// header that names p's incarnation is chosen.
+func (n *Node) sweepFor(s *slot, p *peer) sweep {
+	w := sweep{ballot: s.lead.ballot(), digest: s.registers.Digest()}
+	if i := s.header.index(p); i >= 0 && s.lead.mayTrust(&s.header.members[i]) {
+		w.grant, w.grantee = s.header.members[i].named, s.header.members[i].incarnation
+		s.lead.followers[i].granted = true
+	}
+	return w
+}
+
+func (l *lead) mayTrust(m *member) bool {
+	chosen := l.chosen > 0 && !(table.Ballot{Epoch: l.epoch, Seq: l.chosen}).Less(m.named)
+	return m.named.Epoch != 0 && m.present() && (chosen || m.named == l.founding)
+}
+
+func (n *Node) sweepOwn(s *slot) { n.acceptSweep(s, n.sweepFor(s, n.self)) }
+
+func (n *Node) sendSweep(s *slot, f *follower) {
+	if f.peer == n.self {
+		n.sweepOwn(s)
+		return
+	}
+	if f.state == syncing {
+		f.catchUp = catchUp{retryAt: n.awake + giveUpAfter, sweptAt: s.lead.seq, ranges: s.registers.Ranges()}
+	}
+	w := n.sweepFor(s, f.peer)
+	n.send(f.peer, appendRanges(w.append(n.begin(msgSweep, s.id, s.lead.epoch)), f.ranges))
+}
+
+func (n *Node) onDiffers(e envelope, r *wire.Reader) {
+	answer := r.Bytes()
+	s, f := n.answering(e, r)
+	if f == nil {
+		return
+	}
+	f.granted = false
+	if f.state == current {
+		n.queueCatchUp(s, f)
+	} else if f.state == syncing && f.sweptAt != 0 {
+		marked := make([]bool, len(f.ranges))
+		markDiffering(marked, answer)
+		if f.catchUp = (catchUp{todo: spansOf(f.ranges, marked)}); len(f.todo) == 0 {
+			n.retryCatchUp(s, f, retryCatchUpAfter)
+			return
+		}
+		n.offer(s, f)
+	}
+}
+
+func (n *Node) offer(s *slot, f *follower) {
+	f.retryAt = n.awake + giveUpAfter
+	page := n.list(s, f.todo[0])
+	n.send(f.peer, page.append(binary.AppendUvarint(n.begin(msgOffer, s.id, s.lead.epoch), s.lead.seq)))
+}
+
+// onOffer compares a page of the owner's listing with what is held here. Keys
+// that the owner does not list are absent at its ballot, and are accepted as such.
+func (n *Node) onOffer(e envelope, r *wire.Reader) {
+	ballot, page := table.Ballot{Epoch: e.epoch, Seq: r.Uvarint()}, readListing(r)
+	s := n.admit(e, r)
+	if s == nil || !s.through.Less(ballot) {
+		return
+	}
+	s.through = table.Ballot{}
+	var wants []byte
+	shared := 0
+	_ = page.each(func(theirs entry) { // readListing has checked the entries
+		if theirs.stamp.Epoch == 0 {
+			return
+		}
+		held := s.registers.Get(theirs.key)
+		if held.Live() {
+			shared++
+		}
+		if held.Stamp() != theirs.stamp {
+			wants = appendWant(wants, s, theirs.key)
+		}
+	})
+	for _, key := range unlisted(s, &page, shared) {
+		n.acceptAs(s, n.tombstone([]byte(key)), ballot)
+	}
+	n.send(e.from, wire.AppendBytes(page.span.append(n.begin(msgWant, s.id, e.epoch)), wants))
+}
+
+// unlisted returns the registers that are live here and not in the page, given
+// how many are live in both.
+func unlisted(s *slot, page *listing, shared int) (keys []string) {
+	s.registers.Walk(page.from, page.to, func(r table.Record) bool {
+		if r.Live() {
+			shared--
+		}
+		return true
+	})
+	if shared == 0 {
+		return nil
+	}
+	listed := map[string]bool{}
+	_ = page.each(func(e entry) { listed[string(e.key)] = e.stamp.Epoch != 0 })
+	s.registers.Walk(page.from, page.to, func(r table.Record) bool {
+		if r.Live() && !listed[string(r.Key())] {
+			keys = append(keys, string(r.Key()))
+		}
+		return true
+	})
+	return keys
+}
+
+func (n *Node) onWant(e envelope, r *wire.Reader) {
+	page, wants := readSpan(r), wire.NewReader(r.Bytes())
+	s, f := n.answering(e, r)
+	if f == nil || f.state != syncing || len(f.todo) == 0 || f.todo[0].from != page.from {
+		return
+	}
+	for w := readWant(&wants); wants.Err() == nil; w = readWant(&wants) {
+		c := n.supply(s, w)
+		c.Ballot = s.lead.ballot()
+		n.send(f.peer, c.Append(n.begin(msgRepair, s.id, e.epoch)))
+		n.stats.CatchUps++
+	}
+	if !s.lead.serving {
+		s.lead.progressAt = n.awake
+	}
+	if f.todo = f.todo.after(page.to); len(f.todo) > 0 {
+		n.offer(s, f)
+	} else {
+		n.sendSweep(s, f)
+	}
+}
+
+// spareMinority leaves out of a large change the members that its majority does
+// not need: first those that are furthest behind.
+func (n *Node) spareMinority(s *slot) {
+	l := s.lead
+	for !l.steering && !l.leaving {
+		slowest := -1
+		for k := range l.followers {
+			// Starting at a place that depends on the slot spreads the traffic.
+			i := (k + int(s.id)) % len(l.followers)
+			f := &l.followers[i]
+			if f.peer != n.self && f.state == current && (slowest < 0 || f.stored < l.followers[slowest].stored) {
+				slowest = i
+			}
+		}
+		stays := func(i int) bool { return i != slowest && l.followers[i].state == current && l.followers[i].trusted }
+		if slowest < 0 || !s.header.majority(stays) {
+			return
+		}
+		l.followers[slowest].become(spared)
+		l.followers[slowest].retryAt = n.awake + spareFor
+	}
+}
+
+// recallSpared catches up at once the members that were left out.
+func (n *Node) recallSpared(s *slot) {
+	for i := range s.lead.followers {
+		if f := &s.lead.followers[i]; f.state == spared {
+			n.startCatchUp(s, f)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package paxos
+
+import "time"
+
+// Limits bound a node's queues and the size of its steps.
+type Limits struct {
+	// Pending and PendingBytes bound the requests that this node has taken from
+	// its clients and not answered. Beyond them a request is Overloaded.
+	Pending, PendingBytes int
+	// Waiting and WaitingBytes bound the operations that have run here and await
+	// a majority. Beyond them an operation is Overloaded.
+	Waiting, WaitingBytes int
+	// Watches bounds the watches held here. Beyond it a watch is Overloaded.
+	Watches int
+	// ReceiptBytes bounds the receipts held. Beyond it new ids are refused.
+	ReceiptBytes int64
+	// UnstoredBytes bounds the states that await the disk. Beyond it the node
+	// takes no accepts, and is caught up later.
+	UnstoredBytes int
+	// LargeChange is the size from which a state goes at first to a bare majority.
+	LargeChange int
+	// PageRecords and PageBytes bound the registers that one listing covers.
+	PageRecords, PageBytes int
+	// CatchUps bounds the slots in which one peer is caught up at a time.
+	CatchUps int
+	// Moves bounds the slots that this node moves at a time, and the hand-overs
+	// that it starts in one step.
+	Moves int
+	// BucketRecords is the unit in which large slots are stored and compared.
+	BucketRecords int
+	// KeptBytes is how much of the disk may hold replaced states for free.
+	KeptBytes int64
+	// BlockBytes is the least that a commit takes on disk.
+	BlockBytes int
+}
+
+// DefaultLimits suit a node with about 2 GB of memory.
+func DefaultLimits() Limits {
+	return Limits{
+		Pending: 1 << 17, PendingBytes: 128 << 20,
+		Waiting: 1 << 16, WaitingBytes: 64 << 20,
+		Watches:       1 << 17,
+		ReceiptBytes:  1 << 30,
+		UnstoredBytes: 128 << 20,
+		LargeChange:   16 << 10,
+		PageRecords:   2048, PageBytes: 256 << 10,
+		CatchUps:      16,
+		Moves:         64,
+		BucketRecords: 512,
+		KeptBytes:     1 << 20,
+		BlockBytes:    4096,
+	}
+}
+
+// Timers affect only how soon things happen, never what is answered.
+const (
+	// busyTick and idleTick are how often timers are looked at.
+	busyTick = 5 * time.Millisecond
+	idleTick = 50 * time.Millisecond
+	// heartbeatAfter is a little under idleTick, so that a node at rest sends
+	// all its heartbeats in one waking.
+	heartbeatAfter = 40 * time.Millisecond
+	// suspectAfter is the silence after which a peer counts as gone.
+	suspectAfter = 200 * time.Millisecond
+	// longestStep caps what one Advance adds to the clock of the timers, so that
+	// a node that was paused does not blame its peers.
+	longestStep = 2 * idleTick
+	// cutOffAfter is the time without a majority after which requests fail at once.
+	cutOffAfter = 500 * time.Millisecond
+	// answerWithin leaves a tenth of the promised second for the way in and out.
+	answerWithin = 900 * time.Millisecond
+	// giveUpAfter ends a campaign, tenure or catch-up that makes no progress.
+	giveUpAfter = time.Second
+	// stalledAfter is how long a commit may take before the node gives its slots away.
+	stalledAfter = time.Second
+	// never is later than any timer.
+	never = time.Duration(1 << 62)
+)

@@ -1,0 +1,203 @@
+package paxos
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file has the means by which two nodes find where a slot differs, from
+// coarse to fine: ranges with digests, a listing of registers, and the parts of
+// one register. A takeover and a catch-up both use them.
+
+// span is the positions from <= p < to.
+type span struct{ from, to table.Position }
+
+func (s span) append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.from)), uint64(s.to))
+}
+
+func readSpan(r *wire.Reader) span {
+	s := span{table.Position(r.Uvarint()), table.Position(r.Uvarint())}
+	if s.from >= s.to || s.to > table.End {
+		r.Fail()
+	}
+	return s
+}
+
+// spans is a rising list of what is left to compare.
+type spans []span
+
+// after returns what is left once everything before position done is compared.
+func (list spans) after(done table.Position) spans {
+	if list[0].from = done; done >= list[0].to {
+		return list[1:]
+	}
+	return list
+}
+
+// spansOf joins up the marked ranges.
+func spansOf(ranges []table.Range, marked []bool) (list spans) {
+	var from table.Position
+	for i, r := range ranges {
+		if last := len(list) - 1; marked[i] && last >= 0 && list[last].to == from {
+			list[last].to = r.To
+		} else if marked[i] {
+			list = append(list, span{from, r.To})
+		}
+		from = r.To
+	}
+	return list
+}
+
+func appendDigest(dst []byte, d table.Digest) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, d.Hi), d.Lo)
+}
+
+func readDigest(r *wire.Reader) table.Digest { return table.Digest{Hi: r.Uint64(), Lo: r.Uint64()} }
+
+func appendRanges(dst []byte, ranges []table.Range) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ranges)))
+	for _, r := range ranges {
+		dst = appendDigest(binary.AppendUvarint(dst, uint64(r.To)), r.Digest)
+	}
+	return dst
+}
+
+func readRanges(r *wire.Reader) []table.Range {
+	ranges := make([]table.Range, r.Count())
+	var from table.Position
+	for i := range ranges {
+		ranges[i] = table.Range{To: table.Position(r.Uvarint()), Digest: readDigest(r)}
+		if ranges[i].To <= from || ranges[i].To > table.End {
+			r.Fail()
+		}
+		from = ranges[i].To
+	}
+	return ranges
+}
+
+// appendDiffering answers ranges with one byte each: whether the slot differs there.
+func appendDiffering(dst []byte, s *slot, ranges []table.Range) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ranges)))
+	var from table.Position
+	for _, r := range ranges {
+		dst = wire.AppendBool(dst, s.registers.DigestOf(from, r.To) != r.Digest)
+		from = r.To
+	}
+	return dst
+}
+
+// markDiffering adds an answer of appendDiffering to marked.
+func markDiffering(marked []bool, answer []byte) {
+	for i := range marked {
+		marked[i] = marked[i] || i >= len(answer) || answer[i] != 0
+	}
+}
+
+// listing names every record that an acceptor has in a span, tombstones included.
+type listing struct {
+	span
+	floor   table.Ballot
+	entries []byte
+}
+
+// entry is a register in a listing. Its stamp is zero if it is absent.
+type entry struct {
+	key           []byte
+	ballot, stamp table.Ballot
+}
+
+// list returns the first page of a span.
+func (n *Node) list(s *slot, within span) listing {
+	page := listing{span: within, floor: s.floor}
+	records, size := 0, 0
+	page.to = s.registers.Walk(within.from, within.to, func(r table.Record) bool {
+		page.entries = r.Stamp().Append(s.effective(r).Append(wire.AppendBytes(page.entries, r.Key())))
+		records++
+		size += len(r.Head()) + s.registers.Parts(r).Bytes()
+		return records < n.limits.PageRecords && size < n.limits.PageBytes
+	})
+	return page
+}
+
+func (l *listing) append(dst []byte) []byte {
+	return wire.AppendBytes(l.floor.Append(l.span.append(dst)), l.entries)
+}
+
+func readListing(r *wire.Reader) listing {
+	l := listing{readSpan(r), table.ReadBallot(r), r.Bytes()}
+	if l.each(func(entry) {}) != nil {
+		r.Fail()
+	}
+	return l
+}
+
+func (l *listing) each(visit func(entry)) error {
+	r := wire.NewReader(l.entries)
+	for r.Len() > 0 {
+		e := entry{readKey(&r), table.ReadBallot(&r), table.ReadBallot(&r)}
+		if r.Err() == nil {
+			visit(e)
+		}
+	}
+	return r.Err()
+}
+
+func readKey(r *wire.Reader) []byte {
+	key := r.Bytes()
+	if len(key) == 0 || len(key) > table.MaxKey {
+		r.Fail()
+	}
+	return key
+}
+
+// want asks for a register's state, and names the parts that need not be sent.
+type want struct {
+	key  []byte
+	held []table.Ballot
+}
+
+func appendWant(dst []byte, s *slot, key []byte) []byte {
+	return table.AppendBallots(wire.AppendBytes(dst, key), s.registers.Parts(s.registers.Get(key)).IDs())
+}
+
+func readWant(r *wire.Reader) want { return want{readKey(r), table.ReadBallots(r, nil)} }
+
+// supply returns the change that brings the sender of w to the state held here.
+func (n *Node) supply(s *slot, w want) *table.Change {
+	c, record := &n.change, s.registers.Get(w.key)
+	if !record.Live() {
+		return n.tombstone(w.key)
+	}
+	record.Describe(c)
+	held := w.held
+	s.registers.Parts(record).Ascend(table.Ballot{}, func(part table.Part) bool {
+		for len(held) > 0 && held[0].Less(part.ID) {
+			c.Drop, held = append(c.Drop, held[0]), held[1:]
+		}
+		if len(held) > 0 && held[0] == part.ID {
+			held = held[1:]
+		} else {
+			c.Add = append(c.Add, part)
+		}
+		return true
+	})
+	c.Drop = append(c.Drop, held...)
+	return c
+}
+
+// tombstone returns the removal of a register, as yet without a ballot.
+func (n *Node) tombstone(key []byte) *table.Change {
+	n.change.Reset()
+	n.change.Key, n.change.Removed = key, true
+	return &n.change
+}
+
+// acceptAs stores a state that was not proposed just now, under the given ballot.
+func (n *Node) acceptAs(s *slot, c *table.Change, ballot table.Ballot) bool {
+	c.Ballot = ballot
+	n.message = c.Append(trimmed(n.message))
+	return n.accept(s, c, n.message, false)
+}

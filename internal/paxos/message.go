@@ -1,0 +1,223 @@
+package paxos
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A frame is a prefix and any number of messages; with none it is a heartbeat.
+// The prefix is a tag made of both ends' runs, a frame number and flags.
+const framePrefix = 8 + 4 + 1
+
+// kind is a message's first byte. The slot and an epoch follow, then the fields
+// named here.
+type kind byte
+
+const (
+	msgAccept    kind = iota // previous seq, change
+	msgAccepted              // seq through which all is durable (0: there is a gap), grant
+	msgConfirm               // round
+	msgConfirmed             // round, grant
+	msgForward               // see forwarded
+	msgReply                 // ticket, outcome, reply
+	msgReject                // promise, floor's epoch, whether a rival is heard
+
+	msgSweep   // seq, digest, grant, incarnation, ranges
+	msgDiffers // indexes of the sweep's ranges that differ
+	msgOffer   // the owner's seq and listing
+	msgWant    // end of the listing, wants
+	msgRepair  // change
+
+	msgProbe    // nothing
+	msgVerdict  // standing
+	msgPrepare  // the epoch whose owner has resigned, or 0
+	msgPromise  // standing
+	msgSurvey   // ranges
+	msgSurveyed // indexes of the ranges that differ
+	msgList     // span
+	msgListing  // listing
+	msgFetch    // want
+	msgFetched  // change
+
+	msgOwns   // the node that serves under this epoch
+	msgWho    // nothing
+	msgResign // successor, or 0
+	msgDrop   // seq, header
+)
+
+// envelope is what every message starts with, and whom it came from.
+type envelope struct {
+	from  *peer
+	slot  uint16
+	epoch uint32
+	// late marks a frame that was repeated or overtaken.
+	late bool
+}
+
+// begin starts a message in the node's scratch space.
+func (n *Node) begin(k kind, slot uint16, epoch uint32) []byte {
+	return appendEnvelope(trimmed(n.message), k, slot, epoch)
+}
+
+func appendEnvelope(dst []byte, k kind, slot uint16, epoch uint32) []byte {
+	return binary.AppendUvarint(append(dst, byte(k), byte(slot), byte(slot>>8)), uint64(epoch))
+}
+
+// send queues a message for the next frame. Without a link it is lost.
+func (n *Node) send(to *peer, message []byte) {
+	n.message = message
+	if to.linked {
+		to.out = append(to.out, message...)
+		n.touch(to)
+	}
+}
+
+// Receive handles a frame from a peer, and keeps no reference to it. After an
+// error the caller should close the link.
+func (n *Node) Receive(from NodeID, frame []byte) error {
+	if len(frame) < framePrefix {
+		return fmt.Errorf("frame of %d bytes: %w", len(frame), wire.ErrMalformed)
+	}
+	p := n.peers[from]
+	// What another run of either process said or was told counts for nothing.
+	if p == nil || p == n.self || !p.linked || binary.LittleEndian.Uint64(frame) != frameTag(p, n.self) {
+		return nil
+	}
+	number := binary.LittleEndian.Uint32(frame[8:])
+	late := p.received != 0 && int32(number-p.received) <= 0
+	if !late {
+		p.received = number
+		n.hear(p, peerFlags(frame[12]))
+	}
+	return n.dispatch(envelope{from: p, late: late}, frame[framePrefix:])
+}
+
+func frameTag(from, to *peer) uint64 { return from.run*3 + to.run }
+
+// receiveOwn handles the messages that the node has sent to itself, and reports
+// whether the batch has work left.
+func (n *Node) receiveOwn() bool {
+	messages := n.self.out
+	n.self.out = n.self.spare[:0]
+	if err := n.dispatch(envelope{from: n.self}, messages); err != nil {
+		panic(fmt.Sprintf("paxos: own message: %v", err))
+	}
+	n.self.spare = trimmed(messages)
+	return len(messages) > 0 || len(n.router.stirred) > 0 || len(n.proposer.touched) > 0 || len(n.watches.woken) > 0
+}
+
+func (n *Node) dispatch(e envelope, messages []byte) error {
+	r := wire.NewReader(messages)
+	for r.Len() > 0 {
+		start := r.Take(3)
+		if start == nil {
+			break
+		}
+		e.slot, e.epoch = binary.LittleEndian.Uint16(start[1:]), r.Uint32()
+		if e.slot >= Slots || r.Err() != nil {
+			return fmt.Errorf("message for slot %d: %w", e.slot, wire.ErrMalformed)
+		}
+		n.handle(kind(start[0]), e, &r)
+	}
+	return r.Err()
+}
+
+// handle passes a message to its handler, which reads all of it and acts only
+// if it was well formed.
+func (n *Node) handle(k kind, e envelope, r *wire.Reader) {
+	switch k {
+	case msgAccept:
+		n.onAccept(e, r)
+	case msgAccepted:
+		n.onAccepted(e, r)
+	case msgConfirm:
+		n.onConfirm(e, r)
+	case msgConfirmed:
+		n.onConfirmed(e, r)
+	case msgForward:
+		n.onForward(e, r)
+	case msgReply:
+		n.onReply(e, r)
+	case msgReject:
+		n.onReject(e, r)
+	case msgSweep:
+		n.onSweep(e, r)
+	case msgDiffers:
+		n.onDiffers(e, r)
+	case msgOffer:
+		n.onOffer(e, r)
+	case msgWant:
+		n.onWant(e, r)
+	case msgRepair:
+		n.onRepair(e, r)
+	case msgOwns:
+		n.onOwns(e, r)
+	case msgWho:
+		n.onWho(e)
+	case msgResign:
+		n.onResign(e, r)
+	case msgDrop:
+		n.onDrop(e, r)
+	default:
+		n.handleTakeover(k, e, r)
+	}
+}
+
+func (n *Node) handleTakeover(k kind, e envelope, r *wire.Reader) {
+	switch k {
+	case msgProbe:
+		n.onProbe(e)
+	case msgVerdict:
+		n.onStanding(e, probing, r)
+	case msgPrepare:
+		n.onPrepare(e, r)
+	case msgPromise:
+		n.onStanding(e, preparing, r)
+	case msgSurvey:
+		n.onSurvey(e, r)
+	case msgSurveyed:
+		n.onSurveyed(e, r)
+	case msgList:
+		n.onList(e, r)
+	case msgListing:
+		n.onListing(e, r)
+	case msgFetch:
+		n.onFetch(e, r)
+	case msgFetched:
+		n.onFetched(e, r)
+	default:
+		r.Fail()
+	}
+}
+
+// collectFrames puts one frame in the Ready for each peer that has mail.
+func (n *Node) collectFrames() {
+	flags := n.ownFlags()
+	for _, p := range n.mailed {
+		p.mailed = false
+		if p == n.self || !p.linked {
+			continue
+		}
+		p.sent++
+		p.sentAt = n.awake
+		binary.LittleEndian.PutUint64(p.out, frameTag(n.self, p))
+		binary.LittleEndian.PutUint32(p.out[8:], p.sent)
+		p.out[12] = byte(flags)
+		if n.needs(p) {
+			p.out[12] |= byte(flagListening)
+		}
+		n.ready.Frames = append(n.ready.Frames, Frame{p.id, p.out})
+		p.out = emptyFrame(p.out)
+	}
+	n.mailed = n.mailed[:0]
+}
+
+// emptyFrame reuses a frame's memory without writing to it.
+func emptyFrame(frame []byte) []byte {
+	if frame = trimmed(frame); frame == nil {
+		return make([]byte, framePrefix)
+	}
+	return frame[:framePrefix]
+}

@@ -1,0 +1,278 @@
+package paxos
+
+import "time"
+
+// peerFlags travel in every frame.
+type peerFlags byte
+
+const (
+	// flagListening asks for heartbeats.
+	flagListening peerFlags = 1 << iota
+	// flagUnfit asks not to be given slots.
+	flagUnfit
+	// flagStalled says that the disk takes no writes.
+	flagStalled
+)
+
+const (
+	// interestLasts is how long a peer that shares no slot is kept in touch with.
+	interestLasts = time.Second
+	// redialAfter spaces the wishes for one link.
+	redialAfter = 20 * time.Millisecond
+	// A peer gets its slots back once it has been heard for its probation, which
+	// doubles with each loss and starts afresh after a calm spell.
+	shortestProbation = 2 * time.Second
+	longestProbation  = time.Minute
+)
+
+// peer is another node, or this one: a node sends itself the same messages.
+type peer struct {
+	id               NodeID
+	incarnation, run uint64
+	// linked says that a link is up; alive, that the peer is also heard.
+	linked, alive bool
+	// lost is an operator's word that the peer's disk is gone for good.
+	lost bool
+	// neighbour says that the peer is a member of a slot held here.
+	neighbour bool
+	flags     peerFlags
+	// session counts the links that have ended.
+	session        uint32
+	sent, received uint32
+
+	heardAt, sentAt, aliveAt, probation time.Duration
+	neededUntil, listensUntil, dialAt   time.Duration
+
+	// out is the next frame. Answers that vouch for stored states wait in
+	// storing for the commit under way, or in unstored for the one after it.
+	out, storing, unstored, spare []byte
+	mailed                        bool
+
+	// backlog are the owned slots in which the peer awaits a catch-up, and
+	// catchingUp counts those under way.
+	backlog    []*slot
+	catchingUp int
+}
+
+type peerSet struct {
+	self     *peer
+	peers    map[NodeID]*peer
+	peerList []*peer // in a fixed order, so that a run can be replayed
+	mailed   []*peer
+	// membersChanged says that the neighbours must be worked out again.
+	membersChanged bool
+	neighboursAt   time.Duration
+	// isolated says that most neighbours are not heard.
+	isolated bool
+}
+
+func (n *Node) peer(id NodeID) *peer {
+	p := n.peers[id]
+	if p == nil {
+		p = &peer{id: id, heardAt: n.awake, out: emptyFrame(nil)}
+		n.peers[id] = p
+		n.peerList = append(n.peerList, p)
+	}
+	return p
+}
+
+// PeerUp reports a new link to one run of a peer.
+func (n *Node) PeerUp(id NodeID, incarnation, run uint64) {
+	if id == n.cfg.ID {
+		return
+	}
+	n.PeerDown(id)
+	p := n.peer(id)
+	if p.lost {
+		return
+	}
+	if p.run != run {
+		p.received = 0
+	}
+	p.incarnation, p.run, p.linked = incarnation, run, true
+	n.touch(p)
+	n.hear(p, 0)
+}
+
+// PeerDown reports that a peer's link has ended, and that frames may be lost.
+func (n *Node) PeerDown(id NodeID) {
+	p := n.peers[id]
+	if p == nil || p == n.self || !p.linked {
+		return
+	}
+	p.linked = false
+	p.session++
+	p.out, p.storing, p.unstored = emptyFrame(nil), nil, nil
+	n.lose(p)
+}
+
+// DeclareLost records that a node's disk will never come back. In a takeover it
+// then counts as present and empty, and it is never listened to again.
+func (n *Node) DeclareLost(id NodeID) {
+	if p := n.peer(id); p != n.self && !p.lost {
+		n.PeerDown(id)
+		p.lost = true
+		n.rankOrphans()
+	}
+}
+
+func (n *Node) touch(p *peer) {
+	if !p.mailed {
+		p.mailed = true
+		n.mailed = append(n.mailed, p)
+	}
+}
+
+func (n *Node) hear(p *peer, flags peerFlags) {
+	p.heardAt = n.awake
+	if flags&flagListening != 0 {
+		p.listensUntil = n.awake + interestLasts
+	}
+	if flags &^= flagListening; flags != p.flags {
+		p.flags = flags
+		n.steerSoon()
+	}
+	if !p.alive {
+		n.regain(p)
+	}
+}
+
+func (n *Node) regain(p *peer) {
+	p.alive, p.aliveAt = true, n.awake
+	for _, s := range n.known {
+		if f := s.follower(p); f != nil {
+			n.announce(s, p)
+			n.queueCatchUp(s, f)
+		}
+	}
+	n.rankOrphans()
+	n.stirRoutes()
+	n.steerSoon()
+}
+
+// lose acts on a peer whose link has broken or gone silent.
+func (n *Node) lose(p *peer) {
+	if p.alive && p.neighbour {
+		if n.awake-p.aliveAt > longestProbation {
+			p.probation = 0
+		}
+		p.probation = min(max(2*p.probation, shortestProbation), longestProbation)
+	}
+	p.alive, p.backlog = false, nil
+	n.recallFrom(p)
+	for _, s := range n.known {
+		if f := s.follower(p); f != nil {
+			n.loseFollower(s, f)
+		} else if s.campaign != nil {
+			n.loseElector(s, p)
+		} else if s.owner == p {
+			n.orphan(s, 0)
+		}
+	}
+}
+
+// need keeps a link to p, with heartbeats both ways, for a while.
+func (n *Node) need(p *peer) {
+	idle := !n.needs(p)
+	n.expect(p)
+	p.neededUntil = n.awake + interestLasts
+	if idle && p.linked && !p.alive {
+		n.regain(p)
+	}
+}
+
+// expect is for a peer that is about to be needed. If it was not, it had no
+// reason to send anything, and its silence so far says nothing.
+func (n *Node) expect(p *peer) {
+	if !n.needs(p) {
+		p.heardAt = n.awake
+	}
+	if !p.linked {
+		n.dial(p)
+	}
+}
+
+func (n *Node) needs(p *peer) bool { return p.neighbour || n.awake < p.neededUntil }
+
+func (n *Node) dial(p *peer) {
+	if n.awake >= p.dialAt && !p.lost {
+		n.reclaimReady()
+		n.ready.Dial = append(n.ready.Dial, p.id)
+		p.dialAt = n.awake + redialAfter
+	}
+}
+
+func (n *Node) tickPeers() {
+	if n.membersChanged && n.awake >= n.neighboursAt {
+		n.findNeighbours()
+	}
+	balance := 0
+	for _, p := range n.peerList {
+		if p == n.self || !p.linked && !n.needs(p) {
+			continue
+		}
+		n.tickPeer(p)
+		if p.neighbour && p.alive {
+			balance++
+		} else if p.neighbour && !p.lost {
+			balance--
+		}
+	}
+	n.isolated = balance < 0
+}
+
+func (n *Node) tickPeer(p *peer) {
+	if p.alive && n.awake-p.heardAt >= suspectAfter {
+		n.lose(p)
+	}
+	if !p.linked {
+		n.dial(p)
+	} else if (n.needs(p) || n.awake < p.listensUntil) && n.awake-p.sentAt >= heartbeatAfter {
+		n.touch(p)
+	}
+}
+
+// findNeighbours forgets the peers with which no slot is shared any more. New
+// ones are marked as their headers arrive.
+func (n *Node) findNeighbours() {
+	for _, p := range n.peerList {
+		p.neighbour = false
+	}
+	for _, s := range n.known {
+		for _, m := range s.header.members {
+			m.peer.neighbour = true
+		}
+	}
+	n.membersChanged, n.neighboursAt = false, n.awake+interestLasts
+}
+
+// Neighbours returns the nodes with which this one shares slots.
+func (n *Node) Neighbours() (ids []NodeID) {
+	for _, p := range n.peerList {
+		if p.neighbour && p != n.self {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+func (n *Node) ownFlags() (flags peerFlags) {
+	if n.disk.stalled {
+		flags |= flagStalled
+	}
+	if n.retiring() || n.isolated {
+		flags |= flagUnfit
+	}
+	return flags
+}
+
+// retiring reports whether this node should own nothing.
+func (n *Node) retiring() bool { return n.draining || n.disk.stalled }
+
+// fit reports whether p could take a slot over.
+func (n *Node) fit(p *peer) bool {
+	if p == n.self {
+		return !n.retiring()
+	}
+	return p.alive && p.flags&flagUnfit == 0
+}

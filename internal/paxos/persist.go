@@ -1,0 +1,175 @@
+package paxos
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A commit's payload is a series of records: one of these bytes, a slot, and the
+// fields named here. The newest copy of anything wins. docs/storage.md has the format.
+const (
+	recordChange  = iota + 1 // change
+	recordStance             // promise, floor, grant, grantee, ballot of the drop, pointer
+	recordClear              // nothing
+	recordCarried            // the oldest commit that the slot still needs
+)
+
+// persister gathers what must go to disk. One commit is under way at a time, and
+// the next takes all that has gathered meanwhile.
+type persister struct {
+	unstored []byte
+	commit   Commit
+	// storing says that commit has been handed out, at storingAt.
+	storing   bool
+	storingAt time.Duration
+	stalled   bool
+	// promised are the peers with answers that await the disk.
+	promised []*peer
+	// loadedAt is the monotonic time to which records' dates are relative.
+	loadedAt time.Duration
+	carrier
+}
+
+func appendRecord(dst []byte, kind byte, s *slot) []byte {
+	return binary.AppendUvarint(append(dst, kind), uint64(s.id))
+}
+
+func appendStance(dst []byte, s *slot) []byte {
+	dst = binary.AppendUvarint(appendRecord(dst, recordStance, s), uint64(s.promise))
+	dst = binary.LittleEndian.AppendUint64(s.grant.Append(s.floor.Append(dst)), s.grantee)
+	return wire.AppendBytes(s.droppedAt.Append(dst), s.pointer)
+}
+
+func (n *Node) storeStance(s *slot) { n.disk.unstored = appendStance(n.disk.unstored, s) }
+
+func (n *Node) storeChange(s *slot, encoded []byte) {
+	n.disk.unstored = append(appendRecord(n.disk.unstored, recordChange, s), encoded...)
+	n.stats.Accepts++
+}
+
+func (n *Node) storeClear(s *slot) {
+	n.disk.unstored = appendStance(appendRecord(n.disk.unstored, recordClear, s), s)
+}
+
+func (n *Node) diskBacklogged() bool { return len(n.disk.unstored) > n.limits.UnstoredBytes }
+
+// sendOnceStored sends a message when all that the node holds now is durable.
+func (n *Node) sendOnceStored(to *peer, message []byte) {
+	if n.Durable() || !to.linked {
+		n.send(to, message)
+		return
+	}
+	n.message = message
+	if len(to.storing)+len(to.unstored) == 0 && !slices.Contains(n.disk.promised, to) {
+		n.disk.promised = append(n.disk.promised, to)
+	}
+	if len(n.disk.unstored) > 0 {
+		to.unstored = append(to.unstored, message...)
+	} else {
+		to.storing = append(to.storing, message...)
+	}
+}
+
+// Durable reports whether all that the node holds is on disk.
+func (n *Node) Durable() bool { return !n.disk.storing && len(n.disk.unstored) == 0 }
+
+func (n *Node) nextCommit() *Commit {
+	d := &n.disk
+	if d.storing || len(d.unstored) == 0 && !d.shrinking {
+		return nil
+	}
+	payload := n.carry(d.unstored)
+	if len(payload) == 0 {
+		return nil
+	}
+	d.unstored = trimmed(d.commit.Payload)
+	d.commit = Commit{Number: d.commit.Number + 1, Payload: payload, KeepFrom: d.keepFrom()}
+	d.written += n.onDisk(len(payload))
+	d.storing, d.storingAt = true, n.awake
+	for _, p := range d.promised {
+		p.storing, p.unstored = p.unstored, p.storing[:0]
+	}
+	return &d.commit
+}
+
+// Stored reports that the last commit is durable. The answers that waited for
+// it leave with the next Flush.
+func (n *Node) Stored() {
+	d := &n.disk
+	if d.stalled {
+		n.rankOrphans()
+	}
+	d.storing, d.stalled = false, false
+	d.promised = slices.DeleteFunc(d.promised, func(p *peer) bool {
+		if len(p.storing) > 0 {
+			p.out, p.storing = append(p.out, p.storing...), p.storing[:0]
+			n.touch(p)
+		}
+		return len(p.unstored) == 0
+	})
+}
+
+func (n *Node) tickDisk() {
+	d := &n.disk
+	if d.storing && !d.stalled && n.awake-d.storingAt >= stalledAfter {
+		d.stalled = true
+		n.steerSoon()
+	}
+	d.shrinking = n.keepsTooMuch()
+}
+
+// Load takes in the payload of a commit that is kept on disk. Call it for each,
+// oldest first. An error means that the disk is damaged.
+func (n *Node) Load(payload []byte) error {
+	d := &n.disk
+	d.loaded = append(d.loaded, d.written)
+	d.written += n.onDisk(len(payload))
+	r := wire.NewReader(payload)
+	for r.Len() > 0 {
+		kind, s := r.Byte(), n.slot(uint16(r.Below(Slots)))
+		switch kind {
+		case recordChange:
+			if n.change.Read(&r); r.Err() == nil && n.put(s, &n.change, table.When{}) != nil {
+				r.Fail()
+			}
+		case recordStance:
+			s.stance = stance{
+				r.Uint32(), table.ReadBallot(&r), table.ReadBallot(&r), r.Uint64(), table.ReadBallot(&r), bytes.Clone(r.Bytes()),
+			}
+			s.highest = s.highest.Max(s.floor).Max(s.droppedAt)
+			s.registers.DropTombstones(s.floor)
+		case recordClear:
+			n.clear(s)
+		case recordCarried:
+			d.noteCarried(s, r.Uvarint())
+		default:
+			r.Fail()
+		}
+	}
+	return r.Err()
+}
+
+// Start ends the loading of the commits keptFrom to lastCommit. An error means
+// that the disk is damaged.
+func (n *Node) Start(lastCommit, keptFrom uint64) error {
+	n.disk.commit.Number = lastCommit
+	for _, s := range n.known {
+		if !s.registers.Whole() {
+			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
+		}
+		n.orphan(s, 0)
+	}
+	n.disk.resume(max(keptFrom, 1))
+	slices.SortStableFunc(n.disk.turns, func(a, b turn) int { return cmp.Compare(a.commit, b.commit) })
+	return nil
+}
+
+var errMissingParts = errors.New("a register lacks parts of its state")
