@@ -1,0 +1,180 @@
+#!/usr/bin/env bash
+# Runs regrid, Valkey and etcd through the same workloads, one at a time, each on
+# a fresh cluster of five durable replicas. docs/bench.md describes the set-up.
+set -euo pipefail
+
+usage() {
+	cat >&2 <<-EOF
+		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-p PORT] [-o DIR]
+		  -s  any of regrid,valkey,etcd (default: all). Valkey needs valkey-server and valkey-cli on PATH
+		  -w  any of hot,spread,pipelined,unpipelined,single (default: all)
+		  -r  runs of each (default 3)
+		  -d  measured seconds at each rate (default 3)
+		  -c  cores a node (default 2); the generator gets the next ten. 0 pins nothing
+		  -p  first of 15 loopback ports (default 7600)
+		  -o  directory for the results (default: a new one). Results already there stay in the table
+	EOF
+	exit 2
+}
+
+die() {
+	echo "compare.sh: $*" >&2
+	exit 1
+}
+
+systems=regrid,valkey,etcd workloads=hot,spread,pipelined,unpipelined,single
+runs=3 seconds=3 cores=2 port=7600 out=
+while getopts s:w:r:d:c:p:o:h option; do
+	case $option in
+	s) systems=$OPTARG ;;
+	w) workloads=$OPTARG ;;
+	r) runs=$OPTARG ;;
+	d) seconds=$OPTARG ;;
+	c) cores=$OPTARG ;;
+	p) port=$OPTARG ;;
+	o) out=$OPTARG ;;
+	*) usage ;;
+	esac
+done
+[[ ,$systems =~ ^(,(regrid|valkey|etcd))+$ && ,$workloads =~ ^(,(hot|spread|pipelined|unpipelined|single))+$ ]] || usage
+[[ $runs,$seconds,$cores,$port =~ ^[0-9]+(,[0-9]+){3}$ && $OPTIND -gt $# ]] || usage
+[[ $systems != *valkey* ]] || hash valkey-server valkey-cli || die "install Valkey, or leave it out with -s"
+
+readonly nodes=5 generator_cores=10
+cpus=()
+for range in $(awk '/^Cpus_allowed_list/ { gsub(",", " ", $2); print $2 }' /proc/self/status); do
+	mapfile -t -O "${#cpus[@]}" cpus < <(seq "${range%-*}" "${range#*-}")
+done
+((nodes * cores < ${#cpus[@]})) || die "$nodes nodes with $cores cores each need more than ${#cpus[@]} cores; try -c 0"
+
+# cpu_list FIRST COUNT prints those cores for taskset, or all if nothing is pinned.
+cpu_list() {
+	local IFS=,
+	if ((cores)); then echo "${cpus[*]:$1:$2}"; else echo "${cpus[*]}"; fi
+}
+generator_cpus=$(cpu_list $((nodes * cores)) $generator_cores)
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+out=${out:-$(mktemp -d -t compare-XXXXXX)}
+scratch=$(mktemp -d)
+mkdir -p "$out"
+servers=() helpers=()
+
+stop_cluster() {
+	if ((${#servers[@]})); then
+		kill -9 "${servers[@]}" "${helpers[@]}" 2>/dev/null || true
+		wait "${servers[@]}" "${helpers[@]}" 2>/dev/null || true
+	fi
+	servers=() helpers=()
+	rm -rf "$scratch/data"
+}
+trap 'stop_cluster; rm -rf "$scratch"' EXIT
+
+# start_node INDEX COMMAND... runs a server on that node's cores.
+start_node() {
+	mkdir -p "$scratch/data/$1"
+	taskset -c "$(cpu_list $(($1 * cores)) "$cores")" "${@:2}" >"$out/node$1.log" 2>&1 &
+	servers+=($!)
+}
+
+await() {
+	for _ in $(seq 300); do
+		"$@" 2>/dev/null && return
+		sleep 0.1
+	done
+	die "the cluster did not start; its logs are in $out"
+}
+
+listens() { : <>"/dev/tcp/127.0.0.1/$port"; }
+replicated() { [[ $(valkey-cli -p "$port" info replication | grep -c state=online) -eq $((nodes - 1)) ]]; }
+# A replica is online before its own append-only file is in place.
+synced() { [[ $(printf 'SET ready 1\nWAITAOF 1 4 100\n' | valkey-cli -p "$port" | tail -n 1) -eq $((nodes - 1)) ]]; }
+
+start_valkey() {
+	local i role=()
+	for ((i = 0; i < nodes; i++)); do
+		start_node $i valkey-server --bind 127.0.0.1 --port $((port + i)) --dir "$scratch/data/$i" --save '' \
+			--appendonly yes --appendfsync always --hz 500 --repl-diskless-sync-delay 0 "${role[@]}"
+		role=(--replicaof 127.0.0.1 "$port")
+		await listens
+	done
+	await replicated
+	await synced
+}
+
+start_etcd() {
+	local i members='' endpoints=()
+	for ((i = 0; i < nodes; i++)); do
+		members+=,n$i=http://127.0.0.1:$((port + 10 + i))
+		endpoints+=("http://127.0.0.1:$((port + 1 + i))")
+	done
+	for ((i = 0; i < nodes; i++)); do
+		local peer=http://127.0.0.1:$((port + 10 + i))
+		start_node $i "$scratch/etcd" --name n$i --data-dir "$scratch/data/$i" --log-level error \
+			--listen-client-urls "${endpoints[i]}" --advertise-client-urls "${endpoints[i]}" \
+			--listen-peer-urls "$peer" --initial-advertise-peer-urls "$peer" --initial-cluster "${members#,}"
+	done
+	taskset -c "$generator_cpus" "$scratch/etcdbridge" "127.0.0.1:$port" "${endpoints[@]}" >"$out/bridge.log" 2>&1 &
+	helpers+=($!)
+	await listens
+}
+
+# load SYSTEM WORKLOAD prints the generator's flags. A search's rate is only where
+# it starts. The etcd bridge needs a connection for each caller, and pipelines them all.
+load() {
+	local search='--search 10ms --timeout 2s --rate'
+	case $1,$2 in
+	etcd,hot) echo hot --callers 1024 --conns 1024 --pipeline 1 --timeout 2s ;;
+	*,hot) echo hot --callers 1024 --conns 64 --pipeline 64 ;;
+	etcd,spread) echo spread --callers 2048 --conns 2048 --pipeline 1 ;;
+	*,spread) echo spread --callers 16384 --conns 64 --pipeline 256 ;;
+	etcd,*pipelined) echo counters --conns 4000 --pipeline 1 "$search" 2000 ;;
+	valkey,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 200000 ;;
+	regrid,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 600000 ;;
+	valkey,unpipelined) echo counters --conns 4000 --pipeline 1 "$search" 20000 ;;
+	regrid,unpipelined) echo counters --conns 4000 --pipeline 1 "$search" 160000 ;;
+	*,single) echo single ;;
+	esac
+}
+
+# measure SYSTEM WORKLOAD prints one run's JSON.
+measure() {
+	local flags on=$generator_cpus
+	read -ra flags <<<"$(load "$1" "$2") --json --warmup 1s --duration ${seconds}s"
+	[[ $2 == hot || $2 == single ]] || flags+=(--registers 2000000)
+	if [[ $1 == regrid ]]; then
+		on=$(cpu_list 0 $((nodes * cores + generator_cores)))
+		flags+=(--nodes "$nodes" --cores-per-node "$cores" --dir "$scratch")
+	else
+		! listens 2>/dev/null || die "port $port is in use; choose another with -p"
+		"start_$1"
+		flags+=(--system "$1" --addr "127.0.0.1:$port" --pids "$(tr ' ' , <<<"${servers[*]}")")
+	fi
+	# Loading two million keys into etcd would take longer than all its runs.
+	[[ $1 != etcd ]] || flags+=(--no-preload)
+	taskset -c "$on" "$scratch/regrid" bench "${flags[@]}" 2>>"$out/progress.log" || die "$1 failed $2: $(tail -n 3 "$out/progress.log")"
+	stop_cluster
+}
+
+echo "building; results go to $out" >&2
+if [[ -n ${REGRID:-} ]]; then cp "$REGRID" "$scratch/regrid"; else go build -C "$root" -o "$scratch" ./cmd/regrid; fi
+go build -C "$root/scripts/peers" -o "$scratch" ./figures
+[[ $systems != *etcd* ]] || go build -C "$root/scripts/peers" -o "$scratch" ./etcd ./etcdbridge
+
+# The systems take turns, so that a slow spell of the machine does not hit only one.
+for run in $(seq "$runs"); do
+	for workload in ${workloads//,/ }; do
+		for system in ${systems//,/ }; do
+			echo "run $run of $runs: $workload on $system" >&2
+			measure "$system" "$workload" >"$scratch/result"
+			mv "$scratch/result" "$out/$workload.$system.$run.json"
+		done
+	done
+done
+
+for workload in pipelined unpipelined; do
+	if compgen -G "$out/$workload.*.json" >/dev/null; then
+		"$scratch/figures" load "$out/$workload".*.json >"$out/$workload.svg"
+	fi
+done
+"$scratch/figures" table "$out"/*.json | tee "$out/table.md"
