@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,16 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := r.validate(); err != nil {
 		return nil, err
 	}
-	r.Load.EvidenceDir = r.Dir
+	kinds, err := r.chooseFaults()
+	if err != nil {
+		return nil, err
+	}
+	troubles, err := os.Create(filepath.Join(r.Dir, "troubles.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer troubles.Close()
+	r.Load.EvidenceDir, r.Load.Troubles = r.Dir, troubles
 	r.load = load.New(r.Load)
 	defer r.load.Close()
 	if len(r.Load.Target.Addrs) > 0 {
@@ -83,10 +93,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 		return r.exercise(ctx, r.watch)
-	}
-	kinds, err := r.chooseFaults()
-	if err != nil {
-		return nil, err
 	}
 	r.grid = &grid{run: r}
 	defer r.grid.close()

@@ -101,7 +101,9 @@ func (f *fault) twin() error {
 		return err
 	}
 	f.logf("the twin of %s logs to %s", original.Name, filepath.Base(twin.LogFile))
-	twin.Name = original.Name
+	if twin.Name = original.Name; f.rng.IntN(2) == 0 {
+		twin.markers = original.markers // as on the same machine
+	}
 	defer f.load.During(&twin.endpoint.Faulty)()
 	if err = f.copyDisk(original, twin.Dir); err == nil {
 		// A twin that refuses to start has done no harm.
@@ -110,6 +112,5 @@ func (f *fault) twin() error {
 		}
 		f.hold()
 	}
-	twin.Kill() // Not discard: the marker is the original's.
-	return errors.Join(err, twin.release(), twin.deleteFiles())
+	return errors.Join(err, twin.erase())
 }

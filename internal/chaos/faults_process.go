@@ -52,7 +52,7 @@ func (f *fault) roll() error {
 			err = m.start(f.ctx)
 		}
 		if err == nil {
-			err = f.grid.awaitHealth(f.ctx)
+			err = f.grid.awaitWhole(f.ctx)
 		}
 		if end(); err != nil {
 			return err
@@ -149,22 +149,6 @@ func (f *fault) insist(step func(context.Context) error) error {
 		earlier = err
 		f.sleep(100 * time.Millisecond)
 	}
-}
-
-// erase ends a node for good, and deletes its data.
-func (m *member) erase() error {
-	if err := m.discard(); err != nil {
-		return err
-	}
-	return m.deleteFiles()
-}
-
-func (m *member) deleteFiles() error {
-	data := m.Dir
-	if m.disk != nil {
-		data = m.disk.image
-	}
-	return errors.Join(os.RemoveAll(data), os.RemoveAll(m.oldCopy()))
 }
 
 // clockVariable names a file that holds the seconds by which a node's wall clock

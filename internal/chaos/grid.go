@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,9 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/regrid/regrid/internal/chaos/load"
 	"github.com/regrid/regrid/internal/chaos/proxy"
-	"github.com/regrid/regrid/internal/cluster/identity"
+	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/local"
 	"github.com/regrid/regrid/internal/store"
 )
@@ -26,13 +24,16 @@ const (
 	// maxNodes leaves ports for newcomers and copies.
 	maxNodes = 20
 	// healLimit is how long a cluster may take to be healthy after faults end.
-	healLimit = time.Minute
+	healLimit      = time.Minute
+	statusInterval = 50 * time.Millisecond
 )
 
 // grid is the cluster under test, with all peer traffic passing through proxies.
 type grid struct {
 	run     *run
 	network proxy.Network
+	// markers holds a directory for each node's marker.
+	markers string
 
 	mu      sync.Mutex
 	cluster *local.Cluster
@@ -42,24 +43,11 @@ type grid struct {
 	counters     counters
 }
 
-// member is a node process and what belongs to it.
-type member struct {
-	*local.Node
-	grid     *grid
-	endpoint *load.Endpoint
-	proxy    net.Listener
-	disk     *disk // nil without Config.OwnDisks
-	place    int
-
-	// busy is held by a fault that handles the process or its files. It guards
-	// the rest.
-	busy       sync.Mutex
-	gone       bool
-	hasOldCopy bool
-}
-
 func (g *grid) found(ctx context.Context) error {
 	var err error
+	if g.markers, err = os.MkdirTemp(store.DefaultMarkerDir, "regrid-chaos-"); err != nil {
+		return err
+	}
 	if g.cluster, err = local.New(local.Options{Binary: g.run.Binary, Dir: g.run.Dir, Nodes: g.run.Nodes}); err != nil {
 		return err
 	}
@@ -83,7 +71,7 @@ func (g *grid) found(ctx context.Context) error {
 
 // adopt gives a node its ports, its proxy, its disk and its clients.
 func (g *grid) adopt(node *local.Node) (*member, error) {
-	m := &member{Node: node, grid: g}
+	m := &member{Node: node, grid: g, markers: filepath.Join(g.markers, node.Name)}
 	for slices.ContainsFunc(g.all, func(other *member) bool { return other.proxy != nil && other.place == m.place }) {
 		m.place++
 	}
@@ -107,7 +95,7 @@ func (g *grid) adopt(node *local.Node) (*member, error) {
 		m.Dir = filepath.Join(m.Dir, "node")
 	}
 	m.endpoint = g.run.load.Add(m.Addr)
-	return m, nil
+	return m, m.dropMarker()
 }
 
 // add prepares a node that is not yet a member.
@@ -140,14 +128,31 @@ func (g *grid) command(ctx context.Context, args ...string) error {
 	return err
 }
 
-// awaitHealth also finds a node that has exited by itself.
+// awaitHealth waits until `regrid status` is content.
 func (g *grid) awaitHealth(ctx context.Context) error {
-	for _, m := range g.current() {
-		if err := m.checkAlive(); err != nil {
+	return g.command(ctx, "status", "--wait", (2 * healLimit).String())
+}
+
+// awaitWhole waits until every slot serves with all its members trusted and
+// caught up, so that the cluster can bear new faults. Unlike awaitHealth it does
+// not wait for nodes to get back the slots that they owned, which for one that
+// fails often takes a minute. It also finds a node that has exited by itself.
+func (g *grid) awaitWhole(ctx context.Context) error {
+	for end := time.Now().Add(healLimit); ctx.Err() == nil; time.Sleep(statusInterval) {
+		members := g.current()
+		if err := each(members, (*member).checkAlive); err != nil {
 			return err
 		}
+		var st status.Status
+		err := g.run.Load.Target.CallNode(ctx, members[0].Addr, "status", nil, &st)
+		if s := st.Slots; err == nil && len(st.Nodes) == len(members) && s.Serving == s.Total && s.Degraded+s.Moving == 0 {
+			return nil
+		}
+		if time.Now().After(end) {
+			return errors.Join(fmt.Errorf("not whole after %v", healLimit), err, g.command(ctx, "status"))
+		}
 	}
-	return g.command(ctx, "status", "--wait", healLimit.String())
+	return ctx.Err()
 }
 
 func (g *grid) close() {
@@ -156,70 +161,9 @@ func (g *grid) close() {
 			g.run.logf("cleaning up %s: %v", m.Name, err)
 		}
 	}
-}
-
-func (m *member) checkAlive() error {
-	if m.Running() {
-		return nil
+	if err := os.RemoveAll(g.markers); err != nil {
+		g.run.logf("cleaning up: %v", err)
 	}
-	return errors.Join(fmt.Errorf("%s exited by itself; see %s:\n%s", m.Name, m.LogFile, m.LogTail(30)), m.Wait())
-}
-
-func (m *member) start(ctx context.Context) error {
-	m.Join = nil
-	for _, peer := range m.grid.current() {
-		m.Join = append(m.Join, peer.PeerAdvertise)
-	}
-	if err := m.Start(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, healLimit)
-	defer cancel()
-	return m.WaitListening(ctx)
-}
-
-// dropMarker removes what the node keeps in memory that dies with the machine.
-func (m *member) dropMarker() error {
-	if _, err := os.Stat(filepath.Join(m.Dir, store.DataFile)); err != nil {
-		return nil // It has not come as far as a marker.
-	}
-	id, err := identity.Load(m.Dir)
-	if err != nil {
-		return err
-	}
-	paths, err := filepath.Glob(filepath.Join(store.DefaultMarkerDir, "regrid-*", fmt.Sprintf("%016x", uint64(id.NodeID()))))
-	for _, path := range paths {
-		err = errors.Join(err, os.Remove(path))
-	}
-	return err
-}
-
-// discard ends a node for good, and leaves its files as evidence.
-func (m *member) discard() error {
-	if m.gone {
-		return nil
-	}
-	m.Kill()
-	return errors.Join(m.dropMarker(), m.release())
-}
-
-func (m *member) release() error {
-	g := m.grid
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	m.gone = true
-	g.members = slices.DeleteFunc(g.members, func(other *member) bool { return other == m })
-	if m.endpoint != nil {
-		g.run.load.Remove(m.endpoint)
-	}
-	if m.proxy != nil {
-		m.proxy.Close()
-		m.proxy = nil
-	}
-	if m.disk != nil {
-		return m.disk.unmount()
-	}
-	return nil
 }
 
 // each runs f for all members at the same time.

@@ -34,7 +34,7 @@ const (
 )
 
 // nemesis decides on the faults. Each episode, be it one fault or a storm, starts
-// from a healthy cluster and must end in one.
+// from a whole cluster and must end in one.
 type nemesis struct {
 	*run
 	rng   *rand.Rand
@@ -60,6 +60,10 @@ func (n *nemesis) disturb(ctx context.Context) error {
 			err = n.episode(ctx, f.name, []*fault{f})
 		}
 	}
+	if err == nil {
+		n.load.Enter("last healing")
+		err = n.grid.awaitHealth(ctx)
+	}
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
 	}
@@ -81,11 +85,18 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) err
 		return err
 	}
 	ended := time.Now()
-	if err := n.grid.awaitHealth(ctx); err != nil {
-		return fmt.Errorf("not healthy after %s: %w", name, err)
+	if err := n.grid.awaitWhole(ctx); err != nil {
+		return fmt.Errorf("after %s: %w", name, err)
 	}
-	took, risen := time.Since(ended), n.grid.counters.advance(n.grid.current())
-	n.logf("healthy %v after %s; %d takeovers", took.Round(time.Millisecond), name, risen.takeovers)
+	took := time.Since(ended)
+	if n.Mode == Alone {
+		// The next victim should own its share of the slots.
+		if err := n.grid.awaitHealth(ctx); err != nil {
+			return fmt.Errorf("after %s: %w", name, err)
+		}
+	}
+	risen := n.grid.counters.advance(n.grid.current())
+	n.logf("whole %v after %s; %d takeovers", took.Round(time.Millisecond), name, risen.takeovers)
 	if n.episodes[name] == nil {
 		n.episodes[name] = &Episodes{}
 	}

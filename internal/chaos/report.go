@@ -34,7 +34,8 @@ type Episodes struct {
 	Count int
 	// Takeovers counts slots; Repairs, the registers that they found split.
 	Takeovers, Repairs int64
-	// SlowestHealing is the longest time from the end of a fault to good health.
+	// SlowestHealing is the longest time from the end of a fault until all members
+	// of all slots were trusted and caught up.
 	SlowestHealing time.Duration
 }
 
@@ -94,7 +95,7 @@ func (r *Report) renderPhases(w io.Writer) {
 		slices.SortFunc(phases, func(a, b load.PhaseReport) int { return strings.Compare(a.Name, b.Name) })
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tlate\tslow refusals\ttimes\ttakeovers\trepairs\thealed in ms")
+	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tlate\tslow refusals\ttimes\ttakeovers\trepairs\twhole in ms")
 	for _, p := range phases {
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d\t%d", p.Name, p.Commands,
 			millis(p.P50), millis(p.P99), millis(p.Longest), p.Errors, p.Late, p.SlowRefusals)

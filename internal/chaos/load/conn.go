@@ -159,7 +159,7 @@ func (c *conn) deliver(reply resp.Value) bool {
 		l.Breach(c.endpoint.addr + ": " + err.Error())
 	}
 	now := l.Now()
-	l.observe(c.endpoint, call, answer.Outcome, now)
+	l.observe(c.endpoint, call, answer.Outcome, reply.Bytes, now)
 	call.finish(answer, now)
 	return true
 }
@@ -172,7 +172,7 @@ func (c *conn) end() {
 	close(c.wake)
 	l := c.endpoint.load
 	for _, call := range c.waiting {
-		l.observe(c.endpoint, call, history.Lost, l.Now())
+		l.observe(c.endpoint, call, history.Lost, []byte("no reply"), l.Now())
 		call.finish(history.Answer{Outcome: history.Lost}, l.Now())
 	}
 	c.waiting = nil

@@ -9,6 +9,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,6 +36,9 @@ type Config struct {
 	WrongClocks bool
 	// EvidenceDir receives the history of each register that breaks a promise.
 	EvidenceDir string
+	// Troubles, unless nil, receives a sample of the errors and long waits. It must
+	// be safe for concurrent use.
+	Troubles io.Writer
 }
 
 // Load is a set of clients and the record of what they saw.
@@ -55,7 +59,7 @@ type Load struct {
 
 // New returns a load on the target's addresses that sends nothing yet.
 func New(config Config) *Load {
-	l := &Load{config: config, start: time.Now(), Tally: newTally(config.EvidenceDir)}
+	l := &Load{config: config, start: time.Now(), Tally: newTally(config)}
 	l.prefix = fmt.Sprintf("chaos-%x", l.start.UnixMicro())
 	l.endpoints.Store(new([]*Endpoint))
 	for _, addr := range config.Target.Addrs {

@@ -3,6 +3,8 @@ package load
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/regrid/regrid/internal/history"
+	"github.com/regrid/regrid/internal/keyslot"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	// A node refuses at once when it has had no majority for half a second. Both
 	// figures leave room for a busy machine.
 	cutOffNotice, atOnce = 800 * time.Millisecond, 200 * time.Millisecond
+	// longWait is more than any failover should take.
+	longWait = 300 * time.Millisecond
 	// maxBreaches bounds the breaches that are kept; all are counted.
 	maxBreaches = 20
 )
@@ -28,8 +33,11 @@ const (
 // Tally sums up what the clients saw.
 type Tally struct {
 	evidenceDir string
-	phase       atomic.Pointer[Phase]
-	broken      chan struct{}
+	// troubles takes a sample of the errors and long waits of each stretch.
+	troubles io.Writer
+	sampled  atomic.Int32
+	phase    atomic.Pointer[Phase]
+	broken   chan struct{}
 
 	sent, checked, undecided, unread, registers atomic.Int64
 
@@ -81,8 +89,8 @@ type Totals struct {
 	Phases           []PhaseReport
 }
 
-func newTally(evidenceDir string) *Tally {
-	t := &Tally{evidenceDir: evidenceDir, broken: make(chan struct{})}
+func newTally(config Config) *Tally {
+	t := &Tally{evidenceDir: config.EvidenceDir, troubles: config.Troubles, broken: make(chan struct{})}
 	t.Enter("start")
 	return t
 }
@@ -96,10 +104,12 @@ func (t *Tally) Enter(name string) {
 		i = len(t.phases)
 		t.phases = append(t.phases, &Phase{name: name, waits: hdrhistogram.New(1, time.Hour.Microseconds(), 2)})
 	}
-	t.phase.Store(t.phases[i])
+	if t.phase.Swap(t.phases[i]) != t.phases[i] {
+		t.sampled.Store(0)
+	}
 }
 
-func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, now time.Duration) {
+func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem []byte, now time.Duration) {
 	t.sent.Add(1)
 	if (outcome == history.OK || outcome == history.NotApplied) && e.CutOff.covers(c.Call) {
 		t.Breach(fmt.Sprintf("%s answered at %v while it was cut off from the majority: %s %v", e.addr, now, c.key, c.Op))
@@ -107,8 +117,12 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, now time.
 	p, wait := c.phase, now-c.Call
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if (outcome == history.Refused || outcome == history.Unknown) && c.dated < c.Call+fastClock {
+	failed := (outcome == history.Refused || outcome == history.Unknown) && c.dated < c.Call+fastClock
+	if failed {
 		p.Errors++
+	}
+	if (failed || wait > longWait) && !e.Frozen.touches(c.Call) {
+		t.sample(e, c, problem, wait)
 	}
 	if c.watch != 0 || e.Frozen.touches(c.Call) {
 		return
@@ -121,6 +135,14 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, now time.
 	}
 	if !e.Faulty.touches(c.Call) {
 		_ = p.waits.RecordValue(wait.Microseconds()) // Clients hang up long before the hour.
+	}
+}
+
+// sample logs the first troubles of a stretch, and ever fewer of the later ones.
+func (t *Tally) sample(e *Endpoint, c *call, problem []byte, wait time.Duration) {
+	if n := t.sampled.Add(1); t.troubles != nil && (n <= 16 || n%(1<<(bits.Len32(uint32(n))-4)) == 0) {
+		fmt.Fprintf(t.troubles, "%9.3fs %s: #%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), c.phase.name, n,
+			e.number, e.Faulty.touches(c.Call), c.Kind, c.key, keyslot.Of([]byte(c.key)), c.id, wait.Round(time.Millisecond), problem)
 	}
 }
 
