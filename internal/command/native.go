@@ -123,6 +123,9 @@ func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
 		return o, err
 	}
 	o.Value, args = args[1], args[2:]
+	if last := len(args) - 1; last >= 0 && Is(args[last], "nx") {
+		o.If, args = op.IfAbsent, args[:last]
+	}
 	switch {
 	case len(args) == 2 && Is(args[0], "pxat"):
 		err = atMillis.setPositive(&o, args[1])

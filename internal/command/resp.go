@@ -1,9 +1,8 @@
 package command
 
 import (
-	"strconv"
-
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // AppendRESP translates a compact reply. One that is malformed becomes an error
@@ -13,7 +12,7 @@ func AppendRESP(dst, reply []byte, resp3 bool) []byte {
 	for left := int64(1); left > 0; left-- {
 		token, rest, ok := op.NextToken(reply)
 		if !ok {
-			return appendLine(dst[:start], '-', []byte(op.ErrBadReply.Error()))
+			return resp.AppendError(dst[:start], op.ErrBadReply.Error())
 		}
 		if token.Kind == op.Array {
 			left += token.Int
@@ -26,37 +25,28 @@ func AppendRESP(dst, reply []byte, resp3 bool) []byte {
 func appendToken(dst []byte, t op.Token, resp3 bool) []byte {
 	switch {
 	case t.Kind == op.Int:
-		return appendNumber(dst, ':', t.Int)
+		return resp.AppendInt(dst, t.Int)
 	case t.Kind == op.Array:
-		return appendNumber(dst, '*', t.Int)
+		return resp.AppendArray(dst, int(t.Int))
 	case t.Kind == op.Status:
-		return appendLine(dst, '+', t.Text)
+		return resp.AppendSimple(dst, t.Text)
 	case t.Kind == op.Error:
-		return appendLine(dst, '-', t.Text)
-	case t.Kind == op.Double && resp3:
-		return appendLine(dst, ',', t.Text)
-	case t.Kind == op.Nil && resp3:
-		return append(dst, "_\r\n"...)
+		return resp.AppendError(dst, t.Text)
 	case t.Kind == op.Nil:
-		return append(dst, "$-1\r\n"...)
+		return resp.AppendNull(dst, resp3)
+	case t.Kind == op.Double && resp3:
+		line := resp.AppendSimple(dst, t.Text)
+		line[len(dst)] = byte(resp.Double)
+		return line
 	}
-	dst = appendNumber(dst, '$', int64(len(t.Text)))
-	return append(append(dst, t.Text...), '\r', '\n')
+	return resp.AppendBulk(dst, t.Text)
 }
 
-func appendNumber(dst []byte, mark byte, n int64) []byte {
-	return append(strconv.AppendInt(append(dst, mark), n, 10), '\r', '\n')
-}
-
-// appendLine blanks line breaks, with which a script's text could otherwise
-// pass for a further reply.
-func appendLine(dst []byte, mark byte, text []byte) []byte {
-	dst = append(dst, mark)
-	for _, c := range text {
-		if c == '\r' || c == '\n' {
-			c = ' '
-		}
-		dst = append(dst, c)
-	}
-	return append(dst, '\r', '\n')
+// Unchanged reports whether the reply to a REG.WAIT has the version that the
+// operation named, so that the wait should go on.
+func Unchanged(encoded, reply []byte) bool {
+	var o op.Op
+	list, rest, _ := op.NextToken(reply)
+	version, _, _ := op.NextToken(rest)
+	return o.Decode(encoded) && list.Kind == op.Array && version.Kind == op.Int && uint64(version.Int) == o.Version
 }

@@ -2,6 +2,11 @@ package register
 
 import "github.com/regrid/regrid/internal/op"
 
+// importGap is a lead of the slot's base that comes in practice only from an
+// import raising it. A register that far behind jumps to the base at its next
+// change, and so over the versions that it had after it was exported.
+const importGap = 1 << 31
+
 // restore gives the register its exported version, or the next that it has
 // never had. It leaves a held lease alone, whose holder may be relying on it.
 func (r *Register) restore(o *op.Op) bool {

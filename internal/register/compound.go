@@ -3,6 +3,7 @@ package register
 import (
 	"errors"
 	"strconv"
+	"sync"
 
 	"github.com/regrid/regrid/internal/command"
 	"github.com/regrid/regrid/internal/op"
@@ -41,14 +42,33 @@ type host struct {
 	op, reply []byte
 }
 
+// hosts shares a few interpreters, which are large, among all working copies.
+var hosts = sync.Pool{New: func() any { return &host{engine: script.NewEngine()} }}
+
+// borrowHost keeps one host to the end of the operation, so that the scripts of
+// a transaction share a budget.
+func (r *Register) borrowHost() {
+	if r.host == nil {
+		r.host, _ = hosts.Get().(*host)
+		r.host.register = r
+		r.host.engine.Refuel()
+	}
+}
+
+func (r *Register) returnHost() {
+	if r.host != nil {
+		r.host.register = nil
+		hosts.Put(r.host)
+		r.host = nil
+	}
+}
+
 var errReadOnly = errors.New("ERR Write commands are not allowed from read-only scripts.") //nolint:staticcheck,revive // Redis's text
 
 // runScript undoes a script whose reply is an error, so that an error always
 // means that nothing changed.
 func (r *Register) runScript(o *op.Op, reply []byte) []byte {
-	if r.host == nil {
-		r.host = &host{register: r, engine: script.NewEngine()}
-	}
+	r.borrowHost()
 	r.host.flags = o.Flags
 	start, before := len(reply), r.checkpoint()
 	job := script.Job{Source: o.Value, Key: r.key, HasKey: o.Flags&op.NoKey == 0, Args: o.Items}
@@ -59,7 +79,7 @@ func (r *Register) runScript(o *op.Op, reply []byte) []byte {
 }
 
 // Call implements script.Host.
-func (h *host) Call(args [][]byte) (reply []byte, touched int) {
+func (h *host) Call(args [][]byte) (reply []byte, work int) {
 	r := h.register
 	if len(args) == 1 && command.Is(args[0], "time") {
 		var digits [20]byte
@@ -74,11 +94,11 @@ func (h *host) Call(args [][]byte) (reply []byte, touched int) {
 	}
 	size := len(r.value)
 	h.reply = r.run(&o, h.reply[:0])
-	touched = max(len(r.value)-size, 0)
+	work = max(len(r.value)-size, 0)
 	if o.Code == op.AddFloat {
-		touched = floatCost * (size + len(r.value) + len(o.Value))
+		work = floatCost * (size + len(r.value) + len(o.Value))
 	}
-	return h.reply, touched
+	return h.reply, work
 }
 
 // floatCost is how many times longer it takes to convert a digit than to copy it.

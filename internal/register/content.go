@@ -10,7 +10,7 @@ func (r *Register) visibleVersion() uint64 {
 
 // touch gives the register its next version. Each change calls it once.
 func (r *Register) touch() {
-	if !r.present {
+	if !r.present || r.env.BaseVersion >= r.version+importGap {
 		r.version = max(r.version, r.env.BaseVersion)
 	}
 	r.version++

@@ -11,6 +11,13 @@ import (
 // closedReply is what the receipt of an id holds once REG.RESOLVE has closed it.
 var closedReply = op.AppendFault(nil, op.NotApplied)
 
+// TooOld reports whether a reply is IDEXPIRED.
+func TooOld(reply []byte) bool {
+	return bytes.Equal(reply, expiredReply) || bytes.Equal(reply, movedOnReply)
+}
+
+var expiredReply, movedOnReply = op.AppendFault(nil, op.IDExpired), op.AppendFault(nil, op.LaneMovedOn)
+
 // runOnce answers an operation that has an id, from its receipt if there is one.
 // Whatever a first run answers is saved, refusals too: otherwise a late duplicate
 // could succeed after the client was told no.

@@ -38,6 +38,9 @@ type receipts struct {
 
 func (b *receipts) open(h *head, parts *table.Parts) {
 	b.parts, b.horizon, b.clock, b.packs = parts, h.horizon, h.clock, h.packs
+	if cap(b.tail) > keptBuffer && h.packs.receipts < indexedReceipts {
+		b.tail, b.lanes = nil, tailIndex{}
+	}
 	b.tail = append(b.tail[:0], h.tail...)
 	b.lanes.reset()
 	b.aged, b.dropped = b.aged[:0], false

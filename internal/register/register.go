@@ -19,6 +19,10 @@ import (
 // Never is the time until something that will not happen.
 const Never = time.Duration(math.MaxInt64)
 
+// keptBuffer is the most spare memory that a buffer carries from one register to
+// the next. An owner has many working copies.
+const keptBuffer = 64 << 10
+
 // Env is what a register needs to know of its slot and node.
 type Env struct {
 	// Wall is the time in Unix microseconds.
@@ -91,6 +95,9 @@ func (r *Register) Open(s Stored, env Env) {
 	var h head
 	r.damaged = !h.read(&s, &env)
 	r.env, r.key, r.parts = env, s.Key, s.Parts
+	if cap(r.buffer) > 2*h.chain.size+keptBuffer {
+		r.buffer, r.undo, r.differ = nil, nil, differ{}
+	}
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
 	r.chain, r.sealedValue, r.loaded = h.chain, nil, h.chain.size == 0

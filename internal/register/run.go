@@ -18,9 +18,7 @@ type outcome struct {
 
 // runIfRoom runs an operation, unless it would grow the register on a full disk.
 func (r *Register) runIfRoom(o *op.Op, reply []byte) (_ []byte, ran bool) {
-	if r.host != nil {
-		r.host.engine.Refuel()
-	}
+	defer r.returnHost()
 	if !r.env.DiskFull {
 		return r.run(o, reply), true
 	}

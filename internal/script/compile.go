@@ -2,12 +2,14 @@ package script
 
 import (
 	"bytes"
-	"crypto/sha1" //nolint:gosec // Redis names scripts by SHA-1
+	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
+	"reflect"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 )
 
@@ -22,7 +24,7 @@ type Digest [2 * sha1.Size]byte
 
 // DigestOf returns the name by which EVALSHA knows a script.
 func DigestOf(source []byte) (d Digest) {
-	sum := sha1.Sum(source) //nolint:gosec // see the import
+	sum := sha1.Sum(source)
 	hex.Encode(d[:], sum[:])
 	return d
 }
@@ -41,6 +43,7 @@ func compile(source []byte) (*lua.FunctionProto, error) {
 	if err != nil {
 		return nil, compileError(err)
 	}
+	meterConcatenation(reflect.ValueOf(chunk))
 	proto, err := lua.Compile(chunk, chunkName)
 	if err != nil {
 		return nil, compileError(err)
@@ -50,4 +53,46 @@ func compile(source []byte) (*lua.FunctionProto, error) {
 
 func compileError(err error) error {
 	return fmt.Errorf("ERR Error compiling script (new function): %s", strings.Join(strings.Fields(err.Error()), " "))
+}
+
+// concatName is a global that no script can spell.
+const concatName = ".."
+
+// meterConcatenation turns each use of the .. operator in a syntax tree into a
+// call, because the interpreter would let a few instructions double a string
+// until memory ran out.
+func meterConcatenation(node reflect.Value) {
+	switch node.Kind() {
+	case reflect.Interface:
+		if concat, ok := node.Interface().(*ast.StringConcatOpExpr); ok {
+			node.Set(reflect.ValueOf(concatCall(concat)))
+		}
+		meterConcatenation(node.Elem())
+	case reflect.Pointer:
+		meterConcatenation(node.Elem())
+	case reflect.Slice:
+		for i := range node.Len() {
+			meterConcatenation(node.Index(i))
+		}
+	case reflect.Struct:
+		for i := range node.NumField() {
+			meterConcatenation(node.Field(i))
+		}
+	}
+}
+
+func concatCall(concat *ast.StringConcatOpExpr) *ast.FuncCallExpr {
+	// An operand yields one value, where a last argument would yield all.
+	switch last := concat.Rhs.(type) {
+	case *ast.FuncCallExpr:
+		last.AdjustRet = true
+	case *ast.Comma3Expr:
+		last.AdjustRet = true
+	}
+	return &ast.FuncCallExpr{
+		ExprBase:  concat.ExprBase,
+		Func:      &ast.IdentExpr{ExprBase: concat.ExprBase, Value: concatName},
+		Args:      []ast.Expr{concat.Lhs, concat.Rhs},
+		AdjustRet: true,
+	}
 }

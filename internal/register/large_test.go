@@ -1,0 +1,112 @@
+package register
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const largeSize = 64 << 10
+
+// document is a large value as an application might keep it.
+type document struct {
+	random *rand.Rand
+	fields []int
+	// layout formats one field.
+	layout string
+}
+
+func newDocument(layout string) *document {
+	d := &document{random: rand.New(rand.NewPCG(1, 2)), layout: layout}
+	for size := 0; size < largeSize; size += len(fmt.Sprintf(layout, len(d.fields), 100)) {
+		d.fields = append(d.fields, 100+d.random.IntN(900))
+	}
+	return d
+}
+
+// edit changes some fields to numbers of any length.
+func (d *document) edit(fields int) string {
+	for range fields {
+		d.fields[d.random.IntN(len(d.fields))] = d.random.IntN(1000) >> d.random.IntN(10)
+	}
+	var text strings.Builder
+	for i, field := range d.fields {
+		fmt.Fprintf(&text, d.layout, i, field)
+	}
+	return text.String()
+}
+
+const (
+	fixedLayout = `{"zone":%5d,"surge":%4d,"open":true},`
+	freeLayout  = `{"zone":%d,"surge":%d,"open":true},`
+)
+
+// The averages include the new bases that fold the splices.
+func TestSmallEditsMakeSmallChanges(t *testing.T) {
+	for _, test := range []struct {
+		name, layout  string
+		fields, limit int
+	}{
+		{"one field", fixedLayout, 1, 190},
+		{"one resized field", freeLayout, 1, 240},
+		{"five fields", fixedLayout, 5, 220},
+		{"five resized fields", freeLayout, 5, 450},
+	} {
+		const edits = 2500
+		o, d, total := newOwner(t), newDocument(test.layout), 0
+		o.do("SET", "k", d.edit(0))
+		for range edits {
+			o.pass(time.Millisecond)
+			o.do("ONCE", o.id("editor"), "REG.SET", "k", d.edit(test.fields))
+			total += o.sent
+		}
+		o.failOver()
+		o.check(test.name, o.do("GET", "k"), fmt.Sprintf("%q", d.edit(0)))
+		t.Logf("%s: %d bytes an edit", test.name, total/edits)
+		if total/edits > test.limit || o.stored().Parts.Bytes() > 2*largeSize {
+			t.Errorf("%s: %d bytes an edit, and %d held", test.name, total/edits, o.stored().Parts.Bytes())
+		}
+	}
+}
+
+func TestOnlyTheLastValueOfARoundTravels(t *testing.T) {
+	o, d := newOwner(t), newDocument(fixedLayout)
+	o.do("SET", "k", d.edit(0))
+	o.open()
+	o.apply("SET", "k", strings.Repeat("x", largeSize))
+	o.apply("SET", "k", d.edit(1))
+	o.apply("APPEND", "k", "more")
+	if o.seal(); o.sent > 80 {
+		t.Fatalf("the change has %d bytes", o.sent)
+	}
+}
+
+func TestMissingPartIsAnError(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`SETRANGE k 999 x -> 1000`)
+	s := o.stored()
+	s.Parts = nil
+	o.register.Open(s, o.env)
+	o.check("read", o.apply("GET", "k"), "-ERR the register's stored state")
+}
+
+func FuzzDiff(f *testing.F) {
+	f.Add([]byte("0123456789abcdefg"), []byte("new"), uint16(40), uint16(3), uint16(200))
+	f.Add([]byte{0}, []byte{1}, uint16(0), uint16(1), uint16(999))
+	f.Fuzz(func(t *testing.T, unit, insert []byte, first, remove, second uint16) {
+		old := bytes.Repeat(unit, 1+2000/(len(unit)+1))
+		next := slices.Clone(old)
+		for _, place := range []uint16{first, second} {
+			at := int(place) % (len(next) + 1)
+			next = slices.Replace(next, at, min(at+int(remove), len(next)), insert...)
+		}
+		var d differ
+		if edits, _, ok := d.diff(old, next, len(next)); ok && !bytes.Equal(applyEdits(old, edits), next) {
+			t.Fatal("the edits do not lead to the new value")
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package register
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestRepeatGetsTheFirstReply(t *testing.T) {
+	for _, id := range []string{"pay:1799152840000000", "01a2e5a1-8d40-7000-8000-000000000001", "01MBJT33A00000000000000001"} {
+		o := newOwner(t)
+		o.env.Wall += time.Hour.Microseconds() * 24 * 365
+		write := o.encode("ONCE", id, "INCRBY", "k", "5")
+		if o.open(); !o.register.Fresh(write) {
+			t.Fatalf("%s has not run", id)
+		}
+		o.expect(`ONCE `+id+` INCRBY k 5 -> 5`, `INCR k -> 6`)
+		o.failOver()
+		o.expect(
+			`once `+id+` incrby k 5 -> 5`,
+			`ONCE `+id+` INCRBY k 6 -> -IDREUSED`,
+			`REG.RESOLVE k `+id+` -> 5`,
+			`GET k -> "6"`,
+		)
+		if o.register.Fresh(write) {
+			t.Fatalf("%s has run", id)
+		}
+	}
+}
+
+func TestRefusalsHaveReceipts(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`SET k x -> OK`, `ONCE a:1 INCR k -> -ERR value is not`, `ONCE b:1 REG.SET k 5 IFVER 2 -> [0 1]`)
+	o.expect(`SET k 1 -> OK`, `ONCE a:1 INCR k -> -ERR value is not`, `ONCE b:1 REG.SET k 5 IFVER 2 -> [0 1]`)
+}
+
+func TestResolveClosesAnID(t *testing.T) {
+	newOwner(t).expect(
+		`REG.RESOLVE k a:5 -> -NOTAPPLIED`,
+		`ONCE a:5 INCR k -> -NOTAPPLIED`,
+		`ONCE a:4 INCR k -> -IDEXPIRED`,
+		`ONCE a:6 INCR k -> 1`,
+		`ONCE a:5 INCR k -> -IDEXPIRED`,
+		`REG.RESOLVE k a:5 -> -IDEXPIRED`,
+	)
+}
+
+func TestIDsAhead(t *testing.T) {
+	o := newOwner(t)
+	limit := startWall + window.Microseconds()/4
+	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> -ERR the operation id is dated`, limit+1), fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
+	o.env.Wall -= time.Hour.Microseconds()
+	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
+}
+
+func TestWindowCountsServedTime(t *testing.T) {
+	o := newOwner(t)
+	repeat := `ONCE ` + o.id("a") + ` GETDEL k -> `
+	o.expect(`SET k x -> OK`, repeat+`"x"`)
+	o.passUnserved(time.Hour)
+	o.pass(window)
+	o.tidy()
+	o.expect(`SET k y -> OK`, `DEL k -> 1`, repeat+`"x"`)
+	o.pass(window / 8)
+	if Due(o.stored(), o.env) <= 0 {
+		t.Fatal("tidying should wait for a write to drop the receipt")
+	}
+	o.pass(window / 4)
+	if o.tidy(); o.stored().Head != nil {
+		t.Fatal("the record should be gone")
+	}
+	o.expect(repeat+`-IDEXPIRED`, `SET k z -> OK`, repeat+`-IDEXPIRED`)
+}
+
+func TestReceiptsFull(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`ONCE a:1 INCR k -> 1`)
+	o.env.ReceiptsFull = true
+	o.expect(
+		`ONCE b:1 INCR k -> -TRYAGAIN`, `REG.RESOLVE k b:1 -> -TRYAGAIN`,
+		`ONCE a:1 INCR k -> 1`, `ONCE a:2 INCR k -> 2`, `INCR k -> 3`,
+		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> -TRYAGAIN`,
+	)
+	o.env.ReceiptsFull = false
+	o.expect(`ONCE b:1 INCR k -> 1`)
+}
+
+// hammer runs rounds of increments, 1 ms apart, whose lanes the function names.
+func (o *owner) hammer(rounds, perRound int, lane func() int) {
+	for range rounds {
+		o.pass(time.Millisecond - time.Duration(perRound)*time.Microsecond)
+		o.open()
+		for range perRound {
+			o.pass(time.Microsecond)
+			if reply := o.apply("ONCE", o.id(lane()), "INCR", "k"); reply[0] == '-' {
+				o.tb.Fatal(reply)
+			}
+		}
+		o.seal()
+	}
+}
+
+func counting(modulo int) func() int {
+	n := -1
+	return func() int {
+		n++
+		return n % modulo
+	}
+}
+
+func TestHotRegisterHoldsAboutOneReceiptALane(t *testing.T) {
+	const lanes = 2000
+	o := newOwner(t)
+	o.hammer(3000, 20, counting(lanes))
+	if held := o.receipts(); held < lanes || held > lanes+100 {
+		t.Fatalf("%d receipts are held", held)
+	}
+	o.pass(2 * window)
+	if o.tidy(); o.receipts() != 0 || o.stored().Parts.Len() != 0 {
+		t.Fatalf("%d receipts are left", o.receipts())
+	}
+}
+
+func TestNewOwnerIndexesOnlyWhatItNeeds(t *testing.T) {
+	o := newOwner(t)
+	first := o.id("first")
+	o.expect(`ONCE ` + first + ` INCR k -> 1`)
+	o.hammer(2000, 10, counting(1<<30))
+	o.failOver()
+	o.hammer(1, 10, counting(10))
+	index := cacheOf(o.stored().Parts).index
+	if covered := index.end - index.first; covered > 100 {
+		t.Fatalf("fresh ids made it index %d packs", covered)
+	}
+	o.expect(`ONCE `+first+` INCR k -> 1`, `GET k -> "20011"`)
+}
+
+func TestWritesDropOldPacks(t *testing.T) {
+	o := newOwner(t)
+	o.env.Window = time.Second
+	o.hammer(3000, 10, counting(1<<30))
+	if held := o.receipts(); held < 10_000 || held > 13_000 || Due(o.stored(), o.env) <= 0 {
+		t.Fatalf("%d receipts are held, and tidying is due in %v", held, Due(o.stored(), o.env))
+	}
+}

@@ -1,0 +1,60 @@
+package register
+
+import (
+	"strings"
+	"testing"
+)
+
+const movingAverage = `
+local old = tonumber(redis.call('GET', KEYS[1]) or ARGV[1])
+local new = old + (tonumber(ARGV[1]) - old) * tonumber(ARGV[2])
+redis.call('SET', KEYS[1], new)
+return tostring(new)`
+
+func TestScriptUnderOnce(t *testing.T) {
+	o := newOwner(t)
+	o.check("first", o.do("EVAL", movingAverage, "1", "k", "1", "0.25"), `"1"`)
+	o.check("second", o.do("ONCE", "a:1", "EVAL", movingAverage, "1", "k", "3", "0.25"), `"1.5"`)
+	sha, _ := o.scripts.Load([]byte(movingAverage))
+	o.expect(
+		`ONCE a:1 EVALSHA `+sha+` 1 k 3 0.25 -> "1.5"`,
+		`ONCE a:1 EVALSHA `+sha+` 1 k 4 0.25 -> -IDREUSED`,
+		`EVALSHA_RO `+sha+` 1 k 4 0.25 -> -ERR Write commands are not allowed`,
+		`REG.GET k -> [2 "1.5"]`,
+	)
+}
+
+func TestFailedScriptChangesNothing(t *testing.T) {
+	for ending, want := range map[string]string{
+		`error("no")`:                         "-ERR user_script:1: no",
+		`return redis.error_reply("MY no")`:   "-MY no",
+		`return {err = "TRYAGAIN later"}`:     "-ERR TRYAGAIN later",
+		`redis.call("INCR", KEYS[1])`:         "-ERR value is not an integer",
+		`redis.call("GET", "other")`:          "-ERR a script can use only",
+		`redis.call("LPUSH", KEYS[1], 1)`:     "-ERR Unknown command",
+		`redis.call("EVAL", "return 1", "0")`: "-ERR This command is not allowed",
+		`while true do end`:                   "-ERR script exceeded its time limit",
+	} {
+		for _, value := range []string{"small", strings.Repeat("large", 200)} {
+			o := newOwner(t)
+			o.do("SET", "k", value, "EX", "9")
+			before := o.do("REG.DUMP", "k")
+			o.open()
+			o.check(ending, o.apply("EVAL", `redis.call("SETRANGE", KEYS[1], 1, "x") redis.call("PERSIST", KEYS[1]) `+ending, "1", "k"), want)
+			o.check(ending, o.apply("REG.DUMP", "k"), before)
+			if o.register.Changed() {
+				t.Fatalf("%s left a change", ending)
+			}
+		}
+	}
+}
+
+func TestScriptsOfATransactionShareABudget(t *testing.T) {
+	o := newOwner(t)
+	calls := []string{"EVAL", `for i = 1, 600 do redis.call("INCR", KEYS[1]) end return 1`, "1", "k"}
+	if got := o.multi(calls, calls); !strings.Contains(got, "-ERR script exceeded") {
+		t.Fatal(got)
+	}
+	o.check("afterwards", o.do("EVAL", `return redis.call("TIME")`, "0"), `["1799152840" "0"]`)
+	o.check("without a key", o.do("EVAL", `return redis.call("GET", "")`, "0"), `-ERR a script can use only`)
+}

@@ -1,0 +1,99 @@
+package script
+
+import (
+	"fmt"
+	"time"
+
+	lua "github.com/yuin/gopher-lua"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// The limits of one operation, shared by all the scripts in a transaction.
+const (
+	// MaxSteps counts Lua instructions, and like work in library functions.
+	MaxSteps = 100_000
+	// MaxMemory counts the bytes of all the strings that a script makes or gets.
+	MaxMemory = 8 << 20
+	// MaxTime catches what the two counts above miss, since some instructions
+	// take as long as their strings or tables are large.
+	MaxTime = 8 * time.Millisecond
+
+	stepsPerReading = 16
+	// maxReading is the most that counts between two readings of the clock, so
+	// that a pause of the whole process does not fail an innocent script.
+	maxReading = MaxTime / 4
+)
+
+var (
+	errTime   = limitError("script exceeded its time limit of %d steps or %v", MaxSteps, MaxTime)
+	errMemory = limitError("script exceeded its memory limit of %d bytes", MaxMemory)
+	errCalls  = limitError("script exceeded its limit of %d commands", op.MaxSteps)
+	errReply  = limitError("script's reply is longer than %d bytes or nested more than %d deep", op.MaxReply, op.MaxDepth)
+)
+
+// limitError has a stack trace, or each pcall on the way out would build one.
+func limitError(format string, args ...any) *lua.ApiError {
+	return &lua.ApiError{Type: lua.ApiErrorRun, Object: lua.LString(fmt.Sprintf(format, args...)), StackTrace: "none"}
+}
+
+// budget is what an operation may still use. It poses as a context.Context
+// because the interpreter's one hook is a call of Done before each instruction.
+type budget struct {
+	steps, memory, calls int
+	nextReading          int
+	time                 time.Duration
+	started              time.Time
+	lastReading          time.Duration
+	// exceeded stays set, so a script cannot catch it and go on.
+	exceeded *lua.ApiError
+}
+
+// Refuel starts the budget of a new operation.
+func (b *budget) Refuel() {
+	b.steps, b.memory, b.calls, b.time, b.exceeded = MaxSteps, MaxMemory, op.MaxSteps, MaxTime, nil
+}
+
+func (b *budget) startClock() {
+	b.started, b.lastReading, b.nextReading = time.Now(), 0, b.steps-stepsPerReading
+}
+
+func (b *budget) spend(steps int) {
+	if b.steps -= steps; b.steps <= b.nextReading {
+		b.readClock()
+	}
+}
+
+func (b *budget) readClock() {
+	now := time.Since(b.started)
+	b.time -= min(now-b.lastReading, maxReading)
+	b.lastReading, b.nextReading = now, max(b.steps-stepsPerReading, 0)
+	if b.steps <= 0 || b.time <= 0 || b.exceeded != nil {
+		b.stop(errTime)
+	}
+}
+
+// allocate must come before the bytes are allocated.
+func (b *budget) allocate(bytes int) {
+	if b.memory -= bytes; b.memory < 0 {
+		b.stop(errMemory)
+	}
+}
+
+// stop raises an error as the interpreter does, with a panic that PCall recovers.
+func (b *budget) stop(err *lua.ApiError) {
+	if b.exceeded == nil {
+		b.exceeded = err
+	}
+	b.nextReading = b.steps
+	panic(b.exceeded)
+}
+
+func (b *budget) Done() <-chan struct{} {
+	b.spend(1)
+	return nil
+}
+
+func (*budget) Deadline() (time.Time, bool) { return time.Time{}, false }
+func (*budget) Err() error                  { return nil }
+func (*budget) Value(any) any               { return nil }

@@ -1,0 +1,254 @@
+package script
+
+import (
+	"slices"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// matcher matches Lua's patterns by backtracking, and pays for each step. The
+// interpreter's own matcher cannot be stopped, and a short pattern can keep it
+// busy for hours.
+type matcher struct {
+	*Engine
+	text, pattern string
+	whole         span
+	captures      []span
+}
+
+type span struct{ start, end int }
+
+const (
+	// The end of a capture that has none.
+	stillOpen    = -1
+	positionOnly = -2
+
+	noMatch      = -1
+	maxCaptures  = 32
+	maxPattern   = 512
+	bytesPerStep = 4
+)
+
+func (e *Engine) newMatcher() *matcher {
+	return &matcher{Engine: e, text: checkText(e.state, 1), pattern: checkText(e.state, 2)}
+}
+
+func (m *matcher) anchored() bool { return strings.HasPrefix(m.pattern, "^") }
+
+// resume returns where to look for the match after this one.
+func (m *matcher) resume() int { return max(m.whole.end, m.whole.start+1) }
+
+// search finds the first match that starts at or after from.
+func (m *matcher) search(from int) bool {
+	if len(m.pattern) > maxPattern {
+		m.state.RaiseError("pattern is longer than %d bytes", maxPattern)
+	}
+	pattern, anchored := strings.CutPrefix(m.pattern, "^")
+	for ; from <= len(m.text); from++ {
+		m.captures = m.captures[:0]
+		if end := m.match(from, pattern); end != noMatch {
+			m.whole = span{from, end}
+			return true
+		}
+		if anchored {
+			break
+		}
+	}
+	return false
+}
+
+// match returns the end of the pattern's match at the given place, or noMatch.
+func (m *matcher) match(at int, pattern string) int {
+	m.spend(1)
+	switch {
+	case at == noMatch || pattern == "":
+		return at
+	case pattern == "$":
+		return m.onlyIf(at == len(m.text), at)
+	case strings.HasPrefix(pattern, "()"):
+		return m.open(span{at, positionOnly}, pattern[2:])
+	case pattern[0] == '(':
+		return m.open(span{at, stillOpen}, pattern[1:])
+	case pattern[0] == ')':
+		return m.close(at, pattern[1:])
+	case strings.HasPrefix(pattern, "%b") && len(pattern) >= 4:
+		return m.match(m.balanced(at, pattern[2], pattern[3]), pattern[4:])
+	case strings.HasPrefix(pattern, "%f["):
+		set := m.class(pattern[2:])
+		return m.match(m.onlyIf(!set.has(m.byteAt(at-1)) && set.has(m.byteAt(at)), at), pattern[2+len(set):])
+	case len(pattern) > 1 && pattern[0] == '%' && pattern[1] >= '1' && pattern[1] <= '9':
+		earlier, _ := m.capture(int(pattern[1] - '1')).(lua.LString)
+		return m.match(m.onlyIf(strings.HasPrefix(m.text[at:], string(earlier)), at+len(earlier)), pattern[2:])
+	}
+	item := m.class(pattern)
+	return m.repeat(at, item, pattern[len(item):])
+}
+
+func (*matcher) onlyIf(condition bool, end int) int {
+	if condition {
+		return end
+	}
+	return noMatch
+}
+
+// byteAt returns zero outside the text.
+func (m *matcher) byteAt(at int) byte {
+	if at < 0 || at >= len(m.text) {
+		return 0
+	}
+	return m.text[at]
+}
+
+// repeat matches one class under the quantifier, if any, that rest starts with.
+func (m *matcher) repeat(at int, item class, rest string) int {
+	least, most, lazy := 1, 1, false
+	if rest != "" && strings.IndexByte("?*+-", rest[0]) >= 0 {
+		if rest[0] != '+' {
+			least = 0
+		}
+		if rest[0] != '?' {
+			most = len(m.text)
+		}
+		lazy, rest = rest[0] == '-', rest[1:]
+	}
+	count := 0
+	for ; ; count++ {
+		if lazy {
+			if end := m.match(at+count, rest); end != noMatch {
+				return end
+			}
+		}
+		if count == most || at+count == len(m.text) || !item.has(m.text[at+count]) {
+			break
+		}
+		if count%bytesPerStep == bytesPerStep-1 {
+			m.spend(1)
+		}
+	}
+	for ; !lazy && count >= least; count-- {
+		if end := m.match(at+count, rest); end != noMatch {
+			return end
+		}
+	}
+	return noMatch
+}
+
+func (m *matcher) open(capture span, rest string) int {
+	if len(m.captures) == maxCaptures {
+		m.state.RaiseError("too many captures")
+	}
+	m.captures = append(m.captures, capture)
+	end := m.match(capture.start, rest)
+	if end == noMatch {
+		m.captures = m.captures[:len(m.captures)-1]
+	}
+	return end
+}
+
+func (m *matcher) close(at int, rest string) int {
+	for i, capture := range slices.Backward(m.captures) {
+		if capture.end == stillOpen {
+			m.captures[i].end = at
+			end := m.match(at, rest)
+			if end == noMatch {
+				m.captures[i].end = stillOpen
+			}
+			return end
+		}
+	}
+	m.state.RaiseError("invalid pattern capture")
+	return noMatch
+}
+
+func (m *matcher) balanced(at int, opener, closer byte) int {
+	if at == len(m.text) || m.text[at] != opener {
+		return noMatch
+	}
+	for depth := 1; at+1 < len(m.text); {
+		m.spend(1)
+		switch at++; m.text[at] {
+		case closer:
+			if depth--; depth == 0 {
+				return at + 1
+			}
+		case opener:
+			depth++
+		}
+	}
+	return noMatch
+}
+
+// class is the piece of a pattern that matches one byte: a literal, a dot, an
+// escape such as %d, or a set in brackets.
+type class string
+
+// class returns the class that a pattern starts with.
+func (m *matcher) class(pattern string) class {
+	switch {
+	case pattern == "%":
+		m.state.RaiseError("malformed pattern (ends with '%s')", "%")
+	case pattern[0] == '%':
+		return class(pattern[:2])
+	case pattern[0] != '[':
+		return class(pattern[:1])
+	}
+	first := 1 // a bracket in first place is a member
+	if strings.HasPrefix(pattern, "[^") {
+		first++
+	}
+	for i := first; i < len(pattern); i++ {
+		if pattern[i] == '%' {
+			i++
+		} else if pattern[i] == ']' && i > first {
+			return class(pattern[:i+1])
+		}
+	}
+	m.state.RaiseError("malformed pattern (missing ']')")
+	return ""
+}
+
+func (c class) has(b byte) bool {
+	switch {
+	case len(c) == 1:
+		return c[0] == '.' || c[0] == b
+	case c[0] == '%':
+		return escapeHas(c[1], b)
+	}
+	members, negated := strings.CutPrefix(string(c[1:len(c)-1]), "^")
+	for found := false; members != ""; {
+		switch {
+		case members[0] == '%' && len(members) > 1:
+			found, members = escapeHas(members[1], b), members[2:]
+		case len(members) > 2 && members[1] == '-':
+			found, members = members[0] <= b && b <= members[2], members[3:]
+		default:
+			found, members = members[0] == b, members[1:]
+		}
+		if found {
+			return !negated
+		}
+	}
+	return negated
+}
+
+// escapeRanges lists the first and last byte of each range of an escape.
+var escapeRanges = [256]string{
+	'a': "azAZ", 'c': "\x00\x1f\x7f\x7f", 'd': "09", 'l': "az", 'p': "!/:@[`{~",
+	's': "\t\r  ", 'u': "AZ", 'w': "azAZ09", 'x': "09afAF", 'z': "\x00\x00",
+}
+
+// escapeHas takes a capital letter for the opposite of its class.
+func escapeHas(letter, b byte) bool {
+	const lowerCase = 'a' - 'A'
+	ranges, negated := escapeRanges[letter|lowerCase], letter&lowerCase == 0
+	if ranges == "" {
+		return letter == b
+	}
+	for ; ranges != ""; ranges = ranges[2:] {
+		if ranges[0] <= b && b <= ranges[1] {
+			return !negated
+		}
+	}
+	return negated
+}
