@@ -6,8 +6,8 @@
 //
 // A node plays four roles, each in its own files:
 //
-//   - forwarder (route.go): takes a request to its slot's owner, and resends it
-//     after a failover;
+//   - forwarder (route.go, forward.go, resend.go): takes a request to its slot's
+//     owner, and resends it after a failover;
 //   - owner (execute.go, round.go, lead.go): runs operations, proposes the
 //     states that result, and answers once they are chosen. It also catches
 //     members up (catchup.go), moves slots (steer.go) and collects what has

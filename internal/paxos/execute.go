@@ -50,7 +50,7 @@ func (k Kind) writes() bool { return k == Write || k == WriteOnce }
 
 func (n *Node) apply(s *slot, f *forwarded, from origin) {
 	reg := &n.open(s, f.key).register
-	if len(f.guard) > 0 && !reg.Fresh(f.guard) {
+	if n.overtaken(f, from, reg) {
 		n.reply(from, refused, nil)
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/regrid/regrid/internal/register"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -13,10 +14,10 @@ import (
 type forwarded struct {
 	kind    Kind
 	key, op []byte
-	// guard is a write that a resent read's connection sent after it. If that may
-	// have run, the read is refused, since it must not see the write.
-	guard []byte
-	hold  time.Duration
+	// resentBy is the session of a request that may have been here before, or
+	// zero; see resend.go.
+	resentBy uint64
+	hold     time.Duration
 }
 
 // outcome is an owner's answer to a forwarded request.
@@ -40,7 +41,6 @@ type transit struct {
 	ticket uint64
 	// doubtful says that some try may have run.
 	doubtful bool
-	guard    []byte
 }
 
 // A ticket is a place in router.sent and a count of tries, so that the answer to
@@ -57,7 +57,10 @@ func (n *Node) forward(rt *route, r *Request) {
 	rs.tries++
 	r.transit.ticket = rs.tries<<ticketPlaceBits | uint64(place)
 	rt.inFlight++
-	f := forwarded{kind: r.Kind, key: r.Key, op: r.Op, guard: r.transit.guard}
+	f := forwarded{kind: r.Kind, key: r.Key, op: r.Op}
+	if r.transit.doubtful {
+		f.resentBy = r.Session
+	}
 	if r.Kind == Watch {
 		f.hold = max(r.transit.deadline-answerWithin-n.now, 0)
 	}
@@ -74,12 +77,12 @@ func (n *Node) forward(rt *route, r *Request) {
 
 func (f *forwarded) append(dst []byte) []byte {
 	dst = wire.AppendBytes(wire.AppendBytes(append(dst, byte(f.kind)), f.key), f.op)
-	return binary.AppendUvarint(wire.AppendBytes(dst, f.guard), uint64(f.hold))
+	return binary.AppendUvarint(binary.AppendUvarint(dst, f.resentBy), uint64(f.hold))
 }
 
 func (n *Node) onForward(e envelope, r *wire.Reader) {
 	ticket := r.Uint64()
-	f := forwarded{Kind(r.Byte()), r.Bytes(), r.Bytes(), r.Bytes(), time.Duration(r.Below(uint64(never)))}
+	f := forwarded{Kind(r.Byte()), r.Bytes(), r.Bytes(), r.Uvarint(), time.Duration(r.Below(uint64(never)))}
 	if !wellFormed(f.kind, f.key) {
 		r.Fail()
 	}
@@ -117,11 +120,14 @@ func (n *Node) takeReply(from *peer, ticket uint64, how outcome, reply []byte) {
 		return
 	}
 	n.land(rt, r)
-	switch how {
-	case answered:
+	switch {
+	case how == answered && r.transit.doubtful && register.TooOld(reply):
+		// That reply says that the attempt did not run, but an earlier try may have.
+		n.fail(rt, r, Unknown)
+	case how == answered:
 		r.Reply = append(r.Reply[:0], reply...)
 		n.finish(rt, r, OK)
-	case refused:
+	case how == refused:
 		n.fail(rt, r, Overloaded)
 	default:
 		r.transit.doubtful = r.transit.doubtful || how == interrupted
@@ -152,39 +158,4 @@ func (n *Node) recall(rt *route) {
 	}
 	rt.unsent = rt.first
 	n.stir(rt)
-}
-
-// sortOut prepares requests that may have run for being sent again. A write with
-// no id cannot be. A read can, but must not see a later write of its connection.
-func (n *Node) sortOut(rt *route) {
-	type stream struct {
-		session uint64
-		key     string
-	}
-	// laterWrite has the next doubtful write of each stream; nil if one has no id.
-	var laterWrite map[stream][]byte
-	for r, previous := rt.last, (*Request)(nil); r != nil; r = previous {
-		if previous = r.transit.previous; !r.transit.doubtful {
-			continue
-		}
-		id := stream{r.Session, string(r.Key)}
-		write, followed := laterWrite[id]
-		if r.Kind.writes() && r.Session != 0 && laterWrite == nil {
-			laterWrite = map[stream][]byte{}
-		}
-		switch {
-		case r.Kind == Write:
-			if r.Session != 0 {
-				laterWrite[id] = nil
-			}
-			n.fail(rt, r, Unknown)
-		case r.Kind == WriteOnce && r.Session != 0 && (!followed || write != nil):
-			laterWrite[id] = r.Op
-		case r.Kind == WriteOnce || !followed:
-		case write == nil:
-			n.fail(rt, r, Overloaded)
-		case r.transit.guard == nil:
-			r.transit.guard = append([]byte(nil), write...)
-		}
-	}
 }

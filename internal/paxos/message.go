@@ -45,6 +45,8 @@ const (
 	msgWho    // nothing
 	msgResign // successor, or 0
 	msgDrop   // seq, header
+
+	msgWarning // try, session, key, operation
 )
 
 // envelope is what every message starts with, and whom it came from.
@@ -138,6 +140,8 @@ func (n *Node) handle(k kind, e envelope, r *wire.Reader) {
 		n.onConfirmed(e, r)
 	case msgForward:
 		n.onForward(e, r)
+	case msgWarning:
+		n.onWarning(e, r)
 	case msgReply:
 		n.onReply(e, r)
 	case msgReject:

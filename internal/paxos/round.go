@@ -16,6 +16,8 @@ type proposer struct {
 	free   *round
 	// waiting and waitingBytes measure all rounds that are not yet answered.
 	waiting, waitingBytes int
+	// ranAhead has, for resent streams, the last try whose write may have run.
+	ranAhead map[streamFrom]uint64
 	workbench
 }
 
@@ -118,7 +120,7 @@ func (n *Node) closeRounds() {
 			}
 		}
 	}
-	p.touched = p.touched[:0]
+	p.touched, p.ranAhead = p.touched[:0], nil
 }
 
 func (n *Node) closeRound(s *slot) {

@@ -178,7 +178,9 @@ func (n *Node) pump(rt *route) {
 	if rt.inFlight > 0 {
 		return
 	}
-	n.sortOut(rt)
+	if n.sortOut(rt); rt.clear() {
+		n.warn(rt)
+	}
 	for rt.unsent != nil && rt.clear() {
 		r := rt.unsent
 		rt.sentTo, rt.sentEpoch, rt.unsent = rt.owner, rt.epoch, r.transit.next
@@ -241,7 +243,11 @@ func (n *Node) onOwns(e envelope, r *wire.Reader) {
 	}
 	owner := n.peer(id)
 	n.learnOwner(e.slot, owner, e.epoch, e.from)
-	if s := n.slots[e.slot]; owner == e.from && s.held() && s.header.index(owner) >= 0 && e.epoch >= s.promise {
+	switch s := n.slots[e.slot]; {
+	case owner != e.from || !s.held() || s.header.index(owner) < 0:
+	case e.epoch < s.promise:
+		n.reject(e, s) // The owner of an idle slot would not find out otherwise.
+	default:
 		n.follow(s, owner, e.epoch)
 		n.setServed(s, s.owner != nil)
 	}
