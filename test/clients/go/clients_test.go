@@ -1,0 +1,164 @@
+// Package clients tests go-redis and libraries built on it. ../run.sh starts the
+// clusters and runs it.
+package clients
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-redis/redis_rate/v10"
+	"github.com/go-redsync/redsync/v4"
+	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
+	"github.com/redis/go-redis/v9"
+)
+
+func addr(portVariable string) string { return "127.0.0.1:" + os.Getenv(portVariable) }
+
+// eachClient runs a test in each mode, with a key of its own.
+func eachClient(t *testing.T, test func(t *testing.T, c redis.UniversalClient, key string)) {
+	ca, err := os.ReadFile(os.Getenv("SECURE_CA"))
+	must(t, err)
+	secure := &tls.Config{RootCAs: x509.NewCertPool()}
+	secure.RootCAs.AppendCertsFromPEM(ca)
+	for name, c := range map[string]redis.UniversalClient{
+		"alone":   redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT")}),
+		"resp2":   redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT"), Protocol: 2}),
+		"cluster": redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr("OPEN_PORT")}}),
+		"secure": redis.NewClusterClient(&redis.ClusterOptions{
+			Addrs: []string{addr("SECURE_PORT")}, TLSConfig: secure, Password: os.Getenv("SECURE_PASSWORD"),
+		}),
+	} {
+		t.Run(name, func(t *testing.T) { test(t, c, rand.Text()) })
+		must(t, c.Close())
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expect[T any](t *testing.T, cmd interface{ Result() (T, error) }, want string) {
+	t.Helper()
+	value, err := cmd.Result()
+	got := fmt.Sprint(value)
+	if err != nil {
+		got = err.Error()
+	}
+	if got != want && (err == nil || !strings.HasPrefix(got, want)) {
+		t.Fatalf("%.200v: want %.200s", cmd, want)
+	}
+}
+
+func TestStringsAndCounters(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx := t.Context()
+		expect(t, c.Get(ctx, key), "redis: nil")
+		expect(t, c.SetNX(ctx, key, 1, time.Hour), "true")
+		expect(t, c.SetNX(ctx, key, 2, time.Hour), "false")
+		expect(t, c.IncrBy(ctx, key, 4), "5")
+		expect(t, c.IncrByFloat(ctx, key, 0.5), "5.5")
+		expect(t, c.Persist(ctx, key), "true")
+		big := strings.Repeat("x", 1<<20)
+		expect(t, c.Set(ctx, key, big, 0), "OK")
+		expect(t, c.GetDel(ctx, key), big)
+		expect(t, c.MGet(ctx, "{a}1", "{a}2"), "ERR regrid is atomic for one key only")
+	})
+}
+
+func TestOnce(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		id := fmt.Sprint("go:", time.Now().UnixMicro())
+		for range 3 {
+			expect(t, c.Do(t.Context(), "ONCE", id, "INCRBY", key, 7), "7")
+		}
+	})
+}
+
+func TestPipelineAndTransaction(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx := t.Context()
+		cmds, err := c.Pipelined(ctx, func(p redis.Pipeliner) error {
+			for i := range 10_000 {
+				p.Incr(ctx, fmt.Sprint(key, i%100))
+			}
+			return nil
+		})
+		must(t, err)
+		for i, cmd := range cmds {
+			expect(t, cmd.(*redis.IntCmd), fmt.Sprint(i/100+1))
+		}
+		tx := c.TxPipeline()
+		count, set := tx.Incr(ctx, key), tx.Expire(ctx, key, time.Hour)
+		_, err = tx.Exec(ctx)
+		must(t, err)
+		expect(t, count, "1")
+		expect(t, set, "true")
+	})
+}
+
+func TestScan(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx, found := t.Context(), map[string]bool{}
+		for i := range 50 {
+			expect(t, c.Set(ctx, fmt.Sprint(key, i), i, 0), "OK")
+		}
+		keys := c.Scan(ctx, 0, key+"*", 100).Iterator()
+		for keys.Next(ctx) {
+			found[keys.Val()] = true
+		}
+		if keys.Err() != nil || len(found) != 50 {
+			t.Errorf("found %d keys, with error %v", len(found), keys.Err())
+		}
+	})
+}
+
+func TestRedsync(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		locks := redsync.New(goredis.NewPool(c))
+		first, second := locks.NewMutex(key), locks.NewMutex(key)
+		must(t, first.Lock())
+		if _, taken := errors.AsType[*redsync.ErrTaken](second.TryLock()); !taken {
+			t.Fatal("a held lock was not reported as taken")
+		}
+		for _, step := range []func() (bool, error){first.Extend, first.Unlock} {
+			if ok, err := step(); !ok {
+				t.Fatal("the holder was refused:", err)
+			}
+		}
+		must(t, second.TryLock())
+	})
+}
+
+func TestRedisRate(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		limiter := redis_rate.NewLimiter(c)
+		var allowed atomic.Int64
+		var callers sync.WaitGroup
+		for range 50 {
+			callers.Go(func() {
+				if result, err := limiter.Allow(t.Context(), key, redis_rate.PerHour(10)); err != nil {
+					t.Error(err)
+				} else {
+					allowed.Add(int64(result.Allowed))
+				}
+			})
+		}
+		callers.Wait()
+		if allowed.Load() != 10 {
+			t.Errorf("%d calls were allowed, want 10", allowed.Load())
+		}
+		must(t, limiter.Reset(t.Context(), key))
+	})
+}
