@@ -9,12 +9,14 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/bench/drive"
 	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/store"
 )
 
 const (
@@ -29,7 +31,7 @@ var reportedCounters = []string{"takeovers", "repair_writes", "register_accepts"
 // cluster is node processes in a temporary directory.
 type cluster struct {
 	*local.Cluster
-	dir string
+	dir, markers string
 	// scrapable is false if /metrics needs credentials.
 	scrapable bool
 }
@@ -39,14 +41,17 @@ func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) 
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := local.New(local.Options{Dir: dir, Nodes: o.Nodes, Port: o.Port, Creds: o.Creds, Flags: o.ServeFlag})
+	// The markers stay in memory, as they normally are, but go when the run ends.
+	markers := filepath.Join(store.DefaultMarkerDir, filepath.Base(dir))
+	flags := append([]string{"--marker-dir", markers}, o.ServeFlag...)
+	nodes, err := local.New(local.Options{Dir: dir, Nodes: o.Nodes, Port: o.Port, Creds: o.Creds, Flags: flags})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	for i, cpus := range m.nodeCPUs {
 		nodes.Nodes[i].CPUs = cpus
 	}
-	c := &cluster{Cluster: nodes, dir: dir, scrapable: o.Creds == ""}
+	c := &cluster{Cluster: nodes, dir: dir, markers: markers, scrapable: o.Creds == ""}
 	if err := c.found(ctx); err != nil {
 		c.remove()
 		return nil, err
@@ -67,6 +72,7 @@ func (c *cluster) found(ctx context.Context) error {
 func (c *cluster) remove() {
 	c.Kill()
 	_ = os.RemoveAll(c.dir)
+	_ = os.RemoveAll(c.markers)
 }
 
 // crashes reports the nodes that have stopped, since their logs are about to go.

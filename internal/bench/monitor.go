@@ -114,7 +114,7 @@ func (m *monitor) busiest() []int {
 
 // summarise adds the samples to a step that has its counts, once run has returned.
 func (m *monitor) summarise(step *Step) {
-	ops, serverCPU := float64(max(step.All.Ops, 1)), 0.0
+	ops, serverCPU := max(step.Rate*float64(step.Seconds), 1), 0.0
 	for _, u := range m.usage {
 		// The first sample only set the gauges.
 		u.Cores, u.RSS, u.Disk = u.Cores[1:], u.RSS[1:], u.Disk[1:]

@@ -159,7 +159,11 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 
 // shrink sizes a workload to a machine that also runs the cluster.
 func shrink(w work.Workload, scale float64, files int) work.Workload {
-	w.Rate = math.Round(w.Rate * scale)
+	if scale < 1 {
+		// A node's rounds cost about the same however few operations they carry,
+		// so a small machine gets less than its share.
+		w.Rate = math.Round(w.Rate * scale / 2)
+	}
 	if w.Conns > 1000 {
 		w.Registers = int(float64(w.Registers) * scale)
 		w.Conns = min(int(float64(w.Conns)*scale), files)

@@ -45,7 +45,7 @@ type Step struct {
 	Callers int     `json:"callers,omitempty"`
 	Warmup  int     `json:"warmup_s"`
 	Seconds int     `json:"seconds"`
-	// Rate is the operations a second that were answered.
+	// Rate is the operations a second that were answered during the measured time.
 	Rate    float64 `json:"rate"`
 	All     Waits   `json:"all"`
 	Classes []Waits `json:"classes"`
@@ -74,9 +74,11 @@ type Waits struct {
 	Max    Millis `json:"max_ms"`
 }
 
-// Point is the operations that were due in one second.
+// Point is the operations that were due in one second. Completed counts those
+// answered during it instead.
 type Point struct {
-	Second int `json:"second"`
+	Second    int   `json:"second"`
+	Completed int64 `json:"completed"`
 	Waits
 	LagP99 Millis           `json:"lag_p99_ms"`
 	Errors map[string]int64 `json:"errors,omitempty"`
@@ -146,12 +148,12 @@ func newWaits(class string, t *drive.Tally) Waits {
 }
 
 func newPoint(s *drive.Second) Point {
-	return Point{Second: s.Index, Waits: newWaits("", s.All()), LagP99: newWaits("", &s.Lag).P99, Errors: s.Errors, Wrong: s.Wrong}
+	return Point{Second: s.Index, Completed: s.Completed, Waits: newWaits("", s.All()), LagP99: newWaits("", &s.Lag).P99, Errors: s.Errors, Wrong: s.Wrong}
 }
 
 func (s *Step) summarise(classes []string, measured *drive.Second) {
 	s.All, s.Lag = newWaits("all", measured.All()), newWaits("", &measured.Lag)
-	s.Rate, s.Errors, s.ErrorTexts = round(float64(s.All.Ops)/float64(s.Seconds)), measured.Errors, measured.Texts
+	s.Rate, s.Errors, s.ErrorTexts = round(float64(measured.Completed)/float64(s.Seconds)), measured.Errors, measured.Texts
 	for i, name := range classes {
 		if w := newWaits(name, &measured.Classes[i]); w.Ops+w.Failed > 0 {
 			s.Classes = append(s.Classes, w)

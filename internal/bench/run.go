@@ -86,13 +86,16 @@ func (r *runner) runWith(ctx context.Context, worker []string) error {
 		return err
 	}
 	defer r.crew.stop()
-	var following sync.WaitGroup
-	defer following.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.config.ToOwner {
 		publish(r.crew.shared.Routes, target.Addrs, spans)
-		following.Go(func() { followRoutes(ctx, target, r.crew.shared.Routes) })
+		background.Go(func() { followRoutes(ctx, target, r.crew.shared.Routes) })
+	}
+	if r.config.Barrier > 0 {
+		background.Go(func() { promptReplicas(ctx, target) })
 	}
 	return r.stages(ctx)
 }

@@ -17,7 +17,7 @@ const progressHeader = "  second      ops/s   p50 ms   p99 ms   max ms   lag ms"
 const lagShare, lagFloor = 0.5, Millis(1)
 
 func (p Point) line(warmup bool) string {
-	line := fmt.Sprintf("%8d %10d %8v %8v %8v %8v", p.Second, p.Ops, p.P50, p.P99, p.Max, p.LagP99)
+	line := fmt.Sprintf("%8d %10d %8v %8v %8v %8v", p.Second, p.Completed, p.P50, p.P99, p.Max, p.LagP99)
 	if warmup {
 		line += "  warm-up"
 	}

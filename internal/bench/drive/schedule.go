@@ -146,9 +146,20 @@ func (l *loop) second(index int) *Second {
 	return *l.seconds.at(index - l.reported)
 }
 
+// currentSecond returns nil unless a Load is under way.
+func (l *loop) currentSecond() *Second {
+	if at := l.now - l.phase.Start; at >= 0 && at < l.phase.Length {
+		return l.second(int(at / time.Second))
+	}
+	return nil
+}
+
 // report hands over the seconds that are complete, and ends the phase after the last.
 func (l *loop) report() {
 	frontier := l.frontier()
+	if l.now < l.phase.Start || l.currentSecond() != nil {
+		frontier = min(frontier, l.now)
+	}
 	for l.seconds.size > 0 {
 		s := *l.seconds.at(0)
 		if s.open > 0 || frontier < l.phase.Start+time.Duration(s.Index+1)*time.Second {

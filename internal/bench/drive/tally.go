@@ -100,6 +100,9 @@ func (t *Tally) GobDecode(b []byte) error {
 type Second struct {
 	Index   int
 	Classes []Tally
+	// Completed counts the operations that succeeded during the second, whenever
+	// they were due. Only this shows the rate of a server that is falling behind.
+	Completed int64
 	// Lag is how late the generator itself was in taking each operation up.
 	Lag Tally
 	// Errors counts failed attempts by prefix, retried ones included, and
@@ -123,6 +126,7 @@ func (s *Second) Merge(other *Second) {
 	for i := range other.Classes {
 		s.Classes[i].Merge(&other.Classes[i])
 	}
+	s.Completed += other.Completed
 	s.Lag.Merge(&other.Lag)
 	for prefix, n := range other.Errors {
 		s.countError(prefix, other.Texts[prefix], n)

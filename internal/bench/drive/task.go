@@ -198,6 +198,9 @@ func (l *loop) retry(t *task, from *node) {
 
 func (l *loop) succeed(t *task) {
 	t.second.Classes[t.op.Class].Record(l.now - t.due)
+	if s := l.currentSecond(); s != nil {
+		s.Completed++
+	}
 	l.retire(t)
 }
 

@@ -1,0 +1,36 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+
+	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+// promptReplicas keeps Valkey asking its replicas how far they have synced. It
+// asks once when a client starts to wait, and if that answer comes before the
+// replica's fsync, the client waits up to a second for the next. A wait that can
+// only time out, repeated, has it ask every few milliseconds.
+func promptReplicas(ctx context.Context, target remote.Target) {
+	conn, err := target.Dial(ctx, target.Addrs[0])
+	if err != nil {
+		return // The workers report it.
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	wait, replies := resp.AppendCommand(nil, "WAIT", "1000", "1"), resp.NewReader(conn)
+	command := wait
+	if target.Password != "" {
+		command = resp.AppendCommand(nil, "AUTH", target.Password)
+	}
+	for ; ; command = wait {
+		if _, err := conn.Write(command); err != nil {
+			return
+		}
+		if reply, err := replies.Read(); err != nil || reply.Err() != nil {
+			return
+		}
+	}
+}
