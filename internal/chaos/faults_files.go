@@ -23,11 +23,27 @@ func (f *fault) copyDisk(m *member, to string) error {
 	return copyDir(m.Dir, to)
 }
 
+// copyDir syncs the copy, or a later power cut would damage it in turn.
 func copyDir(from, to string) error {
 	if err := os.RemoveAll(to); err != nil {
 		return err
 	}
-	return os.CopyFS(to, os.DirFS(from))
+	if err := os.CopyFS(to, os.DirFS(from)); err != nil {
+		return err
+	}
+	paths, err := filepath.Glob(filepath.Join(to, "*"))
+	for _, path := range append(paths, to, filepath.Dir(to)) {
+		err = errors.Join(err, syncPath(path))
+	}
+	return err
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // oldDisk brings a node back on a copy from a moment ago or from an earlier

@@ -59,8 +59,9 @@ type Phase struct {
 
 // PhaseCounts are a phase's commands that went wrong without being wrong.
 type PhaseCounts struct {
-	// Errors counts CLUSTERDOWN, TRYAGAIN and UNKNOWN from any node.
-	Errors int64
+	// Errors counts CLUSTERDOWN, TRYAGAIN and UNKNOWN from sound nodes, and
+	// VictimErrors those from nodes at fault.
+	Errors, VictimErrors int64
 	// Late counts commands that a running node took over a second to answer.
 	Late int64
 	// SlowRefusals counts commands that a node held though it had long been cut off.
@@ -118,10 +119,13 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	failed := (outcome == history.Refused || outcome == history.Unknown) && c.dated < c.Call+fastClock
-	if failed {
+	victim := e.Faulty.touches(c.Call)
+	if failed && victim {
+		p.VictimErrors++
+	} else if failed {
 		p.Errors++
 	}
-	if (failed || wait > longWait) && !e.Frozen.touches(c.Call) {
+	if (!victim && (failed || wait > longWait)) || (wait > answerLimit && !e.Frozen.touches(c.Call)) {
 		t.sample(e, c, problem, wait)
 	}
 	if c.watch != 0 || e.Frozen.touches(c.Call) {
@@ -133,7 +137,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice) {
 		p.SlowRefusals++
 	}
-	if !e.Faulty.touches(c.Call) {
+	if !victim {
 		_ = p.waits.RecordValue(wait.Microseconds()) // Clients hang up long before the hour.
 	}
 }
