@@ -55,6 +55,9 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if err != nil {
 		return err
 	}
+	if disk.Behind() && d.onlyReplica() {
+		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
+	}
 	core := paxos.New(paxos.Config{ID: d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run()})
 	if err := disk.Load(core.Load); err != nil {
 		return errors.Join(err, disk.Close())

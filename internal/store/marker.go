@@ -31,6 +31,7 @@ func (noMarker) Delete()          {}
 func (s *Store) chooseRun(random func() uint64) {
 	mark := s.marker.Read()
 	s.resumed = mark.Run != 0 && mark.Node == s.label.node && mark.Run == s.stamp.run && mark.Commit <= s.last
+	s.behind = mark.Node == s.label.node && mark.Commit > s.last
 	if !s.resumed {
 		s.stamp.incarnation = nonZero(random)
 	}
@@ -66,3 +67,7 @@ func (s *Store) Run() uint64 { return s.stamp.run }
 // Resumed reports that the marker vouched for the file, so that the incarnation
 // is that of the previous run.
 func (s *Store) Resumed() bool { return s.resumed }
+
+// Behind reports that the marker knows of commits that the file lacks. The file
+// is then an old copy, or has lost its end.
+func (s *Store) Behind() bool { return s.behind }

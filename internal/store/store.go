@@ -85,6 +85,7 @@ type Store struct {
 	stamp  stamp
 	// resumed is set if the incarnation is that of the previous run.
 	resumed bool
+	behind  bool
 	// heads is what Open leaves for Load.
 	heads []head
 

@@ -34,7 +34,7 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 	as := func(password string) remote.Target { return remote.Target{TLS: anonymous.TLS, Password: password} }
 
 	t.Run("clients", func(t *testing.T) {
-		expect(t, remote.Target{Password: passwords.Admin}, node.Addr, "PING", "no reply")
+		expect(t, remote.Target{Password: passwords.Admin}, node.Addr, "PING", "ERR this port needs TLS")
 		expect(t, anonymous, node.Addr, "GET k", "NOAUTH")
 		expect(t, anonymous, node.Addr, "REGRID status {}", "NOAUTH")
 		expect(t, as("guess"), node.Addr, "GET k", "WRONGPASS")

@@ -195,12 +195,12 @@ func TestNodeWithoutAMajorityRefusesAndIsNotReady(t *testing.T) {
 	eventually(t, "the node serves again", func() bool { return say(t, plain, alone.Addr, "GET k") == "v" })
 }
 
-// damage overwrites all of a data file but its first blocks.
-func damage(t *testing.T, node *local.Node) {
+// damage overwrites a data file from some block on.
+func damage(t *testing.T, node *local.Node, firstBlock int) {
 	path := filepath.Join(node.Dir, store.DataFile)
 	data, err := os.ReadFile(path)
 	must(t, err)
-	for i := 4 * store.BlockSize; i < len(data); i += 97 {
+	for i := firstBlock * store.BlockSize; i < len(data); i += 97 {
 		data[i] ^= 0x55
 	}
 	must(t, os.WriteFile(path, data, 0o600))
@@ -211,7 +211,7 @@ func TestDamagedFileIsSetAsideAndRefilled(t *testing.T) {
 	victim := grid.Nodes[0]
 	expect(t, plain, victim.Addr, "SET k v", "OK")
 	victim.Kill()
-	damage(t, victim)
+	damage(t, victim, 0)
 	heal(t, grid)
 	if _, err := os.Stat(filepath.Join(victim.Dir, store.DamagedFile)); err != nil || !strings.Contains(victim.LogTail(100), "damaged") {
 		t.Errorf("the damage was not reported (%v)", err)
@@ -220,15 +220,18 @@ func TestDamagedFileIsSetAsideAndRefilled(t *testing.T) {
 	eventually(t, "the refilled node makes a majority", func() bool { return say(t, plain, victim.Addr, "GET k") == "v" })
 }
 
+// With its label spared, a file that has lost every commit looks like a new one.
 func TestOnlyReplicaRefusesToStartOnADamagedFile(t *testing.T) {
-	grid := found(t, local.Options{Nodes: 1})
-	node := grid.Nodes[0]
-	expect(t, plain, node.Addr, "SET k v", "OK")
-	node.Kill()
-	damage(t, node)
-	for range 2 { // a supervisor's second try must not find an empty file
-		if err := grid.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "one replica") {
-			t.Fatalf("got %v", err)
+	for _, firstBlock := range []int{0, 4} {
+		grid := found(t, local.Options{Nodes: 1})
+		node := grid.Nodes[0]
+		expect(t, plain, node.Addr, "SET k v", "OK")
+		node.Kill()
+		damage(t, node, firstBlock)
+		for range 2 { // a supervisor's second try must not find an empty file
+			if err := grid.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "one replica") {
+				t.Fatalf("damage from block %d: got %v", firstBlock, err)
+			}
 		}
 	}
 }
