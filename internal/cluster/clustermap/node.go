@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"unicode/utf8"
 
 	"github.com/regrid/regrid/internal/paxos"
 )
@@ -40,7 +41,7 @@ type Node struct {
 // Labels appear in commands that status tells the operator to type, so they
 // hold nothing that a shell or a terminal would interpret.
 var (
-	labelPattern   = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.:@/+-]{0,127}$`)
+	labelPattern   = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.:@/+-]*$`) // a counted repeat would take 4 MB
 	addressPattern = regexp.MustCompile(`^[\w.:%\[\]-]{1,261}$`)
 )
 
@@ -51,7 +52,7 @@ func (n Node) Validate() error {
 	}
 	for _, label := range [][2]string{{"name", n.Name}, {"host", n.Host}, {"zone", n.Zone}} {
 		optional := label[0] != "name" && label[1] == ""
-		if !optional && !labelPattern.MatchString(label[1]) {
+		if !optional && (!labelPattern.MatchString(label[1]) || utf8.RuneCountInString(label[1]) > 128) {
 			return fmt.Errorf("%s %.140q must be 1 to 128 letters, digits and _.:@/+-, starting with a letter or digit", label[0], label[1])
 		}
 	}
