@@ -1,5 +1,5 @@
 // Package local runs node processes on this machine, for `regrid dev`,
-// benchmarks, fault runs and tests. The processes die with their parent.
+// benchmarks, fault runs and tests. On Linux they die with their parent.
 package local
 
 import (
@@ -101,8 +101,7 @@ func environment() []string {
 // spawn keeps the starting thread for as long as the child lives, because Linux
 // sends Pdeathsig when that thread ends, not when the process does.
 func spawn(cmd *exec.Cmd) (*process, error) {
-	// In a group of its own, the child hears of Ctrl-C only from its parent.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	cmd.SysProcAttr = childAttributes()
 	p, started := &process{exited: make(chan struct{})}, make(chan error)
 	go func() {
 		runtime.LockOSThread()

@@ -66,7 +66,11 @@ func (c *committer) store(ctx context.Context, commit paxos.Commit) error {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
 			c.loop.stored.Store(true)
-			c.loop.assist()
+			if experiment("nodisk") {
+				c.loop.wake()
+			} else {
+				c.loop.assist()
+			}
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {

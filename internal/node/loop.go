@@ -98,6 +98,10 @@ func (l *loop) wake() {
 // assist deals with a new input at once if the core is idle. It runs one step at
 // most, because its caller has a socket or the disk to get back to.
 func (l *loop) assist() {
+	if experiment("handoff") {
+		l.wake()
+		return
+	}
 	l.dirty.Store(true)
 	if l.tryStep() && l.dirty.Load() {
 		l.wake()
@@ -194,6 +198,10 @@ func (l *loop) finish(requests []*paxos.Request) {
 func (l *loop) Submit(requests []*paxos.Request) {
 	if refused := l.inbox.put(requests, time.Since(l.started)); len(refused) > 0 {
 		l.complete(refused)
+	}
+	if experiment("submit") {
+		l.assist()
+		return
 	}
 	l.wake()
 }

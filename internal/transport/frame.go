@@ -12,10 +12,6 @@ const (
 	// headerSize is a frame's length, big-endian.
 	headerSize = 4
 
-	// A buffer starts at minBuffer and doubles only when bytes have filled it, so
-	// a claimed length costs nothing. One above maxKeptBuffer is not used again.
-	minBuffer     = 4 << 10
-	maxKeptBuffer = 2 << 20
 	// roomyBuffer is as far as a buffer grows to take many frames in one read.
 	roomyBuffer = 256 << 10
 )
@@ -48,35 +44,21 @@ func wholeFrames(data []byte) (int, error) {
 }
 
 // readChunk adds to buf, which holds less than a frame, until it holds at least
-// one. The chunk and the start of the next frame share one array.
+// one. The chunk and the start of the next frame share one array, which
+// grows only when bytes have filled it, so that a claimed length costs nothing.
 func readChunk(r io.Reader, buf []byte) (c chunk, rest []byte, err error) {
 	for {
-		if len(buf) == cap(buf) {
-			buf = grown(buf)
-		}
+		buf = withRoom(buf, 1)
 		n, err := r.Read(buf[len(buf):cap(buf)])
 		if n == 0 && err != nil {
 			return nil, nil, err
 		}
 		buf = buf[:len(buf)+n]
 		if len(buf) == cap(buf) && cap(buf) < roomyBuffer {
-			buf = grown(buf)
+			buf = withRoom(buf, 1)
 		}
 		if whole, err := wholeFrames(buf); whole > 0 || err != nil {
 			return buf[:whole], buf[whole:], err
 		}
 	}
-}
-
-func grown(buf []byte) []byte {
-	size := min(max(2*cap(buf), minBuffer), headerSize+MaxFrame)
-	return append(make([]byte, 0, size), buf...)
-}
-
-// recycled empties a buffer for another use, unless it is too large to keep.
-func recycled(buf []byte) []byte {
-	if cap(buf) > maxKeptBuffer {
-		return nil
-	}
-	return buf[:0]
 }

@@ -101,7 +101,7 @@ func (l *link) receive(post func(chunk)) error {
 		case <-l.closed:
 			return l.cause
 		}
-		buf = append(buf, rest...)
+		buf = append(withRoom(buf, len(rest)), rest...)
 		post(c)
 	}
 }

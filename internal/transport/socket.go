@@ -2,8 +2,9 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
-	"slices"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// maxDirectWrite is the most that the driver of the core writes itself. The
 	// kernel's copy of more would take longer than a hand-off.
 	maxDirectWrite = 128 << 10
+	// maxRead keeps one call of readNow short.
+	maxRead = 1 << 20
 )
 
 var errBacklog = errors.New("the peer does not read what it is sent")
@@ -25,8 +28,14 @@ var errBacklog = errors.New("the peer does not read what it is sent")
 type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
-	// writeNow is the method value of tryWrite, made once to spare an allocation.
-	writeNow func(fd uintptr) bool
+	// These method values are made once, to spare an allocation at each call.
+	tryReadFunc, tryWriteFunc func(fd uintptr) bool
+	// reading carries the argument and the results of tryRead.
+	reading struct {
+		into []byte
+		n    int
+		err  error
+	}
 
 	mu       sync.Mutex
 	queueing bool
@@ -40,7 +49,7 @@ type socket struct {
 func newSocket(conn *net.TCPConn) (*socket, error) {
 	raw, err := conn.SyscallConn()
 	s := &socket{TCPConn: conn, raw: raw}
-	s.writeNow = s.tryWrite
+	s.tryReadFunc, s.tryWriteFunc = s.tryRead, s.tryWrite
 	return s, err
 }
 
@@ -68,7 +77,7 @@ func (s *socket) reserve(size int) error {
 	if s.inFlight+len(s.queue)+size-s.largest > maxBacklog {
 		return errBacklog
 	}
-	s.queue = slices.Grow(s.queue, size)
+	s.queue = withRoom(s.queue, size)
 	return nil
 }
 
@@ -78,7 +87,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue = append(s.queue, p...)
+	s.queue = append(withRoom(s.queue, len(p)), p...)
 	return len(p), nil
 }
 
@@ -90,8 +99,8 @@ func (s *socket) flush() {
 	if s.draining {
 		return
 	}
-	if len(s.queue) <= maxDirectWrite {
-		_ = s.raw.Write(s.writeNow) // drain meets any error again, and acts on it
+	if len(s.queue) <= maxDirectWrite && !experiment("writer") {
+		_ = s.raw.Write(s.tryWriteFunc) // drain meets any error again, and acts on it
 	}
 	if len(s.queue) > 0 {
 		s.draining = true
@@ -100,10 +109,39 @@ func (s *socket) flush() {
 }
 
 func (s *socket) tryWrite(fd uintptr) (done bool) {
-	if n, _ := syscall.Write(int(fd), s.queue); n > 0 {
+	switch n, _ := writeNow(fd, s.queue); {
+	case n == len(s.queue):
+		s.queue = recycled(s.queue)
+	case n > 0:
 		s.queue = s.queue[:copy(s.queue, s.queue[n:])]
 	}
 	return true
+}
+
+// Read is that of net.Conn, but by way of readNow.
+func (s *socket) Read(p []byte) (int, error) {
+	if !s.queueing || len(p) == 0 || experiment("cooked") {
+		return s.TCPConn.Read(p)
+	}
+	r := &s.reading
+	r.into = p[:min(len(p), maxRead)]
+	err := s.raw.Read(s.tryReadFunc)
+	r.into = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case r.err != nil:
+		return 0, os.NewSyscallError("read", r.err)
+	case r.n == 0:
+		return 0, io.EOF
+	}
+	return r.n, nil
+}
+
+func (s *socket) tryRead(fd uintptr) (done bool) {
+	r := &s.reading
+	r.n, r.err = readNow(fd, r.into)
+	return !errors.Is(r.err, syscall.EAGAIN)
 }
 
 func (s *socket) drain() {
