@@ -41,12 +41,3 @@ func appendToken(dst []byte, t op.Token, resp3 bool) []byte {
 	}
 	return resp.AppendBulk(dst, t.Text)
 }
-
-// Unchanged reports whether the reply to a REG.WAIT has the version that the
-// operation named, so that the wait should go on.
-func Unchanged(encoded, reply []byte) bool {
-	var o op.Op
-	list, rest, _ := op.NextToken(reply)
-	version, _, _ := op.NextToken(rest)
-	return o.Decode(encoded) && list.Kind == op.Array && version.Kind == op.Int && uint64(version.Int) == o.Version
-}

@@ -32,6 +32,7 @@ type owner struct {
 	env            Env
 	mono, served   time.Duration
 	ballot         table.Ballot
+	opened         table.When
 	// sent is the size of the last change on the wire.
 	sent int
 	// alone leaves the follower out, for benchmarks.
@@ -77,7 +78,10 @@ func (o *owner) nextID() table.Ballot {
 	return o.ballot
 }
 
-func (o *owner) open() { o.register.Open(o.stored(), o.env) }
+func (o *owner) open() {
+	o.opened = o.when()
+	o.register.Open(o.stored(), o.env)
+}
 
 func (o *owner) seal() {
 	if !o.register.Changed() {
@@ -92,7 +96,7 @@ func (o *owner) propose() {
 	c := &o.change
 	c.Key, c.Ballot = storedKey, o.nextID()
 	c.Stamp = c.Ballot
-	o.slot.Propose(c, o.when())
+	o.slot.Propose(c, o.opened)
 	if o.alone {
 		return
 	}
@@ -102,7 +106,7 @@ func (o *owner) propose() {
 	if received.Read(&r); r.Err() != nil || !o.follower.Applies(o.follower.Get(storedKey), &received) {
 		o.tb.Fatalf("the follower cannot take the change %+v", c)
 	}
-	o.follower.Put(&received, o.when())
+	o.follower.Put(&received, o.opened)
 	o.sent = len(encoded)
 }
 

@@ -51,12 +51,12 @@ func TestSmallEditsMakeSmallChanges(t *testing.T) {
 		name, layout  string
 		fields, limit int
 	}{
-		{"one field", fixedLayout, 1, 190},
-		{"one resized field", freeLayout, 1, 240},
-		{"five fields", fixedLayout, 5, 220},
-		{"five resized fields", freeLayout, 5, 450},
+		{"one field", fixedLayout, 1, 120},
+		{"one resized field", freeLayout, 1, 150},
+		{"five fields", fixedLayout, 5, 180},
+		{"five resized fields", freeLayout, 5, 400},
 	} {
-		const edits = 2500
+		const edits = 2000
 		o, d, total := newOwner(t), newDocument(test.layout), 0
 		o.do("SET", "k", d.edit(0))
 		for range edits {

@@ -78,8 +78,7 @@ func (m *matcher) match(at int, pattern string) int {
 		set := m.class(pattern[2:])
 		return m.match(m.onlyIf(!set.has(m.byteAt(at-1)) && set.has(m.byteAt(at)), at), pattern[2+len(set):])
 	case len(pattern) > 1 && pattern[0] == '%' && pattern[1] >= '1' && pattern[1] <= '9':
-		earlier, _ := m.capture(int(pattern[1] - '1')).(lua.LString)
-		return m.match(m.onlyIf(strings.HasPrefix(m.text[at:], string(earlier)), at+len(earlier)), pattern[2:])
+		return m.match(m.again(at, int(pattern[1]-'1')), pattern[2:])
 	}
 	item := m.class(pattern)
 	return m.repeat(at, item, pattern[len(item):])
@@ -159,6 +158,15 @@ func (m *matcher) close(at int, rest string) int {
 	}
 	m.state.RaiseError("invalid pattern capture")
 	return noMatch
+}
+
+// again matches the text of an earlier capture.
+func (m *matcher) again(at, n int) int {
+	if n >= len(m.captures) {
+		m.state.RaiseError("invalid capture index")
+	}
+	earlier, isText := m.capture(n).(lua.LString)
+	return m.onlyIf(isText && strings.HasPrefix(m.text[at:], string(earlier)), at+len(earlier))
 }
 
 func (m *matcher) balanced(at int, opener, closer byte) int {

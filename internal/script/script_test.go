@@ -1,0 +1,174 @@
+package script
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// echo answers a command with its words.
+type echo struct{}
+
+func (echo) Call(args [][]byte) ([]byte, int) {
+	return op.AppendText(nil, op.Bulk, bytes.Join(args, []byte(" "))), 0
+}
+
+func run(tb testing.TB, e *Engine, source string) string {
+	e.Refuel()
+	job := Job{Source: []byte(source), Key: []byte("k"), HasKey: true, Args: wire.AppendBytes(nil, []byte("arg"))}
+	reply, err := op.ParseReply(e.Run(job, echo{}, nil))
+	if err != nil {
+		tb.Fatalf("%s: %v", source, err)
+	}
+	return render(reply)
+}
+
+func render(r op.Reply) string {
+	switch r.Kind {
+	case op.Nil:
+		return "nil"
+	case op.Int:
+		return fmt.Sprint(r.Int)
+	case op.Error:
+		return "-" + string(r.Text)
+	case op.Array:
+		items := make([]string, len(r.Items))
+		for i, item := range r.Items {
+			items[i] = render(item)
+		}
+		return fmt.Sprint(items)
+	default:
+		return string(r.Text)
+	}
+}
+
+var examples = map[string]string{
+	`return {KEYS[1], ARGV[1], 2.9, true, false, {ok = "OK"}, nil, 1}`:                                              "[k arg 2 1 nil OK]",
+	`return redis.call("SET", KEYS[1], 0.1 + 0.2, 1799152840123456, 1e-9)`:                                          "SET k 0.30000000000000004 1799152840123456 1e-09",
+	`return redis.pcall("SET", {}).err`:                                                                             "ERR Command arguments must be strings or integers",
+	`return 1/3 .. "|" .. tonumber("1e-05") .. "|" .. tonumber("ff", 16)`:                                           "0.33333333333333|1e-05|255",
+	`return string.format("%5.2f|%03d|%g|%q", 3.14159, 7, 1/3, 'a"')`:                                               ` 3.14|007|0.333333|"a\""`,
+	`return {("12:34"):match("^(%d+):(%d+)$")}`:                                                                     "[12 34]",
+	`return {("f(a(b))c"):find("%b()")}`:                                                                            "[2 7]",
+	`return {("a b"):gsub("%f[%w](%w)", "<%1>")}`:                                                                   "[<a> <b> 2]",
+	`local t = {} for w in ("b,a"):gmatch("[^,]+") do t[#t+1] = w end table.sort(t) return table.concat(t):upper()`: "AB",
+	`return cjson.encode(cjson.decode('{"z":[1,null,{}],"a":"\\n"}'))`:                                              `{"z":[1,null,{}],"a":"\n"}`,
+	`local t = {} t[5e7] = 1 return t[5e7]`:                                                                         "1",
+}
+
+func TestExamples(t *testing.T) {
+	e := NewEngine()
+	for source, want := range examples {
+		if got := run(t, e, source); got != want {
+			t.Errorf("%s: got %s, want %s", source, got, want)
+		}
+	}
+}
+
+func TestNothingOutsideIsReachable(t *testing.T) {
+	e := NewEngine()
+	for name := range strings.FieldsSeq("os io debug package coroutine channel require dofile loadfile load loadstring print getfenv setfenv collectgarbage newproxy _G") {
+		if got := run(t, e, "return "+name); !strings.Contains(got, "nonexistent global") {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
+func TestScriptsLeaveNothingBehind(t *testing.T) {
+	e := NewEngine()
+	for _, source := range []string{
+		`leak = 1`, `function leak() end`, `tostring = 1`, `string.len = 1`, `redis.call = 1`, `rawset(math, "pi", 3)`,
+		`getmetatable("").__index = {}`, `setmetatable("", {})`, `setmetatable(string, {})`, `table.insert(cjson.null, 1)`,
+		`("").__index.len = 1`,
+	} {
+		if got := run(t, e, source); !strings.HasPrefix(got, "-ERR") {
+			t.Errorf("%s: %s", source, got)
+		}
+	}
+	run(t, e, `KEYS.leak = 1 ARGV[2] = 1`)
+	if got := run(t, e, `return {KEYS.leak or 0, #ARGV, ("ab"):len()}`); got != "[0 1 2]" {
+		t.Error(got)
+	}
+}
+
+const megabyte = `local s = ("x"):rep(2^20) `
+
+var runaways = map[string]string{
+	"loop":          `while true do end`,
+	"caught loop":   `while true do pcall(function() while true do end end) end`,
+	"handler loop":  `local function f() while true do end end xpcall(f, f)`,
+	"nested pcall":  `local function f() while true do pcall(f) end end f()`,
+	"tail calls":    `local function f() return f() end return pcall(f)`,
+	"doubling":      `local s = "x" while true do s = s .. s end`,
+	"rep":           `return ("x"):rep(2^40)`,
+	"tables":        `local all = {} while true do all[#all+1] = {} all[#all].x = 1 end`,
+	"sparse tables": `local all = {} while true do all = {all, [65000] = 1} end`,
+	"long compares": megabyte + `local t = s:upper():lower() while s <= t do end`,
+	"long keys":     megabyte + `local t = {} while true do t[s] = 1 end`,
+	"long sort":     megabyte + `local t = {} for i = 1, 5000 do t[i] = s end table.sort(t)`,
+	"table.concat":  megabyte + `return table.concat({s, s, s, s, s, s, s, s, s})`,
+	"format":        megabyte + `while true do string.format("%s%q", s, s) end`,
+	"gsub":          megabyte + `return s:sub(1, 100):gsub(".", s)`,
+	"backtracking":  `return ("a"):rep(40):match(("a*"):rep(40) .. "b")`,
+	"long scan":     megabyte + `return s:find("x-y")`,
+	"commands":      `while true do redis.call("GET") end`,
+	"wide reply":    `local t = {} for i = 1, 30 do t = {t, t} end return t`,
+	"cyclic reply":  `local t = {} t[1] = t return t`,
+	"wide json":     `local t = {} for i = 1, 30 do t = {t, t} end return cjson.encode(t)`,
+	"long json":     `while true do cjson.decode("[" .. ("1,"):rep(50000) .. "1]") end`,
+	"long error":    megabyte + `while true do pcall(error, s) end`,
+	"long sha1":     megabyte + `while true do redis.sha1hex(s) end`,
+	"unpack":        `while true do pcall(unpack, {}, 1, 1e9) end`,
+}
+
+func TestRunawayScriptsAreStopped(t *testing.T) {
+	e := NewEngine()
+	for name, source := range runaways {
+		if got := run(t, e, source); !strings.HasPrefix(got, "-ERR script") {
+			t.Errorf("%s: %.100s", name, got)
+		}
+		if got := run(t, e, `return 1`); got != "1" {
+			t.Errorf("after %s: %s", name, got)
+		}
+	}
+}
+
+// BenchmarkRunaway measures how long a script can hold its node.
+func BenchmarkRunaway(b *testing.B) {
+	e := NewEngine()
+	for name, source := range runaways {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				run(b, e, source)
+			}
+		})
+	}
+}
+
+func TestCheck(t *testing.T) {
+	for _, source := range []string{"return (", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
+		if err := Check([]byte(source)); err == nil || !strings.HasPrefix(err.Error(), "ERR ") || strings.Contains(err.Error(), "\n") {
+			t.Errorf("%.20q: %v", source, err)
+		}
+	}
+}
+
+func FuzzRun(f *testing.F) {
+	for source := range examples {
+		f.Add(source)
+	}
+	e := NewEngine()
+	f.Fuzz(func(t *testing.T, source string) {
+		if got := run(t, e, source); Check([]byte(source)) != nil && !strings.HasPrefix(got, "-ERR") {
+			t.Fatalf("a script that does not compile gave %s", got)
+		}
+		if got := run(t, e, `return ARGV[1]:len()`); got != "3" {
+			t.Fatalf("the next script gave %s", got)
+		}
+	})
+}
