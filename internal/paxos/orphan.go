@@ -84,7 +84,10 @@ func (n *Node) vacate(s *slot, epoch uint32, successor NodeID) {
 func (n *Node) onResign(e envelope, r *wire.Reader) {
 	successor := NodeID(r.Uint64())
 	if s := n.slots[e.slot]; r.Err() == nil && s != nil {
-		n.forgetOwner(s.id, e.epoch)
+		// The sender may be a candidate that lost this very epoch to another.
+		if n.Owner(s.id) == e.from.id {
+			n.forgetOwner(s.id, e.epoch)
+		}
 		if s.owner == e.from && s.promise <= e.epoch {
 			n.vacate(s, e.epoch, successor)
 		}

@@ -164,10 +164,16 @@ func (n *Node) askToConfirm(s *slot) uint64 {
 // release sends the replies whose majorities have answered.
 func (n *Node) release(s *slot) {
 	l := s.lead
-	for r := l.first; r != nil && r.seq <= l.chosen && r.confirm <= l.confirmed; r = l.first {
+	for r := l.first; r != nil && l.vouchesFor(r); r = l.first {
 		l.first = r.next
 		n.endRound(r, answered)
 	}
+}
+
+// vouchesFor reports whether a round's replies may leave. A later accept that is
+// chosen does as well as its confirm, which may have been lost.
+func (l *lead) vouchesFor(r *round) bool {
+	return r.seq < l.chosen || r.seq == l.chosen && r.confirm <= l.confirmed
 }
 
 func (n *Node) abortRounds(l *lead) {
