@@ -22,7 +22,8 @@ const (
 	// A peer gets its slots back once it has been heard for its probation, which
 	// doubles with each loss and starts afresh after a calm spell.
 	shortestProbation = 2 * time.Second
-	longestProbation  = time.Minute
+	longestProbation  = 16 * time.Second
+	calmSpell         = time.Minute
 )
 
 // peer is another node, or this one: a node sends itself the same messages.
@@ -153,7 +154,8 @@ func (n *Node) regain(p *peer) {
 // lose acts on a peer whose link has broken or gone silent.
 func (n *Node) lose(p *peer) {
 	if p.alive && p.neighbour {
-		if n.awake-p.aliveAt > longestProbation {
+		// A peer that gave notice, as in a clean shutdown, is not flapping.
+		if n.awake-p.aliveAt > calmSpell || p.flags&flagUnfit != 0 {
 			p.probation = 0
 		}
 		p.probation = min(max(2*p.probation, shortestProbation), longestProbation)

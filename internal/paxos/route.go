@@ -9,8 +9,13 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// askEvery is how often a slot's members are asked for its owner while requests wait.
-const askEvery = 15 * time.Millisecond
+const (
+	// askEvery is how often a slot's members are asked for its owner while requests wait.
+	askEvery = 15 * time.Millisecond
+	// lastAnswersWithin is how long an owner that is still heard may take over its
+	// last answers, once its successor serves. It may be deaf, and never give them.
+	lastAnswersWithin = 40 * time.Millisecond
+)
 
 // router takes every request, also one for a slot owned here, to its owner.
 type router struct {
@@ -37,7 +42,7 @@ type route struct {
 	inFlight  int
 	// first to last are the unanswered requests. Those before unsent are in flight.
 	first, last, unsent *Request
-	askAt               time.Duration
+	askAt, learnedAt    time.Duration
 	listed, stirred     bool
 }
 
@@ -257,7 +262,7 @@ func (n *Node) onOwns(e envelope, r *wire.Reader) {
 // owner if no other is in reach.
 func (n *Node) learnOwner(slot uint16, owner *peer, epoch uint32, from *peer) {
 	if rt := n.route(slot); epoch > rt.epoch || from == owner && !rt.usable() {
-		rt.owner, rt.epoch = owner, epoch
+		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, n.awake
 		n.stir(rt)
 	}
 }
@@ -306,7 +311,11 @@ func (n *Node) keepAsking(id uint16) (heard bool) {
 func (n *Node) tickRoutes() {
 	n.router.waiting = slices.DeleteFunc(n.router.waiting, func(rt *route) bool {
 		n.expire(rt, rt.first != nil && !rt.usable() && rt.inFlight == 0 && n.cutOff(rt.slot))
-		if rt.inFlight > 0 && rt.sentTo != n.self {
+		switch {
+		case rt.inFlight == 0 || rt.sentTo == n.self:
+		case rt.epoch != rt.sentEpoch && n.awake-rt.learnedAt >= lastAnswersWithin:
+			n.recall(rt)
+		default:
 			n.need(rt.sentTo)
 		}
 		n.stir(rt)
