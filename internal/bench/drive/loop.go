@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -116,22 +117,26 @@ func (l *loop) chores(phases <-chan Phase) {
 
 // poll waits for replies, but not beyond the next thing to do.
 func (l *loop) poll() error {
-	if wait := min(l.nextTick, l.nextWork()) - Now(); wait > 0 {
-		// The timeout of epoll_wait is in milliseconds, which is too coarse.
-		timeout := unix.NsecToTimespec(int64(wait))
-		fds := [...]unix.PollFd{{Fd: int32(l.epoll), Events: unix.POLLIN}}
-		if n, err := unix.Ppoll(fds[:], &timeout, nil); n <= 0 {
-			return unlessBlocked(err)
-		}
-	}
-	n, err := unix.EpollWait(l.epoll, l.events[:], 0)
-	if err != nil {
-		return unlessBlocked(err)
-	}
+	n, err := waitForEvents(l.epoll, l.events[:], min(l.nextTick, l.nextWork())-Now())
 	for _, e := range l.events[:n] {
 		if c := l.conns[e.Fd]; c != nil {
 			l.ready(c, e.Events)
 		}
 	}
-	return nil
+	return unlessBlocked(err)
+}
+
+// waitForEvents is epoll_wait with a timeout finer than a millisecond. It hides
+// the wait, at most a tick, from Go's scheduler, which would otherwise wake other
+// threads to take over from this one thousands of times a second.
+func waitForEvents(epoll int, events []unix.EpollEvent, wait time.Duration) (int, error) {
+	if wait > 0 {
+		timeout, fd := unix.NsecToTimespec(int64(wait)), unix.PollFd{Fd: int32(epoll), Events: unix.POLLIN}
+		ready, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fd)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		if n, err := result(ready, errno); n == 0 {
+			return 0, err
+		}
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return result(n, errno)
 }

@@ -67,6 +67,10 @@ func (s *socket) push() (left bool, err error) {
 // transfer makes a system call that cannot block, without telling Go's scheduler.
 func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
 	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), flags, 0, 0)
+	return result(n, errno)
+}
+
+func result(n uintptr, errno unix.Errno) (int, error) {
 	if errno != 0 {
 		return 0, errno
 	}
