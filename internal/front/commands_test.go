@@ -210,10 +210,11 @@ func TestWaitPollsUntilTheVersionChanges(t *testing.T) {
 		answerVersion(req, 7+int64(len(holds)/3))
 	})
 	r.dial().converse("REG.WAIT k 7 3600000 -> [8 nil]\nREG.WAIT k 8 0 -> [8 nil]")
-	r.answerWith(nil) // orders the backend's writes before the check
-	if want := []time.Duration{paxos.MaxHold, paxos.MaxHold, paxos.MaxHold, 0}; !slices.Equal(holds, want) {
-		t.Errorf("holds %v, want %v", holds, want)
-	}
+	r.locked(func() {
+		if want := []time.Duration{paxos.MaxHold, paxos.MaxHold, paxos.MaxHold, 0}; !slices.Equal(holds, want) {
+			t.Errorf("holds %v, want %v", holds, want)
+		}
+	})
 }
 
 func TestWaitEndsAtItsTimeoutOrWithItsClient(t *testing.T) {

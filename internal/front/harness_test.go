@@ -65,23 +65,21 @@ func (b *fakeBackend) Admin(_ context.Context, verb string, body []byte) ([]byte
 	return fmt.Appendf(nil, "%s %s", verb, body), nil
 }
 
-func (b *fakeBackend) answerWith(answer func(*paxos.Request)) {
+// locked runs f while no request is being answered.
+func (b *fakeBackend) locked(f func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.answer = answer
+	f()
 }
+
+func (b *fakeBackend) answerWith(answer func(*paxos.Request)) { b.locked(func() { b.answer = answer }) }
 
 // hold keeps requests unanswered until release.
-func (b *fakeBackend) hold() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.holding = true
-}
+func (b *fakeBackend) hold() { b.locked(func() { b.holding = true }) }
 
-func (b *fakeBackend) heldCount() int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.held)
+func (b *fakeBackend) heldCount() (n int) {
+	b.locked(func() { n = len(b.held) })
+	return n
 }
 
 // release answers the held requests, the last one first.
@@ -143,7 +141,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 		if err := <-served; !errors.Is(err, ErrClosed) {
 			t.Errorf("Serve returned %v", err)
 		}
-		r.await("all memory to be returned", func(s Stats) bool { return s.Clients == 0 && s.BufferedBytes == 0 || s.InFlight > 0 })
+		r.await("all memory to be returned", func(s Stats) bool { return s.Clients == 0 && (s.BufferedBytes == 0 || s.InFlight > 0) })
 	})
 	return r
 }

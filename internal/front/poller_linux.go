@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -38,8 +39,8 @@ type epoller struct {
 
 // Experiments, to be removed once measured.
 var (
-	expBlocking, expCooked, expDeadline, expOneShot, expTimerFD bool
-	expPause                                                    time.Duration
+	expBlocking, expCooked, expDeadline, expOneShot, expTimerFD, expYield bool
+	expPause                                                              time.Duration
 )
 
 func newPlatformPoller(*loop) (poller, error) {
@@ -89,6 +90,9 @@ func (p *epoller) close() {
 }
 
 func (p *epoller) wait(maySleep bool) {
+	if expYield {
+		runtime.Gosched()
+	}
 	switch {
 	case expTimerFD:
 		if p.count == maxEvents {
@@ -140,6 +144,7 @@ func (p *epoller) wait(maySleep bool) {
 		p.count = 0
 		if err := p.parking.Read(p.pollFunc); err != nil {
 			_ = p.file.SetReadDeadline(time.Time{})
+			p.poll(0)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 // admit returns the error with which to refuse an operation, if any.
 func (l *loop) admit(parsed command.Parsed) string {
 	switch {
-	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID:
+	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
 	case l.draining:
 		return errClosing
