@@ -114,9 +114,14 @@ func BenchmarkContention(b *testing.B) {
 		{"yield+readalong", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 2, Shrink: 0.75, Most: 64, Yield: true}},
 		{"yield+eager", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1.5, Shrink: 0.75, Most: 64, Yield: true, Eager: 8}},
 		{"winneronly", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1.5, Shrink: 0.5, Most: 64, Yield: true, Eager: 1 << 30}},
+		{"turns-1-8", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1, Shrink: 0.5, Most: 256, Winner: 1, Loser: 1.0 / 8}},
+		{"turns-2-16", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1, Shrink: 0.5, Most: 256, Winner: 2, Loser: 1.0 / 16}},
+		{"turns-1-8-slow", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1, Shrink: 0.75, Most: 256, Winner: 1, Loser: 1.0 / 8}},
+		{"turns-1-8-noread", folded, UpdatePolicy{Remember: true, Grow: 1, Shrink: 0.5, Most: 256, Winner: 1, Loser: 1.0 / 8}},
+		{"weighted", folded, UpdatePolicy{Remember: true, Grow: 2, Shrink: 0.75, Most: 64, Yield: true, Weighted: true}},
 		{"eval", script, Policy},
 	}
-	for _, load := range []contention{{1, 1, 0}, {1, 256, 0}, {4, 64, 0}, {32, 8, 0}, {32, 64, 32 * time.Millisecond}, {256, 1, 0}} {
+	for _, load := range []contention{{1, 1, 0}, {1, 256, 0}, {4, 1, 0}, {4, 64, 0}, {32, 8, 0}, {32, 64, 32 * time.Millisecond}, {256, 1, 0}} {
 		for _, way := range ways {
 			b.Run(fmt.Sprintf("%dx%d+%v/%s", load.clients, load.callers, load.rest, way.name), func(b *testing.B) {
 				Policy = way.policy

@@ -12,13 +12,15 @@ import (
 
 // UpdatePolicy selects among the ways to handle contention that are being compared.
 type UpdatePolicy struct {
-	Remember  bool    // swap from the last known state without reading
-	ReadAlong bool    // after a loss, send a read behind each swap
-	Grow      float64 // the window's factor at a loss; 0 for no backoff
-	Shrink    float64 // its factor at a win
-	Most      float64 // its limit, in round trips
-	Yield     bool    // the winner pauses too
-	Eager     int     // losses in a row that are retried at once
+	Remember      bool    // swap from the last known state without reading
+	ReadAlong     bool    // after a loss, send a read behind each swap
+	Grow          float64 // the window's factor at a loss; 0 for no backoff
+	Shrink        float64 // its factor at a win
+	Most          float64 // its limit, in round trips
+	Yield         bool    // the winner pauses too
+	Winner, Loser float64 // if set, the window counts rounds lost, and these are the shares of it to pause for
+	Weighted      bool    // divide pauses by the size of the batch, and read again after a contended win
+	Eager         int     // losses in a row that are retried at once
 }
 
 // Policy is the one in force.
@@ -41,6 +43,7 @@ type folder struct {
 	state   Value
 	known   bool
 	window  float64
+	weight  int
 	losses  int
 	trip    time.Duration
 	swapped bool
@@ -54,7 +57,7 @@ func (f *folder) run() {
 		if ctx == nil {
 			return
 		}
-		f.swapped = false
+		f.swapped, f.weight = false, len(f.batch)
 		if err := f.attempt(ctx); err != nil {
 			f.fail(ctx, err)
 		}
@@ -108,6 +111,9 @@ func (f *folder) swap(ctx context.Context, next []byte) error {
 		f.succeed(result.Version)
 	} else {
 		f.known = false
+		if Policy.Winner > 0 {
+			f.window++
+		}
 		f.window, f.losses = max(1, min(Policy.Most, f.window*Policy.Grow)), f.losses+1
 		f.unstage()
 	}
@@ -118,10 +124,28 @@ func (f *folder) swap(ctx context.Context, next []byte) error {
 }
 
 func (f *folder) backOff() {
+	if Policy.Winner > 0 {
+		share := Policy.Winner
+		if f.losses > 0 {
+			share = Policy.Loser
+		}
+		if trips := rand.N(int(f.window*share) + 1); trips > 0 {
+			_ = f.client.pause(context.Background(), time.Duration(trips)*f.trip)
+			f.known = false
+			if f.losses > 0 {
+				f.window += float64(trips)
+			}
+		}
+		return
+	}
 	if f.window < 1 || Policy.Grow == 0 || f.losses == 0 && !Policy.Yield || f.losses > 0 && f.losses <= Policy.Eager {
 		return
 	}
-	if trips := rand.N(int(f.window) + 1); trips > 0 {
+	window := int(f.window)
+	if Policy.Weighted {
+		window, f.known = window/f.weight, false
+	}
+	if trips := rand.N(window + 1); trips > 0 {
 		_ = f.client.pause(context.Background(), time.Duration(trips)*f.trip)
 		f.known = false
 	}
