@@ -131,7 +131,9 @@ func decimal(n int64) string { return strconv.FormatInt(n, 10) }
 func (im *importer) raiseFloors(ctx context.Context) error {
 	floor := im.contents.HighestVersion + floorMargin
 	err := eachSlot(ctx, writers, func(ctx context.Context, slot int) error {
-		_, err := im.client.Exec(ctx, "REG.RAISEFLOOR", slotKeys()[slot], decimal(floor))
+		// It is harmless to repeat, and a receipt would hold the raise back for
+		// the whole retry window, so it goes without an id.
+		_, err := im.client.Query(ctx, "REG.RAISEFLOOR", slotKeys()[slot], decimal(floor))
 		return err
 	})
 	if err != nil {

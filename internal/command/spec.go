@@ -52,6 +52,8 @@ type Parsed struct {
 	// Op is the buffer that was passed in, with the operation appended.
 	Op           []byte
 	Write, HasID bool
+	// Repeatable marks a write that needs no id, since a second run changes nothing.
+	Repeatable bool
 	// Wait marks REG.WAIT, which polls for as long as Timeout.
 	Wait    bool
 	Timeout time.Duration
@@ -136,7 +138,7 @@ func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
 	if len(o.Value) > op.MaxValue {
 		return Parsed{}, op.TooLong
 	}
-	p := Parsed{Key: args[1], Write: s.Write, HasID: o.ID != op.ID{}}
+	p := Parsed{Key: args[1], Write: s.Write, HasID: o.ID != op.ID{}, Repeatable: o.Code == op.RaiseFloor}
 	if o.Code == op.Wait {
 		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
 	}

@@ -48,7 +48,7 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 	s.inFlight++
 	s.loop.inFlight.used++
 	s.loop.inFlightBytes.used += len(c.request.Op)
-	s.loop.batch = append(s.loop.batch, &c.request)
+	s.loop.add(c)
 }
 
 // admit returns the error with which to refuse an operation, if any.
