@@ -11,7 +11,7 @@ usage() {
 		  -r  runs of each (default 3)
 		  -d  measured seconds at each rate (default 3)
 		  -c  cores a node (default 2); the generator gets the next ten. 0 pins nothing
-		  -p  first of 15 loopback ports (default 7600)
+		  -p  first of 15 loopback ports (default 7600); regrid also uses five 1000 and 2000 higher
 		  -o  directory for the results (default: a new one). Results already there stay in the table
 	EOF
 	exit 2
@@ -125,9 +125,9 @@ load() {
 	local search='--search 10ms --timeout 2s --rate'
 	case $1,$2 in
 	etcd,hot) echo hot --callers 1024 --conns 1024 --pipeline 1 --timeout 2s ;;
-	*,hot) echo hot --callers 1024 --conns 64 --pipeline 64 ;;
+	*,hot) echo hot --callers 1024 --conns 64 --pipeline 256 ;;
 	etcd,spread) echo spread --callers 2048 --conns 2048 --pipeline 1 ;;
-	*,spread) echo spread --callers 16384 --conns 64 --pipeline 256 ;;
+	*,spread) echo spread --callers 16384 --conns 64 --pipeline 512 ;;
 	etcd,*pipelined) echo counters --conns 4000 --pipeline 1 "$search" 2000 ;;
 	valkey,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 200000 ;;
 	regrid,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 600000 ;;
@@ -144,7 +144,7 @@ measure() {
 	[[ $2 == hot || $2 == single ]] || flags+=(--registers 2000000)
 	if [[ $1 == regrid ]]; then
 		on=$(cpu_list 0 $((nodes * cores + generator_cores)))
-		flags+=(--nodes "$nodes" --cores-per-node "$cores" --dir "$scratch")
+		flags+=(--nodes "$nodes" --cores-per-node "$cores" --dir "$scratch" --port "$port")
 	else
 		! listens 2>/dev/null || die "port $port is in use; choose another with -p"
 		"start_$1"

@@ -25,7 +25,7 @@ const (
 	// fullCores is the machine that carries a whole workload beside its cluster.
 	fullCores = 30
 	// workerRate is the unpipelined load that keeps a worker's core well short of full.
-	workerRate = 30_000
+	workerRate = 25_000
 	// A pipelined run needs few workers, and batches better with few.
 	pipelinedWorkers, callersPerWorker = 6, 256
 	// pipelinedGather lets a batch form, as it would in a busy client.

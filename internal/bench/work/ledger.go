@@ -2,7 +2,6 @@ package work
 
 import (
 	"errors"
-	"runtime"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -25,10 +24,14 @@ type cell struct {
 	until time.Duration
 }
 
-// lock spins, since the holder may be another process and holds it for nanoseconds.
+// lock spins, since the holder may be another process and holds it for
+// nanoseconds. After patience tries the holder must have lost its core.
 func (c *cell) lock() {
-	for !c.busy.CompareAndSwap(0, 1) {
-		runtime.Gosched()
+	const patience = 20_000
+	for tries := 0; c.busy.Load() != 0 || !c.busy.CompareAndSwap(0, 1); tries++ {
+		if tries > patience {
+			time.Sleep(time.Microsecond)
+		}
 	}
 }
 

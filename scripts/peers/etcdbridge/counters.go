@@ -16,8 +16,8 @@ const (
 	callTimeout = 10 * time.Second
 	// An add that loses waits a random time up to a bound that doubles between
 	// these two. After giveUp it is refused, and the generator decides what next.
-	firstBackoff, lastBackoff = time.Millisecond, 128 * time.Millisecond
-	giveUp                    = time.Second
+	firstBackoff, lastBackoff = time.Millisecond, 2 * time.Second
+	giveUp                    = 4 * time.Second
 )
 
 // counters is the part of regrid's commands that the counter workloads use.
