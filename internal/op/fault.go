@@ -23,6 +23,7 @@ const (
 	ReplyTooLong
 	Malformed
 	Damaged
+	Indexing
 	faultEnd
 )
 
@@ -44,6 +45,7 @@ var faultTexts = [faultEnd][]byte{
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
 	Malformed:    []byte("ERR malformed operation"),
 	Damaged:      []byte("ERR the register's stored state cannot be read"),
+	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
 }
 
 // Error returns the line that a client sees.

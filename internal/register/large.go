@@ -136,8 +136,7 @@ func (r *Register) sealSplice(c *table.Change, nextID func() table.Ballot) bool 
 	part := table.Part{ID: nextID(), Data: slices.Concat(r.chain.last.Append(append(room[:0], partSplice)), edits)}
 	c.Add = append(c.Add, part)
 	if r.chain.splices > 0 {
-		cached := cacheOf(r.parts)
-		cached.value = applyEdits(cached.value, edits)
+		cacheOf(r.parts).value = applyEdits(r.sealedValue, edits)
 	}
 	r.chain = chain{size: len(r.value), splices: r.chain.splices + 1, debt: r.chain.debt + cost + spliceCost, last: part.ID}
 	return true

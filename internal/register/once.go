@@ -57,7 +57,7 @@ func (r *Register) admit(o *op.Op) op.Fault {
 		return op.IDAhead
 	case !r.env.ReceiptsFull && !r.env.DiskFull:
 		return 0
-	case r.receipts.inTail(o.ID.Lane) != nil:
+	case r.receipts.inTail != nil:
 		return 0 // it replaces the lane's last receipt
 	case o.Code == op.Delete && r.present && r.meets(o), o.Code == op.Release && r.leasedTo(o.Token):
 		return 0

@@ -2,6 +2,7 @@ package register
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -121,6 +122,17 @@ func TestHotRegisterHoldsAboutOneReceiptALane(t *testing.T) {
 	}
 }
 
+func TestLargeRepliesOfOneLaneDoNotPileUp(t *testing.T) {
+	o, value := newOwner(t), strings.Repeat("x", largeSize)
+	for range 20 {
+		o.pass(time.Millisecond)
+		o.do("ONCE", o.id("a"), "GETSET", "k", value)
+	}
+	if o.check("repeat", o.do("REG.RESOLVE", "k", o.id("a")), `"`+value+`"`); o.receipts() != 1 {
+		t.Fatalf("%d receipts are held", o.receipts())
+	}
+}
+
 func TestNewOwnerIndexesOnlyWhatItNeeds(t *testing.T) {
 	o := newOwner(t)
 	first := o.id("first")
@@ -133,6 +145,15 @@ func TestNewOwnerIndexesOnlyWhatItNeeds(t *testing.T) {
 		t.Fatalf("fresh ids made it index %d packs", covered)
 	}
 	o.expect(`ONCE `+first+` INCR k -> 1`, `GET k -> "20011"`)
+}
+
+func TestIndexingIsSpreadOverRounds(t *testing.T) {
+	o := newOwner(t)
+	repeat := `ONCE ` + o.id("first") + ` INCR k -> `
+	o.expect(repeat + `1`)
+	o.hammer(indexedPerRound*3/2/500, 500, counting(1<<30))
+	o.failOver()
+	o.expect(repeat+`-TRYAGAIN`, repeat+`1`)
 }
 
 func TestWritesDropOldPacks(t *testing.T) {

@@ -85,10 +85,10 @@ func (s *packSummary) remove(p pack) {
 }
 
 // inPacks returns the latest receipt of the id's lane, unless that is earlier
-// than the id.
-func (b *receipts) inPacks(id op.ID) (found receipt) {
+// than the id. It is not sure if this round has done all the indexing that it may.
+func (b *receipts) inPacks(id op.ID) (found receipt, sure bool) {
 	if index := b.index(); index != nil {
-		return index.find(b.parts, id)
+		return index.find(b.parts, id, &b.mayIndex)
 	}
 	b.parts.Descend(func(part table.Part) bool {
 		p := asPack(part.Data)
@@ -100,5 +100,5 @@ func (b *receipts) inPacks(id op.ID) (found receipt) {
 		}
 		return found == nil && p.reach() >= id.Time
 	})
-	return found
+	return found, true
 }

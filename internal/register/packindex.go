@@ -7,9 +7,17 @@ import (
 	"github.com/regrid/regrid/internal/table"
 )
 
-// indexedReceipts is the number of packed receipts from which a register is hot
-// enough for an index. Fewer are quicker to scan than to keep indexed.
-const indexedReceipts = 256
+const (
+	// indexedBytes is the size of packs from which a register is hot enough for
+	// an index: about 230 of a counter's receipts. Fewer are quicker to scan than
+	// to keep indexed.
+	indexedBytes = 8 << 10
+	// indexedAtOnce is how many receipts a new index starts with.
+	indexedAtOnce = 512
+	// indexedPerRound bounds how far back the searches of one round take the
+	// index, to a few milliseconds of work. It is more than 40,000 lanes hold.
+	indexedPerRound = 1 << 17
+)
 
 // packIndex is the owner's index of a hot register's packs. It finds a lane's
 // latest receipt, and the packs in which every receipt is superseded. It covers
@@ -29,6 +37,7 @@ type packIndex struct {
 
 type packRef struct {
 	id      table.Ballot
+	latest  int64
 	live    int32
 	dropped bool
 }
@@ -51,13 +60,14 @@ func cacheOf(parts *table.Parts) *cache {
 
 // index returns nil for a register that does without one.
 func (b *receipts) index() *packIndex {
-	if b.parts == nil || (b.parts.Cache == nil && b.packs.receipts < indexedReceipts) {
+	if b.parts == nil || (b.parts.Cache == nil && b.packs.bytes < indexedBytes) {
 		return nil
 	}
 	c := cacheOf(b.parts)
-	if c.index == nil && b.packs.receipts >= indexedReceipts {
+	if c.index == nil && b.packs.bytes >= indexedBytes {
 		c.index = &packIndex{below: table.Ballot{Epoch: math.MaxUint32, Seq: math.MaxUint64}, reach: math.MaxInt64}
-		c.index.extend(b.parts, func() bool { return c.index.end-c.index.first < indexedReceipts/4 })
+		allowance := indexedAtOnce
+		c.index.extend(b.parts, &allowance, func() bool { return true })
 	}
 	return c.index
 }
@@ -65,57 +75,80 @@ func (b *receipts) index() *packIndex {
 func (x *packIndex) ref(number uint32) *packRef { return &x.ring[number&uint32(len(x.ring)-1)] }
 
 // find is receipts.inPacks for a register with an index.
-func (x *packIndex) find(parts *table.Parts, id op.ID) receipt {
-	entry := x.lanes.get(id.Lane)
-	if entry.time == 0 && id.Time <= x.reach {
-		x.extend(parts, func() bool {
-			entry = x.lanes.get(id.Lane)
-			return entry.time == 0 && id.Time <= x.reach
-		})
+func (x *packIndex) find(parts *table.Parts, id op.ID, allowance *int) (_ receipt, sure bool) {
+	var number uint32
+	var found bool
+	unsure := func() bool {
+		number, found = x.lanes.get(id.Lane)
+		return !found && id.Time <= x.reach
 	}
-	if entry.time < id.Time {
-		return nil
+	if unsure() {
+		if x.extend(parts, allowance, unsure); unsure() {
+			return nil, false
+		}
 	}
-	data, _ := parts.Get(x.ref(entry.pack).id)
-	return pack(data).receipts().find(id.Lane)
+	if !found || x.ref(number).latest < id.Time {
+		return nil, true
+	}
+	data, _ := parts.Get(x.ref(number).id)
+	return pack(data).receipts().find(id.Lane), true
 }
 
-// extend covers one older pack after another, while more returns true.
-func (x *packIndex) extend(parts *table.Parts, more func() bool) {
-	exhausted := true
+// extend covers one older pack after another, while more returns true and the
+// allowance of receipts lasts.
+func (x *packIndex) extend(parts *table.Parts, allowance *int, more func() bool) {
+	stopped := false
 	parts.DescendFrom(x.below, func(part table.Part) bool {
-		if part.ID == x.below || asPack(part.Data) == nil {
+		p := asPack(part.Data)
+		if p == nil || part.ID == x.below {
 			return true
 		}
-		x.makeRoom()
-		x.first--
-		x.cover(part, x.first)
-		x.below, x.reach = part.ID, pack(part.Data).reach()
-		exhausted = more()
-		return exhausted
+		if stopped = *allowance <= 0 || !more(); !stopped {
+			x.addOldest(part)
+			*allowance -= p.count()
+		}
+		return !stopped
 	})
-	if exhausted {
+	if !stopped {
 		x.reach = 0
 	}
 }
 
-func (x *packIndex) addNewest(part table.Part) {
+func (x *packIndex) addOldest(part table.Part) {
 	x.makeRoom()
-	x.end++
-	x.cover(part, x.end-1)
+	x.first--
+	p := x.cover(part, x.first)
+	for _, r := range p.receipts().all {
+		if _, superseded := x.lanes.get(r.lane()); superseded {
+			x.supersede(x.first)
+		} else {
+			x.lanes.swap(r.lane(), x.first)
+		}
+	}
+	x.below, x.reach = part.ID, p.reach()
 }
 
-// cover enters a pack's receipts. Of two in one lane, the earlier is superseded.
-func (x *packIndex) cover(part table.Part, number uint32) {
-	p := pack(part.Data)
-	*x.ref(number) = packRef{id: part.ID, live: int32(p.count())}
-	for _, r := range p.receipts().all {
-		if loser := x.lanes.keepLater(r.lane(), laneEntry{r.time(), number}); loser.time != 0 {
-			ref := x.ref(loser.pack)
-			if ref.live--; ref.live == 0 {
-				x.superseded = append(x.superseded, loser.pack)
-			}
+func (x *packIndex) addNewest(part table.Part) {
+	x.makeRoom()
+	for _, r := range x.cover(part, x.end).receipts().all {
+		if earlier, ok := x.lanes.swap(r.lane(), x.end); ok {
+			x.supersede(earlier)
 		}
+	}
+	x.end++
+}
+
+func (x *packIndex) cover(part table.Part, number uint32) pack {
+	p := pack(part.Data)
+	*x.ref(number) = packRef{id: part.ID, latest: p.latest(), live: int32(p.count())}
+	return p
+}
+
+// supersede counts one receipt of a pack as no longer its lane's latest.
+func (x *packIndex) supersede(number uint32) {
+	ref := x.ref(number)
+	if ref.live--; ref.live == 0 {
+		x.superseded = append(x.superseded, number)
 	}
 }
 

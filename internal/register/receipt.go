@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/wire"
 )
 
 // ticks is a reading of a register's own clock, which runs only while its slot
@@ -23,28 +22,29 @@ func (now ticks) since(then ticks) time.Duration { return time.Duration(now-then
 
 // receipt is the record of one operation, in its encoded form:
 //
-//	lane 8, id time 8, hash of the command 4, stamp 4, length and reply
+//	lane 8, id time 8, hash of the command 4, stamp 4, length 3, reply
 type receipt []byte
 
-const receiptFixed = 24
+const receiptFixed = 27
 
 func appendReceipt(dst []byte, id op.ID, hash uint32, stamp ticks, reply []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, id.Lane)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(hash)|uint64(stamp)<<32)
-	return wire.AppendBytes(dst, reply)
+	dst = append(dst, byte(len(reply)), byte(len(reply)>>8), byte(len(reply)>>16))
+	return append(dst, reply...)
 }
 
 // firstReceipt returns the receipt at the start of a list, or nil at its end.
 func firstReceipt(list []byte) receipt {
-	if len(list) <= receiptFixed {
+	if len(list) < receiptFixed {
 		return nil
 	}
-	size, n := binary.Uvarint(list[receiptFixed:])
-	if n <= 0 || size > uint64(len(list)-receiptFixed-n) {
+	size := receiptFixed + int(binary.LittleEndian.Uint32(list[23:])>>8)
+	if size > len(list) {
 		return nil
 	}
-	return list[:receiptFixed+n+int(size)]
+	return list[:size]
 }
 
 // receiptList is receipts laid end to end, oldest first.
@@ -78,15 +78,11 @@ func (list receiptList) find(lane uint64) receipt {
 	return nil
 }
 
-func (r receipt) lane() uint64 { return binary.LittleEndian.Uint64(r) }
-func (r receipt) time() int64  { return int64(binary.LittleEndian.Uint64(r[8:])) }
-func (r receipt) hash() uint32 { return binary.LittleEndian.Uint32(r[16:]) }
-func (r receipt) stamp() ticks { return ticks(binary.LittleEndian.Uint32(r[20:])) }
-
-func (r receipt) reply() []byte {
-	_, n := binary.Uvarint(r[receiptFixed:])
-	return r[receiptFixed+n:]
-}
+func (r receipt) lane() uint64  { return binary.LittleEndian.Uint64(r) }
+func (r receipt) time() int64   { return int64(binary.LittleEndian.Uint64(r[8:])) }
+func (r receipt) hash() uint32  { return binary.LittleEndian.Uint32(r[16:]) }
+func (r receipt) stamp() ticks  { return ticks(binary.LittleEndian.Uint32(r[20:])) }
+func (r receipt) reply() []byte { return r[receiptFixed:] }
 
 // replace marks a receipt of the working copy for Seal to leave out.
 func (r receipt) replace()       { binary.LittleEndian.PutUint64(r[8:], 0) }

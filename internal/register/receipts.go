@@ -10,7 +10,7 @@ import (
 const (
 	// maxTail bounds the receipts in the head, which every change sends again.
 	// It holds six of a counter's.
-	maxTail = 200
+	maxTail = 210
 	// packsPerSeal and packsPerTidy bound the old packs that one change drops. A
 	// write may drop as many more as it adds, so dropping keeps up.
 	packsPerSeal = 16
@@ -30,6 +30,10 @@ type receipts struct {
 	packs   packSummary
 	tail    receiptList
 	lanes   tailIndex
+	// inTail is the tail's receipt in the lane of the id that was checked last.
+	inTail receipt
+	// mayIndex is what is left of indexedPerRound.
+	mayIndex int
 
 	// aged is the packs that dropOld took, once it has run.
 	aged    []table.Part
@@ -38,22 +42,26 @@ type receipts struct {
 
 func (b *receipts) open(h *head, parts *table.Parts) {
 	b.parts, b.horizon, b.clock, b.packs = parts, h.horizon, h.clock, h.packs
-	if cap(b.tail) > keptBuffer && h.packs.receipts < indexedReceipts {
+	if cap(b.tail) > keptBuffer && h.packs.bytes < indexedBytes {
 		b.tail, b.lanes = nil, tailIndex{}
 	}
 	b.tail = append(b.tail[:0], h.tail...)
 	b.lanes.reset()
-	b.aged, b.dropped = b.aged[:0], false
+	b.aged, b.dropped, b.mayIndex = b.aged[:0], false, indexedPerRound
 }
 
 func (b *receipts) empty() bool { return b.packs.count == 0 && len(b.tail) == 0 }
 
-// check returns an id's receipt, or why the id is too old to tell, or neither
+// check returns an id's receipt, or why there is no telling, or neither
 // if the id has not run.
 func (b *receipts) check(id op.ID) (receipt, op.Fault) {
-	latest := b.inTail(id.Lane)
+	b.inTail = b.lanes.find(b.tail, id.Lane)
+	latest := b.inTail
 	if latest == nil && id.Time <= b.packs.latest {
-		latest = b.inPacks(id)
+		var sure bool
+		if latest, sure = b.inPacks(id); !sure {
+			return nil, op.Indexing
+		}
 	}
 	switch {
 	case latest != nil && latest.time() == id.Time:
@@ -66,11 +74,10 @@ func (b *receipts) check(id op.ID) (receipt, op.Fault) {
 	return nil, 0
 }
 
-func (b *receipts) inTail(lane uint64) receipt { return b.lanes.find(b.tail, lane) }
-
+// add saves the receipt of the id that was checked last.
 func (b *receipts) add(id op.ID, hash uint32, reply []byte) {
-	if earlier := b.inTail(id.Lane); earlier != nil {
-		earlier.replace()
+	if b.inTail != nil {
+		b.inTail.replace()
 	}
 	at := len(b.tail)
 	b.tail = appendReceipt(b.tail, id, hash, b.clock, reply)
@@ -107,11 +114,13 @@ func (b *receipts) dropOld(window time.Duration, maxPacks int) {
 		b.dropOldPacks(keep, maxPacks)
 	}
 	kept := b.tail[:0]
-	for _, r := range b.tail.all {
+	for at, r := range b.tail.all {
 		switch {
 		case r.replaced():
 		case b.clock.since(r.stamp()) >= keep:
 			b.horizon = max(b.horizon, r.time())
+		case at == len(kept):
+			kept = kept[:at+len(r)]
 		default:
 			kept = append(kept, r...)
 		}

@@ -19,7 +19,7 @@ const (
 	// take as long as their strings or tables are large.
 	MaxTime = 8 * time.Millisecond
 
-	stepsPerReading = 16
+	stepsPerReading = 8
 	// maxReading is the most that counts between two readings of the clock, so
 	// that a pause of the whole process does not fail an innocent script.
 	maxReading = MaxTime / 4

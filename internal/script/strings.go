@@ -33,6 +33,7 @@ type builder struct {
 func (b *builder) add(text string) {
 	b.budget.spend(1)
 	b.budget.allocate(len(text))
+	b.text.Grow(len(text)) // doubles, where appending would grow by a quarter
 	b.text.WriteString(text)
 }
 

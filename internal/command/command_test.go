@@ -1,0 +1,175 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+func parse(line string, scripts *Scripts) (Parsed, error) {
+	args := bytes.Split([]byte(line), []byte(" "))
+	spec := Lookup(args[0])
+	if spec == nil {
+		return Parsed{}, errors.New("ERR unknown command")
+	}
+	return spec.Parse(args, nil, scripts)
+}
+
+var refusals = map[string]string{
+	"REG.SET k v IFVER":                 "ERR syntax error",
+	"REG.SET k v IFVER 1 IFVER 1":       "ERR syntax error",
+	"REG.SET k v IFVER -1":              "ERR version",
+	"REG.SET k v PX 0":                  "ERR invalid expire time in 'reg.set' command",
+	"REG.ADD k 1 MIN":                   "ERR syntax error",
+	"REG.ADD k 1 MIN 2 MAX 1":           "ERR the lower bound",
+	"REG.PATCH k -1 x":                  "ERR offset",
+	"REG.WAIT k 1 -1":                   "ERR timeout",
+	"REG.RESOLVE k 7":                   "ERR invalid operation id",
+	"REG.RESTORE k 5 v LEASE 6 1":       "ERR version",
+	"REG.RESTORE k 5 v PXAT":            "ERR syntax error",
+	"REG.RAISEFLOOR k 9007199254740992": "ERR version",
+	"LEASE.ACQUIRE k ann 0":             "ERR invalid expire time",
+	"LEASE.RENEW k 1":                   "ERR wrong number of arguments for 'lease.renew' command",
+	"ONCE a:1 GET k":                    "ERR ONCE needs a write",
+	"ONCE a:1 ONCE a:2 INCR k":          "ERR ONCE needs a write",
+	"ONCE a:1 REG.RESOLVE k a:1":        "ERR ONCE needs a write",
+	"ONCE a:1 SET k":                    "ERR wrong number of arguments for 'set' command",
+	"INCREX k ENX":                      "ERR ENX",
+	"INCREX k BYINT 1 BYFLOAT 1":        "ERR syntax error",
+	"INCREX k UBOUND 1.5":               "ERR value is not an integer",
+	"INCREX k BYFLOAT 1 LBOUND x":       "ERR value is not a valid float",
+	"SET k v IFDEQ 00":                  "ERR IFDEQ",
+	"DEL a b":                           "ERR regrid is atomic",
+	"MSET a 1 b 2":                      "ERR regrid is atomic",
+	"EVAL return 2 a b":                 "ERR regrid is atomic",
+	"EVAL return 1":                     "ERR Number of keys",
+	"EVAL ( 0":                          "ERR Error compiling script",
+	"EVALSHA ffff 0":                    "NOSCRIPT",
+}
+
+func TestRefusals(t *testing.T) {
+	check := func(line, want string) {
+		if _, err := parse(line, new(Scripts)); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%.50s: got %v, want %s", line, err, want)
+		}
+	}
+	for line, want := range refusals {
+		check(line, want)
+	}
+	check("GET "+strings.Repeat("k", op.MaxKey+1), "ERR key is longer")
+	check("SET k "+strings.Repeat("v", op.MaxValue+1), "ERR string exceeds")
+	check("DELIFEQ k "+strings.Repeat("v", op.MaxSize), "ERR command is larger")
+}
+
+// A retry with an id must not be taken for another command.
+func TestSpellingsOfOneCommandAreOneOperation(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"INCR k", "incrby k 1"}, {"DECRBY k 2", "INCRBY k -2"}, {"SETEX k 1 v", "SET k v PX 1000"},
+		{"GETSET k v", "SET k v GET"}, {"REG.ADD k 1 MIN 0 MAX 9", "REG.ADD k 1 max 9 min 0"}, {"DELIFEQ k v", "DELEX k IFEQ v"},
+	} {
+		a, errA := parse(pair[0], nil)
+		b, errB := parse(pair[1], nil)
+		if errA != nil || errB != nil || !bytes.Equal(a.Op, b.Op) {
+			t.Errorf("%q: %x, %v and %x, %v", pair, a.Op, errA, b.Op, errB)
+		}
+	}
+}
+
+func TestRouting(t *testing.T) {
+	for line, want := range map[string]Parsed{
+		"GET k":                    {},
+		"SET k v":                  {Write: true},
+		"ONCE a:1 EVAL return 1 k": {Write: true, HasID: true},
+		"EVAL_RO return 1 k":       {},
+		"REG.RESOLVE k a:1":        {Write: true, HasID: true},
+		"REG.WAIT k 1 250":         {Wait: true, Timeout: 250 * time.Millisecond},
+	} {
+		got, err := parse(line, new(Scripts))
+		if want.Key, want.Op = []byte("k"), got.Op; err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("%s: got %+v, %v", line, got, err)
+		}
+	}
+}
+
+func TestScriptsForgetTheOldest(t *testing.T) {
+	var scripts Scripts
+	first, _ := scripts.Load([]byte("return"))
+	if !scripts.Exists([]byte(strings.ToUpper(first))) {
+		t.Fatal("the script was not kept")
+	}
+	var last string
+	for i := range maxScripts {
+		last, _ = scripts.Load(fmt.Append(nil, "return ", i))
+	}
+	if scripts.Exists([]byte(first)) || !scripts.Exists([]byte(last)) {
+		t.Fatal("the wrong script was kept")
+	}
+	if scripts.Flush(); scripts.Exists([]byte(last)) {
+		t.Fatal("a script outlived Flush")
+	}
+}
+
+func TestAppendRESP(t *testing.T) {
+	reply := op.AppendText(op.AppendNil(op.AppendArray(nil, 3)), op.Double, "1.5")
+	reply = op.AppendText(reply, op.Status, "a\r\nb")
+	for resp3, want := range map[bool]string{false: "*3\r\n$-1\r\n$3\r\n1.5\r\n+a  b\r\n", true: "*3\r\n_\r\n,1.5\r\n+a  b\r\n"} {
+		if got := string(AppendRESP([]byte("before"), reply, resp3)); got != "before"+want {
+			t.Errorf("got %q", got)
+		}
+	}
+}
+
+func repeatedParse(line string) func() {
+	args, buf := bytes.Fields([]byte(line)), make([]byte, 0, 256)
+	return func() { _, _ = Lookup(args[0]).Parse(args, buf, nil) }
+}
+
+const commonWrite = "ONCE pay-7f3a:1799152840123456 REG.ADD promo:17 1 MAX 5000"
+
+func TestParsingDoesNotAllocate(t *testing.T) {
+	for _, line := range []string{commonWrite, "GET k", "ONCE 017f22e2-79b0-7cc3-98c4-dc0c0c07398f SET k v NX PX 5"} {
+		if allocations := testing.AllocsPerRun(100, repeatedParse(line)); allocations > 0 {
+			t.Errorf("%s allocates %v times", line, allocations)
+		}
+	}
+}
+
+func BenchmarkParse(b *testing.B) {
+	for run := repeatedParse(commonWrite); b.Loop(); {
+		run()
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for line := range refusals {
+		f.Add(line)
+	}
+	f.Add(commonWrite)
+	var scripts Scripts
+	f.Fuzz(func(t *testing.T, line string) {
+		var o op.Op
+		if p, err := parse(line, &scripts); err == nil && !o.Decode(p.Op) {
+			t.Fatal("the owner would refuse this operation")
+		}
+	})
+}
+
+func FuzzAppendRESP(f *testing.F) {
+	f.Add(op.AppendOK(op.AppendInt(op.AppendArray(nil, 2), 300)))
+	f.Fuzz(func(t *testing.T, reply []byte) {
+		if _, err := op.ParseReply(reply); err != nil && len(reply) > op.MaxDepth {
+			return // it may nest deeper than any owner's reply
+		}
+		var decoder resp.Decoder
+		encoded := AppendRESP(nil, reply, false)
+		if _, size, err := decoder.Decode(encoded); err != nil || size != len(encoded) {
+			t.Fatalf("%q is not one reply: %v", encoded, err)
+		}
+	})
+}

@@ -1,0 +1,25 @@
+package register
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestLaneTableAgainstMap(t *testing.T) {
+	var lanes laneTable
+	want, random := map[uint64]uint32{}, rand.New(rand.NewPCG(1, 1))
+	for range 300_000 {
+		lane, pack := random.Uint64N(3000)*0xd6e8feb86659fd93, random.Uint32N(2)
+		wantPack, wantOK := want[lane]
+		gotPack, gotOK := lanes.get(lane)
+		if random.IntN(3) == 0 {
+			gotPack, gotOK = lanes.swap(lane, pack)
+			want[lane] = pack
+		} else if lanes.remove(lane, pack); wantPack == pack {
+			delete(want, lane)
+		}
+		if gotPack != wantPack || gotOK != wantOK {
+			t.Fatalf("lane %d: got %d, %v, want %d, %v", lane, gotPack, gotOK, wantPack, wantOK)
+		}
+	}
+}
