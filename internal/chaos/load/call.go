@@ -28,8 +28,7 @@ type request struct {
 // call is one attempt at a request.
 type call struct {
 	request
-	phase *Phase
-	done  *sync.WaitGroup
+	done *sync.WaitGroup
 }
 
 // watchTime is the timeout of a REG.WAIT.

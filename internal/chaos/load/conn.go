@@ -82,7 +82,6 @@ func (c *conn) send(calls ...*call) {
 	for _, call := range calls {
 		c.seq++
 		call.Call, call.Conn, call.Seq, call.Node = l.Now(), c.id, c.seq, c.endpoint.number
-		call.phase = l.phase.Load()
 		call.done.Add(1)
 		if c.ended.Load() {
 			call.finish(history.Answer{Outcome: history.Refused}, call.Call) // It never left.

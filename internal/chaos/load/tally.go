@@ -47,7 +47,7 @@ type Tally struct {
 	breached int
 }
 
-// Phase gathers the commands that were sent under one condition, such as a kind
+// Phase gathers the commands that were answered under one condition, such as a kind
 // of fault.
 type Phase struct {
 	name string
@@ -96,7 +96,7 @@ func newTally(config Config) *Tally {
 	return t
 }
 
-// Enter counts the commands that are sent from now on under that name.
+// Enter counts the commands that are answered from now on under that name.
 func (t *Tally) Enter(name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -115,7 +115,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	if (outcome == history.OK || outcome == history.NotApplied) && e.CutOff.covers(c.Call) {
 		t.Breach(fmt.Sprintf("%s answered at %v while it was cut off from the majority: %s %v", e.addr, now, c.key, c.Op))
 	}
-	p, wait := c.phase, now-c.Call
+	p, wait := t.phase.Load(), now-c.Call
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	failed := (outcome == history.Refused || outcome == history.Unknown) && c.dated < c.Call+fastClock
@@ -145,7 +145,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 // sample logs the first troubles of a stretch, and ever fewer of the later ones.
 func (t *Tally) sample(e *Endpoint, c *call, problem []byte, wait time.Duration) {
 	if n := t.sampled.Add(1); t.troubles != nil && (n <= 16 || n%(1<<(bits.Len32(uint32(n))-4)) == 0) {
-		fmt.Fprintf(t.troubles, "%9.3fs %s: #%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), c.phase.name, n,
+		fmt.Fprintf(t.troubles, "%9.3fs %s: #%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), t.phase.Load().name, n,
 			e.number, e.Faulty.touches(c.Call), c.Kind, c.key, keyslot.Of([]byte(c.key)), c.id, wait.Round(time.Millisecond), problem)
 	}
 }
