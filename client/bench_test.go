@@ -98,33 +98,13 @@ func BenchmarkCalls(b *testing.B) {
 // BenchmarkContention has callers in several clients, which stand for
 // processes, increment one key. Each waits a while between its calls.
 func BenchmarkContention(b *testing.B) {
-	type way struct {
-		name   string
-		call   operationFunc
-		policy UpdatePolicy
-	}
-	ways := []way{
-		{"loop", swapLoop(0), Policy},
-		{"loop+backoff", swapLoop(time.Millisecond), Policy},
-		{"fold", folded, UpdatePolicy{}},
-		{"fold+remember", folded, UpdatePolicy{Remember: true}},
-		{"readalong", folded, UpdatePolicy{Remember: true, ReadAlong: true, Shrink: 1}},
-		{"exponential", folded, UpdatePolicy{Remember: true, Grow: 2, Most: 64}},
-		{"yield", folded, UpdatePolicy{Remember: true, Grow: 2, Shrink: 0.75, Most: 64, Yield: true}},
-		{"yield+readalong", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 2, Shrink: 0.75, Most: 64, Yield: true}},
-		{"yield+eager", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1.5, Shrink: 0.75, Most: 64, Yield: true, Eager: 8}},
-		{"winneronly", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1.5, Shrink: 0.5, Most: 64, Yield: true, Eager: 1 << 30}},
-		{"turns-1-8", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1, Shrink: 0.5, Most: 256, Winner: 1, Loser: 1.0 / 8}},
-		{"turns-2-16", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1, Shrink: 0.5, Most: 256, Winner: 2, Loser: 1.0 / 16}},
-		{"turns-1-8-slow", folded, UpdatePolicy{Remember: true, ReadAlong: true, Grow: 1, Shrink: 0.75, Most: 256, Winner: 1, Loser: 1.0 / 8}},
-		{"turns-1-8-noread", folded, UpdatePolicy{Remember: true, Grow: 1, Shrink: 0.5, Most: 256, Winner: 1, Loser: 1.0 / 8}},
-		{"weighted", folded, UpdatePolicy{Remember: true, Grow: 2, Shrink: 0.75, Most: 64, Yield: true, Weighted: true}},
-		{"eval", script, Policy},
-	}
+	ways := []struct {
+		name string
+		call operationFunc
+	}{{"loop", swapLoop(0)}, {"backoff", swapLoop(time.Millisecond)}, {"update", folded}, {"eval", script}}
 	for _, load := range []contention{{1, 1, 0}, {1, 256, 0}, {4, 1, 0}, {4, 64, 0}, {32, 8, 0}, {32, 64, 32 * time.Millisecond}, {256, 1, 0}} {
 		for _, way := range ways {
 			b.Run(fmt.Sprintf("%dx%d+%v/%s", load.clients, load.callers, load.rest, way.name), func(b *testing.B) {
-				Policy = way.policy
 				load.measure(b, way.call)
 			})
 		}

@@ -39,8 +39,6 @@ type call struct {
 	givenID bool
 	body    []byte // the command's words, encoded
 	words   int
-	// thenRead sends REG.GET right behind the command.
-	thenRead bool
 	// hold is how long the node may rightly sit on the command.
 	hold time.Duration
 
@@ -48,10 +46,9 @@ type call struct {
 	done    chan struct{}
 	place   uint64 // in the connection's queue of unsent or sent calls
 	sent    bool   // the node may have received this attempt
-	awaited int    // replies still to come
+	pending bool   // it is in one of those queues
 	failure error  // why this attempt has no reply
 	reply   resp.Value
-	read    resp.Value    // the reply to thenRead
 	elems   [3]resp.Value // room for the usual reply's elements
 }
 
@@ -114,53 +111,36 @@ func (c *call) check() error {
 	return nil
 }
 
-// replies is the number of replies that an attempt gets.
-func (c *call) replies() int {
-	if c.thenRead {
-		return 2
-	}
-	return 1
-}
-
 // appendTo appends the bytes of an attempt.
 func (c *call) appendTo(dst []byte) []byte {
 	switch c.form {
-	case plain:
-		dst = append(resp.AppendArray(dst, c.words), c.body...)
 	case once:
 		dst = resp.AppendBulk(resp.AppendArray(dst, c.words+2), "ONCE")
-		dst = append(resp.AppendBulk(dst, c.id), c.body...)
+		return append(resp.AppendBulk(dst, c.id), c.body...)
 	case resolve:
-		dst = resp.AppendCommand(dst, "REG.RESOLVE", c.key, string(c.id))
+		return resp.AppendCommand(dst, "REG.RESOLVE", c.key, string(c.id))
+	default:
+		return append(resp.AppendArray(dst, c.words), c.body...)
 	}
-	if c.thenRead {
-		dst = resp.AppendCommand(dst, "REG.GET", c.key)
-	}
-	return dst
 }
 
-// receive copies a reply out of the connection's buffer.
+// receive ends an attempt with a copy of a reply in the connection's buffer.
 func (c *call) receive(v resp.Value) {
-	switch first := c.awaited == c.replies(); {
-	case !first:
-		c.read = v.Clone()
-	case len(v.Elems) > len(c.elems):
+	if len(v.Elems) > len(c.elems) {
 		c.reply = v.Clone()
-	default:
+	} else {
 		c.reply = resp.Value{Kind: v.Kind, Int: v.Int, Bytes: bytes.Clone(v.Bytes), Elems: c.elems[:len(v.Elems)]}
 		for i, elem := range v.Elems {
 			c.elems[i] = elem.Clone()
 		}
 	}
-	if c.awaited--; c.awaited == 0 {
-		signal(c.done)
-	}
+	c.finish(nil)
 }
 
-// fail ends an attempt that still awaits a reply. A nil call is ignored.
-func (c *call) fail(err error) {
-	if c != nil && c.awaited > 0 {
-		c.failure, c.awaited = err, 0
+// finish ends an attempt. The place of a withdrawn call is nil, and is ignored.
+func (c *call) finish(failure error) {
+	if c != nil {
+		c.failure, c.pending = failure, false
 		signal(c.done)
 	}
 }

@@ -60,11 +60,11 @@ func (c *conn) exchange(ctx context.Context, call *call) {
 }
 
 func (c *conn) submit(call *call) {
-	call.sent, call.failure, call.awaited = false, nil, call.replies()
+	call.sent, call.pending = false, true
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failure != nil {
-		call.fail(c.failure)
+		call.finish(c.failure)
 		return
 	}
 	if c.unsent.empty() {
@@ -82,13 +82,11 @@ func (c *conn) withdraw(call *call, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case call.awaited == 0:
+	case !call.pending:
 	case call.sent:
-		for i := range uint64(call.replies()) {
-			c.sent.withdraw(call.place + i).fail(err)
-		}
+		c.sent.withdraw(call.place).finish(err)
 	default:
-		c.unsent.withdraw(call.place).fail(err)
+		c.unsent.withdraw(call.place).finish(err)
 	}
 }
 
@@ -96,10 +94,10 @@ func (c *conn) withdraw(call *call, err error) {
 // The caller holds mu.
 func (c *conn) evict(err error) {
 	for !c.unsent.empty() {
-		c.unsent.pop().fail(err)
+		c.unsent.pop().finish(err)
 	}
 	for place := c.sent.head; place < c.sent.tail; place++ {
-		c.sent.withdraw(place).fail(err)
+		c.sent.withdraw(place).finish(err)
 	}
 }
 
@@ -201,10 +199,7 @@ func (c *conn) nextBatch(batch []byte) []byte {
 			continue
 		}
 		batch = call.appendTo(batch)
-		call.sent, call.place = true, c.sent.tail
-		for range call.replies() {
-			c.sent.push(call)
-		}
+		call.sent, call.place = true, c.sent.push(call)
 	}
 	if !c.unsent.empty() {
 		signal(c.wake)

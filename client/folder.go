@@ -10,21 +10,14 @@ import (
 	"time"
 )
 
-// UpdatePolicy selects among the ways to handle contention that are being compared.
-type UpdatePolicy struct {
-	Remember      bool    // swap from the last known state without reading
-	ReadAlong     bool    // after a loss, send a read behind each swap
-	Grow          float64 // the window's factor at a loss; 0 for no backoff
-	Shrink        float64 // its factor at a win
-	Most          float64 // its limit, in round trips
-	Yield         bool    // the winner pauses too
-	Winner, Loser float64 // if set, the window counts rounds lost, and these are the shares of it to pause for
-	Weighted      bool    // divide pauses by the size of the batch, and read again after a contended win
-	Eager         int     // losses in a row that are retried at once
-}
-
-// Policy is the one in force.
-var Policy = UpdatePolicy{Remember: true, ReadAlong: true, Grow: 2, Shrink: 0.5, Most: 64, Yield: true}
+// A key's contention is the number of round trips over which its swaps are
+// spread. It doubles at a lost swap and eases at a won one.
+const (
+	maxContention = 64
+	easing        = 0.75
+	// longestTrip keeps a swap that sat out an outage from stretching the pause.
+	longestTrip = 20 * time.Millisecond
+)
 
 // folder applies one key's updates in batches, one swap at a time.
 type folder struct {
@@ -40,13 +33,9 @@ type folder struct {
 	batch []*update
 	// state is the last one seen, if known. It is only a guess at the current
 	// one: a swap or a fresh read has to confirm whatever is derived from it.
-	state   Value
-	known   bool
-	window  float64
-	weight  int
-	losses  int
-	trip    time.Duration
-	swapped bool
+	state      Value
+	known      bool
+	contention float64
 }
 
 func (f *folder) run() {
@@ -57,19 +46,15 @@ func (f *folder) run() {
 		if ctx == nil {
 			return
 		}
-		f.swapped, f.weight = false, len(f.batch)
 		if err := f.attempt(ctx); err != nil {
-			f.fail(ctx, err)
-		}
-		if f.swapped {
-			f.backOff()
+			f.fail(err)
 		}
 	}
 }
 
 // attempt tries the batch once. Updates that it leaves there are tried again.
 func (f *folder) attempt(ctx context.Context) (err error) {
-	fresh := !f.known || !Policy.Remember
+	fresh := !f.known
 	if fresh {
 		if f.state, err = f.client.Get(ctx, f.key); err != nil {
 			return err
@@ -86,69 +71,30 @@ func (f *folder) attempt(ctx context.Context) (err error) {
 	case fresh:
 		f.succeed(f.state.Version)
 	default:
-		f.known = false
-		f.unstage()
+		f.retry()
 	}
 	return nil
 }
 
 func (f *folder) swap(ctx context.Context, next []byte) error {
-	call := f.swapCall(next)
-	defer call.free()
-	call.thenRead = Policy.ReadAlong && f.window >= 1
-	start := time.Now()
-	result, err := await(ctx, f.client, call, decodeResult)
+	start, size := time.Now(), len(f.batch)
+	result, err := do(ctx, f.client, f.swapCall(next), decodeResult)
 	if err != nil {
 		return err
 	}
-	f.trip, f.swapped = time.Since(start), true
 	if result.Applied {
 		f.state = Value{}
 		if next != nil {
 			f.state = Value{Version: result.Version, Data: bytes.Clone(next)}
 		}
-		f.window, f.losses = f.window*Policy.Shrink, 0
+		f.contention *= easing
 		f.succeed(result.Version)
 	} else {
-		f.known = false
-		if Policy.Winner > 0 {
-			f.window++
-		}
-		f.window, f.losses = max(1, min(Policy.Most, f.window*Policy.Grow)), f.losses+1
-		f.unstage()
+		f.contention = max(1, min(2*f.contention, maxContention))
+		f.retry()
 	}
-	if later, ok := decodeValue(call.read); ok {
-		f.state, f.known = later, true
-	}
+	f.giveWay(size, min(time.Since(start), longestTrip))
 	return nil
-}
-
-func (f *folder) backOff() {
-	if Policy.Winner > 0 {
-		share := Policy.Winner
-		if f.losses > 0 {
-			share = Policy.Loser
-		}
-		if trips := rand.N(int(f.window*share) + 1); trips > 0 {
-			_ = f.client.pause(context.Background(), time.Duration(trips)*f.trip)
-			f.known = false
-			if f.losses > 0 {
-				f.window += float64(trips)
-			}
-		}
-		return
-	}
-	if f.window < 1 || Policy.Grow == 0 || f.losses == 0 && !Policy.Yield || f.losses > 0 && f.losses <= Policy.Eager {
-		return
-	}
-	window := int(f.window)
-	if Policy.Weighted {
-		window, f.known = window/f.weight, false
-	}
-	if trips := rand.N(window + 1); trips > 0 {
-		_ = f.client.pause(context.Background(), time.Duration(trips)*f.trip)
-		f.known = false
-	}
 }
 
 func (f *folder) swapCall(next []byte) *call {
@@ -159,6 +105,18 @@ func (f *folder) swapCall(next []byte) *call {
 	return command(once, "REG.SET", f.key).data(next).with(condition).word("KEEPTTL")
 }
 
+// giveWay lets other processes have a turn at a contended key.
+//
+// A winner gives way too, and reads again like the others: swapping from what
+// it knows would put it a round trip ahead, to win every time. A larger batch
+// pauses less, since its swap is worth more.
+func (f *folder) giveWay(size int, trip time.Duration) {
+	if f.contention >= 1 {
+		f.known = false
+		time.Sleep(trip * time.Duration(rand.N(int(f.contention)/size+1)))
+	}
+}
+
 func (f *folder) succeed(version uint64) {
 	for _, u := range f.batch {
 		u.succeed(version)
@@ -166,15 +124,19 @@ func (f *folder) succeed(version uint64) {
 	f.batch = nil
 }
 
-func (f *folder) unstage() { f.batch = slices.DeleteFunc(f.batch, (*update).unstage) }
-
-func (f *folder) fail(_ context.Context, err error) {
+// retry keeps the unfinished updates, none of which has taken effect, for a
+// try on a fresh state.
+func (f *folder) retry() {
 	f.known = false
+	f.batch = slices.DeleteFunc(f.batch, (*update).unstage)
+}
+
+func (f *folder) fail(err error) {
 	if !errors.Is(err, ErrUnknown) {
-		f.unstage()
+		f.retry()
 	}
 	for _, u := range f.batch {
 		u.abandon(causeOf(err))
 	}
-	f.batch = nil
+	f.batch, f.known = nil, false
 }

@@ -36,11 +36,8 @@ func (q *queue) pop() *call {
 	return c
 }
 
-// withdraw returns nil for a place that was withdrawn or popped already.
+// withdraw returns nil for a place that was withdrawn already.
 func (q *queue) withdraw(place uint64) *call {
-	if place < q.head {
-		return nil
-	}
 	c := *q.at(place)
 	*q.at(place) = nil
 	return c

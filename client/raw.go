@@ -18,8 +18,8 @@ func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (an
 	return do(ctx, c, command(once, name, key).all(args), decodeAny)
 }
 
-// Query runs any command that only reads and does not block, such as PTTL or
-// SCAN. It has no id and may be sent several times, over a connection that
+// Query runs any command that is harmless to repeat and does not block, such as
+// PTTL or SCAN. It has no id and may be sent several times, over a connection that
 // other calls share. The reply is as for Eval.
 func (c *Client) Query(ctx context.Context, name string, args ...string) (any, error) {
 	var key string

@@ -36,10 +36,6 @@ type Count struct {
 // do runs a call, decodes its reply and frees it.
 func do[T any](ctx context.Context, c *Client, call *call, decode func(resp.Value) (T, bool)) (T, error) {
 	defer call.free()
-	return await(ctx, c, call, decode)
-}
-
-func await[T any](ctx context.Context, c *Client, call *call, decode func(resp.Value) (T, bool)) (T, error) {
 	var zero T
 	if err := c.run(ctx, call); err != nil {
 		return zero, err
