@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/local"
+)
+
+// fillForBackup writes registers of every kind, and returns their keys.
+func fillForBackup(t *testing.T, c *client.Client) []string {
+	values := map[string]string{"": "no key", "empty": "", "\xff\x00": "\xfe\r\n", "é\n\"": "\u2028", "large": strings.Repeat("\x01", client.MaxValue)}
+	for i := range 1200 { // more than a page of one slot
+		values["{tag}"+strconv.Itoa(i)] = strconv.Itoa(i)
+	}
+	keys := []string{"expiring", "lease"}
+	for key, value := range values {
+		_, err := c.Set(t.Context(), key, []byte(value))
+		must(t, err)
+		keys = append(keys, key)
+	}
+	_, err := c.Set(t.Context(), "expiring", []byte("x"), client.TTL(time.Hour))
+	must(t, err)
+	_, err = c.TryAcquire(t.Context(), "lease", "north", time.Hour)
+	must(t, err)
+	return keys
+}
+
+func runBackup(t *testing.T, grid *local.Cluster, want string, args ...string) {
+	t.Helper()
+	out, err := regrid(t, nil, append(args, "--addr", grid.Nodes[0].Addr)...)
+	if !strings.Contains(out, want) || (err != nil) != strings.Contains(want, "nothing was imported") {
+		t.Fatalf("%v: %v\n%s", args, err, out)
+	}
+}
+
+func compareRegisters(t *testing.T, from, to *client.Client, keys []string) {
+	ctx := t.Context()
+	for _, key := range keys {
+		want, _ := from.Get(ctx, key)
+		if got, err := to.Get(ctx, key); !got.Exists() || got.Version != want.Version || !bytes.Equal(got.Data, want.Data) {
+			t.Fatalf("%q: version %d %.20q, want %d %.20q (%v)", key, got.Version, got.Data, want.Version, want.Data, err)
+		}
+	}
+	same(t, got(to.Query(ctx, "PEXPIRETIME", "expiring")), got(from.Query(ctx, "PEXPIRETIME", "expiring")))
+	lease, _ := from.Get(ctx, "lease")
+	if renewed, err := to.Exec(ctx, "LEASE.RENEW", "lease", strconv.FormatUint(lease.Version, 10), "1000"); err != nil || renewed.([]any)[0] != int64(1) {
+		t.Errorf("renewing with the old token: %v, %v", renewed, err)
+	}
+}
+
+func TestExportAndImport(t *testing.T) {
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
+	source, target := found(t, local.Options{Nodes: 3}), found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
+	from, to := dialClient(t, source), dialClient(t, target)
+	keys := fillForBackup(t, from)
+	source.Nodes[2].Kill()
+	runBackup(t, source, "exported 1207 registers", "export", file)
+
+	whole, err := os.ReadFile(file)
+	must(t, err)
+	must(t, os.WriteFile(file+".cut", whole[:bytes.LastIndex(whole, []byte(`{"registers"`))], 0o600))
+	runBackup(t, target, "nothing was imported", "import", file+".cut")
+	same(t, got(to.Query(ctx, "DBSIZE")), int64(0))
+
+	runBackup(t, target, "restored 1207 and kept 0", "import", file)
+	compareRegisters(t, from, to, keys)
+
+	// The source went on after the export, and its versions must not come again.
+	for _, key := range []string{"made later", "{tag}5"} {
+		old, err := from.Add(ctx, key, 1)
+		must(t, err)
+		if again, err := to.Add(ctx, key, 100); err != nil || again.Version <= old.Version {
+			t.Errorf("%s has version %d after %d (%v)", key, again.Version, old.Version, err)
+		}
+	}
+	runBackup(t, target, "restored 0 and kept 1207", "import", file)
+	same(t, got(to.Number(ctx, "{tag}5")), int64(105))
+	runBackup(t, target, "restored 1206 and kept 1", "import", "--overwrite", file)
+	same(t, got(to.Number(ctx, "{tag}5")), int64(5))
+}
