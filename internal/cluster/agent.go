@@ -46,28 +46,30 @@ type Agent struct {
 	stewards stewards
 	topology topologyCache
 
-	news   chan struct{} // there is something to tell the neighbours
-	review chan struct{} // the map may no longer describe this node
-	offers chan offer
-	edits  chan edit
+	surveys chan struct{} // one for each survey under way
+	news    chan struct{} // there is something to tell the neighbours
+	review  chan struct{} // the map may no longer describe this node
+	offers  chan offer
+	edits   chan edit
 }
 
 // New returns an Agent that does nothing until Run.
 func New(config Config, file *identity.File, node Node) *Agent {
 	a := &Agent{
-		config: config,
-		self:   config.describe(file.NodeID()),
-		run:    rand.Uint64(),
-		file:   file,
-		node:   node,
-		peers:  control.NewClient(node.DialControl),
-		news:   make(chan struct{}, 1),
-		review: make(chan struct{}, 1),
-		offers: make(chan offer, maxOffers),
-		edits:  make(chan edit, clustermap.MaxNodes),
+		config:  config,
+		self:    config.describe(file.NodeID()),
+		run:     rand.Uint64(),
+		file:    file,
+		node:    node,
+		peers:   control.NewClient(node.DialControl),
+		surveys: make(chan struct{}, maxSurveys),
+		news:    make(chan struct{}, 1),
+		review:  make(chan struct{}, 1),
+		offers:  make(chan offer, maxOffers),
+		edits:   make(chan edit, clustermap.MaxNodes),
 	}
 	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
-	a.unvetted.Store(a.moved())
+	a.unvetted.Store(a.otherAddress(a.currentMap()) != "")
 	return a
 }
 
@@ -171,6 +173,9 @@ func (a *Agent) adopt(m *clustermap.Map) error {
 		}
 		if !m.Revision().After(r.Map.Revision()) {
 			return errKnown
+		}
+		if addr := a.otherAddress(m); addr != "" && addr != a.otherAddress(r.Map) {
+			a.unvetted.Store(true)
 		}
 		r.Cluster, r.Map = m.Cluster, m
 		return nil

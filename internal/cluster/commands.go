@@ -28,8 +28,15 @@ const (
 // AdminTimeout bounds any of the operator's calls.
 const AdminTimeout = 30 * time.Second
 
-// mapReadTimeout is how long a status waits for the map's own slot.
-const mapReadTimeout = 250 * time.Millisecond
+const (
+	// mapReadTimeout is how long a status waits for the map's own slot.
+	mapReadTimeout = 250 * time.Millisecond
+	// A survey waits for a node for reportTimeout, and longer in a large cluster,
+	// where setting up the connections takes a while.
+	reportTimeout, reportTimePerNode = time.Second, 2 * time.Millisecond
+	// maxSurveys bounds the calls that clients asking for the status can cause.
+	maxSurveys = 4
+)
 
 func (a *Agent) adminHandlers() control.Handlers {
 	h := control.Handlers{}
@@ -58,6 +65,12 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	if !a.Founded() {
 		return status.Unfounded(a.self), nil
 	}
+	select {
+	case a.surveys <- struct{}{}:
+		defer func() { <-a.surveys }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	// The register may hold a change of which no node has heard yet. If it cannot
 	// be read, the survey will show why.
 	readCtx, cancel := context.WithTimeout(ctx, mapReadTimeout)
@@ -68,7 +81,8 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 
 func (a *Agent) survey(ctx context.Context) status.Survey {
 	r := a.file.Record()
-	s := status.Survey{Map: r.Map, Lost: r.Lost, Reports: reportCall.broadcast(ctx, a, None{})}
+	timeout := reportTimeout + reportTimePerNode*time.Duration(len(r.Map.Nodes))
+	s := status.Survey{Map: r.Map, Lost: r.Lost, Reports: reportCall.broadcast(ctx, a, timeout, None{})}
 	maps.DeleteFunc(s.Reports, func(_ paxos.NodeID, r *status.Report) bool { return r == nil })
 	if _, ok := r.Map.Node(a.self.ID); !ok && !r.Map.WasRemoved(a.self.ID) {
 		s.Joining = []clustermap.Node{a.self}

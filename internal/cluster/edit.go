@@ -19,6 +19,8 @@ const (
 
 	// editTimeout rides out a failover of the map's slot.
 	editTimeout = 3 * time.Second
+	// gatherTime lets nodes that were started together join together.
+	gatherTime = 30 * time.Millisecond
 	// gapPerNode spaces revisions, each of which every node must fetch and store:
 	// a thousand nodes get one a second at most.
 	gapPerNode = time.Millisecond
@@ -59,6 +61,7 @@ func (a *Agent) writeEdits(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-a.edits:
+			pause(ctx, gatherTime)
 			batch := []edit{first}
 			for range len(a.edits) {
 				batch = append(batch, <-a.edits)

@@ -61,7 +61,9 @@ func (a *Agent) hear(g gossip) error {
 		return nil
 	}
 	for _, c := range g.Contacts {
-		if c.Node.ID != a.self.ID {
+		// A sender that is behind may be a copy that has yet to learn of its original.
+		_, known := m.Node(c.Node.ID)
+		if doubtful := known && m.Revision().After(g.Revision); !doubtful && c.Node.ID != a.self.ID {
 			a.contacts.note(m, c)
 		}
 	}

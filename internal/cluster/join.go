@@ -23,34 +23,33 @@ const (
 // belong gets this node into the map, and keeps it there and up to date.
 func (a *Agent) belong(ctx context.Context) error {
 	a.search(ctx)
-	retry, complaint, removed := firstRetry, "", false
+	retry, logged := firstRetry, ""
 	for {
-		wait := restingPoll
 		err := a.settle(ctx)
 		if _, fatal := errors.AsType[fatalError](err); fatal {
 			return err
 		}
-		if err == nil {
-			retry, complaint = firstRetry, ""
-		} else if wait, retry = retry, min(2*retry, lastRetry); complaint != err.Error() && ctx.Err() == nil {
-			complaint = err.Error()
-			a.config.Log.Info("waiting to take part in the cluster", "reason", complaint)
+		if err != nil && err.Error() != logged && ctx.Err() == nil {
+			logged = err.Error()
+			a.config.Log.Info("not taking part in the cluster", "reason", logged)
 		}
-		if m := a.currentMap(); !removed && m != nil && m.WasRemoved(a.self.ID) {
-			removed = true
-			a.config.Log.Warn("this node has been removed from the cluster: stop it, and empty its directory before using it again")
+		wait, settled := retry, err == nil || errors.Is(err, errRemoved)
+		if retry = min(2*retry, lastRetry); settled {
+			wait, retry = restingPoll, firstRetry
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-a.review:
 		case <-time.After(wait):
-			if err != nil || !a.pollSuccessor(ctx) {
+			if !settled || !a.pollSuccessor(ctx) {
 				a.search(ctx)
 			}
 		}
 	}
 }
+
+var errRemoved = errors.New("this node has been removed: stop it, and empty its directory before using it again")
 
 // fatalError is a reason for which this process must not be in the cluster.
 type fatalError struct{ error }
@@ -78,14 +77,16 @@ func (a *Agent) pollSuccessor(ctx context.Context) bool {
 	return a.exchangeAll(ctx, a.addresses(next)) && a.Admits(next) && len(moved) == 0
 }
 
-// moved reports whether the map has this node's id at another peer address.
-func (a *Agent) moved() bool {
-	m := a.currentMap()
+// otherAddress returns the peer address that m has for this node's id, if that
+// is not this process's.
+func (a *Agent) otherAddress(m *clustermap.Map) string {
 	if m == nil {
-		return false
+		return ""
 	}
-	entry, ok := m.Node(a.self.ID)
-	return ok && entry.PeerAddr != a.self.PeerAddr
+	if entry, _ := m.Node(a.self.ID); entry.PeerAddr != a.self.PeerAddr {
+		return entry.PeerAddr
+	}
+	return ""
 }
 
 // settle makes one attempt to get the map to describe this node.
@@ -97,25 +98,29 @@ func (a *Agent) settle(ctx context.Context) error {
 	if !a.Admits(a.self.ID) {
 		return fatalError{errors.New("this disk was declared lost, so it may not come back: empty the directory and start the node again")}
 	}
+	if m.WasRemoved(a.self.ID) {
+		a.unvetted.Store(false)
+		return errRemoved
+	}
 	entry, _ := m.Node(a.self.ID)
-	if entry == a.self || m.WasRemoved(a.self.ID) || entry.State.Departing() && listed(m, a.self) {
+	if entry == a.self || entry.State.Departing() && listed(m, a.self) {
 		a.unvetted.Store(false)
 		return nil
 	}
 	if err := a.vet(ctx, m, entry); err != nil {
 		return err
 	}
-	_, err := callSteward(ctx, a, joinCall, editTimeout+2*callTimeout, a.self)
-	if err != nil {
+	next, err := callSteward(ctx, a, joinCall, editTimeout+2*callTimeout, a.self)
+	if err != nil || next == nil {
 		return err
 	}
-	a.search(ctx)
-	return errors.New("the map with this node's entry is on its way")
+	a.config.Log.Info("entered the cluster map", "cluster", clustermap.FormatID(next.Cluster), "revision", next.Number)
+	return a.adopt(next)
 }
 
 // vet makes sure that this process displaces no running node.
 func (a *Agent) vet(ctx context.Context, m *clustermap.Map, entry clustermap.Node) error {
-	if a.moved() && a.runsElsewhere(ctx, a.self.ID, entry.PeerAddr) {
+	if a.otherAddress(m) != "" && a.runsElsewhere(ctx, a.self.ID, entry.PeerAddr) {
 		return fatalError{fmt.Errorf("this directory is a copy of that of %s, which is running at %s: start a new node on an empty directory", entry.Name, entry.ClientAddr)}
 	}
 	if !entry.State.Departing() {
@@ -145,16 +150,17 @@ func (a *Agent) runsElsewhere(ctx context.Context, id paxos.NodeID, addr string)
 	return err == nil && hello.Node.ID == id && hello.Run != a.run
 }
 
-// admit writes a node's entry for it. Nodes ask the steward, so that hundreds
-// that start together share a few revisions.
-func (a *Agent) admit(ctx context.Context, n clustermap.Node) (None, error) {
+// admit writes a node's entry for it, and returns the map that has it. Nodes ask
+// the steward, so that hundreds that start together share a few revisions.
+func (a *Agent) admit(ctx context.Context, n clustermap.Node) (*clustermap.Map, error) {
 	m := a.currentMap()
 	var silent paxos.NodeID
 	if _, known := m.Node(n.ID); !known {
 		var err error
 		if silent, err = a.silentHolder(ctx, m, n); err != nil {
-			return None{}, err
+			return nil, err
 		}
 	}
-	return None{}, a.edit(ctx, func(d *clustermap.Draft) error { return d.Join(n, silent) })
+	err := a.edit(ctx, func(d *clustermap.Draft) error { return d.Join(n, silent) })
+	return a.currentMap(), err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/cluster/identity"
@@ -16,6 +17,9 @@ import (
 // maxLost bounds the losses declared in a cluster's life. None can be forgotten,
 // since the disk could then come back and vote.
 const maxLost = 16384
+
+// salvageTimeout is for storing a map and the headers of many slots.
+const salvageTimeout = 15 * time.Second
 
 // declareLost tells every node directly, because the map may be waiting for this
 // very declaration. Gossip brings it to those that are down now.
@@ -30,7 +34,7 @@ func (a *Agent) declareLost(ctx context.Context, name string, ids []paxos.NodeID
 	if err := a.learnLost(ids); err != nil {
 		return nil, err
 	}
-	lostCall.broadcast(ctx, a, ids)
+	lostCall.broadcast(ctx, a, callTimeout, ids)
 	return ids, nil
 }
 
@@ -91,8 +95,10 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	// straight to the nodes. The next ordinary change writes it to the register.
 	draft := survey.Map.Edit()
 	a.removeLost(draft)
-	if err := a.admitWaiting(draft, survey); err != nil {
-		return Recovery{}, err
+	for _, n := range survey.Waiting() {
+		// It could not join while the map was down, and the slots may as well be
+		// rebuilt on it at once. If it is refused, it hears why when it next asks.
+		_ = draft.Join(n, 0)
 	}
 	next, err := draft.Finish()
 	if err == nil {
@@ -102,28 +108,13 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 		return Recovery{}, err
 	}
 	recovery := Recovery{Emptied: survey.Unheld()}
-	answers := salvageCall.broadcast(ctx, a, salvage{next, survey.Lost, recovery.Emptied})
+	answers := salvageCall.broadcast(ctx, a, salvageTimeout, salvage{next, survey.Lost, recovery.Emptied})
 	for _, slots := range answers {
 		recovery.Salvaged.AddAll(slots)
 	}
 	recovery.Salvaged = recovery.Salvaged.Without(recovery.Emptied)
 	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
 	return recovery, nil
-}
-
-// admitWaiting adds the nodes that could not join while the map was down, so
-// that the slots are rebuilt on them at once.
-func (a *Agent) admitWaiting(d *clustermap.Draft, survey status.Survey) error {
-	for _, n := range survey.Waiting() {
-		holder, _ := d.Holder(n)
-		if a.Admits(holder.ID) && holder.ID != 0 {
-			continue
-		}
-		if err := d.Join(n, holder.ID); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func everyoneAccounted(survey status.Survey) error {

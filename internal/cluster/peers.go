@@ -31,7 +31,7 @@ type None struct{}
 // others are for one node of one cluster.
 const (
 	gossipCall   control.Method[gossip, gossip]                 = "gossip"
-	joinCall     peerMethod[clustermap.Node, None]              = "join"
+	joinCall     peerMethod[clustermap.Node, *clustermap.Map]   = "join"
 	reportCall   peerMethod[None, *status.Report]               = "report"
 	pulseCall    peerMethod[pulse, None]                        = "pulse"
 	standInsCall peerMethod[None, map[paxos.NodeID]slotset.Set] = "stand-ins"
@@ -86,14 +86,14 @@ func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to paxos.NodeID
 }
 
 // broadcast calls every node in the map, and returns the answers that came.
-func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, in In) map[paxos.NodeID]Out {
+func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout time.Duration, in In) map[paxos.NodeID]Out {
 	var mu sync.Mutex
 	answers := map[paxos.NodeID]Out{}
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
 	for _, n := range a.currentMap().Nodes {
 		calls.Go(func() error {
-			if out, err := m.call(ctx, a, n.ID, callTimeout, in); err == nil {
+			if out, err := m.call(ctx, a, n.ID, timeout, in); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[n.ID] = out

@@ -13,9 +13,12 @@ import (
 
 const (
 	// glanceEvery is how soon a change in the number of owned slots is noticed.
-	glanceEvery = 250 * time.Millisecond
+	glanceEvery = 500 * time.Millisecond
 	// scanEvery is how often rates are measured, and the steward reminded.
 	scanEvery = time.Second
+	// idleScanEvery is how often a node with nothing to report looks for silent
+	// neighbours.
+	idleScanEvery = 10 * time.Second
 
 	// A slot is hot at hotRate operations a second, if that is also hotFactor
 	// times the rate of its owner's median slot.
@@ -39,7 +42,8 @@ func (p pulse) empty() bool { return p.StandIn.IsZero() && len(p.Hot) == 0 && le
 // watcher is what the scans of one node remember.
 type watcher struct {
 	scanned     time.Time
-	owned       int
+	stats       paxos.Stats
+	eventful    bool // the last scan found something to keep an eye on
 	tenures     map[uint16]tenure
 	silentSince map[paxos.NodeID]time.Time
 	rates       []float64
@@ -57,8 +61,9 @@ func (a *Agent) watch(ctx context.Context) {
 	for pause(ctx, glanceEvery) {
 		var p pulse
 		a.node.Do(func(core *paxos.Node) {
-			if owned := core.Stats().OwnedSlots; a.Founded() && (owned != w.owned || time.Since(w.scanned) >= scanEvery) {
-				w.owned, p = owned, w.scan(a, core)
+			if stats := core.Stats(); a.Founded() && w.due(stats) {
+				w.stats, p = stats, w.scan(a, core)
+				w.eventful = !p.empty() || len(w.silentSince) > 0
 			}
 		})
 		if p.From != 0 && (told || !p.empty()) {
@@ -66,6 +71,13 @@ func (a *Agent) watch(ctx context.Context) {
 			told = !p.empty()
 		}
 	}
+}
+
+// due spares a node at rest most scans, which hold up the core.
+func (w *watcher) due(stats paxos.Stats) bool {
+	since := time.Since(w.scanned)
+	busy := stats.Operations-w.stats.Operations >= hotRate
+	return stats.OwnedSlots != w.stats.OwnedSlots || since >= idleScanEvery || since >= scanEvery && (busy || w.eventful)
 }
 
 func (w *watcher) scan(a *Agent, core *paxos.Node) pulse {

@@ -19,13 +19,15 @@ import (
 	"github.com/regrid/regrid/internal/paxos"
 )
 
-// FileName is the file's name in the data directory. Its first line holds the
-// format and a checksum of the rest, which is a Record in JSON.
+// FileName is the file's name in the data directory. It holds a line with the
+// format and a checksum, and a line with a Record in JSON. Both are there twice,
+// since without them a whole disk's data would be of no use.
 const FileName = "identity"
 
 const (
 	format       = 1
-	headerLayout = "regrid identity %d %x"
+	magic        = "regrid identity "
+	headerLayout = "%d %x"
 )
 
 // ErrDamaged means that the file is there but cannot be believed.
@@ -118,7 +120,7 @@ func (f *File) write(record *Record, suffix string, install func(from, to string
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
-	_, err = fmt.Fprintf(file, headerLayout+"\n%s", format, xxh3.Hash(body), body)
+	_, err = file.Write(bytes.Repeat(frame(format, body), 2))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -136,11 +138,27 @@ func syncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func decode(data []byte) (*Record, error) {
-	header, body, _ := bytes.Cut(data, []byte("\n"))
+func frame(version int, body []byte) []byte {
+	return fmt.Appendf(nil, magic+headerLayout+"\n%s\n", version, xxh3.HashSeed(body, uint64(version)), body)
+}
+
+// decode reads the first sound copy. No name or address in a Record can hold
+// the spaces of the magic.
+func decode(data []byte) (record *Record, err error) {
+	for framed := range bytes.SplitSeq(data, []byte(magic)) {
+		if record, err = decodeCopy(framed); !errors.Is(err, ErrDamaged) {
+			break
+		}
+	}
+	return record, err
+}
+
+func decodeCopy(framed []byte) (*Record, error) {
+	header, rest, _ := bytes.Cut(framed, []byte("\n"))
+	body, _, _ := bytes.Cut(rest, []byte("\n"))
 	var version int
 	var sum uint64
-	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.Hash(body) {
+	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.HashSeed(body, uint64(version)) {
 		return nil, fmt.Errorf("%w: empty the directory and start the node again, and it will be refilled from the others", ErrDamaged)
 	}
 	if version != format {

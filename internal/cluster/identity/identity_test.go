@@ -2,15 +2,12 @@ package identity
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/paxos"
 )
@@ -60,7 +57,7 @@ func TestRacingStartsAgreeOnOneID(t *testing.T) {
 	}
 }
 
-func TestDamageIsNeverMistakenForAnotherIdentity(t *testing.T) {
+func TestDamageIsSurvivedOrReported(t *testing.T) {
 	dir := t.TempDir()
 	want := mustLoad(t, dir).NodeID()
 	good, err := os.ReadFile(filepath.Join(dir, FileName))
@@ -70,18 +67,20 @@ func TestDamageIsNeverMistakenForAnotherIdentity(t *testing.T) {
 	for i := range 8 * len(good) {
 		bad := slices.Clone(good)
 		bad[i/8] ^= 1 << (i % 8)
-		if r, err := decode(bad); err == nil && r.Node != want {
-			t.Errorf("flipping bit %d gave node %d", i, r.Node)
+		if r, err := decode(bad); err != nil || r.Node != want {
+			t.Errorf("flipping bit %d gave %+v, %v", i, r, err)
 		}
-		if _, err := decode(good[:i/8]); !errors.Is(err, ErrDamaged) {
-			t.Errorf("the first %d bytes gave %v", i/8, err)
+	}
+	for size := range good {
+		oneCopy := size >= len(good)/2-1
+		if _, err := decode(good[:size]); oneCopy && err != nil || !oneCopy && !errors.Is(err, ErrDamaged) {
+			t.Errorf("the first %d bytes gave %v", size, err)
 		}
 	}
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {
-	const body = `{"node":1}`
-	_, err := decode(fmt.Appendf(nil, headerLayout+"\n%s", format+1, xxh3.HashString(body), body))
+	_, err := decode(frame(format+1, []byte(`{"node":1}`)))
 	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("got %v", err)
 	}

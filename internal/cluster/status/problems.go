@@ -2,12 +2,9 @@ package status
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
-	"github.com/regrid/regrid/internal/cluster/slotset"
-	"github.com/regrid/regrid/internal/paxos"
 )
 
 const (
@@ -63,71 +60,6 @@ func (s Survey) problems(st *Status) []Problem {
 	return p
 }
 
-// stalls explains the slots that have no owner.
-func (s Survey) stalls(st *Status) problems {
-	var waiting, beyond, unfounded, electing slotset.Set
-	awaited := map[string]bool{}
-	unheld := s.Unheld()
-	for slot, members := range s.ownerlessMembers(st.Slots.Ownerless) {
-		lost, silent := s.absent(members)
-		switch {
-		case len(silent) > 0:
-			waiting.Add(slot)
-			for _, id := range silent {
-				awaited[clustermap.FormatID(id)] = true
-			}
-		case 2*lost >= len(members):
-			beyond.Add(slot)
-		case unheld.Has(slot):
-			unfounded.Add(slot)
-		default:
-			electing.Add(slot)
-		}
-	}
-	p := problems{}
-	p.about(st.Nodes, func(n Node) bool { return awaited[n.ID] }, noOwner(waiting)+", waiting for %s.",
-		"Start it again with its disk. If that disk is gone for good: regrid node remove NAME --lost")
-	if len(p) == 0 { // they wait for nodes that this map does not know
-		electing.AddAll(waiting)
-	}
-	p.add(beyond.Len(), noOwner(beyond)+": a majority of the members was declared lost.",
-		"To go on with what is left, which may lack saved writes: regrid recover --accept-data-loss")
-	p.add(unfounded.Len(), noOwner(unfounded)+", and no node has a copy.",
-		"If init was cut short, run it again. If the data is gone: regrid recover --accept-data-loss")
-	p.add(electing.Len(), noOwner(electing)+", though the members are running.",
-		"This should pass in a moment. If not, check the network between the peer addresses, and the nodes' logs for damaged disks.")
-	return p
-}
-
-// ownerlessMembers goes by the headers that nodes hold, and failing those by the map.
-func (s Survey) ownerlessMembers(ownerless slotset.Set) map[uint16][]paxos.NodeID {
-	members := map[uint16][]paxos.NodeID{}
-	for slot := range ownerless.All() {
-		members[slot] = s.Map.Members(slot)
-	}
-	for _, r := range s.Reports {
-		for _, stall := range r.Stalled {
-			for slot := range stall.Slots.All() {
-				if ownerless.Has(slot) && len(stall.Members) > 0 {
-					members[slot] = stall.Members
-				}
-			}
-		}
-	}
-	return members
-}
-
-func (s Survey) absent(members []paxos.NodeID) (lost int, silent []paxos.NodeID) {
-	for _, id := range members {
-		if slices.Contains(s.Lost, id) {
-			lost++
-		} else if s.Reports[id] == nil {
-			silent = append(silent, id)
-		}
-	}
-	return lost, silent
-}
-
 func (s Survey) notes(st *Status) []Problem {
 	p := problems{}
 	active := len(s.Map.Layout.Ring)
@@ -151,14 +83,6 @@ func (s Survey) notes(st *Status) []Problem {
 		p.add(1, "The loss of one zone can stop slots.", "Spread the nodes evenly over at least three zones.")
 	}
 	return p
-}
-
-func noOwner(slots slotset.Set) string {
-	ranges := slots.String()
-	if len(ranges) > maxRangeText {
-		ranges = ranges[:strings.LastIndexByte(ranges[:maxRangeText], ',')] + ",..."
-	}
-	return fmt.Sprintf("%s no owner (%s)", count(slots.Len(), "slot has", "slots have"), ranges)
 }
 
 func count(n int, one, many string) string {

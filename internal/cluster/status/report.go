@@ -44,7 +44,7 @@ type Member struct {
 	Behind      int `json:"behind,omitempty"`
 }
 
-// Stall is slots with the same members, for which a node hears no owner.
+// Stall is slots with the same voting members, for which a node hears no owner.
 type Stall struct {
 	Members []paxos.NodeID `json:"members"`
 	Slots   slotset.Set    `json:"slots"`
@@ -130,7 +130,9 @@ func (m *Member) count(r paxos.MemberReport) bool {
 func (t *Tally) addStalled(r *paxos.SlotReport) {
 	t.members = t.members[:0]
 	for _, m := range r.Members {
-		t.members = append(t.members, m.ID)
+		if m.Voter {
+			t.members = append(t.members, m.ID)
+		}
 	}
 	slices.Sort(t.members)
 	i := slices.IndexFunc(t.report.Stalled, func(s *Stall) bool { return slices.Equal(s.Members, t.members) })

@@ -62,6 +62,8 @@ type Node struct {
 	Owns     int    `json:"owns"`
 	// Member is what the owners of its slots say of it.
 	Member
+
+	id paxos.NodeID
 }
 
 // Problem is something wrong, and what to do about it.
@@ -87,7 +89,7 @@ func Unfounded(self clustermap.Node) *Status {
 }
 
 func newNode(n clustermap.Node) Node {
-	return Node{ID: clustermap.FormatID(n.ID), Name: n.Name, Addr: n.ClientAddr, PeerAddr: n.PeerAddr, Host: n.Host, Zone: n.Zone}
+	return Node{id: n.ID, ID: clustermap.FormatID(n.ID), Name: n.Name, Addr: n.ClientAddr, PeerAddr: n.PeerAddr, Host: n.Host, Zone: n.Zone}
 }
 
 // Status sums the survey up.

@@ -86,6 +86,11 @@ func TestTroubleIsNamedWithItsWayOut(t *testing.T) {
 	expect(t, s, false, "waiting for n3.", "regrid node remove n3 --lost")
 	s.Lost = []paxos.NodeID{1, 2, 3}
 	expect(t, s, false, "regrid recover")
+	s.Lost = nil
+	for id := range paxos.NodeID(3) {
+		s.Reports[id+1] = &Report{Revision: m.Revision()}
+	}
+	expect(t, s, false, "no copy is left on n1, n2, n3.")
 }
 
 func TestAChangeIsPendingFromTheMomentThatTheMapHasIt(t *testing.T) {

@@ -86,7 +86,8 @@ func (s Survey) members() map[paxos.NodeID]Member {
 	return sums
 }
 
-// Waiting returns the nodes that want to join, and are not in the map yet.
+// Waiting returns the nodes that want to join and are not in the map yet, leaving
+// out those that will be refused.
 func (s Survey) Waiting() []clustermap.Node {
 	all := slices.Clone(s.Joining)
 	for _, r := range s.Reports {
@@ -94,7 +95,8 @@ func (s Survey) Waiting() []clustermap.Node {
 	}
 	all = slices.DeleteFunc(all, func(n clustermap.Node) bool {
 		_, listed := s.Map.Node(n.ID)
-		return listed || s.Map.WasRemoved(n.ID)
+		holder, _ := s.Map.Holder(n)
+		return listed || s.Map.WasRemoved(n.ID) || s.Reports[holder.ID] != nil
 	})
 	slices.SortFunc(all, func(a, b clustermap.Node) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(all, func(a, b clustermap.Node) bool { return a.ID == b.ID })
