@@ -33,7 +33,7 @@ const (
 func (c *call) answered() bool { return c.state >= compactReply }
 
 // maxSpareCalls bounds the calls that a loop keeps after a burst.
-const maxSpareCalls = 16 << 10
+const maxSpareCalls = 32 << 10
 
 func (l *loop) newCall() *call {
 	last := len(l.spare) - 1

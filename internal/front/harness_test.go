@@ -36,7 +36,9 @@ type fakeBackend struct {
 	held    []*paxos.Request
 }
 
-func answerWithKey(req *paxos.Request) { req.Reply = op.AppendText(req.Reply, op.Bulk, req.Key[1:]) }
+func answerWithKey(req *paxos.Request) {
+	req.Reply = op.AppendText(req.Reply, op.Bulk, req.Key[min(1, len(req.Key)):])
+}
 
 func (b *fakeBackend) Submit(reqs []*paxos.Request) {
 	b.mu.Lock()

@@ -2,7 +2,7 @@ package front
 
 import "time"
 
-// Limits of one connection. At any of the first three, the connection's further
+// Limits of one connection. At any of the first four, the connection's further
 // commands wait, and TCP pushes back on the client.
 const (
 	// maxPipeline bounds the commands that await their replies. At 4 ms a round,
@@ -14,6 +14,9 @@ const (
 	// maxUnsentBytes bounds replies that the client has not taken. It is generous,
 	// because some clients write a whole pipeline before they read.
 	maxUnsentBytes = 32 << 20
+	// busyPipeline bounds the requests in flight once half of maxInFlight is used,
+	// so that a few deep pipelines cannot get other clients refused.
+	busyPipeline = 16
 
 	// firstReplyGuess is the size expected of a new connection's replies. It lets
 	// 64 requests out at first, and small replies soon shrink it.
@@ -33,13 +36,16 @@ const (
 	// lingerTime is how long a closing connection's input is read and dropped.
 	// Closing with unread input would reset it, and could cost the last reply.
 	lingerTime = 500 * time.Millisecond
+	// drainTime is how long a connection is served during Shutdown, in the hope that
+	// it falls quiet and can be closed without an error.
+	drainTime = 500 * time.Millisecond
 )
 
 // Limits of the whole server, shared evenly among its loops.
 const (
 	// At either of these, new requests get TRYAGAIN. REG.WAIT does not count toward
 	// the first, since a connection has only one at a time.
-	maxInFlight      = 64 << 10
+	maxInFlight      = 128 << 10
 	maxInFlightBytes = 128 << 20
 	// maxHeldBytes bounds partial commands, open transactions and unsent replies.
 	// Beyond it, the connections that hold the most are closed.
@@ -51,6 +57,8 @@ const (
 	jobWait = 500 * time.Millisecond
 
 	maxLoops = 64
+	// maxBatch lets the backend start on a flood of requests while more are parsed.
+	maxBatch = 1024
 )
 
 // Sizes of buffers, and of those that are kept for reuse.

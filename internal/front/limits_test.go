@@ -90,6 +90,22 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 	second.converse(`INCR c -> "c"`)
 }
 
+func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	r.setQuota(func(l *loop) *quota { return &l.inFlight }, 40)
+	r.hold()
+	deep, light := r.dial(), r.dial()
+	deep.sendRaw(strings.Repeat("GET a\r\n", 100))
+	r.awaitHeld(20)
+	light.sendRaw("GET b\r\n")
+	r.awaitHeld(21)
+	r.release()
+	light.expect(`"b"`)
+	for range 100 {
+		deep.expect(`"a"`)
+	}
+}
+
 func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
 	r := startRig(t, Config{Loops: 1})
 	r.setQuota(func(l *loop) *quota { return &l.inFlightBytes }, 1<<20)

@@ -28,7 +28,7 @@ type loop struct {
 
 	inFlight, inFlightBytes, heldBytes quota
 	counters                           counters
-	draining, stopped                  bool
+	phase                              phase
 
 	// Scratch space, which is why an idle connection needs no buffers.
 	parser resp.Parser
@@ -37,10 +37,21 @@ type loop struct {
 	plain  [maxRecord]byte
 }
 
+// phase is how far a loop has come in shutting down.
+type phase uint8
+
+const (
+	serving  phase = iota
+	draining       // each connection closes when it falls quiet
+	refusing       // new requests get TRYAGAIN, so that every connection falls quiet
+	stopped
+)
+
 // quota is a loop's share of one of the server's limits.
 type quota struct{ used, limit int }
 
-func (q quota) spent() bool { return q.used >= q.limit }
+func (q quota) spent() bool     { return q.used >= q.limit }
+func (q quota) halfSpent() bool { return 2*q.used >= q.limit }
 
 // inbox carries finished requests to a loop. It has its own lock, so that the
 // backend never waits for a batch.
@@ -115,6 +126,13 @@ func (l *loop) settle() {
 	l.dirty = l.dirty[:0]
 }
 
+// add puts c's request into the batch, after which it belongs to the backend.
+func (l *loop) add(c *call) {
+	if l.batch = append(l.batch, &c.request); len(l.batch) == maxBatch {
+		l.submit()
+	}
+}
+
 func (l *loop) submit() {
 	if len(l.batch) > 0 {
 		l.server.backend.Submit(l.batch)
@@ -139,7 +157,7 @@ func (l *loop) evictLargest() {
 // attach makes a session of a connection that the server has counted.
 func (l *loop) attach(id uint64, conn net.Conn, secure *tlsSocket) {
 	l.do(func() {
-		if l.stopped {
+		if l.phase == stopped {
 			conn.Close()
 			l.server.leave()
 		} else if err := newSession(l, id, conn.RemoteAddr()).open(conn, secure); err != nil {
@@ -149,20 +167,16 @@ func (l *loop) attach(id uint64, conn net.Conn, secure *tlsSocket) {
 	})
 }
 
-// drain has each session close as soon as it owes no reply.
-func (l *loop) drain() {
-	l.draining = true
+func (l *loop) enter(next phase) {
+	l.phase = max(l.phase, next)
 	for _, s := range l.sessions {
-		s.touch()
+		if s.touch(); next == stopped {
+			s.close()
+		}
 	}
-}
-
-func (l *loop) stop() {
-	l.stopped = true
-	for _, s := range l.sessions {
-		s.close()
+	if next == stopped {
+		l.inbox.close()
 	}
-	l.inbox.close()
 }
 
 // deliver takes this loop's share of done.

@@ -56,7 +56,7 @@ func (l *loop) admit(parsed command.Parsed) string {
 	switch {
 	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
-	case l.draining:
+	case l.phase >= refusing:
 		return errClosing
 	case l.inFlight.spent() || l.inFlightBytes.spent() && len(parsed.Op) > keptCallBytes:
 		return errOverloaded

@@ -26,6 +26,7 @@ type Server struct {
 	config    Config
 	backend   Backend
 	newPoller func(*loop) (poller, error)
+	drainTime time.Duration
 	loops     []*loop
 	started   time.Time
 	scripts   command.Scripts
@@ -40,7 +41,7 @@ type Server struct {
 	closing      context.Context
 	beginClosing context.CancelFunc
 	mu           sync.Mutex // orders Serve and Shutdown
-	serving      bool
+	used         bool
 }
 
 // New returns a Server. It starts nothing and does not call the backend.
@@ -49,6 +50,7 @@ func New(config Config, backend Backend) *Server {
 		config:    config.withDefaults(),
 		backend:   backend,
 		newPoller: newPlatformPoller,
+		drainTime: drainTime,
 		started:   time.Now(),
 		jobs:      make(chan struct{}, maxJobs),
 	}
@@ -109,10 +111,10 @@ func (s *Server) start() error {
 	if s.closing.Err() != nil {
 		return ErrClosed
 	}
-	if s.serving {
+	if s.used {
 		return errors.New("the server is already serving")
 	}
-	s.serving = true
+	s.used = true
 	for _, l := range s.loops {
 		if err := l.start(); err != nil {
 			return fmt.Errorf("start an event loop: %w", err)
@@ -184,23 +186,26 @@ func (s *Server) Complete(done []*paxos.Request) {
 	}
 }
 
-// Shutdown stops accepting clients, refuses new requests with TRYAGAIN, and closes
-// each connection once its replies are out. The backend must keep working until it
-// returns. If ctx ends first, the remaining connections are cut.
+// Shutdown stops accepting clients, and closes each connection at a moment when it
+// awaits no reply. One that stays busy soon gets TRYAGAIN for new requests. The backend
+// must keep working until Shutdown returns. If ctx ends first, what is left is cut.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.beginClosing()
-	s.eachLoop((*loop).drain)
-	stopCutting := context.AfterFunc(ctx, func() { s.eachLoop((*loop).stop) })
+	s.enter(draining)
+	defer time.AfterFunc(s.drainTime, func() { s.enter(refusing) }).Stop()
+	stopCutting := context.AfterFunc(ctx, func() { s.enter(stopped) })
 	s.open.Wait()
 	inTime := stopCutting()
-	s.eachLoop((*loop).stop)
+	s.enter(stopped)
 	if !inTime {
 		return ctx.Err()
 	}
 	return nil
 }
+
+func (s *Server) enter(next phase) { s.eachLoop(func(l *loop) { l.enter(next) }) }
 
 func (s *Server) eachLoop(f func(*loop)) {
 	for _, l := range s.loops {

@@ -78,7 +78,8 @@ func (s *session) touch() {
 // stalled reports whether the next command must wait.
 func (s *session) stalled() bool {
 	return s.watch != nil || s.job != nil || s.calls.length >= maxPipeline ||
-		s.unsent >= maxUnsentBytes || s.inFlight*s.replyGuess >= maxExpectedBytes
+		s.unsent >= maxUnsentBytes || s.inFlight*s.replyGuess >= maxExpectedBytes ||
+		s.inFlight >= busyPipeline && s.loop.inFlight.halfSpent()
 }
 
 // settle sends the replies that are ready, runs the commands for which that makes
@@ -90,7 +91,7 @@ func (s *session) settle() {
 	if s.job != nil {
 		s.startJob()
 	}
-	if s.owesNothing() && (s.leaving || s.inputEnded || s.loop.draining) {
+	if s.calls.length == 0 && !s.full && s.expectsNothing() {
 		s.finish()
 	}
 	if !s.closed {
@@ -99,7 +100,11 @@ func (s *session) settle() {
 	}
 }
 
-func (s *session) owesNothing() bool { return s.calls.length == 0 && !s.full }
+// expectsNothing reports whether the session should end once it owes no reply.
+func (s *session) expectsNothing() bool {
+	phase := s.loop.phase
+	return s.leaving || s.inputEnded || phase >= refusing || phase == draining && len(s.input) == 0
+}
 
 func (s *session) account() {
 	held := cap(s.input) + s.unsent

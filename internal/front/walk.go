@@ -39,8 +39,8 @@ func wave(from position, width, end int) []position {
 // execute runs a job's requests at once, and returns how many of the first ones
 // succeeded. The backend answers each within a second, so there is no timeout.
 func (s *Server) execute(ctx context.Context, reqs []*paxos.Request) (succeeded int, err error) {
-	if ctx.Err() != nil || s.closing.Err() != nil {
-		return 0, refusal(errClosing)
+	if err := ctx.Err(); err != nil {
+		return 0, err // the client has gone
 	}
 	var pending sync.WaitGroup
 	pending.Add(len(reqs))

@@ -26,14 +26,14 @@ func (s *session) timeLeft(c *call) time.Duration {
 
 func (s *session) poll(c *call) {
 	c.request.Hold = min(max(s.timeLeft(c), 0), paxos.MaxHold)
-	s.loop.batch = append(s.loop.batch, &c.request)
+	s.loop.add(c)
 }
 
 func (s *session) continueWatch(c *call) {
 	switch req := &c.request; {
 	case req.Status != paxos.OK || s.timeLeft(c) <= 0 || changed(req):
 		s.answerRequest(c)
-	case s.closed || s.inputEnded || s.loop.draining:
+	case s.closed || s.inputEnded || s.loop.phase >= draining:
 		s.answerError(c, errWaitAbandoned)
 	default:
 		s.poll(c)
