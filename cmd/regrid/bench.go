@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,7 +43,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	default:
 		result.WriteText(os.Stdout)
 	}
-	return errors.Join(err, result.Err())
+	return cmp.Or(err, result.Err())
 }
 
 type benchWorkerCmd struct{}

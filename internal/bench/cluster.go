@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/regrid/regrid/internal/bench/drive"
 	"github.com/regrid/regrid/internal/local"
 	"github.com/regrid/regrid/internal/store"
@@ -88,24 +90,31 @@ func (c *cluster) crashes() (err error) {
 // disturb kills or freezes the busiest nodes, and later brings them back.
 func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, watch *monitor) (events []Event, err error) {
 	down, up := "killed", "restarted"
-	stop, resume := (*local.Node).Kill, (*local.Node).Start
+	stop := func(n *local.Node) error { n.Kill(); return nil }
+	resume := (*local.Node).Start
 	if o.FreezeAt > 0 {
 		down, up = "frozen", "thawed"
-		stop, resume = (*local.Node).Pause, func(n *local.Node) error { n.Resume(); return nil }
+		stop = func(n *local.Node) error { n.Pause(); return nil }
+		resume = func(n *local.Node) error { n.Resume(); return nil }
 	}
 	if !sleep(ctx, start+o.faultAt()-drive.Now()) {
 		return nil, context.Cause(ctx)
 	}
 	victims := watch.busiest()[:o.Victims]
-	for _, i := range victims {
-		events = append(events, Event{At: (drive.Now() - start).Seconds(), Node: c.Nodes[i].Name, What: down})
-		stop(c.Nodes[i])
+	act := func(what string, action func(*local.Node) error) error {
+		var together errgroup.Group
+		var names []string
+		at := drive.Now() - start
+		for _, i := range victims {
+			names = append(names, c.Nodes[i].Name)
+			together.Go(func() error { return action(c.Nodes[i]) })
+		}
+		events = append(events, Event{At: at.Seconds(), Node: strings.Join(names, ","), What: what})
+		return together.Wait()
 	}
+	err = act(down, stop)
 	sleep(ctx, start+o.faultAt()+o.DownFor-drive.Now())
-	for _, i := range victims {
-		events = append(events, Event{At: (drive.Now() - start).Seconds(), Node: c.Nodes[i].Name, What: up})
-		err = errors.Join(err, resume(c.Nodes[i]))
-	}
+	err = errors.Join(err, act(up, resume))
 	return events, err
 }
 

@@ -5,7 +5,9 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -164,8 +166,9 @@ func (s *Step) summarise(classes []string, measured *drive.Second) {
 func (r *Result) count(total *drive.Second) {
 	r.Checked += total.All().Answered()
 	r.Wrong += total.Wrong
-	r.Examples = append(r.Examples, total.Examples...)
-	r.Examples = r.Examples[:min(len(r.Examples), drive.MaxExamples)]
+	for _, rule := range slices.Sorted(maps.Keys(total.Examples)) {
+		r.Examples = append(r.Examples, rule+": "+total.Examples[rule])
+	}
 }
 
 // Err says why the run does not count as passed, or is nil. Slow and failed

@@ -122,10 +122,10 @@ func TestLiesAreCaught(t *testing.T) {
 		{"add acknowledged and not applied", "hot", replay("REG.ADD"), []string{"version is older", "one version"}},
 		{"add applied twice", "hot", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"script applied twice", "script", lie("EVAL", twice), []string{"above the count of adds"}},
-		{"set applied twice", "rewrite --registers 1 --writes 0.5", lie("REG.SET", func(f *fake, r request) []byte {
+		{"set applied twice", "rewrite --registers 1 --no-preload", func(f *fake, r request) []byte {
 			defer f.run(r.args...)
 			return honest(f, r)
-		}), []string{"newer than every write"}},
+		}, []string{"newer than every write"}},
 		{"register lost before the read-back", "hot", func(f *fake, r request) []byte {
 			if r.is("REG.GET") {
 				return afterDelete(f, r)

@@ -14,8 +14,6 @@ import (
 
 const (
 	longestWait = time.Hour
-	// MaxExamples bounds the wrong answers, and the error texts, that are quoted.
-	MaxExamples = 10
 	// maxPrefixes bounds the kinds of error that are counted apart.
 	maxPrefixes = 32
 )
@@ -109,16 +107,16 @@ type Second struct {
 	// Texts quotes one error for each prefix.
 	Errors map[string]int64
 	Texts  map[string]string
-	// Wrong counts wrong answers, of which Examples quotes the first few.
+	// Wrong counts wrong answers, and Examples quotes one for each broken rule.
 	Wrong    int64
-	Examples []string
+	Examples map[string]string
 
 	open int
 }
 
 // NewSecond returns an empty Second.
 func NewSecond(index, classes int) *Second {
-	return &Second{Index: index, Classes: make([]Tally, classes), Errors: map[string]int64{}, Texts: map[string]string{}}
+	return &Second{Index: index, Classes: make([]Tally, classes), Errors: map[string]int64{}, Texts: map[string]string{}, Examples: map[string]string{}}
 }
 
 // Merge adds other's operations.
@@ -132,7 +130,9 @@ func (s *Second) Merge(other *Second) {
 		s.countError(prefix, other.Texts[prefix], n)
 	}
 	s.Wrong += other.Wrong
-	s.quote(other.Examples...)
+	for rule, example := range other.Examples {
+		s.quote(rule, example)
+	}
 }
 
 // All returns the classes together.
@@ -154,6 +154,9 @@ func (s *Second) countError(prefix, text string, n int64) {
 	s.Errors[prefix] += n
 }
 
-func (s *Second) quote(examples ...string) {
-	s.Examples = append(s.Examples, examples[:min(len(examples), MaxExamples-len(s.Examples))]...)
+// quote keeps the first example, since later ones often follow from it.
+func (s *Second) quote(rule, example string) {
+	if _, ok := s.Examples[rule]; !ok {
+		s.Examples[rule] = example
+	}
 }

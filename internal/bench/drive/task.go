@@ -4,7 +4,7 @@ package drive
 
 import (
 	"bytes"
-	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/regrid/regrid/internal/bench/work"
@@ -133,7 +133,7 @@ func (l *loop) answered(c *conn, t *task, reply resp.Value) {
 	more, err := l.source.Check(&t.op, reply, l.now)
 	switch {
 	case err != nil:
-		l.wrong(t, err.Error())
+		l.wrong(t, err.Error(), t.op.Describe(reply))
 	case more:
 		t.begun, t.retries, t.avoid = false, 0, nil
 		if !l.gaveUp(t) {
@@ -170,7 +170,7 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 	case "UNKNOWN":
 		l.attemptFailed(t, n, prefix, text)
 	case "IDREUSED", "NOTAPPLIED", "WRONGTYPE":
-		l.wrong(t, fmt.Sprintf("an error that nothing sent could cause: %q", text))
+		l.wrong(t, "an error came that nothing sent could cause", strconv.Quote(text))
 	default:
 		t.second.countError(prefix, text, 1)
 		l.fail(t)
@@ -204,9 +204,9 @@ func (l *loop) succeed(t *task) {
 	l.retire(t)
 }
 
-func (l *loop) wrong(t *task, what string) {
+func (l *loop) wrong(t *task, rule, example string) {
 	t.second.Wrong++
-	t.second.quote(what)
+	t.second.quote(rule, example)
 	l.fail(t)
 }
 

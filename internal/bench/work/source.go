@@ -152,22 +152,26 @@ func (s *Source) Begin(op *Op, now time.Duration) {
 }
 
 // Check judges a reply that is not an error and arrived before now. If more is
-// true, the operation goes on with another Begin. An error is a wrong answer.
+// true, the operation goes on with another Begin. An error is the rule that a wrong
+// answer broke.
 func (s *Source) Check(op *Op, reply resp.Value, now time.Duration) (more bool, err error) {
 	s.now = now
 	a, err := s.decode(op, reply)
-	if err == nil {
-		c := &s.ledger.cells[op.register]
-		c.lock()
-		more, err = op.kind.check(s, op, c, a)
-		c.unlock()
-	}
 	if err != nil {
-		return false, fmt.Errorf("%w: %s of %s got %.80s; before it, version %d and value %d were known",
-			err, verbNames[op.verb], op.key(), reply.String(), op.before.version, op.before.value)
+		return false, err
 	}
+	c := &s.ledger.cells[op.register]
+	c.lock()
+	more, err = op.kind.check(s, op, c, a)
+	c.unlock()
 	op.step++
-	return more, nil
+	return more, err
+}
+
+// Describe sets a reply beside the command that got it.
+func (op *Op) Describe(reply resp.Value) string {
+	return fmt.Sprintf("%s of %s got %.80s, and was sent after version %d and %d acknowledged writes",
+		verbNames[op.verb], op.key(), reply.String(), op.before.version, op.before.acked)
 }
 
 var errStale = errors.New("the version is older than one seen before the command was sent")

@@ -9,23 +9,22 @@ package main
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
 
 // run is the part of a benchmark's result that the figures use.
 type run struct {
-	System   string
-	Workload struct{ Name string }
-	Conns    int
-	Highest  float64 `json:"highest_rate"`
-	Limit    float64 `json:"search_limit_ms"`
-	Steps    []step
-	file     string
+	System  string
+	Highest float64 `json:"highest_rate"`
+	Limit   float64 `json:"search_limit_ms"`
+	Steps   []step
+	// name is that of its file, up to the first dot.
+	name string
 }
 
 type step struct {
@@ -85,8 +84,6 @@ func (r *run) read(file string) error {
 	if len(r.Steps) == 0 {
 		return errors.New("the run measured nothing")
 	}
-	r.file = file
+	r.name, _, _ = strings.Cut(filepath.Base(file), ".")
 	return nil
 }
-
-func (r *run) title() string { return fmt.Sprintf("%s, %d connections", r.Workload.Name, r.Conns) }

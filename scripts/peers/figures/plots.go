@@ -20,7 +20,7 @@ const (
 )
 
 func plotLoad(w io.Writer, runs []run) error {
-	p := newPlot(runs[0].title(), "operations a second offered", "p99 wait, ms")
+	p := newPlot(runs[0].name, "operations a second offered", "p99 wait, ms")
 	p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, plot.TickerFunc(decades)
 	bySystem := map[string]map[float64][]millis{}
 	for _, r := range runs {
@@ -52,7 +52,7 @@ func medians(byRate map[float64][]millis) (points plotter.XYs) {
 }
 
 func plotFailover(w io.Writer, runs []run) error {
-	p, s := newPlot(runs[0].title(), "second in which the operation was due", "wait, ms"), runs[0].Steps[0]
+	p, s := newPlot(runs[0].name, "second in which the operation was due", "wait, ms"), runs[0].Steps[0]
 	var p50, p99, longest plotter.XYs
 	for second, waits := range s.Series {
 		x := float64(second)

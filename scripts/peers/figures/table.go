@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // best returns the step that a run stands for: its last, or that of the highest
@@ -22,12 +20,11 @@ func (r *run) best() step {
 	return step{}
 }
 
-// writeTable groups runs by system, and by their file's name up to its first dot.
+// writeTable groups runs by name and system.
 func writeTable(w io.Writer, runs []run) error {
 	groups := map[string][]step{}
 	for _, r := range runs {
-		workload, _, _ := strings.Cut(filepath.Base(r.file), ".")
-		row := workload + " | " + r.System
+		row := r.name + " | " + r.System
 		groups[row] = append(groups[row], r.best())
 	}
 	table := "| Workload | System | Runs | Median ops/s | Worst ops/s | p99 ms | Server CPU µs/op |\n|---|---|--:|--:|--:|--:|--:|\n"
