@@ -183,6 +183,9 @@ func (n *Node) acceptSweep(s *slot, w sweep) bool {
 
 func (n *Node) onDrop(e envelope, r *wire.Reader) {
 	ballot, pointer := table.Ballot{Epoch: e.epoch, Seq: r.Uvarint()}, r.Bytes()
+	if _, err := n.parseHeader(pointer); err != nil {
+		r.Fail()
+	}
 	s := n.slots[e.slot]
 	switch {
 	case r.Err() != nil || s == nil:

@@ -102,8 +102,17 @@ func (n *Node) env(s *slot) register.Env {
 	return register.Env{
 		Wall: n.wall, Window: n.cfg.RetryWindow,
 		BaseVersion: s.header.version, BaseHorizon: s.header.horizon,
-		ReceiptsFull: n.table.ReceiptBytes >= n.limits.ReceiptBytes, DiskFull: n.diskFull,
+		ReceiptsFull: n.table.ReceiptBytes >= n.limits.ReceiptBytes, DiskFull: n.lacksRoom(s),
 	}
+}
+
+// lacksRoom reports whether growth could use up the reserve of a disk that the
+// slot cannot do without.
+func (n *Node) lacksRoom(s *slot) bool {
+	return n.diskFull || n.anyFull && !s.header.majority(func(i int) bool {
+		p := s.header.members[i].peer
+		return p.alive && p.flags&flagFull == 0
+	})
 }
 
 // seal proposes what has become of an open register, and frees its place.

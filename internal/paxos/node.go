@@ -133,8 +133,12 @@ func (n *Node) busy() bool {
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.cfg.RetryWindow = window }
 
-// SetDiskFull tells the node whether to refuse growth.
-func (n *Node) SetDiskFull(full bool) { n.diskFull = full }
+// SetDiskFull tells the node that its disk is down to its reserve. It then gives
+// its slots to members with room, and refuses growth in those that it must keep.
+func (n *Node) SetDiskFull(full bool) {
+	n.diskFull = full
+	n.steerSoon()
+}
 
 // trimmed empties a buffer for reuse, or lets it go if a burst has made it large.
 func trimmed(buffer []byte) []byte {

@@ -108,16 +108,13 @@ func (n *Node) rankOrphans() {
 // rank counts the members that should try before this node does.
 func (n *Node) rank(s *slot) (rank int) {
 	h := &s.header
-	if !h.votes(n.self) || !n.fit(n.self) {
+	if !h.votes(n.self) {
 		return len(h.members)
 	}
-	var preferred NodeID
-	if wanted := n.placement(s.id); len(wanted) > 0 {
-		preferred = wanted[0]
-	}
-	own := claim(s, &h.members[h.index(n.self)], preferred)
+	preferred := n.preferredOwner(s)
+	own := n.claim(s, &h.members[h.index(n.self)], preferred)
 	for i := range h.members {
-		if m := &h.members[i]; m.roles != 0 && n.fit(m.peer) && claim(s, m, preferred) > own {
+		if m := &h.members[i]; m.roles != 0 && m.peer.alive && n.claim(s, m, preferred) > own {
 			rank++
 		}
 	}
@@ -127,15 +124,25 @@ func (n *Node) rank(s *slot) (rank int) {
 	return rank
 }
 
-// claim orders the members: those that have not restarted, then the preferred
-// owner, then by a hash that spreads a dead node's slots over its peers.
-func claim(s *slot, m *member, preferred NodeID) uint64 {
+func (n *Node) preferredOwner(s *slot) NodeID {
+	if wanted := n.placement(s.id); len(wanted) > 0 {
+		return wanted[0]
+	}
+	return 0
+}
+
+// claim orders the members: those that are fit, those that have not restarted,
+// the preferred owner, and then by a hash that spreads a dead node's slots.
+func (n *Node) claim(s *slot, m *member, preferred NodeID) uint64 {
 	score := (uint64(m.peer.id) ^ uint64(s.id)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>32) * 0x94d049bb133111eb >> 2
+	score = (score ^ score>>32) * 0x94d049bb133111eb >> 3
 	if m.peer.id == preferred {
-		score |= 1 << 62
+		score |= 1 << 61
 	}
 	if m.present() {
+		score |= 1 << 62
+	}
+	if n.fit(m.peer) {
 		score |= 1 << 63
 	}
 	return score

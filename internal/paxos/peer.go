@@ -12,6 +12,8 @@ const (
 	flagUnfit
 	// flagStalled says that the disk takes no writes.
 	flagStalled
+	// flagFull says that the disk is down to its reserve.
+	flagFull
 )
 
 const (
@@ -63,8 +65,8 @@ type peerSet struct {
 	// membersChanged says that the neighbours must be worked out again.
 	membersChanged bool
 	neighboursAt   time.Duration
-	// isolated says that most neighbours are not heard.
-	isolated bool
+	// isolated says that most neighbours are not heard; anyFull, that a disk of one is full.
+	isolated, anyFull bool
 }
 
 func (n *Node) peer(id NodeID) *peer {
@@ -209,6 +211,7 @@ func (n *Node) tickPeers() {
 		n.findNeighbours()
 	}
 	balance := 0
+	n.anyFull = false
 	for _, p := range n.peerList {
 		if p == n.self || !p.linked && !n.needs(p) {
 			continue
@@ -216,6 +219,7 @@ func (n *Node) tickPeers() {
 		n.tickPeer(p)
 		if p.neighbour && p.alive {
 			balance++
+			n.anyFull = n.anyFull || p.flags&flagFull != 0
 		} else if p.neighbour && !p.lost {
 			balance--
 		}
@@ -262,6 +266,9 @@ func (n *Node) ownFlags() (flags peerFlags) {
 	if n.disk.stalled {
 		flags |= flagStalled
 	}
+	if n.diskFull {
+		flags |= flagFull
+	}
 	if n.retiring() || n.isolated {
 		flags |= flagUnfit
 	}
@@ -269,7 +276,7 @@ func (n *Node) ownFlags() (flags peerFlags) {
 }
 
 // retiring reports whether this node should own nothing.
-func (n *Node) retiring() bool { return n.draining || n.disk.stalled }
+func (n *Node) retiring() bool { return n.draining || n.disk.stalled || n.diskFull }
 
 // fit reports whether p could take a slot over.
 func (n *Node) fit(p *peer) bool {

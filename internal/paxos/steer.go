@@ -256,15 +256,12 @@ func (n *Node) finishLeaving(s *slot) {
 
 // successor returns the best other member that could own the slot at once.
 func (n *Node) successor(s *slot) (best *peer) {
-	var preferred NodeID
-	if wanted := n.placement(s.id); len(wanted) > 0 {
-		preferred = wanted[0]
-	}
+	preferred := n.preferredOwner(s)
 	var bestClaim uint64
 	for i := range s.header.members {
 		m, f := &s.header.members[i], &s.lead.followers[i]
 		if m.peer != n.self && m.roles == inBoth && n.fit(m.peer) && f.trusted && (f.state == current || f.state == spared) {
-			if score := claim(s, m, preferred); score >= bestClaim {
+			if score := n.claim(s, m, preferred); score >= bestClaim {
 				best, bestClaim = m.peer, score
 			}
 		}
