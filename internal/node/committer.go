@@ -66,11 +66,7 @@ func (c *committer) store(ctx context.Context, commit paxos.Commit) error {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
 			c.loop.stored.Store(true)
-			if experiment("nodisk") {
-				c.loop.wake()
-			} else {
-				c.loop.assist()
-			}
+			c.loop.assist()
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {

@@ -98,10 +98,6 @@ func (l *loop) wake() {
 // assist deals with a new input at once if the core is idle. It runs one step at
 // most, because its caller has a socket or the disk to get back to.
 func (l *loop) assist() {
-	if experiment("handoff") {
-		l.wake()
-		return
-	}
 	l.dirty.Store(true)
 	if l.tryStep() && l.dirty.Load() {
 		l.wake()
@@ -199,11 +195,13 @@ func (l *loop) Submit(requests []*paxos.Request) {
 	if refused := l.inbox.put(requests, time.Since(l.started)); len(refused) > 0 {
 		l.complete(refused)
 	}
-	if experiment("submit") {
+	// A caller with one request has time to spare. One with more is busy, and does
+	// better to go on reading while another thread drives the core.
+	if len(requests) == 1 {
 		l.assist()
-		return
+	} else {
+		l.wake()
 	}
-	l.wake()
 }
 
 // post has f run in the next step. Callers wait for the outcome, or post rarely,

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -104,7 +105,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.peers.Start()
 	parts.Go(func() error { return committer.run(alive) })
-	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled) })
+	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
 	parts.Go(func() error {
 		n.loop.run(alive)
@@ -125,8 +126,9 @@ func (n *Node) Run(ctx context.Context) error {
 	return parts.Wait()
 }
 
-func ignore(err, expected error) error {
-	if errors.Is(err, expected) {
+// ignore drops the errors by which a part says that it was told to stop.
+func ignore(err error, expected ...error) error {
+	if slices.ContainsFunc(expected, func(e error) bool { return errors.Is(err, e) }) {
 		return nil
 	}
 	return err

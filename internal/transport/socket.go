@@ -99,7 +99,7 @@ func (s *socket) flush() {
 	if s.draining {
 		return
 	}
-	if len(s.queue) <= maxDirectWrite && !experiment("writer") {
+	if len(s.queue) <= maxDirectWrite {
 		_ = s.raw.Write(s.tryWriteFunc) // drain meets any error again, and acts on it
 	}
 	if len(s.queue) > 0 {
@@ -120,7 +120,7 @@ func (s *socket) tryWrite(fd uintptr) (done bool) {
 
 // Read is that of net.Conn, but by way of readNow.
 func (s *socket) Read(p []byte) (int, error) {
-	if !s.queueing || len(p) == 0 || experiment("cooked") {
+	if !s.queueing || len(p) == 0 {
 		return s.TCPConn.Read(p)
 	}
 	r := &s.reading

@@ -11,12 +11,7 @@ import (
 
 func readNow(fd uintptr, p []byte) (int, error) { return rawCall(syscall.SYS_READ, fd, p) }
 
-func writeNow(fd uintptr, p []byte) (int, error) {
-	if experiment("cooked") {
-		return syscall.Write(int(fd), p)
-	}
-	return rawCall(syscall.SYS_WRITE, fd, p)
-}
+func writeNow(fd uintptr, p []byte) (int, error) { return rawCall(syscall.SYS_WRITE, fd, p) }
 
 func rawCall(call, fd uintptr, p []byte) (int, error) {
 	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))

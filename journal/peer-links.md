@@ -1,0 +1,58 @@
+# Peer links, and who drives the core
+
+## The problem
+
+A read is one round trip between nodes, and a write one round trip and one sync. On a fast network, most of a read's time is
+threads waking threads. The usual Go layout has a reader goroutine, an event loop and a writer goroutine for each hop, so a
+message wakes up to three threads on its way through a node. Heartbeats take the same path, and a node at rest has a budget of
+3% of a core. The first cluster that ran used 3.2% (one node, 10 s, just after founding).
+
+## Options
+
+Commit 28acb55 has them all, selected by `LINK_EXPERIMENT`. The baseline is:
+
+- whoever brings an input to an idle core (a link's reader, or the goroutine that has just synced a commit) runs one step itself;
+- that step writes to the sockets without blocking, and a goroutine is started only for what the kernel will not take;
+- those reads and writes are raw system calls, of which the Go scheduler is not told.
+
+Seven three-node clusters ran side by side on the same four cores, one for each variant. One caller sent 150 commands to each in
+turn, spread over its nodes, 40 times over. The figures are medians of those 40; CPU and thread switches are the sums of all
+three nodes, from `/proc/*/schedstat`. The machine was shared and heavily loaded, so compare the rows and ignore their level.
+
+| Variant | Read µs | CPU µs | Switches | Write µs | CPU µs | Switches | A node at rest |
+|---|---|---|---|---|---|---|---|
+| The usual layout (`handoff writer cooked`) | 468 | 741 | 27.1 | 1,111 | 1,652 | 53.9 | 2.28% |
+| Baseline, but a writer goroutine (`writer`) | 439 | 686 | 23.7 | 1,054 | 1,472 | 45.9 | 1.74% |
+| Baseline, but ordinary system calls (`cooked`) | 401 | 555 | 18.0 | 1,017 | 1,376 | 42.9 | 1.88% |
+| Baseline, but only the loop's goroutine drives (`handoff`) | 386 | 489 | 16.5 | 1,049 | 1,480 | 48.5 | 1.59% |
+| Baseline, but the disk's goroutine never drives (`nodisk`) | 316 | 344 | 9.6 | 1,043 | 1,436 | 44.3 | 1.47% |
+| Baseline | 316 | 349 | 9.4 | 992 | 1,253 | 38.8 | 1.40% |
+| Baseline, and the clients' goroutine drives too (`submit`) | 276 | 290 | 7.7 | 965 | 1,252 | 37.3 | 1.39% |
+
+With 256 callers on five nodes on the same four cores, the variants' medians were 49,000 to 55,000 operations a second, and three
+runs of one variant differed by more than that. So no effect on throughput was shown. That is to be expected: a busy core is
+driven by its own goroutine in every variant, and a batch shares the cost of a hand-off.
+
+## The choice
+
+The baseline, and the clients' goroutine drives when it brings exactly one request. With more it is busy, and the time that it
+spent in the core would be taken from reading sockets. That threshold is a judgement, not a measurement.
+
+Three rules of the links came from reasoning, and have tests in place of figures:
+
+- **The driver has its own view of the links.** It learns of a new link only through the queue that also carries the old one's
+  end. Had `Send` looked up the current connection, a frame built for a dead session could have entered its successor.
+- **Of two dials that cross, the lower id's wins**; otherwise a new link replaces the old. Letting only the lower id dial is
+  simpler, but a node that forwards could then not open a link on demand.
+- **Silence ends a link after 2 s**, counted from the first unanswered frame if that is later than the last one heard. Counting
+  only from the last one heard could close an idle link just behind a forwarded write, and make its outcome unknown. A write
+  that crosses the *other* end's close can still meet that fate.
+
+## Wrong guesses
+
+- Telling the scheduler of a system call looked like tens of nanoseconds. In a process that was idle it also wakes the runtime's
+  monitor thread: ordinary calls doubled the thread switches at rest, from 250 a second to 527.
+- The first comparison ran `regrid bench` on each variant in turn, three times. The machine's load drifted by more than the
+  variants differ, and the usual layout came out best for a single caller. Only the interleaved runs above told them apart.
+- Keeping every buffer of up to 2 MB for reuse looked harmless. Founding a cluster filled them once, and a heap profile showed
+  23 MB of them in a node at rest. A link now gives up a large buffer as soon as a use fills less than a sixteenth of it.
