@@ -77,6 +77,7 @@ var catalogue = []*kind{
 	{"old-disk", one, handles | destroys, (*fault).oldDisk},
 	{"truncate", one, handles | destroys, (*fault).truncate},
 	{"flip-bits", one, handles | destroys, (*fault).flipBits},
+	{"false-majority", one, handles | destroys | single, (*fault).falseMajority},
 	{"twin", one, handles | destroys | single, (*fault).twin},
 	{"replace", one, removes, (*fault).replace},
 	{"replace-lost", one, destroys | unseats | removes, (*fault).replaceLost},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/regrid/regrid/internal/store"
 )
@@ -56,6 +57,10 @@ func (f *fault) oldDisk() error {
 		m.hasOldCopy = true
 		f.sleep(f.length)
 	}
+	return f.restore()
+}
+
+func (f *fault) restore() error {
 	return f.damage(func(m *member) error { return copyDir(m.oldCopy(), m.Dir) })
 }
 
@@ -106,6 +111,34 @@ func (f *fault) flipBits() error {
 		}
 		return nil
 	})
+}
+
+// falseMajority sets the trap that a bad disk alone seldom springs. Some nodes
+// are cut off and miss writes that the victim stores. Then the victim forgets
+// those, and comes back where it sees only the nodes that missed them. Together
+// they are a majority, and must serve nothing.
+func (f *fault) falseMajority() error {
+	victim := f.victims[0]
+	if err := f.copyDisk(victim, victim.oldCopy()); err != nil {
+		return err
+	}
+	victim.hasOldCopy = true
+	behind := f.others()[:f.tolerated()]
+	lift := f.grid.network.Impose(around(behind))
+	f.sleep(time.Second)
+	victim.Kill()
+	f.grid.network.Reset(around(behind))
+	defer f.grid.network.Impose(around(append(behind, victim)))()
+	lift()
+	for _, m := range f.members {
+		defer f.load.During(&m.endpoint.Faulty)()
+	}
+	f.length, f.alone = 0, false
+	if err := [...]func() error{f.restore, f.restore, f.truncate, f.flipBits}[f.rng.IntN(4)](); err != nil {
+		return err
+	}
+	f.sleep(1500 * time.Millisecond)
+	return nil
 }
 
 // twin starts a copy of a node, under its name, while the original runs on.

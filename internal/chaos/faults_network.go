@@ -9,9 +9,16 @@ import (
 
 func (f *fault) isVictim(host proxy.Host) bool { return slices.Contains(f.victims, host.(*member)) }
 
-// border cuts all traffic between the victims and the rest.
-func (f *fault) border(from, to proxy.Host) proxy.Effect {
-	return proxy.Effect{Cut: f.isVictim(from) != f.isVictim(to)}
+// around cuts all traffic between a group and the rest.
+func around(group []*member) proxy.Rule {
+	return func(from, to proxy.Host) proxy.Effect {
+		return proxy.Effect{Cut: slices.Contains(group, from.(*member)) != slices.Contains(group, to.(*member))}
+	}
+}
+
+// others returns the members that are not victims, in random order.
+func (f *fault) others() []*member {
+	return slices.DeleteFunc(shuffled(f.rng, f.members), func(m *member) bool { return f.isVictim(m) })
 }
 
 // impose holds a rule for the length of the fault. The cutOff nodes can complete
@@ -29,7 +36,7 @@ func (f *fault) impose(rule proxy.Rule, cutOff []*member) error {
 	return nil
 }
 
-func (f *fault) split() error { return f.impose(f.border, f.victims) }
+func (f *fault) split() error { return f.impose(around(f.victims), f.victims) }
 
 func (f *fault) shatter() error {
 	return f.impose(func(from, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: from != to} }, f.victims)
@@ -45,7 +52,7 @@ func (f *fault) deafen() error {
 
 // partial leaves the victim within reach of some nodes only.
 func (f *fault) partial() error {
-	others := slices.DeleteFunc(shuffled(f.rng, f.members), func(m *member) bool { return f.isVictim(m) })
+	others := f.others()
 	far := others[:1+f.rng.IntN(len(others)-1)]
 	isFar := func(host proxy.Host) bool { return slices.Contains(far, host.(*member)) }
 	for _, m := range far {
@@ -61,7 +68,7 @@ func (f *fault) partial() error {
 func (f *fault) flap() error {
 	const longest = int64(400 * time.Millisecond)
 	for end := time.Now().Add(2 * f.length); time.Now().Before(end) && f.ctx.Err() == nil; {
-		lift := f.grid.network.Impose(f.border)
+		lift := f.grid.network.Impose(around(f.victims))
 		f.sleep(time.Duration(f.rng.Int64N(longest)))
 		lift()
 		f.sleep(time.Duration(f.rng.Int64N(longest)))
@@ -72,7 +79,7 @@ func (f *fault) flap() error {
 // resetLinks breaks the victim's connections while all processes live on.
 func (f *fault) resetLinks() error {
 	for range 3 {
-		f.grid.network.Reset(f.border)
+		f.grid.network.Reset(around(f.victims))
 		f.sleep(f.length / 3)
 	}
 	return nil
@@ -81,7 +88,7 @@ func (f *fault) resetLinks() error {
 func (f *fault) slowNode() error {
 	delay := time.Duration(f.rng.Int64N(int64(150 * time.Millisecond)))
 	return f.impose(func(from, to proxy.Host) proxy.Effect {
-		if f.border(from, to).Cut {
+		if f.isVictim(from) != f.isVictim(to) {
 			return proxy.Effect{Delay: delay}
 		}
 		return proxy.Effect{}

@@ -113,7 +113,7 @@ func (t *Tally) Enter(name string) {
 func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem []byte, now time.Duration) {
 	t.sent.Add(1)
 	if (outcome == history.OK || outcome == history.NotApplied) && e.CutOff.covers(c.Call) {
-		t.Breach(fmt.Sprintf("%s answered at %v while it was cut off from the majority: %s %v", e.addr, now, c.key, c.Op))
+		t.Breach(fmt.Sprintf("node %d was cut off from the majority, yet gave a result for a %s of %s from %v to %v", e.number, c.Kind, c.key, c.Call, now))
 	}
 	p, wait := t.phase.Load(), now-c.Call
 	p.mu.Lock()
