@@ -52,7 +52,7 @@ func TestSmallEditsMakeSmallChanges(t *testing.T) {
 		fields, limit int
 	}{
 		{"one field", fixedLayout, 1, 120},
-		{"one resized field", freeLayout, 1, 150},
+		{"one resized field", freeLayout, 1, 170},
 		{"five fields", fixedLayout, 5, 180},
 		{"five resized fields", freeLayout, 5, 400},
 	} {

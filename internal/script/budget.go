@@ -41,7 +41,7 @@ func limitError(format string, args ...any) *lua.ApiError {
 // because the interpreter's one hook is a call of Done before each instruction.
 type budget struct {
 	steps, memory, calls int
-	nextReading          int
+	stride, nextReading  int
 	time                 time.Duration
 	started              time.Time
 	lastReading          time.Duration
@@ -55,7 +55,8 @@ func (b *budget) Refuel() {
 }
 
 func (b *budget) startClock() {
-	b.started, b.lastReading, b.nextReading = time.Now(), 0, b.steps-stepsPerReading
+	b.started, b.lastReading = time.Now(), 0
+	b.stride, b.nextReading = stepsPerReading, b.steps-stepsPerReading
 }
 
 func (b *budget) spend(steps int) {
@@ -66,8 +67,11 @@ func (b *budget) spend(steps int) {
 
 func (b *budget) readClock() {
 	now := time.Since(b.started)
+	if now-b.lastReading > maxReading {
+		b.stride = 1 // if the script was to blame, count each slow step in full
+	}
 	b.time -= min(now-b.lastReading, maxReading)
-	b.lastReading, b.nextReading = now, max(b.steps-stepsPerReading, 0)
+	b.lastReading, b.nextReading = now, max(b.steps-b.stride, 0)
 	if b.steps <= 0 || b.time <= 0 || b.exceeded != nil {
 		b.stop(errTime)
 	}
