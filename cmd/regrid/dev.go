@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,6 +32,9 @@ func (c *devCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := checkFree(grid.Addrs()); err != nil {
+		return err
+	}
 	defer grid.Kill()
 	if err := c.start(ctx, grid); err != nil && ctx.Err() == nil {
 		return err
@@ -44,6 +48,18 @@ func (c *devCmd) Run(ctx context.Context) error {
 	<-ctx.Done()
 	fmt.Println("stopping")
 	return grid.Stop()
+}
+
+// checkFree keeps dev from taking another cluster's nodes for its own.
+func checkFree(addrs []string) error {
+	for _, addr := range addrs {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("%w: choose another --port", err)
+		}
+		listener.Close()
+	}
+	return nil
 }
 
 func (c *devCmd) start(ctx context.Context, grid *local.Cluster) error {

@@ -59,6 +59,9 @@ func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
 	dir, markers := t.TempDir(), t.TempDir()
 	first := startDev(t, dir, markers, port)
 	expect(t, plain, first.addrs[0], "SET k v", "OK")
+	if out, err := regrid(t, nil, "dev", "--dir", t.TempDir(), "--port", port); err == nil || !strings.Contains(out, "another --port") {
+		t.Errorf("a second cluster on the same ports: %v, %q", err, out)
+	}
 
 	must(t, syscall.Kill(first.pids[0], syscall.SIGKILL))
 	if !first.lines.Scan() || !strings.HasPrefix(first.lines.Text(), "n1 ended") {
