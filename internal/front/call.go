@@ -10,12 +10,13 @@ import (
 // reused with their buffers, so that a request allocates nothing.
 type call struct {
 	// request.Reply also holds the reply of a command that needs no request.
-	request paxos.Request
-	session *session
-	next    *call
-	state   callState
-	resp3   bool // a later HELLO must not change this reply
-	started time.Duration
+	request  paxos.Request
+	session  *session
+	next     *call
+	state    callState
+	resp3    bool // a later HELLO must not change this reply
+	started  time.Duration
+	expected int // what counts toward the loop's expectedBytes
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
 }

@@ -1,26 +1,32 @@
 package front
 
-import "time"
+import (
+	"time"
 
-// Limits of one connection. At any of the first four, the connection's further
-// commands wait, and TCP pushes back on the client.
+	"github.com/regrid/regrid/internal/op"
+)
+
+// Limits at which a connection's further commands wait, so that TCP pushes back on
+// the client. The busy ones apply when the server as a whole runs short.
 const (
 	// maxPipeline bounds the commands that await their replies. At 4 ms a round,
 	// it lets one connection carry a million a second.
-	maxPipeline = 4096
+	maxPipeline  = 4096
+	busyPipeline = 16
 	// maxExpectedBytes bounds the replies that the requests in flight are likely
 	// to bring, going by the latest ones.
-	maxExpectedBytes = 16 << 20
+	maxExpectedBytes  = 16 << 20
+	busyExpectedBytes = 1 << 20
 	// maxUnsentBytes bounds replies that the client has not taken. It is generous,
 	// because some clients write a whole pipeline before they read.
 	maxUnsentBytes = 32 << 20
-	// busyPipeline bounds the requests in flight once half of maxInFlight is used,
-	// so that a few deep pipelines cannot get other clients refused.
-	busyPipeline = 16
+)
 
-	// firstReplyGuess is the size expected of a new connection's replies. It lets
-	// 64 requests out at first, and small replies soon shrink it.
-	firstReplyGuess = 256 << 10
+// Other limits of one connection.
+const (
+	// firstReplyGuess assumes the worst of a new connection. It lets 16 requests out
+	// at first, and if their replies are small, the full depth two rounds later.
+	firstReplyGuess = op.MaxValue
 	// maxReadAhead is how much is read of a connection whose commands must wait.
 	// Reading on is how the server notices that a waiting client has gone.
 	maxReadAhead = 64 << 10
@@ -47,6 +53,8 @@ const (
 	// the first, since a connection has only one at a time.
 	maxInFlight      = 128 << 10
 	maxInFlightBytes = 128 << 20
+	// busyReplyBytes is the sum of expected replies at which the server counts as busy.
+	busyReplyBytes = 32 << 20
 	// maxHeldBytes bounds partial commands, open transactions and unsent replies.
 	// Beyond it, the connections that hold the most are closed.
 	maxHeldBytes = 256 << 20

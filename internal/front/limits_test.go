@@ -14,6 +14,13 @@ func (r *rig) setQuota(pick func(*loop) *quota, limit int) {
 	r.server.eachLoop(func(l *loop) { pick(l).limit = limit })
 }
 
+// dialWarm returns a client whose replies the server expects to be small.
+func (r *rig) dialWarm() *testClient {
+	c := r.dial()
+	c.converse(strings.Repeat("GET a -> \"a\"\n", 100))
+	return c
+}
+
 var megabyte = strings.Repeat("v", 1<<20)
 
 // answerBig gives a megabyte for the key "big".
@@ -46,6 +53,26 @@ func TestClientThatDoesNotReadIsPushedBack(t *testing.T) {
 	})
 }
 
+func TestCrowdAskingForLargeValuesIsPaced(t *testing.T) {
+	const crowd = 40
+	r := startRig(t, Config{Loops: 1})
+	r.answerWith(answerBig)
+	modest := r.dialWarm()
+	r.hold()
+	for range crowd {
+		r.dial().sendRaw(strings.Repeat("GET big\r\n", 100))
+	}
+	// The first two fill the quota with 16 requests each, and the rest get one each.
+	r.awaitHeld(2*16 + crowd - 2)
+	modest.sendRaw(strings.Repeat("GET a\r\n", 100))
+	r.awaitHeld(2*16 + crowd - 2 + 100)
+	r.release()
+	r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= maxHeldBytes/2 && s.InFlight == 0 })
+	if s := r.server.Stats(); s.Evicted > 0 {
+		t.Errorf("stats: %+v", s)
+	}
+}
+
 func TestWholePipelineMayBeWrittenBeforeReading(t *testing.T) {
 	const commands = 200_000
 	key := strings.Repeat("k", 80)
@@ -60,8 +87,7 @@ func TestWholePipelineMayBeWrittenBeforeReading(t *testing.T) {
 
 func TestPipelineDepthIsBounded(t *testing.T) {
 	r := startRig(t, Config{Loops: 1})
-	c := r.dial()
-	c.converse(strings.Repeat("GET a -> \"a\"\n", 200)) // shows that its replies are small
+	c := r.dialWarm()
 	r.hold()
 	var writer sync.WaitGroup
 	writer.Go(func() { c.sendRaw(strings.Repeat("GET a\r\n", 3*maxPipeline)) })
@@ -93,8 +119,8 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
 	r := startRig(t, Config{Loops: 1})
 	r.setQuota(func(l *loop) *quota { return &l.inFlight }, 40)
+	deep, light := r.dialWarm(), r.dial()
 	r.hold()
-	deep, light := r.dial(), r.dial()
 	deep.sendRaw(strings.Repeat("GET a\r\n", 100))
 	r.awaitHeld(20)
 	light.sendRaw("GET b\r\n")

@@ -26,9 +26,9 @@ type loop struct {
 	dirty    []*session // those that this batch has touched
 	spare    []*call
 
-	inFlight, inFlightBytes, heldBytes quota
-	counters                           counters
-	phase                              phase
+	inFlight, inFlightBytes, expectedBytes, heldBytes quota
+	counters                                          counters
+	phase                                             phase
 
 	// Scratch space, which is why an idle connection needs no buffers.
 	parser resp.Parser
@@ -68,6 +68,7 @@ func newLoop(s *Server) *loop {
 		sessions:      map[uint64]*session{},
 		inFlight:      quota{limit: maxInFlight / s.config.Loops},
 		inFlightBytes: quota{limit: maxInFlightBytes / s.config.Loops},
+		expectedBytes: quota{limit: busyReplyBytes / s.config.Loops},
 		heldBytes:     quota{limit: maxHeldBytes / s.config.Loops},
 	}
 }

@@ -46,6 +46,8 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 	}
 	s.prepare(c, parsed)
 	s.inFlight++
+	c.expected = s.replyGuess
+	s.loop.expectedBytes.used += c.expected
 	s.loop.inFlight.used++
 	s.loop.inFlightBytes.used += len(c.request.Op)
 	s.loop.add(c)
@@ -98,6 +100,7 @@ func (s *session) completed(c *call) {
 	}
 	s.inFlight--
 	l.inFlight.used--
+	l.expectedBytes.used -= c.expected
 	l.inFlightBytes.used -= len(req.Op)
 	l.counters.observe(req.Kind, l.now-c.started)
 	s.answerRequest(c)
@@ -107,7 +110,7 @@ func (s *session) answerRequest(c *call) {
 	if req := &c.request; req.Status != paxos.OK {
 		s.answerError(c, failure(req))
 	} else {
-		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/16)
+		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
 		s.answer(c, compactReply)
 	}
 }

@@ -75,11 +75,15 @@ func (s *session) touch() {
 	}
 }
 
-// stalled reports whether the next command must wait.
+// stalled reports whether the next command must wait. Each reason ends with an event
+// of this session, so no other needs to wake it. As the loop's quotas fill, those
+// who use them most wait sooner, which leaves room for the rest.
 func (s *session) stalled() bool {
-	return s.watch != nil || s.job != nil || s.calls.length >= maxPipeline ||
-		s.unsent >= maxUnsentBytes || s.inFlight*s.replyGuess >= maxExpectedBytes ||
-		s.inFlight >= busyPipeline && s.loop.inFlight.halfSpent()
+	l, expected := s.loop, s.inFlight*s.replyGuess
+	return s.watch != nil || s.job != nil ||
+		s.calls.length >= maxPipeline || s.inFlight >= busyPipeline && l.inFlight.halfSpent() ||
+		expected >= maxExpectedBytes || expected >= busyExpectedBytes && l.expectedBytes.spent() ||
+		s.unsent >= maxUnsentBytes || s.full && l.heldBytes.halfSpent()
 }
 
 // settle sends the replies that are ready, runs the commands for which that makes
