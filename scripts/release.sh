@@ -13,7 +13,7 @@ mkdir -p dist
 for arch in "$@"; do
 	name=regrid-$version-linux-$arch
 	mkdir "$stage/$name"
-	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -o "$stage/$name/regrid" ./cmd/regrid
+	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -buildvcs=true -o "$stage/$name/regrid" ./cmd/regrid
 	git ls-files -z README.md 'LICENSE*' docs deploy | xargs -0 cp --parents -t "$stage/$name"
 	tar -C "$stage" --sort=name --owner=0 --group=0 --mtime="@$(git log -1 --format=%ct)" -czf "dist/$name.tar.gz" "$name"
 	(cd dist && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
