@@ -62,13 +62,13 @@ func (c *Client) pick(slot uint16, avoid *node) *node {
 	return r.nodes[start%len(r.nodes)]
 }
 
-// usable reports whether the node is up. If not, it keeps a connection on the
-// way, whose greeting will tell when it is back without risking a call.
+// usable reports whether the node is up. If not, it keeps a ping on the way,
+// whose answer will tell when the node is back without risking a call.
 func (n *node) usable() bool {
 	if !n.down.Load() {
 		return true
 	}
-	n.connect()
+	n.connect().probe()
 	return false
 }
 

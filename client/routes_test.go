@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
@@ -82,6 +83,19 @@ func TestWaitHoldsUpNoOtherCall(t *testing.T) {
 	if value := <-result; value.Version != 4 || !value.Exists() {
 		t.Errorf("got %v", value)
 	}
+}
+
+func TestNodeThatFailedAWaitComesBackIntoUse(t *testing.T) {
+	f := startFakes(t, 2, inTurn(hangUp, array(integer(4), bulk("new"))))
+	c := f.dial(t, Config{Silence: time.Second})
+	_, err := c.Wait(t.Context(), "k", 3)
+	must(t, err)
+	eventually(t, "a call goes to the owner again", func() bool {
+		_, err := c.Get(t.Context(), "k")
+		must(t, err)
+		requests := f.requests()
+		return requests[len(requests)-1].node == 0
+	})
 }
 
 func TestPasswordComesFirstAndItsRefusalFailsDial(t *testing.T) {

@@ -41,6 +41,16 @@ func (c *conn) watch() {
 	}
 }
 
+// probe sends a ping that nobody waits for, unless an answer is due anyway.
+func (c *conn) probe() {
+	c.mu.Lock()
+	idle := !c.watching && c.failure == nil
+	c.mu.Unlock()
+	if idle {
+		c.submit(newCall(plain, "").word("PING"))
+	}
+}
+
 func (c *conn) keepWatching() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
