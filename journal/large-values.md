@@ -7,7 +7,7 @@ value back with one field changed, so the owner cannot rely on being told the di
 
 A value over 256 bytes is a **base** part and a chain of **splice** parts. At the end of a round the owner compares the value
 with the one that the round began with, so one piece of code serves patches, appends, scripts and whole values, and only the
-last state of a round travels. Each splice adds to a debt: its size, 24 bytes for holding it, and a charge for the bytes that a
+last state of a round travels. Each splice adds to a debt: its size, 24 bytes for holding it, what it cuts from the value, and a charge for the bytes that a
 new owner would have to move to apply it. When the debt passes the value's size, or at 2,000 splices, a new base replaces the
 chain. So a value's parts never hold more than about twice its size.
 

@@ -13,8 +13,8 @@ const (
 	maxInline = 256
 	// maxSplices bounds the parts that a new owner must put together.
 	maxSplices = 2000
-	// A splice's debt is its size, spliceCost for holding it, and a byte for each
-	// movedPerDebt bytes that applying it has to move.
+	// A splice's debt is its size, spliceCost for holding it, the bytes by which it
+	// shortens the value, and a byte for each movedPerDebt that applying it moves.
 	spliceCost   = 24
 	movedPerDebt = 512
 )
@@ -125,7 +125,8 @@ func (r *Register) dropChain(c *table.Change) {
 }
 
 func (r *Register) sealSplice(c *table.Change, nextID func() table.Ballot) bool {
-	edits, cost, ok := r.differ.diff(r.sealedValue, r.value, len(r.value)-r.chain.debt-spliceCost)
+	debt := r.chain.debt + spliceCost + max(r.chain.size-len(r.value), 0)
+	edits, cost, ok := r.differ.diff(r.sealedValue, r.value, len(r.value)-debt)
 	if ok && len(edits) == 0 {
 		return true
 	}
@@ -138,6 +139,6 @@ func (r *Register) sealSplice(c *table.Change, nextID func() table.Ballot) bool 
 	if r.chain.splices > 0 {
 		cacheOf(r.parts).value = applyEdits(r.sealedValue, edits)
 	}
-	r.chain = chain{size: len(r.value), splices: r.chain.splices + 1, debt: r.chain.debt + cost + spliceCost, last: part.ID}
+	r.chain = chain{size: len(r.value), splices: r.chain.splices + 1, debt: debt + cost, last: part.ID}
 	return true
 }

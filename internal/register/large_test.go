@@ -15,7 +15,7 @@ const largeSize = 64 << 10
 // document is a large value as an application might keep it.
 type document struct {
 	random *rand.Rand
-	fields []int
+	fields []string
 	// layout formats one field.
 	layout string
 }
@@ -23,7 +23,7 @@ type document struct {
 func newDocument(layout string) *document {
 	d := &document{random: rand.New(rand.NewPCG(1, 2)), layout: layout}
 	for size := 0; size < largeSize; size += len(fmt.Sprintf(layout, len(d.fields), 100)) {
-		d.fields = append(d.fields, 100+d.random.IntN(900))
+		d.fields = append(d.fields, fmt.Sprintf(layout, len(d.fields), 100+d.random.IntN(900)))
 	}
 	return d
 }
@@ -31,13 +31,10 @@ func newDocument(layout string) *document {
 // edit changes some fields to numbers of any length.
 func (d *document) edit(fields int) string {
 	for range fields {
-		d.fields[d.random.IntN(len(d.fields))] = d.random.IntN(1000) >> d.random.IntN(10)
+		i := d.random.IntN(len(d.fields))
+		d.fields[i] = fmt.Sprintf(d.layout, i, d.random.IntN(1000)>>d.random.IntN(10))
 	}
-	var text strings.Builder
-	for i, field := range d.fields {
-		fmt.Fprintf(&text, d.layout, i, field)
-	}
-	return text.String()
+	return strings.Join(d.fields, "")
 }
 
 const (
@@ -82,6 +79,14 @@ func TestOnlyTheLastValueOfARoundTravels(t *testing.T) {
 	o.apply("APPEND", "k", "more")
 	if o.seal(); o.sent > 80 {
 		t.Fatalf("the change has %d bytes", o.sent)
+	}
+}
+
+func TestShorterValueFreesItsBase(t *testing.T) {
+	o, text := newOwner(t), newDocument(fixedLayout).edit(0)
+	o.do("SET", "k", text)
+	if o.do("SET", "k", text[:1000]); o.stored().Parts.Bytes() > 2000 {
+		t.Fatalf("%d bytes are held", o.stored().Parts.Bytes())
 	}
 }
 
