@@ -26,6 +26,8 @@ type Limits struct {
 	// Moves bounds the slots that this node moves at a time, and the hand-overs
 	// that it starts in one step.
 	Moves int
+	// TidyRecords bounds the records that the collection of garbage looks at in one tick.
+	TidyRecords int
 	// BucketRecords is the unit in which large slots are stored and compared.
 	BucketRecords int
 	// KeptBytes is how much of the disk may hold replaced states for free.
@@ -46,6 +48,7 @@ func DefaultLimits() Limits {
 		PageRecords:   2048, PageBytes: 256 << 10,
 		CatchUps:      16,
 		Moves:         64,
+		TidyRecords:   1024,
 		BucketRecords: 512,
 		KeptBytes:     1 << 20,
 		BlockBytes:    4096,

@@ -15,8 +15,7 @@ import (
 const (
 	// tidyRest is the least time between two looks at one slot.
 	tidyRest = 2 * time.Second
-	// tidyWork is the records looked at in one tick; a change counts as tidyChange.
-	tidyWork   = 1024
+	// tidyChange is what a change counts toward Limits.TidyRecords.
 	tidyChange = 4
 )
 
@@ -41,7 +40,7 @@ func (n *Node) tickTidy() {
 	if !t.passing {
 		*t = tidier{next: never, passing: true}
 	}
-	for work := tidyWork; work > 0; {
+	for work := n.limits.TidyRecords; work > 0; {
 		if t.hand == len(n.known) {
 			t.passing, t.next = false, max(t.next, n.now+tidyRest/4)
 			return

@@ -66,6 +66,8 @@ type attempt struct {
 	conn    *connection
 	request paxos.Request
 	record  history.Op
+	// abandoned marks a read for which the client no longer waits.
+	abandoned bool
 }
 
 // work sends a few commands now and then, for as long as the storm lasts.
@@ -82,7 +84,7 @@ func (c *client) work() {
 		if old := c.pickRepeat(); old != nil {
 			c.send(old, c.chance(0.3))
 		} else if k.inFlight < maxInFlight {
-			c.send(c.newOperation(k, k.draw(c.world)), false)
+			c.send(c.newOperation(k, k.draw(c.world, c.profile.reads)), false)
 		}
 	}
 }
@@ -177,7 +179,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 
 func (a *attempt) finish() {
 	w := a.client.world
-	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.request.Hold {
+	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.request.Hold && w.profile.timely() {
 		w.failf("%v took %v to answer %v", a.conn.to, wait, a.record)
 	}
 	answer, err := a.answer(&a.request)
@@ -204,7 +206,12 @@ func (a *attempt) end(answer history.Answer) {
 
 	a.record.Answer, a.record.Return, a.record.MayExpire = answer, w.now, a.mayExpire()
 	a.conclude(answer)
-	a.key.note(&a.record)
+	if !a.abandoned {
+		a.key.note(&a.record)
+	}
+	if answer.Applied && w.stormy && len(w.owners(a.key.slot)) > 1 {
+		w.after(0, func() { w.auditKey(a.key) })
+	}
 	if w.totals.Attempts++; answer.Outcome == history.OK {
 		w.totals.Results++
 	}
@@ -228,6 +235,6 @@ func (o *operation) conclude(answer history.Answer) {
 // mayExpire reports whether IDEXPIRED would be a lawful reply by now.
 func (a *attempt) mayExpire() bool {
 	w := a.client.world
-	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients ||
+	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || !w.profile.timely() ||
 		float64(w.now-a.made) >= float64(w.profile.window)*(1-maxDrift)
 }

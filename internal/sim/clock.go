@@ -47,11 +47,17 @@ func (t *timeline) after(d time.Duration, run func()) {
 	heap.Push(&t.events, &event{t.now + d, t.orders, run})
 }
 
-// runFor lets time pass. Each event gets an instant of its own, so that a
+func (t *timeline) runFor(d time.Duration) { t.runWhile(d, func() bool { return true }) }
+
+// runWhile lets up to d pass. Each event gets an instant of its own, so that a
 // history shows the order of any two.
-func (t *timeline) runFor(d time.Duration) {
+func (t *timeline) runWhile(d time.Duration, more func() bool) {
 	end := t.now + d
 	for len(t.events) > 0 && t.events[0].at <= end {
+		if !more() {
+			t.now++
+			return
+		}
 		e := heap.Pop(&t.events).(*event)
 		t.now = max(t.now+1, e.at)
 		e.run()
@@ -98,6 +104,8 @@ type clock struct {
 	drift float64
 	// skew is added to the wall time.
 	skew time.Duration
+	// frozen stops the monotonic clock, and with it all timers.
+	frozen bool
 }
 
 func (c *clock) measure(d time.Duration) time.Duration { return d + time.Duration(float64(d)*c.drift) }

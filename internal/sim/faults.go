@@ -20,23 +20,24 @@ func (f fault) String() string { return f.name }
 
 var faults = []fault{
 	{"crash", (*machine).crash},
-	{"power loss", (*machine).losePower},
-	{"wide power loss", (*machine).losePowerWidely},
+	{"wide-crash", func(m *machine) { m.widely((*machine).crash) }},
+	{"power-loss", (*machine).losePower},
+	{"wide-power-loss", func(m *machine) { m.widely((*machine).losePower) }},
 	{"pause", (*machine).pause},
 	{"drain", (*machine).drain},
 	{"isolation", (*machine).isolate},
 	{"partition", (*machine).partition},
-	{"partial cut", (*machine).cutSomeRoutes},
-	{"link reset", (*machine).resetLinks},
-	{"slow routes", (*machine).slowRoutes},
-	{"old disk", (*machine).restoreBackup},
-	{"damaged disk", (*machine).damageDisk},
-	{"empty disk", (*machine).replaceDisk},
+	{"partial-cut", (*machine).cutSomeRoutes},
+	{"link-reset", (*machine).resetLinks},
+	{"slow-routes", (*machine).slowRoutes},
+	{"old-disk", (*machine).restoreBackup},
+	{"damaged-disk", (*machine).damageDisk},
+	{"empty-disk", (*machine).replaceDisk},
 	{"twin", (*machine).startTwin},
-	{"disk stall", (*machine).stallDisk},
-	{"disk error", (*machine).failDisk},
-	{"full disk", (*machine).fillDisk},
-	{"clock jump", (*machine).jumpClock},
+	{"disk-stall", (*machine).stallDisk},
+	{"disk-error", (*machine).failDisk},
+	{"full-disk", (*machine).fillDisk},
+	{"clock-jump", (*machine).jumpClock},
 	{"move", (*machine).move},
 	{"move", (*machine).move},
 }
@@ -49,16 +50,22 @@ func (w *world) breakThings() {
 		return
 	}
 	w.after(w.between(w.profile.faultGap/30, 4*w.profile.faultGap), w.breakThings)
-	target := pick(w.rng, w.machines...)
-	if w.chance(0.4) {
-		target.backups = append(target.backups, target.file.Clone())
+	w.backUp(pick(w.rng, w.machines...), 0.4)
+	w.strike(w.pickTarget())
+}
+
+func (w *world) backUp(m *machine, chance float64) {
+	if w.chance(chance) {
+		m.backups = append(m.backups, m.file.Clone())
 	}
-	for _, p := range w.running() {
-		if p.seen[w.rng.IntN(w.profile.slots)].serving && w.chance(0.3) {
-			target = p.machine
-		}
+}
+
+// pickTarget favours owners.
+func (w *world) pickTarget() *machine {
+	if owners := w.owners(uint16(w.rng.IntN(w.profile.slots))); len(owners) > 0 && w.chance(0.25) {
+		return pick(w.rng, owners...).machine
 	}
-	w.strike(target)
+	return pick(w.rng, w.machines...)
 }
 
 func (w *world) strike(m *machine) {
@@ -85,6 +92,7 @@ func (w *world) heal() {
 		w.repairs[i]()
 	}
 	for _, m := range w.machines {
+		m.clock.frozen = false
 		m.boot()
 	}
 	w.declareLosses()
@@ -100,11 +108,12 @@ func (m *machine) losePower() {
 	m.later(m.boot)
 }
 
-func (m *machine) losePowerWidely() {
+// widely strikes about half of the other machines too, or all of them.
+func (m *machine) widely(inject func(*machine)) {
 	all := m.chance(0.4)
 	for _, other := range m.machines {
 		if other == m || all || m.chance(0.5) {
-			other.losePower()
+			inject(other)
 		}
 	}
 }

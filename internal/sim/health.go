@@ -21,16 +21,16 @@ type tenure struct {
 
 // slotView is the part of a slot's report whose changes are worth an ambush.
 type slotView struct {
-	held, serving, trusted bool
-	epoch                  uint32
-	members, voters        int
+	held, serving, trusted, moving bool
+	epoch                          uint32
+	members, voters                int
 }
 
 // observe checks a node after each step, and may strike when something changed.
 func (w *world) observe(p *process) {
 	var views [maxSlots]slotView
 	p.core.Report(func(r *paxos.SlotReport) {
-		view := slotView{held: true, serving: r.Serving, trusted: r.Trusted, epoch: r.Epoch, members: len(r.Members)}
+		view := slotView{held: true, serving: r.Serving, trusted: r.Trusted, moving: r.Moving, epoch: r.Epoch, members: len(r.Members)}
 		for _, m := range r.Members {
 			if m.Voter {
 				view.voters++
@@ -45,11 +45,26 @@ func (w *world) observe(p *process) {
 		if view != p.seen[slot] {
 			w.logf("%v slot %d: %+v", p, slot, view)
 		}
+		if view.serving {
+			w.checkSoleOwner(p, tenure{uint16(slot), view.epoch})
+		}
+		if view.serving && !p.seen[slot].serving && w.stormy && w.chance(w.profile.audits) {
+			w.after(0, w.audit)
+		}
 	}
-	p.seen = views
+	p.seen, p.changed = views, w.now
+	w.changes++
 	if w.stormy && w.chance(w.profile.ambush) {
 		w.after(w.between(time.Microsecond, 4*(w.profile.latency+w.profile.syncTime)), func() { w.strike(p.machine) })
 	}
+}
+
+// checkSoleOwner guards what all else rests on: a ballot names one state.
+func (w *world) checkSoleOwner(p *process, t tenure) {
+	if other, ok := w.tenures[t]; ok && other != p {
+		w.failf("%w: both %v and %v serve epoch %d of slot %d", ErrUnsafe, other, p, t.epoch, t.slot)
+	}
+	w.tenures[t] = p
 }
 
 // ailment says what keeps the cluster from being whole, or returns nil. In a
@@ -103,7 +118,7 @@ func (w *world) stuck(reason error) {
 	for _, p := range w.running() {
 		p.core.Report(func(r *paxos.SlotReport) { fmt.Fprintf(&state, "\n\t%v: %+v", p, *r) })
 	}
-	w.failf("%w: %w; the placement is %v%s", ErrNoProgress, reason, w.placement, state.String())
+	w.failf("no progress: %w; the placement is %v%s", reason, w.placement, state.String())
 }
 
 // mayImpair reports whether a node can lose data within the promise, which

@@ -78,9 +78,9 @@ func (w *world) pickKey() *key {
 }
 
 // draw makes up a command for the key.
-func (k *key) draw(w *world) history.Command {
+func (k *key) draw(w *world, reads float64) history.Command {
 	switch {
-	case k.doubts >= maxDoubts || w.chance(w.profile.reads):
+	case k.doubts >= maxDoubts || w.chance(reads):
 		return history.Command{Kind: history.Get}
 	case k.use != lease && w.chance(w.profile.deletes):
 		return history.Command{Kind: history.Del, HasIf: w.chance(0.2), If: k.version}

@@ -28,6 +28,8 @@ type machine struct {
 	stalls int
 	// scrapped is set once the machine is gone for good.
 	scrapped bool
+	// changed is when the node last changed its standing in a slot, or its disk.
+	changed time.Duration
 	// backups are earlier copies of the file.
 	backups []*fakedisk.File
 	// process is nil while the machine runs none.
@@ -76,7 +78,7 @@ func (m *machine) open() (*process, error) {
 		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return &process{
-		machine: m, id: m.id, core: core, store: s, started: m.now,
+		machine: m, id: m.id, core: core, store: s, stepped: m.now,
 		links: map[paxos.NodeID]*end{}, dialling: map[paxos.NodeID]bool{},
 	}, nil
 }
@@ -116,9 +118,9 @@ type process struct {
 	id    paxos.NodeID
 	core  *paxos.Node
 	store *store.Store
-	// started is when the monotonic clock read zero.
-	started      time.Duration
-	dead, paused bool
+	// mono is what the monotonic clock read at the latest step.
+	mono, stepped time.Duration
+	dead, paused  bool
 	// resumed is when the latest pause ended.
 	resumed time.Duration
 
@@ -165,7 +167,11 @@ func (p *process) step() {
 		return
 	}
 	p.totals.Steps++
-	p.core.Advance(p.clock.measure(p.now-p.started), p.clock.wall(p.now))
+	if !p.clock.frozen {
+		p.mono += p.clock.measure(p.now - p.stepped)
+	}
+	p.stepped = p.now
+	p.core.Advance(p.mono, p.clock.wall(p.now))
 	if p.store.Full() {
 		p.store.Replenish()
 	}
@@ -193,7 +199,11 @@ func (p *process) perform(ready *paxos.Ready) {
 	for _, id := range ready.Dial {
 		p.net.dial(p, id)
 	}
-	p.setAlarm(max(ready.Wake, p.profile.batching))
+	if p.clock.frozen {
+		p.setAlarm(100 * time.Millisecond)
+	} else {
+		p.setAlarm(max(ready.Wake, p.profile.batching))
+	}
 }
 
 func (p *process) setAlarm(wait time.Duration) {
@@ -234,6 +244,7 @@ func (p *process) finishCommit() {
 		return
 	}
 	p.totals.Commits++
+	p.changed = p.now
 	p.input(p.core.Stored)
 }
 

@@ -39,6 +39,8 @@ type network struct {
 	lag map[route]time.Duration
 	// stuck are the ends that hold frames.
 	stuck []*end
+	// delivered counts the frames that have arrived with more than a heartbeat.
+	delivered int
 }
 
 func (n *network) blocked(from, to *process) bool {
@@ -103,7 +105,13 @@ func (n *network) close(e *end) {
 		n.transmit(e, nil)
 		return
 	}
-	n.after(n.between(time.Millisecond, time.Second), func() { n.close(e.other) })
+	n.after(n.between(time.Millisecond, time.Second), func() { n.arrive(e, nil) })
+}
+
+// abort loses what is on its way in both directions, and closes one end.
+func (n *network) abort(e *end) {
+	e.severed, e.other.severed = true, true
+	n.close(e)
 }
 
 // sever loses what is on its way in both directions. Each end notices in its
@@ -145,6 +153,9 @@ func (n *network) arrive(e *end, data []byte) {
 	case data == nil:
 		n.close(e.other)
 	default:
+		if len(data) > heartbeatSize {
+			n.delivered++
+		}
 		e.other.owner.receive(e.other, data)
 	}
 }
@@ -189,7 +200,7 @@ func (n *network) release() {
 	stuck := n.stuck
 	n.stuck = nil
 	for _, e := range stuck {
-		if !n.blocked(e.owner, e.other.owner) && n.chance(0.4) {
+		if !n.blocked(e.owner, e.other.owner) && n.chance(n.profile.timeouts) {
 			n.sever(e, 10*time.Millisecond)
 		}
 		held := e.held

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/paxos"
@@ -11,6 +13,9 @@ const (
 	// maxDrift is how far a clock's rate may be from true time.
 	maxDrift = 0.004
 	maxSlots = 3
+	maxNodes = 7
+	// scarceReceipts is a limit on receipts that a run soon reaches.
+	scarceReceipts = 1000
 )
 
 // profile is the character of one run. Each seed leaves most kinds of fault out
@@ -26,6 +31,8 @@ type profile struct {
 	latency, syncTime, batching time.Duration
 	// hiccups and unruly are the chances that a frame is slow, and mishandled.
 	hiccups, unruly float64
+	// timeouts is the chance that a link does not outlast a partition.
+	timeouts float64
 
 	clients, keys int
 	uses          []use
@@ -41,9 +48,19 @@ type profile struct {
 	outage time.Duration
 	// ambush is the chance of a fault just as a node's standing in a slot changes.
 	ambush float64
+	// audits is the chance that a new owner is at once asked for every key.
+	audits float64
+
+	// scenes, unless zero, is how many are played in place of a storm, and cuts the
+	// chance that anything in them is cut short.
+	scenes int
+	cuts   float64
 }
 
-func drawProfile(t *timeline) profile {
+// timely reports whether monotonic clocks keep time.
+func (p *profile) timely() bool { return p.scenes == 0 }
+
+func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 	rng := t.rng
 	p := profile{
 		replicas: pick(rng, 3, 3, 3, 3, 3, 3, 5, 5, 5, 1),
@@ -56,6 +73,7 @@ func drawProfile(t *timeline) profile {
 		batching: t.between(5*time.Microsecond, 500*time.Microsecond),
 		hiccups:  pick(rng, 0, 0, 0.003, 0.03),
 		unruly:   pick(rng, 0, 0, 0, 0.003, 0.03),
+		timeouts: pick(rng, 0.1, 0.5),
 
 		clients:   2 + rng.IntN(3),
 		keys:      pick(rng, 2, 4, 8, 16),
@@ -74,16 +92,39 @@ func drawProfile(t *timeline) profile {
 		faultGap: t.between(40*time.Millisecond, 600*time.Millisecond),
 		outage:   t.between(50*time.Millisecond, 3*time.Second),
 		ambush:   pick(rng, 0, 0.03, 0.1, 0.3),
+		audits:   pick(rng, 0, 0.3, 1),
 	}
-	p.nodes = max(3, p.replicas+pick(rng, 0, 0, 1, 2))
+	if p.nodes = max(3, p.replicas); slices.ContainsFunc(faults, func(f fault) bool { return f.name == "move" }) {
+		p.nodes = min(p.nodes+pick(rng, 0, 1, 2, 2, 3), maxNodes)
+	}
+	if t.chance(0.5) || scenes {
+		p.stage(t)
+	}
 	return p
 }
 
-func drawFaults(rng *rand.Rand) (drawn []fault) {
-	for range 2 + rng.IntN(5) {
-		drawn = append(drawn, pick(rng, faults...))
+// stage makes the run one of scenes, in which little happens by itself.
+func (p *profile) stage(t *timeline) {
+	p.scenes, p.cuts = 8+t.rng.IntN(16), pick(t.rng, 0.2, 0.4, 0.7)
+	p.slots, p.keys = pick(t.rng, 1, 1, 1, 2), 1+t.rng.IntN(4)
+	p.latency, p.syncTime = p.latency/8, p.syncTime/8
+	p.window = pick(t.rng, time.Millisecond, 100*time.Millisecond, 2*time.Minute)
+	p.hiccups, p.ambush, p.outage = 0, p.ambush/4, t.between(time.Millisecond, 200*time.Millisecond)
+	p.skewedClients, p.wrongClocks = false, false
+}
+
+func chooseFaults(rng *rand.Rand, names []string) (chosen []fault, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no fault %q; there are %v", name, faults)
+		}
+		chosen = append(chosen, faults[i])
 	}
-	return drawn
+	for count := 2 + rng.IntN(5); len(names) == 0 && len(chosen) < count; {
+		chosen = append(chosen, pick(rng, faults...))
+	}
+	return chosen, nil
 }
 
 // drawLimits makes limits small enough for a few keys to reach them.
@@ -98,6 +139,8 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.PageBytes = pick(rng, l.PageBytes, 3000)
 	l.CatchUps = pick(rng, l.CatchUps, 1)
 	l.Moves = pick(rng, l.Moves, 1)
+	l.TidyRecords = pick(rng, l.TidyRecords, 1, 1)
+	l.ReceiptBytes = pick(rng, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, scarceReceipts)
 	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)
 	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
 	return l

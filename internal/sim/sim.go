@@ -43,15 +43,29 @@ func (t *Totals) Add(other Totals) {
 	t.Time += other.Time
 }
 
-// ErrNoProgress marks a run in which no answer was wrong, but the cluster did
-// not recover once its faults had ended.
-var ErrNoProgress = errors.New("no progress")
+// ErrUnsafe marks a run in which clients got a wrong answer, or two owners served
+// one epoch. Other failures are a lack of progress, or a panic.
+var ErrUnsafe = errors.New("unsafe")
 
-// Run plays one seed. If trace is not nil, it gets a line for each event.
-func Run(seed uint64, trace io.Writer) (Totals, error) {
-	w := newWorld(seed, trace)
-	w.profile, w.faults = drawProfile(&w.timeline), drawFaults(w.rng)
-	err := w.guard(w.play)
+// Options adjust a run.
+type Options struct {
+	// Trace, unless nil, gets a line for each event.
+	Trace io.Writer
+	// Faults names the kinds to inject. With none, the seed picks a few.
+	Faults []string
+	// Scenes rules out a storm.
+	Scenes bool
+}
+
+// Run plays one seed.
+func Run(seed uint64, opts Options) (Totals, error) {
+	w := newWorld(seed, opts.Trace)
+	var err error
+	if w.faults, err = chooseFaults(w.rng, opts.Faults); err != nil {
+		return Totals{}, err
+	}
+	w.profile = drawProfile(&w.timeline, w.faults, opts.Scenes)
+	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {
 		err = fmt.Errorf("seed %d, at %v: %w", seed, w.now, err)
@@ -74,7 +88,10 @@ type world struct {
 	// impaired are the nodes that may have lost data, and have not been made good.
 	impaired map[paxos.NodeID]bool
 	// tenures says which run served under each epoch of each slot.
-	tenures map[tenure]uint64
+	tenures map[tenure]*process
+
+	// changes counts those of any node's standing in any slot.
+	changes int
 
 	keys     []*key
 	clients  []*client
@@ -90,7 +107,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
-		impaired: map[paxos.NodeID]bool{}, tenures: map[tenure]uint64{},
+		impaired: map[paxos.NodeID]bool{}, tenures: map[tenure]*process{},
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}
 	return w
@@ -120,7 +137,11 @@ func (w *world) play() {
 	w.logf("%+v %v", w.profile, w.faults)
 	w.found()
 	w.populate()
-	w.storm()
+	if w.profile.scenes > 0 {
+		w.playScenes()
+	} else {
+		w.storm()
+	}
 	w.heal()
 	w.awaitHealth()
 	w.settle()
@@ -167,7 +188,9 @@ func (w *world) storm() {
 
 // settle finds out what became of every id.
 func (w *world) settle() {
-	w.awaitAnswers()
+	if w.awaitAnswers(); w.profile.limits.ReceiptBytes == scarceReceipts {
+		return // There may be no room to run or close them.
+	}
 	for _, c := range w.clients {
 		for _, o := range c.issued {
 			// An id from a clock that is an hour fast is refused for good.
@@ -184,15 +207,17 @@ func (w *world) readAll() {
 	}
 }
 
-// insist repeats an operation until it has an outcome, and returns that.
+// insist demands the outcome of an operation from a whole cluster. The first try
+// may still meet a link that is about to be reset.
 func (w *world) insist(o *operation, resolve bool) history.Answer {
 	c := &client{world: w}
-	for end := w.now + recoveryTime; w.now < end; w.runFor(20 * time.Millisecond) {
+	for range 2 {
 		c.connect(pick(w.rng, w.running()...))
 		a := c.send(o, resolve)
 		if w.awaitAnswers(); o.settled {
 			return a.record.Answer
 		}
+		w.runFor(answerTime)
 	}
 	w.stuck(fmt.Errorf("%s gets no result for %+v", o.key.name, o.Command))
 	return history.Answer{}
@@ -206,18 +231,23 @@ func (w *world) awaitAnswers() {
 
 func (w *world) checkHistories() {
 	for _, k := range w.keys {
-		if _, err := history.Check(&history.Segment{Key: k.name, Ops: w.promised(k)}); err != nil {
+		_, err := history.Check(&history.Segment{Key: k.name, Ops: w.promised(k)})
+		if _, ok := errors.AsType[*history.Breach](err); ok {
+			err = fmt.Errorf("%w: %w", ErrUnsafe, err)
+		}
+		if err != nil {
 			w.failf("%s: %w", k.name, err)
 		}
 	}
 }
 
 // promised returns a key's history without what was not promised: unlike a
-// lease, a plain expiry may come early when wall clocks are wrong.
+// lease, a plain expiry may come early when wall clocks are wrong, and neither
+// survives a monotonic clock that leaps.
 func (w *world) promised(k *key) []history.Op {
 	ops := slices.Clone(k.history)
 	for i := range ops {
-		if k.use != lease && w.profile.wrongClocks {
+		if k.use != lease && w.profile.wrongClocks || !w.profile.timely() {
 			ops[i].TTL = min(ops[i].TTL, 1)
 		}
 	}

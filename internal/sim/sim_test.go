@@ -13,7 +13,7 @@ func TestSeeds(t *testing.T) {
 			t.Parallel()
 			var sum Totals
 			for seed := group * each; seed < (group+1)*each; seed++ {
-				totals, err := Run(seed, nil)
+				totals, err := Run(seed, Options{})
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -29,9 +29,9 @@ func TestSeeds(t *testing.T) {
 func TestASeedDecidesEverything(t *testing.T) {
 	for seed := range uint64(40) {
 		var first, second bytes.Buffer
-		traced, _ := Run(seed, &first)
-		_, _ = Run(seed, &second)
-		untraced, _ := Run(seed, nil)
+		traced, _ := Run(seed, Options{Trace: &first})
+		_, _ = Run(seed, Options{Trace: &second})
+		untraced, _ := Run(seed, Options{})
 		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) || traced != untraced {
 			t.Fatalf("seed %d plays differently each time", seed)
 		}

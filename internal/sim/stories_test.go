@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,12 +19,12 @@ var (
 	read      = history.Command{Kind: history.Get}
 )
 
-// tell plays a story on five nodes that share one slot, with 20 ms round trips
+// tell plays a story on nodes that share one slot, with 20 ms round trips
 // and a disk that takes next to no time. The history is checked afterwards.
-func tell(t *testing.T, keys int, story func(w *world)) {
+func tell(t *testing.T, nodes, keys int, story func(w *world)) {
 	w := newWorld(1, nil)
 	w.profile = profile{
-		nodes: 5, replicas: 5, slots: 1, limits: paxos.DefaultLimits(), window: time.Minute,
+		nodes: nodes, replicas: nodes, slots: 1, limits: paxos.DefaultLimits(), window: time.Minute,
 		latency: 20 * time.Microsecond, syncTime: 100 * time.Microsecond, batching: 10 * time.Microsecond,
 		outage: time.Hour,
 	}
@@ -50,7 +51,9 @@ func tell(t *testing.T, keys int, story func(w *world)) {
 
 func (w *world) owner() *process { return w.find(func(p *process) bool { return p.seen[0].serving }) }
 
-func (w *world) follower() *process { return w.find(func(p *process) bool { return !p.seen[0].serving }) }
+func (w *world) follower() *process {
+	return w.find(func(p *process) bool { return !p.seen[0].serving })
+}
 
 func (w *world) find(matches func(*process) bool) *process {
 	return w.running()[slices.IndexFunc(w.running(), matches)]
@@ -88,7 +91,7 @@ func (w *world) sum(of func(paxos.Stats) uint64) (sum uint64) {
 }
 
 func TestAWriteAndAReadTakeOneRoundTrip(t *testing.T) {
-	tell(t, 1, func(w *world) {
+	tell(t, 5, 1, func(w *world) {
 		for _, command := range []history.Command{increment, increment, read, increment, read} {
 			for i, to := range []*process{w.owner(), w.follower()} {
 				a := w.ask(to, w.keys[0], command)
@@ -103,7 +106,7 @@ func TestAWriteAndAReadTakeOneRoundTrip(t *testing.T) {
 }
 
 func TestWaitingWritesShareAnAccept(t *testing.T) {
-	tell(t, 1, func(w *world) {
+	tell(t, 5, 1, func(w *world) {
 		owner := w.owner()
 		before := owner.core.Stats().Accepts
 		w.expect(history.OK, w.askOfEach(owner, slices.Repeat(w.keys, 8), increment)...)
@@ -117,7 +120,7 @@ func TestWaitingWritesShareAnAccept(t *testing.T) {
 // reaching only one other. Those registers are split.
 func TestAReadStormRepairsEachSplitRegisterOnce(t *testing.T) {
 	const keys, split = 50, 10
-	tell(t, keys, func(w *world) {
+	tell(t, 5, keys, func(w *world) {
 		owner := w.owner()
 		w.expect(history.OK, w.askOfEach(owner, w.keys, increment)...)
 		writes := w.askOfEach(owner, w.keys[:split], increment)
@@ -146,7 +149,7 @@ func TestAReadStormRepairsEachSplitRegisterOnce(t *testing.T) {
 }
 
 func TestAnOwnerThatIsCutOffRefuses(t *testing.T) {
-	tell(t, 1, func(w *world) {
+	tell(t, 5, 1, func(w *world) {
 		old := w.owner()
 		w.expect(history.OK, w.ask(old, w.keys[0], increment))
 		w.cut(w.routesWhere(func(r route) bool { return r.from == old.machine || r.to == old.machine }))
@@ -157,7 +160,7 @@ func TestAnOwnerThatIsCutOffRefuses(t *testing.T) {
 }
 
 func TestARebootedMajorityWaitsForEveryMember(t *testing.T) {
-	tell(t, 1, func(w *world) {
+	tell(t, 5, 1, func(w *world) {
 		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
 		for _, m := range w.machines {
 			m.powerOff()
@@ -176,5 +179,59 @@ func TestARebootedMajorityWaitsForEveryMember(t *testing.T) {
 		w.ids = w.ids[1:]
 		w.addMachine(w.newID(), &fakedisk.File{})
 		w.replace(w.isGone)
+	})
+}
+
+// block cuts the routes from one machine to others.
+func (w *world) block(from *machine, to ...*machine) (heal func()) {
+	heal = sync.OnceFunc(w.net.cut(w.routesWhere(func(r route) bool { return r.from == from && slices.Contains(to, r.to) })))
+	w.repairs = append(w.repairs, heal)
+	return heal
+}
+
+// A rebooted node x asks y and z for promises, and y's is delayed. Meanwhile y and
+// z go on under a higher epoch, and z comes back with an old disk. When y's promise
+// arrives, x has had one from every member, but must not found a tenure on them.
+func TestStalePromisesFromEveryMemberAreNoQuorum(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		x, k := w.owner().machine, w.keys[0]
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == x })
+		y, z := others[0], others[1]
+		w.expect(history.OK, w.ask(x.process, k, increment))
+		backup, epoch := z.file.Clone(), x.process.seen[0].epoch
+
+		joinYZ, joinZY := w.block(y, z), w.block(z, y)
+		y.clock.frozen, z.clock.frozen = true, true
+		x.powerOff()
+		x.boot()
+		w.runWhile(time.Second, func() bool { return x.process.seen[0].epoch <= epoch })
+		x.clock.frozen = true
+		deliverPromise := w.block(y, x)
+		w.runFor(3 * oneWay)
+		w.block(x, y)
+		joinXZ, joinZX := w.block(x, z), w.block(z, x)
+		if y.process.seen[0].epoch != epoch+1 || z.process.seen[0].epoch != epoch+1 {
+			w.failf("x did not get its promises")
+		}
+
+		joinYZ()
+		joinZY()
+		y.clock.frozen, z.clock.frozen = false, false
+		w.runFor(time.Second)
+		w.expect(history.OK, w.ask(y.process, k, increment))
+
+		w.block(y, z)
+		w.block(z, y)
+		z.kill(false)
+		z.file = backup
+		z.boot()
+		joinXZ()
+		joinZX()
+		w.runFor(10 * oneWay)
+		deliverPromise()
+		w.runFor(10 * oneWay)
+		x.clock.frozen = false
+		w.ask(x.process, k, read)
+		w.awaitAnswers()
 	})
 }

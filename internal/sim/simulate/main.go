@@ -3,6 +3,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,10 +18,13 @@ import (
 )
 
 type batch struct {
-	From     uint64 `help:"The first seed."`
-	Count    uint64 `default:"1000" help:"How many seeds to play."`
-	Failures int    `default:"10" help:"Stop after this many failures."`
-	Trace    bool   `help:"Print every event."`
+	From     uint64   `help:"The first seed."`
+	Count    uint64   `default:"1000" help:"How many seeds to play."`
+	Failures int      `default:"10" help:"Stop after this many failures."`
+	Trace    bool     `help:"Print every event."`
+	Faults   []string `help:"The kinds of fault to inject. By default each seed picks a few."`
+	Scenes   bool     `help:"Play only scenes, and no storms."`
+	Unsafe   bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
 
 	mu     sync.Mutex
 	played uint64
@@ -58,7 +62,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, trace))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes}))
 	}
 }
 
@@ -78,7 +82,7 @@ func (b *batch) report(totals sim.Totals, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.totals.Add(totals)
-	if err != nil {
+	if err != nil && (!b.Unsafe || errors.Is(err, sim.ErrUnsafe)) {
 		b.failed++
 		fmt.Fprintln(os.Stderr, err)
 	}
