@@ -32,7 +32,7 @@ func (n *Node) execute(id uint16, epoch uint32, f *forwarded, from origin) {
 	switch {
 	case s == nil || !s.lead.admits() || s.lead.epoch != epoch:
 		n.reply(from, misdirected, nil)
-	case n.overloaded(f.kind):
+	case n.overloaded(f):
 		n.reply(from, refused, nil)
 	case f.kind == Scan:
 		n.scan(s, f.op, from)
@@ -41,9 +41,15 @@ func (n *Node) execute(id uint16, epoch uint32, f *forwarded, from origin) {
 	}
 }
 
-func (n *Node) overloaded(k Kind) bool {
-	return n.proposer.waiting >= n.limits.Waiting || n.proposer.waitingBytes >= n.limits.WaitingBytes ||
-		k.writes() && n.diskBacklogged()
+func (n *Node) overloaded(f *forwarded) bool {
+	return n.proposer.waiting >= n.limits.Waiting || n.crowded(len(f.op)) || f.kind.writes() && n.diskBacklogged()
+}
+
+// crowded reports whether an operation or reply of this size must be refused.
+// Large ones get only half of the room, so that they cannot shut small ones out.
+func (n *Node) crowded(size int) bool {
+	return n.proposer.waitingBytes >= n.limits.WaitingBytes ||
+		size >= n.limits.LargeChange && n.proposer.waitingBytes >= n.limits.WaitingBytes/2
 }
 
 func (k Kind) writes() bool { return k == Write || k == WriteOnce }
@@ -61,6 +67,11 @@ func (n *Node) apply(s *slot, f *forwarded, from origin) {
 	r := n.openRound(s)
 	before := len(r.replies)
 	r.replies = reg.Apply(f.op, r.replies)
+	if !f.kind.writes() && n.crowded(len(r.replies)-before) {
+		r.replies = r.replies[:before]
+		n.reply(from, refused, nil)
+		return
+	}
 	n.await(r, from, len(f.op)+len(r.replies)-before)
 	s.lead.operations++
 	n.stats.Operations++

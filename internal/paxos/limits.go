@@ -40,7 +40,7 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		Pending: 1 << 17, PendingBytes: 128 << 20,
-		Waiting: 1 << 16, WaitingBytes: 64 << 20,
+		Waiting: 1 << 16, WaitingBytes: 128 << 20,
 		Watches:       1 << 17,
 		ReceiptBytes:  1 << 30,
 		UnstoredBytes: 128 << 20,
