@@ -26,10 +26,9 @@ import (
 
 var (
 	measureAddr  = flag.String("addr", "", "address to serve or load")
-	measureMode  = flag.String("mode", "", "any of goroutines, blocking, cooked, deadline, oneshot, timerfd")
+	measureMode  = flag.String("mode", "", "goroutines, or empty for epoll")
 	measureLoops = flag.Int("loops", 0, "event loops")
 	measureRound = flag.Duration("round", 0, "how long the backend takes for a batch")
-	measurePause = flag.Duration("pause", 0, "sleep between batches instead of waiting for events")
 	measureConns = flag.Int("conns", 8000, "connections")
 	measureRate  = flag.Int("rate", 60000, "requests a second, for depth 0")
 	measureDepth = flag.Int("depth", 0, "requests in flight on each connection; 0 is an open loop")
@@ -83,8 +82,6 @@ func TestMeasureServer(t *testing.T) {
 		t.Skip("needs -addr")
 	}
 	has := func(word string) bool { return strings.Contains(*measureMode, word) }
-	expBlocking, expCooked, expDeadline, expPause = has("blocking"), has("cooked"), has("deadline"), *measurePause
-	expOneShot, expTimerFD = has("oneshot"), has("timerfd")
 	b := &batchingBackend{woken: make(chan struct{}, 1)}
 	if b.server = New(Config{Loops: *measureLoops}, b); has("goroutines") {
 		b.server.newPoller = newGoroutinePoller

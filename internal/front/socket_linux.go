@@ -54,13 +54,7 @@ func (e *epollSocket) write(p []byte) (n int, full bool, err error) {
 // a slow one for a blocked one, and wake another thread.
 func (e *epollSocket) transfer(call uintptr, p []byte) (int, unix.Errno) {
 	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
-	var n uintptr
-	var errno unix.Errno
-	if expCooked {
-		n, _, errno = unix.Syscall6(call, uintptr(e.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
-	} else {
-		n, _, errno = unix.RawSyscall6(call, uintptr(e.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
-	}
+	n, _, errno := unix.RawSyscall6(call, uintptr(e.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
