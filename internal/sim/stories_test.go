@@ -28,6 +28,7 @@ func tell(t *testing.T, nodes, keys int, story func(w *world)) {
 		latency: 20 * time.Microsecond, syncTime: 100 * time.Microsecond, batching: 10 * time.Microsecond,
 		outage: time.Hour,
 	}
+	w.profile.limits.TidyRecords = 1
 	for i := range keys {
 		w.keys = append(w.keys, &key{name: fmt.Sprint("k", i), use: counter})
 	}
@@ -208,8 +209,11 @@ func TestStalePromisesFromEveryMemberAreNoQuorum(t *testing.T) {
 		x.clock.frozen = true
 		deliverPromise := w.block(y, x)
 		w.runFor(3 * oneWay)
+		delayed := y.process.links[x.id]
+		upToPromise := len(delayed.held)
 		w.block(x, y)
 		joinXZ, joinZX := w.block(x, z), w.block(z, x)
+		w.net.abort(z.process.links[x.id])
 		if y.process.seen[0].epoch != epoch+1 || z.process.seen[0].epoch != epoch+1 {
 			w.failf("x did not get its promises")
 		}
@@ -228,10 +232,37 @@ func TestStalePromisesFromEveryMemberAreNoQuorum(t *testing.T) {
 		joinXZ()
 		joinZX()
 		w.runFor(10 * oneWay)
+		delayed.held = delayed.held[:upToPromise]
 		deliverPromise()
+		w.net.abort(delayed)
+		w.block(y, x)
 		w.runFor(10 * oneWay)
 		x.clock.frozen = false
 		w.ask(x.process, k, read)
 		w.awaitAnswers()
+	})
+}
+
+// The owner dies after it has removed a deleted register and before the sweep, so
+// only a tombstone tells the member that missed the deletion about it.
+func TestADeletionOutlastsItsOwner(t *testing.T) {
+	tell(t, 3, 8, func(w *world) {
+		w.profile.withoutID = 1 // Receipts would keep the registers.
+		owner, absent := w.owner(), w.follower().machine
+		w.expect(history.OK, w.askOfEach(owner, w.keys, history.Command{Kind: history.Set, Value: 1})...)
+		w.block(absent, w.machines...)
+		w.block(owner.machine, absent)
+		w.net.abort(owner.links[absent.id])
+		w.expect(history.OK, w.askOfEach(owner, w.keys, history.Command{Kind: history.Del})...)
+		kept := owner.core.Stats().LiveBytes
+		w.runWhile(10*time.Second, func() bool { return owner.core.Stats().LiveBytes >= kept })
+		if owner.core.Stats().LiveBytes >= kept {
+			w.failf("nothing was collected")
+		}
+		owner.kill(false)
+		for _, repair := range w.repairs {
+			repair()
+		}
+		w.readAll()
 	})
 }

@@ -1,4 +1,4 @@
-package sim
+package mistakes
 
 import (
 	"bytes"
@@ -10,17 +10,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
 
-var searchLimit = flag.Int("search", 20_000, "how many seeds to try on a mistake that its recorded seed no longer catches")
+var (
+	searchLimit = flag.Int("search", 30_000, "how many seeds to try on a mistake that its recorded seed no longer catches")
+	update      = flag.Bool("update", false, "record the seeds that catch the mistakes now")
+)
 
-// TestMistakesAreCaught builds the simulator with each mistake made, through an
-// overlay that leaves the sources alone, and demands a wrong answer.
-//
-// Any change to the core can change what a seed does. The test then searches for
-// another, and logs it so that the table can be brought up to date.
+// seedFile records the seed that caught the mistake when it was last looked for.
+func (m *mistake) seedFile() string {
+	return filepath.Join("testdata", strings.ReplaceAll(m.name, " ", "-")+".seed")
+}
+
 func TestMistakesAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the core once for each mistake")
@@ -40,7 +44,7 @@ func TestMistakesAreCaught(t *testing.T) {
 
 func (m *mistake) catchInStory(t *testing.T) {
 	// The story fails if it finds the mistake.
-	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", m.story, ".").CombinedOutput()
+	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", m.story, "..").CombinedOutput()
 	if !bytes.Contains(output, []byte("unsafe: ")) {
 		t.Fatalf("not caught:\n%s", output)
 	}
@@ -48,12 +52,17 @@ func (m *mistake) catchInStory(t *testing.T) {
 
 func (m *mistake) catchInSeed(t *testing.T, sound string) {
 	program := m.build(t)
-	seed, report := m.hunt(program, m.seed, 1)
+	recorded, _ := os.ReadFile(m.seedFile()) // Without one, the search starts at once.
+	seed, _ := strconv.ParseUint(strings.TrimSpace(string(recorded)), 10, 64)
+	seed, report := m.hunt(program, seed, 1)
 	if report == "" {
 		if seed, report = m.hunt(program, 0, *searchLimit); report == "" {
 			t.Fatalf("not caught in %d seeds", *searchLimit)
 		}
-		t.Logf("the recorded seed is stale; use %d", seed)
+		t.Log("the recorded seed is stale; -update records this one")
+	}
+	if *update {
+		must(t, os.WriteFile(m.seedFile(), fmt.Appendln(nil, seed), 0o600))
 	}
 	t.Log(report)
 	if _, report = m.hunt(sound, seed, 1); report != "" {
@@ -64,7 +73,7 @@ func (m *mistake) catchInSeed(t *testing.T, sound string) {
 func (m *mistake) overlay(t *testing.T) (path string) {
 	dir, replace := t.TempDir(), map[string]string{}
 	for i, e := range m.edits {
-		original, err := filepath.Abs(filepath.Join("..", e.file))
+		original, err := filepath.Abs(filepath.Join("..", "..", e.file))
 		must(t, err)
 		source, err := os.ReadFile(cmp.Or(replace[original], original))
 		must(t, err)
@@ -83,7 +92,7 @@ func (m *mistake) overlay(t *testing.T) (path string) {
 
 func (m *mistake) build(t *testing.T) (program string) {
 	program = filepath.Join(t.TempDir(), "simulate")
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s", "-overlay", m.overlay(t), "-o", program, "./simulate")
+	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s", "-overlay", m.overlay(t), "-o", program, "../simulate")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
