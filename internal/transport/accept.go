@@ -68,7 +68,7 @@ func (t *Transport) accept(conn net.Conn) *link {
 	l, err := t.identify(conn)
 	if err != nil {
 		conn.Close()
-		t.config.Log.Debug("refused a connection to the peer port", "addr", conn.RemoteAddr(), "error", err)
+		t.config.Log.Debug("refused a connection to the peer port", "addr", conn.RemoteAddr().String(), "error", err)
 	}
 	return l
 }

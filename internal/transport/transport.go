@@ -186,7 +186,7 @@ func (t *Transport) serve(l *link) {
 	if errors.Is(l.cause, errSilent) || t.ctx.Err() != nil {
 		level = slog.LevelDebug
 	}
-	t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.socket.RemoteAddr(), "cause", l.cause)
+	t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.socket.RemoteAddr().String(), "cause", l.cause)
 }
 
 func (t *Transport) watchSilence() {
