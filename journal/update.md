@@ -53,4 +53,4 @@ it never pauses or reads.
   each) were no better at 32 clients and gave only 240 to 330 updates a second at 256.
 
 No policy lifts the limit of one winner a round. The manual therefore sends keys that many processes write to `Add` and `Eval`,
-which were 13 to 50 times faster at 32 x 8 and 256 x 1.
+of which the script was about 13 times faster at 32 x 8 and 50 times at 256 x 1.
