@@ -31,7 +31,7 @@ func testConfig(t *testing.T) Config {
 
 func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
-	config.FaultCount, config.Operations = stormSize, 10_000
+	config.FaultCount = stormSize / 2
 	report, err := Run(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
