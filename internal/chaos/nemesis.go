@@ -85,6 +85,9 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) err
 		return err
 	}
 	ended := time.Now()
+	if len(faults) == 1 && !faults[0].lifted.IsZero() {
+		ended = faults[0].lifted // A restart counts toward the recovery.
+	}
 	if err := n.grid.awaitWhole(ctx); err != nil {
 		return fmt.Errorf("after %s: %w", name, err)
 	}
@@ -170,6 +173,7 @@ type fault struct {
 	members, victims []*member
 	start, length    time.Duration
 	alone            bool
+	lifted           time.Time
 }
 
 func (f *fault) happen() error {
@@ -215,6 +219,7 @@ func (f *fault) count() {
 func (f *fault) hold() {
 	f.sleep(f.length)
 	if f.alone {
+		f.lifted = time.Now()
 		f.load.Enter(f.name + afterwards)
 	}
 }
