@@ -37,7 +37,7 @@ groups:
           summary: "{{ $value }} slots have been a member short for longer than repair should take."
 
       - alert: RegridOverloaded
-        expr: rate(regrid_errors_total{prefix="TRYAGAIN"}[5m]) > 0.01 * ignoring(prefix) rate(regrid_commands_total[5m])
+        expr: rate(regrid_errors_total{prefix="TRYAGAIN"}[5m]) / ignoring(prefix) rate(regrid_commands_total[5m]) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:
