@@ -15,6 +15,9 @@ const (
 	// restingPoll is the pause between a settled node's checks that it has missed
 	// no news. It must be under the time for which an idle connection is kept.
 	restingPoll = 3 * time.Second
+	// claimedPoll keeps the founders from all fetching the map from the seeds,
+	// when init is about to hand it to each.
+	claimedPoll = time.Minute
 	// A node that is not yet as it should be in the map tries again after a pause
 	// that grows from firstRetry to lastRetry.
 	firstRetry, lastRetry = 100 * time.Millisecond, 1500 * time.Millisecond
@@ -36,6 +39,8 @@ func (a *Agent) belong(ctx context.Context) error {
 		wait, settled := retry, err == nil || errors.Is(err, errRemoved)
 		if retry = min(2*retry, lastRetry); settled {
 			wait, retry = restingPoll, firstRetry
+		} else if a.file.Record().Founding != nil && !a.Founded() {
+			wait = claimedPoll
 		}
 		select {
 		case <-ctx.Done():

@@ -18,7 +18,7 @@ import (
 // since the disk could then come back and vote.
 const maxLost = 16384
 
-// salvageTimeout is for storing a map and the headers of many slots.
+// salvageTimeout is for taking in a large map, on a node that may be busy.
 const salvageTimeout = 15 * time.Second
 
 // declareLost tells every node directly, because the map may be waiting for this
@@ -71,6 +71,8 @@ type Recovery struct {
 	Salvaged slotset.Set `json:"salvaged"`
 	// Emptied slots had no member left.
 	Emptied slotset.Set `json:"emptied"`
+	// Unconfirmed counts the nodes that did not say that they had done their part.
+	Unconfirmed int `json:"unconfirmed,omitempty"`
 }
 
 // salvage is one node's part in a recovery.
@@ -107,11 +109,12 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	recovery := Recovery{Emptied: survey.Unheld()}
+	recovery := Recovery{Salvaged: survey.WithoutMajority(), Emptied: survey.Unheld()}
 	answers := salvageCall.broadcast(ctx, a, salvageTimeout, salvage{next, survey.Lost, recovery.Emptied})
 	for _, slots := range answers {
 		recovery.Salvaged.AddAll(slots)
 	}
+	recovery.Unconfirmed = max(0, len(survey.Reports)-len(answers))
 	recovery.Salvaged = recovery.Salvaged.Without(recovery.Emptied)
 	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
 	return recovery, nil
@@ -134,7 +137,7 @@ func everyoneAccounted(survey status.Survey) error {
 	return nil
 }
 
-func (a *Agent) salvage(ctx context.Context, s salvage) (salvaged slotset.Set, err error) {
+func (a *Agent) salvage(_ context.Context, s salvage) (salvaged slotset.Set, err error) {
 	if s.Map == nil {
 		return salvaged, errNotFounded
 	}
@@ -148,5 +151,5 @@ func (a *Agent) salvage(ctx context.Context, s salvage) (salvaged slotset.Set, e
 		salvaged = slotset.Of(core.Recover()...)
 		core.Refound(slices.Collect(s.Empty.All()))
 	})
-	return salvaged, a.awaitDurable(ctx)
+	return salvaged, nil
 }

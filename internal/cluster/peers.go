@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -93,7 +94,7 @@ func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout ti
 	calls.SetLimit(maxCalls)
 	for _, n := range a.currentMap().Nodes {
 		calls.Go(func() error {
-			if out, err := m.call(ctx, a, n.ID, timeout, in); err == nil {
+			if out, err := m.insist(ctx, a, n.ID, timeout, in); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[n.ID] = out
@@ -103,6 +104,19 @@ func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout ti
 	}
 	_ = calls.Wait() // no call returns an error
 	return answers
+}
+
+// insist calls again if connecting times out while there is time left. With
+// hundreds of dials at once, that may be this node's own doing.
+func (m peerMethod[In, Out]) insist(ctx context.Context, a *Agent, to paxos.NodeID, timeout time.Duration, in In) (Out, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		out, err := m.call(ctx, a, to, timeout, in)
+		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() || ctx.Err() != nil {
+			return out, err
+		}
+	}
 }
 
 // unreachable reports whether a call failed without its node having seen it.

@@ -108,12 +108,13 @@ func friction(a, b seat) int {
 }
 
 // bestGap returns the index at which s adds the least friction, each pair's
-// being counted once for every group that holds both.
+// being counted once for every group that holds both. It is never 0, so that the
+// first node stays first.
 func bestGap(ring []seat, s seat, replicas int) int {
 	n := len(ring)
 	reach := min(replicas-1, n)
 	best, least := 0, 0
-	for gap := range n {
+	for gap := 1; gap <= n; gap++ {
 		cost := 0
 		for d := 1; d <= reach; d++ {
 			before := ring[(gap-d+n)%n]
@@ -122,7 +123,7 @@ func bestGap(ring []seat, s seat, replicas int) int {
 				cost -= friction(before, ring[(gap+e)%n]) // s pushes these two apart
 			}
 		}
-		if gap == 0 || cost < least {
+		if gap == 1 || cost < least {
 			best, least = gap, cost
 		}
 	}

@@ -80,6 +80,18 @@ func (s Survey) diagnose(slot uint16, voters []paxos.NodeID, unheld bool) (cause
 	return choosing, nil
 }
 
+// WithoutMajority returns the slots of which a majority was declared lost.
+func (s Survey) WithoutMajority() slotset.Set {
+	var slots slotset.Set
+	serving := s.serving()
+	for slot, voters := range s.stalledMembers() {
+		if why, _ := s.diagnose(slot, voters, false); why == lostForGood && !serving.Has(slot) {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
 func (s Survey) stalledMembers() map[uint16][]paxos.NodeID {
 	members := map[uint16][]paxos.NodeID{}
 	for _, r := range s.Reports {
