@@ -36,8 +36,8 @@ func fromView(reply func(*session, *clusterView)) builtin {
 }
 
 // clusterView presents a Topology as a Redis Cluster in which every node is a
-// primary without replicas. Ownership is scattered, so a reply can take over a
-// megabyte: each is rendered once, when first asked for, and shared by all clients.
+// primary without replicas. Where ownership is scattered a reply can take over a
+// megabyte, so each is rendered once, when first asked for, and shared by all clients.
 type clusterView struct {
 	topology *Topology
 	nodes    []*nodeView
