@@ -133,6 +133,9 @@ func (n *Node) probe(s *slot) {
 			n.ask(s, c, n.peer(id))
 		}
 	}
+	if len(c.electors) == 0 { // A former member does not ask itself.
+		n.failCampaign(s)
+	}
 }
 
 // prepare asks for promises, first of the members that the probe has found.
@@ -190,6 +193,9 @@ func (n *Node) onStanding(e envelope, during phase, r *wire.Reader) {
 	answer := readStanding(r)
 	s, el := n.awaited(e, during, r)
 	if el == nil {
+		if during == probing && r.Err() == nil {
+			n.checkOwner(e, answer.owner)
+		}
 		return
 	}
 	c := s.campaign

@@ -140,5 +140,5 @@ func (n *Node) setHeader(s *slot, h header) {
 			m.peer.neighbour = true
 		}
 	}
-	s.header = h
+	s.header, n.strays.possible = h, true
 }

@@ -34,6 +34,7 @@ type Node struct {
 	proposer  proposer
 	elections elections
 	steering  steering
+	strays    strays
 	tidier    tidier
 	watches   watchSet
 	heat      heat
@@ -117,6 +118,7 @@ func (n *Node) tick() {
 	n.tickOrphans()
 	n.tickLeads()
 	n.tickSteering()
+	n.tickStrays()
 	n.tickTidy()
 	n.tickWatches()
 	n.tickRoutes()

@@ -98,8 +98,7 @@ func (n *Node) onResign(e envelope, r *wire.Reader) {
 // opened the way.
 func (n *Node) rankOrphans() {
 	for _, s := range n.elections.orphans {
-		if s.owner == nil && s.campaign == nil {
-			s.vacancy.tries = 0
+		if s.vacancy.tries = 0; s.owner == nil && s.campaign == nil {
 			n.orphan(s, 0)
 		}
 	}

@@ -32,7 +32,7 @@ type steering struct {
 // SetPlacement gives the cluster map's advice: for each slot, its members, with
 // the preferred owner first. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
-	n.placement = placement
+	n.placement, n.strays.possible = placement, true
 	n.steerSoon()
 }
 
