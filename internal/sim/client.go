@@ -168,7 +168,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	if c.profile.unruly == 0 && a.request.Kind != paxos.Watch {
 		a.record.Conn = conn.id
 	}
-	a.request.Session, a.request.Context = uint64(conn.id), a
+	a.request.Session, a.request.Context = uint64(conn.id), a.finish
 	if c.trace != nil {
 		c.logf("client sends to %v on %d.%d: %s id %d resolve=%t %+v", conn.to, conn.id, conn.sent, o.key.name, o.number, resolve, o.Command)
 	}

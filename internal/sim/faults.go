@@ -279,8 +279,12 @@ func (m *machine) jumpClock() {
 	}
 }
 
-// move changes a few members, or all of them, or only who should be the owner.
+// move changes some of the members, and perhaps how many there are.
 func (m *machine) move() {
+	m.size = m.profile.replicas
+	if m.size+2 <= len(m.ids) && m.chance(0.2) {
+		m.size += 2
+	}
 	share := pick(m.rng, 0, 0.3, 1)
 	m.replace(func(id paxos.NodeID) bool { return id == m.id || m.chance(share) })
 }

@@ -68,9 +68,9 @@ func (w *world) checkSoleOwner(p *process, t tenure) {
 }
 
 // ailment says what keeps the cluster from being whole, or returns nil. In a
-// whole cluster each slot is served, has just the members that the placement
-// names, and all of them are trusted and caught up, by the owner's account and
-// by their own.
+// whole cluster each slot is served, and held by just the members that the
+// placement names. All of them are trusted and caught up, by the owner's account
+// and by their own.
 func (w *world) ailment() error {
 	for slot := range w.placement {
 		if err := w.slotAilment(uint16(slot)); err != nil {
@@ -94,6 +94,11 @@ func (w *world) slotAilment(slot uint16) error {
 		agrees := func(p *process) bool { want.serving = p == owner; return p.id == id && p.seen[slot] == want }
 		if !slices.ContainsFunc(running, agrees) {
 			return fmt.Errorf("n%d does not follow the owner of slot %d", id, slot)
+		}
+	}
+	for _, p := range running {
+		if p.seen[slot].held && !slices.Contains(members, p.id) {
+			return fmt.Errorf("%v has not dropped slot %d", p, slot)
 		}
 	}
 	var err error

@@ -194,7 +194,7 @@ func (p *process) perform(ready *paxos.Ready) {
 		p.net.send(p, frame)
 	}
 	for _, request := range ready.Done {
-		request.Context.(*attempt).finish()
+		request.Context.(func())()
 	}
 	for _, id := range ready.Dial {
 		p.net.dial(p, id)

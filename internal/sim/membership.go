@@ -22,6 +22,8 @@ func (p placement) of(slot uint16) []paxos.NodeID {
 // membership stands in for the cluster map and the operator.
 type membership struct {
 	placement placement
+	// size is how many members a slot that moves is to have.
+	size int
 	// ids are the nodes whose disks exist, and gone those whose disks do not.
 	ids, gone []paxos.NodeID
 	// declared are the gone nodes that the operator has called lost.
@@ -48,6 +50,7 @@ func (w *world) newID() paxos.NodeID {
 
 // found starts the nodes as init does, and waits until every slot serves.
 func (w *world) found() {
+	w.size = w.profile.replicas
 	for range w.profile.nodes {
 		w.addMachine(w.newID(), &fakedisk.File{})
 	}
@@ -66,8 +69,8 @@ func (w *world) found() {
 
 // drawMembers fills up a list of members, and puts it in a new order.
 func (w *world) drawMembers(kept []paxos.NodeID) []paxos.NodeID {
-	members := slices.Clone(kept)
-	for len(members) < w.profile.replicas {
+	members := slices.Clone(kept[:min(len(kept), w.size)])
+	for len(members) < w.size {
 		if id := pick(w.rng, w.ids...); !slices.Contains(members, id) {
 			members = append(members, id)
 		}

@@ -15,10 +15,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/history"
 	"github.com/regrid/regrid/internal/paxos"
 )
 
@@ -156,6 +154,7 @@ func (w *world) play() {
 		w.readAll()
 	}
 	w.checkHistories()
+	w.checkScans()
 }
 
 // populate makes the clients and the keys, and gives most keys a value.
@@ -184,74 +183,6 @@ func (w *world) storm() {
 	w.after(w.about(w.profile.faultGap), w.breakThings)
 	w.runFor(w.profile.length)
 	w.stormy = false
-}
-
-// settle finds out what became of every id.
-func (w *world) settle() {
-	if w.awaitAnswers(); w.profile.limits.ReceiptBytes == scarceReceipts {
-		return // There may be no room to run or close them.
-	}
-	for _, c := range w.clients {
-		for _, o := range c.issued {
-			// An id from a clock that is an hour fast is refused for good.
-			if !o.settled && c.skew < time.Hour {
-				w.insist(o, w.chance(0.5))
-			}
-		}
-	}
-}
-
-func (w *world) readAll() {
-	for _, k := range w.keys {
-		w.insist(&operation{Command: history.Command{Kind: history.Get}, key: k}, false)
-	}
-}
-
-// insist demands the outcome of an operation from a whole cluster. The first try
-// may still meet a link that is about to be reset.
-func (w *world) insist(o *operation, resolve bool) history.Answer {
-	c := &client{world: w}
-	for range 2 {
-		c.connect(pick(w.rng, w.running()...))
-		a := c.send(o, resolve)
-		if w.awaitAnswers(); o.settled {
-			return a.record.Answer
-		}
-		w.runFor(answerTime)
-	}
-	w.stuck(fmt.Errorf("%s gets no result for %+v", o.key.name, o.Command))
-	return history.Answer{}
-}
-
-func (w *world) awaitAnswers() {
-	if !w.runUntil(2*answerTime, w.profile.latency, func() bool { return w.inFlight == 0 }) {
-		w.failf("%d requests are never answered", w.inFlight)
-	}
-}
-
-func (w *world) checkHistories() {
-	for _, k := range w.keys {
-		_, err := history.Check(&history.Segment{Key: k.name, Ops: w.promised(k)})
-		if _, ok := errors.AsType[*history.Breach](err); ok {
-			err = fmt.Errorf("%w: %w", ErrUnsafe, err)
-		}
-		if err != nil {
-			w.failf("%s: %w", k.name, err)
-		}
-	}
-}
-
-// promised returns a key's history without what was not promised: unlike a
-// lease, a plain expiry may come early when wall clocks are wrong, and neither
-// survives a monotonic clock that leaps.
-func (w *world) promised(k *key) []history.Op {
-	ops := slices.Clone(k.history)
-	for i := range ops {
-		if k.use != lease && w.profile.wrongClocks || !w.profile.timely() {
-			ops[i].TTL = min(ops[i].TTL, 1)
-		}
-	}
-	return ops
 }
 
 func (w *world) running() []*process {

@@ -172,14 +172,11 @@ func TestARebootedMajorityWaitsForEveryMember(t *testing.T) {
 		w.runFor(3 * time.Second)
 		w.expect(history.Refused, w.ask(w.follower(), w.keys[0], read))
 
-		w.gone, w.machines[0].scrapped = append(w.gone, w.machines[0].id), true
-		w.declareLosses()
+		w.scrap(w.machines[0])
+		w.runFor(time.Second)
 		if answer := w.insist(&operation{Command: read, key: w.keys[0]}, false); answer.Seen != 1 {
 			t.Errorf("after the loss was declared: %+v", answer)
 		}
-		w.ids = w.ids[1:]
-		w.addMachine(w.newID(), &fakedisk.File{})
-		w.replace(w.isGone)
 	})
 }
 
@@ -265,4 +262,34 @@ func TestADeletionOutlastsItsOwner(t *testing.T) {
 		}
 		w.readAll()
 	})
+}
+
+func TestRecoveryGoesOnFromTheOneMemberThatIsLeft(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		survivor := w.follower()
+		w.expect(history.OK, w.ask(survivor, w.keys[0], increment))
+		for _, m := range slices.Clone(w.machines) {
+			if m != survivor.machine {
+				w.scrap(m)
+			}
+		}
+		w.runFor(3 * time.Second)
+		w.expect(history.Refused, w.ask(survivor, w.keys[0], read))
+
+		if slots := survivor.core.Recover(); !slices.Equal(slots, []uint16{0}) {
+			t.Errorf("recovered %v", slots)
+		}
+		w.runFor(time.Second)
+		w.expect(history.OK, w.ask(survivor, w.keys[0], increment))
+	})
+}
+
+// scrap declares a machine lost, and advises a new one in its place.
+func (w *world) scrap(m *machine) {
+	m.powerOff()
+	w.gone, m.scrapped = append(w.gone, m.id), true
+	w.ids = slices.DeleteFunc(w.ids, w.isGone)
+	w.addMachine(w.newID(), &fakedisk.File{}).boot()
+	w.declareLosses()
+	w.replace(w.isGone)
 }
