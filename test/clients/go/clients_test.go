@@ -115,8 +115,8 @@ func TestScan(t *testing.T) {
 			expect(t, c.Set(ctx, fmt.Sprint(key, i), i, 0), "OK")
 		}
 		keys := c.Scan(ctx, 0, key+"*", 100).Iterator()
-		for keys.Next(ctx) {
-			found[keys.Val()] = true
+		for name := range keys.Vals(ctx) {
+			found[name] = true
 		}
 		if keys.Err() != nil || len(found) != 50 {
 			t.Errorf("found %d keys, with error %v", len(found), keys.Err())
