@@ -48,8 +48,28 @@ Three rules of the links came from reasoning, and have tests in place of figures
   only from the last one heard could close an idle link just behind a forwarded write, and make its outcome unknown. A write
   that crosses the *other* end's close can still meet that fate.
 
+## Hearing of a kill
+
+Failover after `kill -9` starts when the dead node's sockets close, and has 50 ms in all. In a benchmark with large nodes, a
+killed one was noticed by its silence instead. Linux frees a dying process's memory before it closes its files, so the wait grows
+with the heap. A bare process that had touched 600 MB took 89 to 128 ms from the signal to the closed socket, and one with 20 MB
+took 5 ms or less.
+
+A node now moves its heap into huge pages once it passes 128 MB. One node with 2 million registers and 810 to 840 MB resident,
+three kills of each build in turn, on a shared machine:
+
+| Heap in | From the signal to the closed socket |
+|---|---|
+| 4 KiB pages | 144, 187 and 169 ms |
+| Huge pages | 7, 9 and 13 ms |
+
+Two other ways were not built. Shorter heartbeats would cost every node CPU at rest. A second small process that holds the sockets
+and shuts them down would need every link passed to it. The price of huge pages is that memory is given back to the system less
+readily; their effect on throughput was not measured.
+
 ## Wrong guesses
 
+- "A killed process's sockets close at once" held in every test, because the tests' nodes were nearly empty.
 - Telling the scheduler of a system call looked like tens of nanoseconds. In a process that was idle it also wakes the runtime's
   monitor thread: ordinary calls doubled the thread switches at rest, from 250 a second to 527.
 - The first comparison ran `regrid bench` on each variant in turn, three times. The machine's load drifted by more than the

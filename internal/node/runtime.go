@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"unsafe"
 )
 
 const (
@@ -16,11 +17,12 @@ const (
 
 var ballast []byte
 
-// TuneRuntime suits the Go runtime to a process that runs a node. GOGC in the
-// environment takes precedence.
+// TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
+// GOGC in the environment takes precedence.
 func TuneRuntime() {
-	if os.Getenv("GOGC") == "" && ballast == nil {
-		ballast = make([]byte, ballastBytes)
+	ballast = make([]byte, ballastBytes)
+	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	go useHugePages(uintptr(unsafe.Pointer(&ballast[0])))
 }
