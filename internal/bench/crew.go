@@ -34,14 +34,14 @@ type outcome struct {
 	dialError string
 }
 
-func startCrew(argv []string, cfg drive.Config, plan *work.Plan) (*crew, error) {
+func startCrew(argv func(i int) []string, cfg drive.Config, plan *work.Plan) (*crew, error) {
 	shared, err := drive.NewShared(plan)
 	if err != nil {
 		return nil, err
 	}
 	c := &crew{plan: plan, shared: shared, reports: make(chan report), stopped: make(chan struct{})}
 	for i := range cfg.Workers {
-		worker, err := drive.Start(argv, cfg, i, shared)
+		worker, err := drive.Start(argv(i), cfg, i, shared)
 		if err != nil {
 			c.stop()
 			return nil, err

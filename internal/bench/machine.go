@@ -22,7 +22,7 @@ type machine struct {
 	files int
 	// With pinning, these are lists as taskset takes them.
 	nodeCPUs   []string
-	workerCPUs string
+	workerCPUs []string
 }
 
 func surveyMachine(o *Options) (machine, error) {
@@ -50,8 +50,21 @@ func surveyMachine(o *Options) (machine, error) {
 		m.nodeCPUs = append(m.nodeCPUs, strings.Join(cpus[:o.CoresPerNode], ","))
 		cpus = cpus[o.CoresPerNode:]
 	}
-	m.workerCPUs, m.workerCores = strings.Join(cpus, ","), len(cpus)
+	m.workerCPUs, m.workerCores = cpus, len(cpus)
 	return m, nil
+}
+
+// pinned returns the command line of worker i. Each gets a core to itself if there
+// are enough: the kernel would let two share one for milliseconds while others idle.
+func (m *machine) pinned(argv []string, i, workers int) []string {
+	cpus := m.workerCPUs
+	if len(cpus) == 0 {
+		return argv
+	}
+	if workers <= len(cpus) {
+		cpus = cpus[i : i+1]
+	}
+	return append([]string{"taskset", "-c", strings.Join(cpus, ",")}, argv...)
 }
 
 func allowedCPUs() (cpus []string, err error) {

@@ -44,10 +44,7 @@ func Run(ctx context.Context, o Options, worker []string, progress io.Writer) (*
 		defer r.cluster.remove()
 		r.config.Remote.Addr = r.cluster.Addrs()
 	}
-	if m.workerCPUs != "" {
-		worker = append([]string{"taskset", "-c", m.workerCPUs}, worker...)
-	}
-	err = r.runWith(ctx, worker)
+	err = r.runWith(ctx, func(i int) []string { return m.pinned(worker, i, r.config.Workers) })
 	if r.cluster != nil {
 		err = errors.Join(err, r.cluster.crashes())
 	}
@@ -70,7 +67,7 @@ func (r *runner) prepare() (m machine, err error) {
 }
 
 // runWith starts the workers, and keeps their routes fresh while they work.
-func (r *runner) runWith(ctx context.Context, worker []string) error {
+func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error {
 	target, err := r.config.Remote.Target()
 	if err != nil {
 		return err
