@@ -1,34 +1,81 @@
 package node
 
 import (
-	"runtime"
-	"runtime/debug"
+	"bytes"
+	"fmt"
+	"os"
+	runtimemetrics "runtime/metrics"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// hugeHeapBytes of address space get huge pages. A heap beyond that goes on in
-	// ordinary ones.
-	hugeHeapBytes = 8 << 30
-	// hugeStepBytes is small enough that no kernel refuses it as an overcommit.
-	hugeStepBytes = 256 << 20
+	hugePage = 2 << 20
+	// hugeFrom is the heap from which huge pages are worth their waste.
+	hugeFrom = 128 << 20
+	// hugePoll is how often the heap is checked for growth.
+	hugePoll = time.Second
 )
 
-// useHugePages has the heap grow in huge pages, where the kernel gives them on
-// request. Registers are touched at random, so small pages cost a TLB miss each
-// time. Worse, a killed process's sockets close only after its memory is freed,
-// and for a gigabyte of small pages that delays the failover by over 100 ms.
-//
-// Go has no switch for this. But it never unmaps its heap, and fills it from the
-// lowest address, so advice given to untouched blocks outlasts them.
-func useHugePages() {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	var blocks [hugeHeapBytes / hugeStepBytes][]byte
-	for i := range blocks {
-		blocks[i] = make([]byte, hugeStepBytes)
-		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // only advice
+// useHugePages moves a large heap, which contains the address inHeap, into huge
+// pages as it grows. It is for failover: Linux frees a killed process's memory
+// before it closes its sockets, so until then the peers hear nothing, and that
+// takes 100 ms for 600 MB in small pages. Go offers no setting for this.
+func useHugePages(inHeap uintptr) {
+	var advised uintptr
+	var seen uint64
+	for range time.Tick(hugePoll) {
+		size := heapSize()
+		if size < hugeFrom || size < seen+hugePage {
+			continue
+		}
+		maps, err := os.ReadFile("/proc/self/maps")
+		if err != nil {
+			return
+		}
+		start, end := mappedAround(maps, inHeap)
+		start, end = max(advised, (start+hugePage-1)&^(hugePage-1)), end&^(hugePage-1)
+		// One page at a time, because a thread that needs the page waits meanwhile.
+		for page := start; page < end; page += hugePage {
+			advise(page, unix.MADV_HUGEPAGE)
+			advise(page, unix.MADV_COLLAPSE)
+		}
+		advised, seen = end, size
 	}
-	runtime.KeepAlive(&blocks)
-	debug.FreeOSMemory()
+}
+
+// advise changes no contents. If the kernel declines, the page stays as it was.
+func advise(page, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, advice)
+}
+
+// heapSize is all that the runtime has mapped, which only ever grows by much
+// when the heap does.
+func heapSize() uint64 {
+	sample := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}}
+	runtimemetrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// mappedAround returns the unbroken run of writable mappings, in the text of
+// /proc/self/maps, that contains addr.
+func mappedAround(maps []byte, addr uintptr) (start, end uintptr) {
+	for line := range bytes.Lines(maps) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(string(line), "%x-%x rw-p", &from, &to); err != nil {
+			continue
+		}
+		if from != end {
+			if from > addr {
+				break
+			}
+			start = from
+		}
+		end = to
+	}
+	if addr < start || addr >= end {
+		return 0, 0
+	}
+	return start, end
 }
