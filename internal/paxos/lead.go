@@ -42,7 +42,7 @@ type lead struct {
 	// departed are former members, to be told so once the header is chosen.
 	departed []*peer
 
-	startedAt, tidyAt time.Duration
+	startedAt, tidyAt, signpostedAt time.Duration
 	// unswept says that the slot holds tombstones.
 	unswept    bool
 	operations uint64

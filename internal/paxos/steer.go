@@ -24,6 +24,8 @@ const (
 
 type steering struct {
 	next time.Duration
+	// placedAt is when the placement last changed.
+	placedAt time.Duration
 	// hand is the index in Node.known at which the next look starts.
 	hand   int
 	moving int
@@ -33,6 +35,7 @@ type steering struct {
 // the preferred owner first. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement, n.strays.possible = placement, true
+	n.steering.placedAt = n.awake
 	n.steerSoon()
 }
 
@@ -284,6 +287,7 @@ func (n *Node) tickSteering() {
 			continue
 		}
 		st.next = min(st.next, n.awake+steerAgainAfter)
+		n.signpost(s)
 		if n.redirect(s) {
 			if handovers++; handovers >= n.limits.Moves {
 				n.steerSoon()
@@ -291,6 +295,19 @@ func (n *Node) tickSteering() {
 			}
 		}
 	}
+}
+
+// signpost tells the nodes that should hold a slot, and do not yet, who owns it.
+// Others look for it there, and its turn to move may be a long way off.
+func (n *Node) signpost(s *slot) {
+	for _, id := range n.placement(s.id) {
+		if p := n.peer(id); s.header.index(p) < 0 {
+			if n.need(p); p.alive && s.lead.signpostedAt <= max(p.aliveAt, n.steering.placedAt) {
+				n.announce(s, p)
+			}
+		}
+	}
+	s.lead.signpostedAt = n.awake
 }
 
 func (n *Node) inPlace(s *slot) bool {

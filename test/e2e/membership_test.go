@@ -257,3 +257,21 @@ func TestHotSlotsAreSpreadOverOwners(t *testing.T) {
 		return len(distinct) == 3
 	})
 }
+
+// With one replica, the node that the map wants for a slot is never the one that
+// has it, so only the owner can tell it where to send requests meanwhile.
+func TestASlotIsFoundWhileItWaitsToMove(t *testing.T) {
+	grid := found(t, local.Options{Nodes: 1})
+	plant(t, grid.Nodes[0])
+	newcomer := addNode(t, grid)
+	start(t, newcomer)
+	eventually(t, "the newcomer has slots to take", func() bool {
+		return !strings.HasPrefix(say(t, plain, newcomer.Addr, "CLUSTER SLOTS"), "CLUSTERDOWN") &&
+			slices.Contains(ownerAddrs(t, newcomer), newcomer.Addr)
+	})
+	var reads sync.WaitGroup
+	for i := range plantedKeys {
+		reads.Go(func() { expect(t, plain, newcomer.Addr, "GET "+plantedKey(i), strconv.Itoa(i)) })
+	}
+	reads.Wait()
+}
