@@ -15,6 +15,9 @@ const (
 	restPerNode = 10 * time.Millisecond
 	minRest     = 500 * time.Millisecond
 
+	// outageRest takes the place of minRest while a repair is held back.
+	outageRest = 10 * time.Second
+
 	// No node is repaired while more than one in outageShare is out. That is a
 	// zone or the network, whose slots would crowd the rest and are coming back.
 	outageShare = 5
@@ -35,6 +38,8 @@ func (a *Agent) steward(ctx context.Context) {
 		drained, overdue := survey.Drained(), repairable(survey, dead)
 		if len(drained)+len(overdue) > 0 || !a.allAdmitted(m.Layout.Ring) {
 			a.tidy(ctx, survey.Map, drained, overdue)
+		} else if !hasDeparting(m) {
+			rest = outageRest
 		}
 		rest += restPerNode * time.Duration(len(m.Nodes))
 	}
@@ -69,8 +74,11 @@ func (a *Agent) allAdmitted(ids []paxos.NodeID) bool {
 }
 
 func (a *Agent) hasChores(m *clustermap.Map, dead []paxos.NodeID) bool {
-	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) ||
-		slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.State.Departing() })
+	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || hasDeparting(m)
+}
+
+func hasDeparting(m *clustermap.Map) bool {
+	return slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.State.Departing() })
 }
 
 // isSteward reports whether this node is a candidate, and none before it answers.
