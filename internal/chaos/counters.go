@@ -1,7 +1,10 @@
 package chaos
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -9,7 +12,11 @@ import (
 )
 
 // counts are the metrics that a report shows.
-type counts struct{ takeovers, repairs int64 }
+type counts struct {
+	takeovers, repairs int64
+	// peakMemory is the most that one process has had resident, in bytes.
+	peakMemory int64
+}
 
 // counters follows the nodes' counters, which start again with each process.
 type counters struct{ byPid map[int]counts }
@@ -27,9 +34,18 @@ func (c *counters) advance(members []*member) (risen counts) {
 		latest[m.Pid()] = now
 		risen.takeovers += now.takeovers - before.takeovers
 		risen.repairs += now.repairs - before.repairs
+		risen.peakMemory = max(risen.peakMemory, peakMemory(m.Pid()))
 	}
 	c.byPid = latest
 	return risen
+}
+
+// peakMemory is zero for a process that has gone.
+func peakMemory(pid int) (bytes int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	_, _ = fmt.Sscan(rest, &bytes)
+	return bytes << 10
 }
 
 func scrape(addr string) (counts, error) {
@@ -46,5 +62,5 @@ func scrape(addr string) (counts, error) {
 		}
 		return sum
 	}
-	return counts{total("regrid_takeovers_total"), total("regrid_repair_writes_total")}, err
+	return counts{takeovers: total("regrid_takeovers_total"), repairs: total("regrid_repair_writes_total")}, err
 }

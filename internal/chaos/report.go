@@ -37,12 +37,15 @@ type Episodes struct {
 	// SlowestHealing is the longest time from the end of a fault until all members
 	// of all slots were trusted and caught up.
 	SlowestHealing time.Duration
+	// PeakMemory is the most bytes that a node then running had ever had resident.
+	PeakMemory int64
 }
 
 func (e *Episodes) add(healing time.Duration, risen counts) {
 	e.Count++
 	e.Takeovers += risen.takeovers
 	e.Repairs += risen.repairs
+	e.PeakMemory = max(e.PeakMemory, risen.peakMemory)
 	e.SlowestHealing = max(e.SlowestHealing, healing)
 }
 
@@ -95,14 +98,14 @@ func (r *Report) renderPhases(w io.Writer) {
 		slices.SortFunc(phases, func(a, b load.PhaseReport) int { return strings.Compare(a.Name, b.Name) })
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tat victims\tlate\tslow refusals\ttimes\ttakeovers\trepairs\twhole in ms")
+	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tat victims\tlate\tslow refusals\ttimes\ttakeovers\trepairs\twhole in ms\tpeak MiB")
 	for _, p := range phases {
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d\t%d\t%d", p.Name, p.Commands,
 			millis(p.P50), millis(p.P99), millis(p.Longest), p.Errors, p.VictimErrors, p.Late, p.SlowRefusals)
 		if e := r.Episodes[p.Name]; e != nil {
-			fmt.Fprintf(table, "\t%d\t%d\t%d\t%.0f\n", e.Count, e.Takeovers, e.Repairs, millis(e.SlowestHealing))
+			fmt.Fprintf(table, "\t%d\t%d\t%d\t%.0f\t%d\n", e.Count, e.Takeovers, e.Repairs, millis(e.SlowestHealing), e.PeakMemory>>20)
 		} else {
-			fmt.Fprintln(table, "\t\t\t\t")
+			fmt.Fprintln(table, "\t\t\t\t\t")
 		}
 	}
 	_ = table.Flush() // Nothing is left to do about a report that cannot be printed.
