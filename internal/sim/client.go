@@ -80,10 +80,14 @@ func (c *client) work() {
 		return
 	}
 	k := c.pickKey()
-	for range min(pick(c.rng, 1, 1, 1, 2, 3), maxPipeline-c.conn.inFlight) {
+	scale := 1
+	if k.use == rush {
+		scale = 12
+	}
+	for range min(scale*pick(c.rng, 1, 1, 1, 2, 3), scale*maxPipeline-c.conn.inFlight) {
 		if old := c.pickRepeat(); old != nil {
 			c.send(old, c.chance(0.3))
-		} else if k.inFlight < maxInFlight {
+		} else if k.inFlight < scale*maxInFlight {
 			c.send(c.newOperation(k, k.draw(c.world, c.profile.reads)), false)
 		}
 	}

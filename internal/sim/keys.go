@@ -21,7 +21,9 @@ const (
 	setting
 	document
 	lease
-	uses
+	// rush is a counter that takes ids in floods, so that its receipts fill many
+	// parts. It is only added to, which lets its history be checked with no search.
+	rush
 )
 
 const (
@@ -80,7 +82,9 @@ func (w *world) pickKey() *key {
 // draw makes up a command for the key.
 func (k *key) draw(w *world, reads float64) history.Command {
 	switch {
-	case k.doubts >= maxDoubts || w.chance(reads):
+	case k.use == rush && !w.chance(reads/4):
+		return k.drawWrite(w)
+	case k.use == rush || k.doubts >= maxDoubts || w.chance(reads):
 		return history.Command{Kind: history.Get}
 	case k.use != lease && w.chance(w.profile.deletes):
 		return history.Command{Kind: history.Del, HasIf: w.chance(0.2), If: k.version}
@@ -94,6 +98,8 @@ func (k *key) drawWrite(w *world) history.Command {
 	switch k.use {
 	case counter:
 		return history.Command{Kind: history.Add, Value: pick[int64](w.rng, 1, 2, 3, -1), Limit: k.limit}
+	case rush:
+		return history.Command{Kind: history.Add, Value: 1}
 	case setting:
 		return history.Command{Kind: history.Set, Value: w.values, HasIf: w.chance(0.4), If: k.version, TTL: pick(w.rng, 0, 0, 0, ttl)}
 	case document:

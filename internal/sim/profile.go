@@ -77,7 +77,7 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 
 		clients:   2 + rng.IntN(3),
 		keys:      pick(rng, 2, 4, 8, 16),
-		uses:      []use{counter, setting, use(rng.IntN(int(uses))), use(rng.IntN(int(uses)))}[rng.IntN(3):],
+		uses:      []use{counter, setting, use(rng.IntN(int(rush))), use(rng.IntN(int(rush)))}[rng.IntN(3):],
 		think:     t.between(20*time.Millisecond, 150*time.Millisecond),
 		patience:  t.between(20*time.Millisecond, time.Second),
 		reads:     pick(rng, 0.2, 0.5, 0.8),
@@ -99,6 +99,8 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 	}
 	if t.chance(0.5) || scenes {
 		p.stage(t)
+	} else if t.chance(0.06) {
+		p.keys, p.uses, p.withoutID = 1, []use{rush}, 0
 	}
 	return p
 }

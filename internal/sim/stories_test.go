@@ -293,3 +293,23 @@ func (w *world) scrap(m *machine) {
 	w.declareLosses()
 	w.replace(w.isGone)
 }
+
+func TestDeletionGivesTheDiskBack(t *testing.T) {
+	const kept = 20
+	tell(t, 3, 1500, func(w *world) {
+		for _, k := range w.keys {
+			k.use = document
+		}
+		w.profile.withoutID = 1
+		w.expect(history.OK, w.askOfEach(w.owner(), w.keys, history.Command{Kind: history.Set, Value: 0x01020304050607})...)
+		w.expect(history.OK, w.askOfEach(w.owner(), w.keys[kept:], history.Command{Kind: history.Del})...)
+		full := w.owner().file.Allocated()
+		w.runFor(30 * time.Second)
+		for _, p := range w.running() {
+			if now, records := p.file.Allocated(), p.core.Stats().Records; now > full/4 || records != kept+1 {
+				t.Errorf("%v went from %d bytes to %d, and holds %d records", p, full, now, records)
+			}
+			p.powerOff()
+		}
+	})
+}

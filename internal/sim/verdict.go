@@ -57,7 +57,7 @@ func (w *world) awaitAnswers() {
 
 func (w *world) checkHistories() {
 	for _, k := range w.keys {
-		_, err := history.Check(&history.Segment{Key: k.name, Ops: w.promised(k)})
+		_, err := history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: w.promised(k)})
 		if _, ok := errors.AsType[*history.Breach](err); ok {
 			err = fmt.Errorf("%w: %w", ErrUnsafe, err)
 		}
