@@ -81,6 +81,10 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	if err := syncDir(dir.Path); err != nil {
 		return err
 	}
+	// The directory may be new too, unless its parent is closed to this user.
+	if err := syncDir(filepath.Join(dir.Path, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
 
 	opts := Options{Node: dir.Node}
 	marker, err := openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Node)
