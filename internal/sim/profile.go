@@ -101,6 +101,9 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 		p.stage(t)
 	} else if t.chance(0.06) {
 		p.keys, p.uses, p.withoutID = 1, []use{rush}, 0
+		// Small limits would refuse the flood.
+		roomy := paxos.DefaultLimits()
+		p.limits.Pending, p.limits.Waiting, p.limits.ReceiptBytes = roomy.Pending, roomy.Waiting, roomy.ReceiptBytes
 	}
 	return p
 }
