@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	stormSize = 16
+	stormSize = 32
 	// stormGap is the mean time between the starts of a storm's faults.
 	stormGap = 300 * time.Millisecond
 	// calmTime is the stretch without faults, for comparison, at the start.
@@ -132,12 +132,21 @@ func (n *nemesis) storm(ctx context.Context) []*fault {
 		if k.has(long) || (k.has(single) && repeated) || k.has(seen&removes) || stranding {
 			continue
 		}
-		seen |= k.traits
 		f := n.plan(ctx, k, members, fragile)
+		if slices.ContainsFunc(faults, f.clashes) {
+			continue
+		}
+		seen |= k.traits
 		f.start, start = start, start+time.Duration(n.rng.ExpFloat64()*float64(stormGap))
 		faults = append(faults, f)
 	}
 	return faults
+}
+
+// clashes keeps a node from getting an empty disk while it is being removed. It
+// could then join as a new node, just as the run takes it for gone.
+func (f *fault) clashes(other *fault) bool {
+	return f.has(removes|unseats) && other.has(removes|unseats) && f.victims[0] == other.victims[0]
 }
 
 // tolerated is the number of nodes that may fail.

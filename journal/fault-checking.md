@@ -1,0 +1,77 @@
+# Checking the promises from outside
+
+The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
+written from the documented interface by an author who wrote none of the server. All figures are from one 32-core machine
+that other builds and tests shared (load average 20 to 800), so waits are upper bounds.
+
+## How to check that many operations
+
+Porcupine's search is exponential in the operations that overlap, and a hot register has hundreds in flight.
+`go test -bench . ./internal/history`, one core, a counter with two writes of unknown outcome:
+
+| Method | About this many overlap | Operations a second |
+|---|---|---|
+| Porcupine | 8 | 290,000 |
+| Porcupine | 16 | 6,400 |
+| Porcupine | 32 | 63 |
+| Porcupine | 48 | no verdict in 10 s |
+| Replay in version order | 8 | 7,900,000 |
+| Replay in version order | 500 | 7,000,000 |
+
+Replies carry versions, which give the order away. That stops working where a register is absent, because every absence
+reads as version 0, and where expiry changes it unseen. So hot registers are never deleted and are replayed, while cool ones
+admit three clients at a time and go to Porcupine. `TestReplayAgreesWithTheSearch` requires the same verdict from both on
+20,000 damaged histories. In a run at 200,000 commands a second, checking took 4% of the load process's CPU; system calls took 35%.
+
+Keeping the record would take 10 GB or more. Instead each register is closed now and then, read once more, checked, and
+reduced to its state and the writes that may still land. Global rounds were considered and not built: they need a pause in
+which nothing is in flight, which is when faults are least interesting.
+
+Writes without ids weaken a counter's check: one of unknown outcome can explain a doubled one away. Half of the registers
+therefore take none.
+
+## Does it catch anything?
+
+The real server passed its first fault run, which proves little. So one line at a time was broken in a copy of it, and run
+under storms at 15,000 commands a second, once each:
+
+| Planted in the server | Faults until the run stopped | Caught as |
+|---|---|---|
+| Reads skip the confirm round | 15 | A node that was cut off answered |
+| Accepts are answered before the sync | 63, with `--own-disks` | Two writes made the same version |
+| A resent read may see a later write of its connection | 32 | Connection order |
+| A write that may have run gets `CLUSTERDOWN` | 32 | A refused attempt took effect |
+| Writes without ids are sent again | 64 | Connection order |
+| An old disk keeps its vote | **not caught in 95** | |
+| The same, with the new `false-majority` fault | 1 | 389 breaches |
+
+The wrong guess was that random overlap would do. An old disk harms nothing unless the nodes that missed its lost writes
+form a majority with it, before anyone else has caught it up. That takes four steps in order, so it is now one fault.
+
+## How faults are made
+
+| Need | Choice | Instead of |
+|---|---|---|
+| Partitions | A proxy that asks the kernel which process dialled | Network namespaces, which need root; or reading the peer handshake, which ties the checker to the server. The proxy cannot lose single packets. |
+| Power cut, I/O error, stall, full disk | ext4 on a loop device: shut down without a flush, frozen, or filled | Switches in the server. The loop device has no write cache of its own to lose, so a missing flush command would go unseen. |
+| Node clocks | A build with a changed `time.Now` | Time namespaces, which do not move the wall clock, and libfaketime, which Go bypasses |
+
+## Mistakes in the harness
+
+- A node refused to start on a damaged identity file after a power cut. The harness had restored an old disk without syncing it.
+- Commands were booked to the phase in which they were sent, so those that a fault hit hardest counted as "no fault".
+- The lease check took a release whose reply was lost for an overlap. The simulator, which uses the same checker, found that.
+- A node got an empty disk while it was being removed, joined again as a new node, and was then deleted by the run.
+- Waiting for `regrid status` between faults took up to a minute. The run now goes on when every slot is whole.
+
+## What it found in the server
+
+No wrong answer. These concerned availability:
+
+| Finding | Before | After the fix |
+|---|---|---|
+| An owner that could send but not hear resigned, yet other nodes kept waiting for what they had forwarded to it | 909 ms, and errors | 303 ms |
+| One full disk of five refused writes for all slots that it owned | 7,385 errors at other nodes | 25, as it hands over |
+| A rolling restart gave `TRYAGAIN` on open connections | 131 errors at 30,000/s | 0 at 20,000/s; still 9,025 at about 130,000/s, where connections never fall quiet |
+| A clean shutdown sometimes exited with 1 | once in 8 | not seen again |
+| A few broken links kept `status` unhealthy | 60 s | the wait is capped at 16 s |
