@@ -38,6 +38,7 @@ func wipe(t *testing.T, node *local.Node) {
 }
 
 func TestAnEmptyDiskIsRefilledWithNoCommand(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	plant(t, grid.Nodes[0])
 	for _, node := range grid.Nodes {
@@ -49,6 +50,7 @@ func TestAnEmptyDiskIsRefilledWithNoCommand(t *testing.T) {
 }
 
 func TestARunningNodeIsNotDisplaced(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	original := grid.Nodes[1]
 	namesake, clone := addNode(t, grid), addNode(t, grid)
@@ -68,6 +70,7 @@ func TestARunningNodeIsNotDisplaced(t *testing.T) {
 }
 
 func TestAllNodesComeBackAtNewAddresses(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	plant(t, grid.Nodes[0])
 	powerCut(t, grid)
@@ -83,6 +86,7 @@ func TestAllNodesComeBackAtNewAddresses(t *testing.T) {
 }
 
 func TestALostDiskAfterATotalPowerCut(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	plant(t, grid.Nodes[0])
 	powerCut(t, grid)
@@ -109,6 +113,7 @@ func TestALostDiskAfterATotalPowerCut(t *testing.T) {
 }
 
 func TestRecoveryListsEverySlotThatLostData(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 6})
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context(), "--replicas", "3"))

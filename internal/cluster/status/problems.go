@@ -41,15 +41,21 @@ func (p *problems) about(nodes []Node, match func(Node) bool, what, action strin
 
 func (s Survey) problems(st *Status) []Problem {
 	p := s.stalls(st)
-	p.about(st.Nodes, func(n Node) bool { return n.State == Down },
-		"No answer from %s.",
-		"Start it again; an empty disk will do. To do without it: regrid node remove NAME")
+	restart, passes := "Start it again; an empty disk will do. To do without it: regrid node remove NAME", noAction
+	if len(p) > 0 {
+		// Wiping a disk now could lose the last copies of something.
+		restart, passes = "Start it again, and keep its disk.", "Nothing: this passes once every slot has an owner."
+	} else {
+		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.",
+			"Nothing, unless this lasts. Then check the network between the peer addresses.")
+	}
+	p.about(st.Nodes, func(n Node) bool { return n.State == Down }, "No answer from %s.", restart)
 	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Unreachable > 0 },
 		"Some owners cannot reach %s, though it is running.",
 		"If this lasts, check the network between the peer addresses.")
 	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Untrusted+n.Behind > 0 },
-		"Catching up, or not trusted yet: %s.", noAction)
-	p.about(st.Nodes, func(n Node) bool { return n.State == Joining }, "Waiting to join: %s.", noAction)
+		"Catching up, or not trusted yet: %s.", passes)
+	p.about(st.Nodes, func(n Node) bool { return n.State == Joining }, "Waiting to join: %s.", passes)
 	p.add(st.Slots.Moving, count(st.Slots.Moving, "slot is", "slots are")+" moving to other nodes.", noAction)
 	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", noAction)
 	p.add(s.outOfStep(), "A change to the cluster map has not reached every node yet.", noAction)

@@ -21,7 +21,7 @@ const (
 	causes
 )
 
-// stalls explains the slots that have no owner.
+// stalls explains the slots that will get no owner without the operator.
 func (s Survey) stalls(st *Status) problems {
 	var slots [causes]slotset.Set
 	culprits := map[paxos.NodeID]cause{}
@@ -42,11 +42,6 @@ func (s Survey) stalls(st *Status) problems {
 		"To go on with what is left, which may lack saved writes: regrid recover --accept-data-loss")
 	p.add(slots[uncopied].Len(), noOwner(slots[uncopied])+", and no node has a copy.",
 		"If init was cut short, run it again. If the data is gone: regrid recover --accept-data-loss")
-	if len(p) == 0 { // any nodes to blame are not in this map
-		slots[choosing] = st.Slots.Ownerless
-	}
-	p.add(slots[choosing].Len(), noOwner(slots[choosing])+" just now.",
-		"Nothing, unless this lasts. Then check the network between the peer addresses.")
 	return p
 }
 

@@ -81,7 +81,7 @@ func TestTroubleIsNamedWithItsWayOut(t *testing.T) {
 	expect(t, surveyOf(m, m), true, "5 up", "16384 of 16384 serving")
 	expect(t, surveyOf(m, m, 2), false, "No answer from n2.", "regrid node remove n2", "16384 degraded")
 	s := surveyOf(m, m, 1, 2, 3)
-	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "remove NAME --lost")
+	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "remove NAME --lost", "keep its disk")
 	s.Lost = []paxos.NodeID{1, 2}
 	expect(t, s, false, "waiting for n3.", "regrid node remove n3 --lost")
 	s.Lost = []paxos.NodeID{1, 2, 3}
