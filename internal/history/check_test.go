@@ -85,6 +85,7 @@ var coolRegister = []story{
 	{"resurrected under a new version", Linearizable, []Op{at(0, 1, set(7), made(1, 0)), at(2, 3, del, made(2, 0)), at(4, 5, read, saw(3, 7))}},
 	{"versions start again", UniqueVersions, []Op{at(0, 1, set(7), made(1, 0)), at(2, 3, del, made(2, 0)), at(4, 5, set(8), made(1, 0)), at(6, 7, read, saw(1, 8))}},
 	{"lease runs out", lawful, []Op{at(0, 1, acquire(7), made(1, 7)), at(50, 51, acquire(8), saw(1, 7)), at(99, 101, acquire(8), made(3, 8)), at(102, 103, read, saw(3, 8))}},
+	{"release without a reply", lawful, []Op{at(0, 1, acquire(7), made(1, 7)), at(2, 3, Command{Kind: Release, If: 1}, unknown), at(4, 5, acquire(8), made(3, 8)), at(6, 7, read, saw(3, 8))}},
 	{"leases overlap", LeasesExclude, []Op{at(0, 1, acquire(7), made(1, 7)), at(98, 99, acquire(8), made(3, 8)), at(102, 103, read, saw(3, 8))}},
 	{"renewal is forgotten", LeasesExclude, []Op{at(0, 1, acquire(7), made(1, 7)), at(50, 51, Command{Kind: Renew, If: 1, TTL: time.Second}, made(2, 0)), at(200, 201, acquire(8), made(4, 8)), at(202, 203, read, saw(4, 8))}},
 	{"token falls", LeasesExclude, []Op{at(0, 1, acquire(7), made(5, 7)), at(200, 201, acquire(8), made(3, 8)), at(202, 203, read, saw(3, 8))}},
