@@ -261,7 +261,7 @@ func (n *Node) announce(s *slot, to *peer) {
 // owns the slot. If it is gone, its campaign failed, and this owner prepares again.
 func (n *Node) onReject(e envelope, r *wire.Reader) {
 	promise, sweptEpoch, rivalHeard := r.Uint32(), r.Uint32(), r.Bool()
-	s, f := n.answering(e, r)
+	s, _ := n.answering(e, r)
 	switch {
 	case s == nil:
 		if s = n.slots[e.slot]; r.Err() == nil && s != nil && s.campaign != nil && s.campaign.epoch == e.epoch {
@@ -275,7 +275,7 @@ func (n *Node) onReject(e envelope, r *wire.Reader) {
 		s.vacancy.highestPromise = max(s.vacancy.highestPromise, promise)
 		n.handOver(s, n.self)
 	}
-	if f = s.follower(e.from); f != nil {
+	if f := s.follower(e.from); f != nil {
 		f.rejects = true
 		n.retryCatchUp(s, f, retryCatchUpAfter)
 		n.checkMajority(s)
