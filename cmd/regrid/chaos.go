@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -55,8 +56,10 @@ func (c *chaosCmd) Run(ctx context.Context) error {
 	fmt.Fprintf(os.Stderr, "seed %d, in %s\n", config.Load.Seed, config.Dir)
 	report, err := chaos.Run(ctx, config)
 	if err != nil {
-		_ = os.Remove(config.Dir) // It stays if a node has left a log there.
-		return err
+		if logs, _ := filepath.Glob(filepath.Join(config.Dir, "n*.log")); len(logs) == 0 {
+			return errors.Join(err, os.RemoveAll(config.Dir))
+		}
+		return fmt.Errorf("%w; the nodes' logs are in %s", err, config.Dir)
 	}
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(report)
