@@ -27,9 +27,7 @@ func (w *world) playScenes() {
 		healLast = heal
 		w.scene()
 		for _, p := range w.running() {
-			for _, a := range p.attempts {
-				a.abandoned = a.Kind == history.Get
-			}
+			p.abandonReads()
 		}
 	}
 	healLast()
@@ -170,11 +168,23 @@ func (w *world) audit() {
 
 func (w *world) auditKey(k *key) {
 	for _, p := range w.owners(k.slot) {
-		if k.inFlight < maxInFlight || w.profile.scenes > 0 {
-			c := &client{world: w}
-			c.connect(p)
-			c.send(c.newOperation(k, history.Command{Kind: history.Get}), false)
+		if k.inFlight >= maxInFlight {
+			if w.profile.scenes == 0 {
+				return
+			}
+			p.abandonReads()
 		}
+		c := &client{world: w}
+		c.connect(p)
+		c.send(c.newOperation(k, history.Command{Kind: history.Get}), false)
+	}
+}
+
+// abandonReads keeps the reads that pile up at a frozen node out of the history,
+// where each would double the search.
+func (p *process) abandonReads() {
+	for _, a := range p.attempts {
+		a.abandoned = a.Kind == history.Get
 	}
 }
 
