@@ -38,7 +38,6 @@ func wipe(t *testing.T, node *local.Node) {
 }
 
 func TestAnEmptyDiskIsRefilledWithNoCommand(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	plant(t, grid.Nodes[0])
 	for _, node := range grid.Nodes {
@@ -50,7 +49,6 @@ func TestAnEmptyDiskIsRefilledWithNoCommand(t *testing.T) {
 }
 
 func TestARunningNodeIsNotDisplaced(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	original := grid.Nodes[1]
 	namesake, clone := addNode(t, grid), addNode(t, grid)
@@ -70,7 +68,6 @@ func TestARunningNodeIsNotDisplaced(t *testing.T) {
 }
 
 func TestAllNodesComeBackAtNewAddresses(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	plant(t, grid.Nodes[0])
 	powerCut(t, grid)
@@ -86,7 +83,6 @@ func TestAllNodesComeBackAtNewAddresses(t *testing.T) {
 }
 
 func TestALostDiskAfterATotalPowerCut(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	plant(t, grid.Nodes[0])
 	powerCut(t, grid)
@@ -113,7 +109,6 @@ func TestALostDiskAfterATotalPowerCut(t *testing.T) {
 }
 
 func TestRecoveryListsEverySlotThatLostData(t *testing.T) {
-	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 6})
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context(), "--replicas", "3"))

@@ -126,7 +126,6 @@ func ownerAddrs(t *testing.T, node *local.Node) []string {
 }
 
 func TestGrowAndReplaceEveryOriginalNode(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	plant(t, grid.Nodes[0])
 	expectRefusal(t, grid, "add a node first", "node", "remove", "n1")
@@ -155,7 +154,6 @@ func TestGrowAndReplaceEveryOriginalNode(t *testing.T) {
 }
 
 func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
-	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 3})
 	must(t, grid.Start(t.Context()))
 	expectRefusal(t, grid, "regrid init", "status")
@@ -193,7 +191,6 @@ func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
 }
 
 func TestRacingInitsFoundOneCluster(t *testing.T) {
-	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 3})
 	must(t, grid.Start(t.Context()))
 	var inits sync.WaitGroup
@@ -205,7 +202,6 @@ func TestRacingInitsFoundOneCluster(t *testing.T) {
 }
 
 func TestClusterSlotsFollowsAFailoverOnNodesThatDoNotHoldTheSlot(t *testing.T) {
-	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 7})
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context(), "--replicas", "3"))
@@ -220,7 +216,6 @@ func TestClusterSlotsFollowsAFailoverOnNodesThatDoNotHoldTheSlot(t *testing.T) {
 }
 
 func TestADeadNodeIsRepairedAndTakenBack(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 4, Flags: []string{"--repair-after", "2s"}})
 	plant(t, grid.Nodes[0])
 	grid.Nodes[1].Kill()
@@ -234,7 +229,6 @@ func TestADeadNodeIsRepairedAndTakenBack(t *testing.T) {
 }
 
 func TestHotSlotsAreSpreadOverOwners(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	var keys []string
 	for i := 0; len(keys) < 3; i++ {
@@ -267,7 +261,6 @@ func TestHotSlotsAreSpreadOverOwners(t *testing.T) {
 // With one replica, the node that the map wants for a slot is never the one that
 // has it, so only the owner can tell it where to send requests meanwhile.
 func TestASlotIsFoundWhileItWaitsToMove(t *testing.T) {
-	t.Parallel()
 	grid := found(t, local.Options{Nodes: 1})
 	plant(t, grid.Nodes[0])
 	newcomer := addNode(t, grid)
