@@ -44,10 +44,10 @@ type loop struct {
 	stopped        chan struct{}
 
 	// These belong to whoever is driving.
-	timer *time.Timer
-	alarm time.Duration // when timer fires
-	batch []arrival
-	done  []*paxos.Request
+	timer          *time.Timer
+	alarm          time.Duration // when timer fires
+	batch          []arrival
+	requests, done []*paxos.Request
 }
 
 func newLoop(core *paxos.Node) *loop {
@@ -137,10 +137,12 @@ func (l *loop) step() {
 	}
 	for _, a := range batch {
 		a.request.Queued = now - a.at
-		l.core.Submit(a.request)
+		l.requests = append(l.requests, a.request)
 	}
+	l.core.SubmitAll(l.requests)
 	clear(batch)
-	l.batch = batch
+	clear(l.requests)
+	l.batch, l.requests = batch, l.requests[:0]
 	l.perform(l.core.Flush(), now)
 	l.steps.Add(1)
 }

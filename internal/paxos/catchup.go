@@ -79,10 +79,13 @@ func (n *Node) retryCatchUp(s *slot, f *follower, after time.Duration) {
 	}
 }
 
-// pumpCatchUps starts as many catch-ups as each peer has room for.
+// pumpCatchUps starts catch-ups for the peers that have room. It starts a few in
+// each batch, so that their listings do not all come in one.
 func (n *Node) pumpCatchUps() {
+	const startsInBatch = 8
 	for _, p := range n.peerList {
-		for len(p.backlog) > 0 && p.catchingUp < n.limits.CatchUps && p.flags&flagStalled == 0 {
+		room := min(p.catchingUp+startsInBatch, n.limits.CatchUps)
+		for len(p.backlog) > 0 && p.catchingUp < room && p.flags&flagStalled == 0 {
 			s := p.backlog[0]
 			p.backlog = p.backlog[1:]
 			if f := s.follower(p); f != nil && f.state == queued {

@@ -68,16 +68,21 @@ func (n *Node) forward(rt *route, r *Request) {
 		n.execute(r.Slot, rt.sentEpoch, &f, origin{peer: n.self, ticket: r.transit.ticket})
 		return
 	}
-	p := rt.sentTo
-	n.need(p)
-	n.touch(p)
-	p.out = f.append(binary.LittleEndian.AppendUint64(appendEnvelope(p.out, msgForward, r.Slot, rt.sentEpoch), r.transit.ticket))
+	n.need(rt.sentTo)
+	n.send(rt.sentTo, f.append(binary.LittleEndian.AppendUint64(n.begin(msgForward, r.Slot, rt.sentEpoch), r.transit.ticket)))
 	n.stats.Forwards++
 }
 
 func (f *forwarded) append(dst []byte) []byte {
 	dst = wire.AppendBytes(wire.AppendBytes(append(dst, byte(f.kind)), f.key), f.op)
 	return binary.AppendUvarint(binary.AppendUvarint(dst, f.resentBy), uint64(f.hold))
+}
+
+// peekForwardedKey returns the key of the forward whose ticket r would read next.
+func peekForwardedKey(r wire.Reader) []byte {
+	r.Uint64()
+	r.Byte()
+	return r.Bytes()
 }
 
 func (n *Node) onForward(e envelope, r *wire.Reader) {
@@ -94,10 +99,9 @@ func (n *Node) onForward(e envelope, r *wire.Reader) {
 func (n *Node) reply(to origin, how outcome, reply []byte) {
 	if p := to.peer; p == n.self {
 		n.takeReply(p, to.ticket, how, reply)
-	} else if p.linked && p.session == to.session {
-		p.out = binary.LittleEndian.AppendUint64(appendEnvelope(p.out, msgReply, 0, 0), to.ticket)
-		p.out = wire.AppendBytes(append(p.out, byte(how)), reply)
-		n.touch(p)
+	} else if p.session == to.session {
+		m := binary.LittleEndian.AppendUint64(n.begin(msgReply, 0, 0), to.ticket)
+		n.send(p, wire.AppendBytes(append(m, byte(how)), reply))
 	}
 }
 

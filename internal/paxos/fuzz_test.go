@@ -87,7 +87,7 @@ func ignore([]byte) {}
 func FuzzReceive(f *testing.F) {
 	newTrio(f, func(messages []byte) { f.Add(append([]byte(nil), messages...), true) }, ignore)
 	for k := range byte(32) {
-		f.Add([]byte{k, 0, 0, 2, 1, 1, 'u', 2, 9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, k%2 == 0)
+		f.Add([]byte{20, k, 0, 0, 2, 1, 1, 'u', 2, 9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, k%2 == 0)
 	}
 	f.Fuzz(func(t *testing.T, messages []byte, toOwner bool) {
 		c := newTrio(t, ignore, ignore)

@@ -46,7 +46,7 @@ func DefaultLimits() Limits {
 		UnstoredBytes: 128 << 20,
 		LargeChange:   16 << 10,
 		PageRecords:   2048, PageBytes: 256 << 10,
-		CatchUps:      16,
+		CatchUps:      64,
 		Moves:         64,
 		TidyRecords:   1024,
 		BucketRecords: 512,

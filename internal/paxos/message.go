@@ -7,8 +7,8 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// A frame is a prefix and any number of messages; with none it is a heartbeat.
-// The prefix is a tag made of both ends' runs, a frame number and flags.
+// A frame is a prefix and any number of messages, each after its length; with none
+// it is a heartbeat. The prefix is a tag made of both ends' runs, a frame number and flags.
 const framePrefix = 8 + 4 + 1
 
 // kind is a message's first byte. The slot and an epoch follow, then the fields
@@ -60,18 +60,14 @@ type envelope struct {
 
 // begin starts a message in the node's scratch space.
 func (n *Node) begin(k kind, slot uint16, epoch uint32) []byte {
-	return appendEnvelope(trimmed(n.message), k, slot, epoch)
-}
-
-func appendEnvelope(dst []byte, k kind, slot uint16, epoch uint32) []byte {
-	return binary.AppendUvarint(append(dst, byte(k), byte(slot), byte(slot>>8)), uint64(epoch))
+	return binary.AppendUvarint(append(trimmed(n.message), byte(k), byte(slot), byte(slot>>8)), uint64(epoch))
 }
 
 // send queues a message for the next frame. Without a link it is lost.
 func (n *Node) send(to *peer, message []byte) {
 	n.message = message
 	if to.linked {
-		to.out = append(to.out, message...)
+		to.out = wire.AppendBytes(to.out, message)
 		n.touch(to)
 	}
 }
@@ -110,20 +106,43 @@ func (n *Node) receiveOwn() bool {
 	return len(messages) > 0 || len(n.router.stirred) > 0 || len(n.proposer.touched) > 0 || len(n.watches.woken) > 0
 }
 
-func (n *Node) dispatch(e envelope, messages []byte) error {
-	r := wire.NewReader(messages)
-	for r.Len() > 0 {
-		start := r.Take(3)
-		if start == nil {
-			break
-		}
-		e.slot, e.epoch = binary.LittleEndian.Uint16(start[1:]), r.Uint32()
-		if e.slot >= Slots || r.Err() != nil {
-			return fmt.Errorf("message for slot %d: %w", e.slot, wire.ErrMalformed)
-		}
-		n.handle(kind(start[0]), e, &r)
+// message is one whose envelope has been read.
+type message struct {
+	kind  kind
+	slot  uint16
+	epoch uint32
+	body  wire.Reader
+}
+
+func readMessage(frame *wire.Reader) message {
+	body := wire.NewReader(frame.Bytes())
+	m := message{kind(body.Byte()), uint16(body.Byte()) | uint16(body.Byte())<<8, body.Uint32(), wire.Reader{}}
+	if m.body = body; body.Err() != nil || m.slot >= Slots {
+		frame.Fail()
 	}
-	return r.Err()
+	return m
+}
+
+func (n *Node) dispatch(e envelope, messages []byte) error {
+	for frame := wire.NewReader(messages); frame.Len() > 0; {
+		group := n.group[:0]
+		for frame.Len() > 0 && len(group) < groupSize {
+			group = append(group, readMessage(&frame))
+			n.expectMessage(&group[len(group)-1])
+		}
+		if n.warm(); frame.Err() != nil {
+			return frame.Err()
+		}
+		for i := range group {
+			m := &group[i]
+			e.slot, e.epoch = m.slot, m.epoch
+			if n.handle(m.kind, e, &m.body); m.body.Err() != nil {
+				return fmt.Errorf("message of kind %d for slot %d: %w", m.kind, m.slot, m.body.Err())
+			}
+		}
+		clear(group)
+	}
+	return nil
 }
 
 // handle passes a message to its handler, which reads all of it and acts only

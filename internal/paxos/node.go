@@ -38,6 +38,7 @@ type Node struct {
 	tidier    tidier
 	watches   watchSet
 	heat      heat
+	warmer    warmer
 
 	// unacked are the slots whose owners are owed word of this batch's accepts.
 	unacked []*slot
@@ -50,6 +51,7 @@ type Node struct {
 	// it may end a tenure, which seals open registers first.
 	change, incoming table.Change
 	message          []byte
+	group            [groupSize]message
 }
 
 // New returns a node with no slots. Load its disk into it, then call Start.

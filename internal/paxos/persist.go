@@ -72,9 +72,9 @@ func (n *Node) sendOnceStored(to *peer, message []byte) {
 		n.disk.promised = append(n.disk.promised, to)
 	}
 	if len(n.disk.unstored) > 0 {
-		to.unstored = append(to.unstored, message...)
+		to.unstored = wire.AppendBytes(to.unstored, message)
 	} else {
-		to.storing = append(to.storing, message...)
+		to.storing = wire.AppendBytes(to.storing, message)
 	}
 }
 
@@ -133,7 +133,11 @@ func (n *Node) Load(payload []byte) error {
 	d.loaded = append(d.loaded, d.written)
 	d.written += n.onDisk(len(payload))
 	r := wire.NewReader(payload)
-	for r.Len() > 0 {
+	for warmed := r.Len(); r.Len() > 0; {
+		if r.Len() <= warmed {
+			warmed = n.expectRecords(r)
+			n.warm()
+		}
 		kind, s := r.Byte(), n.slot(uint16(r.Below(Slots)))
 		switch kind {
 		case recordChange:

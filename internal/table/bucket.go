@@ -21,14 +21,20 @@ type bucket struct {
 	digest     Digest
 }
 
+const smallArena = 4 << 10
+
 func entryHash(entry uint64) Position { return Position(entry >> 32) }
 
 func (b *bucket) record(i int) Record { return b.arena[uint32(b.index[i]):] }
 
-// seek returns the first entry whose hash is at least hash. Hashes are spread
-// evenly, so a guess in proportion lands within a cache line or two of it.
+// guess is within a cache line or two of a hash's entry, as hashes are spread evenly.
+func (b *bucket) guess(hash Position) int {
+	return int((hash - b.from) * Position(len(b.index)) / (b.to - b.from))
+}
+
+// seek returns the first entry whose hash is at least hash.
 func (b *bucket) seek(hash Position) int {
-	i := int((hash - b.from) * Position(len(b.index)) / (b.to - b.from))
+	i := b.guess(hash)
 	for i > 0 && entryHash(b.index[i-1]) >= hash {
 		i--
 	}
@@ -51,15 +57,27 @@ func (b *bucket) find(hash Position, key []byte) (int, Record) {
 
 // place inserts a record of the given size as entry i, and returns it blank.
 func (b *bucket) place(i int, hash Position, size int, scratch *[]byte) Record {
+	offset := b.allot(size, scratch)
+	b.index = slices.Insert(b.index, i, uint64(hash)<<32|offset)
+	return b.record(i)
+}
+
+// enlarge gives entry i new room of the given size, and returns it blank.
+func (b *bucket) enlarge(i, size int, scratch *[]byte) Record {
+	offset := b.allot(size, scratch)
+	b.unused += b.record(i).size()
+	b.index[i] = b.index[i]>>32<<32 | offset
+	return b.record(i)
+}
+
+func (b *bucket) allot(size int, scratch *[]byte) (offset uint64) {
 	if len(b.arena)+size > cap(b.arena) {
 		b.repack(size, scratch)
 	}
-	offset := len(b.arena)
-	b.arena = b.arena[:offset+size]
-	b.index = slices.Insert(b.index, i, uint64(hash)<<32|uint64(offset))
-	r := Record(b.arena[offset:])
-	le.PutUint16(r[atSize:], uint16(size))
-	return r
+	offset = uint64(len(b.arena))
+	b.arena = b.arena[:len(b.arena)+size]
+	le.PutUint16(b.arena[offset+atSize:], uint16(size))
+	return offset
 }
 
 func (b *bucket) remove(i int) {
@@ -79,8 +97,9 @@ func (b *bucket) repack(extra int, scratch *[]byte) {
 		packed = append(packed, r[:size]...)
 	}
 	need := len(packed) + extra
-	if have := cap(b.arena); have < need+need/8 || have > 2*need {
-		b.arena = slices.Grow([]byte(nil), need+need/4)
+	if have := cap(b.arena); have < need+need/8 || have > 3*need {
+		// A small arena doubles, or loading a slot would copy it twenty times.
+		b.arena = slices.Grow([]byte(nil), need+max(need/4, min(need, smallArena)))
 	}
 	b.arena, b.unused, *scratch = append(b.arena[:0], packed...), 0, packed
 }

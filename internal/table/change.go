@@ -94,6 +94,12 @@ func (c *Change) Read(r *wire.Reader) {
 	}
 }
 
+// PeekKey returns the key of the change that r would read next.
+func PeekKey(r wire.Reader) []byte {
+	r.Byte()
+	return r.Bytes()
+}
+
 func (c *Change) readState(r *wire.Reader, flags byte) {
 	c.Stamp = c.Ballot
 	if flags&changeRestamped != 0 {

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+
 	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 )
@@ -23,8 +25,8 @@ type heldPart struct {
 
 // Parts is a register's set of parts, ordered by ID. Nil is the empty set.
 type Parts struct {
-	// Cache is for the owner's use. It is cleared when the register takes a
-	// change that the owner did not derive from its present state.
+	// Cache is for the owner's use. It must depend on the parts alone, and is
+	// cleared when anyone else changes them.
 	Cache any
 
 	tree  *btree.BTreeG[heldPart]
@@ -126,5 +128,53 @@ func (p *Parts) drop(id Ballot) {
 func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
 	if p != nil {
 		p.tree.Descend(heldPart{Part: Part{ID: from}}, func(h heldPart) bool { return visit(h.Part) })
+	}
+}
+
+func (t *Table) partsAt(place uint32) *Parts {
+	if place == 0 {
+		return nil
+	}
+	return t.parts[place-1]
+}
+
+// changeParts applies c's difference to the set at a place, or to a new one, and
+// returns its place. A change that is borrowed came from another node or the disk.
+func (t *Table) changeParts(place uint32, c *Change, borrowed bool) uint32 {
+	if place == 0 {
+		place = t.allotParts()
+	}
+	parts := t.partsAt(place)
+	before := parts.bytes
+	for _, id := range c.Drop {
+		parts.drop(id)
+	}
+	for _, part := range c.Add {
+		if borrowed {
+			part.Data = bytes.Clone(part.Data)
+		}
+		parts.add(part)
+	}
+	if borrowed {
+		parts.Cache = nil
+	}
+	t.Bytes += int64(parts.bytes - before)
+	return place
+}
+
+func (t *Table) allotParts() (place uint32) {
+	if last := len(t.vacantParts) - 1; last >= 0 {
+		place, t.vacantParts = t.vacantParts[last], t.vacantParts[:last]
+		t.parts[place-1] = newParts()
+		return place
+	}
+	t.parts = append(t.parts, newParts())
+	return uint32(len(t.parts))
+}
+
+func (t *Table) freeParts(place uint32) {
+	if place != 0 {
+		t.Bytes -= int64(t.partsAt(place).bytes)
+		t.parts[place-1], t.vacantParts = nil, append(t.vacantParts, place)
 	}
 }

@@ -25,8 +25,9 @@ const (
 	atSum          = 32 // uint64
 	atReceipts     = 40 // uint32
 	atReceiptBytes = 44 // uint32
-	atStamp        = 48 // uint32, uint64
-	atKey          = 60 // then the head
+	atParts        = 48 // uint32: one more than the place in Table.parts, or zero
+	atStamp        = 52 // uint32, uint64
+	atKey          = 64 // then the head
 
 	recordAlign = 16
 )
@@ -47,6 +48,14 @@ func (r Record) size() int   { return int(le.Uint16(r[atSize:])) }
 func (r Record) keyEnd() int { return atKey + int(le.Uint16(r[atKeyLen:])) }
 func (r Record) used() int   { return r.keyEnd() + int(le.Uint16(r[atHeadLen:])) }
 func (r Record) sum() uint64 { return le.Uint64(r[atSum:]) }
+
+// partsPlace is zero for a record without parts.
+func (r Record) partsPlace() uint32 {
+	if r == nil {
+		return 0
+	}
+	return le.Uint32(r[atParts:])
+}
 
 func (r Record) ballotAt(at int) Ballot { return Ballot{le.Uint32(r[at:]), le.Uint64(r[at+4:])} }
 
@@ -98,7 +107,8 @@ func (r Record) digest() xxh3.Uint128 { return xxh3.Hash128(r[atStamp:r.keyEnd()
 func roomFor(bytes int) int { return (bytes + recordAlign - 1) &^ (recordAlign - 1) }
 
 // fill writes everything but the record's size.
-func (r Record) fill(c *Change, when When) {
+func (r Record) fill(c *Change, partsPlace uint32, when When) {
+	le.PutUint32(r[atParts:], partsPlace)
 	le.PutUint16(r[atKeyLen:], uint16(len(c.Key)))
 	le.PutUint16(r[atHeadLen:], uint16(len(c.Head)))
 	r[atRemoved], r[atFresh] = flag(c.Removed), flag(when.Fresh)

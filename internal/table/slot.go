@@ -5,7 +5,6 @@
 package table
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -34,14 +33,21 @@ type Table struct {
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Bytes, Receipts, ReceiptBytes int64
 
-	scratch []byte
+	// parts is referred to by place, since records hold no pointers.
+	parts       []*Parts
+	vacantParts []uint32
+
+	// The rest is scratch space.
+	scratch     []byte
+	warmBuckets []*bucket
+	warmRecords []Record
+	seen        uint64
 }
 
 // Slot holds one slot's records.
 type Slot struct {
 	table   *Table
 	buckets []bucket // in order, covering every position
-	parts   map[string]*Parts
 	digest  Digest
 }
 
@@ -65,91 +71,80 @@ func (s *Slot) bucketAt(at Position) int {
 
 // Get returns the key's record.
 func (s *Slot) Get(key []byte) Record {
-	at := PositionOf(key)
-	_, r := s.buckets[s.bucketAt(at)].find(at, key)
-	return r
+	return s.locate(key).held
 }
 
 // Parts returns the parts of a record of this slot.
-func (s *Slot) Parts(r Record) *Parts {
-	if r == nil || r.sum() == 0 {
-		return nil
-	}
-	return s.parts[string(r.Key())]
+func (s *Slot) Parts(r Record) *Parts { return s.table.partsAt(r.partsPlace()) }
+
+// keepsParts reports whether c has just the parts that are held. Most changes do,
+// and need not look at them.
+func keepsParts(held Record, c *Change) bool {
+	return held != nil && held.sum() == c.Sum && len(c.Add)+len(c.Drop) == 0
 }
 
 // Applies reports whether c's difference leads from what is held to c's state.
 func (s *Slot) Applies(held Record, c *Change) bool {
-	return c.Sum == 0 || s.Parts(held).sumAfter(c) == c.Sum
+	return c.Sum == 0 || keepsParts(held, c) || s.Parts(held).sumAfter(c) == c.Sum
 }
 
 // Propose stores a state that the owner has just derived from the one held. It
 // fills in c.Sum, and keeps the added parts' memory.
 func (s *Slot) Propose(c *Change, when When) {
-	at := PositionOf(c.Key)
-	k := s.bucketAt(at)
-	i, held := s.buckets[k].find(at, c.Key)
-	c.Sum = 0
-	if parts := s.Parts(held); !c.Removed && (parts != nil || len(c.Add) > 0) {
-		c.Sum = s.changeParts(parts, c, false).sum
+	spot := s.locate(c.Key)
+	place := spot.held.partsPlace()
+	switch {
+	case c.Removed || place == 0 && len(c.Add) == 0:
+		c.Sum = 0
+	case len(c.Add)+len(c.Drop) == 0:
+		c.Sum = spot.held.sum()
+	default:
+		place = s.table.changeParts(place, c, false)
+		c.Sum = s.table.partsAt(place).sum
 	}
-	s.store(k, i, at, held, c, when)
+	s.store(spot, c, place, when)
 }
 
 // Put stores a state that came from a peer or the disk, copying all of it.
 func (s *Slot) Put(c *Change, when When) {
-	at := PositionOf(c.Key)
-	k := s.bucketAt(at)
-	i, held := s.buckets[k].find(at, c.Key)
-	if c.Sum != 0 {
-		s.changeParts(s.Parts(held), c, true).Cache = nil
+	spot := s.locate(c.Key)
+	place := spot.held.partsPlace()
+	if c.Sum != 0 && !keepsParts(spot.held, c) {
+		place = s.table.changeParts(place, c, true)
 	}
-	s.store(k, i, at, held, c, when)
+	s.store(spot, c, place, when)
 }
 
-func (s *Slot) changeParts(parts *Parts, c *Change, borrowed bool) *Parts {
-	if parts == nil {
-		if s.parts == nil {
-			s.parts = map[string]*Parts{}
-		}
-		parts = newParts()
-		s.parts[string(c.Key)] = parts
-	}
-	before := parts.bytes
-	for _, id := range c.Drop {
-		parts.drop(id)
-	}
-	for _, part := range c.Add {
-		if borrowed {
-			part.Data = bytes.Clone(part.Data)
-		}
-		parts.add(part)
-	}
-	s.table.Bytes += int64(parts.bytes - before)
-	return parts
+// spot is where a key's record is, or would go: entry i of bucket k.
+type spot struct {
+	k, i int
+	at   Position
+	held Record
 }
 
-// store replaces held, which is entry i of bucket k, or nil.
-func (s *Slot) store(k, i int, at Position, held Record, c *Change, when When) {
-	b, r := &s.buckets[k], held
-	if c.Sum == 0 && (len(c.Add) > 0 || held != nil && held.sum() != 0) {
-		s.table.Bytes -= int64(s.parts[string(c.Key)].Bytes())
-		delete(s.parts, string(c.Key))
+func (s *Slot) locate(key []byte) (p spot) {
+	p.at = PositionOf(key)
+	p.k = s.bucketAt(p.at)
+	p.i, p.held = s.buckets[p.k].find(p.at, key)
+	return p
+}
+
+func (s *Slot) store(p spot, c *Change, partsPlace uint32, when When) {
+	b, r := &s.buckets[p.k], p.held
+	if c.Sum == 0 {
+		s.table.freeParts(partsPlace)
+		partsPlace = 0
 	}
-	if held != nil {
-		s.count(b, held, -1)
+	if size := roomFor(atKey + len(c.Key) + len(c.Head)); r == nil {
+		r = b.place(p.i, p.at, size, &s.table.scratch)
+	} else if s.count(b, r, -1); r.size() < size {
+		r = b.enlarge(p.i, size, &s.table.scratch)
 	}
-	if size := roomFor(atKey + len(c.Key) + len(c.Head)); held == nil || held.size() < size {
-		if held != nil {
-			b.remove(i)
-		}
-		r = b.place(i, at, size, &s.table.scratch)
-	}
-	r.fill(c, when)
+	r.fill(c, partsPlace, when)
 	s.count(b, r, 1)
 	if len(b.index) > s.table.BucketRecords && b.to-b.from > 1 {
 		middle := (b.from + b.to) / 2
-		s.buckets = slices.Replace(s.buckets, k, k+1, s.gather(b.from, middle, b), s.gather(middle, b.to, b))
+		s.buckets = slices.Replace(s.buckets, p.k, p.k+1, s.gather(b.from, middle, b), s.gather(middle, b.to, b))
 	}
 }
 
@@ -210,7 +205,7 @@ func (s *Slot) Clear() {
 	for k := range s.buckets {
 		b := &s.buckets[k]
 		for i := range b.index {
-			s.table.Bytes -= int64(s.Parts(b.record(i)).Bytes())
+			s.table.freeParts(b.record(i).partsPlace())
 			s.count(b, b.record(i), -1)
 		}
 	}
@@ -219,10 +214,10 @@ func (s *Slot) Clear() {
 
 // Whole reports whether every register has just the parts that its head names.
 func (s *Slot) Whole() bool {
-	for key, parts := range s.parts {
-		if s.Get([]byte(key)).sum() != parts.sum {
-			return false
-		}
-	}
-	return true
+	whole := true
+	s.Walk(0, End, func(r Record) bool {
+		whole = whole && (r.sum() == 0 || s.Parts(r).sum == r.sum())
+		return whole
+	})
+	return whole
 }
