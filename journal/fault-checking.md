@@ -75,3 +75,17 @@ No wrong answer. These concerned availability:
 | A rolling restart gave `TRYAGAIN` on open connections | 131 errors at 30,000/s | 0 at 20,000/s; still 9,025 at about 130,000/s, where connections never fall quiet |
 | A clean shutdown sometimes exited with 1 | once in 8 | not seen again |
 | A few broken links kept `status` unhealthy | 60 s | the wait is capped at 16 s |
+
+These were open when this was written:
+
+| Finding | Figure |
+|---|---|
+| Replies take over a second on pipelined connections in an outage. By the code, a new or throttled connection has 16 commands out at a time, and each 16 get a fresh deadline. | 345,169 of 106 million in the long run |
+| Overload is refused late, not early | p99 885 ms beside the flood |
+| Restart with 1.7 to 1.9 million registers under 90,000 commands a second, against targets of 3 s and 10 s | 8.1 s after a kill and 14.7 s after a reboot, of which 3 to 4 s is loading; 10.1 s from an empty disk |
+| Longest wait after a kill, against 50 ms | 60 ms at 30,000 commands a second; 336 ms in that larger run, before the heap used huge pages |
+| A build with `-race` shows one data race under storms: `front.Server.Complete` reads requests that it has already handed back | 3,402 reports, and no wrong answer |
+
+Growth was checked at an eighth of the intended size: 12 million updates with UUIDv7 ids and 1.2 million keys made and deleted
+in 300 s, with a 20 s retry window and one member down for 160 s. From the first minute on, a node held 278 to 314 MB of memory
+and 146 to 165 MB of disk, which fell to 66 MB afterwards. The cluster was healthy 4.1 s after the member was started again.
