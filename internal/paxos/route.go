@@ -325,12 +325,29 @@ func (n *Node) tickRoutes() {
 }
 
 // expire fails the requests whose time is up, or all of them.
+// Those ahead of one that fails do too, or they could be sent again after it had run.
 func (n *Node) expire(rt *route, all bool) {
-	for r, next := rt.first, (*Request)(nil); r != nil; r = next {
-		if next = r.transit.next; all || r.transit.deadline <= n.now {
+	last := rt.last
+	if !all {
+		last = n.lastOverdue(rt)
+	}
+	for r, next := rt.first, (*Request)(nil); last != nil; r = next {
+		if next = r.transit.next; r == last {
+			last = nil
+		}
+		if all || r.Kind != Watch || r.transit.deadline <= n.now {
 			n.fail(rt, r, Unavailable)
-		} else if r.Kind != Watch {
-			return
 		}
 	}
+}
+
+// lastOverdue looks past requests that have time left, since one that had queued
+// before Submit can be due sooner than those ahead of it.
+func (n *Node) lastOverdue(rt *route) (last *Request) {
+	for r := rt.first; r != nil && n.now-r.transit.submitted >= answerWithin/2; r = r.transit.next {
+		if r.transit.deadline <= n.now {
+			last = r
+		}
+	}
+	return last
 }
