@@ -132,7 +132,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 		config.TLS, r.clientTLS = selfSigned(t)
 	}
 	r.server = New(config, r.fakeBackend)
-	r.server.newPoller = v.newPoller
+	r.server.newPoller, r.server.maxWait = v.newPoller, patience
 	served := make(chan error)
 	go func() { served <- r.server.Serve(listener) }()
 	t.Cleanup(func() {

@@ -16,9 +16,11 @@ func (s *session) received(data []byte) {
 // consume runs the commands that data completes. Mostly it holds whole ones, which
 // are parsed where they lie.
 func (s *session) consume(data []byte) {
-	total := len(s.input) + len(data)
-	switch {
-	case s.leaving || len(data) == 0:
+	if s.leaving || s.loop.phase >= closing || len(data) == 0 {
+		return
+	}
+	s.arrivals.received += uint64(len(data))
+	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:
 		s.run(data)
 	case total >= s.need && total <= 2*readSize && !s.stalled():
@@ -58,8 +60,9 @@ func (s *session) run(input []byte) {
 			s.keep(input)
 			return
 		default:
-			s.execute(args)
 			input = input[size:]
+			s.arrivals.size, s.arrivals.rest = size, len(input)
+			s.execute(args)
 		}
 	}
 	s.keep(input)

@@ -31,6 +31,10 @@ const (
 	// Reading on is how the server notices that a waiting client has gone.
 	maxReadAhead = 64 << 10
 
+	// largeReply is the size from which a reply excuses the wait of the commands behind
+	// it. A short pipeline can ask for more such bytes than a second can carry.
+	largeReply = 16 << 10
+
 	maxNameBytes = 256
 
 	// A client that has not logged in gets little room and time.
@@ -43,7 +47,7 @@ const (
 	// Closing with unread input would reset it, and could cost the last reply.
 	lingerTime = 500 * time.Millisecond
 	// drainTime is how long a connection is served during Shutdown, in the hope that
-	// it falls quiet and can be closed without an error.
+	// it falls quiet and can be closed with no command under way.
 	drainTime = 500 * time.Millisecond
 )
 

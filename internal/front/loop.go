@@ -29,6 +29,8 @@ type loop struct {
 	inFlight, inFlightBytes, expectedBytes, heldBytes quota
 	counters                                          counters
 	phase                                             phase
+	pacer                                             pacer
+	gauge                                             gauge
 
 	// Scratch space, which is why an idle connection needs no buffers.
 	parser resp.Parser
@@ -43,7 +45,7 @@ type phase uint8
 const (
 	serving  phase = iota
 	draining       // each connection closes when it falls quiet
-	refusing       // new requests get TRYAGAIN, so that every connection falls quiet
+	closing        // new input is dropped, so that every connection falls quiet
 	stopped
 )
 
@@ -65,6 +67,7 @@ type inbox struct {
 func newLoop(s *Server) *loop {
 	return &loop{
 		server:        s,
+		pacer:         newPacer(s.config.Loops),
 		sessions:      map[uint64]*session{},
 		inFlight:      quota{limit: maxInFlight / s.config.Loops},
 		inFlightBytes: quota{limit: maxInFlightBytes / s.config.Loops},
@@ -116,6 +119,7 @@ func (l *loop) do(f func()) {
 		l.evictLargest()
 	}
 	l.submit()
+	l.pace()
 }
 
 func (l *loop) settle() {
@@ -177,21 +181,6 @@ func (l *loop) enter(next phase) {
 	}
 	if next == stopped {
 		l.inbox.close()
-	}
-}
-
-// deliver takes this loop's share of done.
-func (l *loop) deliver(done []*paxos.Request) {
-	in := &l.inbox
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	for _, req := range done {
-		if req.Session != 0 && l.server.loopOf(req.Session) == l {
-			in.done = append(in.done, req)
-		}
-	}
-	if len(in.done) > 0 {
-		in.wake()
 	}
 }
 

@@ -1,6 +1,8 @@
 package front
 
 import (
+	"time"
+
 	"github.com/regrid/regrid/internal/command"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/paxos"
@@ -12,7 +14,6 @@ const (
 	errOverloaded  = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
 	errUnknown     = "UNKNOWN the write may or may not have taken effect; read the key, or send writes as ONCE id command ... so that they can be repeated"
 	errUnknownOnce = "UNKNOWN the write may or may not have taken effect; repeat it with the same id to find out"
-	errClosing     = "TRYAGAIN this node is shutting down, so the command did not take effect; any other node can serve it"
 	errNoWrite     = "NOPERM this password is read-only"
 	errNeedsID     = "ERR this node requires an id on every write: send it as ONCE id command ..."
 )
@@ -39,12 +40,14 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
-	if refusal := s.loop.admit(parsed); refusal != "" {
+	waited := s.arrivals.waited(s.loop.now)
+	if refusal := s.admit(parsed, waited); refusal != "" {
 		s.loop.release(c)
 		s.replyError(refusal)
 		return
 	}
 	s.prepare(c, parsed)
+	c.request.Queued = waited
 	s.inFlight++
 	c.expected = s.replyGuess
 	s.loop.expectedBytes.used += c.expected
@@ -54,13 +57,11 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 }
 
 // admit returns the error with which to refuse an operation, if any.
-func (l *loop) admit(parsed command.Parsed) string {
-	switch {
+func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
+	switch l := s.loop; {
 	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
-	case l.phase >= refusing:
-		return errClosing
-	case l.inFlight.spent() || l.inFlightBytes.spent() && len(parsed.Op) > keptCallBytes:
+	case s.tooLate(waited) || l.inFlight.spent() || l.inFlightBytes.spent() && len(parsed.Op) > keptCallBytes:
 		return errOverloaded
 	}
 	return ""
@@ -74,7 +75,7 @@ func (s *session) prepare(c *call, parsed command.Parsed) {
 
 // fill makes req ask for an operation, and takes over parsed.Op.
 func fill(req *paxos.Request, parsed command.Parsed) {
-	req.Slot, req.Kind, req.Hold = keyslot.Of(parsed.Key), kindOf(parsed), 0
+	req.Slot, req.Kind, req.Hold, req.Queued = keyslot.Of(parsed.Key), kindOf(parsed), 0, 0
 	req.Key = append(append(req.Key[:0], paxos.UserSpace), parsed.Key...)
 	req.Op = parsed.Op
 }
@@ -112,6 +113,7 @@ func (s *session) answerRequest(c *call) {
 	} else {
 		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
 		s.answer(c, compactReply)
+		s.arrivals.served(len(req.Reply))
 	}
 }
 

@@ -27,6 +27,7 @@ type Server struct {
 	backend   Backend
 	newPoller func(*loop) (poller, error)
 	drainTime time.Duration
+	maxWait   time.Duration
 	loops     []*loop
 	started   time.Time
 	scripts   command.Scripts
@@ -34,6 +35,7 @@ type Server struct {
 	jobs      chan struct{} // holds a token for each running job
 
 	clients            atomic.Int64
+	backlog            atomic.Int64 // commands in flight or held back, in all loops
 	accepted, rejected atomic.Uint64
 	// open counts the accept loop and the connections, for Shutdown.
 	open sync.WaitGroup
@@ -51,6 +53,7 @@ func New(config Config, backend Backend) *Server {
 		backend:   backend,
 		newPoller: newPlatformPoller,
 		drainTime: drainTime,
+		maxWait:   maxWait,
 		started:   time.Now(),
 		jobs:      make(chan struct{}, maxJobs),
 	}
@@ -176,25 +179,36 @@ func (s *Server) loopOf(session uint64) *loop {
 // Complete hands back finished requests. It may be called from inside Submit,
 // never waits for a client, and does not keep the slice.
 func (s *Server) Complete(done []*paxos.Request) {
+	// One pass sorts them all, because a request may be reused once its taker can see it.
+	for _, l := range s.loops {
+		l.inbox.mu.Lock()
+	}
 	for _, req := range done {
 		if req.Session == 0 {
 			req.Context.(*sync.WaitGroup).Done()
+		} else {
+			in := &s.loopOf(req.Session).inbox
+			in.done = append(in.done, req)
 		}
 	}
 	for _, l := range s.loops {
-		l.deliver(done)
+		if len(l.inbox.done) > 0 {
+			l.inbox.wake()
+		}
+		l.inbox.mu.Unlock()
 	}
 }
 
 // Shutdown stops accepting clients, and closes each connection at a moment when it
-// awaits no reply. One that stays busy soon gets TRYAGAIN for new requests. The backend
-// must keep working until Shutdown returns. If ctx ends first, what is left is cut.
+// awaits no reply. One that stays busy is soon read no further, and closed once all
+// that was taken from it is answered. The backend must keep working until Shutdown
+// returns. If ctx ends first, what is left is cut.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.beginClosing()
 	s.enter(draining)
-	defer time.AfterFunc(s.drainTime, func() { s.enter(refusing) }).Stop()
+	defer time.AfterFunc(s.drainTime, func() { s.enter(closing) }).Stop()
 	stopCutting := context.AfterFunc(ctx, func() { s.enter(stopped) })
 	s.open.Wait()
 	inTime := stopCutting()

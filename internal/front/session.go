@@ -15,6 +15,9 @@ type session struct {
 	input []byte // received but not yet run
 	need  int    // the length of input at which its first command may be whole
 
+	arrivals arrivals
+	demand   demand // what counts toward the loop's gauge
+
 	calls      callQueue
 	inFlight   int
 	replyGuess int     // the likely size of the next reply from the backend
@@ -80,10 +83,17 @@ func (s *session) touch() {
 // who use them most wait sooner, which leaves room for the rest.
 func (s *session) stalled() bool {
 	l, expected := s.loop, s.inFlight*s.replyGuess
-	return s.watch != nil || s.job != nil ||
+	return s.waitsForItself() || l.pacer.holds(s.inFlight, l.inFlight.used, l.gauge.deep) ||
 		s.calls.length >= maxPipeline || s.inFlight >= busyPipeline && l.inFlight.halfSpent() ||
-		expected >= maxExpectedBytes || expected >= busyExpectedBytes && l.expectedBytes.spent() ||
-		s.unsent >= maxUnsentBytes || s.full && l.heldBytes.halfSpent()
+		expected >= maxExpectedBytes || expected >= busyExpectedBytes && l.expectedBytes.spent()
+}
+
+// waitsForItself reports whether the next command is held back by the client's own
+// doing: by a slow command ahead of it, or by replies that it has not read. Such a
+// wait counts toward no deadline.
+func (s *session) waitsForItself() bool {
+	return s.watch != nil || s.job != nil || s.unsent >= maxUnsentBytes ||
+		s.full && (s.loop.heldBytes.halfSpent() || s.calls.length >= maxPipeline)
 }
 
 // settle sends the replies that are ready, runs the commands for which that makes
@@ -102,12 +112,15 @@ func (s *session) settle() {
 		s.account()
 		s.updateWatch()
 	}
+	if !s.closed {
+		s.noteWaiting()
+	}
 }
 
 // expectsNothing reports whether the session should end once it owes no reply.
 func (s *session) expectsNothing() bool {
 	phase := s.loop.phase
-	return s.leaving || s.inputEnded || phase >= refusing || phase == draining && len(s.input) == 0
+	return s.leaving || s.inputEnded || phase >= closing || phase == draining && len(s.input) == 0
 }
 
 func (s *session) account() {
@@ -183,6 +196,7 @@ func (s *session) close() {
 		s.calls.pop().next = nil // or one call in flight would keep all later ones
 	}
 	s.backlog = nil
+	s.setDemand(demand{})
 	s.socket.close()
 	s.loop.heldBytes.used -= s.held
 	delete(s.loop.sessions, s.id)

@@ -122,15 +122,29 @@ func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 		idle.Close()
 		busy.sendRaw("INCR b\r\n")
 		r.awaitHeld(2)
-		r.server.enter(refusing)
+		r.server.enter(closing)
+		read := r.server.Stats().BytesRead
 		busy.sendRaw("INCR c\r\n")
-		r.await("the last command", func(s Stats) bool { return s.Commands == 4 })
+		r.await("the last command", func(s Stats) bool { return s.BytesRead > read })
 		r.release()
-		busy.expect(`"a"`, `"b"`, "-"+errClosing)
+		busy.expect(`"a"`, `"b"`)
 		busy.expectEnd()
 		busy.Close()
 		must(t, <-done)
 	})
+}
+
+func TestShutdownEndsAWaitAsIfItsTimeWereUp(t *testing.T) {
+	r := startRig(t, Config{})
+	r.answerWith(func(req *paxos.Request) { answerVersion(req, 7) })
+	r.hold()
+	c := r.dial()
+	c.sendRaw("REG.WAIT k 7 3600000\r\nREG.GET k\r\n")
+	r.awaitHeld(1)
+	r.server.enter(closing)
+	r.release()
+	c.expect("[7 nil]", "[7 nil]")
+	c.expectEnd()
 }
 
 func TestShutdownCutsConnectionsWhenTimeIsUp(t *testing.T) {

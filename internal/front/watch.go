@@ -8,8 +8,6 @@ import (
 	"github.com/regrid/regrid/internal/paxos"
 )
 
-const errWaitAbandoned = "TRYAGAIN the wait was given up, because the connection is closing"
-
 // watch is a REG.WAIT. It is a series of short requests, so that no node holds
 // one for long after its client has gone.
 type watch struct{ timeout time.Duration }
@@ -25,20 +23,18 @@ func (s *session) timeLeft(c *call) time.Duration {
 }
 
 func (s *session) poll(c *call) {
-	c.request.Hold = min(max(s.timeLeft(c), 0), paxos.MaxHold)
+	c.request.Hold, c.request.Queued = min(max(s.timeLeft(c), 0), paxos.MaxHold), 0
 	s.loop.add(c)
 }
 
+// continueWatch ends a wait on a connection that is closing as if its time were up.
 func (s *session) continueWatch(c *call) {
-	switch req := &c.request; {
-	case req.Status != paxos.OK || s.timeLeft(c) <= 0 || changed(req):
-		s.answerRequest(c)
-	case s.closed || s.inputEnded || s.loop.phase >= draining:
-		s.answerError(c, errWaitAbandoned)
-	default:
+	req, ending := &c.request, s.closed || s.inputEnded || s.loop.phase >= draining
+	if req.Status == paxos.OK && s.timeLeft(c) > 0 && !changed(req) && !ending {
 		s.poll(c)
 		return
 	}
+	s.answerRequest(c)
 	s.watch = nil
 }
 

@@ -34,7 +34,7 @@ type inbox struct {
 }
 
 // put queues requests in order, and returns the tail that it refused, with
-// their status set.
+// their status set. A request's Queued says how long it has waited already.
 func (in *inbox) put(requests []*paxos.Request, now time.Duration) (refused []*paxos.Request) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -45,7 +45,7 @@ func (in *inbox) put(requests []*paxos.Request, now time.Duration) (refused []*p
 		if len(in.waiting)-in.next >= maxInboxRequests || in.bytes >= maxInboxBytes {
 			return refuse(requests[i:], paxos.Overloaded)
 		}
-		in.waiting = append(in.waiting, arrival{r, now})
+		in.waiting = append(in.waiting, arrival{r, now - r.Queued})
 		in.bytes += len(r.Op)
 	}
 	return nil

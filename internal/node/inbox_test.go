@@ -42,6 +42,14 @@ func TestInboxRefusesOnlyWhatDoesNotFit(t *testing.T) {
 	}
 }
 
+func TestInboxCountsAnEarlierWait(t *testing.T) {
+	var in inbox
+	in.put([]*paxos.Request{{Queued: 3}}, 10)
+	if batch, _ := in.take(nil); batch[0].at != 7 {
+		t.Errorf("it arrived at %d", batch[0].at)
+	}
+}
+
 func TestClosedInboxHandsEverythingBack(t *testing.T) {
 	var in inbox
 	in.put(requests(2, nil), 0)
