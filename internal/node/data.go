@@ -65,6 +65,9 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if err := core.Start(disk.Last(), disk.KeptFrom()); err != nil {
 		return errors.Join(fmt.Errorf("%w: %w", store.ErrDamaged, err), disk.Close())
 	}
+	if core.Stats().HeldSlots == 0 && d.onlyNode() {
+		return errors.Join(fmt.Errorf("%w: it is missing or empty", store.ErrDamaged), disk.Close())
+	}
 	d.disk, d.core = disk, core
 	return nil
 }
@@ -73,6 +76,13 @@ func (d *Data) onlyReplica() bool {
 	record := d.identity.Record()
 	known := cmp.Or(record.Map, record.Founding)
 	return known != nil && known.Replicas == 1
+}
+
+// onlyNode reports whether this node must hold every slot. One of several may hold
+// none. If it has lost some, they have no owner, and the cluster's status says so.
+func (d *Data) onlyNode() bool {
+	record := d.identity.Record()
+	return record.Founding == nil && record.Map != nil && len(record.Map.Nodes) == 1 && record.Map.Nodes[0].ID == record.Node
 }
 
 // Close releases the directory. Call it once the node has stopped.

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/store"
 )
 
 // powerCut kills the nodes and removes their markers, as a reboot would.
@@ -46,6 +49,60 @@ func TestAnEmptyDiskIsRefilledWithNoCommand(t *testing.T) {
 		awaitNodes(t, grid, 3)
 	}
 	expectPlanted(t, grid.Nodes[0])
+}
+
+// ruins are the ways to lose a whole data file and keep the identity beside it.
+var ruins = map[string]func(path string) error{
+	"missing": os.Remove,
+	"empty":   func(path string) error { return os.Truncate(path, 0) },
+	"zeros": func(path string) error {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(os.Truncate(path, 0), os.Truncate(path, info.Size()))
+	},
+}
+
+func TestTheOnlyNodeRefusesToStartWithoutItsData(t *testing.T) {
+	t.Parallel()
+	for name, ruin := range ruins {
+		grid := found(t, local.Options{Nodes: 1})
+		node := grid.Nodes[0]
+		expect(t, plain, node.Addr, "SET k v", "OK")
+		powerCut(t, grid)
+		must(t, ruin(filepath.Join(node.Dir, store.DataFile)))
+		for range 2 { // a supervisor's second try finds the file that the first made
+			if err := grid.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "one replica") {
+				t.Fatalf("%s: got %v", name, err)
+			}
+		}
+	}
+}
+
+// Two of three nodes lose their data. With one replica the third serves its own slots.
+func TestSlotsThatLostTheirMajorityNeverServeEmpty(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []string{"1", "3"} {
+		grid := layOut(t, local.Options{Nodes: 3})
+		must(t, grid.Start(t.Context()))
+		must(t, grid.Init(t.Context(), "--replicas", replicas))
+		keys := strings.Fields("a b c") // one in each third of the slots
+		for _, key := range keys {
+			expect(t, plain, grid.Nodes[0].Addr, "SET "+key+" v", "OK")
+		}
+		powerCut(t, grid)
+		must(t, ruins["missing"](filepath.Join(grid.Nodes[0].Dir, store.DataFile)))
+		must(t, ruins["empty"](filepath.Join(grid.Nodes[1].Dir, store.DataFile)))
+		must(t, grid.Start(t.Context()))
+		expectRefusal(t, grid, "slots have no owner", "status", "--wait", "3s")
+		for _, key := range keys {
+			if got := say(t, plain, grid.Nodes[0].Addr, "GET "+key); got != "v" && !strings.HasPrefix(got, "CLUSTERDOWN") {
+				t.Errorf("with %s replicas, %s is %q", replicas, key, got)
+			}
+		}
+		grid.Kill()
+	}
 }
 
 func TestARunningNodeIsNotDisplaced(t *testing.T) {
