@@ -78,7 +78,7 @@ func (s *session) noteWaiting() {
 		a.excuse()
 	case s.hasCommand():
 		a.hold(now)
-		d.held = len(s.input) / max(a.size, 1)
+		d.held = min(len(s.input)/max(a.size, 1), maxPipeline)
 	default:
 		a.stamps = a.stamps[:0]
 	}

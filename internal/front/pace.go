@@ -41,7 +41,7 @@ const (
 
 // demand is what connections ask of the backend.
 type demand struct {
-	held int // commands that are held back, as an estimate
+	held int // an estimate of the commands held back, with at most maxPipeline from each
 	deep int // connections that are owed more than busyPipeline replies
 }
 
