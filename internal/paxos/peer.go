@@ -1,6 +1,9 @@
 package paxos
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // peerFlags travel in every frame.
 type peerFlags byte
@@ -42,6 +45,8 @@ type peer struct {
 	// session counts the links that have ended.
 	session        uint32
 	sent, received uint32
+	// former has the last frame numbers of the peer's other runs.
+	former []formerRun
 
 	heardAt, sentAt, aliveAt, probation time.Duration
 	neededUntil, listensUntil, dialAt   time.Duration
@@ -90,11 +95,29 @@ func (n *Node) PeerUp(id NodeID, incarnation, run uint64) {
 		return
 	}
 	if p.run != run {
-		p.received = 0
+		p.switchRun(run)
 	}
 	p.incarnation, p.run, p.linked = incarnation, run, true
 	n.touch(p)
 	n.hear(p, 0)
+}
+
+type formerRun struct {
+	run      uint64
+	received uint32
+}
+
+// switchRun takes up the count of another run's frames. A run can come back, while
+// a copy of a node lives beside it, and its repeated frames must still be known.
+func (p *peer) switchRun(run uint64) {
+	const remembered = 8
+	leaving := formerRun{p.run, p.received}
+	p.received = 0
+	if i := slices.IndexFunc(p.former, func(f formerRun) bool { return f.run == run }); i >= 0 {
+		p.received = p.former[i].received
+		p.former = slices.Delete(p.former, i, i+1)
+	}
+	p.former = append(p.former[max(len(p.former)+1-remembered, 0):], leaving)
 }
 
 // PeerDown reports that a peer's link has ended, and that frames may be lost.
