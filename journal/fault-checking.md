@@ -76,7 +76,7 @@ No wrong answer. These concerned availability:
 | A clean shutdown sometimes exited with 1 | once in 8 | not seen again |
 | A few broken links kept `status` unhealthy | 60 s | the wait is capped at 16 s |
 
-These were open when this was written:
+These were open when this was written. [Overload](overload.md) takes up the first two, and the data race is fixed.
 
 | Finding | Figure |
 |---|---|

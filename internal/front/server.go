@@ -154,7 +154,7 @@ func (s *Server) admitTLS(id uint64, conn net.Conn) {
 	}
 	s.config.Log.Debug("a client's TLS handshake failed", "client", conn.RemoteAddr(), "error", err)
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		refuseConn(conn, "ERR this port needs TLS")
+		refuseConn(conn, "ERR this port needs TLS (redis-cli: --tls --cacert; regrid: --creds or --ca)")
 	}
 	conn.Close()
 	s.rejected.Add(1)

@@ -166,7 +166,7 @@ func TestPlainClientIsToldToUseTLS(t *testing.T) {
 	c := r.dial()
 	c.Conn = c.Conn.(*tls.Conn).NetConn()
 	c.reader = resp.NewReader(c.Conn)
-	c.converse("PING -> -ERR this port needs TLS")
+	c.converse("PING -> -ERR this port needs TLS...")
 }
 
 func TestRequestAllocatesNothing(t *testing.T) {

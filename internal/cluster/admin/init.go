@@ -89,7 +89,7 @@ func (c *Client) greet(ctx context.Context) ([]*founder, error) {
 		}
 	})
 	if err != nil {
-		return nil, fmt.Errorf("init needs every node to be running: %w", err)
+		return nil, fmt.Errorf("init needs an answer from every node: %w", err)
 	}
 	slices.SortFunc(founders, func(a, b *founder) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
 	return founders, nil
