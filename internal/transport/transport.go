@@ -175,7 +175,9 @@ func (t *Transport) remove(l *link) {
 // serve reads from an installed link until it ends.
 func (t *Transport) serve(l *link) {
 	t.config.Notify()
+	release := l.socket.closeFirstOnKill()
 	l.close(l.receive(func(c chunk) { t.post(l, c) }))
+	release()
 	t.mu.Lock()
 	t.remove(l)
 	t.mu.Unlock()

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package transport
+
+func (s *socket) closeFirstOnKill() (release func()) { return func() {} }
