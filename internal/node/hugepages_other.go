@@ -3,3 +3,4 @@
 package node
 
 func useHugePages(uintptr) {}
+func growInHugePages()     {}

@@ -24,5 +24,10 @@ func TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	go useHugePages(uintptr(unsafe.Pointer(&ballast[0])))
+	switch knob("HUGE", 1) {
+	case 1:
+		go useHugePages(uintptr(unsafe.Pointer(&ballast[0])))
+	case 2:
+		growInHugePages()
+	}
 }

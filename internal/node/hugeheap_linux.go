@@ -1,0 +1,94 @@
+package node
+
+import (
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hugePageBytes = 2 << 20
+	// The heap is in huge pages from smallHeap to largestHeap. A node that holds
+	// little is better off without their waste.
+	smallHeap   = 48 << 20
+	largestHeap = 8 << 30
+	// readyAhead is kept ready beyond the heap, and looked at every readyEvery.
+	readyAhead = 32 << 20
+	readyEvery = 500 * time.Millisecond
+)
+
+// growInHugePages has the heap grow in huge pages, where the kernel gives them on
+// request. Registers are touched at random, so small pages cost a TLB miss each
+// time. Worse, Linux frees a killed process's memory before it closes its sockets,
+// and for a gigabyte of small pages that delays the failover by over 100 ms.
+//
+// Go has no setting for this. But it never unmaps its heap, and fills it from the
+// lowest address, so advice about an untouched block outlasts the block.
+func growInHugePages() {
+	size := heapRoom()
+	if size <= smallHeap {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	block := make([]byte, size)
+	start := (uintptr(unsafe.Pointer(&block[0])) + smallHeap) &^ (hugePageBytes - 1)
+	advised := advise2(start, uintptr(size-smallHeap), unix.MADV_HUGEPAGE)
+	runtime.KeepAlive(block)
+	if debug.FreeOSMemory(); advised {
+		go keepPagesReady(start, uintptr(size-smallHeap))
+	}
+}
+
+// heapRoom is zero if the kernel would refuse the block, which would end the process.
+func heapRoom() int {
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) != nil {
+		return 0
+	}
+	size := int(min(uint64(info.Totalram)*uint64(info.Unit)/2, largestHeap))
+	trial, err := unix.Mmap(-1, 0, size+size/4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil || unix.Munmap(trial) != nil {
+		return 0
+	}
+	return size
+}
+
+// keepPagesReady touches pages before the heap gets to them. In a virtual machine
+// the first touch of one can take 10 ms, which the core must not wait for.
+func keepPagesReady(start, size uintptr) {
+	var ready, last uintptr
+	for range time.Tick(readyEvery) {
+		used := heapInUse()
+		if used <= smallHeap+hugePageBytes {
+			continue
+		}
+		ahead := readyAhead + min(used-min(last, used), readyAhead)
+		for last = used; ready+smallHeap < used+ahead && ready+hugePageBytes <= size; ready += hugePageBytes {
+			advise2(start+ready, hugePageBytes, unix.MADV_POPULATE_WRITE)
+		}
+	}
+}
+
+// heapInUse is about how far the heap reaches beyond the ballast.
+func heapInUse() uintptr {
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	var total uint64
+	for _, sample := range samples {
+		total += sample.Value.Uint64()
+	}
+	return uintptr(total - min(total, ballastBytes))
+}
+
+// advise2 changes no contents. If the kernel declines, the pages stay as they were.
+func advise2(start, size, advice uintptr) bool {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, start, size, advice)
+	return errno == 0
+}
