@@ -1,0 +1,79 @@
+# The simulator: storms, then scenes
+
+The protocol had been checked only as an abstract model, without receipts, differences, forwarding or timers. The
+simulator runs the real core and store. It uses the history checker of `regrid chaos`, which shares no code with
+the server. All runs were on a shared machine.
+
+## Storms were not enough
+
+The first version (`storm`: busy clients, faults at random times, ambushes at changes of standing) passed 30,000
+seeds once the bugs below were fixed. That said little. With the sixteen known mistakes patched in, 6,000 seeds
+each caught six. They did not even catch a read without a confirm: an owner that is cut off steps down on the
+same 200 ms timer on which the others take over, so a stale owner hardly ever exists.
+
+Timers may affect only speed, so the simulator may abuse them. In `scenes`, nodes that are cut off have their
+clocks frozen, links break at one end only, a scene ends after a random frame, the nodes that changed last are
+often the next to go, and every claimed owner is read at once. Seeds for each catch:
+
+| Mistake | Storms: first catch | Scenes with chosen faults: seeds a catch |
+|---|---|---|
+| a read without a confirm | none in 6,000 | 7 |
+| a read of an unchosen state | 2,744 | 1,700 |
+| serving before the sweep | none (*) | 1,000 |
+| absence with no ballot | none | 30 |
+| a listing without tombstones | none | none in 10,000; a story |
+| a listing from a restarted acceptor | not run | 1,200 |
+| promising an equal epoch | none | 1,000 |
+| promises not confirmed before writing | none (*) | a story |
+| trusting a restarted node | 552 | 10 |
+| distrust that is not on disk | 765 | 70 |
+| a takeover by an untrusted majority | 171 | 20 |
+| damage that keeps the floor | 1,049 | 110 |
+| a grant before its header is chosen | none | 500 |
+| a move without the joint phase | 3,531 | 140 |
+| ending a move before the sweep | none | 340 |
+| a drop that keeps the floor | none | 1,000 |
+
+The last column is from three to five catches each, so it is rough. (*) These patches were weaker at that time,
+and were harmless because a second guard covered for them.
+
+Storms stayed, as half of the seeds: only they keep time, so only they check leases, deadlines and the retry
+window, and they found most of the real bugs.
+
+Two things came out of making the mistakes bite. Confirming promises matters only in a takeover by all members:
+with a trusted majority, the header that names incarnations already exposes a forgotten promise. That is by
+argument, and the story is built on it. And a tombstone without its sweep exists only for a few milliseconds of a
+paged collection, which is why the page size became one of `paxos.Limits`.
+
+## What it found
+
+| Fault in the core | How often | Fix |
+|---|---|---|
+| A write that had run was sent again by its forwarder after its receipt was gone, and got `IDEXPIRED`, which says that it did not run. | this and the next: 35 of 20,000 seeds | 3ddc4b7: it gets `UNKNOWN` |
+| The old owner refused one pipelined write and ran the next; both were sent again, and the first then ran behind the second. | | 3ddc4b7: the forwarder names the later writes first |
+| The owner of an idle slot never learned of a higher promise left by a failed campaign. | 1 of 20,000 | 3ddc4b7 |
+| A candidate that had lost an epoch resigned it, and every node, the owner too, forgot who served the slot. It stayed unreachable while it looked healthy. | 1 of 20,000 | 04a619c |
+| A former member probed nobody, and then refused requests for seconds. | 1 of 96,000 | 6c300ad |
+| A former member that missed its drop kept the slot for good. | 18 of 32,000, once drops were checked | 6c300ad |
+
+While reading the code for the fourth, one more turned up: a read whose confirm was lost held up all later writes
+of its slot until the next read (04a619c). The simulator also showed a false alarm in the checker, which did not
+allow for a release whose reply was lost. No seed showed a lost write or a stale read.
+
+## The long run
+
+Commit 1d33dfb played 937,000 seeds from 0 on, in 38 minutes on four shared cores: 203 million commands, of which
+147 million got a result, and 23 million faults. Two seeds failed. Each passes on that commit with its fix applied.
+
+| Seed | Failure | Fix |
+|---|---|---|
+| 658056 | A write with no id ran twice. The owner's link went to a copy of the forwarder and back, which reset the count by which it knows a repeated frame. The real transport repeats no frames. | 16ca964: the count is kept for a peer's last eight runs |
+| 285028 | The check timed out, with 25 commands in flight on one key. | in the simulator: reads that pile up are abandoned |
+
+## Wrong guesses
+
+- The bugs were expected in takeovers and trust. The two that gave wrong answers were in forwarding, which the
+  abstract model had left out.
+- "No failure in 30,000 seeds" was taken for a good sign until the mistakes were tried.
+- Seeds covered 96% of the statements of the core and its table, but never the index of a hot register's
+  receipts. Some storms now flood one register with ids; 1,500 such seeds passed.
