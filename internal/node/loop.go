@@ -216,7 +216,7 @@ func (l *loop) Submit(requests []*paxos.Request) {
 	}
 	// A caller with one request has time to spare. One with more is busy, and does
 	// better to go on reading while another thread drives the core.
-	if len(requests) == 1 {
+	if len(requests) <= assistUpTo {
 		l.assist()
 	} else {
 		l.wake()

@@ -14,6 +14,8 @@ func knob(name string, otherwise int) int {
 	return otherwise
 }
 
+var assistUpTo = knob("ASSIST", 1)
+
 var longestStride = time.Duration(knob("STRIDE", 0)) * time.Microsecond
 
 const (

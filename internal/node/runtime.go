@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"time"
 	"unsafe"
 )
 
@@ -24,7 +25,8 @@ func TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	switch knob("HUGE", 1) {
+	shortenTimeSlices(time.Duration(knob("SLICE", 0)) * time.Microsecond)
+	switch knob("HUGE", 2) {
 	case 1:
 		go useHugePages(uintptr(unsafe.Pointer(&ballast[0])))
 	case 2:
