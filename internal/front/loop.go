@@ -88,10 +88,6 @@ func (l *loop) start() (err error) {
 func (l *loop) run(p poller) {
 	defer p.close()
 	for {
-		if l.linger(p) {
-			l.do(l.turn)
-			continue
-		}
 		maySleep, closed := l.inbox.prepareToWait(p)
 		if closed {
 			return
@@ -99,30 +95,6 @@ func (l *loop) run(p poller) {
 		p.wait(maySleep)
 		l.do(l.turn)
 	}
-}
-
-// Linger is an experiment.
-var Linger time.Duration
-
-// linger looks for work without sleeping, for a short while.
-func (l *loop) linger(p poller) (found bool) {
-	e, ok := p.(*epoller)
-	if !ok || Linger == 0 {
-		return false
-	}
-	for began := time.Now(); time.Since(began) < Linger; {
-		e.bell.listen(false)
-		if e.poll() {
-			return true
-		}
-		l.inbox.mu.Lock()
-		found = len(l.inbox.done) > 0
-		l.inbox.mu.Unlock()
-		if found {
-			return true
-		}
-	}
-	return false
 }
 
 func (l *loop) turn() {

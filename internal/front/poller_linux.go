@@ -21,9 +21,8 @@ const (
 // epoller watches all of a loop's sockets with one level-triggered epoll
 // instance. A request then costs one read and one write, and no goroutine.
 type epoller struct {
-	fd     int
-	bell   *bell
-	wakeFD int
+	fd   int
+	bell *bell
 	// pollOrListen is bound once, since a method value allocates.
 	pollOrListen func(uintptr) bool
 
@@ -52,10 +51,6 @@ func (p *epoller) close() {
 }
 
 func (p *epoller) wait(maySleep bool) {
-	if Dedicated > 0 {
-		p.waitDedicated(maySleep)
-		return
-	}
 	if !maySleep || !p.bell.sleepUntil(p.pollOrListen) {
 		p.poll()
 	}
@@ -64,13 +59,7 @@ func (p *epoller) wait(maySleep bool) {
 	}
 }
 
-func (p *epoller) wake() {
-	if Dedicated > 0 && p.wakeFD != 0 {
-		p.wakeDedicated()
-		return
-	}
-	p.bell.ring()
-}
+func (p *epoller) wake() { p.bell.ring() }
 
 // poll gathers events without waiting, and reports whether it is worth going on.
 func (p *epoller) poll() bool {
@@ -83,9 +72,6 @@ func (p *epoller) poll() bool {
 
 func (p *epoller) dispatch() {
 	for _, event := range p.events[:p.count] {
-		if event.Fd < 0 {
-			continue
-		}
 		// Since wait, the descriptor may have been closed, and even used again.
 		if e := p.sockets[event.Fd]; e != nil && e.serial == event.Pad {
 			e.handle(event.Events)

@@ -1,81 +1,94 @@
 package node
 
 import (
-	"bytes"
-	"fmt"
-	"os"
+	"runtime"
+	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	hugePage = 2 << 20
-	// hugeFrom is the heap from which huge pages are worth their waste.
-	hugeFrom = 128 << 20
-	// hugePoll is how often the heap is checked for growth.
-	hugePoll = time.Second
+	// The heap is in huge pages from smallHeap to largestHeap. A node that holds
+	// little is better off without their waste.
+	smallHeap   = 48 << 20
+	largestHeap = 8 << 30
+	// readyAhead is kept ready beyond the heap, and looked at every readyEvery.
+	readyAhead = 32 << 20
+	readyEvery = 500 * time.Millisecond
 )
 
-// useHugePages moves a large heap, which contains the address inHeap, into huge
-// pages as it grows. It is for failover: Linux frees a killed process's memory
-// before it closes its sockets, so until then the peers hear nothing, and that
-// takes 100 ms for 600 MB in small pages. Go offers no setting for this.
-func useHugePages(inHeap uintptr) {
-	var advised uintptr
-	var seen uint64
-	for range time.Tick(hugePoll) {
-		size := heapSize()
-		if size < hugeFrom || size < seen+hugePage {
+// growInHugePages has the heap grow in huge pages, where the kernel gives them on
+// request. Registers are touched at random, so small pages cost a TLB miss each
+// time. Worse, Linux frees a killed process's memory before it closes its sockets,
+// and for a gigabyte of small pages that delays the failover by over 100 ms.
+//
+// Go has no setting for this. But it never unmaps its heap, and fills it from the
+// lowest address, so advice about an untouched block outlasts the block.
+func growInHugePages() {
+	size := heapRoom()
+	if size <= smallHeap {
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	block := make([]byte, size)
+	start := (uintptr(unsafe.Pointer(&block[0])) + smallHeap) &^ (hugePage - 1)
+	advised := advise(start, uintptr(size-smallHeap), unix.MADV_HUGEPAGE)
+	runtime.KeepAlive(block)
+	if debug.FreeOSMemory(); advised {
+		go keepPagesReady(start, uintptr(size-smallHeap))
+	}
+}
+
+// heapRoom is zero if the kernel would refuse the block, which would end the process.
+func heapRoom() int {
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) != nil {
+		return 0
+	}
+	size := int(min(uint64(info.Totalram)*uint64(info.Unit)/2, largestHeap))
+	trial, err := unix.Mmap(-1, 0, size+size/4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil || unix.Munmap(trial) != nil {
+		return 0
+	}
+	return size
+}
+
+// keepPagesReady touches pages before the heap gets to them. In a virtual machine
+// the first touch of one can take 10 ms, which the core must not wait for.
+func keepPagesReady(start, size uintptr) {
+	var ready, last uintptr
+	for range time.Tick(readyEvery) {
+		used := heapInUse()
+		if used <= smallHeap+hugePage {
 			continue
 		}
-		maps, err := os.ReadFile("/proc/self/maps")
-		if err != nil {
-			return
+		ahead := readyAhead + min(used-min(last, used), readyAhead)
+		for last = used; ready+smallHeap < used+ahead && ready+hugePage <= size; ready += hugePage {
+			advise(start+ready, hugePage, unix.MADV_POPULATE_WRITE)
 		}
-		start, end := mappedAround(maps, inHeap)
-		start, end = max(advised, (start+hugePage-1)&^(hugePage-1)), end&^(hugePage-1)
-		// One page at a time, because a thread that needs the page waits meanwhile.
-		for page := start; page < end; page += hugePage {
-			advise(page, unix.MADV_HUGEPAGE)
-			advise(page, unix.MADV_COLLAPSE)
-		}
-		advised, seen = end, size
 	}
 }
 
-// advise changes no contents. If the kernel declines, the page stays as it was.
-func advise(page, advice uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, advice)
+// heapInUse is about how far the heap reaches beyond the ballast.
+func heapInUse() uintptr {
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	var total uint64
+	for _, sample := range samples {
+		total += sample.Value.Uint64()
+	}
+	return uintptr(total - min(total, ballastBytes))
 }
 
-// heapSize is all that the runtime has mapped, which only ever grows by much
-// when the heap does.
-func heapSize() uint64 {
-	sample := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	runtimemetrics.Read(sample)
-	return sample[0].Value.Uint64()
-}
-
-// mappedAround returns the unbroken run of writable mappings, in the text of
-// /proc/self/maps, that contains addr.
-func mappedAround(maps []byte, addr uintptr) (start, end uintptr) {
-	for line := range bytes.Lines(maps) {
-		var from, to uintptr
-		if _, err := fmt.Sscanf(string(line), "%x-%x rw-p", &from, &to); err != nil {
-			continue
-		}
-		if from != end {
-			if from > addr {
-				break
-			}
-			start = from
-		}
-		end = to
-	}
-	if addr < start || addr >= end {
-		return 0, 0
-	}
-	return start, end
+// advise changes no contents. If the kernel declines, the pages stay as they were.
+func advise(start, size, advice uintptr) bool {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, start, size, advice)
+	return errno == 0
 }

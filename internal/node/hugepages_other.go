@@ -2,5 +2,4 @@
 
 package node
 
-func useHugePages(uintptr) {}
-func growInHugePages()     {}
+func growInHugePages() {}

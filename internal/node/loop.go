@@ -39,14 +39,11 @@ type loop struct {
 
 	// dirty is set after each new input and cleared before a step takes any.
 	// Whoever gives up driving looks at it afterwards, so no input is missed.
-	dirty, driving, paced atomic.Bool
-	wakeups               chan struct{}
-	stopped               chan struct{}
+	dirty, driving atomic.Bool
+	wakeups        chan struct{}
+	stopped        chan struct{}
 
 	// These belong to whoever is driving.
-	pacer          pacer
-	steppedAt      time.Duration
-	behind         bool
 	timer          *time.Timer
 	alarm          time.Duration // when timer fires
 	batch          []arrival
@@ -74,18 +71,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-l.timer.C:
 			l.dirty.Store(true)
 		}
-		for l.dirty.Load() && ctx.Err() == nil && l.driving.CompareAndSwap(false, true) {
-			l.drive(ctx)
-			l.driving.Store(false)
-		}
-	}
-}
-
-// drive takes one step, or under load one after another at the pacer's stride.
-func (l *loop) drive(ctx context.Context) {
-	for l.step(); l.paced.Load() && ctx.Err() == nil; l.step() {
-		if rest := l.steppedAt + l.pacer.stride - shortestStride - time.Since(l.started); rest > 0 && !l.behind {
-			pause(rest)
+		for l.dirty.Load() && ctx.Err() == nil && l.tryStep() {
 		}
 	}
 }
@@ -113,7 +99,7 @@ func (l *loop) wake() {
 // most, because its caller has a socket or the disk to get back to.
 func (l *loop) assist() {
 	l.dirty.Store(true)
-	if l.paced.Load() || l.tryStep() && l.dirty.Load() {
+	if l.tryStep() && l.dirty.Load() {
 		l.wake()
 	}
 }
@@ -122,16 +108,16 @@ func (l *loop) tryStep() bool {
 	if !l.driving.CompareAndSwap(false, true) {
 		return false
 	}
+	l.dirty.Store(false)
 	l.step()
 	l.driving.Store(false)
 	return true
 }
 
 func (l *loop) step() {
-	l.dirty.Store(false)
 	stored, calls, moreFrames := l.stored.Swap(false), l.takeCalls(), l.peers.Take()
 	batch, moreRequests := l.inbox.take(l.batch[:0])
-	if l.behind = moreFrames || moreRequests; l.behind {
+	if moreFrames || moreRequests {
 		l.dirty.Store(true)
 	}
 
@@ -159,9 +145,6 @@ func (l *loop) step() {
 	l.batch, l.requests = batch, l.requests[:0]
 	l.perform(l.core.Flush(), now)
 	l.steps.Add(1)
-	l.pacer.note(now, l.core.Work())
-	l.paced.Store(l.pacer.stride > 0)
-	l.steppedAt = now
 }
 
 // perform starts the slowest I/O first.
@@ -216,7 +199,7 @@ func (l *loop) Submit(requests []*paxos.Request) {
 	}
 	// A caller with one request has time to spare. One with more is busy, and does
 	// better to go on reading while another thread drives the core.
-	if len(requests) <= assistUpTo {
+	if len(requests) == 1 {
 		l.assist()
 	} else {
 		l.wake()

@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -66,10 +65,6 @@ type Node struct {
 func New(config Config, data *Data) *Node {
 	n := &Node{config: config, data: data, loop: newLoop(data.core), commitSeconds: newCommitHistogram()}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
-	config.Front.Loops = knob("LOOPS", max(runtime.NumCPU()/2, 1))
-	front.Linger = time.Duration(knob("LINGER", 0)) * time.Microsecond
-	front.Dedicated = knob("DEDICATED", 0)
-	runtime.GOMAXPROCS(knob("PROCS", 0))
 	n.front = front.New(config.Front, backend{n.loop, n.agent})
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),

@@ -3,8 +3,6 @@ package node
 import (
 	"os"
 	"runtime/debug"
-	"time"
-	"unsafe"
 )
 
 const (
@@ -25,11 +23,5 @@ func TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	shortenTimeSlices(time.Duration(knob("SLICE", 0)) * time.Microsecond)
-	switch knob("HUGE", 2) {
-	case 1:
-		go useHugePages(uintptr(unsafe.Pointer(&ballast[0])))
-	case 2:
-		growInHugePages()
-	}
+	growInHugePages()
 }

@@ -22,10 +22,6 @@ func (n *Node) Stats() Stats {
 	return stats
 }
 
-// Work counts the requests taken, operations run and states stored so far. Unlike
-// Stats it costs nothing.
-func (n *Node) Work() uint64 { return n.router.tries + n.stats.Operations + n.stats.Accepts }
-
 // Report describes each slot that this node holds.
 func (n *Node) Report(visit func(*SlotReport)) {
 	var report SlotReport
