@@ -74,9 +74,13 @@ func (n *Node) retryCatchUp(s *slot, f *follower, after time.Duration) {
 		n.queueCatchUp(s, f)
 	} else if f.peer != n.self {
 		f.become(resting)
-		f.retryAt = n.awake + after
-		n.activate(s)
+		n.retryAfter(s, f, after)
 	}
+}
+
+func (n *Node) retryAfter(s *slot, f *follower, wait time.Duration) {
+	f.retryAt, s.lead.catchingUp = n.awake+wait, true
+	n.activate(s)
 }
 
 // pumpCatchUps starts catch-ups for the peers that have room. It starts a few in
@@ -97,7 +101,7 @@ func (n *Node) pumpCatchUps() {
 
 func (n *Node) startCatchUp(s *slot, f *follower) {
 	f.become(syncing)
-	n.activate(s)
+	n.retryAfter(s, f, giveUpAfter)
 	n.sendSweep(s, f)
 	if i := s.header.index(f.peer); !s.header.members[i].present() {
 		s.lead.steering = true
@@ -266,7 +270,7 @@ func (n *Node) spareMinority(s *slot) {
 			return
 		}
 		l.followers[slowest].become(spared)
-		l.followers[slowest].retryAt = n.awake + spareFor
+		n.retryAfter(s, &l.followers[slowest], spareFor)
 	}
 }
 

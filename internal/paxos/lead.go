@@ -28,8 +28,9 @@ type lead struct {
 	open, first, last *round
 	// repliedAt is seq as of the last reply made; asked is the last round of confirms.
 	repliedAt, asked uint64
-	touched, active  bool
-	progressAt       time.Duration
+	// catchingUp is set if some follower may be waiting for its retryAt.
+	touched, active, catchingUp bool
+	progressAt                  time.Duration
 
 	// headerSeq is the last write of the header.
 	headerSeq uint64
@@ -353,6 +354,11 @@ type tenure struct {
 
 // tickLeads looks at the slots that await some answer.
 func (n *Node) tickLeads() {
+	// Under load thousands are active, and none has a timer finer than this.
+	if n.awake < n.proposer.nextTick {
+		return
+	}
+	n.proposer.nextTick = n.awake + recallSparedAfter/2
 	for i := 0; i < len(n.proposer.active); i++ {
 		if t := n.proposer.active[i]; t.slot.lead == t.lead {
 			n.tickLead(t.slot, t.lead)
@@ -364,7 +370,8 @@ func (n *Node) tickLeads() {
 }
 
 func (n *Node) tickLead(s *slot, l *lead) {
-	l.active = n.tickCatchUps(s)
+	l.catchingUp = l.catchingUp && n.tickCatchUps(s)
+	l.active = l.catchingUp
 	switch waited := n.awake - l.progressAt; {
 	case l.settled():
 		l.progressAt = n.awake

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/regrid/regrid/internal/table"
 )
@@ -9,8 +10,9 @@ import (
 // proposer is what a node's tenures share.
 type proposer struct {
 	// touched are the slots in which something has happened in this batch.
-	touched []*slot
-	active  []tenure
+	touched  []*slot
+	active   []tenure
+	nextTick time.Duration
 	// rounds numbers the confirms, so that an answer fits only its own.
 	rounds uint64
 	free   *round
