@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 )
 
@@ -17,11 +18,17 @@ const (
 var ballast []byte
 
 // TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
-// GOGC in the environment takes precedence.
+// GOGC and GOMAXPROCS in the environment take precedence.
 func TuneRuntime() {
 	ballast = make([]byte, ballastBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	growInHugePages()
+	shortenTimeSlices()
+	// With two processors, one drives the core and one serves clients, and a
+	// finished commit would wait for either to be preempted.
+	if procs := runtime.GOMAXPROCS(0); procs <= 2 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(procs + 1)
+	}
 }
