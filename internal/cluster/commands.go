@@ -95,10 +95,8 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	tally := status.NewTally(m, a.self.ID)
 	var hot []paxos.HotKey
 	err := errors.New("the node is stopping")
-	a.node.Do(func(core *paxos.Node) {
-		core.Report(tally.Add)
-		hot, err = slices.Clone(core.HotKeys()), nil
-	})
+	paxos.ReportInSteps(a.node.Do, tally.Add)
+	a.node.Do(func(core *paxos.Node) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
 	_, report.Joining = a.contacts.unlisted(m)
 	return report, err

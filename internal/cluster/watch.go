@@ -60,12 +60,12 @@ func (a *Agent) watch(ctx context.Context) {
 	told := false
 	for pause(ctx, glanceEvery) {
 		var p pulse
-		a.node.Do(func(core *paxos.Node) {
-			if stats := core.Stats(); a.Founded() && w.due(stats) {
-				w.stats, p = stats, w.scan(a, core)
-				w.eventful = !p.empty() || len(w.silentSince) > 0
-			}
-		})
+		var stats paxos.Stats
+		a.node.Do(func(core *paxos.Node) { stats = core.Stats() })
+		if a.Founded() && w.due(stats) {
+			w.stats, p = stats, w.scan(a)
+			w.eventful = !p.empty() || len(w.silentSince) > 0
+		}
 		if p.From != 0 && (told || !p.empty()) {
 			_, _ = callSteward(ctx, a, pulseCall, scanEvery/2, p) // the next scan repeats it
 			told = !p.empty()
@@ -80,12 +80,12 @@ func (w *watcher) due(stats paxos.Stats) bool {
 	return stats.OwnedSlots != w.stats.OwnedSlots || since >= idleScanEvery || since >= scanEvery && (busy || w.eventful)
 }
 
-func (w *watcher) scan(a *Agent, core *paxos.Node) pulse {
+func (w *watcher) scan(a *Agent) pulse {
 	now, m := time.Now(), a.currentMap()
 	elapsed := now.Sub(w.scanned).Seconds()
 	p, silent := pulse{From: a.self.ID}, map[paxos.NodeID]time.Time{}
 	w.scanned, w.rates = now, w.rates[:0]
-	core.Report(func(r *paxos.SlotReport) {
+	paxos.ReportInSteps(a.node.Do, func(r *paxos.SlotReport) {
 		if !r.Serving {
 			return
 		}

@@ -74,13 +74,11 @@ func (n *Node) collectCore(out metrics) {
 
 func (n *Node) collectSlots(out metrics) {
 	var ownerless, untrusted, degraded, moving int
-	n.loop.Do(func(core *paxos.Node) {
-		core.Report(func(slot *paxos.SlotReport) {
-			ownerless += oneIf(slot.Owner == 0)
-			untrusted += oneIf(!slot.Trusted)
-			degraded += oneIf(slot.Serving && !allSound(slot.Members))
-			moving += oneIf(slot.Serving && slot.Moving)
-		})
+	paxos.ReportInSteps(n.loop.Do, func(slot *paxos.SlotReport) {
+		ownerless += oneIf(slot.Owner == 0)
+		untrusted += oneIf(!slot.Trusted)
+		degraded += oneIf(slot.Serving && !allSound(slot.Members))
+		moving += oneIf(slot.Serving && slot.Moving)
 	})
 	gauge(out, "slots_ownerless", ownerless, "Held slots for which this node hears no owner.")
 	gauge(out, "slots_untrusted", untrusted, "Held slots in which this node's vote does not count.")

@@ -153,6 +153,8 @@ type SlotReport struct {
 	// Serving is set if this node owns the slot and answers for it. Only then
 	// are Moving, Operations and the standing of other members known.
 	Serving bool
+	// Stuck is set if there is no owner, and a campaign has found no quorum.
+	Stuck bool
 	// Trusted is this node's own standing.
 	Trusted bool
 	// Moving is set while the members differ from the placement.

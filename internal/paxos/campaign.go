@@ -112,7 +112,7 @@ func (n *Node) onPrepare(e envelope, r *wire.Reader) {
 }
 
 func (n *Node) newCampaign(s *slot) *campaign {
-	s.campaign = &campaign{}
+	n.setCampaign(s, &campaign{electors: make([]elector, 0, len(s.header.members))})
 	return s.campaign
 }
 
@@ -265,7 +265,7 @@ func (n *Node) abandon(s *slot) {
 	if c == nil {
 		return
 	}
-	s.campaign = nil
+	n.setCampaign(s, nil)
 	if c.phase == probing {
 		return
 	}

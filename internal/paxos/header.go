@@ -140,5 +140,6 @@ func (n *Node) setHeader(s *slot, h header) {
 			m.peer.neighbour = true
 		}
 	}
+	n.stats.HeldSlots += min(len(h.members), 1) - min(len(s.header.members), 1)
 	s.header, n.strays.possible = h, true
 }

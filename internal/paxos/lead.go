@@ -102,7 +102,9 @@ func (n *Node) answering(e envelope, r *wire.Reader) (*slot, *follower) {
 // register. Nothing is served until a trusted majority has accepted the sweep.
 func (n *Node) beginTenure(s *slot, c *campaign) {
 	l := &lead{epoch: c.epoch, seq: adoptionSeq, startedAt: n.awake, tidyAt: n.now + tidyRest}
-	s.lead, s.campaign = l, nil
+	s.lead = l
+	n.setCampaign(s, nil)
+	n.stats.OwnedSlots++
 	n.matchFollowers(s)
 	for _, el := range c.electors {
 		if s.header.index(el.peer) < 0 {
@@ -320,6 +322,7 @@ func (n *Node) stepDown(s *slot, successor NodeID) {
 	n.releaseWatches(s)
 	n.setMoving(l, false)
 	s.lead = nil
+	n.stats.OwnedSlots--
 	n.forgetOwner(s.id, l.epoch)
 	for i := range l.followers {
 		l.followers[i].become(away)

@@ -23,8 +23,10 @@ type Limits struct {
 	PageRecords, PageBytes int
 	// CatchUps bounds the slots in which one peer is caught up at a time.
 	CatchUps int
+	// Campaigns bounds the takeovers under way for slots that no request awaits.
+	Campaigns int
 	// Moves bounds the slots that this node moves at a time, and the hand-overs
-	// that it starts in one step.
+	// that it starts in one step; a quarter of that, unless it is retiring.
 	Moves int
 	// TidyRecords bounds the records that the collection of garbage looks at in one tick.
 	TidyRecords int
@@ -46,7 +48,8 @@ func DefaultLimits() Limits {
 		UnstoredBytes: 128 << 20,
 		LargeChange:   16 << 10,
 		PageRecords:   2048, PageBytes: 256 << 10,
-		CatchUps:      64,
+		CatchUps:      24,
+		Campaigns:     96,
 		Moves:         64,
 		TidyRecords:   1024,
 		BucketRecords: 512,

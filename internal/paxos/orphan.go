@@ -10,8 +10,12 @@ import (
 // This file decides when a node campaigns for a slot that has no owner.
 
 const (
-	// rankStep is the head start that each member gets over the next in rank.
-	rankStep = 40 * time.Millisecond
+	// rankStep is the head start that each member gets over the next in rank. For a
+	// slot that no request awaits it is longer, since such slots take turns.
+	rankStep     = 40 * time.Millisecond
+	idleRankStep = 150 * time.Millisecond
+	// wantLasts is how long a slot counts as awaited after a node has asked for its owner.
+	wantLasts = 3 * askEvery
 	// A failed campaign is tried again after a wait that doubles between these.
 	shortestRetry = 4 * time.Millisecond
 	longestRetry  = 2 * time.Second
@@ -21,10 +25,14 @@ const (
 type vacancy struct {
 	listed         bool
 	since, retryAt time.Duration
+	// wantedUntil is set while requests await an owner.
+	wantedUntil    time.Duration
 	tries          int
 	highestPromise uint32
 	// resigned is the epoch whose owner has named this node as its successor.
 	resigned uint32
+	// spokenFor says that it has named another.
+	spokenFor bool
 	// stuck says that no member hears an owner and that no quorum is in sight;
 	// short, that this is so although every member is accounted for.
 	stuck, short bool
@@ -34,13 +42,16 @@ type vacancy struct {
 
 // end forgets all that belongs to one vacancy, now that the slot has an owner.
 func (v *vacancy) end() {
-	*v = vacancy{listed: v.listed, since: never, highestPromise: v.highestPromise, override: v.override}
+	*v = vacancy{listed: v.listed, since: never, wantedUntil: v.wantedUntil, highestPromise: v.highestPromise, override: v.override}
 }
 
 type elections struct {
 	// orphans are the slots that have no owner, or for which this node campaigns.
 	orphans []*slot
 	next    time.Duration
+	// running counts the campaigns, and heldBack says that more are due.
+	running  int
+	heldBack bool
 }
 
 // orphan notes that the slot has no owner, and sets the time of a campaign.
@@ -56,7 +67,36 @@ func (n *Node) orphan(s *slot, delay time.Duration) {
 		n.elections.orphans = append(n.elections.orphans, s)
 	}
 	v.since = min(v.since, n.awake)
-	n.campaignAt(s, n.awake+delay+time.Duration(n.rank(s))*rankStep)
+	step := idleRankStep
+	if n.awake < v.wantedUntil {
+		step = rankStep
+	}
+	n.campaignAt(s, n.awake+delay+time.Duration(n.rank(s))*step)
+}
+
+// want notes that a request awaits the slot's owner. A dead node leaves thousands
+// of slots, and taking all at once would make each wait for the work of the rest.
+// So those that are wanted go at once, and the others a few at a time.
+func (n *Node) want(id uint16) {
+	s := n.slots[id]
+	if !s.held() {
+		return
+	}
+	v := &s.vacancy
+	if n.awake >= v.wantedUntil && s.owner == nil && s.campaign == nil && v.tries == 0 && !v.spokenFor {
+		n.campaignAt(s, min(v.retryAt, n.awake+time.Duration(n.rank(s))*rankStep))
+	}
+	v.wantedUntil = n.awake + wantLasts
+}
+
+// setCampaign starts or ends the slot's campaign.
+func (n *Node) setCampaign(s *slot, c *campaign) {
+	e := &n.elections
+	if s.campaign = c; c != nil {
+		e.running++
+	} else if e.running--; e.heldBack && e.running <= n.limits.Campaigns/2 {
+		e.next, n.nextTick = 0, 0
+	}
 }
 
 func (n *Node) campaignAt(s *slot, at time.Duration) {
@@ -78,6 +118,7 @@ func (n *Node) vacate(s *slot, epoch uint32, successor NodeID) {
 		n.campaignAt(s, n.awake)
 	default:
 		n.orphan(s, rankStep)
+		s.vacancy.spokenFor = true
 	}
 }
 
@@ -152,9 +193,13 @@ func (n *Node) tickOrphans() {
 	if n.awake < e.next {
 		return
 	}
-	e.next = never
+	e.next, e.heldBack = never, false
 	for i := 0; i < len(e.orphans); i++ {
-		if s := e.orphans[i]; s.vacant() {
+		switch s := e.orphans[i]; {
+		case !s.vacant():
+		case n.mustTakeTurn(s):
+			e.heldBack, e.next = true, min(e.next, n.awake+busyTick)
+		default:
 			n.tickOrphan(s)
 			e.next = min(e.next, s.vacancy.retryAt)
 		}
@@ -163,6 +208,12 @@ func (n *Node) tickOrphans() {
 		s.vacancy.listed = s.vacant()
 		return !s.vacancy.listed
 	})
+}
+
+func (n *Node) mustTakeTurn(s *slot) bool {
+	v := &s.vacancy
+	return n.elections.running >= n.limits.Campaigns && s.campaign == nil &&
+		n.awake >= v.retryAt && n.awake >= v.wantedUntil && v.resigned == 0
 }
 
 func (s *slot) vacant() bool { return s.campaign != nil || s.owner == nil && s.held() }

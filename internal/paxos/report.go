@@ -11,31 +11,37 @@ func (n *Node) Stats() Stats {
 	stats, t := n.stats, &n.table
 	stats.Records, stats.Receipts, stats.ReceiptBytes, stats.LiveBytes = t.Records, t.Receipts, t.ReceiptBytes, t.Bytes
 	stats.Pending = n.router.pending
-	for _, s := range n.known {
-		if s.held() {
-			stats.HeldSlots++
-		}
-		if s.lead != nil {
-			stats.OwnedSlots++
-		}
-	}
 	return stats
 }
 
-// Report describes each slot that this node holds.
+// Report describes each slot that this node holds. With all 16,384 that takes
+// milliseconds, so a node that serves clients should use ReportInSteps.
 func (n *Node) Report(visit func(*SlotReport)) {
+	ReportInSteps(func(f func(*Node)) { f(n) }, visit)
+}
+
+// ReportInSteps is Report in short steps, each of which it has do run on the core.
+func ReportInSteps(do func(func(*Node)), visit func(*SlotReport)) {
+	const slotsInStep = 512
 	var report SlotReport
-	for _, s := range n.known {
-		if s.held() {
-			n.describe(s, &report)
-			visit(&report)
-		}
+	for next, more := 0, true; more; next += slotsInStep {
+		more = false // as it stays if the core has stopped
+		do(func(n *Node) {
+			more = next+slotsInStep < len(n.known)
+			for _, s := range n.known[next:min(next+slotsInStep, len(n.known))] {
+				if s.held() {
+					n.describe(s, &report)
+					visit(&report)
+				}
+			}
+		})
 	}
 }
 
 func (n *Node) describe(s *slot, report *SlotReport) {
 	h, l := &s.header, s.lead
 	*report = SlotReport{Slot: s.id, Epoch: s.promise, Serving: l.admits(), Members: report.Members[:0]}
+	report.Stuck = s.vacant() && s.vacancy.stuck
 	if s.owner != nil && s.isServed {
 		report.Owner = s.owner.id
 	}

@@ -209,19 +209,21 @@ func (n *Node) candidates(id uint16, visit func(*peer)) {
 	}
 }
 
-// askForOwner asks around. A member need not, since a new owner tells it. Others
-// first try the preferred owner alone, which saves links in a large cluster.
+// askForOwner asks around, which also tells the members that the slot is wanted.
+// A node that has never heard of an owner first tries the preferred one alone,
+// which saves links in a large cluster.
 func (n *Node) askForOwner(rt *route) {
 	waited := n.now - rt.first.transit.submitted
 	if rt.owner != nil {
 		n.need(rt.owner)
 	}
-	if n.awake < rt.askAt || n.slots[rt.slot].held() && waited < suspectAfter {
+	if n.awake < rt.askAt {
 		return
 	}
+	n.want(rt.slot)
 	first := true
 	n.candidates(rt.slot, func(p *peer) {
-		if p != n.self && (first || waited >= askEvery) {
+		if p != n.self && (first || rt.epoch != 0 || waited >= askEvery) {
 			if n.need(p); p.alive {
 				n.send(p, n.begin(msgWho, rt.slot, 0))
 				rt.askAt = n.awake + askEvery
@@ -232,6 +234,7 @@ func (n *Node) askForOwner(rt *route) {
 }
 
 func (n *Node) onWho(e envelope) {
+	n.want(e.slot)
 	if rt := n.router.routes[e.slot]; rt != nil && rt.usable() {
 		n.tellOwner(e.from, e.slot, rt.owner, rt.epoch)
 	}

@@ -279,7 +279,10 @@ func (n *Node) tickSteering() {
 		return
 	}
 	st.next = never
-	handovers := 0
+	handovers, most := 0, n.limits.Moves
+	if !n.retiring() {
+		most /= 4 // they all go to a node that has just come back
+	}
 	for range n.known {
 		st.hand = (st.hand + 1) % len(n.known)
 		s := n.known[st.hand]
@@ -289,7 +292,7 @@ func (n *Node) tickSteering() {
 		st.next = min(st.next, n.awake+steerAgainAfter)
 		n.signpost(s)
 		if n.redirect(s) {
-			if handovers++; handovers >= n.limits.Moves {
+			if handovers++; handovers >= most {
 				n.steerSoon()
 				return
 			}

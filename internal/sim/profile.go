@@ -143,6 +143,7 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.PageRecords = pick(rng, l.PageRecords, 1, 3)
 	l.PageBytes = pick(rng, l.PageBytes, 3000)
 	l.CatchUps = pick(rng, l.CatchUps, 1)
+	l.Campaigns = pick(rng, l.Campaigns, 1)
 	l.Moves = pick(rng, l.Moves, 1)
 	l.TidyRecords = pick(rng, l.TidyRecords, 1, 1)
 	l.ReceiptBytes = pick(rng, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, scarceReceipts)

@@ -79,7 +79,7 @@ func (t *Tally) Add(r *paxos.SlotReport) {
 	}
 	if r.Serving {
 		t.addServing(r)
-	} else if r.Owner == 0 || r.Owner == t.self {
+	} else if r.Stuck {
 		t.addStalled(r)
 	}
 }

@@ -63,7 +63,8 @@ func (s Survey) diagnose(slot uint16, voters []paxos.NodeID, unheld bool) (cause
 		}
 	}
 	switch {
-	case len(silent) > 0:
+	case len(silent) > 0 && (len(voters) > 0 || 2*(len(silent)+len(lost)+len(empty)) >= len(members)):
+		// With most members there and none of them stuck, it is an ordinary failover.
 		return awaited, silent
 	case 2*len(lost) >= len(members):
 		return lostForGood, nil

@@ -47,6 +47,7 @@ func surveyOf(actual, heard *clustermap.Map, down ...paxos.NodeID) Survey {
 		if len(live) >= 3 {
 			r.Owner = live[0]
 		}
+		r.Stuck = r.Owner == 0
 		for _, id := range live {
 			r.Serving = id == r.Owner
 			tallies[id].Add(&r)
