@@ -68,7 +68,7 @@ func (n *Node) forward(rt *route, r *Request) {
 		n.execute(r.Slot, rt.sentEpoch, &f, origin{peer: n.self, ticket: r.transit.ticket})
 		return
 	}
-	n.need(rt.sentTo)
+	n.needFor(rt.sentTo, briefInterest)
 	n.send(rt.sentTo, f.append(binary.LittleEndian.AppendUint64(n.begin(msgForward, r.Slot, rt.sentEpoch), r.transit.ticket)))
 	n.stats.Forwards++
 }

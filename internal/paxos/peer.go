@@ -22,6 +22,13 @@ const (
 const (
 	// interestLasts is how long a peer that shares no slot is kept in touch with.
 	interestLasts = time.Second
+	// briefInterest does as much for a request, which renews it at every tick. A
+	// single forward must not cost a second of heartbeats: a node of a large cluster
+	// may forward to hundreds of peers.
+	briefInterest = 4 * busyTick
+	// listeningLasts is how long a peer's wish for heartbeats is met. It repeats the
+	// wish in its own.
+	listeningLasts = 2 * idleTick
 	// redialAfter spaces the wishes for one link.
 	redialAfter = 20 * time.Millisecond
 	// A peer gets its slots back once it has been heard for its probation, which
@@ -152,7 +159,7 @@ func (n *Node) touch(p *peer) {
 func (n *Node) hear(p *peer, flags peerFlags) {
 	p.heardAt = n.awake
 	if flags&flagListening != 0 {
-		p.listensUntil = n.awake + interestLasts
+		p.listensUntil = n.awake + listeningLasts
 	}
 	if flags &^= flagListening; flags != p.flags {
 		p.flags = flags
@@ -199,10 +206,12 @@ func (n *Node) lose(p *peer) {
 }
 
 // need keeps a link to p, with heartbeats both ways, for a while.
-func (n *Node) need(p *peer) {
+func (n *Node) need(p *peer) { n.needFor(p, interestLasts) }
+
+func (n *Node) needFor(p *peer, d time.Duration) {
 	idle := !n.needs(p)
 	n.expect(p)
-	p.neededUntil = n.awake + interestLasts
+	p.neededUntil = max(p.neededUntil, n.awake+d)
 	if idle && p.linked && !p.alive {
 		n.regain(p)
 	}

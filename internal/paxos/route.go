@@ -215,16 +215,16 @@ func (n *Node) candidates(id uint16, visit func(*peer)) {
 func (n *Node) askForOwner(rt *route) {
 	waited := n.now - rt.first.transit.submitted
 	if rt.owner != nil {
-		n.need(rt.owner)
+		n.needFor(rt.owner, briefInterest)
 	}
-	if n.awake < rt.askAt {
+	if rt.usable() || n.awake < rt.askAt {
 		return
 	}
 	n.want(rt.slot)
 	first := true
 	n.candidates(rt.slot, func(p *peer) {
 		if p != n.self && (first || rt.epoch != 0 || waited >= askEvery) {
-			if n.need(p); p.alive {
+			if n.needFor(p, briefInterest+askEvery); p.alive {
 				n.send(p, n.begin(msgWho, rt.slot, 0))
 				rt.askAt = n.awake + askEvery
 			}
@@ -319,7 +319,7 @@ func (n *Node) tickRoutes() {
 		case rt.epoch != rt.sentEpoch && n.awake-rt.learnedAt >= lastAnswersWithin:
 			n.recall(rt)
 		default:
-			n.need(rt.sentTo)
+			n.needFor(rt.sentTo, briefInterest)
 		}
 		n.stir(rt)
 		rt.listed = rt.first != nil
