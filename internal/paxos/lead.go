@@ -245,7 +245,7 @@ func (n *Node) beginServing(s *slot) {
 	s.vacancy.end()
 	n.setServed(s, true)
 	n.tidyBy(s.lead, s.lead.tidyAt)
-	n.steerSoon()
+	n.steerNextLap()
 	n.learnOwner(s.id, n.self, s.lead.epoch, n.self)
 	for _, m := range s.header.members {
 		if m.peer != n.self {

@@ -24,11 +24,15 @@ const (
 
 type steering struct {
 	next time.Duration
+	// lap is when all slots are next looked at. Until then a look ends as soon as
+	// no more may move.
+	lap time.Duration
 	// placedAt is when the placement last changed.
 	placedAt time.Duration
 	// hand is the index in Node.known at which the next look starts.
 	hand   int
 	moving int
+	pace   movePace
 }
 
 // SetPlacement gives the cluster map's advice: for each slot, its members, with
@@ -88,14 +92,23 @@ func (n *Node) newMember(id NodeID, incarnation uint64, r roles) member {
 	return member{peer: n.peer(id), incarnation: incarnation, roles: r}
 }
 
-func (n *Node) steerSoon() { n.steering.next = min(n.steering.next, n.awake+steerEvery) }
+func (n *Node) steerSoon() {
+	n.steering.lap = 0
+	n.moveMoreSoon()
+}
+
+func (n *Node) steerNextLap() {
+	n.steering.next = min(n.steering.next, max(n.steering.lap, n.awake+steerEvery))
+}
+
+func (n *Node) moveMoreSoon() { n.steering.next = min(n.steering.next, n.awake+steerEvery) }
 
 func (n *Node) setMoving(l *lead, moving bool) {
 	if moving && !l.moving {
 		n.steering.moving++
 	} else if l.moving && !moving {
 		n.steering.moving--
-		n.steerSoon()
+		n.moveMoreSoon()
 	}
 	l.moving = moving
 }
@@ -278,12 +291,19 @@ func (n *Node) tickSteering() {
 	if n.awake < st.next {
 		return
 	}
-	st.next = never
+	n.paceMoves()
+	whole := n.awake >= st.lap
+	if st.next = st.lap; whole {
+		st.next, st.lap = never, n.awake+steerAgainAfter
+	}
 	handovers, most := 0, n.limits.Moves
 	if !n.retiring() {
 		most /= 4 // they all go to a node that has just come back
 	}
 	for range n.known {
+		if !whole && !st.hasRoom() {
+			return
+		}
 		st.hand = (st.hand + 1) % len(n.known)
 		s := n.known[st.hand]
 		if !s.lead.admits() || n.inPlace(s) {
@@ -329,7 +349,7 @@ func (n *Node) redirect(s *slot) bool {
 	case n.awake-l.startedAt < shortestTenure:
 		return false
 	case !s.header.is(wanted):
-		if l.moving || n.steering.moving < n.limits.Moves {
+		if l.moving || n.steering.hasRoom() {
 			n.startMove(s, wanted)
 		}
 		return false
