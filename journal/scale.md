@@ -48,3 +48,8 @@ a second, but p99 was 221 ms, against 6.8 ms straight to the owner. So the cost 
 writes a node stops at about 1.3 cores, which points to its one core thread. A second node on each machine added only 13%, with
 the machines three quarters busy, and nearly half of that outside the nodes. Next: more machines, and a profile on a network
 that is not tunnelled.
+
+## Which build
+
+The figures at rest, of throughput and of faults under light load are from before c6c3928, which shortened the heartbeats. Those
+for one register and for faults under the rush have that change. The paced moves were measured before it, and joined it in f1e1207.
