@@ -65,6 +65,10 @@ func startSolo(t *testing.T) *solo {
 	go func() { s.diskError <- c.run(ctx) }()
 	go s.run(ctx)
 	s.Do((*paxos.Node).Found)
+	// Idle slots are taken in turns. A test's first commit must be its own.
+	for settled := false; !settled; time.Sleep(time.Millisecond) {
+		s.Do(func(core *paxos.Node) { settled = core.Stats().Takeovers == paxos.Slots && core.Durable() })
+	}
 	s.awaitWrite(t)
 	return s
 }

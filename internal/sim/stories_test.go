@@ -202,6 +202,8 @@ func TestStalePromisesFromEveryMemberAreNoQuorum(t *testing.T) {
 		y.clock.frozen, z.clock.frozen = true, true
 		x.powerOff()
 		x.boot()
+		w.runFor(4 * oneWay)
+		w.ask(y.process, k, read) // A wanted slot has X campaign before it finds the frozen nodes silent.
 		w.runWhile(time.Second, func() bool { return x.process.seen[0].epoch <= epoch })
 		x.clock.frozen = true
 		deliverPromise := w.block(y, x)
