@@ -1,9 +1,11 @@
 package node
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -34,8 +36,8 @@ func growInHugePages() {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	block := make([]byte, size)
-	start := (uintptr(unsafe.Pointer(&block[0])) + smallHeap) &^ (hugePage - 1)
+	block := untouched(size)
+	start := (address(block) + smallHeap) &^ (hugePage - 1)
 	advised := advise(start, uintptr(size-smallHeap), unix.MADV_HUGEPAGE)
 	runtime.KeepAlive(block)
 	if debug.FreeOSMemory(); advised {
@@ -43,18 +45,27 @@ func growInHugePages() {
 	}
 }
 
+func address(block string) uintptr { return uintptr(unsafe.Pointer(unsafe.StringData(block))) }
+
 // heapRoom is zero if the kernel would refuse the block, which would end the process.
 func heapRoom() int {
 	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) != nil {
+	if unix.Sysinfo(&info) != nil || strictOvercommit() {
 		return 0
 	}
-	size := int(min(uint64(info.Totalram)*uint64(info.Unit)/2, largestHeap))
+	size := int(min(uint64(info.Totalram)*uint64(info.Unit)/2, largestHeap)) //nolint:unconvert // the types differ by platform
 	trial, err := unix.Mmap(-1, 0, size+size/4, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil || unix.Munmap(trial) != nil {
 		return 0
 	}
 	return size
+}
+
+// strictOvercommit reports whether the kernel counts untouched memory as used. The
+// block would then be withheld from other processes for good.
+func strictOvercommit() bool {
+	mode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory") // if it is hidden, assume the default
+	return strings.TrimSpace(string(mode)) == "2"
 }
 
 // keepPagesReady touches pages before the heap gets to them. In a virtual machine

@@ -63,6 +63,7 @@ type Node struct {
 
 // New joins the parts, and starts nothing.
 func New(config Config, data *Data) *Node {
+	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, loop: newLoop(data.core), commitSeconds: newCommitHistogram()}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
 	n.front = front.New(config.Front, backend{n.loop, n.agent})

@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
+	"unsafe"
 )
 
 const (
@@ -15,12 +17,12 @@ const (
 	ballastBytes = 24 << 20
 )
 
-var ballast []byte
+var ballast string //nolint:unused // it only has to be reachable
 
 // TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
 // GOGC and GOMAXPROCS in the environment take precedence.
 func TuneRuntime() {
-	ballast = make([]byte, ballastBytes)
+	ballast = untouched(ballastBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -31,4 +33,13 @@ func TuneRuntime() {
 	if procs := runtime.GOMAXPROCS(0); procs <= 2 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(procs + 1)
 	}
+}
+
+// untouched allocates a block, of any contents, that takes no memory. A slice from
+// make would not do: if one page of it has been used before, Go clears all of it.
+func untouched(size int) string {
+	var b strings.Builder
+	b.Grow(size) // does not clear
+	b.WriteByte(0)
+	return unsafe.String(unsafe.StringData(b.String()), size)
 }
