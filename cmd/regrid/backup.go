@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
+	"github.com/regrid/regrid/internal/dirsync"
 	"github.com/regrid/regrid/internal/remote"
 )
 
@@ -58,7 +59,10 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return dirsync.Sync(filepath.Dir(path)) // renameio syncs only the file
 }
 
 type importCmd struct {

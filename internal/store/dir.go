@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/dirsync"
 )
 
 // The names of the store's files in a data directory.
@@ -58,7 +60,7 @@ func openDir(dir Dir, reset bool) (*Disk, error) {
 }
 
 func (d *Disk) start(dir Dir, reset bool) error {
-	if err := os.MkdirAll(dir.Path, 0o700); err != nil {
+	if err := dirsync.Make(dir.Path); err != nil {
 		return err
 	}
 	lock, err := openLocked(filepath.Join(dir.Path, lockFile))
@@ -78,11 +80,7 @@ func (d *Disk) start(dir Dir, reset bool) error {
 		return err
 	}
 	d.open = append(d.open, file)
-	if err := syncDir(dir.Path); err != nil {
-		return err
-	}
-	// The directory may be new too, unless its parent is closed to this user.
-	if err := syncDir(filepath.Join(dir.Path, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := dirsync.Sync(dir.Path); err != nil {
 		return err
 	}
 
@@ -122,12 +120,4 @@ func openLocked(path string) (*os.File, error) {
 		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
 	}
 	return file, nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/dirsync"
 	"github.com/regrid/regrid/internal/paxos"
 )
 
@@ -77,14 +78,11 @@ func Load(dir string) (*File, error) {
 // create links the file into place, which fails if it exists: the directory is
 // not locked yet, and of two processes that start on it only one may name it.
 func (f *File) create() error {
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+	if err := dirsync.Make(f.dir); err != nil {
 		return err
 	}
 	record := &Record{Node: paxos.NodeID(max(1, rand.Uint64()))}
-	if err := f.write(record, fmt.Sprintf(".%x", record.Node), os.Link); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(filepath.Clean(f.dir)))
+	return f.write(record, fmt.Sprintf(".%x", record.Node), os.Link)
 }
 
 // NodeID names the directory for life.
@@ -127,15 +125,7 @@ func (f *File) write(record *Record, suffix string, install func(from, to string
 	if err := install(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(f.dir)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return dirsync.Sync(f.dir)
 }
 
 func frame(version int, body []byte) []byte {
