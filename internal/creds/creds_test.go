@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/regrid/regrid/internal/front"
 )
 
 func must(t *testing.T, err error) {
@@ -28,9 +26,9 @@ func create(t *testing.T, hosts ...string) (string, *Bundle) {
 func TestPasswordSelectsRole(t *testing.T) {
 	_, bundle := create(t)
 	p := bundle.Passwords
-	for password, want := range map[string]front.Role{
-		p.Reader: front.ReadOnly, p.Writer: front.ReadWrite, p.Admin: front.Admin,
-		"": front.NoRole, p.Admin[1:]: front.NoRole, p.Admin + " ": front.NoRole,
+	for password, want := range map[string]Role{
+		p.Reader: ReadOnly, p.Writer: ReadWrite, p.Admin: Admin,
+		"": NoRole, p.Admin[1:]: NoRole, p.Admin + " ": NoRole,
 	} {
 		if got := p.Authenticate("admin", password); got != want {
 			t.Errorf("password %q has role %d, want %d", password, got, want)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/paxos"
 )
@@ -47,23 +48,12 @@ type Node struct {
 	Down bool
 }
 
-// Role is what a client may do. Each includes those before it.
-type Role uint8
-
-// The roles.
-const (
-	NoRole Role = iota
-	ReadOnly
-	ReadWrite
-	Admin
-)
-
 // Authenticator checks passwords. It must be safe for concurrent use, and quick,
 // because other clients wait while it runs.
 type Authenticator interface {
 	// Authenticate returns NoRole for a wrong password. The user is "default" if
 	// the client named none.
-	Authenticate(user, password string) Role
+	Authenticate(user, password string) creds.Role
 }
 
 // Config sets up a Server. The zero value serves plain text to anyone.

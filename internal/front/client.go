@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -18,15 +19,15 @@ type profile struct {
 }
 
 var clientCommands = map[string]builtin{
-	"id":       {arity: 2, role: ReadOnly, run: func(s *session, _ [][]byte) { s.replyInt(int64(s.id)) }},
-	"getname":  {arity: 2, role: ReadOnly, run: (*session).getName},
-	"setname":  {arity: 3, role: ReadOnly, run: func(s *session, args [][]byte) { s.setLabel(&s.profile.name, args[0]) }},
-	"setinfo":  {arity: 4, role: ReadOnly, run: (*session).setInfo},
-	"info":     {arity: 2, role: ReadOnly, run: func(s *session, _ [][]byte) { s.replyText(s.describe()) }},
-	"tracking": {arity: -3, role: ReadOnly, run: (*session).tracking},
-	"caching":  {arity: -3, role: ReadOnly, run: func(s *session, _ [][]byte) { s.replyError(errNoCaching) }},
-	"list":     {arity: 2, role: Admin, run: (*session).listClients},
-	"kill":     {arity: 4, role: Admin, run: (*session).killClient},
+	"id":       {arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyInt(int64(s.id)) }},
+	"getname":  {arity: 2, role: creds.ReadOnly, run: (*session).getName},
+	"setname":  {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) { s.setLabel(&s.profile.name, args[0]) }},
+	"setinfo":  {arity: 4, role: creds.ReadOnly, run: (*session).setInfo},
+	"info":     {arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyText(s.describe()) }},
+	"tracking": {arity: -3, role: creds.ReadOnly, run: (*session).tracking},
+	"caching":  {arity: -3, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyError(errNoCaching) }},
+	"list":     {arity: 2, role: creds.Admin, run: (*session).listClients},
+	"kill":     {arity: 4, role: creds.Admin, run: (*session).killClient},
 }
 
 const errNoCaching = "ERR client-side caching is not supported, because a cached read could be stale: turn it off in the client"

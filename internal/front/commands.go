@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/command"
+	"github.com/regrid/regrid/internal/creds"
 )
 
 // builtin is a command that the server answers itself, since it names no register.
 type builtin struct {
 	// arity counts the command's own words too. A negative one is a minimum.
 	arity int
-	role  Role
+	role  creds.Role
 	// run gets the arguments that follow those words.
 	run func(s *session, args [][]byte)
 	// subcommands are chosen by the second word, if there is one.
@@ -31,25 +32,25 @@ func init() {
 		"auth":      {arity: -2, run: (*session).auth},
 		"quit":      {arity: -1, run: (*session).quit, inMulti: true},
 		"reset":     {arity: 1, run: (*session).reset, inMulti: true},
-		"ping":      {arity: -1, role: ReadOnly, run: (*session).ping},
-		"echo":      {arity: 2, role: ReadOnly, run: (*session).ping},
-		"select":    {arity: 2, role: ReadOnly, run: (*session).selectDatabase},
-		"time":      {arity: 1, role: ReadOnly, run: (*session).time},
-		"info":      {arity: -1, role: ReadOnly, run: (*session).info},
-		"multi":     {arity: 1, role: ReadOnly, run: (*session).multi, inMulti: true},
-		"exec":      {arity: 1, role: ReadOnly, run: (*session).exec, inMulti: true},
-		"discard":   {arity: 1, role: ReadOnly, run: (*session).discard, inMulti: true},
-		"scan":      {arity: -2, role: ReadOnly, run: (*session).scan},
-		"dbsize":    {arity: 1, role: ReadOnly, run: (*session).dbSize},
-		"flushall":  {arity: -1, role: Admin, run: (*session).flush},
-		"flushdb":   {arity: -1, role: Admin, run: (*session).flush},
-		"regrid":    {arity: -2, role: ReadOnly, run: (*session).admin},
-		"client":    {arity: -2, role: ReadOnly, subcommands: clientCommands},
-		"cluster":   {arity: -2, role: ReadOnly, subcommands: clusterCommands},
-		"config":    {arity: -2, role: ReadOnly, subcommands: configCommands},
-		"script":    {arity: -2, role: ReadOnly, subcommands: scriptCommands},
-		"command":   {arity: -1, role: ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
-		"function":  {arity: -2, role: ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
+		"ping":      {arity: -1, role: creds.ReadOnly, run: (*session).ping},
+		"echo":      {arity: 2, role: creds.ReadOnly, run: (*session).ping},
+		"select":    {arity: 2, role: creds.ReadOnly, run: (*session).selectDatabase},
+		"time":      {arity: 1, role: creds.ReadOnly, run: (*session).time},
+		"info":      {arity: -1, role: creds.ReadOnly, run: (*session).info},
+		"multi":     {arity: 1, role: creds.ReadOnly, run: (*session).multi, inMulti: true},
+		"exec":      {arity: 1, role: creds.ReadOnly, run: (*session).exec, inMulti: true},
+		"discard":   {arity: 1, role: creds.ReadOnly, run: (*session).discard, inMulti: true},
+		"scan":      {arity: -2, role: creds.ReadOnly, run: (*session).scan},
+		"dbsize":    {arity: 1, role: creds.ReadOnly, run: (*session).dbSize},
+		"flushall":  {arity: -1, role: creds.Admin, run: (*session).flush},
+		"flushdb":   {arity: -1, role: creds.Admin, run: (*session).flush},
+		"regrid":    {arity: -2, role: creds.ReadOnly, run: (*session).admin},
+		"client":    {arity: -2, role: creds.ReadOnly, subcommands: clientCommands},
+		"cluster":   {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands},
+		"config":    {arity: -2, role: creds.ReadOnly, subcommands: configCommands},
+		"script":    {arity: -2, role: creds.ReadOnly, subcommands: scriptCommands},
+		"command":   {arity: -1, role: creds.ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
+		"function":  {arity: -2, role: creds.ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
 		"unwatch":   nothingToDo(1),
 		"asking":    nothingToDo(1),
 		"readonly":  nothingToDo(1),
@@ -60,7 +61,7 @@ func init() {
 // nothingToDo is a command that asks for what is always so here: any node serves
 // any key, nothing is watched, and no function is loaded.
 func nothingToDo(arity int) builtin {
-	return builtin{arity: arity, role: ReadOnly, run: func(s *session, _ [][]byte) { s.replyOK() }}
+	return builtin{arity: arity, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyOK() }}
 }
 
 const (
@@ -76,7 +77,7 @@ func (s *session) execute(args [][]byte) {
 	switch spec := command.Lookup(args[0]); {
 	case spec == nil:
 		s.runBuiltin(lower(args[0]), args)
-	case s.role == NoRole:
+	case s.role == creds.NoRole:
 		s.refuse(errNoAuth)
 	default:
 		s.runRegisterCommand(spec, args)
@@ -114,8 +115,8 @@ func errArity(name string) string {
 	return fmt.Sprintf("ERR wrong number of arguments for '%s' command", name)
 }
 
-func (s *session) denial(name string, needed Role) string {
-	if s.role == NoRole {
+func (s *session) denial(name string, needed creds.Role) string {
+	if s.role == creds.NoRole {
 		return errNoAuth
 	}
 	return fmt.Sprintf("NOPERM '%s' needs the %s password", name, needed)

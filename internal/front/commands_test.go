@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
@@ -106,11 +107,11 @@ func TestHelloAffectsOnlyLaterReplies(t *testing.T) {
 	}
 }
 
-type passwords map[string]Role
+type passwords map[string]creds.Role
 
-func (p passwords) Authenticate(_, password string) Role { return p[password] }
+func (p passwords) Authenticate(_, password string) creds.Role { return p[password] }
 
-var withPasswords = Config{Auth: passwords{"r": ReadOnly, "w": ReadWrite, "a": Admin}}
+var withPasswords = Config{Auth: passwords{"r": creds.ReadOnly, "w": creds.ReadWrite, "a": creds.Admin}}
 
 func TestRoles(t *testing.T) {
 	startRig(t, withPasswords).dial().converse(`
@@ -140,11 +141,11 @@ func TestRoles(t *testing.T) {
 func TestGuestsCanOnlyLogIn(t *testing.T) {
 	open := []string{"auth", "hello", "quit", "reset"}
 	for name, b := range builtins {
-		if b.role == NoRole != slices.Contains(open, name) {
+		if b.role == creds.NoRole != slices.Contains(open, name) {
 			t.Errorf("%s needs the role %q", name, b.role)
 		}
 		for sub, b := range b.subcommands {
-			if b.role == NoRole {
+			if b.role == creds.NoRole {
 				t.Errorf("%s %s needs no role", name, sub)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -82,8 +83,8 @@ func (s *session) info(args [][]byte) {
 }
 
 var configCommands = map[string]builtin{
-	"get": {arity: -3, role: ReadOnly, run: (*session).getConfig},
-	"set": {arity: -2, role: ReadOnly, run: func(s *session, _ [][]byte) {
+	"get": {arity: -3, role: creds.ReadOnly, run: (*session).getConfig},
+	"set": {arity: -2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) {
 		s.replyError("ERR CONFIG SET is not supported: a node's settings are the flags of regrid serve")
 	}},
 }

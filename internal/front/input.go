@@ -1,6 +1,10 @@
 package front
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/creds"
+)
 
 // received is called with bytes from the socket, and does not keep them.
 func (s *session) received(data []byte) {
@@ -53,7 +57,7 @@ func (s *session) run(input []byte) {
 		switch {
 		case err != nil:
 			s.fail("ERR " + err.Error())
-		case s.role == NoRole && size > maxGuestBytes:
+		case s.role == creds.NoRole && size > maxGuestBytes:
 			s.fail("ERR Protocol error: unauthenticated command is too long")
 		case size > len(input):
 			s.need = size

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -10,17 +11,13 @@ const redisVersion = "7.2.0"
 
 const defaultUser = "default"
 
-func (r Role) String() string {
-	return [...]string{"no", "read-only", "read-write", "admin"}[r]
-}
-
 // logOut gives the session the standing of a new connection.
 func (s *session) logOut() {
 	if s.loop.server.config.Auth == nil {
-		s.role = Admin
+		s.role = creds.Admin
 		return
 	}
-	s.role = NoRole
+	s.role = creds.NoRole
 	s.closeAfter(loginTimeout)
 }
 
@@ -31,7 +28,7 @@ func (s *session) logIn(user, password string) bool {
 		s.replyError("ERR AUTH <password> called without any password configured for the default user: this node was started without credentials")
 		return false
 	}
-	if role := auth.Authenticate(user, password); role != NoRole {
+	if role := auth.Authenticate(user, password); role != creds.NoRole {
 		s.role = role
 		s.stopTimer()
 		return true
@@ -97,7 +94,7 @@ func (s *session) hello(args [][]byte) {
 	if g.credentials != nil && !s.logIn(string(g.credentials[0]), string(g.credentials[1])) {
 		return
 	}
-	if s.role == NoRole {
+	if s.role == creds.NoRole {
 		s.replyError("NOAUTH this node needs a password: send AUTH first, or HELLO 3 AUTH default <password>")
 		return
 	}
@@ -134,7 +131,7 @@ func (s *session) quit([][]byte) {
 
 func (s *session) reset([][]byte) {
 	s.resp3, s.transaction, s.profile.name = false, nil, ""
-	if s.role != NoRole { // or RESET would extend the time to log in
+	if s.role != creds.NoRole { // or RESET would extend the time to log in
 		s.logOut()
 	}
 	s.replySimple("RESET")

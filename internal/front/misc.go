@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -40,8 +41,8 @@ func (s *session) admin(args [][]byte) {
 	switch {
 	case len(args) > 2:
 		s.replyError(errArity("regrid"))
-	case verb != "status" && s.role < Admin:
-		s.replyError(s.denial("regrid "+string(printable(args[0])), Admin))
+	case verb != "status" && s.role < creds.Admin:
+		s.replyError(s.denial("regrid "+string(printable(args[0])), creds.Admin))
 	default:
 		body := bytes.Join(args[1:], nil)
 		s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) {
@@ -55,9 +56,9 @@ func (s *session) admin(args [][]byte) {
 }
 
 var scriptCommands = map[string]builtin{
-	"load":   {arity: 3, role: ReadOnly, run: (*session).loadScript},
-	"exists": {arity: -3, role: ReadOnly, run: (*session).scriptsExist},
-	"flush":  {arity: -2, role: ReadWrite, run: (*session).flushScripts},
+	"load":   {arity: 3, role: creds.ReadOnly, run: (*session).loadScript},
+	"exists": {arity: -3, role: creds.ReadOnly, run: (*session).scriptsExist},
+	"flush":  {arity: -2, role: creds.ReadWrite, run: (*session).flushScripts},
 }
 
 func (s *session) loadScript(args [][]byte) {

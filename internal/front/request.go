@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/command"
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/paxos"
 	"github.com/regrid/regrid/internal/resp"
@@ -25,7 +26,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	switch {
 	case err != nil:
 		s.refuse(err.Error())
-	case parsed.Write && s.role < ReadWrite:
+	case parsed.Write && s.role < creds.ReadWrite:
 		s.refuse(errNoWrite)
 	case s.transaction != nil:
 		s.queue(parsed)

@@ -3,6 +3,8 @@ package front
 import (
 	"net"
 	"time"
+
+	"github.com/regrid/regrid/internal/creds"
 )
 
 // session is one client's connection. Its loop's lock guards it.
@@ -25,7 +27,7 @@ type session struct {
 	backlog    []chunk // encoded replies that the socket has not taken
 	held       int     // what counts toward the loop's heldBytes
 
-	role  Role
+	role  creds.Role
 	resp3 bool
 	dirty bool
 	// full is set from a short write until the socket is writable again.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/paxos"
 	"github.com/regrid/regrid/internal/resp"
@@ -19,14 +20,14 @@ var clusterCommands = map[string]builtin{
 	"nodes":  fromView(func(s *session, v *clusterView) { s.replyShared(v.nodeLines.in(s.resp3)) }),
 	"shards": fromView(func(s *session, v *clusterView) { s.replyShared(v.shards.in(s.resp3)) }),
 	"myid":   fromView(func(s *session, v *clusterView) { s.replyBulk(redisID(v.topology.Self)) }),
-	"info":   {arity: 2, role: ReadOnly, run: (*session).clusterInfo},
-	"keyslot": {arity: 3, role: ReadOnly, run: func(s *session, args [][]byte) {
+	"info":   {arity: 2, role: creds.ReadOnly, run: (*session).clusterInfo},
+	"keyslot": {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) {
 		s.replyInt(int64(keyslot.Of(args[0])))
 	}},
 }
 
 func fromView(reply func(*session, *clusterView)) builtin {
-	return builtin{arity: 2, role: ReadOnly, run: func(s *session, _ [][]byte) {
+	return builtin{arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) {
 		if view := s.loop.server.currentView(); view != nil {
 			reply(s, view)
 		} else {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/front"
 )
 
@@ -81,8 +82,8 @@ func Handler(config Config, node Node) http.Handler {
 	mux.Handle("GET /healthz", check(func(context.Context) error { return nil }))
 	mux.Handle("GET /readyz", check(node.Ready))
 	mux.Handle("GET /metrics", metricsHandler(node))
-	mux.Handle("GET /debug/pprof/", config.require(front.Admin, profiles))
-	return config.require(front.ReadOnly, mux)
+	mux.Handle("GET /debug/pprof/", config.require(creds.Admin, profiles))
+	return config.require(creds.ReadOnly, mux)
 }
 
 func metricsHandler(node Node) http.Handler {
@@ -105,12 +106,12 @@ func (c check) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintln(w, "ok")
 }
 
-func (c Config) require(need front.Role, next http.Handler) http.Handler {
+func (c Config) require(need creds.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch role := c.role(r); {
 		case c.LoopbackOnly && !isLoopback(r.Host):
 			http.Error(w, "this port answers only to localhost and loopback addresses", http.StatusForbidden)
-		case role == front.NoRole:
+		case role == creds.NoRole:
 			w.Header().Set("WWW-Authenticate", `Basic realm="regrid"`)
 			http.Error(w, "give any user name, and the password of a role", http.StatusUnauthorized)
 		case role < need:
@@ -121,9 +122,9 @@ func (c Config) require(need front.Role, next http.Handler) http.Handler {
 	})
 }
 
-func (c Config) role(r *http.Request) front.Role {
+func (c Config) role(r *http.Request) creds.Role {
 	if c.Auth == nil {
-		return front.Admin
+		return creds.Admin
 	}
 	user, password, _ := r.BasicAuth()
 	return c.Auth.Authenticate(user, password)
