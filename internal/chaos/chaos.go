@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package chaos runs real node processes under load and seeded faults, and
 // checks what the clients saw against the promises.
 //
@@ -38,7 +40,7 @@ type Config struct {
 	// Binary is the regrid executable for the nodes. Empty means the running one.
 	Binary          string
 	Nodes, Replicas int
-	// Port is the first of PortSpan ports. Zero picks free ones.
+	// Port is the first of 100 ports. Zero picks free ones.
 	Port int
 	// CPUs pins the nodes; it is a list as taskset takes it.
 	CPUs string

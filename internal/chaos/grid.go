@@ -1,3 +1,5 @@
+//go:build linux
+
 package chaos
 
 import (
@@ -18,8 +20,6 @@ import (
 )
 
 const (
-	// PortSpan is the number of ports that a run with a fixed first port uses.
-	PortSpan     = 100
 	portsPerNode = 4
 	// maxNodes leaves ports for newcomers and copies.
 	maxNodes = 20

@@ -19,9 +19,6 @@ import (
 
 var errNotFounded = errors.New("this node is not part of a cluster yet: found one with 'regrid init', or check its --join")
 
-// LoadIdentity reads a data directory's identity, or gives an empty one its own.
-func LoadIdentity(dir string) (*identity.File, error) { return identity.Load(dir) }
-
 // Agent is one node's part in running the cluster. Its methods are safe for
 // concurrent use.
 type Agent struct {

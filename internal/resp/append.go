@@ -59,14 +59,6 @@ func AppendMap(dst []byte, n int, resp3 bool) []byte {
 	return AppendArray(dst, 2*n)
 }
 
-// AppendSet appends the header of a set of n elements: in RESP2, an array.
-func AppendSet(dst []byte, n int, resp3 bool) []byte {
-	if resp3 {
-		return appendNumber(dst, Set, int64(n))
-	}
-	return AppendArray(dst, n)
-}
-
 // AppendNull appends the absence of a value.
 func AppendNull(dst []byte, resp3 bool) []byte {
 	if resp3 {

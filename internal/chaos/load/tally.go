@@ -37,7 +37,6 @@ type Tally struct {
 	troubles io.Writer
 	sampled  atomic.Int32
 	phase    atomic.Pointer[Phase]
-	broken   chan struct{}
 
 	sent, checked, undecided, unread, registers atomic.Int64
 
@@ -91,7 +90,7 @@ type Totals struct {
 }
 
 func newTally(config Config) *Tally {
-	t := &Tally{evidenceDir: config.EvidenceDir, troubles: config.Troubles, broken: make(chan struct{})}
+	t := &Tally{evidenceDir: config.EvidenceDir, troubles: config.Troubles}
 	t.Enter("start")
 	return t
 }
@@ -154,16 +153,11 @@ func (t *Tally) sample(e *Endpoint, c *call, problem []byte, wait time.Duration)
 func (t *Tally) Breach(text string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.breached++; t.breached == 1 {
-		close(t.broken)
-	}
+	t.breached++
 	if len(t.breaches) < maxBreaches {
 		t.breaches = append(t.breaches, text)
 	}
 }
-
-// Broken is closed at the first breach.
-func (t *Tally) Broken() <-chan struct{} { return t.broken }
 
 // saveEvidence records a breach, and writes its segment as JSON.
 func (t *Tally) saveEvidence(segment *history.Segment, breach error) {

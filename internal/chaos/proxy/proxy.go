@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package proxy stands between node processes on one machine, and cuts or slows
 // what they send to each other. It needs no privileges, and does not look into
 // the traffic.
