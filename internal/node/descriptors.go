@@ -9,11 +9,11 @@ import (
 )
 
 // spareDescriptors, or a quarter of the limit if that is less, are kept from clients.
-const spareDescriptors = 4096
+const spareDescriptors = 1024
 
 // fitClients lowers a limit on clients to what the limit on open files allows. A
-// crowd that took the last descriptor would keep the node from opening a link to a
-// peer, and from saving its identity file.
+// crowd would otherwise compete for the last descriptors with links to peers and
+// with the identity file, and those who lost would be cut off with no reason given.
 func fitClients(wanted int, log *slog.Logger) int {
 	wanted = cmp.Or(wanted, front.DefaultMaxClients)
 	var files syscall.Rlimit // Go has raised it as far as it can
