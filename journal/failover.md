@@ -27,6 +27,11 @@ Idle slots wait 150 ms for each rank, not 40, or the second in rank would duel w
 | **Advise a large untouched block at start, free it, and touch pages ahead of the heap** | No copy, and the slow first touch is off the core's thread. It relies on Go filling its heap from the lowest address. |
 | An allocator of our own for records | Not built. Packs of receipts and buffers would stay in small pages. |
 
+The block was at first an ordinary slice, on the guess that Go never clears fresh memory. It clears all of a block if any page
+of it has been used before: after 64 MB of garbage, a block of 1 GB made 1,037 MB resident. No real start hit that with the block in
+120 tries, though a few with `GOGC=10` came out 24 MB larger, which is the size of the collector's ballast.
+Both now come from an allocation that does not clear (a41eec1).
+
 ## Not done
 
 - Shorter heartbeats would not help a kill, and on a shared host 100 ms stalls are common enough to cause false failovers.

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
-written from the documented interface by an author who wrote none of the server. All figures are from one 32-core machine
+written from the documented interface, apart from the server, and shares no code with it. All figures are from one 32-core machine
 that other builds and tests shared (load average 20 to 800), so waits are upper bounds.
 
 ## How to check that many operations
@@ -76,7 +76,8 @@ No wrong answer. These concerned availability:
 | A clean shutdown sometimes exited with 1 | once in 8 | not seen again |
 | A few broken links kept `status` unhealthy | 60 s | the wait is capped at 16 s |
 
-These were open when this was written. [Overload](overload.md) takes up the first two, and the data race is fixed.
+These were open when this was written. [Overload](overload.md) takes up the first two and [failover](failover.md) the next two,
+and the data race is fixed.
 
 | Finding | Figure |
 |---|---|

@@ -71,5 +71,5 @@ Input that is held back is dated (`front/arrivals.go`), and its age goes to the 
 `--faults reboot-majority --rate 20000 --seed 542808794`, five nodes on three cores, the longest wait fell from 2,130 ms to
 between 1,090 and 1,237 ms in three runs. Late commands were 510 before, and 103, 115 and 702 after. The deadline leaves 100 ms
 for the way in and out. A traced fourth run (304 late) showed single steps of the core taking up to 271 ms while all slots changed
-owner, with 0.6 of a core for each node, and an overdue request waits for the step to end. That is still open.
-Three nodes on the same cores had none late, before or after.
+owner, with 0.6 of a core for each node, and an overdue request waits for the step to end. [Takeovers now take turns](failover.md); these
+figures are from before that. Three nodes on the same cores had none late, before or after.

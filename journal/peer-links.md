@@ -55,7 +55,8 @@ killed one was noticed by its silence instead. Linux frees a dying process's mem
 with the heap. A bare process that had touched 600 MB took 89 to 128 ms from the signal to the closed socket, and one with 20 MB
 took 5 ms or less.
 
-A node now moves its heap into huge pages once it passes 128 MB. One node with 2 million registers and 810 to 840 MB resident,
+The first fix moved the heap into huge pages once it passed 128 MB; [failover.md](failover.md) has the way that replaced it, and
+the other delays behind this one. One node with 2 million registers and 810 to 840 MB resident,
 three kills of each build in turn, on a shared machine:
 
 | Heap in | From the signal to the closed socket |

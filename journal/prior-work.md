@@ -2,8 +2,8 @@
 
 ## Problem
 
-[fast-caspaxos](https://github.com/ReubenBond/fast-caspaxos) already does in-place consensus. The customer had been told
-that it is slow because every operation runs a prepare and an accept. If that were the cause, eager preparation alone
+[fast-caspaxos](https://github.com/ReubenBond/fast-caspaxos) already does in-place consensus. It was said
+to be slow because every operation runs a prepare and an accept. If that were the cause, eager preparation alone
 would be the whole job.
 
 ## What is true
@@ -12,7 +12,7 @@ Its README shows that it is not: each accept carries the next prepare, so a stea
 pseudocode shows the real limit. `propose(update)` takes one update, sends the whole new value, and returns only when that
 round is chosen. A read is an accept of the unchanged value.
 
-These figures come from the study made before this project began, which ran that repository's engines (commit 0feec08) on a
+These figures come from the study made before this project began, which ran that repository's engines (its commit 0feec08) on a
 simulated network with five acceptors, a 0.5 ms round trip and a 0.5 ms durable write. We did not repeat the runs.
 
 | Case | Result | Cause |

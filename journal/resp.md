@@ -2,7 +2,7 @@
 
 ## The problem
 
-40,000 client processes, in whatever languages Kestrel uses, must reach the registers. A protocol of our own needs a
+40,000 client processes, in any language, must reach the registers. A protocol of our own needs a
 client for each language. A borrowed one must be cheap enough for a million requests a second on a node, and must
 have room for operation ids and versions.
 
