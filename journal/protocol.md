@@ -28,14 +28,14 @@ It also made one rule of moves automatic: if the joint header is chosen, most ne
 
 ## Catch-up without pinning
 
-The design pins a slot at one ballot and holds back later accepts until the sweep. That needs either old states or a queue
+The starting design pins a slot at one ballot and holds back later accepts until the sweep. That needs either old states or a queue
 that grows with the catch-up. We keep accepts flowing on the same ordered link. A difference that does not apply is skipped
 and the repair covers it; a register that has been repaired stays current. The closing sweep is pinned by its place in the
 stream, at no cost in memory.
 
 ## Reads wait for the slot's writes
 
-The design answers a read from the last chosen state, with a special case for a connection's own writes. That needs a copy of
+The starting design answers a read from the last chosen state, with a special case for a connection's own writes. That needs a copy of
 the chosen state for each overlapping round, dropped parts included. We run a read on the latest state, in the one queue,
 and release it with that queue. Order within a connection then needs no special case, and a batch that writes needs no
 confirm. A read still writes nothing. The cost is real: a read of a slot that is being written waits for an fsync that is
