@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/table"
@@ -37,6 +38,9 @@ const (
 	spareFor = 500 * time.Millisecond
 	// recallSparedAfter is the wait for a bare majority after which all are asked.
 	recallSparedAfter = 20 * time.Millisecond
+	// manyReceiptBytes is about 100,000 receipts, which only ids that are used once
+	// or tens of thousands of lanes bring to one register.
+	manyReceiptBytes = 4 << 20
 )
 
 type catchUp struct {
@@ -249,6 +253,13 @@ func (n *Node) onWant(e envelope, r *wire.Reader) {
 	} else {
 		n.sendSweep(s, f)
 	}
+}
+
+// worthSkipping reports whether later changes may soon replace a large one. Receipts
+// that pile up are not replaced, so a member left out would get them all in one lump.
+func (n *Node) worthSkipping(c *table.Change) bool {
+	large := func(part table.Part) bool { return len(part.Data) >= n.limits.LargeChange }
+	return c.ReceiptBytes < manyReceiptBytes || slices.ContainsFunc(c.Add, large)
 }
 
 // spareMinority leaves out of a large change the members that its majority does

@@ -90,7 +90,7 @@ func (n *Node) propose(s *slot, c *table.Change, previous uint64) {
 	m = c.Append(m)
 	n.storeChange(s, m[start:])
 	n.oweAck(s)
-	if len(m) >= n.limits.LargeChange {
+	if len(m) >= n.limits.LargeChange && n.worthSkipping(c) {
 		n.spareMinority(s)
 	}
 	n.broadcast(l, m)

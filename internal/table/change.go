@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -74,10 +75,21 @@ func (c *Change) Append(dst []byte) []byte {
 		return dst
 	}
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, c.Sum), uint64(len(c.Add)))
+	// A catch-up can add megabytes, which append alone would copy five times over.
+	dst = slices.Grow(dst, c.addedBytes())
 	for _, part := range c.Add {
 		dst = wire.AppendBytes(part.ID.Append(dst), part.Data)
 	}
 	return AppendBallots(dst, c.Drop)
+}
+
+// addedBytes bounds the size of the added parts' encoding.
+func (c *Change) addedBytes() (size int) {
+	const framing = 2*binary.MaxVarintLen32 + binary.MaxVarintLen64
+	for _, part := range c.Add {
+		size += framing + len(part.Data)
+	}
+	return size
 }
 
 // Read decodes a change, whose bytes then share the reader's memory.
