@@ -68,7 +68,7 @@ Commit 1d33dfb played 937,000 seeds from 0 on, in 38 minutes on four shared core
 | Seed | Failure | Fix |
 |---|---|---|
 | 658056 | A write with no id ran twice. The owner's link went to a copy of the forwarder and back, which reset the count by which it knows a repeated frame. The real transport repeats no frames. | 16ca964: the count is kept for a peer's last eight runs |
-| 285028 | The check timed out, with 25 commands in flight on one key. | in the simulator: reads that pile up are abandoned |
+| 285028 | The check timed out, with 25 commands in flight on one key. | in the simulator: reads that pile up are checked three at a time. A first fix left their answers unchecked, 16% of all reads in scenes; an independent review caught that. |
 
 ## Wrong guesses
 

@@ -66,8 +66,8 @@ type attempt struct {
 	conn    *connection
 	request paxos.Request
 	record  history.Op
-	// abandoned marks a read for which the client no longer waits.
-	abandoned bool
+	// setAside marks a read that is checked apart from the key's history.
+	setAside bool
 }
 
 // work sends a few commands now and then, for as long as the storm lasts.
@@ -210,8 +210,10 @@ func (a *attempt) end(answer history.Answer) {
 
 	a.record.Answer, a.record.Return, a.record.MayExpire = answer, w.now, a.mayExpire()
 	a.conclude(answer)
-	if !a.abandoned {
+	if !a.setAside {
 		a.key.note(&a.record)
+	} else if answer.Outcome == history.OK {
+		a.key.piledUp = append(a.key.piledUp, a.record)
 	}
 	if answer.Applied && w.stormy && len(w.owners(a.key.slot)) > 1 {
 		w.after(0, func() { w.auditKey(a.key) })

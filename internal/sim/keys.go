@@ -43,6 +43,8 @@ type key struct {
 	version, token uint64
 	value          int64
 	history        []history.Op
+	// piledUp are the answered reads that were set aside; see setReadsAside.
+	piledUp []history.Op
 	// limit bounds a counter, unless it is zero.
 	limit int64
 	// doubts counts the writes that may yet turn out to have run.

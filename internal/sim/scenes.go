@@ -27,7 +27,7 @@ func (w *world) playScenes() {
 		healLast = heal
 		w.scene()
 		for _, p := range w.running() {
-			p.abandonReads()
+			p.setReadsAside()
 		}
 	}
 	healLast()
@@ -172,7 +172,7 @@ func (w *world) auditKey(k *key) {
 			if w.profile.scenes == 0 {
 				return
 			}
-			p.abandonReads()
+			p.setReadsAside()
 		}
 		c := &client{world: w}
 		c.connect(p)
@@ -180,11 +180,11 @@ func (w *world) auditKey(k *key) {
 	}
 }
 
-// abandonReads keeps the reads that pile up at a frozen node out of the history,
-// where each would double the search.
-func (p *process) abandonReads() {
+// setReadsAside keeps the reads that pile up at a frozen node out of the history,
+// where each would double the search. Their answers are checked a few at a time.
+func (p *process) setReadsAside() {
 	for _, a := range p.attempts {
-		a.abandoned = a.Kind == history.Get
+		a.setAside = a.Kind == history.Get
 	}
 }
 

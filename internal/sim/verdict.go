@@ -57,12 +57,35 @@ func (w *world) awaitAnswers() {
 
 func (w *world) checkHistories() {
 	for _, k := range w.keys {
-		_, err := history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: w.promised(k)})
-		if _, ok := errors.AsType[*history.Breach](err); ok {
-			err = fmt.Errorf("%w: %w", ErrUnsafe, err)
+		ops := w.promised(k)
+		w.check(k, ops)
+		// A read changes nothing, so each must fit the history by itself.
+		const readsInCheck = 3
+		for reads := range slices.Chunk(k.piledUp, readsInCheck) {
+			w.check(k, slices.Concat(reads, ops))
 		}
-		if err != nil {
-			w.failf("%s: %w", k.name, err)
+		w.checkPiledUpOrder(k)
+	}
+}
+
+func (w *world) check(k *key, ops []history.Op) {
+	_, err := history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: ops})
+	if _, ok := errors.AsType[*history.Breach](err); ok {
+		err = fmt.Errorf("%w: %w", ErrUnsafe, err)
+	}
+	if err != nil {
+		w.failf("%s: %w", k.name, err)
+	}
+}
+
+// checkPiledUpOrder covers what checking those reads apart leaves out: one that
+// starts after another has ended must not see an older version.
+func (w *world) checkPiledUpOrder(k *key) {
+	for _, first := range k.piledUp {
+		for _, second := range k.piledUp {
+			if first.Return < second.Call && second.Version != 0 && second.Version < first.Version {
+				w.failf("%w: %s: %v came after %v", ErrUnsafe, k.name, second, first)
+			}
 		}
 	}
 }
