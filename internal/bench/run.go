@@ -101,7 +101,7 @@ func (r *runner) stages(ctx context.Context) error {
 	if err := r.connect(ctx); err != nil {
 		return err
 	}
-	preload, err := r.bulk(ctx, drive.Preload, "preloaded")
+	preload, err := r.preload(ctx)
 	if err != nil || preload.Wrong > 0 {
 		return err
 	}
@@ -141,6 +141,20 @@ func (r *runner) connect(ctx context.Context) error {
 		r.result.Route = "fixed"
 	}
 	return nil
+}
+
+// preload resets the registers. Its writes have no ids, which would leave a receipt
+// in each, so a try that was given up on may take effect after its retry and make a
+// right answer look wrong. A pass that had to retry is therefore run again.
+func (r *runner) preload(ctx context.Context) (*drive.Second, error) {
+	const maxPasses = 3
+	for pass := 1; ; pass++ {
+		total, err := r.bulk(ctx, drive.Preload, "preloaded")
+		if err != nil || len(total.Errors) == 0 || total.All().Failed > 0 || pass == maxPasses {
+			return total, err
+		}
+		fmt.Fprintf(r.progress, "preloading again, after %s\n", describeErrors(total.Errors, total.Texts))
+	}
 }
 
 // bulk goes once over the registers. It stops early if the cluster serves nothing.

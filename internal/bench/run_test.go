@@ -203,6 +203,22 @@ func TestRetriesApplyOnce(t *testing.T) {
 	}
 }
 
+func TestLatePreloadIsNoWrongAnswer(t *testing.T) {
+	sets := 0
+	behave := func(f *fake, r request) []byte {
+		if r.is("REG.SET") {
+			switch sets++; sets {
+			case 1:
+				return resp.AppendError(nil, "UNKNOWN lost")
+			case 2: // the first try takes effect after its retry
+				defer f.run(r.args...)
+			}
+		}
+		return honest(f, r)
+	}
+	pass(t, (&fake{behave: behave}).start(t, nil), "storm --registers 1 --writes 0 --rate 100")
+}
+
 func TestUnknownWriteWithoutIDIsInfinitelySlow(t *testing.T) {
 	f := (&fake{behave: lie("REG.ADD", func(f *fake, r request) []byte {
 		honest(f, r)

@@ -29,7 +29,7 @@ func (lease) begin(s *Source, op *Op, c *cell) {
 	case toPreload:
 		op.verb, op.value = acquire, s.newStamp()
 		if op.step == 0 && !s.plan.Shared {
-			op.verb = vacate
+			op.verb, c.until = vacate, 0
 		}
 	case toWrite:
 		c.issued++
