@@ -28,3 +28,54 @@ A round costs time in proportion to the value, not the edit, because the value i
 machine, with a follower's work included, a 64 KB value took 5.6 µs for a patch, 10 to 12 µs for a whole edited value, and 98 to
 148 µs for a rewrite with random bytes (`-bench Large`, two runs). The owner keeps an assembled copy of each value that has
 splices and has been used; other members keep only the parts.
+
+## Who gets a rewrite
+
+Three builds took 500 rewrites a second of 64 KB, two runs each, by the method in [workloads](../docs/workloads.md). They differ
+only in `Limits.LargeChange` (1 GiB for the first) and `spareFor` (1 ms for the second).
+
+| Option | Copies before the reply | 1,000 values: between nodes, disk | Ten values: between nodes, disk | p50, ms |
+|---|---|---|---|---|
+| Send to all | 4 | 252 KB, 700 KB | 249 KB, 637 KB | 1.5 to 1.7 |
+| A majority first, the rest at once | 2 | 252 KB, 660 KB | 221 KB, 571 KB | 1.3 to 1.7 |
+| **A majority first, the rest after 500 ms** | 2 | 230 KB, 644 KB | 131 KB, 394 KB | 1.3 to 1.7 |
+
+On loopback the waits do not differ. Leaving the rest until later halves the traffic of a value that is rewritten often, and saves
+a tenth otherwise. Its price is half a second with three copies and not five. Disk is twice the copies, because each commit
+carries as many unchanged bytes as new ones.
+
+**Erasure coding** was worked out, not built. With three data and two parity fragments of 21 KB, a rewrite would send 85 KB, against
+128 KB before the reply and 256 KB in all, and the cluster would hold 149 KB (the owner keeps all of it) against 320 KB. That saves
+34 µs of a 1.5 ms write at 10 Gbit/s. But to survive two failures all five fragments must be stored before the reply, so each write would
+wait for the slowest disk, and fall back to whole copies while a node is down. A new owner would fetch two more fragments of each
+large value, where today equal digests end a takeover. Edits, the common case, would gain nothing.
+
+## Receipts are not a large value
+
+UUIDv7 ids at 200,000 a second on one register make changes of over 16 KiB, so two members were left out. Nothing replaces such
+receipts, and they followed in lumps. Worse, when a killed member came back 400,000 receipts behind, the owner grew its buffer by
+`append` and fell silent for long enough to lose its slots (`onWant` 6%, the kernel clearing new pages 21% of a 2 s profile).
+With the data on tmpfs and a shared machine:
+
+| Build | p99 of the second of the return, ms | Longest wait, ms | The owner lost slots |
+|---|---|---|---|
+| Before (three runs) | 146, 385, 651 | 158, 514, 709 | twice |
+| The buffer is sized once (one run) | 39 | 94 | no |
+| **And no member is left out of piled-up receipts** (one run; commit 11dcffc) | 120 | 131 | no |
+
+The return does not tell the last two apart. In the other seconds without a fault, the first of them had three with a p99 of 18 to 39 ms
+after the warm-up, and the second none above 8 ms. On a real disk the chosen build gave 93 and 126 ms.
+
+## What still misses
+
+| Miss | Evidence | Next idea |
+|---|---|---|
+| A member with an empty disk gets 2.6 million receipts in one message of 100 MB. The register waited 1.5 s, with 19,455 takeovers (3.5 s and 27,659 on tmpfs). | All nodes: clearing new pages 45%, `link.receive` 21%, `Transport.Send` 9%, `handleTakeover` 8%. | Send parts ahead in pages that the member holds aside, and then the head. That also lifts the limit of one frame. |
+| Small registers' p99 is two to four times as high beside 100 MB/s of rewrites. | Scheduler and wake-ups 29%, `memmove` 7%, the collector 2%, with the cores saturated. On tmpfs it goes from 4 to 11 ms, so the disk is only a part. | Measure with cores of their own. Then pass large parts to the links and the disk without copying, and carry less in commits that small writes wait for. |
+| A lone edit costs 42 to 69 KB on disk in all, against 3.5 KB under load. | Five commits of at least 4 KiB, each of which earns as much carrying. Not profiled. | None below 20 KB without waiting for a batch. |
+| `status --wait` passes 4 to 5 s after a restart, though the node is trusted in about 2 s. | Loading 1.3 to 2 s, then 2 s before slots are handed back. | Load slots in parallel; that matters more at 20 million registers (23 s). |
+| `expiry` at 100,000/s has a p99 of 37 to 55 ms. | Scheduler and wake-ups 25%, warming caches 8%, `memmove` 3%; the generator lags 5 to 6 ms. No second stands out. | Measure with cores of their own. |
+
+One run of the send-to-all build, stalled for a second, reported a wrong answer: a counter at version 2 with no add. The generator's
+preload has no ids and is retried, so a first try can land after its retry. A test of just that gave the same message; such a preload
+is now run again (commit 7187577). That run kept no history, so the cause is inferred.
