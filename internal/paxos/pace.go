@@ -8,7 +8,7 @@ import (
 const (
 	// A node that runs more than busyRate operations a second moves only busyMoves
 	// slots at a time, so that clients do not queue behind the copying.
-	busyRate, busyMoves = 100, 4
+	busyRate, busyMoves = 2000, 4
 	// paceWindow is the shortest time over which that rate is taken.
 	paceWindow = 250 * time.Millisecond
 )
