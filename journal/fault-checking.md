@@ -76,8 +76,8 @@ No wrong answer. These concerned availability:
 | A clean shutdown sometimes exited with 1 | once in 8 | not seen again |
 | A few broken links kept `status` unhealthy | 60 s | the wait is capped at 16 s |
 
-These were open when this was written. [Overload](overload.md) takes up the first two and [failover](failover.md) the next two,
-and the data race is fixed.
+[Overload](overload.md) takes up the first two of the rest and [failover](failover.md) the next two, and the data race is fixed.
+The figures are from before that work.
 
 | Finding | Figure |
 |---|---|
@@ -90,3 +90,36 @@ and the data race is fixed.
 Growth was checked at an eighth of the intended size: 12 million updates with UUIDv7 ids and 1.2 million keys made and deleted
 in 300 s, with a 20 s retry window and one member down for 160 s. From the first minute on, a node held 278 to 314 MB of memory
 and 146 to 165 MB of disk, which fell to 66 MB afterwards. The cluster was healthy 4.1 s after the member was started again.
+
+## A second check
+
+The finished system was checked again, by a reader who wrote neither it nor the checker. The runs are in
+[docs/chaos.md](../docs/chaos.md#results).
+
+A throwaway recorder, not kept in this repository, ran beside the storms and sent what their load leaves out. Scripts, `MULTI`
+and `APPEND` added unique tokens in two halves, so that the final value shows order, atomicity and repeats; failing scripts had
+to leave nothing. `INCRBY` and `SET NX PX` ran under `ONCE`, ids had to last for the whole window, and `REG.WAIT` was timed against
+the write that should wake it. It found no breach in 2.2 million operations, and none of 81,271 waits woke over a second late. It did catch
+retries that were given a new id on purpose. Its first try raised false alarms, because two copies of it shared key names.
+
+| Change to a check | As strict as before? |
+|---|---|
+| b145b82: a grant may follow a release whose reply was lost | Yes. Only an unanswered release of that token, or a delete, excuses it, and the search must still find an order. |
+| 356f54a: the simulator abandons reads that pile up | No. In 8,000 seeds of scenes, 124,101 of 781,910 answered reads went unchecked, 44,213 of them through that commit. 77cb1ff checks them, and those seeds pass. |
+| d5e0e89: two tests are set up differently | Yes. The "acknowledged" write had got `TRYAGAIN the disk is full`, and the story still catches its planted mistake. |
+
+Of the earlier findings, `reboot-majority` at 20,000 commands a second (seed 542808794) now has no late reply in nine faults.
+At 5,000 a second (seed 426335767), three rolling restarts gave no error, and three deaf nodes a longest wait of 354 ms.
+
+## Open
+
+| Finding | Evidence |
+|---|---|
+| No power cut or partition was checked this way on separate machines. | None could be had. [Scale](../docs/scale.md) cut machines off under the weaker checks of `regrid bench`. |
+| Replies still take over a second in storms at the rush's load. | 14,576 of 108 million, and 809 slow refusals (seed 299906655) |
+| A copy can displace a node that has not yet joined. Both entered the map under one id, the copy's address stayed, and the original exited as "a copy". It held no vote yet. | Seed 474618389: `twin` 1.2 s after a start on an empty disk |
+| One full disk still causes errors at other nodes while it hands over. In one run the node called its disk full four times in 260 ms. | 16,410 in five faults at about 80,000 commands a second (seed 240120300) |
+| Moves are paced from 100 operations a second, so replacing a node is slow under any load. | 17 to 80 s with 220,000 registers, and 40 to 60 s with 17,000, storms included |
+| `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
+| A run passes although it injected no fault, or some commands were undecided. | The report gives both numbers. No run above had an undecided command. |
+| The kept checkers send no scripts, `MULTI` or Redis spellings, and do not time `REG.WAIT`. Nothing checked `SCAN` or `export` under real faults in this pass. | |
