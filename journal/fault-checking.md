@@ -119,7 +119,7 @@ At 5,000 a second (seed 426335767), three rolling restarts gave no error, and th
 | Replies still take over a second in storms at the rush's load. | 14,576 of 108 million, and 809 slow refusals (seed 299906655) |
 | A copy can displace a node that has not yet joined. Both entered the map under one id, the copy's address stayed, and the original exited as "a copy". It held no vote yet. | Seed 474618389: `twin` 1.2 s after a start on an empty disk |
 | One full disk still causes errors at other nodes while it hands over. In one run the node called its disk full four times in 260 ms. | 16,410 in five faults at about 80,000 commands a second (seed 240120300) |
-| Moves are paced from 100 operations a second, so replacing a node is slow under any load. | 17 to 80 s with 220,000 registers, and 40 to 60 s with 17,000, storms included |
+| Moves are paced, so replacing a node under load is slow. | 17 to 80 s with 220,000 registers, storms included. Light loads were as slow until 3627cce, and were not timed again. |
 | `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
 | A run passes although it injected no fault, or some commands were undecided. | The report gives both numbers. No run above had an undecided command. |
 | The kept checkers send no scripts, `MULTI` or Redis spellings, and do not time `REG.WAIT`. Nothing checked `SCAN` or `export` under real faults in this pass. | |
