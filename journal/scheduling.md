@@ -73,6 +73,18 @@ place and not in a map.
 The second pair is not like for like: the later run started with fewer receipts. The profile is now flat. One goroutine runs a
 node's whole core, so spread writes stop at about 300,000 a second. Splitting the slots over two cores in a node is the next step.
 
+## The misses against Valkey
+
+Profiles of one two-core node, which uses 1.2 to 1.3 cores in both:
+
+| Load | Where the time goes | Next idea |
+|---|---|---|
+| Spread writes | The core's step is 76%: loading slots and records 13%, storing them 12%, answers 7%, carrying 5%. It is one thread, and it is full. | Two cores of consensus in a node, each with half of the slots |
+| Pipelined rush at 700,000/s | System calls 37%, half of them on peer sockets; handling frames 28%. The p99 is set by waits for a thread, and by collections. | Poll the peers from the step |
+
+A third processor cut that p99 from 20.5 to 9.3 ms at 500,000/s, together with the other changes, and cost a fifth more CPU.
+One register with many callers was not profiled.
+
 ## Wrong guesses
 
 - We blamed the disk for the 45 ms tail, and nearly rewrote how the file grows. It was the generator's core.
