@@ -62,8 +62,10 @@ allow for a release whose reply was lost. No seed showed a lost write or a stale
 
 ## The long run
 
-Commit 1d33dfb played 937,000 seeds from 0 on, in 38 minutes on four shared cores: 203 million commands, of which
-147 million got a result, and 23 million faults. Two seeds failed. Each passes on that commit with its fix applied.
+Commit 25c5fe5 played 350,000 seeds from 1,000,000 on with no failure: 99 million commands and 8.5 million faults.
+
+Before it, commit 1d33dfb played 946,000 seeds from 0 on, in 39 minutes on four shared cores: 205 million commands, of which
+148 million got a result, and 23 million faults. Two seeds failed. Each passes on that commit with its fix applied.
 
 | Seed | Failure | Fix |
 |---|---|---|
