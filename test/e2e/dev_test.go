@@ -55,7 +55,9 @@ func (d *dev) gone() bool {
 }
 
 func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
-	_, port, _ := net.SplitHostPort(layOut(t, local.Options{Nodes: 1}).Nodes[0].Addr)
+	free, err := local.FreePort(5)
+	must(t, err)
+	port := strconv.Itoa(free)
 	dir, markers := t.TempDir(), t.TempDir()
 	first := startDev(t, dir, markers, port)
 	expect(t, plain, first.addrs[0], "SET k v", "OK")
