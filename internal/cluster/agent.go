@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,20 +21,19 @@ var errNotFounded = errors.New("this node is not part of a cluster yet: found on
 // Agent is one node's part in running the cluster. Its methods are safe for
 // concurrent use.
 type Agent struct {
-	config Config
-	self   clustermap.Node
-	// run tells this process from another on a copy of the same disk.
-	run   uint64
-	file  *identity.File
-	node  Node
-	peers *control.Client
-	local control.Handlers // what other nodes may call
-	admin control.Handlers // what the operator may call
+	config  Config
+	self    clustermap.Node
+	started time.Time
+	file    *identity.File
+	node    Node
+	peers   *control.Client
+	local   control.Handlers // what other nodes may call
+	admin   control.Handlers // what the operator may call
 
 	// advising orders what is written to the file and then told to the core.
 	advising sync.Mutex
-	// unvetted is set while the map gives this node's id another address, at which
-	// the disk's original may still be running.
+	// unvetted is set while another process may have this node's place: the map or
+	// the directory gives its id another address, or a rival has answered.
 	unvetted atomic.Bool
 
 	contacts contacts
@@ -55,7 +53,7 @@ func New(config Config, file *identity.File, node Node) *Agent {
 	a := &Agent{
 		config:  config,
 		self:    config.describe(file.NodeID()),
-		run:     rand.Uint64(),
+		started: time.Now(),
 		file:    file,
 		node:    node,
 		peers:   control.NewClient(node.DialControl),
@@ -66,7 +64,8 @@ func New(config Config, file *identity.File, node Node) *Agent {
 		edits:   make(chan edit, clustermap.MaxNodes),
 	}
 	a.local, a.admin = a.peerHandlers(), a.adminHandlers()
-	a.unvetted.Store(a.otherAddress(a.currentMap()) != "")
+	last := file.Record().PeerAddr
+	a.unvetted.Store(a.otherAddress(a.currentMap()) != "" || last != "" && last != a.self.PeerAddr)
 	return a
 }
 
@@ -76,6 +75,9 @@ func (a *Agent) Run(ctx context.Context) error {
 		return err
 	}
 	defer a.peers.Close()
+	if err := a.vetDirectory(ctx); err != nil {
+		return err
+	}
 	a.advising.Lock()
 	a.advise(new(identity.Record))
 	a.advising.Unlock()
@@ -90,7 +92,7 @@ func (a *Agent) Run(ctx context.Context) error {
 }
 
 // ClusterID is zero while the node must have no links: before it has a cluster,
-// and while it may be a copy of a running node.
+// and while another process may have its place.
 func (a *Agent) ClusterID() uint64 {
 	if a.unvetted.Load() {
 		return 0

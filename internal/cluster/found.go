@@ -16,9 +16,9 @@ const durablePoll = 5 * time.Millisecond
 // Hello is what a node says of itself, whether or not it has a cluster.
 type Hello struct {
 	Node clustermap.Node `json:"node"`
-	// Run differs between processes.
-	Run     uint64 `json:"run"`
-	Cluster uint64 `json:"cluster,omitempty"`
+	// Uptime tells which of two processes was started first.
+	Uptime  time.Duration `json:"uptime"`
+	Cluster uint64        `json:"cluster,omitempty"`
 	// Claimed is set between the two steps of init.
 	Claimed bool `json:"claimed,omitempty"`
 	// Founded is set once the node has a map, and so init has claimed every node.
@@ -27,7 +27,7 @@ type Hello struct {
 
 func (a *Agent) hello(context.Context, None) (Hello, error) {
 	r := a.file.Record()
-	return Hello{Node: a.self, Run: a.run, Cluster: r.Cluster, Claimed: r.Founding != nil, Founded: r.Map != nil}, nil
+	return Hello{Node: a.self, Uptime: time.Since(a.started), Cluster: r.Cluster, Claimed: r.Founding != nil, Founded: r.Map != nil}, nil
 }
 
 // claim ties this node to the cluster whose first map is given, for good.

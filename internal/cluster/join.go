@@ -3,12 +3,10 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
-	"github.com/regrid/regrid/internal/paxos"
 )
 
 const (
@@ -112,7 +110,7 @@ func (a *Agent) settle(ctx context.Context) error {
 		a.unvetted.Store(false)
 		return nil
 	}
-	if err := a.vet(ctx, m, entry); err != nil {
+	if err := a.vet(ctx, m); err != nil {
 		return err
 	}
 	next, err := callSteward(ctx, a, joinCall, editTimeout+2*callTimeout, a.self)
@@ -123,47 +121,14 @@ func (a *Agent) settle(ctx context.Context) error {
 	return a.adopt(next)
 }
 
-// vet makes sure that this process displaces no running node.
-func (a *Agent) vet(ctx context.Context, m *clustermap.Map, entry clustermap.Node) error {
-	if a.otherAddress(m) != "" && a.runsElsewhere(ctx, a.self.ID, entry.PeerAddr) {
-		return fatalError{fmt.Errorf("this directory is a copy of that of %s, which is running at %s: start a new node on an empty directory", entry.Name, entry.ClientAddr)}
-	}
-	if !entry.State.Departing() {
-		if _, err := a.silentHolder(ctx, m, a.self); err != nil {
-			return fatalError{err}
-		}
-	}
-	if a.unvetted.Swap(false) {
-		a.search(ctx) // only now may it say where it is
-	}
-	return nil
-}
-
-// silentHolder returns the node, if any, from which n would take its name. That
-// node must not answer.
-func (a *Agent) silentHolder(ctx context.Context, m *clustermap.Map, n clustermap.Node) (paxos.NodeID, error) {
-	holder, ok := m.Holder(n)
-	if addr, known := a.PeerAddr(holder.ID); ok && known && (holder.ID == a.self.ID || a.runsElsewhere(ctx, holder.ID, addr)) {
-		return 0, fmt.Errorf("the name %s belongs to the node that is running at %s: choose another --name", n.Name, holder.ClientAddr)
-	}
-	return holder.ID, nil
-}
-
-// runsElsewhere reports whether another process answers at addr with that id.
-func (a *Agent) runsElsewhere(ctx context.Context, id paxos.NodeID, addr string) bool {
-	hello, err := HelloCall.Call(ctx, a.peers, addr, callTimeout, None{})
-	return err == nil && hello.Node.ID == id && hello.Run != a.run
-}
-
 // admit writes a node's entry for it, and returns the map that has it. Nodes ask
 // the steward, so that hundreds that start together share a few revisions.
 func (a *Agent) admit(ctx context.Context, n clustermap.Node) (*clustermap.Map, error) {
-	m := a.currentMap()
-	var silent paxos.NodeID
-	if _, known := m.Node(n.ID); !known {
-		var err error
-		if silent, err = a.silentHolder(ctx, m, n); err != nil {
-			return nil, err
+	// The node has looked for itself, but its map may be behind this one.
+	silent, held := a.currentMap().Incumbent(n)
+	if held {
+		if r := a.rivalFor(ctx, n, silent); r != nil {
+			return nil, r
 		}
 	}
 	err := a.edit(ctx, func(d *clustermap.Draft) error { return d.Join(n, silent) })

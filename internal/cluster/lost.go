@@ -100,7 +100,7 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	for _, n := range survey.Waiting() {
 		// It could not join while the map was down, and the slots may as well be
 		// rebuilt on it at once. If it is refused, it hears why when it next asks.
-		_ = draft.Join(n, 0)
+		_ = draft.Join(n, clustermap.Node{})
 	}
 	next, err := draft.Finish()
 	if err == nil {

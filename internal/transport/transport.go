@@ -34,13 +34,14 @@ const (
 )
 
 var (
-	errSilent   = errors.New("nothing heard")
-	errReplaced = errors.New("the peer connected again")
+	errSilent     = errors.New("nothing heard")
+	errReplaced   = errors.New("the peer connected again")
+	errStandingBy = errors.New("another process may have this node's place")
 )
 
 // Directory is what the transport needs to know of the cluster.
 type Directory interface {
-	// ClusterID is zero until this node belongs to a cluster; it has no links until then.
+	// ClusterID is zero while this node has no place in a cluster, and so no links.
 	ClusterID() uint64
 	PeerAddr(paxos.NodeID) (string, bool)
 	Admits(paxos.NodeID) bool
@@ -210,6 +211,8 @@ func (t *Transport) countSilence() {
 	for _, l := range t.links {
 		if l.silence.tick() >= silentTicks {
 			l.close(errSilent)
+		} else if t.config.Directory.ClusterID() == 0 {
+			l.close(errStandingBy)
 		}
 	}
 }

@@ -42,9 +42,9 @@ func (d *Draft) Finish() (*Map, error) {
 	return d.seal()
 }
 
-func (d *Draft) find(id paxos.NodeID) *Node {
-	if i := slices.IndexFunc(d.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
-		return &d.Nodes[i]
+func (c *Contents) find(id paxos.NodeID) *Node {
+	if i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+		return &c.Nodes[i]
 	}
 	return nil
 }
@@ -59,21 +59,36 @@ func (c *Contents) Holder(n Node) (Node, bool) {
 	return Node{}, false
 }
 
-// Join adds a node, or brings its entry up to date. If another holds its name,
-// and is the one that the caller has found silent, the node takes its places.
-func (d *Draft) Join(n Node, silent paxos.NodeID) error {
+// Incumbent returns the entry that n would take from another process: its own at
+// another address, or else that of a namesake.
+func (c *Contents) Incumbent(n Node) (Node, bool) {
+	if entry := c.find(n.ID); entry != nil && entry.PeerAddr != n.PeerAddr {
+		return *entry, true
+	} else if entry != nil && entry.State.Departing() {
+		return Node{}, false
+	}
+	return c.Holder(n)
+}
+
+// Join adds a node, or brings its entry up to date. It takes the places of an
+// Incumbent only if that is the entry which the caller has found silent, so of two
+// processes that ask at once, one is refused.
+func (d *Draft) Join(n, silent Node) error {
 	if err := n.Validate(); err != nil {
 		return err
 	}
 	entry := d.find(n.ID)
 	holder, taken := d.Holder(n)
+	isSilent := func(other Node) bool { return other.ID == silent.ID && other.PeerAddr == silent.PeerAddr }
 	switch {
 	case d.WasRemoved(n.ID):
 		return errors.New("this disk was removed from the cluster")
+	case entry != nil && entry.PeerAddr != n.PeerAddr && !isSilent(*entry):
+		return fmt.Errorf("this node's id belongs to the process at %s", entry.ClientAddr)
 	case entry != nil && entry.State.Departing():
 		entry.ClientAddr, entry.PeerAddr = n.ClientAddr, n.PeerAddr
 		return nil
-	case taken && (holder.ID != silent || entry != nil):
+	case taken && (!isSilent(holder) || entry != nil):
 		return fmt.Errorf("the name %s belongs to the node at %s", n.Name, holder.ClientAddr)
 	case entry == nil && len(d.Nodes) >= MaxNodes:
 		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)

@@ -90,8 +90,8 @@ func TestBadFoundings(t *testing.T) {
 func TestAnEmptyDiskTakesTheOldPlaces(t *testing.T) {
 	m, old, heir := founded(t, 12), node(4), node(4)
 	heir.ID = 99
-	wantError(t, m.Edit().Join(heir, 0), "belongs to")
-	next := edited(t, m, func(d *Draft) error { return d.Join(heir, old.ID) })
+	wantError(t, m.Edit().Join(heir, Node{}), "belongs to")
+	next := edited(t, m, func(d *Draft) error { return d.Join(heir, old) })
 	for slot := range uint16(paxos.Slots) {
 		want := slices.Clone(m.Members(slot))
 		if i := slices.Index(want, old.ID); i >= 0 {
@@ -101,7 +101,7 @@ func TestAnEmptyDiskTakesTheOldPlaces(t *testing.T) {
 			t.Fatalf("slot %d has %v, want %v", slot, next.Members(slot), want)
 		}
 	}
-	if back := edited(t, next, func(d *Draft) error { return d.Join(old, heir.ID) }); back != next {
+	if back := edited(t, next, func(d *Draft) error { return d.Join(old, heir) }); back != next {
 		t.Error("the old disk took its name back")
 	}
 }
@@ -113,7 +113,7 @@ func TestRemovalIsForGood(t *testing.T) {
 	if len(m.Nodes) != 5 || slices.Contains(m.Layout.Ring, gone.ID) {
 		t.Errorf("nodes %v, ring %v", m.Nodes, m.Layout.Ring)
 	}
-	wantError(t, m.Edit().Join(gone, 0), "was removed")
+	wantError(t, m.Edit().Join(gone, Node{}), "was removed")
 	wantError(t, m.Edit().Remove(node(3).ID, false), "--force")
 	if m = edited(t, m, func(d *Draft) error { return d.Remove(node(3).ID, true) }); len(m.Members(0)) != 4 {
 		t.Errorf("members %v", m.Members(0))
@@ -130,7 +130,7 @@ func TestEvictionKeepsCopiesAndSpread(t *testing.T) {
 		t.Errorf("the only node of the third zone was evicted: %v", err)
 	}
 	out := edited(t, founded(t, 9), evict)
-	back := edited(t, out, func(d *Draft) error { return d.Join(node(2), 0) })
+	back := edited(t, out, func(d *Draft) error { return d.Join(node(2), Node{}) })
 	if len(out.Layout.Ring) != 8 || len(back.Layout.Ring) != 9 || !back.Revision().After(out.Revision()) {
 		t.Errorf("rings of %d and then %d", len(out.Layout.Ring), len(back.Layout.Ring))
 	}
@@ -150,7 +150,7 @@ func TestPreferredOwnerGoesWithItsNode(t *testing.T) {
 func TestAThousandNodesFitInARegister(t *testing.T) {
 	m := edited(t, founded(t, 5), func(d *Draft) error {
 		for _, n := range nodes(1000) {
-			if err := d.Join(n, 0); err != nil {
+			if err := d.Join(n, Node{}); err != nil {
 				return err
 			}
 		}
@@ -172,7 +172,7 @@ func FuzzDecode(f *testing.F) {
 			t.Error("a slot has no members")
 		}
 		d := m.Edit()
-		if d.Join(node(77), 0) == nil {
+		if d.Join(node(77), Node{}) == nil {
 			if _, err := d.Finish(); err != nil {
 				t.Error(err)
 			}

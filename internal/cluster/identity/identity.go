@@ -37,6 +37,8 @@ var ErrDamaged = errors.New("the identity file is damaged")
 // Record is what a node knows of itself and its cluster.
 type Record struct {
 	Node paxos.NodeID `json:"node"`
+	// PeerAddr is where the directory was last used. A copy looks for its original there.
+	PeerAddr string `json:"peer,omitempty"`
 	// Cluster is zero until init claims the node or it joins. It never changes.
 	Cluster uint64 `json:"cluster,omitempty"`
 	// Founding is the first map, from the claim until its slots are founded here.
