@@ -159,6 +159,7 @@ func (a *Agent) advise(before *identity.Record) {
 		if now.Map != before.Map {
 			core.SetRetryWindow(now.Map.RetryWindow)
 			core.SetPlacement(now.Map.Members)
+			core.SetRoster(now.Map.Roster())
 		}
 	})
 }

@@ -138,6 +138,7 @@ type Stats struct {
 	Rounds       uint64
 	Operations   uint64 // run here as owner
 	Forwards     uint64
+	Relayed      uint64 // packets passed on for others
 
 	Records, Receipts, ReceiptBytes, LiveBytes int64
 	HeldSlots, OwnedSlots, Pending             int

@@ -136,7 +136,7 @@ func (n *Node) setHeader(s *slot, h header) {
 	}
 	for _, m := range h.members {
 		if !m.peer.neighbour {
-			n.expect(m.peer)
+			n.need(m.peer)
 			m.peer.neighbour = true
 		}
 	}

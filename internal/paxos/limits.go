@@ -28,6 +28,8 @@ type Limits struct {
 	// Moves bounds the slots that this node moves at a time, and the hand-overs
 	// that it starts in one step; a quarter of that, unless it is retiring.
 	Moves int
+	// Mesh is the largest cluster in which any node may forward straight to any other.
+	Mesh int
 	// TidyRecords bounds the records that the collection of garbage looks at in one tick.
 	TidyRecords int
 	// BucketRecords is the unit in which large slots are stored and compared.
@@ -51,6 +53,7 @@ func DefaultLimits() Limits {
 		CatchUps:      24,
 		Campaigns:     96,
 		Moves:         64,
+		Mesh:          64,
 		TidyRecords:   1024,
 		BucketRecords: 512,
 		KeptBytes:     1 << 20,

@@ -47,6 +47,9 @@ const (
 	msgDrop   // seq, header
 
 	msgWarning // try, session, key, operation
+
+	msgRelay   // the node to pass it to, packet
+	msgRelayed // the node that it is from, packet
 )
 
 // envelope is what every message starts with, and whom it came from.
@@ -75,12 +78,24 @@ func (n *Node) send(to *peer, message []byte) {
 // Receive handles a frame from a peer, and keeps no reference to it. After an
 // error the caller should close the link.
 func (n *Node) Receive(from NodeID, frame []byte) error {
+	p := n.peers[from]
+	if p == nil || p == n.self || !p.direct() {
+		return nil
+	}
+	if !p.neighbour {
+		n.countStranger()
+	}
+	err := n.receiveFrame(p, frame)
+	n.openPackets()
+	return err
+}
+
+func (n *Node) receiveFrame(p *peer, frame []byte) error {
 	if len(frame) < framePrefix {
 		return fmt.Errorf("frame of %d bytes: %w", len(frame), wire.ErrMalformed)
 	}
-	p := n.peers[from]
 	// What another run of either process said or was told counts for nothing.
-	if p == nil || p == n.self || !p.linked || binary.LittleEndian.Uint64(frame) != frameTag(p, n.self) {
+	if binary.LittleEndian.Uint64(frame) != frameTag(p, n.self) {
 		return nil
 	}
 	number := binary.LittleEndian.Uint32(frame[8:])
@@ -183,6 +198,10 @@ func (n *Node) handle(k kind, e envelope, r *wire.Reader) {
 		n.onResign(e, r)
 	case msgDrop:
 		n.onDrop(e, r)
+	case msgRelay:
+		n.onRelay(e, r)
+	case msgRelayed:
+		n.onRelayed(e, r)
 	default:
 		n.handleTakeover(k, e, r)
 	}
@@ -215,26 +234,18 @@ func (n *Node) handleTakeover(k kind, e envelope, r *wire.Reader) {
 	}
 }
 
-// collectFrames puts one frame in the Ready for each peer that has mail.
-func (n *Node) collectFrames() {
-	flags := n.ownFlags()
-	for _, p := range n.mailed {
-		p.mailed = false
-		if p == n.self || !p.linked {
-			continue
-		}
-		p.sent++
-		p.sentAt = n.awake
-		binary.LittleEndian.PutUint64(p.out, frameTag(n.self, p))
-		binary.LittleEndian.PutUint32(p.out[8:], p.sent)
-		p.out[12] = byte(flags)
-		if n.needs(p) {
-			p.out[12] |= byte(flagListening)
-		}
-		n.ready.Frames = append(n.ready.Frames, Frame{p.id, p.out})
-		p.out = emptyFrame(p.out)
+// closeFrame returns p's mail as a frame, which lasts until more is sent to p.
+func (n *Node) closeFrame(p *peer, flags peerFlags) []byte {
+	frame := p.out
+	p.sent++
+	p.sentAt, p.out = n.awake, emptyFrame(frame)
+	binary.LittleEndian.PutUint64(frame, frameTag(n.self, p))
+	binary.LittleEndian.PutUint32(frame[8:], p.sent)
+	if n.listensTo(p) {
+		flags |= flagListening
 	}
-	n.mailed = n.mailed[:0]
+	frame[12] = byte(flags)
+	return frame
 }
 
 // emptyFrame reuses a frame's memory without writing to it.

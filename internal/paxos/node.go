@@ -94,11 +94,11 @@ func (n *Node) Flush() *Ready {
 		n.sendAcks()
 	}
 	n.ready.Commit = n.nextCommit()
-	n.collectFrames()
+	mailDue := n.collectFrames()
 	if n.busy() {
 		n.nextTick = min(n.nextTick, n.awake+busyTick)
 	}
-	n.ready.Wake = max(n.nextTick-n.awake, 0)
+	n.ready.Wake = min(max(n.nextTick-n.awake, 0), mailDue)
 	n.handedOut = true
 	return &n.ready
 }

@@ -17,6 +17,8 @@ const (
 	flagStalled
 	// flagFull says that the disk is down to its reserve.
 	flagFull
+	// flagCrowded asks for fewer and larger frames.
+	flagCrowded
 )
 
 const (
@@ -49,6 +51,10 @@ type peer struct {
 	// neighbour says that the peer is a member of a slot held here.
 	neighbour bool
 	flags     peerFlags
+	crowded   bool
+	// via is the relay, if the link is a tunnel.
+	via    *peer
+	tunnel tunnel
 	// session counts the links that have ended.
 	session        uint32
 	sent, received uint32
@@ -56,12 +62,18 @@ type peer struct {
 	former []formerRun
 
 	heardAt, sentAt, aliveAt, probation time.Duration
-	neededUntil, listensUntil, dialAt   time.Duration
+	neededUntil, closeUntil             time.Duration
+	listensUntil, dialAt                time.Duration
+	// usedAt is when a frame last came. Unlike heardAt, nothing else moves it.
+	usedAt time.Duration
 
 	// out is the next frame. Answers that vouch for stored states wait in
 	// storing for the commit under way, or in unstored for the one after it.
 	out, storing, unstored, spare []byte
 	mailed                        bool
+	// parked are relayed packets that have awaited a direct link since parkedAt.
+	parked   []byte
+	parkedAt time.Duration
 
 	// backlog are the owned slots in which the peer awaits a catch-up, and
 	// catchingUp counts those under way.
@@ -79,7 +91,13 @@ type peerSet struct {
 	neighboursAt   time.Duration
 	// isolated says that most neighbours are not heard; anyFull, that a disk of one is full.
 	isolated, anyFull bool
+
+	roster  roster
+	crowd   crowd
+	packets []packet
 }
+
+func (p *peer) direct() bool { return p.linked && p.via == nil }
 
 func (n *Node) peer(id NodeID) *peer {
 	p := n.peers[id]
@@ -93,14 +111,16 @@ func (n *Node) peer(id NodeID) *peer {
 
 // PeerUp reports a new link to one run of a peer.
 func (n *Node) PeerUp(id NodeID, incarnation, run uint64) {
-	if id == n.cfg.ID {
-		return
-	}
-	n.PeerDown(id)
 	p := n.peer(id)
-	if p.lost {
+	if p == n.self || p.lost {
 		return
 	}
+	n.unlink(p)
+	p.out, p.parked, p.tunnel.offer = append(p.out, p.parked...), nil, 0
+	n.link(p, incarnation, run)
+}
+
+func (n *Node) link(p *peer, incarnation, run uint64) {
 	if p.run != run {
 		p.switchRun(run)
 	}
@@ -129,11 +149,23 @@ func (p *peer) switchRun(run uint64) {
 
 // PeerDown reports that a peer's link has ended, and that frames may be lost.
 func (n *Node) PeerDown(id NodeID) {
-	p := n.peers[id]
-	if p == nil || p == n.self || !p.linked {
+	relay := n.peers[id]
+	if relay == nil || relay == n.self || !relay.direct() {
 		return
 	}
-	p.linked = false
+	n.unlink(relay)
+	for _, p := range n.peerList {
+		if p.via == relay && n.needs(p) {
+			n.failTunnel(p)
+		}
+	}
+}
+
+func (n *Node) unlink(p *peer) {
+	if !p.linked {
+		return
+	}
+	p.linked, p.via = false, nil
 	p.session++
 	p.out, p.storing, p.unstored = emptyFrame(nil), nil, nil
 	n.lose(p)
@@ -143,7 +175,7 @@ func (n *Node) PeerDown(id NodeID) {
 // then counts as present and empty, and it is never listened to again.
 func (n *Node) DeclareLost(id NodeID) {
 	if p := n.peer(id); p != n.self && !p.lost {
-		n.PeerDown(id)
+		n.unlink(p)
 		p.lost = true
 		n.rankOrphans()
 	}
@@ -157,13 +189,18 @@ func (n *Node) touch(p *peer) {
 }
 
 func (n *Node) hear(p *peer, flags peerFlags) {
-	p.heardAt = n.awake
+	p.heardAt, p.usedAt = n.awake, n.awake
 	if flags&flagListening != 0 {
 		p.listensUntil = n.awake + listeningLasts
+		if !p.neighbour && n.awake-p.sentAt >= heartbeatAfter {
+			n.touch(p) // It has waited some time already.
+		}
 	}
-	if flags &^= flagListening; flags != p.flags {
-		p.flags = flags
-		n.steerSoon()
+	p.crowded = flags&flagCrowded != 0
+	if flags &^= flagListening | flagCrowded; flags != p.flags {
+		if p.flags = flags; n.concerns(p) {
+			n.steerSoon()
+		}
 	}
 	if !p.alive {
 		n.regain(p)
@@ -172,6 +209,10 @@ func (n *Node) hear(p *peer, flags peerFlags) {
 
 func (n *Node) regain(p *peer) {
 	p.alive, p.aliveAt = true, n.awake
+	n.stirRoutes()
+	if !n.concerns(p) {
+		return
+	}
 	for _, s := range n.known {
 		if f := s.follower(p); f != nil {
 			n.announce(s, p)
@@ -179,7 +220,6 @@ func (n *Node) regain(p *peer) {
 		}
 	}
 	n.rankOrphans()
-	n.stirRoutes()
 	n.steerSoon()
 }
 
@@ -205,32 +245,43 @@ func (n *Node) lose(p *peer) {
 	}
 }
 
-// need keeps a link to p, with heartbeats both ways, for a while.
-func (n *Node) need(p *peer) { n.needFor(p, interestLasts) }
+// need keeps a direct link to p, with heartbeats both ways, for a while.
+func (n *Node) need(p *peer) {
+	p.closeUntil = n.awake + interestLasts
+	n.needFor(p, interestLasts)
+}
 
+// needFor keeps a link of any kind.
 func (n *Node) needFor(p *peer, d time.Duration) {
 	idle := !n.needs(p)
-	n.expect(p)
+	if idle {
+		if p.via != nil && n.awake-p.usedAt >= staleAfter {
+			n.closeTunnel(p)
+		}
+		// It had no reason to send anything, so its silence so far says nothing.
+		p.heardAt = n.awake
+	}
 	p.neededUntil = max(p.neededUntil, n.awake+d)
-	if idle && p.linked && !p.alive {
+	if !p.linked {
+		n.reach(p)
+	} else if idle && !p.alive {
 		n.regain(p)
 	}
 }
 
-// expect is for a peer that is about to be needed. If it was not, it had no
-// reason to send anything, and its silence so far says nothing.
-func (n *Node) expect(p *peer) {
-	if !n.needs(p) {
-		p.heardAt = n.awake
-	}
-	if !p.linked {
-		n.dial(p)
-	}
+// concerns reports whether p has, or may soon have, a part in the slots held here.
+// Any other peer is only forwarded to.
+func (n *Node) concerns(p *peer) bool { return p.neighbour || n.awake < p.closeUntil }
+
+// listensTo reports whether to ask p for heartbeats. A forward that is answered in
+// good time should cost none.
+func (n *Node) listensTo(p *peer) bool {
+	return p.neighbour || n.needs(p) && n.awake-p.heardAt >= heartbeatAfter/2
 }
 
 func (n *Node) needs(p *peer) bool { return p.neighbour || n.awake < p.neededUntil }
 
-func (n *Node) dial(p *peer) {
+func (n *Node) dialDirect(p *peer) {
 	if n.awake >= p.dialAt && !p.lost {
 		n.reclaimReady()
 		n.ready.Dial = append(n.ready.Dial, p.id)
@@ -245,6 +296,9 @@ func (n *Node) tickPeers() {
 	balance := 0
 	n.anyFull = false
 	for _, p := range n.peerList {
+		if len(p.parked) > 0 {
+			n.tickParked(p)
+		}
 		if p == n.self || !p.linked && !n.needs(p) {
 			continue
 		}
@@ -262,10 +316,18 @@ func (n *Node) tickPeers() {
 func (n *Node) tickPeer(p *peer) {
 	if p.alive && n.awake-p.heardAt >= suspectAfter {
 		n.lose(p)
+		if p.via != nil && n.needs(p) {
+			n.failTunnel(p)
+		}
 	}
 	if !p.linked {
-		n.dial(p)
-	} else if (n.needs(p) || n.awake < p.listensUntil) && n.awake-p.sentAt >= heartbeatAfter {
+		n.reach(p)
+		return
+	}
+	if p.via != nil && n.concerns(p) {
+		n.dialDirect(p)
+	}
+	if (n.needs(p) || n.awake < p.listensUntil) && n.awake-p.sentAt >= heartbeatAfter {
 		n.touch(p)
 	}
 }
@@ -300,6 +362,9 @@ func (n *Node) ownFlags() (flags peerFlags) {
 	}
 	if n.diskFull {
 		flags |= flagFull
+	}
+	if n.awake < n.crowd.until {
+		flags |= flagCrowded
 	}
 	if n.retiring() || n.isolated {
 		flags |= flagUnfit

@@ -49,7 +49,7 @@ func (n *Node) expectMessage(m *message) {
 		n.expectUse(m.slot, peekForwardedKey(r))
 	case msgProbe, msgPrepare:
 		n.expectUse(m.slot, headerKey)
-	case msgReply:
+	case msgReply, msgRelay, msgRelayed:
 	default:
 		n.expectUse(m.slot, nil)
 	}

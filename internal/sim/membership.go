@@ -102,6 +102,7 @@ func (w *world) spread() {
 func (w *world) brief(p *process) {
 	p.input(func() {
 		p.core.SetPlacement(w.placement.of)
+		p.core.SetRoster(slices.Clone(w.ids))
 		for _, id := range w.declared {
 			p.core.DeclareLost(id)
 		}

@@ -184,6 +184,9 @@ func (n *network) cut(routes []route) (heal func()) {
 	for _, r := range routes {
 		n.cuts[r]++
 	}
+	if n.chance(n.profile.timeouts) {
+		n.timeOut(routes)
+	}
 	return func() {
 		for _, r := range routes {
 			if n.cuts[r]--; n.cuts[r] == 0 {
@@ -191,6 +194,15 @@ func (n *network) cut(routes []route) (heal func()) {
 			}
 		}
 		n.release()
+	}
+}
+
+// timeOut ends the links on blocked routes, so that their ends look for a way round.
+func (n *network) timeOut(routes []route) {
+	for _, r := range routes {
+		if p := r.from.process; p != nil && p.links[r.to.id] != nil {
+			n.sever(p.links[r.to.id], 300*time.Millisecond)
+		}
 	}
 }
 

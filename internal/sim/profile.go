@@ -145,6 +145,7 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.CatchUps = pick(rng, l.CatchUps, 1)
 	l.Campaigns = pick(rng, l.Campaigns, 1)
 	l.Moves = pick(rng, l.Moves, 1)
+	l.Mesh = pick(rng, l.Mesh, 1)
 	l.TidyRecords = pick(rng, l.TidyRecords, 1, 1)
 	l.ReceiptBytes = pick(rng, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, scarceReceipts)
 	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)

@@ -21,10 +21,13 @@ var (
 
 // tell plays a story on nodes that share one slot, with 20 ms round trips
 // and a disk that takes next to no time. The history is checked afterwards.
-func tell(t *testing.T, nodes, keys int, story func(w *world)) {
+func tell(t *testing.T, nodes, keys int, story func(w *world)) { tellOf(t, nodes, nodes, keys, story) }
+
+// tellOf is tell for a cluster in which only some nodes hold the slot.
+func tellOf(t *testing.T, nodes, replicas, keys int, story func(w *world)) {
 	w := newWorld(1, nil)
 	w.profile = profile{
-		nodes: nodes, replicas: nodes, slots: 1, limits: paxos.DefaultLimits(), window: time.Minute,
+		nodes: nodes, replicas: replicas, slots: 1, limits: paxos.DefaultLimits(), window: time.Minute,
 		latency: 20 * time.Microsecond, syncTime: 100 * time.Microsecond, batching: 10 * time.Microsecond,
 		outage: time.Hour,
 	}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/history"
+	"github.com/regrid/regrid/internal/paxos"
+)
+
+func relayed(s paxos.Stats) uint64   { return s.Relayed }
+func takeovers(s paxos.Stats) uint64 { return s.Takeovers }
+
+func TestAMemberThatCannotReachItsOwnerGoesRound(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		owner, shunned := w.owner(), w.follower()
+		routes := []route{{owner.machine, shunned.machine}, {shunned.machine, owner.machine}}
+		heal := w.net.cut(routes)
+		w.net.timeOut(routes)
+		before := w.sum(takeovers)
+		w.runFor(1500 * time.Millisecond)
+		w.expect(history.OK, w.ask(shunned, w.keys[0], increment), w.ask(shunned, w.keys[0], read))
+		if w.runFor(time.Second); w.ailment() != nil || w.sum(takeovers) != before {
+			t.Errorf("%d takeovers, and then: %v", w.sum(takeovers)-before, w.ailment())
+		}
+
+		heal()
+		w.runFor(time.Second)
+		before = w.sum(relayed)
+		if w.runFor(time.Second); w.sum(relayed) != before {
+			t.Error("the relay is still used after the healing")
+		}
+	})
+}
+
+// askThroughAll reads or writes the first key once through every node, a few at a time.
+func (w *world) askThroughAll(command history.Command) {
+	for some := range slices.Chunk(w.running(), 5) {
+		var attempts []*attempt
+		for _, p := range some {
+			attempts = append(attempts, w.ask(p, w.keys[0], command))
+		}
+		w.expect(history.OK, attempts...)
+	}
+}
+
+func TestAnOwnerInALargeClusterHasFewLinks(t *testing.T) {
+	const nodes, width, replicas = 400, 20, 5
+	tellOf(t, nodes, replicas, 1, func(w *world) {
+		w.askThroughAll(increment)
+		for _, p := range w.running() {
+			if len(p.links) > 2*width+replicas {
+				t.Errorf("%v has %d links", p, len(p.links))
+			}
+		}
+	})
+}
+
+func TestForwardsOutlastTheirRelay(t *testing.T) {
+	tellOf(t, 100, 5, 1, func(w *world) {
+		w.askThroughAll(increment)
+		for _, fail := range []func(*machine){(*machine).crash, (*machine).losePower} {
+			relay := w.find(func(p *process) bool { return !p.seen[0].held && p.core.Stats().Relayed > 10 })
+			fail(relay.machine)
+			w.askThroughAll(increment)
+		}
+	})
+}
