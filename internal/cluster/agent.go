@@ -132,10 +132,12 @@ func (a *Agent) remember(change func(*identity.Record) error) error {
 	a.advising.Lock()
 	defer a.advising.Unlock()
 	before := a.file.Record()
-	if err := a.file.Update(change); err != nil {
-		if errors.Is(err, errKnown) {
-			return nil
-		}
+	switch err := a.file.Update(change); {
+	case errors.Is(err, errKnown):
+		return nil
+	case errors.Is(err, identity.ErrOnlyInMemory):
+		a.config.Log.Warn("cannot write the identity file", "error", err)
+	case err != nil:
 		return err
 	}
 	a.advise(before)

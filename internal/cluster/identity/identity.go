@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,9 @@ const (
 
 // ErrDamaged means that the file is there but cannot be believed.
 var ErrDamaged = errors.New("the identity file is damaged")
+
+// ErrOnlyInMemory means that a newer map is in use, but could not be written.
+var ErrOnlyInMemory = errors.New("the new cluster map is kept only in memory")
 
 // Record is what a node knows of itself and its cluster.
 type Record struct {
@@ -95,6 +99,9 @@ func (f *File) Record() *Record { return f.current.Load() }
 
 // Update makes a change durable, and then visible. The function must replace,
 // not alter, what the record points to.
+//
+// A newer map takes effect even if the disk is full, since that is when nodes must
+// be added. After a restart the node is then behind, as if it had been down.
 func (f *File) Update(change func(*Record) error) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
@@ -102,11 +109,20 @@ func (f *File) Update(change func(*Record) error) error {
 	if err := change(&next); err != nil {
 		return err
 	}
-	if err := f.write(&next, ".new", os.Rename); err != nil {
+	err := f.write(&next, ".new", os.Rename)
+	if err != nil && !onlyMapDiffers(*f.Record(), next) {
 		return fmt.Errorf("writing the identity file: %w", err)
 	}
-	f.current.Store(&next)
+	if f.current.Store(&next); err != nil {
+		return fmt.Errorf("%w: %w", ErrOnlyInMemory, err)
+	}
 	return nil
+}
+
+func onlyMapDiffers(before, after Record) bool {
+	hadMap := before.Map != nil
+	before.Map, after.Map = nil, nil
+	return hadMap && reflect.DeepEqual(before, after)
 }
 
 func (f *File) write(record *Record, suffix string, install func(from, to string) error) error {

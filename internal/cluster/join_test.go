@@ -242,3 +242,14 @@ func TestAProcessThatLosesTheRaceToALaterOneStandsBy(t *testing.T) {
 		})
 	}
 }
+
+func TestAStewardThatCannotWriteItsDiskStillAdmitsNodes(t *testing.T) {
+	s := newStage(t)
+	must(t, os.RemoveAll(s.steward.dir))
+	newcomer := s.start("n", "newcomer:1", t.TempDir())
+	must(t, newcomer.try())
+	s.expectHolder(newcomer)
+	if s.steward.learnLost([]paxos.NodeID{7}) == nil || !s.steward.Admits(7) {
+		t.Error("a loss took effect without being stored")
+	}
+}
