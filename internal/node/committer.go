@@ -88,7 +88,7 @@ func (c *committer) setFull(full bool) {
 	c.full = full
 	c.loop.post(func(core *paxos.Node) { core.SetDiskFull(full) })
 	if full {
-		c.log.Error("the disk is full: refusing writes that add data")
+		c.log.Error("the disk is full: handing slots over, and refusing growth where no majority has room")
 	} else {
 		c.log.Info("the disk has room again")
 	}

@@ -87,7 +87,7 @@ func (n *Node) onRepair(e envelope, r *wire.Reader) {
 // and its difference leads from what is held to the state that it names.
 func (n *Node) accept(s *slot, c *table.Change, encoded []byte, fresh bool) bool {
 	held := s.registers.Get(c.Key)
-	if !s.effective(held).Max(s.droppedAt).Less(c.Ballot) || !s.registers.Applies(held, c) || n.diskBacklogged() {
+	if !s.effective(held).Max(s.droppedAt).Less(c.Ballot) || !s.registers.Applies(held, c) || n.takesNoAccepts() {
 		return false
 	}
 	if n.put(s, c, n.when(s, fresh)) != nil {

@@ -118,10 +118,14 @@ func (n *Node) env(s *slot) register.Env {
 }
 
 // lacksRoom reports whether growth could use up the reserve of a disk that the
-// slot cannot do without.
+// slot cannot do without. The owner's own is not special: it is about to hand the
+// slot over, and would store the same growth as a member.
 func (n *Node) lacksRoom(s *slot) bool {
-	return n.diskFull || n.anyFull && !s.header.majority(func(i int) bool {
+	return (n.diskFull || n.anyFull) && !s.header.majority(func(i int) bool {
 		p := s.header.members[i].peer
+		if p == n.self {
+			return !n.diskFull
+		}
 		return p.alive && p.flags&flagFull == 0
 	})
 }

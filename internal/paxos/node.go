@@ -138,7 +138,7 @@ func (n *Node) busy() bool {
 func (n *Node) SetRetryWindow(window time.Duration) { n.cfg.RetryWindow = window }
 
 // SetDiskFull tells the node that its disk is down to its reserve. It then gives
-// its slots to members with room, and refuses growth in those that it must keep.
+// its slots to members with room, and refuses growth where no majority has room.
 func (n *Node) SetDiskFull(full bool) {
 	n.diskFull = full
 	n.steerSoon()

@@ -61,6 +61,12 @@ func (n *Node) storeClear(s *slot) {
 
 func (n *Node) diskBacklogged() bool { return len(n.disk.unstored) > n.limits.UnstoredBytes }
 
+// takesNoAccepts leaves a stalled disk to the catch-up, which is paced. One commit
+// of all that had piled up would hold up the core when the disk came back.
+func (n *Node) takesNoAccepts() bool {
+	return n.diskBacklogged() || n.disk.stalled && len(n.disk.unstored) > n.limits.UnstoredBytes/32
+}
+
 // sendOnceStored sends a message when all that the node holds now is durable.
 func (n *Node) sendOnceStored(to *peer, message []byte) {
 	if n.Durable() || !to.linked {

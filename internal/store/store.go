@@ -278,9 +278,14 @@ func (s *Store) fail(err error) error {
 // Replenish tops up the reserve of free space. Commit does so too; call it now
 // and then while Full is true and there is nothing to commit.
 func (s *Store) Replenish() {
-	if s.failed == nil {
-		s.publish(s.space.provide(s.space.reserve()) != nil)
+	if s.failed != nil {
+		return
 	}
+	wanted := s.space.reserve()
+	if s.Full() {
+		wanted *= 2 // or each extent that a commit frees would count as room
+	}
+	s.publish(s.space.provide(wanted) != nil)
 }
 
 func (s *Store) publish(full bool) {

@@ -256,6 +256,22 @@ func TestAFullDiskRefusesGrowthAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestADiskAtItsLimitStaysFull(t *testing.T) {
+	m := newMachine(t, 1)
+	m.file.Capacity = 40 * extentSize
+	for !m.Full() {
+		m.mustCommit(1, 3000, 1000)
+	}
+	for kept := m.Last() - 4; m.Last() < 500; {
+		if m.mustCommit(1, 3000, kept); !m.Full() {
+			t.Fatalf("commit %d found room, by freeing an extent", m.Last())
+		}
+	}
+	if m.mustCommit(2, 3000, 1); m.Full() {
+		t.Fatal("still full with next to nothing kept")
+	}
+}
+
 func TestSpaceFollowsLiveData(t *testing.T) {
 	m := newMachine(t, 1)
 	m.mustCommit(2000, 3000, 400)
