@@ -77,18 +77,27 @@ func (n *Node) onAccept(e envelope, r *wire.Reader) {
 
 func (n *Node) onRepair(e envelope, r *wire.Reader) {
 	c, encoded := n.readChange(e, r)
+	left := readIDSpan(r)
 	if s := n.admit(e, r); s != nil && s.through.Less(c.Ballot) {
 		s.through = table.Ballot{}
+		n.notePage(s, c, left, e.epoch)
 		n.accept(s, c, encoded, false)
 	}
 }
 
 // accept stores one register's state, if its ballot is above the effective one
-// and its difference leads from what is held to the state that it names.
+// and its difference leads from what is held, or drafted, to the state that it names.
 func (n *Node) accept(s *slot, c *table.Change, encoded []byte, fresh bool) bool {
 	held := s.registers.Get(c.Key)
-	if !s.effective(held).Max(s.droppedAt).Less(c.Ballot) || !s.registers.Applies(held, c) || n.takesNoAccepts() {
+	if !s.effective(held).Max(s.droppedAt).Less(c.Ballot) || n.takesNoAccepts() {
 		return false
+	}
+	drafted := s.registers.Draft().For(c.Key)
+	if !s.registers.Applies(held, c) {
+		return drafted && n.amendDraft(s, c, encoded, n.when(s, fresh))
+	}
+	if drafted {
+		n.dropDraft(s)
 	}
 	if n.put(s, c, n.when(s, fresh)) != nil {
 		return false
@@ -173,6 +182,7 @@ func (n *Node) acceptSweep(s *slot, w sweep) bool {
 	}
 	s.floor, s.through, s.highest, s.pointer = w.ballot, w.ballot, w.ballot, nil
 	s.registers.DropTombstones(s.floor)
+	n.dropDraft(s)
 	if w.grantee == n.cfg.Incarnation && n.grantOf(s).Less(w.grant) {
 		s.grant, s.grantee = w.grant, w.grantee
 	}
@@ -207,6 +217,7 @@ func (n *Node) drop(s *slot, ballot table.Ballot, pointer []byte) {
 }
 
 func (n *Node) clear(s *slot) {
+	n.dropDraft(s)
 	s.registers.Clear()
 	n.setHeader(s, header{})
 }

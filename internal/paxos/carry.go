@@ -38,9 +38,11 @@ type turn struct {
 
 type carryCursor struct {
 	position table.Position
-	// key and part are set if only some of a register's parts have been carried.
-	key  []byte
-	part table.Ballot
+	// key and part are set if only some of a register's parts have been carried,
+	// or of its draft's.
+	key   []byte
+	part  table.Ballot
+	draft bool
 }
 
 const (
@@ -112,6 +114,9 @@ func (n *Node) carry(payload []byte) []byte {
 		if d.underWay.slot == nil {
 			d.enlist(s)
 			d.underWay, d.cursor = d.turns[len(d.turns)-1], carryCursor{}
+			if draft := s.registers.Draft(); draft != nil {
+				d.cursor = carryCursor{key: draft.Key, draft: true}
+			}
 			payload = appendStance(payload, s)
 		}
 		if payload = n.carryRecords(payload, s, end); d.cursor.position == table.End && d.cursor.key == nil {
@@ -124,13 +129,18 @@ func (n *Node) carry(payload []byte) []byte {
 }
 
 // carryRecords goes on with a slot's turn until the payload reaches size end.
+//
+// A draft is carried first, and again after its register: one that was forked in
+// this turn may rest on parts that the turn had not reached.
 func (n *Node) carryRecords(payload []byte, s *slot, end int) []byte {
 	cursor := &n.disk.cursor
-	if cursor.key != nil {
-		key := cursor.key
-		cursor.key = nil
+	if key, from, draft := cursor.key, cursor.part, cursor.draft; key != nil {
+		*cursor = carryCursor{position: cursor.position}
+		if draft {
+			return n.carryDraft(payload, s, from, end)
+		}
 		if r := s.registers.Get(key); r != nil {
-			payload = n.carryRecord(payload, s, r, cursor.part, end)
+			payload = n.carryRecord(payload, s, r, from, end)
 		}
 		return payload
 	}
@@ -141,21 +151,49 @@ func (n *Node) carryRecords(payload []byte, s *slot, end int) []byte {
 	return payload
 }
 
-// carryRecord appends a record with its parts from the given one on. If they do
-// not fit, it leaves the cursor at the first that is left.
+// carryRecord appends a record with its parts from the given one on.
 func (n *Node) carryRecord(payload []byte, s *slot, r table.Record, from table.Ballot, end int) []byte {
 	c, cursor := &n.change, &n.disk.cursor
 	r.Describe(c)
-	if parts := s.registers.Parts(r); parts != nil {
-		room := end - len(payload)
-		parts.Ascend(from, func(part table.Part) bool {
-			if room <= 0 && len(c.Add) > 0 && cursor.key == nil {
-				cursor.key, cursor.part = bytes.Clone(c.Key), part.ID
-				return false
-			}
-			c.Add, room = append(c.Add, part), room-len(part.Data)
-			return true
-		})
+	cut := cursor.take(c, s.registers.Parts(r), from, end-len(payload))
+	payload = c.Append(appendRecord(payload, recordChange, s))
+	if !cut && s.registers.Draft().For(r.Key()) {
+		payload = n.carryDraft(payload, s, table.Ballot{}, end)
 	}
-	return c.Append(appendRecord(payload, recordChange, s))
+	return payload
+}
+
+func (n *Node) carryDraft(payload []byte, s *slot, from table.Ballot, end int) []byte {
+	c, cursor, parts := &n.change, &n.disk.cursor, s.registers.DraftParts()
+	c.Reset()
+	c.Key, c.Sum = s.registers.Draft().Key, parts.Sum()
+	if cursor.take(c, parts, from, end-len(payload)) {
+		cursor.draft = true
+	}
+	return c.Append(appendRecord(payload, recordDraft, s))
+}
+
+// take adds parts to c from the given one on. If they do not fit, it stops the cursor
+// at the first that is left, unless another key of the same position has stopped it.
+func (cursor *carryCursor) take(c *table.Change, parts *table.Parts, from table.Ballot, room int) (cut bool) {
+	if parts == nil {
+		return false
+	}
+	parts.Ascend(from, func(part table.Part) bool {
+		if cut = room <= 0 && len(c.Add) > 0 && cursor.key == nil; cut {
+			cursor.key, cursor.part = bytes.Clone(c.Key), part.ID
+		} else {
+			c.Add, room = append(c.Add, part), room-len(part.Data)
+		}
+		return !cut
+	})
+	return cut
+}
+
+// carryAfresh is for a register whose draft ends. If the turn is in the midst of
+// either, it starts the register again, whose parts may now be the draft's.
+func (d *persister) carryAfresh(s *slot, key []byte) {
+	if d.underWay.slot == s && bytes.Equal(d.cursor.key, key) {
+		d.cursor.part, d.cursor.draft = table.Ballot{}, false
+	}
 }

@@ -201,13 +201,13 @@ func (n *Node) onOffer(e envelope, r *wire.Reader) {
 			shared++
 		}
 		if held.Stamp() != theirs.stamp {
-			wants = appendWant(wants, s, theirs.key)
+			wants = n.wantFor(s, theirs.key, e.epoch).append(wants)
 		}
 	})
 	for _, key := range unlisted(s, &page, shared) {
 		n.acceptAs(s, n.tombstone([]byte(key)), ballot)
 	}
-	n.send(e.from, wire.AppendBytes(page.span.append(n.begin(msgWant, s.id, e.epoch)), wants))
+	n.askForMore(e.from, wire.AppendBytes(page.span.append(n.begin(msgWant, s.id, e.epoch)), wants))
 }
 
 // unlisted returns the registers that are live here and not in the page, given
@@ -240,9 +240,14 @@ func (n *Node) onWant(e envelope, r *wire.Reader) {
 		return
 	}
 	for w := readWant(&wants); wants.Err() == nil; w = readWant(&wants) {
-		c := n.supply(s, w)
+		c, left := n.supply(s, w)
 		c.Ballot = s.lead.ballot()
-		n.send(f.peer, c.Append(n.begin(msgRepair, s.id, e.epoch)))
+		n.send(f.peer, left.append(c.Append(n.begin(msgRepair, s.id, e.epoch))))
+		if !left.empty() {
+			// The next offer starts at this register, and so asks about its next page.
+			page.to = min(max(table.PositionOf(w.key), page.from), page.to)
+			break
+		}
 		n.stats.CatchUps++
 	}
 	if !s.lead.serving {

@@ -21,6 +21,11 @@ type Limits struct {
 	LargeChange int
 	// PageRecords and PageBytes bound the registers that one listing covers.
 	PageRecords, PageBytes int
+	// PageParts bounds the parts that one want lists, and is at least 2. PageBytes
+	// also bounds the parts in its answer, which has at least one.
+	PageParts int
+	// FetchPages is how many pages a takeover fetches before it lets their holder try.
+	FetchPages int
 	// CatchUps bounds the slots in which one peer is caught up at a time.
 	CatchUps int
 	// Campaigns bounds the takeovers under way for slots that no request awaits.
@@ -50,6 +55,8 @@ func DefaultLimits() Limits {
 		UnstoredBytes: 128 << 20,
 		LargeChange:   16 << 10,
 		PageRecords:   2048, PageBytes: 256 << 10,
+		PageParts:     2048,
+		FetchPages:    8,
 		CatchUps:      24,
 		Campaigns:     96,
 		Moves:         64,

@@ -8,8 +8,8 @@ import (
 )
 
 // This file has the means by which two nodes find where a slot differs, from
-// coarse to fine: ranges with digests, a listing of registers, and the parts of
-// one register. A takeover and a catch-up both use them.
+// coarse to fine: ranges with digests, then a listing of registers. want.go goes on
+// to the parts of one register. A takeover and a catch-up both use them.
 
 // span is the positions from <= p < to.
 type span struct{ from, to table.Position }
@@ -151,41 +151,6 @@ func readKey(r *wire.Reader) []byte {
 		r.Fail()
 	}
 	return key
-}
-
-// want asks for a register's state, and names the parts that need not be sent.
-type want struct {
-	key  []byte
-	held []table.Ballot
-}
-
-func appendWant(dst []byte, s *slot, key []byte) []byte {
-	return table.AppendBallots(wire.AppendBytes(dst, key), s.registers.Parts(s.registers.Get(key)).IDs())
-}
-
-func readWant(r *wire.Reader) want { return want{readKey(r), table.ReadBallots(r, nil)} }
-
-// supply returns the change that brings the sender of w to the state held here.
-func (n *Node) supply(s *slot, w want) *table.Change {
-	c, record := &n.change, s.registers.Get(w.key)
-	if !record.Live() {
-		return n.tombstone(w.key)
-	}
-	record.Describe(c)
-	held := w.held
-	s.registers.Parts(record).Ascend(table.Ballot{}, func(part table.Part) bool {
-		for len(held) > 0 && held[0].Less(part.ID) {
-			c.Drop, held = append(c.Drop, held[0]), held[1:]
-		}
-		if len(held) > 0 && held[0] == part.ID {
-			held = held[1:]
-		} else {
-			c.Add = append(c.Add, part)
-		}
-		return true
-	})
-	c.Drop = append(c.Drop, held...)
-	return c
 }
 
 // tombstone returns the removal of a register, as yet without a ballot.

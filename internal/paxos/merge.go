@@ -21,6 +21,9 @@ type merge struct {
 	todo   spans
 	// fetching names the registers that have been asked for, and of whom.
 	fetching map[string]*peer
+	// paged are those that one answer has not settled. They take turns with the draft.
+	paged [][]byte
+	pages int
 }
 
 func (n *Node) survey(s *slot, c *campaign) {
@@ -167,31 +170,84 @@ func (n *Node) settle(s *slot, c *campaign, key []byte, view []entry) bool {
 		return n.acceptAs(s, n.tombstone(key), table.Ballot{Epoch: c.epoch, Seq: adoptionSeq})
 	default:
 		c.fetching[string(key)] = holder
-		n.send(holder, appendWant(n.begin(msgFetch, s.id, c.epoch), s, key))
+		n.fetch(s, c, key)
 	}
 	return true
+}
+
+func (n *Node) fetch(s *slot, c *campaign, key []byte) {
+	n.campaignAt(s, n.awake+giveUpAfter)
+	n.askForMore(c.fetching[string(key)], n.wantFor(s, key, c.epoch).append(n.begin(msgFetch, s.id, c.epoch)))
 }
 
 func (n *Node) onFetch(e envelope, r *wire.Reader) {
 	w := readWant(r)
 	if s := n.promisedTo(e, r); s != nil {
-		n.send(e.from, n.supply(s, w).Append(n.begin(msgFetched, s.id, e.epoch)))
+		change, left := n.supply(s, w)
+		n.send(e.from, left.append(change.Append(n.begin(msgFetched, s.id, e.epoch))))
 	}
 }
 
 func (n *Node) onFetched(e envelope, r *wire.Reader) {
 	change, s := &n.incoming, n.slots[e.slot]
-	if change.Read(r); r.Err() != nil || s == nil {
+	change.Read(r)
+	left := readIDSpan(r)
+	if r.Err() != nil || s == nil {
 		return
 	}
 	c := s.campaign
 	if c == nil || c.epoch != e.epoch || c.fetching[string(change.Key)] != e.from {
 		return
 	}
-	delete(c.fetching, string(change.Key))
-	if !n.acceptAs(s, change, table.Ballot{Epoch: c.epoch, Seq: adoptionSeq}) {
-		n.failCampaign(s)
-	} else if len(c.fetching) == 0 {
-		n.mergeNext(s, c)
+	hasTurn := len(c.paged) == 0 || bytes.Equal(c.paged[0], change.Key)
+	if hasTurn {
+		n.notePage(s, change, left, c.epoch)
 	}
+	switch {
+	case n.acceptAs(s, change, table.Ballot{Epoch: c.epoch, Seq: adoptionSeq}):
+		n.endFetch(s, c, change.Key)
+	case left.empty():
+		n.failCampaign(s)
+	default:
+		if !slices.ContainsFunc(c.paged, isKey(change.Key)) {
+			c.paged = append(c.paged, bytes.Clone(change.Key))
+		}
+		if hasTurn && !n.yield(s, c, e.from) {
+			n.fetch(s, c, c.paged[0])
+		}
+	}
+}
+
+func isKey(key []byte) func([]byte) bool {
+	return func(other []byte) bool { return bytes.Equal(key, other) }
+}
+
+func (n *Node) endFetch(s *slot, c *campaign, key []byte) {
+	delete(c.fetching, string(key))
+	i := slices.IndexFunc(c.paged, isKey(key))
+	if i >= 0 {
+		c.paged = slices.Delete(c.paged, i, i+1)
+	}
+	if len(c.fetching) == 0 {
+		n.mergeNext(s, c)
+	} else if i == 0 && len(c.paged) > 0 {
+		n.fetch(s, c, c.paged[0])
+	}
+}
+
+// yield leaves the slot to the holder of a register that is slow to fetch, which can
+// serve without that wait. It does so once, as the holder may be unable to take over.
+func (n *Node) yield(s *slot, c *campaign, holder *peer) bool {
+	if c.pages++; c.pages < n.limits.FetchPages || s.copying.yielded || !n.fit(holder) || !c.header.votes(holder) {
+		return false
+	}
+	s.copying.yielded = true
+	for _, m := range c.header.members {
+		if m.peer != n.self {
+			n.sendResign(m.peer, s, c.epoch, holder.id)
+		}
+	}
+	n.abandon(s)
+	n.vacate(s, c.epoch, holder.id)
+	return true
 }

@@ -28,7 +28,7 @@ const (
 	msgDiffers // indexes of the sweep's ranges that differ
 	msgOffer   // the owner's seq and listing
 	msgWant    // end of the listing, wants
-	msgRepair  // change
+	msgRepair  // change, the IDs of parts that are left to compare
 
 	msgProbe    // nothing
 	msgVerdict  // standing
@@ -39,7 +39,7 @@ const (
 	msgList     // span
 	msgListing  // listing
 	msgFetch    // want
-	msgFetched  // change
+	msgFetched  // as msgRepair
 
 	msgOwns   // the node that serves under this epoch
 	msgWho    // nothing

@@ -20,6 +20,9 @@ const (
 	recordStance             // promise, floor, grant, grantee, ballot of the drop, pointer
 	recordClear              // nothing
 	recordCarried            // the oldest commit that the slot still needs
+	recordFork               // key: the slot's draft starts from that register's parts
+	recordDraft              // change, of which only the difference counts, for the draft
+	recordInstall            // change, whose parts are the draft's
 )
 
 // persister gathers what must go to disk. One commit is under way at a time, and
@@ -144,27 +147,35 @@ func (n *Node) Load(payload []byte) error {
 			warmed = n.expectRecords(r)
 			n.warm()
 		}
-		kind, s := r.Byte(), n.slot(uint16(r.Below(Slots)))
-		switch kind {
-		case recordChange:
-			if n.change.Read(&r); r.Err() == nil && n.put(s, &n.change, table.When{}) != nil {
-				r.Fail()
-			}
-		case recordStance:
-			s.stance = stance{
-				r.Uint32(), table.ReadBallot(&r), table.ReadBallot(&r), r.Uint64(), table.ReadBallot(&r), bytes.Clone(r.Bytes()),
-			}
-			s.highest = s.highest.Max(s.floor).Max(s.droppedAt)
-			s.registers.DropTombstones(s.floor)
-		case recordClear:
-			n.clear(s)
-		case recordCarried:
-			d.noteCarried(s, r.Uvarint())
-		default:
-			r.Fail()
-		}
+		n.loadRecord(&r)
 	}
 	return r.Err()
+}
+
+func (n *Node) loadRecord(r *wire.Reader) {
+	kind, s := r.Byte(), n.slot(uint16(r.Below(Slots)))
+	switch kind {
+	case recordChange:
+		if n.change.Read(r); r.Err() == nil && n.put(s, &n.change, table.When{}) != nil {
+			r.Fail()
+		}
+	case recordStance:
+		s.stance = stance{
+			r.Uint32(), table.ReadBallot(r), table.ReadBallot(r), r.Uint64(), table.ReadBallot(r), bytes.Clone(r.Bytes()),
+		}
+		s.highest = s.highest.Max(s.floor).Max(s.droppedAt)
+		s.registers.DropTombstones(s.floor)
+	case recordClear:
+		n.clear(s)
+	case recordCarried:
+		n.disk.noteCarried(s, r.Uvarint())
+	case recordFork:
+		s.registers.ForkDraft(readKey(r))
+	case recordDraft, recordInstall:
+		n.loadDraft(s, kind, r)
+	default:
+		r.Fail()
+	}
 }
 
 // Start ends the loading of the commits keptFrom to lastCommit. An error means
@@ -172,7 +183,7 @@ func (n *Node) Load(payload []byte) error {
 func (n *Node) Start(lastCommit, keptFrom uint64) error {
 	n.disk.commit.Number = lastCommit
 	for _, s := range n.known {
-		if !s.registers.Whole() {
+		if n.dropDraft(s); !s.registers.Whole() {
 			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
 		}
 		n.orphan(s, 0)

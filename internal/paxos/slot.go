@@ -31,6 +31,7 @@ type slot struct {
 	lead     *lead
 	campaign *campaign
 	vacancy  vacancy
+	copying  copying
 }
 
 // stance is what an acceptor stores for a slot beside its registers.

@@ -8,8 +8,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// FormatVersion is the version of the data file that this build reads and writes.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of the data file that this build writes.
+	FormatVersion = 2
+	// oldestFormat is the oldest that it reads. Later ones only add kinds of record.
+	oldestFormat = 1
+)
 
 const (
 	// BlockSize is the unit of all I/O. A commit starts on a fresh block, so a
@@ -52,8 +56,9 @@ func sealed(record []byte, offset int64) bool {
 	return le.Uint64(record[end:]) == xxh3.HashSeed(record[:end], uint64(offset))
 }
 
-// label is written once, when the file is made.
+// label is written when the file is made, and again only to raise its version.
 type label struct {
+	version    uint32
 	extentSize int
 	node       uint64
 	// salt opens every commit header. It is random and never leaves the file,
@@ -63,7 +68,7 @@ type label struct {
 
 func (l *label) encode(b []byte) {
 	copy(b, magic)
-	le.PutUint32(b[8:], FormatVersion)
+	le.PutUint32(b[8:], l.version)
 	le.PutUint32(b[12:], uint32(l.extentSize))
 	le.PutUint64(b[16:], l.node)
 	copy(b[24:], l.salt[:])
@@ -74,10 +79,10 @@ func decodeLabel(b []byte) (label, error) {
 	if string(b[:len(magic)]) != magic || !sealed(b[:labelSize], 0) {
 		return label{}, damaged("the file's label is unreadable")
 	}
-	if version := le.Uint32(b[8:]); version != FormatVersion {
-		return label{}, fmt.Errorf("%w: it has version %d, and this build reads version %d", ErrFormat, version, FormatVersion)
+	l := label{version: le.Uint32(b[8:]), extentSize: int(le.Uint32(b[12:])), node: le.Uint64(b[16:]), salt: [16]byte(b[24:])}
+	if l.version < oldestFormat || l.version > FormatVersion {
+		return label{}, fmt.Errorf("%w: it has version %d, and this build reads %d to %d", ErrFormat, l.version, oldestFormat, FormatVersion)
 	}
-	l := label{extentSize: int(le.Uint32(b[12:])), node: le.Uint64(b[16:]), salt: [16]byte(b[24:])}
 	if !validExtentSize(l.extentSize) {
 		return label{}, damaged("the label names an extent size of %d", l.extentSize)
 	}

@@ -7,7 +7,7 @@ import (
 
 func TestANewerFormatIsRefusedAndIsNotDamage(t *testing.T) {
 	b := make([]byte, labelSize)
-	(&label{extentSize: DefaultExtentSize}).encode(b)
+	(&label{version: FormatVersion, extentSize: DefaultExtentSize}).encode(b)
 	le.PutUint32(b[8:], FormatVersion+1)
 	if _, err := decodeLabel(b); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a changed version under the old checksum: %v", err)

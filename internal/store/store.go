@@ -139,6 +139,9 @@ func (s *Store) Load(load func(payload []byte) error) error {
 	if err := s.eraseTorn(); err != nil {
 		return err
 	}
+	if err := s.upgradeLabel(); err != nil {
+		return err
+	}
 	if err := s.recordRun(); err != nil {
 		return err
 	}
@@ -156,7 +159,7 @@ func (s *Store) distrust(err error) error {
 }
 
 func (s *Store) create(opts Options) error {
-	l := label{extentSize: opts.ExtentSize, node: opts.Node}
+	l := label{version: FormatVersion, extentSize: opts.ExtentSize, node: opts.Node}
 	if l.extentSize == 0 {
 		l.extentSize = DefaultExtentSize
 	}
@@ -172,6 +175,18 @@ func (s *Store) create(opts Options) error {
 	start := alignedBuffer(extentOffset)
 	l.encode(start)
 	return s.write(start, 0)
+}
+
+// upgradeLabel makes an older build refuse the file, where it would otherwise take
+// new kinds of record for damage. The label lies in one sector, so it cannot tear.
+func (s *Store) upgradeLabel() error {
+	if s.label.version == FormatVersion {
+		return nil
+	}
+	s.label.version = FormatVersion
+	block := alignedBuffer(BlockSize)
+	s.label.encode(block)
+	return s.write(block, 0)
 }
 
 func (s *Store) adopt(l label) {

@@ -2,11 +2,14 @@ package store_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/store"
 	"github.com/regrid/regrid/internal/store/fakedisk"
@@ -90,6 +93,29 @@ func (m *machine) randomSize() int {
 		return max(0, m.rng.IntN(9)*store.BlockSize-88*m.rng.IntN(3)+m.rng.IntN(3)-1)
 	}
 	return m.rng.IntN(100 << m.rng.IntN(11))
+}
+
+func TestAFileOfVersion1OpensAndIsRelabelled(t *testing.T) {
+	m := newMachine(t, 1)
+	m.mustCommit(5, 100, 5)
+	label := make([]byte, store.BlockSize)
+	check := func(_ int, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	check(m.file.ReadAt(label, 0))
+	binary.LittleEndian.PutUint32(label[8:], 1)
+	binary.LittleEndian.PutUint64(label[56:], xxh3.HashSeed(label[:56], 0))
+	check(m.file.WriteAt(label, 0))
+
+	m.mustStart()
+	m.file.PowerLoss(m.rng)
+	check(m.file.ReadAt(label, 0))
+	if version := binary.LittleEndian.Uint32(label[8:]); version != store.FormatVersion || m.Last() != 5 {
+		t.Errorf("version %d, with %d commits", version, m.Last())
+	}
+	m.mustStart()
 }
 
 func TestCommitsSurviveACrashAtAnyStep(t *testing.T) {

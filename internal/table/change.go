@@ -75,7 +75,7 @@ func (c *Change) Append(dst []byte) []byte {
 		return dst
 	}
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, c.Sum), uint64(len(c.Add)))
-	// A catch-up can add megabytes, which append alone would copy five times over.
+	// A page adds hundreds of parts, which append alone would copy five times over.
 	dst = slices.Grow(dst, c.addedBytes())
 	for _, part := range c.Add {
 		dst = wire.AppendBytes(part.ID.Append(dst), part.Data)

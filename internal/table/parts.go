@@ -82,22 +82,17 @@ func (p *Parts) Descend(visit func(Part) bool) {
 	}
 }
 
-// IDs returns the rising IDs of all parts.
-func (p *Parts) IDs() []Ballot {
-	ids := make([]Ballot, 0, p.Len())
-	p.Ascend(Ballot{}, func(part Part) bool {
-		ids = append(ids, part.ID)
-		return true
-	})
-	return ids
+// Sum returns the running hash of the parts.
+func (p *Parts) Sum() uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.sum
 }
 
 // sumAfter returns the running hash that the set would have after c.
 func (p *Parts) sumAfter(c *Change) uint64 {
-	var sum uint64
-	if p != nil {
-		sum = p.sum
-	}
+	sum := p.Sum()
 	for _, id := range c.Drop {
 		held, _ := p.find(id)
 		sum -= held.sum

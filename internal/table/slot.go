@@ -49,6 +49,7 @@ type Slot struct {
 	table   *Table
 	buckets []bucket // in order, covering every position
 	digest  Digest
+	draft   *Draft
 }
 
 // NewSlot returns an empty slot that counts toward t's totals.
@@ -200,8 +201,9 @@ func (s *Slot) DropTombstones(floor Ballot) {
 	}
 }
 
-// Clear forgets every record.
+// Clear forgets every record, and the draft.
 func (s *Slot) Clear() {
+	s.DropDraft()
 	for k := range s.buckets {
 		b := &s.buckets[k]
 		for i := range b.index {

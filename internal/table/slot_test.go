@@ -79,7 +79,12 @@ func TestDifferenceAppliesOnlyToItsBase(t *testing.T) {
 		t.Fatal("the second change must apply after the first, and only then")
 	}
 	current.Put(&second, When{})
-	if got := current.Parts(current.Get(key)).IDs(); !reflect.DeepEqual(got, []Ballot{{1, 2}, {2, 1}}) {
+	var got []Ballot
+	current.Parts(current.Get(key)).Ascend(Ballot{}, func(part Part) bool {
+		got = append(got, part.ID)
+		return true
+	})
+	if !reflect.DeepEqual(got, []Ballot{{1, 2}, {2, 1}}) {
 		t.Errorf("parts are %v", got)
 	}
 	if behind.Put(&second, When{}); behind.Whole() || !current.Whole() {

@@ -1,0 +1,59 @@
+package table
+
+import "bytes"
+
+// Draft is a set of parts that is being put together for one register, over many
+// messages and commits. It is no state: records, digests and listings know nothing
+// of it, and the register keeps its own parts until the draft is installed.
+type Draft struct {
+	Key   []byte
+	place uint32
+}
+
+// Draft returns the slot's draft, or nil. A slot has at most one.
+func (s *Slot) Draft() *Draft { return s.draft }
+
+// For reports whether there is a draft, and it is that of the key.
+func (d *Draft) For(key []byte) bool { return d != nil && bytes.Equal(d.Key, key) }
+
+// DraftParts returns the parts of the slot's draft.
+func (s *Slot) DraftParts() *Parts { return s.table.partsAt(s.draft.place) }
+
+// BeginDraft replaces the slot's draft with an empty one.
+func (s *Slot) BeginDraft(key []byte) {
+	s.DropDraft()
+	s.draft = &Draft{bytes.Clone(key), s.table.allotParts()}
+}
+
+// ForkDraft replaces the slot's draft with one that has the register's parts. That
+// takes constant time, since the two share their tree until either changes.
+func (s *Slot) ForkDraft(key []byte) {
+	s.BeginDraft(key)
+	if held := s.Parts(s.Get(key)); held != nil {
+		*s.DraftParts() = Parts{tree: held.tree.Copy(), sum: held.sum, bytes: held.bytes}
+		s.table.Bytes += int64(held.bytes)
+	}
+}
+
+// AmendDraft applies c's difference to the draft, and reports whether that now has
+// just the parts of c's state.
+func (s *Slot) AmendDraft(c *Change) (complete bool) {
+	s.table.changeParts(s.draft.place, c, true)
+	return s.DraftParts().sum == c.Sum
+}
+
+// InstallDraft stores c's state with the draft's parts, and ends the draft.
+func (s *Slot) InstallDraft(c *Change, when When) {
+	spot := s.locate(c.Key)
+	s.table.freeParts(spot.held.partsPlace())
+	s.store(spot, c, s.draft.place, when)
+	s.draft = nil
+}
+
+// DropDraft forgets the slot's draft, if it has one.
+func (s *Slot) DropDraft() {
+	if s.draft != nil {
+		s.table.freeParts(s.draft.place)
+		s.draft = nil
+	}
+}
