@@ -81,23 +81,17 @@ func (c *Cluster) Add() (*Node, error) {
 		LogFile: filepath.Join(c.options.Dir, name+".log"),
 		Flags:   append(c.credsFlags(), c.options.Flags...),
 	}
-	for offset, addr := range map[int]*string{0: &node.Addr, PeerPortOffset: &node.PeerAddr, HTTPPortOffset: &node.HTTPAddr} {
-		port, err := c.port(offset)
-		if err != nil {
+	port := c.options.Port + len(c.Nodes)
+	if c.options.Port == 0 {
+		var err error
+		if port, node.ports, err = ReservePorts(1); err != nil {
 			return nil, err
 		}
-		*addr = loopback(port)
 	}
+	node.Addr, node.PeerAddr, node.HTTPAddr = loopback(port), loopback(port+PeerPortOffset), loopback(port+HTTPPortOffset)
 	c.Nodes = append(c.Nodes, node)
 	node.Join = c.seeds()
 	return node, nil
-}
-
-func (c *Cluster) port(offset int) (int, error) {
-	if c.options.Port == 0 {
-		return freePort()
-	}
-	return c.options.Port + offset + len(c.Nodes), nil
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -43,6 +43,8 @@ type Node struct {
 	// Flags and Env are added to the command line and the environment.
 	Flags, Env []string
 
+	ports Reservation
+
 	mu      sync.Mutex
 	process *process
 }

@@ -2,62 +2,50 @@ package local
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
-	"net"
-	"sync/atomic"
 )
 
-// Free ports come from below Linux's ephemeral range, which starts at 32768. One
-// inside it could be taken by an outgoing connection at any time.
+// Free ports come from below Linux's usual ephemeral range, which a load of many
+// connections can fill.
 const (
 	firstFreePort = 20000
-	freePorts     = 9000
-	// Above the single ports lie the blocks of FreePort.
-	firstBlockPort = firstFreePort + freePorts
+	freePorts     = 10000
+	maxPortTries  = 1000
 )
 
-var (
-	portSeed   = rand.IntN(freePorts)
-	portsTried atomic.Int64
-)
+// Reservation keeps ports from other clusters, in this process or another, also
+// while their node is down. It lasts until it is released or is garbage.
+type Reservation []io.Closer
 
-// freePort finds a loopback port that this process has not handed out before.
-func freePort() (port int, err error) {
-	for range freePorts {
-		port = firstFreePort + (portSeed+int(portsTried.Add(1)))%freePorts
-		if err = tryPort(port); err == nil {
-			return port, nil
-		}
+// Release frees the ports.
+func (r Reservation) Release() {
+	for _, port := range r {
+		port.Close()
 	}
-	return 0, fmt.Errorf("no free port: %w", err)
 }
 
-// FreePort finds a value for Options.Port at which all ports of so many nodes are free.
-func FreePort(nodes int) (first int, err error) {
-	for range PeerPortOffset {
-		first = firstBlockPort + rand.IntN(PeerPortOffset-nodes+1)
-		if err = tryBlock(first, nodes); err == nil {
-			return first, nil
+// ReservePorts finds a value for Options.Port at which all ports of so many nodes are free.
+func ReservePorts(nodes int) (first int, ports Reservation, err error) {
+	for range maxPortTries {
+		first = firstFreePort + rand.IntN(freePorts)
+		if ports, err = reserveFrom(first, nodes); err == nil {
+			return first, ports, nil
 		}
 	}
-	return 0, fmt.Errorf("no free ports for %d nodes: %w", nodes, err)
+	return 0, nil, fmt.Errorf("found no free ports: %w", err)
 }
 
-func tryBlock(first, nodes int) error {
+func reserveFrom(first, nodes int) (ports Reservation, err error) {
 	for _, offset := range []int{0, PeerPortOffset, HTTPPortOffset} {
 		for i := range nodes {
-			if err := tryPort(first + offset + i); err != nil {
-				return err
+			port, err := reserve(first + offset + i)
+			if err != nil {
+				ports.Release()
+				return nil, err
 			}
+			ports = append(ports, port)
 		}
 	}
-	return nil
-}
-
-func tryPort(port int) error {
-	listener, err := net.Listen("tcp", loopback(port))
-	if err != nil {
-		return err
-	}
-	return listener.Close()
+	return ports, nil
 }

@@ -4,12 +4,10 @@
 #
 #   test/clients/run.sh [tools] [go] [node] [python]      (default: all)
 #
-# Needs Go, npm and micromamba. Listens on loopback at PORT to PORT+5, and at the
-# same ports plus 1000 and plus 2000.
+# Needs Go, npm and micromamba.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-port=${PORT:-7392}
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/regrid-ci/redis-clients
 work=$(mktemp -d)
 clusters=()
@@ -30,13 +28,16 @@ install_tools() {
 start_cluster() {
 	local name=$1
 	shift
-	"$work/regrid" dev --nodes 3 --dir "$work/$name" "$@" >"$work/$name.log" 2>&1 &
+	"$work/regrid" dev --nodes 3 --port 0 --dir "$work/$name" "$@" >"$work/$name.log" 2>&1 &
 	clusters+=($!)
 	until grep -qs '^ready' "$work/$name.log"; do
 		kill -0 $! # fails if it has given up
 		sleep 0.1
 	done
 }
+
+# port_of NAME N prints the client port of a cluster's node number N.
+port_of() { grep '^ready' "$work/$1.log" | cut -d, -f"$2" | cut -d: -f2; }
 
 test_tools() { install_tools && PATH=$tools/bin:$PATH ./tools.sh; }
 test_go() { (cd go && go vet ./... && go test -count=1 ./...); }
@@ -45,12 +46,12 @@ test_python() { install_tools && "$tools/bin/python" -B python/test_redis_py.py;
 
 (cd ../.. && go build -o "$work/regrid" ./cmd/regrid)
 "$work/regrid" creds --out "$work/creds" >/dev/null
-start_cluster open --port "$port" -- --enable-flush --marker-dir "$work"
-start_cluster secure --port $((port + 3)) --creds "$work/creds" -- --marker-dir "$work"
+start_cluster open -- --enable-flush --marker-dir "$work"
+start_cluster secure --creds "$work/creds" -- --marker-dir "$work"
 
-export OPEN_PORT=$port SECURE_PORT=$((port + 3)) SECURE_CA=$work/creds/ca.pem
-SECURE_PASSWORD=$(cat "$work/creds/writer.password")
-export SECURE_PASSWORD
+OPEN_PORT=$(port_of open 1) SECOND_PORT=$(port_of open 2) SECURE_PORT=$(port_of secure 1)
+SECURE_CA=$work/creds/ca.pem SECURE_PASSWORD=$(cat "$work/creds/writer.password")
+export OPEN_PORT SECOND_PORT SECURE_PORT SECURE_CA SECURE_PASSWORD
 
 [ $# -gt 0 ] || set -- tools go node python
 for suite in "$@"; do

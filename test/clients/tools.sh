@@ -21,7 +21,7 @@ expect OK cli FLUSHALL
 expect OK cli SET greeting hello EX 100
 expect hello cli -c GET greeting
 expect hello cli -3 GET greeting
-expect hello redis-cli -h 127.0.0.1 -p $((OPEN_PORT + 1)) GET greeting
+expect hello redis-cli -h 127.0.0.1 -p "$SECOND_PORT" GET greeting
 
 id=cli:$(date +%s)000000
 expect 5 cli ONCE "$id" INCRBY counter 5

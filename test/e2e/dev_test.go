@@ -55,8 +55,9 @@ func (d *dev) gone() bool {
 }
 
 func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
-	free, err := local.FreePort(5)
+	free, ports, err := local.ReservePorts(5)
 	must(t, err)
+	defer ports.Release()
 	port := strconv.Itoa(free)
 	dir, markers := t.TempDir(), t.TempDir()
 	first := startDev(t, dir, markers, port)
