@@ -37,13 +37,15 @@ pipelined callers (one run of 4 s). redsync 4.18, bsm/redislock 0.10 and redis_r
 - **Patterns** have a matcher of our own that pays for each step. A bound worked out from the pattern alone would have had to
   refuse ordinary ones such as `(%d+):(%d+):(%d+)`. It agrees with Valkey on 20,000 random patterns.
 - **Time**, as a backstop. Comparing or hashing a 1 MiB string is one instruction, and so is filling a sparse array. To price
-  those in steps would mean wrapping nearly every operand in a call, so the clock is read every eight steps instead. At most
-  2 ms counts between two readings, so one pause of the process cannot fail a script. Only the owner runs a script, so
-  replicas cannot disagree about it.
+  those in steps would mean wrapping nearly every operand in a call, so the clock is read every eight steps instead. What
+  counts is the thread's processor time, so a busy machine cannot fail a script. Only the owner runs a script, so replicas
+  cannot disagree about it.
 
-Of 25 runaway scripts, a plain endless loop is stopped after 1.2 ms and the median after 5 ms. The worst are sparse arrays
-(33 ms, 24 MB) and comparisons of 1 MiB strings (19 ms). That misses the aim of a few milliseconds for the worst case. Reading
-the clock every 16 steps gave 52 and 51 ms. Nothing yet limits how often a client may send such a script.
+Of 26 runaway scripts (two cores, five runs each), the median is stopped after 4 ms. The worst are sparse arrays (20 ms, 17 MB)
+and appends to an emptied long array (15 ms). That misses the aim of a few milliseconds for the worst case. Reading the clock
+every 16 steps once gave 52 ms. Nothing yet limits how often a client may send such a script.
+
+The interpreter also gives wrong answers to ordinary programs; [assumptions.md](assumptions.md#gopher-lua) has those.
 
 ## Wrong guesses
 

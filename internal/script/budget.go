@@ -15,14 +15,11 @@ const (
 	MaxSteps = 100_000
 	// MaxMemory counts the bytes of all the strings that a script makes or gets.
 	MaxMemory = 8 << 20
-	// MaxTime catches what the two counts above miss, since some instructions
-	// take as long as their strings or tables are large.
+	// MaxTime is processor time. It catches what the two counts above miss, since
+	// some instructions take as long as their strings or tables are large.
 	MaxTime = 8 * time.Millisecond
 
 	stepsPerReading = 8
-	// maxReading is the most that counts between two readings of the clock, so
-	// that a pause of the whole process does not fail an innocent script.
-	maxReading = MaxTime / 4
 )
 
 var (
@@ -42,20 +39,18 @@ func limitError(format string, args ...any) *lua.ApiError {
 type budget struct {
 	steps, memory, calls int
 	stride, nextReading  int
-	time                 time.Duration
-	started              time.Time
-	lastReading          time.Duration
+	clock                stopwatch
 	// exceeded stays set, so a script cannot catch it and go on.
 	exceeded *lua.ApiError
 }
 
 // Refuel starts the budget of a new operation.
 func (b *budget) Refuel() {
-	b.steps, b.memory, b.calls, b.time, b.exceeded = MaxSteps, MaxMemory, op.MaxSteps, MaxTime, nil
+	b.steps, b.memory, b.calls, b.clock.left, b.exceeded = MaxSteps, MaxMemory, op.MaxSteps, MaxTime, nil
 }
 
 func (b *budget) startClock() {
-	b.started, b.lastReading = time.Now(), 0
+	b.clock.start()
 	b.stride, b.nextReading = stepsPerReading, b.steps-stepsPerReading
 }
 
@@ -66,13 +61,11 @@ func (b *budget) spend(steps int) {
 }
 
 func (b *budget) readClock() {
-	now := time.Since(b.started)
-	if now-b.lastReading > maxReading {
-		b.stride = 1 // if the script was to blame, count each slow step in full
+	if b.clock.read() > slowReading {
+		b.stride = 1 // if the script was to blame, stop it at its next slow step
 	}
-	b.time -= min(now-b.lastReading, maxReading)
-	b.lastReading, b.nextReading = now, max(b.steps-b.stride, 0)
-	if b.steps <= 0 || b.time <= 0 || b.exceeded != nil {
+	b.nextReading = max(b.steps-b.stride, 0)
+	if b.steps <= 0 || b.clock.left <= 0 || b.exceeded != nil {
 		b.stop(errTime)
 	}
 }

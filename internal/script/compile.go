@@ -5,11 +5,9 @@ import (
 	"crypto/sha1"
 	"encoding/hex"
 	"fmt"
-	"reflect"
 	"strings"
 
 	lua "github.com/yuin/gopher-lua"
-	"github.com/yuin/gopher-lua/ast"
 	"github.com/yuin/gopher-lua/parse"
 )
 
@@ -43,7 +41,9 @@ func compile(source []byte) (*lua.FunctionProto, error) {
 	if err != nil {
 		return nil, compileError(err)
 	}
-	meterConcatenation(reflect.ValueOf(chunk))
+	if err := rewrite(chunk); err != nil {
+		return nil, compileError(err)
+	}
 	proto, err := lua.Compile(chunk, chunkName)
 	if err != nil {
 		return nil, compileError(err)
@@ -53,46 +53,4 @@ func compile(source []byte) (*lua.FunctionProto, error) {
 
 func compileError(err error) error {
 	return fmt.Errorf("ERR Error compiling script (new function): %s", strings.Join(strings.Fields(err.Error()), " "))
-}
-
-// concatName is a global that no script can spell.
-const concatName = ".."
-
-// meterConcatenation turns each use of the .. operator in a syntax tree into a
-// call, because the interpreter would let a few instructions double a string
-// until memory ran out.
-func meterConcatenation(node reflect.Value) {
-	switch node.Kind() {
-	case reflect.Interface:
-		if concat, ok := node.Interface().(*ast.StringConcatOpExpr); ok {
-			node.Set(reflect.ValueOf(concatCall(concat)))
-		}
-		meterConcatenation(node.Elem())
-	case reflect.Pointer:
-		meterConcatenation(node.Elem())
-	case reflect.Slice:
-		for i := range node.Len() {
-			meterConcatenation(node.Index(i))
-		}
-	case reflect.Struct:
-		for i := range node.NumField() {
-			meterConcatenation(node.Field(i))
-		}
-	}
-}
-
-func concatCall(concat *ast.StringConcatOpExpr) *ast.FuncCallExpr {
-	// An operand yields one value, where a last argument would yield all.
-	switch last := concat.Rhs.(type) {
-	case *ast.FuncCallExpr:
-		last.AdjustRet = true
-	case *ast.Comma3Expr:
-		last.AdjustRet = true
-	}
-	return &ast.FuncCallExpr{
-		ExprBase:  concat.ExprBase,
-		Func:      &ast.IdentExpr{ExprBase: concat.ExprBase, Value: concatName},
-		Args:      []ast.Expr{concat.Lhs, concat.Rhs},
-		AdjustRet: true,
-	}
 }

@@ -18,6 +18,7 @@ const (
 	maxCompiled  = 256
 	maxCallDepth = 100
 	stackSlots   = 8192
+	stackStep    = 1024
 	maxErrorText = 1024
 )
 
@@ -49,7 +50,11 @@ type Job struct {
 type Engine struct {
 	budget
 
+	// state is the thread that runs now: the main one, or one of protected.
 	state *lua.LState
+	// protected has a thread for each depth of pcall, of which depth are in use.
+	protected []*lua.LState
+	depth     int
 	// globals is what scripts can read, through an empty table that is their
 	// environment.
 	globals, environment *lua.LTable
@@ -73,7 +78,11 @@ func NewEngine() *Engine {
 }
 
 func (e *Engine) start() {
-	e.state = lua.NewState(lua.Options{SkipOpenLibs: true, CallStackSize: maxCallDepth, RegistrySize: stackSlots})
+	e.state = lua.NewState(lua.Options{
+		SkipOpenLibs: true, CallStackSize: maxCallDepth,
+		RegistrySize: stackStep, RegistryGrowStep: stackStep, RegistryMaxSize: stackSlots,
+	})
+	e.protected, e.depth = nil, 0
 	e.compiled = map[string]*lua.LFunction{}
 	e.entry = e.state.NewFunction(e.runJob)
 	e.openLibraries()
@@ -90,6 +99,7 @@ func (e *Engine) Run(job Job, host Host, reply []byte) []byte {
 	e.startClock()
 	e.state.Push(e.entry)
 	err := e.state.PCall(0, 0, nil)
+	e.clock.stop()
 	reply, e.job, e.reply = e.reply, Job{}, nil
 	if e.exceeded != nil {
 		// The interpreter was stopped mid-instruction, so it is not used again.
@@ -143,10 +153,8 @@ func describe(err error) string {
 	if !errors.As(err, &raised) {
 		return "ERR " + err.Error()
 	}
-	if t, ok := raised.Object.(*lua.LTable); ok {
-		if text, ok := t.RawGetString("err").(lua.LString); ok {
-			return string(text)
-		}
+	if text, ok := errorField(raised.Object); ok {
+		return string(text)
 	}
 	if text, ok := asText(raised.Object); ok {
 		return "ERR " + text

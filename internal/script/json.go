@@ -1,11 +1,14 @@
 package script
 
 import (
-	"encoding/json"
+	"bytes"
 	"fmt"
 	"math"
+	"regexp"
+	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
 	lua "github.com/yuin/gopher-lua"
 )
 
@@ -21,38 +24,61 @@ func (e *Engine) decodeJSON(state *lua.LState) int {
 	text := checkText(state, 1)
 	e.allocate(len(text))
 	e.spend(len(text) / 8)
-	if !json.Valid([]byte(text)) {
+	if !jsontext.Value(text).IsValid(lenientJSON...) {
 		state.RaiseError("cjson.decode: the text is not valid JSON")
 	}
-	return push(state, e.readJSON(json.NewDecoder(strings.NewReader(text)), 0))
+	return push(state, e.readJSON(jsontext.NewDecoder(bytes.NewBufferString(text), lenientJSON...), 0))
 }
 
-func (e *Engine) readJSON(d *json.Decoder, depth int) lua.LValue {
+var lenientJSON = []jsontext.Options{jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)}
+
+// readJSON ignores the decoder's errors, since the text is valid.
+func (e *Engine) readJSON(d *jsontext.Decoder, depth int) lua.LValue {
 	e.spend(16)
-	token, err := d.Token()
-	if err != nil || depth > maxJSONDepth {
-		e.state.RaiseError("cjson.decode: a number is out of range, or the nesting is too deep")
+	kind := d.PeekKind()
+	if kind == '[' || kind == '{' {
+		return e.readJSONTable(d, kind, depth+1)
 	}
-	switch token := token.(type) {
-	case string:
-		return lua.LString(token)
-	case float64:
-		return lua.LNumber(token)
-	case bool:
-		return lua.LBool(token)
-	case json.Delim:
-		t := e.state.CreateTable(1, 1)
-		for d.More() {
-			if item := e.readJSON(d, depth+1); token == '[' {
-				t.Append(item)
-			} else {
-				t.RawSet(item, e.readJSON(d, depth+1))
-			}
-		}
-		_, _ = d.Token() // the closing bracket of a valid text
-		return t
+	raw, _ := d.ReadValue()
+	switch kind {
+	case '"':
+		return lua.LString(jsonEscapes.ReplaceAllFunc(raw[1:len(raw)-1], e.unescape))
+	case '0':
+		number, _ := strconv.ParseFloat(string(raw), 64) // out of range is infinite
+		return lua.LNumber(number)
+	case 't', 'f':
+		return lua.LBool(kind == 't')
 	}
 	return e.null
+}
+
+func (e *Engine) readJSONTable(d *jsontext.Decoder, kind jsontext.Kind, depth int) *lua.LTable {
+	if depth > maxJSONDepth {
+		e.state.RaiseError("cjson.decode: the nesting is too deep")
+	}
+	t := e.state.CreateTable(1, 1)
+	for _, _ = d.ReadToken(); d.PeekKind() != ']' && d.PeekKind() != '}'; {
+		if first := e.readJSON(d, depth); kind == '[' {
+			t.Append(first)
+		} else {
+			t.RawSet(first, e.readJSON(d, depth))
+		}
+	}
+	_, _ = d.ReadToken()
+	return t
+}
+
+// jsonEscapes finds what the library may decode. It would replace the bytes
+// between them that are not UTF-8, which cjson lets pass.
+var jsonEscapes = regexp.MustCompile(`\\u[dD][89abAB]..\\u....|\\u....|\\.`)
+
+func (e *Engine) unescape(escape []byte) []byte {
+	e.spend(2)
+	text, err := jsontext.AppendUnquote(nil, `"`+string(escape)+`"`)
+	if err != nil {
+		e.state.RaiseError("cjson.decode: invalid unicode escape code")
+	}
+	return text
 }
 
 // encodeJSON is cjson.encode.
@@ -117,7 +143,7 @@ func (e *Engine) listLength(t *lua.LTable) int {
 func (e *Engine) writeList(out *builder, t *lua.LTable, length, depth int) {
 	for i, before := 1, "["; i <= length; i, before = i+1, "," {
 		out.add(before)
-		e.writeJSON(out, t.RawGetInt(i), depth)
+		e.writeJSON(out, item(t, i), depth)
 	}
 	out.add("]")
 }

@@ -2,7 +2,6 @@ package script
 
 import (
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -18,13 +17,14 @@ func (e *Engine) openLibraries() {
 	state := e.state
 	e.null = e.readOnly(state.NewTable())
 	e.globals = e.library(lua.OpenBase,
-		"_VERSION assert error getmetatable ipairs next pairs pcall rawequal rawget rawset select type unpack xpcall",
-		functions{concatName: e.concat, "setmetatable": setMetatable, "tonumber": toNumber, "tostring": toString})
-	numbers := e.library(lua.OpenMath,
-		"abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp ldexp log log10 max min modf pi pow rad sin sinh sqrt tan tanh", nil)
-	numbers.RawSetString("huge", lua.LNumber(math.Inf(1)))
-	tables := e.library(lua.OpenTable, "getn insert maxn remove", functions{"concat": e.tableConcat, "sort": e.tableSort})
-	texts := e.library(lua.OpenString, "char len sub", e.stringFunctions())
+		"_VERSION assert getmetatable ipairs next pairs rawequal rawget rawset type",
+		functions{
+			concatName: e.concat, numberName: forNumber, "error": raise, "pcall": e.pcall, "xpcall": e.xpcall, "select": selectArgs,
+			"setmetatable": setMetatable, "tonumber": toNumber, "tostring": toString, "unpack": e.unpack,
+		})
+	numbers := e.mathLibrary()
+	tables := e.library(lua.OpenTable, "getn", e.tableFunctions())
+	texts := state.SetFuncs(state.NewTable(), e.stringFunctions())
 	json := state.SetFuncs(state.NewTable(), functions{"encode": e.encodeJSON, "decode": e.decodeJSON})
 	json.RawSetString("null", e.null)
 	redis := e.readOnly(e.redisLibrary())
@@ -35,7 +35,7 @@ func (e *Engine) openLibraries() {
 	e.globals.RawSetString("cjson", e.readOnly(json))
 	e.globals.RawSetString("redis", redis)
 	e.globals.RawSetString("server", redis)
-	state.SetMetatable(lua.LString(""), e.guard(texts))
+	state.SetMetatable(lua.LString(""), state.SetFuncs(e.guard(texts), stringArithmetic()))
 	e.globals.Metatable = e.guard(state.NewFunction(missingGlobal))
 	e.environment = state.NewTable()
 	e.environment.Metatable = e.guard(e.globals)
@@ -124,28 +124,19 @@ func toString(state *lua.LState) int {
 	return push(state, state.ToStringMeta(state.Get(1)))
 }
 
-// toNumber replaces a stock function that cannot read "1e-05".
-func toNumber(state *lua.LState) int {
-	const maxNumeral = 512
-	base := state.OptInt(2, 10)
-	if n, ok := state.CheckAny(1).(lua.LNumber); ok && base == 10 {
-		return push(state, n)
+func selectArgs(state *lua.LState) int {
+	count := state.GetTop() - 1
+	if state.Get(1) == lua.LString("#") {
+		return push(state, lua.LNumber(count))
 	}
-	text, _ := asText(state.Get(1))
-	if text = strings.TrimSpace(text); len(text) > maxNumeral || strings.Contains(text, "_") {
-		return push(state, lua.LNil)
+	first := checkInt(state, 1)
+	if first < 0 {
+		first += count + 1
 	}
-	if len(text) > 2 && strings.EqualFold(text[:2], "0x") && (base == 10 || base == 16) {
-		text, base = text[2:], 16
+	if first < 1 {
+		state.ArgError(1, "index out of range")
 	}
-	if base == 10 {
-		if f, err := strconv.ParseFloat(text, 64); err == nil {
-			return push(state, lua.LNumber(f))
-		}
-	} else if n, err := strconv.ParseUint(text, base, 64); err == nil {
-		return push(state, lua.LNumber(n))
-	}
-	return push(state, lua.LNil)
+	return max(count-first+1, 0)
 }
 
 // concat is the .. operator.
@@ -167,49 +158,4 @@ func (e *Engine) concat(state *lua.LState) int {
 	push(state, method, left, right)
 	state.Call(2, 1)
 	return 1
-}
-
-func (e *Engine) tableConcat(state *lua.LState) int {
-	t, separator := state.CheckTable(1), state.OptString(2, "")
-	out := builder{budget: &e.budget}
-	for i, last := state.OptInt(3, 1), state.OptInt(4, t.Len()); i <= last; i++ {
-		text, ok := asText(t.RawGetInt(i))
-		if !ok {
-			state.RaiseError("invalid value (at index %d) in table for 'concat'", i)
-		}
-		if out.add(text); i < last {
-			out.add(separator)
-		}
-	}
-	return push(state, out.value())
-}
-
-func (e *Engine) tableSort(state *lua.LState) int {
-	t, custom := state.CheckTable(1), state.OptFunction(2, nil)
-	e.spend(t.Len())
-	items := make([]lua.LValue, t.Len())
-	for i := range items {
-		items[i] = t.RawGetInt(i + 1)
-	}
-	slices.SortFunc(items, func(a, b lua.LValue) int {
-		if e.less(custom, a, b) {
-			return -1
-		}
-		return 1
-	})
-	for i, item := range items {
-		t.RawSetInt(i+1, item)
-	}
-	return 0
-}
-
-func (e *Engine) less(custom *lua.LFunction, a, b lua.LValue) bool {
-	e.spend(2)
-	if custom == nil {
-		return e.state.LessThan(a, b)
-	}
-	push(e.state, custom, a, b)
-	e.state.Call(2, 1)
-	defer e.state.Pop(1)
-	return e.state.ToBool(-1)
 }

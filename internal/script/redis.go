@@ -161,7 +161,7 @@ func truncate(f float64) int64 {
 }
 
 func (e *Engine) appendTable(t *lua.LTable, depth int) {
-	if text, ok := t.RawGetString("err").(lua.LString); ok {
+	if text, ok := errorField(t); ok {
 		e.reply = appendError(e.reply, string(text))
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/wire"
@@ -62,11 +63,50 @@ var examples = map[string]string{
 
 func TestExamples(t *testing.T) {
 	e := NewEngine()
-	for source, want := range examples {
-		if got := run(t, e, source); got != want {
-			t.Errorf("%s: got %s, want %s", source, got, want)
+	for _, table := range []map[string]string{examples, mended} {
+		for source, want := range table {
+			if got := run(t, e, source); got != want {
+				t.Errorf("%s: got %s, want %s", source, got, want)
+			}
 		}
 	}
+}
+
+// sleeper stands for a machine that keeps taking the processor away.
+type sleeper struct{ echo }
+
+func (s sleeper) Call(args [][]byte) ([]byte, int) {
+	time.Sleep(MaxTime)
+	return s.echo.Call(args)
+}
+
+func TestTimeOffTheProcessorDoesNotCount(t *testing.T) {
+	reply, _ := op.ParseReply(NewEngine().Run(Job{Source: []byte(`for i = 1, 10 do redis.call("GET") end return 1`)}, sleeper{}, nil))
+	if got := render(reply); got != "1" {
+		t.Error(got)
+	}
+}
+
+// gopher-lua alone gives another answer to each of these.
+var mended = map[string]string{
+	`local a, b = 1, 2 a, b = b, a return {a, b}`:                                                                             "[2 1]",
+	`local t, a = {}, 1 t.x, a = a, 2 return t.x`:                                                                             "1",
+	`local x = 0 local function up() x = x + 1 end pcall(error) up() return x`:                                                "1",
+	`local f xpcall(function() local v = 7 f = function() return v end error() end, type) local a, b, c = 1, 2, 3 return f()`: "7",
+	`local f while true do do local v = 7 f = function() return v end break end end local a, b = 1, 2 return f()`:             "7",
+	`local type = function(v) return type(v) .. "!" end return type(1)`:                                                       "number!",
+	`for k, v in next, {5} do return v end`:                                                                                   "5",
+	`local n = 0 for k in pairs({1, 2}) do if false then n = 9 end n = n + 1 end for k in pairs({1}) do break end return n`:   "2",
+	`return #{7, x = tostring(1)}`:                                                                                            "1",
+	`return {"010" + 0, -"010", math.floor("010"), ("%d"):format("010")}`:                                                     "[10 -10 10 10]",
+	`local n = 0 for i = "1", "3" do n = n + i end return {n, ("abc"):sub("2"), ("x"):rep("2")}`:                              "[6 bc xx]",
+	`local t = {1, 2, 3} t[3] = nil table.remove(t, 0) return {table.remove(t), #t}`:                                          "[2 1]",
+	`return {table.maxn({[1e6] = 1}), unpack({[0] = "a", "b"}, 0, 1)}`:                                                        "[1000000 a b]",
+	`return math.floor(math.log10(1e15))`:                                                                                     "15",
+	`return ("%3s|%.2s|%f"):format("é", "éa", 1/0)`:                                                                           " é|é|inf",
+	`return cjson.decode(cjson.encode("\255\n")) .. cjson.decode('"\\ud83d\\ude95"')`:                                         "\xff\n🚕",
+	`return {select(2, pcall(redis.call)), select(2, pcall(error, "50%d"))}`:                                                  "[ERR Please specify at least one argument for this call 50%d]",
+	`return 1e`: "-ERR Error compiling script (new function): user_script:1: malformed number",
 }
 
 func TestNothingOutsideIsReachable(t *testing.T) {
@@ -122,6 +162,7 @@ var runaways = map[string]string{
 	"long json":     `while true do cjson.decode("[" .. ("1,"):rep(50000) .. "1]") end`,
 	"long error":    megabyte + `while true do pcall(error, s) end`,
 	"long sha1":     megabyte + `while true do redis.sha1hex(s) end`,
+	"long stack":    `while true do local t = {} t[60000] = 1 t[60000] = nil for i = 1, 100 do table.insert(t, 1) end end`,
 	"unpack":        `while true do pcall(unpack, {}, 1, 1e9) end`,
 }
 
@@ -151,7 +192,7 @@ func BenchmarkRunaway(b *testing.B) {
 }
 
 func TestCheck(t *testing.T) {
-	for _, source := range []string{"return (", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
+	for _, source := range []string{"return (", "return {" + strings.Repeat("1,", 50) + "unpack(ARGV)}", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
 		if err := Check([]byte(source)); err == nil || !strings.HasPrefix(err.Error(), "ERR ") || strings.Contains(err.Error(), "\n") {
 			t.Errorf("%.20q: %v", source, err)
 		}

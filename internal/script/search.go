@@ -9,7 +9,7 @@ import (
 // This file has the string functions that take a pattern.
 
 func searchStart(state *lua.LState, text string) int {
-	return max(0, min(position(state.OptInt(3, 1), text)-1, len(text)))
+	return max(0, min(position(optInt(state, 3, 1), text)-1, len(text)))
 }
 
 func (e *Engine) stringFind(state *lua.LState) int {
@@ -58,7 +58,7 @@ func (e *Engine) stringGmatch(state *lua.LState) int {
 func (e *Engine) stringGsub(state *lua.LState) int {
 	m, out := e.newMatcher(), builder{budget: &e.budget}
 	state.CheckTypes(3, lua.LTString, lua.LTNumber, lua.LTTable, lua.LTFunction)
-	replacement, limit := state.Get(3), state.OptInt(4, len(m.text)+1)
+	replacement, limit := state.Get(3), optInt(state, 4, len(m.text)+1)
 	if m.anchored() {
 		limit = min(limit, 1)
 	}

@@ -1,8 +1,6 @@
 package script
 
 import (
-	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -12,6 +10,9 @@ import (
 func (e *Engine) stringFunctions() functions {
 	return functions{
 		"byte":    stringByte,
+		"char":    stringChar,
+		"len":     func(state *lua.LState) int { return push(state, lua.LNumber(len(checkText(state, 1)))) },
+		"sub":     stringSub,
 		"find":    e.stringFind,
 		"format":  e.stringFormat,
 		"gmatch":  e.stringGmatch,
@@ -69,8 +70,8 @@ func position(index int, text string) int {
 
 func stringByte(state *lua.LState) int {
 	text := checkText(state, 1)
-	first := position(state.OptInt(2, 1), text)
-	last := min(position(state.OptInt(3, first), text), len(text))
+	first := position(optInt(state, 2, 1), text)
+	last := min(position(optInt(state, 3, first), text), len(text))
 	first = max(first, 1)
 	for i := first; i <= last; i++ {
 		state.Push(lua.LNumber(text[i-1]))
@@ -78,59 +79,26 @@ func stringByte(state *lua.LState) int {
 	return max(last-first+1, 0)
 }
 
+func stringSub(state *lua.LState) int {
+	text := checkText(state, 1)
+	last := min(position(optInt(state, 3, -1), text), len(text))
+	first := max(position(checkInt(state, 2), text), 1)
+	return push(state, lua.LString(text[min(first-1, last):last]))
+}
+
+func stringChar(state *lua.LState) int {
+	text := make([]byte, state.GetTop())
+	for i := range text {
+		code := checkInt(state, i+1)
+		if text[i] = byte(code); int(text[i]) != code {
+			state.ArgError(i+1, "invalid value")
+		}
+	}
+	return push(state, lua.LString(text))
+}
+
 func (e *Engine) stringRep(state *lua.LState) int {
-	text, count := checkText(state, 1), max(0, min(state.CheckInt(2), MaxMemory+1))
+	text, count := checkText(state, 1), max(0, min(checkInt(state, 2), MaxMemory+1))
 	e.allocate(len(text) * count)
 	return push(state, lua.LString(strings.Repeat(text, count)))
-}
-
-// directive allows two digits of width and of precision, as Lua does.
-var directive = regexp.MustCompile(`^%[-+ #0]{0,5}\d{0,2}(\.\d{0,2})?[cdiouxXeEfgGqs]`)
-
-var quoter = strings.NewReplacer(`"`, `\"`, `\`, `\\`, "\n", "\\\n", "\r", `\r`, "\x00", `\000`)
-
-func (e *Engine) stringFormat(state *lua.LState) int {
-	format, out := checkText(state, 1), builder{budget: &e.budget}
-	for arg := 2; ; {
-		literal, rest, found := strings.Cut(format, "%")
-		if out.add(literal); !found {
-			return push(state, out.value())
-		}
-		if strings.HasPrefix(rest, "%") {
-			out.add("%")
-			format = rest[1:]
-			continue
-		}
-		spec := directive.FindString(format[len(literal):])
-		if spec == "" {
-			state.RaiseError("invalid option to 'format'")
-		}
-		e.spend(8)
-		out.add(formatArg(state, spec, arg))
-		format, arg = rest[len(spec)-1:], arg+1
-	}
-}
-
-// formatArg bridges the differences between C's printf and Go's.
-func formatArg(state *lua.LState, spec string, arg int) string {
-	flags, verb := spec[:len(spec)-1], spec[len(spec)-1]
-	switch verb {
-	case 's':
-		return fmt.Sprintf(spec, checkText(state, arg))
-	case 'q':
-		return `"` + quoter.Replace(checkText(state, arg)) + `"`
-	}
-	number := float64(state.CheckNumber(arg))
-	switch verb {
-	case 'c':
-		return fmt.Sprintf(flags+"s", []byte{byte(truncate(number))})
-	case 'd', 'i', 'u':
-		return fmt.Sprintf(flags+"d", truncate(number))
-	case 'o', 'x', 'X':
-		return fmt.Sprintf(spec, uint64(truncate(number)))
-	}
-	if !strings.Contains(flags, ".") {
-		flags += ".6"
-	}
-	return fmt.Sprintf(flags+string(verb), number)
 }
