@@ -42,10 +42,11 @@ type chaosCmd struct {
 	JSON     bool   `help:"Print the report as JSON."`
 
 	// These are not remote.Flags, whose address has a default.
-	Addr     []string `env:"-" placeholder:"ADDR" help:"Only load and check the cluster at these client addresses; start and disturb nothing."`
-	Creds    string   `placeholder:"DIR" help:"With --addr: directory from 'regrid creds'."`
-	CA       string   `name:"ca" placeholder:"FILE" help:"With --addr: the cluster's ca.pem."`
-	Password string   `help:"With --addr: password of a role that may write."`
+	Addr       []string `env:"-" placeholder:"ADDR" help:"Only load and check the cluster at these client addresses; start and disturb nothing."`
+	FaultNotes string   `type:"existingfile" placeholder:"FILE" help:"With --addr: the file to which a line is appended for each fault from outside."`
+	Creds      string   `placeholder:"DIR" help:"With --addr: directory from 'regrid creds'."`
+	CA         string   `name:"ca" placeholder:"FILE" help:"With --addr: the cluster's ca.pem."`
+	Password   string   `help:"With --addr: password of a role that may write."`
 }
 
 func (c *chaosCmd) Run(ctx context.Context) error {
@@ -83,7 +84,7 @@ func (c *chaosCmd) config() (config chaos.Config, err error) {
 		},
 		Duration: c.Duration, Operations: c.Operations, FaultCount: c.FaultCount, Faults: c.Faults, Mode: c.Mode,
 		Binary: c.Binary, Nodes: c.Nodes, Replicas: c.Replicas, Port: c.Port, CPUs: c.NodeCPUs, OwnDisks: c.OwnDisks,
-		Progress: os.Stderr,
+		FaultNotes: c.FaultNotes, Progress: os.Stderr,
 	}
 	if c.Seed == 0 {
 		config.Load.Seed = 1 + rand.Uint64N(1e9)

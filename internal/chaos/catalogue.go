@@ -121,7 +121,7 @@ func (c *Config) chooseFaults() ([]*kind, error) {
 	if c.Faults == nil {
 		return slices.DeleteFunc(slices.Clone(catalogue), func(k *kind) bool { return c.allows(k) != nil }), nil
 	}
-	if slices.Equal(c.Faults, []string{NoFaults}) {
+	if c.faultless() {
 		if c.FaultCount > 0 {
 			return nil, errors.New("a run without faults cannot reach a count of faults")
 		}

@@ -15,11 +15,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/backup"
 	"github.com/regrid/regrid/internal/chaos/load"
+	"github.com/regrid/regrid/internal/remote"
 )
 
 // Config describes a run.
@@ -37,6 +41,9 @@ type Config struct {
 	// Faults names the kinds to inject. Nil means all that the set-up allows.
 	Faults []string
 	Mode   Mode
+	// FaultNotes is the file in which whoever disturbs someone else's cluster tells
+	// of each fault.
+	FaultNotes string
 	// Binary is the regrid executable for the nodes. Empty means the running one.
 	Binary          string
 	Nodes, Replicas int
@@ -87,7 +94,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	defer troubles.Close()
-	r.Load.EvidenceDir, r.Load.Troubles = r.Dir, troubles
+	r.Load.EvidenceDir, r.Load.Troubles, r.Load.Export = r.Dir, troubles, export
 	r.load = load.New(r.Load)
 	defer r.load.Close()
 	if len(r.Load.Target.Addrs) > 0 {
@@ -95,6 +102,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 		return r.exercise(ctx, r.watch)
+	}
+	if !r.faultless() {
+		r.FaultCount = max(r.FaultCount, 1)
 	}
 	r.grid = &grid{run: r}
 	defer r.grid.close()
@@ -110,8 +120,12 @@ func (c *Config) validate() error {
 		return errors.New("callers must be at least 1, and the rate and the cold registers at least 0")
 	case c.Load.RetryWindow < 5*time.Second:
 		return errors.New("the retry window must be at least 5s, to outlast the faults")
-	case len(c.Load.Target.Addrs) > 0 && (c.FaultCount > 0 || c.Faults != nil):
+	case len(c.Load.Target.Addrs) > 0 && (c.FaultCount > 0 || (c.Faults != nil && !c.faultless())):
 		return errors.New("faults are only injected into a cluster that the run starts itself")
+	case len(c.Load.Target.Addrs) > 0 && c.faultless() == (c.FaultNotes != ""):
+		return errors.New("--addr needs either --fault-notes, or --faults none")
+	case len(c.Load.Target.Addrs) == 0 && c.FaultNotes != "":
+		return errors.New("--fault-notes needs --addr")
 	case c.Nodes < 3 || c.Nodes > maxNodes || (c.Replicas != 3 && c.Replicas != 5) || c.Replicas > c.Nodes:
 		return fmt.Errorf("a run needs 3 or 5 replicas, and from that many to %d nodes", maxNodes)
 	}
@@ -153,14 +167,25 @@ func (r *run) over(ctx context.Context) bool {
 		(r.load.Now() >= r.Duration && totals.Checked >= r.Operations && r.faults.Load() >= r.FaultCount)
 }
 
-// watch lets time pass for faults that come from outside, and reports each
-// stretch of it as a phase.
-func (r *run) watch(ctx context.Context) error {
-	for !r.over(ctx) {
-		r.load.Enter(fmt.Sprintf("from %v", r.load.Now().Truncate(progressInterval)))
-		time.Sleep(100 * time.Millisecond)
+// count notes that a fault was injected.
+func (r *run) count(name string) {
+	r.faults.Add(1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.injected[name]++
+}
+
+func (c *Config) faultless() bool { return slices.Equal(c.Faults, []string{NoFaults}) }
+
+// export is what `regrid export` does.
+func export(ctx context.Context, target remote.Target, w io.Writer) error {
+	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+	if err != nil {
+		return err
 	}
-	return nil
+	defer c.Close()
+	_, err = backup.Export(ctx, c, w, func(string, int64, int64) {})
+	return err
 }
 
 func (r *run) logf(format string, args ...any) {

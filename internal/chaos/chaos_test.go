@@ -115,6 +115,8 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		"cannot reach a coun": func(c *Config) { c.Faults, c.FaultCount = []string{NoFaults}, 1 },
 		"3 or 5 replicas":     func(c *Config) { c.Nodes = 4 },
 		"callers must be":     func(c *Config) { c.Load.Callers = 0 },
+		"needs either":        func(c *Config) { c.Load.Target.Addrs = []string{"unused"} },
+		"needs --addr":        func(c *Config) { c.FaultNotes = "unused" },
 		"starts itself":       func(c *Config) { c.Load.Target.Addrs, c.Faults = []string{"unused"}, slices.Clone(FaultNames()) },
 	} {
 		config := Config{Load: load.Config{Callers: 1, RetryWindow: time.Minute}, Dir: t.TempDir(), Nodes: 5, Replicas: 5}

@@ -212,18 +212,11 @@ func (f *fault) happen() error {
 		}
 	}
 	f.logf("%s %s for %v", f.name, strings.Join(names, " "), f.length.Round(time.Millisecond))
-	f.count()
+	f.count(f.name)
 	if err := f.inject(f); err != nil {
 		return fmt.Errorf("%s: %w", f.name, err)
 	}
 	return nil
-}
-
-func (f *fault) count() {
-	f.faults.Add(1)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.injected[f.name]++
 }
 
 // hold lets the fault last. What follows counts as the recovery from it.

@@ -25,6 +25,8 @@ type Report struct {
 	Elapsed time.Duration
 	// Injected counts the faults by kind.
 	Injected map[string]int
+	// Faultless is set if no faults were asked for.
+	Faultless bool
 	// Episodes are keyed by the name of their phase.
 	Episodes map[string]*Episodes
 	// Failure says why the run was cut short or the cluster did not recover.
@@ -53,14 +55,15 @@ func (e *Episodes) add(healing time.Duration, risen counts) {
 
 func (r *run) report(failure error) *Report {
 	report := &Report{Totals: r.load.Totals(), Seed: r.Load.Seed, Elapsed: r.load.Now(), Injected: r.injected, Episodes: r.episodes}
+	report.Faultless = r.faultless()
 	if failure != nil {
 		report.Failure = failure.Error()
 	}
 	return report
 }
 
-// Err is nil if no answer was wrong and the cluster recovered. Slow answers do
-// not count, since they depend on the machine.
+// Err is nil if every answer was found right under the faults that were asked for,
+// and the cluster recovered. Slow answers do not count, since they depend on the machine.
 func (r *Report) Err() error {
 	switch {
 	case r.Breached > 0:
@@ -69,6 +72,10 @@ func (r *Report) Err() error {
 		return fmt.Errorf("the run with seed %d did not finish", r.Seed)
 	case r.Checked == 0:
 		return errors.New("nothing was checked")
+	case r.Undecided > 0:
+		return fmt.Errorf("the checker reached no verdict on %d commands with seed %d", r.Undecided, r.Seed)
+	case len(r.Injected) == 0 && !r.Faultless:
+		return errors.New("no fault was injected")
 	}
 	return nil
 }
@@ -85,6 +92,8 @@ func (r *Report) Render(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\nseed %d: %d faults in %v; %d commands checked, %d undecided; %d registers read back, %d unreadable\n",
 		r.Seed, faults, r.Elapsed.Round(time.Second), r.Checked, r.Undecided, r.ReadBack, r.Unread)
+	fmt.Fprintf(w, "%d scripts, transactions and Redis spellings; %d commands at cut-off nodes; %d scans and %d exports checked, %d gave up\n",
+		r.Spelled, r.WhileCutOff, r.Scans, r.Exports, r.Unlisted)
 	fmt.Fprintf(w, "late (over 1 s from a running node): %d\nbreaches: %d\n", late, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -23,12 +24,24 @@ type request struct {
 	px time.Duration
 	// watch makes a read a REG.WAIT on that version.
 	watch uint64
+	// spelling, unless nil, gives the words to send.
+	spelling *spelling
+	ledger   *ledger
+	token    token
+	// born is when the first attempt was sent.
+	born time.Duration
+	// receipted is set on a repeat of a write that is known to have an outcome.
+	receipted bool
 }
 
 // call is one attempt at a request.
 type call struct {
 	request
 	done *sync.WaitGroup
+	// queued counts the replies so far to the commands before an EXEC.
+	queued int
+	// garbled is set after a reply that was a breach in itself.
+	garbled bool
 }
 
 // watchTime is the timeout of a REG.WAIT.
@@ -51,6 +64,8 @@ type words struct {
 	start, count int
 }
 
+func startCommand(buf []byte) *words { return &words{buf: resp.AppendArray(buf, 0), start: len(buf)} }
+
 func (w *words) text(s string) *words {
 	w.buf, w.count = resp.AppendBulk(w.buf, s), w.count+1
 	return w
@@ -70,7 +85,10 @@ func (w *words) end() []byte {
 }
 
 func (r *request) appendTo(buf []byte) []byte {
-	w := &words{buf: resp.AppendArray(buf, 0), start: len(buf)}
+	if r.spelling != nil && !r.Resolve {
+		return r.appendSpelled(buf)
+	}
+	w := startCommand(buf)
 	switch {
 	case r.Resolve:
 		return w.text("REG.RESOLVE").text(r.key).text(r.id).end()
@@ -119,18 +137,29 @@ const fastClock = 30 * time.Minute
 // counts as unknown.
 func (c *call) parse(reply resp.Value, wrongClocks bool) (history.Answer, error) {
 	future := c.ID != 0 && c.dated > c.Call+fastClock
-	answer, ok := c.parseResult(reply)
-	if reply.Kind == resp.Error {
+	var answer history.Answer
+	var err error
+	ok := !future || wrongClocks
+	switch {
+	case reply.Kind == resp.Error:
 		answer.Outcome, ok = c.parseError(reply.Bytes, future || wrongClocks)
-	} else if future && !wrongClocks {
-		ok = false
+	case !ok:
+	case c.spelling != nil:
+		answer, err = c.parseCount(reply)
+	default:
+		answer, ok = c.parseResult(reply)
 	}
 	if !ok {
+		err = errShape
+	}
+	if err != nil {
 		return history.Answer{Outcome: history.Unknown},
-			fmt.Errorf("%s on %s (id %q) got the reply %.200s", commandNames[c.Kind], c.key, c.id, reply)
+			fmt.Errorf("%s on %s (id %q) got the reply %.200s: %w", commandNames[c.Kind], c.key, c.id, reply, err)
 	}
 	return answer, nil
 }
+
+var errShape = errors.New("the interface does not allow that")
 
 func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, bool) {
 	prefix, _, _ := bytes.Cut(text, []byte(" "))
@@ -143,6 +172,11 @@ func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, boo
 		return history.NotApplied, r.ID != 0
 	case "IDEXPIRED":
 		return history.Expired, r.ID != 0
+	case "EXECABORT":
+		return history.Refused, r.preamble() > 0
+	}
+	if r.spelling != nil && r.spelling.undone(string(text)) {
+		return history.NotApplied, true
 	}
 	return history.Refused, r.ID != 0 && mayBeAhead && bytes.Contains(text, []byte("ahead"))
 }

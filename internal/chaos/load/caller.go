@@ -44,7 +44,8 @@ type caller struct {
 	due time.Duration
 }
 
-func (l *Load) newCaller(ctx context.Context, stage string, number int, rng *rand.Rand) *caller {
+func (l *Load) newCaller(ctx context.Context, stage string, number int) *caller {
+	rng := rand.New(rand.NewPCG(l.config.Seed, uint64(number)))
 	c := &caller{Load: l, ctx: ctx, rng: rng, unpipelined: number%8 == 7, due: l.Now()}
 	for i := 0; number%4 != 1 && i < maxBurst; i++ {
 		c.lanes = append(c.lanes, fmt.Sprintf("%s-%s%d.%d:", l.prefix, stage, number, i))
@@ -107,7 +108,8 @@ func (c *caller) elsewhere() *conn {
 // different lanes.
 func (c *caller) identify(r *request, lane int) {
 	c.lastDate = max(c.lastDate+1, time.Now().Add(c.skew).UnixMicro())
-	r.ID, r.dated = c.nextID.Add(1), c.Now()+c.skew
+	r.ID, r.born = c.nextID.Add(1), c.Now()
+	r.dated = r.born + c.skew
 	if c.lanes != nil {
 		r.id = c.lanes[lane] + strconv.FormatInt(c.lastDate, 10)
 		return
@@ -132,6 +134,9 @@ func (c *caller) do(reg *register, requests ...request) history.Answer {
 		r.key, r.large = reg.key, reg.class.large
 		if r.Kind != history.Get && (!reg.bare || reg.murky() || !c.oneIn(4)) {
 			c.identify(&r, i)
+		}
+		if reg.class.dialect != nil {
+			c.spell(reg, &r)
 		}
 		c.burst[i] = call{request: r, done: &c.replies}
 		calls[i] = &c.burst[i]
@@ -173,9 +178,7 @@ func (c *caller) exchange(reg *register, calls []*call, rival *call) {
 	}
 	c.replies.Wait()
 	for _, call := range calls {
-		// The horizon may run a quarter of the window ahead of the true time.
-		old := call.Return-call.dated > c.config.RetryWindow*7/10
-		call.MayExpire = call.ID != 0 && (call.MayExpire || old || c.config.WrongClocks)
+		call.MayExpire = call.ID != 0 && c.config.mayExpire(call)
 		if call.watch != 0 {
 			call.Conn = 0
 		}
@@ -186,13 +189,26 @@ func (c *caller) exchange(reg *register, calls []*call, rival *call) {
 	}
 }
 
+// mayExpire reports whether IDEXPIRED would be a lawful answer to a call.
+func (c *Config) mayExpire(call *call) bool {
+	switch {
+	case call.MayExpire:
+		return true
+	case call.receipted:
+		return call.Return-call.born >= c.RetryWindow // whatever the wall clocks say
+	}
+	// An id that has not run meets the horizon, which other clients' ids may have
+	// put a quarter of the window ahead of the true time.
+	return c.WrongClocks || call.Return-call.dated > c.RetryWindow*7/10
+}
+
 // settle repeats or resolves a write with an id until its fate is known, and
 // leaves the last answer in the call.
 func (c *caller) settle(reg *register, attempt *call) {
 	hopeless := c.skew >= fastClock && !c.config.WrongClocks
 	for !attempt.Settled() && attempt.Outcome != history.Expired && c.ctx.Err() == nil {
 		c.backOff()
-		if attempt.ID == 0 || hopeless {
+		if attempt.ID == 0 || attempt.garbled || hopeless {
 			return
 		}
 		hopeless = c.skew >= fastClock
@@ -212,13 +228,15 @@ func (c *caller) backOff() {
 }
 
 // repeatOld sends a duplicate of a write that ended a while ago, as a delayed
-// packet or a client that woke up would.
-func (c *caller) repeatOld(reg *register) {
+// packet or a client that woke up would. A lane may have moved on since, unless
+// the write is the last of a register that the caller has to itself.
+func (c *caller) repeatOld(reg *register, alone bool) {
 	old, ok := reg.recall(c.rng)
 	if !ok {
 		return
 	}
 	onLane := old.id[len(old.id)-len("-0123456789ab")] != '-'
-	old.Resolve, old.MayExpire = c.oneIn(3), onLane
+	isLast := alone && old.ID == reg.lastID
+	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), onLane && !isLast, true
 	c.exchange(reg, []*call{{request: old, done: &c.replies}}, nil)
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"sync"
@@ -82,6 +83,7 @@ func (c *conn) send(calls ...*call) {
 	for _, call := range calls {
 		c.seq++
 		call.Call, call.Conn, call.Seq, call.Node = l.Now(), c.id, c.seq, c.endpoint.number
+		call.queued = 0
 		call.done.Add(1)
 		if c.ended.Load() {
 			call.finish(history.Answer{Outcome: history.Refused}, call.Call) // It never left.
@@ -150,11 +152,19 @@ func (c *conn) deliver(reply resp.Value) bool {
 		return false
 	}
 	call := c.waiting[0]
+	if call.queued < call.preamble() {
+		call.queued++
+		c.mu.Unlock()
+		if reply.Kind != resp.Simple && reply.Kind != resp.Error {
+			l.Breach(fmt.Sprintf("%s ran a command on %s before its EXEC: %.200s", c.endpoint.addr, call.key, reply))
+		}
+		return true
+	}
 	c.waiting = c.waiting[1:]
 	c.mu.Unlock()
 
 	answer, err := call.parse(reply, l.config.WrongClocks)
-	if err != nil {
+	if call.garbled = err != nil; call.garbled {
 		l.Breach(c.endpoint.addr + ": " + err.Error())
 	}
 	now := l.Now()

@@ -58,12 +58,22 @@ func (l *Load) During(s *Spell) (end func()) {
 	}
 }
 
+// Until starts or extends a spell whose end is known. It is not for use beside During.
+func (l *Load) Until(s *Spell, end time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := int64(l.Now()); s.until.Load() <= now {
+		s.since.Store(now)
+	}
+	s.until.Store(max(s.until.Load(), int64(end)))
+}
+
 // touches reports whether the spell held at any time from call until now.
 func (s *Spell) touches(call time.Duration) bool { return int64(call) < s.until.Load() }
 
 // covers reports whether the spell has held all the time from call until now.
-func (s *Spell) covers(call time.Duration) bool {
-	return s.until.Load() == math.MaxInt64 && s.since.Load() < int64(call)
+func (s *Spell) covers(call, now time.Duration) bool {
+	return int64(now) < s.until.Load() && s.since.Load() < int64(call)
 }
 
 // line is a place for a connection, which is dialled again when it has ended.

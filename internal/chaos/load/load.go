@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,12 +33,18 @@ type Config struct {
 	// WrongClocks says that nodes' wall clocks may be wrong, which permits
 	// refusals of good ids and early plain expiry.
 	WrongClocks bool
+	// Export writes a backup of the cluster.
+	Export func(context.Context, remote.Target, io.Writer) error
 	// EvidenceDir receives the history of each register that breaks a promise.
 	EvidenceDir string
 	// Troubles, unless nil, receives a sample of the errors and long waits. It must
 	// be safe for concurrent use.
 	Troubles io.Writer
 }
+
+// For this many callers there is one more, beyond Callers and Rate, that sends
+// scripts, transactions and Redis's spellings.
+const dialectShare = 16
 
 // Load is a set of clients and the record of what they saw.
 type Load struct {
@@ -80,6 +85,16 @@ func (l *Load) Add(addr string) *Endpoint {
 	return e
 }
 
+// Find returns the node with that address, or nil.
+func (l *Load) Find(addr string) *Endpoint {
+	for _, e := range *l.endpoints.Load() {
+		if e.addr == addr {
+			return e
+		}
+	}
+	return nil
+}
+
 // Remove makes the clients leave a node.
 func (l *Load) Remove(e *Endpoint) {
 	l.editEndpoints(func(all []*Endpoint) []*Endpoint {
@@ -108,17 +123,27 @@ func (l *Load) Close() {
 // Preload writes the first half of the cold registers. Run writes the rest
 // among its other traffic.
 func (l *Load) Preload(ctx context.Context) {
-	l.each(ctx, "p", func(c *caller) bool { return c.writeCold(l.config.Cold / 2) })
+	l.each(ctx, "p", l.config.Callers, func(c *caller) bool { return c.writeCold(l.config.Cold / 2) })
 }
 
 // Run sends traffic until stop ends. A caller then finishes its visit, retries
 // included, unless ctx ends too.
 func (l *Load) Run(ctx, stop context.Context) {
-	l.each(ctx, "r", func(c *caller) bool {
-		c.visit()
-		c.pace()
-		return stop.Err() == nil
-	})
+	repeat := func(visit func(*caller)) func(*caller) bool {
+		return func(c *caller) bool {
+			visit(c)
+			c.pace()
+			return stop.Err() == nil
+		}
+	}
+	var others sync.WaitGroup
+	others.Go(func() { l.each(ctx, "d", max(l.config.Callers/dialectShare, 8), repeat((*caller).visitInDialect)) })
+	for i, s := range []*surveyor{{name: "SCAN", list: (*caller).scan, done: &l.scans}, {name: "export", list: (*caller).export, done: &l.exports}} {
+		s.caller = l.newCaller(ctx, "s", i)
+		others.Go(func() { s.run(stop) })
+	}
+	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
+	others.Wait()
 }
 
 // ReadBack reads every register that was ever used, and checks the rest of the
@@ -131,7 +156,7 @@ func (l *Load) ReadBack(ctx context.Context) {
 		all = append(all, class.registers...)
 	}
 	var next atomic.Int64
-	l.each(ctx, "b", func(c *caller) bool {
+	l.each(ctx, "b", l.config.Callers, func(c *caller) bool {
 		i := int(next.Add(1)) - 1
 		if i < len(all) && c.conclude(all[i]) {
 			l.readBack(all[i])
@@ -140,11 +165,11 @@ func (l *Load) ReadBack(ctx context.Context) {
 	})
 }
 
-// each runs the callers, each until step returns false.
-func (l *Load) each(ctx context.Context, stage string, step func(*caller) bool) {
+// each runs that many callers, each until step returns false.
+func (l *Load) each(ctx context.Context, stage string, count int, step func(*caller) bool) {
 	var callers sync.WaitGroup
-	for i := range l.config.Callers {
-		c := l.newCaller(ctx, stage, i, rand.New(rand.NewPCG(l.config.Seed, uint64(i))))
+	for i := range count {
+		c := l.newCaller(ctx, stage, i)
 		callers.Go(func() {
 			defer c.own.close()
 			for ctx.Err() == nil && step(c) {

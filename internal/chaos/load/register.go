@@ -29,16 +29,21 @@ type register struct {
 	bare bool
 	// open counts writes without ids whose fate is unknown.
 	open atomic.Int32
+	// garbled is set once a reply made no sense, after which none may ever do.
+	garbled atomic.Bool
 
-	// key and carry change only while the register is closed and has no visitors.
-	key   string
-	carry history.Carry
+	// These change only while the register is closed and has no visitors.
+	key    string
+	ledger *ledger
+	carry  history.Carry
 
 	mu       sync.Mutex
 	visitors int
 	closed   bool
 	ops      []history.Op
 	segments int
+	// lastID is the latest id that was sent.
+	lastID uint64
 	// old are settled writes, for late repeats. The first is never replaced, so
 	// it outlives the retry window.
 	old []oldWrite
@@ -52,17 +57,26 @@ type oldWrite struct {
 const oldWrites = 4
 
 func (l *Load) newRegister(class *class, bare bool) *register {
-	return &register{class: class, bare: bare, key: l.newKey(class)}
+	return &register{class: class, bare: bare, key: l.newKey(class), ledger: class.newLedger()}
 }
+
+func (c *class) newLedger() *ledger {
+	if c.dialect == nil || !c.dialect.ledger {
+		return nil
+	}
+	return &ledger{}
+}
+
+func (l *Load) keyPrefix(class *class) string { return l.prefix + ":" + class.name + ":" }
 
 // newKey puts every other key under one of a few hash tags, so that some slots
 // hold many busy registers.
 func (l *Load) newKey(class *class) string {
 	n := l.nextKey.Add(1)
 	if n%2 == 0 {
-		return fmt.Sprintf("%s:%s:%d{%d}", l.prefix, class.name, n, n/2%32)
+		return fmt.Sprintf("%s%d{%d}", l.keyPrefix(class), n, n/2%32)
 	}
-	return fmt.Sprintf("%s:%s:%d", l.prefix, class.name, n)
+	return fmt.Sprintf("%s%d", l.keyPrefix(class), n)
 }
 
 // murky reports whether the register has all the writes of unknown fate that the
@@ -95,9 +109,12 @@ func (r *register) record(calls []*call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, call := range calls {
-		r.ops = append(r.ops, call.Op)
+		r.ops, r.lastID = append(r.ops, call.Op), max(r.lastID, call.ID)
 		if call.ID == 0 && call.Kind != history.Get && call.Open() {
 			r.open.Add(1)
+		}
+		if call.garbled {
+			r.garbled.Store(true)
 		}
 	}
 }
@@ -132,7 +149,7 @@ func (r *register) recall(rng *rand.Rand) (request, bool) {
 // whether the carry is good for another.
 func (c *caller) conclude(r *register) bool {
 	for c.do(r, get()).Outcome != history.OK {
-		if c.ctx.Err() != nil {
+		if c.ctx.Err() != nil || r.garbled.Load() {
 			c.unread.Add(1)
 			return false
 		}
@@ -142,6 +159,7 @@ func (c *caller) conclude(r *register) bool {
 	switch {
 	case errors.Is(err, history.ErrUndecided):
 		c.undecided.Add(int64(len(r.ops)))
+		c.writeSegment("undecided-", &segment)
 	case err != nil:
 		c.saveEvidence(&segment, err)
 	default:
@@ -159,10 +177,15 @@ func (c *caller) turnOver(r *register) {
 	good := c.conclude(r)
 	if !good || c.oneIn(r.class.lifetime) || r.murky() {
 		if good {
-			c.archive.put(&register{class: r.class, key: r.key, carry: r.carry, old: r.old[:min(1, len(r.old))], segments: r.segments})
+			c.archive.put(&register{
+				class: r.class, key: r.key, ledger: r.ledger, carry: r.carry,
+				old: r.old[:min(1, len(r.old))], segments: r.segments, lastID: r.lastID,
+			})
 		}
 		r.key, r.carry, r.old, r.ops = c.newKey(r.class), history.Carry{}, nil, nil
+		r.ledger = r.class.newLedger()
 		r.open.Store(0)
+		r.garbled.Store(false)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

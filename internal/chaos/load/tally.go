@@ -33,12 +33,14 @@ const (
 // Tally sums up what the clients saw.
 type Tally struct {
 	evidenceDir string
+	saved       atomic.Int32
 	// troubles takes a sample of the errors and long waits of each stretch.
 	troubles io.Writer
 	sampled  atomic.Int32
 	phase    atomic.Pointer[Phase]
 
-	sent, checked, undecided, unread, registers atomic.Int64
+	sent, checked, undecided, unread, registers    atomic.Int64
+	scans, exports, unlisted, spelled, whileCutOff atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -84,9 +86,14 @@ type Totals struct {
 	// ReadBack counts registers that were read at the end; Unread, those that
 	// could not be.
 	ReadBack, Unread int64
-	Breached         int
-	Breaches         []string
-	Phases           []PhaseReport
+	// Spelled counts the scripts, transactions and Redis spellings among Sent, and
+	// WhileCutOff the commands that a node had to refuse.
+	Spelled, WhileCutOff int64
+	// Scans and Exports count those that were checked; Unlisted, those that gave up.
+	Scans, Exports, Unlisted int64
+	Breached                 int
+	Breaches                 []string
+	Phases                   []PhaseReport
 }
 
 func newTally(config Config) *Tally {
@@ -111,7 +118,14 @@ func (t *Tally) Enter(name string) {
 
 func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem []byte, now time.Duration) {
 	t.sent.Add(1)
-	if (outcome == history.OK || outcome == history.NotApplied) && e.CutOff.covers(c.Call) {
+	if c.spelling != nil {
+		t.spelled.Add(1)
+	}
+	cutOff := e.CutOff.covers(c.Call, now)
+	if cutOff {
+		t.whileCutOff.Add(1)
+	}
+	if cutOff && (outcome == history.OK || outcome == history.NotApplied) {
 		t.Breach(fmt.Sprintf("node %d was cut off from the majority, yet gave a result for a %s of %s from %v to %v", e.number, c.Kind, c.key, c.Call, now))
 	}
 	p, wait := t.phase.Load(), now-c.Call
@@ -133,7 +147,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	if wait > answerLimit {
 		p.Late++
 	}
-	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice) {
+	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice, now) {
 		p.SlowRefusals++
 	}
 	if !victim {
@@ -143,9 +157,15 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 
 // sample logs the first troubles of a stretch, and ever fewer of the later ones.
 func (t *Tally) sample(e *Endpoint, c *call, problem []byte, wait time.Duration) {
-	if n := t.sampled.Add(1); t.troubles != nil && (n <= 16 || n%(1<<(bits.Len32(uint32(n))-4)) == 0) {
-		fmt.Fprintf(t.troubles, "%9.3fs %s: #%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), t.phase.Load().name, n,
+	if n := t.sampled.Add(1); n <= 16 || n%(1<<(bits.Len32(uint32(n))-4)) == 0 {
+		t.trouble("%9.3fs %s: #%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), t.phase.Load().name, n,
 			e.number, e.Faulty.touches(c.Call), c.Kind, c.key, keyslot.Of([]byte(c.key)), c.id, wait.Round(time.Millisecond), problem)
+	}
+}
+
+func (t *Tally) trouble(format string, args ...any) {
+	if t.troubles != nil {
+		fmt.Fprintf(t.troubles, format, args...)
 	}
 }
 
@@ -159,22 +179,25 @@ func (t *Tally) Breach(text string) {
 	}
 }
 
-// saveEvidence records a breach, and writes its segment as JSON.
+// saveEvidence records a breach with its segment.
 func (t *Tally) saveEvidence(segment *history.Segment, breach error) {
-	path := filepath.Join(t.evidenceDir, "breach-"+segment.Key+".json")
-	t.mu.Lock()
-	full := len(t.breaches) == maxBreaches
-	t.mu.Unlock()
-	if !full {
-		data, err := json.Marshal(segment)
-		if err == nil {
-			err = os.WriteFile(path, data, 0o600)
-		}
-		if err != nil {
-			path = "not saved: " + err.Error()
-		}
+	t.Breach(fmt.Sprintf("%s: %v\n\tevidence: %s", segment.Key, breach, t.writeSegment("breach-", segment)))
+}
+
+// writeSegment saves a segment as JSON, and says where.
+func (t *Tally) writeSegment(prefix string, segment *history.Segment) string {
+	if t.saved.Add(1) > maxBreaches {
+		return "not saved"
 	}
-	t.Breach(fmt.Sprintf("%s: %v\n\tevidence: %s", segment.Key, breach, path))
+	path := filepath.Join(t.evidenceDir, prefix+segment.Key+".json")
+	data, err := json.Marshal(segment)
+	if err == nil {
+		err = os.WriteFile(path, data, 0o600)
+	}
+	if err != nil {
+		return "not saved: " + err.Error()
+	}
+	return path
 }
 
 // readBack counts a register that passed its last check.
@@ -192,6 +215,8 @@ func (t *Tally) Totals() Totals {
 	totals := Totals{
 		Sent: t.sent.Load(), Checked: t.checked.Load(), Undecided: t.undecided.Load(),
 		ReadBack: t.registers.Load(), Unread: t.unread.Load(),
+		Spelled: t.spelled.Load(), WhileCutOff: t.whileCutOff.Load(),
+		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(),
 		Breached: t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {

@@ -22,6 +22,8 @@ type class struct {
 	lifetime   int
 	hot, large bool
 	visit      func(*caller, *register)
+	// dialect is set for a class that is spoken to as Redis would be.
+	dialect *dialect
 
 	registers []*register
 }
@@ -42,6 +44,9 @@ func (l *Load) newClasses() []*class {
 		{name: "expiring", weight: 50, count: 2 * cool, lifetime: 20, visit: (*caller).expire},
 		{name: "lease", weight: 70, count: 2 * cool, lifetime: 20, visit: (*caller).lease},
 		{name: "large", weight: 2, count: 8, lifetime: 20, large: true, visit: (*caller).editLarge},
+		// These have callers of their own.
+		{name: "hot-number", count: 2, lifetime: 20, hot: true, dialect: numbers, visit: (*caller).count},
+		{name: "ledger", count: cool, lifetime: 4, dialect: ledgers, visit: (*caller).append},
 	}
 	for _, class := range classes {
 		for i := range class.count {
@@ -68,6 +73,19 @@ func (c *caller) visit() {
 	}
 }
 
+// visitInDialect is visit for the callers that speak as Redis clients do.
+func (c *caller) visitInDialect() {
+	if c.oneIn(moveEvery) {
+		c.home = c.anyNode()
+	}
+	for {
+		if class := c.classes[c.rng.IntN(len(c.classes))]; class.dialect != nil {
+			c.visitOne(class)
+			return
+		}
+	}
+}
+
 // visitOne favours the first registers of the class, so that some are contended.
 func (c *caller) visitOne(class *class) {
 	r := class.registers[c.rng.IntN(1+c.rng.IntN(class.count))]
@@ -76,7 +94,7 @@ func (c *caller) visitOne(class *class) {
 		return
 	}
 	if c.oneIn(50) {
-		c.repeatOld(r)
+		c.repeatOld(r, false)
 	} else {
 		class.visit(c, r)
 	}
@@ -113,7 +131,7 @@ func (c *caller) audit() {
 		return
 	}
 	if c.oneIn(4) {
-		c.repeatOld(r)
+		c.repeatOld(r, true)
 	}
 	if c.conclude(r) {
 		r.ops = nil
@@ -152,9 +170,11 @@ func (c *caller) mix(r *register, most int, write func() request) {
 	c.do(r, requests[:n]...)
 }
 
-func (c *caller) count(r *register) {
-	c.mix(r, maxBurst, func() request { return command(history.Command{Kind: history.Add, Value: 1}) })
-}
+func addOne() request { return command(history.Command{Kind: history.Add, Value: 1}) }
+
+func (c *caller) count(r *register) { c.mix(r, maxBurst, addOne) }
+
+func (c *caller) append(r *register) { c.mix(r, 2, addOne) }
 
 // sell takes from and gives back to a quota, so that it often meets its bounds.
 func (c *caller) sell(r *register) {
