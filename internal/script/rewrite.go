@@ -15,11 +15,14 @@ const (
 	numberName = "(number)"
 )
 
+// maxSyntaxDepth bounds compiling, which takes the square of an expression's depth.
+const maxSyntaxDepth = 200
+
 // rewriter changes a syntax tree so that it avoids what gopher-lua compiles
 // wrongly or cannot meter.
 type rewriter struct {
-	names, functions int
-	err              error
+	names, functions, depth int
+	err                     error
 }
 
 func rewrite(chunk []ast.Stmt) error {
@@ -34,7 +37,11 @@ func (r *rewriter) visit(node reflect.Value) {
 	case reflect.Interface:
 		if !node.IsNil() {
 			before := r.functions
+			if r.depth++; r.depth > maxSyntaxDepth {
+				r.refuse(node.Interface().(ast.PositionHolder), "chunk has too many syntax levels")
+			}
 			r.visit(node.Elem())
+			r.depth--
 			if body := loopBody(node.Interface()); body != nil {
 				*body = append(r.loopStart(node.Interface().(ast.Stmt), r.functions > before), *body...)
 			}

@@ -192,7 +192,7 @@ func BenchmarkRunaway(b *testing.B) {
 }
 
 func TestCheck(t *testing.T) {
-	for _, source := range []string{"return (", "return {" + strings.Repeat("1,", 50) + "unpack(ARGV)}", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
+	for _, source := range []string{"return (", "local x return " + strings.Repeat("x+", 8000) + "1", "return {" + strings.Repeat("1,", 50) + "unpack(ARGV)}", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
 		if err := Check([]byte(source)); err == nil || !strings.HasPrefix(err.Error(), "ERR ") || strings.Contains(err.Error(), "\n") {
 			t.Errorf("%.20q: %v", source, err)
 		}
