@@ -9,7 +9,7 @@ import (
 type credsCmd struct {
 	Out   string   `default:"regrid-creds" help:"Directory to write." placeholder:"DIR"`
 	Hosts []string `help:"Names and IP addresses by which clients reach the nodes, such as *.grid.example.com. Loopback is always included." placeholder:"HOST"`
-	Renew bool     `help:"Keep the authority and the passwords in --out, and replace only the node certificate."`
+	Renew bool     `env:"-" help:"Replace only the node certificate in --out. Without --hosts it keeps its hosts."`
 }
 
 func (c *credsCmd) Run() error {

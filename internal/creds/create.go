@@ -1,3 +1,5 @@
+//go:build unix
+
 package creds
 
 import (
@@ -14,6 +16,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/regrid/regrid/internal/dirsync"
 )
 
 const (
@@ -23,7 +29,8 @@ const (
 	backdate = 24 * time.Hour
 )
 
-var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+// hostName does not end in a number, which would be a mistyped address.
+var hostName = regexp.MustCompile(`^(\*\.)?([\w-]+\.)*\d*[a-zA-Z_-][\w-]*$`)
 
 // Create writes new credentials to dir, which must be empty or missing. The node
 // certificate is valid for loopback and for hosts, which are names or addresses.
@@ -35,11 +42,11 @@ func Create(dir string, hosts []string) error {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; credentials are never overwritten", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := dirsync.Make(dir); err != nil {
 		return err
 	}
 	for _, file := range []string{ReaderFile, WriterFile, AdminFile} {
-		if err := os.WriteFile(filepath.Join(dir, file), []byte(rand.Text()+"\n"), 0o600); err != nil {
+		if err := writeFile(filepath.Join(dir, file), []byte(rand.Text()+"\n"), 0o600); err != nil {
 			return err
 		}
 	}
@@ -49,18 +56,37 @@ func Create(dir string, hosts []string) error {
 	return issueNode(dir, node)
 }
 
-// Renew replaces the node certificate in dir with one for hosts. Nodes with the
-// old one and nodes with the new one accept each other.
+// Renew replaces the node certificate in dir with one for hosts, or if there are
+// none for the same hosts. Nodes with the old one and the new one accept each other.
 func Renew(dir string, hosts []string) error {
 	node, err := nodeTemplate(hosts)
 	if err != nil {
 		return err
 	}
+	if len(hosts) == 0 {
+		old, err := loadCertificate(filepath.Join(dir, nodeCertFile))
+		if err != nil {
+			return fmt.Errorf("%w; name the hosts again with --hosts", err)
+		}
+		node.DNSNames, node.IPAddresses = old.DNSNames, old.IPAddresses
+	}
 	return issueNode(dir, node)
 }
 
+func loadCertificate(file string) (*x509.Certificate, error) {
+	text, err := readText(file)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no PEM certificate", file)
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
+
 func issueNode(dir string, node *x509.Certificate) error {
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	authority, err := loadKeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
 	if err != nil {
 		return fmt.Errorf("certificate authority in %s: %w", dir, err)
 	}
@@ -114,8 +140,17 @@ func issue(template *x509.Certificate, signer *tls.Certificate, certFile, keyFil
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+	if err := writeFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644)
+	return writeFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER}), 0o644)
+}
+
+// writeFile leaves the whole of the new file or of the old one after a power cut.
+func writeFile(path string, data []byte, mode os.FileMode) error {
+	dir := filepath.Dir(path)
+	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	return dirsync.Sync(dir) // renameio syncs only the file
 }

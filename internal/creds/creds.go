@@ -6,6 +6,7 @@
 package creds
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -13,6 +14,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // NodeName is in every node certificate. Nodes and the command line check it in
@@ -49,7 +53,7 @@ func Load(dir string) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	node, err := tls.LoadX509KeyPair(filepath.Join(dir, nodeCertFile), filepath.Join(dir, nodeKeyFile))
+	node, err := loadKeyPair(filepath.Join(dir, nodeCertFile), filepath.Join(dir, nodeKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("node certificate in %s: %w", dir, err)
 	}
@@ -93,13 +97,16 @@ func ClientTLS(caFile string) (*tls.Config, error) {
 
 // ReadPassword reads a password file, without the white space around its text.
 func ReadPassword(file string) (string, error) {
-	text, err := os.ReadFile(file)
+	text, err := readText(file)
 	if err != nil {
 		return "", err
 	}
 	password := strings.TrimSpace(string(text))
 	if password == "" {
 		return "", fmt.Errorf("%s is empty", file)
+	}
+	if strings.ContainsAny(password, "\r\n") {
+		return "", fmt.Errorf("%s has several lines, but must hold only the password", file)
 	}
 	return password, nil
 }
@@ -119,7 +126,7 @@ func loadPasswords(dir string) (Passwords, error) {
 }
 
 func loadAuthority(file string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(file)
+	text, err := readText(file)
 	if err != nil {
 		return nil, err
 	}
@@ -128,4 +135,23 @@ func loadAuthority(file string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", file)
 	}
 	return pool, nil
+}
+
+func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
+	cert, certErr := readText(certFile)
+	key, keyErr := readText(keyFile)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
+}
+
+// readText heeds a byte-order mark, which would otherwise become part of a password.
+func readText(file string) ([]byte, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	return text, err
 }

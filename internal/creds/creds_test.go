@@ -1,10 +1,14 @@
 package creds
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 )
 
 func must(t *testing.T, err error) {
@@ -65,10 +69,40 @@ func TestRenewChangesOnlyTheHosts(t *testing.T) {
 	}
 }
 
+func TestRenewKeepsTheHostsUnlessToldOthers(t *testing.T) {
+	dir, old := create(t, "a.example.com", "192.0.2.7")
+	must(t, Renew(dir, nil))
+	renewed, err := Load(dir)
+	must(t, err)
+	must(t, renewed.node.Leaf.VerifyHostname("a.example.com"))
+	must(t, renewed.node.Leaf.VerifyHostname("192.0.2.7"))
+	if renewed.node.Leaf.Equal(old.node.Leaf) {
+		t.Error("the certificate is the old one")
+	}
+}
+
+func TestFilesSavedOnWindows(t *testing.T) {
+	for _, encoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		dir, old := create(t)
+		for _, file := range []string{CAFile, nodeCertFile, nodeKeyFile, AdminFile} {
+			text, err := os.ReadFile(filepath.Join(dir, file))
+			must(t, err)
+			text, err = encoding.NewEncoder().Bytes(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n")))
+			must(t, err)
+			must(t, os.WriteFile(filepath.Join(dir, file), text, 0o600))
+		}
+		if bundle, err := Load(dir); err != nil || bundle.Passwords != old.Passwords {
+			t.Errorf("%v: %+v, %v", encoding, bundle, err)
+		}
+	}
+}
+
 func TestBadHostWritesNothing(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "creds")
-	if Create(dir, []string{"example.com:7400"}) == nil {
-		t.Error("a host with a port was accepted")
+	for _, host := range []string{"example.com:7400", "10.0.0.256", "10.0.0.0/24"} {
+		if Create(dir, []string{host}) == nil {
+			t.Errorf("%s was accepted", host)
+		}
 	}
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("the directory was made")
@@ -82,6 +116,7 @@ func TestLoadRefusesBrokenDirectories(t *testing.T) {
 	for want, files := range map[string]map[string]string{
 		"is empty":          {AdminFile: "\n"},
 		"same password":     {AdminFile: "secret", ReaderFile: "secret\n"},
+		"several lines":     {AdminFile: "# the admin\nsecret\n"},
 		"no PEM":            {CAFile: "text"},
 		"unknown authority": {CAFile: string(otherCA)},
 	} {
