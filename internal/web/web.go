@@ -24,7 +24,9 @@ import (
 
 const (
 	readTimeout = 10 * time.Second
-	idleTimeout = 2 * time.Minute
+	// writeTimeout frees a scrape's place from a client that does not read. A profile extends it.
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 2 * time.Minute
 	// readyTimeout is within the second that probes commonly allow.
 	readyTimeout = 900 * time.Millisecond
 	// maxScrapes bounds the scrapes at one time, as each takes a turn of the core.
@@ -59,6 +61,7 @@ func Serve(listener net.Listener, config Config, node Node) *http.Server {
 	server := &http.Server{
 		Handler:        Handler(config, node),
 		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
