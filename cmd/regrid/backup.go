@@ -68,9 +68,9 @@ func writeWhole(path string, write func(io.Writer) error) error {
 type importCmd struct {
 	remote.Flags `embed:""`
 	File         string `arg:"" default:"-" help:"File from 'regrid export'. Default: standard input."`
-	Check        bool   `help:"Only check the file and say what it holds. Needs no cluster."`
-	Partial      bool   `help:"Accept a file that was filtered or cut short."`
-	Overwrite    bool   `help:"Replace the values of keys that exist, instead of keeping them."`
+	Check        bool   `env:"-" help:"Only check the file and say what it holds. Needs no cluster."`
+	Partial      bool   `env:"-" help:"Accept a file that was filtered or cut short."`
+	Overwrite    bool   `env:"-" help:"Replace the values of keys that exist, instead of keeping them."`
 }
 
 func (cmd *importCmd) Run(ctx context.Context) error {

@@ -27,6 +27,8 @@ type cli struct {
 	Version versionCmd `cmd:"" help:"Print the version."`
 
 	BenchWorker benchWorkerCmd `cmd:"" hidden:""`
+
+	VersionFlag kong.VersionFlag `name:"version" env:"-" hidden:""`
 }
 
 func main() {
@@ -34,12 +36,16 @@ func main() {
 	// Once the handler is gone, a second signal ends a shutdown that hangs.
 	context.AfterFunc(ctx, stop)
 
-	command := kong.Parse(&cli{},
+	command := kong.Parse(&cli{}, append(parserOptions(), kong.BindTo(ctx, (*context.Context)(nil)))...)
+	command.FatalIfErrorf(command.Run())
+}
+
+func parserOptions() []kong.Option {
+	return []kong.Option{
 		kong.Name("regrid"),
 		kong.Description("Linearizable registers on in-place Paxos, spoken to as Redis."),
 		kong.DefaultEnvars("REGRID"),
+		kong.Vars{"version": versionLine()},
 		serveDefaults,
-		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
-	command.FatalIfErrorf(command.Run())
+	}
 }

@@ -31,9 +31,6 @@ func (p *ports) all() []*port { return []*port{&p.clients, &p.peers, &p.http} }
 
 // resolve checks the addresses, and opens nothing.
 func (f *portFlags) resolve(beyondLoopback bool) (*ports, error) {
-	if f.Listen == "" || f.PeerListen == "" {
-		return nil, errors.New("--listen and --peer-listen must not be empty")
-	}
 	for flag, addrs := range map[string][]string{"--join": f.Join, "--advertise": {f.Advertise}, "--peer-advertise": {f.PeerAdvertise}} {
 		for _, addr := range addrs {
 			if addr != "" && !dialable(addr) {

@@ -27,11 +27,11 @@ type serveCmd struct {
 
 	Ports portFlags `embed:"" group:"Addresses"`
 
-	Creds       string `group:"Access" placeholder:"DIR" xor:"access" help:"Directory from 'regrid creds'. Turns on TLS and passwords for every port."`
-	Insecure    bool   `group:"Access" xor:"access" help:"Listen beyond loopback without credentials. Whoever reaches a port then controls the cluster."`
+	Creds       string `group:"Access" placeholder:"DIR" help:"Directory from 'regrid creds'. Turns on TLS and passwords for every port."`
+	Insecure    bool   `group:"Access" help:"Listen beyond loopback without credentials. Whoever reaches a port then controls the cluster."`
 	RequireIDs  bool   `group:"Access" name:"require-ids" help:"Refuse writes that have no operation id."`
 	EnableFlush bool   `group:"Access" help:"Allow FLUSHALL and FLUSHDB."`
-	MaxClients  uint   `group:"Access" default:"${maxClients}" help:"Limit on client connections."`
+	MaxClients  int    `group:"Access" default:"${maxClients}" help:"Limit on client connections."`
 
 	RepairAfter time.Duration `default:"${repairAfter}" help:"Rebuild a dead node's slots elsewhere after this long; 0 for never."`
 	MarkerDir   string        `default:"/dev/shm" help:"A tmpfs, for the marker that tells a process restart from a reboot."`
@@ -47,8 +47,12 @@ var serveDefaults = kong.Vars{
 
 // Validate is called by kong.
 func (c *serveCmd) Validate() error {
-	if c.RepairAfter < 0 {
-		return errors.New("--repair-after must not be negative")
+	// kong's xor tag would refuse REGRID_INSECURE=false too.
+	if c.Creds != "" && c.Insecure {
+		return errors.New("--creds and --insecure can't be used together")
+	}
+	if c.MaxClients < 1 {
+		return errors.New("--max-clients must be at least 1")
 	}
 	return nil
 }
@@ -108,7 +112,7 @@ func (c *serveCmd) configs(ports *ports, log *slog.Logger) (node.Config, web.Con
 			ClientAddr: ports.clients.advertised(c.Ports.Join), PeerAddr: ports.peers.advertised(c.Ports.Join),
 		},
 		Front: front.Config{
-			RequireIDs: c.RequireIDs, AllowFlush: c.EnableFlush, MaxClients: int(c.MaxClients), Version: version(), Log: log,
+			RequireIDs: c.RequireIDs, AllowFlush: c.EnableFlush, MaxClients: c.MaxClients, Version: version(), Log: log,
 		},
 	}
 	webConfig := web.Config{LoopbackOnly: c.Creds == "" && !c.Insecure, Version: version(), Log: log}

@@ -54,7 +54,7 @@ type Options struct {
 	NoPreload bool     `group:"Keys" help:"Start from new, absent registers."`
 	Seed      *uint64  `group:"Keys" help:"Seed of the traffic. Default: a fresh one." placeholder:"N"`
 
-	Addr     []string       `group:"Connections" help:"Client addresses of nodes. Default: start a local cluster." placeholder:"ADDR"`
+	Addr     []string       `env:"-" group:"Connections" help:"Client addresses of nodes. Default: start a local cluster." placeholder:"ADDR"`
 	Creds    string         `group:"Connections" help:"Directory from 'regrid creds', for TLS and a password." placeholder:"DIR"`
 	CA       string         `group:"Connections" name:"ca" help:"The cluster's ca.pem. Turns TLS on." placeholder:"FILE"`
 	Password string         `group:"Connections" help:"Password of a role that may write."`

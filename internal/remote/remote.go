@@ -39,8 +39,10 @@ type Target struct {
 // Target reads the files that the flags name.
 func (f *Flags) Target() (Target, error) {
 	target, ca := Target{Addrs: f.Addr, Password: f.Password}, f.CA
-	if len(f.Addr) == 0 {
-		return Target{}, errors.New("--addr names no node")
+	for _, addr := range f.Addr {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return Target{}, fmt.Errorf("--addr %s: give a host and a port, such as 10.0.0.1:7400", addr)
+		}
 	}
 	var err error
 	if f.Creds != "" {
