@@ -121,7 +121,7 @@ func (n *Node) restart(s *slot, c *campaign, next phase) {
 	record := s.registers.Get(headerKey)
 	c.phase, c.electors = next, c.electors[:0]
 	c.header, c.headerData, c.headerBallot = s.header, bytes.Clone(record.Head()), s.effective(record)
-	n.campaignAt(s, n.awake+giveUpAfter)
+	n.campaignAt(s, n.awake+n.slowed(giveUpAfter))
 }
 
 func (n *Node) probe(s *slot) {

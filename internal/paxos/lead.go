@@ -378,7 +378,7 @@ func (n *Node) tickLead(s *slot, l *lead) {
 	switch waited := n.awake - l.progressAt; {
 	case l.settled():
 		l.progressAt = n.awake
-	case waited >= giveUpAfter:
+	case waited >= n.slowed(giveUpAfter):
 		n.stepDown(s, 0)
 	case waited >= recallSparedAfter:
 		n.recallSpared(s)

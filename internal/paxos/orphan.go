@@ -71,7 +71,7 @@ func (n *Node) orphan(s *slot, delay time.Duration) {
 	if n.awake < v.wantedUntil {
 		step = rankStep
 	}
-	n.campaignAt(s, n.awake+delay+time.Duration(n.rank(s))*step)
+	n.campaignAt(s, n.awake+delay+time.Duration(n.rank(s))*n.slowed(step))
 }
 
 // want notes that a request awaits the slot's owner. A dead node leaves thousands
@@ -84,9 +84,9 @@ func (n *Node) want(id uint16) {
 	}
 	v := &s.vacancy
 	if n.awake >= v.wantedUntil && s.owner == nil && s.campaign == nil && v.tries == 0 && !v.spokenFor {
-		n.campaignAt(s, min(v.retryAt, n.awake+time.Duration(n.rank(s))*rankStep))
+		n.campaignAt(s, min(v.retryAt, n.awake+time.Duration(n.rank(s))*n.slowed(rankStep)))
 	}
-	v.wantedUntil = n.awake + wantLasts
+	v.wantedUntil = n.awake + n.slowed(wantLasts)
 }
 
 // setCampaign starts or ends the slot's campaign.
@@ -117,7 +117,7 @@ func (n *Node) vacate(s *slot, epoch uint32, successor NodeID) {
 		s.vacancy.resigned = epoch
 		n.campaignAt(s, n.awake)
 	default:
-		n.orphan(s, rankStep)
+		n.orphan(s, n.slowed(rankStep))
 		s.vacancy.spokenFor = true
 	}
 }

@@ -55,6 +55,7 @@ type peer struct {
 	// via is the relay, if the link is a tunnel.
 	via    *peer
 	tunnel tunnel
+	delay  delay
 	// session counts the links that have ended.
 	session        uint32
 	sent, received uint32
@@ -92,9 +93,9 @@ type peerSet struct {
 	// isolated says that most neighbours are not heard; anyFull, that a disk of one is full.
 	isolated, anyFull bool
 
-	roster  roster
-	crowd   crowd
-	packets []packet
+	roster     roster
+	congestion congestion
+	packets    []packet
 }
 
 func (p *peer) direct() bool { return p.linked && p.via == nil }
@@ -125,6 +126,7 @@ func (n *Node) link(p *peer, incarnation, run uint64) {
 		p.switchRun(run)
 	}
 	p.incarnation, p.run, p.linked = incarnation, run, true
+	p.delay = delay{base: p.delay.base}
 	n.touch(p)
 	n.hear(p, 0)
 }
@@ -293,6 +295,7 @@ func (n *Node) tickPeers() {
 	if n.membersChanged && n.awake >= n.neighboursAt {
 		n.findNeighbours()
 	}
+	n.judgeCongestion()
 	balance := 0
 	n.anyFull = false
 	for _, p := range n.peerList {
@@ -314,7 +317,7 @@ func (n *Node) tickPeers() {
 }
 
 func (n *Node) tickPeer(p *peer) {
-	if p.alive && n.awake-p.heardAt >= suspectAfter {
+	if p.alive && n.awake-p.heardAt >= n.patience(p) {
 		n.lose(p)
 		if p.via != nil && n.needs(p) {
 			n.failTunnel(p)
@@ -363,7 +366,7 @@ func (n *Node) ownFlags() (flags peerFlags) {
 	if n.diskFull {
 		flags |= flagFull
 	}
-	if n.awake < n.crowd.until {
+	if n.awake < n.congestion.crowdedUntil {
 		flags |= flagCrowded
 	}
 	if n.retiring() || n.isolated {

@@ -3,8 +3,6 @@ package paxos
 import (
 	"encoding/binary"
 	"math"
-	"slices"
-	"time"
 
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -16,13 +14,6 @@ const (
 	// parkedFor and parkedBytes bound what waits for a link that is being dialled.
 	parkedFor   = suspectAfter
 	parkedBytes = 1 << 20
-	// A node is crowded for crowdLasts after it has had crowdFrames from beyond its
-	// neighbours in one crowdWindow. Those nodes then send it a frame only every
-	// gatherFor, so its packets follow the number of its links and not the load.
-	crowdFrames = 400
-	crowdWindow = idleTick
-	crowdLasts  = time.Second
-	gatherFor   = 2 * time.Millisecond
 )
 
 // roster lays a large cluster's nodes out in a square. A node reaches any other
@@ -114,52 +105,4 @@ func (n *Node) onRelay(e envelope, r *wire.Reader) {
 		n.sendDirect(n.peer(to), append(m, packet...))
 		n.stats.Relayed++
 	}
-}
-
-// crowd measures the frames that come from beyond the neighbours.
-type crowd struct {
-	frames           int
-	windowEnd, until time.Duration
-}
-
-func (n *Node) countStranger() {
-	c := &n.crowd
-	if n.awake >= c.windowEnd {
-		c.frames, c.windowEnd = 0, n.awake+crowdWindow
-	}
-	if c.frames++; c.frames >= crowdFrames {
-		c.until = n.awake + crowdLasts
-	}
-}
-
-// gathering returns for how much longer p's mail should be kept back.
-func (n *Node) gathering(p *peer) time.Duration {
-	if !p.crowded || p.neighbour {
-		return 0
-	}
-	return p.sentAt + gatherFor - n.awake
-}
-
-// collectFrames puts one frame in the Ready for each link that has mail, and
-// returns how soon any that it has kept back is due.
-func (n *Node) collectFrames() (due time.Duration) {
-	flags := n.ownFlags()
-	for _, p := range n.mailed { // Their relays join the list.
-		if p.linked && p.via != nil {
-			n.sendThroughTunnel(p, n.closeFrame(p, flags))
-		}
-	}
-	due = never
-	n.mailed = slices.DeleteFunc(n.mailed, func(p *peer) bool {
-		if p != n.self && p.direct() {
-			if wait := n.gathering(p); wait > 0 {
-				due = min(due, wait)
-				return false
-			}
-			n.ready.Frames = append(n.ready.Frames, Frame{p.id, n.closeFrame(p, flags)})
-		}
-		p.mailed = false
-		return true
-	})
-	return due
 }

@@ -226,7 +226,7 @@ func (n *Node) askForOwner(rt *route) {
 		if p != n.self && (first || rt.epoch != 0 || waited >= askEvery) {
 			if n.needFor(p, briefInterest+askEvery); p.alive {
 				n.send(p, n.begin(msgWho, rt.slot, 0))
-				rt.askAt = n.awake + askEvery
+				rt.askAt = n.awake + n.slowed(askEvery)
 			}
 		}
 		first = false
@@ -316,7 +316,7 @@ func (n *Node) tickRoutes() {
 		n.expire(rt, rt.first != nil && !rt.usable() && rt.inFlight == 0 && n.cutOff(rt.slot))
 		switch {
 		case rt.inFlight == 0 || rt.sentTo == n.self:
-		case rt.epoch != rt.sentEpoch && n.awake-rt.learnedAt >= lastAnswersWithin:
+		case rt.epoch != rt.sentEpoch && n.awake-rt.learnedAt >= n.slowed(lastAnswersWithin):
 			n.recall(rt)
 		default:
 			n.needFor(rt.sentTo, briefInterest)

@@ -30,6 +30,7 @@ var faults = []fault{
 	{"partial-cut", (*machine).cutSomeRoutes},
 	{"link-reset", (*machine).resetLinks},
 	{"slow-routes", (*machine).slowRoutes},
+	{"congestion", (*machine).congest},
 	{"old-disk", (*machine).restoreBackup},
 	{"damaged-disk", (*machine).damageDisk},
 	{"empty-disk", (*machine).replaceDisk},
@@ -185,6 +186,11 @@ func (m *machine) slowRoutes() {
 		m.net.lag[r] = m.between(5*time.Millisecond, 300*time.Millisecond)
 		m.later(func() { delete(m.net.lag, r) })
 	}
+}
+
+func (m *machine) congest() {
+	m.net.frameCost = m.between(200*time.Microsecond, 10*time.Millisecond)
+	m.later(func() { m.net.frameCost = 0 })
 }
 
 // stop ends the process, with or without its machine.

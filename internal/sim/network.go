@@ -8,6 +8,9 @@ import (
 	"github.com/regrid/regrid/internal/paxos"
 )
 
+// longestQueue bounds the wait at the bottleneck.
+const longestQueue = 2 * time.Second
+
 // end is one process's end of a link.
 type end struct {
 	owner *process
@@ -37,6 +40,9 @@ type network struct {
 	cuts map[route]int
 	// lag is the extra delay of each route.
 	lag map[route]time.Duration
+	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
+	// all routes share, and which is taken until busyUntil.
+	frameCost, busyUntil time.Duration
 	// stuck are the ends that hold frames.
 	stuck []*end
 	// delivered counts the frames that have arrived with more than a heartbeat.
@@ -51,6 +57,10 @@ func (n *network) delay(from, to *process) time.Duration {
 	d := n.about(n.profile.latency)
 	if len(n.lag) > 0 {
 		d += n.lag[route{from.machine, to.machine}]
+	}
+	if n.frameCost > 0 {
+		n.busyUntil = min(max(n.busyUntil, n.now)+n.frameCost, n.now+longestQueue)
+		d += n.busyUntil - n.now
 	}
 	if n.stormy && n.chance(n.profile.hiccups) {
 		d += n.between(time.Millisecond, 400*time.Millisecond)

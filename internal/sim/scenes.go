@@ -16,7 +16,7 @@ import (
 // frames. Whoever claims to serve is asked for every key.
 
 // heartbeatSize is at least that of a frame with no messages.
-const heartbeatSize = 16
+const heartbeatSize = 24
 
 func (w *world) playScenes() {
 	w.stormy = true

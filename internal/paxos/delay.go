@@ -1,0 +1,160 @@
+package paxos
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// This file keeps a saturated network from stopping the cluster. Frames carry
+// stamps, which give each link's round trip. Where that shows a standing queue, a
+// node sends fewer and larger frames, and gives its peers more time to answer.
+
+const (
+	// delayWindow is how long a delay must last to count. A shorter one is a hiccup.
+	delayWindow = 100 * time.Millisecond
+	// harmlessQueue is the standing queue that a busy but sound link may have.
+	harmlessQueue = 5 * time.Millisecond
+	// longestDelay caps the delay that is allowed for, and with it every timer.
+	longestDelay = 500 * time.Millisecond
+	// A link's path may have become longer. If it has had at most restingFrames to send
+	// in a window, any delay counts as that. Otherwise its base rises by baseCreep. A
+	// queue that never drains must not become the norm, hence longestBase.
+	restingFrames = 4
+	baseCreep     = 10 * time.Microsecond
+	longestBase   = 100 * time.Millisecond
+	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
+	burstFrames = 2
+	fullFrame   = 32 << 10
+
+	// A node is crowded for crowdLasts after it has had crowdFrames from beyond its
+	// neighbours in one crowdWindow. Those nodes then send it a frame only every
+	// crowdedGap, so its packets follow the number of its links and not the load.
+	crowdFrames = 400
+	crowdWindow = idleTick
+	crowdLasts  = time.Second
+	crowdedGap  = 2 * time.Millisecond
+)
+
+// stamps is the size of a frame's two stamps: the sender's clock, and the last that
+// it had from the receiver plus the time since. Both wrap around, and 0 is none.
+const stamps = 4 + 4
+
+// delay is what a link's stamps have shown.
+type delay struct {
+	// theirs is the peer's last stamp less the time at which it came.
+	theirs  uint32
+	stamped bool
+	// least is the least round trip of the window that ends at windowEnd, and
+	// standing that of the two before it, or of this one if that is less.
+	least, previous, standing time.Duration
+	windowEnd                 time.Duration
+	// base is the round trip without a queue, or 0 until one is known.
+	base time.Duration
+	// demand counts the batches in this window that had mail for the peer.
+	demand int
+	// nextFrame is when a paced link may send again.
+	nextFrame time.Duration
+}
+
+func (n *Node) stamp() uint32 { return uint32(n.now.Microseconds()) }
+
+func (n *Node) putStamps(dst []byte, d *delay) {
+	var echo uint32
+	if d.stamped {
+		echo = d.theirs + n.stamp()
+	}
+	binary.LittleEndian.PutUint32(dst, n.stamp())
+	binary.LittleEndian.PutUint32(dst[4:], echo)
+}
+
+func (n *Node) readStamps(src []byte, d *delay) {
+	d.theirs, d.stamped = binary.LittleEndian.Uint32(src)-n.stamp(), true
+	echo := binary.LittleEndian.Uint32(src[4:])
+	if echo == 0 {
+		return
+	}
+	trip := time.Duration(max(int32(n.stamp()-echo), 1)) * time.Microsecond
+	if n.awake >= d.windowEnd {
+		if d.demand <= restingFrames {
+			d.base = d.standing
+		} else if d.base != 0 {
+			d.base += baseCreep
+		}
+		d.previous, d.least, d.demand, d.windowEnd = d.least, trip, 0, n.awake+delayWindow
+	}
+	d.least = min(d.least, trip)
+	d.standing = min(d.previous, d.least, longestDelay)
+	if d.base == 0 || trip < d.base {
+		d.base = trip
+	}
+}
+
+func (d *delay) queue() time.Duration { return max(d.standing-min(d.base, longestBase), 0) }
+
+// congestion is what most of a node's neighbours show. It stands in for links that
+// are too new or too lossy to show it themselves.
+type congestion struct {
+	queue, judgedAt time.Duration
+	queues          []time.Duration
+
+	strangerFrames          int
+	windowEnd, crowdedUntil time.Duration
+}
+
+// judgeCongestion follows a rise at once, and a fall within about a second.
+func (n *Node) judgeCongestion() {
+	c := &n.congestion
+	if n.awake < c.judgedAt+idleTick {
+		return
+	}
+	c.queues, c.judgedAt = c.queues[:0], n.awake
+	for _, p := range n.peerList {
+		if p.neighbour && p.alive && p != n.self {
+			c.queues = append(c.queues, p.delay.queue())
+		}
+	}
+	c.queue -= c.queue / 16
+	if slices.Sort(c.queues); len(c.queues) > 0 {
+		c.queue = max(c.queue, c.queues[(len(c.queues)-1)/2])
+	}
+}
+
+func (n *Node) countStranger() {
+	c := &n.congestion
+	if n.awake >= c.windowEnd {
+		c.strangerFrames, c.windowEnd = 0, n.awake+crowdWindow
+	}
+	if c.strangerFrames++; c.strangerFrames >= crowdFrames {
+		c.crowdedUntil = n.awake + crowdLasts
+	}
+}
+
+// patience is the silence after which p counts as gone.
+func (n *Node) patience(p *peer) time.Duration {
+	return suspectAfter + 4*max(p.delay.standing, n.congestion.queue)
+}
+
+// slowed lengthens a wait that is meant to outlast a round trip or two.
+func (n *Node) slowed(wait time.Duration) time.Duration { return wait + 2*n.congestion.queue }
+
+// gap is the time that should lie between two frames to p.
+func (n *Node) gap(p *peer) time.Duration {
+	gap := max(p.delay.queue(), n.congestion.queue) - harmlessQueue
+	if p.crowded && !p.neighbour {
+		return max(gap, crowdedGap)
+	}
+	return gap
+}
+
+// admitFrame returns for how long p's mail must wait. If not at all, it counts as sent.
+func (n *Node) admitFrame(p *peer) (wait time.Duration) {
+	d, gap := &p.delay, n.gap(p)
+	if d.demand++; gap <= 0 || len(p.out) >= fullFrame {
+		return 0
+	}
+	if wait = min(d.nextFrame, p.sentAt+gap) - n.awake; wait <= 0 {
+		d.nextFrame = max(d.nextFrame, n.awake-(burstFrames-1)*gap) + gap
+	}
+	return wait
+}
