@@ -61,6 +61,7 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "rounds_total", s.Rounds, "Rounds that this node began as owner.")
 	counter(out, "operations_total", s.Operations, "Operations that this node ran as owner.")
 	counter(out, "relayed_total", s.Relayed, "Packets passed on between two other nodes.")
+	counter(out, "paced_total", s.Paced, "Times that a frame was held back for a congested network or a crowded peer.")
 	counter(out, "forwards_total", s.Forwards, "Requests sent on to another node.")
 	counter(out, "batches_total", n.loop.steps.Load(), "Batches of input that the core took.")
 	gauge(out, "records", s.Records, "Registers held, slot headers included.")

@@ -138,6 +138,7 @@ type Stats struct {
 	Rounds       uint64
 	Operations   uint64 // run here as owner
 	Forwards     uint64
+	Paced        uint64 // times that a frame was held back
 	Relayed      uint64 // packets passed on for others
 
 	Records, Receipts, ReceiptBytes, LiveBytes int64

@@ -71,6 +71,7 @@ func (n *Node) collectFrames() (due time.Duration) {
 	n.mailed = slices.DeleteFunc(n.mailed, func(p *peer) bool {
 		if p != n.self && p.direct() {
 			if wait := n.admitFrame(p); wait > 0 {
+				n.stats.Paced++
 				due = min(due, wait)
 				return false
 			}
