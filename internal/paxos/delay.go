@@ -15,8 +15,6 @@ const (
 	delayWindow = 100 * time.Millisecond
 	// harmlessQueue is the standing queue that a busy but sound link may have.
 	harmlessQueue = 5 * time.Millisecond
-	// longestDelay caps the delay that is allowed for, and with it every timer.
-	longestDelay = 500 * time.Millisecond
 	// A link's path may have become longer. If it has had at most restingFrames to send
 	// in a window, any delay counts as that. Otherwise its base rises by baseCreep. A
 	// queue that never drains must not become the norm, hence longestBase.
@@ -84,7 +82,7 @@ func (n *Node) readStamps(src []byte, d *delay) {
 		d.previous, d.least, d.demand, d.windowEnd = d.least, trip, 0, n.awake+delayWindow
 	}
 	d.least = min(d.least, trip)
-	d.standing = min(d.previous, d.least, longestDelay)
+	d.standing = min(d.previous, d.least, n.limits.Delay)
 	if d.base == 0 || trip < d.base {
 		d.base = trip
 	}

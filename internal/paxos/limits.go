@@ -33,6 +33,9 @@ type Limits struct {
 	// Moves bounds the slots that this node moves at a time, and the hand-overs
 	// that it starts in one step; a quarter of that, unless it is retiring.
 	Moves int
+	// Delay bounds the round trip that is allowed for, and so the pacing of frames
+	// and the lengthening of timers.
+	Delay time.Duration
 	// Mesh is the largest cluster in which any node may forward straight to any other.
 	Mesh int
 	// TidyRecords bounds the records that the collection of garbage looks at in one tick.
@@ -60,6 +63,7 @@ func DefaultLimits() Limits {
 		CatchUps:      24,
 		Campaigns:     96,
 		Moves:         64,
+		Delay:         500 * time.Millisecond,
 		Mesh:          64,
 		TidyRecords:   1024,
 		BucketRecords: 512,

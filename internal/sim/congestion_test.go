@@ -30,7 +30,7 @@ func TestASaturatedNetworkMakesLargerFramesAndNoFailover(t *testing.T) {
 }
 
 func TestForwardsToACrowdedOwnerShareFrames(t *testing.T) {
-	tellOf(t, 9, 3, 1, func(w *world) {
+	tellWith(t, 9, 1, replicas(3), func(w *world) {
 		var strangers []*process
 		for _, p := range w.running() {
 			if !p.seen[0].held {

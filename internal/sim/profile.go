@@ -116,6 +116,7 @@ func (p *profile) stage(t *timeline) {
 	p.window = pick(t.rng, time.Millisecond, 100*time.Millisecond, 2*time.Minute)
 	p.hiccups, p.ambush, p.outage = 0, p.ambush/4, t.between(time.Millisecond, 200*time.Millisecond)
 	p.skewedClients, p.wrongClocks = false, false
+	p.limits.Delay = 0 // A frozen clock would hold a paced frame for good.
 }
 
 func chooseFaults(rng *rand.Rand, names []string) (chosen []fault, err error) {

@@ -46,11 +46,11 @@ func (w *world) askThroughAll(command history.Command) {
 }
 
 func TestAnOwnerInALargeClusterHasFewLinks(t *testing.T) {
-	const nodes, width, replicas = 400, 20, 5
-	tellOf(t, nodes, replicas, 1, func(w *world) {
+	const nodes, width, members = 400, 20, 5
+	tellWith(t, nodes, 1, replicas(members), func(w *world) {
 		w.askThroughAll(increment)
 		for _, p := range w.running() {
-			if len(p.links) > 2*width+replicas {
+			if len(p.links) > 2*width+members {
 				t.Errorf("%v has %d links", p, len(p.links))
 			}
 		}
@@ -58,7 +58,7 @@ func TestAnOwnerInALargeClusterHasFewLinks(t *testing.T) {
 }
 
 func TestForwardsOutlastTheirRelay(t *testing.T) {
-	tellOf(t, 100, 5, 1, func(w *world) {
+	tellWith(t, 100, 1, replicas(5), func(w *world) {
 		w.askThroughAll(increment)
 		for _, fail := range []func(*machine){(*machine).crash, (*machine).losePower} {
 			relay := w.find(func(p *process) bool { return !p.seen[0].held && p.core.Stats().Relayed > 10 })

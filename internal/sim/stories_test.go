@@ -21,17 +21,24 @@ var (
 
 // tell plays a story on nodes that share one slot, with 20 ms round trips
 // and a disk that takes next to no time. The history is checked afterwards.
-func tell(t *testing.T, nodes, keys int, story func(w *world)) { tellOf(t, nodes, nodes, keys, story) }
+func tell(t *testing.T, nodes, keys int, story func(w *world)) {
+	tellWith(t, nodes, keys, func(*profile) {}, story)
+}
 
-// tellOf is tell for a cluster in which only some nodes hold the slot.
-func tellOf(t *testing.T, nodes, replicas, keys int, story func(w *world)) {
+func replicas(count int) func(*profile) { return func(p *profile) { p.replicas = count } }
+
+// unpaced is for stories that freeze clocks, which would hold a paced frame for good.
+func unpaced(p *profile) { p.limits.Delay = 0 }
+
+func tellWith(t *testing.T, nodes, keys int, adjust func(*profile), story func(w *world)) {
 	w := newWorld(1, nil)
 	w.profile = profile{
-		nodes: nodes, replicas: replicas, slots: 1, limits: paxos.DefaultLimits(), window: time.Minute,
+		nodes: nodes, replicas: nodes, slots: 1, limits: paxos.DefaultLimits(), window: time.Minute,
 		latency: 20 * time.Microsecond, syncTime: 100 * time.Microsecond, batching: 10 * time.Microsecond,
 		outage: time.Hour,
 	}
 	w.profile.limits.TidyRecords = 1
+	adjust(&w.profile)
 	for i := range keys {
 		w.keys = append(w.keys, &key{name: fmt.Sprint("k", i), use: counter})
 	}
@@ -194,7 +201,7 @@ func (w *world) block(from *machine, to ...*machine) (heal func()) {
 // z go on under a higher epoch, and z comes back with an old disk. When y's promise
 // arrives, x has had one from every member, but must not found a tenure on them.
 func TestStalePromisesFromEveryMemberAreNoQuorum(t *testing.T) {
-	tell(t, 3, 1, func(w *world) {
+	tellWith(t, 3, 1, unpaced, func(w *world) {
 		x, k := w.owner().machine, w.keys[0]
 		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == x })
 		y, z := others[0], others[1]
@@ -206,7 +213,7 @@ func TestStalePromisesFromEveryMemberAreNoQuorum(t *testing.T) {
 		x.powerOff()
 		x.boot()
 		w.runFor(4 * oneWay)
-		w.ask(y.process, k, read) // A wanted slot has X campaign before it finds the frozen nodes silent.
+		w.ask(y.process, k, read) // A wanted slot has x campaign before it finds the frozen nodes silent.
 		w.runWhile(time.Second, func() bool { return x.process.seen[0].epoch <= epoch })
 		x.clock.frozen = true
 		deliverPromise := w.block(y, x)
