@@ -25,10 +25,11 @@ const (
 	burstFrames = 2
 	fullFrame   = 32 << 10
 
-	// A node is crowded for crowdLasts after it has had crowdFrames from beyond its
-	// neighbours in one crowdWindow. Those nodes then send it a frame only every
-	// crowdedGap, so its packets follow the number of its links and not the load.
+	// A node is crowded for crowdLasts after one crowdWindow has brought it crowdFrames,
+	// on crowdLinks to nodes other than neighbours. Those then send it a frame only
+	// every crowdedGap, so its packets follow the number of its links and not the load.
 	crowdFrames = 400
+	crowdLinks  = 8
 	crowdWindow = idleTick
 	crowdLasts  = time.Second
 	crowdedGap  = 2 * time.Millisecond
@@ -96,7 +97,8 @@ type congestion struct {
 	queue, judgedAt time.Duration
 	queues          []time.Duration
 
-	strangerFrames          int
+	// frames and links count those from beyond the neighbours, until windowEnd.
+	frames, links           int
 	windowEnd, crowdedUntil time.Duration
 }
 
@@ -118,12 +120,15 @@ func (n *Node) judgeCongestion() {
 	}
 }
 
-func (n *Node) countStranger() {
+func (n *Node) countStranger(p *peer) {
 	c := &n.congestion
 	if n.awake >= c.windowEnd {
-		c.strangerFrames, c.windowEnd = 0, n.awake+crowdWindow
+		c.frames, c.links, c.windowEnd = 0, 0, n.awake+crowdWindow
 	}
-	if c.strangerFrames++; c.strangerFrames >= crowdFrames {
+	if p.usedAt < c.windowEnd-crowdWindow {
+		c.links++
+	}
+	if c.frames++; c.frames >= crowdFrames && c.links >= crowdLinks {
 		c.crowdedUntil = n.awake + crowdLasts
 	}
 }

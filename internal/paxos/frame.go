@@ -31,7 +31,7 @@ func (n *Node) Receive(from NodeID, frame []byte) error {
 		return nil
 	}
 	if !p.neighbour {
-		n.countStranger()
+		n.countStranger(p)
 	}
 	err := n.receiveFrame(p, frame)
 	n.openPackets()

@@ -30,16 +30,16 @@ func TestASaturatedNetworkMakesLargerFramesAndNoFailover(t *testing.T) {
 }
 
 func TestForwardsToACrowdedOwnerShareFrames(t *testing.T) {
-	tellWith(t, 9, 1, replicas(3), func(w *world) {
+	tellWith(t, 13, 1, replicas(3), func(w *world) {
 		var strangers []*process
 		for _, p := range w.running() {
 			if !p.seen[0].held {
 				strangers = append(strangers, p)
 			}
 		}
-		w.expect(history.OK, w.readEvery(200*time.Microsecond, 100*time.Millisecond, strangers...)...)
+		w.expect(history.OK, w.readEvery(400*time.Microsecond, 100*time.Millisecond, strangers...)...)
 		before := w.totals.Frames
-		attempts := w.readEvery(200*time.Microsecond, 100*time.Millisecond, strangers...)
+		attempts := w.readEvery(400*time.Microsecond, 100*time.Millisecond, strangers...)
 		w.expect(history.OK, attempts...)
 		// Each would otherwise cost a forward, a reply and a share of the confirms.
 		if frames := w.totals.Frames - before; frames > len(attempts) {
