@@ -78,7 +78,10 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	config.Clients, config.Peers = ports.clients.listener, ports.peers.listener
-	n := node.New(config, data)
+	n, err := node.New(config, data)
+	if err != nil {
+		return err
+	}
 	if ports.http.listener != nil {
 		defer web.Serve(ports.http.listener, webConfig, n).Close()
 	}

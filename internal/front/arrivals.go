@@ -83,7 +83,7 @@ func (s *session) noteWaiting() {
 		a.stamps = a.stamps[:0]
 	}
 	switch {
-	case s.watching.input:
+	case s.reading:
 		if a.pausedAt != 0 && now-a.pausedAt > s.loop.server.maxWait {
 			a.staleUntil = now + s.loop.server.maxWait/catchUpPart
 		}

@@ -1,38 +1,28 @@
 package front
 
 import (
+	"io"
 	"net"
 	"testing"
 
 	"github.com/regrid/regrid/internal/resp"
 )
 
-// memoryPoller hands each new session to the test, which then plays the network.
-type memoryPoller struct {
-	poller
-	sockets chan *memorySocket
-}
-
-func (p memoryPoller) adopt(_ net.Conn, s *session) (socket, error) {
-	m := &memorySocket{session: s, closed: make(chan struct{})}
-	p.sockets <- m
-	return m, nil
-}
-
+// memorySocket lets the test play the network.
 type memorySocket struct {
-	session *session
-	output  []byte
-	closed  chan struct{}
+	output []byte
+	closed chan struct{}
 }
 
-func (m *memorySocket) write(p []byte) (int, bool, error) {
+func (m *memorySocket) Write(p []byte) (int, bool, error) {
 	m.output = append(m.output, p...)
 	return len(p), false, nil
 }
 
-func (m *memorySocket) watch(_, _ bool) error { return nil }
-func (m *memorySocket) closeWrite()           {}
-func (m *memorySocket) close()                { close(m.closed) }
+func (m *memorySocket) Held() int             { return 0 }
+func (m *memorySocket) Watch(_, _ bool) error { return nil }
+func (m *memorySocket) CloseWrite()           {}
+func (m *memorySocket) Close()                { close(m.closed) }
 
 // Whatever a client sends, it gets one well-formed reply for each command.
 func FuzzSession(f *testing.F) {
@@ -45,24 +35,18 @@ func FuzzSession(f *testing.F) {
 	} {
 		f.Add([]byte(seed), uint16(7))
 	}
-	sockets := make(chan *memorySocket, 1)
-	r := variant{newPoller: func(l *loop) (poller, error) {
-		p, err := newGoroutinePoller(l)
-		return memoryPoller{p, sockets}, err
-	}}.start(f, withPasswords)
+	r := startRig(f, withPasswords)
 	r.topology.Store(&Topology{Self: 1, Nodes: scattered().Nodes})
 	r.dial()
-	first := <-sockets // shows that the loops have started
-	first.session.loop.do(first.session.close)
+	r.await("the loops to start", func(s Stats) bool { return s.Clients == 1 })
 
 	f.Fuzz(func(t *testing.T, input []byte, cut uint16) {
-		conn, _ := net.Pipe()
-		before := r.server.Stats().Commands
-		r.server.admit(conn)
-		m, at := <-sockets, min(int(cut), len(input))
-		s := m.session
-		s.loop.do(func() { s.received(input[:at]) })
-		s.loop.do(func() { s.received(input[at:]); s.ended() })
+		before, id := r.server.Stats().Commands, r.server.count()
+		l, m, at := r.server.loopOf(id), &memorySocket{closed: make(chan struct{})}, min(int(cut), len(input))
+		var s *session
+		l.do(func() { s = newSession(l, id, &net.TCPAddr{}, m) })
+		l.do(func() { s.Received(input[:at]) })
+		l.do(func() { s.Received(input[at:]); s.Ended(io.EOF) })
 		<-m.closed
 		commands, replies := r.server.Stats().Commands-before, splitReplies(t, m.output)
 		if n := uint64(len(replies)); n != commands && (n != commands+1 || replies[commands].Kind != resp.Error) {

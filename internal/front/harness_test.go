@@ -19,6 +19,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -105,15 +106,15 @@ type rig struct {
 // variant is one way for bytes to reach a session.
 type variant struct {
 	name      string
-	newPoller func(*loop) (poller, error)
+	newPoller func(int) (*poll.Poller, error)
 	tls       bool
 }
 
 var variants = []variant{
-	{"native", newPlatformPoller, false},
-	{"native-tls", newPlatformPoller, true},
-	{"goroutines", newGoroutinePoller, false},
-	{"goroutines-tls", newGoroutinePoller, true},
+	{"native", poll.New, false},
+	{"native-tls", poll.New, true},
+	{"portable", poll.NewPortable, false},
+	{"portable-tls", poll.NewPortable, true},
 }
 
 func eachVariant(t *testing.T, config Config, test func(*testing.T, *rig)) {

@@ -6,20 +6,11 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 )
 
-// received is called with bytes from the socket, and does not keep them.
-func (s *session) received(data []byte) {
+// Received runs the commands that data completes. Mostly it holds whole ones, which
+// are parsed where they lie.
+func (s *session) Received(data []byte) {
 	s.loop.counters.bytesRead += uint64(len(data))
 	s.touch()
-	if s.tls != nil {
-		s.tls.decrypt(data, s)
-	} else {
-		s.consume(data)
-	}
-}
-
-// consume runs the commands that data completes. Mostly it holds whole ones, which
-// are parsed where they lie.
-func (s *session) consume(data []byte) {
 	if s.leaving || s.loop.phase >= closing || len(data) == 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -14,11 +15,12 @@ import (
 type loop struct {
 	server *Server
 	inbox  inbox
+	// poller is set before the loop starts. All but its Sleep and Wake need mu.
+	poller *poll.Poller
 
 	// mu guards the rest, and the loop's sessions. The loop's goroutine holds it for
 	// a batch at a time, and other goroutines take it through do.
 	mu       sync.Mutex
-	poller   poller
 	sessions map[uint64]*session
 	now      time.Duration // since the server's start, as of this batch
 	batch    []*paxos.Request
@@ -36,7 +38,6 @@ type loop struct {
 	parser resp.Parser
 	joined []byte
 	output []byte
-	plain  [maxRecord]byte
 }
 
 // phase is how far a loop has come in shutting down.
@@ -58,10 +59,8 @@ func (q quota) halfSpent() bool { return 2*q.used >= q.limit }
 // inbox carries finished requests to a loop. It has its own lock, so that the
 // backend never waits for a batch.
 type inbox struct {
-	mu     sync.Mutex
-	done   []*paxos.Request
-	asleep poller // set while the loop needs a call of wake
-	closed bool
+	mu   sync.Mutex
+	done []*paxos.Request
 }
 
 func newLoop(s *Server) *loop {
@@ -79,27 +78,26 @@ func newLoop(s *Server) *loop {
 func (l *loop) start() (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.poller, err = l.server.newPoller(l); err == nil {
-		go l.run(l.poller)
+	if l.poller, err = l.server.newPoller(readSize); err == nil {
+		go l.run()
 	}
 	return err
 }
 
-func (l *loop) run(p poller) {
-	defer p.close()
-	for {
-		maySleep, closed := l.inbox.prepareToWait(p)
-		if closed {
-			return
-		}
-		p.wait(maySleep)
-		l.do(l.turn)
+func (l *loop) run() {
+	defer l.poller.Close()
+	for running := true; running; {
+		l.poller.Sleep(time.Time{})
+		l.do(func() {
+			l.turn()
+			running = l.phase != stopped
+		})
 	}
 }
 
 func (l *loop) turn() {
 	l.done = l.inbox.take(l.done[:0])
-	l.poller.dispatch()
+	l.poller.Turn()
 	l.submit()
 	for _, req := range l.done {
 		c := req.Context.(*call)
@@ -160,14 +158,14 @@ func (l *loop) evictLargest() {
 }
 
 // attach makes a session of a connection that the server has counted.
-func (l *loop) attach(id uint64, conn net.Conn, secure *tlsSocket) {
+func (l *loop) attach(id uint64, addr net.Addr, socket *poll.Socket) {
 	l.do(func() {
+		s := newSession(l, id, addr, socket)
 		if l.phase == stopped {
-			conn.Close()
-			l.server.leave()
-		} else if err := newSession(l, id, conn.RemoteAddr()).open(conn, secure); err != nil {
+			s.close()
+		} else if err := l.poller.Add(socket, s); err != nil {
 			l.server.config.Log.Warn("cannot serve a client", "error", err)
-			l.server.leave()
+			s.close()
 		}
 	})
 }
@@ -179,38 +177,14 @@ func (l *loop) enter(next phase) {
 			s.close()
 		}
 	}
-	if next == stopped {
-		l.inbox.close()
+	if next == stopped && l.poller != nil {
+		l.poller.Wake()
 	}
-}
-
-// wake runs under the lock, so that the poller cannot be closed meanwhile.
-func (in *inbox) wake() {
-	if in.asleep != nil {
-		in.asleep.wake()
-		in.asleep = nil
-	}
-}
-
-func (in *inbox) prepareToWait(p poller) (maySleep, closed bool) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if len(in.done) == 0 && !in.closed {
-		in.asleep = p
-	}
-	return in.asleep != nil, in.closed
 }
 
 func (in *inbox) take(spare []*paxos.Request) (done []*paxos.Request) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	done, in.done, in.asleep = in.done, spare, nil
+	done, in.done = in.done, spare
 	return done
-}
-
-func (in *inbox) close() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.closed = true
-	in.wake()
 }

@@ -109,7 +109,7 @@ func (s *session) write(p []byte) int {
 	if s.closed {
 		return 0
 	}
-	n, full, err := s.socket.write(p)
+	n, full, err := s.socket.Write(p)
 	s.loop.counters.bytesSent += uint64(n)
 	if s.full = full; err != nil {
 		s.close()
@@ -117,8 +117,8 @@ func (s *session) write(p []byte) int {
 	return n
 }
 
-// writable is called when a full socket has room again.
-func (s *session) writable() {
+// Writable is called when a full socket has room again.
+func (s *session) Writable() {
 	s.touch()
 	s.write(nil)
 	for len(s.backlog) > 0 && !s.full {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrid/regrid/internal/command"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -25,7 +26,7 @@ const acceptPause = 100 * time.Millisecond
 type Server struct {
 	config    Config
 	backend   Backend
-	newPoller func(*loop) (poller, error)
+	newPoller func(readSize int) (*poll.Poller, error)
 	drainTime time.Duration
 	maxWait   time.Duration
 	loops     []*loop
@@ -51,7 +52,7 @@ func New(config Config, backend Backend) *Server {
 	s := &Server{
 		config:    config.withDefaults(),
 		backend:   backend,
-		newPoller: newPlatformPoller,
+		newPoller: poll.New,
 		drainTime: drainTime,
 		maxWait:   maxWait,
 		started:   time.Now(),
@@ -133,23 +134,32 @@ func (s *Server) admit(conn net.Conn) {
 		refuseConn(conn, "ERR max number of clients reached")
 		return
 	}
-	s.clients.Add(1)
-	s.open.Add(1)
-	id := s.accepted.Add(1)
-	if s.config.TLS == nil {
-		s.loopOf(id).attach(id, conn, nil)
+	id := s.count()
+	if c := poll.Wrap(conn, tls.Server, s.config.TLS); s.config.TLS == nil {
+		s.attach(id, c)
+	} else {
+		go s.admitTLS(id, c, conn)
+	}
+}
+
+func (s *Server) attach(id uint64, c poll.Conn) {
+	addr := c.RemoteAddr()
+	socket, err := c.Detach(0)
+	if err != nil {
+		s.config.Log.Warn("cannot serve a client", "error", err)
+		s.leave()
 		return
 	}
-	go s.admitTLS(id, conn)
+	s.loopOf(id).attach(id, addr, socket)
 }
 
 // admitTLS shakes hands off the loops, which could not wait for the client.
-func (s *Server) admitTLS(id uint64, conn net.Conn) {
+func (s *Server) admitTLS(id uint64, secure poll.Conn, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(s.closing, handshakeTimeout)
 	defer cancel()
-	secure, err := shakeHands(ctx, conn, s.config.TLS)
+	err := secure.Handshake(ctx)
 	if err == nil {
-		s.loopOf(id).attach(id, conn, secure)
+		s.attach(id, secure)
 		return
 	}
 	s.config.Log.Debug("a client's TLS handshake failed", "client", conn.RemoteAddr(), "error", err)
@@ -165,6 +175,13 @@ func (s *Server) admitTLS(id uint64, conn net.Conn) {
 func refuseConn(conn net.Conn, text string) {
 	_, _ = conn.Write(resp.AppendError(nil, text)) // the client may be gone already
 	conn.Close()
+}
+
+// count notes a new connection, which must later leave, and returns its id.
+func (s *Server) count() uint64 {
+	s.clients.Add(1)
+	s.open.Add(1)
+	return s.accepted.Add(1)
 }
 
 func (s *Server) leave() {
@@ -191,11 +208,16 @@ func (s *Server) Complete(done []*paxos.Request) {
 			in.done = append(in.done, req)
 		}
 	}
-	for _, l := range s.loops {
-		if len(l.inbox.done) > 0 {
-			l.inbox.wake()
-		}
+	var wanted [maxLoops]bool
+	for i, l := range s.loops {
+		wanted[i] = len(l.inbox.done) > 0
 		l.inbox.mu.Unlock()
+	}
+	// Waking takes a system call, which no loop should have to wait for.
+	for i, l := range s.loops {
+		if wanted[i] {
+			l.poller.Wake()
+		}
 	}
 }
 

@@ -1,17 +1,27 @@
 package front
 
 import (
+	"errors"
+	"io"
 	"net"
 	"time"
 
 	"github.com/regrid/regrid/internal/creds"
 )
 
-// session is one client's connection. Its loop's lock guards it.
+// socket is a *poll.Socket, except in the fuzz test.
+type socket interface {
+	Write(p []byte) (n int, full bool, err error)
+	Held() int
+	Watch(input, room bool) error
+	CloseWrite()
+	Close()
+}
+
+// session is one client's connection, and its poll.Handler. Its loop's lock guards it.
 type session struct {
 	loop   *loop
 	socket socket
-	tls    *tlsSocket // also the socket, if the client uses TLS
 	id     uint64
 
 	input []byte // received but not yet run
@@ -32,8 +42,8 @@ type session struct {
 	dirty bool
 	// full is set from a short write until the socket is writable again.
 	full bool
-	// watching is what the socket was last asked to report.
-	watching struct{ input, writable bool }
+	// reading says that the socket is watched for input.
+	reading bool
 
 	// A session ends by stages, and may skip any of them.
 	leaving    bool // no more commands are run
@@ -51,25 +61,13 @@ type session struct {
 	profile     profile
 }
 
-func newSession(l *loop, id uint64, addr net.Addr) *session {
-	s := &session{loop: l, id: id, addr: addr, replyGuess: firstReplyGuess}
-	s.watching.input = true
+func newSession(l *loop, id uint64, addr net.Addr, socket socket) *session {
+	s := &session{loop: l, id: id, addr: addr, socket: socket, replyGuess: firstReplyGuess, reading: true}
 	s.profile.connected = l.now
-	return s
-}
-
-func (s *session) open(conn net.Conn, secure *tlsSocket) (err error) {
-	if s.socket, err = s.loop.poller.adopt(conn, s); err != nil {
-		return err
-	}
-	s.loop.sessions[s.id] = s
+	l.sessions[id] = s
 	s.logOut()
-	if secure != nil {
-		secure.moveTo(s.socket)
-		s.socket, s.tls = secure, secure
-	}
-	s.received(nil) // the handshake may have read the first command too
-	return nil
+	s.touch()
+	return s
 }
 
 // touch has the session settled at the end of this batch.
@@ -126,32 +124,27 @@ func (s *session) expectsNothing() bool {
 }
 
 func (s *session) account() {
-	held := cap(s.input) + s.unsent
+	held := cap(s.input) + s.unsent + s.socket.Held()
 	if s.transaction != nil {
 		held += s.transaction.bytes
-	}
-	if s.tls != nil {
-		held += cap(s.tls.wire.unsent)
 	}
 	s.loop.heldBytes.used += held - s.held
 	s.held = held
 }
 
 func (s *session) updateWatch() {
-	input := !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
-	if s.watching.input == input && s.watching.writable == s.full {
-		return
-	}
-	s.watching.input, s.watching.writable = input, s.full
-	if s.socket.watch(input, s.full) != nil {
+	s.reading = !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
+	if s.socket.Watch(s.reading, s.full) != nil {
 		s.close()
 	}
 }
 
-// ended is called at the end of the input. The client may still await replies.
-func (s *session) ended() {
+// Ended is called at the end of the input. The client may still await replies.
+func (s *session) Ended(err error) {
 	s.inputEnded = true
-	s.touch()
+	if s.touch(); !errors.Is(err, io.EOF) {
+		s.close()
+	}
 }
 
 // leave drops all further input, and closes once the replies so far are out.
@@ -167,7 +160,7 @@ func (s *session) finish() {
 	case !s.lingering:
 		s.leave()
 		s.lingering = true
-		s.socket.closeWrite()
+		s.socket.CloseWrite()
 		s.closeAfter(lingerTime)
 	}
 }
@@ -199,7 +192,7 @@ func (s *session) close() {
 	}
 	s.backlog = nil
 	s.setDemand(demand{})
-	s.socket.close()
+	s.socket.Close()
 	s.loop.heldBytes.used -= s.held
 	delete(s.loop.sessions, s.id)
 	s.loop.server.leave()

@@ -35,7 +35,14 @@ type committer struct {
 // run returns nil when ctx ends. After an error the node must stop: what a file
 // holds after a failed write or sync is unknown, and trying again would hide that.
 func (c *committer) run(ctx context.Context) error {
+	if c.loop.bell != nil {
+		defer context.AfterFunc(ctx, c.loop.bell.Wake)()
+	}
 	for ctx.Err() == nil {
+		if c.loop.bell != nil && !c.full && len(c.loop.commits) == 0 {
+			c.loop.bell.Sleep(time.Time{})
+			continue
+		}
 		select {
 		case <-ctx.Done():
 		case <-c.pollIfFull():
@@ -66,7 +73,11 @@ func (c *committer) store(ctx context.Context, commit paxos.Commit) error {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
 			c.loop.stored.Store(true)
-			c.loop.assist()
+			if xDisk == 1 {
+				c.loop.assist()
+			} else {
+				c.loop.poller.Wake()
+			}
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/transport"
 )
 
@@ -24,11 +25,14 @@ var errStopped = errors.New("the node has stopped")
 type loop struct {
 	core  *paxos.Node
 	peers *transport.Transport
+	// poller watches the peers' sockets. The goroutine in run sleeps in it.
+	poller *poll.Poller
 	// complete takes clients' finished requests.
 	complete func([]*paxos.Request)
 	// commits has room for the one commit that the core may have out.
 	commits chan paxos.Commit
 	started time.Time
+	bell    *poll.Poller
 
 	inbox  inbox
 	stored atomic.Bool
@@ -37,89 +41,60 @@ type loop struct {
 	mu    sync.Mutex
 	calls []func(*paxos.Node)
 
-	// dirty is set after each new input and cleared before a step takes any.
-	// Whoever gives up driving looks at it afterwards, so no input is missed.
-	dirty, driving atomic.Bool
-	wakeups        chan struct{}
-	stopped        chan struct{}
+	stopped chan struct{}
 
-	// These belong to whoever is driving.
-	timer          *time.Timer
-	alarm          time.Duration // when timer fires
+	// driver is held for each step, and guards the rest.
+	driver sync.Mutex
+	// alarm is when the goroutine in run wakes at the latest, or is about to.
+	alarm          time.Time
 	batch          []arrival
 	requests, done []*paxos.Request
 }
 
-func newLoop(core *paxos.Node) *loop {
+func newLoop(core *paxos.Node, poller *poll.Poller) *loop {
 	return &loop{
 		core:    core,
+		poller:  poller,
 		commits: make(chan paxos.Commit, 1),
 		started: time.Now(),
-		wakeups: make(chan struct{}, 1),
 		stopped: make(chan struct{}),
-		timer:   time.NewTimer(0),
 	}
 }
+
+var xDisk, xClient = poll.X("DISK", 1), poll.X("CLIENT", 1)
 
 // run drives the core until ctx ends. No step runs after it returns.
 func (l *loop) run(ctx context.Context) {
-	defer l.stop()
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-l.wakeups:
-		case <-l.timer.C:
-			l.dirty.Store(true)
-		}
-		for l.dirty.Load() && ctx.Err() == nil && l.tryStep() {
-		}
-	}
-}
-
-func (l *loop) stop() {
-	for !l.driving.CompareAndSwap(false, true) {
-		time.Sleep(time.Millisecond)
+	defer context.AfterFunc(ctx, l.poller.Wake)()
+	for l.driver.Lock(); ctx.Err() == nil; l.driver.Lock() {
+		alarm := l.step()
+		l.alarm = alarm
+		l.driver.Unlock()
+		l.poller.Sleep(alarm)
 	}
 	close(l.stopped)
 	l.complete(l.inbox.close())
 }
 
-// wake leaves a new input to the goroutine in run.
-func (l *loop) wake() {
-	l.dirty.Store(true)
-	if !l.driving.Load() {
-		select {
-		case l.wakeups <- struct{}{}:
-		default:
-		}
-	}
-}
-
 // assist deals with a new input at once if the core is idle. It runs one step at
 // most, because its caller has a socket or the disk to get back to.
 func (l *loop) assist() {
-	l.dirty.Store(true)
-	if l.tryStep() && l.dirty.Load() {
-		l.wake()
+	if !l.driver.TryLock() {
+		l.poller.Wake()
+		return
+	}
+	late := l.step().Before(l.alarm)
+	l.driver.Unlock()
+	if late {
+		l.poller.Wake()
 	}
 }
 
-func (l *loop) tryStep() bool {
-	if !l.driving.CompareAndSwap(false, true) {
-		return false
-	}
-	l.dirty.Store(false)
-	l.step()
-	l.driving.Store(false)
-	return true
-}
-
-func (l *loop) step() {
-	stored, calls, moreFrames := l.stored.Swap(false), l.takeCalls(), l.peers.Take()
-	batch, moreRequests := l.inbox.take(l.batch[:0])
-	if moreFrames || moreRequests {
-		l.dirty.Store(true)
-	}
+// step returns the time at which the next is due, if no input comes before.
+func (l *loop) step() (due time.Time) {
+	stored, calls := l.stored.Swap(false), l.takeCalls()
+	l.peers.Take()
+	batch, more := l.inbox.take(l.batch[:0])
 
 	// The clocks are read after the inputs are taken, so that none seems to have
 	// arrived earlier than it did. A lease counts on that.
@@ -143,14 +118,22 @@ func (l *loop) step() {
 	clear(batch)
 	clear(l.requests)
 	l.batch, l.requests = batch, l.requests[:0]
-	l.perform(l.core.Flush(), now)
+	ready := l.core.Flush()
+	l.perform(ready)
 	l.steps.Add(1)
+	if more || ready.Wake <= 0 {
+		l.poller.Wake()
+	}
+	return wall.Add(ready.Wake)
 }
 
 // perform starts the slowest I/O first.
-func (l *loop) perform(ready *paxos.Ready, now time.Duration) {
+func (l *loop) perform(ready *paxos.Ready) {
 	if ready.Commit != nil {
 		l.commits <- *ready.Commit
+		if l.bell != nil {
+			l.bell.Wake()
+		}
 	}
 	for _, frame := range ready.Frames {
 		l.peers.Send(frame.To, frame.Data)
@@ -158,19 +141,6 @@ func (l *loop) perform(ready *paxos.Ready, now time.Duration) {
 	l.finish(ready.Done)
 	for _, id := range ready.Dial {
 		l.peers.Dial(id)
-	}
-	l.setAlarm(now, ready.Wake)
-}
-
-// setAlarm leaves a timer that is due sooner alone: a spare step now and then
-// costs less than moving the timer at every step.
-func (l *loop) setAlarm(now, wait time.Duration) {
-	switch {
-	case wait <= 0:
-		l.dirty.Store(true)
-	case l.alarm <= now || wait < l.alarm-now:
-		l.alarm = now + wait
-		l.timer.Reset(l.alarm - time.Since(l.started))
 	}
 }
 
@@ -199,10 +169,10 @@ func (l *loop) Submit(requests []*paxos.Request) {
 	}
 	// A caller with one request has time to spare. One with more is busy, and does
 	// better to go on reading while another thread drives the core.
-	if len(requests) == 1 {
+	if len(requests) <= xClient {
 		l.assist()
 	} else {
-		l.wake()
+		l.poller.Wake()
 	}
 }
 
@@ -212,7 +182,7 @@ func (l *loop) post(f func(*paxos.Node)) {
 	l.mu.Lock()
 	l.calls = append(l.calls, f)
 	l.mu.Unlock()
-	l.wake()
+	l.poller.Wake()
 }
 
 func (l *loop) takeCalls() []func(*paxos.Node) {

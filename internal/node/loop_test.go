@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/store"
 	"github.com/regrid/regrid/internal/transport"
 )
@@ -52,10 +53,18 @@ func startSolo(t *testing.T) *solo {
 	if err != nil {
 		t.Fatal(err)
 	}
+	poller, err := poll.New(transport.ReadSize)
+	if err != nil {
+		t.Fatal(err)
+	}
 	ctx, stop := context.WithCancel(t.Context())
-	s := &solo{loop: newLoop(core), diskError: make(chan error, 1), stop: stop}
-	s.peers = transport.New(transport.Config{}, listener)
-	t.Cleanup(s.peers.Close)
+	s := &solo{loop: newLoop(core, poller), diskError: make(chan error, 1), stop: stop}
+	s.peers = transport.New(transport.Config{Poller: poller}, listener)
+	t.Cleanup(func() {
+		<-s.stopped
+		s.peers.Close()
+		poller.Close()
+	})
 	s.complete = func(done []*paxos.Request) {
 		for _, r := range done {
 			r.Context.(chan paxos.Status) <- r.Status

@@ -21,6 +21,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/front"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/transport"
 )
 
@@ -62,17 +63,25 @@ type Node struct {
 }
 
 // New joins the parts, and starts nothing.
-func New(config Config, data *Data) *Node {
+func New(config Config, data *Data) (*Node, error) {
+	poller, err := poll.New(transport.ReadSize)
+	if err != nil {
+		return nil, err
+	}
+	config.Front.Loops = xLoops
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
-	n := &Node{config: config, data: data, loop: newLoop(data.core), commitSeconds: newCommitHistogram()}
+	n := &Node{config: config, data: data, loop: newLoop(data.core, poller), commitSeconds: newCommitHistogram()}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
 	n.front = front.New(config.Front, backend{n.loop, n.agent})
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
-		Directory: n.agent, TLS: config.PeerTLS, Notify: n.loop.assist, Log: config.Cluster.Log,
+		Directory: n.agent, TLS: config.PeerTLS, Poller: poller, Log: config.Cluster.Log,
 	}, config.Peers)
 	n.loop.peers, n.loop.complete = n.peers, n.front.Complete
-	return n
+	if poll.X("BELL", 1) == 1 {
+		n.loop.bell, _ = poll.New(1)
+	}
+	return n, nil
 }
 
 // backend is a front.Backend.
@@ -111,6 +120,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts.Go(func() error {
 		n.loop.run(alive)
 		n.peers.Close()
+		n.loop.poller.Close()
 		return nil
 	})
 

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"unsafe"
+
+	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	ballastBytes = 24 << 20
 )
 
+var xLoops int
+
 var ballast string //nolint:unused // it only has to be reachable
 
 // TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
@@ -27,12 +31,11 @@ func TuneRuntime() {
 		debug.SetGCPercent(gcPercent)
 	}
 	growInHugePages()
-	shortenTimeSlices()
-	// With two processors, one drives the core and one serves clients, and a
-	// finished commit would wait for either to be preempted.
-	if procs := runtime.GOMAXPROCS(0); procs <= 2 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(procs + 1)
+	if poll.X("SLICE", 1) == 1 {
+		shortenTimeSlices()
 	}
+	xLoops = poll.X("LOOPS", min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
+	runtime.GOMAXPROCS(xLoops + poll.X("PROCS", 3))
 }
 
 // untouched allocates a block, of any contents, that takes no memory. A slice from

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
@@ -21,22 +23,9 @@ const (
 	crossingTicks = 2
 )
 
-// connection is a stream that has yet to become a link or a control connection.
-type connection struct {
-	net.Conn
-	socket *socket
-}
-
 // wrap puts TLS, if any, on a new connection, and starts the handshake's clock.
-func (t *Transport) wrap(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (connection, error) {
-	s, err := newSocket(conn.(*net.TCPConn))
-	if err == nil {
-		err = conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	}
-	if t.config.TLS == nil {
-		return connection{s, s}, err
-	}
-	return connection{side(s, t.config.TLS), s}, err
+func (t *Transport) wrap(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (poll.Conn, error) {
+	return poll.Wrap(conn, side, t.config.TLS), conn.SetDeadline(time.Now().Add(handshakeTimeout))
 }
 
 func (t *Transport) acceptAll() {
@@ -53,64 +42,70 @@ func (t *Transport) acceptAll() {
 		}
 		handshakes <- struct{}{}
 		t.workers.Go(func() {
-			l := t.accept(conn)
+			t.accept(conn)
 			<-handshakes
-			if l != nil {
-				t.serve(l)
-			}
 		})
 	}
 }
 
-// accept returns the installed link, if that is what conn became.
-func (t *Transport) accept(conn net.Conn) *link {
+func (t *Transport) accept(conn net.Conn) {
 	defer context.AfterFunc(t.ctx, func() { conn.Close() })()
-	l, err := t.identify(conn)
-	if err != nil {
+	if err := t.identify(conn); err != nil {
 		conn.Close()
 		t.config.Log.Debug("refused a connection to the peer port", "addr", conn.RemoteAddr().String(), "error", err)
 	}
-	return l
 }
 
-func (t *Transport) identify(conn net.Conn) (*link, error) {
+func (t *Transport) identify(conn net.Conn) error {
 	c, err := t.wrap(conn, tls.Server)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	switch purpose, err := readPreamble(c); {
 	case err != nil:
-		return nil, err
+		return err
 	case purpose == purposeControl:
-		return nil, t.control.offer(c.Conn)
+		return t.control.offer(c.Conn)
 	case purpose == purposeLink:
 		return t.answer(c)
 	}
-	return nil, errNotPeer
+	return errNotPeer
 }
 
-func (t *Transport) answer(c connection) (*link, error) {
+func (t *Transport) answer(c poll.Conn) error {
 	peer, err := readHello(c)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	l, self, v := newLink(c, peer, false), t.helloTo(peer.id), t.judge(peer)
+	l, err := t.newLink(c, peer, false)
+	if err != nil {
+		return err
+	}
+	if err = t.admit(l); err != nil {
+		l.socket.Close()
+	}
+	return err
+}
+
+func (t *Transport) admit(l *link) error {
+	self, v := t.helloTo(l.peer.id), t.judge(l.peer)
 
 	// The verdict is sent under the lock, so that it precedes the core's first frame.
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if v == accepted {
-		v = t.arbitrate(peer)
+		v = t.arbitrate(l.peer)
 	}
-	if _, err := c.Write(self.append(preamble(byte(v)))); err != nil {
-		return nil, err
-	}
-	c.socket.flush()
-	if v != accepted {
-		return nil, v
+	switch _, full, err := l.socket.Write(self.append(preamble(byte(v)))); {
+	case err != nil:
+		return err
+	case full:
+		return errBacklog
+	case v != accepted:
+		return v
 	}
 	t.install(l)
-	return l, nil
+	return nil
 }
 
 // arbitrate decides between an incoming link and any other to the same peer. Of

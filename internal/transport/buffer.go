@@ -31,8 +31,8 @@ func withRoom(buf []byte, room int) []byte {
 
 func newBuffer(need, outgrown int) []byte {
 	if need > maxKeptBuffer {
-		// The extra 256th is for what TLS adds to a frame on its way into the queue.
-		return make([]byte, 0, max(need+need/256, min(2*outgrown, headerSize+MaxFrame)))
+		// The extra is for the frames that follow a huge one.
+		return make([]byte, 0, max(need, min(2*outgrown, MaxFrame))+ReadSize)
 	}
 	class := bits.Len(uint(max(need, minBuffer) - 1))
 	if spare, ok := spareBuffers[class].Get().(*[]byte); ok {
@@ -48,11 +48,15 @@ func release(buf []byte) {
 	}
 }
 
-// recycled returns what is to be used in place of a buffer whose bytes are spent.
-func recycled(buf []byte) []byte {
-	if cap(buf) <= smallBuffer || cap(buf) <= min(fairUse*len(buf), maxKeptBuffer) {
-		return buf[:0]
+// without returns what is to be used in place of a buffer whose first bytes are spent.
+func without(buf []byte, spent int) []byte {
+	if spent == 0 {
+		return buf
 	}
-	release(buf)
-	return nil
+	rest := buf[spent:]
+	if cap(buf) <= smallBuffer || cap(buf) <= min(fairUse*len(buf), maxKeptBuffer) {
+		return append(buf[:0], rest...)
+	}
+	defer release(buf)
+	return append(withRoom(nil, len(rest)), rest...)
 }

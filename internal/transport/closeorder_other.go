@@ -2,4 +2,4 @@
 
 package transport
 
-func (s *socket) closeFirstOnKill() (release func()) { return func() {} }
+func linkDescriptors() int { return 0 }

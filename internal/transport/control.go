@@ -20,7 +20,7 @@ func (t *Transport) DialControl(ctx context.Context, addr string) (net.Conn, err
 		err = c.SetDeadline(time.Time{})
 	}
 	if err != nil {
-		c.socket.Close()
+		c.Drop()
 		return nil, err
 	}
 	return c.Conn, nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
@@ -54,9 +55,8 @@ func (t *Transport) Dial(id paxos.NodeID) {
 }
 
 func (t *Transport) attempt(id paxos.NodeID, d *dial) {
-	l, err := t.open(id, d)
+	err := t.open(id, d)
 	if err == nil {
-		t.serve(l)
 		return
 	}
 	select {
@@ -82,36 +82,33 @@ func (t *Transport) failed(id paxos.NodeID, d *dial, err error) time.Duration {
 	return pause
 }
 
-// open returns an installed link.
-func (t *Transport) open(id paxos.NodeID, d *dial) (*link, error) {
+// open installs a link, or says why not.
+func (t *Transport) open(id paxos.NodeID, d *dial) error {
 	if t.config.Directory.ClusterID() == 0 {
-		return nil, unclaimed
+		return unclaimed
 	}
 	addr, ok := t.config.Directory.PeerAddr(id)
 	if !ok {
-		return nil, errNoAddress
+		return errNoAddress
 	}
 	c, err := t.connect(t.ctx, addr)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer context.AfterFunc(t.ctx, func() { c.socket.Close() })()
-	l, err := t.greet(c, id, d)
-	if err != nil {
-		c.socket.Close()
-	}
-	return l, err
+	defer context.AfterFunc(t.ctx, c.Drop)()
+	defer c.Drop() // a link has a descriptor of its own
+	return t.greet(c, id, d)
 }
 
-func (t *Transport) connect(ctx context.Context, addr string) (connection, error) {
+func (t *Transport) connect(ctx context.Context, addr string) (poll.Conn, error) {
 	// Links have their own test of silence, so they need no keep-alive probes.
 	conn, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return connection{}, err
+		return poll.Conn{}, err
 	}
 	c, err := t.wrap(conn, tls.Client)
-	if secure, ok := c.Conn.(*tls.Conn); ok && err == nil {
-		err = secure.HandshakeContext(ctx)
+	if err == nil {
+		err = c.Handshake(ctx)
 	}
 	if err != nil {
 		conn.Close()
@@ -119,19 +116,26 @@ func (t *Transport) connect(ctx context.Context, addr string) (connection, error
 	return c, err
 }
 
-func (t *Transport) greet(c connection, id paxos.NodeID, d *dial) (*link, error) {
+func (t *Transport) greet(c poll.Conn, id paxos.NodeID, d *dial) error {
 	if err := t.whileUnlinked(id, func() { d.greeting = true }); err != nil {
-		return nil, err
+		return err
 	}
 	peer, err := t.exchangeHellos(c, id)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	l := newLink(c, peer, true)
-	return l, t.whileUnlinked(id, func() {
+	l, err := t.newLink(c, peer, true)
+	if err != nil {
+		return err
+	}
+	err = t.whileUnlinked(id, func() {
 		t.install(l)
 		delete(t.dials, id)
 	})
+	if err != nil {
+		l.socket.Close()
+	}
+	return err
 }
 
 // whileUnlinked runs f under the lock, unless the peer's own dial got in first.
@@ -145,7 +149,7 @@ func (t *Transport) whileUnlinked(id paxos.NodeID, f func()) error {
 	return nil
 }
 
-func (t *Transport) exchangeHellos(c connection, id paxos.NodeID) (hello, error) {
+func (t *Transport) exchangeHellos(c poll.Conn, id paxos.NodeID) (hello, error) {
 	if _, err := c.Write(t.helloTo(id).append(preamble(purposeLink))); err != nil {
 		return hello{}, err
 	}

@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"slices"
+	"errors"
+	"fmt"
+	"log/slog"
 
 	"github.com/regrid/regrid/internal/paxos"
 )
-
-// takeBytes bounds the frames in one batch, so that a catch-up cannot keep the
-// core from its heartbeats. A single larger frame is a batch of its own.
-const takeBytes = 2 << 20
 
 // Handler hears what happens on links. *paxos.Node is one.
 type Handler interface {
@@ -27,33 +25,43 @@ const (
 )
 
 type event struct {
-	kind  eventKind
-	link  *link
-	chunk chunk
+	kind eventKind
+	link *link
 }
 
-func (t *Transport) post(l *link, c chunk) {
-	t.receivedBytes.Add(uint64(len(c)))
-	t.mu.Lock()
-	if t.links[l.peer.id] == l {
-		t.events = append(t.events, event{kind: linkData, link: l, chunk: c})
+// Take reads what the links have received, and sets it aside for Deliver with the
+// news of links. It is a call of its own so that the caller can read its clocks in between.
+func (t *Transport) Take() {
+	// Reading comes first, so that a link's last frames precede its end.
+	t.config.Poller.Turn()
+	for _, e := range t.takeNews() {
+		t.taken = append(t.taken, e)
+		if e.kind == linkDown {
+			e.link.socket.Abort()
+			t.logEnd(e.link)
+		} else if err := t.config.Poller.Add(e.link.socket, e.link); err != nil {
+			e.link.fail(err)
+		}
 	}
-	t.mu.Unlock()
-	t.config.Notify()
 }
 
-// Take sets a batch aside for Deliver, and reports whether it left any events
-// behind. It is a step of its own so that the caller can read its clocks in between.
-func (t *Transport) Take() (more bool) {
+func (t *Transport) takeNews() (news []event) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	count, size := 0, 0
-	for ; count < len(t.events) && size < takeBytes; count++ {
-		size += len(t.events[count].chunk)
+	news, t.news = t.news, nil
+	return news
+}
+
+// logEnd leaves the writing to another goroutine, since a log can block.
+func (t *Transport) logEnd(l *link) {
+	// Silence is how every on-demand link ends, so it is no news.
+	level := slog.LevelInfo
+	if errors.Is(l.cause, errSilent) {
+		level = slog.LevelDebug
 	}
-	t.taken = append(t.taken, t.events[:count]...)
-	t.events = slices.Delete(t.events, 0, count)
-	return len(t.events) > 0
+	t.workers.Go(func() {
+		t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.addr.String(), "cause", l.cause)
+	})
 }
 
 // Deliver passes the batch from Take to h.
@@ -68,7 +76,9 @@ func (t *Transport) Deliver(h Handler) {
 			delete(t.sessions, peer.id)
 			h.PeerDown(peer.id)
 		case linkData:
-			e.link.deliver(e.chunk, h)
+			if err := e.link.deliver(func(frame []byte) error { return h.Receive(peer.id, frame) }); err != nil {
+				e.link.fail(fmt.Errorf("bad frame: %w", err))
+			}
 		}
 	}
 	clear(t.taken)

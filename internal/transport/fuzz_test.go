@@ -5,42 +5,36 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 	"testing"
-	"testing/iotest"
 )
 
-// readerFunc lets a test watch the buffers that readChunk offers.
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
-
-// FuzzFraming checks that chunks are whole frames, that together they are the
-// start of the stream, and that memory follows bytes received, not bytes claimed.
+// FuzzFraming checks that the frames delivered are together the start of the stream,
+// and that memory follows bytes received, not bytes claimed.
 func FuzzFraming(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x02hi\x00\x00\x00\x00\x00\x00\x00\x09part"), true)
 	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame), false)
 	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame+1), false)
 	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
-		var source io.Reader = bytes.NewReader(stream)
+		l, size := &link{transport: &Transport{}}, max(len(stream), 1)
 		if trickle {
-			source = iotest.OneByteReader(source)
+			size = 1
 		}
-		watched := readerFunc(func(p []byte) (int, error) {
-			if len(p) > minBuffer+2*len(stream) {
-				t.Fatalf("a buffer of %d bytes for a stream of %d", len(p), len(stream))
-			}
-			return source.Read(p)
-		})
 		var rebuilt []byte
-		for c, rest, err := readChunk(watched, nil); err == nil; c, rest, err = readChunk(watched, bytes.Clone(rest)) {
-			for len(c) > 0 {
-				var frame []byte
-				frame, c = c.cut()
-				rebuilt = append(binary.BigEndian.AppendUint32(rebuilt, uint32(len(frame))), frame...)
+		rebuild := func(frame []byte) error {
+			rebuilt = append(binary.BigEndian.AppendUint32(rebuilt, uint32(len(frame))), frame...)
+			return nil
+		}
+		for piece := range slices.Chunk(stream, size) {
+			if l.Received(piece); cap(l.input) > minBuffer+2*len(stream) {
+				t.Fatalf("a buffer of %d bytes for a stream of %d", cap(l.input), len(stream))
+			}
+			if l.deliver(rebuild) != nil {
+				break
 			}
 		}
-		missed, _ := wholeFrames(stream[len(rebuilt):])
-		if !bytes.HasPrefix(stream, rebuilt) || missed > 0 {
+		rest, isStart := bytes.CutPrefix(stream, rebuilt)
+		if !isStart || len(rest) >= headerSize && uint64(binary.BigEndian.Uint32(rest)) <= uint64(len(rest)-headerSize) {
 			t.Fatalf("read %x from %x", rebuilt, stream)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 )
 
 // patience is how long a test waits for what should take milliseconds.
@@ -53,7 +54,10 @@ func newEnd(t testing.TB, config Config) *end {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	config.Incarnation, config.Run = 1, max(config.Run, 1)
-	config.Notify, config.Log = func() {}, slog.New(slog.DiscardHandler)
+	config.Log = slog.New(slog.DiscardHandler)
+	config.Poller, err = poll.New(ReadSize)
+	must(t, err)
+	t.Cleanup(config.Poller.Close)
 	e := &end{Transport: New(config, listener), t: t, runs: map[paxos.NodeID]uint64{}}
 	config.Directory.(*directory).addrs.Store(config.ID, e.addr())
 	e.workers.Go(e.acceptAll)
@@ -134,10 +138,4 @@ func plainAndTLS(t *testing.T, test func(t *testing.T, a, b *end)) {
 }
 
 // tryLink makes one attempt at a link, and returns why it failed.
-func (e *end) tryLink(id paxos.NodeID) error {
-	l, err := e.open(id, &dial{})
-	if err == nil {
-		e.workers.Go(func() { e.serve(l) })
-	}
-	return err
-}
+func (e *end) tryLink(id paxos.NodeID) error { return e.open(id, &dial{}) }

@@ -1,121 +1,117 @@
 package transport
 
 import (
-	"encoding/binary"
-	"fmt"
+	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
-	// receiveBuffers bound a link's receive queue. When the core has them all,
-	// the reader waits, and TCP holds the sender back.
-	receiveBuffers = 6
-	// recordSize is the most that one TLS record holds.
-	recordSize = 16 << 10
+	// ReadSize is the most that a step should read from one link, and maxWrite the most
+	// that it writes to one at a time. So a huge frame cannot keep the core waiting.
+	ReadSize = 1 << 20
+	maxWrite = 2 << 20
+	// maxBacklog bounds the bytes that wait for one peer, not counting the largest
+	// frame among them. A peer that falls further behind loses its link.
+	maxBacklog = 64 << 20
 )
 
-// link is one connection whose handshake is done.
+var errBacklog = errors.New("the peer does not read what it is sent")
+
+// link is one connection whose handshake is done, and its poll.Handler.
 type link struct {
-	peer   hello
-	socket *socket
-	// stream is socket, or TLS on top of it.
-	stream net.Conn
+	transport *Transport
+	peer      hello
+	addr      net.Addr
 	// dialled is set if this node opened the connection.
 	dialled bool
 	silence silence
-	buffers chan []byte
+	// cause is why the link ended. Transport.mu guards it.
+	cause error
 
-	// These belong to the driver of the core.
-	head     []byte
-	rejected bool
-
-	closeOnce sync.Once
-	closed    chan struct{}
-	cause     error // set before closed is closed
+	// The rest belongs to the driver of the core.
+	socket *poll.Socket
+	// input grows only as bytes arrive, so that a claimed length costs nothing. fresh
+	// says that it has grown since the last delivery.
+	input []byte
+	fresh bool
+	// output[sent:] waits for the kernel. Meanwhile the link is behind, and largest is
+	// the largest frame since that began.
+	output        []byte
+	sent, largest int
+	behind        bool
 }
 
-func newLink(c connection, peer hello, dialled bool) *link {
-	c.socket.queueWrites()
-	l := &link{
-		peer: peer, socket: c.socket, stream: c.Conn, dialled: dialled,
-		buffers: make(chan []byte, receiveBuffers), closed: make(chan struct{}),
-	}
-	for range receiveBuffers - 1 { // the reader starts with the last
-		l.buffers <- nil
-	}
-	return l
+func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err error) {
+	l = &link{transport: t, peer: peer, addr: c.RemoteAddr(), dialled: dialled}
+	l.socket, err = c.Detach(linkDescriptors())
+	return l, err
 }
 
-// close makes the reader stop, which then reports the link's end.
-func (l *link) close(cause error) {
-	l.closeOnce.Do(func() {
-		l.cause = cause
-		close(l.closed)
-		l.socket.abort()
-	})
+// fail ends the link at once. Only the driver may call it.
+func (l *link) fail(cause error) {
+	l.socket.Abort()
+	l.transport.end(l, cause)
 }
 
 func (l *link) send(frame []byte) error {
 	if len(frame) > MaxFrame {
 		return errFrameSize
 	}
-	if err := l.socket.reserve(headerSize + len(frame)); err != nil {
-		return err
+	if !l.behind {
+		l.largest = 0
+	}
+	l.largest = max(l.largest, len(frame))
+	if len(l.output)-l.sent+len(frame)-l.largest > maxBacklog {
+		return errBacklog
 	}
 	l.silence.spoke.Store(true)
-	// The length shares a TLS record with the start of the frame.
-	split := min(len(frame), recordSize-headerSize)
-	l.head = append(binary.BigEndian.AppendUint32(l.head[:0], uint32(len(frame))), frame[:split]...)
-	if _, err := l.stream.Write(l.head); err != nil {
+	if l.output = appendFrame(l.output, frame); l.behind {
+		return nil
+	}
+	return l.flush()
+}
+
+// flush writes once. Usually the kernel takes all there is.
+func (l *link) flush() error {
+	n, full, err := l.socket.Write(l.output[l.sent:min(l.sent+maxWrite, len(l.output))])
+	if err != nil {
 		return err
 	}
-	if split < len(frame) {
-		if _, err := l.stream.Write(frame[split:]); err != nil {
-			return err
-		}
+	// Moving the rest down only once half is spent keeps the cost of a byte constant.
+	if l.sent += n; 2*l.sent >= len(l.output) {
+		l.output, l.sent = without(l.output, l.sent), 0
 	}
-	l.socket.flush()
-	return nil
+	l.behind = full || len(l.output) > 0
+	return l.socket.Watch(true, l.behind)
 }
 
-// Read notes any byte as a sign of life, so that a huge frame is not silence.
-func (l *link) Read(p []byte) (int, error) {
-	n, err := l.stream.Read(p)
+func (l *link) Writable() {
+	if err := l.flush(); err != nil {
+		l.fail(err)
+	}
+}
+
+// Received notes any byte as a sign of life, so that a huge frame is not silence.
+func (l *link) Received(data []byte) {
 	l.silence.heard.Store(true)
-	return n, err
-}
-
-// receive posts chunks until the link ends. Each one's buffer comes back
-// through deliver.
-func (l *link) receive(post func(chunk)) error {
-	var buf []byte
-	for {
-		c, rest, err := readChunk(l, buf)
-		if err != nil {
-			return err
-		}
-		select {
-		case buf = <-l.buffers:
-		case <-l.closed:
-			return l.cause
-		}
-		buf = append(withRoom(buf, len(rest)), rest...)
-		post(c)
+	l.transport.receivedBytes.Add(uint64(len(data)))
+	l.input = append(withRoom(l.input, len(data)), data...)
+	if !l.fresh {
+		l.fresh = true
+		l.transport.taken = append(l.transport.taken, event{linkData, l})
 	}
 }
 
-func (l *link) deliver(c chunk, h Handler) {
-	for rest := c; len(rest) > 0 && !l.rejected; {
-		var frame []byte
-		frame, rest = rest.cut()
-		if err := h.Receive(l.peer.id, frame); err != nil {
-			l.rejected = true
-			l.close(fmt.Errorf("bad frame: %w", err))
-		}
-	}
-	l.buffers <- recycled(c)
+func (l *link) Ended(err error) { l.fail(err) }
+
+// deliver passes on the frames that are whole.
+func (l *link) deliver(use func(frame []byte) error) error {
+	rest, err := cutFrames(l.input, use)
+	l.input, l.fresh = without(l.input, len(l.input)-len(rest)), false
+	return err
 }
 
 // silence counts the ticks for which a link has been quiet.

@@ -5,8 +5,9 @@
 // frame may have been lost the link ends: the Handler sees PeerDown before the
 // next PeerUp, and no frame of the old link after it.
 //
-// Take, Deliver and Send belong to whoever drives the core, one goroutine at a
-// time, and never block. Everything else is safe for concurrent use.
+// Take, Deliver, Send and Close belong to whoever drives the core, one goroutine at
+// a time. The first three read and write the sockets themselves, and never block.
+// Everything else is safe for concurrent use.
 package transport
 
 import (
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
@@ -54,9 +56,8 @@ type Config struct {
 	Directory        Directory
 	// TLS serves for both dialling and accepting. Nil means plain TCP.
 	TLS *tls.Config
-	// Notify is called, with no lock held, when Take has something new. It may
-	// call Take, Deliver and Send.
-	Notify func()
+	// Poller is for the links alone. Its Sleep ends when Take has something new.
+	Poller *poll.Poller
 	Log    *slog.Logger
 }
 
@@ -78,10 +79,10 @@ type Transport struct {
 	sentBytes, receivedBytes, sentFrames, resets atomic.Uint64
 
 	// mu orders changes of links with the events that report them.
-	mu     sync.Mutex
-	links  map[paxos.NodeID]*link
-	dials  map[paxos.NodeID]*dial
-	events []event
+	mu    sync.Mutex
+	links map[paxos.NodeID]*link
+	dials map[paxos.NodeID]*dial
+	news  []event
 
 	// These belong to the driver of the core. sessions lags links: it is what the
 	// Handler has been told, so that a frame meant for an old link never enters a
@@ -116,11 +117,14 @@ func (t *Transport) Close() {
 	t.listener.Close()
 	t.mu.Lock()
 	t.cancel()
-	for _, l := range t.links {
-		l.close(net.ErrClosed)
-	}
 	t.mu.Unlock()
 	t.workers.Wait()
+	for _, e := range t.takeNews() {
+		e.link.socket.Abort()
+	}
+	for _, l := range t.sessions {
+		l.socket.Abort()
+	}
 }
 
 // Stats returns the counters.
@@ -144,52 +148,41 @@ func (t *Transport) Send(to paxos.NodeID, frame []byte) {
 		return
 	}
 	if err := l.send(frame); err != nil {
-		l.close(err)
+		l.fail(err)
 		return
 	}
 	t.sentFrames.Add(1)
 	t.sentBytes.Add(uint64(headerSize + len(frame)))
 }
 
-// install makes l the link to its peer. The caller holds mu, and then runs serve.
+// install makes l the link to its peer, and hands it to the driver. The caller holds mu.
 func (t *Transport) install(l *link) {
 	if old := t.links[l.peer.id]; old != nil {
-		old.close(errReplaced)
-		t.remove(old)
-	}
-	if t.ctx.Err() != nil {
-		l.close(net.ErrClosed)
+		t.remove(old, errReplaced)
 	}
 	t.links[l.peer.id] = l
-	t.events = append(t.events, event{kind: linkUp, link: l})
+	t.report(linkUp, l)
+}
+
+func (t *Transport) end(l *link, cause error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.remove(l, cause)
 }
 
 // remove reports the end of l, once. The caller holds mu.
-func (t *Transport) remove(l *link) {
+func (t *Transport) remove(l *link, cause error) {
 	if t.links[l.peer.id] == l {
+		l.cause = cause
 		delete(t.links, l.peer.id)
-		t.events = append(t.events, event{kind: linkDown, link: l})
 		t.resets.Add(1)
+		t.report(linkDown, l)
 	}
 }
 
-// serve reads from an installed link until it ends.
-func (t *Transport) serve(l *link) {
-	t.config.Notify()
-	release := l.socket.closeFirstOnKill()
-	l.close(l.receive(func(c chunk) { t.post(l, c) }))
-	release()
-	t.mu.Lock()
-	t.remove(l)
-	t.mu.Unlock()
-	t.config.Notify()
-
-	// Silence is how every on-demand link ends, so it is no news.
-	level := slog.LevelInfo
-	if errors.Is(l.cause, errSilent) || t.ctx.Err() != nil {
-		level = slog.LevelDebug
-	}
-	t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.socket.RemoteAddr().String(), "cause", l.cause)
+func (t *Transport) report(kind eventKind, l *link) {
+	t.news = append(t.news, event{kind, l})
+	t.config.Poller.Wake()
 }
 
 func (t *Transport) watchSilence() {
@@ -210,9 +203,9 @@ func (t *Transport) countSilence() {
 	defer t.mu.Unlock()
 	for _, l := range t.links {
 		if l.silence.tick() >= silentTicks {
-			l.close(errSilent)
+			t.remove(l, errSilent)
 		} else if t.config.Directory.ClusterID() == 0 {
-			l.close(errStandingBy)
+			t.remove(l, errStandingBy)
 		}
 	}
 }

@@ -15,7 +15,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, a, b *end) {
 		connect(t, a, b)
 		random := rand.NewChaCha8([32]byte{})
-		sizes := []int{0, 1, recordSize - headerSize, recordSize, maxDirectWrite, 20 << 20, 3}
+		sizes := []int{0, 1, 16<<10 - headerSize, 16 << 10, ReadSize, maxWrite, 20 << 20, 3}
 		for range 2000 {
 			sizes = append(sizes, int(random.Uint64()%(1<<(random.Uint64()%16))))
 		}
@@ -27,7 +27,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 			a.Send(2, frame)
 			clear(frame)
 		}
-		until(t, func() bool { return len(b.received) >= len(sent) }, b)
+		until(t, func() bool { return len(b.received) >= len(sent) }, a, b)
 		if !slices.EqualFunc(sent, b.received, bytes.Equal) {
 			t.Error("the frames differ")
 		}
@@ -57,8 +57,9 @@ func TestCrossingDialsLeaveOneWorkingLink(t *testing.T) {
 func TestFrameForAnOldSessionStaysOutOfTheNewOne(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)
-	b.sessions[1].close(io.EOF)
+	b.sessions[1].fail(io.EOF)
 	until(t, func() bool {
+		a.Take()
 		b.Dial(1)
 		return b.downs == 1 && b.runs[1] != 0
 	}, b)
@@ -96,9 +97,6 @@ func TestFrozenPeerLosesItsLinkAndNeverBlocksSend(t *testing.T) {
 		if !errors.Is(l.cause, errBacklog) {
 			t.Errorf("the link ended with %v", l.cause)
 		}
-		if held := b.Stats().ReceivedBytes; held > receiveBuffers*maxKeptBuffer {
-			t.Errorf("the frozen end queued %d bytes", held)
-		}
 	})
 }
 
@@ -107,7 +105,28 @@ func TestFrameAboveTheBacklogLimitGetsThrough(t *testing.T) {
 	connect(t, a, b)
 	a.Send(2, make([]byte, maxBacklog+1))
 	a.Send(2, []byte("heartbeat"))
-	until(t, func() bool { return len(b.received) == 2 }, b)
+	until(t, func() bool { return len(b.received) == 2 }, a, b)
+}
+
+func TestHugeFrameIsMovedInBoundedSteps(t *testing.T) {
+	plainAndTLS(t, func(t *testing.T, a, b *end) {
+		connect(t, a, b)
+		const size = 8 * maxWrite
+		a.Send(2, make([]byte, size))
+		if l := a.sessions[2]; len(l.output)-l.sent < size-maxWrite {
+			t.Errorf("Send left only %d bytes for later", len(l.output)-l.sent)
+		}
+		var before uint64
+		until(t, func() bool {
+			received := b.Stats().ReceivedBytes
+			// TLS may have had most of a record in hand.
+			if received-before > ReadSize+16<<10 {
+				t.Fatalf("one step read %d bytes", received-before)
+			}
+			before = received
+			return len(b.received) == 1
+		}, a, b)
+	})
 }
 
 func TestSilenceEndsALinkButNotJustBehindARequest(t *testing.T) {

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package front
-
-func newPlatformPoller(l *loop) (poller, error) { return newGoroutinePoller(l) }

@@ -1,0 +1,104 @@
+package poll
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"time"
+)
+
+// maxRecord is the most plain text that one TLS record holds.
+const maxRecord = 16 << 10
+
+// secure runs TLS on top of a socket that never blocks.
+type secure struct {
+	conn *tls.Conn
+	wire wire
+}
+
+// wire is what crypto/tls takes for the network. Until Detach it is the real
+// connection. After that it reads what the poller has received, and then reports
+// a timeout, which crypto/tls lets a reader survive.
+type wire struct {
+	net.Conn
+	socket *Socket
+	input  []byte
+	// unsent is the end of the last records. A write cannot be cut short, since
+	// crypto/tls would not recover.
+	unsent []byte
+	full   bool
+}
+
+// decrypt hands on the plain text of all the records that data completes. None may
+// stay behind, because the kernel would not report it.
+func (t *secure) decrypt(data []byte, s *Socket) {
+	t.wire.input = data
+	defer func() { t.wire.input = nil }()
+	for buf := s.poller.plain[:]; !s.closed; {
+		n, err := t.conn.Read(buf)
+		if n > 0 {
+			s.handler.Received(buf[:n])
+		}
+		if err != nil {
+			if !s.closed && !errors.Is(err, os.ErrDeadlineExceeded) {
+				s.handler.Ended(err)
+			}
+			return
+		}
+	}
+}
+
+func (t *secure) write(p []byte) (n int, full bool, err error) {
+	err = t.wire.flush()
+	for err == nil && n < len(p) && !t.wire.full {
+		var written int
+		written, err = t.conn.Write(p[n:min(n+maxRecord, len(p))])
+		n += written
+	}
+	return n, t.wire.full, err
+}
+
+func (w *wire) Read(p []byte) (int, error) {
+	if w.socket == nil {
+		return w.Conn.Read(p)
+	}
+	if len(w.input) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	n := copy(p, w.input)
+	w.input = w.input[n:]
+	return n, nil
+}
+
+func (w *wire) Write(p []byte) (n int, err error) {
+	if w.socket == nil {
+		return w.Conn.Write(p)
+	}
+	if !w.full {
+		n, w.full, err = w.socket.writePlain(p)
+	}
+	w.unsent = append(w.unsent, p[n:]...)
+	return len(p), err
+}
+
+func (w *wire) flush() (err error) {
+	if !w.full {
+		return nil
+	}
+	var n int
+	n, w.full, err = w.socket.writePlain(w.unsent)
+	if w.unsent = w.unsent[n:]; len(w.unsent) == 0 {
+		w.unsent = nil
+	}
+	return err
+}
+
+// SetWriteDeadline does nothing once writes never wait. crypto/tls calls it to
+// forbid writes after its closing alert, which may not have left the socket yet.
+func (w *wire) SetWriteDeadline(t time.Time) error {
+	if w.socket == nil {
+		return w.Conn.SetWriteDeadline(t)
+	}
+	return nil
+}
