@@ -16,6 +16,8 @@ import (
 	"github.com/regrid/regrid/internal/paxos"
 )
 
+const gentleStep = 1500 * time.Microsecond
+
 var errNotFounded = errors.New("this node is not part of a cluster yet: found one with 'regrid init', or check its --join")
 
 // Agent is one node's part in running the cluster. Its methods are safe for
@@ -182,6 +184,19 @@ func (a *Agent) adopt(m *clustermap.Map) error {
 		r.Cluster, r.Map = m.Cluster, m
 		return nil
 	})
+}
+
+// doGently runs one step of a long job on the core. While clients are waiting, such
+// steps are gentleStep apart, which leaves them most of the processor.
+func (a *Agent) doGently(step func(*paxos.Node)) {
+	began, pending := time.Now(), 0
+	a.node.Do(func(core *paxos.Node) {
+		step(core)
+		pending = core.Stats().Pending
+	})
+	if pending > 0 {
+		time.Sleep(gentleStep - time.Since(began))
+	}
 }
 
 // signal wakes the goroutine that waits on c, which must have room for one.

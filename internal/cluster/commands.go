@@ -95,7 +95,7 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	tally := status.NewTally(m, a.self.ID)
 	var hot []paxos.HotKey
 	err := errors.New("the node is stopping")
-	paxos.ReportInSteps(a.node.Do, tally.Add)
+	paxos.ReportInSteps(a.doGently, tally.Add)
 	a.node.Do(func(core *paxos.Node) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
 	_, report.Joining = a.contacts.unlisted(m)

@@ -85,10 +85,7 @@ func (w *watcher) scan(a *Agent) pulse {
 	elapsed := now.Sub(w.scanned).Seconds()
 	p, silent := pulse{From: a.self.ID}, map[paxos.NodeID]time.Time{}
 	w.scanned, w.rates = now, w.rates[:0]
-	paxos.ReportInSteps(a.node.Do, func(r *paxos.SlotReport) {
-		if !r.Serving {
-			return
-		}
+	paxos.ReportServingInSteps(a.doGently, func(r *paxos.SlotReport) {
 		if m.Members(r.Slot)[0] != a.self.ID {
 			p.StandIn.Add(r.Slot)
 		}

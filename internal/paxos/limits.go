@@ -30,8 +30,8 @@ type Limits struct {
 	CatchUps int
 	// Campaigns bounds the takeovers under way for slots that no request awaits.
 	Campaigns int
-	// Moves bounds the slots that this node moves at a time, and the hand-overs
-	// that it starts in one step; a quarter of that, unless it is retiring.
+	// Moves bounds the slots that this node moves at a time. In one step it starts
+	// half as many hand-overs if it is retiring, and an eighth otherwise.
 	Moves int
 	// Delay bounds the round trip that is allowed for, and so the pacing of frames
 	// and the lengthening of timers.

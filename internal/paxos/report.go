@@ -22,6 +22,15 @@ func (n *Node) Report(visit func(*SlotReport)) {
 
 // ReportInSteps is Report in short steps, each of which it has do run on the core.
 func ReportInSteps(do func(func(*Node)), visit func(*SlotReport)) {
+	reportInSteps(do, (*slot).held, visit)
+}
+
+// ReportServingInSteps leaves out the slots that others own, and so most of the work.
+func ReportServingInSteps(do func(func(*Node)), visit func(*SlotReport)) {
+	reportInSteps(do, func(s *slot) bool { return s.lead.admits() }, visit)
+}
+
+func reportInSteps(do func(func(*Node)), wanted func(*slot) bool, visit func(*SlotReport)) {
 	const slotsInStep = 512
 	var report SlotReport
 	for next, more := 0, true; more; next += slotsInStep {
@@ -29,7 +38,7 @@ func ReportInSteps(do func(func(*Node)), visit func(*SlotReport)) {
 		do(func(n *Node) {
 			more = next+slotsInStep < len(n.known)
 			for _, s := range n.known[next:min(next+slotsInStep, len(n.known))] {
-				if s.held() {
+				if wanted(s) {
 					n.describe(s, &report)
 					visit(&report)
 				}

@@ -3,7 +3,6 @@ package paxos
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/regrid/regrid/internal/table"
 	"github.com/regrid/regrid/internal/wire"
@@ -11,29 +10,6 @@ import (
 
 // This file changes who a slot's members and owner are: it makes restarted
 // members trusted again, and moves slots toward the placement.
-
-const (
-	// steerEvery paces the start of moves and hand-overs.
-	steerEvery = 10 * time.Millisecond
-	// shortestTenure gives the nodes time to agree on the placement, so that they
-	// do not pass a slot back and forth.
-	shortestTenure = time.Second
-	// steerAgainAfter is the wait before slots that could not move are looked at again.
-	steerAgainAfter = 250 * time.Millisecond
-)
-
-type steering struct {
-	next time.Duration
-	// lap is when all slots are next looked at. Until then a look ends as soon as
-	// no more may move.
-	lap time.Duration
-	// placedAt is when the placement last changed.
-	placedAt time.Duration
-	// hand is the index in Node.known at which the next look starts.
-	hand   int
-	moving int
-	pace   movePace
-}
 
 // SetPlacement gives the cluster map's advice: for each slot, its members, with
 // the preferred owner first. Owners move their slots toward it.
@@ -92,23 +68,11 @@ func (n *Node) newMember(id NodeID, incarnation uint64, r roles) member {
 	return member{peer: n.peer(id), incarnation: incarnation, roles: r}
 }
 
-func (n *Node) steerSoon() {
-	n.steering.lap = 0
-	n.moveMoreSoon()
-}
-
-func (n *Node) steerNextLap() {
-	n.steering.next = min(n.steering.next, max(n.steering.lap, n.awake+steerEvery))
-}
-
-func (n *Node) moveMoreSoon() { n.steering.next = min(n.steering.next, n.awake+steerEvery) }
-
 func (n *Node) setMoving(l *lead, moving bool) {
 	if moving && !l.moving {
 		n.steering.moving++
 	} else if l.moving && !moving {
 		n.steering.moving--
-		n.moveMoreSoon()
 	}
 	l.moving = moving
 }
@@ -283,83 +247,4 @@ func (n *Node) successor(s *slot) (best *peer) {
 		}
 	}
 	return best
-}
-
-// tickSteering starts a bounded number of moves and hand-overs.
-func (n *Node) tickSteering() {
-	st := &n.steering
-	if n.awake < st.next {
-		return
-	}
-	n.paceMoves()
-	whole := n.awake >= st.lap
-	if st.next = st.lap; whole {
-		st.next, st.lap = never, n.awake+steerAgainAfter
-	}
-	handovers, most := 0, n.limits.Moves
-	if !n.retiring() {
-		most /= 4 // they all go to a node that has just come back
-	}
-	for range n.known {
-		if !whole && !st.hasRoom() {
-			return
-		}
-		st.hand = (st.hand + 1) % len(n.known)
-		s := n.known[st.hand]
-		if !s.lead.admits() || n.inPlace(s) {
-			continue
-		}
-		st.next = min(st.next, n.awake+steerAgainAfter)
-		n.signpost(s)
-		if n.redirect(s) {
-			if handovers++; handovers >= most {
-				n.steerSoon()
-				return
-			}
-		}
-	}
-}
-
-// signpost tells the nodes that should hold a slot, and do not yet, who owns it.
-// Others look for it there, and its turn to move may be a long way off.
-func (n *Node) signpost(s *slot) {
-	for _, id := range n.placement(s.id) {
-		if p := n.peer(id); s.header.index(p) < 0 {
-			if n.need(p); p.alive && s.lead.signpostedAt <= max(p.aliveAt, n.steering.placedAt) {
-				n.announce(s, p)
-			}
-		}
-	}
-	s.lead.signpostedAt = n.awake
-}
-
-func (n *Node) inPlace(s *slot) bool {
-	wanted := n.placement(s.id)
-	return !n.retiring() && (len(wanted) == 0 || wanted[0] == n.cfg.ID && s.header.is(wanted))
-}
-
-// redirect starts what a slot that is out of place needs next, and reports
-// whether that is a hand-over.
-func (n *Node) redirect(s *slot) bool {
-	l, wanted := s.lead, n.placement(s.id)
-	switch {
-	case l.headerSeq > l.chosen || s.header.joint() || !s.header.votes(n.self):
-		return false
-	case n.retiring():
-	case n.awake-l.startedAt < shortestTenure:
-		return false
-	case !s.header.is(wanted):
-		if l.moving || n.steering.hasRoom() {
-			n.startMove(s, wanted)
-		}
-		return false
-	case !n.peer(wanted[0]).alive:
-		return false
-	}
-	p := n.successor(s)
-	if p == nil || !n.retiring() && (p.id != wanted[0] || n.awake-p.aliveAt < p.probation) {
-		return false
-	}
-	n.handOver(s, p)
-	return true
 }

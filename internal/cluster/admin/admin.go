@@ -93,7 +93,7 @@ func (c *Client) statusOf(ctx context.Context, addr string) (*status.Status, err
 func (c *Client) Await(ctx context.Context, done func(*status.Status) bool) (*status.Status, error) {
 	var last *status.Status
 	var lastErr error
-	for {
+	for began := time.Now(); ; {
 		start := time.Now()
 		st, err := c.Status(ctx)
 		switch {
@@ -107,9 +107,15 @@ func (c *Client) Await(ctx context.Context, done func(*status.Status) bool) (*st
 		select {
 		case <-ctx.Done():
 			return last, errors.Join(lastErr, ctx.Err())
-		case <-time.After(max(minPoll, min(time.Since(start), progressEvery))): // a large cluster is asked less often
+		case <-time.After(pollPause(time.Since(start), time.Since(began))):
 		}
 	}
+}
+
+// pollPause grows with the cluster and with the wait so far. Each status has every
+// node look at all its slots, which clients feel if it is asked for all the time.
+func pollPause(took, waited time.Duration) time.Duration {
+	return min(max(minPoll, took, waited/4), progressEvery)
 }
 
 // refused reports whether a node has said no, so that asking again is of no use.
