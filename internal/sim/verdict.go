@@ -115,11 +115,19 @@ func (w *world) checkScans() {
 			if k.slot == slot && last.Version != 0 {
 				want = 1
 			}
-			if ok && listed[k.name] != want && (listed[k.name] != 0 || !expires) {
+			if ok && listed[k.name] != want && (listed[k.name] != 0 || !expires) && !w.changedLate(k, slot, listed[k.name]) {
 				w.failf("%w: a scan of slot %d lists %s %d times, after %v", ErrUnsafe, slot, k.name, listed[k.name], last)
 			}
 		}
 	}
+}
+
+// changedLate reports whether a key has come to be listed that often since its last
+// read, as its history allows: a write whose outcome stayed open may land at any time.
+func (w *world) changedLate(k *key, slot uint16, listed int) bool {
+	now := w.insist(&operation{Command: history.Command{Kind: history.Get}, key: k}, false)
+	w.check(k, w.promised(k))
+	return k.slot == slot && uint64(listed) == min(now.Version, 1)
 }
 
 // scan counts how often each key is listed. It reports false if it was refused.
