@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -16,9 +17,11 @@ import (
 )
 
 const (
-	scanners = 16
-	scanPage = "1000"
-	// readers bounds the values in flight, and so memory: 256 MiB at worst.
+	scanners = 8
+	// Each scanner takes slotsPerScan slots at a time.
+	slotsPerScan = 128
+	scanPage     = "2000"
+	// readers bounds the large values in flight, and so memory: 256 MiB at worst.
 	readers = 256
 )
 
@@ -30,7 +33,11 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 	if err := e.write(header, nil); err != nil {
 		return Contents{}, err
 	}
-	if err := inParallel(ctx, readers, e.listKeys, e.export); err != nil {
+	if err := inParallel(ctx, readers, e.scan, e.exportLarge); err != nil {
+		return Contents{}, err
+	}
+	// The floors come last, to cover the keys that were deleted before the scan came by.
+	if err := eachSlot(ctx, readers, 1, e.noteFloor); err != nil {
 		return Contents{}, err
 	}
 	if err := e.write(&line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion}, nil); err != nil {
@@ -42,63 +49,71 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 type exporter struct {
 	client   *client.Client
 	progress Progress
-	slots    atomic.Int64 // those listed so far
+	slots    atomic.Int64 // those scanned so far
 
 	mu       sync.Mutex
 	out      *bufio.Writer
 	contents Contents
 }
 
-func (e *exporter) listKeys(ctx context.Context, send func(string) error) error {
-	return eachSlot(ctx, scanners, func(ctx context.Context, slot int) error {
-		if err := e.listSlot(ctx, slot, send); err != nil {
-			return err
+// scan writes the registers that come with their keys, and sends the other keys on.
+func (e *exporter) scan(ctx context.Context, large func(key string) error) error {
+	return eachSlot(ctx, scanners, slotsPerScan, func(ctx context.Context, first int) (err error) {
+		for cursor := decimal(int64(first) << 32); ; {
+			if cursor, err = e.scanPage(ctx, cursor, first+slotsPerScan, large); err != nil || cursor == "0" {
+				e.progress("exporting slots", e.slots.Add(slotsPerScan), keyslot.Count)
+				return err
+			}
 		}
-		floor, err := floorOf(ctx, e.client, slot)
-		e.mu.Lock()
-		e.contents.HighestVersion = max(e.contents.HighestVersion, floor)
-		e.mu.Unlock()
-		e.progress("exporting slots", e.slots.Add(1), keyslot.Count)
-		return err
 	})
 }
 
-// listSlot sends each key once, though SCAN may repeat some.
-func (e *exporter) listSlot(ctx context.Context, slot int, send func(string) error) error {
-	seen := make(map[string]bool)
-	cursor := strconv.FormatInt(int64(slot)<<32, 10)
-	for {
-		reply, err := e.client.Query(ctx, "SCAN", cursor, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(slot+1))
+func (e *exporter) scanPage(ctx context.Context, cursor string, endSlot int, large func(key string) error) (next string, err error) {
+	reply, err := e.client.Query(ctx, "SCAN", cursor, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS")
+	if err != nil {
+		return "", err
+	}
+	var items []any
+	if !unpack(reply, &next, &items) {
+		return "", unexpected("SCAN", reply)
+	}
+	for pair := range slices.Chunk(items, 2) {
+		switch key, ok := pair[0].(string); {
+		case !ok || len(pair) < 2:
+			err = unexpected("SCAN", reply)
+		case pair[1] == nil:
+			err = large(key)
+		default:
+			err = e.writeDump(key, pair[1])
+		}
 		if err != nil {
-			return err
-		}
-		var keys []any
-		if !unpack(reply, &cursor, &keys) {
-			return unexpected("SCAN", reply)
-		}
-		for _, item := range keys {
-			if key, ok := item.(string); ok && !seen[key] {
-				seen[key] = true
-				if err := send(key); err != nil {
-					return err
-				}
-			}
-		}
-		if cursor == "0" {
-			return nil
+			return "", err
 		}
 	}
+	return next, nil
 }
 
-func (e *exporter) export(ctx context.Context, key string) error {
+func (e *exporter) exportLarge(ctx context.Context, key string) error {
 	reply, err := e.client.Query(ctx, "REG.DUMP", key)
 	if err != nil || reply == nil { // nil: deleted since it was listed
 		return err
 	}
+	return e.writeDump(key, reply)
+}
+
+func (e *exporter) noteFloor(ctx context.Context, slot int) error {
+	floor, err := floorOf(ctx, e.client, slot)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.contents.HighestVersion = max(e.contents.HighestVersion, floor)
+	return err
+}
+
+func (e *exporter) writeDump(key string, dump any) error {
 	r := &register{key: key}
 	var ttl, deadline int64
-	if !unpack(reply, &r.version, &r.value, &ttl, &deadline, &r.token) {
-		return unexpected("REG.DUMP", reply)
+	if !unpack(dump, &r.version, &r.value, &ttl, &deadline, &r.token) {
+		return unexpected("REG.DUMP", dump)
 	}
 	if r.token != 0 {
 		r.ttl = max(ttl, 1)

@@ -130,7 +130,7 @@ func decimal(n int64) string { return strconv.FormatInt(n, 10) }
 // version below its slot's floor.
 func (im *importer) raiseFloors(ctx context.Context) error {
 	floor := im.contents.HighestVersion + floorMargin
-	err := eachSlot(ctx, writers, func(ctx context.Context, slot int) error {
+	err := eachSlot(ctx, writers, 1, func(ctx context.Context, slot int) error {
 		// It is harmless to repeat, and a receipt would hold the raise back for
 		// the whole retry window, so it goes without an id.
 		_, err := im.client.Query(ctx, "REG.RAISEFLOOR", slotKeys()[slot], decimal(floor))
@@ -140,7 +140,7 @@ func (im *importer) raiseFloors(ctx context.Context) error {
 		return err
 	}
 	var raised atomic.Int64
-	return eachSlot(ctx, writers, func(ctx context.Context, slot int) error {
+	return eachSlot(ctx, writers, 1, func(ctx context.Context, slot int) error {
 		defer func() { im.options.Progress("raising the versions of slots", raised.Add(1), keyslot.Count) }()
 		return im.awaitFloor(ctx, slot, floor)
 	})

@@ -16,7 +16,9 @@ func Report(w io.Writer, interval time.Duration) Progress {
 	var mu sync.Mutex
 	last := time.Now()
 	return func(phase string, done, total int64) {
-		mu.Lock()
+		if !mu.TryLock() {
+			return
+		}
 		defer mu.Unlock()
 		if time.Since(last) < interval {
 			return

@@ -23,9 +23,10 @@ var slotKeys = sync.OnceValue(func() *[keyslot.Count]string {
 	return &keys
 })
 
-func eachSlot(ctx context.Context, workers int, work func(ctx context.Context, slot int) error) error {
+// eachSlot works on every stride-th slot.
+func eachSlot(ctx context.Context, workers, stride int, work func(ctx context.Context, slot int) error) error {
 	return inParallel(ctx, workers, func(_ context.Context, send func(int) error) error {
-		for slot := range keyslot.Count {
+		for slot := 0; slot < keyslot.Count; slot += stride {
 			if err := send(slot); err != nil {
 				return err
 			}

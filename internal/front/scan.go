@@ -3,7 +3,6 @@ package front
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +31,8 @@ type scan struct {
 	pattern []byte
 	// noMatch is set if TYPE names anything but strings.
 	noMatch bool
+	detail  paxos.ScanDetail
+	resp3   bool
 
 	examined, matched int
 	keys              []byte // those that matched, encoded
@@ -44,6 +45,7 @@ func (s *session) scan(args [][]byte) {
 		return
 	}
 	server := s.loop.server
+	sc.resp3 = s.resp3
 	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) { return sc.run(ctx, server) }))
 }
 
@@ -68,6 +70,8 @@ func (sc *scan) setOption(name string, value []byte) bool {
 		sc.pattern = bytes.Clone(value)
 	case name == "type":
 		sc.noMatch = lower(value) != "string"
+	case name == "with" && lower(value) == "dumps":
+		sc.detail = paxos.ScanDumps
 	case name == "count" && isNumber && n > 0:
 		sc.count = int(min(n, maxScanCount))
 	case name == "endslot" && isNumber && n >= 0 && n <= keyslot.Count:
@@ -87,7 +91,7 @@ func (sc *scan) satisfied() bool {
 func (sc *scan) run(ctx context.Context, server *Server) ([]byte, error) {
 	start, deadline := sc.at, time.Now().Add(maxScanTime)
 	for width := 1; !sc.satisfied() && time.Now().Before(deadline); {
-		pages, err := server.fetchPages(ctx, wave(sc.at, width, sc.endSlot), false)
+		pages, err := server.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail)
 		sc.take(pages)
 		if err != nil && sc.at == start {
 			return nil, err
@@ -108,10 +112,13 @@ func (sc *scan) run(ctx context.Context, server *Server) ([]byte, error) {
 // take uses pages for as long as each starts where the last one ended.
 func (sc *scan) take(pages []paxos.ScanPage) {
 	for _, page := range pages {
-		for _, key := range page.Keys {
-			if !sc.noMatch && matchGlob(sc.pattern, key) {
-				sc.keys = resp.AppendBulk(sc.keys, key)
-				sc.matched++
+		for i, key := range page.Keys {
+			if sc.noMatch || !matchGlob(sc.pattern, key) {
+				continue
+			}
+			sc.keys, sc.matched = resp.AppendBulk(sc.keys, key), sc.matched+1
+			if sc.detail == paxos.ScanDumps {
+				sc.keys, sc.matched = command.AppendRESP(sc.keys, page.Dumps[i], sc.resp3), sc.matched+1
 			}
 		}
 		sc.examined += len(page.Keys)
@@ -119,64 +126,4 @@ func (sc *scan) take(pages []paxos.ScanPage) {
 			return
 		}
 	}
-}
-
-func (s *session) dbSize([][]byte) {
-	server := s.loop.server
-	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) {
-		var total int64
-		err := server.walk(ctx, maxWave, true, func(pages []paxos.ScanPage) error {
-			for _, page := range pages {
-				total += int64(page.Count)
-			}
-			return nil
-		})
-		return resp.AppendInt(nil, total), err
-	}))
-}
-
-func (s *session) flush(args [][]byte) {
-	switch server := s.loop.server; {
-	case len(args) > 1 || len(args) == 1 && lower(args[0]) != "sync" && lower(args[0]) != "async":
-		s.replyError(errSyntax)
-	case !server.config.AllowFlush:
-		s.replyError("ERR FLUSHALL and FLUSHDB delete every register in the cluster, so they are off unless the node was started with --enable-flush")
-	default:
-		s.replyLater(server.limited(server.deleteAll))
-	}
-}
-
-// deleteAll deletes keys one by one, like any client, so that their versions never repeat.
-func (s *Server) deleteAll(ctx context.Context) ([]byte, error) {
-	err := s.walk(ctx, keyWave, false, func(pages []paxos.ScanPage) error {
-		var keys [][]byte
-		for _, page := range pages {
-			keys = append(keys, page.Keys...)
-		}
-		return s.deleteKeys(ctx, keys)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("UNKNOWN the flush stopped part of the way, so repeat it; its last step got: %w", err)
-	}
-	return resp.AppendSimple(nil, "OK"), nil
-}
-
-func (s *Server) deleteKeys(ctx context.Context, keys [][]byte) error {
-	del := (&op.Op{Code: op.Delete, Shape: op.Applied}).Append(nil)
-	for batch := range slices.Chunk(keys, maxWave) {
-		reqs := make([]*paxos.Request, len(batch))
-		for i, key := range batch {
-			reqs[i] = new(paxos.Request)
-			fill(reqs[i], command.Parsed{Key: key, Op: del, Write: true})
-		}
-		if _, err := s.execute(ctx, reqs); err != nil {
-			return err
-		}
-		for _, req := range reqs {
-			if token, _, _ := op.NextToken(req.Reply); token.Kind == op.Error {
-				return refusal(token.Text)
-			}
-		}
-	}
-	return nil
 }

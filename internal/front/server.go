@@ -34,6 +34,7 @@ type Server struct {
 	scripts   command.Scripts
 	view      atomic.Pointer[clusterView]
 	jobs      chan struct{} // holds a token for each running job
+	census    census
 
 	clients            atomic.Int64
 	backlog            atomic.Int64 // commands in flight or held back, in all loops

@@ -59,15 +59,15 @@ func (s *Server) execute(ctx context.Context, reqs []*paxos.Request) (succeeded 
 
 // fetchPages asks for the page at each position. With an error, it still returns
 // the pages before the first that failed.
-func (s *Server) fetchPages(ctx context.Context, positions []position, countOnly bool) ([]paxos.ScanPage, error) {
+func (s *Server) fetchPages(ctx context.Context, positions []position, detail paxos.ScanDetail) ([]paxos.ScanPage, error) {
 	reqs := make([]*paxos.Request, len(positions))
 	for i, p := range positions {
-		reqs[i] = &paxos.Request{Kind: paxos.Scan, Slot: uint16(p.slot), Op: paxos.AppendScanOp(nil, p.offset, countOnly)}
+		reqs[i] = &paxos.Request{Kind: paxos.Scan, Slot: uint16(p.slot), Op: paxos.AppendScanOp(nil, p.offset, detail)}
 	}
 	succeeded, failed := s.execute(ctx, reqs)
 	pages := make([]paxos.ScanPage, 0, succeeded)
 	for _, req := range reqs[:succeeded] {
-		page, err := paxos.ParseScanReply(req.Reply)
+		page, err := paxos.ParseScanReply(req.Reply, detail)
 		if err != nil {
 			return pages, refusal("ERR " + err.Error())
 		}
@@ -77,9 +77,9 @@ func (s *Server) fetchPages(ctx context.Context, positions []position, countOnly
 }
 
 // walk visits every page of the keyspace, in no order, a wave of them at a time.
-func (s *Server) walk(ctx context.Context, width int, countOnly bool, visit func([]paxos.ScanPage) error) error {
+func (s *Server) walk(ctx context.Context, width int, detail paxos.ScanDetail, visit func([]paxos.ScanPage) error) error {
 	for todo := wave(position{}, keyslot.Count, keyslot.Count); len(todo) > 0; {
-		pages, err := s.fetchPages(ctx, todo[:min(width, len(todo))], countOnly)
+		pages, err := s.fetchPages(ctx, todo[:min(width, len(todo))], detail)
 		if err == nil {
 			err = visit(pages)
 		}

@@ -35,12 +35,23 @@ func (r *Register) raiseFloor(version uint64) bool {
 	return true
 }
 
-func (r *Register) appendDump(reply []byte) []byte {
-	if !r.present {
+// AppendSmallDump appends the reply to REG.DUMP if the head alone gives it, and
+// otherwise nil.
+func AppendSmallDump(reply []byte, s Stored, env Env) []byte {
+	var h head
+	if !h.read(&s, &env) || h.chain.size > 0 || h.expired() {
 		return op.AppendNil(reply)
 	}
-	reply = r.appendValue(op.AppendInt(op.AppendArray(reply, 5), int64(r.version)))
-	reply = op.AppendInt(reply, r.expiry.millisLeft())
-	reply = op.AppendInt(reply, r.expiry.unixMillis(r.env.Wall))
-	return op.AppendInt(reply, int64(r.expiry.token))
+	c := content{version: h.version, present: h.present, value: h.inline, expiry: h.expiry}
+	return c.appendDump(reply, env.Wall)
+}
+
+func (c *content) appendDump(reply []byte, wall int64) []byte {
+	if !c.present {
+		return op.AppendNil(reply)
+	}
+	reply = op.AppendText(op.AppendInt(op.AppendArray(reply, 5), int64(c.version)), op.Bulk, c.value)
+	reply = op.AppendInt(reply, c.expiry.millisLeft())
+	reply = op.AppendInt(reply, c.expiry.unixMillis(wall))
+	return op.AppendInt(reply, int64(c.expiry.token))
 }

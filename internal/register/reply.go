@@ -46,7 +46,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.DeadlineSeconds, op.DeadlineMillis:
 		return r.appendTime(reply, r.expiry.unixMillis(r.env.Wall), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
-		return r.appendDump(reply)
+		return r.appendDump(reply, r.env.Wall)
 	case op.Floor:
 		return op.AppendInt(reply, int64(r.env.BaseVersion))
 	default:

@@ -135,7 +135,7 @@ func (w *world) scan(slot uint16) (listed map[string]int, ok bool) {
 	listed = map[string]int{}
 	for page := (paxos.ScanPage{More: true}); page.More; {
 		p := pick(w.rng, w.running()...)
-		request := &paxos.Request{Slot: slot, Kind: paxos.Scan, Op: paxos.AppendScanOp(nil, page.Next, false)}
+		request := &paxos.Request{Slot: slot, Kind: paxos.Scan, Op: paxos.AppendScanOp(nil, page.Next, paxos.ScanKeys)}
 		request.Context = func() { w.inFlight-- }
 		w.inFlight++
 		p.input(func() { p.core.Submit(request) })
@@ -143,7 +143,7 @@ func (w *world) scan(slot uint16) (listed map[string]int, ok bool) {
 			return nil, false
 		}
 		var err error
-		if page, err = paxos.ParseScanReply(request.Reply); err != nil {
+		if page, err = paxos.ParseScanReply(request.Reply, paxos.ScanKeys); err != nil {
 			w.failf("a scan of slot %d: %w", slot, err)
 		}
 		for _, name := range page.Keys {
