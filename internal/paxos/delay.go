@@ -21,6 +21,10 @@ const (
 	restingFrames = 4
 	baseCreep     = 10 * time.Microsecond
 	longestBase   = 100 * time.Millisecond
+	// A peer that sent briskFrames in its last window was not waiting for a timer, so
+	// its silence means something sooner.
+	briskFrames       = 16
+	suspectBriskAfter = suspectAfter - idleTick
 	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
 	burstFrames = 2
 	fullFrame   = 32 << 10
@@ -52,6 +56,9 @@ type delay struct {
 	base time.Duration
 	// demand counts the batches in this window that had mail for the peer.
 	demand int
+	// heard counts its frames, and brisk says that the last window had many.
+	heard int
+	brisk bool
 	// nextFrame is when a paced link may send again.
 	nextFrame time.Duration
 }
@@ -80,8 +87,10 @@ func (n *Node) readStamps(src []byte, d *delay) {
 		} else if d.base != 0 {
 			d.base += baseCreep
 		}
-		d.previous, d.least, d.demand, d.windowEnd = d.least, trip, 0, n.awake+delayWindow
+		d.previous, d.least, d.windowEnd = d.least, trip, n.awake+delayWindow
+		d.brisk, d.heard, d.demand = d.heard >= briskFrames, 0, 0
 	}
+	d.heard++
 	d.least = min(d.least, trip)
 	d.standing = min(d.previous, d.least, n.limits.Delay)
 	if d.base == 0 || trip < d.base {
@@ -135,7 +144,11 @@ func (n *Node) countStranger(p *peer) {
 
 // patience is the silence after which p counts as gone.
 func (n *Node) patience(p *peer) time.Duration {
-	return suspectAfter + 4*max(p.delay.standing, n.congestion.queue)
+	allowance := 4 * max(p.delay.standing, n.congestion.queue)
+	if p.neighbour && p.delay.brisk {
+		return suspectBriskAfter + allowance
+	}
+	return suspectAfter + allowance
 }
 
 // slowed lengthens a wait that is meant to outlast a round trip or two.
