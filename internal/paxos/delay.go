@@ -15,6 +15,8 @@ const (
 	delayWindow = 100 * time.Millisecond
 	// harmlessQueue is the standing queue that a busy but sound link may have.
 	harmlessQueue = 5 * time.Millisecond
+	// shortPath is a round trip between processes of one machine.
+	shortPath = 250 * time.Microsecond
 	// A link's path may have become longer. If it has had at most restingFrames to send
 	// in a window, any delay counts as that. Otherwise its base rises by baseCreep. A
 	// queue that never drains must not become the norm, hence longestBase.
@@ -52,6 +54,8 @@ type delay struct {
 	// standing that of the two before it, or of this one if that is less.
 	least, previous, standing time.Duration
 	windowEnd                 time.Duration
+	// usual is a moving average of the round trips.
+	usual time.Duration
 	// base is the round trip without a queue, or 0 until one is known.
 	base time.Duration
 	// demand counts the batches in this window that had mail for the peer.
@@ -92,6 +96,7 @@ func (n *Node) readStamps(src []byte, d *delay) {
 	}
 	d.heard++
 	d.least = min(d.least, trip)
+	d.usual += (min(trip, n.limits.Delay) - d.usual) / 16
 	d.standing = min(d.previous, d.least, n.limits.Delay)
 	if d.base == 0 || trip < d.base {
 		d.base = trip
@@ -157,6 +162,11 @@ func (n *Node) slowed(wait time.Duration) time.Duration { return wait + 2*n.cong
 // gap is the time that should lie between two frames to p.
 func (n *Node) gap(p *peer) time.Duration {
 	gap := max(p.delay.queue(), n.congestion.queue) - harmlessQueue
+	// Queues that come and go leave no standing one. Pacing for them may cost only
+	// in proportion to the path's length, so a short path is left alone.
+	if d := &p.delay; d.base >= shortPath {
+		gap = max(gap, min(d.usual-d.base, 2*d.base))
+	}
 	if p.crowded && !p.neighbour {
 		return max(gap, crowdedGap)
 	}
