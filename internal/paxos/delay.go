@@ -165,7 +165,7 @@ func (n *Node) gap(p *peer) time.Duration {
 	// Queues that come and go leave no standing one. Pacing for them may cost only
 	// in proportion to the path's length, so a short path is left alone.
 	if d := &p.delay; d.base >= shortPath {
-		gap = max(gap, min(d.usual-d.base, 2*d.base))
+		gap = max(gap, min(2*(d.usual-d.base), 5*d.base))
 	}
 	if p.crowded && !p.neighbour {
 		return max(gap, crowdedGap)
