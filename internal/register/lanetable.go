@@ -1,18 +1,33 @@
 package register
 
+import "slices"
+
 // laneTable maps lanes to the numbers of packs, in 12 bytes a slot and with no
-// pointers for the garbage collector to follow. It is split into shards, so that
-// growing never moves millions of entries at once. The zero value is empty.
+// pointers for the garbage collector to follow. It is made of shards that split when
+// they are full, so growing never moves more than one. The zero value is empty.
 type laneTable struct {
-	shards [1 << shardBits]laneShard
+	// directory has the shard for each value of a key's first depth bits.
+	directory []*laneShard
+	depth     uint
+	// zero is for lane 0, whose key would be that of a free slot.
+	zero    laneShard
+	scratch []laneSlot
 }
 
-const shardBits = 5
+const (
+	// maxShardSlots take some tens of microseconds to split.
+	maxShardSlots = 1 << 12
+	// maxShardDepth suffices for 170 million lanes. It bounds the directory if a
+	// client picks lanes whose keys start alike; their shard then grows instead.
+	maxShardDepth = 16
+)
 
-// laneShard is an open-addressed table with linear probing.
+// laneShard is an open-addressed table with linear probing. Its keys share their
+// first depth bits.
 type laneShard struct {
 	slots []laneSlot
 	used  int
+	depth uint
 }
 
 // laneSlot holds a spread lane in halves, which spares it padding. The zero slot
@@ -21,19 +36,22 @@ type laneSlot struct{ high, low, pack uint32 }
 
 func (s laneSlot) free() bool { return s.high|s.low == 0 }
 
-// locate returns the lane's shard and its slot's key. Only lane 0 spreads to
-// zero, and it gets a key of the last shard's, which no lane in its own has.
+func (s laneSlot) hash() uint64 { return uint64(s.high)<<32 | uint64(s.low) }
+
+// locate returns the lane's shard and its slot's key.
 func (t *laneTable) locate(lane uint64) (*laneShard, laneSlot) {
 	h := spread(lane)
-	key := laneSlot{high: uint32(h >> 32), low: uint32(h)}
 	if h == 0 {
-		key.high = ^key.high
+		return &t.zero, laneSlot{low: 1}
 	}
-	return &t.shards[h>>(64-shardBits)], key
+	if t.directory == nil {
+		t.directory = []*laneShard{{}}
+	}
+	return t.directory[h>>(64-t.depth)], laneSlot{high: uint32(h >> 32), low: uint32(h)}
 }
 
 func (s *laneShard) home(key laneSlot) int {
-	return int(uint64(key.high<<shardBits) * uint64(len(s.slots)) >> 32)
+	return int(key.hash() << s.depth >> 32 * uint64(len(s.slots)) >> 32)
 }
 
 func (s *laneShard) next(i int) int { return (i + 1) & (len(s.slots) - 1) }
@@ -59,8 +77,12 @@ func (t *laneTable) get(lane uint64) (pack uint32, ok bool) {
 // swap sets a lane's pack, and returns the one that it had.
 func (t *laneTable) swap(lane uint64, pack uint32) (earlier uint32, ok bool) {
 	s, key := t.locate(lane)
-	if 3*s.used >= 2*len(s.slots) {
-		s.grow()
+	for ; 3*s.used >= 2*len(s.slots); s, _ = t.locate(lane) {
+		if len(s.slots) < maxShardSlots || s.depth == maxShardDepth {
+			s.grow()
+		} else {
+			t.split(s, key)
+		}
 	}
 	slot := &s.slots[s.probe(key)]
 	if earlier, ok = slot.pack, !slot.free(); !ok {
@@ -76,6 +98,33 @@ func (s *laneShard) grow() {
 	for _, slot := range old {
 		if !slot.free() {
 			s.slots[s.probe(slot)] = slot
+		}
+	}
+}
+
+// split gives the upper half of the keys of a shard, in which key belongs, to a new one.
+func (t *laneTable) split(s *laneShard, key laneSlot) {
+	if s.depth == t.depth {
+		doubled := make([]*laneShard, 0, 2*len(t.directory))
+		for _, shard := range t.directory {
+			doubled = append(doubled, shard, shard)
+		}
+		t.directory, t.depth = doubled, t.depth+1
+	}
+	t.scratch = append(t.scratch[:0], s.slots...)
+	clear(s.slots)
+	s.used, s.depth = 0, s.depth+1
+	upper := &laneShard{slots: slices.Clone(s.slots), depth: s.depth}
+	width := uint64(1) << (t.depth - s.depth)
+	first := (key.hash()>>(64-s.depth) | 1) * width
+	for i := range width {
+		t.directory[first+i] = upper
+	}
+	for _, slot := range t.scratch {
+		if !slot.free() {
+			half := t.directory[slot.hash()>>(64-t.depth)]
+			half.slots[half.probe(slot)] = slot
+			half.used++
 		}
 	}
 }

@@ -6,10 +6,16 @@ import (
 )
 
 func TestLaneTableAgainstMap(t *testing.T) {
+	for _, count := range []uint64{3000, 30 * maxShardSlots} {
+		compareWithMap(t, count)
+	}
+}
+
+func compareWithMap(t *testing.T, count uint64) {
 	var lanes laneTable
 	want, random := map[uint64]uint32{}, rand.New(rand.NewPCG(1, 1))
 	for range 300_000 {
-		lane, pack := random.Uint64N(3000)*0xd6e8feb86659fd93, random.Uint32N(2)
+		lane, pack := random.Uint64N(count)*0xd6e8feb86659fd93, random.Uint32N(2)
 		wantPack, wantOK := want[lane]
 		gotPack, gotOK := lanes.get(lane)
 		if random.IntN(3) == 0 {
@@ -20,6 +26,11 @@ func TestLaneTableAgainstMap(t *testing.T) {
 		}
 		if gotPack != wantPack || gotOK != wantOK {
 			t.Fatalf("lane %d: got %d, %v, want %d, %v", lane, gotPack, gotOK, wantPack, wantOK)
+		}
+	}
+	for _, shard := range lanes.directory {
+		if len(shard.slots) > maxShardSlots {
+			t.Fatalf("a shard has grown to %d slots", len(shard.slots))
 		}
 	}
 }

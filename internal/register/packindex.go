@@ -26,7 +26,8 @@ const (
 type packIndex struct {
 	lanes laneTable
 	// ring holds the covered packs, which are numbered from first up to end.
-	ring       []packRef
+	// It holds them in blocks, so that growing it copies only pointers.
+	ring       []*refBlock
 	first, end uint32
 	// Packs up to the ID below are not covered, and hold no id later than reach.
 	below table.Ballot
@@ -41,6 +42,10 @@ type packRef struct {
 	live    int32
 	dropped bool
 }
+
+const refsInBlock = 32
+
+type refBlock [refsInBlock]packRef
 
 // cache is what an owner keeps beside a register's parts. It describes only the
 // sealed state, so a working copy can be abandoned.
@@ -72,7 +77,17 @@ func (b *receipts) index() *packIndex {
 	return c.index
 }
 
-func (x *packIndex) ref(number uint32) *packRef { return &x.ring[number&uint32(len(x.ring)-1)] }
+func (x *packIndex) block(number uint32) **refBlock {
+	return &x.ring[number/refsInBlock&uint32(len(x.ring)-1)]
+}
+
+func (x *packIndex) ref(number uint32) *packRef {
+	block := x.block(number)
+	if *block == nil {
+		*block = new(refBlock)
+	}
+	return &(*block)[number%refsInBlock]
+}
 
 // find is receipts.inPacks for a register with an index.
 func (x *packIndex) find(parts *table.Parts, id op.ID, allowance *int) (_ receipt, sure bool) {
@@ -152,15 +167,16 @@ func (x *packIndex) supersede(number uint32) {
 	}
 }
 
+// makeRoom keeps a block to spare, so that the ring's two ends never share one.
 func (x *packIndex) makeRoom() {
 	x.trim()
-	if int(x.end-x.first) < len(x.ring) {
+	if int(x.end-x.first) < (len(x.ring)-1)*refsInBlock {
 		return
 	}
 	old := *x
-	x.ring = make([]packRef, max(2*len(x.ring), 16))
-	for n := x.first; n != x.end; n++ {
-		*x.ref(n) = *old.ref(n)
+	x.ring = make([]*refBlock, max(2*len(x.ring), 2))
+	for n := x.first; int32(x.end-n) > 0; n += refsInBlock - n%refsInBlock {
+		*x.block(n) = *old.block(n)
 	}
 }
 
