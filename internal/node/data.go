@@ -59,7 +59,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
 	}
 	core := paxos.New(paxos.Config{ID: d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run()})
-	if err := disk.Load(core.Load); err != nil {
+	if err := loadCore(disk, core); err != nil {
 		return errors.Join(err, disk.Close())
 	}
 	if err := core.Start(disk.Last(), disk.KeptFrom()); err != nil {

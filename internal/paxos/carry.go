@@ -24,9 +24,10 @@ type carrier struct {
 	written int64
 	// shrinking asks for a commit even without new states.
 	shrinking bool
-	// loaded and loadedTurns are needed only between Load and Start.
+	// These are needed only between Load and Start.
 	loaded      []int64
 	loadedTurns map[*slot]uint64
+	group       []record
 }
 
 // turn says that a slot needs no commit before this one, which starts at offset.
@@ -83,7 +84,7 @@ func (d *persister) resume(keptFrom uint64) {
 			t.offset = d.loaded[len(d.loaded)-back]
 		}
 	}
-	d.loaded, d.loadedTurns = nil, nil
+	d.loaded, d.loadedTurns, d.group = nil, nil, nil
 }
 
 func (n *Node) onDisk(payload int) int64 {

@@ -68,22 +68,6 @@ func (n *Node) endDraft(s *slot) {
 	s.copying = copying{}
 }
 
-// loadDraft loads a record of kind recordDraft or recordInstall. The commit in which
-// the draft began may have gone; a later turn of the slot then has the other parts.
-func (n *Node) loadDraft(s *slot, kind byte, r *wire.Reader) {
-	c := &n.change
-	if c.Read(r); r.Err() != nil || c.Key[0] == headerSpace {
-		r.Fail()
-		return
-	}
-	if !s.registers.Draft().For(c.Key) {
-		s.registers.BeginDraft(c.Key)
-	}
-	if s.registers.AmendDraft(c); kind == recordInstall {
-		n.install(s, c, table.When{})
-	}
-}
-
 // askForMore sends a message that will bring more to store. If a page already waits
 // behind a commit it waits too, so that the disk sets the pace and commits stay small.
 func (n *Node) askForMore(to *peer, message []byte) {

@@ -1,15 +1,10 @@
 package paxos
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/table"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -134,63 +129,3 @@ func (n *Node) tickDisk() {
 	}
 	d.shrinking = n.keepsTooMuch()
 }
-
-// Load takes in the payload of a commit that is kept on disk. Call it for each,
-// oldest first. An error means that the disk is damaged.
-func (n *Node) Load(payload []byte) error {
-	d := &n.disk
-	d.loaded = append(d.loaded, d.written)
-	d.written += n.onDisk(len(payload))
-	r := wire.NewReader(payload)
-	for warmed := r.Len(); r.Len() > 0; {
-		if r.Len() <= warmed {
-			warmed = n.expectRecords(r)
-			n.warm()
-		}
-		n.loadRecord(&r)
-	}
-	return r.Err()
-}
-
-func (n *Node) loadRecord(r *wire.Reader) {
-	kind, s := r.Byte(), n.slot(uint16(r.Below(Slots)))
-	switch kind {
-	case recordChange:
-		if n.change.Read(r); r.Err() == nil && n.put(s, &n.change, table.When{}) != nil {
-			r.Fail()
-		}
-	case recordStance:
-		s.stance = stance{
-			r.Uint32(), table.ReadBallot(r), table.ReadBallot(r), r.Uint64(), table.ReadBallot(r), bytes.Clone(r.Bytes()),
-		}
-		s.highest = s.highest.Max(s.floor).Max(s.droppedAt)
-		s.registers.DropTombstones(s.floor)
-	case recordClear:
-		n.clear(s)
-	case recordCarried:
-		n.disk.noteCarried(s, r.Uvarint())
-	case recordFork:
-		s.registers.ForkDraft(readKey(r))
-	case recordDraft, recordInstall:
-		n.loadDraft(s, kind, r)
-	default:
-		r.Fail()
-	}
-}
-
-// Start ends the loading of the commits keptFrom to lastCommit. An error means
-// that the disk is damaged.
-func (n *Node) Start(lastCommit, keptFrom uint64) error {
-	n.disk.commit.Number = lastCommit
-	for _, s := range n.known {
-		if n.dropDraft(s); !s.registers.Whole() {
-			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
-		}
-		n.orphan(s, 0)
-	}
-	n.disk.resume(max(keptFrom, 1))
-	slices.SortStableFunc(n.disk.turns, func(a, b turn) int { return cmp.Compare(a.commit, b.commit) })
-	return nil
-}
-
-var errMissingParts = errors.New("a register lacks parts of its state")

@@ -52,11 +52,15 @@ func (n *Node) slot(id uint16) *slot {
 	s := n.slots[id]
 	if s == nil {
 		s = &slot{id: id, registers: n.table.NewSlot()}
-		n.slots[id] = s
-		n.known = append(n.known, s)
-		n.disk.enlist(s)
+		n.addSlot(s)
 	}
 	return s
+}
+
+func (n *Node) addSlot(s *slot) {
+	n.slots[s.id] = s
+	n.known = append(n.known, s)
+	n.disk.enlist(s)
 }
 
 // held reports whether the node has the slot's header, and so a part in its fate.

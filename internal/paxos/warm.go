@@ -2,7 +2,6 @@ package paxos
 
 import (
 	"github.com/regrid/regrid/internal/table"
-	"github.com/regrid/regrid/internal/wire"
 )
 
 // This file is only for speed. Most of the core's time would go to waiting for
@@ -53,18 +52,6 @@ func (n *Node) expectMessage(m *message) {
 	default:
 		n.expectUse(m.slot, nil)
 	}
-}
-
-// expectRecords looks ahead in a commit that is being loaded, as far as the end of
-// a group of changes, and returns how many bytes it leaves.
-func (n *Node) expectRecords(r wire.Reader) (left int) {
-	for i := 0; i < groupSize && r.Len() > 0 && r.Rest()[0] == recordChange; i++ {
-		r.Byte()
-		id := uint16(r.Uvarint())
-		n.change.Read(&r)
-		n.expectUse(id, n.change.Key)
-	}
-	return r.Len()
 }
 
 // warm loads what has been expected.

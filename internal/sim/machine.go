@@ -71,7 +71,7 @@ func (m *machine) open() (*process, error) {
 	core := paxos.New(paxos.Config{
 		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), RetryWindow: m.profile.window, Limits: m.profile.limits,
 	})
-	if err := s.Load(core.Load); err != nil {
+	if err := m.load(s, core); err != nil {
 		return nil, err
 	}
 	if err := core.Start(s.Last(), s.KeptFrom()); err != nil {
@@ -81,6 +81,25 @@ func (m *machine) open() (*process, error) {
 		machine: m, id: m.id, core: core, store: s, stepped: m.now,
 		links: map[paxos.NodeID]*end{}, dialling: map[paxos.NodeID]bool{},
 	}, nil
+}
+
+// load is done in shares on every other machine, as by a node with several processors.
+func (m *machine) load(s *store.Store, core *paxos.Node) error {
+	if m.id%2 == 0 {
+		return s.Load(core.Load)
+	}
+	hands := make([][]byte, 2)
+	if err := s.Load(func(payload []byte) error { return core.Deal(payload, hands) }); err != nil {
+		return err
+	}
+	for _, hand := range hands {
+		share := core.NewShare()
+		if err := share.Load(hand); err != nil {
+			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+		}
+		core.Gather(share)
+	}
+	return nil
 }
 
 // kill ends the process at some step of any commit that it has begun. Its

@@ -17,12 +17,12 @@ func (s *Slot) Draft() *Draft { return s.draft }
 func (d *Draft) For(key []byte) bool { return d != nil && bytes.Equal(d.Key, key) }
 
 // DraftParts returns the parts of the slot's draft.
-func (s *Slot) DraftParts() *Parts { return s.table.partsAt(s.draft.place) }
+func (s *Slot) DraftParts() *Parts { return s.partsAt(s.draft.place) }
 
 // BeginDraft replaces the slot's draft with an empty one.
 func (s *Slot) BeginDraft(key []byte) {
 	s.DropDraft()
-	s.draft = &Draft{bytes.Clone(key), s.table.allotParts()}
+	s.draft = &Draft{bytes.Clone(key), s.allotParts()}
 }
 
 // ForkDraft replaces the slot's draft with one that has the register's parts. That
@@ -38,14 +38,14 @@ func (s *Slot) ForkDraft(key []byte) {
 // AmendDraft applies c's difference to the draft, and reports whether that now has
 // just the parts of c's state.
 func (s *Slot) AmendDraft(c *Change) (complete bool) {
-	s.table.changeParts(s.draft.place, c, true)
+	s.changeParts(s.draft.place, c, true)
 	return s.DraftParts().sum == c.Sum
 }
 
 // InstallDraft stores c's state with the draft's parts, and ends the draft.
 func (s *Slot) InstallDraft(c *Change, when When) {
 	spot := s.locate(c.Key)
-	s.table.freeParts(spot.held.partsPlace())
+	s.freeParts(spot.held.partsPlace())
 	s.store(spot, c, s.draft.place, when)
 	s.draft = nil
 }
@@ -53,7 +53,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 // DropDraft forgets the slot's draft, if it has one.
 func (s *Slot) DropDraft() {
 	if s.draft != nil {
-		s.table.freeParts(s.draft.place)
+		s.freeParts(s.draft.place)
 		s.draft = nil
 	}
 }

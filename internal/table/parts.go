@@ -126,20 +126,20 @@ func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
 	}
 }
 
-func (t *Table) partsAt(place uint32) *Parts {
+func (s *Slot) partsAt(place uint32) *Parts {
 	if place == 0 {
 		return nil
 	}
-	return t.parts[place-1]
+	return s.parts[place-1]
 }
 
 // changeParts applies c's difference to the set at a place, or to a new one, and
 // returns its place. A change that is borrowed came from another node or the disk.
-func (t *Table) changeParts(place uint32, c *Change, borrowed bool) uint32 {
+func (s *Slot) changeParts(place uint32, c *Change, borrowed bool) uint32 {
 	if place == 0 {
-		place = t.allotParts()
+		place = s.allotParts()
 	}
-	parts := t.partsAt(place)
+	parts := s.partsAt(place)
 	before := parts.bytes
 	for _, id := range c.Drop {
 		parts.drop(id)
@@ -153,23 +153,23 @@ func (t *Table) changeParts(place uint32, c *Change, borrowed bool) uint32 {
 	if borrowed {
 		parts.Cache = nil
 	}
-	t.Bytes += int64(parts.bytes - before)
+	s.table.Bytes += int64(parts.bytes - before)
 	return place
 }
 
-func (t *Table) allotParts() (place uint32) {
-	if last := len(t.vacantParts) - 1; last >= 0 {
-		place, t.vacantParts = t.vacantParts[last], t.vacantParts[:last]
-		t.parts[place-1] = newParts()
+func (s *Slot) allotParts() (place uint32) {
+	if last := len(s.vacantParts) - 1; last >= 0 {
+		place, s.vacantParts = s.vacantParts[last], s.vacantParts[:last]
+		s.parts[place-1] = newParts()
 		return place
 	}
-	t.parts = append(t.parts, newParts())
-	return uint32(len(t.parts))
+	s.parts = append(s.parts, newParts())
+	return uint32(len(s.parts))
 }
 
-func (t *Table) freeParts(place uint32) {
+func (s *Slot) freeParts(place uint32) {
 	if place != 0 {
-		t.Bytes -= int64(t.partsAt(place).bytes)
-		t.parts[place-1], t.vacantParts = nil, append(t.vacantParts, place)
+		s.table.Bytes -= int64(s.partsAt(place).bytes)
+		s.parts[place-1], s.vacantParts = nil, append(s.vacantParts, place)
 	}
 }

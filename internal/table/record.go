@@ -25,7 +25,7 @@ const (
 	atSum          = 32 // uint64
 	atReceipts     = 40 // uint32
 	atReceiptBytes = 44 // uint32
-	atParts        = 48 // uint32: one more than the place in Table.parts, or zero
+	atParts        = 48 // uint32: one more than the place in Slot.parts, or zero
 	atStamp        = 52 // uint32, uint64
 	atKey          = 64 // then the head
 

@@ -33,10 +33,6 @@ type Table struct {
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Bytes, Receipts, ReceiptBytes int64
 
-	// parts is referred to by place, since records hold no pointers.
-	parts       []*Parts
-	vacantParts []uint32
-
 	// The rest is scratch space.
 	scratch     []byte
 	warmBuckets []*bucket
@@ -50,10 +46,22 @@ type Slot struct {
 	buckets []bucket // in order, covering every position
 	digest  Digest
 	draft   *Draft
+	// parts is referred to by place, since records hold no pointers.
+	parts       []*Parts
+	vacantParts []uint32
 }
 
 // NewSlot returns an empty slot that counts toward t's totals.
 func (t *Table) NewSlot() Slot { return Slot{table: t, buckets: []bucket{{to: End}}} }
+
+// Merge takes over all the slots of another table, which must not be used again.
+func (t *Table) Merge(other *Table, slots []*Slot) {
+	t.Records, t.Bytes = t.Records+other.Records, t.Bytes+other.Bytes
+	t.Receipts, t.ReceiptBytes = t.Receipts+other.Receipts, t.ReceiptBytes+other.ReceiptBytes
+	for _, s := range slots {
+		s.table = t
+	}
+}
 
 // Digest returns the digest of the whole slot.
 func (s *Slot) Digest() Digest { return s.digest }
@@ -76,7 +84,7 @@ func (s *Slot) Get(key []byte) Record {
 }
 
 // Parts returns the parts of a record of this slot.
-func (s *Slot) Parts(r Record) *Parts { return s.table.partsAt(r.partsPlace()) }
+func (s *Slot) Parts(r Record) *Parts { return s.partsAt(r.partsPlace()) }
 
 // keepsParts reports whether c has just the parts that are held. Most changes do,
 // and need not look at them.
@@ -100,8 +108,8 @@ func (s *Slot) Propose(c *Change, when When) {
 	case len(c.Add)+len(c.Drop) == 0:
 		c.Sum = spot.held.sum()
 	default:
-		place = s.table.changeParts(place, c, false)
-		c.Sum = s.table.partsAt(place).sum
+		place = s.changeParts(place, c, false)
+		c.Sum = s.partsAt(place).sum
 	}
 	s.store(spot, c, place, when)
 }
@@ -111,7 +119,7 @@ func (s *Slot) Put(c *Change, when When) {
 	spot := s.locate(c.Key)
 	place := spot.held.partsPlace()
 	if c.Sum != 0 && !keepsParts(spot.held, c) {
-		place = s.table.changeParts(place, c, true)
+		place = s.changeParts(place, c, true)
 	}
 	s.store(spot, c, place, when)
 }
@@ -133,7 +141,7 @@ func (s *Slot) locate(key []byte) (p spot) {
 func (s *Slot) store(p spot, c *Change, partsPlace uint32, when When) {
 	b, r := &s.buckets[p.k], p.held
 	if c.Sum == 0 {
-		s.table.freeParts(partsPlace)
+		s.freeParts(partsPlace)
 		partsPlace = 0
 	}
 	if size := roomFor(atKey + len(c.Key) + len(c.Head)); r == nil {
@@ -207,7 +215,7 @@ func (s *Slot) Clear() {
 	for k := range s.buckets {
 		b := &s.buckets[k]
 		for i := range b.index {
-			s.table.freeParts(b.record(i).partsPlace())
+			s.freeParts(b.record(i).partsPlace())
 			s.count(b, b.record(i), -1)
 		}
 	}
