@@ -70,7 +70,7 @@ func (n *Node) onAccept(e envelope, r *wire.Reader) {
 	if n.accept(s, c, encoded, true) && s.through == previous {
 		s.through = c.Ballot
 	} else {
-		s.through = table.Ballot{}
+		s.fallBehind()
 	}
 	n.oweAck(s)
 }
@@ -79,7 +79,7 @@ func (n *Node) onRepair(e envelope, r *wire.Reader) {
 	c, encoded := n.readChange(e, r)
 	left := readIDSpan(r)
 	if s := n.admit(e, r); s != nil && s.through.Less(c.Ballot) {
-		s.through = table.Ballot{}
+		s.fallBehind()
 		n.notePage(s, c, left, e.epoch)
 		n.accept(s, c, encoded, false)
 	}
@@ -171,7 +171,7 @@ func (n *Node) onSweep(e envelope, r *wire.Reader) {
 	w := sweep{table.Ballot{Epoch: e.epoch, Seq: r.Uvarint()}, readDigest(r), table.ReadBallot(r), r.Uint64()}
 	ranges := readRanges(r)
 	if s := n.admit(e, r); s != nil && !n.acceptSweep(s, w) {
-		n.send(e.from, appendDiffering(n.begin(msgDiffers, s.id, e.epoch), s, ranges))
+		n.send(e.from, s.through.Max(s.wasThrough).Append(appendDiffering(n.begin(msgDiffers, s.id, e.epoch), s, ranges)))
 	}
 }
 
@@ -210,7 +210,7 @@ func (n *Node) onDrop(e envelope, r *wire.Reader) {
 // drop forgets a slot that has moved away, all but the promise and where it went.
 func (n *Node) drop(s *slot, ballot table.Ballot, pointer []byte) {
 	s.stance = stance{promise: s.promise, droppedAt: ballot, pointer: bytes.Clone(pointer)}
-	s.highest, s.through, s.owner = ballot, table.Ballot{}, nil
+	s.highest, s.through, s.wasThrough, s.owner = ballot, table.Ballot{}, table.Ballot{}, nil
 	n.setServed(s, false)
 	n.clear(s)
 	n.storeClear(s)

@@ -1,7 +1,6 @@
 package paxos
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,8 +9,7 @@ import (
 )
 
 // A member is caught up by a sweep. If its digest does not match, the owner
-// offers a listing of the spans that differ, supplies what the member wants, and
-// sweeps again. New accepts flow to the member all the while, in order with the
+// repairs the spans that differ (offer.go), and sweeps again. New accepts flow to the member all the while, in order with the
 // rest, so a register that has once been repaired stays current, and the last
 // sweep finds the slot as the owner held it when it sent that sweep.
 
@@ -50,6 +48,14 @@ type catchUp struct {
 	ranges  []table.Range
 	// todo is what is left to offer.
 	todo spans
+	// leisurely says that the slot can do without this member meanwhile. Such a
+	// catch-up takes turns in the peer's window, and has charged bytes of it.
+	leisurely bool
+	charged   int
+	// guessing says that only what has changed since a ballot is offered. That is
+	// tried once, after which guessed is set.
+	guessing, guessed bool
+	since             table.Ballot
 }
 
 func (f *follower) become(state followerState) {
@@ -59,6 +65,7 @@ func (f *follower) become(state followerState) {
 	if state == syncing {
 		f.peer.catchingUp++
 	}
+	f.charge(0)
 	f.state, f.catchUp = state, catchUp{}
 }
 
@@ -92,12 +99,14 @@ func (n *Node) retryAfter(s *slot, f *follower, wait time.Duration) {
 func (n *Node) pumpCatchUps() {
 	const startsInBatch = 8
 	for _, p := range n.peerList {
+		n.pumpOffers(p)
 		room := min(p.catchingUp+startsInBatch, n.limits.CatchUps)
 		for len(p.backlog) > 0 && p.catchingUp < room && p.flags&flagStalled == 0 {
 			s := p.backlog[0]
 			p.backlog = p.backlog[1:]
 			if f := s.follower(p); f != nil && f.state == queued {
 				n.startCatchUp(s, f)
+				f.leisurely = s.lead.serving
 			}
 		}
 	}
@@ -149,14 +158,14 @@ func (n *Node) sendSweep(s *slot, f *follower) {
 		return
 	}
 	if f.state == syncing {
-		f.catchUp = catchUp{retryAt: n.awake + giveUpAfter, sweptAt: s.lead.seq, ranges: s.registers.Ranges()}
+		f.retryAt, f.sweptAt, f.ranges, f.todo = n.awake+giveUpAfter, s.lead.seq, s.registers.Ranges(), nil
 	}
 	w := n.sweepFor(s, f.peer)
 	n.send(f.peer, appendRanges(w.append(n.begin(msgSweep, s.id, s.lead.epoch)), f.ranges))
 }
 
 func (n *Node) onDiffers(e envelope, r *wire.Reader) {
-	answer := r.Bytes()
+	answer, since := r.Bytes(), table.ReadBallot(r)
 	s, f := n.answering(e, r)
 	if f == nil {
 		return
@@ -167,96 +176,12 @@ func (n *Node) onDiffers(e envelope, r *wire.Reader) {
 	} else if f.state == syncing && f.sweptAt != 0 {
 		marked := make([]bool, len(f.ranges))
 		markDiffering(marked, answer)
-		if f.catchUp = (catchUp{todo: spansOf(f.ranges, marked)}); len(f.todo) == 0 {
+		if f.todo, f.sweptAt, f.ranges = spansOf(f.ranges, marked), 0, nil; len(f.todo) == 0 {
 			n.retryCatchUp(s, f, retryCatchUpAfter)
 			return
 		}
-		n.offer(s, f)
-	}
-}
-
-func (n *Node) offer(s *slot, f *follower) {
-	f.retryAt = n.awake + giveUpAfter
-	page := n.list(s, f.todo[0])
-	n.send(f.peer, page.append(binary.AppendUvarint(n.begin(msgOffer, s.id, s.lead.epoch), s.lead.seq)))
-}
-
-// onOffer compares a page of the owner's listing with what is held here. Keys
-// that the owner does not list are absent at its ballot, and are accepted as such.
-func (n *Node) onOffer(e envelope, r *wire.Reader) {
-	ballot, page := table.Ballot{Epoch: e.epoch, Seq: r.Uvarint()}, readListing(r)
-	s := n.admit(e, r)
-	if s == nil || !s.through.Less(ballot) {
-		return
-	}
-	s.through = table.Ballot{}
-	var wants []byte
-	shared := 0
-	_ = page.each(func(theirs entry) { // readListing has checked the entries
-		if theirs.stamp.Epoch == 0 {
-			return
-		}
-		held := s.registers.Get(theirs.key)
-		if held.Live() {
-			shared++
-		}
-		if held.Stamp() != theirs.stamp {
-			wants = n.wantFor(s, theirs.key, e.epoch).append(wants)
-		}
-	})
-	for _, key := range unlisted(s, &page, shared) {
-		n.acceptAs(s, n.tombstone([]byte(key)), ballot)
-	}
-	n.askForMore(e.from, wire.AppendBytes(page.span.append(n.begin(msgWant, s.id, e.epoch)), wants))
-}
-
-// unlisted returns the registers that are live here and not in the page, given
-// how many are live in both.
-func unlisted(s *slot, page *listing, shared int) (keys []string) {
-	s.registers.Walk(page.from, page.to, func(r table.Record) bool {
-		if r.Live() {
-			shared--
-		}
-		return true
-	})
-	if shared == 0 {
-		return nil
-	}
-	listed := map[string]bool{}
-	_ = page.each(func(e entry) { listed[string(e.key)] = e.stamp.Epoch != 0 })
-	s.registers.Walk(page.from, page.to, func(r table.Record) bool {
-		if r.Live() && !listed[string(r.Key())] {
-			keys = append(keys, string(r.Key()))
-		}
-		return true
-	})
-	return keys
-}
-
-func (n *Node) onWant(e envelope, r *wire.Reader) {
-	page, wants := readSpan(r), wire.NewReader(r.Bytes())
-	s, f := n.answering(e, r)
-	if f == nil || f.state != syncing || len(f.todo) == 0 || f.todo[0].from != page.from {
-		return
-	}
-	for w := readWant(&wants); wants.Err() == nil; w = readWant(&wants) {
-		c, left := n.supply(s, w)
-		c.Ballot = s.lead.ballot()
-		n.send(f.peer, left.append(c.Append(n.begin(msgRepair, s.id, e.epoch))))
-		if !left.empty() {
-			// The next offer starts at this register, and so asks about its next page.
-			page.to = min(max(table.PositionOf(w.key), page.from), page.to)
-			break
-		}
-		n.stats.CatchUps++
-	}
-	if !s.lead.serving {
-		s.lead.progressAt = n.awake
-	}
-	if f.todo = f.todo.after(page.to); len(f.todo) > 0 {
-		n.offer(s, f)
-	} else {
-		n.sendSweep(s, f)
+		f.guessing, f.guessed, f.since = f.leisurely && !f.guessed, true, since
+		n.offerInTurn(s, f)
 	}
 }
 

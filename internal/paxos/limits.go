@@ -26,8 +26,9 @@ type Limits struct {
 	PageParts int
 	// FetchPages is how many pages a takeover fetches before it lets their holder try.
 	FetchPages int
-	// CatchUps bounds the slots in which one peer is caught up at a time.
-	CatchUps int
+	// CatchUps bounds the slots in which one peer is caught up at a time, and
+	// CatchUpBytes the pages that are on their way to it.
+	CatchUps, CatchUpBytes int
 	// Campaigns bounds the takeovers under way for slots that no request awaits.
 	Campaigns int
 	// Moves bounds the slots that this node moves at a time. In one step it starts
@@ -58,9 +59,9 @@ func DefaultLimits() Limits {
 		UnstoredBytes: 128 << 20,
 		LargeChange:   16 << 10,
 		PageRecords:   2048, PageBytes: 256 << 10,
-		PageParts:     2048,
-		FetchPages:    8,
-		CatchUps:      24,
+		PageParts:  2048,
+		FetchPages: 8,
+		CatchUps:   128, CatchUpBytes: 512 << 10,
 		Campaigns:     96,
 		Moves:         64,
 		Delay:         500 * time.Millisecond,

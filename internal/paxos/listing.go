@@ -101,6 +101,8 @@ type listing struct {
 	span
 	floor   table.Ballot
 	entries []byte
+	// size is about the most that its registers could take to send. It is not sent.
+	size int
 }
 
 // entry is a register in a listing. Its stamp is zero if it is absent.
@@ -111,15 +113,29 @@ type entry struct {
 
 // list returns the first page of a span.
 func (n *Node) list(s *slot, within span) listing {
-	page := listing{span: within, floor: s.floor}
-	records, size := 0, 0
+	return n.walkPage(s, within, func(page *listing, r table.Record) {
+		page.count(r, s.registers.Parts(r))
+		page.add(s, r)
+	})
+}
+
+// walkPage visits the records of a span until the page is full.
+func (n *Node) walkPage(s *slot, within span, visit func(*listing, table.Record)) listing {
+	page, records := listing{span: within, floor: s.floor}, 0
 	page.to = s.registers.Walk(within.from, within.to, func(r table.Record) bool {
-		page.entries = r.Stamp().Append(s.effective(r).Append(wire.AppendBytes(page.entries, r.Key())))
+		visit(&page, r)
 		records++
-		size += len(r.Head()) + s.registers.Parts(r).Bytes()
-		return records < n.limits.PageRecords && size < n.limits.PageBytes
+		return records < n.limits.PageRecords && page.size < n.limits.PageBytes
 	})
 	return page
+}
+
+func (l *listing) count(r table.Record, parts *table.Parts) {
+	l.size += lookBytes + len(r.Key()) + len(r.Head()) + parts.Bytes()
+}
+
+func (l *listing) add(s *slot, r table.Record) {
+	l.entries = r.Stamp().Append(s.effective(r).Append(wire.AppendBytes(l.entries, r.Key())))
 }
 
 func (l *listing) append(dst []byte) []byte {
@@ -127,7 +143,7 @@ func (l *listing) append(dst []byte) []byte {
 }
 
 func readListing(r *wire.Reader) listing {
-	l := listing{readSpan(r), table.ReadBallot(r), r.Bytes()}
+	l := listing{span: readSpan(r), floor: table.ReadBallot(r), entries: r.Bytes()}
 	if l.each(func(entry) {}) != nil {
 		r.Fail()
 	}

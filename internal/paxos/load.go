@@ -158,6 +158,9 @@ func (n *Node) Start(lastCommit, keptFrom uint64) error {
 		if n.dropDraft(s); !s.registers.Whole() {
 			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
 		}
+		if s.held() {
+			s.wasThrough = s.highest
+		}
 		n.orphan(s, 0)
 	}
 	n.disk.resume(max(keptFrom, 1))

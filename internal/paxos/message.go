@@ -21,8 +21,8 @@ const (
 	msgReject                // promise, floor's epoch, whether a rival is heard
 
 	msgSweep   // seq, digest, grant, incarnation, ranges
-	msgDiffers // indexes of the sweep's ranges that differ
-	msgOffer   // the owner's seq and listing
+	msgDiffers // which of the sweep's ranges differ, the ballot through which nothing was missed
+	msgOffer   // the owner's seq, whether its listing is complete, the listing
 	msgWant    // end of the listing, wants
 	msgRepair  // change, the IDs of parts that are left to compare
 

@@ -80,6 +80,9 @@ type peer struct {
 	// catchingUp counts those under way.
 	backlog    []*slot
 	catchingUp int
+	// offers are the catch-ups whose next page waits for offered bytes to fall.
+	offers  []*slot
+	offered int
 }
 
 type peerSet struct {

@@ -32,6 +32,8 @@ type slot struct {
 	campaign *campaign
 	vacancy  vacancy
 	copying  copying
+	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
+	wasThrough table.Ballot
 }
 
 // stance is what an acceptor stores for a slot beside its registers.
@@ -68,6 +70,8 @@ func (s *slot) held() bool { return s != nil && len(s.header.members) > 0 }
 
 // effective returns the ballot at which a register, held or not, counts as accepted.
 func (s *slot) effective(r table.Record) table.Ballot { return r.Ballot().Max(s.floor) }
+
+func (s *slot) fallBehind() { s.through, s.wasThrough = table.Ballot{}, s.wasThrough.Max(s.through) }
 
 // grantOf returns the trust that this node may quote in its answers.
 func (n *Node) grantOf(s *slot) table.Ballot {

@@ -146,6 +146,7 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.PageParts = pick(rng, l.PageParts, 2, 5)
 	l.FetchPages = pick(rng, l.FetchPages, 2)
 	l.CatchUps = pick(rng, l.CatchUps, 1)
+	l.CatchUpBytes = pick(rng, l.CatchUpBytes, 1)
 	l.Campaigns = pick(rng, l.Campaigns, 1)
 	l.Moves = pick(rng, l.Moves, 1)
 	l.Mesh = pick(rng, l.Mesh, 1)

@@ -39,7 +39,7 @@ var mistakes = []mistake{
 		{"paxos/merge.go", "view[j].ballot = electors[j].listing.floor", "view[j].ballot = table.Ballot{}"},
 	}},
 	{name: "a listing without tombstones", story: "TestADeletionOutlastsItsOwner", edits: []edit{
-		{"paxos/listing.go", "page.entries = r.Stamp()", "if !r.Live() { return true }; page.entries = r.Stamp()"},
+		{"paxos/listing.go", "l.entries = r.Stamp()", "if !r.Live() { return }; l.entries = r.Stamp()"},
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{
 		keepLostElectors,
