@@ -7,6 +7,7 @@
 # Needs Go, npm and micromamba.
 set -euo pipefail
 cd "$(dirname "$0")"
+source ../../.ci/retry.sh
 
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/regrid-ci/redis-clients
 work=$(mktemp -d)
@@ -22,7 +23,7 @@ finish() {
 trap finish EXIT
 
 install_tools() {
-	[ -x "$tools/bin/redis-cli" ] || micromamba create -q -y -p "$tools" -c conda-forge redis-server redis-py
+	[ -x "$tools/bin/redis-cli" ] || retry conda_environment "$tools" redis-server=8.8 redis-py=7.4
 }
 
 start_cluster() {
@@ -40,8 +41,8 @@ start_cluster() {
 port_of() { grep '^ready' "$work/$1.log" | cut -d, -f"$2" | cut -d: -f2; }
 
 test_tools() { install_tools && PATH=$tools/bin:$PATH ./tools.sh; }
-test_go() { (cd go && go vet ./... && go test -count=1 ./...); }
-test_node() { (cd node && npm ci --silent && node --test --test-reporter=spec); }
+test_go() { (cd go && retry go mod download && go vet ./... && go test -count=1 ./...); }
+test_node() { (cd node && retry npm ci --silent && node --test --test-reporter=spec); }
 test_python() { install_tools && "$tools/bin/python" -B python/test_redis_py.py; }
 
 (cd ../.. && go build -o "$work/regrid" ./cmd/regrid)

@@ -28,6 +28,7 @@ func makeCreds(t *testing.T) (dir string, passwords creds.Passwords, anonymous r
 }
 
 func TestCredentialsGuardEveryPort(t *testing.T) {
+	t.Parallel()
 	dir, passwords, anonymous := makeCreds(t)
 	grid := found(t, local.Options{Nodes: 3, Creds: dir, Flags: []string{"--enable-flush"}})
 	node := grid.Nodes[0]
@@ -71,6 +72,7 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 }
 
 func TestServeRefusesBadFlagsBeforeTouchingAnything(t *testing.T) {
+	t.Parallel()
 	spare := layOut(t, local.Options{Nodes: 1}).Nodes[0]
 	for flags, want := range map[string]string{
 		"--listen 0.0.0.0:0":         "needs credentials",
@@ -99,6 +101,7 @@ func TestServeRefusesBadFlagsBeforeTouchingAnything(t *testing.T) {
 }
 
 func TestRequireIDsAndDefaults(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 1})
 	node := grid.Nodes[0]
 	node.Env = []string{"REGRID_REQUIRE_IDS=true"}

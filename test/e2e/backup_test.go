@@ -56,6 +56,7 @@ func compareRegisters(t *testing.T, from, to *client.Client, keys []string) {
 }
 
 func TestExportAndImport(t *testing.T) {
+	t.Parallel()
 	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
 	source, target := found(t, local.Options{Nodes: 3}), found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
 	from, to := dialClient(t, source), dialClient(t, target)

@@ -55,6 +55,7 @@ func (d *dev) gone() bool {
 }
 
 func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
+	t.Parallel()
 	free, ports, err := local.ReservePorts(5)
 	must(t, err)
 	defer ports.Release()

@@ -41,6 +41,7 @@ func wipe(t *testing.T, node *local.Node) {
 }
 
 func TestAnEmptyDiskIsRefilledWithNoCommand(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	plant(t, grid.Nodes[0])
 	for _, node := range grid.Nodes {
@@ -95,7 +96,7 @@ func TestSlotsThatLostTheirMajorityNeverServeEmpty(t *testing.T) {
 		must(t, ruins["missing"](filepath.Join(grid.Nodes[0].Dir, store.DataFile)))
 		must(t, ruins["empty"](filepath.Join(grid.Nodes[1].Dir, store.DataFile)))
 		must(t, grid.Start(t.Context()))
-		expectRefusal(t, grid, "slots have no owner", "status", "--wait", "3s")
+		awaitProblem(t, grid, "slots have no owner", "--wait", "3s")
 		for _, key := range keys {
 			if got := say(t, plain, grid.Nodes[0].Addr, "GET "+key); got != "v" && !strings.HasPrefix(got, "CLUSTERDOWN") {
 				t.Errorf("with %s replicas, %s is %q", replicas, key, got)
@@ -106,6 +107,7 @@ func TestSlotsThatLostTheirMajorityNeverServeEmpty(t *testing.T) {
 }
 
 func TestARunningNodeIsNotDisplaced(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	original := grid.Nodes[1]
 	namesake, clone := addNode(t, grid), addNode(t, grid)
@@ -125,6 +127,7 @@ func TestARunningNodeIsNotDisplaced(t *testing.T) {
 }
 
 func TestAllNodesComeBackAtNewAddresses(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	plant(t, grid.Nodes[0])
 	powerCut(t, grid)
@@ -140,12 +143,13 @@ func TestAllNodesComeBackAtNewAddresses(t *testing.T) {
 }
 
 func TestALostDiskAfterATotalPowerCut(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	plant(t, grid.Nodes[0])
 	powerCut(t, grid)
 	wipe(t, grid.Nodes[3])
 	start(t, grid.Nodes[:4]...)
-	expectRefusal(t, grid, "waiting for n4, n5", "status")
+	awaitProblem(t, grid, "waiting for n4, n5")
 	expect(t, plain, grid.Nodes[0].Addr, "GET "+plantedKey(0), "CLUSTERDOWN")
 	if out := operate(t, grid, "node", "remove", "n4", "--lost"); !strings.Contains(out, "regrid node remove n5 --lost") {
 		t.Errorf("the next step is not named in %q", out)
@@ -166,6 +170,7 @@ func TestALostDiskAfterATotalPowerCut(t *testing.T) {
 }
 
 func TestRecoveryListsEverySlotThatLostData(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 6})
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context(), "--replicas", "3"))
@@ -180,7 +185,7 @@ func TestRecoveryListsEverySlotThatLostData(t *testing.T) {
 		_, err := cluster.RemoveCall.Call(t.Context(), new(admin.Client), survivor.Addr, patience, cluster.Removal{Name: node.Name, Lost: true})
 		must(t, err)
 	}
-	expectRefusal(t, grid, "regrid recover", "status")
+	awaitProblem(t, grid, "regrid recover")
 
 	out := operate(t, grid, "recover", "--accept-data-loss")
 	if !strings.Contains(out, "recent writes: 2730-5460,13653-16383") || !strings.Contains(out, "start empty: 0-2729") {

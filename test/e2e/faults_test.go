@@ -123,6 +123,7 @@ func TestAnyNodeServesAnyKey(t *testing.T) {
 }
 
 func TestKillingTwoAndThenAllLosesNothing(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
 	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })
 	load.awaitProgress()
@@ -178,6 +179,7 @@ func TestRollingRestartShowsNoErrors(t *testing.T) {
 }
 
 func TestNodeWithoutAMajorityRefusesAndIsNotReady(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	alone := grid.Nodes[0]
 	expect(t, plain, alone.Addr, "SET k v", "OK")
@@ -207,6 +209,7 @@ func damage(t *testing.T, node *local.Node, firstBlock int) {
 }
 
 func TestDamagedFileIsSetAsideAndRefilled(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	victim := grid.Nodes[0]
 	expect(t, plain, victim.Addr, "SET k v", "OK")
@@ -222,6 +225,7 @@ func TestDamagedFileIsSetAsideAndRefilled(t *testing.T) {
 
 // With its label spared, a file that has lost every commit looks like a new one.
 func TestOnlyReplicaRefusesToStartOnADamagedFile(t *testing.T) {
+	t.Parallel()
 	for _, firstBlock := range []int{0, 4} {
 		grid := found(t, local.Options{Nodes: 1})
 		node := grid.Nodes[0]

@@ -47,6 +47,7 @@ func incremented(current []byte) ([]byte, error) {
 }
 
 func TestGoClient(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3, Flags: []string{"--require-ids"}})
 	c := dialClient(t, grid)
 	t.Run("registers", func(t *testing.T) { clientRegisters(t, c) })
@@ -218,6 +219,7 @@ func (l *countingLoad) awaitProgress(t *testing.T) {
 }
 
 func TestGoClientCountsExactlyThroughFaults(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	var load countingLoad
 	finish := func() { load.stop.Store(true); load.group.Wait() }
@@ -243,6 +245,7 @@ func TestGoClientCountsExactlyThroughFaults(t *testing.T) {
 }
 
 func TestGoClientWithCredentials(t *testing.T) {
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "creds")
 	must(t, creds.Create(dir, nil))
 	grid := found(t, local.Options{Nodes: 1, Creds: dir})

@@ -1,10 +1,11 @@
 // Package e2e tests the regrid binary as its users meet it: real processes,
-// sockets and files, on loopback.
+// sockets and files, on loopback. Tests that allow no error under load run alone.
 package e2e
 
 import (
 	"context"
 	"crypto/tls"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -13,6 +14,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +27,10 @@ import (
 
 // patience is how long a test waits for what takes a second on an idle machine.
 const patience = time.Minute
+
+// A node that waits for a processor looks dead to its peers, so a test gets
+// several. The limit is for the disk, which all tests sync to.
+const coresPerTest, maxParallel = 4, 4
 
 var binary string
 
@@ -37,6 +44,8 @@ func TestMain(m *testing.M) {
 	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/regrid").CombinedOutput(); err != nil {
 		log.Panicf("go build: %v\n%s", err, out)
 	}
+	// This is the default; m.Run reads the command line.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(1, min(runtime.GOMAXPROCS(0)/coresPerTest, maxParallel))))
 	m.Run()
 }
 

@@ -79,6 +79,19 @@ func expectRefusal(t *testing.T, grid *local.Cluster, words string, args ...stri
 	}
 }
 
+// awaitProblem waits until status, which must fail all along, has the given words.
+// A node that has just started or lost a peer needs a moment to know.
+func awaitProblem(t *testing.T, grid *local.Cluster, words string, flags ...string) {
+	t.Helper()
+	eventually(t, "status says "+words, func() bool {
+		out, err := grid.Run(t.Context(), append([]string{"status"}, flags...)...)
+		if err == nil {
+			t.Fatalf("status is content, and should say %q:\n%s", words, out)
+		}
+		return strings.Contains(err.Error(), words)
+	})
+}
+
 func statusOf(t *testing.T, grid *local.Cluster) (st status.Status) {
 	t.Helper()
 	out, err := grid.Run(t.Context(), "status", "--json")
@@ -126,6 +139,7 @@ func ownerAddrs(t *testing.T, node *local.Node) []string {
 }
 
 func TestGrowAndReplaceEveryOriginalNode(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	plant(t, grid.Nodes[0])
 	expectRefusal(t, grid, "add a node first", "node", "remove", "n1")
@@ -154,9 +168,10 @@ func TestGrowAndReplaceEveryOriginalNode(t *testing.T) {
 }
 
 func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 3})
 	must(t, grid.Start(t.Context()))
-	expectRefusal(t, grid, "regrid init", "status")
+	awaitProblem(t, grid, "regrid init")
 	expectRefusal(t, grid, "at least 5 nodes", "init", "--replicas", "5")
 
 	operator := new(admin.Client)
@@ -191,6 +206,7 @@ func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
 }
 
 func TestRacingInitsFoundOneCluster(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 3})
 	must(t, grid.Start(t.Context()))
 	var inits sync.WaitGroup
@@ -202,6 +218,7 @@ func TestRacingInitsFoundOneCluster(t *testing.T) {
 }
 
 func TestClusterSlotsFollowsAFailoverOnNodesThatDoNotHoldTheSlot(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 7})
 	must(t, grid.Start(t.Context()))
 	must(t, grid.Init(t.Context(), "--replicas", "3"))
@@ -212,10 +229,11 @@ func TestClusterSlotsFollowsAFailoverOnNodesThatDoNotHoldTheSlot(t *testing.T) {
 		return !slices.Contains(owners, dead.Addr) &&
 			!slices.ContainsFunc(grid.Nodes[2:], func(n *local.Node) bool { return !slices.Equal(ownerAddrs(t, n), owners) })
 	})
-	expectRefusal(t, grid, "regrid node remove n1", "status")
+	awaitProblem(t, grid, "regrid node remove n1")
 }
 
 func TestADeadNodeIsRepairedAndTakenBack(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 4, Flags: []string{"--repair-after", "2s"}})
 	plant(t, grid.Nodes[0])
 	grid.Nodes[1].Kill()
@@ -229,6 +247,7 @@ func TestADeadNodeIsRepairedAndTakenBack(t *testing.T) {
 }
 
 func TestHotSlotsAreSpreadOverOwners(t *testing.T) {
+	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})
 	var keys []string
 	for i := 0; len(keys) < 3; i++ {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
+	t.Parallel()
 	node := found(t, local.Options{Nodes: 3}).Nodes[0]
 	expect(t, plain, node.Addr, "ONCE not-an-id SET k v", "ERR")
 	expect(t, plain, node.Addr, "SET k v", "OK")
@@ -38,6 +39,7 @@ func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
 }
 
 func TestOpenHTTPPortAnswersOnlyToLoopbackNames(t *testing.T) {
+	t.Parallel()
 	grid := layOut(t, local.Options{Nodes: 1})
 	must(t, grid.Start(t.Context()))
 	for host, want := range map[string]int{"localhost:9400": http.StatusOK, "[::1]": http.StatusOK, "example.com": http.StatusForbidden} {
@@ -70,6 +72,7 @@ func render(t *testing.T, chromium, url string) string {
 }
 
 func TestStatusPageInABrowser(t *testing.T) {
+	t.Parallel()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")
