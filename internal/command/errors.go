@@ -16,6 +16,7 @@ var (
 	errExpireTime   = errors.New("ERR invalid expire time")
 	errOffset       = errors.New("ERR offset is out of range")
 	errDecrement    = errors.New("ERR decrement would overflow")
+	errENX          = errors.New("ERR ENX flag requires an expiration")
 	errNXAndOthers  = errors.New("ERR NX and XX, GT or LT options at the same time are not compatible")
 	errGTAndLT      = errors.New("ERR GT and LT options at the same time are not compatible")
 	errNegativeKeys = errors.New("ERR Number of keys can't be negative")
@@ -31,7 +32,6 @@ var (
 	errVersion     = errors.New("ERR version or token is not an integer or out of range")
 	errTimeout     = errors.New("ERR timeout is not an integer or out of range")
 	errBounds      = errors.New("ERR the lower bound is above the upper bound")
-	errENX         = errors.New("ERR ENX needs EX, PX, EXAT or PXAT")
 	errDigest      = errors.New("ERR IFDEQ and IFDNE are not supported: use IFEQ, IFNE or REG.SET with IFVER")
 )
 

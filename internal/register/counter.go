@@ -92,12 +92,10 @@ func (r *Register) addFloat(o *op.Op, out *outcome) {
 	case !op.Finite(bounded):
 		out.fault = op.NotFinite
 		return
-	case bounded != sum:
-		step.Sub(bounded, current)
 	}
 	out.applied, out.floatSum = true, op.AppendFloat(nil, bounded)
 	if o.Shape == op.SumAndStep {
-		out.floatStep = op.AppendFloat(nil, step)
+		out.floatStep = op.AppendFloat(nil, step.Sub(bounded, current)) // what rounding left of it
 	}
 	r.touch()
 	r.setValue(out.floatSum)

@@ -62,6 +62,9 @@ func TestRedis8Commands(t *testing.T) {
 		`DELEX k IFNE a -> 0`,
 		`DELEX k IFEQ a -> 1`,
 		`DELEX k IFNE a -> 0`,
+		`SET k 9223372036854775807 -> OK`,
+		`INCREX k BYFLOAT 0.1 -> ["9223372036854775807" "0"]`,
+		`DEL k -> 1`,
 		`SET k a IFNE b -> OK`,
 		`DELEX k -> 1`,
 	)
