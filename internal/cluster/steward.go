@@ -15,12 +15,9 @@ const (
 	restPerNode = 10 * time.Millisecond
 	minRest     = 500 * time.Millisecond
 
-	// outageRest takes the place of minRest while a repair is held back.
+	// outageRest takes the place of minRest while a repair is held back, other than by moves.
 	outageRest = 10 * time.Second
 
-	// No node is repaired while more than one in outageShare is out. That is a
-	// zone or the network, whose slots would crowd the rest and are coming back.
-	outageShare = 5
 	// One in repairShare of the nodes is repaired at a time.
 	repairShare = 100
 )
@@ -38,7 +35,7 @@ func (a *Agent) steward(ctx context.Context) {
 		drained, overdue := survey.Drained(), repairable(survey, dead)
 		if len(drained)+len(overdue) > 0 || !a.allAdmitted(m.Layout.Ring) {
 			a.tidy(ctx, survey.Map, drained, overdue)
-		} else if !hasDeparting(m) {
+		} else if !hasDeparting(m) && (survey.LargeOutage() || survey.Settled()) {
 			rest = outageRest
 		}
 		rest += restPerNode * time.Duration(len(m.Nodes))
@@ -103,18 +100,16 @@ func (a *Agent) reportedDead() []paxos.NodeID {
 // repairable picks the dead nodes whose slots should be rebuilt now. There are
 // none during a large outage, or until the last repair has ended.
 func repairable(survey status.Survey, dead []paxos.NodeID) []paxos.NodeID {
-	m := survey.Map
-	silent := 0
-	for _, n := range m.Nodes {
-		if survey.Reports[n.ID] == nil && !n.State.Departing() {
-			silent++
-		}
-	}
-	if silent > max(1, len(m.Nodes)/outageShare) || !survey.Settled() {
+	if survey.LargeOutage() || !survey.Settled() {
 		return nil
 	}
-	dead = slices.DeleteFunc(slices.Clone(dead), func(id paxos.NodeID) bool {
-		return survey.Reports[id] != nil || !slices.Contains(m.Layout.Ring, id)
-	})
-	return dead[:min(len(dead), max(1, len(m.Nodes)/repairShare))]
+	// A trial passes over those that the cluster cannot do without.
+	trial, most := survey.Map.Edit(), max(1, len(survey.Map.Nodes)/repairShare)
+	var picked []paxos.NodeID
+	for _, id := range dead {
+		if len(picked) < most && survey.Reports[id] == nil && trial.Evict(id) {
+			picked = append(picked, id)
+		}
+	}
+	return picked
 }

@@ -46,7 +46,8 @@ func TestRepairIsPacedAndHeldBackInAnOutage(t *testing.T) {
 		"one dead, two only cut off": {survey(1, calm), []paxos.NodeID{1}},
 		"a machine of ten":           {survey(10, calm), []paxos.NodeID{1, 2}},
 		"a zone":                     {survey(66, calm), nil},
-		"a repair under way":         {survey(10, func(r *status.Report) { r.Moving.Add(1) }), nil},
+		"a repair under way":         {survey(10, func(r *status.Report) { r.Moving.Add(paxos.Slots / 2) }), nil},
+		"a move toward a dead node":  {survey(10, func(r *status.Report) { r.Moving.Add(1) }), []paxos.NodeID{1, 2}},
 		"a slot without an owner":    {survey(10, func(r *status.Report) { r.Serving = r.Serving.Without(slotset.Of(9)) }), nil},
 	} {
 		if got := repairable(c.survey, []paxos.NodeID{1, 2, 3}); !slices.Equal(got, c.want) {

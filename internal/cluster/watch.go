@@ -84,19 +84,23 @@ func (w *watcher) scan(a *Agent) pulse {
 	now, m := time.Now(), a.currentMap()
 	elapsed := now.Sub(w.scanned).Seconds()
 	p, silent := pulse{From: a.self.ID}, map[paxos.NodeID]time.Time{}
+	suspects := map[paxos.NodeID]bool{}
 	w.scanned, w.rates = now, w.rates[:0]
 	paxos.ReportServingInSteps(a.doGently, func(r *paxos.SlotReport) {
 		if m.Members(r.Slot)[0] != a.self.ID {
 			p.StandIn.Add(r.Slot)
 		}
-		for _, member := range r.Members {
-			if !member.Reachable && member.ID != a.self.ID {
-				silent[member.ID] = cmp.Or(w.silentSince[member.ID], now)
-			}
-		}
+		addSuspects(suspects, r, m.Members(r.Slot))
 		rate := float64(w.operationsSinceScan(r)) / elapsed
 		if w.rates = append(w.rates, rate); rate >= hotRate {
 			p.Hot = append(p.Hot, placement.HotSlot{Slot: r.Slot, Owner: a.self.ID, PerSecond: rate, Takers: takers(r, a.self.ID)})
+		}
+	})
+	a.node.Do(func(core *paxos.Node) {
+		for id := range suspects {
+			if !core.Hears(id) {
+				silent[id] = cmp.Or(w.silentSince[id], now)
+			}
 		}
 	})
 	p.Hot, w.silentSince = hottest(p.Hot, w.rates), silent
@@ -106,6 +110,21 @@ func (w *watcher) scan(a *Agent) pulse {
 		}
 	}
 	return p
+}
+
+// addSuspects includes the nodes to which the slot should move. One that died as it
+// joined is a member of no slot, yet holds up all that wait for it.
+func addSuspects(suspects map[paxos.NodeID]bool, r *paxos.SlotReport, wanted []paxos.NodeID) {
+	for _, member := range r.Members {
+		if !member.Reachable {
+			suspects[member.ID] = true
+		}
+	}
+	if r.Moving {
+		for _, id := range wanted {
+			suspects[id] = true
+		}
+	}
 }
 
 func (w *watcher) operationsSinceScan(r *paxos.SlotReport) uint64 {

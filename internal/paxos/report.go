@@ -14,6 +14,9 @@ func (n *Node) Stats() Stats {
 	return stats
 }
 
+// Hears reports whether a node is heard. One that is not needed may not be.
+func (n *Node) Hears(id NodeID) bool { return n.peers[id] != nil && n.peers[id].alive }
+
 // Report describes each slot that this node holds. With all 16,384 that takes
 // milliseconds, so a node that serves clients should use ReportInSteps.
 func (n *Node) Report(visit func(*SlotReport)) {

@@ -246,6 +246,22 @@ func TestADeadNodeIsRepairedAndTakenBack(t *testing.T) {
 	awaitNodes(t, grid, 4)
 }
 
+// Taking one of them out sends slots toward the other.
+func TestRepairGoesOnPastMovesTowardDeadNodes(t *testing.T) {
+	grid := layOut(t, local.Options{Nodes: 10, Flags: []string{"--repair-after", "2s"}})
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context(), "--replicas", "5"))
+	plant(t, grid.Nodes[0])
+	awaitNodes(t, grid, 10)
+	grid.Nodes[2].Kill()
+	grid.Nodes[7].Kill()
+	eventually(t, "both dead nodes are out", func() bool {
+		st := statusOf(t, grid)
+		return st.Healthy && st.Nodes[2].State == "out" && st.Nodes[7].State == "out"
+	})
+	expectPlanted(t, grid.Nodes[0])
+}
+
 func TestHotSlotsAreSpreadOverOwners(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})

@@ -125,18 +125,19 @@ func (d *Draft) Remove(id paxos.NodeID, force bool) error {
 	return nil
 }
 
-// Evict takes a dead node's slots away until it returns. It does nothing if the
+// Evict takes a dead node's slots away until it returns. It reports false if the
 // other nodes could not keep as many copies, as well spread.
-func (d *Draft) Evict(id paxos.NodeID) {
+func (d *Draft) Evict(id paxos.NodeID) bool {
 	entry := d.find(id)
 	if entry == nil || entry.State != Active || len(d.active()) <= d.Replicas {
-		return
+		return false
 	}
 	before := d.Spread()
 	entry.State = Out
 	if after := d.Spread(); after.PerHost > before.PerHost || after.PerZone > before.PerZone {
 		entry.State = Active
 	}
+	return entry.State == Out
 }
 
 // Forget drops a departing node, which must hold no slot any more.

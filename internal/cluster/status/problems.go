@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
@@ -27,16 +28,41 @@ func (p *problems) add(count int, what, action string) {
 // about notes a problem with the nodes that match, if any do. The text has a %s
 // for their names, and in the action NAME stands for one of them.
 func (p *problems) about(nodes []Node, match func(Node) bool, what, action string) {
+	matching := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !match(n) })
 	var names []string
-	for _, n := range nodes {
-		if match(n) {
-			names = append(names, n.Name)
+	if len(matching) == 1 {
+		action = strings.ReplaceAll(action, "NAME", matching[0].Name)
+	}
+	rest := matching
+	if len(matching) > maxNames {
+		names, rest = wholeDomains(nodes, rest, "zone", func(n Node) string { return n.Zone }, names)
+		names, rest = wholeDomains(nodes, rest, "host", func(n Node) string { return n.Host }, names)
+	}
+	for _, n := range rest {
+		names = append(names, n.Name)
+	}
+	p.add(len(matching), fmt.Sprintf(what, list(names)), action)
+}
+
+// wholeDomains names the zones or hosts of which all nodes are among some, since
+// that is where to look, and returns the nodes that are left.
+func wholeDomains(all, some []Node, kind string, domain func(Node) string, names []string) (_ []string, rest []Node) {
+	size, found := map[string]int{}, map[string]int{}
+	for _, n := range all {
+		size[domain(n)]++
+	}
+	for _, n := range some {
+		found[domain(n)]++
+	}
+	for _, n := range some {
+		switch d := domain(n); {
+		case d == "" || size[d] == 1 || found[d] > 0 && found[d] < size[d]:
+			rest = append(rest, n)
+		case found[d] > 0:
+			names, found[d] = append(names, fmt.Sprintf("all %d nodes of %s %s", size[d], kind, d)), 0
 		}
 	}
-	if len(names) == 1 {
-		action = strings.ReplaceAll(action, "NAME", names[0])
-	}
-	p.add(len(names), fmt.Sprintf(what, list(names)), action)
+	return names, rest
 }
 
 func (s Survey) problems(st *Status) []Problem {
@@ -75,6 +101,9 @@ func (s Survey) notes(st *Status) []Problem {
 	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
+	if s.LargeOutage() && active > s.Map.Replicas {
+		p.add(1, "No slots are rebuilt while over a fifth of the nodes are silent.", "To give a node up anyway: regrid node remove NAME")
+	}
 	hosts, zones := map[string]bool{}, map[string]bool{}
 	for _, n := range s.Map.Nodes {
 		if n.State == clustermap.Active {

@@ -135,3 +135,21 @@ func TestAThousandNodesFitOnAScreen(t *testing.T) {
 		t.Errorf("%d and %d lines", a, b)
 	}
 }
+
+func TestAnOutageIsNamedByItsDomains(t *testing.T) {
+	var nodes []clustermap.Node
+	down := []paxos.NodeID{3}
+	for i := 1; i <= 60; i++ {
+		n := node(i)
+		n.Host, n.Zone = fmt.Sprint("h", i%12), fmt.Sprint("z", i%3)
+		if nodes = append(nodes, n); n.Zone == "z1" || n.Host == "h2" {
+			down = append(down, n.ID)
+		}
+	}
+	m, err := clustermap.Found(nodes, 5, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, surveyOf(m, m, down...), false,
+		"No answer from all 20 nodes of zone z1, all 5 nodes of host h2, n3.", "No slots are rebuilt")
+}

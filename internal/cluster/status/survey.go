@@ -52,10 +52,29 @@ func (s Survey) outOfStep() int {
 	return n
 }
 
-// Settled reports whether every slot has an owner, and the members that the map
-// wants, whether or not they are up.
+// Settled reports whether every slot has an owner, and has moved as far as it can.
+// A move toward a node that does not answer cannot end until that node is taken out.
 func (s Survey) Settled() bool {
-	return s.outOfStep() == 0 && s.serving().Len() == paxos.Slots && s.moving().IsZero()
+	silent := func(id paxos.NodeID) bool { return s.Reports[id] == nil }
+	for slot := range s.moving().All() {
+		if !slices.ContainsFunc(s.Map.Members(slot), silent) {
+			return false
+		}
+	}
+	return s.outOfStep() == 0 && s.serving().Len() == paxos.Slots
+}
+
+// LargeOutage reports whether more than one node in outageShare is silent. That is a
+// zone or the network, whose slots would crowd the rest and are coming back.
+func (s Survey) LargeOutage() bool {
+	const outageShare = 5
+	silent := 0
+	for _, n := range s.Map.Nodes {
+		if s.Reports[n.ID] == nil && !n.State.Departing() {
+			silent++
+		}
+	}
+	return silent > max(1, len(s.Map.Nodes)/outageShare)
 }
 
 // Drained returns the departing nodes that no slot needs any more. That is known
