@@ -19,10 +19,10 @@ const (
 	handoverGap = 1500 * time.Microsecond
 
 	// The cluster is busy at busyRate operations a second, and for busyLasts after.
-	busyRate  = 2000
+	busyRate  = 500
 	busyLasts = 5 * time.Second
 	// paceWindow is the shortest time over which that rate is taken.
-	paceWindow = 250 * time.Millisecond
+	paceWindow = 500 * time.Millisecond
 	// freshLoss is how long after a member's death its replacement is in a hurry.
 	freshLoss = time.Minute
 )

@@ -1,14 +1,18 @@
 package placement
 
-import "github.com/regrid/regrid/internal/paxos"
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/paxos"
+)
 
 const (
 	// balanceMargin is by how many times a slot's rate its owner must be busier
 	// than the receiver. At 1 a move would merely swap the two nodes' roles, and
 	// noise would then move the slot back.
 	balanceMargin = 1.3
-	// minShare is the least part of its owner's load for which a slot is worth a
-	// hand-over.
+	// A slot is worth a hand-over if it has minShare of the rate of its owner's
+	// busiest. A share of the whole load would leave many equal slots where they are.
 	minShare = 0.1
 )
 
@@ -25,10 +29,12 @@ type HotSlot struct {
 // Balance returns new owners for the slots that should change hands. Each move
 // lowers the sum of the squares of the nodes' loads, so steady loads come to rest.
 func Balance(hot []HotSlot) map[uint16]paxos.NodeID {
-	load := map[paxos.NodeID]float64{}
+	load, busiest := map[paxos.NodeID]float64{}, map[paxos.NodeID]float64{}
 	for _, h := range hot {
 		load[h.Owner] += h.PerSecond
+		busiest[h.Owner] = max(busiest[h.Owner], h.PerSecond)
 	}
+	hot = slices.DeleteFunc(slices.Clone(hot), func(h HotSlot) bool { return h.PerSecond < minShare*busiest[h.Owner] })
 	moves := map[uint16]paxos.NodeID{}
 	for {
 		h, taker := bestMove(hot, load, moves)
@@ -44,7 +50,7 @@ func Balance(hot []HotSlot) map[uint16]paxos.NodeID {
 func bestMove(hot []HotSlot, load map[paxos.NodeID]float64, moved map[uint16]paxos.NodeID) (best HotSlot, to paxos.NodeID) {
 	most := 0.0
 	for _, h := range hot {
-		if moved[h.Slot] != 0 || h.PerSecond < minShare*load[h.Owner] {
+		if moved[h.Slot] != 0 {
 			continue
 		}
 		for _, taker := range h.Takers {

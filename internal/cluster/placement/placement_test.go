@@ -210,3 +210,13 @@ func TestBalanceEndsWithTwoEachAndStays(t *testing.T) {
 		}
 	}
 }
+
+func TestManyEqualHotSlotsAreSpread(t *testing.T) {
+	var hot []HotSlot
+	for slot := range uint16(30) {
+		hot = append(hot, HotSlot{Slot: slot, Owner: 1, PerSecond: 1000, Takers: []paxos.NodeID{2, 3, 4, 5}})
+	}
+	if moves := Balance(hot); len(moves) != 24 {
+		t.Errorf("%d of 30 slots moved", len(moves))
+	}
+}

@@ -72,6 +72,9 @@ func (s Survey) problems(st *Status) []Problem {
 		// Wiping a disk now could lose the last copies of something.
 		restart, passes = "Start it again, and keep its disk.", "Nothing: this passes once every slot has an owner."
 	} else {
+		if s.LargeOutage() {
+			restart = "Start them again, and keep their disks."
+		}
 		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.",
 			"Nothing, unless this lasts. Then check the network between the peer addresses.")
 	}
