@@ -61,7 +61,7 @@ func DefaultLimits() Limits {
 		PageRecords:   2048, PageBytes: 256 << 10,
 		PageParts:  2048,
 		FetchPages: 8,
-		CatchUps:   128, CatchUpBytes: 512 << 10,
+		CatchUps:   128, CatchUpBytes: 128 << 10,
 		Campaigns:     96,
 		Moves:         64,
 		Delay:         500 * time.Millisecond,
