@@ -116,6 +116,9 @@ func (n *Node) markMisplaced(most int) {
 func (n *Node) startHandOvers(most int) {
 	queue, room := &n.steering.toHandOver, max(1, n.limits.Moves/2)
 	if !n.retiring() {
+		if n.awake < n.steering.pace.hurryUntil {
+			return // A node that is being filled at full speed would keep its clients waiting.
+		}
 		room = max(1, room/4) // they all go to a node that has just come back
 	}
 	for ; most > 0 && room > 0 && queue.count > 0 && n.paceAllows(); most-- {
