@@ -124,7 +124,7 @@ func (n *Node) judgeCongestion() {
 	}
 	c.queues, c.judgedAt = c.queues[:0], n.awake
 	for _, p := range n.peerList {
-		if p.neighbour && p.alive && p != n.self {
+		if p.neighbour && p.alive {
 			c.queues = append(c.queues, p.delay.queue())
 		}
 	}

@@ -51,6 +51,7 @@ type peer struct {
 	// neighbour says that the peer is a member of a slot held here.
 	neighbour bool
 	flags     peerFlags
+	listed    bool
 	crowded   bool
 	// via is the relay, if the link is a tunnel.
 	via    *peer
@@ -86,9 +87,11 @@ type peer struct {
 }
 
 type peerSet struct {
-	self     *peer
-	peers    map[NodeID]*peer
-	peerList []*peer // in a fixed order, so that a run can be replayed
+	self  *peer
+	peers map[NodeID]*peer
+	// peerList has the peers that are heard, needed or owed something. It leaves
+	// the rest out, so that no step's work grows with the cluster.
+	peerList []*peer
 	mailed   []*peer
 	// membersChanged says that the neighbours must be worked out again.
 	membersChanged bool
@@ -108,9 +111,14 @@ func (n *Node) peer(id NodeID) *peer {
 	if p == nil {
 		p = &peer{id: id, heardAt: n.awake, out: emptyFrame(nil)}
 		n.peers[id] = p
-		n.peerList = append(n.peerList, p)
 	}
 	return p
+}
+
+func (n *Node) listPeer(p *peer) {
+	if !p.listed && p != n.self {
+		p.listed, n.peerList = true, append(n.peerList, p)
+	}
 }
 
 // PeerUp reports a new link to one run of a peer.
@@ -214,6 +222,7 @@ func (n *Node) hear(p *peer, flags peerFlags) {
 
 func (n *Node) regain(p *peer) {
 	p.alive, p.aliveAt = true, n.awake
+	n.listPeer(p)
 	n.stirRoutes()
 	if !n.concerns(p) {
 		return
@@ -260,6 +269,7 @@ func (n *Node) need(p *peer) {
 func (n *Node) needFor(p *peer, d time.Duration) {
 	idle := !n.needs(p)
 	if idle {
+		n.listPeer(p)
 		if p.via != nil && n.awake-p.usedAt >= staleAfter {
 			n.closeTunnel(p)
 		}
@@ -305,7 +315,7 @@ func (n *Node) tickPeers() {
 		if len(p.parked) > 0 {
 			n.tickParked(p)
 		}
-		if p == n.self || !p.linked && !n.needs(p) {
+		if !p.linked && !n.needs(p) {
 			continue
 		}
 		n.tickPeer(p)
@@ -317,6 +327,10 @@ func (n *Node) tickPeers() {
 		}
 	}
 	n.isolated = balance < 0
+	n.peerList = slices.DeleteFunc(n.peerList, func(p *peer) bool {
+		p.listed = p.alive || n.needs(p) || len(p.parked) > 0
+		return !p.listed
+	})
 }
 
 func (n *Node) tickPeer(p *peer) {
@@ -355,7 +369,7 @@ func (n *Node) findNeighbours() {
 // Neighbours returns the nodes with which this one shares slots.
 func (n *Node) Neighbours() (ids []NodeID) {
 	for _, p := range n.peerList {
-		if p.neighbour && p != n.self {
+		if p.neighbour {
 			ids = append(ids, p.id)
 		}
 	}

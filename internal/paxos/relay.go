@@ -59,7 +59,7 @@ func (r *roster) corners(from, to NodeID) (relays [2]NodeID, count int) {
 func (n *Node) nextBystander(p *peer) *peer {
 	for range n.peerList {
 		p.tunnel.turn++
-		if q := n.peerList[p.tunnel.turn%len(n.peerList)]; q != n.self && q.neighbour && q.alive && q.direct() {
+		if q := n.peerList[p.tunnel.turn%len(n.peerList)]; q.neighbour && q.alive && q.direct() {
 			return q
 		}
 	}
@@ -84,6 +84,7 @@ func (n *Node) sendDirect(to *peer, message []byte) {
 	n.dialDirect(to)
 	if len(to.parked) == 0 {
 		to.parkedAt = n.awake
+		n.listPeer(to)
 	}
 	if len(to.parked) < parkedBytes {
 		to.parked = wire.AppendBytes(to.parked, message)
