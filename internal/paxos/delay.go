@@ -23,10 +23,8 @@ const (
 	restingFrames = 4
 	baseCreep     = 10 * time.Microsecond
 	longestBase   = 100 * time.Millisecond
-	// A peer that sent briskFrames in its last window was not waiting for a timer, so
-	// its silence means something sooner.
-	briskFrames       = 16
-	suspectBriskAfter = suspectAfter - idleTick
+	// A peer that sent briskFrames in its last window was not waiting for a timer.
+	briskFrames = 16
 	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
 	burstFrames = 2
 	fullFrame   = 32 << 10
@@ -145,15 +143,6 @@ func (n *Node) countStranger(p *peer) {
 	if c.frames++; c.frames >= crowdFrames && c.links >= crowdLinks {
 		c.crowdedUntil = n.awake + crowdLasts
 	}
-}
-
-// patience is the silence after which p counts as gone.
-func (n *Node) patience(p *peer) time.Duration {
-	allowance := 4 * max(p.delay.standing, n.congestion.queue)
-	if p.neighbour && p.delay.brisk {
-		return suspectBriskAfter + allowance
-	}
-	return suspectAfter + allowance
 }
 
 // slowed lengthens a wait that is meant to outlast a round trip or two.

@@ -64,6 +64,7 @@ type peer struct {
 	former []formerRun
 
 	heardAt, sentAt, aliveAt, probation time.Duration
+	lostAt, reprievedUntil              time.Duration
 	neededUntil, closeUntil             time.Duration
 	listensUntil, dialAt                time.Duration
 	// usedAt is when a frame last came. Unlike heardAt, nothing else moves it.
@@ -233,6 +234,9 @@ func (n *Node) regain(p *peer) {
 			n.queueCatchUp(s, f)
 		}
 	}
+	for _, s := range n.elections.orphans {
+		s.vacancy.stuck = false // Requests may wait for the next campaign again.
+	}
 	n.rankOrphans()
 	n.steerSoon()
 }
@@ -246,6 +250,7 @@ func (n *Node) lose(p *peer) {
 		}
 		p.probation = min(max(2*p.probation, shortestProbation), longestProbation)
 	}
+	p.lostAt = n.awake
 	p.alive, p.backlog = false, nil
 	n.recallFrom(p)
 	for _, s := range n.known {
@@ -334,7 +339,7 @@ func (n *Node) tickPeers() {
 }
 
 func (n *Node) tickPeer(p *peer) {
-	if p.alive && n.awake-p.heardAt >= n.patience(p) {
+	if p.alive && n.tooSilent(p) {
 		n.lose(p)
 		if p.via != nil && n.needs(p) {
 			n.failTunnel(p)

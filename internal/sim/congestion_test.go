@@ -47,3 +47,19 @@ func TestForwardsToACrowdedOwnerShareFrames(t *testing.T) {
 		}
 	})
 }
+
+func TestAStallInABareMajorityCostsNoFailover(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		w.follower().crash()
+		w.follower().crash()
+		w.runFor(time.Second)
+		before, stalled := w.sum(takeovers), w.follower()
+		stalled.paused = true
+		waiting := w.ask(w.owner(), w.keys[0], increment)
+		w.runFor(300 * time.Millisecond)
+		stalled.resume()
+		if w.expect(history.OK, waiting); w.sum(takeovers) != before {
+			t.Errorf("%d takeovers", w.sum(takeovers)-before)
+		}
+	})
+}
