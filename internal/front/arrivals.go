@@ -8,11 +8,11 @@ import (
 const (
 	// maxWait is how long a command may be held back and still run. It leaves as
 	// long again for the request, within the promised second.
-	maxWait = 450 * time.Millisecond
+	maxWait = 400 * time.Millisecond
 	// stampStep is the precision of arrival times. It bounds the number of stamps.
 	stampStep = 5 * time.Millisecond
 	// catchUpPart of maxWait, 50 ms, is about what it takes to refuse a full socket buffer.
-	catchUpPart = 9
+	catchUpPart = 8
 )
 
 // arrivals dates a connection's input, so that the time for which a command is held

@@ -88,8 +88,8 @@ const (
 	longestStep = 2 * idleTick
 	// cutOffAfter is the time without a majority after which requests fail at once.
 	cutOffAfter = 500 * time.Millisecond
-	// answerWithin leaves a tenth of the promised second for the way in and out.
-	answerWithin = 900 * time.Millisecond
+	// answerWithin leaves a fifth of the promised second for the way in and out.
+	answerWithin = 800 * time.Millisecond
 	// giveUpAfter ends a campaign, tenure or catch-up that makes no progress.
 	giveUpAfter = time.Second
 	// stalledAfter is how long a commit may take before the node gives its slots away.
