@@ -78,8 +78,9 @@ type Options struct {
 	DownFor      time.Duration `group:"Local cluster" default:"3s" help:"Bring it back after this long."`
 	Victims      int           `group:"Local cluster" default:"1" help:"Number of nodes to kill or freeze."`
 
-	JSON bool  `name:"json" help:"Print the result as JSON."`
-	PIDs []int `name:"pids" help:"Server processes on this machine whose CPU and memory to report, with --addr." placeholder:"PID"`
+	JSON  bool     `name:"json" help:"Print the result as JSON."`
+	Apart []string `help:"Report apart the slots that these hosts or addresses own at the start, to see what their failure costs." placeholder:"HOST"`
+	PIDs  []int    `name:"pids" help:"Server processes on this machine whose CPU and memory to report, with --addr." placeholder:"PID"`
 }
 
 func (o *Options) local() bool { return len(o.Addr) == 0 }
@@ -109,6 +110,8 @@ func (o *Options) checkCluster() error {
 	switch {
 	case !o.local() && (o.faultAt() > 0 || o.CoresPerNode > 0 || len(o.ServeFlag) > 0):
 		return errors.New("--kill-at, --freeze-at, --cores-per-node and --serve-flag are for a local cluster, not for --addr")
+	case len(o.Apart) > 0 && (o.Route != "owner" || o.System != "regrid"):
+		return errors.New("--apart needs --route owner, and regrid")
 	case o.local() && o.System != "regrid":
 		return errors.New("--system " + o.System + " needs --addr")
 	case o.KillAt > 0 && o.FreezeAt > 0:

@@ -51,6 +51,8 @@ type Step struct {
 	Rate    float64 `json:"rate"`
 	All     Waits   `json:"all"`
 	Classes []Waits `json:"classes"`
+	// Sides are the slots of --apart, and the rest.
+	Sides []Waits `json:"sides,omitempty"`
 	// Lag is the generator's own delay, which the waits include.
 	Lag        Waits             `json:"lag"`
 	Errors     map[string]int64  `json:"errors,omitempty"`
@@ -82,6 +84,7 @@ type Point struct {
 	Second    int   `json:"second"`
 	Completed int64 `json:"completed"`
 	Waits
+	Sides  []Waits          `json:"sides,omitempty"`
 	LagP99 Millis           `json:"lag_p99_ms"`
 	Errors map[string]int64 `json:"errors,omitempty"`
 	Wrong  int64            `json:"wrong,omitempty"`
@@ -149,12 +152,22 @@ func newWaits(class string, t *drive.Tally) Waits {
 	return Waits{Class: class, Ops: t.Answered(), Failed: t.Failed, P50: at(50), P99: at(99), P999: at(99.9), Max: at(100)}
 }
 
+func newSides(s *drive.Second) []Waits {
+	if s.Apart.Answered()+s.Apart.Failed+s.Rest.Answered()+s.Rest.Failed == 0 {
+		return nil
+	}
+	return []Waits{newWaits("apart", &s.Apart), newWaits("the rest", &s.Rest)}
+}
+
 func newPoint(s *drive.Second) Point {
-	return Point{Second: s.Index, Completed: s.Completed, Waits: newWaits("", s.All()), LagP99: newWaits("", &s.Lag).P99, Errors: s.Errors, Wrong: s.Wrong}
+	return Point{
+		Second: s.Index, Completed: s.Completed, Waits: newWaits("", s.All()), Sides: newSides(s),
+		LagP99: newWaits("", &s.Lag).P99, Errors: s.Errors, Wrong: s.Wrong,
+	}
 }
 
 func (s *Step) summarise(classes []string, measured *drive.Second) {
-	s.All, s.Lag = newWaits("all", measured.All()), newWaits("", &measured.Lag)
+	s.All, s.Sides, s.Lag = newWaits("all", measured.All()), newSides(measured), newWaits("", &measured.Lag)
 	s.Rate, s.Errors, s.ErrorTexts = round(float64(measured.Completed)/float64(s.Seconds)), measured.Errors, measured.Texts
 	for i, name := range classes {
 		if w := newWaits(name, &measured.Classes[i]); w.Ops+w.Failed > 0 {

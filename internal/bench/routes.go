@@ -75,6 +75,26 @@ func discover(ctx context.Context, target remote.Target) (owners []string, spans
 	return nil, nil, err
 }
 
+// slotsOwnedBy marks the slots of some hosts or addresses. It returns nil for none.
+func slotsOwnedBy(names []string, spans []span) ([]bool, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	marks := make([]bool, keyslot.Count)
+	for _, s := range spans {
+		host, _, _ := net.SplitHostPort(s.owner) // parseSpan joined them.
+		if slices.Contains(names, host) || slices.Contains(names, s.owner) {
+			for slot := s.first; slot <= s.last; slot++ {
+				marks[slot] = true
+			}
+		}
+	}
+	if !slices.Contains(marks, true) {
+		return nil, errors.New("--apart names no owner: spell hosts as CLUSTER SLOTS does")
+	}
+	return marks, nil
+}
+
 // publish gives the workers the owners. One that joined after the run began has
 // no connections, so its slots go to any node.
 func publish(routes *drive.Routes, addrs []string, spans []span) {

@@ -78,6 +78,9 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 			return err
 		}
 		r.config.Remote.Addr = target.Addrs
+		if r.config.Apart, err = slotsOwnedBy(r.Apart, spans); err != nil {
+			return err
+		}
 	}
 	if r.crew, err = startCrew(worker, r.config, r.plan); err != nil {
 		return err

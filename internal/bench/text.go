@@ -70,7 +70,7 @@ func (s *Step) writeText(w io.Writer) {
 	fmt.Fprintf(w, "\n%s: %.0f ops/s answered\n", s.title(), s.Rate)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "class\tops\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
-	for _, c := range slices.Concat(s.Classes, []Waits{s.All}) {
+	for _, c := range slices.Concat(s.Classes, []Waits{s.All}, s.Sides) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%v\t%v\t%v\t%v\t\n", c.Class, c.Ops, c.Failed, c.P50, c.P99, c.P999, c.Max)
 	}
 	_ = table.Flush()

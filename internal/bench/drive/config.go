@@ -46,6 +46,8 @@ type Config struct {
 	// Barrier is the number of replicas that must have synced a batch of writes,
 	// by Valkey's WAITAOF, before the writes count as done. Zero means no WAITAOF.
 	Barrier int
+	// Apart marks the slots whose waits are also tallied apart from the rest, or is nil.
+	Apart []bool
 }
 
 // share returns one worker's part of total.

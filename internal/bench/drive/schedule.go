@@ -17,6 +17,9 @@ const (
 	// A preload or an audit keeps up to bulkOps operations, or bulkBytes of
 	// values, in flight in all, with up to bulkDepth on a connection.
 	bulkOps, bulkBytes, bulkDepth = 8192, 32 << 20, 256
+	// It starts with bulkStart on each worker, and backs off once operations queue
+	// for bulkDelay, well before anyone could take a busy node for a dead one.
+	bulkStart, bulkDelay = 16, 50 * time.Millisecond
 )
 
 // schedule is the progress of the current phase.
@@ -28,6 +31,9 @@ type schedule struct {
 	depth int
 	// window is the operations that a closed loop keeps going, or 0 in an open one.
 	window int
+	// A preload or an audit moves its window up to widest; fastest is its shortest wait.
+	widest  int
+	fastest time.Duration
 	// next is when an open loop's next operation is due, in fractional nanoseconds
 	// from the start, and gathered is when it last took some up.
 	next     float64
@@ -44,7 +50,8 @@ func (l *loop) begin(p Phase) {
 	switch {
 	case p.Stage == Preload || p.Stage == Audit:
 		l.depth = max(l.depth, bulkDepth)
-		l.window = max(min(bulkOps, bulkBytes/l.plan.LargestValue)/l.cfg.Workers, 1)
+		l.widest = max(min(bulkOps, bulkBytes/l.plan.LargestValue)/l.cfg.Workers, 1)
+		l.window, l.fastest = min(bulkStart, l.widest), never
 	case p.Rate > 0:
 		l.advance()
 	default:
@@ -55,6 +62,18 @@ func (l *loop) begin(p Phase) {
 			c.uses = 0
 			l.offer(c)
 		}
+	}
+}
+
+// pace fits the window of a preload or an audit to what the cluster can take.
+func (l *loop) pace(wait time.Duration) {
+	if l.widest == 0 {
+		return
+	}
+	if l.fastest = min(l.fastest, wait); wait-l.fastest < bulkDelay {
+		l.window = min(l.window+1, l.widest)
+	} else if l.window > bulkStart {
+		l.window--
 	}
 }
 

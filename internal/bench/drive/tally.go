@@ -103,6 +103,8 @@ type Second struct {
 	Completed int64
 	// Lag is how late the generator itself was in taking each operation up.
 	Lag Tally
+	// Apart and Rest divide the operations by Config.Apart, if that is set.
+	Apart, Rest Tally
 	// Errors counts failed attempts by prefix, retried ones included, and
 	// Texts quotes one error for each prefix.
 	Errors map[string]int64
@@ -126,6 +128,8 @@ func (s *Second) Merge(other *Second) {
 	}
 	s.Completed += other.Completed
 	s.Lag.Merge(&other.Lag)
+	s.Apart.Merge(&other.Apart)
+	s.Rest.Merge(&other.Rest)
 	for prefix, n := range other.Errors {
 		s.countError(prefix, other.Texts[prefix], n)
 	}

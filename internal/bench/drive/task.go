@@ -197,7 +197,12 @@ func (l *loop) retry(t *task, from *node) {
 }
 
 func (l *loop) succeed(t *task) {
-	t.second.Classes[t.op.Class].Record(l.now - t.due)
+	wait := l.now - t.due
+	t.second.Classes[t.op.Class].Record(wait)
+	if side := l.side(t); side != nil {
+		side.Record(wait)
+	}
+	l.pace(wait)
 	if s := l.currentSecond(); s != nil {
 		s.Completed++
 	}
@@ -212,7 +217,21 @@ func (l *loop) wrong(t *task, rule, example string) {
 
 func (l *loop) fail(t *task) {
 	t.second.Classes[t.op.Class].Failed++
+	if side := l.side(t); side != nil {
+		side.Failed++
+	}
 	l.retire(t)
+}
+
+// side returns the tally of the task's side of Config.Apart, or nil.
+func (l *loop) side(t *task) *Tally {
+	switch {
+	case l.cfg.Apart == nil:
+		return nil
+	case l.cfg.Apart[t.op.Slot]:
+		return &t.second.Apart
+	}
+	return &t.second.Rest
 }
 
 // newTask returns a task whose operation is still to be filled in.
