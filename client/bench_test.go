@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // These benchmarks need a cluster, whose keys under "bench:" they write:
@@ -62,7 +64,7 @@ func swapLoop(firstPause time.Duration) operationFunc {
 			if result, err := c.CompareAndSwap(ctx, key, value.Version, next); err != nil || result.Applied {
 				return err
 			}
-			time.Sleep(mathrand.N(doubled(firstPause, losses, 128*time.Millisecond) + 1))
+			time.Sleep(mathrand.N(routing.Doubled(firstPause, losses, 128*time.Millisecond) + 1))
 		}
 	}
 }
@@ -128,7 +130,7 @@ func (load contention) measure(b *testing.B, call operationFunc) {
 	var waits []time.Duration
 	start := time.Now()
 	parallel(load.clients*load.callers, func(i int) {
-		for ; time.Since(start) < 2*time.Second; time.Sleep(jitter(load.rest)) {
+		for ; time.Since(start) < 2*time.Second; time.Sleep(routing.Jitter(load.rest)) {
 			began := time.Now()
 			if err := call(b.Context(), clients[i%load.clients], key); err != nil {
 				b.Error(err)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use, and works
@@ -26,6 +28,10 @@ type Client struct {
 	// used is set if a call was made since the last refresh.
 	used atomic.Bool
 
+	// born is the zero of the clocks of budget and of each connection's patience.
+	born   time.Time
+	budget routing.Budget
+
 	calls, waits limit
 	lanes        lanes
 	folders      folders
@@ -39,12 +45,12 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, fmt.Errorf("regrid: %w: %w", ErrInvalid, err)
 	}
 	config.Addrs = slices.Compact(slices.Sorted(slices.Values(config.Addrs)))
-	c := &Client{config: config, seed: maphash.MakeSeed(), stale: make(chan struct{}, 1)}
+	c := &Client{config: config, seed: maphash.MakeSeed(), born: time.Now(), stale: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
 	c.lanes.init(time.Now())
 	c.routes.Store(&routes{})
-	c.install(topology{})
+	c.install(&routing.Table{})
 	if err := c.greet(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("regrid: connect: %w", err)

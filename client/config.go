@@ -27,11 +27,13 @@ type Config struct {
 	// first. Keep it well under the cluster's retry window. Default 30 s.
 	RetryFor time.Duration
 	// Silence is how long a node may owe replies and send nothing before its
-	// calls go to another. Keep it above the round trip. Default 250 ms.
+	// calls go to another. Keep it above the round trip. Default 200 ms.
+	// A node that has lately been slow is given longer.
 	Silence time.Duration
 
 	// MaxNodes bounds the nodes in use, each over one connection. In a larger
-	// cluster the client picks that many at random, and they forward.
+	// cluster up to half are the owners that this client calls most. The
+	// others are picked at random, and forward.
 	// Default 16, at most 255.
 	MaxNodes int
 	// MaxCalls bounds the calls in progress. Default 65,536.
@@ -45,12 +47,12 @@ type Config struct {
 // ca.pem that `regrid creds` made for it.
 func LoadTLS(caFile string) (*tls.Config, error) { return creds.ClientTLS(caFile) }
 
-// maxNodes lets a route be one byte.
+// maxNodes keeps a search of the nodes in use short.
 const maxNodes = 255
 
 func (c Config) withDefaults() Config {
 	c.RetryFor = cmp.Or(c.RetryFor, 30*time.Second)
-	c.Silence = cmp.Or(c.Silence, 250*time.Millisecond)
+	c.Silence = cmp.Or(c.Silence, 200*time.Millisecond)
 	c.MaxNodes = cmp.Or(c.MaxNodes, 16)
 	c.MaxCalls = cmp.Or(c.MaxCalls, 1<<16)
 	c.MaxWaits = cmp.Or(c.MaxWaits, 256)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const (
@@ -32,6 +33,8 @@ type conn struct {
 	close context.CancelCauseFunc
 	wake  chan struct{} // there is something to write
 	heard atomic.Uint64 // rises whenever bytes arrive
+	// patience belongs to the goroutine that is watching.
+	patience routing.Patience
 
 	mu     sync.Mutex
 	unsent queue

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // request is a command as a fake node received it.
@@ -27,7 +28,7 @@ const (
 )
 
 // fakes is a set of nodes that answer as a script says. They deal with PING
-// and CLUSTER SLOTS themselves.
+// and CLUSTER ROUTES themselves.
 type fakes struct {
 	addrs  []string
 	script func(request) string
@@ -123,7 +124,7 @@ func (f *fakes) answer(r request) string {
 	case "PING":
 		return "+PONG"
 	case "CLUSTER":
-		return f.slots()
+		return f.routes(r.args[2])
 	case "ONCE":
 		r.id, r.args = r.args[1], r.args[2:]
 	}
@@ -133,20 +134,24 @@ func (f *fakes) answer(r request) string {
 	return f.script(r)
 }
 
-// slots names an owner for each 256 slots, and the next node as its replica.
-func (f *fakes) slots() string {
+// routes names an owner for each 256 slots, and the next node as the other member.
+func (f *fakes) routes(tag string) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	member := func(node int) string {
-		host, port, _ := net.SplitHostPort(f.addrs[node%len(f.addrs)])
-		return array(bulk(host), ":"+port)
+	var t routing.Table
+	for _, addr := range f.addrs {
+		t.Nodes = append(t.Nodes, routing.Node{Addr: addr})
 	}
-	var ranges []string
 	for slot := 0; slot < 16384; slot += 256 {
-		ranges = append(ranges, array(integer(slot), integer(slot+255), member(f.owner(slot)), member(f.owner(slot)+1)))
+		t.Runs = append(t.Runs, routing.Run{Last: slot + 255, Nodes: []int{f.owner(slot), f.member(slot)}})
 	}
-	return array(ranges...)
+	if reply := t.Encode(); t.Tag != tag {
+		return strings.TrimSuffix(string(reply), "\r\n")
+	}
+	return "$-1"
 }
+
+func (f *fakes) member(slot int) int { return (f.owner(slot) + 1) % len(f.addrs) }
 
 func (f *fakes) setOwner(owner func(slot int) int) {
 	f.mu.Lock()

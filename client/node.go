@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const (
@@ -74,7 +76,7 @@ func (n *node) connect() *conn {
 	if now.Sub(n.nextDial) > connectTimeout+lastRedial {
 		n.redials = 0 // a new outage
 	}
-	n.nextDial = now.Add(jitter(doubled(firstRedial, n.redials, lastRedial)))
+	n.nextDial = now.Add(routing.Jitter(routing.Doubled(firstRedial, n.redials, lastRedial)))
 	n.redials++
 	c = newConn(n, 0)
 	n.shared.Store(c)

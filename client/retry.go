@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,11 +9,7 @@ import (
 
 	faults "github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
-)
-
-const (
-	firstBackoff = 2 * time.Millisecond
-	lastBackoff  = 250 * time.Millisecond
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // operation is what a call has learned from its attempts so far.
@@ -27,6 +24,7 @@ type operation struct {
 	doubt    bool
 	clockSet bool
 	avoid    *node
+	pauses   int
 }
 
 // run makes attempts until the call has a reply that is not an error, or fails
@@ -75,6 +73,7 @@ func (op *operation) persist(ctx context.Context) error {
 		n.exchange(ctx, op.call)
 		again, cause := op.judge(ctx, n)
 		if !again {
+			op.client.budget.Earn()
 			return cause
 		}
 		if attempt == 0 {
@@ -83,21 +82,29 @@ func (op *operation) persist(ctx context.Context) error {
 		if ctx.Err() == nil {
 			last = cause
 		}
-		if time.Since(first) > op.client.config.RetryFor {
-			return cause
-		}
-		if err := op.client.pause(ctx, backoff(attempt, cause)); err != nil {
+		// The first retry goes at once, unless the trouble is load.
+		atOnce := attempt == 0 && !errors.Is(cause, ErrOverloaded)
+		switch allowed, err := op.awaitTurn(ctx, atOnce, first); {
+		case err != nil:
 			return interrupted(err, last)
+		case !allowed:
+			return cause
 		}
 	}
 }
 
-// backoff lets the first retry go at once, unless the trouble is load.
-func backoff(attempt int, cause error) time.Duration {
-	if attempt == 0 && !errors.Is(cause, ErrOverloaded) {
-		return 0
+// awaitTurn pauses until the client's budget allows a retry, or RetryFor is over.
+func (op *operation) awaitTurn(ctx context.Context, atOnce bool, first time.Time) (allowed bool, err error) {
+	c := op.client
+	if atOnce {
+		return true, cmp.Or(ctx.Err(), context.Cause(c.life))
 	}
-	return jitter(doubled(firstBackoff, attempt, lastBackoff))
+	for !allowed && err == nil && time.Since(first) <= c.config.RetryFor {
+		err = c.pause(ctx, routing.Pause(op.pauses))
+		op.pauses++
+		allowed = c.budget.Spend(time.Since(c.born))
+	}
+	return allowed, err
 }
 
 func interrupted(reason, last error) error {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/resp"
 )
 
 func addToMany(t *testing.T, c *Client) {
@@ -106,19 +105,42 @@ func TestPasswordComesFirstAndItsRefusalFailsDial(t *testing.T) {
 	}
 }
 
-func TestBadTopologyIsAnError(t *testing.T) {
-	member := array(bulk("127.0.0.1"), integer(1))
-	for _, entry := range []string{
-		integer(1),
-		array(integer(0), integer(1)),
-		array(integer(-1), integer(1), member),
-		array(integer(0), integer(16384), member),
-		array(integer(0), integer(1), array(bulk("127.0.0.1"))),
-	} {
-		reply, _, err := new(resp.Decoder).Decode([]byte(array(entry) + "\r\n"))
-		must(t, err)
-		if _, err := parseTopology(reply, "source:1"); err == nil {
-			t.Errorf("accepted %v", reply)
+func TestRetryGoesToAMemberOfTheSlot(t *testing.T) {
+	f := startFakes(t, 8, func(r request) string {
+		if r.node == int(keyslot.Of([]byte(r.args[1])))/256%8 {
+			return "-UNKNOWN x"
 		}
+		return added
+	})
+	f.setOwner(func(slot int) int { return slot / 256 % 8 })
+	addToMany(t, f.dial(t, Config{}))
+	for i, r := range f.requests() {
+		slot := int(keyslot.Of([]byte(r.args[1])))
+		if want := []int{f.owner(slot), f.member(slot)}[i%2]; r.node != want {
+			t.Fatalf("attempt %d of %v went to node %d, not %d", i%2, r.args, r.node, want)
+		}
+	}
+}
+
+func TestBusyOwnerGetsAConnection(t *testing.T) {
+	f := startFakes(t, 64, inTurn(added))
+	f.setOwner(func(slot int) int { return slot / 256 })
+	c := f.dial(t, Config{MaxNodes: 2})
+	key, r := "k", c.routes.Load()
+	for r.inUse[f.owner(int(keyslot.Of([]byte(key))))] != nil {
+		key += "k"
+	}
+	slot := keyslot.Of([]byte(key))
+	eventually(t, "a call goes straight to the owner", func() bool {
+		for range 10_000 { // stand for calls, at a rate that a busy machine keeps up too
+			c.pick(slot, nil)
+		}
+		_, err := c.Add(t.Context(), key, 1)
+		must(t, err)
+		requests := f.requests()
+		return requests[len(requests)-1].node == f.owner(int(slot))
+	})
+	if regular := c.routes.Load().regular; regular != 2 {
+		t.Errorf("%d nodes are in use", regular)
 	}
 }

@@ -24,18 +24,22 @@ var errSilent = errors.New("no answer")
 func (c *conn) watch() {
 	client := c.node.client
 	interval := client.config.Silence / silenceChecks
-	suspect := silenceChecks + int(c.hold/interval)
-	dead := suspect + int(deadAfter/interval)
-	heard, quiet := c.heard.Load(), 0
-	for client.pause(c.life, interval) == nil && c.keepWatching() {
-		quiet++
-		if now := c.heard.Load(); now != heard {
-			heard, quiet = now, 0
+	// quiet is the silence beyond what the node may rightly hold a command for.
+	heard, quiet := c.heard.Load(), -c.hold
+	for watching := true; watching && client.pause(c.life, interval) == nil; {
+		now := time.Since(client.born)
+		if latest := c.heard.Load(); latest != heard {
+			c.patience.Heard(quiet, now)
+			heard, quiet = latest, -c.hold
+		} else {
+			quiet += interval
 		}
-		switch {
-		case quiet >= dead:
+		limit := c.patience.Limit(silenceChecks*interval, now)
+		switch watching = c.keepWatching(); {
+		case !watching:
+		case quiet >= client.config.Silence+deadAfter:
 			c.close(c.node.unavailable(errSilent))
-		case quiet >= suspect:
+		case quiet >= limit:
 			c.suspect()
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/register"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // request is a register command as a fake node got it.
@@ -117,7 +118,7 @@ func (f *fake) answer(node int, args []string) []byte {
 	case "PING", "AUTH":
 		return resp.AppendSimple(nil, "OK")
 	case "CLUSTER":
-		return f.slots()
+		return f.routes()
 	case "ONCE":
 		r.once, r.args = args[:2], args[2:]
 	}
@@ -127,14 +128,16 @@ func (f *fake) answer(node int, args []string) []byte {
 
 func fakeOwner(slot int) int { return slot * fakeNodes / keyslot.Count }
 
-func (f *fake) slots() []byte {
-	reply := resp.AppendArray(nil, keyslot.Count)
-	for slot := range keyslot.Count {
-		addr, _ := net.ResolveTCPAddr("tcp", f.addrs[fakeOwner(slot)])
-		reply = resp.AppendInt(resp.AppendInt(resp.AppendArray(reply, 3), int64(slot)), int64(slot))
-		reply = resp.AppendInt(resp.AppendBulk(resp.AppendArray(reply, 2), "127.0.0.1"), int64(addr.Port))
+// routes makes each slot's owner and the next node its members.
+func (f *fake) routes() []byte {
+	var t routing.Table
+	for _, addr := range f.addrs {
+		t.Nodes = append(t.Nodes, routing.Node{Addr: addr})
 	}
-	return reply
+	for slot := range keyslot.Count {
+		t.Runs = append(t.Runs, routing.Run{Last: slot, Nodes: []int{fakeOwner(slot), (fakeOwner(slot) + 1) % fakeNodes}})
+	}
+	return t.Encode()
 }
 
 // run applies a command and returns its true reply.

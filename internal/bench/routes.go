@@ -6,15 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/regrid/regrid/internal/bench/drive"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
-	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const (
@@ -24,103 +24,94 @@ const (
 	routeTimeout = 2 * time.Second
 )
 
-// span is a run of slots with one owner.
-type span struct {
-	first, last int
-	owner       string
-}
-
-func fetchSpans(ctx context.Context, target remote.Target, addr string, limit time.Duration) ([]span, error) {
+// fetchRoutes returns nil if the table still has the given tag.
+func fetchRoutes(ctx context.Context, target remote.Target, addr, tag string, limit time.Duration) (*routing.Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	reply, err := target.Do(ctx, addr, "CLUSTER", "SLOTS")
+	reply, err := target.Do(ctx, addr, "CLUSTER", "ROUTES", tag)
 	if err != nil {
 		return nil, err
 	}
-	spans := make([]span, len(reply.Elems))
-	for i, entry := range reply.Elems {
-		var ok bool
-		if spans[i], ok = parseSpan(entry.Elems); !ok {
-			return nil, fmt.Errorf("%s: CLUSTER SLOTS has a malformed entry", addr)
-		}
-	}
-	return spans, nil
+	return routing.Parse(reply)
 }
 
-func parseSpan(e []resp.Value) (span, bool) {
-	if len(e) < 3 || len(e[2].Elems) < 2 || e[0].Int < 0 || e[1].Int >= keyslot.Count {
-		return span{}, false
-	}
-	host, port := e[2].Elems[0].Bytes, e[2].Elems[1].Int
-	return span{int(e[0].Int), int(e[1].Int), net.JoinHostPort(string(host), strconv.FormatInt(port, 10))}, true
-}
-
-// discover returns the owners of slots, by the first node that can tell.
-func discover(ctx context.Context, target remote.Target) (owners []string, spans []span, err error) {
+// discover returns the cluster's nodes and routes, by the first node that can tell.
+// Given addresses that do not answer yet are kept, as nodes that may join later.
+func discover(ctx context.Context, target remote.Target) (addrs []string, table *routing.Table, err error) {
 	for _, addr := range target.Addrs {
-		found, failure := fetchSpans(ctx, target, addr, routeTimeout)
-		if failure == nil && len(found) == 0 {
-			failure = fmt.Errorf("%s belongs to no cluster yet: run regrid init", addr)
-		}
-		if failure != nil {
-			err = errors.Join(err, failure)
+		if table != nil && slices.Contains(addrs, addr) {
 			continue
 		}
-		for _, s := range found {
-			owners = append(owners, s.owner)
+		found, failure := fetchRoutes(ctx, target, addr, "", routeTimeout)
+		switch {
+		case found == nil:
+			addrs, err = append(addrs, addr), errors.Join(err, failure)
+		case table == nil:
+			table = found
+			for _, run := range table.Runs {
+				addrs = append(addrs, table.Nodes[run.Nodes[0]].Addr)
+			}
 		}
-		slices.Sort(owners)
-		return slices.Compact(owners), found, nil
 	}
-	return nil, nil, err
+	if table == nil {
+		return nil, nil, fmt.Errorf("no node gave its routes: %w", err)
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs), table, nil
 }
 
 // slotsOwnedBy marks the slots of some hosts or addresses. It returns nil for none.
-func slotsOwnedBy(names []string, spans []span) ([]bool, error) {
+func slotsOwnedBy(names []string, table *routing.Table) ([]bool, error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
 	marks := make([]bool, keyslot.Count)
-	for _, s := range spans {
-		host, _, _ := net.SplitHostPort(s.owner) // parseSpan joined them.
-		if slices.Contains(names, host) || slices.Contains(names, s.owner) {
-			for slot := s.first; slot <= s.last; slot++ {
-				marks[slot] = true
-			}
+	for _, run := range table.Runs {
+		addr := table.Nodes[run.Nodes[0]].Addr
+		host, _, _ := net.SplitHostPort(addr) // A bad address matches no host.
+		for slot := run.First; slot <= run.Last; slot++ {
+			marks[slot] = slices.Contains(names, host) || slices.Contains(names, addr)
 		}
 	}
 	if !slices.Contains(marks, true) {
-		return nil, errors.New("--apart names no owner: spell hosts as CLUSTER SLOTS does")
+		return nil, errors.New("--apart names no owner: spell hosts as regrid status does")
 	}
 	return marks, nil
 }
 
-// publish gives the workers the owners. One that joined after the run began has
-// no connections, so its slots go to any node.
-func publish(routes *drive.Routes, addrs []string, spans []span) {
-	index := make(map[string]uint32, len(addrs))
-	for i, addr := range addrs {
-		index[addr] = uint32(i + 1)
+// publish gives the workers each slot's choices, among the nodes to which they connect.
+func publish(routes *drive.Routes, addrs []string, table *routing.Table) {
+	index := make([]uint32, len(table.Nodes))
+	for i, n := range table.Nodes {
+		if at, found := slices.BinarySearch(addrs, n.Addr); found {
+			index[i] = uint32(at + 1)
+		}
 	}
-	for _, s := range spans {
-		owner := index[s.owner]
-		for slot := s.first; slot <= s.last; slot++ {
-			// Writing only changes keeps the table in the workers' caches.
-			if routes[slot].Load() != owner {
-				routes[slot].Store(owner)
+	var choices []uint32
+	for _, run := range table.Runs {
+		for slot := run.First; slot <= run.Last; slot++ {
+			choices = choices[:0]
+			for node := range table.Choices(run, slot) {
+				if index[node] > 0 {
+					choices = append(choices, index[node])
+				}
 			}
+			routes.Set(slot, choices)
 		}
 	}
 }
 
-// followRoutes asks one node for as long as it answers, and then the next.
-func followRoutes(ctx context.Context, target remote.Target, routes *drive.Routes) {
-	for turn := 0; sleep(ctx, routePeriod); {
-		spans, err := fetchSpans(ctx, target, target.Addrs[turn%len(target.Addrs)], routePeriod)
-		if err != nil || len(spans) == 0 {
-			turn++
+// followRoutes asks one node for as long as it answers, and then another.
+func followRoutes(ctx context.Context, target remote.Target, routes *drive.Routes, tag string) {
+	for asked := rand.N(len(target.Addrs)); sleep(ctx, routePeriod); {
+		table, err := fetchRoutes(ctx, target, target.Addrs[asked], tag, routePeriod)
+		if err != nil {
+			// Not the next, which is likely to be on the same host.
+			asked = (asked + 1 + rand.N(max(len(target.Addrs)-1, 1))) % len(target.Addrs)
+		} else if table != nil {
+			tag = table.Tag
+			publish(routes, target.Addrs, table)
 		}
-		publish(routes, target.Addrs, spans)
 	}
 }
 

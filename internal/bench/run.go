@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/bench/drive"
 	"github.com/regrid/regrid/internal/bench/work"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // runner holds one run together.
@@ -72,13 +73,13 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 	if err != nil {
 		return err
 	}
-	var spans []span
+	var table *routing.Table
 	if r.config.ToOwner {
-		if target.Addrs, spans, err = discover(ctx, target); err != nil {
+		if target.Addrs, table, err = discover(ctx, target); err != nil {
 			return err
 		}
 		r.config.Remote.Addr = target.Addrs
-		if r.config.Apart, err = slotsOwnedBy(r.Apart, spans); err != nil {
+		if r.config.Apart, err = slotsOwnedBy(r.Apart, table); err != nil {
 			return err
 		}
 	}
@@ -91,8 +92,8 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.config.ToOwner {
-		publish(r.crew.shared.Routes, target.Addrs, spans)
-		background.Go(func() { followRoutes(ctx, target, r.crew.shared.Routes) })
+		publish(r.crew.shared.Routes, target.Addrs, table)
+		background.Go(func() { followRoutes(ctx, target, r.crew.shared.Routes, table.Tag) })
 	}
 	if r.config.Barrier > 0 {
 		background.Go(func() { promptReplicas(ctx, target) })
@@ -148,12 +149,12 @@ func (r *runner) connect(ctx context.Context) error {
 
 // preload resets the registers. Its writes have no ids, which would leave a receipt
 // in each, so a try that was given up on may take effect after its retry and make a
-// right answer look wrong. A pass that had to retry is therefore run again.
+// right answer look wrong. A pass that left a try open is therefore run again.
 func (r *runner) preload(ctx context.Context) (*drive.Second, error) {
 	const maxPasses = 3
 	for pass := 1; ; pass++ {
 		total, err := r.bulk(ctx, drive.Preload, "preloaded")
-		if err != nil || len(total.Errors) == 0 || total.All().Failed > 0 || pass == maxPasses {
+		if err != nil || !total.LeftOpen() || total.All().Failed > 0 || pass == maxPasses {
 			return total, err
 		}
 		fmt.Fprintf(r.progress, "preloading again, after %s\n", describeErrors(total.Errors, total.Texts))

@@ -259,7 +259,7 @@ func TestFrozenNodeIsLeftAndReturnedTo(t *testing.T) {
 			<-thawed
 		}
 	}
-	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --duration 3s --pipeline 1")
+	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --duration 3s --pipeline 1 --silence 250ms")
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	// Four connections can have held four requests; the rest came after the return.
@@ -329,5 +329,27 @@ func TestSearchFindsTheLimit(t *testing.T) {
 		if found > limit || found < limit/searchPrecision {
 			t.Errorf("found %.0f for a limit of %.0f", found, limit)
 		}
+	}
+}
+
+func TestRetriesStayWithTheMembers(t *testing.T) {
+	strays := 0
+	f := &fake{behave: func(f *fake, r request) []byte {
+		switch owner := fakeOwner(int(keyslot.Of([]byte(r.args[1])))); r.node {
+		case owner:
+			return resp.AppendError(nil, "CLUSTERDOWN no majority")
+		case (owner + 2) % fakeNodes:
+			strays++
+		}
+		return honest(f, r)
+	}}
+	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --silence 1m --apart "+f.addrs[0])
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if strays > 0 || step.Errors["CLUSTERDOWN"] != step.All.Ops {
+		t.Errorf("%d requests went to no member, and %d operations met %v", strays, step.All.Ops, step.Errors)
+	}
+	if apart, rest := step.Sides[0].Ops, step.Sides[1].Ops; apart == 0 || rest == 0 || apart+rest != step.All.Ops {
+		t.Errorf("%d operations were divided into %d and %d", step.All.Ops, apart, rest)
 	}
 }

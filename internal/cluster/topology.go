@@ -60,7 +60,7 @@ func (a *Agent) Topology() *front.Topology {
 	a.findOwners(m, &c.owners)
 	nodes := a.clientNodes(m)
 	if c.madeFrom != m || c.snapshot.Owners != c.owners || !slices.Equal(c.snapshot.Nodes, nodes) {
-		c.snapshot = &front.Topology{Self: a.self.ID, Nodes: nodes, Owners: c.owners, Epoch: m.Number}
+		c.snapshot = &front.Topology{Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
 	}
 	c.madeFrom, c.madeAt = m, time.Now()
 	return c.snapshot
@@ -116,7 +116,7 @@ func (a *Agent) findOwners(m *clustermap.Map, owners *[paxos.Slots]paxos.NodeID)
 func (a *Agent) clientNodes(m *clustermap.Map) []front.Node {
 	nodes := make([]front.Node, 0, len(m.Nodes)+1)
 	add := func(n clustermap.Node) {
-		nodes = append(nodes, front.Node{ID: n.ID, Name: n.Name, Addr: n.ClientAddr, Down: n.State == clustermap.Out})
+		nodes = append(nodes, front.Node{ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out})
 	}
 	for _, entry := range m.Nodes {
 		if n, _ := a.locate(entry.ID); n.ID == a.self.ID {

@@ -34,14 +34,16 @@ type Topology struct {
 	// Owners has each slot's owner. A slot whose owner is not among Nodes is
 	// reported as Self's, since any node serves any key.
 	Owners [keyslot.Count]paxos.NodeID
+	// Members returns the nodes that should hold a slot.
+	Members func(slot uint16) []paxos.NodeID
 	// Epoch is the version of the cluster map.
 	Epoch uint64
 }
 
 // Node is a member of the cluster, as clients see it.
 type Node struct {
-	ID   paxos.NodeID
-	Name string
+	ID         paxos.NodeID
+	Name, Zone string
 	// Addr is the host and port that clients dial.
 	Addr string
 	// Down is set if the node is known not to answer.

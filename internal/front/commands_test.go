@@ -236,6 +236,7 @@ func scattered() *Topology {
 	for slot := range t.Owners {
 		t.Owners[slot] = paxos.NodeID(slot % 3)
 	}
+	t.Members = func(uint16) []paxos.NodeID { return []paxos.NodeID{2, 3} }
 	return t
 }
 
@@ -251,6 +252,19 @@ func TestClusterCommands(t *testing.T) {
 		r.topology.Store(&Topology{Self: 2, Nodes: scattered().Nodes})
 		c.converse(fmt.Sprintf(`CLUSTER SLOTS -> [[0 %d ["::1" 7002 %q]]]`, keyslot.Count-1, two))
 	})
+}
+
+func TestClusterRoutes(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(scattered())
+	c := r.dial()
+	tag := string(c.do("CLUSTER ROUTES").Elems[2].Bytes)
+	c.converse(`CLUSTER ROUTES stale -> [[["127.0.0.1:7001" ""] ["[::1]:7002" ""]] [[1 0 1] [2 1] [4 0 1] ...
+		CLUSTER ROUTES a b -> -ERR syntax error`)
+	r.topology.Store(scattered())
+	if reply := c.do("CLUSTER ROUTES " + tag); reply.Kind != resp.Null {
+		t.Errorf("an unchanged table was sent again: %.50s", reply)
+	}
 }
 
 func TestCommandListsEveryCommand(t *testing.T) {

@@ -36,7 +36,7 @@ func FuzzSession(f *testing.F) {
 		f.Add([]byte(seed), uint16(7))
 	}
 	r := startRig(f, withPasswords)
-	r.topology.Store(&Topology{Self: 1, Nodes: scattered().Nodes})
+	r.topology.Store(&Topology{Self: 1, Nodes: scattered().Nodes, Members: scattered().Members})
 	r.dial()
 	r.await("the loops to start", func(s Stats) bool { return s.Clients == 1 })
 

@@ -20,6 +20,7 @@ var clusterCommands = map[string]builtin{
 	"nodes":  fromView(func(s *session, v *clusterView) { s.replyShared(v.nodeLines.in(s.resp3)) }),
 	"shards": fromView(func(s *session, v *clusterView) { s.replyShared(v.shards.in(s.resp3)) }),
 	"myid":   fromView(func(s *session, v *clusterView) { s.replyBulk(redisID(v.topology.Self)) }),
+	"routes": {arity: -2, role: creds.ReadOnly, run: (*session).clusterRoutes},
 	"info":   {arity: 2, role: creds.ReadOnly, run: (*session).clusterInfo},
 	"keyslot": {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) {
 		s.replyInt(int64(keyslot.Of(args[0])))
@@ -45,6 +46,7 @@ type clusterView struct {
 	runs     []slotRun
 
 	slots             func() []byte
+	routes            func() (reply []byte, tag string)
 	nodeLines, shards perProtocol
 }
 
@@ -97,6 +99,7 @@ func (s *Server) currentView() *clusterView {
 func newClusterView(t *Topology) *clusterView {
 	v := &clusterView{topology: t}
 	v.slots, v.nodeLines, v.shards = sync.OnceValue(v.renderSlots), renderOnce(v.renderNodes), renderOnce(v.renderShards)
+	v.routes = sync.OnceValues(v.renderRoutes)
 	byID := make(map[paxos.NodeID]*nodeView, len(t.Nodes))
 	for _, node := range t.Nodes {
 		byID[node.ID] = newNodeView(node)

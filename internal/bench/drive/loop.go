@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/internal/bench/work"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const (
@@ -44,10 +45,11 @@ type loop struct {
 	dialError string
 
 	// now is read again after anything that takes time.
-	now       time.Duration
-	nextTick  time.Duration
-	postponed queue[*task]
-	idle      []*task
+	now      time.Duration
+	nextTick time.Duration
+	paused   paused
+	budget   routing.Budget
+	idle     []*task
 	// open counts the tasks that have not ended.
 	open int
 	schedule

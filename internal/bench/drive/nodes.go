@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const (
@@ -38,8 +40,9 @@ type node struct {
 	filling *conn
 	backlog queue[*task]
 	// owed counts the replies to come, and heard is when the wait for one began.
-	owed  int
-	heard time.Duration
+	owed     int
+	heard    time.Duration
+	patience routing.Patience
 
 	want, open, dials int
 	nextDial          time.Duration
@@ -54,27 +57,50 @@ type dialed struct {
 
 var errNoReply = errors.New("no reply within the timeout")
 
-// choose returns the node for a task, or nil if none is up.
+// choose returns the node for a task, or nil if it must wait. It goes beyond the
+// slot's members only if it can reach none: other nodes would each have to find
+// the owner and open links, and the members may be silent from just such load.
 func (l *loop) choose(t *task) *node {
-	if owner := l.routes[t.op.Slot].Load(); l.cfg.ToOwner && owner > 0 {
+	var busy *node
+	reached := false
+	for rank := range l.routes {
+		choice := l.routes[rank][t.op.Slot].Load()
+		if choice == 0 {
+			break
+		}
+		n := l.nodes[choice-1]
+		reached = reached || n.health != down
 		// An owner that is still being reconnected gets what it has room for.
-		n := l.nodes[owner-1]
-		if n.health == up && n != t.avoid && (n.open == n.want || l.connFor(n) != nil) {
+		if n.health == up && n != t.avoid && (rank == 0 && n.open == n.want || l.connFor(n) != nil) {
 			return n
 		}
+		busy = lessBusy(t, busy, n)
 	}
-	var busy *node
+	if reached {
+		return busy
+	}
+	return l.chooseAny(t)
+}
+
+// chooseAny lets the nodes take turns, and returns nil if none is up.
+func (l *loop) chooseAny(t *task) (busy *node) {
 	for range l.nodes {
 		l.turn = (l.turn + 1) % len(l.nodes)
-		switch n := l.nodes[l.turn]; {
-		case n.health != up:
-		case n != t.avoid && l.connFor(n) != nil:
+		n := l.nodes[l.turn]
+		if n.health == up && n != t.avoid && l.connFor(n) != nil {
 			return n
-		case busy == nil || busy == t.avoid || n != t.avoid && n.backlog.size < busy.backlog.size:
-			busy = n
 		}
+		busy = lessBusy(t, busy, n)
 	}
 	return busy
+}
+
+// lessBusy returns the better node to queue at. The best so far may be nil.
+func lessBusy(t *task, best, n *node) *node {
+	if n.health == up && (best == nil || best == t.avoid || n != t.avoid && n.backlog.size < best.backlog.size) {
+		return n
+	}
+	return best
 }
 
 // connFor returns a connection with room, or nil. It returns the same one until
@@ -91,6 +117,7 @@ func (l *loop) connFor(n *node) *conn {
 }
 
 func (l *loop) hear(n *node) {
+	n.patience.Heard(l.now-n.heard, l.now)
 	n.heard = l.now
 	if n.health == silent {
 		n.health = up
@@ -107,7 +134,7 @@ func (l *loop) watch(n *node) {
 				l.broken(c, errNoReply)
 			}
 		}
-	case wait > l.cfg.Silence && n.health == up && l.otherIsUp(n):
+	case wait > n.patience.Limit(l.cfg.Silence, l.now) && n.health == up && l.otherIsUp(n):
 		l.evacuate(n, silent, failSilent)
 	}
 }

@@ -15,10 +15,27 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
-// Routes holds each slot's owner, as an index into the addresses plus one, or 0.
-// Only the coordinator writes it, so the cluster gets one topology request
-// however many connections there are.
-type Routes [keyslot.Count]atomic.Uint32
+// maxChoices is the most members that a slot has.
+const maxChoices = 5
+
+// Routes holds the nodes to try for each slot, best first, each as an index into
+// the addresses plus one, or 0. Only the coordinator writes it, so the cluster
+// gets one topology request however many connections there are.
+type Routes [maxChoices][keyslot.Count]atomic.Uint32
+
+// Set replaces a slot's choices.
+func (r *Routes) Set(slot int, choices []uint32) {
+	for rank := range r {
+		var choice uint32
+		if rank < len(choices) {
+			choice = choices[rank]
+		}
+		// Writing only changes keeps the table in the workers' caches.
+		if r[rank][slot].Load() != choice {
+			r[rank][slot].Store(choice)
+		}
+	}
+}
 
 // Shared is the memory that all processes of a run have mapped.
 type Shared struct {

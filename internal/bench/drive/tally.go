@@ -148,6 +148,11 @@ func (s *Second) All() *Tally {
 	return &all
 }
 
+// LeftOpen reports whether an attempt failed in a way that lets it take effect later.
+func (s *Second) LeftOpen() bool {
+	return s.Errors["UNKNOWN"]+s.Errors[failSilent]+s.Errors[failBroken] > 0
+}
+
 func (s *Second) countError(prefix, text string, n int64) {
 	if s.Errors[prefix] == 0 {
 		if len(s.Errors) >= maxPrefixes {

@@ -11,12 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-const (
-	// quickRetries go out at once, and later ones after retryGap.
-	quickRetries = 1
-	retryGap     = 10 * time.Millisecond
-	maxErrorText = 160
-)
+const maxErrorText = 160
 
 // Failures that are not error replies. They are counted beside those.
 const (
@@ -37,7 +32,7 @@ type task struct {
 	id      []byte
 	idBuf   [maxID]byte
 	lane    *lane
-	retries int
+	pauses  int
 	retryAt time.Duration
 	// avoid is the node of the last failed attempt.
 	avoid *node
@@ -51,7 +46,7 @@ func (t *task) idempotent() bool { return !t.op.Writes() || len(t.id) > 0 }
 func (l *loop) route(t *task) {
 	n := l.choose(t)
 	if n == nil {
-		l.postpone(t)
+		l.pause(t)
 	} else if c := l.connFor(n); c != nil && n.backlog.size == 0 {
 		l.send(c, t)
 	} else {
@@ -59,18 +54,9 @@ func (l *loop) route(t *task) {
 	}
 }
 
-func (l *loop) postpone(t *task) {
-	t.retryAt = l.now + retryGap
-	l.postponed.push(t)
-}
-
 // dispatch sends what has been waiting, for time or for room.
 func (l *loop) dispatch() {
-	for l.postponed.size > 0 && (*l.postponed.at(0)).retryAt <= l.now {
-		if t := l.postponed.pop(); !l.gaveUp(t) {
-			l.route(t)
-		}
-	}
+	l.resume()
 	for _, n := range l.nodes {
 		for n.backlog.size > 0 {
 			if l.gaveUp(*n.backlog.at(0)) {
@@ -135,7 +121,7 @@ func (l *loop) answered(c *conn, t *task, reply resp.Value) {
 	case err != nil:
 		l.wrong(t, err.Error(), t.op.Describe(reply))
 	case more:
-		t.begun, t.retries, t.avoid = false, 0, nil
+		t.begun, t.pauses, t.avoid = false, 0, nil
 		if !l.gaveUp(t) {
 			l.route(t)
 		}
@@ -164,7 +150,11 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 	text := string(line[:min(len(line), maxErrorText)])
 	word, _, _ := bytes.Cut(line, []byte(" "))
 	switch prefix := text[:min(len(word), len(text))]; prefix {
-	case "TRYAGAIN", "CLUSTERDOWN":
+	case "TRYAGAIN":
+		// Another node would only forward it to the same busy owner.
+		t.second.countError(prefix, text, 1)
+		l.pause(t)
+	case "CLUSTERDOWN":
 		t.second.countError(prefix, text, 1)
 		l.retry(t, n)
 	case "UNKNOWN":
@@ -187,15 +177,6 @@ func (l *loop) attemptFailed(t *task, n *node, prefix, text string) {
 	}
 }
 
-func (l *loop) retry(t *task, from *node) {
-	t.avoid = from
-	if t.retries++; t.retries > quickRetries {
-		l.postpone(t)
-	} else {
-		l.route(t)
-	}
-}
-
 func (l *loop) succeed(t *task) {
 	wait := l.now - t.due
 	t.second.Classes[t.op.Class].Record(wait)
@@ -203,6 +184,7 @@ func (l *loop) succeed(t *task) {
 		side.Record(wait)
 	}
 	l.pace(wait)
+	l.budget.Earn()
 	if s := l.currentSecond(); s != nil {
 		s.Completed++
 	}
@@ -248,6 +230,6 @@ func (l *loop) newTask() *task {
 func (l *loop) retire(t *task) {
 	t.second.open--
 	l.open--
-	t.begun, t.retries, t.avoid, t.lane, t.second = false, 0, nil, nil, nil
+	t.begun, t.pauses, t.avoid, t.lane, t.second = false, 0, nil, nil, nil
 	l.idle = append(l.idle, t)
 }

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// Any node forwards, so a stale route costs only a hop. Refreshes are
+// therefore rare, and rarer the longer the reply.
+const (
+	refreshGap    = time.Second
+	refreshPerRun = time.Millisecond
+	// quietRefresh is the number of gaps between refreshes while nothing fails.
+	quietRefresh = 30
+	// failoverTime lets the cluster settle on new owners before it is asked.
+	failoverTime = 400 * time.Millisecond
+)
+
+// keepRoutes refreshes the routes soon after trouble, and now and then while
+// the client is in use.
+func (c *Client) keepRoutes() {
+	var failed *node
+	for {
+		gap := refreshGap + time.Duration(len(c.routes.Load().table.Runs))*refreshPerRun
+		select {
+		case <-c.life.Done():
+			return
+		case <-c.stale:
+		case <-time.After(routing.Jitter(quietRefresh * gap)):
+		}
+		if !c.used.Swap(false) || c.pause(c.life, routing.Jitter(failoverTime)) != nil {
+			continue
+		}
+		n := c.pick(rand.N[uint16](keyslot.Count), failed)
+		if failed = nil; c.refresh(c.life, n) != nil {
+			failed = n
+		}
+		if c.pause(c.life, routing.Jitter(gap)) != nil {
+			return
+		}
+	}
+}
+
+// refresh asks a node for the routes. A node that answers but knows none, as
+// before init, leaves them as they are.
+func (c *Client) refresh(ctx context.Context, n *node) error {
+	call := newCall(plain, "")
+	defer call.free()
+	if c.config.NoDiscovery {
+		n.exchange(ctx, call.word("PING"))
+		return call.failure
+	}
+	known := c.routes.Load().table
+	n.exchange(ctx, call.word("CLUSTER").word("ROUTES").word(known.Tag))
+	if call.failure != nil || call.reply.Kind == resp.Error {
+		return call.failure
+	}
+	table, err := routing.Parse(call.reply)
+	if err != nil {
+		return n.unavailable(err)
+	}
+	c.install(cmp.Or(table, known))
+	return nil
+}
+
+// install replaces the routes, keeping the nodes that stay in use. One
+// goroutine at a time calls it.
+func (c *Client) install(table *routing.Table) {
+	old, r := c.routes.Load(), &routes{table: table}
+	ranks := rankNodes(table, old.busiest((c.config.MaxNodes+1)/2))
+	regular := c.choose(ranks)
+	spare := map[string]rank{}
+	for _, addr := range c.config.Addrs {
+		if !slices.Contains(regular, addr) {
+			spare[addr] = other
+		}
+	}
+	nodes := map[string]*node{}
+	for _, addr := range slices.Concat(regular, c.choose(spare)) {
+		if i := slices.IndexFunc(old.nodes, func(n *node) bool { return n.addr == addr }); i >= 0 {
+			nodes[addr] = old.nodes[i]
+		} else {
+			nodes[addr] = c.newNode(addr)
+		}
+		r.nodes = append(r.nodes, nodes[addr])
+	}
+	if r.regular = len(regular); len(ranks) > r.regular {
+		r.traffic = newTraffic(len(table.Nodes))
+	}
+	r.index(nodes)
+	c.routes.Store(r)
+	for _, n := range old.nodes {
+		if nodes[n.addr] == nil {
+			n.retire(errRetired)
+		}
+	}
+}
+
+func (r *routes) index(nodes map[string]*node) {
+	for _, n := range r.table.Nodes {
+		r.inUse = append(r.inUse, nodes[n.Addr])
+	}
+	for i, run := range r.table.Runs {
+		for slot := run.First; slot <= run.Last; slot++ {
+			r.runOf[slot] = uint16(i)
+		}
+	}
+}
+
+// rank is a node's claim to a connection.
+type rank int
+
+const (
+	other rank = iota
+	owner
+	busyOwner
+)
+
+// rankNodes ranks the addresses of the nodes that hold slots.
+func rankNodes(table *routing.Table, busy []string) map[string]rank {
+	ranks := map[string]rank{}
+	for _, run := range table.Runs {
+		for i, n := range run.Nodes {
+			switch addr := table.Nodes[n].Addr; {
+			case i > 0:
+				ranks[addr] = max(ranks[addr], other)
+			case slices.Contains(busy, addr):
+				ranks[addr] = busyOwner
+			default:
+				ranks[addr] = owner
+			}
+		}
+	}
+	return ranks
+}
+
+// choose returns at most MaxNodes addresses, by rank. The order within a rank is
+// random between clients, so that they spread over a large cluster, and steady
+// within one, so that a refresh seldom changes its connections.
+func (c *Client) choose(ranks map[string]rank) []string {
+	addrs := slices.SortedFunc(maps.Keys(ranks), func(a, b string) int {
+		return cmp.Or(cmp.Compare(ranks[b], ranks[a]), cmp.Compare(maphash.String(c.seed, a), maphash.String(c.seed, b)))
+	})
+	return addrs[:min(len(addrs), c.config.MaxNodes)]
+}

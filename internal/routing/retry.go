@@ -1,0 +1,75 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	firstPause, longestPause = 2 * time.Millisecond, 500 * time.Millisecond
+	// A Budget holds at most maxRetries. An empty one allows one in each probeGap.
+	maxRetries, probeGap = 1024, 10 * time.Millisecond
+	// longestPatience is above the second within which a working node answers.
+	longestPatience = 1250 * time.Millisecond
+	// gapMemory is how long a Patience remembers that its node was slow.
+	gapMemory = 3 * time.Second
+)
+
+// Jitter returns between half and one and a half times d, so that thousands of
+// clients that saw the same event do not act on it together.
+func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d+1) }
+
+// Doubled returns first, doubled the given number of times, up to most.
+func Doubled(first time.Duration, times int, most time.Duration) time.Duration {
+	const enough = 20 // beyond every limit here, and far from overflow
+	return min(first<<min(times, enough), most)
+}
+
+// Pause returns the wait before an operation's next attempt, given its earlier pauses.
+func Pause(earlier int) time.Duration { return Jitter(Doubled(firstPause, earlier, longestPause)) }
+
+// Budget ties a client's repeated retries to its successes. Pauses alone do not
+// bound them, since operations pile up for as long as an outage lasts. The zero
+// value is full, and it is safe for concurrent use.
+type Budget struct {
+	spent     atomic.Int64
+	nextProbe atomic.Int64
+}
+
+// Earn notes a success.
+func (b *Budget) Earn() {
+	if b.spent.Load() > 0 {
+		b.spent.Add(-1)
+	}
+}
+
+// Spend reports whether a retry may go. The caller chooses the clock's zero.
+func (b *Budget) Spend(now time.Duration) bool {
+	if b.spent.Load() < maxRetries {
+		b.spent.Add(1)
+		return true
+	}
+	next := b.nextProbe.Load()
+	return int64(now) >= next && b.nextProbe.CompareAndSwap(next, int64(now+probeGap))
+}
+
+// Patience is how long one node may owe replies and send nothing. It grows when
+// the node proves to be slow rather than dead, because moving a slow node's work
+// only doubles it.
+type Patience struct{ gap, until time.Duration }
+
+// Heard notes that the node answered after a gap.
+func (p *Patience) Heard(gap, now time.Duration) {
+	if gap >= p.gap || now >= p.until {
+		p.gap, p.until = gap, now+gapMemory
+	}
+}
+
+// Limit returns the silence to put up with, which is never under least.
+func (p *Patience) Limit(least, now time.Duration) time.Duration {
+	if now >= p.until {
+		return least
+	}
+	return max(least, min(2*p.gap, longestPatience))
+}

@@ -1,0 +1,97 @@
+package routing
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/resp"
+)
+
+func sample() *Table {
+	return &Table{
+		Nodes: []Node{{"h:0", "a"}, {"h:1", "b"}, {"h:2", "a"}, {"h:3", "c"}},
+		Runs:  []Run{{0, 9, []int{0, 1, 2, 3}}, {10, 16383, []int{3}}},
+	}
+}
+
+func parse(t *testing.T, encoded []byte) (*Table, error) {
+	reply, _, err := new(resp.Decoder).Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Parse(reply)
+}
+
+func TestTableSurvivesTheWire(t *testing.T) {
+	sent, changed := sample(), sample()
+	if got, err := parse(t, sent.Encode()); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	changed.Runs[1].Nodes[0] = 2
+	if changed.Encode(); changed.Tag == sent.Tag {
+		t.Error("another owner kept the tag")
+	}
+}
+
+func TestBadTableIsAnError(t *testing.T) {
+	for _, last := range []Run{{Last: 16384, Nodes: []int{0}}, {Last: 16382, Nodes: []int{0}}, {Last: 8, Nodes: []int{0}},
+		{Last: 16383}, {Last: 16383, Nodes: []int{4}}, {Last: 16383, Nodes: []int{0, -1}}} {
+		table := sample()
+		table.Runs[1] = last
+		if _, err := parse(t, table.Encode()); err == nil {
+			t.Errorf("accepted %v", last)
+		}
+	}
+	for _, text := range []string{":1\r\n", "*0\r\n", "*3\r\n*1\r\n*0\r\n*0\r\n:1\r\n", "*3\r\n*0\r\n*0\r\n:1\r\n"} {
+		if _, err := parse(t, []byte(text)); err == nil {
+			t.Errorf("accepted %q", text)
+		}
+	}
+}
+
+func TestChoicesLeaveTheOwnersZoneForLast(t *testing.T) {
+	table := sample()
+	for slot, want := range map[int][]int{0: {0, 1, 3, 2}, 1: {0, 3, 1, 2}} {
+		if got := slices.Collect(table.Choices(table.Runs[0], slot)); !slices.Equal(got, want) {
+			t.Errorf("slot %d: got %v, want %v", slot, got, want)
+		}
+	}
+}
+
+func TestBudgetFollowsSuccesses(t *testing.T) {
+	var b Budget
+	allowed := func(now time.Duration) (n int) {
+		for b.Spend(now) {
+			n++
+		}
+		return n
+	}
+	b.Earn() // A full budget saves nothing up.
+	first, idle, probe := allowed(0), allowed(probeGap-1), allowed(time.Hour)
+	b.Earn()
+	b.Earn()
+	if got := []int{first, idle, probe, allowed(time.Hour)}; !slices.Equal(got, []int{maxRetries + 1, 0, 1, 2}) {
+		t.Errorf("allowed %v", got)
+	}
+}
+
+func TestPatienceLearnsAndForgets(t *testing.T) {
+	const ms, least = time.Millisecond, 200 * time.Millisecond
+	var p Patience
+	for _, step := range []struct{ gap, now, want time.Duration }{
+		{90 * ms, 0, least},
+		{300 * ms, 1000 * ms, 600 * ms},
+		{ms, 3999 * ms, 600 * ms},
+		{ms, 4000 * ms, least},
+		{time.Minute, 5000 * ms, longestPatience},
+	} {
+		if p.Heard(step.gap, step.now); p.Limit(least, step.now) != step.want {
+			t.Errorf("%+v: got %v", step, p.Limit(least, step.now))
+		}
+	}
+	if got := p.Limit(least, time.Hour); got != least {
+		t.Errorf("after an idle hour: %v", got)
+	}
+}
