@@ -71,14 +71,15 @@ func strictOvercommit() bool {
 // keepPagesReady touches pages before the heap gets to them. In a virtual machine
 // the first touch of one can take 10 ms, which the core must not wait for.
 func keepPagesReady(start, size uintptr) {
-	var ready, last uintptr
+	var last uintptr
 	for range time.Tick(readyEvery) {
-		used := heapInUse()
+		used, ready := heapInUse(), readyBytes.Load()
 		if used <= smallHeap+hugePage {
 			continue
 		}
 		ahead := readyAhead + min(used-min(last, used), readyAhead)
 		for last = used; ready+smallHeap < used+ahead && ready+hugePage <= size; ready += hugePage {
+			readyBytes.Store(ready + hugePage)
 			advise(start+ready, hugePage, unix.MADV_POPULATE_WRITE)
 		}
 	}

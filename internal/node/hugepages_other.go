@@ -3,3 +3,7 @@
 package node
 
 func growInHugePages() {}
+
+func worthTrimming() bool { return true }
+
+func releaseReadyPages() {}

@@ -114,6 +114,7 @@ func (n *Node) Run(ctx context.Context) error {
 		observe: func(d time.Duration) { n.commitSeconds.Observe(d.Seconds()) },
 	}
 	n.peers.Start()
+	parts.Go(func() error { n.trimWhenIdle(alive); return nil })
 	parts.Go(func() error { return committer.run(alive) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })

@@ -136,6 +136,8 @@ func NewClient(dial func(ctx context.Context, addr string) (net.Conn, error)) *C
 		},
 		IdleConnTimeout:    idleTimeout,
 		DisableCompression: true,
+		// A survey leaves a connection to every node.
+		ReadBufferSize: 1 << 10, WriteBufferSize: 1 << 10,
 	}}
 }
 
