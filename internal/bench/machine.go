@@ -36,12 +36,16 @@ func surveyMachine(o *Options) (machine, error) {
 	if o.local() {
 		m.workerCores = max(m.cores/3, 1)
 	}
-	if o.CoresPerNode == 0 {
-		return m, nil
-	}
 	cpus, err := allowedCPUs()
 	if err != nil {
 		return m, err
+	}
+	// Under a CPU quota the cores are others' too, so it is better to be free to move.
+	if o.local() && o.CoresPerNode == 0 && !o.NoPin && m.cores == len(cpus) {
+		o.CoresPerNode, cpus = defaultPinning(o.Nodes, cpus)
+	}
+	if o.CoresPerNode == 0 {
+		return m, nil
 	}
 	if o.CoresPerNode >= len(cpus) || o.Nodes*o.CoresPerNode >= len(cpus) {
 		return m, fmt.Errorf("%d nodes with %d cores each leave none of %d for the generator", o.Nodes, o.CoresPerNode, len(cpus))

@@ -69,7 +69,8 @@ type Options struct {
 	Workers  int            `group:"Connections" help:"Worker processes. Default: as many as the load needs and the cores allow."`
 
 	Nodes        int           `group:"Local cluster" default:"5" help:"Node processes."`
-	CoresPerNode int           `group:"Local cluster" help:"Pin each node to this many cores, and the generator to the rest."`
+	CoresPerNode int           `group:"Local cluster" help:"Pin each node to this many cores, and the generator to the rest. Default: two thirds of the cores, if that makes two each."`
+	NoPin        bool          `group:"Local cluster" help:"Let the nodes and the generator share all cores."`
 	Dir          string        `group:"Local cluster" help:"Where to make the temporary directory. It should be on a real disk." placeholder:"DIR"`
 	Port         int           `group:"Local cluster" help:"First client port. Default: free ones."`
 	ServeFlag    []string      `group:"Local cluster" sep:"none" help:"A flag for 'regrid serve'. May be repeated." placeholder:"FLAG"`
@@ -114,6 +115,8 @@ func (o *Options) checkCluster() error {
 		return errors.New("--apart needs --route owner, and regrid")
 	case o.local() && o.System != "regrid":
 		return errors.New("--system " + o.System + " needs --addr")
+	case o.NoPin && o.CoresPerNode > 0:
+		return errors.New("choose one of --no-pin and --cores-per-node")
 	case o.KillAt > 0 && o.FreezeAt > 0:
 		return errors.New("choose one of --kill-at and --freeze-at")
 	case o.faultAt() > 0 && o.faultAt()+o.DownFor > o.Warmup+o.Duration:

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -80,6 +81,7 @@ func (c *Cluster) Add() (*Node, error) {
 		Dir:     filepath.Join(c.options.Dir, name),
 		LogFile: filepath.Join(c.options.Dir, name+".log"),
 		Flags:   append(c.credsFlags(), c.options.Flags...),
+		share:   max(Share(runtime.GOMAXPROCS(0), c.options.Nodes), 1),
 	}
 	port := c.options.Port + len(c.Nodes)
 	if c.options.Port == 0 {

@@ -37,6 +37,8 @@ type Node struct {
 	Join          []string
 	// CPUs, if set, pins the process. It is a list as taskset takes it: "0-3".
 	CPUs string
+	// share is how many cores the process should count on if it is not pinned.
+	share int
 	// Wrap is put before the command line: "ip", "netns", "exec", "n1". It must
 	// exec the command, not fork it.
 	Wrap []string
@@ -72,7 +74,7 @@ func (n *Node) Start() error {
 	defer log.Close()
 	line := n.CommandLine()
 	cmd := exec.Command(line[0], line[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(environment(), n.Env...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, slices.Concat(n.shareSetting(), environment(), n.Env)
 	n.process, err = spawn(cmd)
 	return err
 }
@@ -92,6 +94,18 @@ func (n *Node) CommandLine() []string {
 		line = append(line, "--peer-advertise", n.PeerAdvertise)
 	}
 	return append(line, n.Flags...)
+}
+
+// Share is how many of a machine's cores fall to each node, if clients get a third.
+func Share(cores, nodes int) int { return cores * 2 / 3 / nodes }
+
+// shareSetting keeps each node from starting threads as if it had the whole machine.
+// It comes first in the environment, so that a user's own setting overrides it.
+func (n *Node) shareSetting() []string {
+	if n.CPUs != "" || n.share == 0 {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", n.share)}
 }
 
 // environment leaves out REGRID_ variables: they were meant for the parent, and
