@@ -21,6 +21,8 @@ const (
 	// readyAhead is kept ready beyond the heap, and looked at every readyEvery.
 	readyAhead = 32 << 20
 	readyEvery = 500 * time.Millisecond
+	// readyPause follows each page, so that this work never takes a core for long.
+	readyPause = 4 * time.Millisecond
 )
 
 // growInHugePages has the heap grow in huge pages, where the kernel gives them on
@@ -81,6 +83,7 @@ func keepPagesReady(start, size uintptr) {
 		for last = used; ready+smallHeap < used+ahead && ready+hugePage <= size; ready += hugePage {
 			readyBytes.Store(ready + hugePage)
 			advise(start+ready, hugePage, unix.MADV_POPULATE_WRITE)
+			time.Sleep(readyPause)
 		}
 	}
 }

@@ -34,9 +34,10 @@ type loop struct {
 	started time.Time
 	bell    *poll.Poller
 
-	inbox  inbox
-	stored atomic.Bool
-	steps  atomic.Uint64
+	inbox        inbox
+	stored       atomic.Bool
+	steps        atomic.Uint64
+	crowdedUntil atomic.Uint64
 
 	mu    sync.Mutex
 	calls []func(*paxos.Node)
@@ -61,6 +62,7 @@ func newLoop(core *paxos.Node, poller *poll.Poller) *loop {
 	}
 }
 
+var xLight = poll.X("LIGHT", 16)
 var xDisk, xClient = poll.X("DISK", 1), poll.X("CLIENT", 1)
 
 // run drives the core until ctx ends. No step runs after it returns.
@@ -79,7 +81,7 @@ func (l *loop) run(ctx context.Context) {
 // assist deals with a new input at once if the core is idle. It runs one step at
 // most, because its caller has a socket or the disk to get back to.
 func (l *loop) assist() {
-	if !l.driver.TryLock() {
+	if l.steps.Load() < l.crowdedUntil.Load() || !l.driver.TryLock() {
 		l.poller.Wake()
 		return
 	}
@@ -120,7 +122,9 @@ func (l *loop) step() (due time.Time) {
 	l.batch, l.requests = batch, l.requests[:0]
 	ready := l.core.Flush()
 	l.perform(ready)
-	l.steps.Add(1)
+	if step := l.steps.Add(1); len(batch)+len(ready.Done) > 2 {
+		l.crowdedUntil.Store(step + uint64(xLight))
+	}
 	if more || ready.Wake <= 0 {
 		l.poller.Wake()
 	}

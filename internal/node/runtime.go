@@ -34,7 +34,7 @@ func TuneRuntime() {
 	if poll.X("SLICE", 1) == 1 {
 		shortenTimeSlices()
 	}
-	xLoops = poll.X("LOOPS", min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
+	xLoops = poll.X("LOOPS", min(max(runtime.GOMAXPROCS(0)/2, 1), 4))
 	runtime.GOMAXPROCS(xLoops + poll.X("PROCS", 3))
 }
 
