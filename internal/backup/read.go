@@ -36,6 +36,9 @@ func readLines(ctx context.Context, source io.Reader, visit func(number int, l *
 		if len(text) == 0 {
 			continue
 		}
+		if bytes.HasPrefix(text, []byte("\x1f\x8b")) {
+			return atLine(number, errors.New("the input is compressed; pass it through gunzip"))
+		}
 		l = line{}
 		err := explain(json.Unmarshal(text, &l, strictly), &l)
 		if err == nil {

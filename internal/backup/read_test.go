@@ -69,6 +69,7 @@ func TestPartialAcceptsAFilteredFile(t *testing.T) {
 func TestBadLineIsNamed(t *testing.T) {
 	for _, test := range [][2]string{
 		{`{"key":"zone:é","version":1,"value":"v"}`, "also on line 2"},
+		{"\x1f\x8b\x08", "gunzip"},
 		{`{"key":"k","version":1}`, `one of "value"`},
 		{`{"key":"k","version":1,"value":null}`, `one of "value"`},
 		{`{"key":"k","key_base64":"aw==","version":1,"value":"v"}`, `one of "key"`},
