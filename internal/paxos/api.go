@@ -168,7 +168,9 @@ type SlotReport struct {
 
 // MemberReport is one member's standing in a slot.
 type MemberReport struct {
-	ID                                  NodeID
+	ID NodeID
+	// Incarnation is the one that the header names.
+	Incarnation                         uint64
 	Voter, Reachable, Trusted, CaughtUp bool
 }
 

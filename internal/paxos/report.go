@@ -61,7 +61,7 @@ func (n *Node) describe(s *slot, report *SlotReport) {
 		report.Trusted = h.members[i].trusts(n.grantOf(s))
 	}
 	for i, m := range h.members {
-		member := MemberReport{ID: m.peer.id, Voter: m.roles != 0, Reachable: m.peer.alive}
+		member := MemberReport{ID: m.peer.id, Incarnation: m.incarnation, Voter: m.roles != 0, Reachable: m.peer.alive}
 		if l != nil {
 			f := &l.followers[i]
 			member.Trusted, member.CaughtUp = f.trusted, (f.state == current || f.state == spared) && f.stored > 0

@@ -104,7 +104,9 @@ func (w *world) slotAilment(slot uint16) error {
 	var err error
 	owner.core.Report(func(r *paxos.SlotReport) {
 		for _, m := range r.Members {
-			if r.Slot == slot && (!m.Trusted || !m.CaughtUp || !slices.Contains(members, m.ID)) {
+			// The owner may mean a copy of the member, which has just been taken away.
+			named := func(p *process) bool { return p.id == m.ID && p.store.Incarnation() == m.Incarnation }
+			if r.Slot == slot && (!m.Trusted || !m.CaughtUp || !slices.Contains(members, m.ID) || !slices.ContainsFunc(running, named)) {
 				err = fmt.Errorf("the owner of slot %d reports %+v", slot, m)
 			}
 		}
