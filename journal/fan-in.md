@@ -25,7 +25,6 @@ to 23 and 74,000. [docs/scale.md](../docs/scale.md) has the figures from separat
 ## What it costs
 
 - A forward takes one more hop each way in a cluster of over 64 nodes.
-- A killed owner behind a relay is noticed by silence, in 200 ms, and not at once.
 - A relay is one more node whose failure gives `UNKNOWN` to a write without an id. Rows follow hosts and zones, so that a node and
   its relay tend to fail together.
 
@@ -36,3 +35,7 @@ such a member failed for as long as the partition lasted.
 
 I first ended a tunnel whenever its relay's link closed. But idle links close all the time, and the far end would have learned of it
 only by losing a write. A tunnel now outlives its links, and is opened afresh by whoever uses it after five idle seconds.
+
+At first a relay said nothing when one of its links broke. Simulator seed 1148235 then lost a packet that nobody was waiting for, and the
+gap made the next write `UNKNOWN` a second later, on a sound network. Relays now report a break, which also brings news of a killed owner
+at once.

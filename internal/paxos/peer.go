@@ -77,6 +77,8 @@ type peer struct {
 	// parked are relayed packets that have awaited a direct link since parkedAt.
 	parked   []byte
 	parkedAt time.Duration
+	// relayingUntil is set while relayed packets may be on their way on this link.
+	relayingUntil time.Duration
 
 	// backlog are the owned slots in which the peer awaits a catch-up, and
 	// catchingUp counts those under way.
@@ -163,15 +165,10 @@ func (p *peer) switchRun(run uint64) {
 
 // PeerDown reports that a peer's link has ended, and that frames may be lost.
 func (n *Node) PeerDown(id NodeID) {
-	relay := n.peers[id]
-	if relay == nil || relay == n.self || !relay.direct() {
-		return
-	}
-	n.unlink(relay)
-	for _, p := range n.peerList {
-		if p.via == relay && n.needs(p) {
-			n.failTunnel(p)
-		}
+	if p := n.peers[id]; p != nil && p != n.self && p.direct() {
+		n.unlink(p)
+		n.failTunnelsThrough(p)
+		n.reportBreak(p)
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// parkedFor and parkedBytes bound what waits for a link that is being dialled.
 	parkedFor   = suspectAfter
 	parkedBytes = 1 << 20
+	// onItsWayFor is how long after a packet the end of a link may have cost it.
+	onItsWayFor = suspectAfter
 )
 
 // roster lays a large cluster's nodes out in a square. A node reaches any other
@@ -102,8 +104,26 @@ func (n *Node) tickParked(p *peer) {
 func (n *Node) onRelay(e envelope, r *wire.Reader) {
 	to, packet := NodeID(r.Uint64()), r.Take(r.Len())
 	if r.Err() == nil && to != 0 && e.from.direct() {
-		m := binary.LittleEndian.AppendUint64(n.begin(msgRelayed, 0, 0), uint64(e.from.id))
-		n.sendDirect(n.peer(to), append(m, packet...))
+		next := n.peer(to)
+		n.sendDirect(next, append(n.beginRelayedFrom(e.from), packet...))
+		e.from.relayingUntil, next.relayingUntil = n.awake+onItsWayFor, n.awake+onItsWayFor
 		n.stats.Relayed++
+	}
+}
+
+func (n *Node) beginRelayedFrom(p *peer) []byte {
+	return binary.LittleEndian.AppendUint64(n.begin(msgRelayed, 0, 0), uint64(p.id))
+}
+
+// reportBreak tells those with a tunnel to p through here that packets may be lost.
+// They would otherwise find out by silence, or only when their next request fails.
+func (n *Node) reportBreak(p *peer) {
+	if n.awake >= p.relayingUntil {
+		return
+	}
+	for _, q := range n.peerList {
+		if q.direct() && n.awake < q.relayingUntil {
+			n.send(q, binary.LittleEndian.AppendUint64(append(n.beginRelayedFrom(p), byte(broken)), 0))
+		}
 	}
 }

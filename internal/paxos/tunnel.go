@@ -31,6 +31,7 @@ const (
 	welcome             // incarnation, run
 	carry               // number, frame
 	hangUp              // nothing
+	broken              // nothing, and no id: it is the relay's own word
 )
 
 type tunnel struct {
@@ -111,6 +112,15 @@ func (n *Node) failTunnel(p *peer) {
 	n.closeTunnel(p)
 }
 
+// failTunnelsThrough leaves idle tunnels alone, which have lost nothing.
+func (n *Node) failTunnelsThrough(relay *peer) {
+	for _, p := range n.peerList {
+		if p.via == relay {
+			n.failTunnel(p)
+		}
+	}
+}
+
 func (n *Node) onRelayed(e envelope, r *wire.Reader) {
 	from := NodeID(r.Uint64())
 	if body := r.Take(r.Len()); r.Err() == nil && from != 0 && from != n.cfg.ID && e.from.direct() {
@@ -141,6 +151,8 @@ func (n *Node) openPacket(p, via *peer, r *wire.Reader) {
 		}
 	case s == hangUp && current:
 		n.unlink(p)
+	case s == broken && p.via == via:
+		n.failTunnel(p)
 	case s == carry && current:
 		n.receiveThroughTunnel(p, r)
 	case s == carry:

@@ -67,3 +67,19 @@ func TestForwardsOutlastTheirRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayReportsAKilledOwnerAtOnce(t *testing.T) {
+	tellWith(t, 100, 1, replicas(5), func(w *world) {
+		w.askThroughAll(increment)
+		owner := w.owner()
+		far := w.find(func(p *process) bool { return !p.seen[0].held && p != owner && p.links[owner.id] == nil })
+		a := w.ask(far, w.keys[0], increment)
+		w.runFor(5 * oneWay / 2)
+		owner.crash()
+		w.runFor(3 * oneWay)
+		if far.core.Hears(owner.id) {
+			t.Error("the forwarder still waits for the owner")
+		}
+		w.expect(history.OK, a)
+	})
+}
