@@ -7,7 +7,7 @@ are single runs on two cores of a shared machine.
 
 Version 1.1.2: `compile.go`, `state.go`, `vm.go`, `table.go` and the libraries. The first design took the interpreter for
 correct, and replaced only what could not be metered. It is not. About 200 one-line programs went to a node and to Valkey 9.1,
-and over 80 differed. These gave a wrong value with no error:
+and about 80 differed. These gave a wrong value with no error:
 
 | Program | gopher-lua | Lua 5.1 | Mended by |
 |---|---|---|---|
@@ -28,11 +28,11 @@ replaced bytes that are not UTF-8, and `pcall(redis.call, ...)` gave a table whe
 
 The two loop faults were found only by random programs (`TestProgramsAgainstValkey`). After the last fix 60,000 agreed.
 The other option was an interpreter of our own, on the library's parser. It was not built: it would end this class of fault and
-the need for a clock, but is about five times the code of the rewrites. The rewrites left `BenchmarkScript` at 6-8 µs (6.0-6.4 before).
+the need for a clock, but would be several times the code of the rewrites. The rewrites left `BenchmarkScript` at 6-8 µs (6.0-6.4 before).
 
 | Limit | Found |
 |---|---|
-| Time | Wall time counted, so ten pauses failed a script of 60 steps. It is now the thread's processor time. |
+| Time | Wall time counted, so four pauses of 2 ms could fail any script. It is now the thread's processor time. |
 | Compiling | Not metered, and quadratic in an expression's depth: a sum of 8,000 terms took 0.9 s on its two compiles. Depth is now at most 200. A script of 3,400 distinct constants still takes 0.1 s, on its first run. |
 | Memory, `string.rep`, patterns, recursion | Held. Tables are bounded only by steps and time: 17 MB at worst. |
 | State between scripts | None found. |

@@ -39,9 +39,6 @@ type Node struct {
 	CPUs string
 	// share is how many cores the process should count on if it is not pinned.
 	share int
-	// Wrap is put before the command line: "ip", "netns", "exec", "n1". It must
-	// exec the command, not fork it.
-	Wrap []string
 	// Flags and Env are added to the command line and the environment.
 	Flags, Env []string
 
@@ -81,7 +78,7 @@ func (n *Node) Start() error {
 
 // CommandLine is what Start runs.
 func (n *Node) CommandLine() []string {
-	line := slices.Clone(n.Wrap)
+	var line []string
 	if n.CPUs != "" {
 		line = append(line, "taskset", "-c", n.CPUs)
 	}

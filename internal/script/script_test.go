@@ -200,8 +200,10 @@ func TestCheck(t *testing.T) {
 }
 
 func FuzzRun(f *testing.F) {
-	for source := range examples {
-		f.Add(source)
+	for _, table := range []map[string]string{examples, mended} {
+		for source := range table {
+			f.Add(source)
+		}
 	}
 	e := NewEngine()
 	f.Fuzz(func(t *testing.T, source string) {
