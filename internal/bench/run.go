@@ -154,7 +154,7 @@ func (r *runner) preload(ctx context.Context) (*drive.Second, error) {
 	const maxPasses = 3
 	for pass := 1; ; pass++ {
 		total, err := r.bulk(ctx, drive.Preload, "preloaded")
-		if err != nil || !total.LeftOpen() || total.All().Failed > 0 || pass == maxPasses {
+		if err != nil || total.OpenResets == 0 || total.All().Failed > 0 || pass == maxPasses {
 			return total, err
 		}
 		fmt.Fprintf(r.progress, "preloading again, after %s\n", describeErrors(total.Errors, total.Texts))

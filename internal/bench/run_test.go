@@ -203,20 +203,31 @@ func TestRetriesApplyOnce(t *testing.T) {
 	}
 }
 
-func TestLatePreloadIsNoWrongAnswer(t *testing.T) {
+// latePreload fails the first preloading write, and runs it after its retry.
+func latePreload(failure string) behaviour {
 	sets := 0
-	behave := func(f *fake, r request) []byte {
+	return func(f *fake, r request) []byte {
 		if r.is("REG.SET") {
 			switch sets++; sets {
 			case 1:
-				return resp.AppendError(nil, "UNKNOWN lost")
-			case 2: // the first try takes effect after its retry
+				return resp.AppendError(nil, failure)
+			case 2:
 				defer f.run(r.args...)
 			}
 		}
 		return honest(f, r)
 	}
-	pass(t, (&fake{behave: behave}).start(t, nil), "storm --registers 1 --writes 0 --rate 100")
+}
+
+func TestLatePreloadIsNoWrongAnswer(t *testing.T) {
+	pass(t, (&fake{behave: latePreload("UNKNOWN lost")}).start(t, nil), "storm --registers 1 --writes 0 --rate 100")
+}
+
+func TestRefusedPreloadThatRunsIsAWrongAnswer(t *testing.T) {
+	result, err := try(t, (&fake{behave: latePreload("TRYAGAIN busy")}).start(t, nil), "storm --registers 1 --writes 0 --rate 100")
+	if err != nil || result.Wrong == 0 {
+		t.Errorf("%v, %+v", err, result)
+	}
 }
 
 func TestUnknownWriteWithoutIDIsInfinitelySlow(t *testing.T) {

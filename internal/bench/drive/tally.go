@@ -109,6 +109,8 @@ type Second struct {
 	// Texts quotes one error for each prefix.
 	Errors map[string]int64
 	Texts  map[string]string
+	// OpenResets counts the preloading writes that were given up on, but may yet run.
+	OpenResets int64
 	// Wrong counts wrong answers, and Examples quotes one for each broken rule.
 	Wrong    int64
 	Examples map[string]string
@@ -133,6 +135,7 @@ func (s *Second) Merge(other *Second) {
 	for prefix, n := range other.Errors {
 		s.countError(prefix, other.Texts[prefix], n)
 	}
+	s.OpenResets += other.OpenResets
 	s.Wrong += other.Wrong
 	for rule, example := range other.Examples {
 		s.quote(rule, example)
@@ -146,11 +149,6 @@ func (s *Second) All() *Tally {
 		all.Merge(&s.Classes[i])
 	}
 	return &all
-}
-
-// LeftOpen reports whether an attempt failed in a way that lets it take effect later.
-func (s *Second) LeftOpen() bool {
-	return s.Errors["UNKNOWN"]+s.Errors[failSilent]+s.Errors[failBroken] > 0
 }
 
 func (s *Second) countError(prefix, text string, n int64) {

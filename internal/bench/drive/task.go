@@ -170,6 +170,9 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 // attemptFailed handles an attempt that may have taken effect.
 func (l *loop) attemptFailed(t *task, n *node, prefix, text string) {
 	t.second.countError(prefix, text, 1)
+	if t.op.Resets() {
+		t.second.OpenResets++
+	}
 	if t.idempotent() || t.op.Resets() {
 		l.retry(t, n)
 	} else {
