@@ -1,23 +1,66 @@
 # Scale
 
-The figures and the machines are in [docs/scale.md](../docs/scale.md). Each number is one run. The plan was for 116 machines, but
-only 22 started, for twenty minutes, so most misses have a diagnosis from counters and code, and no profile.
+The results and the machines are in [docs/scale.md](../docs/scale.md). Each number here is one run. [saturation.md](saturation.md) and
+[fan-in.md](fan-in.md) have the nodes' half of the story, and this page the clients'.
 
-## A lost machine took the cluster down
+## One lost machine stopped the cluster
 
-With 180 nodes on 18 machines at 50,000 operations a second, one machine was cut off. The whole cluster then failed for 45 s,
-also after the machine was back: 680,000 operations timed out, at 75% CPU. At 2,600 a second the same fault cost 266 ms.
+With 340 nodes on 34 machines at 50,000 operations a second, one machine was cut off. Within a second the cluster answered a tenth of
+its load, and it stayed so until the load ended. Without any fault, 1,020 nodes did the same at 40,000 a second. Counters gave the order:
 
-I had guessed that links on demand were free when idle. But one forward asked for a second of heartbeats in both directions, 40
-frames. Retries go to any node, so each node could soon be talking to all 179 others. That is work which grows with the cluster.
+1. A node was silent for 250 ms, and the generator sent its operations to the other nodes in turn.
+2. Each of those had to find the owner, and dialled the slot's members. Links went from 8 a node to 325, and frames from 730 a second to 3,800.
+3. The network was full, so more nodes were silent. Each operation was tried every 10 ms for 10 s: 10 million attempts for 1 million operations.
+4. Healthy owners were replaced. This came last.
 
-| | One machine lost | A zone lost as well |
-|---|---|---|
-| A forward asks for 1 s of heartbeats | no recovery under load | the same |
-| It asks for them only while it is out (kept) | two bad seconds (p99 799 and 229 ms), then normal; no operation failed | no recovery until the zone was back |
+An earlier fix (c6c3928) had cut the heartbeats that one forward buys from a second's worth to the time that it is out. That was enough
+for one machine of 18 with 180 nodes, and I took the rest for a matter of failure detection. It was mostly the client's doing.
 
-The second build also takes wanted slots over first, so the credit is shared. The zone is still a miss. Next ideas: lengthen the
-200 ms of silence when many peers are late at once, and have clients retry at a slot's members, with a growing pause.
+| Change (c043fb1) | Why |
+|---|---|
+| A retry goes to a member of the slot | Members have links to each other, and one of them is the next owner. |
+| Members in another zone come first | A member that failed with the owner would cost a second silence. |
+| If all members are silent, the generator waits | Silence may be load, which another node would add to. |
+| Pauses grow to 500 ms, and repeated retries are paid for by successes | In an open loop operations pile up, so pauses alone still let 10 s of them retry twice a second. |
+| A node that was slow gets twice that long, for 3 s | Moving a slow node's work doubles it. A node that was fast still gets 200 ms. |
+| `TRYAGAIN` is retried at the same node | Another would forward it to the same owner. |
+
+They were measured together, so I cannot say what each is worth. The nodes had relays and pacing in the last two columns.
+
+| | Old nodes, old client | New nodes, old client | Both new |
+|---|---|---|---|
+| The rush on about 1,000 nodes | stopped at 40,000 a second (34 machines) | stopped at 100,000 (59) | held 300,000 (84) |
+| One register through them at 200,000 a second | none answered | none answered | all answered (59) |
+| 20 machines offered 1.1 to 1.2 million spread writes | 404,000 answered | not run | 1,040,000 answered |
+
+With both new, 590 nodes on 59 machines lost a zone at 100,000 a second, and no node opened a link. Failover at five nodes did not get
+slower: the longest wait after `kill -9` was 81, 94 and 103 ms, against 99, 118 and 122 with the old generator on the same machines.
+
+A zone's loss on 84 full machines then still had four bad seconds, with waits of 2.7 s and 25,000 `CLUSTERDOWN`: with three members left
+of five, one false suspicion is the loss of the majority. Nodes now bear with that last member (1dfa84c), and the next run had none.
+
+## Telling clients the members
+
+| Option | Verdict |
+|---|---|
+| List them as replicas in `CLUSTER SLOTS` | Stock clients would take them for nodes to read from, and the reply would be five times as long. |
+| Guess them from neighbouring ranges | True only until the first node joins. |
+| **`CLUSTER ROUTES`**, which names each node once | It carries zones too. A client quotes a hash of what it has, so a refresh that finds nothing new is one small packet. |
+
+## The Go client in a large cluster
+
+It keeps to 16 connections, so with 1,000 nodes it is seldom connected to a member, and its retries go to another of its 16. Dialling
+members in a failover would be a storm of TLS handshakes. But it used to pick all 16 at random, so that its hottest keys were forwarded
+like any other. Up to half are now the owners that it calls most. An owner must get 200 calls a second, so a register at 200,000 a
+second draws at most 1,000 such connections, however many clients there are.
+
+## The generator's own faults
+
+- **A flat-out preload** stopped 1,000 nodes. It now backs off when waits grow. With the old retries that was not enough.
+- **One connection for the hot register** gave waits of a second, which I first blamed on the owner. A connection has at most 4,096
+  commands in flight. Eight gave 74 ms, and the rest was the owner's other load: alone it had a p99 of 11 ms.
+- **A closed loop** showed 70% of linear on 20 machines, because its callers pile up at whichever node is slowest. The open loop showed 102%.
+- **Scraping `/metrics`** from 30 nodes a machine every 2 s seems to have doubled their CPU. Later runs scraped only at each end.
 
 ## Moves
 
@@ -31,25 +74,3 @@ Five machines to ten and back, at 50,000 operations a second. The p99 of a secon
 Four at a time alone did not help, on two shared cores of one machine: p99 stayed at 60 to 150 ms for five times as long. Each
 finished move made the owner scan all 16,384 slots again. Growing now about doubles p99, and shrinking is still a miss. Next idea:
 the five that stay both receive copies and take over the clients' slots, so bound the moves by receiver, not by owner.
-
-## Fan-in
-
-One register through 180 nodes made its owner send 35,000 frames a second on 179 links, at 0.8 of a core. It still answered 193,000
-a second, but p99 was 221 ms, against 6.8 ms straight to the owner. So the cost is in packets, and it is not fixed.
-
-- **One frame of forwards in flight on a link** was written, but its run failed to start, so it was not kept. At 1,000 nodes each
-  link has a request only every 5 ms, which leaves little to gather.
-- **A bounded set of relays** is the next idea. It should carry whole frames, whose numbers already expose one that was overtaken,
-  and end the link at a gap. Relaying single requests would let a stuck write land behind its own resending.
-
-## Ten times the rush
-
-2.7 million a second was the most on 18 machines. Two of the four generators were themselves 0.3 to 0.4 s late by then. With spread
-writes a node stops at about 1.3 cores, which points to its one core thread. A second node on each machine added only 13%, with
-the machines three quarters busy, and nearly half of that outside the nodes. Next: more machines, and a profile on a network
-that is not tunnelled.
-
-## Which build
-
-The figures at rest, of throughput and of faults under light load are from before c6c3928, which shortened the heartbeats. Those
-for one register and for faults under the rush have that change. The paced moves were measured before it, and joined it in f1e1207.
