@@ -67,7 +67,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	node.TuneRuntime()
+	config.Front.Loops = node.TuneRuntime()
 	data, err := node.Load(c.Dir, c.MarkerDir, log)
 	if err != nil {
 		return err

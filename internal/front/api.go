@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/seat"
 )
 
 // Backend is the node behind a Server. Its methods are called from any goroutine.
@@ -70,8 +71,10 @@ type Config struct {
 	AllowFlush bool
 	// MaxClients bounds open connections. Zero means DefaultMaxClients.
 	MaxClients int
-	// Loops is the number of event loops. Zero means one for each two cores.
+	// Loops is the number of event loops. Zero means two.
 	Loops int
+	// Seats are for as many of the loops.
+	Seats []*seat.Seat
 	// Version is the product's version, for INFO.
 	Version string
 	// Log may be nil.

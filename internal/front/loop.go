@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/paxos"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/seat"
 )
 
 // loop serves a share of the connections in batches: it reads all that have input,
@@ -15,6 +16,7 @@ import (
 type loop struct {
 	server *Server
 	inbox  inbox
+	seat   *seat.Seat
 	// poller is set before the loop starts. All but its Sleep and Wake need mu.
 	poller *poll.Poller
 
@@ -87,6 +89,7 @@ func (l *loop) start() (err error) {
 func (l *loop) run() {
 	defer l.poller.Close()
 	for running := true; running; {
+		l.seat.Keep()
 		l.poller.Sleep(time.Time{})
 		l.do(func() {
 			l.turn()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,15 +59,17 @@ func New(config Config, backend Backend) *Server {
 		jobs:      make(chan struct{}, maxJobs),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
-	for range s.config.Loops {
-		s.loops = append(s.loops, newLoop(s))
+	for i := range s.config.Loops {
+		if s.loops = append(s.loops, newLoop(s)); i < len(config.Seats) {
+			s.loops[i].seat = config.Seats[i]
+		}
 	}
 	return s
 }
 
 func (c Config) withDefaults() Config {
 	if c.Loops <= 0 {
-		c.Loops = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+		c.Loops = 2
 	}
 	c.Loops = min(c.Loops, maxLoops)
 	if c.MaxClients <= 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/seat"
 	"github.com/regrid/regrid/internal/store"
 )
 
@@ -34,34 +35,33 @@ type committer struct {
 
 // run returns nil when ctx ends. After an error the node must stop: what a file
 // holds after a failed write or sync is unknown, and trying again would hide that.
-func (c *committer) run(ctx context.Context) error {
-	if c.loop.bell != nil {
-		defer context.AfterFunc(ctx, c.loop.bell.Wake)()
-	}
+func (c *committer) run(ctx context.Context, seat *seat.Seat) error {
+	defer context.AfterFunc(ctx, c.loop.diskPoller.Wake)()
 	for ctx.Err() == nil {
-		if c.loop.bell != nil && !c.full && len(c.loop.commits) == 0 {
-			c.loop.bell.Sleep(time.Time{})
-			continue
-		}
+		seat.Keep()
 		select {
-		case <-ctx.Done():
-		case <-c.pollIfFull():
-			c.disk.Replenish()
-			c.setFull(c.disk.Full())
 		case commit := <-c.loop.commits:
 			if err := c.store(ctx, commit); err != nil {
 				return fmt.Errorf("commit %d: %w", commit.Number, err)
 			}
+		default:
+			c.rest()
 		}
 	}
 	return nil
 }
 
-func (c *committer) pollIfFull() <-chan time.Time {
+// rest sleeps until there may be a commit, or until a full disk has been asked for room.
+func (c *committer) rest() {
 	if !c.full {
-		return nil
+		c.loop.diskPoller.Sleep(time.Time{})
+		return
 	}
-	return time.After(fullDiskPoll)
+	due := time.Now().Add(fullDiskPoll)
+	if c.loop.diskPoller.Sleep(due); !time.Now().Before(due) {
+		c.disk.Replenish()
+		c.setFull(c.disk.Full())
+	}
 }
 
 // store waits for room if it must, since ErrFull means that nothing was written.
@@ -73,11 +73,7 @@ func (c *committer) store(ctx context.Context, commit paxos.Commit) error {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
 			c.loop.stored.Store(true)
-			if xDisk == 1 {
-				c.loop.assist()
-			} else {
-				c.loop.poller.Wake()
-			}
+			c.loop.assist()
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {
@@ -87,7 +83,7 @@ func (c *committer) store(ctx context.Context, commit paxos.Commit) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-c.pollIfFull():
+		case <-time.After(fullDiskPoll):
 		}
 	}
 }

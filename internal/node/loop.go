@@ -10,7 +10,15 @@ import (
 
 	"github.com/regrid/regrid/internal/paxos"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/seat"
 	"github.com/regrid/regrid/internal/transport"
+)
+
+// The core counts as busy for busySteps after a step with more than fewRequests coming
+// or going. It is then better not to hand it from thread to thread.
+const (
+	fewRequests = 2
+	busySteps   = 16
 )
 
 var errStopped = errors.New("the node has stopped")
@@ -29,15 +37,16 @@ type loop struct {
 	poller *poll.Poller
 	// complete takes clients' finished requests.
 	complete func([]*paxos.Request)
-	// commits has room for the one commit that the core may have out.
-	commits chan paxos.Commit
-	started time.Time
-	bell    *poll.Poller
+	// commits has room for the one commit that the core may have out. The committer
+	// sleeps in diskPoller, which has no sockets, but wakes it sooner than a channel.
+	commits    chan paxos.Commit
+	diskPoller *poll.Poller
+	started    time.Time
 
-	inbox        inbox
-	stored       atomic.Bool
-	steps        atomic.Uint64
-	crowdedUntil atomic.Uint64
+	inbox     inbox
+	stored    atomic.Bool
+	steps     atomic.Uint64
+	busyUntil atomic.Uint64
 
 	mu    sync.Mutex
 	calls []func(*paxos.Node)
@@ -52,26 +61,40 @@ type loop struct {
 	requests, done []*paxos.Request
 }
 
-func newLoop(core *paxos.Node, poller *poll.Poller) *loop {
-	return &loop{
-		core:    core,
-		poller:  poller,
-		commits: make(chan paxos.Commit, 1),
-		started: time.Now(),
-		stopped: make(chan struct{}),
+func newLoop(core *paxos.Node) (*loop, error) {
+	poller, err := poll.New(transport.ReadSize)
+	if err != nil {
+		return nil, err
 	}
+	diskPoller, err := poll.New(0)
+	if err != nil {
+		poller.Close()
+		return nil, err
+	}
+	return &loop{
+		core:       core,
+		poller:     poller,
+		commits:    make(chan paxos.Commit, 1),
+		diskPoller: diskPoller,
+		started:    time.Now(),
+		stopped:    make(chan struct{}),
+	}, nil
 }
 
-var xLight = poll.X("LIGHT", 16)
-var xDisk, xClient = poll.X("DISK", 1), poll.X("CLIENT", 1)
+// close follows the end of run, of the committer and of the links.
+func (l *loop) close() {
+	l.poller.Close()
+	l.diskPoller.Close()
+}
 
-// run drives the core until ctx ends. No step runs after it returns.
-func (l *loop) run(ctx context.Context) {
+// run drives the core until ctx ends. No step runs after it returns, since it keeps the lock.
+func (l *loop) run(ctx context.Context, seat *seat.Seat) {
 	defer context.AfterFunc(ctx, l.poller.Wake)()
 	for l.driver.Lock(); ctx.Err() == nil; l.driver.Lock() {
 		alarm := l.step()
 		l.alarm = alarm
 		l.driver.Unlock()
+		seat.Keep()
 		l.poller.Sleep(alarm)
 	}
 	close(l.stopped)
@@ -81,7 +104,7 @@ func (l *loop) run(ctx context.Context) {
 // assist deals with a new input at once if the core is idle. It runs one step at
 // most, because its caller has a socket or the disk to get back to.
 func (l *loop) assist() {
-	if l.steps.Load() < l.crowdedUntil.Load() || !l.driver.TryLock() {
+	if l.steps.Load() < l.busyUntil.Load() || !l.driver.TryLock() {
 		l.poller.Wake()
 		return
 	}
@@ -122,8 +145,8 @@ func (l *loop) step() (due time.Time) {
 	l.batch, l.requests = batch, l.requests[:0]
 	ready := l.core.Flush()
 	l.perform(ready)
-	if step := l.steps.Add(1); len(batch)+len(ready.Done) > 2 {
-		l.crowdedUntil.Store(step + uint64(xLight))
+	if step := l.steps.Add(1); len(batch)+len(ready.Done) > fewRequests {
+		l.busyUntil.Store(step + busySteps)
 	}
 	if more || ready.Wake <= 0 {
 		l.poller.Wake()
@@ -135,9 +158,7 @@ func (l *loop) step() (due time.Time) {
 func (l *loop) perform(ready *paxos.Ready) {
 	if ready.Commit != nil {
 		l.commits <- *ready.Commit
-		if l.bell != nil {
-			l.bell.Wake()
-		}
+		l.diskPoller.Wake()
 	}
 	for _, frame := range ready.Frames {
 		l.peers.Send(frame.To, frame.Data)
@@ -173,7 +194,7 @@ func (l *loop) Submit(requests []*paxos.Request) {
 	}
 	// A caller with one request has time to spare. One with more is busy, and does
 	// better to go on reading while another thread drives the core.
-	if len(requests) <= xClient {
+	if len(requests) == 1 {
 		l.assist()
 	} else {
 		l.poller.Wake()

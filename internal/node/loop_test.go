@@ -12,7 +12,6 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
-	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/store"
 	"github.com/regrid/regrid/internal/transport"
 )
@@ -53,17 +52,18 @@ func startSolo(t *testing.T) *solo {
 	if err != nil {
 		t.Fatal(err)
 	}
-	poller, err := poll.New(transport.ReadSize)
+	l, err := newLoop(core)
 	if err != nil {
 		t.Fatal(err)
 	}
 	ctx, stop := context.WithCancel(t.Context())
-	s := &solo{loop: newLoop(core, poller), diskError: make(chan error, 1), stop: stop}
-	s.peers = transport.New(transport.Config{Poller: poller}, listener)
+	s := &solo{loop: l, diskError: make(chan error, 1), stop: stop}
+	s.peers = transport.New(transport.Config{Poller: l.poller}, listener)
+	var running sync.WaitGroup
 	t.Cleanup(func() {
-		<-s.stopped
+		running.Wait()
 		s.peers.Close()
-		poller.Close()
+		s.close()
 	})
 	s.complete = func(done []*paxos.Request) {
 		for _, r := range done {
@@ -71,8 +71,8 @@ func startSolo(t *testing.T) *solo {
 		}
 	}
 	c := &committer{disk: &s.disk, loop: s.loop, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
-	go func() { s.diskError <- c.run(ctx) }()
-	go s.run(ctx)
+	running.Go(func() { s.diskError <- c.run(ctx, nil) })
+	running.Go(func() { s.run(ctx, nil) })
 	s.Do((*paxos.Node).Found)
 	// Idle slots are taken in turns. A test's first commit must be its own.
 	for settled := false; !settled; time.Sleep(time.Millisecond) {

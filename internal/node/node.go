@@ -21,7 +21,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/front"
 	"github.com/regrid/regrid/internal/paxos"
-	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/seat"
 	"github.com/regrid/regrid/internal/transport"
 )
 
@@ -58,29 +58,30 @@ type Node struct {
 	front  *front.Server
 	agent  *cluster.Agent
 
+	coreSeat, diskSeat *seat.Seat
+
 	commitSeconds prometheus.Histogram
 	stopping      atomic.Bool
 }
 
 // New joins the parts, and starts nothing.
 func New(config Config, data *Data) (*Node, error) {
-	poller, err := poll.New(transport.ReadSize)
+	loop, err := newLoop(data.core)
 	if err != nil {
 		return nil, err
 	}
-	config.Front.Loops = xLoops
+	seats := seat.Row(config.Front.Loops + otherLoops)
+	config.Front.Seats = seats[1 : len(seats)-1]
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
-	n := &Node{config: config, data: data, loop: newLoop(data.core, poller), commitSeconds: newCommitHistogram()}
+	n := &Node{config: config, data: data, loop: loop, commitSeconds: newCommitHistogram()}
+	n.coreSeat, n.diskSeat = seats[0], seats[len(seats)-1]
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
 	n.front = front.New(config.Front, backend{n.loop, n.agent})
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
-		Directory: n.agent, TLS: config.PeerTLS, Poller: poller, Log: config.Cluster.Log,
+		Directory: n.agent, TLS: config.PeerTLS, Poller: loop.poller, Log: config.Cluster.Log,
 	}, config.Peers)
 	n.loop.peers, n.loop.complete = n.peers, n.front.Complete
-	if poll.X("BELL", 1) == 1 {
-		n.loop.bell, _ = poll.New(1)
-	}
 	return n, nil
 }
 
@@ -105,6 +106,7 @@ func (h agentHost) DialControl(ctx context.Context, addr string) (net.Conn, erro
 // Run serves until ctx ends, and then shuts down cleanly. If the disk or another
 // part fails, it stops at once, as in a crash, and returns that error.
 func (n *Node) Run(ctx context.Context) error {
+	defer n.loop.close()
 	// The parts outlive ctx, because a clean shutdown needs them all.
 	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -115,13 +117,12 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.peers.Start()
 	parts.Go(func() error { n.trimWhenIdle(alive); return nil })
-	parts.Go(func() error { return committer.run(alive) })
+	parts.Go(func() error { return committer.run(alive, n.diskSeat) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
 	parts.Go(func() error {
-		n.loop.run(alive)
+		n.loop.run(alive, n.coreSeat)
 		n.peers.Close()
-		n.loop.poller.Close()
 		return nil
 	})
 

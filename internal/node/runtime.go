@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 	"strings"
 	"unsafe"
-
-	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
@@ -17,25 +15,30 @@ const (
 	// ballastBytes keep a nearly empty node from collecting all the time. They are
 	// never touched, so they take no memory.
 	ballastBytes = 24 << 20
+	// maxClientLoops can bring the core about all that it can take. More would only
+	// wake more often, each for less.
+	maxClientLoops = 4
+	// otherLoops are the core's and the committer's.
+	otherLoops = 2
 )
-
-var xLoops int
 
 var ballast string //nolint:unused // it only has to be reachable
 
 // TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
-// GOGC and GOMAXPROCS in the environment take precedence.
-func TuneRuntime() {
+// It returns the number of client loops for which it has made room. In the
+// environment, GOGC takes precedence, and GOMAXPROCS says how many cores to count on.
+func TuneRuntime() (clientLoops int) {
 	ballast = untouched(ballastBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 	growInHugePages()
-	if poll.X("SLICE", 1) == 1 {
-		shortenTimeSlices()
-	}
-	xLoops = poll.X("LOOPS", min(max(runtime.GOMAXPROCS(0)/2, 1), 4))
-	runtime.GOMAXPROCS(xLoops + poll.X("PROCS", 3))
+	shortenTimeSlices()
+	cores := runtime.GOMAXPROCS(0)
+	clientLoops = min(max(cores/2, 1), maxClientLoops)
+	// A busy loop keeps its processor while it sleeps, so the rest need one more.
+	runtime.GOMAXPROCS(max(cores, clientLoops+otherLoops+1))
+	return clientLoops
 }
 
 // untouched allocates a block, of any contents, that takes no memory. A slice from

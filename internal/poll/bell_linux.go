@@ -13,9 +13,7 @@ import (
 )
 
 // longestNap is how long a sleeper may keep its thread and processor.
-var longestNap = time.Duration(X("NAP", 2000)) * time.Microsecond
-
-var spin = time.Duration(X("SPIN", 0)) * time.Microsecond
+const longestNap = 2 * time.Millisecond
 
 // bells counts those that are open. Naps need a processor for each, and one over.
 var bells atomic.Int32
@@ -114,12 +112,6 @@ func (b *bell) nap(now, until time.Time) bool {
 		limit = max(min(limit, until.Sub(now)), 0)
 	}
 	b.listen(false)
-	for spin > 0 && time.Since(now) < spin {
-		if b.state.Load() == rung || b.await(0) {
-			return true
-		}
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-	}
 	return !b.state.CompareAndSwap(awake, napping) || b.await(limit) || limit < longestNap
 }
 

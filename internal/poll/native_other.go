@@ -6,11 +6,6 @@ import "golang.org/x/sys/unix"
 
 func newNativeWatcher() (watcher, error) { return newPortableWatcher(), nil }
 
-var xEvery = 6
-
-func offerCore() {}
-func pin()       {}
-
 func receive(fd int, p []byte) (int, unix.Errno) { return outcome(unix.Read(fd, p)) }
 func send(fd int, p []byte) (int, unix.Errno)    { return outcome(unix.Write(fd, p)) }
 

@@ -54,10 +54,8 @@ type Poller struct {
 	// handle is bound once, since a method value allocates.
 	handle func(*Socket, events, int)
 	// All sockets share these buffers, so an idle one needs none.
-	input  []byte
-	plain  [maxRecord]byte
-	calls  int
-	pinned bool
+	input []byte
+	plain [maxRecord]byte
 }
 
 // New returns a Poller that reads at most readSize bytes from a socket in one turn.
@@ -98,19 +96,7 @@ func (p *Poller) Turn() { p.watcher.gather(p.handle) }
 // Sleep waits until a socket is ready, Wake is called, or the time comes; the zero
 // time never does. It may return early. One goroutine may sleep while another uses
 // the Poller.
-func (p *Poller) Sleep(until time.Time) {
-	if !p.pinned {
-		p.pinned = true
-		pin()
-	}
-	p.watcher.sleep(until)
-}
-
-func (p *Poller) countCall() {
-	if p.calls++; p.calls%xEvery == 0 {
-		offerCore()
-	}
-}
+func (p *Poller) Sleep(until time.Time) { p.watcher.sleep(until) }
 
 // Wake ends the current Sleep, or else the next. Any goroutine may call it, even
 // after Close.

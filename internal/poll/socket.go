@@ -32,7 +32,6 @@ func (s *Socket) handle(ready events, buf []byte) {
 
 // read reads once. If more is waiting, it is read after the other sockets' turn.
 func (s *Socket) read(buf []byte) {
-	s.poller.countCall()
 	switch n, errno := receive(s.fd, buf); {
 	case n > 0:
 		s.deliver(buf[:n])
@@ -66,9 +65,6 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 	}
 	if len(p) == 0 {
 		return 0, false, nil
-	}
-	if s.poller != nil {
-		s.poller.countCall()
 	}
 	n, errno := send(s.fd, p)
 	if errno != 0 && errno != unix.EAGAIN {
