@@ -70,7 +70,7 @@ after the warm-up, and the second none above 8 ms. On a real disk the chosen bui
 
 | Miss | Evidence | Next idea |
 |---|---|---|
-| A member with an empty disk gets 2.6 million receipts in one message of 100 MB. The register waited 1.5 s, with 19,455 takeovers (3.5 s and 27,659 on tmpfs). | All nodes: clearing new pages 45%, `link.receive` 21%, `Transport.Send` 9%, `handleTakeover` 8%. | Send parts ahead in pages that the member holds aside, and then the head. That also lifts the limit of one frame. |
+| A member with an empty disk gets 2.6 million receipts in one message of 100 MB. The register waited 1.5 s, with 19,455 takeovers (3.5 s and 27,659 on tmpfs). | All nodes: clearing new pages 45%, `link.receive` 21%, `Transport.Send` 9%, `handleTakeover` 8%. | Send parts ahead in pages that the member holds aside, and then the head. That also lifts the limit of one frame. Since done: [catch-up](catch-up.md). |
 | Small registers' p99 is two to four times as high beside 100 MB/s of rewrites. | Scheduler and wake-ups 29%, `memmove` 7%, the collector 2%, with the cores saturated. On tmpfs it goes from 4 to 11 ms, so the disk is only a part. | Measure with cores of their own. Then pass large parts to the links and the disk without copying, and carry less in commits that small writes wait for. |
 | A lone edit costs 42 to 69 KB on disk in all, against 3.5 KB under load. | Five commits of at least 4 KiB, each of which earns as much carrying. Not profiled. | None below 20 KB without waiting for a batch. |
 | `status --wait` passes 4 to 5 s after a restart, though the node is trusted in about 2 s. | Loading 1.3 to 2 s, then 2 s before slots are handed back. | Load slots in parallel; that matters more at 20 million registers (23 s). |

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// MaxFrame bounds one frame. Most are tiny; a slot's catch-up can be huge.
+	// MaxFrame bounds one frame. Most are tiny; a batch of large values can be huge.
 	MaxFrame = 512 << 20
 	// headerSize is a frame's length, big-endian.
 	headerSize = 4
