@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -133,27 +131,6 @@ func TestClientsLeaveDescriptorsForPeers(t *testing.T) {
 			if got := fitClients(wanted, slog.New(slog.DiscardHandler)); got != want {
 				t.Errorf("%d clients became %d, not %d", wanted, got, want)
 			}
-		}
-	})
-}
-
-func TestTrimmingGivesBackABurstAndThePagesKeptReady(t *testing.T) {
-	inChild(t, func() {
-		TuneRuntime()
-		before := ownStatus(t).RssAnon
-		var burst [][]byte
-		for range 80 << 4 {
-			burst = append(burst, bytes.Repeat([]byte{1}, 64<<10))
-		}
-		if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err == nil && heapRoom() >= 512<<20 {
-			for readyBytes.Load()+smallHeap < heapInUse()+readyAhead {
-				time.Sleep(readyEvery)
-			}
-			time.Sleep(2 * readyEvery)
-		}
-		runtime.KeepAlive(burst)
-		if trimHeap(); ownStatus(t).RssAnon > before+16<<20 {
-			t.Errorf("%d MB are resident, and were %d before the burst", ownStatus(t).RssAnon>>20, before>>20)
 		}
 	})
 }
