@@ -70,7 +70,9 @@ func (n *Node) describe(s *slot, report *SlotReport) {
 	}
 	if l != nil {
 		wanted := n.placement(s.id)
-		report.Moving = h.joint() || len(wanted) > 0 && !h.is(wanted)
+		// Until their leaving is chosen, a crash can make former members count again.
+		leaving := len(l.departed) > 0 && l.headerSeq > l.chosen
+		report.Moving = h.joint() || leaving || len(wanted) > 0 && !h.is(wanted)
 		report.Operations = l.operations
 	}
 }
