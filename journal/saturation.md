@@ -42,12 +42,28 @@ These are p50 and p99 in ms of the median generator, for the rush on 33 machines
 I expected to pay for the tail with the median, and did not. Within one machine the mean round trip is mostly the peer's own step,
 where a gap would only add delay. Tying the gap to the base leaves that case alone.
 
+## A longer path is no queue
+
+At first a busy link forgot its base by only 1 ms in 10 s, on the guess that paths seldom change under load. `regrid chaos` changes them
+all the time, and showed the price. Now a level delay lifts the pacing on trial. The saturation figures are with the clients' later
+retries, and all are single runs on four busy cores.
+
+| | Unpaced | Base creeps (fe91401) | **Trials** |
+|---|---|---|---|
+| 20 ms added to each round trip: p50 in ms, during and just after | 48, 9 | 70, 29 | 52, 11 |
+| One node up to 300 ms slower: p99 in ms, errors | 467, 0 | 807, 70 | 676, 0 |
+| Saturated: p50 in ms before the fault | | 27 to 48 | 26 to 154 |
+| Zone: worst second's p99 in ms; no operation failed | | 700 | 750 |
+| Squeeze: false takeovers; both recover within 3 s | | 2 | 236 |
+
+A queue that is full is level too, so trials cost something there. That is the lesser harm, since the cluster is overloaded anyway.
+
 ## Wrong guesses
 
 - **That longer patience was the fix.** It was the first idea written down, but takeovers were the last and smallest link of the
   chain. Packets were the cause.
 - **That the least round trip ever seen would do as a base.** A simulator story adds 20 ms to a running cluster, and its links then
-  paced for good. A link at rest now takes any delay as its base. A busy one forgets 1 ms in 10 s, up to 100 ms.
+  paced for good. A link at rest now takes any delay as its base.
 - **That pacing could not touch the simulator's scenes.** They freeze clocks, which holds a paced frame for ever, so they run unpaced.
 - **That a link's return was harmless to announce.** Each one restarted the wait of every ownerless slot. With hundreds of links on
   demand coming and going, that could put a takeover off again and again. Only nodes that share slots do so now.

@@ -17,12 +17,19 @@ const (
 	harmlessQueue = 5 * time.Millisecond
 	// shortPath is a round trip between processes of one machine.
 	shortPath = 250 * time.Microsecond
-	// A link's path may have become longer. If it has had at most restingFrames to send
-	// in a window, any delay counts as that. Otherwise its base rises by baseCreep. A
-	// queue that never drains must not become the norm, hence longestBase.
+	// A link that has had at most restingFrames to send in a window adds to no queue,
+	// so any delay counts as its path. One that never drains must not become the norm,
+	// hence longestBase.
 	restingFrames = 4
-	baseCreep     = 10 * time.Microsecond
 	longestBase   = 100 * time.Millisecond
+	// A delay that has been steady for fewestSteady windows may be a longer path, and the
+	// pacing is lifted to find out. If it then rises, the next trial waits twice as long.
+	// If it holds for provenSteady more, it is the new base.
+	fewestSteady = 2
+	mostSteady   = 128
+	provenSteady = 30
+	// widestGap bounds what pacing adds to each hop.
+	widestGap = 100 * time.Millisecond
 	// A peer that sent briskFrames in its last window was not waiting for a timer.
 	briskFrames = 16
 	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
@@ -56,6 +63,10 @@ type delay struct {
 	usual time.Duration
 	// base is the round trip without a queue, or 0 until one is known.
 	base time.Duration
+	// level is where the least round trip has stayed for steady windows. extraSteady is
+	// what failed trials have added to the wait for the next.
+	level               time.Duration
+	steady, extraSteady int
 	// demand counts the batches in this window that had mail for the peer.
 	demand int
 	// heard counts its frames, and brisk says that the last window had many.
@@ -84,11 +95,7 @@ func (n *Node) readStamps(src []byte, d *delay) {
 	}
 	trip := time.Duration(max(int32(n.stamp()-echo), 1)) * time.Microsecond
 	if n.awake >= d.windowEnd {
-		if d.demand <= restingFrames {
-			d.base = d.standing
-		} else if d.base != 0 {
-			d.base += baseCreep
-		}
+		d.judgePath()
 		d.previous, d.least, d.windowEnd = d.least, trip, n.awake+delayWindow
 		d.brisk, d.heard, d.demand = d.heard >= briskFrames, 0, 0
 	}
@@ -101,20 +108,47 @@ func (n *Node) readStamps(src []byte, d *delay) {
 	}
 }
 
-func (d *delay) queue() time.Duration { return max(d.standing-min(d.base, longestBase), 0) }
+// judgePath ends a window, and tells a longer path from a queue. A queue moves, and
+// grows when it is fed, and a path does neither.
+func (d *delay) judgePath() {
+	slack := d.level/8 + time.Millisecond
+	if (d.least-d.level).Abs() <= slack && d.usual <= d.level+4*slack {
+		d.steady++
+	} else {
+		if d.onTrial() && d.least > d.level && d.level > d.base+harmlessQueue {
+			d.extraSteady = min(2*d.extraSteady+fewestSteady, mostSteady)
+		}
+		d.level, d.steady = d.least, 0
+	}
+	if proven := d.steady >= fewestSteady+d.extraSteady+provenSteady; proven || d.demand <= restingFrames {
+		d.base = d.standing
+		if proven {
+			d.extraSteady = 0
+		}
+	}
+}
+
+func (d *delay) onTrial() bool { return d.steady >= fewestSteady+d.extraSteady }
+
+func (d *delay) queue() time.Duration {
+	if d.onTrial() {
+		return 0
+	}
+	return max(d.standing-min(d.base, longestBase), 0)
+}
 
 // congestion is what most of a node's neighbours show. It stands in for links that
 // are too new or too lossy to show it themselves.
 type congestion struct {
-	queue, judgedAt time.Duration
-	queues          []time.Duration
+	// queue is as of judgedAt. recent follows it up at once, and down within a second or two.
+	queue, recent, judgedAt time.Duration
+	queues                  []time.Duration
 
 	// frames and links count those from beyond the neighbours, until windowEnd.
 	frames, links           int
 	windowEnd, crowdedUntil time.Duration
 }
 
-// judgeCongestion follows a rise at once, and a fall within about a second.
 func (n *Node) judgeCongestion() {
 	c := &n.congestion
 	if n.awake < c.judgedAt+idleTick {
@@ -126,10 +160,11 @@ func (n *Node) judgeCongestion() {
 			c.queues = append(c.queues, p.delay.queue())
 		}
 	}
-	c.queue -= c.queue / 16
+	c.queue /= 2
 	if slices.Sort(c.queues); len(c.queues) > 0 {
 		c.queue = max(c.queue, c.queues[(len(c.queues)-1)/2])
 	}
+	c.recent = max(c.recent-c.recent/16, c.queue)
 }
 
 func (n *Node) countStranger(p *peer) {
@@ -150,7 +185,7 @@ func (n *Node) slowed(wait time.Duration) time.Duration { return wait + 2*n.cong
 
 // gap is the time that should lie between two frames to p.
 func (n *Node) gap(p *peer) time.Duration {
-	gap := max(p.delay.queue(), n.congestion.queue) - harmlessQueue
+	gap := min(max(p.delay.queue(), n.congestion.queue)-harmlessQueue, widestGap)
 	// Queues that come and go leave no standing one. Pacing for them may cost only
 	// in proportion to the path's length, so a short path is left alone.
 	if d := &p.delay; d.base >= shortPath {

@@ -28,7 +28,7 @@ func (n *Node) tooSilent(p *peer) bool {
 
 // patience is the silence that is allowed as a rule.
 func (n *Node) patience(p *peer) time.Duration {
-	allowance := 4 * max(p.delay.standing, n.congestion.queue)
+	allowance := 4 * max(p.delay.standing, n.congestion.recent)
 	if p.neighbour && p.delay.brisk {
 		return suspectBriskAfter + allowance
 	}

@@ -63,3 +63,21 @@ func TestAStallInABareMajorityCostsNoFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestAPathThatGrowsUnderLoadIsNoQueue(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		owner := w.owner()
+		w.readEvery(2*time.Millisecond, time.Second, owner)
+		for r := range w.net.lag {
+			w.net.lag[r] = 3 * oneWay
+		}
+		w.readEvery(2*time.Millisecond, time.Second, owner)
+		attempts := w.readEvery(2*time.Millisecond, 4*time.Second, owner)
+		w.expect(history.OK, attempts...)
+		for _, a := range attempts {
+			if took := a.record.Return - a.record.Call; took > 7*oneWay {
+				t.Fatalf("a read at %v took %v", a.record.Call, took)
+			}
+		}
+	})
+}
