@@ -115,7 +115,7 @@ func (d *delay) judgePath() {
 	if (d.least-d.level).Abs() <= slack && d.usual <= d.level+4*slack {
 		d.steady++
 	} else {
-		if d.onTrial() && d.least > d.level && d.level > d.base+harmlessQueue {
+		if d.onTrial() && d.least > d.level {
 			d.extraSteady = min(2*d.extraSteady+fewestSteady, mostSteady)
 		}
 		d.level, d.steady = d.least, 0
@@ -128,7 +128,9 @@ func (d *delay) judgePath() {
 	}
 }
 
-func (d *delay) onTrial() bool { return d.steady >= fewestSteady+d.extraSteady }
+func (d *delay) onTrial() bool {
+	return d.steady >= fewestSteady+d.extraSteady && d.level > d.base+harmlessQueue
+}
 
 func (d *delay) queue() time.Duration {
 	if d.onTrial() {
@@ -185,16 +187,16 @@ func (n *Node) slowed(wait time.Duration) time.Duration { return wait + 2*n.cong
 
 // gap is the time that should lie between two frames to p.
 func (n *Node) gap(p *peer) time.Duration {
-	gap := min(max(p.delay.queue(), n.congestion.queue)-harmlessQueue, widestGap)
+	gap := max(p.delay.queue(), n.congestion.queue) - harmlessQueue
 	// Queues that come and go leave no standing one. Pacing for them may cost only
 	// in proportion to the path's length, so a short path is left alone.
-	if d := &p.delay; d.base >= shortPath {
+	if d := &p.delay; d.base >= shortPath && !d.onTrial() {
 		gap = max(gap, min(2*(d.usual-d.base), 5*d.base))
 	}
 	if p.crowded && !p.neighbour {
-		return max(gap, crowdedGap)
+		gap = max(gap, crowdedGap)
 	}
-	return gap
+	return min(gap, widestGap)
 }
 
 // admitFrame returns for how long p's mail must wait. If not at all, it counts as sent.
