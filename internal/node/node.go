@@ -43,6 +43,7 @@ type Config struct {
 	// Cluster.Log is the whole node's log.
 	Cluster cluster.Config
 	Front   front.Config
+	Threads Threads
 	// PeerTLS is nil for plain TCP.
 	PeerTLS *tls.Config
 	// Clients and Peers are plain TCP listeners, which Run closes.
@@ -70,11 +71,10 @@ func New(config Config, data *Data) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	seats := seat.Row(config.Front.Loops + otherLoops)
-	config.Front.Seats = seats[1 : len(seats)-1]
+	config.Front.Loops = config.Threads.clientLoops
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, loop: loop, commitSeconds: newCommitHistogram()}
-	n.coreSeat, n.diskSeat = seats[0], seats[len(seats)-1]
+	n.coreSeat, config.Front.Seats, n.diskSeat = config.Threads.seats()
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
 	n.front = front.New(config.Front, backend{n.loop, n.agent})
 	n.peers = transport.New(transport.Config{

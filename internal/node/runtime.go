@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"unsafe"
+
+	"github.com/regrid/regrid/internal/seat"
 )
 
 const (
@@ -24,10 +26,26 @@ const (
 
 var ballast string //nolint:unused // it only has to be reachable
 
+// Threads is what TuneRuntime has made room for.
+type Threads struct {
+	clientLoops int
+	// ownCPUs is false under a quota or a low GOMAXPROCS. The CPUs are then others'
+	// too, and the loops do better if they are free to move.
+	ownCPUs bool
+}
+
+// seats returns those of the core, the client loops and the committer, in order of need.
+func (t Threads) seats() (core *seat.Seat, clients []*seat.Seat, disk *seat.Seat) {
+	if !t.ownCPUs {
+		return nil, nil, nil
+	}
+	row := seat.Row(t.clientLoops + otherLoops)
+	return row[0], row[1 : len(row)-1], row[len(row)-1]
+}
+
 // TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
-// It returns the number of client loops for which it has made room. In the
-// environment, GOGC takes precedence, and GOMAXPROCS says how many cores to count on.
-func TuneRuntime() (clientLoops int) {
+// In the environment, GOGC takes precedence, and GOMAXPROCS says how many cores to count on.
+func TuneRuntime() Threads {
 	ballast = untouched(ballastBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
@@ -35,10 +53,10 @@ func TuneRuntime() (clientLoops int) {
 	growInHugePages()
 	shortenTimeSlices()
 	cores := runtime.GOMAXPROCS(0)
-	clientLoops = min(max(cores/2, 1), maxClientLoops)
+	clientLoops := min(max(cores/2, 1), maxClientLoops)
 	// A busy loop keeps its processor while it sleeps, so the rest need one more.
 	runtime.GOMAXPROCS(max(cores, clientLoops+otherLoops+1))
-	return clientLoops
+	return Threads{clientLoops: clientLoops, ownCPUs: cores >= runtime.NumCPU()}
 }
 
 // untouched allocates a block, of any contents, that takes no memory. A slice from

@@ -68,15 +68,10 @@ func (p part) among(cpus []int) (own []int) {
 func Row(loops int) (seats []*Seat) {
 	shift := int(rand.Uint32N(1 << 16))
 	for i := range loops {
-		seats = append(seats, newSeat(part{i, loops, shift}))
+		seats = append(seats, &Seat{system: newSystem(), part: part{i, loops, shift}})
 	}
 	return seats
 }
-
-// Numbered returns one seat of a row that is shared by processes with the same CPUs.
-func Numbered(index, of int) *Seat { return newSeat(part{index: index, of: of}) }
-
-func newSeat(p part) *Seat { return &Seat{system: newSystem(), part: p} }
 
 // Keep takes, keeps or leaves the seat. Call it in each round of the loop.
 func (s *Seat) Keep() {

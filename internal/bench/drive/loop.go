@@ -12,7 +12,6 @@ import (
 
 	"github.com/regrid/regrid/internal/bench/work"
 	"github.com/regrid/regrid/internal/remote"
-	"github.com/regrid/regrid/internal/seat"
 	"github.com/regrid/regrid/internal/routing"
 )
 
@@ -82,7 +81,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 // run returns only if the kernel refuses to poll.
 func (l *loop) run(phases <-chan Phase) error {
 	l.begin(<-phases)
-	for place := seat.Numbered(l.worker, l.cfg.Workers); ; place.Keep() {
+	for {
 		if err := l.poll(); err != nil {
 			return fmt.Errorf("polling: %w", err)
 		}
