@@ -21,9 +21,14 @@ The baseline for comparisons is `v0.1.0` (7b7b6a5), the first complete system.
 | [overload.md](overload.md) | Pacing, shedding and the one-second deadline |
 | [placement.md](placement.md) | Which nodes hold a slot |
 | [cluster-map.md](cluster-map.md) | How nodes learn the placement, with no master |
-| [scale.md](scale.md) | What broke on separate machines, and the pace of moves |
+| [scale.md](scale.md) | What broke on separate machines, and where clients retry |
+| [saturation.md](saturation.md) | Pacing frames, so that a full network does not stop the cluster |
+| [fan-in.md](fan-in.md) | Tunnels through relays, for a thousand forwarders |
+| [moves.md](moves.md) | The pace of moves, joining and full disks |
+| [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load |
 | [client.md](client.md) | The Go client's lanes and retries; export and import |
 | [update.md](update.md) | Compare-and-swap under contention |
 | [simulator.md](simulator.md) | Storms and scenes, and what they found |
 | [fault-checking.md](fault-checking.md) | Checking the promises from outside |
+| [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems |

@@ -79,3 +79,11 @@ Before it, commit 1d33dfb played 946,000 seeds from 0 on, in 39 minutes on four 
 - "No failure in 30,000 seeds" was taken for a good sign until the mistakes were tried.
 - Seeds covered 96% of the statements of the core and its table, but never the index of a hot register's
   receipts. Some storms now flood one register with ids; 1,500 such seeds passed.
+
+## Three seeds in 400,000, after relays and paging
+
+| Seed, at f99712f or just after | Reported | Cause |
+|---|---|---|
+| 1135572 | A lost write | The harness. It removed the trusted copy of a node, took the cluster for whole before the owner had noticed, and emptied the owner's disk too. Health now asks which incarnation the owner means. |
+| 1225482 | No progress | The core reported a move as done before its last header was chosen. `regrid status` could have told an operator the same. |
+| 1148235 | No progress | A relay lost a packet and told nobody; see [fan-in.md](fan-in.md). |

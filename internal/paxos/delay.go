@@ -2,21 +2,17 @@ package paxos
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 )
 
-// This file keeps a saturated network from stopping the cluster. Frames carry
-// stamps, which give each link's round trip. Where that shows a standing queue, a
-// node sends fewer and larger frames, and gives its peers more time to answer.
+// This file measures links. Frames carry stamps, which give the round trip, and that
+// tells how much of it is a queue.
 
 const (
 	// delayWindow is how long a delay must last to count. A shorter one is a hiccup.
 	delayWindow = 100 * time.Millisecond
 	// harmlessQueue is the standing queue that a busy but sound link may have.
 	harmlessQueue = 5 * time.Millisecond
-	// shortPath is a round trip between processes of one machine.
-	shortPath = 250 * time.Microsecond
 	// A link that has had at most restingFrames to send in a window adds to no queue,
 	// so any delay counts as its path. One that never drains must not become the norm,
 	// hence longestBase.
@@ -28,22 +24,8 @@ const (
 	fewestSteady = 2
 	mostSteady   = 128
 	provenSteady = 30
-	// widestGap bounds what pacing adds to each hop.
-	widestGap = 100 * time.Millisecond
 	// A peer that sent briskFrames in its last window was not waiting for a timer.
 	briskFrames = 16
-	// A paced link may save up for burstFrames, and never holds back fullFrame bytes.
-	burstFrames = 2
-	fullFrame   = 32 << 10
-
-	// A node is crowded for crowdLasts after one crowdWindow has brought it crowdFrames,
-	// on crowdLinks to nodes other than neighbours. Those then send it a frame only
-	// every crowdedGap, so its packets follow the number of its links and not the load.
-	crowdFrames = 400
-	crowdLinks  = 8
-	crowdWindow = idleTick
-	crowdLasts  = time.Second
-	crowdedGap  = 2 * time.Millisecond
 )
 
 // stamps is the size of a frame's two stamps: the sender's clock, and the last that
@@ -137,76 +119,4 @@ func (d *delay) queue() time.Duration {
 		return 0
 	}
 	return max(d.standing-min(d.base, longestBase), 0)
-}
-
-// congestion is what most of a node's neighbours show. It stands in for links that
-// are too new or too lossy to show it themselves.
-type congestion struct {
-	// queue is as of judgedAt. recent follows it up at once, and down within a second or two.
-	queue, recent, judgedAt time.Duration
-	queues                  []time.Duration
-
-	// frames and links count those from beyond the neighbours, until windowEnd.
-	frames, links           int
-	windowEnd, crowdedUntil time.Duration
-}
-
-func (n *Node) judgeCongestion() {
-	c := &n.congestion
-	if n.awake < c.judgedAt+idleTick {
-		return
-	}
-	c.queues, c.judgedAt = c.queues[:0], n.awake
-	for _, p := range n.peerList {
-		if p.neighbour && p.alive {
-			c.queues = append(c.queues, p.delay.queue())
-		}
-	}
-	c.queue /= 2
-	if slices.Sort(c.queues); len(c.queues) > 0 {
-		c.queue = max(c.queue, c.queues[(len(c.queues)-1)/2])
-	}
-	c.recent = max(c.recent-c.recent/16, c.queue)
-}
-
-func (n *Node) countStranger(p *peer) {
-	c := &n.congestion
-	if n.awake >= c.windowEnd {
-		c.frames, c.links, c.windowEnd = 0, 0, n.awake+crowdWindow
-	}
-	if p.usedAt < c.windowEnd-crowdWindow {
-		c.links++
-	}
-	if c.frames++; c.frames >= crowdFrames && c.links >= crowdLinks {
-		c.crowdedUntil = n.awake + crowdLasts
-	}
-}
-
-// slowed lengthens a wait that is meant to outlast a round trip or two.
-func (n *Node) slowed(wait time.Duration) time.Duration { return wait + 2*n.congestion.queue }
-
-// gap is the time that should lie between two frames to p.
-func (n *Node) gap(p *peer) time.Duration {
-	gap := max(p.delay.queue(), n.congestion.queue) - harmlessQueue
-	// Queues that come and go leave no standing one. Pacing for them may cost only
-	// in proportion to the path's length, so a short path is left alone.
-	if d := &p.delay; d.base >= shortPath && !d.onTrial() {
-		gap = max(gap, min(2*(d.usual-d.base), 5*d.base))
-	}
-	if p.crowded && !p.neighbour {
-		gap = max(gap, crowdedGap)
-	}
-	return min(gap, widestGap)
-}
-
-// admitFrame returns for how long p's mail must wait. If not at all, it counts as sent.
-func (n *Node) admitFrame(p *peer) (wait time.Duration) {
-	d, gap := &p.delay, n.gap(p)
-	if d.demand++; gap <= 0 || len(p.out) >= fullFrame {
-		return 0
-	}
-	if wait = min(d.nextFrame, p.sentAt+gap) - n.awake; wait <= 0 {
-		d.nextFrame = max(d.nextFrame, n.awake-(burstFrames-1)*gap) + gap
-	}
-	return wait
 }

@@ -43,7 +43,7 @@ var mistakes = []mistake{
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{
 		keepLostElectors,
-		{"paxos/peer.go", "p.alive, p.aliveAt = true, n.awake", `
+		{"paxos/contact.go", "p.alive, p.aliveAt = true, n.awake", `
 			p.alive, p.aliveAt = true, n.awake
 			for _, s := range n.known {
 				switch c := s.campaign; {
