@@ -21,7 +21,7 @@ const DefaultRetryWindow = 2 * time.Minute
 const (
 	// maxInitCalls bounds the nodes that init talks to at once.
 	maxInitCalls = 128
-	// startGrace is how long init waits for a node that is still starting.
+	// startGrace is how long init waits for a node that is still starting, or busy.
 	startGrace = 5 * time.Second
 )
 
@@ -78,15 +78,9 @@ func (c *Client) greet(ctx context.Context) ([]*founder, error) {
 	for _, addr := range slices.Compact(slices.Sorted(slices.Values(c.Target.Addrs))) {
 		founders = append(founders, &founder{addr: addr})
 	}
-	giveUp := time.Now().Add(startGrace)
-	err := forEach(founders, func(f *founder) (err error) {
-		for {
-			f.Hello, err = cluster.HelloCall.Call(ctx, c, f.addr, statusTimeout, cluster.None{})
-			if err == nil || refused(err) || ctx.Err() != nil || time.Now().After(giveUp) {
-				return err
-			}
-			time.Sleep(minPoll)
-		}
+	err := forEach(ctx, founders, func(f *founder) (err error) {
+		f.Hello, err = cluster.HelloCall.Call(ctx, c, f.addr, statusTimeout, cluster.None{})
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("init needs an answer from every node: %w", err)
@@ -137,7 +131,7 @@ func (c *Client) found(ctx context.Context, first *clustermap.Map, named []*foun
 		}
 	}
 	c.say("founding a cluster of %d nodes with %d replicas", len(first.Nodes), first.Replicas)
-	err := forEach(founders, func(f *founder) error {
+	err := forEach(ctx, founders, func(f *founder) error {
 		_, err := cluster.FoundCall.Call(ctx, c, f.addr, cluster.AdminTimeout, first.Cluster)
 		return err
 	})
@@ -159,9 +153,9 @@ func (c *Client) claim(ctx context.Context, first *clustermap.Map, founders []*f
 		_, err := cluster.ClaimCall.Call(ctx, c, f.addr, cluster.AdminTimeout, first)
 		return err
 	}
-	err := claim(founders[0])
+	err := forEach(ctx, founders[:1], claim)
 	if err == nil {
-		err = forEach(founders[1:], claim)
+		err = forEach(ctx, founders[1:], claim)
 	}
 	if err != nil {
 		return fmt.Errorf("not every node could be claimed, so nothing was founded: %w", err)
@@ -170,14 +164,21 @@ func (c *Client) claim(ctx context.Context, first *clustermap.Map, founders []*f
 }
 
 // forEach calls f for all founders, several at a time, and reports the failures.
-func forEach(founders []*founder, f func(*founder) error) error {
+// Every step of init may be repeated, so one that gets no answer is.
+func forEach(ctx context.Context, founders []*founder, f func(*founder) error) error {
+	giveUp := time.Now().Add(startGrace)
 	errs := make([]error, len(founders))
 	var calls errgroup.Group
 	calls.SetLimit(maxInitCalls)
 	for i, founder := range founders {
 		calls.Go(func() error {
-			errs[i] = f(founder)
-			return errs[i]
+			for tries := 1; ; tries++ {
+				err := f(founder)
+				if errs[i] = err; err == nil || refused(err) || ctx.Err() != nil || tries > 1 && time.Now().After(giveUp) {
+					return err
+				}
+				time.Sleep(minPoll)
+			}
 		})
 	}
 	if calls.Wait() == nil {
