@@ -31,7 +31,9 @@ to 23 and 74,000. [docs/scale.md](../docs/scale.md) has the figures from separat
 ## What came free
 
 A tunnel is an ordinary link to the rest of the core, so two members that cannot reach each other use one too. Before, requests through
-such a member failed for as long as the partition lasted.
+such a member failed for as long as the partition lasted. The first version waited for the silent link to end, which takes two
+seconds. On separate machines, two pairs of nodes that could reach only a fifth gave 22,500 errors that way. Neighbours that are silent to
+each other now knock at once, and hang the old link up when the knock is answered.
 
 I first ended a tunnel whenever its relay's link closed. But idle links close all the time, and the far end would have learned of it
 only by losing a write. A tunnel now outlives its links, and is opened afresh by whoever uses it after five idle seconds.

@@ -164,6 +164,9 @@ func (l *loop) perform(ready *paxos.Ready) {
 		l.peers.Send(frame.To, frame.Data)
 	}
 	l.finish(ready.Done)
+	for _, id := range ready.HangUp {
+		l.peers.HangUp(id)
+	}
 	for _, id := range ready.Dial {
 		l.peers.Dial(id)
 	}

@@ -120,6 +120,8 @@ type Ready struct {
 	// Commit is nil while an earlier one awaits Node.Stored.
 	Commit *Commit
 	Done   []*Request
+	// HangUp names peers whose links are to be closed. The core has let go of them.
+	HangUp []NodeID
 	// Dial names peers to which a link is wanted. The core repeats the wish
 	// while it lasts.
 	Dial []NodeID

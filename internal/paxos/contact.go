@@ -175,6 +175,8 @@ func (n *Node) tickPeer(p *peer) {
 	}
 	if p.via != nil && n.concerns(p) {
 		n.dialDirect(p)
+	} else if !p.alive && p.neighbour && n.congestion.recent < calmQueue {
+		n.reach(p)
 	}
 	if (n.needs(p) || n.awake < p.listensUntil) && n.awake-p.sentAt >= heartbeatAfter {
 		n.touch(p)

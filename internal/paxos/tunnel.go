@@ -18,6 +18,8 @@ const (
 	slowestKnock = 400 * time.Millisecond
 	// headStart is how long only the preferred kind of link is tried.
 	headStart = 500 * time.Millisecond
+	// calmQueue is the congestion up to which a silent link is taken for a cut one.
+	calmQueue = 4 * harmlessQueue
 	// staleAfter is the silence after which a tunnel is not trusted with a new
 	// request, since its relay or far end may have gone unnoticed.
 	staleAfter = 5 * time.Second
@@ -51,7 +53,8 @@ type packet struct {
 }
 
 // reach tries for a link to p. If p is only forwarded to, the roster's relays go
-// first, and otherwise a direct link does. Later any neighbour may relay.
+// first, and otherwise a direct link does. Later any neighbour may relay, and at
+// once if there is a direct link, which must have gone silent.
 func (n *Node) reach(p *peer) {
 	t := &p.tunnel
 	if p.lost {
@@ -62,7 +65,7 @@ func (n *Node) reach(p *peer) {
 	}
 	corners, count := n.roster.corners(n.cfg.ID, p.id)
 	switch {
-	case n.awake-t.knockingSince >= headStart:
+	case p.linked || n.awake-t.knockingSince >= headStart:
 		if n.dialDirect(p); n.awake >= t.knockAt {
 			n.knock(p, n.nextBystander(p))
 		}
@@ -132,7 +135,7 @@ func (n *Node) onRelayed(e envelope, r *wire.Reader) {
 // is no fault of the relay's, and counts as lost.
 func (n *Node) openPackets() {
 	for i := range n.packets {
-		if k := &n.packets[i]; !k.from.lost && !k.from.direct() && k.from != k.via {
+		if k := &n.packets[i]; !k.from.lost && k.from != k.via && k.from.mayTunnel() {
 			n.openPacket(k.from, k.via, &k.body)
 		}
 	}
@@ -140,9 +143,12 @@ func (n *Node) openPackets() {
 	n.packets = n.packets[:0]
 }
 
+// mayTunnel is false while a direct link works, as far as this end knows.
+func (p *peer) mayTunnel() bool { return !p.direct() || p.neighbour && !p.alive }
+
 func (n *Node) openPacket(p, via *peer, r *wire.Reader) {
 	s, id := step(r.Byte()), r.Uint64()
-	current := p.linked && p.tunnel.id == id
+	current := p.via != nil && p.tunnel.id == id
 	switch {
 	case r.Err() != nil:
 	case s == knock || s == welcome:
@@ -166,11 +172,15 @@ func (n *Node) admitsTunnel(p, via *peer, s step, id uint64) bool {
 		return !p.neighbour || n.awake-via.aliveAt >= headStart
 	}
 	// When knocks cross, both ends settle on that of the lower node.
-	return id != 0 && id == p.tunnel.offer && (!p.linked || n.cfg.ID < p.id)
+	return id != 0 && id == p.tunnel.offer && (p.via == nil || n.cfg.ID < p.id)
 }
 
 func (n *Node) openTunnel(p, via *peer, s step, id, incarnation, run uint64) {
 	t := &p.tunnel
+	if p.direct() {
+		n.reclaimReady()
+		n.ready.HangUp = append(n.ready.HangUp, p.id)
+	}
 	n.unlink(p)
 	if s == knock {
 		n.greet(p, via, welcome, id)

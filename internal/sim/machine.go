@@ -215,6 +215,11 @@ func (p *process) perform(ready *paxos.Ready) {
 	for _, request := range ready.Done {
 		request.Context.(func())()
 	}
+	for _, id := range ready.HangUp {
+		if e := p.links[id]; e != nil {
+			p.net.close(e)
+		}
+	}
 	for _, id := range ready.Dial {
 		p.net.dial(p, id)
 	}

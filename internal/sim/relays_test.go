@@ -83,3 +83,21 @@ func TestARelayReportsAKilledOwnerAtOnce(t *testing.T) {
 		w.expect(history.OK, a)
 	})
 }
+
+// Two pairs lose sight of each other, in silence, while one node reaches all.
+func TestABridgeCarriesRequestsWithoutAnError(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		owner := w.owner()
+		others := slices.DeleteFunc(w.running(), func(p *process) bool { return p == owner })
+		near, far := []*machine{owner.machine, others[0].machine}, []*machine{others[1].machine, others[2].machine}
+		for i := range near {
+			w.block(near[i], far...)
+			w.block(far[i], near...)
+		}
+		before := w.sum(takeovers)
+		w.expect(history.OK, w.readEvery(10*time.Millisecond, 2*time.Second, others[1], others[2])...)
+		if w.sum(takeovers) != before {
+			t.Errorf("%d takeovers", w.sum(takeovers)-before)
+		}
+	})
+}
