@@ -87,3 +87,12 @@ Before it, commit 1d33dfb played 946,000 seeds from 0 on, in 39 minutes on four 
 | 1135572 | A lost write | The harness. It removed the trusted copy of a node, took the cluster for whole before the owner had noticed, and emptied the owner's disk too. Health now asks which incarnation the owner means. |
 | 1225482 | No progress | The core reported a move as done before its last header was chosen. `regrid status` could have told an operator the same. |
 | 1148235 | No progress | A relay lost a packet and told nobody; see [fan-in.md](fan-in.md). |
+
+## A commit that could not be read
+
+Seeds 2053411 and 2142680 ended with a node that could not start. A takeover encoded a fetched header in the scratch space for messages.
+Storing it made a new neighbour, which since the relays could send a knock, and the knock overwrote the header on its way to disk. No
+release had this. A stored state now has its own buffer, and making a neighbour sends nothing.
+
+It took a restart before that commit was replaced, so only one seed in 70,000 showed it. The simulator now decodes every commit as it is
+written. With moves and partitions, that found the same bug in 2 of 20,000 seeds.

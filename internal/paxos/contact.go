@@ -97,19 +97,34 @@ func (n *Node) need(p *peer) {
 // needFor keeps a link of any kind.
 func (n *Node) needFor(p *peer, d time.Duration) {
 	idle := !n.needs(p)
-	if idle {
-		n.listPeer(p)
-		if p.via != nil && n.awake-p.usedAt >= staleAfter {
-			n.closeTunnel(p)
-		}
-		// It had no reason to send anything, so its silence so far says nothing.
-		p.heardAt = n.awake
+	if idle && !p.alive && p.via != nil && n.awake-p.usedAt >= staleAfter {
+		n.sendHangUp(p)
+		p.forgetLink()
 	}
+	n.expect(p)
 	p.neededUntil = max(p.neededUntil, n.awake+d)
 	if !p.linked {
 		n.reach(p)
 	} else if idle && !p.alive {
 		n.regain(p)
+	}
+}
+
+// expect is for a peer that is about to be needed. If it was not, it had no
+// reason to send anything, and its silence so far says nothing.
+func (n *Node) expect(p *peer) {
+	if !n.needs(p) {
+		p.heardAt = n.awake
+		n.listPeer(p)
+	}
+}
+
+// befriend makes p a neighbour. It is called while a state is being stored, so it
+// sends nothing and touches no slot.
+func (n *Node) befriend(p *peer) {
+	n.expect(p)
+	if p.neighbour = true; !p.direct() {
+		n.dialDirect(p)
 	}
 }
 

@@ -136,8 +136,7 @@ func (n *Node) setHeader(s *slot, h header) {
 	}
 	for _, m := range h.members {
 		if !m.peer.neighbour {
-			n.need(m.peer)
-			m.peer.neighbour = true
+			n.befriend(m.peer)
 		}
 	}
 	n.stats.HeldSlots += min(len(h.members), 1) - min(len(s.header.members), 1)

@@ -179,6 +179,6 @@ func (n *Node) tombstone(key []byte) *table.Change {
 // acceptAs stores a state that was not proposed just now, under the given ballot.
 func (n *Node) acceptAs(s *slot, c *table.Change, ballot table.Ballot) bool {
 	c.Ballot = ballot
-	n.message = c.Append(trimmed(n.message))
-	return n.accept(s, c, n.message, false)
+	n.encoded = c.Append(trimmed(n.encoded))
+	return n.accept(s, c, n.encoded, false)
 }

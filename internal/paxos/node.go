@@ -50,7 +50,8 @@ type Node struct {
 	// These are scratch space. A change that has come in has its own, since taking
 	// it may end a tenure, which seals open registers first.
 	change, incoming table.Change
-	message          []byte
+	// So has an encoded state, which must outlast any message that is sent meanwhile.
+	message, encoded []byte
 	group            [groupSize]message
 }
 

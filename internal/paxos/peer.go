@@ -154,13 +154,16 @@ func (n *Node) PeerDown(id NodeID) {
 }
 
 func (n *Node) unlink(p *peer) {
-	if !p.linked {
-		return
+	if p.linked {
+		p.forgetLink()
+		n.lose(p)
 	}
+}
+
+func (p *peer) forgetLink() {
 	p.linked, p.via = false, nil
 	p.session++
 	p.out, p.storing, p.unstored = emptyFrame(nil), nil, nil
-	n.lose(p)
 }
 
 // DeclareLost records that a node's disk will never come back. In a takeover it

@@ -101,12 +101,16 @@ func (n *Node) sendThroughTunnel(p *peer, frame []byte) {
 	n.sendDirect(p.via, wire.AppendBytes(binary.AppendUvarint(n.beginPacket(p, carry, t.id), t.sent), frame))
 }
 
-// closeTunnel tells the far end too, which would otherwise wait for silence.
 func (n *Node) closeTunnel(p *peer) {
+	n.sendHangUp(p)
+	n.unlink(p)
+}
+
+// sendHangUp spares the far end the wait for silence.
+func (n *Node) sendHangUp(p *peer) {
 	if p.via.direct() {
 		n.send(p.via, n.beginPacket(p, hangUp, p.tunnel.id))
 	}
-	n.unlink(p)
 }
 
 // failTunnel makes the next tunnel try another relay first.

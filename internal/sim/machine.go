@@ -254,6 +254,10 @@ func (p *process) finishCommit() {
 	if want := p.store.Last() + 1; p.commit.Number != want {
 		p.failf("%v offers commit %d, where %d is next", p, p.commit.Number, want)
 	}
+	// Most commits are replaced before any start reads them.
+	if err := p.proofreader.Deal(p.commit.Payload, [][]byte{nil}); err != nil {
+		p.failf("%w: %v writes commit %d, which it could not read: %w", ErrUnsafe, p, p.commit.Number, err)
+	}
 	err := p.store.Commit(p.commit.Payload, p.commit.KeepFrom)
 	if errors.Is(err, store.ErrFull) {
 		p.after(50*time.Millisecond, p.finishCommit)

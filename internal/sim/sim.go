@@ -88,6 +88,9 @@ type world struct {
 	// tenures says which run served under each epoch of each slot.
 	tenures map[tenure]*process
 
+	// proofreader decodes commits, and keeps nothing of them.
+	proofreader *paxos.Node
+
 	// changes counts those of any node's standing in any slot.
 	changes int
 
@@ -105,7 +108,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
-		impaired: map[paxos.NodeID]bool{}, tenures: map[tenure]*process{},
+		impaired: map[paxos.NodeID]bool{}, tenures: map[tenure]*process{}, proofreader: paxos.New(paxos.Config{}),
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}
 	return w
