@@ -4,6 +4,7 @@ package chaos
 
 import (
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/regrid/regrid/internal/chaos/load"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/store"
 )
 
 func testConfig(t *testing.T) Config {
@@ -85,6 +87,27 @@ func timeCommand(t *testing.T, r *run, m *member, command []string) time.Duratio
 		return time.Hour
 	}
 	return time.Since(start)
+}
+
+func TestDamageThatNoFaultDidIsNoticed(t *testing.T) {
+	r := &run{Config: testConfig(t)}
+	r.Nodes, r.Replicas, r.load = 3, 3, load.New(r.Load)
+	g := &grid{run: r}
+	defer g.close()
+	if err := g.found(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	m := g.members[0]
+	for _, byFault := range []bool{true, false} {
+		m.Kill()
+		if err := os.Truncate(filepath.Join(m.Dir, store.DataFile), 100); err != nil {
+			t.Fatal(err)
+		}
+		m.tampered = byFault
+		if err := m.start(t.Context()); (err == nil) != byFault || (err != nil && !strings.Contains(err.Error(), "no fault had touched")) {
+			t.Fatalf("damaged by a fault: %t; got %v", byFault, err)
+		}
+	}
 }
 
 func TestStormsStayWithinThePromise(t *testing.T) {

@@ -74,6 +74,7 @@ func (f *fault) damage(harm func(*member) error) error {
 				return err
 			}
 		}
+		m.tampered = true
 		return harm(m)
 	})
 }
@@ -152,7 +153,7 @@ func (f *fault) twin() error {
 		return err
 	}
 	f.logf("the twin of %s logs to %s", original.Name, filepath.Base(twin.LogFile))
-	if twin.Name = original.Name; f.rng.IntN(2) == 0 {
+	if twin.Name, twin.tampered = original.Name, true; f.rng.IntN(2) == 0 {
 		twin.markers = original.markers // as on the same machine
 	}
 	defer f.load.During(&twin.endpoint.Faulty)()

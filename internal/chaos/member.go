@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/regrid/regrid/internal/chaos/load"
 	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/store"
 )
 
 // member is a node process and what belongs to it.
@@ -31,6 +33,8 @@ type member struct {
 	busy       sync.Mutex
 	gone       bool
 	hasOldCopy bool
+	// tampered is set from when a fault touches its files until its next start.
+	tampered bool
 }
 
 func (m *member) checkAlive() error {
@@ -51,7 +55,23 @@ func (m *member) start(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
-	return m.WaitListening(ctx)
+	if err := m.WaitListening(ctx); err != nil {
+		return err
+	}
+	return m.checkIntact()
+}
+
+// checkIntact fails if a node gave up a data file that no fault had touched. The
+// others refill it, so no client would notice.
+func (m *member) checkIntact() error {
+	setAside, tampered := filepath.Join(m.Dir, store.DamagedFile), m.tampered
+	if m.tampered = false; tampered {
+		return os.RemoveAll(setAside)
+	}
+	if _, err := os.Stat(setAside); err == nil {
+		return fmt.Errorf("%s found its data damaged, though no fault had touched it; see %s", m.Name, m.LogFile)
+	}
+	return nil
 }
 
 // dropMarker removes what the node keeps in memory that dies with the machine.

@@ -40,6 +40,8 @@ type call struct {
 	done *sync.WaitGroup
 	// queued counts the replies so far to the commands before an EXEC.
 	queued int
+	// unpipelined is set if nothing else is in flight on its connection.
+	unpipelined bool
 	// garbled is set after a reply that was a breach in itself.
 	garbled bool
 }

@@ -138,7 +138,7 @@ func (c *caller) do(reg *register, requests ...request) history.Answer {
 		if reg.class.dialect != nil {
 			c.spell(reg, &r)
 		}
-		c.burst[i] = call{request: r, done: &c.replies}
+		c.burst[i] = call{request: r, done: &c.replies, unpipelined: c.unpipelined}
 		calls[i] = &c.burst[i]
 	}
 	c.exchange(reg, calls, c.rival(calls[0]))
@@ -155,7 +155,7 @@ func (c *caller) rival(of *call) *call {
 		return nil
 	}
 	rival := *of
-	rival.Resolve = c.oneIn(3)
+	rival.Resolve, rival.unpipelined = c.oneIn(3), false
 	return &rival
 }
 

@@ -63,6 +63,9 @@ type PhaseCounts struct {
 	// Errors counts CLUSTERDOWN, TRYAGAIN and UNKNOWN from sound nodes, and
 	// VictimErrors those from nodes at fault.
 	Errors, VictimErrors int64
+	// Unridden counts the Errors that a failover should not cause: those of reads
+	// and of writes with ids that had their connection to themselves.
+	Unridden int64
 	// Late counts commands that a running node took over a second to answer.
 	Late int64
 	// SlowRefusals counts commands that a node held though it had long been cut off.
@@ -137,6 +140,9 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 		p.VictimErrors++
 	} else if failed {
 		p.Errors++
+		if c.unpipelined && (c.ID != 0 || c.Kind == history.Get) {
+			p.Unridden++
+		}
 	}
 	if (!victim && (failed || wait > longWait)) || (wait > answerLimit && !e.Frozen.touches(c.Call)) {
 		t.sample(e, c, problem, wait)
