@@ -43,9 +43,10 @@ An idle connection takes 0.7 KB with epoll, and 14.5 KB with goroutines.
 
 ## The choice
 
-One event loop for each two cores. A loop reads each ready socket once into a shared buffer, submits all the requests together,
-and writes once to each connection that has replies. The sessions sit behind a small socket interface, so the goroutine variant
-stayed as the poller for systems without epoll, and the tests run on both.
+One event loop for each two cores, up to four. A loop reads each ready socket once into a shared buffer, submits all the requests together,
+and writes once to each connection that has replies. The sockets and the sleeping have since moved to `internal/poll`, where a busy
+loop sleeps in another way: see [scheduling.md](scheduling.md). Systems without epoll use goroutines to learn which sockets are
+ready, and the tests run on both.
 
 TLS runs on the loops too. Only the handshake has a goroutine. After it `crypto/tls` reads from the bytes that the loop received,
 and gets a timeout when they run out, which it is built to survive. On a real node with 8,000 connections offered 40,000 requests a

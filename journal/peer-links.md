@@ -33,10 +33,37 @@ With 256 callers on five nodes on the same four cores, the variants' medians wer
 runs of one variant differed by more than that. So no effect on throughput was shown. That is to be expected: a busy core is
 driven by its own goroutine in every variant, and a batch shares the cost of a hand-off.
 
-## The choice
+## The first choice
 
 The baseline, and the clients' goroutine drives when it brings exactly one request. With more it is busy, and the time that it
 spent in the core would be taken from reading sockets. That threshold is a judgement, not a measurement.
+
+## The step reads the links
+
+Peer system calls and Go's scheduler were still a third of a busy node's CPU, and links and clients each had their own
+non-blocking layer under TLS. Now both use `internal/poll`, and a link has no goroutine after its handshake (c55f9cf; the readers
+are in 6a91ecf). A step reads each ready link once. What the kernel will not take is written in later steps.
+
+Five nodes of two cores, three runs of 4 s of each build in turn, on a 32-core virtual machine. The later build has the seats of
+[scheduling.md](scheduling.md) and other tuning of the core too, so the gains are not the links' alone.
+
+| Workload | 6a91ecf | d4e16c5 |
+|---|---|---|
+| One caller, thousands a second | 1.2, 1.3, 1.4 | 1.4, 1.4, 1.6 |
+| The same, CPU µs an operation | 1,932, 1,764, 1,583 | 1,100, 1,134, 985 |
+| One register, thousands a second | 328, 439, 459 | 491, 610, 511 |
+| Spread writes, thousands a second | 356, 309, 398 | 413, 341, 440 |
+| The same, p99 ms | 130, 102, 97 | 180, 178, 133 |
+| Rewrites of 64 KiB, thousands a second | 3.9, 3.0, 3.8 | 4.0, 3.8, 4.3 |
+| One of nine nodes at rest, % of a core (5 s, side by side) | 1.5, 1.7, 1.3 | 1.1, 1.5, 1.0 |
+
+We expected rewrites to lose, since the core's thread now does the kernel's copying. They did not.
+
+Letting the committer and the clients run steps still pays for one caller: 1,500, 1,700 and 1,700 a second with it, and 1,400, 1,400
+and 1,600 without. Under load it hurt. In a trace the node loop met a held lock 1,700 times a second, and then waited 0.12 ms
+for a thread. So others now run steps only after 16 that had at most two requests.
+
+## Rules
 
 Three rules of the links came from reasoning, and have tests in place of figures:
 

@@ -41,7 +41,7 @@ Pacing halved the frames between nodes, from 34,000 a second to 17,000, and save
 waiting, so time that one saves is spent by the others on smaller batches. For the same reason CPU for each operation says
 little below saturation.
 
-## The profile now
+## The profile after that
 
 One node of the rush, 2.6 cores:
 
@@ -55,8 +55,59 @@ One node of the rush, 2.6 cores:
 
 Threads also wait 0.24 s in every second for a core, and a trace shows goroutines waiting about 1 s a second for a thread.
 
-**Next idea:** poll the peers' sockets from the step itself, in one epoll set, with no reader goroutines. That removes a
-wake-up from each frame and most of the scheduler's share.
+[Reading the peers from the step](peer-links.md) followed from this.
+
+## Naps and seats
+
+That alone saved no CPU: the steps became smaller. The rest came from how the loops sleep, and where they wake.
+
+- **Naps.** A goroutine that sleeps in Go's poller wakes two threads. A busy loop now waits in `ppoll` for up to 2 ms without telling
+  the scheduler, and the node has a spare Go processor for everything else.
+- **Seats.** Naps cut the median and doubled the p99. `perf sched` showed why: 20 times a second a loop waited 1 to 4 ms behind another
+  on one CPU, while other CPUs idled. This kernel packs threads, and does not enforce short slices between ticks. So each busy loop
+  is confined to its own part of the node's CPUs.
+
+Commit 7334ff4 has the variants behind `X_*` variables. Clients that stay on one node, 300,000/s, 300,000 registers, three runs of 6 s in turn:
+
+| Variant | p50 ms | p99 ms | CPU µs an operation |
+|---|---|---|---|
+| Reader goroutines (6a91ecf) | 3.6, 3.9, 2.9 | 10, 8.8, 5.6 | 45 |
+| The step reads, no naps (an earlier series) | 2.7, 2.6, 2.4 | 7.6, 6.8, 6.4 | 46 |
+| Naps | 2.4, 2.3, 2.0 | 14, 18, 11 | 44 |
+| Naps after 150 µs of spinning (the earlier series) | 2.1, 1.9, 1.6 | 9.6, 12, 9.0 | 54 |
+| Naps, and a yield after every sixth call on a socket | 2.6, 2.4, 2.2 | 39, 39, 30 | 43 |
+| Naps, and a call that makes the kernel check the slice | 2.9, 2.2, 2.0 | 31, 23, 21 | 44 |
+| The same with three client loops | 2.7, 2.4, 2.2 | 10, 11, 7.6 | 46 |
+| **Naps, and a CPU for each loop** | 2.0, 1.8, 1.7 | 10, 4.4, 3.6 | 45 |
+
+Yielding removed the long waits from the kernel's trace, and made the tail worse: two loops then share one CPU evenly, and stay there.
+
+Fixed pinning would be a bad default on a shared machine. So a loop takes its seat only while the node is busy, gives it up if it
+waits there for 30% of 1.5 s, and takes none under a CPU quota.
+
+**What seats cost.** A collection's worker now seems to share a CPU with a loop that cannot move away. The same load on 2 million
+registers, three runs of 12 s in turn:
+
+| Build | p50 ms | p99 of the median second | p99 of the run | p99.9 |
+|---|---|---|---|---|
+| 6a91ecf | 3.1, 3.0, 3.3 | 6.2, 5.5, 6.4 | 6.8, 6.0, 6.5 | 16, 10, 11 |
+| **3da431a** | 1.7, 1.9, 1.9 | 4.4, 3.6, 3.6 | 6.2, 10, 4.3 | 26, 29, 26 |
+| The same with `GOGC=off` | 1.8, 1.9, 1.7 | 6.1, 3.1, 3.0 | 6.2, 3.2, 3.2 | 12, 4, 5 |
+| All other threads on the committer's CPU (a rough trial, not kept) | 1.8, 1.7, 1.8 | 6.7, 3.3, 3.6 | 7.4, 5.6, 4.3 | 46, 27, 16 |
+
+Through a kill, the longest wait was 163, 52 and 82 ms against 56, 107 and 58, and the worst second's p99 was 59, 47 and 57 ms
+against 39, 48 and 16. In these short runs the heap is still growing, so collections are frequent. **Next idea:** make less garbage, or
+let the loops leave their seats during a collection.
+
+## Nodes that share a machine
+
+Without pinning, the rush's p99 was 151 to 206 ms. Each node started eight client loops, as if it had all 32 cores. On ten cores,
+`perf sched` showed each of the generator's workers interrupted 2,000 times a second, when it needs most of a core. Two loops a node
+gave 31 to 44 ms, and turning the collector off gave nothing.
+
+So a node has at most four client loops, local clusters tell each node its share, and `regrid bench` pins by default. Its default run
+then had a p99 of 15, 5.3 and 13 ms, with 8, 5 and 26 s of steal. [Performance](../docs/performance.md) has what is left without pinning.
+Seats for unpinned workers (d4e16c5) made that 65 to 247 ms, and were removed.
 
 ## Cache misses
 
@@ -80,7 +131,7 @@ Profiles of one two-core node, which uses 1.2 to 1.3 cores in both:
 | Load | Where the time goes | Next idea |
 |---|---|---|
 | Spread writes | The core's step is 76%: loading slots and records 13%, storing them 12%, answers 7%, carrying 5%. It is one thread, and it is full. | Two cores of consensus in a node, each with half of the slots |
-| Pipelined rush at 700,000/s | System calls 37%, half of them on peer sockets; handling frames 28%. The p99 is set by waits for a thread, and by collections. | Poll the peers from the step |
+| Pipelined rush at 700,000/s | System calls 37%, half of them on peer sockets; handling frames 28%. The p99 is set by waits for a thread, and by collections. | Poll the peers from the step, since done |
 
 A third processor cut that p99 from 20.5 to 9.3 ms at 500,000/s, together with the other changes, and cost a fifth more CPU.
 One register with many callers was not profiled.
@@ -88,5 +139,7 @@ One register with many callers was not profiled.
 ## Wrong guesses
 
 - We blamed the disk for the 45 ms tail, and nearly rewrote how the file grows. It was the generator's core.
-- We blamed the garbage collector. With it off, the p99 was no better on four cores. On two it does cause spikes.
+- We blamed the garbage collector. With it off, the p99 was no better on four cores. On two it does cause spikes, and
+  with seats on four as well.
+- We took the reader goroutines for most of the tail. Removing them moved the median; the tail was the kernel's choice of CPU.
 - We expected spinning to trade CPU for latency. The kernel wakes other threads onto the spinning core, so it cost both.
