@@ -66,7 +66,7 @@ func (m *member) start(ctx context.Context) error {
 func (m *member) checkIntact() error {
 	setAside, tampered := filepath.Join(m.Dir, store.DamagedFile), m.tampered
 	if m.tampered = false; tampered {
-		return os.RemoveAll(setAside)
+		return errors.Join(os.RemoveAll(setAside), syncPath(m.Dir)) // or a power cut brings it back
 	}
 	if _, err := os.Stat(setAside); err == nil {
 		return fmt.Errorf("%s found its data damaged, though no fault had touched it; see %s", m.Name, m.LogFile)
