@@ -14,6 +14,9 @@ import (
 const (
 	// lookEvery is how often a loop thinks about its seat.
 	lookEvery = 500 * time.Millisecond
+	// glanceEvery is how soon it notices a collection of garbage, whose worker takes
+	// some loop's CPU for 100 ms. Loops roam for that long.
+	glanceEvery = 2 * time.Millisecond
 	// Loops sit down when the process uses busyCores, and get up below half of that.
 	// A seat costs a second thread's waking whenever a loop wakes from a long sleep.
 	busyCores = 0.6
@@ -34,6 +37,8 @@ type system interface {
 	// reports whether it could. release undoes it.
 	confine(p part) bool
 	release()
+	// roam lifts the confinement to CPUs, or restores it.
+	roam(free bool)
 	// waited is for how long the confined thread has been kept from a CPU so far.
 	waited() time.Duration
 }
@@ -46,6 +51,10 @@ type Seat struct {
 	// These are as of the last look.
 	lookedAt     time.Time
 	used, waited time.Duration
+
+	collector collector
+	glancedAt time.Time
+	roaming   bool
 
 	crowded int
 	exile   time.Duration
@@ -75,8 +84,19 @@ func Row(loops int) (seats []*Seat) {
 
 // Keep takes, keeps or leaves the seat. Call it in each round of the loop.
 func (s *Seat) Keep() {
-	if s != nil && time.Since(s.lookedAt) >= lookEvery {
-		s.look(time.Now())
+	if s == nil {
+		return
+	}
+	now := time.Now()
+	if now.Sub(s.lookedAt) >= lookEvery {
+		s.look(now)
+	}
+	if s.seated && now.Sub(s.glancedAt) >= glanceEvery {
+		s.glancedAt = now
+		if marking := s.collector.marking(); marking != s.roaming {
+			s.roaming = marking
+			s.system.roam(marking)
+		}
 	}
 }
 
@@ -110,5 +130,5 @@ func (s *Seat) staysCrowded(seconds float64) bool {
 
 func (s *Seat) leave() {
 	s.system.release()
-	s.seated = false
+	s.seated, s.roaming = false, false
 }

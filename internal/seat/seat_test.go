@@ -13,6 +13,7 @@ type fakeSystem struct {
 
 func (f *fakeSystem) processTime() time.Duration { return f.used }
 func (f *fakeSystem) confine(part) bool          { f.confined = true; return true }
+func (f *fakeSystem) roam(bool)                  {}
 func (f *fakeSystem) release()                   { f.confined = false }
 func (f *fakeSystem) waited() time.Duration      { return f.kept }
 

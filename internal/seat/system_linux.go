@@ -10,8 +10,8 @@ import (
 
 type linux struct {
 	// While the thread is confined, allowed are the CPUs that it had before.
-	allowed unix.CPUSet
-	thread  procfs.Proc
+	allowed, own unix.CPUSet
+	thread       procfs.Proc
 }
 
 func newSystem() system { return new(linux) }
@@ -31,6 +31,7 @@ func (l *linux) confine(p part) bool {
 			own.Set(cpu)
 		}
 		if own.Count() > 0 && unix.SchedSetaffinity(0, &own) == nil {
+			l.own = own
 			return true
 		}
 	}
@@ -53,6 +54,14 @@ func (l *linux) release() {
 	// given the thread others.
 	_ = unix.SchedSetaffinity(0, &l.allowed)
 	runtime.UnlockOSThread()
+}
+
+func (l *linux) roam(free bool) {
+	cpus := &l.own
+	if free {
+		cpus = &l.allowed
+	}
+	_ = unix.SchedSetaffinity(0, cpus) // as in release
 }
 
 func (l *linux) waited() time.Duration {

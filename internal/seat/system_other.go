@@ -11,5 +11,6 @@ func newSystem() system { return seatless{} }
 
 func (seatless) processTime() time.Duration { return 0 }
 func (seatless) confine(part) bool          { return false }
+func (seatless) roam(bool)                  {}
 func (seatless) release()                   {}
 func (seatless) waited() time.Duration      { return 0 }
