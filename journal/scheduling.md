@@ -96,8 +96,21 @@ registers, three runs of 12 s in turn:
 | All other threads on the committer's CPU (a rough trial, not kept) | 1.8, 1.7, 1.8 | 6.7, 3.3, 3.6 | 7.4, 5.6, 4.3 | 46, 27, 16 |
 
 Through a kill, the longest wait was 163, 52 and 82 ms against 56, 107 and 58, and the worst second's p99 was 59, 47 and 57 ms
-against 39, 48 and 16. In these short runs the heap is still growing, so collections are frequent. **Next idea:** make less garbage, or
-let the loops leave their seats during a collection.
+against 39, 48 and 16. In these short runs the heap is still growing, so collections are frequent.
+
+**Loops now roam while the collector marks**, which takes 50 to 120 ms of one core for a heap of 450 MB. Clients go to owners here, in
+three runs in turn. The host favoured the second build, with 2 to 16 s of steal against 18 to 150, so the gain is less sure than it looks.
+
+| Build | 35 s: p99 | p99.9 | Through a kill: longest wait | Worst second's p99 |
+|---|---|---|---|---|
+| Seats throughout (568b689) | 27, 5.9, 4.8 | 47, 20, 17 | 109, 120, 116 | 73, 61, 91 |
+| **Roaming** | 4.5, 5.1, 2.9 | 16, 43, 14 | 48, 62, 58 | 17, 20, 18 |
+
+Lowering the priority of all other threads was not built: without privileges it cannot be undone, and a loop may later run on any of them.
+**Next idea:** fewer objects to mark. A profile by objects has yet to show which they are.
+
+**A second try at cache misses gave nothing.** Loading records ahead of the carry's walk, with a decoder that moves an offset and not a
+slice, measured 4.2 to 6.1 µs a request in the rig against 4.4 to 6.5. That is within the noise, and it was not kept.
 
 ## Nodes that share a machine
 
