@@ -93,6 +93,9 @@ func (c *Client) install(table *routing.Table) {
 		}
 		r.nodes = append(r.nodes, nodes[addr])
 	}
+	for r.busy < len(regular) && ranks[regular[r.busy]] == busyOwner {
+		r.busy++
+	}
 	if r.regular = len(regular); len(ranks) > r.regular {
 		r.traffic = newTraffic(len(table.Nodes))
 	}

@@ -13,10 +13,10 @@ type routes struct {
 	// runOf indexes the table's runs, and inUse has nil for the table's other nodes.
 	runOf [keyslot.Count]uint16
 	inUse []*node
-	// nodes[:regular] are in everyday use. The rest are configured addresses
-	// that the cluster does not advertise, kept for when those all fail.
-	nodes   []*node
-	regular int
+	// nodes[:regular] are in everyday use, and begin with the busy owners. The rest are
+	// configured addresses that the cluster does not advertise, kept for when those all fail.
+	nodes         []*node
+	busy, regular int
 	// traffic is nil if every node is in use.
 	traffic *traffic
 }
@@ -36,7 +36,8 @@ func (c *Client) pick(slot uint16, avoid *node) *node {
 	if avoid != nil {
 		start = slices.Index(r.nodes, avoid) + 1
 	}
-	for _, group := range [][]*node{r.nodes[:r.regular], r.nodes[r.regular:]} {
+	// Replies come in order, so a busy owner's would wait for any call that it forwards.
+	for _, group := range [][]*node{r.nodes[r.busy:r.regular], r.nodes[:r.busy], r.nodes[r.regular:]} {
 		for i := range group {
 			if n := group[(start+i)%len(group)]; n != avoid && n.usable() {
 				return n

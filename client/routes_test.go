@@ -140,7 +140,14 @@ func TestBusyOwnerGetsAConnection(t *testing.T) {
 		requests := f.requests()
 		return requests[len(requests)-1].node == f.owner(int(slot))
 	})
-	if regular := c.routes.Load().regular; regular != 2 {
-		t.Errorf("%d nodes are in use", regular)
+	r = c.routes.Load()
+	if r.regular != 2 {
+		t.Errorf("%d nodes are in use", r.regular)
+	}
+	busy := f.owner(int(slot))
+	for other := 0; other < keyslot.Count; other += 256 {
+		if f.owner(other) != busy && f.member(other) != busy && c.pick(uint16(other), nil) == r.inUse[busy] {
+			t.Fatalf("the busy owner forwards slot %d", other)
+		}
 	}
 }
