@@ -33,7 +33,7 @@ They were measured together, so I cannot say what each is worth. The nodes had r
 | One register through them at 200,000 a second | none answered | none answered | all answered (59) |
 | 20 machines offered 1.1 to 1.2 million spread writes | 404,000 answered | not run | 1,040,000 answered |
 
-With both new, 590 nodes on 59 machines lost a zone at 100,000 a second, and no node opened a link. Failover at five nodes did not get
+With both new, 590 nodes on 59 machines lost a zone at 100,000 a second, and the number of links did not grow. Failover at five nodes did not get
 slower: the longest wait after `kill -9` was 81, 94 and 103 ms, against 99, 118 and 122 with the old generator on the same machines.
 
 A zone's loss on 84 full machines then still had four bad seconds, with waits of 2.7 s and 25,000 `CLUSTERDOWN`: with three members left
@@ -54,23 +54,29 @@ members in a failover would be a storm of TLS handshakes. But it used to pick al
 like any other. Up to half are now the owners that it calls most. An owner must get 200 calls a second, so a register at 200,000 a
 second draws at most 1,000 such connections, however many clients there are.
 
+Eleven clients made 100,000 calls a second on 1,000 nodes, each with two thirds on ten keys of its own. Then a zone froze:
+
+| | p50 before, in ms | p99 before | Longest wait | Forwards a second, each node |
+|---|---|---|---|---|
+| The old client | 46 | 133 | 6.8 s | 201 |
+| c043fb1 | 48 | 148 | 3.0 s | 87 |
+
+I had expected the median to fall, since half of the calls now went straight to their owners. The likely cause is that those owners also
+served as forwarders, and replies come in order. They no longer do, which has not been measured.
+
 ## The generator's own faults
 
 - **A flat-out preload** stopped 1,000 nodes. It now backs off when waits grow. With the old retries that was not enough.
 - **One connection for the hot register** gave waits of a second, which I first blamed on the owner. A connection has at most 4,096
-  commands in flight. Eight gave 74 ms, and the rest was the owner's other load: alone it had a p99 of 11 ms.
+  commands in flight. Eight gave a median of 74 ms, and the rest was the owner's other load: alone it had a p99 of 11 ms.
 - **A closed loop** showed 70% of linear on 20 machines, because its callers pile up at whichever node is slowest. The open loop showed 102%.
 - **Scraping `/metrics`** from 30 nodes a machine every 2 s seems to have doubled their CPU. Later runs scraped only at each end.
 
-## Moves
+## Open
 
-Five machines to ten and back, at 50,000 operations a second. The p99 of a second was 10 to 17 ms before.
-
-| | Growing | Shrinking | Time for both |
-|---|---|---|---|
-| 64 slots at a time | 25 to 48 ms | 30 to 116 ms | 10 s |
-| Four at a time while busy, and a scan of all slots only every 250 ms (kept) | 11 to 28 ms | 31 to 59 ms | 49 s |
-
-Four at a time alone did not help, on two shared cores of one machine: p99 stayed at 60 to 150 ms for five times as long. Each
-finished move made the owner scan all 16,384 slots again. Growing now about doubles p99, and shrinking is still a miss. Next idea:
-the five that stay both receive copies and take over the clients' slots, so bound the moves by receiver, not by owner.
+- **An overloaded owner wastes its work on forwards that are too old.** With one register through 1,000 nodes it ran 141,000 writes a second, of
+  which 11,000 were answered in time. Profiles of two runs that held were flat, with receipts the largest part: each write that queues
+  needs a new lane, and one owner had 457,000. Next: refuse forwards by their age, before they are run.
+- **p99 at ten times the rush.** On 33 machines it was 11 ms at 200,000 a second, 24 at 1.4 million and 43 at 2.8. More machines do not
+  bring it down here, because each generator's packets grow with the number of nodes. Next: a network that is not tunnelled.
+- **Stalls of 200 to 400 ms** hit single nodes on full machines, with no fault. I did not find out whether the machine or the node causes them.
