@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
-written from the documented interface, apart from the server, and shares no code with it. All figures are from one 32-core machine
+written from the documented interface, apart from the server, and shares no code with it. Up to the third check, figures are from one 32-core machine
 that other builds and tests shared (load average 20 to 800), so waits are upper bounds.
 
 ## How to check that many operations
@@ -93,8 +93,8 @@ and 146 to 165 MB of disk, which fell to 66 MB afterwards. The cluster was healt
 
 ## A second check
 
-The finished system was checked again, by a reader who wrote neither it nor the checker. The runs are in
-[docs/chaos.md](../docs/chaos.md#results).
+The finished system was checked again, by a reader who wrote neither it nor the checker. On one machine, 160 million commands
+under 632 faults had no wrong answer, after 106 million under 1,046 at d4d6c1a (seed 396593462).
 
 A throwaway recorder, not kept in this repository, ran beside the storms and sent what their load leaves out. Scripts, `MULTI`
 and `APPEND` added unique tokens in two halves, so that the final value shows order, atomicity and repeats; failing scripts had
@@ -111,15 +111,67 @@ retries that were given a new id on purpose. Its first try raised false alarms, 
 Of the earlier findings, `reboot-majority` at 20,000 commands a second (seed 542808794) now has no late reply in nine faults.
 At 5,000 a second (seed 426335767), three rolling restarts gave no error, and three deaf nodes a longest wait of 354 ms.
 
+## A third check, on separate machines
+
+Another reader again, while relays, paged copies, pacing and a new socket layer went in. The results on the last commit are in
+[docs/chaos.md](../docs/chaos.md#results).
+
+| Gap in the checker | Choice | Instead of |
+|---|---|---|
+| Redis's replies carry no version | Registers that only count up, so that the count is the version and the old checks serve | A second model without versions, which only Porcupine could check, at 32 overlapping commands at most |
+| `SCAN` and `export` promise nothing for keys that change | Keys that one client changes between listings, among the other keys' slots | Judging the ordinary keys, most of which change during a listing |
+| Only the maker of a fault knows who is cut off | Notes with an end time, so that one read late claims less | "Start" and "stop" notes: a late "stop" would be a false breach |
+| Receipts were held to 70% of the window | The whole window, counted from the first attempt, for ids with a known outcome | |
+
+The new traffic has callers of its own, so an old seed keeps its faults and its callers' random streams.
+
+| Planted | Caught as |
+|---|---|
+| Eleven faults in a test server: half a transaction, a failed script that stays, keys that `SCAN` skips or repeats, a stale export, ... | Each, in `TestPlantedBugsInScriptsAndListingsAreCaught` |
+| The real server keeps receipts for 90% of the window | `IDEXPIRED` after 18.7 of 20 s |
+| The real server without direct I/O and `fdatasync`; all five machines lose power | 1,730 breaches |
+
+The machines' power cut keeps direct writes, so it cannot show a missing `fdatasync` in the build that ships. One run therefore
+used a build that writes through the page cache.
+
+No run had a wrong answer: 202 million commands on separate machines at d4e16c5, and 94 million under 3,608 faults on one machine,
+on commits from 05ce317 to 387b553.
+
+| Finding | Figure | Afterwards |
+|---|---|---|
+| Pacing took a longer path for a queue (seed 5, 78d4520 against 2102099) | With 20 ms between nodes, p50 68 ms against 43. With one slow node, 83 errors at the others against none. | 44 ms and no errors at bf3f63c |
+| Two pairs of nodes are cut off from each other, and a fifth sees all | 22,500 errors after 800 ms each, for about 2 s | 1,292 errors and 354 ms at most, with 906a772 |
+| A copy displaced a node that had not yet joined (seed 474618389) | | The copy stops |
+| One full disk caused errors at other nodes (seed 240120300) | 16,410 | None |
+
+The second set of machines had a median of 35 ms without faults, against 14 on the first. The guess was a regression, but on that
+set d4e16c5 gave 31 to 38 ms, and d88fcad 30 to 32.
+
+What the checker missed: the simulator found a takeover that wrote a malformed commit, and no fault run could have, because the
+node would set its file aside and be refilled. A run now fails on that.
+
+Its own mistakes:
+
+- The first scan went through all slots in order, and finished once in 71 s. It now takes 16 ranges at a time.
+- After a reply that made no sense, the closing read was repeated for ever. The planted half transaction showed that.
+- A retired key forgot its latest id, so a lane that had moved on was held to the window.
+- A power cut revived a damaged file that the run had deleted without a sync, and the node was blamed (seed 907528344).
+- Five machines were emptied one after the other while running, so the new nodes joined the old cluster and `init` waited in vain.
+
+| Change to a check | As strict as before? |
+|---|---|
+| 7187577: the load generator preloads again after a pass with errors | Not quite. It did so after `TRYAGAIN` and `CLUSTERDOWN` too, which would hide a false refusal that lands late. The stated cause fits the code, but so would such a refusal; fault runs test for that directly. 96d5bf1 repeats a pass only for a try that may yet run. |
+| 80cdc06: in the simulator a write may land between the last read and the scan | Yes. A later read must agree with the scan, and the history must still check. |
+| c2adcab: the simulator damages another disk only when the header names each running incarnation | Yes. Taking away a trusted copy is a lost disk. |
+
 ## Open
 
 | Finding | Evidence |
 |---|---|
-| No power cut or partition was checked this way on separate machines. | None could be had. [Scale](../docs/scale.md) cut machines off under the weaker checks of `regrid bench`. |
-| Replies still take over a second in storms at the rush's load. | 14,576 of 108 million, and 809 slow refusals (seed 299906655) |
-| A copy can displace a node that has not yet joined. Both entered the map under one id, the copy's address stayed, and the original exited as "a copy". It held no vote yet. | Seed 474618389: `twin` 1.2 s after a start on an empty disk |
-| One full disk still causes errors at other nodes while it hands over. In one run the node called its disk full four times in 260 ms. | 16,410 in five faults at about 80,000 commands a second (seed 240120300) |
-| Moves are paced, so replacing a node under load is slow. | 17 to 80 s with 220,000 registers, storms included. Light loads were as slow until 3627cce, and were not timed again. |
+| Replies still take over a second in storms at the rush's load. | 8,719 of 146 million on one machine; 1,402 of 97 million on five |
+| On separate machines a failover is not always ridden out. | 1 to 80 errors a fault for unpipelined reads and writes with ids, or none; 1,090 with flapping links. None on one machine at 30,000 a second. |
+| One slow disk of five slows clients of the other nodes. | p99 274 ms against 75 |
+| Nodes without a majority do not always refuse at once. | 11,489 slow refusals beside an old disk; 67 at a muted node under a light load (seed 379827508, bf3f63c) |
 | `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
-| A run passes although it injected no fault, or some commands were undecided. | The report gives both numbers. No run above had an undecided command. |
-| The kept checkers send no scripts, `MULTI` or Redis spellings, and do not time `REG.WAIT`. Nothing checked `SCAN` or `export` under real faults in this pass. | |
+| The mixed run on separate machines noted none of its cuts and pauses. | It did not check that cut-off nodes refuse, and its late replies mean nothing. |
+| Fault runs have at most nine nodes, no TLS, and clients that reach any node. | Relays in clusters of over 64 nodes and the Go client's routing are checked by the simulator and `regrid bench` alone. |
