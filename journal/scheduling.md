@@ -156,3 +156,15 @@ One register with many callers was not profiled.
   with seats on four as well.
 - We took the reader goroutines for most of the tail. Removing them moved the median; the tail was the kernel's choice of CPU.
 - We expected spinning to trade CPU for latency. The kernel wakes other threads onto the spinning core, so it cost both.
+
+## The peers again
+
+The same script at ce6df9f and, some hours later, at d88fcad. Valkey did not change, so its figures show how much the host did. The two
+builds did not run in turn, so the fall in the pipelined ratio may be real, and has not been explained.
+
+| A second: regrid, Valkey | ce6df9f | d88fcad |
+|---|---|---|
+| One register | 616,000, 239,000 | 575,000, 196,000 |
+| Spread | 413,000, 330,000 | 252,000, 220,000 |
+| Pipelined | 462,000, 200,000 | 357,000, 200,000 |
+| Unpipelined | 147,000, 15,400 | 124,000, 13,000 |

@@ -96,3 +96,5 @@ release had this. A stored state now has its own buffer, and making a neighbour 
 
 It took a restart before that commit was replaced, so only one seed in 70,000 showed it. The simulator now decodes every commit as it is
 written. With moves and partitions, that found the same bug in 2 of 20,000 seeds.
+
+On the core with that fix (36f2c64), seeds 3,000,000 to 3,999,999 then passed: 276 million attempts and 24 million faults.
