@@ -109,8 +109,17 @@ three runs in turn. The host favoured the second build, with 2 to 16 s of steal 
 Lowering the priority of all other threads was not built: without privileges it cannot be undone, and a loop may later run on any of them.
 **Next idea:** fewer objects to mark. A profile by objects has yet to show which they are.
 
-Roaming has not cured it. In a run of 270 s, some second had a p99 of 20 to 130 ms about every 6 s, which would fit one collection in 30 s
-on each of five nodes. That was not traced. It is the first thing to look at, beside the build without naps and seats (6a91ecf).
+Roaming has not cured it. With `GOGC=10`, each node collects every 3 s. One quiet run of 25 s each:
+
+| Build | p50, p99, p99.9 in ms | Worst second's p99 |
+|---|---|---|
+| Reader goroutines, no seats (2102099) | 1.6, 5.1, 11 | 14 |
+| d88fcad | 1.0, 8.1, 21 | 15 |
+| The same with two more Go processors | 1.0, 9.6, 24 | 17 |
+
+So a collection still costs more than it did without naps and seats. But it does not explain a run of 270 s, in which some second had a p99
+of 20 to 130 ms about every 7 s. I had guessed that it would. The heap was twice as large there, and the host busier. Those seconds have yet
+to be traced, and are the first thing to look at.
 
 **A second try at cache misses gave nothing.** Loading records ahead of the carry's walk, with a decoder that moves an offset and not a
 slice, measured 4.2 to 6.1 µs a request in the rig against 4.4 to 6.5. That is within the noise, and it was not kept.
