@@ -14,7 +14,7 @@ import (
 // rig is five cores in one goroutine, with no sockets or disks. Its times are
 // the sum over all five, so they show what the protocol itself costs.
 type rig struct {
-	nodes   []*Node // nil if down
+	nodes   mesh
 	now     time.Duration
 	random  *rand.Rand
 	spare   []*Request
@@ -60,22 +60,7 @@ func (g *rig) start(b *testing.B, i int, run uint64, commits [][]byte) {
 	if err := n.Start(g.keptFrom+uint64(len(commits))-1, g.keptFrom); err != nil {
 		b.Fatal(err)
 	}
-	g.nodes[i] = n
-	for _, other := range g.nodes {
-		if other != nil {
-			n.PeerUp(other.cfg.ID, other.cfg.Incarnation, other.cfg.Run)
-			other.PeerUp(n.cfg.ID, n.cfg.Incarnation, n.cfg.Run)
-		}
-	}
-}
-
-func (g *rig) kill(i int) {
-	g.nodes[i] = nil
-	for _, n := range g.nodes {
-		if n != nil {
-			n.PeerDown(NodeID(i + 1))
-		}
-	}
+	g.nodes.add(i, n)
 }
 
 func (g *rig) submit(register int, o op.Op) {
@@ -207,7 +192,7 @@ func BenchmarkFailover(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds()*1000, unit)
 	}
 	for run := uint64(2); b.Loop(); run++ {
-		g.kill(0)
+		g.nodes.kill(0)
 		timed("takeover-ms", func() { b.ReportMetric(float64(g.settle(b)), "takeover-steps") })
 		timed("load-ms", func() { g.start(b, 0, run, g.kept) })
 		timed("rejoin-ms", func() { b.ReportMetric(float64(g.settle(b)), "rejoin-steps") })

@@ -17,7 +17,7 @@ type copyRig struct {
 	*testing.T
 	limits Limits
 	random *rand.Rand
-	nodes  [3]*Node // nil if down
+	nodes  mesh
 	disks  [3]window
 	now    time.Duration
 	runs   uint64
@@ -36,7 +36,7 @@ const testPage = 4 << 10
 var testEpoch = time.Unix(1<<30, 0)
 
 func newCopyRig(t *testing.T) *copyRig {
-	g := &copyRig{T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
+	g := &copyRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = testPage, 16, 0, 512
 	for i := range g.nodes {
 		g.start(i)
@@ -63,23 +63,7 @@ func (g *copyRig) load(i int) *Node {
 }
 
 func (g *copyRig) start(i int) {
-	n := g.load(i)
-	g.nodes[i] = n
-	for _, other := range g.nodes {
-		if other != nil {
-			n.PeerUp(other.cfg.ID, other.cfg.Incarnation, other.cfg.Run)
-			other.PeerUp(n.cfg.ID, n.cfg.Incarnation, n.cfg.Run)
-		}
-	}
-}
-
-func (g *copyRig) kill(i int) {
-	g.nodes[i] = nil
-	for _, n := range g.nodes {
-		if n != nil {
-			n.PeerDown(NodeID(i + 1))
-		}
-	}
+	g.nodes.add(i, g.load(i))
 }
 
 func (g *copyRig) step() {
@@ -173,7 +157,7 @@ func TestALargeRegisterIsCaughtUpInPagesWhileItIsWritten(t *testing.T) {
 	g := newCopyRig(t)
 	owner := g.owner()
 	away := (owner + 1) % 3
-	g.kill(away)
+	g.nodes.kill(away)
 	g.fill("uhot", 2000)
 	g.start(away)
 	g.until("the member is caught up", func() bool {
@@ -192,10 +176,10 @@ func lagging(t *testing.T, steps int) (g *copyRig, holder, laggard int) {
 	owner := g.owner()
 	holder, laggard = (owner+1)%3, (owner+2)%3
 	g.fill("uhot", 2000)
-	g.kill(laggard)
+	g.nodes.kill(laggard)
 	g.fill("uhot", steps)
 	g.fill("uwarm", steps)
-	g.kill(owner)
+	g.nodes.kill(owner)
 	g.start(laggard)
 	g.step()
 	return g, holder, laggard
@@ -261,7 +245,7 @@ func churn(n *Node, key []byte, random *rand.Rand, next func() table.Ballot) *ta
 // A node may crash after any commit. Its disk must then give just the states that it
 // held, wherever the window of commits and the carry stand in a draft's life.
 func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
-	g := &copyRig{T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
+	g := &copyRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = 150, 6, 0, 1
 	source := g.load(1)
 	g.nodes[0] = g.load(0)
