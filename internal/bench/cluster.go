@@ -19,6 +19,7 @@ import (
 	"github.com/regrid/regrid/internal/bench/drive"
 	"github.com/regrid/regrid/internal/local"
 	"github.com/regrid/regrid/internal/store"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -97,7 +98,7 @@ func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, 
 		stop = func(n *local.Node) error { n.Pause(); return nil }
 		resume = func(n *local.Node) error { n.Resume(); return nil }
 	}
-	if !sleep(ctx, start+o.faultAt()-drive.Now()) {
+	if !wait.For(ctx, start+o.faultAt()-drive.Now()) {
 		return nil, context.Cause(ctx)
 	}
 	victims := watch.busiest()[:o.Victims]
@@ -113,7 +114,7 @@ func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, 
 		return together.Wait()
 	}
 	err = act(down, stop)
-	sleep(ctx, start+o.faultAt()+o.DownFor-drive.Now())
+	wait.For(ctx, start+o.faultAt()+o.DownFor-drive.Now())
 	err = errors.Join(err, act(up, resume))
 	return events, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/regrid/regrid/internal/bench/drive"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const megabyte = 1e6
@@ -73,7 +74,7 @@ func newMonitor(servers []server, workers []*drive.Process) *monitor {
 // run samples at the start of the phase, and at the end of each of its seconds.
 func (m *monitor) run(ctx context.Context, phase drive.Phase) error {
 	for at := time.Duration(0); at <= phase.Length; at += time.Second {
-		if !sleep(ctx, phase.Start+at-drive.Now()) {
+		if !wait.For(ctx, phase.Start+at-drive.Now()) {
 			return context.Cause(ctx)
 		}
 		m.sample()

@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -103,7 +104,7 @@ func publish(routes *drive.Routes, addrs []string, table *routing.Table) {
 
 // followRoutes asks one node for as long as it answers, and then another.
 func followRoutes(ctx context.Context, target remote.Target, routes *drive.Routes, tag string) {
-	for asked := rand.N(len(target.Addrs)); sleep(ctx, routePeriod); {
+	for asked := rand.N(len(target.Addrs)); wait.For(ctx, routePeriod); {
 		table, err := fetchRoutes(ctx, target, target.Addrs[asked], tag, routePeriod)
 		if err != nil {
 			// Not the next, which is likely to be on the same host.
@@ -112,15 +113,5 @@ func followRoutes(ctx context.Context, target remote.Target, routes *drive.Route
 			tag = table.Tag
 			publish(routes, target.Addrs, table)
 		}
-	}
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

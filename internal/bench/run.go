@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/bench/work"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // runner holds one run together.
@@ -112,7 +113,7 @@ func (r *runner) stages(ctx context.Context) error {
 	if failed := preload.All().Failed; failed > 0 {
 		return fmt.Errorf("%d registers could not be preloaded: %s", failed, describeErrors(preload.Errors, preload.Texts))
 	}
-	if r.StartAt > 0 && !sleep(ctx, time.Until(time.Unix(r.StartAt, 0))) {
+	if r.StartAt > 0 && !wait.For(ctx, time.Until(time.Unix(r.StartAt, 0))) {
 		return context.Cause(ctx)
 	}
 	if err := r.loads(ctx); err != nil {

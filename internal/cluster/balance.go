@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/cluster/placement"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -37,7 +38,7 @@ type slotHistory struct {
 // balance runs on every node, but only the steward's board gives it work.
 func (a *Agent) balance(ctx context.Context) {
 	b := &balancer{slots: map[uint16]*slotHistory{}}
-	for pause(ctx, scanEvery) {
+	for wait.For(ctx, scanEvery) {
 		m := a.currentMap()
 		if m == nil {
 			continue

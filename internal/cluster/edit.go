@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -61,7 +62,7 @@ func (a *Agent) writeEdits(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-a.edits:
-			pause(ctx, gatherTime)
+			wait.For(ctx, gatherTime)
 			batch := []edit{first}
 			for range len(a.edits) {
 				batch = append(batch, <-a.edits)
@@ -70,7 +71,7 @@ func (a *Agent) writeEdits(ctx context.Context) {
 			for i, e := range batch {
 				e.done <- errors.Join(err, refusals[i])
 			}
-			pause(ctx, gapPerNode*time.Duration(len(a.currentMap().Nodes)))
+			wait.For(ctx, gapPerNode*time.Duration(len(a.currentMap().Nodes)))
 		}
 	}
 }
@@ -86,7 +87,7 @@ func (a *Agent) commit(ctx context.Context, batch []edit) (refusals []error, err
 			}
 		})
 		passing := errors.Is(err, errMapUnavailable) || errors.Is(err, errMapChanged)
-		if !passing || !pause(ctx, firstRetry+rand.N(firstRetry)) {
+		if !passing || !wait.For(ctx, firstRetry+rand.N(firstRetry)) {
 			return refusals, err
 		}
 	}

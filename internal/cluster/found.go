@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/cluster/identity"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const durablePoll = 5 * time.Millisecond
@@ -89,7 +90,7 @@ func (a *Agent) awaitDurable(ctx context.Context) error {
 		if a.node.Do(func(core *paxos.Node) { durable = core.Durable() }); durable {
 			return nil
 		}
-		if !pause(ctx, durablePoll) {
+		if !wait.For(ctx, durablePoll) {
 			return ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -134,7 +135,7 @@ func (a *Agent) announce(ctx context.Context) {
 		case <-a.news:
 			// A silent neighbour must not hold up the next piece of news.
 			rounds.Go(func() { a.exchangeAll(ctx, append(a.neighbours(), a.strangers(farPeers)...)) })
-			pause(ctx, announceGap)
+			wait.For(ctx, announceGap)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // steward does the map's chores: it takes out nodes that are lost or long dead,
 // and forgets those that have handed everything over.
 func (a *Agent) steward(ctx context.Context) {
-	for rest := minRest; pause(ctx, rest); {
+	for rest := minRest; wait.For(ctx, rest); {
 		rest = minRest
 		m, dead := a.currentMap(), a.reportedDead()
 		if m == nil || !a.hasChores(m, dead) || !a.isSteward(ctx, m) {

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/placement"
 	"github.com/regrid/regrid/internal/cluster/slotset"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ type tenure struct {
 func (a *Agent) watch(ctx context.Context) {
 	w := &watcher{tenures: map[uint16]tenure{}}
 	told := false
-	for pause(ctx, glanceEvery) {
+	for wait.For(ctx, glanceEvery) {
 		var p pulse
 		var stats paxos.Stats
 		a.node.Do(func(core *paxos.Node) { stats = core.Stats() })

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // Config describes a load.
@@ -150,7 +151,7 @@ func (l *Load) Run(ctx, stop context.Context) {
 // record. Call it when Run has returned and the cluster is whole.
 func (l *Load) ReadBack(ctx context.Context) {
 	// By now every expiry is due, even a lease that a restart began anew.
-	sleep(ctx, longestTTL+expiryGrace)
+	wait.For(ctx, longestTTL+expiryGrace)
 	all := l.archive.takeAll()
 	for _, class := range l.classes {
 		all = append(all, class.registers...)
@@ -177,11 +178,4 @@ func (l *Load) each(ctx context.Context, stage string, count int, step func(*cal
 		})
 	}
 	callers.Wait()
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

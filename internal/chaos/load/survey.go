@@ -17,6 +17,7 @@ import (
 	"github.com/regrid/regrid/internal/history"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -99,7 +100,7 @@ func (s *surveyor) round(stop context.Context) {
 	if err == nil {
 		s.done.Add(1)
 	}
-	sleep(stop, min(restFactor*took, surveyRest))
+	wait.For(stop, min(restFactor*took, surveyRest))
 }
 
 func agrees(found []listed, state history.State) bool {
@@ -138,7 +139,7 @@ func (c *caller) scanSlots(from, to int) (keys []string, err error) {
 			"SCAN", cursor, "MATCH", c.keyPrefix(surveyClass)+"*", "COUNT", "1000", "ENDSLOT", strconv.Itoa(to))
 		cancel()
 		if err != nil {
-			sleep(c.ctx, retryDelay)
+			wait.For(c.ctx, retryDelay)
 			continue
 		}
 		if len(page.Elems) != 2 || page.Elems[1].Kind != resp.Array {
