@@ -41,12 +41,9 @@ type chaosCmd struct {
 	Keep     bool   `help:"Keep the run's directory even if it passes."`
 	JSON     bool   `help:"Print the report as JSON."`
 
-	// These are not remote.Flags, whose address has a default.
 	Addr       []string `env:"-" placeholder:"ADDR" help:"Only load and check the cluster at these client addresses; start and disturb nothing."`
 	FaultNotes string   `type:"existingfile" placeholder:"FILE" help:"With --addr: the file to which a line is appended for each fault from outside."`
-	Creds      string   `placeholder:"DIR" help:"With --addr: directory from 'regrid creds'."`
-	CA         string   `name:"ca" placeholder:"FILE" help:"With --addr: the cluster's ca.pem."`
-	Password   string   `help:"With --addr: password of a role that may write."`
+	remote.Access
 }
 
 func (c *chaosCmd) Run(ctx context.Context) error {
@@ -90,7 +87,7 @@ func (c *chaosCmd) config() (config chaos.Config, err error) {
 		config.Load.Seed = 1 + rand.Uint64N(1e9)
 	}
 	if len(c.Addr) > 0 {
-		flags := remote.Flags{Addr: c.Addr, Creds: c.Creds, CA: c.CA, Password: c.Password}
+		flags := remote.Flags{Addr: c.Addr, Access: c.Access}
 		if config.Load.Target, err = flags.Target(); err != nil {
 			return config, err
 		}

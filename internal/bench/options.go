@@ -16,6 +16,7 @@ import (
 
 	"github.com/regrid/regrid/internal/bench/drive"
 	"github.com/regrid/regrid/internal/bench/work"
+	"github.com/regrid/regrid/internal/remote"
 )
 
 const (
@@ -54,10 +55,9 @@ type Options struct {
 	NoPreload bool     `group:"Keys" help:"Start from new, absent registers."`
 	Seed      *uint64  `group:"Keys" help:"Seed of the traffic. Default: a fresh one." placeholder:"N"`
 
-	Addr     []string       `env:"-" group:"Connections" help:"Client addresses of nodes. Default: start a local cluster." placeholder:"ADDR"`
-	Creds    string         `group:"Connections" help:"Directory from 'regrid creds', for TLS and a password." placeholder:"DIR"`
-	CA       string         `group:"Connections" name:"ca" help:"The cluster's ca.pem. Turns TLS on." placeholder:"FILE"`
-	Password string         `group:"Connections" help:"Password of a role that may write."`
+	Addr          []string `env:"-" group:"Connections" help:"Client addresses of nodes. Default: start a local cluster." placeholder:"ADDR"`
+	remote.Access `group:"Connections"`
+
 	System   string         `group:"Connections" default:"regrid" enum:"regrid,valkey,etcd" help:"What answers at --addr: ${enum}."`
 	Conns    int            `group:"Connections" help:"Connections in all, divided evenly among the nodes."`
 	Pipeline int            `group:"Connections" help:"Most operations in flight on a connection."`

@@ -63,7 +63,7 @@ func (r *runner) prepare() (m machine, err error) {
 	if r.config, err = r.settle(m); err != nil {
 		return m, err
 	}
-	r.config.Remote = remote.Flags{Addr: r.Addr, Creds: r.Creds, CA: r.CA, Password: r.Password}
+	r.config.Remote = remote.Flags{Addr: r.Addr, Access: r.Access}
 	r.plan, err = work.NewPlan(r.config.Work)
 	return m, err
 }

@@ -21,10 +21,15 @@ const dialTimeout = 3 * time.Second
 
 // Flags say where a cluster is and how to get in. Embed them in a kong command.
 type Flags struct {
-	Addr     []string `default:"127.0.0.1:7400" help:"Client addresses of nodes." placeholder:"ADDR"`
-	Creds    string   `help:"Directory from 'regrid creds'. Stands for --ca and the admin's --password." placeholder:"DIR"`
-	CA       string   `name:"ca" help:"The cluster's ca.pem. Turns TLS on." placeholder:"FILE"`
-	Password string   `help:"Password of a role. Prefer the environment variable, which ps does not show."`
+	Addr []string `default:"127.0.0.1:7400" help:"Client addresses of nodes." placeholder:"ADDR"`
+	Access
+}
+
+// Access is the flags that say how to get in, for a command with an --addr of its own.
+type Access struct {
+	Creds    string `help:"Directory from 'regrid creds'. Stands for --ca and the admin's --password." placeholder:"DIR"`
+	CA       string `name:"ca" help:"The cluster's ca.pem. Turns TLS on." placeholder:"FILE"`
+	Password string `help:"Password of a role. Prefer the environment variable, which ps does not show."`
 }
 
 // Target is Flags with its files read.
