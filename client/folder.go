@@ -85,7 +85,7 @@ func (f *folder) swap(ctx context.Context, next []byte) error {
 	if result.Applied {
 		f.state = Value{}
 		if next != nil {
-			f.state = Value{Version: result.Version, Data: bytes.Clone(next)}
+			f.state = Value{Version: result.Version, Data: next}
 		}
 		f.contention *= easing
 		f.succeed(result.Version)

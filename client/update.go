@@ -60,7 +60,8 @@ type update struct {
 	panicked any
 }
 
-// stage runs the change on state, and returns the state after it.
+// stage runs the change on state, and returns the state after it. That is a copy,
+// since the caller may leave, and reuse its slice, while the swap is under way.
 func (u *update) stage(state []byte) []byte {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -77,7 +78,7 @@ func (u *update) stage(state []byte) []byte {
 		return state
 	}
 	u.value, u.err, u.staged = Value{Data: next}, nil, true
-	return next
+	return bytes.Clone(next)
 }
 
 // try saves a panic for the goroutine whose function it is.

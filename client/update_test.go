@@ -167,3 +167,25 @@ func TestRememberedValuesAreBounded(t *testing.T) {
 		t.Errorf("%d values are kept", len(fs.resting))
 	}
 }
+
+func TestUpdateKeepsNoSliceOfACallerThatHasLeft(t *testing.T) {
+	register := &cell{version: 1, value: "0", gate: make(chan struct{})}
+	f := startFakes(t, 1, register.answer)
+	c, buffer := f.dial(t, Config{}), []byte("1")
+	ctx, cancel := context.WithCancel(t.Context())
+	left, patient := make(chan error), make(chan Value)
+	go func() {
+		_, err := c.Update(ctx, "k", func([]byte) ([]byte, error) { return buffer, nil })
+		left <- err
+	}()
+	eventually(t, "the swap arrives", func() bool { return f.count("REG.SET") == 1 })
+	go func() { value, _ := c.Update(t.Context(), "k", increment); patient <- value }()
+	eventually(t, "both wait", func() bool { return waiting(c, "k") == 2 })
+	cancel()
+	<-left
+	buffer[0] = '7'
+	close(register.gate)
+	if value := <-patient; string(value.Data) != "2" {
+		t.Errorf("one more than 1 is %q", value.Data)
+	}
+}
