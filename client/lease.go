@@ -163,12 +163,14 @@ func (l *Lease) Release(ctx context.Context) error {
 	return err
 }
 
-// freshen renews a grant that was slow to arrive, and may be all but over.
+// freshen renews a grant that was slow to arrive, and may be all but over. The
+// renewal may be as slow, so it goes on until one comes back with time left.
 func (l *Lease) freshen(ctx context.Context) (held bool, err error) {
-	if l.untilRenewal() > 0 {
-		return true, nil
+	held = true
+	for due := l.untilRenewal() <= 0; held && due; due = time.Until(l.Deadline()) <= 0 {
+		held, err = l.renew(ctx)
 	}
-	return l.renew(ctx)
+	return held, err
 }
 
 func (l *Lease) renew(ctx context.Context) (held bool, err error) {

@@ -50,6 +50,14 @@ func TestGrantThatExpiredOnItsWayIsNotHandedOut(t *testing.T) {
 	}
 }
 
+func TestRenewalThatExpiredOnItsWayIsNotHandedOut(t *testing.T) {
+	answers := inTurn(granted, integers(1, 10), integers(0, 0), array(integer(0), integer(12), bulk("other")))
+	f := startFakes(t, 1, func(r request) string { time.Sleep(MinLease); return answers(r) })
+	if _, err := f.dial(t, Config{}).TryAcquire(t.Context(), "k", "me", MinLease); !errors.Is(err, ErrLeaseHeld) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestErrReadsTheClock(t *testing.T) {
 	lease := &Lease{ttl: time.Second, since: time.Now().Add(-time.Second)} // with no timer running
 	lease.life, lease.end = context.WithCancelCause(t.Context())
