@@ -147,13 +147,16 @@ func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerEr
 		return op.renewID()
 	case "IDEXPIRED":
 		return !op.doubt && op.followClock(ctx, n)
-	case "IDREUSED", "NOAUTH", "NOPERM":
+	case "IDREUSED", "NOAUTH", "NOPERM", "NOSCRIPT":
 		return false
 	}
 	switch string(refusal) {
 	case faults.IDAhead.Error():
 		return !op.doubt && op.followClock(ctx, n)
 	case faults.Damaged.Error():
+		return false
+	case faults.ErrBadReply.Error():
+		op.doubt = op.form != plain
 		return false
 	}
 	// Any other error is the command's own, which every attempt would have met:

@@ -52,6 +52,8 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"saved error":                  {[]string{hangUp, "-ERR not an integer"}, "A A", ErrNotApplied},
 		"denied":                       {[]string{"-NOPERM x"}, "A", ErrNotApplied},
 		"denied in doubt":              {[]string{hangUp, "-NOPERM x"}, "A A", ErrUnknown},
+		"no script in doubt":           {[]string{hangUp, "-NOSCRIPT x"}, "A A", ErrUnknown},
+		"reply damaged on its way":     {[]string{"-" + op.ErrBadReply.Error()}, "A", ErrUnknown},
 		"expired in doubt":             {[]string{"-UNKNOWN x", "-IDEXPIRED x"}, "A A", ErrUnknown},
 		"ahead in doubt":               {[]string{hangUp, ahead}, "A A", ErrUnknown},
 		"clock ahead":                  {[]string{ahead, clock, added}, "A t B", nil},
