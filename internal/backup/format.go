@@ -7,6 +7,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"math"
 	"unicode/utf8"
 
 	"github.com/regrid/regrid/client"
@@ -22,8 +23,8 @@ const (
 	// export could not see: keys deleted just before it, and changes after it.
 	floorMargin = 1 << 32
 	maxVersion  = op.MaxRestoredVersion - floorMargin
-	// maxMillis is the largest integer that every JSON reader keeps exact.
-	maxMillis = 1<<53 - 1
+	// maxLeaseMillis is the largest integer that every JSON reader keeps exact.
+	maxLeaseMillis = 1<<53 - 1
 	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.
 	minExpiry = 1e12
 )
@@ -105,10 +106,10 @@ func (l *line) register() (r register, err error) {
 	case lease && l.Expires != nil:
 		err = errors.New(`a lease has "lease_ttl_ms", not "expires_unix_ms"`)
 	case lease:
-		err = errors.Join(within("lease_token", r.token, 1, r.version), within("lease_ttl_ms", r.ttl, 1, maxMillis))
+		err = errors.Join(within("lease_token", r.token, 1, r.version), within("lease_ttl_ms", r.ttl, 1, maxLeaseMillis))
 	case l.Expires != nil:
 		r.expires = *l.Expires
-		err = within("expires_unix_ms", r.expires, minExpiry, maxMillis)
+		err = within("expires_unix_ms", r.expires, minExpiry, math.MaxInt64) // as PXAT allows
 	}
 	return r, err
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -19,13 +20,15 @@ func fillForBackup(t *testing.T, c *client.Client) []string {
 	for i := range 1200 { // more than a page of one slot
 		values["{tag}"+strconv.Itoa(i)] = strconv.Itoa(i)
 	}
-	keys := []string{"expiring", "lease"}
+	keys := []string{"expiring", "lease", "expiring never"}
 	for key, value := range values {
 		_, err := c.Set(t.Context(), key, []byte(value))
 		must(t, err)
 		keys = append(keys, key)
 	}
 	_, err := c.Set(t.Context(), "expiring", []byte("x"), client.TTL(time.Hour))
+	must(t, err)
+	_, err = c.Exec(t.Context(), "SET", "expiring never", "x", "PXAT", strconv.FormatInt(math.MaxInt64, 10))
 	must(t, err)
 	_, err = c.TryAcquire(t.Context(), "lease", "north", time.Hour)
 	must(t, err)
@@ -62,7 +65,7 @@ func TestExportAndImport(t *testing.T) {
 	from, to := dialClient(t, source), dialClient(t, target)
 	keys := fillForBackup(t, from)
 	source.Nodes[2].Kill()
-	runBackup(t, source, "exported 1207 registers", "export", file)
+	runBackup(t, source, "exported 1208 registers", "export", file)
 
 	whole, err := os.ReadFile(file)
 	must(t, err)
@@ -70,7 +73,7 @@ func TestExportAndImport(t *testing.T) {
 	runBackup(t, target, "nothing was imported", "import", file+".cut")
 	same(t, got(to.Query(ctx, "DBSIZE")), int64(0))
 
-	runBackup(t, target, "restored 1207 and kept 0", "import", file)
+	runBackup(t, target, "restored 1208 and kept 0", "import", file)
 	compareRegisters(t, from, to, keys)
 
 	// The source went on after the export, and its versions must not come again.
@@ -81,8 +84,8 @@ func TestExportAndImport(t *testing.T) {
 			t.Errorf("%s has version %d after %d (%v)", key, again.Version, old.Version, err)
 		}
 	}
-	runBackup(t, target, "restored 0 and kept 1207", "import", file)
+	runBackup(t, target, "restored 0 and kept 1208", "import", file)
 	same(t, got(to.Number(ctx, "{tag}5")), int64(105))
-	runBackup(t, target, "restored 1206 and kept 1", "import", "--overwrite", file)
+	runBackup(t, target, "restored 1207 and kept 1", "import", "--overwrite", file)
 	same(t, got(to.Number(ctx, "{tag}5")), int64(5))
 }
