@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -44,10 +45,10 @@ type call struct {
 
 	// From submit until done is signalled, the rest belongs to the connection.
 	done    chan struct{}
-	place   uint64 // in the connection's queue of unsent or sent calls
-	sent    bool   // the node may have received this attempt
-	pending bool   // it is in one of those queues
-	failure error  // why this attempt has no reply
+	place   fifo.Place // in the connection's queue of unsent or sent calls
+	sent    bool       // the node may have received this attempt
+	pending bool       // it is in one of those queues
+	failure error      // why this attempt has no reply
 	reply   resp.Value
 	elems   [3]resp.Value // room for the usual reply's elements
 }

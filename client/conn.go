@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -36,10 +37,11 @@ type conn struct {
 	// patience belongs to the goroutine that is watching.
 	patience routing.Patience
 
-	mu     sync.Mutex
-	unsent queue
+	mu sync.Mutex
+	// A call that is withdrawn leaves nil in its place.
+	unsent fifo.Queue[*call]
 	// sent has a place for each reply that the node owes.
-	sent     queue
+	sent     fifo.Queue[*call]
 	watching bool
 	failure  error
 }
@@ -70,10 +72,10 @@ func (c *conn) submit(call *call) {
 		call.finish(c.failure)
 		return
 	}
-	if c.unsent.empty() {
+	if c.unsent.Len() == 0 {
 		signal(c.wake)
 	}
-	call.place = c.unsent.push(call)
+	call.place = c.unsent.Push(call)
 	if !c.watching {
 		c.watching = true
 		go c.watch()
@@ -87,20 +89,22 @@ func (c *conn) withdraw(call *call, err error) {
 	switch {
 	case !call.pending:
 	case call.sent:
-		c.sent.withdraw(call.place).finish(err)
+		c.sent.Take(call.place).finish(err)
 	default:
-		c.unsent.withdraw(call.place).finish(err)
+		c.unsent.Take(call.place).finish(err)
 	}
 }
 
 // evict fails every call. Replies that still arrive for them are dropped.
 // The caller holds mu.
 func (c *conn) evict(err error) {
-	for !c.unsent.empty() {
-		c.unsent.pop().finish(err)
+	for c.unsent.Len() > 0 {
+		c.unsent.Pop().finish(err)
 	}
-	for place := c.sent.head; place < c.sent.tail; place++ {
-		c.sent.withdraw(place).finish(err)
+	for i := range c.sent.Len() {
+		call := c.sent.Nth(i)
+		(*call).finish(err)
+		*call = nil
 	}
 }
 
@@ -196,15 +200,15 @@ func (c *conn) write(socket net.Conn) {
 func (c *conn) nextBatch(batch []byte) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !c.unsent.empty() && len(batch) < batchBytes {
-		call := c.unsent.pop()
+	for c.unsent.Len() > 0 && len(batch) < batchBytes {
+		call := c.unsent.Pop()
 		if call == nil {
 			continue
 		}
 		batch = call.appendTo(batch)
-		call.sent, call.place = true, c.sent.push(call)
+		call.sent, call.place = true, c.sent.Push(call)
 	}
-	if !c.unsent.empty() {
+	if c.unsent.Len() > 0 {
 		signal(c.wake)
 	}
 	return batch
@@ -226,10 +230,10 @@ func (c *conn) read(reader *resp.Reader) error {
 func (c *conn) deliver(reply resp.Value) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sent.empty() {
+	if c.sent.Len() == 0 {
 		return false
 	}
-	if call := c.sent.pop(); call != nil {
+	if call := c.sent.Pop(); call != nil {
 		call.receive(reply)
 	}
 	return true

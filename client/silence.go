@@ -58,7 +58,7 @@ func (c *conn) probe() {
 func (c *conn) keepWatching() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watching = !c.unsent.empty() || !c.sent.empty()
+	c.watching = c.unsent.Len() > 0 || c.sent.Len() > 0
 	return c.watching
 }
 

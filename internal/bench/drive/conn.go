@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -21,7 +22,7 @@ type conn struct {
 	tls  *tls.Conn
 	node *node
 	// owed holds what each coming reply is for.
-	owed    queue[slot]
+	owed    fifo.Queue[slot]
 	decoder resp.Decoder
 	// partial is the start of a reply.
 	partial []byte
@@ -55,7 +56,7 @@ func (c *conn) batch() *[]byte {
 }
 
 func (l *loop) hasRoom(c *conn) bool {
-	return !c.dropped && c.owed.size < l.depth && !l.usedUp(c)
+	return !c.dropped && c.owed.Len() < l.depth && !l.usedUp(c)
 }
 
 func (l *loop) usedUp(c *conn) bool {
@@ -66,7 +67,7 @@ func (l *loop) usedUp(c *conn) bool {
 func (l *loop) offer(c *conn) {
 	if !c.free && l.hasRoom(c) {
 		c.free = true
-		c.node.free.push(c)
+		c.node.free.Push(c)
 	}
 }
 
@@ -75,7 +76,7 @@ func (l *loop) expect(c *conn, s slot) {
 		c.node.heard = l.now
 	}
 	c.node.owed++
-	c.owed.push(s)
+	c.owed.Push(s)
 }
 
 // flush sends each connection's batch with one system call.
@@ -134,7 +135,7 @@ func (l *loop) ready(c *conn, events uint32) {
 	switch {
 	case err != nil:
 		l.broken(c, err)
-	case l.usedUp(c) && c.owed.size == 0:
+	case l.usedUp(c) && c.owed.Len() == 0:
 		l.drop(c)
 	default:
 		l.offer(c)
@@ -183,11 +184,11 @@ func (l *loop) consume(c *conn, data []byte) error {
 		if size == 0 {
 			break
 		}
-		if c.owed.size == 0 {
+		if c.owed.Len() == 0 {
 			return errUnasked
 		}
 		c.node.owed--
-		l.replied(c, c.owed.pop(), reply)
+		l.replied(c, c.owed.Pop(), reply)
 		data = data[size:]
 	}
 	if len(data) != len(c.partial) {

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"time"
+
+	"github.com/regrid/regrid/internal/fifo"
 )
 
 // maxID holds a UUID, or a lane's name with its time.
@@ -28,7 +30,7 @@ type ids struct {
 	wall time.Duration
 	// The regular lanes take turns, as that many separate clients would. Spare
 	// ones cover bursts, and the last freed is the next used so that few are.
-	regular    queue[*lane]
+	regular    fifo.Queue[*lane]
 	spare      []*lane
 	lanes, all int
 }
@@ -37,7 +39,7 @@ func newIDs(uuid bool, lanes int) *ids {
 	g := &ids{uuid: uuid, lanes: lanes, name: strconv.FormatUint(rand.Uint64()>>28, 36) + "-"}
 	g.wall = time.Duration(time.Now().UnixNano()) - Now()
 	for g.all < lanes {
-		g.regular.push(g.newLane())
+		g.regular.Push(g.newLane())
 	}
 	return g
 }
@@ -59,8 +61,8 @@ func (g *ids) next(dst []byte, now time.Duration) ([]byte, *lane) {
 }
 
 func (g *ids) take() *lane {
-	if g.regular.size > 0 {
-		return g.regular.pop()
+	if g.regular.Len() > 0 {
+		return g.regular.Pop()
 	}
 	if last := len(g.spare) - 1; last >= 0 {
 		l := g.spare[last]
@@ -73,7 +75,7 @@ func (g *ids) take() *lane {
 // free takes back a lane whose operation has a result. Any other is never used again.
 func (g *ids) free(l *lane) {
 	if l.number <= g.lanes {
-		g.regular.push(l)
+		g.regular.Push(l)
 	} else {
 		g.spare = append(g.spare, l)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/routing"
 )
 
@@ -36,9 +37,9 @@ type node struct {
 	addr   string
 	health health
 	// free is the connections with room; filling is the one whose batch is open.
-	free    queue[*conn]
+	free    fifo.Queue[*conn]
 	filling *conn
-	backlog queue[*task]
+	backlog fifo.Queue[*task]
 	// owed counts the replies to come, and heard is when the wait for one began.
 	owed     int
 	heard    time.Duration
@@ -97,7 +98,7 @@ func (l *loop) chooseAny(t *task) (busy *node) {
 
 // lessBusy returns the better node to queue at. The best so far may be nil.
 func lessBusy(t *task, best, n *node) *node {
-	if n.health == up && (best == nil || best == t.avoid || n != t.avoid && n.backlog.size < best.backlog.size) {
+	if n.health == up && (best == nil || best == t.avoid || n != t.avoid && n.backlog.Len() < best.backlog.Len()) {
 		return n
 	}
 	return best
@@ -107,10 +108,10 @@ func lessBusy(t *task, best, n *node) *node {
 // that is full or flushed, so that a batch is one write.
 func (l *loop) connFor(n *node) *conn {
 	for n.filling == nil || !l.hasRoom(n.filling) {
-		if n.free.size == 0 {
+		if n.free.Len() == 0 {
 			return nil
 		}
-		n.filling = n.free.pop()
+		n.filling = n.free.Pop()
 		n.filling.free = false
 	}
 	return n.filling
@@ -130,7 +131,7 @@ func (l *loop) watch(n *node) {
 	case n.owed == 0:
 	case wait > l.cfg.Timeout:
 		for _, c := range l.conns {
-			if c != nil && c.node == n && c.owed.size > 0 {
+			if c != nil && c.node == n && c.owed.Len() > 0 {
 				l.broken(c, errNoReply)
 			}
 		}
@@ -156,16 +157,16 @@ func (l *loop) evacuate(n *node, h health, why string) {
 		if c == nil || c.node != n {
 			continue
 		}
-		for i := range c.owed.size {
-			if s := c.owed.at(i); s.task != nil && s.task.idempotent() {
+		for i := range c.owed.Len() {
+			if s := c.owed.Nth(i); s.task != nil && s.task.idempotent() {
 				t := s.task
 				s.task = nil
 				l.attemptFailed(t, n, why, n.addr)
 			}
 		}
 	}
-	for n.backlog.size > 0 {
-		l.route(n.backlog.pop())
+	for n.backlog.Len() > 0 {
+		l.route(n.backlog.Pop())
 	}
 }
 
@@ -178,8 +179,8 @@ func (l *loop) broken(c *conn, err error) {
 		l.evacuate(n, down, failBroken)
 	}
 	tasks := c.held
-	for n.owed -= c.owed.size; c.owed.size > 0; {
-		if t := c.owed.pop().task; t != nil {
+	for n.owed -= c.owed.Len(); c.owed.Len() > 0; {
+		if t := c.owed.Pop().task; t != nil {
 			tasks = append(tasks, t)
 		}
 	}

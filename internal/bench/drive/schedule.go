@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/regrid/regrid/internal/fifo"
 )
 
 const (
@@ -41,7 +43,7 @@ type schedule struct {
 	// register is the next one for this worker to preload or audit.
 	register int
 	// seconds are those not yet reported, and reported counts the others.
-	seconds  queue[*Second]
+	seconds  fifo.Queue[*Second]
 	reported int
 }
 
@@ -159,10 +161,10 @@ func (l *loop) admit(t *task, due time.Duration) {
 }
 
 func (l *loop) second(index int) *Second {
-	for n := l.reported + l.seconds.size; n <= index; n++ {
-		l.seconds.push(NewSecond(n, len(l.plan.Classes)))
+	for n := l.reported + l.seconds.Len(); n <= index; n++ {
+		l.seconds.Push(NewSecond(n, len(l.plan.Classes)))
 	}
-	return *l.seconds.at(index - l.reported)
+	return *l.seconds.Nth(index - l.reported)
 }
 
 // currentSecond returns nil unless a Load is under way.
@@ -179,12 +181,12 @@ func (l *loop) report() {
 	if l.now < l.phase.Start || l.currentSecond() != nil {
 		frontier = min(frontier, l.now)
 	}
-	for l.seconds.size > 0 {
-		s := *l.seconds.at(0)
+	for l.seconds.Len() > 0 {
+		s := *l.seconds.Nth(0)
 		if s.open > 0 || frontier < l.phase.Start+time.Duration(s.Index+1)*time.Second {
 			return
 		}
-		l.reports <- Report{Second: l.seconds.pop()}
+		l.reports <- Report{Second: l.seconds.Pop()}
 		l.reported++
 	}
 	if frontier != never {

@@ -47,10 +47,10 @@ func (l *loop) route(t *task) {
 	n := l.choose(t)
 	if n == nil {
 		l.pause(t)
-	} else if c := l.connFor(n); c != nil && n.backlog.size == 0 {
+	} else if c := l.connFor(n); c != nil && n.backlog.Len() == 0 {
 		l.send(c, t)
 	} else {
-		n.backlog.push(t)
+		n.backlog.Push(t)
 	}
 }
 
@@ -58,11 +58,11 @@ func (l *loop) route(t *task) {
 func (l *loop) dispatch() {
 	l.resume()
 	for _, n := range l.nodes {
-		for n.backlog.size > 0 {
-			if l.gaveUp(*n.backlog.at(0)) {
-				n.backlog.pop()
+		for n.backlog.Len() > 0 {
+			if l.gaveUp(*n.backlog.Nth(0)) {
+				n.backlog.Pop()
 			} else if c := l.connFor(n); c != nil {
-				l.send(c, n.backlog.pop())
+				l.send(c, n.backlog.Pop())
 			} else {
 				break
 			}
