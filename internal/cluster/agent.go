@@ -156,6 +156,10 @@ var errKnown = errors.New("known already")
 // advise tells the core what is new in the identity.
 func (a *Agent) advise(before *identity.Record) {
 	now := a.file.Record()
+	var roster []paxos.NodeID
+	if now.Map != before.Map {
+		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
+	}
 	a.node.Do(func(core *paxos.Node) {
 		for _, id := range now.Lost[len(before.Lost):] {
 			core.DeclareLost(id)
@@ -163,7 +167,7 @@ func (a *Agent) advise(before *identity.Record) {
 		if now.Map != before.Map {
 			core.SetRetryWindow(now.Map.RetryWindow)
 			core.SetPlacement(now.Map.Members)
-			core.SetRoster(now.Map.Roster())
+			core.SetRoster(roster)
 		}
 	})
 }
