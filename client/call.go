@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // The cluster's limits on a register.
@@ -142,6 +143,6 @@ func (c *call) receive(v resp.Value) {
 func (c *call) finish(failure error) {
 	if c != nil {
 		c.failure, c.pending = failure, false
-		signal(c.done)
+		wait.Signal(c.done)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -73,7 +74,7 @@ func (c *conn) submit(call *call) {
 		return
 	}
 	if c.unsent.Len() == 0 {
-		signal(c.wake)
+		wait.Signal(c.wake)
 	}
 	call.place = c.unsent.Push(call)
 	if !c.watching {
@@ -209,7 +210,7 @@ func (c *conn) nextBatch(batch []byte) []byte {
 		call.sent, call.place = true, c.sent.Push(call)
 	}
 	if c.unsent.Len() > 0 {
-		signal(c.wake)
+		wait.Signal(c.wake)
 	}
 	return batch
 }

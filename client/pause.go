@@ -18,11 +18,3 @@ func (c *Client) pause(ctx context.Context, d time.Duration) error {
 		return ErrClosed
 	}
 }
-
-// signal wakes the receiver of a channel with room for one.
-func signal(ch chan<- struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
-}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 // routes says where to send each slot's calls. It is immutable, but for its tally.
@@ -57,7 +58,7 @@ func (c *Client) pickMember(r *routes, slot uint16, avoid *node) *node {
 	}
 	run := r.table.Runs[r.runOf[slot]]
 	if owner := run.Nodes[0]; r.traffic.count(owner) && r.inUse[owner] == nil {
-		signal(c.stale)
+		wait.Signal(c.stale)
 	}
 	for i := range r.table.Choices(run, int(slot)) {
 		n := r.inUse[i]
@@ -67,7 +68,7 @@ func (c *Client) pickMember(r *routes, slot uint16, avoid *node) *node {
 		if n != avoid && n.usable() {
 			return n
 		}
-		signal(c.stale)
+		wait.Signal(c.stale)
 	}
 	return nil
 }

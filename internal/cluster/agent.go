@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/cluster/control"
 	"github.com/regrid/regrid/internal/cluster/identity"
 	"github.com/regrid/regrid/internal/paxos"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const gentleStep = 1500 * time.Microsecond
@@ -143,9 +144,9 @@ func (a *Agent) remember(change func(*identity.Record) error) error {
 		return err
 	}
 	a.advise(before)
-	signal(a.review)
+	wait.Signal(a.review)
 	if before.Map != nil {
-		signal(a.news) // a node's first map is no news to the others
+		wait.Signal(a.news) // a node's first map is no news to the others
 	}
 	return nil
 }
@@ -200,13 +201,5 @@ func (a *Agent) doGently(step func(*paxos.Node)) {
 	})
 	if pending > 0 {
 		time.Sleep(gentleStep - time.Since(began))
-	}
-}
-
-// signal wakes the goroutine that waits on c, which must have room for one.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }

@@ -1,4 +1,4 @@
-// Package wait sleeps in a way that a context can cut short.
+// Package wait has ways to sleep and to wake that the standard library lacks.
 package wait
 
 import (
@@ -13,5 +13,13 @@ func For(ctx context.Context, d time.Duration) bool {
 		return false
 	case <-time.After(d):
 		return true
+	}
+}
+
+// Signal wakes the goroutine that waits on c, which must have room for one.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
