@@ -11,8 +11,10 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/cluster/control"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -62,17 +64,21 @@ func (f *Flags) Target() (Target, error) {
 	return target, err
 }
 
-// Refusal is a node's error reply, as opposed to a failure to reach the node.
-type Refusal string
-
-func (r Refusal) Error() string { return string(r) }
+// Carry implements control.Carrier for the operator's calls.
+func (t Target) Carry(ctx context.Context, addr, method string, body []byte) ([]byte, error) {
+	reply, err := t.Do(ctx, addr, "REGRID", method, string(body))
+	if refusal, ok := errors.AsType[control.Refusal](err); ok {
+		return nil, control.Refusal(strings.TrimPrefix(string(refusal), "ERR "))
+	}
+	return reply.Bytes, err
+}
 
 // Call is CallNode on the first of the addresses that answers.
 func (t Target) Call(ctx context.Context, verb string, in, out any) error {
 	var failures []error
 	for _, addr := range t.Addrs {
 		err := t.CallNode(ctx, addr, verb, in, out)
-		if _, refused := errors.AsType[Refusal](err); err == nil || refused {
+		if err == nil || control.Refused(err) {
 			return err
 		}
 		failures = append(failures, err)
@@ -94,7 +100,7 @@ func (t Target) CallNode(ctx context.Context, addr, verb string, in, out any) er
 	return json.Unmarshal(reply.Bytes, out)
 }
 
-// Do runs one command on a connection of its own. An error reply is a Refusal.
+// Do runs one command on a connection of its own. An error reply is a control.Refusal.
 func (t Target) Do(ctx context.Context, addr string, args ...string) (resp.Value, error) {
 	reply, err := t.do(ctx, addr, args)
 	if err != nil {
@@ -137,7 +143,7 @@ func exchange(conn io.Writer, replies *resp.Reader, args ...string) (resp.Value,
 	case err != nil:
 		return resp.Value{}, fmt.Errorf("no reply (is this a client port, and does it need --creds or --ca?): %w", err)
 	case reply.Kind == resp.Error:
-		return resp.Value{}, Refusal(reply.Bytes)
+		return resp.Value{}, control.Refusal(reply.Bytes)
 	}
 	return reply, nil
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/cluster"
-	"github.com/regrid/regrid/internal/cluster/admin"
 	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/local"
@@ -182,7 +181,7 @@ func TestRecoveryListsEverySlotThatLostData(t *testing.T) {
 	expectRefusal(t, grid, "--accept-data-loss", "recover")
 	expectRefusal(t, grid, "no answer from n1, n2, n3", "recover", "--accept-data-loss")
 	for _, node := range gone {
-		_, err := cluster.RemoveCall.Call(t.Context(), new(admin.Client), survivor.Addr, patience, cluster.Removal{Name: node.Name, Lost: true})
+		_, err := cluster.RemoveCall.Call(t.Context(), plain, survivor.Addr, patience, cluster.Removal{Name: node.Name, Lost: true})
 		must(t, err)
 	}
 	awaitProblem(t, grid, "regrid recover")

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/cluster"
-	"github.com/regrid/regrid/internal/cluster/admin"
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -174,23 +173,22 @@ func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
 	awaitProblem(t, grid, "regrid init")
 	expectRefusal(t, grid, "at least 5 nodes", "init", "--replicas", "5")
 
-	operator := new(admin.Client)
 	var nodes []clustermap.Node
 	for _, addr := range grid.Addrs() {
-		hello, err := cluster.HelloCall.Call(t.Context(), operator, addr, patience, cluster.None{})
+		hello, err := cluster.HelloCall.Call(t.Context(), plain, addr, patience, cluster.None{})
 		must(t, err)
 		nodes = append(nodes, hello.Node)
 	}
 	first, err := clustermap.Found(nodes, 3, time.Minute)
 	must(t, err)
 	for _, addr := range grid.Addrs() {
-		_, err = cluster.ClaimCall.Call(t.Context(), operator, addr, patience, first)
+		_, err = cluster.ClaimCall.Call(t.Context(), plain, addr, patience, first)
 		must(t, err)
 	}
 	if out, err := regrid(t, nil, "init", "--addr", grid.Nodes[0].Addr); err == nil || !strings.Contains(out, "an earlier init") {
 		t.Errorf("an init of one claimed node: %v: %s", err, out)
 	}
-	_, err = cluster.FoundCall.Call(t.Context(), operator, grid.Nodes[1].Addr, patience, first.Cluster)
+	_, err = cluster.FoundCall.Call(t.Context(), plain, grid.Nodes[1].Addr, patience, first.Cluster)
 	must(t, err)
 	grid.Kill()
 
@@ -203,6 +201,26 @@ func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
 	if st := awaitNodes(t, grid, 3); st.RetryWindow != "1m0s" {
 		t.Errorf("the retry window is %s", st.RetryWindow)
 	}
+}
+
+func TestInitWarnsOfOneCopyAndOfNodesLeftOut(t *testing.T) {
+	t.Parallel()
+	grid := layOut(t, local.Options{Nodes: 3})
+	grid.Nodes[2].Join = nil
+	must(t, grid.Start(t.Context()))
+	first, stranger := grid.Nodes[0].Addr, grid.Nodes[2].Addr
+	for _, step := range [][]string{
+		{"each slot has one copy", "init", "--addr", first},
+		{stranger + " is not in the cluster", "init", "--addr", first + "," + stranger},
+	} {
+		if out, err := regrid(t, nil, step[1:]...); err != nil || !strings.Contains(out, step[0]) {
+			t.Errorf("%v: %v: %s", step[1:], err, out)
+		}
+	}
+	eventually(t, "status notes the one copy", func() bool {
+		out, _ := regrid(t, nil, "status", "--addr", first) // it fails while the second node joins
+		return strings.Contains(out, "Note: Each slot has one copy")
+	})
 }
 
 func TestRacingInitsFoundOneCluster(t *testing.T) {

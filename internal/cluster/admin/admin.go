@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/cluster"
@@ -36,15 +36,6 @@ type Client struct {
 	lastAt   time.Time
 }
 
-// Carry implements control.Carrier.
-func (c *Client) Carry(ctx context.Context, addr, method string, body []byte) ([]byte, error) {
-	reply, err := c.Target.Do(ctx, addr, "REGRID", method, string(body))
-	if refusal, ok := errors.AsType[remote.Refusal](err); ok {
-		return nil, control.Refusal(strings.TrimPrefix(string(refusal), "ERR "))
-	}
-	return reply.Bytes, err
-}
-
 // Status asks the first node that answers and is part of a cluster.
 func (c *Client) Status(ctx context.Context) (*status.Status, error) {
 	_, st, err := c.findNode(ctx)
@@ -67,10 +58,13 @@ func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, 
 			break
 		}
 	}
-	if st == nil {
-		return "", nil, fmt.Errorf("no node answers: %w", summarise(failures))
+	switch {
+	case st != nil:
+		return addr, st, nil
+	case slices.ContainsFunc(failures, control.Refused):
+		return "", nil, summarise(failures)
 	}
-	return addr, st, nil
+	return "", nil, fmt.Errorf("no node answers: %w", summarise(failures))
 }
 
 func (c *Client) statusOf(ctx context.Context, addr string) (*status.Status, error) {
@@ -81,7 +75,7 @@ func (c *Client) statusOf(ctx context.Context, addr string) (*status.Status, err
 			return nil, err
 		}
 	}
-	st, err := cluster.StatusCall.Call(ctx, c, addr, statusTimeout, cluster.None{})
+	st, err := cluster.StatusCall.Call(ctx, c.Target, addr, statusTimeout, cluster.None{})
 	if err == nil && st == nil {
 		err = fmt.Errorf("%s: an empty status", addr)
 	}
@@ -99,7 +93,7 @@ func (c *Client) Await(ctx context.Context, done func(*status.Status) bool) (*st
 		switch {
 		case err == nil && done(st):
 			return st, nil
-		case refused(err):
+		case control.Refused(err):
 			return nil, err
 		case err == nil || ctx.Err() == nil:
 			last, lastErr = st, err
@@ -117,9 +111,6 @@ func (c *Client) Await(ctx context.Context, done func(*status.Status) bool) (*st
 func pollPause(took, waited time.Duration) time.Duration {
 	return min(max(minPoll, took, waited/4), progressEvery)
 }
-
-// refused reports whether a node has said no, so that asking again is of no use.
-func refused(err error) bool { return control.Refused(err) || errors.As(err, new(remote.Refusal)) }
 
 // say prints a line of progress, unless it is no news or follows another closely.
 func (c *Client) say(format string, args ...any) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/cluster/clustermap"
+	"github.com/regrid/regrid/internal/cluster/control"
 	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/paxos"
 )
@@ -61,7 +62,20 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*status.Status,
 	if err != nil {
 		return st, fmt.Errorf("not every slot serves yet; see 'regrid status': %w", err)
 	}
+	c.warn(st, founders, options)
 	return st, options.agree(st)
+}
+
+// warn points out what is allowed, but is seldom what was meant.
+func (c *Client) warn(st *status.Status, founders []*founder, options InitOptions) {
+	if st.Replicas == 1 && options.Replicas == 0 {
+		fmt.Fprintln(c.Progress, "warning: each slot has one copy, however many nodes join later. More copies take a new cluster, founded from three or more nodes.")
+	}
+	for _, f := range founders {
+		if !slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.ID == clustermap.FormatID(f.Node.ID) }) {
+			fmt.Fprintf(c.Progress, "warning: %s is not in the cluster, which was founded without it. It joins through its --join.\n", f.addr)
+		}
+	}
 }
 
 // agree refuses to let init seem to have changed a cluster that existed.
@@ -79,7 +93,7 @@ func (c *Client) greet(ctx context.Context) ([]*founder, error) {
 		founders = append(founders, &founder{addr: addr})
 	}
 	err := forEach(ctx, founders, func(f *founder) (err error) {
-		f.Hello, err = cluster.HelloCall.Call(ctx, c, f.addr, statusTimeout, cluster.None{})
+		f.Hello, err = cluster.HelloCall.Call(ctx, c.Target, f.addr, statusTimeout, cluster.None{})
 		return err
 	})
 	if err != nil {
@@ -105,7 +119,7 @@ func (c *Client) firstMap(ctx context.Context, founders []*founder, options Init
 		}
 	}
 	if i := slices.IndexFunc(taken, func(f *founder) bool { return f.Claimed }); i >= 0 {
-		return cluster.ClaimedCall.Call(ctx, c, taken[i].addr, statusTimeout, cluster.None{})
+		return cluster.ClaimedCall.Call(ctx, c.Target, taken[i].addr, statusTimeout, cluster.None{})
 	}
 	return nil, nil
 }
@@ -132,7 +146,7 @@ func (c *Client) found(ctx context.Context, first *clustermap.Map, named []*foun
 	}
 	c.say("founding a cluster of %d nodes with %d replicas", len(first.Nodes), first.Replicas)
 	err := forEach(ctx, founders, func(f *founder) error {
-		_, err := cluster.FoundCall.Call(ctx, c, f.addr, cluster.AdminTimeout, first.Cluster)
+		_, err := cluster.FoundCall.Call(ctx, c.Target, f.addr, cluster.AdminTimeout, first.Cluster)
 		return err
 	})
 	if err != nil {
@@ -150,7 +164,7 @@ func (c *Client) claim(ctx context.Context, first *clustermap.Map, founders []*f
 		}
 	}
 	claim := func(f *founder) error {
-		_, err := cluster.ClaimCall.Call(ctx, c, f.addr, cluster.AdminTimeout, first)
+		_, err := cluster.ClaimCall.Call(ctx, c.Target, f.addr, cluster.AdminTimeout, first)
 		return err
 	}
 	err := forEach(ctx, founders[:1], claim)
@@ -174,7 +188,7 @@ func forEach(ctx context.Context, founders []*founder, f func(*founder) error) e
 		calls.Go(func() error {
 			for tries := 1; ; tries++ {
 				err := f(founder)
-				if errs[i] = err; err == nil || refused(err) || ctx.Err() != nil || tries > 1 && time.Now().After(giveUp) {
+				if errs[i] = err; err == nil || control.Refused(err) || ctx.Err() != nil || tries > 1 && time.Now().After(giveUp) {
 					return err
 				}
 				time.Sleep(minPoll)

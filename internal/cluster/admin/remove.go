@@ -24,7 +24,7 @@ func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *st
 	if err != nil {
 		return nil, err
 	}
-	ids, err := cluster.RemoveCall.Call(ctx, c, addr, cluster.AdminTimeout, removal)
+	ids, err := cluster.RemoveCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, removal)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (c *Client) Recover(ctx context.Context, report func(cluster.Recovery)) (st
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := cluster.RecoverCall.Call(ctx, c, addr, cluster.AdminTimeout, cluster.None{})
+	recovery, err := cluster.RecoverCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{})
 	if err != nil {
 		return nil, err
 	}

@@ -101,6 +101,9 @@ func (s Survey) notes(st *Status) []Problem {
 	p.add(s.Map.Replicas-active,
 		fmt.Sprintf("Slots have only %s, not %d.", count(active, "copy", "copies"), s.Map.Replicas),
 		"Start more nodes with --join.")
+	if s.Map.Replicas == 1 && active > 1 {
+		p.add(1, "Each slot has one copy, so the loss of any disk loses data.", "For more, found a new cluster with --replicas 3 or 5, and import an export.")
+	}
 	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
