@@ -68,14 +68,10 @@ func (c *devCmd) start(ctx context.Context, grid *local.Cluster) error {
 	if err := grid.Start(ctx); err != nil {
 		return err
 	}
-	founded := filepath.Join(c.Dir, "founded")
-	if _, err := os.Stat(founded); err == nil {
-		return grid.WaitHealthy(ctx, devStartLimit)
-	}
-	if err := grid.Init(ctx); err != nil {
+	if err := grid.Init(ctx); err != nil { // on a later run it changes nothing
 		return err
 	}
-	return os.WriteFile(founded, nil, 0o600)
+	return grid.WaitHealthy(ctx, devStartLimit)
 }
 
 func (c *devCmd) announce(grid *local.Cluster) {
