@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -141,5 +143,6 @@ func dialCluster(ctx context.Context, flags *remote.Flags) (*client.Client, erro
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+	return c, cmp.Or(errors.Unwrap(err), err) // without the client's own "regrid:"
 }

@@ -36,6 +36,9 @@ func main() {
 	// Once the handler is gone, a second signal ends a shutdown that hangs.
 	context.AfterFunc(ctx, stop)
 
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
 	command := kong.Parse(&cli{}, append(parserOptions(), kong.BindTo(ctx, (*context.Context)(nil)))...)
 	command.FatalIfErrorf(command.Run())
 }

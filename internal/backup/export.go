@@ -3,6 +3,8 @@ package backup
 import (
 	"bufio"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strconv"
@@ -60,9 +62,12 @@ type exporter struct {
 func (e *exporter) scan(ctx context.Context, large func(key string) error) error {
 	return eachSlot(ctx, scanners, slotsPerScan, func(ctx context.Context, first int) (err error) {
 		for cursor := decimal(int64(first) << 32); ; {
-			if cursor, err = e.scanPage(ctx, cursor, first+slotsPerScan, large); err != nil || cursor == "0" {
+			if cursor, err = e.scanPage(ctx, cursor, first+slotsPerScan, large); err != nil {
+				return fmt.Errorf("slots %d-%d: %w", first, first+slotsPerScan-1, err)
+			}
+			if cursor == "0" {
 				e.progress("exporting slots", e.slots.Add(slotsPerScan), keyslot.Count)
-				return err
+				return nil
 			}
 		}
 	})
@@ -70,8 +75,8 @@ func (e *exporter) scan(ctx context.Context, large func(key string) error) error
 
 func (e *exporter) scanPage(ctx context.Context, cursor string, endSlot int, large func(key string) error) (next string, err error) {
 	reply, err := e.client.Query(ctx, "SCAN", cursor, "COUNT", scanPage, "ENDSLOT", strconv.Itoa(endSlot), "WITH", "DUMPS")
-	if err != nil {
-		return "", err
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		return "", failure.Cause // its key is only the cursor
 	}
 	var items []any
 	if !unpack(reply, &next, &items) {
