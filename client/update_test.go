@@ -182,7 +182,9 @@ func TestUpdateKeepsNoSliceOfACallerThatHasLeft(t *testing.T) {
 	go func() { value, _ := c.Update(t.Context(), "k", increment); patient <- value }()
 	eventually(t, "both wait", func() bool { return waiting(c, "k") == 2 })
 	cancel()
-	<-left
+	if err := <-left; !errors.Is(err, ErrUnknown) {
+		t.Errorf("the one that left got %v", err)
+	}
 	buffer[0] = '7'
 	close(register.gate)
 	if value := <-patient; string(value.Data) != "2" {
