@@ -64,13 +64,18 @@ func (f *Flags) Target() (Target, error) {
 	return target, err
 }
 
-// Carry implements control.Carrier for the operator's calls.
+// Carry implements control.Carrier for the operator's calls. A node that is merely
+// busy has not refused.
 func (t Target) Carry(ctx context.Context, addr, method string, body []byte) ([]byte, error) {
 	reply, err := t.Do(ctx, addr, "REGRID", method, string(body))
-	if refusal, ok := errors.AsType[control.Refusal](err); ok {
+	switch refusal, ok := errors.AsType[control.Refusal](err); {
+	case !ok:
+		return reply.Bytes, err
+	case strings.HasPrefix(string(refusal), "TRYAGAIN "):
+		return nil, fmt.Errorf("%s is too busy to answer", addr)
+	default:
 		return nil, control.Refusal(strings.TrimPrefix(string(refusal), "ERR "))
 	}
-	return reply.Bytes, err
 }
 
 // Call is CallNode on the first of the addresses that answers.
