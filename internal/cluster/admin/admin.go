@@ -54,7 +54,7 @@ func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, 
 			continue
 		}
 		if addr, st = candidate, answer; st.Cluster != "" {
-			addrs[0], addrs[i] = addrs[i], addrs[0]
+			c.Target.Addrs = slices.Concat(addrs[i:], addrs[:i])
 			break
 		}
 	}
