@@ -23,8 +23,8 @@ func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (an
 // other calls share. The reply is as for Eval.
 func (c *Client) Query(ctx context.Context, name string, args ...string) (any, error) {
 	var key string
-	if len(args) > 0 {
-		key = args[0]
+	if len(args) > 0 && len(args[0]) <= MaxKey {
+		key = args[0] // a guess, for the route and for errors
 	}
 	return do(ctx, c, newCall(plain, key).word(name).all(args), decodeAny)
 }

@@ -214,3 +214,9 @@ func TestRepliesReachTheirCallersAmongCancellations(t *testing.T) {
 		}
 	})
 }
+
+func TestQueryTakesAFirstArgumentThatIsNoKey(t *testing.T) {
+	c := startFakes(t, 1, inTurn(integer(1))).dial(t, Config{})
+	_, err := c.Query(t.Context(), "EVAL_RO", strings.Repeat(" ", MaxKey)+"return 1", "0")
+	must(t, err)
+}
