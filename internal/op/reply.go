@@ -3,6 +3,7 @@ package op
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // Kind is the type of a reply.
@@ -61,6 +62,11 @@ func AppendArray(dst []byte, n int) []byte {
 
 // AppendFault appends a well-known error.
 func AppendFault(dst []byte, f Fault) []byte { return append(dst, tagFault+byte(f)) }
+
+// IsFault reports whether a reply is nothing but one of these errors.
+func IsFault(reply []byte, faults ...Fault) bool {
+	return len(reply) == 1 && slices.Contains(faults, Fault(reply[0]-tagFault))
+}
 
 // Token is one step through a reply: a scalar, or the start of an array.
 type Token struct {

@@ -11,109 +11,8 @@ import (
 	"github.com/regrid/regrid/internal/table"
 )
 
-// copyRig is three nodes of one slot with small pages. It keeps each node's commits
-// as a disk does, and the size of the largest frame and commit.
-type copyRig struct {
-	*testing.T
-	limits Limits
-	random *rand.Rand
-	nodes  mesh
-	disks  [3]window
-	now    time.Duration
-	runs   uint64
-	// sent counts the bytes of all frames.
-	sent, largest int
-}
-
-// window is the commits that a disk keeps, of which the last has number last.
-type window struct {
-	commits [][]byte
-	last    uint64
-}
-
-const testPage = 4 << 10
-
-var testEpoch = time.Unix(1<<30, 0)
-
-func newCopyRig(t *testing.T) *copyRig {
-	g := &copyRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
-	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = testPage, 16, 0, 512
-	for i := range g.nodes {
-		g.start(i)
-		g.nodes[i].found(0, 1)
-	}
-	g.until("the slot is whole", g.whole)
-	return g
-}
-
-func (g *copyRig) load(i int) *Node {
-	g.runs++
-	n := New(Config{ID: NodeID(i + 1), Incarnation: uint64(i + 1), Run: g.runs, RetryWindow: time.Hour, Limits: g.limits})
-	n.SetPlacement(func(uint16) []NodeID { return trioIDs })
-	disk := &g.disks[i]
-	for _, payload := range disk.commits {
-		if err := n.Load(payload); err != nil {
-			g.Fatalf("node %d cannot load commit %d: %v", i, disk.last, err)
-		}
-	}
-	if err := n.Start(disk.last, disk.last+1-uint64(len(disk.commits))); err != nil {
-		g.Fatalf("node %d cannot start from commit %d: %v", i, disk.last, err)
-	}
-	return n
-}
-
-func (g *copyRig) start(i int) {
-	g.nodes.add(i, g.load(i))
-}
-
-func (g *copyRig) step() {
-	g.now += time.Millisecond
-	for i, n := range g.nodes {
-		if n == nil {
-			continue
-		}
-		ready := n.Flush()
-		for _, frame := range ready.Frames {
-			g.sent, g.largest = g.sent+len(frame.Data), max(g.largest, len(frame.Data))
-			if err := g.nodes[frame.To-1].Receive(n.cfg.ID, frame.Data); err != nil {
-				g.Fatal(err)
-			}
-		}
-		g.store(i, ready.Commit)
-		n.Advance(g.now, testEpoch.Add(g.now))
-	}
-}
-
-func (g *copyRig) store(i int, c *Commit) {
-	if disk := &g.disks[i]; c != nil {
-		disk.commits, disk.last = append(disk.commits, bytes.Clone(c.Payload)), c.Number
-		disk.commits = disk.commits[len(disk.commits)-int(c.Number+1-c.KeepFrom):]
-		g.largest = max(g.largest, len(c.Payload))
-		g.nodes[i].Stored()
-	}
-}
-
-func (g *copyRig) until(what string, done func() bool) {
-	for deadline := g.now + 10*time.Second; !done(); g.step() {
-		if g.now > deadline {
-			g.Fatalf("it never happens that %s", what)
-		}
-	}
-}
-
-func (g *copyRig) owner() int {
-	return slices.IndexFunc(g.nodes[:], func(n *Node) bool { return n != nil && n.slot(0).lead.admits() })
-}
-
-// whole reports whether every running node is caught up.
-func (g *copyRig) whole() bool {
-	return g.owner() >= 0 && !slices.ContainsFunc(g.nodes[g.owner()].slots[0].lead.followers, func(f follower) bool {
-		return f.peer.alive && (f.state != current || !f.trusted)
-	})
-}
-
 // add sends eight writes, each of which leaves a receipt.
-func (g *copyRig) add(via int, key string) {
+func (g *slotRig) add(via int, key string) {
 	for i := range int64(8) {
 		id := op.ID{Lane: g.random.Uint64(), Time: testEpoch.Add(g.now).UnixMicro() + i}
 		add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: id}
@@ -122,7 +21,7 @@ func (g *copyRig) add(via int, key string) {
 }
 
 // fill adds about one pack of receipts in each step.
-func (g *copyRig) fill(key string, steps int) {
+func (g *slotRig) fill(key string, steps int) {
 	for range steps {
 		g.add(g.owner(), key)
 		g.step()
@@ -141,20 +40,20 @@ func contents(n *Node) (records []table.Change) {
 	return records
 }
 
-func (g *copyRig) expectAlike(a, b *Node) {
+func (g *slotRig) expectAlike(a, b *Node) {
 	if !slices.EqualFunc(contents(a), contents(b), func(x, y table.Change) bool { return bytes.Equal(x.Append(nil), y.Append(nil)) }) {
 		g.Fatalf("node %d holds %v\nnode %d holds %v", a.cfg.ID, contents(a), b.cfg.ID, contents(b))
 	}
 }
 
-func (g *copyRig) expectOnlyPages() {
+func (g *slotRig) expectOnlyPages() {
 	if g.largest > 4*testPage {
 		g.Errorf("a frame or commit had %d bytes, with pages of %d", g.largest, testPage)
 	}
 }
 
 func TestALargeRegisterIsCaughtUpInPagesWhileItIsWritten(t *testing.T) {
-	g := newCopyRig(t)
+	g := newSlotRig(t)
 	owner := g.owner()
 	away := (owner + 1) % 3
 	g.nodes.kill(away)
@@ -171,8 +70,8 @@ func TestALargeRegisterIsCaughtUpInPagesWhileItIsWritten(t *testing.T) {
 
 // lagging returns a rig whose owner has died, and the two that are left: one has just
 // come back, and lacks what so many steps have added to two registers.
-func lagging(t *testing.T, steps int) (g *copyRig, holder, laggard int) {
-	g = newCopyRig(t)
+func lagging(t *testing.T, steps int) (g *slotRig, holder, laggard int) {
+	g = newSlotRig(t)
 	owner := g.owner()
 	holder, laggard = (owner+1)%3, (owner+2)%3
 	g.fill("uhot", 2000)
@@ -185,7 +84,7 @@ func lagging(t *testing.T, steps int) (g *copyRig, holder, laggard int) {
 	return g, holder, laggard
 }
 
-func (g *copyRig) campaign(i int) {
+func (g *slotRig) campaign(i int) {
 	for _, n := range g.nodes {
 		if n != nil {
 			n.abandon(n.slots[0])
@@ -245,7 +144,7 @@ func churn(n *Node, key []byte, random *rand.Rand, next func() table.Ballot) *ta
 // A node may crash after any commit. Its disk must then give just the states that it
 // held, wherever the window of commits and the carry stand in a draft's life.
 func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
-	g := &copyRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
+	g := &slotRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = 150, 6, 0, 1
 	source := g.load(1)
 	g.nodes[0] = g.load(0)

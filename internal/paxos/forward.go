@@ -125,7 +125,7 @@ func (n *Node) takeReply(from *peer, ticket uint64, how outcome, reply []byte) {
 	}
 	n.land(rt, r)
 	switch {
-	case how == answered && r.transit.doubtful && register.TooOld(reply):
+	case how == answered && r.transit.doubtful && register.Unsure(reply):
 		// That reply says that the attempt did not run, but an earlier try may have.
 		n.fail(rt, r, Unknown)
 	case how == answered:

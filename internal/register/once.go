@@ -11,12 +11,10 @@ import (
 // closedReply is what the receipt of an id holds once REG.RESOLVE has closed it.
 var closedReply = op.AppendFault(nil, op.NotApplied)
 
-// TooOld reports whether a reply is IDEXPIRED.
-func TooOld(reply []byte) bool {
-	return bytes.Equal(reply, expiredReply) || bytes.Equal(reply, movedOnReply)
+// Unsure reports whether a reply leaves it open if the operation's id has run before.
+func Unsure(reply []byte) bool {
+	return op.IsFault(reply, op.IDExpired, op.LaneMovedOn, op.Indexing, op.Damaged)
 }
-
-var expiredReply, movedOnReply = op.AppendFault(nil, op.IDExpired), op.AppendFault(nil, op.LaneMovedOn)
 
 // runOnce answers an operation that has an id, from its receipt if there is one.
 // Whatever a first run answers is saved, refusals too: otherwise a late duplicate
