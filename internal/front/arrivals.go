@@ -45,10 +45,14 @@ func (a *arrivals) hold(now time.Duration) {
 	}
 }
 
-// served notes a request that has succeeded.
-func (a *arrivals) served(replySize int) {
-	if a.pausedAt = 0; replySize >= largeReply {
-		a.excuse()
+// served notes a request that has succeeded. A large reply excuses as much of the
+// waits behind it as it may have taken to carry.
+func (a *arrivals) served(replySize int, now time.Duration) {
+	if a.pausedAt = 0; replySize < largeReply {
+		return
+	}
+	for i := range a.stamps {
+		a.stamps[i].at = min(a.stamps[i].at+time.Duration(replySize)*replyByteTime, now)
 	}
 }
 

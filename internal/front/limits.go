@@ -31,9 +31,10 @@ const (
 	// Reading on is how the server notices that a waiting client has gone.
 	maxReadAhead = 64 << 10
 
-	// largeReply is the size from which a reply excuses the wait of the commands behind
-	// it. A short pipeline can ask for more such bytes than a second can carry.
-	largeReply = 16 << 10
+	// largeReply is the size from which each byte of a reply excuses replyByteTime of
+	// the wait behind it. A short pipeline can ask for more than a second can carry.
+	largeReply    = 16 << 10
+	replyByteTime = 250 * time.Nanosecond
 
 	maxNameBytes = 256
 

@@ -1,11 +1,13 @@
 package front
 
 import (
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
 )
 
@@ -153,6 +155,49 @@ func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
 	r.age(2 * time.Minute)
 	r.release()
 	c.expect("[8 nil]", "[8 nil]")
+}
+
+func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	var queued time.Duration
+	r.answerWith(func(req *paxos.Request) {
+		queued = req.Queued
+		answerBig(req)
+	})
+	r.hold()
+	c := r.dial()
+	c.sendRaw(strings.Repeat("GET big\r\n", 16) + "GET last\r\n")
+	r.awaitHeld(16)
+	r.age(20 * time.Second)
+	r.release()
+	for range 16 {
+		c.expect(strconv.Quote(string(megabyte)))
+	}
+	c.expect(`"last"`)
+	r.locked(func() {
+		if least := 20*time.Second - 16<<20*replyByteTime; queued < least {
+			t.Errorf("the last request had waited %v, less than %v", queued, least)
+		}
+	})
+}
+
+func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	tries := map[string]int{}
+	r.answerWith(func(req *paxos.Request) {
+		if tries[string(req.Key)]++; req.Kind == paxos.Write && tries[string(req.Key)] < 3 {
+			req.Reply = op.AppendFault(req.Reply, op.Indexing)
+		} else {
+			answerWithKey(req)
+		}
+	})
+	c := r.dial()
+	c.converse(`INCR alone -> "alone"`)
+	r.hold()
+	c.sendRaw("INCR followed\r\nGET followed\r\n")
+	r.awaitHeld(2)
+	r.release()
+	c.expect("-"+op.Indexing.Error(), `"followed"`)
 }
 
 func TestSheddingSparesModestClients(t *testing.T) {

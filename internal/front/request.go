@@ -1,11 +1,13 @@
 package front
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/regrid/regrid/internal/command"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/paxos"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -100,6 +102,9 @@ func (s *session) completed(c *call) {
 		s.continueWatch(c)
 		return
 	}
+	if req.Status == paxos.OK && op.IsFault(req.Reply, op.Indexing) && s.repeat(c) {
+		return // Each try takes the index further.
+	}
 	s.inFlight--
 	l.inFlight.used--
 	l.expectedBytes.used -= c.expected
@@ -108,13 +113,30 @@ func (s *session) completed(c *call) {
 	s.answerRequest(c)
 }
 
+// repeat submits c again, if there is time and that keeps its connection's order.
+func (s *session) repeat(c *call) bool {
+	l, req := s.loop, &c.request
+	waited := req.Queued + l.now - c.started
+	if s.closed || waited > l.server.maxWait {
+		return false
+	}
+	for later := c.next; later != nil; later = later.next {
+		if bytes.Equal(later.request.Key, req.Key) {
+			return false
+		}
+	}
+	req.Queued, c.started = waited, l.now
+	l.add(c)
+	return true
+}
+
 func (s *session) answerRequest(c *call) {
 	if req := &c.request; req.Status != paxos.OK {
 		s.answerError(c, failure(req))
 	} else {
 		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
 		s.answer(c, compactReply)
-		s.arrivals.served(len(req.Reply))
+		s.arrivals.served(len(req.Reply), s.loop.now)
 	}
 }
 
