@@ -27,15 +27,23 @@ const (
 )
 
 func (n *Node) hear(p *peer, flags peerFlags) {
-	p.heardAt, p.usedAt = n.awake, n.awake
+	if n.unheard(p) || flags&flagUnheard != 0 {
+		n.touch(p) // One end awaits a sign that frames go both ways again.
+	}
+	if p.usedAt = n.awake; flags&flagUnheard != 0 {
+		// A link that works one way is no link, and has been none for a while.
+		p.reachedAt = min(p.reachedAt, n.uptime()-suspectBriskAfter)
+		return
+	}
+	p.heardAt, p.reachedAt = n.awake, n.uptime()
 	if flags&flagListening != 0 {
 		p.listensUntil = n.awake + listeningLasts
 		if !p.neighbour && n.awake-p.sentAt >= heartbeatAfter {
 			n.touch(p) // It has waited some time already.
 		}
 	}
-	p.crowded = flags&flagCrowded != 0
-	if flags &^= flagListening | flagCrowded; flags != p.flags {
+	p.crowded, p.slow = flags&flagCrowded != 0, flags&flagSlow != 0
+	if flags &^= flagListening | flagCrowded | flagSlow; flags != p.flags {
 		if p.flags = flags; n.concerns(p) {
 			n.steerSoon()
 		}
@@ -114,7 +122,7 @@ func (n *Node) needFor(p *peer, d time.Duration) {
 // reason to send anything, and its silence so far says nothing.
 func (n *Node) expect(p *peer) {
 	if !n.needs(p) {
-		p.heardAt = n.awake
+		p.heardAt, p.reachedAt = n.awake, n.uptime()
 		n.listPeer(p)
 	}
 }

@@ -93,6 +93,9 @@ func (n *Node) closeFrame(p *peer, flags peerFlags) []byte {
 	if n.listensTo(p) {
 		flags |= flagListening
 	}
+	if n.unheard(p) {
+		flags |= flagUnheard
+	}
 	frame[12] = byte(flags)
 	n.putStamps(frame[13:], &p.delay)
 	return frame

@@ -46,6 +46,8 @@ const (
 
 	msgRelay   // the node to pass it to, packet
 	msgRelayed // the node that it is from, packet
+
+	msgCutOff // nothing; it answers msgWho
 )
 
 // envelope is what every message starts with, and whom it came from.
@@ -147,6 +149,8 @@ func (n *Node) handle(k kind, e envelope, r *wire.Reader) {
 		n.onOwns(e, r)
 	case msgWho:
 		n.onWho(e)
+	case msgCutOff:
+		n.onCutOff(e)
 	case msgResign:
 		n.onResign(e, r)
 	case msgDrop:

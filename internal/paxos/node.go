@@ -82,6 +82,9 @@ func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.now, n.wall = mono, wall.UnixMicro()
 }
 
+// uptime is the time since the first Advance, pauses included.
+func (n *Node) uptime() time.Duration { return n.now - n.disk.loadedAt }
+
 // Flush ends a batch of inputs, and returns the I/O that they call for.
 func (n *Node) Flush() *Ready {
 	n.reclaimReady()

@@ -19,6 +19,10 @@ const (
 	flagFull
 	// flagCrowded asks for fewer and larger frames.
 	flagCrowded
+	// flagUnheard says that the receiver's frames do not arrive.
+	flagUnheard
+	// flagSlow says that commits take long.
+	flagSlow
 )
 
 // peer is another node, or this one: a node sends itself the same messages.
@@ -33,7 +37,8 @@ type peer struct {
 	neighbour bool
 	flags     peerFlags
 	listed    bool
-	crowded   bool
+	// crowded and slow are flags that change too often to steer by.
+	crowded, slow bool
 	// via is the relay, if the link is a tunnel.
 	via    *peer
 	tunnel tunnel
@@ -50,6 +55,8 @@ type peer struct {
 	listensUntil, dialAt                time.Duration
 	// usedAt is when a frame last came. Unlike heardAt, nothing else moves it.
 	usedAt time.Duration
+	// reachedAt is the uptime at which frames last went both ways, or had no need to.
+	reachedAt time.Duration
 
 	// out is the next frame. Answers that vouch for stored states wait in
 	// storing for the commit under way, or in unstored for the one after it.
@@ -93,7 +100,7 @@ func (p *peer) direct() bool { return p.linked && p.via == nil }
 func (n *Node) peer(id NodeID) *peer {
 	p := n.peers[id]
 	if p == nil {
-		p = &peer{id: id, heardAt: n.awake, out: emptyFrame(nil)}
+		p = &peer{id: id, heardAt: n.awake, reachedAt: n.uptime(), out: emptyFrame(nil)}
 		n.peers[id] = p
 	}
 	return p
@@ -186,6 +193,9 @@ func (n *Node) touch(p *peer) {
 func (n *Node) ownFlags() (flags peerFlags) {
 	if n.disk.stalled {
 		flags |= flagStalled
+	}
+	if n.self.slow {
+		flags |= flagSlow
 	}
 	if n.diskFull {
 		flags |= flagFull

@@ -44,6 +44,7 @@ type route struct {
 	first, last, unsent *Request
 	askAt, learnedAt    time.Duration
 	listed, stirred     bool
+	despair             despair
 }
 
 func (n *Node) route(slot uint16) *route {
@@ -237,6 +238,8 @@ func (n *Node) onWho(e envelope) {
 	n.want(e.slot)
 	if rt := n.router.routes[e.slot]; rt != nil && rt.usable() {
 		n.tellOwner(e.from, e.slot, rt.owner, rt.epoch)
+	} else if s := n.slots[e.slot]; s.held() && s.vacant() && n.cutOff(e.slot) {
+		n.send(e.from, n.begin(msgCutOff, e.slot, 0))
 	}
 }
 
@@ -282,33 +285,6 @@ func (n *Node) Owner(slot uint16) NodeID {
 		return rt.owner.id
 	}
 	return 0
-}
-
-// cutOff reports whether the slot has been without a majority for so long that
-// requests should not wait for one.
-func (n *Node) cutOff(id uint16) bool {
-	if s := n.slots[id]; s.held() && s.vacant() && s.vacancy.stuck && n.awake-s.vacancy.since >= cutOffAfter {
-		return true
-	}
-	balance := 0
-	n.candidates(id, func(p *peer) {
-		if p.alive || !n.needs(p) || n.awake-p.heardAt < cutOffAfter {
-			balance++
-		} else {
-			balance--
-		}
-	})
-	return balance <= 0 && (n.slots[id].held() || !n.keepAsking(id))
-}
-
-// keepAsking keeps up the attempts to reach the members of a slot whose requests
-// fail at once, and reports whether any is heard and so may name an owner.
-func (n *Node) keepAsking(id uint16) (heard bool) {
-	n.candidates(id, func(p *peer) {
-		n.need(p)
-		heard = heard || p.alive && p != n.self
-	})
-	return heard
 }
 
 func (n *Node) tickRoutes() {

@@ -26,6 +26,15 @@ func (n *Node) tooSilent(p *peer) bool {
 	return true
 }
 
+// unheard reports whether to tell p that its frames do not arrive. Any frame ends
+// that, also one that says the same, so two nodes cannot keep each other waiting.
+func (n *Node) unheard(p *peer) bool {
+	return p.neighbour && !p.alive && n.awake-p.usedAt >= suspectBriskAfter
+}
+
+// deaf reports whether p's last frame said that it does not hear this node.
+func (p *peer) deaf() bool { return p.usedAt > p.heardAt }
+
 // patience is the silence that is allowed as a rule.
 func (n *Node) patience(p *peer) time.Duration {
 	allowance := 4 * max(p.delay.standing, n.congestion.recent)

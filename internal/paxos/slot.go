@@ -97,5 +97,5 @@ func (n *Node) setServed(s *slot, served bool) {
 
 // when dates a state that is stored now.
 func (n *Node) when(s *slot, fresh bool) table.When {
-	return table.When{Stored: n.now - n.disk.loadedAt, Served: uint32(n.servedTime(s) / servedStep), Fresh: fresh}
+	return table.When{Stored: n.uptime(), Served: uint32(n.servedTime(s) / servedStep), Fresh: fresh}
 }

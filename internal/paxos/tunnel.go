@@ -61,7 +61,7 @@ func (n *Node) reach(p *peer) {
 		return
 	}
 	if t.offer == 0 || n.awake-t.knockAt >= slowestKnock {
-		t.offer, t.knocks, t.knockAt, t.knockingSince = n.random.Uint64()|1, 0, n.awake, n.awake
+		t.offer, t.knocks, t.knockAt, t.knockingSince = n.newTunnelID(), 0, n.awake, n.awake
 	}
 	corners, count := n.roster.corners(n.cfg.ID, p.id)
 	switch {
@@ -77,8 +77,13 @@ func (n *Node) reach(p *peer) {
 	}
 }
 
+func (n *Node) newTunnelID() uint64 { return n.random.Uint64() | 1 }
+
 func (n *Node) knock(p, via *peer) {
 	t := &p.tunnel
+	if knockEvery<<t.knocks > slowestKnock {
+		t.offer = n.newTunnelID() // The welcome to the last may be lost, and is not repeated.
+	}
 	t.knockAt = n.awake + min(knockEvery<<t.knocks, slowestKnock)
 	t.knocks = (t.knocks + 1) % 8
 	if via != nil {
@@ -163,7 +168,7 @@ func (n *Node) openPacket(p, via *peer, r *wire.Reader) {
 		n.unlink(p)
 	case s == broken && p.via == via:
 		n.failTunnel(p)
-	case s == carry && current:
+	case s == carry && current && p.via == via:
 		n.receiveThroughTunnel(p, r)
 	case s == carry:
 		n.sendDirect(via, n.beginPacket(p, hangUp, id))
@@ -173,7 +178,7 @@ func (n *Node) openPacket(p, via *peer, r *wire.Reader) {
 func (n *Node) admitsTunnel(p, via *peer, s step, id uint64) bool {
 	if s == knock {
 		// If the relay is new, this node may just have come back, and a direct link is near.
-		return !p.neighbour || n.awake-via.aliveAt >= headStart
+		return !via.deaf() && (!p.neighbour || n.awake-via.aliveAt >= headStart)
 	}
 	// When knocks cross, both ends settle on that of the lower node.
 	return id != 0 && id == p.tunnel.offer && (p.via == nil || n.cfg.ID < p.id)
