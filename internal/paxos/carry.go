@@ -20,6 +20,8 @@ type carrier struct {
 	cursor   carryCursor
 	// credit is the bytes that may be carried; a large part overdraws it.
 	credit int
+	// matched is how much of the next commit has had its share.
+	matched int
 	// written is the size of all commits so far.
 	written int64
 	// shrinking asks for a commit even without new states.
@@ -98,14 +100,14 @@ func (n *Node) keepsTooMuch() bool {
 	return n.disk.keptBytes() > 3*(n.table.Bytes+int64(len(n.known))*stanceBytes)+4*n.limits.KeptBytes+2*shrinkStep
 }
 
-// carry adds a commit's share of unchanged states to its new ones. A small
-// commit fills the rest of its block with them, which costs nothing.
-func (n *Node) carry(payload []byte) []byte {
+// carry adds a share of unchanged states for the fresh bytes at the payload's end. A
+// small commit fills the rest of its block with them, which costs nothing.
+func (n *Node) carry(payload []byte, fresh int) []byte {
 	d := &n.disk
 	if d.keptBytes() <= n.limits.KeptBytes {
 		return payload
 	}
-	d.credit = min(d.credit, 0) + max(len(payload), n.limits.BlockBytes-commitOverhead-len(payload))
+	d.credit = min(d.credit, 0) + max(fresh, n.limits.BlockBytes-commitOverhead-len(payload))
 	if d.shrinking {
 		d.credit, d.shrinking = d.credit+shrinkStep, false
 	}

@@ -193,26 +193,36 @@ func (n *Node) worthSkipping(c *table.Change) bool {
 }
 
 // spareMinority leaves out of a large change the members that its majority does
-// not need: first those that are furthest behind.
+// not need: first those that are furthest behind. If it can, it keeps a majority
+// without slow disks, the owner's included.
 func (n *Node) spareMinority(s *slot) {
 	l := s.lead
+	counts := func(i int) bool { return l.followers[i].state == current && l.followers[i].trusted }
+	choosy := s.header.majority(func(i int) bool { return counts(i) && !l.followers[i].peer.slow })
 	for !l.steering && !l.leaving {
 		slowest := -1
 		for k := range l.followers {
 			// Starting at a place that depends on the slot spreads the traffic.
 			i := (k + int(s.id)) % len(l.followers)
 			f := &l.followers[i]
-			if f.peer != n.self && f.state == current && (slowest < 0 || f.stored < l.followers[slowest].stored) {
+			if f.peer != n.self && f.state == current && (slowest < 0 || f.behind(&l.followers[slowest])) {
 				slowest = i
 			}
 		}
-		stays := func(i int) bool { return i != slowest && l.followers[i].state == current && l.followers[i].trusted }
+		stays := func(i int) bool { return i != slowest && counts(i) && (!choosy || !l.followers[i].peer.slow) }
 		if slowest < 0 || !s.header.majority(stays) {
 			return
 		}
 		l.followers[slowest].become(spared)
 		n.retryAfter(s, &l.followers[slowest], spareFor)
 	}
+}
+
+func (f *follower) behind(other *follower) bool {
+	if f.peer.slow != other.peer.slow {
+		return f.peer.slow
+	}
+	return f.stored < other.stored
 }
 
 // recallSpared catches up at once the members that were left out.

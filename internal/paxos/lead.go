@@ -228,7 +228,10 @@ func (f *follower) counted(answer uint64) uint64 {
 func (n *Node) advance(s *slot, chosen, confirmed uint64) {
 	l := s.lead
 	if chosen > l.chosen || confirmed > l.confirmed {
-		l.chosen, l.confirmed, l.progressAt = chosen, confirmed, n.awake
+		if chosen > l.chosen || chosen == l.seq { // Confirms must not hide a write that is stuck.
+			l.progressAt = n.awake
+		}
+		l.chosen, l.confirmed = chosen, confirmed
 		if !l.serving && chosen > 0 {
 			n.beginServing(s)
 		}

@@ -45,6 +45,9 @@ type Limits struct {
 	BucketRecords int
 	// KeptBytes is how much of the disk may hold replaced states for free.
 	KeptBytes int64
+	// CarryBytes is how many bytes of new states may await the disk before as many
+	// unchanged ones are added to them.
+	CarryBytes int
 	// BlockBytes is the least that a commit takes on disk.
 	BlockBytes int
 }
@@ -69,6 +72,7 @@ func DefaultLimits() Limits {
 		TidyRecords:   1024,
 		BucketRecords: 512,
 		KeptBytes:     1 << 20,
+		CarryBytes:    128 << 10,
 		BlockBytes:    4096,
 	}
 }
@@ -94,6 +98,8 @@ const (
 	giveUpAfter = time.Second
 	// stalledAfter is how long a commit may take before the node gives its slots away.
 	stalledAfter = time.Second
+	// After a commit that takes slowCommit, the disk counts as slow for slowLasts.
+	slowCommit, slowLasts = 2 * recallSparedAfter, time.Second
 	// never is later than any timer.
 	never = time.Duration(1 << 62)
 )

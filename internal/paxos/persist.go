@@ -29,6 +29,7 @@ type persister struct {
 	storing   bool
 	storingAt time.Duration
 	stalled   bool
+	slowUntil time.Duration
 	// promised are the peers with answers that await the disk.
 	promised []*peer
 	// loadedAt is the monotonic time to which records' dates are relative.
@@ -87,14 +88,18 @@ func (n *Node) Durable() bool { return !n.disk.storing && len(n.disk.unstored) =
 
 func (n *Node) nextCommit() *Commit {
 	d := &n.disk
-	if d.storing || len(d.unstored) == 0 && !d.shrinking {
+	// What piles up behind a slow commit gets its share in pieces, or one step would be long.
+	if fresh := len(d.unstored) - d.matched; fresh >= n.limits.CarryBytes || !d.storing && (fresh > 0 || d.shrinking) {
+		d.unstored = n.carry(d.unstored, fresh)
+		d.matched = len(d.unstored)
+	}
+	if d.storing || len(d.unstored) == 0 {
 		return nil
 	}
-	payload := n.carry(d.unstored)
-	if len(payload) == 0 {
-		return nil
+	payload := d.unstored
+	if d.unstored, d.matched = d.commit.Payload[:0], 0; !n.self.slow {
+		d.unstored = trimmed(d.unstored)
 	}
-	d.unstored = trimmed(d.commit.Payload)
 	d.commit = Commit{Number: d.commit.Number + 1, Payload: payload, KeepFrom: d.keepFrom()}
 	d.written += n.onDisk(len(payload))
 	d.storing, d.storingAt = true, n.awake
@@ -127,5 +132,9 @@ func (n *Node) tickDisk() {
 		d.stalled = true
 		n.steerSoon()
 	}
+	if d.storing && n.awake-d.storingAt >= slowCommit {
+		d.slowUntil = n.awake + slowLasts
+	}
+	n.self.slow = n.awake < d.slowUntil
 	d.shrinking = n.keepsTooMuch()
 }

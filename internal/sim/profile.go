@@ -154,5 +154,6 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.ReceiptBytes = pick(rng, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, scarceReceipts)
 	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)
 	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
+	l.CarryBytes = pick(rng, l.CarryBytes, 1, 300)
 	return l
 }
