@@ -62,7 +62,6 @@ Version 1.17.0: `Value.Reset`, `DefaultEnvars`, the decoders and the check of `x
 | HdrHistogram 1.4.0 | `hdr.go` | A percentile's rank is rounded to the nearest, not up, so it can be one sample low. Left. Values are clamped before they are recorded. |
 | xxh3 1.2.1 | The C library, 5,000 lengths, plain, seeded and 128-bit | Equal, so the stored format does not depend on this implementation. |
 | Porcupine 1.3.1 | `checker.go` | Equal times count as overlapping, states are compared with `==`, and a timeout is not a verdict. All as used. |
-| tidwall/btree | Our calls | With `NoLocks`, nothing may change a tree during a walk. No visitor does. |
 | `crypto/tls`, `encoding/pem` | A rotation of the authority, as in `docs/security.md`; files as Windows saves them | The rotation works. A byte-order mark hid a certificate and became part of a password; mended. A renewed certificate cannot outlast its authority; the manual now says so. |
 | renameio 2.0.2 | `tempfile.go` | It syncs the file but not the directory, and stages in `$TMPDIR` unless told. `regrid creds` synced nothing; it now syncs both. |
 | `fdatasync`, `fallocate`, direct I/O | `internal/store`, read again | No mismatch: a failed sync is final, a start syncs what it loaded, buffers are aligned, and `EINTR` is retried. |

@@ -31,7 +31,7 @@ func asPack(data []byte) pack {
 }
 
 // newPack packs the first receipts of a list, or returns nil if it has none.
-func newPack(list receiptList, reach int64) pack {
+func newPack(c *table.Change, list receiptList, reach int64) pack {
 	var (
 		count, size int
 		stamp       ticks
@@ -46,7 +46,7 @@ func newPack(list receiptList, reach int64) pack {
 	if count == 0 {
 		return nil
 	}
-	p := append(make([]byte, 0, packFixed+size), partPack, byte(count))
+	p := append(c.PartRoom(packFixed+size), partPack, byte(count))
 	p = binary.LittleEndian.AppendUint32(p, uint32(stamp))
 	p = binary.LittleEndian.AppendUint64(p, uint64(latest))
 	p = binary.LittleEndian.AppendUint64(p, uint64(reach))

@@ -168,7 +168,7 @@ func (b *receipts) seal(c *table.Change, window time.Duration, nextID func() tab
 
 func (b *receipts) packTail(c *table.Change, index *packIndex, nextID func() table.Ballot) {
 	for rest := b.tail; ; {
-		p := newPack(rest, b.packs.latest)
+		p := newPack(c, rest, b.packs.latest)
 		if p == nil {
 			break
 		}

@@ -154,7 +154,7 @@ func (r *Register) Changed() bool { return r.changed }
 
 // Seal writes the new state into c, as a difference from the one that was
 // opened. The change must then be applied to that state, or else its Parts.Cache
-// cleared. The data of added parts is new; c.Head lasts until the next Seal.
+// cleared. The data of added parts lasts until c.Reset, and c.Head until the next Seal.
 func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if r.rewrote {
 		r.sealValue(c, nextID)

@@ -32,6 +32,8 @@ type Change struct {
 	Sum  uint64
 	Add  []Part
 	Drop []Ballot
+
+	room []byte
 }
 
 const (
@@ -43,7 +45,22 @@ const (
 // Reset empties c and keeps its lists' memory.
 func (c *Change) Reset() {
 	clear(c.Add)
-	*c = Change{Add: c.Add[:0], Drop: c.Drop[:0]}
+	*c = Change{Add: c.Add[:0], Drop: c.Drop[:0], room: c.room[:0]}
+}
+
+// PartRoom returns an empty buffer for the data of a part that is to be proposed.
+// It lasts until Reset, or for good if it is so large that a slot would keep it.
+func (c *Change) PartRoom(size int) []byte {
+	const roomBytes = 16 * smallPart
+	if size > smallPart {
+		return make([]byte, 0, size)
+	}
+	if len(c.room)+size > cap(c.room) {
+		c.room = make([]byte, 0, min(2*cap(c.room)+size, roomBytes))
+	}
+	start := len(c.room)
+	c.room = c.room[:start+size]
+	return c.room[start : start : start+size]
 }
 
 func (c *Change) flags() (flags byte) {

@@ -25,12 +25,12 @@ func (s *Slot) BeginDraft(key []byte) {
 	s.draft = &Draft{bytes.Clone(key), s.allotParts()}
 }
 
-// ForkDraft replaces the slot's draft with one that has the register's parts. That
-// takes constant time, since the two share their tree until either changes.
+// ForkDraft replaces the slot's draft with one that has the register's parts. The two
+// share the parts' data.
 func (s *Slot) ForkDraft(key []byte) {
 	s.BeginDraft(key)
 	if held := s.Parts(s.Get(key)); held != nil {
-		*s.DraftParts() = Parts{tree: held.tree.Copy(), sum: held.sum, bytes: held.bytes}
+		s.DraftParts().fork(held)
 		s.table.Bytes += int64(held.bytes)
 	}
 }

@@ -1,9 +1,9 @@
 package table
 
 import (
-	"bytes"
+	"math"
+	"slices"
 
-	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 )
 
@@ -18,33 +18,35 @@ func (p Part) hash() uint64 {
 	return xxh3.HashSeed(p.Data, p.ID.Seq^uint64(p.ID.Epoch)<<40)
 }
 
-type heldPart struct {
-	Part
-	sum uint64
-}
-
-// Parts is a register's set of parts, ordered by ID. Nil is the empty set.
+// Parts is a register's set of parts, ordered by ID. Nil is the empty set. The data
+// that it hands out is valid until that part is dropped.
 type Parts struct {
 	// Cache is for the owner's use. It must depend on the parts alone, and is
 	// cleared when anyone else changes them.
 	Cache any
 
-	tree  *btree.BTreeG[heldPart]
+	shelf  *shelf
+	leaves []leaf
+	// first is room for leaves while there is only one.
+	first [1]leaf
 	sum   uint64
 	bytes int
 }
 
-func newParts() *Parts {
-	less := func(a, b heldPart) bool { return a.ID.Less(b.ID) }
-	return &Parts{tree: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+func newParts(sh *shelf) *Parts {
+	p := &Parts{shelf: sh}
+	p.leaves = p.first[:0]
+	return p
 }
 
 // Len returns the number of parts.
-func (p *Parts) Len() int {
-	if p == nil {
-		return 0
+func (p *Parts) Len() (count int) {
+	if p != nil {
+		for _, l := range p.leaves {
+			count += len(l)
+		}
 	}
-	return p.tree.Len()
+	return count
 }
 
 // Bytes returns the size of all parts' data.
@@ -57,28 +59,52 @@ func (p *Parts) Bytes() int {
 
 // Get returns a part's data.
 func (p *Parts) Get(id Ballot) ([]byte, bool) {
-	held, ok := p.find(id)
-	return held.Data, ok
+	if e, ok := p.find(id); ok {
+		return p.part(e).Data, true
+	}
+	return nil, false
 }
 
-func (p *Parts) find(id Ballot) (heldPart, bool) {
-	if p == nil {
-		return heldPart{}, false
+func (p *Parts) find(id Ballot) (entry, bool) {
+	if k, i, found := p.seek(id); found {
+		return p.leaves[k][i], true
 	}
-	return p.tree.Get(heldPart{Part: Part{ID: id}})
+	return entry{}, false
 }
+
+func (p *Parts) part(e entry) Part { return Part{e.id, p.shelf.bytes(e.cell, e.size)} }
 
 // Ascend visits the parts from the given ID upward, while visit returns true.
 func (p *Parts) Ascend(from Ballot, visit func(Part) bool) {
-	if p != nil {
-		p.tree.Ascend(heldPart{Part: Part{ID: from}}, func(h heldPart) bool { return visit(h.Part) })
+	for k, i, _ := p.seek(from); p != nil && k < len(p.leaves); k, i = k+1, 0 {
+		for _, e := range p.leaves[k][i:] {
+			if !visit(p.part(e)) {
+				return
+			}
+		}
 	}
 }
 
 // Descend visits the parts from the newest downward, while visit returns true.
 func (p *Parts) Descend(visit func(Part) bool) {
-	if p != nil {
-		p.tree.Reverse(func(h heldPart) bool { return visit(h.Part) })
+	p.DescendFrom(Ballot{math.MaxUint32, math.MaxUint64}, visit)
+}
+
+// DescendFrom visits the parts from the given ID downward, while visit returns true.
+func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
+	if p == nil || len(p.leaves) == 0 {
+		return
+	}
+	k, end, found := p.seek(from)
+	if found {
+		end++
+	}
+	for ; k >= 0; k, end = k-1, leafEntries {
+		for i := min(end, len(p.leaves[k])) - 1; i >= 0; i-- {
+			if !visit(p.part(p.leaves[k][i])) {
+				return
+			}
+		}
 	}
 }
 
@@ -105,25 +131,38 @@ func (p *Parts) sumAfter(c *Change) uint64 {
 	return sum
 }
 
-func (p *Parts) add(part Part) {
-	held := heldPart{part, part.hash()}
-	old, _ := p.tree.Set(held)
-	p.sum += held.sum - old.sum
-	p.bytes += len(part.Data) - len(old.Data)
+func (p *Parts) add(part Part, borrowed bool) {
+	e := entry{part.ID, part.hash(), p.shelf.put(part.Data, borrowed), uint32(len(part.Data))}
+	p.sum, p.bytes = p.sum+e.sum, p.bytes+int(e.size)
+	if k, i, found := p.seek(part.ID); found {
+		p.release(p.leaves[k][i])
+		p.leaves[k][i] = e
+	} else {
+		p.insert(k, i, e)
+	}
 }
 
 func (p *Parts) drop(id Ballot) {
-	old, _ := p.tree.Delete(heldPart{Part: Part{ID: id}})
-	p.sum -= old.sum
-	p.bytes -= len(old.Data)
+	if k, i, found := p.seek(id); found {
+		p.release(p.leaves[k][i])
+		p.remove(k, i)
+	}
 }
 
-// DescendFrom visits the parts from the given ID downward, while visit returns
-// true.
-func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
-	if p != nil {
-		p.tree.Descend(heldPart{Part: Part{ID: from}}, func(h heldPart) bool { return visit(h.Part) })
+func (p *Parts) release(e entry) {
+	p.sum, p.bytes = p.sum-e.sum, p.bytes-int(e.size)
+	p.shelf.release(e.cell)
+}
+
+// fork fills an empty set with the parts of another, whose data it does not copy.
+func (p *Parts) fork(from *Parts) {
+	for _, l := range from.leaves {
+		p.leaves = append(p.leaves, slices.Clone(l))
+		for _, e := range l {
+			p.shelf.share(e.cell)
+		}
 	}
+	p.sum, p.bytes = from.sum, from.bytes
 }
 
 func (s *Slot) partsAt(place uint32) *Parts {
@@ -145,10 +184,7 @@ func (s *Slot) changeParts(place uint32, c *Change, borrowed bool) uint32 {
 		parts.drop(id)
 	}
 	for _, part := range c.Add {
-		if borrowed {
-			part.Data = bytes.Clone(part.Data)
-		}
-		parts.add(part)
+		parts.add(part, borrowed)
 	}
 	if borrowed {
 		parts.Cache = nil
@@ -160,16 +196,23 @@ func (s *Slot) changeParts(place uint32, c *Change, borrowed bool) uint32 {
 func (s *Slot) allotParts() (place uint32) {
 	if last := len(s.vacantParts) - 1; last >= 0 {
 		place, s.vacantParts = s.vacantParts[last], s.vacantParts[:last]
-		s.parts[place-1] = newParts()
+		s.parts[place-1] = newParts(s.shelf)
 		return place
 	}
-	s.parts = append(s.parts, newParts())
+	s.parts = append(s.parts, newParts(s.shelf))
 	return uint32(len(s.parts))
 }
 
 func (s *Slot) freeParts(place uint32) {
-	if place != 0 {
-		s.table.Bytes -= int64(s.partsAt(place).bytes)
-		s.parts[place-1], s.vacantParts = nil, append(s.vacantParts, place)
+	parts := s.partsAt(place)
+	if parts == nil {
+		return
 	}
+	s.table.Bytes -= int64(parts.bytes)
+	for _, l := range parts.leaves {
+		for _, e := range l {
+			s.shelf.release(e.cell)
+		}
+	}
+	s.parts[place-1], s.vacantParts = nil, append(s.vacantParts, place)
 }

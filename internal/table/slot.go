@@ -33,6 +33,8 @@ type Table struct {
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Bytes, Receipts, ReceiptBytes int64
 
+	shelf *shelf
+
 	// The rest is scratch space.
 	scratch     []byte
 	warmBuckets []*bucket
@@ -49,10 +51,17 @@ type Slot struct {
 	// parts is referred to by place, since records hold no pointers.
 	parts       []*Parts
 	vacantParts []uint32
+	// shelf is that of the table which made the slot, even after a Merge.
+	shelf *shelf
 }
 
 // NewSlot returns an empty slot that counts toward t's totals.
-func (t *Table) NewSlot() Slot { return Slot{table: t, buckets: []bucket{{to: End}}} }
+func (t *Table) NewSlot() Slot {
+	if t.shelf == nil {
+		t.shelf = new(shelf)
+	}
+	return Slot{table: t, shelf: t.shelf, buckets: []bucket{{to: End}}}
+}
 
 // Merge takes over all the slots of another table, which must not be used again.
 func (t *Table) Merge(other *Table, slots []*Slot) {
@@ -98,7 +107,7 @@ func (s *Slot) Applies(held Record, c *Change) bool {
 }
 
 // Propose stores a state that the owner has just derived from the one held. It
-// fills in c.Sum, and keeps the added parts' memory.
+// fills in c.Sum, and keeps the memory of large parts.
 func (s *Slot) Propose(c *Change, when When) {
 	spot := s.locate(c.Key)
 	place := spot.held.partsPlace()

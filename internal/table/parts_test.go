@@ -1,0 +1,108 @@
+package table
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+type partsModel map[Ballot][]byte
+
+func (m partsModel) ids() []Ballot { return slices.SortedFunc(maps.Keys(m), Ballot.Compare) }
+
+// change adds and drops a few parts at random, in the model too.
+func (m partsModel) change(random *rand.Rand, adds, drops int) *Change {
+	c := &Change{Key: []byte("k"), Sum: 1}
+	ids := m.ids()
+	for range min(drops, len(ids)) {
+		id := ids[random.IntN(len(ids))]
+		c.Drop = append(c.Drop, id)
+		delete(m, id)
+	}
+	for range adds {
+		id := Ballot{random.Uint32N(3), random.Uint64N(5000)}
+		if random.IntN(2) == 0 && len(ids) > 0 {
+			id = ids[len(ids)-1]
+			id.Seq += random.Uint64N(50)
+		}
+		size := []int{0, 40, 48, smallPart, smallPart + 1}[id.Seq%5]
+		m[id] = bytes.Repeat([]byte{byte(random.Uint32())}, size)
+		c.Add = append(c.Add, Part{id, m[id]})
+	}
+	return c
+}
+
+func (m partsModel) check(t *testing.T, parts *Parts, from Ballot) {
+	t.Helper()
+	var visited []Ballot
+	visit := func(part Part) bool {
+		if data, _ := parts.Get(part.ID); !bytes.Equal(data, m[part.ID]) || !bytes.Equal(part.Data, data) {
+			t.Fatalf("part %v has other bytes than were stored", part.ID)
+		}
+		visited = append(visited, part.ID)
+		return true
+	}
+	want := m.ids()
+	if i, found := slices.BinarySearchFunc(want, from, Ballot.Compare); found {
+		want = slices.Insert(want, i, from)
+	}
+	parts.DescendFrom(from, visit)
+	slices.Reverse(visited)
+	if parts.Ascend(from, visit); !slices.Equal(visited, want) || parts.Len() != len(m) {
+		t.Fatalf("from %v, visited %d of %d parts, want %d", from, len(visited), parts.Len(), len(want))
+	}
+}
+
+// A register and its draft share cells, so a change of one must not show in the other.
+func TestPartsAndDraftsMatchMaps(t *testing.T) {
+	random, key := rand.New(rand.NewPCG(3, 4)), []byte("k")
+	s := (&Table{BucketRecords: 8}).NewSlot()
+	held, drafted := partsModel{}, partsModel(nil)
+	for step := range 1200 {
+		adds, drops := 40, 10
+		if step%400 >= 200 {
+			adds, drops = 2, 40
+		}
+		s.Put(held.change(random, adds, drops), When{})
+		switch choice := random.IntN(20); {
+		case choice == 0:
+			s.ForkDraft(key)
+			drafted = maps.Clone(held)
+		case drafted == nil:
+		case choice == 1:
+			s.InstallDraft(&Change{Key: key, Sum: 1}, When{})
+			held, drafted = drafted, nil
+		default:
+			s.AmendDraft(drafted.change(random, adds, drops))
+			drafted.check(t, s.DraftParts(), Ballot{1, random.Uint64N(5000)})
+		}
+		held.check(t, s.Parts(s.Get(key)), Ballot{random.Uint32N(4), random.Uint64N(5000)})
+	}
+	s.Clear()
+	for number, p := range s.shelf.pages {
+		if p.used|p.shared != 0 || p.data != nil && s.shelf.classes[p.class].spare > spareCells {
+			t.Fatalf("page %d is still held after the slot was cleared", number)
+		}
+	}
+}
+
+func TestReplacingPartsMakesNoGarbage(t *testing.T) {
+	const held = 5000
+	s, c, seq := (&Table{BucketRecords: 8}).NewSlot(), Change{}, uint64(0)
+	key, data := []byte("k"), make([]byte, 270)
+	replaceAll := func() {
+		for range held {
+			c.Reset()
+			seq++
+			c.Key, c.Add = key, append(c.Add, Part{Ballot{1, seq + held}, append(c.PartRoom(len(data)), data...)})
+			c.Drop = append(c.Drop, Ballot{1, seq})
+			s.Propose(&c, When{})
+		}
+	}
+	replaceAll()
+	if allocs := testing.AllocsPerRun(5, replaceAll); allocs > 0 || s.Parts(s.Get(key)).Len() != held {
+		t.Errorf("%v allocations, and %d parts are held", allocs, s.Parts(s.Get(key)).Len())
+	}
+}
