@@ -3,94 +3,86 @@
 package drive
 
 import (
-	"encoding/binary"
-	"errors"
+	"math"
+	"math/bits"
 	"time"
-
-	hdr "github.com/HdrHistogram/hdrhistogram-go"
-
-	"github.com/regrid/regrid/internal/wire"
 )
 
 const (
-	longestWait = time.Hour
+	// octaveBits divides each doubling of a wait into 128 buckets.
+	octaveBits = 7
 	// maxPrefixes bounds the kinds of error that are counted apart.
 	maxPrefixes = 32
 )
 
 // Tally is the waits of some operations, in microseconds and to within 1%. The
 // zero value is empty.
+//
+// A hundred are made, sent and merged each second, on cores that also generate the
+// load. With HdrHistogram that stalled each worker for 5 ms.
 type Tally struct {
-	waits *hdr.Histogram
+	// Buckets counts the waits, from bucket number First on.
+	First   int
+	Buckets []int64
 	// Failed counts the operations with no good answer, whose wait is infinite.
 	Failed int64
 }
 
-func (t *Tally) histogram() *hdr.Histogram {
-	if t.waits == nil {
-		t.waits = hdr.New(1, longestWait.Microseconds(), 2)
+func bucketOf(wait time.Duration) int {
+	micros := uint64(max(wait, 0).Microseconds())
+	shift := max(bits.Len64(micros)-octaveBits-1, 0)
+	return shift<<octaveBits + int(micros>>shift)
+}
+
+func longestIn(bucket int) time.Duration {
+	shift := max(bucket>>octaveBits-1, 0)
+	return time.Duration((bucket-shift<<octaveBits+1)<<shift-1) * time.Microsecond
+}
+
+// bucket makes room for whole octaves, so that it is seldom needed.
+func (t *Tally) bucket(number int) *int64 {
+	if at := number - t.First; at < 0 || at >= len(t.Buckets) {
+		old, octave := *t, number>>octaveBits<<octaveBits
+		if len(old.Buckets) == 0 {
+			old.First = octave
+		}
+		t.First = min(old.First, octave)
+		t.Buckets = make([]int64, max(old.First+len(old.Buckets), octave+1<<octaveBits)-t.First)
+		copy(t.Buckets[old.First-t.First:], old.Buckets)
 	}
-	return t.waits
+	return &t.Buckets[number-t.First]
 }
 
 // Record adds an operation that was answered.
-func (t *Tally) Record(wait time.Duration) {
-	_ = t.histogram().RecordValue(min(max(wait, 0), longestWait).Microseconds()) // It is in range.
-}
+func (t *Tally) Record(wait time.Duration) { *t.bucket(bucketOf(wait))++ }
 
 // Merge adds the operations of other.
 func (t *Tally) Merge(other *Tally) {
 	t.Failed += other.Failed
-	if other.waits != nil {
-		t.histogram().Merge(other.waits)
+	for i, count := range other.Buckets {
+		*t.bucket(other.First + i) += count
 	}
 }
 
 // Answered counts the operations that got a good answer.
-func (t *Tally) Answered() int64 {
-	if t.waits == nil {
-		return 0
+func (t *Tally) Answered() (count int64) {
+	for _, n := range t.Buckets {
+		count += n
 	}
-	return t.waits.TotalCount()
+	return count
 }
 
 // Percentile returns the wait that p percent of all operations stayed within.
 // It reports false if that takes in a failed one.
 func (t *Tally) Percentile(p float64) (time.Duration, bool) {
-	if t.Failed > 0 {
-		p *= float64(t.Answered()+t.Failed) / float64(t.Answered())
-	}
-	if p > 100 {
-		return 0, false
-	}
-	return time.Duration(t.histogram().ValueAtPercentile(p)) * time.Microsecond, true
-}
-
-// GobEncode lists the buckets in use. The library's own encoding compresses,
-// which makes a megabyte of garbage for each histogram.
-func (t *Tally) GobEncode() ([]byte, error) {
-	b := binary.AppendVarint(nil, t.Failed)
-	if t.waits == nil {
-		return b, nil
-	}
-	for _, bar := range t.waits.Distribution() {
-		if bar.Count > 0 {
-			b = binary.AppendVarint(binary.AppendVarint(b, bar.From), bar.Count)
+	const roundingError = 1e-6
+	rank := max(int64(math.Ceil(p/100*float64(t.Answered()+t.Failed)-roundingError)), 1)
+	for i, count := range t.Buckets {
+		if rank -= count; rank <= 0 {
+			return longestIn(t.First + i), true
 		}
 	}
-	return b, nil
-}
-
-// GobDecode reverses GobEncode.
-func (t *Tally) GobDecode(b []byte) error {
-	r := wire.NewReader(b)
-	t.Failed = r.Varint()
-	for r.Len() > 0 && r.Err() == nil {
-		if err := t.histogram().RecordValues(r.Varint(), r.Varint()); err != nil {
-			return errors.Join(err, r.Err())
-		}
-	}
-	return r.Err()
+	return 0, t.Failed == 0
 }
 
 // Second is the outcome of the operations that were due in one second of a
