@@ -97,7 +97,8 @@ func (a *Agent) exchange(ctx context.Context, addr string) error {
 			a.config.Log.Error("cannot keep the new cluster map", "error", err)
 		}
 	}
-	if err != nil {
+	// A node with no cluster has not asked to join just by answering.
+	if err != nil || theirs.Cluster == 0 {
 		return err
 	}
 	return a.hear(theirs)

@@ -253,3 +253,17 @@ func TestAStewardThatCannotWriteItsDiskStillAdmitsNodes(t *testing.T) {
 		t.Error("a loss took effect without being stored")
 	}
 }
+
+// Such a node would keep the status unhealthy, and recover would give it slots.
+func TestANodeThatWasOnlyCalledIsNotWaitingToJoin(t *testing.T) {
+	s := newStage(t)
+	idle := s.start("idle", "idle:1", t.TempDir())
+	must(t, s.steward.exchange(t.Context(), idle.self.PeerAddr))
+	if _, joining := s.steward.contacts.unlisted(s.stewardsMap()); len(joining) > 0 {
+		t.Errorf("%v is taken to be joining", joining)
+	}
+	idle.search(t.Context())
+	if _, joining := s.steward.contacts.unlisted(s.stewardsMap()); len(joining) != 1 {
+		t.Errorf("once it has called, %v is joining", joining)
+	}
+}
