@@ -9,28 +9,46 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
-// dialler returns the host whose process opened conn, or nil if there is none.
-// On loopback every connection comes from the same address, so it asks the
-// kernel who holds the other end.
-func dialler(conn net.Conn, hosts []Host) Host {
+// diallers tells which host's process opened a connection. On loopback every one
+// comes from the same address, so it asks the kernel who holds the other end.
+type diallers struct {
+	mu sync.Mutex
+	// holders has the hosts' open files as of the last look. One look serves all
+	// connections that wait for it: after a restart of 20 nodes there are hundreds.
+	holders map[string]Host
+}
+
+// find returns nil if none of the hosts holds the other end.
+func (d *diallers) find(conn net.Conn, hosts []Host) Host {
 	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
-	if err != nil {
+	if err != nil || inode == 0 {
 		return nil
 	}
-	want := fmt.Sprintf("socket:[%d]", inode)
+	socket := fmt.Sprintf("socket:[%d]", inode)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.holders[socket] == nil {
+		d.holders = openFiles(hosts)
+	}
+	return d.holders[socket]
+}
+
+func openFiles(hosts []Host) map[string]Host {
+	holders := map[string]Host{}
 	for _, host := range hosts {
 		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", host.Pid())) // The pattern is sound.
 		for _, file := range files {
-			if target, err := os.Readlink(file); err == nil && target == want {
-				return host
+			if target, err := os.Readlink(file); err == nil {
+				holders[target] = host
 			}
 		}
 	}
-	return nil
+	return holders
 }
 
 // socketID, query and finding mirror inet_diag_sockid, inet_diag_req_v2 and

@@ -30,6 +30,8 @@ type Rule func(from, to Host) Effect
 
 // Network is a set of proxies under common rules. The zero value is ready.
 type Network struct {
+	diallers diallers
+
 	mu    sync.RWMutex
 	hosts []Host
 	rules []*Rule
@@ -110,7 +112,7 @@ func (n *Network) join(in net.Conn, to Host, target string) {
 	n.mu.RLock()
 	hosts := slices.Clone(n.hosts)
 	n.mu.RUnlock()
-	from := dialler(in, hosts)
+	from := n.diallers.find(in, hosts)
 	if from == nil {
 		return
 	}
