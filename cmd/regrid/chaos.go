@@ -37,6 +37,7 @@ type chaosCmd struct {
 	Port     int    `help:"First of 100 loopback ports. Default: free ones."`
 	NodeCPUs string `name:"node-cpus" placeholder:"LIST" help:"Pin the nodes to these CPUs, such as 0-15."`
 	OwnDisks bool   `help:"Give each node its own ext4 file system on a loop device, for the disk faults. Needs root."`
+	TLS      bool   `name:"tls" help:"Give the nodes credentials, so that clients and peers use TLS."`
 	Dir      string `type:"existingdir" help:"Where to make the run's directory, which is kept if the run fails. Default: the temporary directory."`
 	Keep     bool   `help:"Keep the run's directory even if it passes."`
 	JSON     bool   `help:"Print the report as JSON."`
@@ -81,7 +82,7 @@ func (c *chaosCmd) config() (config chaos.Config, err error) {
 		},
 		Duration: c.Duration, Operations: c.Operations, FaultCount: c.FaultCount, Faults: c.Faults, Mode: c.Mode,
 		Binary: c.Binary, Nodes: c.Nodes, Replicas: c.Replicas, Port: c.Port, CPUs: c.NodeCPUs, OwnDisks: c.OwnDisks,
-		FaultNotes: c.FaultNotes, Progress: os.Stderr,
+		TLS: c.TLS, FaultNotes: c.FaultNotes, Progress: os.Stderr,
 	}
 	if c.Seed == 0 {
 		config.Load.Seed = 1 + rand.Uint64N(1e9)

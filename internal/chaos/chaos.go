@@ -23,6 +23,7 @@ import (
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
 	"github.com/regrid/regrid/internal/chaos/load"
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/remote"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	// OwnDisks gives each node a file system of its own on a loop device, which
 	// needs root and allows the disk faults.
 	OwnDisks bool
+	// TLS gives the nodes credentials, and the clients the writer's password.
+	TLS bool
 
 	// Progress receives a line for each fault, and the figures now and then.
 	Progress io.Writer
@@ -95,6 +98,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	defer troubles.Close()
 	r.Load.EvidenceDir, r.Load.Troubles, r.Load.Export = r.Dir, troubles, export
+	if r.TLS {
+		if r.Load.Target, err = makeCreds(r.credsDir()); err != nil {
+			return nil, err
+		}
+	}
 	r.load = load.New(r.Load)
 	defer r.load.Close()
 	if len(r.Load.Target.Addrs) > 0 {
@@ -126,6 +134,8 @@ func (c *Config) validate() error {
 		return errors.New("--addr needs either --fault-notes, or --faults none")
 	case len(c.Load.Target.Addrs) == 0 && c.FaultNotes != "":
 		return errors.New("--fault-notes needs --addr")
+	case len(c.Load.Target.Addrs) > 0 && c.TLS:
+		return errors.New("--tls is for a cluster that the run starts itself; with --addr, give --creds")
 	case c.Nodes < 3 || c.Nodes > maxNodes || (c.Replicas != 3 && c.Replicas != 5) || c.Replicas > c.Nodes:
 		return fmt.Errorf("a run needs 3 or 5 replicas, and from that many to %d nodes", maxNodes)
 	}
@@ -176,6 +186,26 @@ func (r *run) count(name string) {
 }
 
 func (c *Config) faultless() bool { return slices.Equal(c.Faults, []string{NoFaults}) }
+
+// credsDir is empty without TLS.
+func (c *Config) credsDir() string {
+	if !c.TLS {
+		return ""
+	}
+	return filepath.Join(c.Dir, "creds")
+}
+
+func makeCreds(dir string) (remote.Target, error) {
+	if err := creds.Create(dir, nil); err != nil {
+		return remote.Target{}, err
+	}
+	password, err := creds.ReadPassword(filepath.Join(dir, creds.WriterFile))
+	if err != nil {
+		return remote.Target{}, err
+	}
+	config, err := creds.ClientTLS(filepath.Join(dir, creds.CAFile))
+	return remote.Target{TLS: config, Password: password}, err
+}
 
 // export is what `regrid export` does.
 func export(ctx context.Context, target remote.Target, w io.Writer) error {

@@ -36,6 +36,19 @@ func testConfig(t *testing.T) Config {
 func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
 	config.FaultCount = stormSize / 2
+	mustPass(t, config)
+}
+
+func TestARunWithCredentialsKeepsEveryPromise(t *testing.T) {
+	config := testConfig(t)
+	config.TLS, config.Mode, config.Faults = true, Alone, []string{"kill"}
+	if report := mustPass(t, config); report.Episodes["kill"].Takeovers == 0 {
+		t.Error("the nodes' metrics were not read")
+	}
+}
+
+func mustPass(t *testing.T, config Config) *Report {
+	t.Helper()
 	report, err := Run(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -47,6 +60,7 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	if report.ReadBack < int64(config.Load.Cold/2) {
 		t.Fatalf("only %d registers were read back", report.ReadBack)
 	}
+	return report
 }
 
 // A busy machine can only make a command slower, so the fastest of many tells
@@ -139,6 +153,7 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		"3 or 5 replicas":     func(c *Config) { c.Nodes = 4 },
 		"callers must be":     func(c *Config) { c.Load.Callers = 0 },
 		"needs either":        func(c *Config) { c.Load.Target.Addrs = []string{"unused"} },
+		"give --creds":        func(c *Config) { c.Load.Target.Addrs, c.FaultNotes, c.TLS = []string{"unused"}, "unused", true },
 		"needs --addr":        func(c *Config) { c.FaultNotes = "unused" },
 		"starts itself":       func(c *Config) { c.Load.Target.Addrs, c.Faults = []string{"unused"}, slices.Clone(FaultNames()) },
 	} {

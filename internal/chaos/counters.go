@@ -5,12 +5,15 @@ package chaos
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/regrid/regrid/internal/remote"
 )
 
 // counts are the metrics that a report shows.
@@ -28,7 +31,7 @@ type counters struct{ byPid map[int]counts }
 func (c *counters) advance(members []*member) (risen counts) {
 	latest := map[int]counts{}
 	for _, m := range members {
-		now, err := scrape(m.HTTPAddr)
+		now, err := scrape(m.grid.run.Load.Target, m.HTTPAddr)
 		before := c.byPid[m.Pid()]
 		if err != nil {
 			now = before
@@ -50,8 +53,13 @@ func peakMemory(pid int) (bytes int64) {
 	return bytes << 10
 }
 
-func scrape(addr string) (counts, error) {
-	response, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + addr + "/metrics")
+func scrape(target remote.Target, addr string) (counts, error) {
+	page := url.URL{Scheme: "http", Host: addr, Path: "/metrics"}
+	if target.TLS != nil {
+		page.Scheme, page.User = "https", url.UserPassword("chaos", target.Password)
+	}
+	transport := &http.Transport{TLSClientConfig: target.TLS, DisableKeepAlives: true}
+	response, err := (&http.Client{Timeout: 2 * time.Second, Transport: transport}).Get(page.String())
 	if err != nil {
 		return counts{}, err
 	}

@@ -48,7 +48,7 @@ func (g *grid) found(ctx context.Context) error {
 	if g.markers, err = os.MkdirTemp(store.DefaultMarkerDir, "regrid-chaos-"); err != nil {
 		return err
 	}
-	if g.cluster, err = local.New(local.Options{Binary: g.run.Binary, Dir: g.run.Dir, Nodes: g.run.Nodes}); err != nil {
+	if g.cluster, err = local.New(local.Options{Binary: g.run.Binary, Dir: g.run.Dir, Nodes: g.run.Nodes, Creds: g.run.credsDir()}); err != nil {
 		return err
 	}
 	for _, node := range g.cluster.Nodes {

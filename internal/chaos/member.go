@@ -50,6 +50,9 @@ func (m *member) start(ctx context.Context) error {
 		m.Join = append(m.Join, peer.PeerAdvertise)
 	}
 	m.Flags = []string{"--marker-dir", m.markers}
+	if m.grid.run.TLS {
+		m.Flags = append(m.Flags, "--creds", m.grid.run.credsDir())
+	}
 	if err := m.Start(); err != nil {
 		return err
 	}
