@@ -30,13 +30,26 @@ const (
 	maxBreaches = 20
 )
 
+// trouble is a reason to log a command. Each is sampled apart, or the errors of an
+// outage would crowd out its few late replies.
+type trouble uint8
+
+const (
+	errorOrWait trouble = iota
+	unridden
+	slowRefusal
+	late
+)
+
+var troubleNames = [...]string{errorOrWait: "", unridden: "unridden ", slowRefusal: "slow refusal ", late: "late "}
+
 // Tally sums up what the clients saw.
 type Tally struct {
 	evidenceDir string
 	saved       atomic.Int32
 	// troubles takes a sample of the errors and long waits of each stretch.
 	troubles io.Writer
-	sampled  atomic.Int32
+	sampled  [len(troubleNames)]atomic.Int32
 	phase    atomic.Pointer[Phase]
 
 	sent, checked, undecided, unread, registers    atomic.Int64
@@ -115,7 +128,9 @@ func (t *Tally) Enter(name string) {
 		t.phases = append(t.phases, &Phase{name: name, waits: hdrhistogram.New(1, time.Hour.Microseconds(), 2)})
 	}
 	if t.phase.Swap(t.phases[i]) != t.phases[i] {
-		t.sampled.Store(0)
+		for i := range t.sampled {
+			t.sampled[i].Store(0)
+		}
 	}
 }
 
@@ -142,19 +157,22 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 		p.Errors++
 		if c.unpipelined && (c.ID != 0 || c.Kind == history.Get) {
 			p.Unridden++
+			t.sample(unridden, e, c, problem, wait)
 		}
 	}
-	if (!victim && (failed || wait > longWait)) || (wait > answerLimit && !e.Frozen.touches(c.Call)) {
-		t.sample(e, c, problem, wait)
+	if !victim && (failed || wait > longWait) {
+		t.sample(errorOrWait, e, c, problem, wait)
 	}
 	if c.watch != 0 || e.Frozen.touches(c.Call) {
 		return
 	}
 	if wait > answerLimit {
 		p.Late++
+		t.sample(late, e, c, problem, wait)
 	}
 	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice, now) {
 		p.SlowRefusals++
+		t.sample(slowRefusal, e, c, problem, wait)
 	}
 	if !victim {
 		_ = p.waits.RecordValue(wait.Microseconds()) // Clients hang up long before the hour.
@@ -162,9 +180,9 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 }
 
 // sample logs the first troubles of a stretch, and ever fewer of the later ones.
-func (t *Tally) sample(e *Endpoint, c *call, problem []byte, wait time.Duration) {
-	if n := t.sampled.Add(1); n <= 16 || n%(1<<(bits.Len32(uint32(n))-4)) == 0 {
-		t.trouble("%9.3fs %s: #%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), t.phase.Load().name, n,
+func (t *Tally) sample(why trouble, e *Endpoint, c *call, problem []byte, wait time.Duration) {
+	if n := t.sampled[why].Add(1); n <= 16 || n%(1<<(bits.Len32(uint32(n))-4)) == 0 {
+		t.trouble("%9.3fs %s: %s#%d n%d (at fault: %t) %s %s (slot %d) id %q: after %v %s\n", c.Call.Seconds(), t.phase.Load().name, troubleNames[why], n,
 			e.number, e.Faulty.touches(c.Call), c.Kind, c.key, keyslot.Of([]byte(c.key)), c.id, wait.Round(time.Millisecond), problem)
 	}
 }
