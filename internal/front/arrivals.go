@@ -1,9 +1,6 @@
 package front
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// maxWait is how long a command may be held back and still run. It leaves as
@@ -11,7 +8,8 @@ const (
 	maxWait = 400 * time.Millisecond
 	// stampStep is the precision of arrival times. It bounds the number of stamps.
 	stampStep = 5 * time.Millisecond
-	// catchUpPart of maxWait, 50 ms, is about what it takes to refuse a full socket buffer.
+	// catchUpPart of maxWait, 50 ms, is about what it takes to refuse a full socket
+	// buffer. A shorter pause in reading is not counted.
 	catchUpPart = 8
 )
 
@@ -23,9 +21,9 @@ type arrivals struct {
 	size, rest int
 	stamps     []stamp
 	// pausedAt is since when nothing has been read and no request has succeeded, or
-	// zero. After maxWait of that, what the kernel has kept is too old to run, and all
-	// that is read until staleUntil is taken for such.
-	pausedAt, staleUntil time.Duration
+	// zero. What the kernel has kept meanwhile may be that old. So after such a pause,
+	// all that is read until staleUntil counts as having waited staleBy already.
+	pausedAt, staleUntil, staleBy time.Duration
 }
 
 // stamp says when the input up to an offset arrived.
@@ -34,40 +32,58 @@ type stamp struct {
 	at  time.Duration
 }
 
-// hold dates the input that has no date yet.
-func (a *arrivals) hold(now time.Duration) {
+// receive counts new input, which needs a date only if it is stale.
+func (a *arrivals) receive(size int, now time.Duration) {
+	if a.received += uint64(size); now < a.staleUntil {
+		a.date(now - a.staleBy)
+	}
+}
+
+// date dates the input that has no date yet.
+func (a *arrivals) date(at time.Duration) {
 	switch last := len(a.stamps) - 1; {
 	case last >= 0 && a.stamps[last].end == a.received:
-	case last >= 0 && now-a.stamps[last].at < stampStep:
+	case last >= 0 && at-a.stamps[last].at < stampStep:
 		a.stamps[last].end = a.received
 	default:
-		a.stamps = append(a.stamps, stamp{a.received, now})
+		a.stamps = append(a.stamps, stamp{a.received, at})
 	}
 }
 
-// served notes a request that has succeeded. A large reply excuses as much of the
-// waits behind it as it may have taken to carry.
-func (a *arrivals) served(replySize int, now time.Duration) {
-	if a.pausedAt = 0; replySize < largeReply {
-		return
+// endPause is called when reading resumes or a request succeeds.
+func (a *arrivals) endPause(now, catchUp time.Duration) {
+	if pause := now - a.pausedAt; a.pausedAt != 0 && pause > catchUp {
+		if a.pausedAt >= a.staleUntil {
+			a.staleBy = 0
+		}
+		a.staleUntil, a.staleBy = now+catchUp, max(a.staleBy, pause)
 	}
+	a.pausedAt = 0
+}
+
+// excuse takes some time off the waits so far.
+func (a *arrivals) excuse(part, now time.Duration) {
+	a.staleBy = max(a.staleBy-part, 0)
 	for i := range a.stamps {
-		a.stamps[i].at = min(a.stamps[i].at+time.Duration(replySize)*replyByteTime, now)
+		a.stamps[i].at = min(a.stamps[i].at+part, now)
 	}
 }
 
-// excuse forgets the waits so far.
-func (a *arrivals) excuse() { a.stamps, a.pausedAt = a.stamps[:0], 0 }
+// noteServed notes a request that has succeeded. A large reply excuses as much of the
+// waits behind it as it may have taken to carry.
+func (s *session) noteServed(replySize int) {
+	a, l := &s.arrivals, s.loop
+	if a.endPause(l.now, l.server.maxWait/catchUpPart); replySize >= largeReply {
+		a.excuse(time.Duration(replySize)*replyByteTime, l.now)
+	}
+}
 
 // waited returns the time since the last byte of the current command arrived.
 func (a *arrivals) waited(now time.Duration) time.Duration {
 	for len(a.stamps) > 0 && a.stamps[0].end < a.received-uint64(a.rest) {
 		a.stamps = a.stamps[:copy(a.stamps, a.stamps[1:])]
 	}
-	switch {
-	case now < a.staleUntil:
-		return math.MaxInt64
-	case len(a.stamps) == 0:
+	if len(a.stamps) == 0 {
 		return 0
 	}
 	return now - a.stamps[0].at
@@ -79,19 +95,16 @@ func (s *session) noteWaiting() {
 	var d demand
 	switch {
 	case s.waitsForItself():
-		a.excuse()
+		a.stamps, a.pausedAt = a.stamps[:0], 0
 	case s.hasCommand():
-		a.hold(now)
+		a.date(now)
 		d.held = min(len(s.input)/max(a.size, 1), maxPipeline)
 	default:
 		a.stamps = a.stamps[:0]
 	}
 	switch {
 	case s.reading:
-		if a.pausedAt != 0 && now-a.pausedAt > s.loop.server.maxWait {
-			a.staleUntil = now + s.loop.server.maxWait/catchUpPart
-		}
-		a.pausedAt = 0
+		a.endPause(now, s.loop.server.maxWait/catchUpPart)
 	case a.pausedAt == 0 && d.held > 0:
 		a.pausedAt = now
 	}

@@ -14,7 +14,7 @@ func (s *session) Received(data []byte) {
 	if s.leaving || s.loop.phase >= closing || len(data) == 0 {
 		return
 	}
-	s.arrivals.received += uint64(len(data))
+	s.arrivals.receive(len(data), s.loop.now)
 	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:
 		s.run(data)

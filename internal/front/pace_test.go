@@ -145,6 +145,33 @@ func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
 	writer.Wait()
 }
 
+func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
+	const pause, commands = 20 * time.Second, 16 + 2*maxReadAhead/1024 + 1
+	r := startRig(t, Config{Loops: 1})
+	var last time.Duration
+	r.answerWith(func(req *paxos.Request) {
+		last, req.Reply = req.Queued, op.AppendText(req.Reply, op.Bulk, []byte("v"))
+	})
+	r.hold()
+	c := r.dial()
+	command := "GET " + strings.Repeat("k", 1018) + "\r\n"
+	c.sendRaw(strings.Repeat(command, 16+maxReadAhead/1024))
+	r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+	var writer sync.WaitGroup
+	writer.Go(func() { c.sendRaw(strings.Repeat(command, commands-16-maxReadAhead/1024)) })
+	r.age(pause)
+	r.release()
+	for range commands {
+		c.expect(`"v"`)
+	}
+	writer.Wait()
+	r.locked(func() {
+		if last < pause {
+			t.Errorf("the last request counts as having waited %v", last)
+		}
+	})
+}
+
 func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
 	r := startRig(t, Config{Loops: 1})
 	r.answerWith(func(req *paxos.Request) { answerVersion(req, 8) })

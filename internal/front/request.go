@@ -136,7 +136,7 @@ func (s *session) answerRequest(c *call) {
 	} else {
 		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
 		s.answer(c, compactReply)
-		s.arrivals.served(len(req.Reply), s.loop.now)
+		s.noteServed(len(req.Reply))
 	}
 }
 
