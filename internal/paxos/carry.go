@@ -3,6 +3,7 @@ package paxos
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/regrid/regrid/internal/table"
 )
@@ -14,7 +15,8 @@ import (
 type carrier struct {
 	// turns is ordered by commit. The slot whose turn is under way is in it
 	// twice: at the front, and with the commit at which that turn began.
-	turns []turn
+	// It slides along turnRoom, and goes back to the start when it gets to the end.
+	turns, turnRoom []turn
 	// underWay is that second entry, and cursor says how far the turn has come.
 	underWay turn
 	cursor   carryCursor
@@ -58,6 +60,10 @@ const (
 )
 
 func (d *persister) enlist(s *slot) {
+	if len(d.turns) == cap(d.turns) {
+		d.turnRoom = append(slices.Grow(d.turnRoom[:0], 2*len(d.turns)+1), d.turns...)
+		d.turns = d.turnRoom
+	}
 	d.turns = append(d.turns, turn{s, d.commit.Number + 1, d.written})
 }
 
