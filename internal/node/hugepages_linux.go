@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -10,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/seat"
 )
 
 const (
@@ -18,11 +21,13 @@ const (
 	// little is better off without their waste.
 	smallHeap   = 48 << 20
 	largestHeap = 8 << 30
-	// readyAhead is kept ready beyond the heap, and looked at every readyEvery.
+	// readyAhead is kept ready beyond the heap, and looked at about every readyEvery.
 	readyAhead = 32 << 20
 	readyEvery = 500 * time.Millisecond
-	// readyPause follows each page, so that this work never takes a core for long.
-	readyPause = 4 * time.Millisecond
+	// readyPause follows each page that took longer than presentWithin, so that this
+	// work never takes a core for long.
+	readyPause    = 4 * time.Millisecond
+	presentWithin = 100 * time.Microsecond
 )
 
 // growInHugePages has the heap grow in huge pages, where the kernel gives them on
@@ -32,7 +37,7 @@ const (
 //
 // Go has no setting for this. But it never unmaps its heap, and fills it from the
 // lowest address, so advice about an untouched block outlasts the block.
-func growInHugePages() {
+func growInHugePages(committer *seat.Seat) {
 	size := heapRoom()
 	if size <= smallHeap {
 		return
@@ -43,7 +48,7 @@ func growInHugePages() {
 	advised := advise(start, uintptr(size-smallHeap), unix.MADV_HUGEPAGE)
 	runtime.KeepAlive(block)
 	if debug.FreeOSMemory(); advised {
-		go keepPagesReady(start, uintptr(size-smallHeap))
+		go keepPagesReady(start, uintptr(size-smallHeap), committer)
 	}
 }
 
@@ -71,18 +76,28 @@ func strictOvercommit() bool {
 }
 
 // keepPagesReady touches pages before the heap gets to them. In a virtual machine
-// the first touch of one can take 10 ms, which the core must not wait for.
-func keepPagesReady(start, size uintptr) {
-	var last uintptr
-	for range time.Tick(readyEvery) {
-		used, ready := heapInUse(), readyBytes.Load()
-		if used <= smallHeap+hugePage {
+// the first touch of one can hold its CPU for over 10 ms. So that is done beside the
+// committer, for which a majority need not wait, and not in step with other nodes.
+func keepPagesReady(start, size uintptr, committer *seat.Seat) {
+	for last := uintptr(0); ; {
+		time.Sleep(readyEvery/2 + rand.N(readyEvery))
+		used := heapInUse()
+		if used <= smallHeap+hugePage || used/hugePage == last/hugePage {
 			continue
 		}
 		ahead := readyAhead + min(used-min(last, used), readyAhead)
-		for last = used; ready+smallHeap < used+ahead && ready+hugePage <= size; ready += hugePage {
-			readyBytes.Store(ready + hugePage)
-			advise(start+ready, hugePage, unix.MADV_POPULATE_WRITE)
+		last = used
+		committer.Visit(func() { touchPages(start, min(used+ahead-smallHeap, size)) })
+	}
+}
+
+// touchPages goes over those that it has touched before, since Go may have given
+// some back. That takes a microsecond for each that is still there.
+func touchPages(start, size uintptr) {
+	for end := uintptr(hugePage); end <= size; end += hugePage {
+		readyBytes.Store(max(readyBytes.Load(), end))
+		began := time.Now()
+		if advise(start+end-hugePage, hugePage, unix.MADV_POPULATE_WRITE); time.Since(began) > presentWithin {
 			time.Sleep(readyPause)
 		}
 	}

@@ -2,7 +2,9 @@
 
 package node
 
-func growInHugePages() {}
+import "github.com/regrid/regrid/internal/seat"
+
+func growInHugePages(*seat.Seat) {}
 
 func worthTrimming() bool { return true }
 

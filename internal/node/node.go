@@ -21,7 +21,6 @@ import (
 	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/front"
 	"github.com/regrid/regrid/internal/paxos"
-	"github.com/regrid/regrid/internal/seat"
 	"github.com/regrid/regrid/internal/transport"
 )
 
@@ -59,8 +58,6 @@ type Node struct {
 	front  *front.Server
 	agent  *cluster.Agent
 
-	coreSeat, diskSeat *seat.Seat
-
 	commitSeconds prometheus.Histogram
 	stopping      atomic.Bool
 }
@@ -71,10 +68,9 @@ func New(config Config, data *Data) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Front.Loops = config.Threads.clientLoops
+	config.Front.Loops, config.Front.Seats = config.Threads.clientLoops, config.Threads.clients
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, loop: loop, commitSeconds: newCommitHistogram()}
-	n.coreSeat, config.Front.Seats, n.diskSeat = config.Threads.seats()
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
 	n.front = front.New(config.Front, backend{n.loop, n.agent})
 	n.peers = transport.New(transport.Config{
@@ -117,11 +113,11 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.peers.Start()
 	parts.Go(func() error { n.trimWhenIdle(alive); return nil })
-	parts.Go(func() error { return committer.run(alive, n.diskSeat) })
+	parts.Go(func() error { return committer.run(alive, n.config.Threads.disk) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
 	parts.Go(func() error {
-		n.loop.run(alive, n.coreSeat)
+		n.loop.run(alive, n.config.Threads.core)
 		n.peers.Close()
 		return nil
 	})

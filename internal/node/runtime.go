@@ -29,18 +29,10 @@ var ballast string //nolint:unused // it only has to be reachable
 // Threads is what TuneRuntime has made room for.
 type Threads struct {
 	clientLoops int
-	// ownCPUs is false under a quota or a low GOMAXPROCS. The CPUs are then others'
+	// The seats are nil under a quota or a low GOMAXPROCS. The CPUs are then others'
 	// too, and the loops do better if they are free to move.
-	ownCPUs bool
-}
-
-// seats returns those of the core, the client loops and the committer, in order of need.
-func (t Threads) seats() (core *seat.Seat, clients []*seat.Seat, disk *seat.Seat) {
-	if !t.ownCPUs {
-		return nil, nil, nil
-	}
-	row := seat.Row(t.clientLoops + otherLoops)
-	return row[0], row[1 : len(row)-1], row[len(row)-1]
+	core, disk *seat.Seat
+	clients    []*seat.Seat
 }
 
 // TuneRuntime suits the Go runtime to a process that runs a node. Call it once.
@@ -50,13 +42,17 @@ func TuneRuntime() Threads {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	growInHugePages()
-	shortenTimeSlices()
 	cores := runtime.GOMAXPROCS(0)
-	clientLoops := min(max(cores/2, 1), maxClientLoops)
+	t := Threads{clientLoops: min(max(cores/2, 1), maxClientLoops)}
+	if cores >= runtime.NumCPU() {
+		row := seat.Row(t.clientLoops + otherLoops)
+		t.core, t.clients, t.disk = row[0], row[1:len(row)-1], row[len(row)-1]
+	}
+	growInHugePages(t.disk)
+	shortenTimeSlices()
 	// A busy loop keeps its processor while it sleeps, so the rest need one more.
-	runtime.GOMAXPROCS(max(cores, clientLoops+otherLoops+1))
-	return Threads{clientLoops: clientLoops, ownCPUs: cores >= runtime.NumCPU()}
+	runtime.GOMAXPROCS(max(cores, t.clientLoops+otherLoops+1))
+	return t
 }
 
 // untouched allocates a block, of any contents, that takes no memory. A slice from

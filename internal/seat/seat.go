@@ -100,6 +100,15 @@ func (s *Seat) Keep() {
 	}
 }
 
+// Visit runs f on the seat's CPUs, so that it holds up no other loop. Unlike the
+// rest of a Seat, it is for other goroutines.
+func (s *Seat) Visit(f func()) {
+	if visitor := newSystem(); s != nil && visitor.confine(s.part) {
+		defer visitor.release()
+	}
+	f()
+}
+
 func (s *Seat) look(now time.Time) {
 	used, elapsed := s.system.processTime(), now.Sub(s.lookedAt).Seconds()
 	cores := (used - s.used).Seconds() / elapsed
