@@ -27,29 +27,32 @@ const (
 )
 
 func (n *Node) hear(p *peer, flags peerFlags) {
-	if n.unheard(p) || flags&flagUnheard != 0 {
+	if n.heedFlags(p, flags); p.deaf || n.unheard(p) {
 		n.touch(p) // One end awaits a sign that frames go both ways again.
 	}
-	if p.usedAt = n.awake; flags&flagUnheard != 0 {
+	if p.usedAt = n.awake; p.deaf {
 		// A link that works one way is no link, and has been none for a while.
 		p.reachedAt = min(p.reachedAt, n.uptime()-suspectBriskAfter)
 		return
 	}
 	p.heardAt, p.reachedAt = n.awake, n.uptime()
+	if !p.alive {
+		n.regain(p)
+	}
+}
+
+func (n *Node) heedFlags(p *peer, flags peerFlags) {
 	if flags&flagListening != 0 {
 		p.listensUntil = n.awake + listeningLasts
 		if !p.neighbour && n.awake-p.sentAt >= heartbeatAfter {
 			n.touch(p) // It has waited some time already.
 		}
 	}
-	p.crowded, p.slow = flags&flagCrowded != 0, flags&flagSlow != 0
-	if flags &^= flagListening | flagCrowded | flagSlow; flags != p.flags {
+	p.crowded, p.slow, p.deaf = flags&flagCrowded != 0, flags&flagSlow != 0, flags&flagUnheard != 0
+	if flags &^= flagListening | flagCrowded | flagSlow | flagUnheard; flags != p.flags {
 		if p.flags = flags; n.concerns(p) {
 			n.steerSoon()
 		}
-	}
-	if !p.alive {
-		n.regain(p)
 	}
 }
 

@@ -37,8 +37,8 @@ type peer struct {
 	neighbour bool
 	flags     peerFlags
 	listed    bool
-	// crowded and slow are flags that change too often to steer by.
-	crowded, slow bool
+	// These are the flags that change too often to steer by.
+	crowded, slow, deaf bool
 	// via is the relay, if the link is a tunnel.
 	via    *peer
 	tunnel tunnel
@@ -217,5 +217,5 @@ func (n *Node) fit(p *peer) bool {
 	if p == n.self {
 		return !n.retiring()
 	}
-	return p.alive && p.flags&flagUnfit == 0
+	return p.alive && !p.deaf && p.flags&flagUnfit == 0
 }

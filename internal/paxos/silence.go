@@ -32,9 +32,6 @@ func (n *Node) unheard(p *peer) bool {
 	return p.neighbour && !p.alive && n.awake-p.usedAt >= suspectBriskAfter
 }
 
-// deaf reports whether p's last frame said that it does not hear this node.
-func (p *peer) deaf() bool { return p.usedAt > p.heardAt }
-
 // patience is the silence that is allowed as a rule.
 func (n *Node) patience(p *peer) time.Duration {
 	allowance := 4 * max(p.delay.standing, n.congestion.recent)

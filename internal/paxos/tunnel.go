@@ -178,7 +178,7 @@ func (n *Node) openPacket(p, via *peer, r *wire.Reader) {
 func (n *Node) admitsTunnel(p, via *peer, s step, id uint64) bool {
 	if s == knock {
 		// If the relay is new, this node may just have come back, and a direct link is near.
-		return !via.deaf() && (!p.neighbour || n.awake-via.aliveAt >= headStart)
+		return !via.deaf && (!p.neighbour || n.awake-via.aliveAt >= headStart)
 	}
 	// When knocks cross, both ends settle on that of the lower node.
 	return id != 0 && id == p.tunnel.offer && (p.via == nil || n.cfg.ID < p.id)
