@@ -87,7 +87,11 @@ func (n *Node) lose(p *peer) {
 	}
 	p.lostAt = n.awake
 	p.alive, p.backlog = false, nil
-	n.recallFrom(p)
+	if p.linked {
+		n.stirRoutes()
+	} else {
+		n.recallFrom(p)
+	}
 	for _, s := range n.known {
 		if f := s.follower(p); f != nil {
 			n.loseFollower(s, f)

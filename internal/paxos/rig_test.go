@@ -23,8 +23,10 @@ type slotRig struct {
 	runs   uint64
 	// sent counts the bytes of all frames.
 	sent, largest int
-	// cut[from][to] loses frames. A disk that is stuck keeps its commit in held.
-	cut   [3][3]bool
+	// cut[from][to] loses frames, and delayed keeps them in queued.
+	cut, delayed [3][3]bool
+	queued       [3][3][][]byte
+	// A disk that is stuck keeps its commit in held.
 	stuck [3]bool
 	held  [3]*Commit
 	// reboots gives a node a new incarnation.
@@ -81,18 +83,30 @@ func (g *slotRig) step() {
 		ready := n.Flush()
 		for _, frame := range ready.Frames {
 			g.sent, g.largest = g.sent+len(frame.Data), max(g.largest, len(frame.Data))
-			if g.cut[i][frame.To-1] {
-				continue
-			}
-			if err := g.nodes[frame.To-1].Receive(n.cfg.ID, frame.Data); err != nil {
-				g.Fatal(err)
+			if to := frame.To - 1; !g.cut[i][to] {
+				g.queued[i][to] = append(g.queued[i][to], bytes.Clone(frame.Data))
 			}
 		}
+		g.deliver(i)
 		if g.held[i] = cmp.Or(g.held[i], ready.Commit); !g.stuck[i] {
 			g.store(i, g.held[i])
 			g.held[i] = nil
 		}
 		n.Advance(g.now, testEpoch.Add(g.now))
+	}
+}
+
+func (g *slotRig) deliver(from int) {
+	for to, frames := range g.queued[from] {
+		if g.delayed[from][to] {
+			continue
+		}
+		for _, frame := range frames {
+			if err := g.nodes[to].Receive(NodeID(from+1), frame); err != nil {
+				g.Fatal(err)
+			}
+		}
+		g.queued[from][to] = nil
 	}
 }
 

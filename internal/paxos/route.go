@@ -58,6 +58,10 @@ func (n *Node) route(slot uint16) *route {
 
 func (rt *route) usable() bool { return rt.owner != nil && rt.owner.alive }
 
+// stranded reports whether requests are in flight to a node that has gone silent. They
+// wait until it has a successor: after a mere hiccup, their answers still come.
+func (rt *route) stranded() bool { return rt.inFlight > 0 && !rt.sentTo.alive }
+
 // clear reports whether requests can be sent without overtaking any.
 func (rt *route) clear() bool {
 	return rt.usable() && (rt.inFlight == 0 || rt.sentTo == rt.owner && rt.sentEpoch == rt.epoch)
@@ -151,7 +155,7 @@ func (n *Node) complete(r *Request, status Status) {
 }
 
 func (n *Node) stir(rt *route) {
-	if !rt.stirred && rt.unsent != nil {
+	if !rt.stirred && (rt.unsent != nil || rt.stranded()) {
 		rt.stirred, n.router.stirred = true, append(n.router.stirred, rt)
 	}
 }
@@ -181,7 +185,13 @@ func (n *Node) pumpRoutes() {
 
 // pump sends a route's waiting requests, or looks for an owner to send them to.
 func (n *Node) pump(rt *route) {
-	if rt.inFlight > 0 {
+	switch {
+	case rt.stranded() && rt.usable():
+		n.recall(rt)
+	case rt.stranded():
+		n.askForOwner(rt)
+		return
+	case rt.inFlight > 0:
 		return
 	}
 	if n.sortOut(rt); rt.clear() {
@@ -289,7 +299,7 @@ func (n *Node) Owner(slot uint16) NodeID {
 
 func (n *Node) tickRoutes() {
 	n.router.waiting = slices.DeleteFunc(n.router.waiting, func(rt *route) bool {
-		n.expire(rt, rt.first != nil && !rt.usable() && rt.inFlight == 0 && n.cutOff(rt.slot))
+		n.expire(rt, rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && n.cutOff(rt.slot))
 		switch {
 		case rt.inFlight == 0 || rt.sentTo == n.self:
 		case rt.epoch != rt.sentEpoch && n.awake-rt.learnedAt >= n.slowed(lastAnswersWithin):
