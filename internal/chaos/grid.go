@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/chaos/proxy"
-	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/local"
 	"github.com/regrid/regrid/internal/store"
 )
@@ -143,9 +143,8 @@ func (g *grid) awaitWhole(ctx context.Context) error {
 		if err := each(members, (*member).checkAlive); err != nil {
 			return err
 		}
-		var st status.Status
-		err := g.run.Load.Target.CallNode(ctx, members[0].Addr, "status", nil, &st)
-		if s := st.Slots; err == nil && len(st.Nodes) == len(members) && s.Serving == s.Total && s.Degraded+s.Moving == 0 {
+		st, err := cluster.StatusCall.Call(ctx, g.run.Load.Target, members[0].Addr, cluster.AdminTimeout, cluster.None{})
+		if err == nil && len(st.Nodes) == len(members) && st.Slots.Serving == st.Slots.Total && st.Slots.Degraded+st.Slots.Moving == 0 {
 			return nil
 		}
 		if time.Now().After(end) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/chaos/load"
+	"github.com/regrid/regrid/internal/cluster/admin"
 	"github.com/regrid/regrid/internal/cluster/status"
 )
 
@@ -111,11 +112,10 @@ func (r *run) awaitOutsideHealth(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*healLimit)
 	defer cancel()
-	var st status.Status
-	for ; ctx.Err() == nil; time.Sleep(10 * statusInterval) {
-		if r.Load.Target.Call(ctx, "status", nil, &st) == nil && st.Healthy {
-			return nil
-		}
+	operator := admin.Client{Target: r.Load.Target}
+	st, err := operator.Await(ctx, func(st *status.Status) bool { return st.Healthy })
+	if err != nil && st != nil {
+		return fmt.Errorf("the cluster was not healthy at the end: %+v", st.Problems)
 	}
-	return fmt.Errorf("the cluster was not healthy at the end: %+v", st.Problems)
+	return err
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -76,33 +75,6 @@ func (t Target) Carry(ctx context.Context, addr, method string, body []byte) ([]
 	default:
 		return nil, control.Refusal(strings.TrimPrefix(string(refusal), "ERR "))
 	}
-}
-
-// Call is CallNode on the first of the addresses that answers.
-func (t Target) Call(ctx context.Context, verb string, in, out any) error {
-	var failures []error
-	for _, addr := range t.Addrs {
-		err := t.CallNode(ctx, addr, verb, in, out)
-		if err == nil || control.Refused(err) {
-			return err
-		}
-		failures = append(failures, err)
-	}
-	return errors.Join(failures...)
-}
-
-// CallNode sends `REGRID verb json` to one node, with in as the JSON, and
-// decodes the reply into out unless that is nil.
-func (t Target) CallNode(ctx context.Context, addr, verb string, in, out any) error {
-	body, err := json.Marshal(in)
-	if err != nil {
-		return err
-	}
-	reply, err := t.Do(ctx, addr, "REGRID", verb, string(body))
-	if err != nil || out == nil {
-		return err
-	}
-	return json.Unmarshal(reply.Bytes, out)
 }
 
 // Do runs one command on a connection of its own. An error reply is a control.Refusal.
