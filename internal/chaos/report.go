@@ -109,10 +109,10 @@ func (r *Report) renderPhases(w io.Writer) {
 		slices.SortFunc(phases, func(a, b load.PhaseReport) int { return strings.Compare(a.Name, b.Name) })
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tunridden\tat victims\tlate\tslow refusals\ttimes\ttakeovers\trepairs\twhole in ms\tpeak MiB")
+	fmt.Fprintln(table, "\nphase\tcommands\tp50 ms\tp99 ms\tlongest ms\terrors\tunridden (old ids)\tat victims\tlate\tslow refusals (just started)\ttimes\ttakeovers\trepairs\twhole in ms\tpeak MiB")
 	for _, p := range phases {
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d\t%d\t%d\t%d", p.Name, p.Commands,
-			millis(p.P50), millis(p.P99), millis(p.Longest), p.Errors, p.Unridden, p.VictimErrors, p.Late, p.SlowRefusals)
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d (%d)\t%d\t%d\t%d (%d)", p.Name, p.Commands,
+			millis(p.P50), millis(p.P99), millis(p.Longest), p.Errors, p.Unridden, p.OldIDs, p.VictimErrors, p.Late, p.SlowRefusals, p.JustStarted)
 		if e := r.Episodes[p.Name]; e != nil {
 			fmt.Fprintf(table, "\t%d\t%d\t%d\t%.0f\t%d\n", e.Count, e.Takeovers, e.Repairs, millis(e.SlowestHealing), e.PeakMemory>>20)
 		} else {

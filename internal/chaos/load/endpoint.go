@@ -34,6 +34,12 @@ type Endpoint struct {
 	removed atomic.Bool
 }
 
+// wasDown reports whether the last connection that the node refused was between those times.
+func (e *Endpoint) wasDown(from, to time.Duration) bool {
+	at := time.Duration(e.retryAt.Load()) - redialDelay
+	return at >= 0 && from < at && at < to
+}
+
 // Spell is a condition of a node that comes and goes, for causes that may overlap.
 type Spell struct {
 	mu           sync.Mutex

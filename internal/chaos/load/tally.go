@@ -79,10 +79,15 @@ type PhaseCounts struct {
 	// Unridden counts the Errors that a failover should not cause: those of reads
 	// and of writes with ids that had their connection to themselves.
 	Unridden int64
+	// OldIDs counts the Unridden whose id was dated before the retry window, by a
+	// slow clock. Without a failover those may get an error too: IDEXPIRED.
+	OldIDs int64
 	// Late counts commands that a running node took over a second to answer.
 	Late int64
 	// SlowRefusals counts commands that a node held though it had long been cut off.
 	SlowRefusals int64
+	// JustStarted counts the SlowRefusals of a process that had not run for that long.
+	JustStarted int64
 }
 
 // PhaseReport is a phase's figures. Waits are those through nodes that were not
@@ -157,7 +162,11 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 		p.Errors++
 		if c.unpipelined && (c.ID != 0 || c.Kind == history.Get) {
 			p.Unridden++
-			t.sample(unridden, e, c, problem, wait)
+			if c.ID != 0 && c.Call-c.dated > e.load.config.RetryWindow {
+				p.OldIDs++
+			} else {
+				t.sample(unridden, e, c, problem, wait)
+			}
 		}
 	}
 	if !victim && (failed || wait > longWait) {
@@ -172,7 +181,11 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	}
 	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice, now) {
 		p.SlowRefusals++
-		t.sample(slowRefusal, e, c, problem, wait)
+		if e.wasDown(c.Call-cutOffNotice, c.Call) {
+			p.JustStarted++
+		} else {
+			t.sample(slowRefusal, e, c, problem, wait)
+		}
 	}
 	if !victim {
 		_ = p.waits.RecordValue(wait.Microseconds()) // Clients hang up long before the hour.
