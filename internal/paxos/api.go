@@ -140,6 +140,7 @@ type Stats struct {
 	Rounds       uint64
 	Operations   uint64 // run here as owner
 	Forwards     uint64
+	Deferred     uint64 // operations that a batch had no time for
 	Paced        uint64 // times that a frame was held back
 	Relayed      uint64 // packets passed on for others
 

@@ -32,6 +32,17 @@ func (n *Node) execute(id uint16, epoch uint32, f *forwarded, from origin) {
 	switch {
 	case s == nil || !s.lead.admits() || s.lead.epoch != epoch:
 		n.reply(from, misdirected, nil)
+	case n.overtaken(s, f, from):
+		n.reply(from, refused, nil)
+	case s.lead.deferred.Len() > 0 || n.proposer.worked >= n.limits.StepWork:
+		n.putOff(s, f, from)
+	default:
+		n.run(s, f, from)
+	}
+}
+
+func (n *Node) run(s *slot, f *forwarded, from origin) {
+	switch {
 	case n.overloaded(f):
 		n.reply(from, refused, nil)
 	case f.kind == Scan:
@@ -56,10 +67,6 @@ func (k Kind) writes() bool { return k == Write || k == WriteOnce }
 
 func (n *Node) apply(s *slot, f *forwarded, from origin) {
 	reg := &n.open(s, f.key).register
-	if n.overtaken(f, from, reg) {
-		n.reply(from, refused, nil)
-		return
-	}
 	if f.kind == Watch && f.hold > 0 && reg.Unchanged(f.op) {
 		n.holdWatch(s, f, from)
 		return
@@ -67,12 +74,14 @@ func (n *Node) apply(s *slot, f *forwarded, from origin) {
 	r := n.openRound(s)
 	before := len(r.replies)
 	r.replies = reg.Apply(f.op, r.replies)
+	size := len(f.op) + len(r.replies) - before
+	n.proposer.worked += reg.TakeWork(size)
 	if !f.kind.writes() && n.crowded(len(r.replies)-before) {
 		r.replies = r.replies[:before]
 		n.reply(from, refused, nil)
 		return
 	}
-	n.await(r, from, len(f.op)+len(r.replies)-before)
+	n.await(r, from, size)
 	s.lead.operations++
 	n.stats.Operations++
 	n.sample(s, f.key)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -48,6 +49,7 @@ type lead struct {
 	unswept    bool
 	operations uint64
 	watches    map[string][]*watch
+	deferred   fifo.Queue[deferred]
 }
 
 func (l *lead) ballot() table.Ballot { return table.Ballot{Epoch: l.epoch, Seq: l.seq} }
@@ -310,6 +312,7 @@ func (n *Node) handOver(s *slot, successor *peer) {
 	s.lead.leaving, s.lead.successor = true, successor
 	n.forgetOwner(s.id, s.lead.epoch)
 	n.releaseWatches(s)
+	n.releaseDeferred(s.lead)
 	n.touchLead(s)
 }
 
@@ -323,6 +326,7 @@ func (n *Node) stepDown(s *slot, successor NodeID) {
 	n.sealAll()
 	n.abortRounds(l)
 	n.releaseWatches(s)
+	n.releaseDeferred(s.lead)
 	n.setMoving(l, false)
 	s.lead = nil
 	n.stats.OwnedSlots--

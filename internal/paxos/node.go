@@ -74,6 +74,7 @@ func New(cfg Config) *Node {
 // their queues: a lease must not start before its request arrived.
 func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.sealAll()
+	n.proposer.worked = 0
 	if n.started {
 		n.awake += min(max(mono-n.now, 0), longestStep)
 	} else {
@@ -91,6 +92,7 @@ func (n *Node) Flush() *Ready {
 	if n.awake >= n.nextTick {
 		n.tick()
 	}
+	n.runDeferred()
 	for more := true; more; more = n.receiveOwn() {
 		n.pumpRoutes()
 		n.closeRounds()
@@ -103,6 +105,9 @@ func (n *Node) Flush() *Ready {
 		n.nextTick = min(n.nextTick, n.awake+busyTick)
 	}
 	n.ready.Wake = min(max(n.nextTick-n.awake, 0), mailDue)
+	if n.proposer.turns.Len() > 0 {
+		n.ready.Wake = 0
+	}
 	n.handedOut = true
 	return &n.ready
 }

@@ -3,7 +3,6 @@ package paxos
 import (
 	"encoding/binary"
 
-	"github.com/regrid/regrid/internal/register"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -85,11 +84,12 @@ func (n *Node) onWarning(e envelope, r *wire.Reader) {
 	}
 }
 
-// heed notes a write that may have run. The requests that it concerns are in the
-// same frame, so the note need only last for the batch.
+// heed notes a write that may have run, or whose first try may be among those that are
+// put off. The requests that it concerns are in the same frame, so the note need only
+// last for the batch.
 func (n *Node) heed(e envelope, try, session uint64, key, op []byte) {
 	s := n.slots[e.slot]
-	if s == nil || !s.lead.admits() || s.lead.epoch != e.epoch || n.open(s, key).register.Fresh(op) {
+	if s == nil || !s.lead.admits() || s.lead.epoch != e.epoch || s.lead.deferred.Len() == 0 && n.open(s, key).register.Fresh(op) {
 		return
 	}
 	if n.proposer.ranAhead == nil {
@@ -100,8 +100,8 @@ func (n *Node) heed(e envelope, try, session uint64, key, op []byte) {
 
 // overtaken reports whether a request would take effect behind a later write of
 // its stream. One that has run already is merely answered from its receipt.
-func (n *Node) overtaken(f *forwarded, from origin, reg *register.Register) bool {
+func (n *Node) overtaken(s *slot, f *forwarded, from origin) bool {
 	return f.resentBy != 0 &&
 		from.ticket>>ticketPlaceBits < n.proposer.ranAhead[streamFrom{from.peer, stream{f.resentBy, string(f.key)}}] &&
-		(!f.kind.writes() || reg.Fresh(f.op))
+		(!f.kind.writes() || n.open(s, f.key).register.Fresh(f.op))
 }

@@ -21,6 +21,7 @@ type proposer struct {
 	// ranAhead has, for resent streams, the last try whose write may have run.
 	ranAhead map[streamFrom]uint64
 	workbench
+	backlog
 }
 
 // round is the replies that one batch has made in one slot. They leave, in

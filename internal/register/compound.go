@@ -57,6 +57,7 @@ func (r *Register) borrowHost() {
 
 func (r *Register) returnHost() {
 	if r.host != nil {
+		r.work += r.host.engine.Spent()
 		r.host.register = nil
 		hosts.Put(r.host)
 		r.host = nil

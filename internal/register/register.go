@@ -75,6 +75,8 @@ type Register struct {
 	head   []byte
 	differ differ
 	host   *host
+	// work is what the current operation has cost beyond its own bytes.
+	work time.Duration
 }
 
 // content is the part of the state that a failed script must not change.
@@ -122,6 +124,17 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 	reply, _ = r.runIfRoom(&o, reply)
 	return reply
 }
+
+// TakeWork estimates the processor time of the last Apply, whose operation and reply
+// had size bytes. It is the least that one takes, except for scripts, which are timed.
+func (r *Register) TakeWork(size int) time.Duration {
+	const leastWork = 250 * time.Nanosecond
+	work := leastWork + r.work + copyTime(size)
+	r.work = 0
+	return work
+}
+
+func copyTime(bytes int) time.Duration { return time.Duration(bytes / 4) }
 
 // Unchanged reports whether the operation is a REG.WAIT that has no news yet.
 func (r *Register) Unchanged(encoded []byte) bool {

@@ -49,6 +49,9 @@ func (b *budget) Refuel() {
 	b.steps, b.memory, b.calls, b.clock.left, b.exceeded = MaxSteps, MaxMemory, op.MaxSteps, MaxTime, nil
 }
 
+// Spent returns the processor time that the operation's scripts have taken.
+func (b *budget) Spent() time.Duration { return MaxTime - b.clock.left }
+
 func (b *budget) startClock() {
 	b.clock.start()
 	b.stride, b.nextReading = stepsPerReading, b.steps-stepsPerReading

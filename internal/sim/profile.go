@@ -104,6 +104,7 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 		// Small limits would refuse the flood.
 		roomy := paxos.DefaultLimits()
 		p.limits.Pending, p.limits.Waiting, p.limits.ReceiptBytes = roomy.Pending, roomy.Waiting, roomy.ReceiptBytes
+		p.limits.StepWork, p.limits.DeferredBytes = roomy.StepWork, roomy.DeferredBytes
 	}
 	return p
 }
@@ -154,6 +155,8 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.ReceiptBytes = pick(rng, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, scarceReceipts)
 	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)
 	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
+	l.StepWork = pick(rng, l.StepWork, 1, time.Microsecond)
+	l.DeferredBytes = pick(rng, l.DeferredBytes, l.DeferredBytes, 1<<10)
 	l.CarryBytes = pick(rng, l.CarryBytes, 1, 300)
 	return l
 }
