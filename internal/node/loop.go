@@ -131,6 +131,7 @@ func (l *loop) step() (due time.Time) {
 	if stored {
 		l.core.Stored()
 	}
+	l.core.SetJams(l.peers.Jams())
 	l.peers.Deliver(l.core)
 	for _, call := range calls {
 		call(l.core)

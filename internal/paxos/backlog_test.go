@@ -60,6 +60,29 @@ func TestWhatIsPutOffFollowsAHandOver(t *testing.T) {
 	}
 }
 
+func TestLargeOperationsWaitForAJammedLink(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(idleTick)
+	owner, via := g.owner(), (g.owner()+1)%3
+	for _, ends := range [][2]int{{via, owner}, {owner, via}} {
+		set := g.largeWrite()
+		large := &Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)}
+		g.nodes[ends[0]].SetJams([]NodeID{NodeID(ends[1] + 1)})
+		g.nodes[via].Submit(large)
+		g.runFor(idleTick)
+		if large.transit == (transit{}) {
+			t.Fatalf("node %d sent into a jam", ends[0])
+		}
+		if ends[0] == owner {
+			g.expectRead(via, OK, askEvery)
+		}
+		g.nodes[ends[0]].SetJams(nil)
+		if g.until("the write ends", func() bool { return large.transit == transit{} }); large.Status != OK {
+			t.Errorf("the status is %d", large.Status)
+		}
+	}
+}
+
 func TestABusySlotDoesNotHoldUpOthers(t *testing.T) {
 	c := newTrio(t, ignore, ignore)
 	c.place(trioIDs...)

@@ -194,22 +194,22 @@ func (n *Node) worthSkipping(c *table.Change) bool {
 
 // spareMinority leaves out of a large change the members that its majority does
 // not need: first those that are furthest behind. If it can, it keeps a majority
-// without slow disks, the owner's included.
+// without slow links or disks, the owner's included.
 func (n *Node) spareMinority(s *slot) {
 	l := s.lead
 	counts := func(i int) bool { return l.followers[i].state == current && l.followers[i].trusted }
-	choosy := s.header.majority(func(i int) bool { return counts(i) && !l.followers[i].peer.slow })
+	choosy := s.header.majority(func(i int) bool { return counts(i) && !n.slow(l.followers[i].peer) })
 	for !l.steering && !l.leaving {
 		slowest := -1
 		for k := range l.followers {
 			// Starting at a place that depends on the slot spreads the traffic.
 			i := (k + int(s.id)) % len(l.followers)
 			f := &l.followers[i]
-			if f.peer != n.self && f.state == current && (slowest < 0 || f.behind(&l.followers[slowest])) {
+			if f.peer != n.self && f.state == current && (slowest < 0 || n.behind(f, &l.followers[slowest])) {
 				slowest = i
 			}
 		}
-		stays := func(i int) bool { return i != slowest && counts(i) && (!choosy || !l.followers[i].peer.slow) }
+		stays := func(i int) bool { return i != slowest && counts(i) && (!choosy || !n.slow(l.followers[i].peer)) }
 		if slowest < 0 || !s.header.majority(stays) {
 			return
 		}
@@ -218,9 +218,11 @@ func (n *Node) spareMinority(s *slot) {
 	}
 }
 
-func (f *follower) behind(other *follower) bool {
-	if f.peer.slow != other.peer.slow {
-		return f.peer.slow
+func (n *Node) slow(p *peer) bool { return p.slow || n.jammed(p) }
+
+func (n *Node) behind(f, other *follower) bool {
+	if slow := n.slow(f.peer); slow != n.slow(other.peer) {
+		return slow
 	}
 	return f.stored < other.stored
 }

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -68,6 +69,19 @@ func (n *Node) countStranger(p *peer) {
 	if c.frames++; c.frames >= crowdFrames && c.links >= crowdLinks {
 		c.crowdedUntil = n.awake + crowdLasts
 	}
+}
+
+// SetJams names the peers whose links cannot take what they have been sent, until it is
+// called again. Large operations wait for them, so that the rest is not stuck behind.
+func (n *Node) SetJams(ids []NodeID) {
+	if len(n.jams) > 0 {
+		n.stirRoutes()
+	}
+	n.jams = append(n.jams[:0], ids...)
+}
+
+func (n *Node) jammed(p *peer) bool {
+	return slices.Contains(n.jams, cmp.Or(p.via, p).id)
 }
 
 // slowed lengthens a wait that is meant to outlast a round trip or two.

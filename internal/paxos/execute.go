@@ -34,10 +34,8 @@ func (n *Node) execute(id uint16, epoch uint32, f *forwarded, from origin) {
 		n.reply(from, misdirected, nil)
 	case n.overtaken(s, f, from):
 		n.reply(from, refused, nil)
-	case s.lead.deferred.Len() > 0 || n.proposer.worked >= n.limits.StepWork:
-		n.putOff(s, f, from)
 	default:
-		n.run(s, f, from)
+		n.schedule(s, f, from)
 	}
 }
 
@@ -47,6 +45,7 @@ func (n *Node) run(s *slot, f *forwarded, from origin) {
 		n.reply(from, refused, nil)
 	case f.kind == Scan:
 		n.scan(s, f.op, from)
+		n.proposer.worked += scanWork
 	default:
 		n.apply(s, f, from)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -49,7 +48,7 @@ type lead struct {
 	unswept    bool
 	operations uint64
 	watches    map[string][]*watch
-	deferred   fifo.Queue[deferred]
+	deferred   map[string]*queue
 }
 
 func (l *lead) ballot() table.Ballot { return table.Ballot{Epoch: l.epoch, Seq: l.seq} }

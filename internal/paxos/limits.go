@@ -10,11 +10,13 @@ type Limits struct {
 	// Waiting and WaitingBytes bound the operations that have run here and await
 	// a majority. Beyond them an operation is Overloaded.
 	Waiting, WaitingBytes int
-	// StepWork bounds the work on the operations that come in one batch, and as much
-	// again on those that were put off. DeferredBytes bounds the latter; beyond it an
-	// operation is Overloaded.
+	// StepWork bounds the work on the operations that come in one batch. As much again may
+	// go to cheap ones, and to those that were put off. DeferredBytes bounds the latter;
+	// beyond it an operation is Overloaded.
 	StepWork      time.Duration
 	DeferredBytes int
+	// CostlyWindow is the part of WaitingBytes beyond which costly operations are put off.
+	CostlyWindow int
 	// Watches bounds the watches held here. Beyond it a watch is Overloaded.
 	Watches int
 	// ReceiptBytes bounds the receipts held. Beyond it new ids are refused.
@@ -62,7 +64,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		Pending: 1 << 17, PendingBytes: 128 << 20,
 		Waiting: 1 << 16, WaitingBytes: 128 << 20,
-		StepWork: 2 * time.Millisecond, DeferredBytes: 64 << 20,
+		StepWork: 2 * time.Millisecond, DeferredBytes: 128 << 20, CostlyWindow: 4 << 20,
 		Watches:       1 << 17,
 		ReceiptBytes:  1 << 30,
 		UnstoredBytes: 128 << 20,

@@ -74,7 +74,7 @@ func New(cfg Config) *Node {
 // their queues: a lease must not start before its request arrived.
 func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.sealAll()
-	n.proposer.worked = 0
+	n.proposer.worked, n.proposer.overdrawn = 0, 0
 	if n.started {
 		n.awake += min(max(mono-n.now, 0), longestStep)
 	} else {
@@ -92,7 +92,7 @@ func (n *Node) Flush() *Ready {
 	if n.awake >= n.nextTick {
 		n.tick()
 	}
-	n.runDeferred()
+	unfinished := n.runDeferred()
 	for more := true; more; more = n.receiveOwn() {
 		n.pumpRoutes()
 		n.closeRounds()
@@ -105,7 +105,7 @@ func (n *Node) Flush() *Ready {
 		n.nextTick = min(n.nextTick, n.awake+busyTick)
 	}
 	n.ready.Wake = min(max(n.nextTick-n.awake, 0), mailDue)
-	if n.proposer.turns.Len() > 0 {
+	if unfinished {
 		n.ready.Wake = 0
 	}
 	n.handedOut = true
@@ -132,6 +132,7 @@ func (n *Node) tick() {
 	n.tickStrays()
 	n.tickTidy()
 	n.tickWatches()
+	n.tickDeferred()
 	n.tickRoutes()
 	n.tickDisk()
 	n.tickHeat()
@@ -139,7 +140,8 @@ func (n *Node) tick() {
 
 // busy reports whether some timer needs the finer tick.
 func (n *Node) busy() bool {
-	return n.router.pending > 0 || len(n.proposer.active) > 0 || n.tidier.passing || n.watches.count > 0 ||
+	return n.router.pending > 0 || len(n.proposer.active) > 0 || n.tidier.passing || n.watches.count > 0 || n.proposer.turns.Len() > 0 ||
+
 		len(n.elections.orphans) > 0 && n.elections.next < n.awake+idleTick || n.steering.next < n.awake+idleTick
 }
 

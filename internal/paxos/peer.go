@@ -93,6 +93,7 @@ type peerSet struct {
 	roster     roster
 	congestion congestion
 	packets    []packet
+	jams       []NodeID
 }
 
 func (p *peer) direct() bool { return p.linked && p.via == nil }

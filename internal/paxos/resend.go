@@ -46,8 +46,9 @@ func (n *Node) sortOut(rt *route) {
 }
 
 // warn names the writes that are about to be sent again behind an earlier request
-// of their stream, each with the number that its try is going to have.
-func (n *Node) warn(rt *route) {
+// of their stream, each with the number that its try is going to have. It
+// reports whether there were any.
+func (n *Node) warn(rt *route) (warned bool) {
 	var begun map[stream]bool
 	try := n.router.tries
 	for r := rt.unsent; r != nil; r = r.transit.next {
@@ -60,9 +61,11 @@ func (n *Node) warn(rt *route) {
 		id := stream{r.Session, string(r.Key)}
 		if begun[id] && r.Kind == WriteOnce {
 			n.sendWarning(rt, r, try)
+			warned = true
 		}
 		begun[id] = true
 	}
+	return warned
 }
 
 func (n *Node) sendWarning(rt *route, r *Request, try uint64) {
@@ -89,7 +92,7 @@ func (n *Node) onWarning(e envelope, r *wire.Reader) {
 // last for the batch.
 func (n *Node) heed(e envelope, try, session uint64, key, op []byte) {
 	s := n.slots[e.slot]
-	if s == nil || !s.lead.admits() || s.lead.epoch != e.epoch || s.lead.deferred.Len() == 0 && n.open(s, key).register.Fresh(op) {
+	if s == nil || !s.lead.admits() || s.lead.epoch != e.epoch || s.lead.deferred[string(key)] == nil && n.open(s, key).register.Fresh(op) {
 		return
 	}
 	if n.proposer.ranAhead == nil {

@@ -91,6 +91,10 @@ func (n *Node) propose(s *slot, c *table.Change, previous uint64) {
 	m = c.Append(m)
 	n.storeChange(s, m[start:])
 	n.oweAck(s)
+	if r := l.open; r != nil && len(m) > r.bytes { // A small operation can make a large value.
+		n.proposer.waitingBytes += len(m) - r.bytes
+		r.bytes = len(m)
+	}
 	if len(m) >= n.limits.LargeChange && n.worthSkipping(c) {
 		n.spareMinority(s)
 	}

@@ -89,7 +89,7 @@ func (n *Node) Submit(r *Request) {
 		return
 	}
 	n.enqueue(rt, r)
-	if rt.unsent == nil && rt.clear() {
+	if rt.unsent == nil && rt.clear() && !n.tooLargeFor(rt.owner, r) {
 		rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
 		n.forward(rt, r)
 	} else if rt.unsent == nil {
@@ -194,17 +194,29 @@ func (n *Node) pump(rt *route) {
 	case rt.inFlight > 0:
 		return
 	}
-	if n.sortOut(rt); rt.clear() {
-		n.warn(rt)
-	}
+	n.sortOut(rt)
+	warned := rt.clear() && n.warn(rt) // Then all must go in this frame.
 	for rt.unsent != nil && rt.clear() {
 		r := rt.unsent
+		if !warned && n.tooLargeFor(rt.owner, r) {
+			if r.transit.deadline-n.now > longestDeferral {
+				return
+			}
+			n.fail(rt, r, Overloaded)
+			continue
+		}
 		rt.sentTo, rt.sentEpoch, rt.unsent = rt.owner, rt.epoch, r.transit.next
 		n.forward(rt, r)
 	}
 	if rt.unsent != nil && !rt.usable() {
 		n.askForOwner(rt)
 	}
+}
+
+// tooLargeFor reports whether a request should wait for room on the link to its owner.
+func (n *Node) tooLargeFor(owner *peer, r *Request) bool {
+	const largestFrame = 4 << 20
+	return len(r.Op) >= n.limits.LargeChange && (n.jammed(owner) || len(owner.out) >= largestFrame)
 }
 
 // candidates visits the nodes that should know a slot's owner.

@@ -26,6 +26,7 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 	for items := wire.NewReader(o.Items); items.Len() > 0 && fits; {
 		step.Decode(items.Bytes())
 		reply = r.run(&step, reply)
+		r.work += commandWork
 		fits = len(reply)-start <= op.MaxReply
 	}
 	if r.finish(&before, fits); !fits {

@@ -95,7 +95,7 @@ func (r *Register) load() bool {
 		r.sealedValue = r.chain.value(r.parts)
 		r.value, r.owned, r.loaded = r.sealedValue, false, true
 		r.damaged = len(r.value) != r.chain.size
-		r.work += copyTime(len(r.value))
+		r.work += copyWork(len(r.value))
 	}
 	return !r.damaged
 }

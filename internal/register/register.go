@@ -75,8 +75,10 @@ type Register struct {
 	head   []byte
 	differ differ
 	host   *host
-	// work is what the current operation has cost beyond its own bytes.
-	work time.Duration
+	// work is what the current operation has cost beyond its own bytes, and counted
+	// how much of a rewritten value has been counted since Open.
+	work    time.Duration
+	counted int
 }
 
 // content is the part of the state that a failed script must not change.
@@ -96,7 +98,7 @@ type content struct {
 func (r *Register) Open(s Stored, env Env) {
 	var h head
 	r.damaged = !h.read(&s, &env)
-	r.env, r.key, r.parts = env, s.Key, s.Parts
+	r.env, r.key, r.parts, r.counted = env, s.Key, s.Parts, 0
 	if cap(r.buffer) > 2*h.chain.size+keptBuffer {
 		r.buffer, r.undo, r.differ = nil, nil, differ{}
 	}
@@ -124,17 +126,6 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 	reply, _ = r.runIfRoom(&o, reply)
 	return reply
 }
-
-// TakeWork estimates the processor time of the last Apply, whose operation and reply
-// had size bytes. It is the least that one takes, except for scripts, which are timed.
-func (r *Register) TakeWork(size int) time.Duration {
-	const leastWork = 250 * time.Nanosecond
-	work := leastWork + r.work + copyTime(size)
-	r.work = 0
-	return work
-}
-
-func copyTime(bytes int) time.Duration { return time.Duration(bytes / 4) }
 
 // Unchanged reports whether the operation is a REG.WAIT that has no news yet.
 func (r *Register) Unchanged(encoded []byte) bool {

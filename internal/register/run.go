@@ -72,6 +72,7 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 		r.add(o, out)
 	case op.AddFloat:
 		r.addFloat(o, out)
+		r.work += floatWork
 	case op.Delete:
 		out.applied = r.deleteIf(r.present)
 	case op.Expire:

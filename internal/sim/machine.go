@@ -195,6 +195,7 @@ func (p *process) step() {
 		p.store.Replenish()
 	}
 	p.core.SetDiskFull(p.store.Full())
+	p.core.SetJams(p.drawJams())
 	for _, call := range p.inputs {
 		call()
 	}
@@ -228,6 +229,15 @@ func (p *process) perform(ready *paxos.Ready) {
 	} else {
 		p.setAlarm(max(ready.Wake, p.profile.batching))
 	}
+}
+
+func (p *process) drawJams() (jams []paxos.NodeID) {
+	for _, m := range p.machines {
+		if p.stormy && m.id != p.id && p.profile.jams > 0 && p.chance(p.profile.jams) {
+			jams = append(jams, m.id)
+		}
+	}
+	return jams
 }
 
 func (p *process) setAlarm(wait time.Duration) {

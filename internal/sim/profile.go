@@ -31,6 +31,8 @@ type profile struct {
 	latency, syncTime, batching time.Duration
 	// hiccups and unruly are the chances that a frame is slow, and mishandled.
 	hiccups, unruly float64
+	// jams is the chance that a step is told that a link is jammed.
+	jams float64
 	// timeouts is the chance that a link does not outlast a partition.
 	timeouts float64
 
@@ -71,6 +73,7 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 		latency:  t.between(50*time.Microsecond, 8*time.Millisecond),
 		syncTime: t.between(100*time.Microsecond, 15*time.Millisecond),
 		batching: t.between(5*time.Microsecond, 500*time.Microsecond),
+		jams:     pick(rng, 0, 0, 0.3, 0.9),
 		hiccups:  pick(rng, 0, 0, 0.003, 0.03),
 		unruly:   pick(rng, 0, 0, 0, 0.003, 0.03),
 		timeouts: pick(rng, 0.1, 0.5),
@@ -157,6 +160,7 @@ func drawLimits(t *timeline) paxos.Limits {
 	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
 	l.StepWork = pick(rng, l.StepWork, 1, time.Microsecond)
 	l.DeferredBytes = pick(rng, l.DeferredBytes, l.DeferredBytes, 1<<10)
+	l.CostlyWindow = pick(rng, l.CostlyWindow, 1)
 	l.CarryBytes = pick(rng, l.CarryBytes, 1, 300)
 	return l
 }

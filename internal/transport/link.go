@@ -16,6 +16,8 @@ const (
 	// maxBacklog bounds the bytes that wait for one peer, not counting the largest
 	// frame among them. A peer that falls further behind loses its link.
 	maxBacklog = 64 << 20
+	// jamBacklog is where the core is asked to hold large operations back.
+	jamBacklog = 256 << 10
 )
 
 var errBacklog = errors.New("the peer does not read what it is sent")
@@ -73,6 +75,8 @@ func (l *link) send(frame []byte) error {
 	}
 	return l.flush()
 }
+
+func (l *link) jammed() bool { return len(l.output)-l.sent >= jamBacklog }
 
 // flush writes once. Usually the kernel takes all there is.
 func (l *link) flush() error {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,7 @@ type Transport struct {
 	// new one.
 	taken    []event
 	sessions map[paxos.NodeID]*link
+	jams     []paxos.NodeID
 }
 
 // New makes a transport that owns listener. It accepts nothing until Start.
@@ -151,8 +153,17 @@ func (t *Transport) Send(to paxos.NodeID, frame []byte) {
 		l.fail(err)
 		return
 	}
+	if l.jammed() && !slices.Contains(t.jams, to) {
+		t.jams = append(t.jams, to)
+	}
 	t.sentFrames.Add(1)
 	t.sentBytes.Add(uint64(headerSize + len(frame)))
+}
+
+// Jams returns the peers for which much output awaits the kernel. Only the driver may call it.
+func (t *Transport) Jams() []paxos.NodeID {
+	t.jams = slices.DeleteFunc(t.jams, func(id paxos.NodeID) bool { return t.sessions[id] == nil || !t.sessions[id].jammed() })
+	return t.jams
 }
 
 // install makes l the link to its peer, and hands it to the driver. The caller holds mu.

@@ -1,0 +1,36 @@
+package register
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// This file estimates the processor time of operations, so that an owner can keep its
+// steps short. The figures need only be of the right order. Scripts are timed.
+
+const (
+	commandWork = 250 * time.Nanosecond
+	floatWork   = 4 * time.Microsecond
+	// costlyBytes is the size from which an operation or a value takes some microseconds.
+	costlyBytes = 8 << 10
+)
+
+func copyWork(bytes int) time.Duration { return time.Duration(bytes / 2) }
+
+// Costly reports whether the operation may take many times as long as most do.
+func (r *Register) Costly(encoded []byte) bool {
+	var o op.Op
+	return max(len(encoded), len(r.value), r.chain.size) >= costlyBytes ||
+		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Patch && o.Number >= costlyBytes)
+}
+
+// TakeWork returns the work of the last Apply, whose operation and reply had size bytes.
+func (r *Register) TakeWork(size int) time.Duration {
+	work := commandWork + r.work + copyWork(size)
+	if r.work = 0; r.rewrote && len(r.value) > r.counted {
+		// Seal compares a new value with the old one, and may send and store all of it.
+		work, r.counted = work+2*copyWork(len(r.value)-r.counted), len(r.value)
+	}
+	return work
+}
