@@ -88,20 +88,24 @@ func (b *bucket) remove(i int) {
 // repack closes the gaps in the arena and leaves room for extra bytes. It keeps
 // the same memory while that fits well, so that steady traffic makes no garbage.
 func (b *bucket) repack(extra int, scratch *[]byte) {
-	packed := (*scratch)[:0]
-	for i, entry := range b.index {
-		r := b.record(i)
-		size := roomFor(r.used())
-		le.PutUint16(r[atSize:], uint16(size))
-		b.index[i] = entry>>32<<32 | uint64(len(packed))
-		packed = append(packed, r[:size]...)
+	// One copy in order is quicker than a cache miss for each record.
+	old := bucket{index: b.index, arena: append((*scratch)[:0], b.arena...)}
+	need := extra
+	for i := range old.index {
+		need += roomFor(old.record(i).used())
 	}
-	need := len(packed) + extra
 	if have := cap(b.arena); have < need+need/8 || have > 3*need {
 		// A small arena doubles, or loading a slot would copy it twenty times.
 		b.arena = slices.Grow([]byte(nil), need+max(need/4, min(need, smallArena)))
 	}
-	b.arena, b.unused, *scratch = append(b.arena[:0], packed...), 0, packed
+	b.arena, b.unused, *scratch = b.arena[:0], 0, old.arena
+	for i, entry := range b.index {
+		r := old.record(i)
+		size := roomFor(r.used())
+		le.PutUint16(r[atSize:], uint16(size))
+		b.index[i] = entry>>32<<32 | uint64(len(b.arena))
+		b.arena = append(b.arena, r[:size]...)
+	}
 }
 
 // absorb appends those of other's records that lie in b's range.

@@ -19,7 +19,7 @@ func (t *Table) Warm(targets []Target) {
 	buckets, records := t.warmBuckets[:0], t.warmRecords[:0]
 	for _, target := range targets {
 		b := &target.Slot.buckets[target.Slot.bucketAt(target.At)]
-		buckets, seen = append(buckets, b), seen+uint64(b.from)+b.digest.Lo
+		buckets, seen = append(buckets, b), seen+uint64(b.from)+b.digest.Lo+uint64(len(target.Slot.parts))
 	}
 	for i, b := range buckets {
 		if last := len(b.index) - 1; last >= 0 {
@@ -30,6 +30,7 @@ func (t *Table) Warm(targets []Target) {
 	for i, b := range buckets {
 		if at := b.seek(targets[i].At); at < len(b.index) {
 			records = append(records, b.record(at))
+			seen += uint64(b.arena[:cap(b.arena)][min(len(b.arena), cap(b.arena)-1)]) // where it goes if it grows
 		}
 	}
 	for _, r := range records {
