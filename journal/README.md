@@ -19,6 +19,8 @@ The baseline for comparisons is `v0.1.0` (7b7b6a5), the first complete system.
 | [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile |
 | [failover.md](failover.md) | The delays after a kill: memory, descriptors and campaigns |
 | [overload.md](overload.md) | Pacing, shedding and the one-second deadline |
+| [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers |
+| [timing.md](timing.md) | Late replies, slow refusals and one slow disk |
 | [placement.md](placement.md) | Which nodes hold a slot |
 | [cluster-map.md](cluster-map.md) | How nodes learn the placement, with no master |
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry |
