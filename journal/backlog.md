@@ -46,7 +46,8 @@ its seeds still replay.
 ## Order
 
 A write that is sent again could now have its first try still waiting in a queue, where the warning ahead of the resent requests would find no
-receipt. So a queue on the register counts as "may have run".
+receipt. So anything from the same link in the register's queue counts as "may have run". At first any queue did, which would have given `UNKNOWN` to
+most pipelined writes to a hot register after a failover.
 
 ## Left
 

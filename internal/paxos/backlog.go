@@ -2,6 +2,8 @@ package paxos
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
@@ -36,6 +38,16 @@ type queue struct {
 	tenure
 	key []byte
 	fifo.Queue[deferred]
+}
+
+// holdsFrom reports whether anything in the queue, if there is one, came on p's present link.
+func (q *queue) holdsFrom(p *peer) bool {
+	for i := 0; q != nil && i < q.Len(); i++ {
+		if from := q.Nth(i).from; from.peer == p && from.session == p.session {
+			return true
+		}
+	}
+	return false
 }
 
 type deferred struct {
@@ -163,9 +175,8 @@ func (n *Node) tickDeferred() {
 
 // releaseDeferred sends what a tenure has put off back to the forwarders.
 func (n *Node) releaseDeferred(l *lead) {
-	turns := &n.proposer.turns
-	for i := 0; len(l.deferred) > 0; i++ {
-		for q := *turns.Nth(i); q.lead == l && q.Len() > 0; {
+	for _, key := range slices.Sorted(maps.Keys(l.deferred)) { // in an order that can be replayed
+		for q := l.deferred[key]; q.Len() > 0; {
 			n.reply(n.takeDeferred(q).from, misdirected, nil)
 		}
 	}

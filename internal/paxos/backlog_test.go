@@ -109,3 +109,59 @@ func TestABusySlotDoesNotHoldUpOthers(t *testing.T) {
 		t.Errorf("the busy slot's last read has status %d, and the other's %d", busy.Status, other.Status)
 	}
 }
+
+func TestAWatchDoesNotHoldUpWhatWaitedForAJam(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(time.Second)
+	owner, via := g.owner(), (g.owner()+1)%3
+	g.nodes[via].Submit(&Request{Kind: Watch, Key: []byte("uwatched"), Op: (&op.Op{Code: op.Wait}).Append(nil), Hold: MaxHold})
+	g.runFor(busyTick)
+	set := g.largeWrite()
+	g.nodes[via].SetJams([]NodeID{NodeID(owner + 1)})
+	g.nodes[via].Submit(&Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)})
+	g.step()
+	g.nodes[via].SetJams(nil)
+	g.expectRead(via, OK, askEvery)
+}
+
+func TestAnotherNodesBacklogDoesNotSpoilAResend(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(time.Second)
+	owner, via, other := g.owner(), (g.owner()+1)%3, (g.owner()+2)%3
+	g.flood(other, 100)
+	g.runFor(3 * time.Millisecond)
+	g.cut[via][owner] = true // The first tries never arrive.
+	var requests []*Request
+	for lane := range uint64(5) {
+		add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Lane: lane + 1, Time: testEpoch.Add(g.now).UnixMicro()}}
+		requests = append(requests, &Request{Kind: WriteOnce, Key: []byte("uk"), Op: add.Append(nil), Session: 7})
+		g.nodes[via].Submit(requests[lane])
+	}
+	g.step()
+	g.cut[via][owner] = false
+	g.nodes[via].recall(g.nodes[via].route(0))
+	g.runFor(time.Second)
+	for i, r := range requests {
+		if r.Status != OK {
+			t.Errorf("write %d ended with status %d", i, r.Status)
+		}
+	}
+}
+
+func TestAResentReadDoesNotFollowALaterWriteThatWasPutOff(t *testing.T) {
+	g := newSlotRig(t)
+	owner, via := g.owner(), (g.owner()+1)%3
+	g.flood((owner+2)%3, 100)
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Lane: 1, Time: testEpoch.Add(g.now).UnixMicro()}}
+	read := &Request{Key: []byte("uk"), Op: (&op.Op{Code: op.Get}).Append(nil), Session: 7}
+	write := &Request{Kind: WriteOnce, Key: []byte("uk"), Op: add.Append(nil), Session: 7}
+	for _, r := range []*Request{read, write} {
+		g.cut[via][owner] = r == read
+		g.nodes[via].Submit(r)
+		g.runFor(3 * time.Millisecond)
+	}
+	g.nodes[via].recall(g.nodes[via].route(0))
+	if g.runFor(time.Second); read.Status != Overloaded || write.Status != OK {
+		t.Errorf("the read ended with status %d, and the write with %d", read.Status, write.Status)
+	}
+}

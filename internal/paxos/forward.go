@@ -135,7 +135,7 @@ func (n *Node) takeReply(from *peer, ticket uint64, how outcome, reply []byte) {
 		n.fail(rt, r, Overloaded)
 	default:
 		r.transit.doubtful = r.transit.doubtful || how == interrupted
-		rt.unsent = rt.first
+		rt.unsent, rt.rewound = rt.first, true
 		n.forgetOwner(r.Slot, rt.sentEpoch)
 	}
 	if rt.unsent != nil && rt.inFlight == 0 {
@@ -160,6 +160,6 @@ func (n *Node) recall(rt *route) {
 			r.transit.doubtful = true
 		}
 	}
-	rt.unsent = rt.first
+	rt.unsent, rt.rewound = rt.first, true
 	n.stir(rt)
 }

@@ -41,7 +41,9 @@ type route struct {
 	sentEpoch uint32
 	inFlight  int
 	// first to last are the unanswered requests. Those before unsent are in flight.
+	// If rewound is set, so may some later ones be.
 	first, last, unsent *Request
+	rewound             bool
 	askAt, learnedAt    time.Duration
 	listed, stirred     bool
 	despair             despair
@@ -191,11 +193,14 @@ func (n *Node) pump(rt *route) {
 	case rt.stranded():
 		n.askForOwner(rt)
 		return
-	case rt.inFlight > 0:
+	case rt.inFlight > 0 && (rt.rewound || !rt.clear()):
 		return
 	}
-	n.sortOut(rt)
-	warned := rt.clear() && n.warn(rt) // Then all must go in this frame.
+	warned := false // If so, all must go in this frame.
+	if rt.inFlight == 0 {
+		n.sortOut(rt)
+		warned, rt.rewound = rt.clear() && n.warn(rt), false
+	}
 	for rt.unsent != nil && rt.clear() {
 		r := rt.unsent
 		if !warned && n.tooLargeFor(rt.owner, r) {
