@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
 	"github.com/regrid/regrid/internal/cluster/control"
@@ -76,7 +79,32 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	readCtx, cancel := context.WithTimeout(ctx, mapReadTimeout)
 	defer cancel()
 	_, _ = a.readMap(readCtx)
-	return a.survey(ctx).Status(), ctx.Err()
+	survey := a.survey(ctx)
+	survey.Slow = a.findSlow(ctx, survey)
+	return survey.Status(), ctx.Err()
+}
+
+// findSlow tells the nodes that are merely slow from those that are down. A report
+// takes many turns of a node's core, but a greeting takes none.
+func (a *Agent) findSlow(ctx context.Context, survey status.Survey) map[paxos.NodeID]bool {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	slow := map[paxos.NodeID]bool{}
+	var calls errgroup.Group
+	calls.SetLimit(maxCalls)
+	for id, heard := range survey.Silent() {
+		calls.Go(func() error {
+			if addr, ok := a.PeerAddr(id); heard || ok && a.runsElsewhere(ctx, id, addr) {
+				mu.Lock()
+				defer mu.Unlock()
+				slow[id] = true
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+	return slow
 }
 
 func (a *Agent) survey(ctx context.Context) status.Survey {

@@ -70,7 +70,7 @@ func (c *Client) awaitUnlessStuck(ctx context.Context, done func(*status.Status)
 		if done(st) {
 			return true
 		}
-		if st.Slots.Serving != serving || serving == paxos.Slots {
+		if st.Slots.Serving != serving || st.Slots.Ownerless.Len() == 0 {
 			serving, since = st.Slots.Serving, time.Now()
 		} else if time.Since(since) > stuckAfter {
 			stuck = st

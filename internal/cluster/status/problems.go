@@ -79,6 +79,8 @@ func (s Survey) problems(st *Status) []Problem {
 			"Nothing, unless this lasts. Then check the network between the peer addresses.")
 	}
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down }, "No answer from %s.", restart)
+	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
+		"Ask again. If this lasts, look for a shortage of processor time, and check the network between the peer addresses.")
 	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Unreachable > 0 },
 		"Some owners cannot reach %s, though it is running.",
 		"If this lasts, check the network between the peer addresses.")

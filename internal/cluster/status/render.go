@@ -41,7 +41,11 @@ func (s *Status) Render(w io.Writer, all bool) error {
 }
 
 func (s Slots) String() string {
-	return fmt.Sprintf("%d of %d serving, %d degraded, %d moving", s.Serving, s.Total, s.Degraded, s.Moving)
+	text := fmt.Sprintf("%d of %d serving, %d degraded, %d moving", s.Serving, s.Total, s.Degraded, s.Moving)
+	if s.Unreported > 0 {
+		text += fmt.Sprintf(", %d not reported", s.Unreported)
+	}
+	return text
 }
 
 func (s *Status) nodeCounts() string {

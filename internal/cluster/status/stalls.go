@@ -56,6 +56,7 @@ func (s Survey) diagnose(slot uint16, voters []paxos.NodeID, unheld bool) (cause
 		switch report := s.Reports[id]; {
 		case slices.Contains(s.Lost, id):
 			lost = append(lost, id)
+		case s.Slow[id]: // It is there, and may well have its copy.
 		case report == nil:
 			silent = append(silent, id)
 		case !report.Held.Has(slot):
@@ -68,7 +69,7 @@ func (s Survey) diagnose(slot uint16, voters []paxos.NodeID, unheld bool) (cause
 		return awaited, silent
 	case 2*len(lost) >= len(members):
 		return lostForGood, nil
-	case unheld:
+	case unheld && len(s.Slow) == 0:
 		return uncopied, nil
 	case 2*(len(lost)+len(empty)) >= len(members) && len(voters) > 0:
 		return forgotten, empty

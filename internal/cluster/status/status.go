@@ -38,12 +38,15 @@ type Slots struct {
 	// HandingOver slots are about to go back to their preferred owner.
 	HandingOver int         `json:"handingOver"`
 	Ownerless   slotset.Set `json:"ownerless"`
+	// Unreported slots count as neither serving nor ownerless: their owner may be a slow node.
+	Unreported int `json:"unreported,omitempty"`
 }
 
 // The states of a Node.
 const (
 	Up      = "up"
 	Down    = "down"
+	Slow    = "slow"
 	Joining = "joining"
 	Lost    = "lost"
 	// The map's states for a node that is not active appear as they are.
@@ -113,7 +116,7 @@ func (s Survey) Status() *Status {
 }
 
 func (s Survey) slots() Slots {
-	serving, moving := s.serving(), s.moving()
+	serving, moving, unreported := s.serving(), s.moving(), s.unreported()
 	degraded := s.union(func(r *Report) slotset.Set { return r.Degraded })
 	standIn := s.union(func(r *Report) slotset.Set { return r.StandIn })
 	return Slots{
@@ -122,7 +125,8 @@ func (s Survey) slots() Slots {
 		Degraded:    degraded.Len(),
 		Moving:      moving.Len(),
 		HandingOver: standIn.Without(degraded).Without(moving).Len(),
-		Ownerless:   serving.Complement(),
+		Ownerless:   serving.Complement().Without(unreported),
+		Unreported:  unreported.Len(),
 	}
 }
 
@@ -135,6 +139,8 @@ func (s Survey) nodes() []Node {
 		if r := s.Reports[n.ID]; r != nil {
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
+		} else if s.Slow[n.ID] {
+			line.State = cmp.Or(string(n.State), Slow)
 		}
 		if slices.Contains(s.Lost, n.ID) {
 			line.State = Lost

@@ -94,6 +94,31 @@ func TestTroubleIsNamedWithItsWayOut(t *testing.T) {
 	expect(t, s, false, "no copy is left on n1, n2, n3.")
 }
 
+func TestASlowNodeIsNotGivenUp(t *testing.T) {
+	m := founded(t, 5)
+	s := surveyOf(m, m)
+	for id := range paxos.NodeID(3) {
+		delete(s.Reports, id+1)
+	}
+	if s.Slow = s.Silent(); len(s.Slow) != 3 {
+		t.Fatalf("silent: %v", s.Slow)
+	}
+	out := expect(t, s, false, "2 up, 3 slow", "not reported", "no report in time: n1, n2, n3.")
+	for _, wrong := range []string{"down", "no owner", "remove", "recover"} {
+		if strings.Contains(out, wrong) {
+			t.Errorf("%q is in:\n%s", wrong, out)
+		}
+	}
+
+	if heard, silent := surveyOf(m, m, 2).Silent()[2]; heard || !silent {
+		t.Errorf("a dead node: heard %v, silent %v", heard, silent)
+	}
+	s = surveyOf(m, m, 1, 2, 3)
+	delete(s.Reports, 4)
+	s.Slow = map[paxos.NodeID]bool{4: true}
+	expect(t, s, false, "16384 slots have no owner (0-16383), waiting for n1, n2, n3.", "no report in time: n4.")
+}
+
 func TestAChangeIsPendingFromTheMomentThatTheMapHasIt(t *testing.T) {
 	before := founded(t, 6)
 	d := before.Edit()

@@ -15,6 +15,8 @@ type Survey struct {
 	Lost []paxos.NodeID
 	// Reports has nothing for a node that did not answer.
 	Reports map[paxos.NodeID]*Report
+	// Slow holds the nodes that gave no report in time, but are known to run.
+	Slow map[paxos.NodeID]bool
 	// Joining holds the surveyor, if the map lacks it.
 	Joining []clustermap.Node
 }
@@ -70,7 +72,7 @@ func (s Survey) LargeOutage() bool {
 	const outageShare = 5
 	silent := 0
 	for _, n := range s.Map.Nodes {
-		if s.Reports[n.ID] == nil && !n.State.Departing() {
+		if s.Reports[n.ID] == nil && !s.Slow[n.ID] && !n.State.Departing() {
 			silent++
 		}
 	}
@@ -91,6 +93,29 @@ func (s Survey) Drained() []paxos.NodeID {
 		}
 	}
 	return drained
+}
+
+// Silent returns the nodes that gave no report, and which of them some owner hears.
+func (s Survey) Silent() (heard map[paxos.NodeID]bool) {
+	heard = map[paxos.NodeID]bool{}
+	members := s.members()
+	for _, n := range s.Map.Nodes {
+		if m := members[n.ID]; s.Reports[n.ID] == nil && !slices.Contains(s.Lost, n.ID) {
+			heard[n.ID] = m.Unreachable < m.Slots
+		}
+	}
+	return heard
+}
+
+// unreported returns the slots that a slow node may be serving.
+func (s Survey) unreported() (slots slotset.Set) {
+	stalled := s.stalledMembers()
+	for slot := range s.serving().Complement().All() {
+		if len(stalled[slot]) == 0 && slices.ContainsFunc(s.Map.Members(slot), func(id paxos.NodeID) bool { return s.Slow[id] }) {
+			slots.Add(slot)
+		}
+	}
+	return slots
 }
 
 // members sums up what the owners say of each node.
