@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -144,5 +145,30 @@ func dialCluster(ctx context.Context, flags *remote.Flags) (*client.Client, erro
 		return nil, err
 	}
 	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
-	return c, cmp.Or(errors.Unwrap(err), err) // without the client's own "regrid:"
+	if err != nil {
+		return nil, cmp.Or(errors.Unwrap(err), err) // without the client's own "regrid:"
+	}
+	if err := needFounded(ctx, target); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// needFounded fails if every node that answers has no cluster. The client would take
+// that for an outage, and wait.
+func needFounded(ctx context.Context, target remote.Target) (unfounded error) {
+	const patience = time.Second
+	for _, addr := range target.Addrs {
+		askCtx, cancel := context.WithTimeout(ctx, patience)
+		reply, err := target.Do(askCtx, addr, "CLUSTER", "INFO")
+		switch cancel(); {
+		case err != nil:
+		case bytes.Contains(reply.Bytes, []byte("cluster_state:ok")):
+			return nil
+		default:
+			unfounded = fmt.Errorf("%s is not part of a cluster yet: run regrid init, or check its --join", addr)
+		}
+	}
+	return unfounded
 }
