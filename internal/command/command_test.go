@@ -12,7 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-func parse(line string, scripts *Scripts) (Parsed, error) {
+func parse(line string, scripts Sources) (Parsed, error) {
 	args := bytes.Split([]byte(line), []byte(" "))
 	spec := Lookup(args[0])
 	if spec == nil {

@@ -30,6 +30,7 @@ var (
 	errMultiLength = fmt.Errorf("ERR a transaction holds 1 to %d commands", op.MaxSteps)
 	errIDInMulti   = errors.New("ERR a transaction cannot hold operation ids: use ONCE id EVAL")
 	errVersion     = errors.New("ERR version or token is not an integer or out of range")
+	errCompiling   = errors.New("TRYAGAIN too many new scripts are being compiled, so the command did not take effect; pass what varies in ARGV")
 	errTimeout     = errors.New("ERR timeout is not an integer or out of range")
 	errBounds      = errors.New("ERR the lower bound is above the upper bound")
 	errDigest      = errors.New("ERR IFDEQ and IFDNE are not supported: use IFEQ, IFNE or REG.SET with IFVER")

@@ -26,21 +26,30 @@ type Scripts struct {
 	bytes   int
 }
 
+// Sources is where Parse finds and leaves scripts: a Scripts, or a Ration of one.
+type Sources interface {
+	load(source []byte) (script.Digest, error)
+	source(sha []byte) ([]byte, bool)
+}
+
 // Load remembers a script that compiles, and returns its SHA-1 in hex.
-func (s *Scripts) Load(source []byte) (string, error) {
-	digest, err := s.load(source)
+func (s *Scripts) Load(source []byte) (string, error) { return inHex(s.load(source)) }
+
+func inHex(digest script.Digest, err error) (string, error) {
 	if err != nil {
 		return "", err
 	}
 	return string(digest[:]), nil
 }
 
-func (s *Scripts) load(source []byte) (script.Digest, error) {
+func (s *Scripts) load(source []byte) (script.Digest, error) { return s.loadIf(script.Check, source) }
+
+func (s *Scripts) loadIf(check func([]byte) error, source []byte) (script.Digest, error) {
 	digest := script.DigestOf(source)
 	if _, ok := s.source(digest[:]); ok {
 		return digest, nil
 	}
-	if err := script.Check(source); err != nil {
+	if err := check(source); err != nil {
 		return digest, err
 	}
 	s.add(digest, source)
@@ -96,7 +105,7 @@ func (s *Scripts) source(sha []byte) ([]byte, bool) {
 }
 
 // resolve returns the source that an EVAL or an EVALSHA names.
-func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
+func resolve(s Sources, form form, arg []byte) ([]byte, error) {
 	if form == formEval {
 		_, err := s.load(arg)
 		return arg, err
@@ -110,7 +119,7 @@ func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
 
 // parseEval gives EVAL and EVALSHA of one script the same operation, so that a
 // retry with an id may use either.
-func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
+func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
 	o, p := s.base, Parsed{Write: s.Write, HasID: id != op.ID{}}
 	keys, err := parseInt(args[2])
 	switch {
@@ -127,7 +136,7 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 	default:
 		o.Flags, p.Write = o.Flags|op.NoKey, p.HasID
 	}
-	if o.Value, err = scripts.resolve(s.form, args[1]); err != nil {
+	if o.Value, err = resolve(scripts, s.form, args[1]); err != nil {
 		return Parsed{}, err
 	}
 	var room [256]byte

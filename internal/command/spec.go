@@ -96,11 +96,11 @@ func fold(into *[maxName]byte, word []byte) []byte {
 
 // Parse checks a command, whose name is args[0], and appends its operation to
 // buf. The text of an error is the line to send to the client.
-func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
+func (s *Spec) Parse(args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
 	return s.parseWithID(op.ID{}, args, buf, scripts)
 }
 
-func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
+func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts Sources) (p Parsed, err error) {
 	if len(args) != s.Arity && (s.Arity > 0 || len(args) < -s.Arity) {
 		return Parsed{}, errArity(s.Name)
 	}
@@ -166,7 +166,7 @@ func (s *Spec) named(err error) error {
 	return err
 }
 
-func parseOnce(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
+func parseOnce(args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
 	id, err := op.ParseID(args[1])
 	if err != nil {
 		return Parsed{}, err

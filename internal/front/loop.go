@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrid/regrid/internal/command"
 	"github.com/regrid/regrid/internal/paxos"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
@@ -29,6 +30,7 @@ type loop struct {
 	done     []*paxos.Request
 	dirty    []*session // those that this batch has touched
 	spare    []*call
+	scripts  *command.Ration
 
 	inFlight, inFlightBytes, expectedBytes, heldBytes quota
 	counters                                          counters
@@ -69,6 +71,7 @@ func newLoop(s *Server) *loop {
 	return &loop{
 		server:        s,
 		pacer:         newPacer(s.config.Loops),
+		scripts:       command.NewRation(&s.scripts),
 		sessions:      map[uint64]*session{},
 		inFlight:      quota{limit: maxInFlight / s.config.Loops},
 		inFlightBytes: quota{limit: maxInFlightBytes / s.config.Loops},

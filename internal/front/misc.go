@@ -62,7 +62,7 @@ var scriptCommands = map[string]builtin{
 }
 
 func (s *session) loadScript(args [][]byte) {
-	if sha, err := s.loop.server.scripts.Load(args[0]); err != nil {
+	if sha, err := s.loop.scripts.Load(args[0]); err != nil {
 		s.replyError(err.Error())
 	} else {
 		s.replyBulk(sha)
