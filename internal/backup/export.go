@@ -42,6 +42,9 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 	if err := eachSlot(ctx, readers, 1, e.noteFloor); err != nil {
 		return Contents{}, err
 	}
+	if err := within("highest_version", e.contents.HighestVersion, 0, maxVersion); err != nil {
+		return Contents{}, fmt.Errorf("a version was forced too high to be imported: %w", err)
+	}
 	if err := e.write(&line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion}, nil); err != nil {
 		return Contents{}, err
 	}

@@ -22,7 +22,7 @@ const (
 	// which new keys count after an import. It covers the versions that the
 	// export could not see: keys deleted just before it, and changes after it.
 	floorMargin = 1 << 32
-	maxVersion  = op.MaxRestoredVersion - floorMargin
+	maxVersion  = op.MaxForcedVersion - floorMargin
 	// maxLeaseMillis is the largest integer that every JSON reader keeps exact.
 	maxLeaseMillis = 1<<53 - 1
 	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
 )
 
 const (
@@ -120,6 +121,14 @@ func (im *importer) arguments(r *register) []string {
 	if !im.options.Overwrite {
 		args = append(args, "NX")
 	}
+	return forced(r.version, args...)
+}
+
+// forced ends the arguments with FORCE if the version needs it.
+func forced(version int64, args ...string) []string {
+	if version > op.MaxRestoredVersion {
+		return append(args, "FORCE")
+	}
 	return args
 }
 
@@ -133,7 +142,7 @@ func (im *importer) raiseFloors(ctx context.Context) error {
 	err := eachSlot(ctx, writers, 1, func(ctx context.Context, slot int) error {
 		// It is harmless to repeat, and a receipt would hold the raise back for
 		// the whole retry window, so it goes without an id.
-		_, err := im.client.Query(ctx, "REG.RAISEFLOOR", slotKeys()[slot], decimal(floor))
+		_, err := im.client.Query(ctx, "REG.RAISEFLOOR", forced(floor, slotKeys()[slot], decimal(floor))...)
 		return err
 	})
 	if err != nil {

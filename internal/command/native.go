@@ -110,19 +110,32 @@ func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
 	return o, err
 }
 
-func parseRestoredVersion(o op.Op, args [][]byte) (_ op.Op, err error) {
-	if o.Version, err = parseVersion(args[0]); o.Version > op.MaxRestoredVersion {
+// parseRestoredVersion takes a FORCE from the end of the options, and returns the others.
+func parseRestoredVersion(o *op.Op, version []byte, options [][]byte) (_ [][]byte, err error) {
+	most := uint64(op.MaxRestoredVersion)
+	if last := len(options) - 1; last >= 0 && Is(options[last], "force") {
+		most, options = op.MaxForcedVersion, options[:last]
+	}
+	if o.Version, err = parseVersion(version); o.Version > most {
 		err = errVersion
+	}
+	return options, err
+}
+
+func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
+	args, err := parseRestoredVersion(&o, args[0], args[1:])
+	if err == nil && len(args) > 0 {
+		err = errSyntax
 	}
 	return o, err
 }
 
 func parseRestore(o op.Op, args [][]byte) (op.Op, error) {
-	o, err := parseRestoredVersion(o, args)
+	o.Value = args[1]
+	args, err := parseRestoredVersion(&o, args[0], args[2:])
 	if err != nil {
 		return o, err
 	}
-	o.Value, args = args[1], args[2:]
 	if last := len(args) - 1; last >= 0 && Is(args[last], "nx") {
 		o.If, args = op.IfAbsent, args[:last]
 	}

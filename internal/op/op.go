@@ -17,9 +17,12 @@ const (
 	MaxReply = MaxValue + 1<<16
 	// MaxSteps bounds the commands of a transaction or a script.
 	MaxSteps = 1000
-	// MaxRestoredVersion leaves a restored register 2^52 changes before its
-	// version would reach 2^53, where JSON and Lua numbers stop being exact.
+	// MaxRestoredVersion is the most that may be asked for without FORCE. The room above
+	// it is for changes and imports, so that such a register can still be backed up.
 	MaxRestoredVersion = 1 << 52
+	// MaxForcedVersion leaves a register 2^51 changes before its version would
+	// reach 2^53, where JSON and Lua numbers stop being exact.
+	MaxForcedVersion = 3 << 51
 )
 
 // Code says what an operation does.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/op"
 )
 
 // fillForBackup writes registers of every kind, and returns their keys.
@@ -55,6 +56,39 @@ func compareRegisters(t *testing.T, from, to *client.Client, keys []string) {
 	lease, _ := from.Get(ctx, "lease")
 	if renewed, err := to.Exec(ctx, "LEASE.RENEW", "lease", strconv.FormatUint(lease.Version, 10), "1000"); err != nil || renewed.([]any)[0] != int64(1) {
 		t.Errorf("renewing with the old token: %v, %v", renewed, err)
+	}
+}
+
+func TestTheHighestRestoredVersionSurvivesBackups(t *testing.T) {
+	t.Parallel()
+	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
+	source, target := found(t, local.Options{Nodes: 1}), found(t, local.Options{Nodes: 1})
+	from, to := dialClient(t, source), dialClient(t, target)
+	_, err := from.Exec(ctx, "REG.RESTORE", "k", strconv.Itoa(op.MaxRestoredVersion), "1")
+	must(t, err)
+	changed, err := from.Add(ctx, "k", 1)
+	must(t, err)
+	runBackup(t, source, "exported 1 registers", "export", file)
+	runBackup(t, target, "restored 1 and kept 0", "import", file)
+	if restored, err := to.Get(ctx, "k"); err != nil || restored.Version != changed.Version {
+		t.Errorf("version %d came back as %d (%v)", changed.Version, restored.Version, err)
+	}
+	runBackup(t, target, "exported 1 registers", "export", file)
+	runBackup(t, target, "the file holds 1 registers", "import", "--check", file)
+
+	_, err = from.Exec(ctx, "REG.RESTORE", "k", strconv.Itoa(op.MaxForcedVersion), "1", "FORCE")
+	must(t, err)
+	if out, err := regrid(t, nil, "export", file, "--addr", source.Nodes[0].Addr); err == nil || !strings.Contains(out, "too high") {
+		t.Errorf("an export that cannot be imported: %v\n%s", err, out)
+	}
+}
+
+func TestExportNeedsAFoundedCluster(t *testing.T) {
+	t.Parallel()
+	grid := layOut(t, local.Options{Nodes: 1})
+	must(t, grid.Start(t.Context()))
+	if out, err := regrid(t, nil, "export", "--addr", grid.Nodes[0].Addr); err == nil || !strings.Contains(out, "run regrid init") {
+		t.Errorf("%v\n%s", err, out)
 	}
 }
 
