@@ -41,6 +41,7 @@ func (r *Ration) check(source []byte) error {
 		return errCompiling
 	}
 	err := script.Check(source)
-	r.paidAt = began.Add(owed + compileShare*min(r.clock().Sub(began), longestCharge))
+	ended := r.clock()
+	r.paidAt = ended.Add(owed + (compileShare-1)*min(ended.Sub(began), longestCharge))
 	return err
 }

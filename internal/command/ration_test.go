@@ -44,3 +44,19 @@ func TestARationRefusesOnlyNewScriptsAndOnlyForAWhile(t *testing.T) {
 		t.Errorf("one pause used the ration up (%v)", err)
 	}
 }
+
+func TestARationHoldsWhenEveryCompilationIsSlow(t *testing.T) {
+	var now time.Time
+	ration, readings := NewRation(new(Scripts)), 0
+	ration.clock = func() time.Time {
+		if readings++; readings%2 == 0 {
+			now = now.Add(time.Second)
+		}
+		return now
+	}
+	for i := range 4 {
+		if _, err := ration.Load(fmt.Append(nil, "return ", i)); errors.Is(err, errCompiling) != (i == 3) {
+			t.Errorf("script %d: %v", i, err)
+		}
+	}
+}
