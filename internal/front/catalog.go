@@ -79,7 +79,7 @@ func (s *session) commandKeys(args [][]byte) {
 		s.replyError(errNoKey)
 		return
 	}
-	switch parsed, err := spec.Parse(args, nil, &s.loop.server.scripts); {
+	switch parsed, err := spec.Parse(args, nil, s.loop.scripts); {
 	case err != nil:
 		s.replyError(err.Error())
 	case parsed.Key == nil:
