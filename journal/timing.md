@@ -19,6 +19,9 @@ One 64 KB reply wiped the dates of all commands behind it, so after an outage th
 connection's read-ahead, so the rest waited in the kernel, undated. Asking the kernel how much it holds would date those bytes exactly. But a bulk
 load always has megabytes there, and would then be refused after every failover. So only what is read in the 50 ms after a pause is dated back.
 
+At first that went by the longest pause, not their sum, for the sake of bulk loads on slow disks. Seed 66824829 then had none late in one run and 319
+in another, behind two pauses in a row. Pauses now add up over 256 KiB of input.
+
 ## Slow refusals
 
 | Case | Why it waited | Now |

@@ -1,6 +1,9 @@
 package front
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxWait is how long a command may be held back and still run. It leaves as
@@ -11,6 +14,9 @@ const (
 	// catchUpPart of maxWait, 50 ms, is about what it takes to refuse a full socket
 	// buffer. A shorter pause in reading is not counted.
 	catchUpPart = 8
+	// Pauses add up over staleBytes of input. A bulk load, which always has megabytes
+	// in the kernel, gets that far in about one round.
+	staleBytes = 4 * maxReadAhead
 )
 
 // arrivals dates a connection's input, so that the time for which a command is held
@@ -21,9 +27,11 @@ type arrivals struct {
 	size, rest int
 	stamps     []stamp
 	// pausedAt is since when nothing has been read and no request has succeeded, or
-	// zero. What the kernel has kept meanwhile may be that old. So after such a pause,
+	// zero. What the kernel has kept meanwhile may be that old. So after such pauses,
 	// all that is read until staleUntil counts as having waited staleBy already.
 	pausedAt, staleUntil, staleBy time.Duration
+	// staleFrom is what had been received at the first of them.
+	staleFrom uint64
 }
 
 // stamp says when the input up to an offset arrived.
@@ -53,10 +61,10 @@ func (a *arrivals) date(at time.Duration) {
 // endPause is called when reading resumes or a request succeeds.
 func (a *arrivals) endPause(now, catchUp time.Duration) {
 	if pause := now - a.pausedAt; a.pausedAt != 0 && pause > catchUp {
-		if a.pausedAt >= a.staleUntil {
-			a.staleBy = 0
+		if a.pausedAt >= a.staleUntil || a.received-a.staleFrom >= staleBytes {
+			a.staleBy, a.staleFrom = 0, a.received
 		}
-		a.staleUntil, a.staleBy = now+catchUp, max(a.staleBy, pause)
+		a.staleUntil, a.staleBy = math.MaxInt64, a.staleBy+pause
 	}
 	a.pausedAt = 0
 }
@@ -95,7 +103,7 @@ func (s *session) noteWaiting() {
 	var d demand
 	switch {
 	case s.waitsForItself():
-		a.stamps, a.pausedAt = a.stamps[:0], 0
+		a.stamps, a.pausedAt, a.staleUntil = a.stamps[:0], 0, 0
 	case s.hasCommand():
 		a.date(now)
 		d.held = min(len(s.input)/max(a.size, 1), maxPipeline)
@@ -104,7 +112,9 @@ func (s *session) noteWaiting() {
 	}
 	switch {
 	case s.reading:
-		a.endPause(now, s.loop.server.maxWait/catchUpPart)
+		catchUp := s.loop.server.maxWait / catchUpPart
+		a.endPause(now, catchUp)
+		a.staleUntil = min(a.staleUntil, now+catchUp)
 	case a.pausedAt == 0 && d.held > 0:
 		a.pausedAt = now
 	}

@@ -172,6 +172,22 @@ func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
 	})
 }
 
+func TestPausesAddUpExceptInABulkLoad(t *testing.T) {
+	const pause = 100 * time.Millisecond
+	for read, want := range map[int]time.Duration{maxReadAhead / 2: 5 * pause, staleBytes: pause} {
+		var a arrivals
+		now := time.Second
+		for range 5 {
+			a.stamps, a.pausedAt, now = nil, now, now+pause
+			a.endPause(now, pause/2)
+			a.receive(read, now)
+		}
+		if got := a.waited(now); got != want {
+			t.Errorf("with %d bytes between pauses the last had waited %v, not %v", read, got, want)
+		}
+	}
+}
+
 func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
 	r := startRig(t, Config{Loops: 1})
 	r.answerWith(func(req *paxos.Request) { answerVersion(req, 8) })
