@@ -214,7 +214,7 @@ func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
 	r.age(20 * time.Second)
 	r.release()
 	for range 16 {
-		c.expect(strconv.Quote(string(megabyte)))
+		c.expect(strconv.Quote(megabyte))
 	}
 	c.expect(`"last"`)
 	r.locked(func() {

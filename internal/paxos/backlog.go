@@ -36,18 +36,14 @@ type backlog struct {
 // queue is the operations that have been put off for one register.
 type queue struct {
 	tenure
-	key []byte
+	key   []byte
+	links []origin // without tickets
 	fifo.Queue[deferred]
 }
 
-// holdsFrom reports whether anything in the queue, if there is one, came on p's present link.
-func (q *queue) holdsFrom(p *peer) bool {
-	for i := 0; q != nil && i < q.Len(); i++ {
-		if from := q.Nth(i).from; from.peer == p && from.session == p.session {
-			return true
-		}
-	}
-	return false
+// fedBy reports whether the queue, if there is one, has had anything from p's present link.
+func (q *queue) fedBy(p *peer) bool {
+	return q != nil && slices.Contains(q.links, origin{peer: p, session: p.session})
 }
 
 type deferred struct {
@@ -104,6 +100,10 @@ func (n *Node) putOff(s *slot, f *forwarded, from origin) {
 		q = &queue{tenure: tenure{s, l}, key: bytes.Clone(f.key)}
 		l.deferred[string(q.key)] = q
 		b.turns.Push(q)
+	}
+	if !q.fedBy(from.peer) {
+		q.links = slices.DeleteFunc(q.links, func(o origin) bool { return o.peer == from.peer })
+		q.links = append(q.links, origin{peer: from.peer, session: from.peer.session})
 	}
 	q.Push(deferred{forwarded{kind: f.kind, key: q.key, op: bytes.Clone(f.op), hold: f.hold}, from, n.now})
 	b.deferredBytes += f.size()

@@ -92,7 +92,7 @@ func (n *Node) onWarning(e envelope, r *wire.Reader) {
 // last for the batch.
 func (n *Node) heed(e envelope, try, session uint64, key, op []byte) {
 	s := n.slots[e.slot]
-	if s == nil || !s.lead.admits() || s.lead.epoch != e.epoch || !s.lead.deferred[string(key)].holdsFrom(e.from) && n.open(s, key).register.Fresh(op) {
+	if s == nil || !s.lead.admits() || s.lead.epoch != e.epoch || !s.lead.deferred[string(key)].fedBy(e.from) && n.open(s, key).register.Fresh(op) {
 		return
 	}
 	if n.proposer.ranAhead == nil {

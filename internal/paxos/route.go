@@ -92,7 +92,7 @@ func (n *Node) Submit(r *Request) {
 	}
 	n.enqueue(rt, r)
 	if rt.unsent == nil && rt.clear() && !n.tooLargeFor(rt.owner, r) {
-		rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
+		rt.sentTo, rt.sentEpoch, rt.rewound = rt.owner, rt.epoch, false
 		n.forward(rt, r)
 	} else if rt.unsent == nil {
 		rt.unsent = r
