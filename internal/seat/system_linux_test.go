@@ -30,3 +30,19 @@ func TestThreadIsConfinedAndGetsAllItsCPUsBack(t *testing.T) {
 		t.Errorf("released to %v, not %v", ownCPUs(t), before)
 	}
 }
+
+func TestVisitorUsesTheSeatsCPUsOnlyMeanwhile(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	s, before := Row(2)[1], ownCPUs(t)
+	if len(before) < 2 || !new(linux).canWatch() {
+		t.Skip("no seats here")
+	}
+	for s, want := range map[*Seat][]int{s: slices.Sorted(slices.Values(s.part.among(before))), nil: before} {
+		var during []int
+		s.Visit(func() { during = ownCPUs(t) })
+		if !slices.Equal(during, want) || !slices.Equal(ownCPUs(t), before) {
+			t.Errorf("visited on %v, want %v; then on %v of %v", during, want, ownCPUs(t), before)
+		}
+	}
+}
