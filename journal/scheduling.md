@@ -107,7 +107,6 @@ three runs in turn. The host favoured the second build, with 2 to 16 s of steal 
 | **Roaming** | 4.5, 5.1, 2.9 | 16, 43, 14 | 48, 62, 58 | 17, 20, 18 |
 
 Lowering the priority of all other threads was not built: without privileges it cannot be undone, and a loop may later run on any of them.
-**Next idea:** fewer objects to mark. A profile by objects has yet to show which they are.
 
 Roaming has not cured it. With `GOGC=10`, each node collects every 3 s. One quiet run of 25 s each:
 
@@ -117,9 +116,7 @@ Roaming has not cured it. With `GOGC=10`, each node collects every 3 s. One quie
 | d88fcad | 1.0, 8.1, 21 | 15 |
 | The same with two more Go processors | 1.0, 9.6, 24 | 17 |
 
-So a collection still costs more than it did without naps and seats. But it does not explain a run of 270 s, in which some second had a p99
-of 20 to 130 ms about every 7 s. I had guessed that it would. The heap was twice as large there, and the host busier. Those seconds have yet
-to be traced, and are the first thing to look at.
+So a collection still costs more than it did without naps and seats. [pauses.md](pauses.md) has what was done about that.
 
 **A second try at cache misses gave nothing.** Loading records ahead of the carry's walk, with a decoder that moves an offset and not a
 slice, measured 4.2 to 6.1 µs a request in the rig against 4.4 to 6.5. That is within the noise, and it was not kept.
@@ -149,6 +146,19 @@ place and not in a map.
 The second pair is not like for like: the later run started with fewer receipts. The profile is now flat. One goroutine runs a
 node's whole core, so spread writes stop at about 300,000 a second. Splitting the slots over two cores in a node is the next step.
 
+A later profile of a node under spread writes put 6% in repacking buckets, one miss for each record. Five nodes of two cores on tmpfs,
+runs of 4 s in turn, in thousands a second as median (range):
+
+| Variant | Five runs | Seven more |
+|---|---|---|
+| Before | 290 (280 to 310) | |
+| **Repack from one copy made in order, and load two more lines ahead** (4aff9b6) | 317 (308 to 347) | 315 (301 to 328) |
+| And the heap's first 48 MB, where the slots lie, in huge pages | 340 (320 to 349) | 328 (316 to 339) |
+| Or built with a profile (`-pgo`) | 332 (300 to 348) | |
+
+The last two were small trials, and are hardly outside the noise. Huge pages from the start would cost every idle node that memory. The
+second series collapsed them once the heap had grown, which can hold up the core once for each page. A profile would have to be kept fresh.
+
 ## The misses against Valkey
 
 Profiles of one two-core node, which uses 1.2 to 1.3 cores in both:
@@ -171,8 +181,8 @@ One register with many callers was not profiled.
 
 ## The peers again
 
-The same script at ce6df9f and, some hours later, at d88fcad. Valkey did not change, so its figures show how much the host did. The two
-builds did not run in turn, so the fall in the pipelined ratio may be real, and has not been explained.
+The same script at ce6df9f and, some hours later, at d88fcad. Valkey did not change, so its figures show how much the host did. The fall
+in the pipelined ratio was real: see [pauses.md](pauses.md#the-pipelined-rush).
 
 | A second: regrid, Valkey | ce6df9f | d88fcad |
 |---|---|---|
