@@ -164,14 +164,41 @@ Its own mistakes:
 | 80cdc06: in the simulator a write may land between the last read and the scan | Yes. A later read must agree with the scan, and the history must still check. |
 | c2adcab: the simulator damages another disk only when the header names each running incarnation | Yes. Taking away a trusted copy is a lost disk. |
 
+## A fourth check
+
+An interim check of 511ca00 on separate machines had no wrong answer in 164 million commands, in 2.0 million calls of the Go client, or in
+3.2 million commands on 70 nodes with TLS. But it had 395 late replies, 7,951 slow refusals beside an old disk and 3,502 with 70 nodes,
+1 to 8 unridden errors a failover, and a p99 of 216 ms with a slow disk. [Timing](timing.md) has the fixes.
+
+Those and the [backlog](backlog.md) changed how commands wait and are sent again, so d057db5 was checked on one machine: 19 runs, with
+268 million commands under 4,533 faults, had no wrong answer and no late reply. Nodes built with `-race` showed no race under 126 faults.
+
+A throwaway recorder ran beside some of those runs. Each write appended a token of its own or raised a counter, so the final value tells which
+ran, how often and in what order. It noticed a false refusal, a wrong reply, a stale answer and a swap that were planted in each record.
+
+| Load | Seeds | Checked without a breach |
+|---|---|---|
+| Slow and failing scripts from 3,000 connections, a third of them pipelined | 733919615, 119801655, 44349610 | 10.5 million attempts, of which 4.2 million got `TRYAGAIN`. 924,141 writes were only ever refused, and none ran. |
+| UUIDs on two counters, some dated up to 30 s back | 508797462 | 12.3 million attempts, 758 of them refused for indexing |
+| The Go client with deadlines from 2 ms, on 5 and 20 nodes | 638948391, 433750054 | 10.9 million operations, with `Update`, `WithID` and `Resolve`; 11,612 leases |
+| `export` of 190,000 registers in storms, and `import` into another cluster in storms | 70305402, 943863157 | 71 exports and one import: values, versions, expiry, leases and the margin |
+| Values of 20 and 200 KB from 2,000 connections | 653807355 | 690,700 attempts, but **the run failed before its first fault** |
+
+That twentieth run waited a minute in vain for a cluster with no degraded slot. The guess was that the overload starved catch-ups. A traced build
+showed members returning within 0.8 s, and the count fell to zero within 60 ms of the load's end. A member that was spared a large value counts as
+behind while it is caught up, and with 232 such registers some member always is.
+
+The checker's changes since d88fcad are as strict as before: the counts in brackets are parts of the totals, not taken from them.
+
 ## Open
 
 | Finding | Evidence |
 |---|---|
-| Replies still take over a second in storms at the rush's load. | 8,719 of 146 million on one machine; 1,402 of 97 million on five |
-| On separate machines a failover is not always ridden out. | 1 to 80 errors a fault for unpipelined reads and writes with ids, or none; 1,090 with flapping links. None on one machine at 30,000 a second. |
-| One slow disk of five slows clients of the other nodes. | p99 274 ms against 75 |
-| Nodes without a majority do not always refuse at once. | 11,489 slow refusals beside an old disk; 67 at a muted node under a light load (seed 379827508, bf3f63c) |
+| `regrid status` is seldom or never healthy while many large values are rewritten, so `--wait` may not return. | Samples with no degraded slot: 69 of 97 at 480 writes a second, 1 of 70 at 1,800, and none of 51 at 2,700. Much the same on d88fcad. |
+| That overload has not been checked under faults. | Fault runs have only eight values of 64 KiB, and 125 MiB of new ones in `disk-full`. |
+| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700, up to 1.7 s; none unpipelined |
+| In storms, nodes without a majority do not always refuse at once. | 19,828 slow refusals, 18,453 of them by processes that had just started. About 1,000 others followed a restart or a pause. About 350 were at muted or deaf nodes, for up to 0.8 s (seed 508797462, at 139 s); the cause is not known. |
+| With wrong clocks a failover is not always ridden out. | 14 `UNKNOWN` in three faults, all on hot registers (seed 264259965) |
+| The unridden column counts nodes that have no majority unless they are victims, so it says nothing in storms or `false-majority`. | 174 in two such faults (seed 138313873) |
 | `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
-| The mixed run on separate machines noted none of its cuts and pauses. | It did not check that cut-off nodes refuse, and its late replies mean nothing. |
-| Fault runs have at most nine nodes, no TLS, and clients that reach any node. | Relays in clusters of over 64 nodes and the Go client's routing are checked by the simulator and `regrid bench` alone. |
+| `regrid chaos` starts at most 20 nodes, and leaves out `import` and all of the Go client that `export` does not use. | Only throwaway recorders and runs on separate machines have checked more under faults. |
