@@ -175,6 +175,8 @@ type MemberReport struct {
 	// Incarnation is the one that the header names.
 	Incarnation                         uint64
 	Voter, Reachable, Trusted, CaughtUp bool
+	// Spared is set if it lags only because it has just been left out of a large change.
+	Spared bool
 }
 
 // HotKey is a busy register that this node owns.

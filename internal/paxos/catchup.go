@@ -34,6 +34,8 @@ const (
 	// spareFor is how long a member may go without a large value. Rewrites within
 	// that time are skipped.
 	spareFor = 500 * time.Millisecond
+	// excuseFor is how long such a member may take to catch up before it is reported as behind.
+	excuseFor = 5 * time.Second
 	// recallSparedAfter is the wait for a bare majority after which all are asked.
 	recallSparedAfter = 20 * time.Millisecond
 	// manyReceiptBytes is about 100,000 receipts, which only ids that are used once
@@ -64,6 +66,9 @@ func (f *follower) become(state followerState) {
 	}
 	if state == syncing {
 		f.peer.catchingUp++
+	}
+	if state == away || state == current {
+		f.excusedUntil = 0
 	}
 	f.charge(0)
 	f.state, f.catchUp = state, catchUp{}
@@ -214,6 +219,7 @@ func (n *Node) spareMinority(s *slot) {
 			return
 		}
 		l.followers[slowest].become(spared)
+		l.followers[slowest].excusedUntil = n.awake + excuseFor
 		n.retryAfter(s, &l.followers[slowest], spareFor)
 	}
 }

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +43,31 @@ func TestReadsDoNotDelayTheRecallOfASparedMember(t *testing.T) {
 	})
 	if took := g.now - began; write.Status != OK || took > spareFor/4 {
 		t.Errorf("the write ended with status %d after %v", write.Status, took)
+	}
+}
+
+// member returns what the owner reports of a node.
+func (g *slotRig) member(i int) (m MemberReport) {
+	g.nodes[g.owner()].Report(func(r *SlotReport) { m = r.Members[i] })
+	return m
+}
+
+func TestASparedMemberIsExcusedOnlyForAWhile(t *testing.T) {
+	g := newSlotRig(t)
+	for began := g.now; g.now < began+2*excuseFor; g.runFor(spareFor / 50) {
+		g.do(g.owner(), Write, g.largeWrite())
+		for i := range g.nodes {
+			if m := g.member(i); !m.CaughtUp && !m.Spared {
+				t.Fatalf("after %v of rewrites, node %d is reported as behind", g.now-began, i)
+			}
+		}
+	}
+	g.until("the slot is whole", g.whole)
+	g.do(g.owner(), Write, g.largeWrite())
+	left := slices.IndexFunc(g.nodes[g.owner()].slots[0].lead.followers, func(f follower) bool { return f.state == spared })
+	g.stuck[left] = true
+	g.runFor(excuseFor)
+	if m := g.member(left); m.CaughtUp || m.Spared {
+		t.Errorf("a member that never caught up is reported as %+v", m)
 	}
 }

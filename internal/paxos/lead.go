@@ -75,6 +75,8 @@ type follower struct {
 	rejects bool
 	// stored and confirmed are its answers so far.
 	stored, confirmed uint64
+	// excusedUntil is set from when it is spared until it is caught up, or lost.
+	excusedUntil time.Duration
 	catchUp
 }
 

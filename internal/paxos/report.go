@@ -64,7 +64,8 @@ func (n *Node) describe(s *slot, report *SlotReport) {
 		member := MemberReport{ID: m.peer.id, Incarnation: m.incarnation, Voter: m.roles != 0, Reachable: m.peer.alive}
 		if l != nil {
 			f := &l.followers[i]
-			member.Trusted, member.CaughtUp = f.trusted, (f.state == current || f.state == spared) && f.stored > 0
+			member.Trusted, member.CaughtUp = f.trusted, f.state == current && f.stored > 0
+			member.Spared = n.awake < f.excusedUntil && f.stored > 0
 		}
 		report.Members = append(report.Members, member)
 	}

@@ -119,7 +119,7 @@ func (m *Member) count(r paxos.MemberReport) bool {
 		m.Unreachable++
 	case !r.Trusted:
 		m.Untrusted++
-	case !r.CaughtUp:
+	case !r.CaughtUp && !r.Spared:
 		m.Behind++
 	default:
 		return true
