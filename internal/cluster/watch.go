@@ -144,7 +144,7 @@ func takers(r *paxos.SlotReport, self paxos.NodeID) []paxos.NodeID {
 	var ids []paxos.NodeID
 	for _, m := range r.Members {
 		// Under load every member is a little behind, so CaughtUp is not asked for.
-		if m.ID != self && m.Voter && m.Reachable && m.Trusted {
+		if m.ID != self && m.Voter && m.Ready && m.Trusted {
 			ids = append(ids, m.ID)
 		}
 	}

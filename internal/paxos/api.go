@@ -177,6 +177,9 @@ type MemberReport struct {
 	Voter, Reachable, Trusted, CaughtUp bool
 	// Spared is set if it lags only because it has just been left out of a large change.
 	Spared bool
+	// Slow is set if its disk is slow and the owner's is not. Ready says that it
+	// would be handed a slot now.
+	Slow, Ready bool
 }
 
 // HotKey is a busy register that this node owns.

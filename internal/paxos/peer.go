@@ -220,3 +220,11 @@ func (n *Node) fit(p *peer) bool {
 	}
 	return p.alive && !p.deaf && p.flags&flagUnfit == 0
 }
+
+// mayGiveTo reports whether p should be given a slot that this node could keep. A takeover
+// waits twice for the new owner's disk, so a slow one would hold up the slot's clients.
+func (n *Node) mayGiveTo(p *peer) bool {
+	return n.fit(p) && n.awake-p.aliveAt >= p.probation && !n.slower(p)
+}
+
+func (n *Node) slower(p *peer) bool { return p.slow && !n.self.slow }

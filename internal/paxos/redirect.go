@@ -172,7 +172,7 @@ func (n *Node) redirect(s *slot) bool {
 		return false
 	}
 	p := n.successor(s)
-	if p == nil || !n.retiring() && (p.id != wanted[0] || n.awake-p.aliveAt < p.probation) {
+	if p == nil || !n.retiring() && (p.id != wanted[0] || !n.mayGiveTo(p)) {
 		return false
 	}
 	n.handOver(s, p)

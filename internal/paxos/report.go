@@ -66,6 +66,7 @@ func (n *Node) describe(s *slot, report *SlotReport) {
 			f := &l.followers[i]
 			member.Trusted, member.CaughtUp = f.trusted, f.state == current && f.stored > 0
 			member.Spared = n.awake < f.excusedUntil && f.stored > 0
+			member.Slow, member.Ready = n.slower(m.peer), n.mayGiveTo(m.peer)
 		}
 		report.Members = append(report.Members, member)
 	}

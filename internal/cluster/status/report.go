@@ -27,7 +27,7 @@ type Report struct {
 	Moving   slotset.Set              `json:"moving,omitzero"`
 	Degraded slotset.Set              `json:"degraded,omitzero"`
 	Members  map[paxos.NodeID]*Member `json:"members,omitempty"`
-	// StandIn holds those whose preferred owner is another node.
+	// StandIn holds those whose preferred owner is another node, unless that one's disk is slow.
 	StandIn slotset.Set `json:"standIn,omitzero"`
 
 	Stalled []*Stall          `json:"stalled,omitempty"`
@@ -89,7 +89,8 @@ func (t *Tally) Add(r *paxos.SlotReport) {
 func (t *Tally) addServing(r *paxos.SlotReport) {
 	wanted := t.m.Members(r.Slot)
 	t.report.Serving.Add(r.Slot)
-	if wanted[0] != t.self {
+	waitsForDisk := func(m paxos.MemberReport) bool { return m.ID == wanted[0] && m.Slow }
+	if wanted[0] != t.self && !slices.ContainsFunc(r.Members, waitsForDisk) {
 		t.report.StandIn.Add(r.Slot)
 	}
 	moving := r.Moving || len(r.Members) != len(wanted)
