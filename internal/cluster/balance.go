@@ -22,10 +22,10 @@ const (
 	coolAfter = 10 * time.Minute
 )
 
-// balancer decides when hot slots change owners. It does no I/O.
+// balancer decides when hot slots change owners and heirs. It does no I/O.
 type balancer struct {
-	slots     map[uint16]*slotHistory
-	restUntil time.Time
+	slots                     map[uint16]*slotHistory
+	restUntil, heirsStayUntil time.Time
 	// uneven counts the looks in a row that have found something to move.
 	uneven int
 }
@@ -33,6 +33,19 @@ type balancer struct {
 type slotHistory struct {
 	lastHot, stayUntil time.Time
 	stay               time.Duration
+}
+
+// decision is new preferred owners, where zero stands for the slot's usual one, or new heirs.
+type decision struct{ owners, heirs map[uint16]paxos.NodeID }
+
+func (c decision) apply(d *clustermap.Draft) error {
+	for slot, owner := range c.owners {
+		d.Prefer(slot, owner)
+	}
+	for slot, heir := range c.heirs {
+		d.Bequeath(slot, heir)
+	}
+	return nil
 }
 
 // balance runs on every node, but only the steward's board gives it work.
@@ -43,60 +56,88 @@ func (a *Agent) balance(ctx context.Context) {
 		if m == nil {
 			continue
 		}
-		owners := b.decide(time.Now(), m, a.board.pulses())
-		if len(owners) == 0 {
+		c := b.decide(time.Now(), m, a.board.pulses())
+		if len(c.owners)+len(c.heirs) == 0 {
 			continue
 		}
 		if !a.isSteward(ctx, m) {
 			clear(b.slots)
 			continue
 		}
-		err := a.edit(ctx, func(d *clustermap.Draft) error {
-			for slot, owner := range owners {
-				d.Prefer(slot, owner)
-			}
-			return nil
-		})
-		a.config.Log.Info("balancing hot slots", "slots", slices.Sorted(maps.Keys(owners)), "error", err)
+		err := a.edit(ctx, c.apply)
+		a.config.Log.Info("balancing hot slots", "owners", slices.Sorted(maps.Keys(c.owners)), "heirs", slices.Sorted(maps.Keys(c.heirs)), "error", err)
 	}
 }
 
-// decide returns new preferred owners. Zero stands for the slot's usual one.
-func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) map[uint16]paxos.NodeID {
-	moves := placement.Balance(b.gather(now, m, pulses))
+func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) decision {
+	hot := gather(m, pulses)
+	moves := placement.Balance(b.pin(now, hot))
 	if b.uneven++; len(moves) == 0 || now.Before(b.restUntil) {
 		b.uneven = 0
 	}
-	if b.uneven < 2 { // one look may have caught a burst, or half of the pulses
-		return b.cooled(now, m)
+	switch b.uneven {
+	case 0:
+		return decision{owners: b.cooled(now, m), heirs: b.bequeath(now, m, hot)}
+	case 1: // one look may have caught a burst, or half of the pulses
+		return decision{}
 	}
 	for slot := range moves {
 		h := b.slots[slot]
 		h.stay = min(max(firstStay, 2*h.stay), coolAfter)
 		h.stayUntil = now.Add(h.stay)
 	}
-	b.restUntil, b.uneven = now.Add(settleTime), 0
-	return moves
+	b.restUntil, b.heirsStayUntil, b.uneven = now.Add(settleTime), now, 0
+	return decision{owners: moves}
 }
 
 // gather lists the hot slots, each once, by its latest pulse.
-func (b *balancer) gather(now time.Time, m *clustermap.Map, pulses []posted) []placement.HotSlot {
-	latest := map[uint16]placement.HotSlot{}
+func gather(m *clustermap.Map, pulses []posted) (hot []placement.HotSlot) {
+	latest, ready := map[uint16]placement.HotSlot{}, map[paxos.NodeID]bool{}
 	for _, p := range pulses {
 		for _, h := range p.Hot {
 			latest[h.Slot%paxos.Slots] = h
 		}
 	}
-	var hot []placement.HotSlot
+	for _, h := range latest {
+		for _, id := range h.Takers {
+			ready[id] = true
+		}
+	}
 	for _, slot := range slices.Sorted(maps.Keys(latest)) {
-		h, history, members := latest[slot], b.history(slot, now), m.Members(slot)
-		history.lastHot = now
-		pinned := now.Before(history.stayUntil)
-		h.Slot = slot
-		h.Takers = slices.DeleteFunc(slices.Clone(h.Takers), func(id paxos.NodeID) bool { return pinned || !slices.Contains(members, id) })
+		h, members := latest[slot], m.Members(slot)
+		h.Slot, h.Takers = slot, append(slices.Clone(h.Takers), h.Owner)
+		// A node that has just come back looks idle, but its own slots are on their way to it.
+		if home := members[0]; ready[home] {
+			h.Owner = home
+		}
+		h.Takers = slices.DeleteFunc(h.Takers, func(id paxos.NodeID) bool { return id == h.Owner || !slices.Contains(members, id) })
 		hot = append(hot, h)
 	}
 	return hot
+}
+
+// pin notes that the slots are hot, and returns them without takers for those that must stay.
+func (b *balancer) pin(now time.Time, hot []placement.HotSlot) []placement.HotSlot {
+	hot = slices.Clone(hot)
+	for i, h := range hot {
+		history := b.history(h.Slot, now)
+		if history.lastHot = now; now.Before(history.stayUntil) {
+			hot[i].Takers = nil
+		}
+	}
+	return hot
+}
+
+// bequeath plans for the failure of each preferred owner.
+func (b *balancer) bequeath(now time.Time, m *clustermap.Map, hot []placement.HotSlot) map[uint16]paxos.NodeID {
+	if now.Before(b.heirsStayUntil) {
+		return nil
+	}
+	heirs := placement.Heirs(hot, m.Members)
+	if len(heirs) > 0 {
+		b.heirsStayUntil = now.Add(firstStay)
+	}
+	return heirs
 }
 
 func (b *balancer) history(slot uint16, now time.Time) *slotHistory {
@@ -109,7 +150,7 @@ func (b *balancer) history(slot uint16, now time.Time) *slotHistory {
 // cooled gives back the slots that have not been hot for a long time.
 func (b *balancer) cooled(now time.Time, m *clustermap.Map) map[uint16]paxos.NodeID {
 	owners := map[uint16]paxos.NodeID{}
-	for slot := range m.Owners {
+	for _, slot := range m.Overridden() {
 		if now.Sub(b.history(slot, now).lastHot) > coolAfter {
 			owners[slot] = 0
 		}

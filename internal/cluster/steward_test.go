@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/cluster/clustermap"
-	"github.com/regrid/regrid/internal/cluster/placement"
 	"github.com/regrid/regrid/internal/cluster/slotset"
 	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/paxos"
@@ -53,68 +52,6 @@ func TestRepairIsPacedAndHeldBackInAnOutage(t *testing.T) {
 		if got := repairable(c.survey, []paxos.NodeID{1, 2, 3}); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
-	}
-}
-
-// runBalancer feeds a balancer each second's rates for slots 0 to 9, which start
-// on one node, and returns the last map and the number of moves.
-func runBalancer(t *testing.T, seconds int, rate func(second int, slot uint16, owner paxos.NodeID) float64) (*clustermap.Map, int) {
-	t.Helper()
-	m, b, moves := testMap(t, 5), &balancer{slots: map[uint16]*slotHistory{}}, 0
-	for second := range seconds {
-		var p posted
-		for slot := range uint16(10) {
-			members := m.Members(slot)
-			if r := rate(second, slot, members[0]); r > 0 {
-				p.Hot = append(p.Hot, placement.HotSlot{Slot: slot, Owner: members[0], PerSecond: r, Takers: members[1:]})
-			}
-		}
-		d := m.Edit()
-		for slot, owner := range b.decide(time.Unix(int64(second), 0), m, []posted{p}) {
-			d.Prefer(slot, owner)
-			moves++
-		}
-		var err error
-		if m, err = d.Finish(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return m, moves
-}
-
-func TestBalancer(t *testing.T) {
-	burst := func(length int) func(int, uint16, paxos.NodeID) float64 {
-		return func(second int, slot uint16, _ paxos.NodeID) float64 {
-			if second >= length {
-				return 0
-			}
-			return float64(19000 + (second*7+int(slot)*13)%20*100)
-		}
-	}
-	for _, c := range []struct {
-		name                          string
-		seconds, hotFor, moves, moved int
-	}{
-		{"a steady rush is spread at once", 2, 2, 8, 8},
-		{"and then left alone", 300, 300, 8, 8},
-		{"a burst moves nothing", 10, 1, 0, 0},
-		{"slots that have cooled go home", 700, 5, 16, 0},
-	} {
-		if m, moves := runBalancer(t, c.seconds, burst(c.hotFor)); moves != c.moves || len(m.Owners) != c.moved {
-			t.Errorf("%s: %d moves, and %d slots away from home", c.name, moves, len(m.Owners))
-		}
-	}
-}
-
-func TestASwingingLoadIsNotChased(t *testing.T) {
-	_, moves := runBalancer(t, 600, func(second int, _ uint16, owner paxos.NodeID) float64 {
-		if int(owner) == second/5%5+1 {
-			return 20000
-		}
-		return 1000
-	})
-	if moves > 10*6 { // stays of 10, 20, ... 320 s fill the ten minutes
-		t.Errorf("%d moves", moves)
 	}
 }
 

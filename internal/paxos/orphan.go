@@ -151,10 +151,10 @@ func (n *Node) rank(s *slot) (rank int) {
 	if !h.votes(n.self) {
 		return len(h.members)
 	}
-	preferred := n.preferredOwner(s)
-	own := n.claim(s, &h.members[h.index(n.self)], preferred)
+	wanted := n.placement(s.id)
+	own := n.claim(s, &h.members[h.index(n.self)], wanted)
 	for i := range h.members {
-		if m := &h.members[i]; m.roles != 0 && m.peer.alive && n.claim(s, m, preferred) > own {
+		if m := &h.members[i]; m.roles != 0 && m.peer.alive && n.claim(s, m, wanted) > own {
 			rank++
 		}
 	}
@@ -164,20 +164,13 @@ func (n *Node) rank(s *slot) (rank int) {
 	return rank
 }
 
-func (n *Node) preferredOwner(s *slot) NodeID {
-	if wanted := n.placement(s.id); len(wanted) > 0 {
-		return wanted[0]
-	}
-	return 0
-}
-
 // claim orders the members: those that are fit, those that have not restarted,
-// the preferred owner, and then by a hash that spreads a dead node's slots.
-func (n *Node) claim(s *slot, m *member, preferred NodeID) uint64 {
+// the preferred owner, its heir, and then by a hash that spreads the rest.
+func (n *Node) claim(s *slot, m *member, wanted []NodeID) uint64 {
 	score := (uint64(m.peer.id) ^ uint64(s.id)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>32) * 0x94d049bb133111eb >> 3
-	if m.peer.id == preferred {
-		score |= 1 << 61
+	score = (score ^ score>>32) * 0x94d049bb133111eb >> 4
+	if place := slices.Index(wanted, m.peer.id); place == 0 || place == 1 {
+		score |= 1 << (61 - place)
 	}
 	if m.present() {
 		score |= 1 << 62

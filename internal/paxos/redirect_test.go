@@ -27,3 +27,17 @@ func TestASlotGoesBackOnlyToADiskThatHasRecovered(t *testing.T) {
 	}
 	g.until("the slot is back", func() bool { return g.owner() == home })
 }
+
+func TestTheSecondInThePlacementInherits(t *testing.T) {
+	for _, order := range [][]NodeID{{1, 2, 3}, {1, 3, 2}} {
+		g := newSlotRig(t)
+		for _, n := range g.nodes {
+			n.SetPlacement(func(uint16) []NodeID { return order })
+		}
+		g.nodes.kill(0)
+		g.until("the slot has an owner", func() bool { return g.owner() >= 0 })
+		if heir := NodeID(g.owner() + 1); heir != order[1] {
+			t.Errorf("with the placement %v, node %d took over", order, heir)
+		}
+	}
+}

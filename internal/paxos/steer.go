@@ -12,7 +12,7 @@ import (
 // members trusted again, and moves slots toward the placement.
 
 // SetPlacement gives the cluster map's advice: for each slot, its members, with
-// the preferred owner first. Owners move their slots toward it.
+// the preferred owner first and its heir second. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement, n.strays.possible = placement, true
 	n.steering.placedAt = n.awake
@@ -236,12 +236,12 @@ func (n *Node) finishLeaving(s *slot) {
 
 // successor returns the best other member that could own the slot at once.
 func (n *Node) successor(s *slot) (best *peer) {
-	preferred := n.preferredOwner(s)
+	wanted := n.placement(s.id)
 	var bestClaim uint64
 	for i := range s.header.members {
 		m, f := &s.header.members[i], &s.lead.followers[i]
 		if m.peer != n.self && m.roles == inBoth && n.fit(m.peer) && f.trusted && (f.state == current || f.state == spared) {
-			if score := n.claim(s, m, preferred); score >= bestClaim {
+			if score := n.claim(s, m, wanted); score >= bestClaim {
 				best, bestClaim = m.peer, score
 			}
 		}

@@ -21,7 +21,8 @@ type Draft struct {
 // Edit starts the next revision.
 func (m *Map) Edit() *Draft {
 	d := &Draft{Contents: m.Contents, base: m}
-	d.Nodes, d.Removed, d.Owners = slices.Clone(m.Nodes), slices.Clone(m.Removed), maps.Clone(m.Owners)
+	d.Nodes, d.Removed = slices.Clone(m.Nodes), slices.Clone(m.Removed)
+	d.Owners, d.Heirs = maps.Clone(m.Owners), maps.Clone(m.Heirs)
 	return d
 }
 
@@ -34,9 +35,12 @@ func (d *Draft) Finish() (*Map, error) {
 	if active := d.active(); !slices.Equal(active, d.base.active()) {
 		d.Layout = placement.Plan(d.Layout, active, d.Replicas)
 	}
-	natural := placement.NewTable(d.Layout, nil)
+	natural := placement.NewTable(d.Layout, nil, nil)
 	maps.DeleteFunc(d.Owners, func(slot uint16, owner paxos.NodeID) bool {
 		return slices.Index(natural.Members(slot), owner) <= 0
+	})
+	maps.DeleteFunc(d.Heirs, func(slot uint16, heir paxos.NodeID) bool {
+		return !slices.Contains(natural.Members(slot), heir)
 	})
 	d.Number++
 	return d.seal()
@@ -151,14 +155,23 @@ func (d *Draft) Forget(id paxos.NodeID) {
 }
 
 // Prefer names a slot's preferred owner, unless MaxOwners slots have one. Zero
-// gives the slot back to the layout.
+// gives the slot back to the layout. Either way it loses its named heir.
 func (d *Draft) Prefer(slot uint16, owner paxos.NodeID) {
-	delete(d.Owners, slot)
-	if owner == 0 || slot >= paxos.Slots || len(d.Owners) >= MaxOwners {
-		return
+	d.Owners = override(d.Owners, slot, owner)
+	delete(d.Heirs, slot)
+}
+
+// Bequeath names a slot's heir, unless MaxOwners slots have one.
+func (d *Draft) Bequeath(slot uint16, heir paxos.NodeID) { d.Heirs = override(d.Heirs, slot, heir) }
+
+func override(chosen map[uint16]paxos.NodeID, slot uint16, id paxos.NodeID) map[uint16]paxos.NodeID {
+	delete(chosen, slot)
+	if id == 0 || slot >= paxos.Slots || len(chosen) >= MaxOwners {
+		return chosen
 	}
-	if d.Owners == nil {
-		d.Owners = map[uint16]paxos.NodeID{}
+	if chosen == nil {
+		chosen = map[uint16]paxos.NodeID{}
 	}
-	d.Owners[slot] = owner
+	chosen[slot] = id
+	return chosen
 }

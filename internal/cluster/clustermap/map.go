@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ const (
 	MaxBytes = 1 << 20
 	// MaxNodes leaves each node a few slots to own.
 	MaxNodes = 4096
-	// MaxOwners bounds the slots that have been given another owner for load.
+	// MaxOwners bounds the slots that have been given another owner for load, and
+	// likewise those with another heir.
 	MaxOwners = 1024
 	// maxRemoved bounds the memory of removed nodes. One that has been forgotten
 	// would join again if it were started.
@@ -58,6 +60,8 @@ type Contents struct {
 	Layout  placement.Layout `json:"layout"`
 	// Owners overrides the layout's preferred owners.
 	Owners map[uint16]paxos.NodeID `json:"owners,omitempty"`
+	// Heirs overrides who takes a slot over when its preferred owner fails.
+	Heirs map[uint16]paxos.NodeID `json:"heirs,omitempty"`
 }
 
 // Map is one immutable revision of the cluster map.
@@ -107,7 +111,7 @@ func Decode(data []byte) (*Map, error) {
 	if err := errors.Join(m.validateRoster(), m.validateLayout()); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
-	m.table = placement.NewTable(m.Layout, m.Owners)
+	m.table = placement.NewTable(m.Layout, m.Owners, m.Heirs)
 	return m, nil
 }
 
@@ -146,7 +150,7 @@ func (c *Contents) validateRoster() error {
 }
 
 func (m *Map) validateLayout() error {
-	if len(m.Layout.Ring) > MaxNodes || len(m.Owners) > MaxOwners {
+	if len(m.Layout.Ring) > MaxNodes || max(len(m.Owners), len(m.Heirs)) > MaxOwners {
 		return errors.New("the layout is too large")
 	}
 	for _, id := range m.Layout.Ring {
@@ -154,7 +158,7 @@ func (m *Map) validateLayout() error {
 			return fmt.Errorf("the layout names %s, which is not an active node", FormatID(id))
 		}
 	}
-	for slot := range m.Owners {
+	for _, slot := range m.Overridden() {
 		if slot >= paxos.Slots {
 			return fmt.Errorf("there is no slot %d", slot)
 		}
@@ -194,8 +198,13 @@ func (m *Map) Node(id paxos.NodeID) (Node, bool) {
 	return m.Nodes[i], true
 }
 
-// Members returns where a slot should be, the preferred owner first.
+// Members returns where a slot should be, the preferred owner first and its heir second.
 func (m *Map) Members(slot uint16) []paxos.NodeID { return m.table.Members(slot) }
+
+// Overridden lists the slots that have been given another owner or heir.
+func (c *Contents) Overridden() []uint16 {
+	return slices.AppendSeq(slices.Collect(maps.Keys(c.Owners)), maps.Keys(c.Heirs))
+}
 
 // Spread is how well the layout keeps members apart.
 func (c *Contents) Spread() placement.Spread { return placement.SpreadOf(c.active(), c.Replicas) }

@@ -147,6 +147,17 @@ func TestPreferredOwnerGoesWithItsNode(t *testing.T) {
 	}
 }
 
+func TestAnHeirGoesWithItsNode(t *testing.T) {
+	m := founded(t, 9)
+	heir := m.Members(7)[3]
+	if m = edited(t, m, func(d *Draft) error { d.Bequeath(7, heir); return nil }); m.Members(7)[1] != heir {
+		t.Errorf("members %v", m.Members(7))
+	}
+	if m = edited(t, m, func(d *Draft) error { return d.Remove(heir, false) }); len(m.Heirs) != 0 {
+		t.Errorf("heirs %v", m.Heirs)
+	}
+}
+
 func TestAThousandNodesFitInARegister(t *testing.T) {
 	m := edited(t, founded(t, 5), func(d *Draft) error {
 		for _, n := range nodes(1000) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/regrid/regrid/internal/paxos"
@@ -28,13 +29,46 @@ type HotSlot struct {
 
 // Balance returns new owners for the slots that should change hands. Each move
 // lowers the sum of the squares of the nodes' loads, so steady loads come to rest.
-func Balance(hot []HotSlot) map[uint16]paxos.NodeID {
+func Balance(hot []HotSlot) map[uint16]paxos.NodeID { return level(weigh(hot)) }
+
+// Heirs returns new heirs for the slots that would pile up on one node if their owner
+// failed. Balance would spread them too, but only after seconds of overload.
+func Heirs(hot []HotSlot, members func(slot uint16) []paxos.NodeID) map[uint16]paxos.NodeID {
+	hot, load := weigh(hot)
+	estates := map[paxos.NodeID][]HotSlot{}
+	for _, h := range hot {
+		if line := members(h.Slot); len(line) > 1 && slices.Contains(h.Takers, line[1]) {
+			estates[h.Owner] = append(estates[h.Owner], h)
+		}
+	}
+	heirs := map[uint16]paxos.NodeID{}
+	for _, estate := range estates {
+		after := map[paxos.NodeID]float64{}
+		for _, h := range estate {
+			for _, id := range h.Takers {
+				after[id] = load[id]
+			}
+		}
+		for i, h := range estate {
+			estate[i].Owner = members(h.Slot)[1]
+			after[estate[i].Owner] += h.PerSecond
+		}
+		maps.Copy(heirs, level(estate, after))
+	}
+	return heirs
+}
+
+// weigh returns the slots that are worth moving, and each node's load from all.
+func weigh(hot []HotSlot) ([]HotSlot, map[paxos.NodeID]float64) {
 	load, busiest := map[paxos.NodeID]float64{}, map[paxos.NodeID]float64{}
 	for _, h := range hot {
 		load[h.Owner] += h.PerSecond
 		busiest[h.Owner] = max(busiest[h.Owner], h.PerSecond)
 	}
-	hot = slices.DeleteFunc(slices.Clone(hot), func(h HotSlot) bool { return h.PerSecond < minShare*busiest[h.Owner] })
+	return slices.DeleteFunc(slices.Clone(hot), func(h HotSlot) bool { return h.PerSecond < minShare*busiest[h.Owner] }), load
+}
+
+func level(hot []HotSlot, load map[paxos.NodeID]float64) map[uint16]paxos.NodeID {
 	moves := map[uint16]paxos.NodeID{}
 	for {
 		h, taker := bestMove(hot, load, moves)

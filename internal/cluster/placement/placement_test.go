@@ -56,7 +56,7 @@ func measure(t *testing.T, l Layout, nodes []Node) quality {
 // movement returns the copies made in going from one layout to the next, as a
 // multiple of the least that leaves the same load on each node.
 func movement(from, to Layout) float64 {
-	before, after := NewTable(from, nil), NewTable(to, nil)
+	before, after := NewTable(from, nil, nil), NewTable(to, nil, nil)
 	copies, gain := 0, map[paxos.NodeID]int{}
 	for slot := range uint16(paxos.Slots) {
 		for _, id := range before.Members(slot) {
@@ -165,7 +165,7 @@ func TestPlanningAgainChangesNothing(t *testing.T) {
 
 func TestTableSpreadsSuccessorsAndObeysOwners(t *testing.T) {
 	l := Plan(Layout{}, fleet(8, 1, 1), 5)
-	table := NewTable(l, map[uint16]paxos.NodeID{5000: 5, 5001: 1})
+	table := NewTable(l, map[uint16]paxos.NodeID{5000: 5, 5001: 1}, map[uint16]paxos.NodeID{5000: 7, 5001: 3})
 	successors := map[paxos.NodeID]int{}
 	for slot := range uint16(paxos.Slots) {
 		if members := table.Members(slot); members[0] == 1 {
@@ -175,8 +175,8 @@ func TestTableSpreadsSuccessorsAndObeysOwners(t *testing.T) {
 	if got := fmt.Sprint(successors); got != "map[2:512 3:512 4:512 5:512]" {
 		t.Errorf("node 1's successors are %s", got)
 	}
-	if got := fmt.Sprint(table.Members(5000), table.Members(5001)); got != "[5 3 6 7 4] [3 5 6 7 4]" {
-		t.Errorf("a member and a stranger as owner gave %s", got)
+	if got := fmt.Sprint(table.Members(5000), table.Members(5001)); got != "[5 7 3 6 4] [3 5 6 7 4]" {
+		t.Errorf("a member and a stranger as owner, and a member and the owner as heir, gave %s", got)
 	}
 }
 

@@ -12,12 +12,12 @@ type Table struct {
 	listOf [paxos.Slots]uint16
 }
 
-// NewTable spreads out a valid layout. Owners names the slots whose preferred
-// owner is not their group's leader; an entry that names no member is ignored.
+// NewTable spreads out a valid layout. Owners and heirs name the members that come
+// first and second for some slots; an entry that names no member is ignored.
 //
 // Each of a group's followers comes second for an equal share of its slots, so
 // that a dead owner's work is divided among them all.
-func NewTable(l Layout, owners map[uint16]paxos.NodeID) *Table {
+func NewTable(l Layout, owners, heirs map[uint16]paxos.NodeID) *Table {
 	t := new(Table)
 	for group, slots := range l.slotsByGroup() {
 		members := l.members(group)
@@ -27,13 +27,18 @@ func NewTable(l Layout, owners map[uint16]paxos.NodeID) *Table {
 			t.set(list, slots[share*len(slots)/shares:(share+1)*len(slots)/shares]...)
 		}
 	}
-	for slot, owner := range owners {
+	t.promote(owners, 0)
+	t.promote(heirs, 1)
+	return t
+}
+
+func (t *Table) promote(chosen map[uint16]paxos.NodeID, place int) {
+	for slot, id := range chosen {
 		members := t.Members(slot)
-		if i := slices.Index(members, owner); i > 0 {
-			t.set(slices.Concat(members[i:i+1], members[:i], members[i+1:]), slot)
+		if i := slices.Index(members, id); i > place {
+			t.set(slices.Concat(members[:place], members[i:i+1], members[place:i], members[i+1:]), slot)
 		}
 	}
-	return t
 }
 
 func (t *Table) set(list []paxos.NodeID, slots ...uint16) {
