@@ -134,7 +134,8 @@ func (b *balancer) bequeath(now time.Time, m *clustermap.Map, hot []placement.Ho
 		return nil
 	}
 	heirs := placement.Heirs(hot, m.Members)
-	if len(heirs) > 0 {
+	// Just after a move the new owners' rates are too low, so those heirs may be corrected.
+	if len(heirs) > 0 && !now.Before(b.restUntil) {
 		b.heirsStayUntil = now.Add(firstStay)
 	}
 	return heirs

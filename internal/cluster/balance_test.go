@@ -80,15 +80,26 @@ func TestASwingingLoadIsNotChased(t *testing.T) {
 func steadyRush(int, uint16, paxos.NodeID) float64 { return 20000 }
 
 func TestNoSurvivorInheritsTwoHotSlots(t *testing.T) {
-	m, _ := runBalancer(t, 3, steadyRush)
-	seen := map[[2]paxos.NodeID]bool{}
-	for slot := range uint16(10) {
-		line := [2]paxos.NodeID(m.Members(slot))
-		if seen[line] {
-			t.Errorf("node %d would inherit two hot slots from node %d", line[1], line[0])
+	for newOwner := range paxos.NodeID(5) {
+		m, _ := runBalancer(t, 4, func(second int, _ uint16, owner paxos.NodeID) float64 {
+			if second == 2 && owner == newOwner+1 {
+				return 2000 // it has had its slots for a tenth of that second
+			}
+			return 20000
+		})
+		seen := map[[2]paxos.NodeID]bool{}
+		for slot := range uint16(10) {
+			line := [2]paxos.NodeID(m.Members(slot))
+			if seen[line] {
+				t.Errorf("node %d would inherit two hot slots from node %d", line[1], line[0])
+			}
+			seen[line] = true
 		}
-		seen[line] = true
 	}
+}
+
+func TestASteadyLoadLeavesTheMapAlone(t *testing.T) {
+	m, _ := runBalancer(t, 3, steadyRush)
 	if later, _ := runBalancer(t, 300, steadyRush); later.Revision() != m.Revision() {
 		t.Errorf("under a steady load the map went on from revision %d to %d", m.Number, later.Number)
 	}
