@@ -190,14 +190,41 @@ behind while it is caught up, and with 232 such registers some member always is.
 
 The checker's changes since d88fcad are as strict as before: the counts in brackets are parts of the totals, not taken from them.
 
+### Repeated on a797455
+
+Status now excuses a spared member for 5 s, slots avoid slow disks, and hot slots have heirs. Ten runs, with 204 million commands under
+1,856 faults, had no wrong answer and lost no write. Seed 653807355 passes unchanged, with 160 faults and 2.4 million attempts on large values.
+**Two runs with fresh seeds failed.**
+
+**Seed 641179748, with large values: `node remove` was half done after two minutes.** A busy owner has at most eight moves under way, and under this
+load each took 120 to 490 ms in a traced build. A lone `replace` took 90 s, and 85 s at e3d9529, so the later commits are not the cause. The failed run had a
+storm as well, and shared its disk with another such run. That probably explains the rest, but it was not traced.
+
+**Seed 525003867: 59 results from a node that was "cut off".** That was the checker's mistake. The node was deaf from 50.510 s to 50.756 s, and mute from
+50.558 s. The 20 results that the report lists were asked for before the second fault and given after the first, so their rounds were real.
+`--mode mixed --faults deafen,mute --callers 256 --rate 30000 --duration 100s --seed 1` fails the same way on d057db5. A throwaway checker that wants one
+fault to cover the whole command passed both seeds, and noted 52 and 41 results that spanned two.
+
+| Change to a check | As strict as before? |
+|---|---|
+| e3d9529: `status`, on which a run waits, excuses a spared member for 5 s | No, by design: it was 0.5 s. Only a member that was current gets the excuse, a lost link ends it, and it must be reachable and trusted. With the simulator's health check loosened to match, 40,000 seeds pass. |
+| e3d9529: the simulator's health check no longer takes a spared member for caught up | Stricter about recovery. But it also decides when another disk may be damaged, so the simulator does not try that in every state that `status` calls healthy. |
+| c99f8ac: `runBalancer` counts only decisions that change an owner | Yes for moves. The seventeenth decision dropped the heir of a slot that had never moved, and in the other cases both counts agree. Nothing bounds the changes of heirs under a load that varies. |
+| c99f8ac: a new expected order in `TestTableSpreadsSuccessorsAndObeysOwners` | Yes. The input now names an heir, and the whole order is still compared. |
+| a797455: `TestNoSurvivorInheritsTwoHotSlots` allows 4 s instead of 3 | Nearly. It adds a second of false rates at each node in turn, and drops the undisturbed case. |
+
 ## Open
 
 | Finding | Evidence |
 |---|---|
-| `regrid status` is seldom or never healthy while many large values are rewritten, so `--wait` may not return. | Samples with no degraded slot: 69 of 97 at 480 writes a second, 1 of 70 at 1,800, and none of 51 at 2,700. Much the same on d88fcad. |
-| That overload has not been checked under faults. | Fault runs have only eight values of 64 KiB, and 125 MiB of new ones in `disk-full`. |
-| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700, up to 1.7 s; none unpipelined |
-| In storms, nodes without a majority do not always refuse at once. | 19,828 slow refusals, 18,453 of them by processes that had just started. About 1,000 others followed a restart or a pause. About 350 were at muted or deaf nodes, for up to 0.8 s (seed 508797462, at 139 s); the cause is not known. |
+| `regrid chaos` can fail a correct server when a `mute` outlasts a `deafen` of the same node. | Seed 525003867. `load.Spell` joins causes that overlap. |
+| Moves are slow while many large values are rewritten. | Seed 641179748; 85 to 90 s for one `replace`, against about 23 s without that load |
+| A node that has just started can answer late. | 418 replies of about 1.1 to 1.2 s, to commands sent in about the first 160 ms of the first node back from `reboot-all` (seed 474618389, at 144 s). The cause is not known. |
+| An excused member that already waits its turn for a catch-up is not hurried when the majority comes to need it. So stopping a node of a healthy cluster may hold up slots with large values. | By the code: `recallSpared` takes only those that are still spared. Two kills and two rolling restarts under that overload had waits of at most 672 ms on the ordinary load (seed 2725601). |
+| Heirs change every 10 s under a noisy load, and each change is a revision of the map. | Ten equal hot slots for ten minutes, in a model: 19 revisions with rates within 10%, and 59 within 25%, of which one moved owners |
+| Fault runs have few large values. | Eight of 64 KiB, and 125 MiB of new ones in `disk-full`. Only the throwaway recorder has overloaded a cluster with them. |
+| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700 without faults, up to 1.7 s; 1,539 of 2.4 million with faults, up to 2.2 s; none unpipelined |
+| In storms, nodes without a majority do not always refuse at once. | On a797455, 11,838 slow refusals, 10,352 of them by processes that had just started. On d057db5 about 1,000 others followed a restart or a pause, and about 350 were at muted or deaf nodes, for up to 0.8 s (seed 508797462, at 139 s); the cause is not known. |
 | With wrong clocks a failover is not always ridden out. | 14 `UNKNOWN` in three faults, all on hot registers (seed 264259965) |
 | The unridden column counts nodes that have no majority unless they are victims, so it says nothing in storms or `false-majority`. | 174 in two such faults (seed 138313873) |
 | `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
