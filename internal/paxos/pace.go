@@ -13,7 +13,8 @@ const (
 	// copyRate is the bytes a second for which an owner waits on top of that.
 	copyRate = 16 << 20
 	// busyMoves bounds the paced moves under way, so that they slow down with the
-	// members that they wait for.
+	// members that they wait for. It doubles for each spreadOver that they have lasted,
+	// or they would take minutes in an overloaded cluster.
 	busyMoves = 8
 	// handoverGap is the time between two hand-overs, which copy nothing.
 	handoverGap = 1500 * time.Microsecond
@@ -35,6 +36,8 @@ type movePace struct {
 	busyUntil, hurryUntil time.Duration
 	// backlog is the most slots that have waited to move, since none did.
 	backlog int
+	// idleAt is when no slot last moved or waited to.
+	idleAt time.Duration
 	// operations is Stats.Operations at the time since.
 	operations uint64
 	since      time.Duration
@@ -82,8 +85,8 @@ func (n *Node) spend(cost time.Duration) {
 }
 
 func (n *Node) mayStartMove() bool {
-	moving := n.steering.moving
-	return moving < n.limits.Moves && (!n.movesArePaced() || moving < busyMoves) && n.paceAllows()
+	moving, doublings := n.steering.moving, (n.awake-n.steering.pace.idleAt)/spreadOver
+	return moving < n.limits.Moves && (!n.movesArePaced() || moving>>doublings < busyMoves) && n.paceAllows()
 }
 
 // spendOnMove takes the slot to be of this node's average size.

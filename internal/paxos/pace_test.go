@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 )
@@ -69,6 +70,25 @@ func TestMovesArePacedOnlyForClients(t *testing.T) {
 	}
 	if steps := stepsToMove(t, true, true); steps > paced/10 {
 		t.Errorf("away from a member that has just died, the moves took %d steps", steps)
+	}
+}
+
+func TestMovesThatDragOnGetMoreRoom(t *testing.T) {
+	n := New(Config{ID: 1, Limits: DefaultLimits()})
+	n.steering.pace.busyUntil = never
+	for turn, want := range []int{busyMoves, 2 * busyMoves, 4 * busyMoves, n.limits.Moves, n.limits.Moves} {
+		n.awake = time.Duration(turn) * spreadOver
+		for n.mayStartMove() {
+			n.steering.moving++
+		}
+		if n.tickSteering(); n.steering.moving != want {
+			t.Errorf("after %v, %d moves are under way, not %d", n.awake, n.steering.moving, want)
+		}
+	}
+	n.steering.moving = 0
+	n.tickSteering()
+	if n.steering.moving = busyMoves; n.mayStartMove() {
+		t.Error("the next moves start with the room that the last ones had")
 	}
 }
 

@@ -69,6 +69,9 @@ func (n *Node) lapBy(at time.Duration) {
 
 func (n *Node) tickSteering() {
 	st := &n.steering
+	if st.moving+st.toMove.count == 0 {
+		st.pace.idleAt = n.awake
+	}
 	if n.measureLoad(); n.awake < st.next {
 		return
 	}
