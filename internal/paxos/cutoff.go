@@ -28,14 +28,18 @@ func (n *Node) cutOff(id uint16) bool {
 	}
 	balance := 0
 	n.candidates(id, func(p *peer) {
-		inReach := p.alive || !n.needs(p) || n.uptime()-p.reachedAt < cutOffAfter
-		if inReach && !n.despairs(id, p) && (p != n.self || s.held()) {
+		if n.inReach(p) && !n.despairs(id, p) && (p != n.self || s.held()) {
 			balance++
 		} else {
 			balance--
 		}
 	})
 	return balance <= 0 && (s.held() || !n.keepAsking(id))
+}
+
+// inReach is false only for a peer that has been needed in vain for a while.
+func (n *Node) inReach(p *peer) bool {
+	return p.alive || !n.needs(p) || n.uptime()-p.reachedAt < cutOffAfter
 }
 
 // quorumInSight reports whether the members that are heard could elect an owner, by
@@ -61,13 +65,22 @@ func (n *Node) onCutOff(e envelope) {
 	if e.late || n.slots[e.slot].held() || n.despairs(e.slot, e.from) {
 		return
 	}
-	d := &n.route(e.slot).despair
+	rt := n.route(e.slot)
+	d := &rt.despair
 	if n.awake >= d.until {
 		*d = despair{d.members[:0], n.awake + n.slowed(despairLasts)}
 	}
 	if len(d.members) < maxMembers {
 		d.members = append(d.members, e.from)
 	}
+	if n.hopeless(rt) {
+		n.expire(rt, true)
+	}
+}
+
+// hopeless reports whether a route has requests, all of which should fail now.
+func (n *Node) hopeless(rt *route) bool {
+	return rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && n.cutOff(rt.slot)
 }
 
 func (n *Node) despairs(id uint16, p *peer) bool {

@@ -58,8 +58,12 @@ func TestAMajorityOnlyInNameRefusesAtOnce(t *testing.T) {
 		g.start(1)
 		g.expectRead(2, Unavailable, 0)
 		g.runFor(cutOffAfter + idleTick)
-		for range 5 {
+		for range cutOffAfter / idleTick {
 			g.expectRead(1, Unavailable, 2*askEvery)
+			g.runFor(idleTick)
+		}
+		for range 5 { // By now it knows whom not to ask, and takes one round trip.
+			g.expectRead(1, Unavailable, 3*time.Millisecond)
 			g.runFor(idleTick)
 		}
 		g.start(0)

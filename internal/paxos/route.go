@@ -238,7 +238,7 @@ func (n *Node) candidates(id uint16, visit func(*peer)) {
 }
 
 // askForOwner asks around, which also tells the members that the slot is wanted.
-// A node that has never heard of an owner first tries the preferred one alone,
+// A node that has never heard of an owner first tries one member alone,
 // which saves links in a large cluster.
 func (n *Node) askForOwner(rt *route) {
 	waited := n.now - rt.first.transit.submitted
@@ -257,7 +257,7 @@ func (n *Node) askForOwner(rt *route) {
 				rt.askAt = n.awake + n.slowed(askEvery)
 			}
 		}
-		first = false
+		first = first && (p == n.self || !n.inReach(p))
 	})
 }
 
@@ -316,7 +316,7 @@ func (n *Node) Owner(slot uint16) NodeID {
 
 func (n *Node) tickRoutes() {
 	n.router.waiting = slices.DeleteFunc(n.router.waiting, func(rt *route) bool {
-		n.expire(rt, rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && n.cutOff(rt.slot))
+		n.expire(rt, n.hopeless(rt))
 		switch {
 		case rt.inFlight == 0 || rt.sentTo == n.self:
 		case rt.epoch != rt.sentEpoch && n.awake-rt.learnedAt >= n.slowed(lastAnswersWithin):
