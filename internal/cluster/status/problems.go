@@ -109,6 +109,7 @@ func (s Survey) notes(st *Status) []Problem {
 	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
+	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 }, "Given no slots while the disk is slow: %s.", "If this lasts, check or replace the disk.")
 	if s.LargeOutage() && active > s.Map.Replicas {
 		p.add(1, "No slots are rebuilt while over a fifth of the nodes are silent.", "To give a node up anyway: regrid node remove NAME")
 	}

@@ -36,12 +36,14 @@ type Report struct {
 }
 
 // Member counts the slots in which one node is a member, and those in which it
-// falls short. Each slot counts for its worst fault only.
+// falls short. Of the first three faults, a slot counts for its worst only.
 type Member struct {
 	Slots       int `json:"slots"`
 	Unreachable int `json:"unreachable,omitempty"`
 	Untrusted   int `json:"untrusted,omitempty"`
 	Behind      int `json:"behind,omitempty"`
+	// Withheld counts those that it should own, but is not given because its disk is slow.
+	Withheld int `json:"withheld,omitempty"`
 }
 
 // Stall is slots with the same voting members, for which a node hears no owner.
@@ -90,7 +92,9 @@ func (t *Tally) addServing(r *paxos.SlotReport) {
 	wanted := t.m.Members(r.Slot)
 	t.report.Serving.Add(r.Slot)
 	waitsForDisk := func(m paxos.MemberReport) bool { return m.ID == wanted[0] && m.Slow }
-	if wanted[0] != t.self && !slices.ContainsFunc(r.Members, waitsForDisk) {
+	if slices.ContainsFunc(r.Members, waitsForDisk) {
+		t.member(wanted[0]).Withheld++
+	} else if wanted[0] != t.self {
 		t.report.StandIn.Add(r.Slot)
 	}
 	moving := r.Moving || len(r.Members) != len(wanted)

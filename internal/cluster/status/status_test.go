@@ -178,3 +178,20 @@ func TestAnOutageIsNamedByItsDomains(t *testing.T) {
 	expect(t, surveyOf(m, m, down...), false,
 		"No answer from all 20 nodes of zone z1, all 5 nodes of host h2, n3.", "No slots are rebuilt")
 }
+
+func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
+	m := founded(t, 5)
+	s, tally := surveyOf(m, m), NewTally(m, 1)
+	for slot := range uint16(paxos.Slots) {
+		home := m.Members(slot)[0]
+		r := paxos.SlotReport{Slot: slot, Trusted: true, Serving: home <= 2}
+		for _, id := range m.Members(slot) {
+			r.Members = append(r.Members, paxos.MemberReport{
+				ID: id, Voter: true, Reachable: true, Trusted: true, CaughtUp: id != 3, Spared: id == 3, Slow: id == 2,
+			})
+		}
+		tally.Add(&r)
+	}
+	s.Reports[1], s.Reports[2] = tally.Report(nil), NewTally(m, 2).Report(nil)
+	expect(t, s, true, "Given no slots while the disk is slow: n2.")
+}

@@ -124,7 +124,9 @@ func (s Survey) members() map[paxos.NodeID]Member {
 	for _, r := range s.Reports {
 		for id, m := range r.Members {
 			sum := sums[id]
-			sums[id] = Member{sum.Slots + m.Slots, sum.Unreachable + m.Unreachable, sum.Untrusted + m.Untrusted, sum.Behind + m.Behind}
+			sums[id] = Member{
+				sum.Slots + m.Slots, sum.Unreachable + m.Unreachable, sum.Untrusted + m.Untrusted, sum.Behind + m.Behind, sum.Withheld + m.Withheld,
+			}
 		}
 	}
 	return sums
