@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/chaos/load"
 	"github.com/regrid/regrid/internal/chaos/proxy"
 )
 
@@ -23,33 +24,39 @@ func (f *fault) others() []*member {
 	return slices.DeleteFunc(shuffled(f.rng, f.members), func(m *member) bool { return f.isVictim(m) })
 }
 
-// impose holds a rule for the length of the fault. The cutOff nodes can complete
-// no round under it, so any result from them is a breach. Half of the time the
+// bothWays is for a rule that cuts the victims off altogether, and neitherWay for one
+// under which they may still complete a round.
+var bothWays, neitherWay = load.Ways{Mute: true, Deaf: true}, load.Ways{}
+
+// impose holds a rule for the length of the fault. If it cuts the victims off in
+// any way, any result from them is a breach. Half of the time the
 // connections do not survive, and what was held back is lost instead of late.
-func (f *fault) impose(rule proxy.Rule, cutOff []*member) error {
+func (f *fault) impose(rule proxy.Rule, cut load.Ways) error {
 	defer f.grid.network.Impose(rule)()
 	if f.rng.IntN(2) == 0 {
 		defer f.grid.network.Reset(rule)
 	}
-	for _, m := range cutOff {
-		defer f.load.During(&m.endpoint.CutOff)()
+	if cut != neitherWay {
+		for _, m := range f.victims {
+			defer f.load.Cut(m.endpoint, cut)()
+		}
 	}
 	f.hold()
 	return nil
 }
 
-func (f *fault) split() error { return f.impose(around(f.victims), f.victims) }
+func (f *fault) split() error { return f.impose(around(f.victims), bothWays) }
 
 func (f *fault) shatter() error {
-	return f.impose(func(from, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: from != to} }, f.victims)
+	return f.impose(func(from, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: from != to} }, bothWays)
 }
 
 func (f *fault) mute() error {
-	return f.impose(func(from, _ proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(from)} }, f.victims)
+	return f.impose(func(from, _ proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(from)} }, load.Ways{Mute: true})
 }
 
 func (f *fault) deafen() error {
-	return f.impose(func(_, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(to)} }, f.victims)
+	return f.impose(func(_, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(to)} }, load.Ways{Deaf: true})
 }
 
 // partial leaves the victim within reach of some nodes only.
@@ -62,7 +69,7 @@ func (f *fault) partial() error {
 	}
 	return f.impose(func(from, to proxy.Host) proxy.Effect {
 		return proxy.Effect{Cut: (f.isVictim(from) && isFar(to)) || (isFar(from) && f.isVictim(to))}
-	}, nil)
+	}, neitherWay)
 }
 
 // flap cuts the victim off again and again, for times on both sides of the
@@ -94,7 +101,7 @@ func (f *fault) slowNode() error {
 			return proxy.Effect{Delay: delay}
 		}
 		return proxy.Effect{}
-	}, nil)
+	}, neitherWay)
 }
 
 // addedRoundTrip is what the delay fault adds between any two nodes.
@@ -102,4 +109,4 @@ const addedRoundTrip = 20 * time.Millisecond
 
 func delayAll(_, _ proxy.Host) proxy.Effect { return proxy.Effect{Delay: addedRoundTrip / 2} }
 
-func (f *fault) delay() error { return f.impose(delayAll, nil) }
+func (f *fault) delay() error { return f.impose(delayAll, neitherWay) }

@@ -25,6 +25,7 @@ type Endpoint struct {
 	// CutOff covers a time in which the node cannot reach a majority. It must lie
 	// wholly within the partition.
 	CutOff Spell
+	cuts   cuts
 
 	load    *Load
 	addr    string

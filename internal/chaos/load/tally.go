@@ -144,7 +144,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	if c.spelling != nil {
 		t.spelled.Add(1)
 	}
-	cutOff := e.CutOff.covers(c.Call, now)
+	cutOff := e.mustRefuse(c.Call, now)
 	if cutOff {
 		t.whileCutOff.Add(1)
 	}

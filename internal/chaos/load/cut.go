@@ -1,0 +1,51 @@
+package load
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Ways says in which directions a cut keeps a node from the majority.
+type Ways struct{ Mute, Deaf bool }
+
+// cuts follows the cuts on one node, which may overlap.
+type cuts struct {
+	mu           sync.Mutex
+	mutes, deafs int
+	mutedAt      time.Duration
+	// A request that came before excusedUntil may have been sent on while the node
+	// was only deaf, and been answered when it was only mute.
+	excusedUntil atomic.Int64
+}
+
+// Cut starts a spell of e.CutOff, and returns the function that ends it.
+func (l *Load) Cut(e *Endpoint, ways Ways) (end func()) {
+	e.cuts.change(ways, 1, l.Now())
+	endSpell := l.During(&e.CutOff)
+	return func() {
+		e.cuts.change(ways, -1, l.Now())
+		endSpell()
+	}
+}
+
+func (c *cuts) change(ways Ways, by int, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ways.Mute {
+		if c.mutes == 0 {
+			c.mutedAt = now
+		}
+		c.mutes += by
+	}
+	if ways.Deaf {
+		if c.deafs += by; c.deafs == 0 && c.mutes > 0 {
+			c.excusedUntil.Store(int64(c.mutedAt))
+		}
+	}
+}
+
+// mustRefuse reports whether the node can have completed no round from call until now.
+func (e *Endpoint) mustRefuse(call, now time.Duration) bool {
+	return e.CutOff.covers(call, now) && int64(call) > e.cuts.excusedUntil.Load()
+}
