@@ -86,7 +86,8 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 		h.stay = min(max(firstStay, 2*h.stay), coolAfter)
 		h.stayUntil = now.Add(h.stay)
 	}
-	b.restUntil, b.heirsStayUntil, b.uneven = now.Add(settleTime), now, 0
+	b.restUntil, b.uneven = now.Add(settleTime), 0
+	b.heirsStayUntil = b.restUntil
 	return decision{owners: moves}
 }
 
@@ -134,8 +135,7 @@ func (b *balancer) bequeath(now time.Time, m *clustermap.Map, hot []placement.Ho
 		return nil
 	}
 	heirs := placement.Heirs(hot, m.Members)
-	// Just after a move the new owners' rates are too low, so those heirs may be corrected.
-	if len(heirs) > 0 && !now.Before(b.restUntil) {
+	if len(heirs) > 0 {
 		b.heirsStayUntil = now.Add(firstStay)
 	}
 	return heirs

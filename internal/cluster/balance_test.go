@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -77,12 +78,15 @@ func TestASwingingLoadIsNotChased(t *testing.T) {
 	}
 }
 
+// settled is the seconds that two looks, a move and the choice of heirs take.
+const settled = int((2*scanEvery + settleTime) / time.Second)
+
 func steadyRush(int, uint16, paxos.NodeID) float64 { return 20000 }
 
 func TestNoSurvivorInheritsTwoHotSlots(t *testing.T) {
-	for newOwner := range paxos.NodeID(5) {
-		m, _ := runBalancer(t, 4, func(second int, _ uint16, owner paxos.NodeID) float64 {
-			if second == 2 && owner == newOwner+1 {
+	for newOwner := range paxos.NodeID(6) { // 0 is none
+		m, _ := runBalancer(t, settled, func(second int, _ uint16, owner paxos.NodeID) float64 {
+			if second == 2 && owner == newOwner {
 				return 2000 // it has had its slots for a tenth of that second
 			}
 			return 20000
@@ -99,21 +103,21 @@ func TestNoSurvivorInheritsTwoHotSlots(t *testing.T) {
 }
 
 func TestASteadyLoadLeavesTheMapAlone(t *testing.T) {
-	m, _ := runBalancer(t, 3, steadyRush)
+	m, _ := runBalancer(t, settled, steadyRush)
 	if later, _ := runBalancer(t, 300, steadyRush); later.Revision() != m.Revision() {
 		t.Errorf("under a steady load the map went on from revision %d to %d", m.Number, later.Number)
 	}
 }
 
 func TestHeirsAreForgottenWhenTheirSlotsCool(t *testing.T) {
-	m, _ := runBalancer(t, 700, func(second int, _ uint16, _ paxos.NodeID) float64 { return float64(20000 * max(0, min(1, 5-second))) })
+	m, _ := runBalancer(t, 700, func(second int, _ uint16, _ paxos.NodeID) float64 { return float64(20000 * max(0, min(1, 9-second))) })
 	if len(m.Overridden()) > 0 {
 		t.Errorf("owners %v and heirs %v are left", m.Owners, m.Heirs)
 	}
 }
 
 func TestAReturningNodeGetsOnlyItsOwnHotSlots(t *testing.T) {
-	m, _ := runBalancer(t, 3, steadyRush)
+	m, _ := runBalancer(t, settled, steadyRush)
 	for _, n := range m.Nodes {
 		var p posted
 		for slot := range uint16(10) {
@@ -130,5 +134,14 @@ func TestAReturningNodeGetsOnlyItsOwnHotSlots(t *testing.T) {
 				t.Fatalf("while %s awaits its slots, these move: %v", n.Name, c.owners)
 			}
 		}
+	}
+}
+
+func TestANoisyLoadChangesHeirsSeldom(t *testing.T) {
+	const seconds = 600
+	random := rand.New(rand.NewPCG(1, 2))
+	m, moves := runBalancer(t, seconds, func(int, uint16, paxos.NodeID) float64 { return 10000 + 20000*random.Float64() })
+	if most := 1 + 2*moves + seconds/int(firstStay/time.Second); int(m.Number) > most {
+		t.Errorf("%d revisions of the map for %d moves", m.Number, moves)
 	}
 }
