@@ -35,7 +35,7 @@ type slotHistory struct {
 	stay               time.Duration
 }
 
-// decision is new preferred owners, where zero stands for the slot's usual one, or new heirs.
+// decision is new preferred owners, where zero stands for the slot's usual one, and new heirs.
 type decision struct{ owners, heirs map[uint16]paxos.NodeID }
 
 func (c decision) apply(d *clustermap.Draft) error {
@@ -88,7 +88,13 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	}
 	b.restUntil, b.uneven = now.Add(settleTime), 0
 	b.heirsStayUntil = b.restUntil
-	return decision{owners: moves}
+	// Their heirs go by the same rates, since the next few looks see only parts of a second.
+	c, d := decision{owners: moves}, m.Edit()
+	_ = c.apply(d)
+	if moved, err := d.Finish(); err == nil {
+		c.heirs = placement.Heirs(gather(moved, pulses), moved.Members)
+	}
+	return c
 }
 
 // gather lists the hot slots, each once, by its latest pulse.

@@ -78,15 +78,15 @@ func TestASwingingLoadIsNotChased(t *testing.T) {
 	}
 }
 
-// settled is the seconds that two looks, a move and the choice of heirs take.
+// settled is the seconds that two looks, a move and the rest after it take.
 const settled = int((2*scanEvery + settleTime) / time.Second)
 
 func steadyRush(int, uint16, paxos.NodeID) float64 { return 20000 }
 
 func TestNoSurvivorInheritsTwoHotSlots(t *testing.T) {
-	for newOwner := range paxos.NodeID(6) { // 0 is none
-		m, _ := runBalancer(t, settled, func(second int, _ uint16, owner paxos.NodeID) float64 {
-			if second == 2 && owner == newOwner {
+	for seconds := 2; seconds <= settled; seconds++ {
+		m, _ := runBalancer(t, seconds, func(second int, _ uint16, owner paxos.NodeID) float64 {
+			if second == 2 && owner == 2 {
 				return 2000 // it has had its slots for a tenth of that second
 			}
 			return 20000
