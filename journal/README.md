@@ -17,7 +17,9 @@ The baseline for comparisons is `v0.1.0` (7b7b6a5), the first complete system.
 | [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller |
 | [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core |
 | [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile |
+| [pauses.md](pauses.md) | Collections, and the slow seconds of a long rush |
 | [failover.md](failover.md) | The delays after a kill: memory, descriptors and campaigns |
+| [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return |
 | [overload.md](overload.md) | Pacing, shedding and the one-second deadline |
 | [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers |
 | [timing.md](timing.md) | Late replies, slow refusals and one slow disk |

@@ -32,8 +32,8 @@ Only the last was built.
 | Keep old commits for as long as a copy runs | A full disk lives on the space that carrying frees, and would stop. |
 | **A draft beside the register, stored and carried like one** | Three kinds of record, and so a new format version. |
 
-The draft starts as a copy-on-write fork of the register's tree of parts, so forking and installing take constant time and the
-dropping of old parts is paged too. Safety rests on what was there already: an accept counts only if the parts have its hash.
+The draft starts as a fork of the register's parts that shares their bytes, and the dropping of old parts is paged too. (Forking took
+constant time then. Since [parts lie in cells](pauses.md#fewer-objects), it copies 32 bytes a part.) Safety rests on what was there already: an accept counts only if the parts have its hash.
 
 Digests of ranges of parts would find any difference in a few rounds, but need a tree that keeps sums. Receipts change at the two
 ends, old ones going and new ones coming. So a request lists the ids at both ends, and the hash of all parts says when to stop.

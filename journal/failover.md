@@ -44,5 +44,4 @@ With 16 catch-ups at a time for each peer, a restarted node needed 1,468 steps o
 133. But 64 saturated the returning node, whose own clients then saw a p99 of 50 to 89 ms. The limit is 24, and slots are handed
 back 16 at a time. That gave 27 to 40 ms.
 
-**Next idea:** most of a restart is reading the data file on one goroutine. Slots are independent, so they could be loaded
-in parallel.
+[catch-up.md](catch-up.md) has the limits that replaced these, and loading on several cores. [heirs.md](heirs.md) has the slow seconds that were left.

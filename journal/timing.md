@@ -35,6 +35,9 @@ The flag took three tries. Set from whether the peer counts as heard, it would k
 has come. A knock through a relay then made the muted node hear its peers again. And returning early on such a frame dropped the other flags: in simulator
 seeds 888 and 9565 an empty node never answered, and a deaf owner's slots took 400 ms to move where they had taken 290.
 
+On separate machines a node without a copy still took 20 ms for each slot: it asked a dead member first, and then waited for its next tick. A new
+connection has 16 commands out at a time, so the rest aged. With both waits gone (c423954), one mixed schedule had 64,053 slow refusals against 153,387.
+
 A process that starts inside a partition still waits half a second before it refuses at once. It cannot know better.
 
 ## Errors in a failover
@@ -61,3 +64,7 @@ One node slept for 400 ms before each commit.
 3. The timer that recalls the spared members was reset by every confirmed read, so in a busy slot it never fired.
 
 I had guessed only the second.
+
+That was not all. A real disk of 50 operations a second still gave a p99 of 332 ms and 2,560 errors, because some of its commits took over a second.
+The node then gave its slots away, and took them back 2 s later, each takeover waiting twice for that disk. It now gets none while it is slower than
+the giver (852f910): 55 ms, and no error. Staying unfit until the disk is quick was the other option. But if all disks were slow, no slot could then move at all.
