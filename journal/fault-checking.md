@@ -194,16 +194,25 @@ The checker's changes since d88fcad are as strict as before: the counts in brack
 
 Status now excuses a spared member for 5 s, slots avoid slow disks, and hot slots have heirs. Ten runs, with 204 million commands under
 1,856 faults, had no wrong answer and lost no write. Seed 653807355 passes unchanged, with 160 faults and 2.4 million attempts on large values.
-**Two runs with fresh seeds failed.**
+Seed 474618389 had 418 replies of 1.1 to 1.2 s, from the first node back after `reboot-all`. **Two runs with fresh seeds failed.**
 
 **Seed 641179748, with large values: `node remove` was half done after two minutes.** A busy owner has at most eight moves under way, and under this
-load each took 120 to 490 ms in a traced build. A lone `replace` took 90 s, and 85 s at e3d9529, so the later commits are not the cause. The failed run had a
-storm as well, and shared its disk with another such run. That probably explains the rest, but it was not traced.
+load each took 120 to 490 ms in a traced build. A lone `replace` took 90 s, and 85 s at e3d9529, so the later commits are not the cause.
 
 **Seed 525003867: 59 results from a node that was "cut off".** That was the checker's mistake. The node was deaf from 50.510 s to 50.756 s, and mute from
 50.558 s. The 20 results that the report lists were asked for before the second fault and given after the first, so their rounds were real.
 `--mode mixed --faults deafen,mute --callers 256 --rate 30000 --duration 100s --seed 1` fails the same way on d057db5. A throwaway checker that wants one
 fault to cover the whole command passed both seeds, and noted 52 and 41 results that spanned two.
+
+### Repeated on 45e4bad
+
+Ten runs, with 273 million commands under 2,502 faults, had no wrong answer, lost write or late reply in the ordinary load. Seed 525003867 and the `deafen,mute` run
+pass unchanged, and so does 474618389, now without late replies.
+
+**Seed 641179748 failed again**, with 3,294 slots left instead of 7,964. More room for moves (f3b510e) was not the cure. The next guess was the pause between moves,
+but a build that shortened it failed too. Traces showed all moves of an owner standing still together, for up to 28 s: their catch-ups wait for room in the peer's
+window of 128 KiB. The urgent catch-ups of spared members do not wait, but are charged to that window, which stood at 0.4 to 1.5 MB. In two runs side by side, a throwaway build that charges
+only the catch-ups that wait took about 80 s for the `replace`, and no move was seen to last over 0.7 s.
 
 | Change to a check | As strict as before? |
 |---|---|
@@ -212,19 +221,22 @@ fault to cover the whole command passed both seeds, and noted 52 and 41 results 
 | c99f8ac: `runBalancer` counts only decisions that change an owner | Yes for moves. The seventeenth decision dropped the heir of a slot that had never moved, and in the other cases both counts agree. Nothing bounds the changes of heirs under a load that varies. |
 | c99f8ac: a new expected order in `TestTableSpreadsSuccessorsAndObeysOwners` | Yes. The input now names an heir, and the whole order is still compared. |
 | a797455: `TestNoSurvivorInheritsTwoHotSlots` allows 4 s instead of 3 | Nearly. It adds a second of false rates at each node in turn, and drops the undisturbed case. |
+| 5e1a47a: a result is excused if the node was only deaf and then only mute | Yes, but for rounds that the cuts allow. In all orders of up to five cuts, it excuses exactly the commands whose request could leave and whose answer could then arrive. It does not ask whether the link survived. A server whose reads skip the confirm round is caught in the first storm (seeds 1 and 2); left to run, it had 332 breaches and 29 excused results. |
+| c423954: `TestAMajorityOnlyInNameRefusesAtOnce` | Stricter: more reads, and the last five within 3 ms. It fails on the code before. |
+| 45e4bad: the balancer's tests allow 5 s for heirs instead of 3 or 4 | No, by design: a moved slot has no heir for 3 s. The undisturbed case is back. No test fails on the code before, so none holds a move to fewer revisions. |
 
 ## Open
 
 | Finding | Evidence |
 |---|---|
-| `regrid chaos` can fail a correct server when a `mute` outlasts a `deafen` of the same node. | Seed 525003867. `load.Spell` joins causes that overlap. |
-| Moves are slow while many large values are rewritten. | Seed 641179748; 85 to 90 s for one `replace`, against about 23 s without that load |
-| A node that has just started can answer late. | 418 replies of about 1.1 to 1.2 s, to commands sent in about the first 160 ms of the first node back from `reboot-all` (seed 474618389, at 144 s). The cause is not known. |
+| Under an overload of large values, urgent catch-ups starve the others. Moves stall, and a member that has returned stays behind. | Seed 641179748; see above. In two traced runs the cluster took 54 and 57 s to become whole after a `partial` of 1 s. |
+| `regrid chaos` may fail a correct server when a `split` overlaps a `mute` or `deafen` of one of its victims. | By the code, and not seen: a `split` counts as both ways, but its victims reach each other, and one may own the slot. |
+| A node that has just started can answer late. | 418 replies on a797455 (seed 474618389, at 144 s), and none with that seed on 45e4bad. That c423954 removed the cause is not shown. |
 | An excused member that already waits its turn for a catch-up is not hurried when the majority comes to need it. So stopping a node of a healthy cluster may hold up slots with large values. | By the code: `recallSpared` takes only those that are still spared. Two kills and two rolling restarts under that overload had waits of at most 672 ms on the ordinary load (seed 2725601). |
 | Heirs change every 10 s under a noisy load, and each change is a revision of the map. | Ten equal hot slots for ten minutes, in a model: 19 revisions with rates within 10%, and 59 within 25%, of which one moved owners |
 | Fault runs have few large values. | Eight of 64 KiB, and 125 MiB of new ones in `disk-full`. Only the throwaway recorder has overloaded a cluster with them. |
-| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700 without faults, up to 1.7 s; 1,539 of 2.4 million with faults, up to 2.2 s; none unpipelined |
-| In storms, nodes without a majority do not always refuse at once. | On a797455, 11,838 slow refusals, 10,352 of them by processes that had just started. On d057db5 about 1,000 others followed a restart or a pause, and about 350 were at muted or deaf nodes, for up to 0.8 s (seed 508797462, at 139 s); the cause is not known. |
+| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700 without faults, up to 1.7 s; 2,875 of 3.4 million with faults, up to 2.3 s; none unpipelined |
+| In storms, nodes without a majority do not always refuse at once. | On 45e4bad, 13,505 slow refusals, 11,003 of them by processes that had just started, and 739 under `deafen` and `mute` alone (seed 1). On d057db5 about 1,000 others followed a restart or a pause, and about 350 were at muted or deaf nodes, for up to 0.8 s (seed 508797462, at 139 s); the cause is not known. |
 | With wrong clocks a failover is not always ridden out. | 14 `UNKNOWN` in three faults, all on hot registers (seed 264259965) |
 | The unridden column counts nodes that have no majority unless they are victims, so it says nothing in storms or `false-majority`. | 174 in two such faults (seed 138313873) |
 | `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
