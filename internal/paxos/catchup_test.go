@@ -71,3 +71,23 @@ func TestASparedMemberIsExcusedOnlyForAWhile(t *testing.T) {
 		t.Errorf("a member that never caught up is reported as %+v", m)
 	}
 }
+
+func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
+	g := newSlotRig(t)
+	owner := g.nodes[g.owner()]
+	g.stuck[g.owner()] = true // so that the write needs the member that is spared
+	set := g.largeWrite()
+	write := &Request{Kind: Write, Key: []byte("uk"), Op: set.Append(nil)}
+	owner.Submit(write)
+	g.until("the write ends", func() bool {
+		for _, p := range owner.peerList {
+			if p.offered > 0 {
+				t.Fatalf("node %d's window is charged with %d bytes", p.id, p.offered)
+			}
+		}
+		return write.transit == transit{}
+	})
+	if write.Status != OK {
+		t.Errorf("the write ended with status %d", write.Status)
+	}
+}

@@ -47,7 +47,9 @@ func (n *Node) offer(s *slot, f *follower) {
 	} else {
 		page = n.list(s, f.todo[0])
 	}
-	f.charge(min(page.size, n.limits.PageBytes))
+	if f.leisurely { // Urgent pages could fill the window for good.
+		f.charge(min(page.size, n.limits.PageBytes))
+	}
 	if f.guessing && len(page.entries) == 0 && len(f.todo) == 1 && page.to == f.todo[0].to {
 		n.sendSweep(s, f)
 		return
