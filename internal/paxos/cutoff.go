@@ -26,20 +26,15 @@ func (n *Node) cutOff(id uint16) bool {
 	if s.held() && s.vacant() && n.awake-s.vacancy.since >= cutOffAfter && (s.vacancy.stuck || !s.quorumInSight()) {
 		return true
 	}
-	return n.outnumbered(id) && (s.held() || !n.keepAsking(id))
-}
-
-// outnumbered reports whether most of a slot's members are known to be of no help.
-func (n *Node) outnumbered(id uint16) bool {
 	balance := 0
 	n.candidates(id, func(p *peer) {
-		if n.inReach(p) && !n.despairs(id, p) && (p != n.self || n.slots[id].held()) {
+		if n.inReach(p) && !n.despairs(id, p) && (p != n.self || s.held()) {
 			balance++
 		} else {
 			balance--
 		}
 	})
-	return balance <= 0
+	return balance <= 0 && (s.held() || !n.keepAsking(id))
 }
 
 // inReach is false only for a peer that has been needed in vain for a while.

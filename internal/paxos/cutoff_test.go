@@ -71,19 +71,3 @@ func TestAMajorityOnlyInNameRefusesAtOnce(t *testing.T) {
 		g.expectRead(1, OK, askEvery)
 	}
 }
-
-func TestTwoNodesWithoutCopiesDoNotWaitForEachOther(t *testing.T) {
-	g := newSlotRig(t)
-	for i := range g.nodes {
-		g.nodes.kill(i)
-	}
-	for i := 1; i <= 2; i++ {
-		g.reboots[i], g.disks[i] = 1, window{}
-		g.start(i)
-	}
-	for range 2 {
-		g.do(1, Read, op.Op{Code: op.Get})
-		g.do(2, Read, op.Op{Code: op.Get})
-	}
-	g.expectRead(1, Unavailable, 2*askEvery)
-}

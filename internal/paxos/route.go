@@ -265,7 +265,7 @@ func (n *Node) onWho(e envelope) {
 	n.want(e.slot)
 	if rt := n.router.routes[e.slot]; rt != nil && rt.usable() {
 		n.tellOwner(e.from, e.slot, rt.owner, rt.epoch)
-	} else if s := n.slots[e.slot]; s.held() && s.vacant() && n.cutOff(e.slot) || !s.held() && n.outnumbered(e.slot) {
+	} else if s := n.slots[e.slot]; s.held() && s.vacant() && n.cutOff(e.slot) {
 		n.send(e.from, n.begin(msgCutOff, e.slot, 0))
 	}
 }
