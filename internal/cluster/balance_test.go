@@ -84,9 +84,10 @@ const settled = int((2*scanEvery + settleTime) / time.Second)
 func steadyRush(int, uint16, paxos.NodeID) float64 { return 20000 }
 
 func TestNoSurvivorInheritsTwoHotSlots(t *testing.T) {
-	for seconds := 2; seconds <= settled; seconds++ {
+	for i := range 6 * (settled - 1) {
+		seconds, newOwner := 2+i/6, paxos.NodeID(i%6) // 0 is none
 		m, _ := runBalancer(t, seconds, func(second int, _ uint16, owner paxos.NodeID) float64 {
-			if second == 2 && owner == 2 {
+			if second == 2 && owner == newOwner {
 				return 2000 // it has had its slots for a tenth of that second
 			}
 			return 20000
