@@ -225,17 +225,76 @@ only the catch-ups that wait took about 80 s for the `replace`, and no move was 
 | c423954: `TestAMajorityOnlyInNameRefusesAtOnce` | Stricter: more reads, and the last five within 3 ms. It fails on the code before. |
 | 45e4bad: the balancer's tests allow 5 s for heirs instead of 3 or 4 | No, by design: a moved slot has no heir for 3 s. The undisturbed case is back. No test fails on the code before, so none holds a move to fewer revisions. |
 
+## A fourth check, on separate machines
+
+On d057db5, after the work on [timing](timing.md): no wrong answer in 347 million commands. The figures are in
+[docs/chaos.md](../docs/chaos.md#on-separate-machines). The machines were 2 ms apart where the last were 4, so waits do not compare exactly.
+Single failovers are now ridden out, but for ids from slow clocks; flapping links gave 1 unridden error against 1,090. The mixed run noted all its
+cuts and pauses this time.
+
+| Finding | Evidence | Cause |
+|---|---|---|
+| One slow disk still slows everyone | p99 332 ms against 22; 2,560 errors, 180 unridden | The node gave all its slots away after a commit of over 1 s. It began to take them back 2 s later, with commits of 90 to 540 ms: `Stored` clears `stalled`, and `fit` ignores `slow`. The sampled errors were all in three hot slots that the balancer had just moved, it seems to that node. |
+| A node without slots refuses slowly | 45,493 slow refusals, many `TRYAGAIN` after 400 ms. With all five files gone, refusals took 800 ms. | By the code it asks the members for each slot, and their word lasts 100 ms. It had only about 33 requests in flight, so the rest aged in the front. Under a light load refusals took 20 ms longer, and none was slow once it had started. |
+| Among 70 nodes, a bridge is not ridden out | 508 unridden, for about 3 s | Not found. |
+| Among 70 nodes, some refusals take 0.5 s | 779 of 20,813 | By the code, a member that was not needed before counts as in reach for half a second. |
+| `regrid status` often exits with 1 under the rush, with no fault | "Catching up, or not trusted yet", in both samples before a first fault | Not looked into. |
+| The load exhausts its machine's ports in a long outage | 90% of its CPU in the kernel, while a probe beside it waited 142 ms at most. Capping `TIME_WAIT` took 108,918 slow refusals and 188 late replies to none. | Unpipelined callers dial anew after every third error. The mixed run's 2,951 late replies without packet loss look the same, but it was not run again. |
+| After a long outage the load nearly stops for 10 s | Every slot had an owner within about 1 s | Retries run above `--rate`, and callers then sleep the excess off. |
+
+My own mistakes, all in the first run but the last:
+
+- The start script took a zombie for a running node, so three nodes stayed down until the next power cut.
+- Copying a disk outlasted its time limit. The node stayed paused for 15 s without a note, which gave 23,261 late replies, and it came back on its own disk, not an old one.
+- Steps were a second apart, so cuts were noted a second late, and links flapped in 7 s, not 3. A second run with other seeds made up for those three rows.
+- The control without `fdatasync` was stopped before it wrote its report.
+
+### Again on a797455
+
+No wrong answer in 263 million commands: the single faults, the same mixed schedule, a fresh one, and 70 nodes. `TIME_WAIT` was capped on the clients' machines.
+
+- **The slow disk is fixed:** p99 55 ms and no error, against 332 ms and 180 unridden. The node owned nothing while it was slow, and had its slots back 3 s after.
+- **The ports were the cause** of the mixed run's late replies without packet loss. With the cap there were none.
+- **`regrid status`** exited with 0 before the first fault. It exited with 1 in 8 of 21 samples, each 7 to 15 s after a fault, while slots were changing owners.
+- **These machines were slower.** With no fault, d057db5 had a p99 of 40 ms on them (22 before), and a797455 44 ms. Recovery in the mixed run was slower too, and no control separates machines from build there.
+- **Still open:** slow refusals at a node whose data file was set aside (202,316), and the bridge among 70 nodes (514 unridden).
+- **New:** heirs are rarely at rest under this load. The balancer changed the map 240 times in the single-fault run against 84, and 157 of those changed only heirs. No harm was seen. 2,917 slow refusals have no known cause; the node's own histogram does not show them.
+
+One run was spoilt by my set-up. The machines were emptied and restarted while one old node still ran, so the new nodes learnt the old map and,
+rightly, served nothing. Stop all nodes before founding a new cluster at the same addresses.
+
+### Again on 45e4bad
+
+No wrong answer in 248 million commands: the single faults, the same mixed schedule and a fresh one. No run was spoilt or repeated.
+
+- **The slower recovery is not the build's.** As a control, d057db5 served the same schedule on the same machines, with no wrong answer in 64 million commands. Its p99 was 807 ms in the first healing and 647 ms in phase 38, against 803 and 586 for 45e4bad, and 88 and 41 for d057db5 on the first machines. In all it answered 62.0 million commands with 21.5 million errors, against 66.5 and 22.9.
+- **The control does not show that 45e4bad is faster.** From phase 8 on, the host took 8 to 53% of one of its servers' CPU. In phases 0 to 6 the two are level: 8.5 and 8.7 million commands, 0.92 and 0.94 million errors. Each ran once.
+- **Slow refusals at a node without copies are fewer, not gone:** 20,554 against 52,996 on the same schedule, but 186,751 on the fresh one.
+- **New:** two such nodes that reach only each other refuse after up to 800 ms (125,188 times). `onWho` says that a slot is cut off only if it holds the slot, so each goes on waiting for the other.
+- **Heirs rest.** The balancer changed the map 99 times in the single-fault run against about 240, and 9 of those changed only heirs, against 157.
+- **The slow disk's node kept 944 slots** this time, because its commits fell below a second. There was no error.
+
+## The last repeat, on 568e334
+
+With urgent catch-ups out of the window (491d749), seed 641179748 passes unchanged. Six runs on one machine, with 190 million commands under 1,471 faults,
+and two on separate machines, with 126 million, had no wrong answer.
+
+568e334 itself let a node without a copy say that it is cut off. That halved the wait at two such nodes, but their slow refusals only fell from 125,188 to 107,342.
+And its review found that the newcomer of a move could then make a third node refuse a slot that had a majority, so it was reverted (2e0aa0b). No fault run came after the revert,
+which restores those lines as they were checked at 45e4bad.
+
 ## Open
 
 | Finding | Evidence |
 |---|---|
-| Under an overload of large values, urgent catch-ups starve the others. Moves stall, and a member that has returned stays behind. | Seed 641179748; see above. In two traced runs the cluster took 54 and 57 s to become whole after a `partial` of 1 s. |
+| A cut-off node without copies refuses slowly under load. | 0.2 to 0.8 s, over 300,000 times in two mixed runs. It learns its plight slot by slot, and for 100 ms. Next: one word for all slots with the same members, which a newcomer must not give. |
+| Among 70 nodes, a partial partition is not ridden out. | 514 errors over 5 s. By the code, a forwarder tries its two corner relays for 500 ms, and then one neighbour every 400 ms. Next: knock through all neighbours at once. |
 | `regrid chaos` may fail a correct server when a `split` overlaps a `mute` or `deafen` of one of its victims. | By the code, and not seen: a `split` counts as both ways, but its victims reach each other, and one may own the slot. |
-| A node that has just started can answer late. | 418 replies on a797455 (seed 474618389, at 144 s), and none with that seed on 45e4bad. That c423954 removed the cause is not shown. |
+| A node that has just started can answer late. | 418 replies of about 1.1 s on a797455, none on 45e4bad and 367 on 568e334 (seed 474618389), at the first node back from `reboot-all`. Not traced; the ports do open only after the data is loaded. |
 | An excused member that already waits its turn for a catch-up is not hurried when the majority comes to need it. So stopping a node of a healthy cluster may hold up slots with large values. | By the code: `recallSpared` takes only those that are still spared. Two kills and two rolling restarts under that overload had waits of at most 672 ms on the ordinary load (seed 2725601). |
 | Heirs change every 10 s under a noisy load, and each change is a revision of the map. | Ten equal hot slots for ten minutes, in a model: 19 revisions with rates within 10%, and 59 within 25%, of which one moved owners |
 | Fault runs have few large values. | Eight of 64 KiB, and 125 MiB of new ones in `disk-full`. Only the throwaway recorder has overloaded a cluster with them. |
-| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700 without faults, up to 1.7 s; 2,875 of 3.4 million with faults, up to 2.3 s; none unpipelined |
+| Pipelines of large values wait over a second for an overloaded owner, by the client's clock. | 383 of 690,700 without faults, up to 1.7 s; 4,309 of 5.0 million with faults, up to 2.9 s; none unpipelined |
 | In storms, nodes without a majority do not always refuse at once. | On 45e4bad, 13,505 slow refusals, 11,003 of them by processes that had just started, and 739 under `deafen` and `mute` alone (seed 1). On d057db5 about 1,000 others followed a restart or a pause, and about 350 were at muted or deaf nodes, for up to 0.8 s (seed 508797462, at 139 s); the cause is not known. |
 | With wrong clocks a failover is not always ridden out. | 14 `UNKNOWN` in three faults, all on hot registers (seed 264259965) |
 | The unridden column counts nodes that have no majority unless they are victims, so it says nothing in storms or `false-majority`. | 174 in two such faults (seed 138313873) |

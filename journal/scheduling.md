@@ -184,9 +184,9 @@ One register with many callers was not profiled.
 The same script at ce6df9f and, some hours later, at d88fcad. Valkey did not change, so its figures show how much the host did. The fall
 in the pipelined ratio was real: see [pauses.md](pauses.md#the-pipelined-rush).
 
-| A second: regrid, Valkey | ce6df9f | d88fcad |
-|---|---|---|
-| One register | 616,000, 239,000 | 575,000, 196,000 |
-| Spread | 413,000, 330,000 | 252,000, 220,000 |
-| Pipelined | 462,000, 200,000 | 357,000, 200,000 |
-| Unpipelined | 147,000, 15,400 | 124,000, 13,000 |
+| A second: regrid, Valkey | ce6df9f | d88fcad | a797455, on another day |
+|---|---|---|---|
+| One register | 616,000, 239,000 | 575,000, 196,000 | 795,000, 287,000 |
+| Spread | 413,000, 330,000 | 252,000, 220,000 | 447,000, 406,000 |
+| Pipelined | 462,000, 200,000 | 357,000, 200,000 | 924,000, 238,000 |
+| Unpipelined | 147,000, 15,400 | 124,000, 13,000 | 269,000, 16,900 |

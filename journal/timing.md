@@ -36,7 +36,7 @@ has come. A knock through a relay then made the muted node hear its peers again.
 seeds 888 and 9565 an empty node never answered, and a deaf owner's slots took 400 ms to move where they had taken 290.
 
 On separate machines a node without a copy still took 20 ms for each slot: it asked a dead member first, and then waited for its next tick. A new
-connection has 16 commands out at a time, so the rest aged. With both waits gone (c423954), one mixed schedule had 64,053 slow refusals against 153,387.
+connection has 16 commands out at a time, so the rest aged. With both waits gone (c423954), such a node had 20,554 slow refusals against 52,996 on one schedule, but 186,751 on another.
 
 A process that starts inside a partition still waits half a second before it refuses at once. It cannot know better.
 
