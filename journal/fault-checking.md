@@ -280,8 +280,8 @@ With urgent catch-ups out of the window (491d749), seed 641179748 passes unchang
 and two on separate machines, with 126 million, had no wrong answer.
 
 568e334 itself let a node without a copy say that it is cut off. That halved the wait at two such nodes, but their slow refusals only fell from 125,188 to 107,342.
-And its review found that the newcomer of a move could then make a third node refuse a slot that had a majority, so it was reverted (2e0aa0b). No fault run came after the revert,
-which restores those lines as they were checked at 45e4bad.
+And its review found that the newcomer of a move could then make a third node refuse a slot that had a majority, so it was reverted (2e0aa0b). The revert restores those lines as they were checked at 45e4bad.
+After it, the author ran one storm of 36 million commands (seed 86472295) and 60,000 simulator seeds, all without a breach.
 
 ## Open
 
