@@ -38,14 +38,13 @@ type slotHistory struct {
 // decision is new preferred owners, where zero stands for the slot's usual one, and new heirs.
 type decision struct{ owners, heirs map[uint16]paxos.NodeID }
 
-func (c decision) apply(d *clustermap.Draft) error {
+func (c decision) apply(d *clustermap.Draft) {
 	for slot, owner := range c.owners {
 		d.Prefer(slot, owner)
 	}
 	for slot, heir := range c.heirs {
 		d.Bequeath(slot, heir)
 	}
-	return nil
 }
 
 // balance runs on every node, but only the steward's board gives it work.
@@ -64,7 +63,7 @@ func (a *Agent) balance(ctx context.Context) {
 			clear(b.slots)
 			continue
 		}
-		err := a.edit(ctx, c.apply)
+		err := a.edit(ctx, func(d *clustermap.Draft) error { c.apply(d); return nil })
 		a.config.Log.Info("balancing hot slots", "owners", slices.Sorted(maps.Keys(c.owners)), "heirs", slices.Sorted(maps.Keys(c.heirs)), "error", err)
 	}
 }
@@ -90,7 +89,7 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	b.heirsStayUntil = b.restUntil
 	// Their heirs go by the same rates, since the next few looks see only parts of a second.
 	c, d := decision{owners: moves}, m.Edit()
-	_ = c.apply(d)
+	c.apply(d)
 	if moved, err := d.Finish(); err == nil {
 		c.heirs = placement.Heirs(gather(moved, pulses), moved.Members)
 	}

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -27,9 +26,9 @@ func runBalancer(t *testing.T, seconds int, rate func(second int, slot uint16, o
 		}
 		c := b.decide(time.Unix(int64(second), 0), m, []posted{p})
 		d := m.Edit()
-		refusal := c.apply(d)
+		c.apply(d)
 		next, err := d.Finish()
-		if err := errors.Join(refusal, err); err != nil {
+		if err != nil {
 			t.Fatal(err)
 		}
 		for slot := range c.owners {
@@ -83,22 +82,28 @@ const settled = int((2*scanEvery + settleTime) / time.Second)
 
 func steadyRush(int, uint16, paxos.NodeID) float64 { return 20000 }
 
+func expectDistinctHeirs(t *testing.T, m *clustermap.Map) {
+	t.Helper()
+	seen := map[[2]paxos.NodeID]bool{}
+	for slot := range uint16(10) {
+		line := [2]paxos.NodeID(m.Members(slot))
+		if seen[line] {
+			t.Errorf("node %d would inherit two hot slots from node %d", line[1], line[0])
+		}
+		seen[line] = true
+	}
+}
+
 func TestNoSurvivorInheritsTwoHotSlots(t *testing.T) {
-	for i := range 6 * (settled - 1) {
-		seconds, newOwner := 2+i/6, paxos.NodeID(i%6) // 0 is none
-		m, _ := runBalancer(t, seconds, func(second int, _ uint16, owner paxos.NodeID) float64 {
-			if second == 2 && owner == newOwner {
-				return 2000 // it has had its slots for a tenth of that second
-			}
-			return 20000
-		})
-		seen := map[[2]paxos.NodeID]bool{}
-		for slot := range uint16(10) {
-			line := [2]paxos.NodeID(m.Members(slot))
-			if seen[line] {
-				t.Errorf("node %d would inherit two hot slots from node %d", line[1], line[0])
-			}
-			seen[line] = true
+	for seconds := 2; seconds <= settled; seconds++ {
+		for newOwner := range paxos.NodeID(6) { // 0 is none
+			m, _ := runBalancer(t, seconds, func(second int, _ uint16, owner paxos.NodeID) float64 {
+				if second == 2 && owner == newOwner {
+					return 2000 // it has had its slots for a tenth of that second
+				}
+				return 20000
+			})
+			expectDistinctHeirs(t, m)
 		}
 	}
 }
