@@ -54,6 +54,20 @@ The bad seconds are single ones, and the likely cause is garbage collection. A r
 every 15 to 24 s before, and each took 30 to 90 ms on its one core. It allocated about three bytes for each that it kept. That was
 before catch-up began to push states. Next: find that garbage, and have the generator connect to new nodes.
 
+## Moves beside an overload of large values
+
+A removal outlasted a fault run's two minutes (seed 641179748), with each move taking 120 to 490 ms.
+
+| Change | Result |
+|---|---|
+| None | 7,964 slots left |
+| **Twice as many moves at a time for each 20 s that they last** (f3b510e) | 3,294 left |
+| And a shorter pause between moves (a throwaway build) | Failed too |
+| **Urgent catch-ups are not charged to the peer's window** (491d749) | Done in 74 s |
+| And newcomers go first in a peer's queues (a throwaway build) | Passed twice, but not clearly sooner, so it was not kept |
+
+The first guess was that too few moves ran at once; the cause was the window. The doubling has not been tried away since, and may no longer be needed.
+
 ## Two processes for one place
 
 In a fault run (seed 474618389) a copy of a disk started just after its original, which was empty and not yet in the map. Both asked to
