@@ -10,9 +10,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/regrid/regrid/internal/bench"
-	"github.com/regrid/regrid/internal/bench/drive"
-	"github.com/regrid/regrid/internal/bench/work"
+	"github.com/regrid/regrid/internal/check/bench"
+	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/check/bench/work"
 )
 
 type benchCmd struct {

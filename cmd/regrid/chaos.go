@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/regrid/regrid/internal/chaos"
-	"github.com/regrid/regrid/internal/chaos/load"
+	"github.com/regrid/regrid/internal/check/chaos"
+	"github.com/regrid/regrid/internal/check/chaos/load"
 	"github.com/regrid/regrid/internal/remote"
 )
 

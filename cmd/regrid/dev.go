@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/check/local"
 )
 
 // devStartLimit allows for loading millions of registers on a small machine.

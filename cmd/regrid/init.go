@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/regrid/regrid/internal/cluster/admin"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/cluster/admin"
 )
 
 type initCmd struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/cluster"
 )
 
 type nodeCmd struct {

@@ -12,11 +12,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/regrid/regrid/internal/cluster"
 	"github.com/regrid/regrid/internal/creds"
-	"github.com/regrid/regrid/internal/front"
-	"github.com/regrid/regrid/internal/node"
-	"github.com/regrid/regrid/internal/web"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/node"
+	"github.com/regrid/regrid/internal/server/web"
 )
 
 type serveCmd struct {

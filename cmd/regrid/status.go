@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/regrid/regrid/internal/cluster/admin"
-	"github.com/regrid/regrid/internal/cluster/status"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/cluster/admin"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
 type statusCmd struct {

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/internal/cluster/control"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/cluster/control"
 )
 
 const dialTimeout = 3 * time.Second

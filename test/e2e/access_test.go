@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/creds"
-	"github.com/regrid/regrid/internal/local"
 	"github.com/regrid/regrid/internal/remote"
 )
 

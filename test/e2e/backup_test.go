@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/client"
-	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/op"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/check/local"
 )
 
 type dev struct {

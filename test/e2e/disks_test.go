@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/regrid/regrid/internal/cluster"
-	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/local"
-	"github.com/regrid/regrid/internal/store"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/store"
 )
 
 // powerCut kills the nodes and removes their markers, as a reboot would.

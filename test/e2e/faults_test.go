@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/internal/local"
-	"github.com/regrid/regrid/internal/store"
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/server/store"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/creds"
-	"github.com/regrid/regrid/internal/local"
 )
 
 func dialClient(t *testing.T, grid *local.Cluster) *client.Client {

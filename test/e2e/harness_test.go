@@ -20,7 +20,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
 )

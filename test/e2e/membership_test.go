@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/internal/cluster"
-	"github.com/regrid/regrid/internal/cluster/clustermap"
-	"github.com/regrid/regrid/internal/cluster/status"
+	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
 // plantedKeys is enough for every node of these clusters to own several.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/regrid/regrid/internal/local"
+	"github.com/regrid/regrid/internal/check/local"
 )
 
 func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {

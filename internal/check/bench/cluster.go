@@ -1,0 +1,178 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	healthyWithin = time.Minute
+	scrapeTimeout = time.Second
+	logLines      = 20
+)
+
+// reportedCounters are the nodes' own metrics that a step reports the growth of.
+var reportedCounters = []string{"takeovers", "repair_writes", "register_accepts", "peer_sent_bytes", "disk_written_bytes"}
+
+// cluster is node processes in a temporary directory.
+type cluster struct {
+	*local.Cluster
+	dir, markers string
+	// scrapable is false if /metrics needs credentials.
+	scrapable bool
+}
+
+func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) {
+	dir, err := os.MkdirTemp(o.Dir, "regrid-bench-")
+	if err != nil {
+		return nil, err
+	}
+	// The markers stay in memory, as they normally are, but go when the run ends.
+	markers := filepath.Join(store.DefaultMarkerDir, filepath.Base(dir))
+	flags := append([]string{"--marker-dir", markers}, o.ServeFlag...)
+	nodes, err := local.New(local.Options{Dir: dir, Nodes: o.Nodes, Port: o.Port, Creds: o.Creds, Flags: flags})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	for i, cpus := range m.nodeCPUs {
+		nodes.Nodes[i].CPUs = cpus
+	}
+	c := &cluster{Cluster: nodes, dir: dir, markers: markers, scrapable: o.Creds == ""}
+	if err := c.found(ctx); err != nil {
+		c.remove()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *cluster) found(ctx context.Context) error {
+	if err := c.Start(ctx); err != nil {
+		return err
+	}
+	if err := c.Init(ctx); err != nil {
+		return errors.Join(err, c.crashes())
+	}
+	return c.WaitHealthy(ctx, healthyWithin)
+}
+
+func (c *cluster) remove() {
+	c.Kill()
+	_ = os.RemoveAll(c.dir)
+	_ = os.RemoveAll(c.markers)
+}
+
+// crashes reports the nodes that have stopped, since their logs are about to go.
+func (c *cluster) crashes() (err error) {
+	for _, node := range c.Nodes {
+		if !node.Running() {
+			err = errors.Join(err, fmt.Errorf("%s is not running; its log ends:\n%s", node.Name, node.LogTail(logLines)))
+		}
+	}
+	return err
+}
+
+// disturb kills or freezes the busiest nodes, and later brings them back.
+func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, watch *monitor) (events []Event, err error) {
+	down, up := "killed", "restarted"
+	stop := func(n *local.Node) error { n.Kill(); return nil }
+	resume := (*local.Node).Start
+	if o.FreezeAt > 0 {
+		down, up = "frozen", "thawed"
+		stop = func(n *local.Node) error { n.Pause(); return nil }
+		resume = func(n *local.Node) error { n.Resume(); return nil }
+	}
+	if !wait.For(ctx, start+o.faultAt()-drive.Now()) {
+		return nil, context.Cause(ctx)
+	}
+	victims := watch.busiest()[:o.Victims]
+	act := func(what string, action func(*local.Node) error) error {
+		var together errgroup.Group
+		var names []string
+		at := drive.Now() - start
+		for _, i := range victims {
+			names = append(names, c.Nodes[i].Name)
+			together.Go(func() error { return action(c.Nodes[i]) })
+		}
+		events = append(events, Event{At: at.Seconds(), Node: strings.Join(names, ","), What: what})
+		return together.Wait()
+	}
+	err = act(down, stop)
+	wait.For(ctx, start+o.faultAt()+o.DownFor-drive.Now())
+	err = errors.Join(err, act(up, resume))
+	return events, err
+}
+
+// scrape is the counters of one run of a node.
+type scrape struct {
+	pid    int
+	values map[string]float64
+}
+
+// counters reads each node's metrics. A nil cluster has none.
+func (c *cluster) counters(ctx context.Context) (scrapes []scrape) {
+	if c == nil || !c.scrapable {
+		return nil
+	}
+	for _, node := range c.Nodes {
+		// A node that does not answer, being just restarted, has counted nothing.
+		page, _ := fetch(ctx, "http://"+node.HTTPAddr+"/metrics")
+		s := scrape{pid: node.Pid(), values: map[string]float64{}}
+		for _, name := range reportedCounters {
+			_, rest, _ := strings.Cut(page, "\nregrid_"+name+"_total ")
+			number, _, _ := strings.Cut(rest, "\n")
+			if value, err := strconv.ParseFloat(number, 64); err == nil {
+				s.values[name] = value
+			}
+		}
+		scrapes = append(scrapes, s)
+	}
+	return scrapes
+}
+
+func fetch(ctx context.Context, url string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return "", err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	return string(page), err
+}
+
+// growth sums what the nodes counted between two scrapes. Of a node that was
+// restarted, it has only what came after.
+func growth(before, after []scrape) map[string]float64 {
+	total := map[string]float64{}
+	for i, s := range after {
+		for name, value := range s.values {
+			if s.pid == before[i].pid {
+				value -= before[i].values[name]
+			}
+			total[name] += value
+		}
+	}
+	return total
+}

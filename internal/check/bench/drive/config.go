@@ -1,0 +1,79 @@
+//go:build linux
+
+// Package drive is one worker of the load generator: a process with a single
+// event loop that sends a share of the operations, retries them, and times them.
+//
+// A process may hold only so many files, and a loop can use only one core, so a
+// run has several workers. They take their orders on standard input, report on
+// standard output, and share the checks' ledger and the routing table in memory.
+package drive
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/remote"
+)
+
+// The ways to give writes an id.
+const (
+	IDsLane = "lane"
+	IDsUUID = "uuid"
+	IDsNone = "none"
+)
+
+// Config is a worker's first order. Its counts are those of the whole run, of
+// which each worker takes its share.
+type Config struct {
+	Work    work.Options
+	Workers int
+	// Remote names every node, and how to get in.
+	Remote remote.Flags
+	// ToOwner sends each operation to its key's owner, and not to any node.
+	ToOwner bool
+	// Conns are divided evenly among the nodes. Each carries up to Pipeline
+	// operations at once, and is closed after ConnUses commands unless that is 0.
+	Conns, Pipeline, ConnUses int
+	IDs                       string
+	// Lanes is the number of lanes used in turn. More are made if all are busy.
+	Lanes int
+	// Gather is how long an open loop collects operations before it sends them.
+	Gather time.Duration
+	// Silence is how long a node may owe replies before its operations go elsewhere.
+	Silence time.Duration
+	// Timeout is how long after it was due an operation is given up.
+	Timeout time.Duration
+	// Barrier is the number of replicas that must have synced a batch of writes,
+	// by Valkey's WAITAOF, before the writes count as done. Zero means no WAITAOF.
+	Barrier int
+	// Apart marks the slots whose waits are also tallied apart from the rest, or is nil.
+	Apart []bool
+}
+
+// share returns one worker's part of total.
+func (c *Config) share(worker, total int) int {
+	return (total + c.Workers - 1 - worker) / c.Workers
+}
+
+// Stage is a part of a run.
+type Stage uint8
+
+// The stages, in their order. Load may come more than once.
+const (
+	Connect Stage = iota
+	Preload
+	Load
+	Audit
+)
+
+// Phase is an order to go through one stage.
+type Phase struct {
+	Stage Stage
+	// Start is on the clock of Now.
+	Start time.Duration
+	// A Load lasts for Length. It is an open loop at Rate operations a second,
+	// or if that is zero a closed loop of Callers.
+	Length  time.Duration
+	Rate    float64
+	Callers int
+}

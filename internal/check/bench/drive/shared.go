@@ -1,0 +1,97 @@
+//go:build linux
+
+package drive
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/keyslot"
+)
+
+// maxChoices is the most members that a slot has.
+const maxChoices = 5
+
+// Routes holds the nodes to try for each slot, best first, each as an index into
+// the addresses plus one, or 0. Only the coordinator writes it, so the cluster
+// gets one topology request however many connections there are.
+type Routes [maxChoices][keyslot.Count]atomic.Uint32
+
+// Set replaces a slot's choices.
+func (r *Routes) Set(slot int, choices []uint32) {
+	for rank := range r {
+		var choice uint32
+		if rank < len(choices) {
+			choice = choices[rank]
+		}
+		// Writing only changes keeps the table in the workers' caches.
+		if r[rank][slot].Load() != choice {
+			r[rank][slot].Store(choice)
+		}
+	}
+}
+
+// Shared is the memory that all processes of a run have mapped.
+type Shared struct {
+	Routes *Routes
+	ledger work.Ledger
+	file   *os.File
+	memory []byte
+}
+
+const routesSize = int(unsafe.Sizeof(Routes{}))
+
+// NewShared makes the shared memory for a plan.
+func NewShared(plan *work.Plan) (*Shared, error) {
+	fd, err := unix.MemfdCreate("regrid-bench", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("making shared memory: %w", err)
+	}
+	file := os.NewFile(uintptr(fd), "shared memory")
+	if err := file.Truncate(int64(routesSize + plan.LedgerSize())); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return mapShared(file, plan)
+}
+
+func mapShared(file *os.File, plan *work.Plan) (*Shared, error) {
+	// Populating it now keeps page faults out of the measured time.
+	memory, err := unix.Mmap(int(file.Fd()), 0, routesSize+plan.LedgerSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	if err != nil {
+		_ = file.Close()
+		return nil, fmt.Errorf("mapping shared memory: %w", err)
+	}
+	routes := (*Routes)(unsafe.Pointer(&memory[0]))
+	return &Shared{Routes: routes, ledger: plan.NewLedger(memory[routesSize:]), file: file, memory: memory}, nil
+}
+
+// Close unmaps the memory, after which Routes must not be used.
+func (s *Shared) Close() {
+	_ = unix.Munmap(s.memory)
+	_ = s.file.Close()
+}
+
+// clockZero is the moment at which the machine's monotonic clock read zero.
+var clockZero = findClockZero()
+
+// findClockZero takes the best of a few readings, in case one is interrupted.
+func findClockZero() (zero time.Time) {
+	for i := range 8 {
+		var ts unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts) // Every Linux has this clock.
+		if z := time.Now().Add(-time.Duration(ts.Nano())); i == 0 || z.Before(zero) {
+			zero = z
+		}
+	}
+	return zero
+}
+
+// Now reads a monotonic clock that is the same in all processes of a machine.
+func Now() time.Duration { return time.Since(clockZero) }

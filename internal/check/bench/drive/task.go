@@ -1,0 +1,238 @@
+//go:build linux
+
+package drive
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+const maxErrorText = 160
+
+// Failures that are not error replies. They are counted beside those.
+const (
+	failBroken  = "broken"
+	failSilent  = "silent"
+	failTimeout = "timeout"
+	failBacklog = "backlog"
+	failBarrier = "unsynced"
+)
+
+// task is an operation from when it is due until it ends.
+type task struct {
+	op     work.Op
+	due    time.Duration
+	second *Second
+	// begun says that the current command is fixed, along with its id.
+	begun   bool
+	id      []byte
+	idBuf   [maxID]byte
+	lane    *lane
+	pauses  int
+	retryAt time.Duration
+	// avoid is the node of the last failed attempt.
+	avoid *node
+}
+
+// idempotent reports whether the command may be sent while another attempt
+// might still run.
+func (t *task) idempotent() bool { return !t.op.Writes() || len(t.id) > 0 }
+
+// route sends a task, or queues it.
+func (l *loop) route(t *task) {
+	n := l.choose(t)
+	if n == nil {
+		l.pause(t)
+	} else if c := l.connFor(n); c != nil && n.backlog.Len() == 0 {
+		l.send(c, t)
+	} else {
+		n.backlog.Push(t)
+	}
+}
+
+// dispatch sends what has been waiting, for time or for room.
+func (l *loop) dispatch() {
+	l.resume()
+	for _, n := range l.nodes {
+		for n.backlog.Len() > 0 {
+			if l.gaveUp(*n.backlog.Nth(0)) {
+				n.backlog.Pop()
+			} else if c := l.connFor(n); c != nil {
+				l.send(c, n.backlog.Pop())
+			} else {
+				break
+			}
+		}
+	}
+}
+
+// gaveUp fails a task that is not in flight, if its time is up.
+func (l *loop) gaveUp(t *task) bool {
+	if l.now-t.due <= l.cfg.Timeout {
+		return false
+	}
+	t.second.countError(failTimeout, errNoReply.Error(), 1)
+	l.fail(t)
+	return true
+}
+
+func (l *loop) send(c *conn, t *task) {
+	if !t.begun {
+		l.source.Begin(&t.op, l.now)
+		t.begun, t.id = true, nil
+		if t.op.Writes() && !t.op.Resets() && l.cfg.IDs != IDsNone {
+			t.id, t.lane = l.ids.next(t.idBuf[:0], l.now)
+		}
+	}
+	batch := c.batch()
+	*batch = l.source.Append(*batch, &t.op, t.id)
+	l.expect(c, slot{task: t})
+	c.uses++
+	c.needsBarrier = c.needsBarrier || l.cfg.Barrier > 0 && t.op.Writes()
+	if !c.dirty {
+		c.dirty = true
+		l.dirty = append(l.dirty, c)
+	}
+}
+
+func (l *loop) replied(c *conn, s slot, reply resp.Value) {
+	switch {
+	case s.barrier:
+		l.passBarrier(c, reply)
+	case s.task == nil:
+	case reply.Kind == resp.Error:
+		l.refused(s.task, c.node, reply.Bytes)
+	default:
+		l.answered(c, s.task, reply)
+	}
+}
+
+func (l *loop) answered(c *conn, t *task, reply resp.Value) {
+	if t.lane != nil {
+		l.ids.free(t.lane)
+		t.lane = nil
+	}
+	more, err := l.source.Check(&t.op, reply, l.now)
+	switch {
+	case err != nil:
+		l.wrong(t, err.Error(), t.op.Describe(reply))
+	case more:
+		t.begun, t.pauses, t.avoid = false, 0, nil
+		if !l.gaveUp(t) {
+			l.route(t)
+		}
+	case l.cfg.Barrier > 0 && t.op.Writes():
+		c.held = append(c.held, t)
+	default:
+		l.succeed(t)
+	}
+}
+
+func (l *loop) passBarrier(c *conn, reply resp.Value) {
+	synced := len(reply.Elems) == 2 && reply.Elems[0].Int == 1 && reply.Elems[1].Int >= int64(l.cfg.Barrier)
+	for _, t := range c.held {
+		if synced {
+			l.succeed(t)
+		} else {
+			t.second.countError(failBarrier, reply.String(), 1)
+			l.fail(t)
+		}
+	}
+	c.held = c.held[:0]
+}
+
+// refused handles an error reply.
+func (l *loop) refused(t *task, n *node, line []byte) {
+	text := string(line[:min(len(line), maxErrorText)])
+	word, _, _ := bytes.Cut(line, []byte(" "))
+	switch prefix := text[:min(len(word), len(text))]; prefix {
+	case "TRYAGAIN":
+		// Another node would only forward it to the same busy owner.
+		t.second.countError(prefix, text, 1)
+		l.pause(t)
+	case "CLUSTERDOWN":
+		t.second.countError(prefix, text, 1)
+		l.retry(t, n)
+	case "UNKNOWN":
+		l.attemptFailed(t, n, prefix, text)
+	case "IDREUSED", "NOTAPPLIED", "WRONGTYPE":
+		l.wrong(t, "an error came that nothing sent could cause", strconv.Quote(text))
+	default:
+		t.second.countError(prefix, text, 1)
+		l.fail(t)
+	}
+}
+
+// attemptFailed handles an attempt that may have taken effect.
+func (l *loop) attemptFailed(t *task, n *node, prefix, text string) {
+	t.second.countError(prefix, text, 1)
+	if t.op.Resets() {
+		t.second.OpenResets++
+	}
+	if t.idempotent() || t.op.Resets() {
+		l.retry(t, n)
+	} else {
+		l.fail(t)
+	}
+}
+
+func (l *loop) succeed(t *task) {
+	wait := l.now - t.due
+	t.second.Classes[t.op.Class].Record(wait)
+	if side := l.side(t); side != nil {
+		side.Record(wait)
+	}
+	l.pace(wait)
+	l.budget.Earn()
+	if s := l.currentSecond(); s != nil {
+		s.Completed++
+	}
+	l.retire(t)
+}
+
+func (l *loop) wrong(t *task, rule, example string) {
+	t.second.Wrong++
+	t.second.quote(rule, example)
+	l.fail(t)
+}
+
+func (l *loop) fail(t *task) {
+	t.second.Classes[t.op.Class].Failed++
+	if side := l.side(t); side != nil {
+		side.Failed++
+	}
+	l.retire(t)
+}
+
+// side returns the tally of the task's side of Config.Apart, or nil.
+func (l *loop) side(t *task) *Tally {
+	switch {
+	case l.cfg.Apart == nil:
+		return nil
+	case l.cfg.Apart[t.op.Slot]:
+		return &t.second.Apart
+	}
+	return &t.second.Rest
+}
+
+// newTask returns a task whose operation is still to be filled in.
+func (l *loop) newTask() *task {
+	last := len(l.idle) - 1
+	if last < 0 {
+		return new(task)
+	}
+	t := l.idle[last]
+	l.idle = l.idle[:last]
+	return t
+}
+
+func (l *loop) retire(t *task) {
+	t.second.open--
+	l.open--
+	t.begun, t.pauses, t.avoid, t.lane, t.second = false, 0, nil, nil, nil
+	l.idle = append(l.idle, t)
+}

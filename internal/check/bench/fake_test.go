@@ -1,0 +1,160 @@
+//go:build linux
+
+package bench
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/register"
+)
+
+// request is a register command as a fake node got it.
+type request struct {
+	node int
+	// once is ONCE and the id, if there were any; args is the rest.
+	once, args []string
+}
+
+func (r request) is(name string) bool { return r.args[0] == name }
+
+// behaviour answers a request, or returns nil to drop the connection. It runs
+// with the fake locked.
+type behaviour func(f *fake, r request) []byte
+
+func honest(f *fake, r request) []byte { return f.run(slices.Concat(r.once, r.args)...) }
+
+// fake is a cluster whose nodes share one set of real registers, in which time
+// stands still.
+type fake struct {
+	addrs    []string
+	password string
+	behave   behaviour
+
+	mu        sync.Mutex
+	registers map[string]*register.Register
+	scripts   command.Scripts
+	// requests counts register commands, and connections those accepted.
+	requests, connections int
+	// hold, if set, may block before a node reads a request.
+	hold func(node int)
+}
+
+const fakeNodes = 3
+
+func (f *fake) start(t *testing.T, secure *tls.Config) *fake {
+	f.registers = map[string]*register.Register{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for node := range fakeNodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { listener.Close() })
+		f.addrs = append(f.addrs, listener.Addr().String())
+		if secure != nil {
+			go f.accept(node, tls.NewListener(listener, secure))
+		} else {
+			go f.accept(node, listener)
+		}
+	}
+	return f
+}
+
+func (f *fake) accept(node int, listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		f.mu.Lock()
+		f.connections++
+		f.mu.Unlock()
+		go f.serve(node, conn)
+	}
+}
+
+func (f *fake) serve(node int, conn io.ReadWriteCloser) {
+	defer conn.Close()
+	in, out, admitted := resp.NewReader(conn), bufio.NewWriter(conn), f.password == ""
+	for {
+		v, err := in.Read()
+		if err != nil {
+			return
+		}
+		var args []string
+		for _, e := range v.Elems {
+			args = append(args, string(e.Bytes))
+		}
+		if f.hold != nil {
+			f.hold(node)
+		}
+		reply := resp.AppendError(nil, "NOAUTH wrong or missing password")
+		if admitted = admitted || args[0] == "AUTH" && args[1] == f.password; admitted {
+			reply = f.answer(node, args)
+		}
+		if _, err := out.Write(reply); err != nil || reply == nil || in.Buffered() == 0 && out.Flush() != nil {
+			return
+		}
+	}
+}
+
+func (f *fake) answer(node int, args []string) []byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r := request{node: node, args: args}
+	switch args[0] {
+	case "PING", "AUTH":
+		return resp.AppendSimple(nil, "OK")
+	case "CLUSTER":
+		return f.routes()
+	case "ONCE":
+		r.once, r.args = args[:2], args[2:]
+	}
+	f.requests++
+	return f.behave(f, r)
+}
+
+func fakeOwner(slot int) int { return slot * fakeNodes / keyslot.Count }
+
+// routes makes each slot's owner and the next node its members.
+func (f *fake) routes() []byte {
+	var t routing.Table
+	for _, addr := range f.addrs {
+		t.Nodes = append(t.Nodes, routing.Node{Addr: addr})
+	}
+	for slot := range keyslot.Count {
+		t.Runs = append(t.Runs, routing.Run{Last: slot, Nodes: []int{fakeOwner(slot), (fakeOwner(slot) + 1) % fakeNodes}})
+	}
+	return t.Encode()
+}
+
+// run applies a command and returns its true reply.
+func (f *fake) run(args ...string) []byte {
+	var words [][]byte
+	for _, arg := range args {
+		words = append(words, []byte(arg))
+	}
+	parsed, err := command.Lookup(words[0]).Parse(words, nil, &f.scripts)
+	if err != nil {
+		return resp.AppendError(nil, err.Error())
+	}
+	r := f.registers[string(parsed.Key)]
+	if r == nil {
+		r = new(register.Register)
+		r.Open(register.Stored{Key: parsed.Key}, register.Env{Wall: time.Now().UnixMicro(), Window: time.Hour})
+		f.registers[string(parsed.Key)] = r
+	}
+	return command.AppendRESP(nil, r.Apply(parsed.Op, nil), false)
+}

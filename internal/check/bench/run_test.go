@@ -1,0 +1,366 @@
+//go:build linux
+
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+)
+
+const workerArg = "bench-worker"
+
+// TestMain lets the test binary serve as the worker processes.
+func TestMain(m *testing.M) {
+	if os.Args[len(os.Args)-1] != workerArg {
+		os.Exit(m.Run())
+	}
+	if err := drive.Main(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// try runs a small, short benchmark with two workers. Later flags override earlier ones.
+func try(t *testing.T, f *fake, flags string) (*Result, error) {
+	t.Helper()
+	var o Options
+	small := "--duration 1s --warmup 0s --workers 2 --conns 12 --value-size 3000 --timeout 30s --addr " + strings.Join(f.addrs, ",")
+	if _, err := kong.Must(&o).Parse(strings.Fields(small + " " + flags)); err != nil {
+		t.Fatal(err)
+	}
+	return Run(t.Context(), o, []string{os.Args[0], workerArg}, io.Discard)
+}
+
+// pass is try for a run in which every operation must get the right answer.
+func pass(t *testing.T, f *fake, flags string) *Step {
+	t.Helper()
+	result, err := try(t, f, flags)
+	if err != nil {
+		t.Fatal(err)
+	}
+	step := result.Steps[0]
+	if err := result.Err(); err != nil || step.All.Failed > 0 {
+		t.Fatalf("%v, %d failed: %q %v", err, step.All.Failed, result.Examples, step.ErrorTexts)
+	}
+	return step
+}
+
+func TestHonestServerPassesEveryWorkload(t *testing.T) {
+	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
+	for _, flags := range append(runs, work.Names()...) {
+		t.Run(flags, func(t *testing.T) {
+			t.Parallel()
+			if !strings.Contains(flags, "--rate") {
+				flags += " --rate 500"
+			}
+			pass(t, (&fake{behave: honest}).start(t, nil), "--registers 20 "+flags)
+		})
+	}
+}
+
+// lie tells the truth, except to every twentieth command of one name.
+func lie(name string, instead behaviour) behaviour {
+	seen := 0
+	return func(f *fake, r request) []byte {
+		if r.is(name) {
+			if seen++; seen%20 == 0 {
+				return instead(f, r)
+			}
+		}
+		return honest(f, r)
+	}
+}
+
+// replay answers the commands of one name with the first reply to them, and does not run them.
+func replay(name string) behaviour {
+	first := map[string][]byte{}
+	return func(f *fake, r request) []byte {
+		if !r.is(name) {
+			return honest(f, r)
+		}
+		if first[r.args[1]] == nil {
+			first[r.args[1]] = honest(f, r)
+		}
+		return first[r.args[1]]
+	}
+}
+
+func afterDelete(f *fake, r request) []byte {
+	f.run("REG.DEL", r.args[1])
+	return honest(f, r)
+}
+
+func twice(f *fake, r request) []byte {
+	f.run(r.args...)
+	return honest(f, r)
+}
+
+func TestLiesAreCaught(t *testing.T) {
+	lies := []struct {
+		name, flags string
+		behave      behaviour
+		caught      []string
+	}{
+		{"stale read", "storm --registers 1 --writes 0.5", replay("REG.GET"), []string{"version is older"}},
+		{"add acknowledged and not applied", "hot", replay("REG.ADD"), []string{"version is older", "one version"}},
+		{"add applied twice", "hot", lie("REG.ADD", twice), []string{"above the count of adds"}},
+		{"script applied twice", "script", lie("EVAL", twice), []string{"above the count of adds"}},
+		{"set applied twice", "rewrite --registers 1 --no-preload", func(f *fake, r request) []byte {
+			defer f.run(r.args...)
+			return honest(f, r)
+		}, []string{"newer than every write"}},
+		{"register lost before the read-back", "hot", func(f *fake, r request) []byte {
+			if r.is("REG.GET") {
+				return afterDelete(f, r)
+			}
+			return honest(f, r)
+		}, []string{"version is older"}},
+		{"id forgotten on a retry", "hot", lie("REG.ADD", func(f *fake, r request) []byte {
+			f.run(r.args...)
+			return resp.AppendError(nil, "UNKNOWN")
+		}), []string{"above the count of adds"}},
+		{"quota oversold", "rush --registers 2 --hot-share 0", lie("REG.ADD", func(f *fake, r request) []byte {
+			return f.run("REG.ADD", r.args[1], "1000")
+		}), []string{"oversold"}},
+		{"quota refused early", "rush --registers 2 --hot-share 0", lie("REG.ADD", func(f *fake, r request) []byte {
+			return f.run("REG.ADD", r.args[1], "1", "MAX", "0")
+		}), []string{"refused without cause"}},
+		{"comparison ignored", "cas", func(f *fake, r request) []byte {
+			return f.run(r.args[:min(len(r.args), 3)]...)
+		}, []string{"did not rise together"}},
+		{"lease granted twice", "rush --registers 4 --hot-share 0 --writes 1", func(f *fake, r request) []byte {
+			if r.is("LEASE.ACQUIRE") {
+				return afterDelete(f, r)
+			}
+			return honest(f, r)
+		}, []string{"while another was held"}},
+		{"lease ended early", "rush --registers 4 --hot-share 0 --writes 1", lie("LEASE.RENEW", afterDelete), []string{"ended early"}},
+		{"flipped bit", "edit --registers 5 --writes 0.5", lie("REG.GET", func(f *fake, r request) []byte {
+			reply := honest(f, r)
+			reply[len(reply)/2] ^= 1
+			return reply
+		}), []string{"not one that was written"}},
+		{"delete not applied", "churn", lie("REG.DEL", func(f *fake, r request) []byte {
+			return f.run("REG.SET", r.args[1], "back")
+		}), []string{"still there"}},
+		{"early expiry", "expiry --duration 2s", lie("REG.GET", afterDelete), []string{"is not there"}},
+		{"reply of another form", "hot", lie("REG.ADD", func(*fake, request) []byte { return resp.AppendInt(nil, 1) }), []string{"wrong form"}},
+	}
+	for _, l := range lies {
+		t.Run(l.name, func(t *testing.T) {
+			t.Parallel()
+			// A rate fixes the number of operations, however slow the machine.
+			result, err := try(t, (&fake{behave: l.behave}).start(t, nil), "--rate 3000 "+l.flags)
+			if err != nil {
+				t.Fatal(err)
+			}
+			examples := strings.Join(result.Examples, "\n")
+			if result.Err() == nil || !slices.ContainsFunc(l.caught, func(why string) bool { return strings.Contains(examples, why) }) {
+				t.Fatalf("wanted %q among the %d wrong answers:\n%s", l.caught, result.Wrong, examples)
+			}
+		})
+	}
+}
+
+func TestRetriesApplyOnce(t *testing.T) {
+	behave := func(f *fake, r request) []byte {
+		switch f.requests % 100 {
+		case 10:
+			return resp.AppendError(nil, "TRYAGAIN busy")
+		case 30:
+			return resp.AppendError(nil, "CLUSTERDOWN no majority")
+		case 50:
+			honest(f, r)
+			return resp.AppendError(nil, "UNKNOWN lost")
+		case 70:
+			honest(f, r)
+			return nil
+		}
+		return honest(f, r)
+	}
+	step := pass(t, (&fake{behave: behave}).start(t, nil), "rush --registers 40 --rate 1000")
+	for _, prefix := range []string{"TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "broken"} {
+		if step.Errors[prefix] == 0 {
+			t.Errorf("no %s in %v", prefix, step.Errors)
+		}
+	}
+}
+
+// latePreload fails the first preloading write, and runs it after its retry.
+func latePreload(failure string) behaviour {
+	sets := 0
+	return func(f *fake, r request) []byte {
+		if r.is("REG.SET") {
+			switch sets++; sets {
+			case 1:
+				return resp.AppendError(nil, failure)
+			case 2:
+				defer f.run(r.args...)
+			}
+		}
+		return honest(f, r)
+	}
+}
+
+func TestLatePreloadIsNoWrongAnswer(t *testing.T) {
+	pass(t, (&fake{behave: latePreload("UNKNOWN lost")}).start(t, nil), "storm --registers 1 --writes 0 --rate 100")
+}
+
+func TestRefusedPreloadThatRunsIsAWrongAnswer(t *testing.T) {
+	result, err := try(t, (&fake{behave: latePreload("TRYAGAIN busy")}).start(t, nil), "storm --registers 1 --writes 0 --rate 100")
+	if err != nil || result.Wrong == 0 {
+		t.Errorf("%v, %+v", err, result)
+	}
+}
+
+func TestUnknownWriteWithoutIDIsInfinitelySlow(t *testing.T) {
+	f := (&fake{behave: lie("REG.ADD", func(f *fake, r request) []byte {
+		honest(f, r)
+		return resp.AppendError(nil, "UNKNOWN lost")
+	})}).start(t, nil)
+	result, err := try(t, f, "hot --rate 1000 --ids none")
+	if err != nil || result.Err() != nil {
+		t.Fatal(err, result)
+	}
+	var decoded Result
+	if text, err := json.Marshal(result); err != nil || json.Unmarshal(text, &decoded) != nil {
+		t.Fatalf("%v: %s", err, text)
+	}
+	all := decoded.Steps[0].All
+	if all.Failed != (all.Ops+all.Failed)/20 || !math.IsInf(float64(all.P99), 1) || !all.P50.within(time.Minute) {
+		t.Errorf("one in twenty failed, but got %+v", all)
+	}
+}
+
+func TestFrozenNodeIsLeftAndReturnedTo(t *testing.T) {
+	// Node 0 wakes only once its keys have been served elsewhere.
+	thawed, served := make(chan struct{}), 0
+	thaw := sync.OnceFunc(func() { close(thawed) })
+	defer thaw()
+	f := &fake{behave: func(f *fake, r request) []byte {
+		if r.node == 0 {
+			served++
+		} else if fakeOwner(int(keyslot.Of([]byte(r.args[1])))) == 0 {
+			thaw()
+		}
+		return honest(f, r)
+	}}
+	f.hold = func(node int) {
+		f.mu.Lock()
+		frozen := node == 0 && f.requests > 0
+		f.mu.Unlock()
+		if frozen {
+			<-thawed
+		}
+	}
+	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --duration 3s --pipeline 1 --silence 250ms")
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// Four connections can have held four requests; the rest came after the return.
+	if step.Errors["silent"] == 0 || served <= 4 || step.All.Max < millis(250*time.Millisecond) {
+		t.Errorf("errors %v, node 0 served %d, longest wait %v ms", step.Errors, served, step.All.Max)
+	}
+}
+
+func TestClosedLoopAndVanishingClients(t *testing.T) {
+	f := (&fake{behave: honest}).start(t, nil)
+	step := pass(t, f, "vanish --registers 10 --callers 4")
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if int64(f.connections) < step.All.Ops/3 {
+		t.Errorf("%d operations came on only %d connections", step.All.Ops, f.connections)
+	}
+}
+
+func TestGeneratorsShareKeys(t *testing.T) {
+	f := (&fake{behave: honest}).start(t, nil)
+	for _, name := range []string{"first", "second"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pass(t, f, "rush --shared --registers 20 --rate 1000")
+		})
+	}
+}
+
+func TestTLSAndPassword(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "creds")
+	if err := creds.Create(dir, nil); err != nil {
+		t.Fatal(err)
+	}
+	bundle, err := creds.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := (&fake{behave: honest, password: bundle.Passwords.Admin}).start(t, bundle.ServerTLS())
+	pass(t, f, "rewrite --registers 5 --writes 0.5 --rate 200 --pipeline 8 --value-size 200000 --creds "+dir)
+	if _, err := try(t, f, "hot --route fixed --password guess --creds "+dir); err == nil || !strings.Contains(err.Error(), "NOAUTH") {
+		t.Errorf("a wrong password gave %v", err)
+	}
+}
+
+func TestBadOptionsAreRefused(t *testing.T) {
+	for flags, want := range map[string]string{
+		"stampede":             "no workload",
+		"--rate 0":             "--rate must",
+		"--rate 5 --callers 5": "closed loop",
+		"--registers=-1":       "negative",
+		"--writes 2":           "from 0 to 1",
+		"--duration 1500ms":    "whole seconds",
+		"--prefix {a}":         "braces",
+		"--kill-at 1s":         "local cluster",
+		"--system valkey":      "plain counters",
+		"hot --search 10ms":    "--search needs",
+	} {
+		if _, err := try(t, &fake{addrs: []string{"127.0.0.1:0"}}, flags); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v, want %q", flags, err, want)
+		}
+	}
+}
+
+func TestSearchFindsTheLimit(t *testing.T) {
+	for _, limit := range []float64{0, 70, 1000, 123_456} {
+		found, _ := search(1000, func(rate float64) (bool, error) { return rate <= limit, nil })
+		if found > limit || found < limit/searchPrecision {
+			t.Errorf("found %.0f for a limit of %.0f", found, limit)
+		}
+	}
+}
+
+func TestRetriesStayWithTheMembers(t *testing.T) {
+	strays := 0
+	f := &fake{behave: func(f *fake, r request) []byte {
+		switch owner := fakeOwner(int(keyslot.Of([]byte(r.args[1])))); r.node {
+		case owner:
+			return resp.AppendError(nil, "CLUSTERDOWN no majority")
+		case (owner + 2) % fakeNodes:
+			strays++
+		}
+		return honest(f, r)
+	}}
+	step := pass(t, f.start(t, nil), "spread --no-preload --registers 300 --rate 500 --silence 1m --apart "+f.addrs[0])
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if strays > 0 || step.Errors["CLUSTERDOWN"] != step.All.Ops {
+		t.Errorf("%d requests went to no member, and %d operations met %v", strays, step.All.Ops, step.Errors)
+	}
+	if apart, rest := step.Sides[0].Ops, step.Sides[1].Ops; apart == 0 || rest == 0 || apart+rest != step.All.Ops {
+		t.Errorf("%d operations were divided into %d and %d", step.All.Ops, apart, rest)
+	}
+}

@@ -1,0 +1,241 @@
+//go:build linux
+
+// Package chaos runs real node processes under load and seeded faults, and
+// checks what the clients saw against the promises.
+//
+// A seed fixes the faults, their victims and their lengths. It cannot fix how
+// they interleave with real processes, so a failure may need several runs to
+// show again. That is why the evidence is saved.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/backup"
+	"github.com/regrid/regrid/internal/check/chaos/load"
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/remote"
+)
+
+// Config describes a run.
+type Config struct {
+	// Load describes the clients. If its target has addresses, the run only loads
+	// and checks that cluster, and starts and disturbs nothing.
+	Load load.Config
+	// Dir gets the nodes' data and logs, and the evidence. It must exist.
+	Dir string
+	// The run goes on until it has reached all three of these.
+	Duration   time.Duration
+	Operations int64
+	FaultCount int64
+
+	// Faults names the kinds to inject. Nil means all that the set-up allows.
+	Faults []string
+	Mode   Mode
+	// FaultNotes is the file in which whoever disturbs someone else's cluster tells
+	// of each fault.
+	FaultNotes string
+	// Binary is the regrid executable for the nodes. Empty means the running one.
+	Binary          string
+	Nodes, Replicas int
+	// Port is the first of 100 ports. Zero picks free ones.
+	Port int
+	// CPUs pins the nodes; it is a list as taskset takes it.
+	CPUs string
+	// OwnDisks gives each node a file system of its own on a loop device, which
+	// needs root and allows the disk faults.
+	OwnDisks bool
+	// TLS gives the nodes credentials, and the clients the writer's password.
+	TLS bool
+
+	// Progress receives a line for each fault, and the figures now and then.
+	Progress io.Writer
+}
+
+const (
+	progressInterval = 5 * time.Second
+	// windDownLimit bounds the last retries and the reading back.
+	windDownLimit = 2 * time.Minute
+)
+
+type run struct {
+	Config
+	load *load.Load
+	// grid is nil if the cluster is someone else's.
+	grid *grid
+
+	faults atomic.Int64
+
+	mu       sync.Mutex
+	injected map[string]int
+	episodes map[string]*Episodes
+}
+
+// Run carries a run out. The error is for a run that could not be made; broken
+// promises are in the report. When ctx ends, the run winds down and reports.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	r := &run{Config: config, injected: map[string]int{}, episodes: map[string]*Episodes{}}
+	if err := r.validate(); err != nil {
+		return nil, err
+	}
+	kinds, err := r.chooseFaults()
+	if err != nil {
+		return nil, err
+	}
+	troubles, err := os.Create(filepath.Join(r.Dir, "troubles.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer troubles.Close()
+	r.Load.EvidenceDir, r.Load.Troubles, r.Load.Export = r.Dir, troubles, export
+	if r.TLS {
+		if r.Load.Target, err = makeCreds(r.credsDir()); err != nil {
+			return nil, err
+		}
+	}
+	r.load = load.New(r.Load)
+	defer r.load.Close()
+	if len(r.Load.Target.Addrs) > 0 {
+		if _, err := r.Load.Target.Do(ctx, r.Load.Target.Addrs[0], "PING"); err != nil {
+			return nil, err
+		}
+		return r.exercise(ctx, r.watch)
+	}
+	if !r.faultless() {
+		r.FaultCount = max(r.FaultCount, 1)
+	}
+	r.grid = &grid{run: r}
+	defer r.grid.close()
+	if err := r.grid.found(ctx); err != nil {
+		return nil, err
+	}
+	return r.exercise(ctx, newNemesis(r, kinds).disturb)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Load.Callers < 1 || c.Load.Rate < 0 || c.Load.Cold < 0:
+		return errors.New("callers must be at least 1, and the rate and the cold registers at least 0")
+	case c.Load.RetryWindow < 5*time.Second:
+		return errors.New("the retry window must be at least 5s, to outlast the faults")
+	case len(c.Load.Target.Addrs) > 0 && (c.FaultCount > 0 || (c.Faults != nil && !c.faultless())):
+		return errors.New("faults are only injected into a cluster that the run starts itself")
+	case len(c.Load.Target.Addrs) > 0 && c.faultless() == (c.FaultNotes != ""):
+		return errors.New("--addr needs either --fault-notes, or --faults none")
+	case len(c.Load.Target.Addrs) == 0 && c.FaultNotes != "":
+		return errors.New("--fault-notes needs --addr")
+	case len(c.Load.Target.Addrs) > 0 && c.TLS:
+		return errors.New("--tls is for a cluster that the run starts itself; with --addr, give --creds")
+	case c.Nodes < 3 || c.Nodes > maxNodes || (c.Replicas != 3 && c.Replicas != 5) || c.Replicas > c.Nodes:
+		return fmt.Errorf("a run needs 3 or 5 replicas, and from that many to %d nodes", maxNodes)
+	}
+	_, err := os.Stat(c.Dir)
+	return err
+}
+
+// exercise runs the load for as long as disturb takes, and then reads back.
+func (r *run) exercise(ctx context.Context, disturb func(context.Context) error) (*Report, error) {
+	calls, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	go r.showProgress(calls)
+	r.load.Preload(ctx)
+
+	visits, stop := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.load.Run(calls, visits) })
+	err := disturb(ctx)
+	stop()
+
+	r.load.Enter("read back")
+	limit := windDownLimit
+	if err != nil || ctx.Err() != nil {
+		limit = 10 * time.Second
+	}
+	defer time.AfterFunc(limit, abandon).Stop()
+	clients.Wait()
+	r.load.ReadBack(calls)
+	if calls.Err() != nil {
+		err = errors.Join(err, fmt.Errorf("not every register could be read back within %v", limit))
+	}
+	return r.report(err), nil
+}
+
+// over reports whether the run has done enough, or has found what it looks for.
+func (r *run) over(ctx context.Context) bool {
+	totals := r.load.Totals()
+	return ctx.Err() != nil || totals.Breached > 0 ||
+		(r.load.Now() >= r.Duration && totals.Checked >= r.Operations && r.faults.Load() >= r.FaultCount)
+}
+
+// count notes that a fault was injected.
+func (r *run) count(name string) {
+	r.faults.Add(1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.injected[name]++
+}
+
+func (c *Config) faultless() bool { return slices.Equal(c.Faults, []string{NoFaults}) }
+
+// credsDir is empty without TLS.
+func (c *Config) credsDir() string {
+	if !c.TLS {
+		return ""
+	}
+	return filepath.Join(c.Dir, "creds")
+}
+
+func makeCreds(dir string) (remote.Target, error) {
+	if err := creds.Create(dir, nil); err != nil {
+		return remote.Target{}, err
+	}
+	password, err := creds.ReadPassword(filepath.Join(dir, creds.WriterFile))
+	if err != nil {
+		return remote.Target{}, err
+	}
+	config, err := creds.ClientTLS(filepath.Join(dir, creds.CAFile))
+	return remote.Target{TLS: config, Password: password}, err
+}
+
+// export is what `regrid export` does.
+func export(ctx context.Context, target remote.Target, w io.Writer) error {
+	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	_, err = backup.Export(ctx, c, w, func(string, int64, int64) {})
+	return err
+}
+
+func (r *run) logf(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.Progress, "%s %9.3fs  %s\n", time.Now().Format("15:04:05.000"), r.load.Now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *run) showProgress(ctx context.Context) {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for sent := int64(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		totals := r.load.Totals()
+		r.logf("%.0f commands/s, %d checked, %d faults, %d breaches",
+			float64(totals.Sent-sent)/progressInterval.Seconds(), totals.Checked, r.faults.Load(), totals.Breached)
+		sent = totals.Sent
+	}
+}

@@ -1,0 +1,112 @@
+//go:build linux
+
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/chaos/load"
+	"github.com/regrid/regrid/internal/check/chaos/proxy"
+)
+
+func (f *fault) isVictim(host proxy.Host) bool { return slices.Contains(f.victims, host.(*member)) }
+
+// around cuts all traffic between a group and the rest.
+func around(group []*member) proxy.Rule {
+	return func(from, to proxy.Host) proxy.Effect {
+		return proxy.Effect{Cut: slices.Contains(group, from.(*member)) != slices.Contains(group, to.(*member))}
+	}
+}
+
+// others returns the members that are not victims, in random order.
+func (f *fault) others() []*member {
+	return slices.DeleteFunc(shuffled(f.rng, f.members), func(m *member) bool { return f.isVictim(m) })
+}
+
+// bothWays is for a rule that cuts the victims off altogether, and neitherWay for one
+// under which they may still complete a round.
+var bothWays, neitherWay = load.Ways{Mute: true, Deaf: true}, load.Ways{}
+
+// impose holds a rule for the length of the fault. If it cuts the victims off in
+// any way, any result from them is a breach. Half of the time the
+// connections do not survive, and what was held back is lost instead of late.
+func (f *fault) impose(rule proxy.Rule, cut load.Ways) error {
+	defer f.grid.network.Impose(rule)()
+	if f.rng.IntN(2) == 0 {
+		defer f.grid.network.Reset(rule)
+	}
+	if cut != neitherWay {
+		for _, m := range f.victims {
+			defer f.load.Cut(m.endpoint, cut)()
+		}
+	}
+	f.hold()
+	return nil
+}
+
+func (f *fault) split() error { return f.impose(around(f.victims), bothWays) }
+
+func (f *fault) shatter() error {
+	return f.impose(func(from, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: from != to} }, bothWays)
+}
+
+func (f *fault) mute() error {
+	return f.impose(func(from, _ proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(from)} }, load.Ways{Mute: true})
+}
+
+func (f *fault) deafen() error {
+	return f.impose(func(_, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: f.isVictim(to)} }, load.Ways{Deaf: true})
+}
+
+// partial leaves the victim within reach of some nodes only.
+func (f *fault) partial() error {
+	others := f.others()
+	far := others[:1+f.rng.IntN(len(others)-1)]
+	isFar := func(host proxy.Host) bool { return slices.Contains(far, host.(*member)) }
+	for _, m := range far {
+		defer f.load.During(&m.endpoint.Faulty)()
+	}
+	return f.impose(func(from, to proxy.Host) proxy.Effect {
+		return proxy.Effect{Cut: (f.isVictim(from) && isFar(to)) || (isFar(from) && f.isVictim(to))}
+	}, neitherWay)
+}
+
+// flap cuts the victim off again and again, for times on both sides of the
+// failure detector's.
+func (f *fault) flap() error {
+	const longest = int64(400 * time.Millisecond)
+	for end := time.Now().Add(2 * f.length); time.Now().Before(end) && f.ctx.Err() == nil; {
+		lift := f.grid.network.Impose(around(f.victims))
+		f.sleep(time.Duration(f.rng.Int64N(longest)))
+		lift()
+		f.sleep(time.Duration(f.rng.Int64N(longest)))
+	}
+	return nil
+}
+
+// resetLinks breaks the victim's connections while all processes live on.
+func (f *fault) resetLinks() error {
+	for range 3 {
+		f.grid.network.Reset(around(f.victims))
+		f.sleep(f.length / 3)
+	}
+	return nil
+}
+
+func (f *fault) slowNode() error {
+	delay := time.Duration(f.rng.Int64N(int64(150 * time.Millisecond)))
+	return f.impose(func(from, to proxy.Host) proxy.Effect {
+		if f.isVictim(from) != f.isVictim(to) {
+			return proxy.Effect{Delay: delay}
+		}
+		return proxy.Effect{}
+	}, neitherWay)
+}
+
+// addedRoundTrip is what the delay fault adds between any two nodes.
+const addedRoundTrip = 20 * time.Millisecond
+
+func delayAll(_, _ proxy.Host) proxy.Effect { return proxy.Effect{Delay: addedRoundTrip / 2} }
+
+func (f *fault) delay() error { return f.impose(delayAll, neitherWay) }

@@ -1,0 +1,177 @@
+//go:build linux
+
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/chaos/proxy"
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/store"
+)
+
+const (
+	portsPerNode = 4
+	// maxNodes leaves ports for newcomers and copies.
+	maxNodes = 20
+	// healLimit is how long a cluster may take to be healthy after faults end.
+	healLimit      = time.Minute
+	statusInterval = 50 * time.Millisecond
+)
+
+// grid is the cluster under test, with all peer traffic passing through proxies.
+type grid struct {
+	run     *run
+	network proxy.Network
+	// markers holds a directory for each node's marker.
+	markers string
+
+	mu      sync.Mutex
+	cluster *local.Cluster
+	// members are those that belong to the cluster; all includes copies and
+	// nodes that have left.
+	members, all []*member
+	counters     counters
+}
+
+func (g *grid) found(ctx context.Context) error {
+	var err error
+	if g.markers, err = os.MkdirTemp(store.DefaultMarkerDir, "regrid-chaos-"); err != nil {
+		return err
+	}
+	if g.cluster, err = local.New(local.Options{Binary: g.run.Binary, Dir: g.run.Dir, Nodes: g.run.Nodes, Creds: g.run.credsDir()}); err != nil {
+		return err
+	}
+	for _, node := range g.cluster.Nodes {
+		m, err := g.adopt(node)
+		if err != nil {
+			return err
+		}
+		g.members = append(g.members, m)
+	}
+	if err := each(g.members, func(m *member) error { return m.start(ctx) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, healLimit)
+	defer cancel()
+	if err := g.command(ctx, "init", "--replicas", strconv.Itoa(g.run.Replicas), "--retry-window", g.run.Load.RetryWindow.String()); err != nil {
+		return err
+	}
+	return g.awaitHealth(ctx)
+}
+
+// adopt gives a node its ports, its proxy, its disk and its clients.
+func (g *grid) adopt(node *local.Node) (*member, error) {
+	m := &member{Node: node, grid: g, markers: filepath.Join(g.markers, node.Name)}
+	for slices.ContainsFunc(g.all, func(other *member) bool { return other.proxy != nil && other.place == m.place }) {
+		m.place++
+	}
+	g.all = append(g.all, m)
+	proxyAddr := "127.0.0.1:0"
+	if g.run.Port != 0 {
+		for i, addr := range []*string{&m.Addr, &m.PeerAddr, &m.HTTPAddr, &proxyAddr} {
+			*addr = fmt.Sprintf("127.0.0.1:%d", g.run.Port+portsPerNode*m.place+i)
+		}
+	}
+	var err error
+	if m.proxy, err = g.network.Listen(proxyAddr, m, m.PeerAddr); err != nil {
+		return nil, err
+	}
+	m.PeerAdvertise, m.CPUs = m.proxy.Addr().String(), g.run.CPUs
+	m.Env = []string{clockVariable + "=" + m.clockFile()}
+	if g.run.OwnDisks {
+		if m.disk, err = newDisk(m.Dir); err != nil {
+			return nil, err
+		}
+		m.Dir = filepath.Join(m.Dir, "node")
+	}
+	m.endpoint = g.run.load.Add(m.Addr)
+	return m, m.dropMarker()
+}
+
+// add prepares a node that is not yet a member.
+func (g *grid) add() (*member, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	node, err := g.cluster.Add()
+	if err != nil {
+		return nil, err
+	}
+	return g.adopt(node)
+}
+
+func (g *grid) current() []*member {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.members)
+}
+
+// command runs a regrid subcommand against the members.
+func (g *grid) command(ctx context.Context, args ...string) error {
+	g.mu.Lock()
+	view := *g.cluster
+	view.Nodes = nil
+	for _, m := range g.members {
+		view.Nodes = append(view.Nodes, m.Node)
+	}
+	g.mu.Unlock()
+	_, err := view.Run(ctx, args...)
+	return err
+}
+
+// awaitHealth waits until `regrid status` is content.
+func (g *grid) awaitHealth(ctx context.Context) error {
+	return g.command(ctx, "status", "--wait", (2 * healLimit).String())
+}
+
+// awaitWhole waits until every slot serves with all its members trusted and
+// caught up, so that the cluster can bear new faults. Unlike awaitHealth it does
+// not wait for nodes to get back the slots that they owned, which for one that
+// fails often takes a minute. It also finds a node that has exited by itself.
+func (g *grid) awaitWhole(ctx context.Context) error {
+	for end := time.Now().Add(healLimit); ctx.Err() == nil; time.Sleep(statusInterval) {
+		members := g.current()
+		if err := each(members, (*member).checkAlive); err != nil {
+			return err
+		}
+		st, err := cluster.StatusCall.Call(ctx, g.run.Load.Target, members[0].Addr, cluster.AdminTimeout, cluster.None{})
+		if err == nil && len(st.Nodes) == len(members) && st.Slots.Serving == st.Slots.Total && st.Slots.Degraded+st.Slots.Moving == 0 {
+			return nil
+		}
+		if time.Now().After(end) {
+			return errors.Join(fmt.Errorf("not whole after %v", healLimit), err, g.command(ctx, "status"))
+		}
+	}
+	return ctx.Err()
+}
+
+func (g *grid) close() {
+	for _, m := range g.all {
+		if err := m.discard(); err != nil {
+			g.run.logf("cleaning up %s: %v", m.Name, err)
+		}
+	}
+	if err := os.RemoveAll(g.markers); err != nil {
+		g.run.logf("cleaning up: %v", err)
+	}
+}
+
+// each runs f for all members at the same time.
+func each(members []*member, f func(*member) error) error {
+	errs := make([]error, len(members))
+	var running sync.WaitGroup
+	for i, m := range members {
+		running.Go(func() { errs[i] = f(m) })
+	}
+	running.Wait()
+	return errors.Join(errs...)
+}

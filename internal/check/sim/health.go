@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// recoveryTime is how long a healed cluster may take to be whole again.
+const recoveryTime = 15 * time.Second
+
+// tenure is one epoch of one slot.
+type tenure struct {
+	slot  uint16
+	epoch uint32
+}
+
+// slotView is the part of a slot's report whose changes are worth an ambush.
+type slotView struct {
+	held, serving, trusted, moving bool
+	epoch                          uint32
+	members, voters                int
+}
+
+// observe checks a node after each step, and may strike when something changed.
+func (w *world) observe(p *process) {
+	var views [maxSlots]slotView
+	p.core.Report(func(r *engine.SlotReport) {
+		view := slotView{held: true, serving: r.Serving, trusted: r.Trusted, moving: r.Moving, epoch: r.Epoch, members: len(r.Members)}
+		for _, m := range r.Members {
+			if m.Voter {
+				view.voters++
+			}
+		}
+		views[r.Slot] = view
+	})
+	if views == p.seen {
+		return
+	}
+	for slot, view := range views {
+		if view != p.seen[slot] {
+			w.logf("%v slot %d: %+v", p, slot, view)
+		}
+		if view.serving {
+			w.checkSoleOwner(p, tenure{uint16(slot), view.epoch})
+		}
+		if view.serving && !p.seen[slot].serving && w.stormy && w.chance(w.profile.audits) {
+			w.after(0, w.audit)
+		}
+	}
+	p.seen, p.changed = views, w.now
+	w.changes++
+	if w.stormy && w.chance(w.profile.ambush) {
+		w.after(w.between(time.Microsecond, 4*(w.profile.latency+w.profile.syncTime)), func() { w.strike(p.machine) })
+	}
+}
+
+// checkSoleOwner guards what all else rests on: a ballot names one state.
+func (w *world) checkSoleOwner(p *process, t tenure) {
+	if other, ok := w.tenures[t]; ok && other != p {
+		w.failf("%w: both %v and %v serve epoch %d of slot %d", ErrUnsafe, other, p, t.epoch, t.slot)
+	}
+	w.tenures[t] = p
+}
+
+// ailment says what keeps the cluster from being whole, or returns nil. In a
+// whole cluster each slot is served, and held by just the members that the
+// placement names. All of them are trusted and caught up, by the owner's account
+// and by their own.
+func (w *world) ailment() error {
+	for slot := range w.placement {
+		if err := w.slotAilment(uint16(slot)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errUnserved = errors.New("a slot is not served")
+
+func (w *world) slotAilment(slot uint16) error {
+	running := w.running()
+	i := slices.IndexFunc(running, func(p *process) bool { return p.seen[slot].serving })
+	if i < 0 {
+		return errUnserved
+	}
+	owner, members := running[i], w.placement[slot]
+	want := slotView{held: true, trusted: true, epoch: owner.seen[slot].epoch, members: len(members), voters: len(members)}
+	for _, id := range members {
+		agrees := func(p *process) bool { want.serving = p == owner; return p.id == id && p.seen[slot] == want }
+		if !slices.ContainsFunc(running, agrees) {
+			return fmt.Errorf("n%d does not follow the owner of slot %d", id, slot)
+		}
+	}
+	for _, p := range running {
+		if p.seen[slot].held && !slices.Contains(members, p.id) {
+			return fmt.Errorf("%v has not dropped slot %d", p, slot)
+		}
+	}
+	var err error
+	owner.core.Report(func(r *engine.SlotReport) {
+		for _, m := range r.Members {
+			// The owner may mean a copy of the member, which has just been taken away.
+			named := func(p *process) bool { return p.id == m.ID && p.store.Incarnation() == m.Incarnation }
+			if r.Slot == slot && (!m.Trusted || !m.CaughtUp || !slices.Contains(members, m.ID) || !slices.ContainsFunc(running, named)) {
+				err = fmt.Errorf("the owner of slot %d reports %+v", slot, m)
+			}
+		}
+	})
+	return err
+}
+
+func (w *world) awaitHealth() {
+	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return w.ailment() == nil }) {
+		w.stuck(w.ailment())
+	}
+}
+
+func (w *world) stuck(reason error) {
+	var state strings.Builder
+	for _, p := range w.running() {
+		p.core.Report(func(r *engine.SlotReport) { fmt.Fprintf(&state, "\n\t%v: %+v", p, *r) })
+	}
+	w.failf("no progress: %w; the placement is %v%s", reason, w.placement, state.String())
+}
+
+// mayImpair reports whether a node can lose data within the promise, which
+// needs a majority of every slot intact, and if so notes that it has.
+func (w *world) mayImpair(m *machine) bool {
+	sound := func(p *process) bool { return !w.impaired[p.id] || p.core.Durable() && len(p.inputs) == 0 }
+	if len(w.machines) == w.profile.nodes && w.ailment() == nil && !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return m.process == nil || !sound(m.process)
+	}) {
+		clear(w.impaired)
+	}
+	if !w.impaired[m.id] && len(w.impaired) >= w.profile.replicas/2 {
+		return false
+	}
+	w.impaired[m.id] = true
+	return true
+}

@@ -1,0 +1,295 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+// extentSize is small, so that commits span extents and space is used again.
+const extentSize = 4 * store.BlockSize
+
+// machine is what outlasts a process: a disk, a marker and a clock.
+type machine struct {
+	*world
+	name   string
+	id     engine.NodeID
+	file   *fakedisk.File
+	marker *fakedisk.Marker
+	clock  clock
+	// stalls counts the faults that keep the disk from finishing anything.
+	stalls int
+	// scrapped is set once the machine is gone for good.
+	scrapped bool
+	// changed is when the node last changed its standing in a slot, or its disk.
+	changed time.Duration
+	// backups are earlier copies of the file.
+	backups []*fakedisk.File
+	// process is nil while the machine runs none.
+	process *process
+}
+
+func (m *machine) String() string { return m.name }
+
+// boot starts a process, as a node does: one that finds damage starts empty.
+func (m *machine) boot() {
+	if m.process != nil || m.scrapped {
+		return
+	}
+	m.file.Fault, m.marker.Frozen = nil, false
+	p, err := m.open()
+	if errors.Is(err, store.ErrDamaged) && m.impaired[m.id] {
+		m.logf("%v finds damage: %v", m, err)
+		m.file = &fakedisk.File{}
+		p, err = m.open()
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		m.later(m.boot)
+		return
+	}
+	if err != nil {
+		m.failf("%v cannot start: %v", m, err)
+	}
+	m.logf("%v starts with commits %d to %d; resumed %t, incarnation %x, run %x",
+		m, p.store.KeptFrom(), p.store.Last(), p.store.Resumed(), p.store.Incarnation(), p.store.Run())
+	m.process = p
+	m.brief(p)
+}
+
+func (m *machine) open() (*process, error) {
+	s, err := store.Open(m.file, store.Options{Node: uint64(m.id), Marker: m.marker, ExtentSize: extentSize, Random: m.rng.Uint64})
+	if err != nil {
+		return nil, err
+	}
+	core := engine.New(engine.Config{
+		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), RetryWindow: m.profile.window, Limits: m.profile.limits,
+	})
+	if err := m.load(s, core); err != nil {
+		return nil, err
+	}
+	if err := core.Start(s.Last(), s.KeptFrom()); err != nil {
+		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return &process{
+		machine: m, id: m.id, core: core, store: s, stepped: m.now,
+		links: map[engine.NodeID]*end{}, dialling: map[engine.NodeID]bool{},
+	}, nil
+}
+
+// load is done in shares on every other machine, as by a node with several processors.
+func (m *machine) load(s *store.Store, core *engine.Node) error {
+	if m.id%2 == 0 {
+		return s.Load(core.Load)
+	}
+	hands := make([][]byte, 2)
+	if err := s.Load(func(payload []byte) error { return core.Deal(payload, hands) }); err != nil {
+		return err
+	}
+	for _, hand := range hands {
+		share := core.NewShare()
+		if err := share.Load(hand); err != nil {
+			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+		}
+		core.Gather(share)
+	}
+	return nil
+}
+
+// kill ends the process at some step of any commit that it has begun. Its
+// sockets are closed for it, unless the machine goes too.
+func (m *machine) kill(silently bool) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	m.process, p.dead = nil, true
+	if p.commit != nil && m.stalls == 0 {
+		m.file.Fault = fakedisk.FailAfter(m.rng.IntN(4), fakedisk.ErrCrashed)
+		m.marker.Frozen = true
+		_ = p.store.Commit(p.commit.Payload, p.commit.KeepFrom) // how far it got is for the next start to find
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.links)) {
+		p.links[id].severed = p.links[id].severed || silently
+		m.net.close(p.links[id])
+	}
+	for _, a := range slices.Clone(p.attempts) {
+		a.lose()
+	}
+}
+
+func (m *machine) powerOff() {
+	m.kill(true)
+	m.file.PowerLoss(m.rng)
+	m.marker = &fakedisk.Marker{}
+}
+
+// process is one run of a node: the real core and the real store, driven as the
+// node's loop drives them.
+type process struct {
+	*machine
+	id    engine.NodeID
+	core  *engine.Node
+	store *store.Store
+	// mono is what the monotonic clock read at the latest step.
+	mono, stepped time.Duration
+	dead, paused  bool
+	// resumed is when the latest pause ended.
+	resumed time.Duration
+
+	inputs []func()
+	// stepping is set while a step for the inputs is on its way, and alarm is when
+	// the timer will go off.
+	stepping bool
+	alarm    time.Duration
+	// commit is with the disk.
+	commit   *engine.Commit
+	links    map[engine.NodeID]*end
+	dialling map[engine.NodeID]bool
+	attempts []*attempt
+	// seen is the latest report of each slot.
+	seen [maxSlots]slotView
+}
+
+// input queues a call of the core for the next batch.
+func (p *process) input(call func()) {
+	p.inputs = append(p.inputs, call)
+	if !p.stepping {
+		p.stepping = true
+		p.after(p.about(p.profile.batching), func() {
+			p.stepping = false
+			p.step()
+		})
+	}
+}
+
+func (p *process) receive(e *end, frame []byte) {
+	p.input(func() {
+		if p.trace != nil {
+			p.logf("%v <- %v: %.64x", p, e.other.owner, frame)
+		}
+		if err := p.core.Receive(e.peer(), frame); err != nil {
+			p.failf("%v refuses a frame from %v: %v", p, e.other.owner, err)
+		}
+		clear(frame) // The core may keep no reference.
+	})
+}
+
+func (p *process) step() {
+	if p.dead || p.paused {
+		return
+	}
+	p.totals.Steps++
+	if !p.clock.frozen {
+		p.mono += p.clock.measure(p.now - p.stepped)
+	}
+	p.stepped = p.now
+	p.core.Advance(p.mono, p.clock.wall(p.now))
+	if p.store.Full() {
+		p.store.Replenish()
+	}
+	p.core.SetDiskFull(p.store.Full())
+	p.core.SetJams(p.drawJams())
+	for _, call := range p.inputs {
+		call()
+	}
+	p.inputs = p.inputs[:0]
+	p.perform(p.core.Flush())
+	p.observe(p)
+}
+
+func (p *process) perform(ready *engine.Ready) {
+	if ready.Commit != nil {
+		commit := *ready.Commit
+		p.commit = &commit
+		p.after(p.about(p.profile.syncTime), p.finishCommit)
+	}
+	for _, frame := range ready.Frames {
+		p.net.send(p, frame)
+	}
+	for _, request := range ready.Done {
+		request.Context.(func())()
+	}
+	for _, id := range ready.HangUp {
+		if e := p.links[id]; e != nil {
+			p.net.close(e)
+		}
+	}
+	for _, id := range ready.Dial {
+		p.net.dial(p, id)
+	}
+	if p.clock.frozen {
+		p.setAlarm(100 * time.Millisecond)
+	} else {
+		p.setAlarm(max(ready.Wake, p.profile.batching))
+	}
+}
+
+func (p *process) drawJams() (jams []engine.NodeID) {
+	for _, m := range p.machines {
+		if p.stormy && m.id != p.id && p.profile.jams > 0 && p.chance(p.profile.jams) {
+			jams = append(jams, m.id)
+		}
+	}
+	return jams
+}
+
+func (p *process) setAlarm(wait time.Duration) {
+	at := p.now + wait
+	if p.now < p.alarm && p.alarm <= at {
+		return
+	}
+	p.alarm = at
+	p.after(wait, func() {
+		if p.alarm == at {
+			p.step()
+		}
+	})
+}
+
+func (p *process) finishCommit() {
+	if p.dead {
+		return
+	}
+	if p.stalls > 0 {
+		p.after(p.about(20*time.Millisecond), p.finishCommit)
+		return
+	}
+	if want := p.store.Last() + 1; p.commit.Number != want {
+		p.failf("%v offers commit %d, where %d is next", p, p.commit.Number, want)
+	}
+	// Most commits are replaced before any start reads them.
+	if err := p.proofreader.Deal(p.commit.Payload, [][]byte{nil}); err != nil {
+		p.failf("%w: %v writes commit %d, which it could not read: %w", ErrUnsafe, p, p.commit.Number, err)
+	}
+	err := p.store.Commit(p.commit.Payload, p.commit.KeepFrom)
+	if errors.Is(err, store.ErrFull) {
+		p.after(50*time.Millisecond, p.finishCommit)
+		return
+	}
+	if p.trace != nil {
+		p.logf("%v commits %d, %d bytes, keeping from %d: %v", p, p.commit.Number, len(p.commit.Payload), p.commit.KeepFrom, err)
+	}
+	p.commit = nil
+	if err != nil {
+		p.crash()
+		return
+	}
+	p.totals.Commits++
+	p.changed = p.now
+	p.input(p.core.Stored)
+}
+
+// resume ends a pause.
+func (p *process) resume() {
+	if p.paused {
+		p.paused, p.resumed = false, p.now
+		p.input(func() {})
+	}
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+func relayed(s engine.Stats) uint64   { return s.Relayed }
+func takeovers(s engine.Stats) uint64 { return s.Takeovers }
+
+func TestAMemberThatCannotReachItsOwnerGoesRound(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		owner, shunned := w.owner(), w.follower()
+		routes := []route{{owner.machine, shunned.machine}, {shunned.machine, owner.machine}}
+		heal := w.net.cut(routes)
+		w.net.timeOut(routes)
+		before := w.sum(takeovers)
+		w.runFor(1500 * time.Millisecond)
+		w.expect(history.OK, w.ask(shunned, w.keys[0], increment), w.ask(shunned, w.keys[0], read))
+		if w.runFor(time.Second); w.ailment() != nil || w.sum(takeovers) != before {
+			t.Errorf("%d takeovers, and then: %v", w.sum(takeovers)-before, w.ailment())
+		}
+
+		heal()
+		w.runFor(time.Second)
+		before = w.sum(relayed)
+		if w.runFor(time.Second); w.sum(relayed) != before {
+			t.Error("the relay is still used after the healing")
+		}
+	})
+}
+
+// askThroughAll reads or writes the first key once through every node, a few at a time.
+func (w *world) askThroughAll(command history.Command) {
+	for some := range slices.Chunk(w.running(), 5) {
+		var attempts []*attempt
+		for _, p := range some {
+			attempts = append(attempts, w.ask(p, w.keys[0], command))
+		}
+		w.expect(history.OK, attempts...)
+	}
+}
+
+func TestAnOwnerInALargeClusterHasFewLinks(t *testing.T) {
+	const nodes, width, members = 400, 20, 5
+	tellWith(t, nodes, 1, replicas(members), func(w *world) {
+		w.askThroughAll(increment)
+		for _, p := range w.running() {
+			if len(p.links) > 2*width+members {
+				t.Errorf("%v has %d links", p, len(p.links))
+			}
+		}
+	})
+}
+
+func TestForwardsOutlastTheirRelay(t *testing.T) {
+	tellWith(t, 100, 1, replicas(5), func(w *world) {
+		w.askThroughAll(increment)
+		for _, fail := range []func(*machine){(*machine).crash, (*machine).losePower} {
+			relay := w.find(func(p *process) bool { return !p.seen[0].held && p.core.Stats().Relayed > 10 })
+			fail(relay.machine)
+			w.askThroughAll(increment)
+		}
+	})
+}
+
+func TestARelayReportsAKilledOwnerAtOnce(t *testing.T) {
+	tellWith(t, 100, 1, replicas(5), func(w *world) {
+		w.askThroughAll(increment)
+		owner := w.owner()
+		far := w.find(func(p *process) bool { return !p.seen[0].held && p != owner && p.links[owner.id] == nil })
+		a := w.ask(far, w.keys[0], increment)
+		w.runFor(5 * oneWay / 2)
+		owner.crash()
+		w.runFor(3 * oneWay)
+		if far.core.Hears(owner.id) {
+			t.Error("the forwarder still waits for the owner")
+		}
+		w.expect(history.OK, a)
+	})
+}
+
+// Two pairs lose sight of each other, in silence, while one node reaches all.
+func TestABridgeCarriesRequestsWithoutAnError(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		owner := w.owner()
+		others := slices.DeleteFunc(w.running(), func(p *process) bool { return p == owner })
+		near, far := []*machine{owner.machine, others[0].machine}, []*machine{others[1].machine, others[2].machine}
+		for i := range near {
+			w.block(near[i], far...)
+			w.block(far[i], near...)
+		}
+		before := w.sum(takeovers)
+		w.expect(history.OK, w.readEvery(10*time.Millisecond, 2*time.Second, others[1], others[2])...)
+		if w.sum(takeovers) != before {
+			t.Errorf("%d takeovers", w.sum(takeovers)-before)
+		}
+	})
+}

@@ -1,0 +1,199 @@
+// Package sim runs a small cluster, made of the real core and the real store, on
+// a fake network, fake clocks and fake disks. One seed decides everything, so a
+// failure can be replayed with a trace:
+//
+//	go run ./internal/check/sim/simulate --from SEED --count 1 --trace
+//
+// A run founds a cluster and works it through a storm of faults. Then it heals
+// the faults and demands progress and full trust, and has package history check
+// all that the clients saw.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// Totals count what runs did.
+type Totals struct {
+	// Attempts are commands sent, and Results those of them that got a result.
+	Attempts, Results int
+	Faults            int
+	Steps             int
+	Frames, Commits   int
+	Time              time.Duration
+}
+
+// Add adds other to t.
+func (t *Totals) Add(other Totals) {
+	t.Attempts += other.Attempts
+	t.Results += other.Results
+	t.Faults += other.Faults
+	t.Steps += other.Steps
+	t.Frames += other.Frames
+	t.Commits += other.Commits
+	t.Time += other.Time
+}
+
+// ErrUnsafe marks a run in which clients got a wrong answer, or two owners served
+// one epoch. Other failures are a lack of progress, or a panic.
+var ErrUnsafe = errors.New("unsafe")
+
+// Options adjust a run.
+type Options struct {
+	// Trace, unless nil, gets a line for each event.
+	Trace io.Writer
+	// Faults names the kinds to inject. With none, the seed picks a few.
+	Faults []string
+	// Scenes rules out a storm.
+	Scenes bool
+}
+
+// Run plays one seed.
+func Run(seed uint64, opts Options) (Totals, error) {
+	w := newWorld(seed, opts.Trace)
+	var err error
+	if w.faults, err = chooseFaults(w.rng, opts.Faults); err != nil {
+		return Totals{}, err
+	}
+	w.profile = drawProfile(&w.timeline, w.faults, opts.Scenes)
+	err = w.guard(w.play)
+	w.totals.Time = w.now
+	if err != nil {
+		err = fmt.Errorf("seed %d, at %v: %w", seed, w.now, err)
+	}
+	return w.totals, err
+}
+
+// world is all that there is in one run.
+type world struct {
+	timeline
+	membership
+	profile  profile
+	faults   []fault
+	net      network
+	machines []*machine
+	// stormy is set while clients work and faults happen.
+	stormy bool
+	// repairs end the faults that are in force.
+	repairs []func()
+	// impaired are the nodes that may have lost data, and have not been made good.
+	impaired map[engine.NodeID]bool
+	// tenures says which run served under each epoch of each slot.
+	tenures map[tenure]*process
+
+	// proofreader decodes commits, and keeps nothing of them.
+	proofreader *engine.Node
+
+	// changes counts those of any node's standing in any slot.
+	changes int
+
+	keys     []*key
+	clients  []*client
+	inFlight int
+	// These count up, to give unique names.
+	connections uint32
+	operations  uint64
+	values      int64
+
+	totals Totals
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{
+		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
+		impaired: map[engine.NodeID]bool{}, tenures: map[tenure]*process{}, proofreader: engine.New(engine.Config{}),
+	}
+	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}
+	return w
+}
+
+// failure unwinds a run.
+type failure struct{ error }
+
+func (w *world) failf(format string, args ...any) { panic(failure{fmt.Errorf(format, args...)}) }
+
+// guard turns a failure, or a panic of the code under test, into an error.
+func (w *world) guard(play func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case failure:
+			err = cause.error
+		default:
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	play()
+	return nil
+}
+
+func (w *world) play() {
+	w.logf("%+v %v", w.profile, w.faults)
+	w.found()
+	w.populate()
+	if w.profile.scenes > 0 {
+		w.playScenes()
+	} else {
+		w.storm()
+	}
+	w.heal()
+	w.awaitHealth()
+	w.settle()
+	w.readAll()
+	if w.chance(0.3) {
+		w.logf("last power cut")
+		for _, m := range w.machines {
+			m.powerOff()
+		}
+		w.heal()
+		w.awaitHealth()
+		w.readAll()
+	}
+	w.checkHistories()
+	w.checkScans()
+}
+
+// populate makes the clients and the keys, and gives most keys a value.
+func (w *world) populate() {
+	for range w.profile.clients {
+		c := &client{world: w}
+		if w.profile.skewedClients {
+			c.skew = pick(w.rng, 0, w.profile.window/5, -w.profile.window, time.Hour, -time.Hour)
+		}
+		w.clients = append(w.clients, c)
+	}
+	for i := range w.profile.keys {
+		k := w.newKey(fmt.Sprint("k", i))
+		w.keys = append(w.keys, k)
+		if c := pick(w.rng, w.clients...); w.chance(0.7) && c.connected() {
+			c.send(c.newOperation(k, k.drawWrite(w)), false)
+		}
+	}
+}
+
+func (w *world) storm() {
+	w.stormy = true
+	for _, c := range w.clients {
+		c.work()
+	}
+	w.after(w.about(w.profile.faultGap), w.breakThings)
+	w.runFor(w.profile.length)
+	w.stormy = false
+}
+
+func (w *world) running() []*process {
+	running := make([]*process, 0, len(w.machines))
+	for _, m := range w.machines {
+		if m.process != nil {
+			running = append(running, m.process)
+		}
+	}
+	return running
+}

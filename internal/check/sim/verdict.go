@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// This file ends a run: it asks a healed cluster about everything, and checks it.
+
+// settle finds out what became of every id.
+func (w *world) settle() {
+	if w.awaitAnswers(); w.profile.limits.ReceiptBytes == scarceReceipts {
+		return // There may be no room to run or close them.
+	}
+	for _, c := range w.clients {
+		for _, o := range c.issued {
+			// An id from a clock that is an hour fast is refused for good.
+			if !o.settled && c.skew < time.Hour {
+				w.insist(o, w.chance(0.5))
+			}
+		}
+	}
+}
+
+func (w *world) readAll() {
+	for _, k := range w.keys {
+		w.insist(&operation{Command: history.Command{Kind: history.Get}, key: k}, false)
+	}
+}
+
+// insist demands the outcome of an operation from a whole cluster. The first try
+// may still meet a link that is about to be reset.
+func (w *world) insist(o *operation, resolve bool) history.Answer {
+	c := &client{world: w}
+	for range 2 {
+		c.connect(pick(w.rng, w.running()...))
+		a := c.send(o, resolve)
+		if w.awaitAnswers(); o.settled {
+			return a.record.Answer
+		}
+		w.runFor(answerTime)
+	}
+	w.stuck(fmt.Errorf("%s gets no result for %+v", o.key.name, o.Command))
+	return history.Answer{}
+}
+
+func (w *world) awaitAnswers() {
+	if !w.runUntil(2*answerTime, w.profile.latency, func() bool { return w.inFlight == 0 }) {
+		w.failf("%d requests are never answered", w.inFlight)
+	}
+}
+
+func (w *world) checkHistories() {
+	for _, k := range w.keys {
+		ops := w.promised(k)
+		w.check(k, ops)
+		// A read changes nothing, so each must fit the history by itself.
+		const readsInCheck = 3
+		for reads := range slices.Chunk(k.piledUp, readsInCheck) {
+			w.check(k, slices.Concat(reads, ops))
+		}
+		w.checkPiledUpOrder(k)
+	}
+}
+
+func (w *world) check(k *key, ops []history.Op) {
+	_, err := history.Check(&history.Segment{Key: k.name, Hot: k.use == rush, Ops: ops})
+	if _, ok := errors.AsType[*history.Breach](err); ok {
+		err = fmt.Errorf("%w: %w", ErrUnsafe, err)
+	}
+	if err != nil {
+		w.failf("%s: %w", k.name, err)
+	}
+}
+
+// checkPiledUpOrder covers what checking those reads apart leaves out: one that
+// starts after another has ended must not see an older version.
+func (w *world) checkPiledUpOrder(k *key) {
+	for _, first := range k.piledUp {
+		for _, second := range k.piledUp {
+			if first.Return < second.Call && second.Version != 0 && second.Version < first.Version {
+				w.failf("%w: %s: %v came after %v", ErrUnsafe, k.name, second, first)
+			}
+		}
+	}
+}
+
+// promised returns a key's history without what was not promised: unlike a
+// lease, a plain expiry may come early when wall clocks are wrong, and neither
+// survives a monotonic clock that leaps.
+func (w *world) promised(k *key) []history.Op {
+	ops := slices.Clone(k.history)
+	for i := range ops {
+		if k.use != lease && w.profile.wrongClocks || !w.profile.timely() {
+			ops[i].TTL = min(ops[i].TTL, 1)
+		}
+	}
+	return ops
+}
+
+// checkScans compares each slot's list of keys with the last reads, leaving out
+// keys that may have expired since.
+func (w *world) checkScans() {
+	for slot := range uint16(w.profile.slots) {
+		listed, ok := w.scan(slot)
+		for _, k := range w.keys {
+			last := k.history[len(k.history)-1]
+			expires := slices.ContainsFunc(k.history, func(op history.Op) bool { return op.TTL > 0 })
+			want := 0
+			if k.slot == slot && last.Version != 0 {
+				want = 1
+			}
+			if ok && listed[k.name] != want && (listed[k.name] != 0 || !expires) && !w.changedLate(k, slot, listed[k.name]) {
+				w.failf("%w: a scan of slot %d lists %s %d times, after %v", ErrUnsafe, slot, k.name, listed[k.name], last)
+			}
+		}
+	}
+}
+
+// changedLate reports whether a key has come to be listed that often since its last
+// read, as its history allows: a write whose outcome stayed open may land at any time.
+func (w *world) changedLate(k *key, slot uint16, listed int) bool {
+	now := w.insist(&operation{Command: history.Command{Kind: history.Get}, key: k}, false)
+	w.check(k, w.promised(k))
+	return k.slot == slot && uint64(listed) == min(now.Version, 1)
+}
+
+// scan counts how often each key is listed. It reports false if it was refused.
+func (w *world) scan(slot uint16) (listed map[string]int, ok bool) {
+	listed = map[string]int{}
+	for page := (engine.ScanPage{More: true}); page.More; {
+		p := pick(w.rng, w.running()...)
+		request := &engine.Request{Slot: slot, Kind: engine.Scan, Op: engine.AppendScanOp(nil, page.Next, engine.ScanKeys)}
+		request.Context = func() { w.inFlight-- }
+		w.inFlight++
+		p.input(func() { p.core.Submit(request) })
+		if w.awaitAnswers(); request.Status != engine.OK {
+			return nil, false
+		}
+		var err error
+		if page, err = engine.ParseScanReply(request.Reply, engine.ScanKeys); err != nil {
+			w.failf("a scan of slot %d: %w", slot, err)
+		}
+		for _, name := range page.Keys {
+			listed[string(name)]++
+		}
+	}
+	return listed, true
+}

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// stuckAfter is how long the same number of slots may be without an owner before
+// a command stops waiting for them. It is far longer than a failover.
+const stuckAfter = 5 * time.Second
+
+// Remove takes a node out of the cluster, and waits until no slot needs it. If
+// some slots stay without an owner, it returns the status that says why; the
+// removal then ends by itself once they have one.
+func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *status.Status, err error) {
+	addr, _, err := c.findNode(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := cluster.RemoveCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, removal)
+	if err != nil {
+		return nil, err
+	}
+	stuck, err = c.awaitUnlessStuck(ctx, func(st *status.Status) bool {
+		listed, slots := false, 0
+		for _, n := range st.Nodes {
+			if slices.ContainsFunc(ids, func(id engine.NodeID) bool { return clustermap.FormatID(id) == n.ID }) {
+				listed, slots = true, slots+n.Slots
+			}
+		}
+		if slots > 0 {
+			c.say("%s is still a member of %d slots", removal.Name, slots)
+		}
+		return !listed
+	})
+	if err != nil {
+		err = fmt.Errorf("stopped waiting, but the removal goes on: %w", err)
+	}
+	return stuck, err
+}
+
+// Recover lets slots that have lost their majority go on with what is left. It
+// calls report before it waits for them to serve, and returns as Remove does.
+func (c *Client) Recover(ctx context.Context, report func(cluster.Recovery)) (stuck *status.Status, err error) {
+	addr, _, err := c.findNode(ctx)
+	if err != nil {
+		return nil, err
+	}
+	recovery, err := cluster.RecoverCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{})
+	if err != nil {
+		return nil, err
+	}
+	report(recovery)
+	return c.awaitUnlessStuck(ctx, func(st *status.Status) bool { return st.Slots.Serving == engine.Slots })
+}
+
+func (c *Client) awaitUnlessStuck(ctx context.Context, done func(*status.Status) bool) (stuck *status.Status, err error) {
+	serving, since := engine.Slots, time.Now()
+	_, err = c.Await(ctx, func(st *status.Status) bool {
+		if st.Cluster == "" {
+			return false
+		}
+		if done(st) {
+			return true
+		}
+		if st.Slots.Serving != serving || st.Slots.Ownerless.Len() == 0 {
+			serving, since = st.Slots.Serving, time.Now()
+		} else if time.Since(since) > stuckAfter {
+			stuck = st
+		}
+		return stuck != nil
+	})
+	return stuck, err
+}

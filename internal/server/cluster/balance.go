@@ -1,0 +1,166 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/placement"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	// settleTime lets a hand-over end and its new owner measure a whole second.
+	settleTime = 3 * scanEvery
+	// A slot that has been moved stays for firstStay, and twice as long after each
+	// further move, so that even a load that swings cannot make it flap.
+	firstStay = 10 * time.Second
+	// coolAfter is when a slot that is no longer hot goes back to its usual owner.
+	coolAfter = 10 * time.Minute
+)
+
+// balancer decides when hot slots change owners and heirs. It does no I/O.
+type balancer struct {
+	slots                     map[uint16]*slotHistory
+	restUntil, heirsStayUntil time.Time
+	// uneven counts the looks in a row that have found something to move.
+	uneven int
+}
+
+type slotHistory struct {
+	lastHot, stayUntil time.Time
+	stay               time.Duration
+}
+
+// decision is new preferred owners, where zero stands for the slot's usual one, and new heirs.
+type decision struct{ owners, heirs map[uint16]engine.NodeID }
+
+func (c decision) apply(d *clustermap.Draft) {
+	for slot, owner := range c.owners {
+		d.Prefer(slot, owner)
+	}
+	for slot, heir := range c.heirs {
+		d.Bequeath(slot, heir)
+	}
+}
+
+// balance runs on every node, but only the steward's board gives it work.
+func (a *Agent) balance(ctx context.Context) {
+	b := &balancer{slots: map[uint16]*slotHistory{}}
+	for wait.For(ctx, scanEvery) {
+		m := a.currentMap()
+		if m == nil {
+			continue
+		}
+		c := b.decide(time.Now(), m, a.board.pulses())
+		if len(c.owners)+len(c.heirs) == 0 {
+			continue
+		}
+		if !a.isSteward(ctx, m) {
+			clear(b.slots)
+			continue
+		}
+		err := a.edit(ctx, func(d *clustermap.Draft) error { c.apply(d); return nil })
+		a.config.Log.Info("balancing hot slots", "owners", slices.Sorted(maps.Keys(c.owners)), "heirs", slices.Sorted(maps.Keys(c.heirs)), "error", err)
+	}
+}
+
+func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) decision {
+	hot := gather(m, pulses)
+	moves := placement.Balance(b.pin(now, hot))
+	if b.uneven++; len(moves) == 0 || now.Before(b.restUntil) {
+		b.uneven = 0
+	}
+	switch b.uneven {
+	case 0:
+		return decision{owners: b.cooled(now, m), heirs: b.bequeath(now, m, hot)}
+	case 1: // one look may have caught a burst, or half of the pulses
+		return decision{}
+	}
+	for slot := range moves {
+		h := b.slots[slot]
+		h.stay = min(max(firstStay, 2*h.stay), coolAfter)
+		h.stayUntil = now.Add(h.stay)
+	}
+	b.restUntil, b.uneven = now.Add(settleTime), 0
+	b.heirsStayUntil = b.restUntil
+	// Their heirs go by the same rates, since the next few looks see only parts of a second.
+	c, d := decision{owners: moves}, m.Edit()
+	c.apply(d)
+	if moved, err := d.Finish(); err == nil {
+		c.heirs = placement.Heirs(gather(moved, pulses), moved.Members)
+	}
+	return c
+}
+
+// gather lists the hot slots, each once, by its latest pulse.
+func gather(m *clustermap.Map, pulses []posted) (hot []placement.HotSlot) {
+	latest, ready := map[uint16]placement.HotSlot{}, map[engine.NodeID]bool{}
+	for _, p := range pulses {
+		for _, h := range p.Hot {
+			latest[h.Slot%engine.Slots] = h
+		}
+	}
+	for _, h := range latest {
+		for _, id := range h.Takers {
+			ready[id] = true
+		}
+	}
+	for _, slot := range slices.Sorted(maps.Keys(latest)) {
+		h, members := latest[slot], m.Members(slot)
+		h.Slot, h.Takers = slot, append(slices.Clone(h.Takers), h.Owner)
+		// A node that has just come back looks idle, but its own slots are on their way to it.
+		if home := members[0]; ready[home] {
+			h.Owner = home
+		}
+		h.Takers = slices.DeleteFunc(h.Takers, func(id engine.NodeID) bool { return id == h.Owner || !slices.Contains(members, id) })
+		hot = append(hot, h)
+	}
+	return hot
+}
+
+// pin notes that the slots are hot, and returns them without takers for those that must stay.
+func (b *balancer) pin(now time.Time, hot []placement.HotSlot) []placement.HotSlot {
+	hot = slices.Clone(hot)
+	for i, h := range hot {
+		history := b.history(h.Slot, now)
+		if history.lastHot = now; now.Before(history.stayUntil) {
+			hot[i].Takers = nil
+		}
+	}
+	return hot
+}
+
+// bequeath plans for the failure of each preferred owner.
+func (b *balancer) bequeath(now time.Time, m *clustermap.Map, hot []placement.HotSlot) map[uint16]engine.NodeID {
+	if now.Before(b.heirsStayUntil) {
+		return nil
+	}
+	heirs := placement.Heirs(hot, m.Members)
+	if len(heirs) > 0 {
+		b.heirsStayUntil = now.Add(firstStay)
+	}
+	return heirs
+}
+
+func (b *balancer) history(slot uint16, now time.Time) *slotHistory {
+	if b.slots[slot] == nil {
+		b.slots[slot] = &slotHistory{lastHot: now}
+	}
+	return b.slots[slot]
+}
+
+// cooled gives back the slots that have not been hot for a long time.
+func (b *balancer) cooled(now time.Time, m *clustermap.Map) map[uint16]engine.NodeID {
+	owners := map[uint16]engine.NodeID{}
+	for _, slot := range m.Overridden() {
+		if now.Sub(b.history(slot, now).lastHot) > coolAfter {
+			owners[slot] = 0
+		}
+	}
+	maps.DeleteFunc(b.slots, func(_ uint16, h *slotHistory) bool { return now.Sub(h.lastHot) > coolAfter })
+	return owners
+}

@@ -1,0 +1,177 @@
+package clustermap
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/placement"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// Draft collects changes to a map, so that many cost one plan and one write. A
+// change that is refused leaves it as it was, and any may be repeated.
+type Draft struct {
+	Contents
+	base *Map
+}
+
+// Edit starts the next revision.
+func (m *Map) Edit() *Draft {
+	d := &Draft{Contents: m.Contents, base: m}
+	d.Nodes, d.Removed = slices.Clone(m.Nodes), slices.Clone(m.Removed)
+	d.Owners, d.Heirs = maps.Clone(m.Owners), maps.Clone(m.Heirs)
+	return d
+}
+
+// Finish returns the next revision, or the map that was edited if nothing has
+// changed.
+func (d *Draft) Finish() (*Map, error) {
+	if reflect.DeepEqual(d.Contents, d.base.Contents) {
+		return d.base, nil
+	}
+	if active := d.active(); !slices.Equal(active, d.base.active()) {
+		d.Layout = placement.Plan(d.Layout, active, d.Replicas)
+	}
+	natural := placement.NewTable(d.Layout, nil, nil)
+	maps.DeleteFunc(d.Owners, func(slot uint16, owner engine.NodeID) bool {
+		return slices.Index(natural.Members(slot), owner) <= 0
+	})
+	maps.DeleteFunc(d.Heirs, func(slot uint16, heir engine.NodeID) bool {
+		return !slices.Contains(natural.Members(slot), heir)
+	})
+	d.Number++
+	return d.seal()
+}
+
+func (c *Contents) find(id engine.NodeID) *Node {
+	if i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+		return &c.Nodes[i]
+	}
+	return nil
+}
+
+// Holder returns the node, other than n, that has n's name.
+func (c *Contents) Holder(n Node) (Node, bool) {
+	for _, other := range c.Nodes {
+		if other.Name == n.Name && other.ID != n.ID && !other.State.Departing() {
+			return other, true
+		}
+	}
+	return Node{}, false
+}
+
+// Incumbent returns the entry that n would take from another process: its own at
+// another address, or else that of a namesake.
+func (c *Contents) Incumbent(n Node) (Node, bool) {
+	if entry := c.find(n.ID); entry != nil && entry.PeerAddr != n.PeerAddr {
+		return *entry, true
+	} else if entry != nil && entry.State.Departing() {
+		return Node{}, false
+	}
+	return c.Holder(n)
+}
+
+// Join adds a node, or brings its entry up to date. It takes the places of an
+// Incumbent only if that is the entry which the caller has found silent, so of two
+// processes that ask at once, one is refused.
+func (d *Draft) Join(n, silent Node) error {
+	if err := n.Validate(); err != nil {
+		return err
+	}
+	entry := d.find(n.ID)
+	holder, taken := d.Holder(n)
+	isSilent := func(other Node) bool { return other.ID == silent.ID && other.PeerAddr == silent.PeerAddr }
+	switch {
+	case d.WasRemoved(n.ID):
+		return errors.New("this disk was removed from the cluster")
+	case entry != nil && entry.PeerAddr != n.PeerAddr && !isSilent(*entry):
+		return fmt.Errorf("this node's id belongs to the process at %s", entry.ClientAddr)
+	case entry != nil && entry.State.Departing():
+		entry.ClientAddr, entry.PeerAddr = n.ClientAddr, n.PeerAddr
+		return nil
+	case taken && (!isSilent(holder) || entry != nil):
+		return fmt.Errorf("the name %s belongs to the node at %s", n.Name, holder.ClientAddr)
+	case entry == nil && len(d.Nodes) >= MaxNodes:
+		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
+	}
+	n.State = Active
+	if entry != nil {
+		*entry = n
+		return nil
+	}
+	if taken {
+		d.find(holder.ID).State = Replaced
+		d.Layout = d.Layout.Replace(holder.ID, n.ID)
+	}
+	d.Nodes = append(d.Nodes, n)
+	return nil
+}
+
+// Remove starts to take a node out for good. Unless forced, it refuses to leave
+// fewer nodes than replicas.
+func (d *Draft) Remove(id engine.NodeID, force bool) error {
+	entry := d.find(id)
+	if entry == nil || entry.State.Departing() {
+		return nil
+	}
+	if left := len(d.active()) - 1; entry.State == Active {
+		if left == 0 {
+			return fmt.Errorf("%s is the last node", entry.Name)
+		}
+		if left < d.Replicas && !force {
+			return fmt.Errorf("without %s, %d nodes would be left for %d replicas: add a node first, or pass --force to keep fewer copies", entry.Name, left, d.Replicas)
+		}
+	}
+	entry.State = Leaving
+	return nil
+}
+
+// Evict takes a dead node's slots away until it returns. It reports false if the
+// other nodes could not keep as many copies, as well spread.
+func (d *Draft) Evict(id engine.NodeID) bool {
+	entry := d.find(id)
+	if entry == nil || entry.State != Active || len(d.active()) <= d.Replicas {
+		return false
+	}
+	before := d.Spread()
+	entry.State = Out
+	if after := d.Spread(); after.PerHost > before.PerHost || after.PerZone > before.PerZone {
+		entry.State = Active
+	}
+	return entry.State == Out
+}
+
+// Forget drops a departing node, which must hold no slot any more.
+func (d *Draft) Forget(id engine.NodeID) {
+	if entry := d.find(id); entry == nil || !entry.State.Departing() {
+		return
+	}
+	d.Nodes = slices.DeleteFunc(d.Nodes, func(n Node) bool { return n.ID == id })
+	d.Removed = append(d.Removed, id)
+	d.Removed = d.Removed[max(0, len(d.Removed)-maxRemoved):]
+}
+
+// Prefer names a slot's preferred owner, unless MaxOwners slots have one. Zero
+// gives the slot back to the layout. Either way it loses its named heir.
+func (d *Draft) Prefer(slot uint16, owner engine.NodeID) {
+	d.Owners = override(d.Owners, slot, owner)
+	delete(d.Heirs, slot)
+}
+
+// Bequeath names a slot's heir, unless MaxOwners slots have one.
+func (d *Draft) Bequeath(slot uint16, heir engine.NodeID) { d.Heirs = override(d.Heirs, slot, heir) }
+
+func override(chosen map[uint16]engine.NodeID, slot uint16, id engine.NodeID) map[uint16]engine.NodeID {
+	delete(chosen, slot)
+	if id == 0 || slot >= engine.Slots || len(chosen) >= MaxOwners {
+		return chosen
+	}
+	if chosen == nil {
+		chosen = map[uint16]engine.NodeID{}
+	}
+	chosen[slot] = id
+	return chosen
+}

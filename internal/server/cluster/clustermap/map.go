@@ -1,0 +1,223 @@
+// Package clustermap is the cluster map: who the nodes are, and where slots
+// should be. It is pure; storing and spreading the map is the caller's job.
+package clustermap
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/server/cluster/placement"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	// MaxBytes is the size of a register.
+	MaxBytes = 1 << 20
+	// MaxNodes leaves each node a few slots to own.
+	MaxNodes = 4096
+	// MaxOwners bounds the slots that have been given another owner for load, and
+	// likewise those with another heir.
+	MaxOwners = 1024
+	// maxRemoved bounds the memory of removed nodes. One that has been forgotten
+	// would join again if it were started.
+	maxRemoved = 2048
+	// MinRetryWindow and MaxRetryWindow bound the time for which receipts last.
+	MinRetryWindow, MaxRetryWindow = time.Second, 24 * time.Hour
+
+	format = 1
+)
+
+// Revision orders maps. Numbers alone do so unless the map's own slot has lost
+// data; the hash then breaks the tie, so that all nodes still settle on one.
+type Revision struct {
+	Number uint64 `json:"number"`
+	Hash   uint64 `json:"hash"`
+}
+
+// After reports whether r is the newer.
+func (r Revision) After(other Revision) bool {
+	return cmp.Or(cmp.Compare(r.Number, other.Number), cmp.Compare(r.Hash, other.Hash)) > 0
+}
+
+// Contents is what a map says.
+type Contents struct {
+	Format      int           `json:"format"`
+	Cluster     uint64        `json:"cluster"`
+	Number      uint64        `json:"number"`
+	Replicas    int           `json:"replicas"`
+	RetryWindow time.Duration `json:"retryWindow"`
+	Nodes       []Node        `json:"nodes"`
+	// Removed keeps nodes that the operator has removed from joining again.
+	Removed []engine.NodeID  `json:"removed,omitempty"`
+	Layout  placement.Layout `json:"layout"`
+	// Owners overrides the layout's preferred owners.
+	Owners map[uint16]engine.NodeID `json:"owners,omitempty"`
+	// Heirs overrides who takes a slot over when its preferred owner fails.
+	Heirs map[uint16]engine.NodeID `json:"heirs,omitempty"`
+}
+
+// Map is one immutable revision of the cluster map.
+type Map struct {
+	Contents
+	encoded []byte
+	hash    uint64
+	index   map[engine.NodeID]int
+	table   *placement.Table
+}
+
+// Found returns a new cluster's first map. Its cluster id follows from its
+// arguments, so that two runs of the same init found the same cluster.
+func Found(nodes []Node, replicas int, retryWindow time.Duration) (*Map, error) {
+	if len(nodes) < max(replicas, 1) {
+		return nil, fmt.Errorf("%d replicas need at least %[1]d nodes, not %d", replicas, len(nodes))
+	}
+	c := Contents{Format: format, Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes)}
+	slices.SortFunc(c.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	seed := fmt.Append(nil, replicas, retryWindow)
+	for i, n := range c.Nodes {
+		if i > 0 && n.Name == c.Nodes[i-1].Name {
+			return nil, fmt.Errorf("%s and %s are both named %q", c.Nodes[i-1].ClientAddr, n.ClientAddr, n.Name)
+		}
+		seed = binary.BigEndian.AppendUint64(seed, uint64(n.ID))
+	}
+	c.Cluster = max(1, xxh3.Hash(seed))
+	if err := c.validateRoster(); err != nil {
+		return nil, err
+	}
+	c.Layout = placement.Plan(placement.Layout{}, c.active(), replicas)
+	return c.seal()
+}
+
+// Decode reads and checks an encoded map, and keeps data.
+func Decode(data []byte) (*Map, error) {
+	if len(data) > MaxBytes {
+		return nil, fmt.Errorf("the cluster map takes %d bytes, over the limit of %d", len(data), MaxBytes)
+	}
+	m := &Map{encoded: data, hash: xxh3.Hash(data), index: map[engine.NodeID]int{}}
+	if err := json.Unmarshal(data, &m.Contents); err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	for i, n := range m.Nodes {
+		m.index[n.ID] = i
+	}
+	if err := errors.Join(m.validateRoster(), m.validateLayout()); err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	m.table = placement.NewTable(m.Layout, m.Owners, m.Heirs)
+	return m, nil
+}
+
+func (c *Contents) seal() (*Map, error) {
+	data, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	return Decode(data)
+}
+
+func (c *Contents) validateRoster() error {
+	switch {
+	case c.Format != format:
+		return fmt.Errorf("format %d is not known to this release", c.Format)
+	case c.Cluster == 0:
+		return errors.New("no cluster id")
+	case c.Replicas != 1 && c.Replicas != 3 && c.Replicas != 5:
+		return fmt.Errorf("replicas must be 1, 3 or 5, not %d", c.Replicas)
+	case c.RetryWindow < MinRetryWindow || c.RetryWindow > MaxRetryWindow:
+		return fmt.Errorf("the retry window must be from %v to %v, not %v", MinRetryWindow, MaxRetryWindow, c.RetryWindow)
+	case len(c.Nodes) > MaxNodes:
+		return fmt.Errorf("a cluster has at most %d nodes", MaxNodes)
+	}
+	seen := map[engine.NodeID]Node{}
+	for _, n := range c.Nodes {
+		if err := n.Validate(); err != nil {
+			return err
+		}
+		if twin, ok := seen[n.ID]; ok {
+			return fmt.Errorf("%s and %s have the same node id: they are one node, or copies of one disk", twin.ClientAddr, n.ClientAddr)
+		}
+		seen[n.ID] = n
+	}
+	return nil
+}
+
+func (m *Map) validateLayout() error {
+	if len(m.Layout.Ring) > MaxNodes || max(len(m.Owners), len(m.Heirs)) > MaxOwners {
+		return errors.New("the layout is too large")
+	}
+	for _, id := range m.Layout.Ring {
+		if n, ok := m.Node(id); !ok || n.State != Active {
+			return fmt.Errorf("the layout names %s, which is not an active node", FormatID(id))
+		}
+	}
+	for _, slot := range m.Overridden() {
+		if slot >= engine.Slots {
+			return fmt.Errorf("there is no slot %d", slot)
+		}
+	}
+	return m.Layout.Validate()
+}
+
+// Bytes returns the encoded map, which the caller must not change.
+func (m *Map) Bytes() []byte { return m.encoded }
+
+// MarshalJSON lets a map travel inside a message.
+func (m *Map) MarshalJSON() ([]byte, error) { return m.encoded, nil }
+
+// UnmarshalJSON is Decode for a map inside a message.
+func (m *Map) UnmarshalJSON(data []byte) error {
+	decoded, err := Decode(slices.Clone(data))
+	if err == nil {
+		*m = *decoded
+	}
+	return err
+}
+
+// Revision is zero for a nil map.
+func (m *Map) Revision() Revision {
+	if m == nil {
+		return Revision{}
+	}
+	return Revision{m.Number, m.hash}
+}
+
+// Node finds a node in any state.
+func (m *Map) Node(id engine.NodeID) (Node, bool) {
+	i, ok := m.index[id]
+	if !ok {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}
+
+// Members returns where a slot should be, the preferred owner first and its heir second.
+func (m *Map) Members(slot uint16) []engine.NodeID { return m.table.Members(slot) }
+
+// Overridden lists the slots that have been given another owner or heir.
+func (c *Contents) Overridden() []uint16 {
+	return slices.AppendSeq(slices.Collect(maps.Keys(c.Owners)), maps.Keys(c.Heirs))
+}
+
+// Spread is how well the layout keeps members apart.
+func (c *Contents) Spread() placement.Spread { return placement.SpreadOf(c.active(), c.Replicas) }
+
+func (c *Contents) active() []placement.Node {
+	var nodes []placement.Node
+	for _, n := range c.Nodes {
+		if n.State == Active {
+			nodes = append(nodes, placement.Node{ID: n.ID, Host: n.Host, Zone: n.Zone})
+		}
+	}
+	return nodes
+}
+
+// WasRemoved reports whether a node has been taken out for good.
+func (c *Contents) WasRemoved(id engine.NodeID) bool { return slices.Contains(c.Removed, id) }

@@ -1,0 +1,170 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// The operator's calls, which arrive on the client port as REGRID verb json.
+const (
+	HelloCall   control.Method[None, Hello]              = "hello"
+	ClaimCall   control.Method[*clustermap.Map, None]    = "claim"
+	ClaimedCall control.Method[None, *clustermap.Map]    = "claimed"
+	FoundCall   control.Method[uint64, None]             = "found"
+	StatusCall  control.Method[None, *status.Status]     = "status"
+	RemoveCall  control.Method[Removal, []engine.NodeID] = "remove"
+	RecoverCall control.Method[None, Recovery]           = "recover"
+)
+
+// AdminTimeout bounds any of the operator's calls.
+const AdminTimeout = 30 * time.Second
+
+const (
+	// mapReadTimeout is how long a status waits for the map's own slot.
+	mapReadTimeout = 250 * time.Millisecond
+	// A survey waits for a node for reportTimeout, and longer in a large cluster,
+	// where setting up the connections takes a while.
+	reportTimeout, reportTimePerNode = time.Second, 2 * time.Millisecond
+	// maxSurveys bounds the calls that clients asking for the status can cause.
+	maxSurveys = 4
+)
+
+func (a *Agent) adminHandlers() control.Handlers {
+	h := control.Handlers{}
+	HelloCall.Handle(h, a.hello)
+	ClaimCall.Handle(h, a.claim)
+	ClaimedCall.Handle(h, a.claimed)
+	FoundCall.Handle(h, a.found)
+	StatusCall.Handle(h, func(ctx context.Context, _ None) (*status.Status, error) { return a.Status(ctx) })
+	RemoveCall.Handle(h, a.remove)
+	RecoverCall.Handle(h, a.recover)
+	return h
+}
+
+// Admin runs one of the operator's calls.
+func (a *Agent) Admin(ctx context.Context, verb string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, AdminTimeout)
+	defer cancel()
+	return a.admin.Dispatch(ctx, verb, body)
+}
+
+// Status is the state of the whole cluster.
+type Status = status.Status
+
+// Status asks every node how it is.
+func (a *Agent) Status(ctx context.Context) (*Status, error) {
+	if !a.Founded() {
+		return status.Unfounded(a.self), nil
+	}
+	select {
+	case a.surveys <- struct{}{}:
+		defer func() { <-a.surveys }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	// The register may hold a change of which no node has heard yet. If it cannot
+	// be read, the survey will show why.
+	readCtx, cancel := context.WithTimeout(ctx, mapReadTimeout)
+	defer cancel()
+	_, _ = a.readMap(readCtx)
+	survey := a.survey(ctx)
+	survey.Slow = a.findSlow(ctx, survey)
+	return survey.Status(), ctx.Err()
+}
+
+// findSlow tells the nodes that are merely slow from those that are down. A report
+// takes many turns of a node's core, but a greeting takes none.
+func (a *Agent) findSlow(ctx context.Context, survey status.Survey) map[engine.NodeID]bool {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	slow := map[engine.NodeID]bool{}
+	var calls errgroup.Group
+	calls.SetLimit(maxCalls)
+	for id, heard := range survey.Silent() {
+		calls.Go(func() error {
+			if addr, ok := a.PeerAddr(id); heard || ok && a.runsElsewhere(ctx, id, addr) {
+				mu.Lock()
+				defer mu.Unlock()
+				slow[id] = true
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+	return slow
+}
+
+func (a *Agent) survey(ctx context.Context) status.Survey {
+	r := a.file.Record()
+	timeout := reportTimeout + reportTimePerNode*time.Duration(len(r.Map.Nodes))
+	s := status.Survey{Map: r.Map, Lost: r.Lost, Reports: reportCall.broadcast(ctx, a, timeout, None{})}
+	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
+	if _, ok := r.Map.Node(a.self.ID); !ok && !r.Map.WasRemoved(a.self.ID) {
+		s.Joining = []clustermap.Node{a.self}
+	}
+	return s
+}
+
+func (a *Agent) report(context.Context, None) (*status.Report, error) {
+	m := a.currentMap()
+	tally := status.NewTally(m, a.self.ID)
+	var hot []engine.HotKey
+	err := errors.New("the node is stopping")
+	engine.ReportInSteps(a.doGently, tally.Add)
+	a.node.Do(func(core *engine.Node) { hot, err = slices.Clone(core.HotKeys()), nil })
+	report := tally.Report(hot)
+	_, report.Joining = a.contacts.unlisted(m)
+	return report, err
+}
+
+// Removal asks for a node to be taken out of the cluster.
+type Removal struct {
+	// Name is the node's name or its id.
+	Name string `json:"name"`
+	// Lost declares that its disk will never come back.
+	Lost bool `json:"lost,omitempty"`
+	// Force allows fewer nodes than replicas to be left.
+	Force bool `json:"force,omitempty"`
+}
+
+// remove starts a removal, and returns the ids that it concerns: a name may have
+// had several disks.
+func (a *Agent) remove(ctx context.Context, r Removal) ([]engine.NodeID, error) {
+	if !a.Founded() {
+		return nil, errNotFounded
+	}
+	_, _ = a.readMap(ctx) // a declared loss must not depend on the map's slot
+	var ids []engine.NodeID
+	for _, n := range a.currentMap().Nodes {
+		if n.Name == r.Name || clustermap.FormatID(n.ID) == r.Name {
+			ids = append(ids, n.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("no node is named %.140q: 'regrid status' lists them", r.Name)
+	}
+	if r.Lost {
+		return a.declareLost(ctx, r.Name, ids)
+	}
+	return ids, a.edit(ctx, func(d *clustermap.Draft) error {
+		for _, id := range ids {
+			if err := d.Remove(id, r.Force); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,198 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	// farPeers is how many random nodes hear news besides the neighbours. They
+	// cut its way round the ring from a length that is linear to a logarithm.
+	farPeers = 2
+	// maxSeeds bounds the --join addresses that are tried at once.
+	maxSeeds = 5
+	// maxOffers has room for an offer from every neighbour.
+	maxOffers = 32
+	// announceGap bounds the rate at which a node passes news on.
+	announceGap = 50 * time.Millisecond
+)
+
+// gossip is what two nodes tell each other, both ways in one call. The map
+// travels only in an answer to a node that is behind, so that it reaches each
+// node once however many have offered it.
+type gossip struct {
+	Cluster  uint64              `json:"cluster,omitempty"`
+	Revision clustermap.Revision `json:"revision"`
+	Lost     []engine.NodeID     `json:"lost,omitempty"`
+	Contacts []contact           `json:"contacts,omitempty"`
+	From     string              `json:"from"`
+	Map      *clustermap.Map     `json:"map,omitempty"`
+}
+
+// offer says that a node has a newer map.
+type offer struct {
+	addr     string
+	revision clustermap.Revision
+}
+
+func (a *Agent) tell() gossip {
+	r := a.file.Record()
+	g := gossip{Cluster: r.Cluster, Revision: r.Map.Revision(), Lost: r.Lost, From: a.self.PeerAddr}
+	if r.Map != nil {
+		g.Contacts, _ = a.contacts.unlisted(r.Map)
+	}
+	if !a.unvetted.Load() {
+		g.Contacts = append(g.Contacts, contact{Node: a.self})
+	}
+	return g
+}
+
+func (a *Agent) hear(g gossip) error {
+	m := a.currentMap()
+	if m == nil || g.Cluster != 0 && g.Cluster != m.Cluster {
+		return nil
+	}
+	for _, c := range g.Contacts {
+		// A sender that is behind may be a copy that has yet to learn of its original.
+		_, known := m.Node(c.Node.ID)
+		if doubtful := known && m.Revision().After(g.Revision); !doubtful && c.Node.ID != a.self.ID {
+			a.contacts.note(m, c)
+		}
+	}
+	return a.learnLost(g.Lost)
+}
+
+func (a *Agent) answerGossip(_ context.Context, theirs gossip) (gossip, error) {
+	if own := a.file.Record().Cluster; own != 0 && theirs.Cluster != 0 && theirs.Cluster != own {
+		return gossip{}, errStranger
+	}
+	err := a.hear(theirs)
+	ours := a.tell()
+	if ours.Revision.After(theirs.Revision) {
+		ours.Map = a.currentMap()
+	} else if theirs.Revision.After(ours.Revision) && ours.Cluster != 0 {
+		// A node with no cluster takes no offer: it joins only through its --join.
+		select {
+		case a.offers <- offer{theirs.From, theirs.Revision}:
+		default: // the offers that are waiting are about as new
+		}
+	}
+	return ours, err
+}
+
+// exchange gossips with one address.
+func (a *Agent) exchange(ctx context.Context, addr string) error {
+	theirs, err := gossipCall.Call(ctx, a.peers, addr, callTimeout, a.tell())
+	if err == nil && theirs.Map != nil {
+		if err = a.adopt(theirs.Map); err != nil && !errors.Is(err, errStranger) {
+			a.config.Log.Error("cannot keep the new cluster map", "error", err)
+		}
+	}
+	// A node with no cluster has not asked to join just by answering.
+	if err != nil || theirs.Cluster == 0 {
+		return err
+	}
+	return a.hear(theirs)
+}
+
+// exchangeAll gossips with several addresses at once, and reports whether all
+// of them answered.
+func (a *Agent) exchangeAll(ctx context.Context, addrs []string) bool {
+	slices.Sort(addrs)
+	var failed atomic.Bool
+	var calls sync.WaitGroup
+	for _, addr := range slices.Compact(addrs) {
+		if addr == a.self.PeerAddr {
+			continue
+		}
+		calls.Go(func() {
+			if err := a.exchange(ctx, addr); err != nil {
+				a.config.Log.Debug("no gossip", "peer", addr, "error", err)
+				failed.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return !failed.Load()
+}
+
+// announce passes news on as soon as there is any.
+func (a *Agent) announce(ctx context.Context) {
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.news:
+			// A silent neighbour must not hold up the next piece of news.
+			rounds.Go(func() { a.exchangeAll(ctx, append(a.neighbours(), a.strangers(farPeers)...)) })
+			wait.For(ctx, announceGap)
+		}
+	}
+}
+
+// fetch takes up offers one at a time.
+func (a *Agent) fetch(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case o := <-a.offers:
+			if o.revision.After(a.currentMap().Revision()) {
+				a.exchangeAll(ctx, []string{o.addr})
+			}
+		}
+	}
+}
+
+func (a *Agent) addresses(ids ...engine.NodeID) []string {
+	var addrs []string
+	for _, id := range ids {
+		if addr, ok := a.PeerAddr(id); ok {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// neighbours returns the addresses of the nodes that share slots with this one,
+// or did until it or they began to leave.
+func (a *Agent) neighbours() []string {
+	m := a.currentMap()
+	if m == nil {
+		return nil
+	}
+	var ids []engine.NodeID
+	a.node.Do(func(core *engine.Node) { ids = slices.Clone(core.Neighbours()) })
+	return a.addresses(append(ids, m.Layout.Neighbours(a.self.ID)...)...)
+}
+
+// strangers returns the addresses of up to n nodes, chosen at random.
+func (a *Agent) strangers(n int) []string {
+	m := a.currentMap()
+	if m == nil {
+		return nil
+	}
+	var addrs []string
+	for range n {
+		addrs = append(addrs, a.addresses(m.Nodes[rand.N(len(m.Nodes))].ID)...)
+	}
+	return addrs
+}
+
+// seeds returns up to maxSeeds of the --join addresses, in random order.
+func (a *Agent) seeds() []string {
+	seeds := slices.Clone(a.config.Join)
+	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	return seeds[:min(len(seeds), maxSeeds)]
+}

@@ -1,0 +1,183 @@
+// Package identity keeps the small file that says whose a data directory is.
+package identity
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/dirsync"
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// FileName is the file's name in the data directory. It holds a line with the
+// format and a checksum, and a line with a Record in JSON. Both are there twice,
+// since without them a whole disk's data would be of no use.
+const FileName = "identity"
+
+const (
+	format       = 1
+	magic        = "regrid identity "
+	headerLayout = "%d %x"
+)
+
+// ErrDamaged means that the file is there but cannot be believed.
+var ErrDamaged = errors.New("the identity file is damaged")
+
+// ErrOnlyInMemory means that a newer map is in use, but could not be written.
+var ErrOnlyInMemory = errors.New("the new cluster map is kept only in memory")
+
+// Record is what a node knows of itself and its cluster.
+type Record struct {
+	Node engine.NodeID `json:"node"`
+	// PeerAddr is where the directory was last used. A copy looks for its original there.
+	PeerAddr string `json:"peer,omitempty"`
+	// Cluster is zero until init claims the node or it joins. It never changes.
+	Cluster uint64 `json:"cluster,omitempty"`
+	// Founding is the first map, from the claim until its slots are founded here.
+	Founding *clustermap.Map `json:"founding,omitempty"`
+	// Map is the newest that the node has seen.
+	Map *clustermap.Map `json:"map,omitempty"`
+	// Lost lists the disks that the operator has declared gone for good.
+	Lost []engine.NodeID `json:"lost,omitempty"`
+}
+
+// File is a Record on disk. It is safe for concurrent use.
+type File struct {
+	dir     string
+	current atomic.Pointer[Record]
+	writing sync.Mutex
+}
+
+// Load reads a directory's identity. An empty directory is given a new one.
+func Load(dir string) (*File, error) {
+	f := &File{dir: dir}
+	path := filepath.Join(dir, FileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = f.create(); err == nil || errors.Is(err, fs.ErrExist) {
+			data, err = os.ReadFile(path)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	record, err := decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	f.current.Store(record)
+	return f, nil
+}
+
+// create links the file into place, which fails if it exists: the directory is
+// not locked yet, and of two processes that start on it only one may name it.
+func (f *File) create() error {
+	if err := dirsync.Make(f.dir); err != nil {
+		return err
+	}
+	record := &Record{Node: engine.NodeID(max(1, rand.Uint64()))}
+	return f.write(record, fmt.Sprintf(".%x", record.Node), os.Link)
+}
+
+// NodeID names the directory for life.
+func (f *File) NodeID() engine.NodeID { return f.Record().Node }
+
+// Record returns what is on disk. The caller must not change it.
+func (f *File) Record() *Record { return f.current.Load() }
+
+// Update makes a change durable, and then visible. The function must replace,
+// not alter, what the record points to.
+//
+// A newer map takes effect even if the disk is full, since that is when nodes must
+// be added. After a restart the node is then behind, as if it had been down.
+func (f *File) Update(change func(*Record) error) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	next := *f.Record()
+	if err := change(&next); err != nil {
+		return err
+	}
+	err := f.write(&next, ".new", os.Rename)
+	if err != nil && !onlyMapDiffers(*f.Record(), next) {
+		return fmt.Errorf("writing the identity file: %w", err)
+	}
+	if f.current.Store(&next); err != nil {
+		return fmt.Errorf("%w: %w", ErrOnlyInMemory, err)
+	}
+	return nil
+}
+
+func onlyMapDiffers(before, after Record) bool {
+	hadMap := before.Map != nil
+	before.Map, after.Map = nil, nil
+	return hadMap && reflect.DeepEqual(before, after)
+}
+
+func (f *File) write(record *Record, suffix string, install func(from, to string) error) error {
+	body, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(f.dir, FileName)
+	file, err := os.OpenFile(path+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
+	_, err = file.Write(bytes.Repeat(frame(format, body), 2))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := install(file.Name(), path); err != nil {
+		return err
+	}
+	return dirsync.Sync(f.dir)
+}
+
+func frame(version int, body []byte) []byte {
+	return fmt.Appendf(nil, magic+headerLayout+"\n%s\n", version, xxh3.HashSeed(body, uint64(version)), body)
+}
+
+// decode reads the first sound copy. No name or address in a Record can hold
+// the spaces of the magic.
+func decode(data []byte) (record *Record, err error) {
+	for framed := range bytes.SplitSeq(data, []byte(magic)) {
+		if record, err = decodeCopy(framed); !errors.Is(err, ErrDamaged) {
+			break
+		}
+	}
+	return record, err
+}
+
+func decodeCopy(framed []byte) (*Record, error) {
+	header, rest, _ := bytes.Cut(framed, []byte("\n"))
+	body, _, _ := bytes.Cut(rest, []byte("\n"))
+	var version int
+	var sum uint64
+	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.HashSeed(body, uint64(version)) {
+		return nil, fmt.Errorf("%w: empty the directory and start the node again, and it will be refilled from the others", ErrDamaged)
+	}
+	if version != format {
+		return nil, fmt.Errorf("the file has format %d, and this release reads only format %d", version, format)
+	}
+	record := new(Record)
+	if err := json.Unmarshal(body, record); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if record.Node == 0 {
+		return nil, fmt.Errorf("%w: it has no node id", ErrDamaged)
+	}
+	return record, nil
+}

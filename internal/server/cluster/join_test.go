@@ -1,0 +1,269 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// stage runs agents that answer calls and write the map, and otherwise take only
+// the steps that a test asks for. One core of its own holds the map's register.
+type stage struct {
+	t       *testing.T
+	steward *actor
+
+	mu    sync.Mutex
+	core  *engine.Node
+	now   time.Duration
+	ports map[string]string // of the peer addresses that can be reached
+}
+
+// actor is an agent, and the Node that it runs in.
+type actor struct {
+	*Agent
+	*stage
+	dir      string
+	listener net.Listener
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newStage(t *testing.T) *stage {
+	s := &stage{t: t, core: engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
+	must(t, s.core.Start(0, 1))
+	s.core.SetPlacement(func(slot uint16) []engine.NodeID { return map[uint16][]engine.NodeID{mapSlot: {1}}[slot] })
+	s.core.Found()
+	s.steward = s.start("steward", "steward:1", t.TempDir())
+	m, err := clustermap.Found([]clustermap.Node{s.steward.self}, 1, time.Minute)
+	must(t, err)
+	must(t, s.steward.adopt(m))
+	return s
+}
+
+func (s *stage) Do(func(*engine.Node)) {}
+
+func (s *stage) Execute(_ context.Context, req *engine.Request) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.core.Submit(req); ; s.now += time.Millisecond {
+		s.core.Advance(s.now, time.Now())
+		ready := s.core.Flush()
+		done := len(ready.Done) > 0
+		if ready.Commit != nil {
+			s.core.Stored()
+		}
+		if done {
+			return nil
+		}
+	}
+}
+
+func (s *stage) DialControl(ctx context.Context, addr string) (net.Conn, error) {
+	s.mu.Lock()
+	port, ok := s.ports[addr]
+	s.mu.Unlock()
+	if !ok {
+		return nil, errors.New("unreachable")
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", port)
+}
+
+func (p *actor) ControlListener() net.Listener { return p.listener }
+
+func (s *stage) launch(name, addr, dir string) *actor {
+	file, err := identity.Load(dir)
+	must(s.t, err)
+	p := &actor{stage: s, dir: dir}
+	p.listener, err = net.Listen("tcp", "127.0.0.1:0")
+	must(s.t, err)
+	log := slog.New(slog.DiscardHandler)
+	p.Agent = New(Config{Name: name, ClientAddr: addr, PeerAddr: addr, Join: []string{"steward:1"}, Log: log}, file, p)
+	var parts sync.WaitGroup
+	parts.Go(func() { _ = control.Serve(s.t.Context(), p.listener, p.local, log) })
+	parts.Go(func() { p.writeEdits(s.t.Context()) })
+	s.t.Cleanup(parts.Wait)
+	s.setReachable(p, true)
+	return p
+}
+
+func (s *stage) start(name, addr, dir string) *actor {
+	p := s.launch(name, addr, dir)
+	must(s.t, p.vetDirectory(s.t.Context()))
+	return p
+}
+
+// setReachable affects new connections, so callers must drop their idle ones.
+func (s *stage) setReachable(p *actor, reachable bool, callers ...*actor) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ports[p.self.PeerAddr] = p.listener.Addr().String(); !reachable {
+		delete(s.ports, p.self.PeerAddr)
+	}
+	for _, caller := range callers {
+		caller.peers.Close()
+	}
+}
+
+func (p *actor) copyOfDir() string {
+	dir := p.t.TempDir()
+	must(p.t, os.CopyFS(dir, os.DirFS(p.dir)))
+	return dir
+}
+
+// try is one round of Agent.belong.
+func (p *actor) try() error {
+	p.search(p.t.Context())
+	return p.settle(p.t.Context())
+}
+
+func (s *stage) expectHolder(p *actor) {
+	s.t.Helper()
+	for _, n := range s.stewardsMap().Nodes {
+		if n.Name == p.self.Name && !n.State.Departing() && n != p.self {
+			s.t.Fatalf("the map has %+v, want %+v", n, p.self)
+		}
+	}
+	must(s.t, p.try())
+	if entry, _ := s.stewardsMap().Node(p.self.ID); entry != p.self || p.ClusterID() == 0 {
+		s.t.Fatalf("%s has entry %+v and cluster %d", p.self.PeerAddr, entry, p.ClusterID())
+	}
+}
+
+func (s *stage) stewardsMap() *clustermap.Map {
+	_, err := s.steward.readMap(s.t.Context())
+	must(s.t, err)
+	return s.steward.currentMap()
+}
+
+func isFatal(err error) bool { return errors.As(err, new(fatalError)) }
+
+func TestACopyIsRefusedAtEveryStageOfJoining(t *testing.T) {
+	steps := []func(*actor){
+		func(*actor) {},
+		func(p *actor) { p.search(p.t.Context()) },
+		func(p *actor) { must(p.t, p.try()) },
+	}
+	for copiedAt := range steps {
+		for startedAt := copiedAt; startedAt < len(steps); startedAt++ {
+			s := newStage(t)
+			original := s.start("n", "original:1", t.TempDir())
+			steps[copiedAt](original)
+			dir := original.copyOfDir()
+			steps[startedAt](original)
+
+			twin := s.launch("n", "twin:1", dir)
+			err := twin.vetDirectory(t.Context())
+			if err == nil {
+				if err = twin.try(); !isFatal(err) {
+					t.Errorf("copied at %d, started at %d: the copy goes on after %v", copiedAt, startedAt, err)
+				}
+			}
+			if err == nil || !strings.Contains(err.Error(), "is a copy") || twin.ClusterID() != 0 {
+				t.Errorf("copied at %d, started at %d: %v, with cluster %d", copiedAt, startedAt, err, twin.ClusterID())
+			}
+			s.expectHolder(original)
+		}
+	}
+}
+
+// rivals are the two ways to claim a node's place without knowing of it.
+var rivals = map[string]func(first *actor) *actor{
+	"the same id": func(first *actor) *actor {
+		first.setReachable(first, false)
+		defer first.setReachable(first, true)
+		return first.start("n", "second:1", first.copyOfDir())
+	},
+	"the same name": func(first *actor) *actor { return first.start("n", "second:1", first.t.TempDir()) },
+}
+
+func TestTheStewardRefusesARivalWhoseMapIsBehind(t *testing.T) {
+	for name, startRival := range rivals {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			first := s.start("n", "first:1", t.TempDir())
+			second := startRival(first)
+			second.search(t.Context())
+			must(t, first.try())
+			if err := second.settle(t.Context()); !control.Refused(err) {
+				t.Errorf("asking with the old map: %v", err)
+			}
+			if err := second.try(); !isFatal(err) {
+				t.Errorf("asking with the new map: %v", err)
+			}
+			s.expectHolder(first)
+		})
+	}
+}
+
+func TestOneRevisionAdmitsOnlyOneOfTwoRivals(t *testing.T) {
+	for name, startRival := range rivals {
+		s := newStage(t)
+		first := s.start("n", "first:1", t.TempDir())
+		second, d := startRival(first), s.stewardsMap().Edit()
+		must(t, d.Join(first.self, clustermap.Node{}))
+		if d.Join(second.self, clustermap.Node{}) == nil {
+			t.Errorf("%s: both were admitted", name)
+		}
+	}
+}
+
+func TestAProcessThatLosesTheRaceToALaterOneStandsBy(t *testing.T) {
+	for name, startRival := range rivals {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			first := s.start("n", "first:1", t.TempDir())
+			first.started = first.started.Add(-time.Hour)
+			second := startRival(first)
+			must(t, second.try())
+			if err := first.try(); err == nil || isFatal(err) || first.ClusterID() != 0 {
+				t.Errorf("the first process got %v, and has cluster %d", err, first.ClusterID())
+			}
+			s.expectHolder(second)
+
+			s.setReachable(second, false, first, s.steward)
+			must(t, first.try())
+			s.expectHolder(first)
+		})
+	}
+}
+
+func TestAStewardThatCannotWriteItsDiskStillAdmitsNodes(t *testing.T) {
+	s := newStage(t)
+	must(t, os.RemoveAll(s.steward.dir))
+	newcomer := s.start("n", "newcomer:1", t.TempDir())
+	must(t, newcomer.try())
+	s.expectHolder(newcomer)
+	if s.steward.learnLost([]engine.NodeID{7}) == nil || !s.steward.Admits(7) {
+		t.Error("a loss took effect without being stored")
+	}
+}
+
+// Such a node would keep the status unhealthy, and recover would give it slots.
+func TestANodeThatWasOnlyCalledIsNotWaitingToJoin(t *testing.T) {
+	s := newStage(t)
+	idle := s.start("idle", "idle:1", t.TempDir())
+	must(t, s.steward.exchange(t.Context(), idle.self.PeerAddr))
+	if _, joining := s.steward.contacts.unlisted(s.stewardsMap()); len(joining) > 0 {
+		t.Errorf("%v is taken to be joining", joining)
+	}
+	idle.search(t.Context())
+	if _, joining := s.steward.contacts.unlisted(s.stewardsMap()); len(joining) != 1 {
+		t.Errorf("once it has called, %v is joining", joining)
+	}
+}

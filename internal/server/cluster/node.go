@@ -1,0 +1,52 @@
+// Package cluster decides where slots should be, and tells every node.
+//
+// It founds a cluster, lets nodes join and leave, keeps the cluster map (itself
+// a register), and answers the operator's commands. All of it is advice to the
+// protocol core: no read, write or failover waits for anything here.
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// DefaultRepairAfter outlasts a reboot or an upgrade, which need no repair.
+const DefaultRepairAfter = 10 * time.Minute
+
+// Node is what an Agent needs of the process that it runs in.
+type Node interface {
+	// Do runs f on the core's goroutine, and waits. Once the core has stopped it
+	// returns without running f.
+	Do(f func(*engine.Node))
+	// Execute runs one request to its end. After an error the request may still
+	// belong to the core.
+	Execute(ctx context.Context, req *engine.Request) error
+	// ControlListener yields the connections that peers make with DialControl.
+	ControlListener() net.Listener
+	DialControl(ctx context.Context, peerAddr string) (net.Conn, error)
+}
+
+// Config is what the operator says of a node.
+type Config struct {
+	Name, Host, Zone string
+	// ClientAddr and PeerAddr are the addresses that others dial.
+	ClientAddr, PeerAddr string
+	// Join lists peer addresses at which to look for the cluster.
+	Join []string
+	// RepairAfter is how long a neighbour may stay dead before its slots are
+	// rebuilt elsewhere. Zero means never.
+	RepairAfter time.Duration
+	Log         *slog.Logger
+}
+
+// Validate refuses a name, a domain or an address that the map cannot hold.
+func (c Config) Validate() error { return c.describe(1).Validate() }
+
+func (c Config) describe(id engine.NodeID) clustermap.Node {
+	return clustermap.Node{ID: id, Name: c.Name, Host: c.Host, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr}
+}

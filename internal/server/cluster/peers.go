@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	// callTimeout is for a call that the other node answers from memory, or after
+	// one write to its disk.
+	callTimeout = 2 * time.Second
+	// maxCalls bounds a call to every node. It is high so that a silent zone of a
+	// large cluster costs one timeout, not several.
+	maxCalls = 512
+)
+
+// None is the argument or the result of a call that has none.
+type None struct{}
+
+// Calls between nodes. Hello and gossip are for whoever has the address; the
+// others are for one node of one cluster.
+const (
+	gossipCall   control.Method[gossip, gossip]                  = "gossip"
+	joinCall     peerMethod[clustermap.Node, *clustermap.Map]    = "join"
+	reportCall   peerMethod[None, *status.Report]                = "report"
+	pulseCall    peerMethod[pulse, None]                         = "pulse"
+	standInsCall peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
+	lostCall     peerMethod[[]engine.NodeID, None]               = "lost"
+	salvageCall  peerMethod[salvage, slotset.Set]                = "salvage"
+)
+
+// errStranger answers a call that was meant for another node or cluster, which
+// happens when an address has been reused.
+const errStranger = control.Refusal("the address belongs to another node or cluster")
+
+func (a *Agent) peerHandlers() control.Handlers {
+	h := control.Handlers{}
+	HelloCall.Handle(h, a.hello)
+	gossipCall.Handle(h, a.answerGossip)
+	joinCall.handle(a, h, a.admit)
+	reportCall.handle(a, h, a.report)
+	pulseCall.handle(a, h, a.board.post)
+	standInsCall.handle(a, h, a.board.standIns)
+	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) { return None{}, a.learnLost(ids) })
+	salvageCall.handle(a, h, a.salvage)
+	return h
+}
+
+// peerMethod is a call that only the node that it names will answer.
+type peerMethod[In, Out any] string
+
+type addressed[In any] struct {
+	Cluster uint64        `json:"cluster"`
+	To      engine.NodeID `json:"to"`
+	Body    In            `json:"body"`
+}
+
+func (m peerMethod[In, Out]) handle(a *Agent, h control.Handlers, f func(context.Context, In) (Out, error)) {
+	control.Method[addressed[In], Out](m).Handle(h, func(ctx context.Context, in addressed[In]) (out Out, err error) {
+		if !a.Founded() || in.Cluster != a.ClusterID() || in.To != a.self.ID {
+			return out, errStranger
+		}
+		return f(ctx, in.Body)
+	})
+}
+
+func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to engine.NodeID, timeout time.Duration, in In) (out Out, err error) {
+	addr, ok := a.PeerAddr(to)
+	var carrier control.Carrier = a.peers
+	if to == a.self.ID {
+		carrier = a.local
+	} else if !ok {
+		return out, errors.New("the node's address is not known")
+	}
+	return control.Method[addressed[In], Out](m).Call(ctx, carrier, addr, timeout, addressed[In]{a.file.Record().Cluster, to, in})
+}
+
+// broadcast calls every node in the map, and returns the answers that came.
+func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout time.Duration, in In) map[engine.NodeID]Out {
+	var mu sync.Mutex
+	answers := map[engine.NodeID]Out{}
+	var calls errgroup.Group
+	calls.SetLimit(maxCalls)
+	for _, n := range a.currentMap().Nodes {
+		calls.Go(func() error {
+			if out, err := m.insist(ctx, a, n.ID, timeout, in); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[n.ID] = out
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // no call returns an error
+	return answers
+}
+
+// insist calls again if connecting times out while there is time left. With
+// hundreds of dials at once, that may be this node's own doing.
+func (m peerMethod[In, Out]) insist(ctx context.Context, a *Agent, to engine.NodeID, timeout time.Duration, in In) (Out, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		out, err := m.call(ctx, a, to, timeout, in)
+		if failure, ok := errors.AsType[net.Error](err); !ok || !failure.Timeout() || ctx.Err() != nil {
+			return out, err
+		}
+	}
+}
+
+// unreachable reports whether a call failed without its node having seen it.
+func unreachable(err error) bool {
+	return err != nil && (!control.Refused(err) || errors.Is(err, errStranger))
+}

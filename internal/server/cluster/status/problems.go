@@ -1,0 +1,144 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+)
+
+const (
+	// maxNames and maxRangeText keep a sentence readable in a large outage.
+	maxNames     = 8
+	maxRangeText = 60
+
+	noAction = "Nothing: this passes by itself."
+)
+
+type problems []Problem
+
+// add notes a problem with count things, if there are any.
+func (p *problems) add(count int, what, action string) {
+	if count > 0 {
+		*p = append(*p, Problem{what, action})
+	}
+}
+
+// about notes a problem with the nodes that match, if any do. The text has a %s
+// for their names, and in the action NAME stands for one of them.
+func (p *problems) about(nodes []Node, match func(Node) bool, what, action string) {
+	matching := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !match(n) })
+	var names []string
+	if len(matching) == 1 {
+		action = strings.ReplaceAll(action, "NAME", matching[0].Name)
+	}
+	rest := matching
+	if len(matching) > maxNames {
+		names, rest = wholeDomains(nodes, rest, "zone", func(n Node) string { return n.Zone }, names)
+		names, rest = wholeDomains(nodes, rest, "host", func(n Node) string { return n.Host }, names)
+	}
+	for _, n := range rest {
+		names = append(names, n.Name)
+	}
+	p.add(len(matching), fmt.Sprintf(what, list(names)), action)
+}
+
+// wholeDomains names the zones or hosts of which all nodes are among some, since
+// that is where to look, and returns the nodes that are left.
+func wholeDomains(all, some []Node, kind string, domain func(Node) string, names []string) (_ []string, rest []Node) {
+	size, found := map[string]int{}, map[string]int{}
+	for _, n := range all {
+		size[domain(n)]++
+	}
+	for _, n := range some {
+		found[domain(n)]++
+	}
+	for _, n := range some {
+		switch d := domain(n); {
+		case d == "" || size[d] == 1 || found[d] > 0 && found[d] < size[d]:
+			rest = append(rest, n)
+		case found[d] > 0:
+			names, found[d] = append(names, fmt.Sprintf("all %d nodes of %s %s", size[d], kind, d)), 0
+		}
+	}
+	return names, rest
+}
+
+func (s Survey) problems(st *Status) []Problem {
+	p := s.stalls(st)
+	restart, passes := "Start it again; an empty disk will do. To do without it: regrid node remove NAME", noAction
+	if len(p) > 0 {
+		// Wiping a disk now could lose the last copies of something.
+		restart, passes = "Start it again, and keep its disk.", "Nothing: this passes once every slot has an owner."
+	} else {
+		if s.LargeOutage() {
+			restart = "Start them again, and keep their disks."
+		}
+		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.",
+			"Nothing, unless this lasts. Then check the network between the peer addresses.")
+	}
+	p.about(st.Nodes, func(n Node) bool { return n.State == Down }, "No answer from %s.", restart)
+	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
+		"Ask again. If this lasts, look for a shortage of processor time, and check the network between the peer addresses.")
+	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Unreachable > 0 },
+		"Some owners cannot reach %s, though it is running.",
+		"If this lasts, check the network between the peer addresses.")
+	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Untrusted+n.Behind > 0 },
+		"Catching up, or not trusted yet: %s.", passes)
+	p.about(st.Nodes, func(n Node) bool { return n.State == Joining }, "Waiting to join: %s.", passes)
+	p.add(st.Slots.Moving, count(st.Slots.Moving, "slot is", "slots are")+" moving to other nodes.", noAction)
+	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", noAction)
+	p.add(s.outOfStep(), "A change to the cluster map has not reached every node yet.", noAction)
+	if len(p) == 0 {
+		p.about(st.Nodes, func(n Node) bool { return n.State == Lost && n.Slots > 0 }, "The slots of %s are about to be rebuilt.", noAction)
+		p.add(st.Slots.Degraded, count(st.Slots.Degraded, "slot lacks", "slots lack")+" a working member.", noAction)
+	}
+	return p
+}
+
+func (s Survey) notes(st *Status) []Problem {
+	p := problems{}
+	active := len(s.Map.Layout.Ring)
+	p.add(s.Map.Replicas-active,
+		fmt.Sprintf("Slots have only %s, not %d.", count(active, "copy", "copies"), s.Map.Replicas),
+		"Start more nodes with --join.")
+	if s.Map.Replicas == 1 && active > 1 {
+		p.add(1, "Each slot has one copy, so the loss of any disk loses data.", "For more, found a new cluster with --replicas 3 or 5, and import an export.")
+	}
+	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
+		"Dead for too long, and given no slots: %s.",
+		"Start it again to bring it back, or forget it: regrid node remove NAME")
+	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 }, "Given no slots while the disk is slow: %s.", "If this lasts, check or replace the disk.")
+	if s.LargeOutage() && active > s.Map.Replicas {
+		p.add(1, "No slots are rebuilt while over a fifth of the nodes are silent.", "To give a node up anyway: regrid node remove NAME")
+	}
+	hosts, zones := map[string]bool{}, map[string]bool{}
+	for _, n := range s.Map.Nodes {
+		if n.State == clustermap.Active {
+			hosts[n.Host], zones[n.Zone] = true, true
+		}
+	}
+	spread, minority := s.Map.Spread(), max(1, (min(active, s.Map.Replicas)-1)/2)
+	if len(hosts) > 1 && spread.PerHost > minority {
+		p.add(1, "The loss of one host can stop slots.", "Add nodes on more hosts.")
+	}
+	if len(zones) > 1 && spread.PerZone > minority {
+		p.add(1, "The loss of one zone can stop slots.", "Spread the nodes evenly over at least three zones.")
+	}
+	return p
+}
+
+func count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprintf("%d %s", n, many)
+}
+
+func list(names []string) string {
+	if len(names) > maxNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNames], ", "), len(names)-maxNames)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,164 @@
+// Package status turns what each node says of its slots into one account of the
+// cluster: whether all is well, and if not, what to do. It does no I/O.
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// maxHotKeys bounds the busy registers of a report, and of a status.
+const maxHotKeys = 10
+
+// Report is what one node says of itself. Its size follows the node's neighbours,
+// not its slots.
+type Report struct {
+	Revision clustermap.Revision `json:"revision"`
+	Held     slotset.Set         `json:"held,omitzero"`
+	// Untrusted counts the slots that the node should hold but has no vote in.
+	Untrusted int `json:"untrusted,omitempty"`
+
+	Serving slotset.Set `json:"serving,omitzero"`
+	// Moving, Degraded and Members are about the slots that it serves.
+	Moving   slotset.Set               `json:"moving,omitzero"`
+	Degraded slotset.Set               `json:"degraded,omitzero"`
+	Members  map[engine.NodeID]*Member `json:"members,omitempty"`
+	// StandIn holds those whose preferred owner is another node, unless that one's disk is slow.
+	StandIn slotset.Set `json:"standIn,omitzero"`
+
+	Stalled []*Stall          `json:"stalled,omitempty"`
+	Joining []clustermap.Node `json:"joining,omitempty"`
+	HotKeys []HotKey          `json:"hotKeys,omitempty"`
+}
+
+// Member counts the slots in which one node is a member, and those in which it
+// falls short. Of the first three faults, a slot counts for its worst only.
+type Member struct {
+	Slots       int `json:"slots"`
+	Unreachable int `json:"unreachable,omitempty"`
+	Untrusted   int `json:"untrusted,omitempty"`
+	Behind      int `json:"behind,omitempty"`
+	// Withheld counts those that it should own, but is not given because its disk is slow.
+	Withheld int `json:"withheld,omitempty"`
+}
+
+// Stall is slots with the same voting members, for which a node hears no owner.
+type Stall struct {
+	Members []engine.NodeID `json:"members"`
+	Slots   slotset.Set     `json:"slots"`
+}
+
+// HotKey is a busy register.
+type HotKey struct {
+	Key       string  `json:"key"`
+	Slot      uint16  `json:"slot"`
+	Owner     string  `json:"owner"`
+	PerSecond float64 `json:"perSecond"`
+}
+
+// Tally builds a Report slot by slot.
+type Tally struct {
+	m       *clustermap.Map
+	self    engine.NodeID
+	report  Report
+	members []engine.NodeID
+}
+
+// NewTally starts a node's report.
+func NewTally(m *clustermap.Map, self engine.NodeID) *Tally {
+	return &Tally{m: m, self: self, report: Report{Revision: m.Revision(), Members: map[engine.NodeID]*Member{}}}
+}
+
+// Add counts one slot. It runs on the core's goroutine, so it is quick.
+func (t *Tally) Add(r *engine.SlotReport) {
+	t.report.Held.Add(r.Slot)
+	if !r.Trusted && slices.Contains(t.m.Members(r.Slot), t.self) {
+		t.report.Untrusted++
+	}
+	if r.Serving {
+		t.addServing(r)
+	} else if r.Stuck {
+		t.addStalled(r)
+	}
+}
+
+// addServing compares the members with the map itself, since the core may not
+// have got round to this slot since the map changed.
+func (t *Tally) addServing(r *engine.SlotReport) {
+	wanted := t.m.Members(r.Slot)
+	t.report.Serving.Add(r.Slot)
+	waitsForDisk := func(m engine.MemberReport) bool { return m.ID == wanted[0] && m.Slow }
+	if slices.ContainsFunc(r.Members, waitsForDisk) {
+		t.member(wanted[0]).Withheld++
+	} else if wanted[0] != t.self {
+		t.report.StandIn.Add(r.Slot)
+	}
+	moving := r.Moving || len(r.Members) != len(wanted)
+	for _, m := range r.Members {
+		moving = moving || !m.Voter || !slices.Contains(wanted, m.ID)
+		if !t.member(m.ID).count(m) {
+			t.report.Degraded.Add(r.Slot)
+		}
+	}
+	if moving {
+		t.report.Moving.Add(r.Slot)
+	}
+}
+
+func (t *Tally) member(id engine.NodeID) *Member {
+	if t.report.Members[id] == nil {
+		t.report.Members[id] = new(Member)
+	}
+	return t.report.Members[id]
+}
+
+// count reports whether all is well with the member in this slot.
+func (m *Member) count(r engine.MemberReport) bool {
+	m.Slots++
+	switch {
+	case !r.Reachable:
+		m.Unreachable++
+	case !r.Trusted:
+		m.Untrusted++
+	case !r.CaughtUp && !r.Spared:
+		m.Behind++
+	default:
+		return true
+	}
+	return false
+}
+
+func (t *Tally) addStalled(r *engine.SlotReport) {
+	t.members = t.members[:0]
+	for _, m := range r.Members {
+		if m.Voter {
+			t.members = append(t.members, m.ID)
+		}
+	}
+	slices.Sort(t.members)
+	i := slices.IndexFunc(t.report.Stalled, func(s *Stall) bool { return slices.Equal(s.Members, t.members) })
+	if i < 0 {
+		i = len(t.report.Stalled)
+		t.report.Stalled = append(t.report.Stalled, &Stall{Members: slices.Clone(t.members)})
+	}
+	t.report.Stalled[i].Slots.Add(r.Slot)
+}
+
+// Report ends the tally.
+func (t *Tally) Report(hot []engine.HotKey) *Report {
+	self, _ := t.m.Node(t.self)
+	for _, h := range hot {
+		t.report.HotKeys = append(t.report.HotKeys, HotKey{h.Key, h.Slot, self.Name, h.PerSecond})
+	}
+	t.report.HotKeys = hottest(t.report.HotKeys)
+	return &t.report
+}
+
+func hottest(keys []HotKey) []HotKey {
+	slices.SortStableFunc(keys, func(a, b HotKey) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
+	return keys[:min(len(keys), maxHotKeys)]
+}

@@ -1,0 +1,160 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// Status is the state of a cluster, as `regrid status --json` prints it.
+type Status struct {
+	// Healthy is set only if every slot has an owner, all its members are trusted
+	// and caught up, and no move is pending.
+	Healthy bool `json:"healthy"`
+	// Cluster is empty if the node that was asked has none yet.
+	Cluster     string    `json:"cluster"`
+	MapRevision uint64    `json:"mapRevision"`
+	Replicas    int       `json:"replicas"`
+	RetryWindow string    `json:"retryWindow"`
+	Slots       Slots     `json:"slots"`
+	Nodes       []Node    `json:"nodes"`
+	Problems    []Problem `json:"problems"`
+	// Notes deserve attention, but do not make the cluster unhealthy.
+	Notes   []Problem `json:"notes"`
+	HotKeys []HotKey  `json:"hotKeys"`
+}
+
+// Slots counts slots. One may be both degraded and moving.
+type Slots struct {
+	Total   int `json:"total"`
+	Serving int `json:"serving"`
+	// Degraded slots serve, with a member that is down, untrusted or behind.
+	Degraded int `json:"degraded"`
+	// Moving slots do not have the members that the map wants yet.
+	Moving int `json:"moving"`
+	// HandingOver slots are about to go back to their preferred owner.
+	HandingOver int         `json:"handingOver"`
+	Ownerless   slotset.Set `json:"ownerless"`
+	// Unreported slots count as neither serving nor ownerless: their owner may be a slow node.
+	Unreported int `json:"unreported,omitempty"`
+}
+
+// The states of a Node.
+const (
+	Up      = "up"
+	Down    = "down"
+	Slow    = "slow"
+	Joining = "joining"
+	Lost    = "lost"
+	// The map's states for a node that is not active appear as they are.
+)
+
+// Node is one node's line.
+type Node struct {
+	ID       string `json:"id"`
+	Name     string `json:"name"`
+	Addr     string `json:"addr"`
+	PeerAddr string `json:"peerAddr"`
+	Host     string `json:"host"`
+	Zone     string `json:"zone"`
+	State    string `json:"state"`
+	Answers  bool   `json:"answers"`
+	Owns     int    `json:"owns"`
+	// Member is what the owners of its slots say of it.
+	Member
+
+	id engine.NodeID
+}
+
+// Problem is something wrong, and what to do about it.
+type Problem struct {
+	What   string `json:"what"`
+	Action string `json:"action"`
+}
+
+// Unfounded is the status of a node that has no cluster.
+func Unfounded(self clustermap.Node) *Status {
+	line := newNode(self)
+	line.State, line.Answers = Joining, true
+	return &Status{
+		Slots: Slots{Total: engine.Slots, Ownerless: slotset.Set{}.Complement()},
+		Nodes: []Node{line},
+		Problems: []Problem{{
+			self.Name + " is not part of a cluster yet.",
+			"For a new cluster: regrid init --addr ADDR,ADDR,... To join one, its --join must name a running node's peer address.",
+		}},
+		Notes:   []Problem{},
+		HotKeys: []HotKey{},
+	}
+}
+
+func newNode(n clustermap.Node) Node {
+	return Node{id: n.ID, ID: clustermap.FormatID(n.ID), Name: n.Name, Addr: n.ClientAddr, PeerAddr: n.PeerAddr, Host: n.Host, Zone: n.Zone}
+}
+
+// Status sums the survey up.
+func (s Survey) Status() *Status {
+	st := &Status{
+		Cluster:     clustermap.FormatID(s.Map.Cluster),
+		MapRevision: s.Map.Number,
+		Replicas:    s.Map.Replicas,
+		RetryWindow: s.Map.RetryWindow.String(),
+		Slots:       s.slots(),
+		Nodes:       s.nodes(),
+		HotKeys:     []HotKey{},
+	}
+	for _, r := range s.Reports {
+		st.HotKeys = append(st.HotKeys, r.HotKeys...)
+	}
+	st.HotKeys = hottest(st.HotKeys)
+	st.Problems, st.Notes = s.problems(st), s.notes(st)
+	st.Healthy = len(st.Problems) == 0
+	return st
+}
+
+func (s Survey) slots() Slots {
+	serving, moving, unreported := s.serving(), s.moving(), s.unreported()
+	degraded := s.union(func(r *Report) slotset.Set { return r.Degraded })
+	standIn := s.union(func(r *Report) slotset.Set { return r.StandIn })
+	return Slots{
+		Total:       engine.Slots,
+		Serving:     serving.Len(),
+		Degraded:    degraded.Len(),
+		Moving:      moving.Len(),
+		HandingOver: standIn.Without(degraded).Without(moving).Len(),
+		Ownerless:   serving.Complement().Without(unreported),
+		Unreported:  unreported.Len(),
+	}
+}
+
+func (s Survey) nodes() []Node {
+	members := s.members()
+	var lines []Node
+	for _, n := range s.Map.Nodes {
+		line := newNode(n)
+		line.Member, line.State = members[n.ID], cmp.Or(string(n.State), Down)
+		if r := s.Reports[n.ID]; r != nil {
+			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
+			line.Untrusted = max(line.Untrusted, r.Untrusted)
+		} else if s.Slow[n.ID] {
+			line.State = cmp.Or(string(n.State), Slow)
+		}
+		if slices.Contains(s.Lost, n.ID) {
+			line.State = Lost
+		}
+		lines = append(lines, line)
+	}
+	for _, n := range s.Waiting() {
+		line := newNode(n)
+		line.State, line.Answers = Joining, true
+		lines = append(lines, line)
+	}
+	// Shorter names first puts n2 before n10.
+	slices.SortStableFunc(lines, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return lines
+}

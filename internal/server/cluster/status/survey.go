@@ -1,0 +1,149 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// Survey is the answers of all nodes, taken at about one time.
+type Survey struct {
+	Map  *clustermap.Map
+	Lost []engine.NodeID
+	// Reports has nothing for a node that did not answer.
+	Reports map[engine.NodeID]*Report
+	// Slow holds the nodes that gave no report in time, but are known to run.
+	Slow map[engine.NodeID]bool
+	// Joining holds the surveyor, if the map lacks it.
+	Joining []clustermap.Node
+}
+
+func (s Survey) union(part func(*Report) slotset.Set) slotset.Set {
+	var all slotset.Set
+	for _, r := range s.Reports {
+		all.AddAll(part(r))
+	}
+	return all
+}
+
+func (s Survey) serving() slotset.Set {
+	return s.union(func(r *Report) slotset.Set { return r.Serving })
+}
+
+func (s Survey) moving() slotset.Set {
+	return s.union(func(r *Report) slotset.Set { return r.Moving })
+}
+
+// Unheld returns the slots of which no node that answered has a copy.
+func (s Survey) Unheld() slotset.Set {
+	return s.union(func(r *Report) slotset.Set { return r.Held }).Complement()
+}
+
+// outOfStep counts the nodes whose map is not the surveyor's. What such a node
+// says about moves is about another placement.
+func (s Survey) outOfStep() int {
+	n := 0
+	for _, r := range s.Reports {
+		if r.Revision != s.Map.Revision() {
+			n++
+		}
+	}
+	return n
+}
+
+// Settled reports whether every slot has an owner, and has moved as far as it can.
+// A move toward a node that does not answer cannot end until that node is taken out.
+func (s Survey) Settled() bool {
+	silent := func(id engine.NodeID) bool { return s.Reports[id] == nil }
+	for slot := range s.moving().All() {
+		if !slices.ContainsFunc(s.Map.Members(slot), silent) {
+			return false
+		}
+	}
+	return s.outOfStep() == 0 && s.serving().Len() == engine.Slots
+}
+
+// LargeOutage reports whether more than one node in outageShare is silent. That is a
+// zone or the network, whose slots would crowd the rest and are coming back.
+func (s Survey) LargeOutage() bool {
+	const outageShare = 5
+	silent := 0
+	for _, n := range s.Map.Nodes {
+		if s.Reports[n.ID] == nil && !s.Slow[n.ID] && !n.State.Departing() {
+			silent++
+		}
+	}
+	return silent > max(1, len(s.Map.Nodes)/outageShare)
+}
+
+// Drained returns the departing nodes that no slot needs any more. That is known
+// only while every slot has an owner, and each has heard that they are departing.
+func (s Survey) Drained() []engine.NodeID {
+	if s.outOfStep() > 0 || s.serving().Len() < engine.Slots {
+		return nil
+	}
+	members := s.members()
+	var drained []engine.NodeID
+	for _, n := range s.Map.Nodes {
+		if n.State.Departing() && members[n.ID].Slots == 0 {
+			drained = append(drained, n.ID)
+		}
+	}
+	return drained
+}
+
+// Silent returns the nodes that gave no report, and which of them some owner hears.
+func (s Survey) Silent() (heard map[engine.NodeID]bool) {
+	heard = map[engine.NodeID]bool{}
+	members := s.members()
+	for _, n := range s.Map.Nodes {
+		if m := members[n.ID]; s.Reports[n.ID] == nil && !slices.Contains(s.Lost, n.ID) {
+			heard[n.ID] = m.Unreachable < m.Slots
+		}
+	}
+	return heard
+}
+
+// unreported returns the slots that a slow node may be serving.
+func (s Survey) unreported() (slots slotset.Set) {
+	stalled := s.stalledMembers()
+	for slot := range s.serving().Complement().All() {
+		if len(stalled[slot]) == 0 && slices.ContainsFunc(s.Map.Members(slot), func(id engine.NodeID) bool { return s.Slow[id] }) {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
+// members sums up what the owners say of each node.
+func (s Survey) members() map[engine.NodeID]Member {
+	sums := map[engine.NodeID]Member{}
+	for _, r := range s.Reports {
+		for id, m := range r.Members {
+			sum := sums[id]
+			sums[id] = Member{
+				sum.Slots + m.Slots, sum.Unreachable + m.Unreachable, sum.Untrusted + m.Untrusted, sum.Behind + m.Behind, sum.Withheld + m.Withheld,
+			}
+		}
+	}
+	return sums
+}
+
+// Waiting returns the nodes that want to join and are not in the map yet, leaving
+// out those that will be refused.
+func (s Survey) Waiting() []clustermap.Node {
+	all := slices.Clone(s.Joining)
+	for _, r := range s.Reports {
+		all = append(all, r.Joining...)
+	}
+	all = slices.DeleteFunc(all, func(n clustermap.Node) bool {
+		_, listed := s.Map.Node(n.ID)
+		holder, _ := s.Map.Holder(n)
+		return listed || s.Map.WasRemoved(n.ID) || s.Reports[holder.ID] != nil
+	})
+	slices.SortFunc(all, func(a, b clustermap.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(all, func(a, b clustermap.Node) bool { return a.ID == b.ID })
+}

@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	// restPerNode spaces the steward's surveys, each of which calls every node.
+	restPerNode = 10 * time.Millisecond
+	minRest     = 500 * time.Millisecond
+
+	// outageRest takes the place of minRest while a repair is held back, other than by moves.
+	outageRest = 10 * time.Second
+
+	// One in repairShare of the nodes is repaired at a time.
+	repairShare = 100
+)
+
+// steward does the map's chores: it takes out nodes that are lost or long dead,
+// and forgets those that have handed everything over.
+func (a *Agent) steward(ctx context.Context) {
+	for rest := minRest; wait.For(ctx, rest); {
+		rest = minRest
+		m, dead := a.currentMap(), a.reportedDead()
+		if m == nil || !a.hasChores(m, dead) || !a.isSteward(ctx, m) {
+			continue
+		}
+		survey := a.survey(ctx)
+		drained, overdue := survey.Drained(), repairable(survey, dead)
+		if len(drained)+len(overdue) > 0 || !a.allAdmitted(m.Layout.Ring) {
+			a.tidy(ctx, survey.Map, drained, overdue)
+		} else if !hasDeparting(m) && (survey.LargeOutage() || survey.Settled()) {
+			rest = outageRest
+		}
+		rest += restPerNode * time.Duration(len(m.Nodes))
+	}
+}
+
+func (a *Agent) tidy(ctx context.Context, surveyed *clustermap.Map, drained, overdue []engine.NodeID) {
+	err := a.edit(ctx, func(d *clustermap.Draft) error {
+		if d.Number != surveyed.Number {
+			return errMapChanged
+		}
+		for _, id := range drained {
+			d.Forget(id)
+		}
+		for _, id := range overdue {
+			d.Evict(id)
+		}
+		return nil
+	})
+	if err != nil {
+		a.config.Log.Debug("the map's chores must wait", "error", err)
+		return
+	}
+	for _, id := range overdue {
+		if n, _ := a.currentMap().Node(id); n.State == clustermap.Out {
+			a.config.Log.Warn("rebuilding a dead node's slots elsewhere", "name", n.Name)
+		}
+	}
+}
+
+func (a *Agent) allAdmitted(ids []engine.NodeID) bool {
+	return !slices.ContainsFunc(a.file.Record().Lost, func(id engine.NodeID) bool { return slices.Contains(ids, id) })
+}
+
+func (a *Agent) hasChores(m *clustermap.Map, dead []engine.NodeID) bool {
+	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || hasDeparting(m)
+}
+
+func hasDeparting(m *clustermap.Map) bool {
+	return slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.State.Departing() })
+}
+
+// isSteward reports whether this node is a candidate, and none before it answers.
+func (a *Agent) isSteward(ctx context.Context, m *clustermap.Map) bool {
+	ids := candidates(m)
+	rank := slices.Index(ids, a.self.ID)
+	return rank >= 0 && !slices.ContainsFunc(ids[:rank], func(id engine.NodeID) bool {
+		addr, ok := a.PeerAddr(id)
+		return ok && a.runsElsewhere(ctx, id, addr)
+	})
+}
+
+func (a *Agent) reportedDead() []engine.NodeID {
+	var dead []engine.NodeID
+	for _, p := range a.board.pulses() {
+		dead = append(dead, p.Dead...)
+	}
+	slices.Sort(dead)
+	return slices.Compact(dead)
+}
+
+// repairable picks the dead nodes whose slots should be rebuilt now. There are
+// none during a large outage, or until the last repair has ended.
+func repairable(survey status.Survey, dead []engine.NodeID) []engine.NodeID {
+	if survey.LargeOutage() || !survey.Settled() {
+		return nil
+	}
+	// A trial passes over those that the cluster cannot do without.
+	trial, most := survey.Map.Edit(), max(1, len(survey.Map.Nodes)/repairShare)
+	var picked []engine.NodeID
+	for _, id := range dead {
+		if len(picked) < most && survey.Reports[id] == nil && trial.Evict(id) {
+			picked = append(picked, id)
+		}
+	}
+	return picked
+}

@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+func testMap(t *testing.T, n int) *clustermap.Map {
+	t.Helper()
+	var nodes []clustermap.Node
+	for i := 1; i <= n; i++ {
+		nodes = append(nodes, clustermap.Node{ID: engine.NodeID(i), Name: fmt.Sprintf("n%03d", i), ClientAddr: "a:1", PeerAddr: "a:2"})
+	}
+	m, err := clustermap.Found(nodes, 5, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestRepairIsPacedAndHeldBackInAnOutage(t *testing.T) {
+	m := testMap(t, 200)
+	// Nodes 1 to silent do not answer, and node 200 reports on every slot.
+	survey := func(silent int, change func(*status.Report)) status.Survey {
+		s := status.Survey{Map: m, Reports: map[engine.NodeID]*status.Report{}}
+		for _, n := range m.Nodes[silent:] {
+			s.Reports[n.ID] = &status.Report{Revision: m.Revision()}
+		}
+		s.Reports[200].Serving = slotset.Set{}.Complement()
+		change(s.Reports[200])
+		return s
+	}
+	calm := func(*status.Report) {}
+	for name, c := range map[string]struct {
+		survey status.Survey
+		want   []engine.NodeID
+	}{
+		"one dead, two only cut off": {survey(1, calm), []engine.NodeID{1}},
+		"a machine of ten":           {survey(10, calm), []engine.NodeID{1, 2}},
+		"a zone":                     {survey(66, calm), nil},
+		"a repair under way":         {survey(10, func(r *status.Report) { r.Moving.Add(engine.Slots / 2) }), nil},
+		"a move toward a dead node":  {survey(10, func(r *status.Report) { r.Moving.Add(1) }), []engine.NodeID{1, 2}},
+		"a slot without an owner":    {survey(10, func(r *status.Report) { r.Serving = r.Serving.Without(slotset.Of(9)) }), nil},
+	} {
+		if got := repairable(c.survey, []engine.NodeID{1, 2, 3}); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestTheLatestContactWins(t *testing.T) {
+	m := testMap(t, 5)
+	at := func(addr string, age time.Duration) contact {
+		n := m.Nodes[0]
+		n.PeerAddr = addr
+		return contact{n, age}
+	}
+	var c contacts
+	for _, word := range []contact{at("b:1", 5*time.Second), at("c:1", 0), at("b:1", 5*time.Second), at("d:1", -time.Hour), at("bad", 0)} {
+		c.note(m, word)
+	}
+	if n, _ := c.find(1); n.PeerAddr != "c:1" {
+		t.Errorf("found at %q", n.PeerAddr)
+	}
+	c.note(m, at(m.Nodes[0].PeerAddr, 0))
+	if moved, joining := c.unlisted(m); len(moved)+len(joining) > 0 {
+		t.Errorf("a node that is back where the map has it is unlisted: %v %v", moved, joining)
+	}
+}

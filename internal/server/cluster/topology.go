@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front"
+)
+
+const (
+	// topologyLife bounds the cost when thousands of clients ask at once.
+	topologyLife = 25 * time.Millisecond
+	// standInsLife bounds a node's questions to the steward.
+	standInsLife = 500 * time.Millisecond
+	// standInsWait is how long a client is kept waiting for the steward's answer.
+	// A later one serves the next client.
+	standInsWait = 3 * time.Millisecond
+)
+
+type topologyCache struct {
+	mu       sync.Mutex
+	snapshot *front.Topology
+	madeFrom *clustermap.Map
+	madeAt   time.Time
+	askedAt  time.Time
+	owners   [engine.Slots]engine.NodeID
+
+	standIns atomic.Pointer[standIns]
+}
+
+// standIns are the slots, anywhere in the cluster, that are not with their
+// preferred owner.
+type standIns struct {
+	owners map[uint16]engine.NodeID
+	at     time.Time
+}
+
+// Topology says who owns each slot, as well as this node can tell without delay.
+// It is worked out only when asked for, and is nil until the node has a map.
+func (a *Agent) Topology() *front.Topology {
+	c, m := &a.topology, a.currentMap()
+	if m == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.madeFrom == m && time.Since(c.madeAt) < topologyLife {
+		return c.snapshot
+	}
+	holdsAll := len(m.Layout.Ring) <= m.Replicas && slices.Contains(m.Layout.Ring, a.self.ID)
+	if !holdsAll && time.Since(c.askedAt) > standInsLife {
+		c.askedAt = time.Now()
+		a.askForStandIns()
+	}
+	a.findOwners(m, &c.owners)
+	nodes := a.clientNodes(m)
+	if c.madeFrom != m || c.snapshot.Owners != c.owners || !slices.Equal(c.snapshot.Nodes, nodes) {
+		c.snapshot = &front.Topology{Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
+	}
+	c.madeFrom, c.madeAt = m, time.Now()
+	return c.snapshot
+}
+
+func (a *Agent) askForStandIns() {
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		slots, err := callSteward(context.Background(), a, standInsCall, standInsLife, None{})
+		if err != nil {
+			return
+		}
+		s := &standIns{map[uint16]engine.NodeID{}, time.Now()}
+		for owner, set := range slots {
+			for slot := range set.All() {
+				s.owners[slot] = owner
+			}
+		}
+		a.topology.standIns.Store(s)
+	}()
+	select {
+	case <-answered:
+	case <-time.After(standInsWait):
+	}
+}
+
+// findOwners believes the core about slots that this node holds, since it hears
+// their owners. About other slots the core knows only what forwarding last
+// showed it, so the steward's recent word comes first.
+func (a *Agent) findOwners(m *clustermap.Map, owners *[engine.Slots]engine.NodeID) {
+	a.node.Do(func(core *engine.Node) {
+		for slot := range uint16(engine.Slots) {
+			owners[slot] = core.Owner(slot)
+		}
+	})
+	told := a.topology.standIns.Load()
+	recent := told != nil && time.Since(told.at) < pulseLife
+	for slot := range uint16(engine.Slots) {
+		members := m.Members(slot)
+		if recent && (owners[slot] == 0 || !slices.Contains(members, a.self.ID)) {
+			owners[slot] = told.owners[slot]
+		} else if !slices.Contains(members, a.self.ID) && !slices.Contains(members, owners[slot]) {
+			owners[slot] = 0
+		}
+		if owners[slot] == 0 {
+			owners[slot] = members[0]
+		}
+	}
+}
+
+// clientNodes always includes this node, which serves even if the map lacks it.
+func (a *Agent) clientNodes(m *clustermap.Map) []front.Node {
+	nodes := make([]front.Node, 0, len(m.Nodes)+1)
+	add := func(n clustermap.Node) {
+		nodes = append(nodes, front.Node{ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out})
+	}
+	for _, entry := range m.Nodes {
+		if n, _ := a.locate(entry.ID); n.ID == a.self.ID {
+			add(a.self)
+		} else if entry.State != clustermap.Replaced && a.Admits(n.ID) {
+			add(n)
+		}
+	}
+	if _, ok := m.Node(a.self.ID); !ok {
+		add(a.self)
+	}
+	return nodes
+}

@@ -1,0 +1,164 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/placement"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	// glanceEvery is how soon a change in the number of owned slots is noticed.
+	glanceEvery = 500 * time.Millisecond
+	// scanEvery is how often rates are measured, and the steward reminded.
+	scanEvery = time.Second
+	// idleScanEvery is how often a node with nothing to report looks for silent
+	// neighbours.
+	idleScanEvery = 10 * time.Second
+
+	// A slot is hot at hotRate operations a second, if that is also hotFactor
+	// times the rate of its owner's median slot.
+	hotRate, hotFactor = 200, 4
+	// maxHot bounds the hot slots that one node reports.
+	maxHot = 32
+)
+
+// pulse is what a node tells the steward. At rest it is empty, and is not sent.
+type pulse struct {
+	From engine.NodeID `json:"from"`
+	// StandIn holds the slots that the node owns though the map prefers another.
+	StandIn slotset.Set         `json:"standIn,omitzero"`
+	Hot     []placement.HotSlot `json:"hot,omitempty"`
+	// Dead lists the neighbours that have been silent for Config.RepairAfter.
+	Dead []engine.NodeID `json:"dead,omitempty"`
+}
+
+func (p pulse) empty() bool { return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead) == 0 }
+
+// watcher is what the scans of one node remember.
+type watcher struct {
+	scanned     time.Time
+	stats       engine.Stats
+	eventful    bool // the last scan found something to keep an eye on
+	tenures     map[uint16]tenure
+	silentSince map[engine.NodeID]time.Time
+	rates       []float64
+}
+
+type tenure struct {
+	epoch      uint32
+	operations uint64
+}
+
+// watch looks at the slots that this node owns, and reports what is unusual.
+func (a *Agent) watch(ctx context.Context) {
+	w := &watcher{tenures: map[uint16]tenure{}}
+	told := false
+	for wait.For(ctx, glanceEvery) {
+		var p pulse
+		var stats engine.Stats
+		a.node.Do(func(core *engine.Node) { stats = core.Stats() })
+		if a.Founded() && w.due(stats) {
+			w.stats, p = stats, w.scan(a)
+			w.eventful = !p.empty() || len(w.silentSince) > 0
+		}
+		if p.From != 0 && (told || !p.empty()) {
+			_, _ = callSteward(ctx, a, pulseCall, scanEvery/2, p) // the next scan repeats it
+			told = !p.empty()
+		}
+	}
+}
+
+// due spares a node at rest most scans, which hold up the core.
+func (w *watcher) due(stats engine.Stats) bool {
+	since := time.Since(w.scanned)
+	busy := stats.Operations-w.stats.Operations >= hotRate
+	return stats.OwnedSlots != w.stats.OwnedSlots || since >= idleScanEvery || since >= scanEvery && (busy || w.eventful)
+}
+
+func (w *watcher) scan(a *Agent) pulse {
+	now, m := time.Now(), a.currentMap()
+	elapsed := now.Sub(w.scanned).Seconds()
+	p, silent := pulse{From: a.self.ID}, map[engine.NodeID]time.Time{}
+	suspects := map[engine.NodeID]bool{}
+	w.scanned, w.rates = now, w.rates[:0]
+	engine.ReportServingInSteps(a.doGently, func(r *engine.SlotReport) {
+		if m.Members(r.Slot)[0] != a.self.ID {
+			p.StandIn.Add(r.Slot)
+		}
+		addSuspects(suspects, r, m.Members(r.Slot))
+		rate := float64(w.operationsSinceScan(r)) / elapsed
+		if w.rates = append(w.rates, rate); rate >= hotRate {
+			p.Hot = append(p.Hot, placement.HotSlot{Slot: r.Slot, Owner: a.self.ID, PerSecond: rate, Takers: takers(r, a.self.ID)})
+		}
+	})
+	a.node.Do(func(core *engine.Node) {
+		for id := range suspects {
+			if !core.Hears(id) {
+				silent[id] = cmp.Or(w.silentSince[id], now)
+			}
+		}
+	})
+	p.Hot, w.silentSince = hottest(p.Hot, w.rates), silent
+	for id, since := range silent {
+		if a.config.RepairAfter > 0 && now.Sub(since) >= a.config.RepairAfter {
+			p.Dead = append(p.Dead, id)
+		}
+	}
+	return p
+}
+
+// addSuspects includes the nodes to which the slot should move. One that died as it
+// joined is a member of no slot, yet holds up all that wait for it.
+func addSuspects(suspects map[engine.NodeID]bool, r *engine.SlotReport, wanted []engine.NodeID) {
+	for _, member := range r.Members {
+		if !member.Reachable {
+			suspects[member.ID] = true
+		}
+	}
+	if r.Moving {
+		for _, id := range wanted {
+			suspects[id] = true
+		}
+	}
+}
+
+func (w *watcher) operationsSinceScan(r *engine.SlotReport) uint64 {
+	if r.Operations == 0 {
+		return 0
+	}
+	last := w.tenures[r.Slot]
+	w.tenures[r.Slot] = tenure{r.Epoch, r.Operations}
+	if last.epoch != r.Epoch || last.operations > r.Operations {
+		return r.Operations
+	}
+	return r.Operations - last.operations
+}
+
+func takers(r *engine.SlotReport, self engine.NodeID) []engine.NodeID {
+	var ids []engine.NodeID
+	for _, m := range r.Members {
+		// Under load every member is a little behind, so CaughtUp is not asked for.
+		if m.ID != self && m.Voter && m.Ready && m.Trusted {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// hottest keeps the busy slots that stand out from their owner's others.
+func hottest(busy []placement.HotSlot, rates []float64) []placement.HotSlot {
+	if len(busy) == 0 {
+		return nil
+	}
+	slices.Sort(rates)
+	bar := hotFactor * rates[(len(rates)-1)/2]
+	busy = slices.DeleteFunc(busy, func(h placement.HotSlot) bool { return h.PerSecond < bar })
+	slices.SortFunc(busy, func(a, b placement.HotSlot) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
+	return busy[:min(len(busy), maxHot)]
+}

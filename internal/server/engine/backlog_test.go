@@ -1,0 +1,167 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// flood gives the owner's step room for one operation, and submits count additions.
+func (g *slotRig) flood(via, count int) (requests []*Request) {
+	g.runFor(idleTick)
+	g.nodes[g.owner()].limits.StepWork = 1
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+	for range count {
+		r := &Request{Kind: Write, Key: []byte("uk"), Op: add.Append(nil), Session: 1}
+		requests = append(requests, r)
+		g.nodes[via].Submit(r)
+	}
+	return requests
+}
+
+// expectInOrder awaits the additions, and returns how many ran. The rest must be refused.
+func (g *slotRig) expectInOrder(requests []*Request) (ran int64) {
+	g.until("all have ended", func() bool {
+		return !slices.ContainsFunc(requests, func(r *Request) bool { return r.transit != transit{} })
+	})
+	for i, r := range requests {
+		if r.Status == Overloaded {
+			continue
+		}
+		var last op.Token
+		for rest := r.Reply; len(rest) > 0; {
+			last, rest, _ = op.NextToken(rest)
+		}
+		if ran++; r.Status != OK || last.Int != ran {
+			g.Fatalf("addition %d ended with status %d and the number %d, not %d", i, r.Status, last.Int, ran)
+		}
+	}
+	return ran
+}
+
+func TestAnOwnerRefusesWhatItCannotRunInTime(t *testing.T) {
+	g := newSlotRig(t)
+	steps := int64(longestDeferral / time.Millisecond)
+	if ran := g.expectInOrder(g.flood((g.owner()+1)%3, 2000)); ran < steps-5 || ran > steps+5 {
+		t.Errorf("%d additions ran in %d steps", ran, steps)
+	}
+}
+
+func TestWhatIsPutOffFollowsAHandOver(t *testing.T) {
+	g := newSlotRig(t)
+	owner := g.nodes[g.owner()]
+	requests := g.flood((g.owner()+1)%3, 100)
+	g.runFor(5 * time.Millisecond)
+	owner.handOver(owner.slot(0), owner.successor(owner.slot(0)))
+	if ran := g.expectInOrder(requests); ran != 100 || owner.proposer.deferredBytes != 0 {
+		t.Errorf("%d additions ran, and %d bytes are left", ran, owner.proposer.deferredBytes)
+	}
+}
+
+func TestLargeOperationsWaitForAJammedLink(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(idleTick)
+	owner, via := g.owner(), (g.owner()+1)%3
+	for _, ends := range [][2]int{{via, owner}, {owner, via}} {
+		set := g.largeWrite()
+		large := &Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)}
+		g.nodes[ends[0]].SetJams([]NodeID{NodeID(ends[1] + 1)})
+		g.nodes[via].Submit(large)
+		g.runFor(idleTick)
+		if large.transit == (transit{}) {
+			t.Fatalf("node %d sent into a jam", ends[0])
+		}
+		if ends[0] == owner {
+			g.expectRead(via, OK, askEvery)
+		}
+		g.nodes[ends[0]].SetJams(nil)
+		if g.until("the write ends", func() bool { return large.transit == transit{} }); large.Status != OK {
+			t.Errorf("the status is %d", large.Status)
+		}
+	}
+}
+
+func TestABusySlotDoesNotHoldUpOthers(t *testing.T) {
+	c := newTrio(t, ignore, ignore)
+	c.place(trioIDs...)
+	for _, n := range c.nodes {
+		n.Found()
+	}
+	for range 2 * shortestTenure / busyTick {
+		c.step(t)
+	}
+	c.nodes[1].limits.StepWork = 1
+	read := func(slot uint16) *Request {
+		r := &Request{Slot: slot, Key: []byte("uk"), Op: (&op.Op{Code: op.Get}).Append(nil), Status: Unknown}
+		c.nodes[2].Submit(r)
+		return r
+	}
+	for range 50 {
+		read(1)
+	}
+	busy, other := read(1), read(2)
+	for range 6 {
+		c.step(t)
+	}
+	if busy.Status == OK || other.Status != OK {
+		t.Errorf("the busy slot's last read has status %d, and the other's %d", busy.Status, other.Status)
+	}
+}
+
+func TestAWatchDoesNotHoldUpWhatWaitedForAJam(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(time.Second)
+	owner, via := g.owner(), (g.owner()+1)%3
+	g.nodes[via].Submit(&Request{Kind: Watch, Key: []byte("uwatched"), Op: (&op.Op{Code: op.Wait}).Append(nil), Hold: MaxHold})
+	g.runFor(busyTick)
+	set := g.largeWrite()
+	g.nodes[via].SetJams([]NodeID{NodeID(owner + 1)})
+	g.nodes[via].Submit(&Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)})
+	g.step()
+	g.nodes[via].SetJams(nil)
+	g.expectRead(via, OK, askEvery)
+}
+
+func TestAnotherNodesBacklogDoesNotSpoilAResend(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(time.Second)
+	owner, via, other := g.owner(), (g.owner()+1)%3, (g.owner()+2)%3
+	g.flood(other, 100)
+	g.runFor(3 * time.Millisecond)
+	g.cut[via][owner] = true // The first tries never arrive.
+	var requests []*Request
+	for lane := range uint64(5) {
+		add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Lane: lane + 1, Time: testEpoch.Add(g.now).UnixMicro()}}
+		requests = append(requests, &Request{Kind: WriteOnce, Key: []byte("uk"), Op: add.Append(nil), Session: 7})
+		g.nodes[via].Submit(requests[lane])
+	}
+	g.step()
+	g.cut[via][owner] = false
+	g.nodes[via].recall(g.nodes[via].route(0))
+	g.runFor(time.Second)
+	for i, r := range requests {
+		if r.Status != OK {
+			t.Errorf("write %d ended with status %d", i, r.Status)
+		}
+	}
+}
+
+func TestAResentReadDoesNotFollowALaterWriteThatWasPutOff(t *testing.T) {
+	g := newSlotRig(t)
+	owner, via := g.owner(), (g.owner()+1)%3
+	g.flood((owner+2)%3, 100)
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Lane: 1, Time: testEpoch.Add(g.now).UnixMicro()}}
+	read := &Request{Key: []byte("uk"), Op: (&op.Op{Code: op.Get}).Append(nil), Session: 7}
+	write := &Request{Kind: WriteOnce, Key: []byte("uk"), Op: add.Append(nil), Session: 7}
+	for _, r := range []*Request{read, write} {
+		g.cut[via][owner] = r == read
+		g.nodes[via].Submit(r)
+		g.runFor(3 * time.Millisecond)
+	}
+	g.nodes[via].recall(g.nodes[via].route(0))
+	if g.runFor(time.Second); read.Status != Overloaded || write.Status != OK {
+		t.Errorf("the read ended with status %d, and the write with %d", read.Status, write.Status)
+	}
+}

@@ -1,0 +1,203 @@
+package engine
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
+)
+
+// rig is five cores in one goroutine, with no sockets or disks. Its times are
+// the sum over all five, so they show what the protocol itself costs.
+type rig struct {
+	nodes   mesh
+	now     time.Duration
+	random  *rand.Rand
+	spare   []*Request
+	batches [5][]*Request
+	done    int
+	// kept are the commits that node 0 would find on its disk, from number keptFrom.
+	kept     [][]byte
+	keptFrom uint64
+	recorded bool
+
+	diskBytes, peerBytes int
+}
+
+const rigRegisters, rigLanes = 2_000_000, 40_000
+
+var rigEpoch = time.Unix(1<<31, 0)
+
+func newRig(b *testing.B, recorded bool) *rig {
+	g := &rig{nodes: make([]*Node, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, recorded: recorded}
+	for i := range g.nodes {
+		g.start(b, i, 1, nil)
+		g.nodes[i].Found()
+	}
+	g.settle(b)
+	for i := range rigRegisters {
+		if g.submit(i, op.Op{Code: op.Add, Number: 1}); i%2000 == 0 {
+			g.step(b)
+		}
+	}
+	g.settle(b)
+	return g
+}
+
+func (g *rig) start(b *testing.B, i int, run uint64, commits [][]byte) {
+	n := New(Config{ID: NodeID(i + 1), Incarnation: run, Run: run*8 + uint64(i), RetryWindow: 10 * time.Second})
+	ring := []NodeID{1, 2, 3, 4, 5, 1, 2, 3, 4}
+	n.SetPlacement(func(slot uint16) []NodeID { return ring[slot%5:][:5] })
+	for _, payload := range commits {
+		if err := n.Load(payload); err != nil {
+			b.Fatal(err)
+		}
+	}
+	if err := n.Start(g.keptFrom+uint64(len(commits))-1, g.keptFrom); err != nil {
+		b.Fatal(err)
+	}
+	g.nodes.add(i, n)
+}
+
+func (g *rig) submit(register int, o op.Op) {
+	if len(g.spare) == 0 {
+		g.spare = append(g.spare, &Request{})
+	}
+	r := g.spare[len(g.spare)-1]
+	g.spare = g.spare[:len(g.spare)-1]
+	o.Shape = op.VerdictNumber
+	if r.Kind = WriteOnce; o.Code == op.Get {
+		r.Kind, o.Shape = Read, op.Versioned
+	}
+	r.Key, r.Op = strconv.AppendInt(append(r.Key[:0], "ubench:promo:"...), int64(register), 10), o.Append(r.Op[:0])
+	r.Slot = keyslot.Of(r.Key[1:])
+	g.batches[r.Slot%5] = append(g.batches[r.Slot%5], r)
+}
+
+// step lets each node run one batch, and reports whether any had news.
+func (g *rig) step(b *testing.B) (news bool) {
+	g.now += time.Millisecond
+	for i, n := range g.nodes {
+		if n == nil {
+			continue
+		}
+		n.SubmitAll(g.batches[i])
+		g.batches[i] = g.batches[i][:0]
+		ready := n.Flush()
+		for _, frame := range ready.Frames {
+			g.peerBytes += len(frame.Data)
+			news = news || len(frame.Data) > framePrefix
+			if err := g.nodes[frame.To-1].Receive(n.cfg.ID, frame.Data); err != nil {
+				b.Fatal(err)
+			}
+		}
+		for _, r := range ready.Done {
+			if r.Status != OK {
+				b.Fatalf("status %d", r.Status)
+			}
+		}
+		g.spare, g.done = append(g.spare, ready.Done...), g.done+len(ready.Done)
+		if c := ready.Commit; c != nil {
+			g.store(i, c)
+			news = true
+			n.Stored()
+		}
+		n.Advance(g.now, rigEpoch.Add(g.now))
+	}
+	return news
+}
+
+func (g *rig) store(i int, c *Commit) {
+	if g.diskBytes += len(c.Payload); i == 0 && g.recorded {
+		g.kept = append(g.kept, bytes.Clone(c.Payload))[c.KeepFrom-g.keptFrom:]
+		g.keptFrom = c.KeepFrom
+	}
+}
+
+// settle steps until nothing more happens, and returns how many steps that took.
+func (g *rig) settle(b *testing.B) (steps int) {
+	for quiet := 0; quiet < 3; steps++ {
+		if quiet++; g.step(b) {
+			quiet = 0
+		}
+	}
+	return steps - 3
+}
+
+// drive runs count operations, 300 in each millisecond of the nodes' time.
+func (g *rig) drive(b *testing.B, count int, pick func() (register int, write bool)) {
+	for i := range count {
+		register, write := pick()
+		o := op.Op{Code: op.Get}
+		if write {
+			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: uint64(1 + i%rigLanes), Time: rigEpoch.Add(g.now).UnixMicro()}}
+		}
+		if g.submit(register, o); i%300 == 299 {
+			g.step(b)
+		}
+	}
+	g.settle(b)
+}
+
+func (g *rig) rush() func() (int, bool) {
+	zipf := rand.NewZipf(g.random, 1.01, 1, rigRegisters-11)
+	return func() (int, bool) {
+		if g.random.IntN(3) > 0 {
+			return g.random.IntN(10), g.random.IntN(2) == 0
+		}
+		return 10 + int(zipf.Uint64()), g.random.IntN(2) == 0
+	}
+}
+
+// pastWindow is enough operations for receipts to be in steady state.
+const pastWindow = 4_000_000
+
+func BenchmarkOperations(b *testing.B) {
+	for name, traffic := range map[string]func(*rig) func() (int, bool){
+		"rush": (*rig).rush,
+		"hot":  func(*rig) func() (int, bool) { return func() (int, bool) { return 0, true } },
+		"spread": func(g *rig) func() (int, bool) {
+			return func() (int, bool) { return g.random.IntN(rigRegisters), true }
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			const batch = 300_000
+			g := newRig(b, false)
+			pick := traffic(g)
+			if name != "spread" { // which would take minutes
+				g.drive(b, pastWindow, pick)
+			}
+			g.done, g.diskBytes, g.peerBytes = 0, 0, 0
+			for b.Loop() {
+				g.drive(b, batch, pick)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(g.done), "ns/request")
+			b.ReportMetric(float64(g.diskBytes)/float64(g.done), "disk-B/request")
+			b.ReportMetric(float64(g.peerBytes)/float64(g.done), "peer-B/request")
+		})
+	}
+}
+
+// BenchmarkFailover kills a node, and starts it again untrusted.
+func BenchmarkFailover(b *testing.B) {
+	g := newRig(b, true)
+	g.drive(b, pastWindow, g.rush())
+	timed := func(unit string, f func()) {
+		began := time.Now()
+		f()
+		b.ReportMetric(time.Since(began).Seconds()*1000, unit)
+	}
+	for run := uint64(2); b.Loop(); run++ {
+		g.nodes.kill(0)
+		timed("takeover-ms", func() { b.ReportMetric(float64(g.settle(b)), "takeover-steps") })
+		timed("load-ms", func() { g.start(b, 0, run, g.kept) })
+		timed("rejoin-ms", func() { b.ReportMetric(float64(g.settle(b)), "rejoin-steps") })
+		for range 2 * longestProbation / time.Millisecond {
+			g.step(b)
+		}
+	}
+}

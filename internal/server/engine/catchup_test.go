@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+func (g *slotRig) largeWrite() op.Op {
+	value := make([]byte, 2*g.limits.LargeChange)
+	for i := range value {
+		value[i] = byte(g.random.Uint32())
+	}
+	return op.Op{Code: op.Set, Value: value}
+}
+
+func TestALargeChangeDoesNotWaitForASlowDisk(t *testing.T) {
+	for slow := range 3 {
+		g := newSlotRig(t)
+		g.stuck[slow] = true
+		g.fill("uother", 1)
+		g.runFor(slowCommit + 2*idleTick)
+		if status, took := g.do(g.owner(), Write, g.largeWrite()); status != OK || took >= recallSparedAfter {
+			t.Errorf("with disk %d slow, the write ended with status %d after %v", slow, status, took)
+		}
+	}
+}
+
+func TestReadsDoNotDelayTheRecallOfASparedMember(t *testing.T) {
+	g := newSlotRig(t)
+	owner, began := g.nodes[g.owner()], g.now
+	g.stuck[g.owner()] = true
+	set, get := g.largeWrite(), op.Op{Code: op.Get}
+	write := &Request{Kind: Write, Key: []byte("uk"), Op: set.Append(nil)}
+	owner.Submit(write)
+	g.until("the write ends", func() bool {
+		if g.now%(2*time.Millisecond) == 0 {
+			owner.Submit(&Request{Key: []byte("uother"), Op: get.Append(nil)})
+		}
+		return write.transit == transit{}
+	})
+	if took := g.now - began; write.Status != OK || took > spareFor/4 {
+		t.Errorf("the write ended with status %d after %v", write.Status, took)
+	}
+}
+
+// member returns what the owner reports of a node.
+func (g *slotRig) member(i int) (m MemberReport) {
+	g.nodes[g.owner()].Report(func(r *SlotReport) { m = r.Members[i] })
+	return m
+}
+
+func TestASparedMemberIsExcusedOnlyForAWhile(t *testing.T) {
+	g := newSlotRig(t)
+	for began := g.now; g.now < began+2*excuseFor; g.runFor(spareFor / 50) {
+		g.do(g.owner(), Write, g.largeWrite())
+		for i := range g.nodes {
+			if m := g.member(i); !m.CaughtUp && !m.Spared {
+				t.Fatalf("after %v of rewrites, node %d is reported as behind", g.now-began, i)
+			}
+		}
+	}
+	g.until("the slot is whole", g.whole)
+	g.do(g.owner(), Write, g.largeWrite())
+	left := slices.IndexFunc(g.nodes[g.owner()].slots[0].lead.followers, func(f follower) bool { return f.state == spared })
+	g.stuck[left] = true
+	g.runFor(excuseFor)
+	if m := g.member(left); m.CaughtUp || m.Spared {
+		t.Errorf("a member that never caught up is reported as %+v", m)
+	}
+}
+
+func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
+	g := newSlotRig(t)
+	owner := g.nodes[g.owner()]
+	g.stuck[g.owner()] = true // so that the write needs the member that is spared
+	set := g.largeWrite()
+	write := &Request{Kind: Write, Key: []byte("uk"), Op: set.Append(nil)}
+	owner.Submit(write)
+	g.until("the write ends", func() bool {
+		for _, p := range owner.peerList {
+			if p.offered > 0 {
+				t.Fatalf("node %d's window is charged with %d bytes", p.id, p.offered)
+			}
+		}
+		return write.transit == transit{}
+	})
+	if write.Status != OK {
+		t.Errorf("the write ended with status %d", write.Status)
+	}
+}

@@ -1,0 +1,113 @@
+package engine
+
+import "time"
+
+// Limits bound a node's queues and the size of its steps.
+type Limits struct {
+	// Pending and PendingBytes bound the requests that this node has taken from
+	// its clients and not answered. Beyond them a request is Overloaded.
+	Pending, PendingBytes int
+	// Waiting and WaitingBytes bound the operations that have run here and await
+	// a majority. Beyond them an operation is Overloaded.
+	Waiting, WaitingBytes int
+	// StepWork bounds the work on the operations that come in one batch. As much again may
+	// go to cheap ones, and to those that were put off. DeferredBytes bounds the latter;
+	// beyond it an operation is Overloaded.
+	StepWork      time.Duration
+	DeferredBytes int
+	// CostlyWindow is the part of WaitingBytes beyond which costly operations are put off.
+	CostlyWindow int
+	// Watches bounds the watches held here. Beyond it a watch is Overloaded.
+	Watches int
+	// ReceiptBytes bounds the receipts held. Beyond it new ids are refused.
+	ReceiptBytes int64
+	// UnstoredBytes bounds the states that await the disk. Beyond it the node
+	// takes no accepts, and is caught up later.
+	UnstoredBytes int
+	// LargeChange is the size from which a state goes at first to a bare majority.
+	LargeChange int
+	// PageRecords and PageBytes bound the registers that one listing covers.
+	PageRecords, PageBytes int
+	// PageParts bounds the parts that one want lists, and is at least 2. PageBytes
+	// also bounds the parts in its answer, which has at least one.
+	PageParts int
+	// FetchPages is how many pages a takeover fetches before it lets their holder try.
+	FetchPages int
+	// CatchUps bounds the slots in which one peer is caught up at a time, and
+	// CatchUpBytes the pages that are on their way to it.
+	CatchUps, CatchUpBytes int
+	// Campaigns bounds the takeovers under way for slots that no request awaits.
+	Campaigns int
+	// Moves bounds the slots that this node moves at a time. In one step it starts
+	// half as many hand-overs if it is retiring, and an eighth otherwise.
+	Moves int
+	// Delay bounds the round trip that is allowed for, and so the pacing of frames
+	// and the lengthening of timers.
+	Delay time.Duration
+	// Mesh is the largest cluster in which any node may forward straight to any other.
+	Mesh int
+	// TidyRecords bounds the records that the collection of garbage looks at in one tick.
+	TidyRecords int
+	// BucketRecords is the unit in which large slots are stored and compared.
+	BucketRecords int
+	// KeptBytes is how much of the disk may hold replaced states for free.
+	KeptBytes int64
+	// CarryBytes is how many bytes of new states may await the disk before as many
+	// unchanged ones are added to them.
+	CarryBytes int
+	// BlockBytes is the least that a commit takes on disk.
+	BlockBytes int
+}
+
+// DefaultLimits suit a node with about 2 GB of memory.
+func DefaultLimits() Limits {
+	return Limits{
+		Pending: 1 << 17, PendingBytes: 128 << 20,
+		Waiting: 1 << 16, WaitingBytes: 128 << 20,
+		StepWork: 2 * time.Millisecond, DeferredBytes: 128 << 20, CostlyWindow: 4 << 20,
+		Watches:       1 << 17,
+		ReceiptBytes:  1 << 30,
+		UnstoredBytes: 128 << 20,
+		LargeChange:   16 << 10,
+		PageRecords:   2048, PageBytes: 256 << 10,
+		PageParts:  2048,
+		FetchPages: 8,
+		CatchUps:   128, CatchUpBytes: 128 << 10,
+		Campaigns:     96,
+		Moves:         64,
+		Delay:         500 * time.Millisecond,
+		Mesh:          64,
+		TidyRecords:   1024,
+		BucketRecords: 512,
+		KeptBytes:     1 << 20,
+		CarryBytes:    128 << 10,
+		BlockBytes:    4096,
+	}
+}
+
+// Timers affect only how soon things happen, never what is answered.
+const (
+	// busyTick and idleTick are how often timers are looked at.
+	busyTick = 5 * time.Millisecond
+	idleTick = 50 * time.Millisecond
+	// heartbeatAfter is a little under idleTick, so that a node at rest sends
+	// all its heartbeats in one waking.
+	heartbeatAfter = 40 * time.Millisecond
+	// suspectAfter is the silence after which a peer counts as gone.
+	suspectAfter = 200 * time.Millisecond
+	// longestStep caps what one Advance adds to the clock of the timers, so that
+	// a node that was paused does not blame its peers.
+	longestStep = 2 * idleTick
+	// cutOffAfter is the time without a majority after which requests fail at once.
+	cutOffAfter = 500 * time.Millisecond
+	// answerWithin leaves a fifth of the promised second for the way in and out.
+	answerWithin = 800 * time.Millisecond
+	// giveUpAfter ends a campaign, tenure or catch-up that makes no progress.
+	giveUpAfter = time.Second
+	// stalledAfter is how long a commit may take before the node gives its slots away.
+	stalledAfter = time.Second
+	// After a commit that takes slowCommit, the disk counts as slow for slowLasts.
+	slowCommit, slowLasts = 2 * recallSparedAfter, time.Second
+	// never is later than any timer.
+	never = time.Duration(1 << 62)
+)

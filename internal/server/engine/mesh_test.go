@@ -1,0 +1,23 @@
+package engine
+
+// mesh is cores that are all linked to each other. One that is down is nil.
+type mesh []*Node
+
+func (m mesh) add(i int, n *Node) {
+	m[i] = n
+	for _, other := range m {
+		if other != nil {
+			n.PeerUp(other.cfg.ID, other.cfg.Incarnation, other.cfg.Run)
+			other.PeerUp(n.cfg.ID, n.cfg.Incarnation, n.cfg.Run)
+		}
+	}
+}
+
+func (m mesh) kill(i int) {
+	m[i] = nil
+	for _, n := range m {
+		if n != nil {
+			n.PeerDown(NodeID(i + 1))
+		}
+	}
+}

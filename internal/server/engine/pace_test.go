@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+const pacedSlots = 200
+
+// place puts slots 1 to pacedSlots on the given members.
+func (c *trio) place(members ...NodeID) {
+	for _, n := range c.nodes {
+		n.SetPlacement(func(slot uint16) []NodeID {
+			if slot == 0 {
+				return trioIDs
+			} else if slot <= pacedSlots {
+				return members
+			}
+			return nil
+		})
+	}
+}
+
+// stepsToMove counts the steps until node 1's slots have only the members 1 and 2.
+func stepsToMove(t *testing.T, busy, dead bool) (steps int) {
+	c := newTrio(t, ignore, ignore)
+	c.place(trioIDs...)
+	for _, n := range c.nodes {
+		n.Found()
+	}
+	step := func() {
+		if busy {
+			c.nodes[1].Submit(&Request{Slot: 1, Kind: Read, Key: []byte("uk"), Op: (&op.Op{Code: op.Get}).Append(nil)})
+		}
+		c.step(t)
+	}
+	for range 2 * shortestTenure / busyTick {
+		step()
+	}
+	if dead {
+		for _, id := range trioIDs[:2] {
+			c.nodes[id].PeerDown(3)
+			c.nodes[3].PeerDown(id)
+		}
+	}
+	c.place(1, 2)
+	for moving := pacedSlots; moving > 0; steps++ {
+		if step(); steps > int(2*spreadOver/busyTick) {
+			t.Fatalf("%d slots never moved", moving)
+		}
+		moving = 0
+		c.nodes[1].Report(func(r *SlotReport) {
+			if r.Slot != 0 && (!r.Serving || r.Moving) {
+				moving++
+			}
+		})
+	}
+	return steps
+}
+
+func TestMovesArePacedOnlyForClients(t *testing.T) {
+	paced := int(pacedSlots * longestGap / busyTick)
+	if steps := stepsToMove(t, true, false); steps < paced*9/10 || steps > paced*5/4 {
+		t.Errorf("with clients the moves took %d steps, not about %d", steps, paced)
+	}
+	if steps := stepsToMove(t, false, false); steps > paced/10 {
+		t.Errorf("without clients the moves took %d steps", steps)
+	}
+	if steps := stepsToMove(t, true, true); steps > paced/10 {
+		t.Errorf("away from a member that has just died, the moves took %d steps", steps)
+	}
+}
+
+func TestMovesThatDragOnGetMoreRoom(t *testing.T) {
+	n := New(Config{ID: 1, Limits: DefaultLimits()})
+	n.steering.pace.busyUntil = never
+	for turn, want := range []int{busyMoves, 2 * busyMoves, 4 * busyMoves, n.limits.Moves, n.limits.Moves} {
+		n.awake = time.Duration(turn) * spreadOver
+		for n.mayStartMove() {
+			n.steering.moving++
+		}
+		if n.tickSteering(); n.steering.moving != want {
+			t.Errorf("after %v, %d moves are under way, not %d", n.awake, n.steering.moving, want)
+		}
+	}
+	n.steering.moving = 0
+	n.tickSteering()
+	if n.steering.moving = busyMoves; n.mayStartMove() {
+		t.Error("the next moves start with the room that the last ones had")
+	}
+}
+
+func TestSlotsTakeTurns(t *testing.T) {
+	var q slotQueue
+	for _, id := range []uint16{Slots - 1, 64, 63, 64} {
+		q.add(id)
+	}
+	for _, want := range []uint16{63, 64, Slots - 1, 63} {
+		if got := q.take(); got != want || q.count != 2 {
+			t.Fatalf("took %d, want %d, leaving %d", got, want, q.count)
+		}
+		q.add(want)
+	}
+}

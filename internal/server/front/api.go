@@ -1,0 +1,127 @@
+// Package front serves clients: it turns their RESP commands into requests for
+// the node, and the answers into replies, in order.
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/seat"
+)
+
+// Backend is the node behind a Server. Its methods are called from any goroutine.
+type Backend interface {
+	// Submit takes requests in order. It never blocks and does not keep the slice.
+	// Each request comes back through Server.Complete, if need be with the status
+	// Overloaded or Unavailable, and possibly before Submit returns.
+	Submit(reqs []*engine.Request)
+	// Topology returns the same pointer for as long as nothing has changed.
+	Topology() *Topology
+	// Admin runs the command REGRID verb body. An error becomes an ERR reply.
+	Admin(ctx context.Context, verb string, body []byte) ([]byte, error)
+}
+
+// Topology is an immutable snapshot of who owns what, as advice for clients. It
+// is nil or has no nodes until the cluster is founded.
+type Topology struct {
+	Self  engine.NodeID
+	Nodes []Node
+	// Owners has each slot's owner. A slot whose owner is not among Nodes is
+	// reported as Self's, since any node serves any key.
+	Owners [keyslot.Count]engine.NodeID
+	// Members returns the nodes that should hold a slot.
+	Members func(slot uint16) []engine.NodeID
+	// Epoch is the version of the cluster map.
+	Epoch uint64
+}
+
+// Node is a member of the cluster, as clients see it.
+type Node struct {
+	ID         engine.NodeID
+	Name, Zone string
+	// Addr is the host and port that clients dial.
+	Addr string
+	// Down is set if the node is known not to answer.
+	Down bool
+}
+
+// Authenticator checks passwords. It must be safe for concurrent use, and quick,
+// because other clients wait while it runs.
+type Authenticator interface {
+	// Authenticate returns NoRole for a wrong password. The user is "default" if
+	// the client named none.
+	Authenticate(user, password string) creds.Role
+}
+
+// Config sets up a Server. The zero value serves plain text to anyone.
+type Config struct {
+	// TLS, if set, is demanded of every client. Give Serve a plain listener.
+	TLS *tls.Config
+	// Auth, if nil, makes every client an Admin.
+	Auth Authenticator
+	// RequireIDs refuses writes that are not wrapped in ONCE.
+	RequireIDs bool
+	// AllowFlush enables FLUSHALL and FLUSHDB.
+	AllowFlush bool
+	// MaxClients bounds open connections. Zero means DefaultMaxClients.
+	MaxClients int
+	// Loops is the number of event loops. Zero means two.
+	Loops int
+	// Seats are for as many of the loops.
+	Seats []*seat.Seat
+	// Version is the product's version, for INFO.
+	Version string
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// DefaultMaxClients lets one node hold all of a large fleet's connections.
+const DefaultMaxClients = 100_000
+
+// ErrClosed is returned by Serve after Shutdown.
+var ErrClosed = errors.New("the server is shut down")
+
+// LatencyBounds are the upper bounds of the buckets of a Histogram. They double
+// from 64 µs to about 2 s.
+var LatencyBounds = func() (bounds [latencyBuckets]time.Duration) {
+	for i := range bounds {
+		bounds[i] = firstLatencyBound << i
+	}
+	return bounds
+}()
+
+const (
+	latencyBuckets    = 16
+	firstLatencyBound = 64 * time.Microsecond
+)
+
+// Histogram counts the time from reading a command to having its reply.
+type Histogram struct {
+	// Buckets are not cumulative. The last counts what exceeds every bound.
+	Buckets [latencyBuckets + 1]uint64
+	Count   uint64
+	Sum     time.Duration
+}
+
+// Stats are a Server's counters and gauges.
+type Stats struct {
+	Clients       int
+	InFlight      int   // requests that the backend holds
+	BufferedBytes int64 // partial commands, requests and unsent replies
+
+	Accepted, Rejected   uint64 // connections
+	Evicted              uint64 // connections closed for holding memory or stalling
+	Commands             uint64
+	BytesRead, BytesSent uint64
+	// Errors counts error replies by prefix, such as TRYAGAIN. The set of keys is
+	// fixed: any other prefix counts as ERR.
+	Errors map[string]uint64
+	// Reads and Writes leave out REG.WAIT.
+	Reads, Writes Histogram
+}

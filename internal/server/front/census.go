@@ -1,0 +1,51 @@
+package front
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// census lets all DBSIZE commands that wait share the next count, which asks
+// every slot. One that is under way will not do: it may have missed their writes.
+type census struct {
+	begun atomic.Uint64
+
+	mu sync.Mutex // held throughout a count
+	// reply and err are the outcome of count number ended.
+	ended uint64
+	reply []byte
+	err   error
+}
+
+func (s *session) dbSize([][]byte) {
+	server := s.loop.server
+	s.replyLater(func(ctx context.Context) ([]byte, error) {
+		return server.census.share(ctx, server.limited(server.countKeys))
+	})
+}
+
+func (c *census) share(ctx context.Context, count work) ([]byte, error) {
+	missed := c.begun.Load()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended <= missed {
+		c.ended = c.begun.Add(1)
+		c.reply, c.err = count(context.WithoutCancel(ctx)) // others go on waiting if this client leaves
+	}
+	return append([]byte(nil), c.reply...), c.err
+}
+
+func (s *Server) countKeys(ctx context.Context) ([]byte, error) {
+	var total int64
+	err := s.walk(ctx, maxWave, engine.ScanCount, func(pages []engine.ScanPage) error {
+		for _, page := range pages {
+			total += int64(page.Count)
+		}
+		return nil
+	})
+	return resp.AppendInt(nil, total), err
+}

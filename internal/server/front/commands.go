@@ -1,0 +1,167 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/server/command"
+)
+
+// builtin is a command that the server answers itself, since it names no register.
+type builtin struct {
+	// arity counts the command's own words too. A negative one is a minimum.
+	arity int
+	role  creds.Role
+	// run gets the arguments that follow those words.
+	run func(s *session, args [][]byte)
+	// subcommands are chosen by the second word, if there is one.
+	subcommands map[string]builtin
+	// inMulti is set if the command acts at once inside a transaction.
+	inMulti bool
+}
+
+// builtins is filled in by init, because COMMAND refers back to it.
+var builtins map[string]builtin
+
+func init() {
+	builtins = map[string]builtin{
+		"hello":     {arity: -1, run: (*session).hello},
+		"auth":      {arity: -2, run: (*session).auth},
+		"quit":      {arity: -1, run: (*session).quit, inMulti: true},
+		"reset":     {arity: 1, run: (*session).reset, inMulti: true},
+		"ping":      {arity: -1, role: creds.ReadOnly, run: (*session).ping},
+		"echo":      {arity: 2, role: creds.ReadOnly, run: (*session).ping},
+		"select":    {arity: 2, role: creds.ReadOnly, run: (*session).selectDatabase},
+		"time":      {arity: 1, role: creds.ReadOnly, run: (*session).time},
+		"info":      {arity: -1, role: creds.ReadOnly, run: (*session).info},
+		"multi":     {arity: 1, role: creds.ReadOnly, run: (*session).multi, inMulti: true},
+		"exec":      {arity: 1, role: creds.ReadOnly, run: (*session).exec, inMulti: true},
+		"discard":   {arity: 1, role: creds.ReadOnly, run: (*session).discard, inMulti: true},
+		"scan":      {arity: -2, role: creds.ReadOnly, run: (*session).scan},
+		"dbsize":    {arity: 1, role: creds.ReadOnly, run: (*session).dbSize},
+		"flushall":  {arity: -1, role: creds.Admin, run: (*session).flush},
+		"flushdb":   {arity: -1, role: creds.Admin, run: (*session).flush},
+		"regrid":    {arity: -2, role: creds.ReadOnly, run: (*session).admin},
+		"client":    {arity: -2, role: creds.ReadOnly, subcommands: clientCommands},
+		"cluster":   {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands},
+		"config":    {arity: -2, role: creds.ReadOnly, subcommands: configCommands},
+		"script":    {arity: -2, role: creds.ReadOnly, subcommands: scriptCommands},
+		"command":   {arity: -1, role: creds.ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
+		"function":  {arity: -2, role: creds.ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
+		"unwatch":   nothingToDo(1),
+		"asking":    nothingToDo(1),
+		"readonly":  nothingToDo(1),
+		"readwrite": nothingToDo(1),
+	}
+}
+
+// nothingToDo is a command that asks for what is always so here: any node serves
+// any key, nothing is watched, and no function is loaded.
+func nothingToDo(arity int) builtin {
+	return builtin{arity: arity, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyOK() }}
+}
+
+const (
+	errNoAuth = "NOAUTH Authentication required."
+	errSyntax = "ERR syntax error"
+)
+
+func (s *session) execute(args [][]byte) {
+	if len(args) == 0 {
+		return
+	}
+	s.loop.counters.commands++
+	switch spec := command.Lookup(args[0]); {
+	case spec == nil:
+		s.runBuiltin(lower(args[0]), args)
+	case s.role == creds.NoRole:
+		s.refuse(errNoAuth)
+	default:
+		s.runRegisterCommand(spec, args)
+	}
+}
+
+func (s *session) runBuiltin(name string, args [][]byte) {
+	b, ok := builtins[name]
+	if !ok {
+		s.refuseUnknown(name, args[0])
+		return
+	}
+	rest := args[1:]
+	if b.subcommands != nil && len(rest) > 0 {
+		sub := lower(rest[0])
+		if b, ok = b.subcommands[sub]; !ok {
+			s.refuse(fmt.Sprintf("ERR unknown subcommand '%s' for '%s'", printable(rest[0]), name))
+			return
+		}
+		name, rest = name+"|"+sub, rest[1:]
+	}
+	switch {
+	case len(args) != b.arity && (b.arity > 0 || len(args) < -b.arity):
+		s.refuse(errArity(name))
+	case s.role < b.role:
+		s.refuse(s.denial(name, b.role))
+	case s.transaction != nil && !b.inMulti:
+		s.refuse(errNotInMulti(name))
+	default:
+		b.run(s, rest)
+	}
+}
+
+func errArity(name string) string {
+	return fmt.Sprintf("ERR wrong number of arguments for '%s' command", name)
+}
+
+func (s *session) denial(name string, needed creds.Role) string {
+	if s.role == creds.NoRole {
+		return errNoAuth
+	}
+	return fmt.Sprintf("NOPERM '%s' needs the %s password", name, needed)
+}
+
+func (s *session) refuseUnknown(name string, typed []byte) {
+	if name == "post" || name == "host:" {
+		// A web page can make a browser post commands to a port on loopback.
+		s.fail("ERR this port speaks the Redis protocol, not HTTP")
+		return
+	}
+	text := fmt.Sprintf("ERR unknown command '%s'", printable(typed))
+	for _, group := range unsupported {
+		if slices.Contains(group.names, name) {
+			text += ": " + group.reason
+		}
+	}
+	s.refuse(text)
+}
+
+// unsupported explains the absence of the Redis commands that people try most.
+var unsupported = []struct {
+	reason string
+	names  []string
+}{
+	{"a register holds one string, counter or lease; there are no lists, hashes, sets or streams", strings.Fields(`
+		lpush rpush lpop rpop blpop brpop lrange llen lindex lrem lset ltrim lmove rpoplpush
+		hset hget hmset hmget hgetall hdel hincrby hincrbyfloat hexists hkeys hvals hlen hsetnx hscan
+		sadd srem spop smembers sismember scard sscan
+		zadd zrem zrange zrangebyscore zremrangebyscore zscore zcard zcount zincrby zpopmin zscan
+		xadd xread xrange xreadgroup pfadd pfcount geoadd`)},
+	{"regrid is atomic for one key only", strings.Fields("rename renamenx copy move bitop lcs msetex")},
+	{"edit bits with a script (EVAL), or bytes with SETRANGE", strings.Fields("setbit getbit bitcount bitpos bitfield")},
+	{"read the version with REG.GET and write with REG.SET IFVER, or use a script (EVAL)", []string{"watch"}},
+	{"there are no channels; REG.WAIT waits for a register to change", strings.Fields("publish subscribe psubscribe spublish ssubscribe")},
+	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},
+	{"a write is on a majority of disks before it is answered", strings.Fields("wait waitaof save bgsave bgrewriteaof")},
+}
+
+// maxQuoted bounds how much of a client's word is looked at or quoted.
+const maxQuoted = 128
+
+func lower(word []byte) string { return strings.ToLower(string(word[:min(len(word), maxQuoted)])) }
+
+// printable makes a client's word fit to quote in an error line.
+func printable(word []byte) []byte {
+	return bytes.Map(func(c rune) rune { return max(c, ' ') }, word[:min(len(word), maxQuoted)])
+}

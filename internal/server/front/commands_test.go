@@ -1,0 +1,292 @@
+package front
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+func TestBuiltins(t *testing.T) {
+	startRig(t, Config{}).dial().converse(`
+		ping hi                      -> "hi"
+		PING a b                     -> -ERR wrong number of arguments for 'ping' command
+		ECHO hi                      -> "hi"
+		SELECT 0                     -> OK
+		SELECT 1                     -> -ERR DB index is out of range...
+		HELLO 4                      -> -NOPROTO...
+		HELLO 3 SETNAME              -> -ERR Syntax error in HELLO option 'SETNAME'
+		HELLO 3 SETNAME me           -> ["server" "regrid" "version" "7.2.0" "proto" 3 "id" 1...
+		CLIENT GETNAME               -> "me"
+		CLIENT SETNAME é             -> -ERR Client names cannot...
+		CLIENT SETINFO LIB-NAME lib  -> OK
+		CLIENT LIST                  -> "id=1 addr=127.0.0.1:...
+		CLIENT TRACKING ON OPTIN     -> -ERR client-side caching is not supported...
+		CLIENT MAINT_NOTIFICATIONS   -> -ERR unknown subcommand...
+		CLIENT KILL ID 99            -> 0
+		RESET                        -> RESET
+		CLIENT GETNAME               -> nil
+		AUTH secret                  -> -ERR AUTH <password> called without...
+		CONFIG GET save DATAB*       -> ["databases" "1" "save" ""]
+		INFO persistence             -> "# Persistence\r\nloading:0\r\n"
+		COMMAND INFO once nope       -> [["once" -4 [write fast] 3 3 1 [] [] [] []] nil]
+		COMMAND GETKEYS SET k v      -> ["k"]
+		CLUSTER KEYSLOT foo          -> 12182
+		CLUSTER SLOTS                -> -CLUSTERDOWN this node is not part of a cluster yet...
+		CLUSTER INFO                 -> "cluster_state:fail...
+		SCRIPT LOAD return           -> "63143b6f8007b98c53ca2149822777b3566f9241"
+		SCRIPT EXISTS 63143b6f8007b98c53ca2149822777b3566f9241 0 -> [1 0]
+		SCRIPT FLUSH                 -> OK
+		EVALSHA 63143b6f8007b98c53ca2149822777b3566f9241 1 k -> -NOSCRIPT...
+		REGRID status {}             -> "status {}"
+		REGRID fail                  -> -ERR two  lines
+		LPUSH list 1                 -> -ERR unknown command 'LPUSH': a register holds...
+		FLUSHALL                     -> -ERR FLUSHALL and FLUSHDB delete every register...
+		QUIT                         -> OK`)
+}
+
+func TestRequestsDescribeTheirCommands(t *testing.T) {
+	r := startRig(t, Config{})
+	r.answerWith(func(req *engine.Request) {
+		req.Reply = op.AppendText(req.Reply, op.Status, fmt.Sprintf("%s %d %d %d", req.Key, req.Slot, req.Kind, req.Session))
+	})
+	r.dial().converse(fmt.Sprintf(`
+		GET foo                          -> ufoo 12182 %d 1
+		INCR {foo}x                      -> u{foo}x 12182 %d 1
+		ONCE a:1799152840123456 INCR foo -> ufoo 12182 %d 1`, engine.Read, engine.Write, engine.WriteOnce))
+}
+
+func TestStatusesBecomeErrors(t *testing.T) {
+	r := startRig(t, Config{})
+	r.answerWith(func(req *engine.Request) {
+		req.Status = map[string]engine.Status{"udown": engine.Unavailable, "ubusy": engine.Overloaded, "ulost": engine.Unknown}[string(req.Key)]
+	})
+	r.dial().converse(`
+		INCR down -> -CLUSTERDOWN ...
+		INCR busy -> -TRYAGAIN ...
+		INCR lost -> -UNKNOWN ...
+		GET lost  -> -CLUSTERDOWN ...
+		ONCE a:1799152840123456 INCR lost -> -` + errUnknownOnce)
+	s := r.server.Stats()
+	if s.Errors["CLUSTERDOWN"] != 2 || s.Errors["TRYAGAIN"] != 1 || s.Errors["UNKNOWN"] != 2 || s.Reads.Count != 1 || s.Writes.Count != 4 {
+		t.Errorf("stats: %+v", s)
+	}
+}
+
+func TestLatencyBuckets(t *testing.T) {
+	for i, bound := range LatencyBounds {
+		var c counters
+		c.observe(engine.Read, bound)
+		c.observe(engine.Read, bound+1)
+		if c.reads.Buckets[i] != 1 || c.reads.Buckets[i+1] != 1 {
+			t.Errorf("around %v: %v", bound, c.reads.Buckets)
+		}
+	}
+}
+
+func TestHelloAffectsOnlyLaterReplies(t *testing.T) {
+	r := startRig(t, Config{})
+	r.answerWith(func(req *engine.Request) { req.Reply = op.AppendNil(req.Reply) })
+	r.hold()
+	c := r.dial()
+	c.sendRaw("GET a\r\nHELLO 3\r\nGET a\r\nQUIT\r\n")
+	r.awaitHeld(2)
+	r.release()
+	all, err := io.ReadAll(c)
+	must(t, err)
+	if text := string(all); !strings.HasPrefix(text, "$-1\r\n%7\r\n") || !strings.HasSuffix(text, "_\r\n+OK\r\n") {
+		t.Errorf("got %q", text)
+	}
+}
+
+type passwords map[string]creds.Role
+
+func (p passwords) Authenticate(_, password string) creds.Role { return p[password] }
+
+var withPasswords = Config{Auth: passwords{"r": creds.ReadOnly, "w": creds.ReadWrite, "a": creds.Admin}}
+
+func TestRoles(t *testing.T) {
+	startRig(t, withPasswords).dial().converse(`
+		GET k                  -> -NOAUTH ...
+		HELLO 3                -> -NOAUTH ...
+		AUTH x                 -> -WRONGPASS ...
+		HELLO 3 AUTH default r -> ["server" ...
+		GET k                  -> "k"
+		SET k 1                -> -NOPERM ...
+		EVAL return 1 k        -> -NOPERM ...
+		REG.RESOLVE k a:1799152840123456 -> -NOPERM ...
+		MULTI                  -> OK
+		DEL k                  -> -NOPERM ...
+		EXEC                   -> -EXECABORT ...
+		REGRID status          -> "status "
+		AUTH w                 -> OK
+		SET k 1                -> "k"
+		REGRID init {}         -> -NOPERM 'regrid init' needs the admin password
+		CLIENT LIST            -> -NOPERM ...
+		FLUSHALL               -> -NOPERM ...
+		AUTH someone a         -> OK
+		REGRID init {}         -> "init {}"
+		RESET                  -> RESET
+		GET k                  -> -NOAUTH ...`)
+}
+
+func TestGuestsCanOnlyLogIn(t *testing.T) {
+	open := []string{"auth", "hello", "quit", "reset"}
+	for name, b := range builtins {
+		if b.role == creds.NoRole != slices.Contains(open, name) {
+			t.Errorf("%s needs the role %q", name, b.role)
+		}
+		for sub, b := range b.subcommands {
+			if b.role == creds.NoRole {
+				t.Errorf("%s %s needs no role", name, sub)
+			}
+		}
+	}
+	r := startRig(t, withPasswords)
+	guesser, hog := r.dial(), r.dial()
+	guesser.converse(strings.Repeat("AUTH x -> -WRONGPASS ...\n", maxLoginFailures))
+	guesser.expectEnd()
+	hog.sendRaw("*1\r\n$100000\r\n")
+	hog.expect("-ERR Protocol error: unauthenticated...")
+	hog.expectEnd()
+}
+
+func TestRequireIDs(t *testing.T) {
+	startRig(t, Config{RequireIDs: true}).dial().converse(`
+		GET k   -> "k"
+		INCR k  -> -ERR this node requires an id...
+		ONCE a:1799152840123456 INCR k   -> "k"
+		REG.RESOLVE k a:1799152840123456 -> "k"
+		MULTI   -> OK
+		INCR k  -> QUEUED
+		EXEC    -> -ERR this node requires an id...`)
+}
+
+func TestTransactions(t *testing.T) {
+	r := startRig(t, Config{})
+	r.dial().converse(`
+		EXEC    -> -ERR EXEC without MULTI
+		MULTI   -> OK
+		MULTI   -> -ERR MULTI calls can not be nested
+		INCR k  -> QUEUED
+		PTTL k  -> QUEUED
+		EXEC    -> "k"
+		MULTI   -> OK
+		EXEC    -> []
+		MULTI   -> OK
+		INCR a  -> QUEUED
+		INCR b  -> QUEUED
+		EXEC    -> -ERR regrid is atomic for one key only...
+		MULTI   -> OK
+		INCR a  -> QUEUED
+		DISCARD -> OK
+		MULTI   -> OK
+		REG.WAIT a 0 1 -> -ERR 'reg.wait' cannot be part...
+		DBSIZE  -> -ERR 'dbsize' cannot be part...
+		INCR a  -> QUEUED
+		EXEC    -> -EXECABORT ...`)
+	r.dial().converse("MULTI -> OK\n" + strings.Repeat("GET k -> QUEUED\n", op.MaxSteps) + "GET k -> -ERR a transaction holds...\nEXEC -> -EXECABORT...")
+	if s := r.server.Stats(); s.Reads.Count != 0 || s.Writes.Count != 1 {
+		t.Errorf("%d reads and %d writes reached the backend", s.Reads.Count, s.Writes.Count)
+	}
+}
+
+func answerVersion(req *engine.Request, version int64) {
+	req.Reply = op.AppendNil(op.AppendInt(op.AppendArray(req.Reply, 2), version))
+}
+
+func TestWaitPollsUntilTheVersionChanges(t *testing.T) {
+	r := startRig(t, Config{})
+	var holds []time.Duration
+	r.answerWith(func(req *engine.Request) {
+		holds = append(holds, req.Hold)
+		answerVersion(req, 7+int64(len(holds)/3))
+	})
+	r.dial().converse("REG.WAIT k 7 3600000 -> [8 nil]\nREG.WAIT k 8 0 -> [8 nil]")
+	r.locked(func() {
+		if want := []time.Duration{engine.MaxHold, engine.MaxHold, engine.MaxHold, 0}; !slices.Equal(holds, want) {
+			t.Errorf("holds %v, want %v", holds, want)
+		}
+	})
+}
+
+func TestWaitEndsAtItsTimeoutOrWithItsClient(t *testing.T) {
+	eachVariant(t, Config{}, func(_ *testing.T, r *rig) {
+		r.answerWith(func(req *engine.Request) { answerVersion(req, 7) })
+		c := r.dial()
+		c.converse("REG.WAIT k 7 5 -> [7 nil]")
+		c.sendRaw("REG.WAIT k 7 3600000\r\nPING\r\n")
+		r.await("the wait to start", func(s Stats) bool { return s.Commands == 2 })
+		c.Close()
+		r.await("the wait to end", func(s Stats) bool { return s.Clients == 0 })
+	})
+}
+
+// scattered gives slots 0 and 1 to node 1, and deals the rest to nodes 1 and 2 and to no one.
+func scattered() *Topology {
+	t := &Topology{Self: 1, Nodes: []Node{{ID: 1, Addr: "127.0.0.1:7001"}, {ID: 2, Addr: "[::1]:7002", Down: true}}}
+	for slot := range t.Owners {
+		t.Owners[slot] = engine.NodeID(slot % 3)
+	}
+	t.Members = func(uint16) []engine.NodeID { return []engine.NodeID{2, 3} }
+	return t
+}
+
+func TestClusterCommands(t *testing.T) {
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
+		r.topology.Store(scattered())
+		c, one, two := r.dial(), redisID(1), redisID(2)
+		slots := fmt.Sprintf(`CLUSTER SLOTS -> [[0 1 ["127.0.0.1" 7001 %q]] [2 2 ["::1" 7002 %q]] [3 4 ...`, one, two)
+		c.converse(strings.Repeat(slots+"\nGET a -> \"a\"\n", 12) + fmt.Sprintf(`CLUSTER MYID -> %q
+			CLUSTER NODES  -> "%[1]s 127.0.0.1:7001@0 myself,master - 0 0 0 connected 0-1 3-4 ...
+			CLUSTER SHARDS -> [["slots" [0 1 3 4 ...
+			CLUSTER INFO   -> "cluster_state:ok...`, one))
+		r.topology.Store(&Topology{Self: 2, Nodes: scattered().Nodes})
+		c.converse(fmt.Sprintf(`CLUSTER SLOTS -> [[0 %d ["::1" 7002 %q]]]`, keyslot.Count-1, two))
+	})
+}
+
+func TestClusterRoutes(t *testing.T) {
+	r := startRig(t, Config{})
+	r.topology.Store(scattered())
+	c := r.dial()
+	tag := string(c.do("CLUSTER ROUTES").Elems[2].Bytes)
+	c.converse(`CLUSTER ROUTES stale -> [[["127.0.0.1:7001" ""] ["[::1]:7002" ""]] [[1 0 1] [2 1] [4 0 1] ...
+		CLUSTER ROUTES a b -> -ERR syntax error`)
+	r.topology.Store(scattered())
+	if reply := c.do("CLUSTER ROUTES " + tag); reply.Kind != resp.Null {
+		t.Errorf("an unchanged table was sent again: %.50s", reply)
+	}
+}
+
+func TestCommandListsEveryCommand(t *testing.T) {
+	c := startRig(t, Config{}).dial()
+	count := c.do("COMMAND COUNT").Int
+	entries := c.do("COMMAND").Elems
+	if int64(len(entries)) != count || !slices.ContainsFunc(entries, func(v resp.Value) bool { return string(v.Elems[0].Bytes) == "reg.add" }) {
+		t.Errorf("COMMAND COUNT is %d, and COMMAND gives %v", count, entries)
+	}
+}
+
+func TestGlob(t *testing.T) {
+	for _, c := range []struct {
+		pattern, text string
+		want          bool
+	}{
+		{"*", "", true}, {"a*c", "a/b/c", true}, {"a*c", "acb", false}, {"?", "", false}, {"*a?", "aaab", true},
+		{"[a-c]x", "bx", true}, {"[^a-c]", "b", false}, {`\*`, "a", false}, {`\*`, "*", true}, {"[ab", "b", true},
+		{`[\]]`, "]", true}, {strings.Repeat("a*", 500) + "b", strings.Repeat("a", 1000), false},
+	} {
+		if got := matchGlob([]byte(c.pattern), []byte(c.text)); got != c.want {
+			t.Errorf("matchGlob(%.20q, %.20q) = %v", c.pattern, c.text, got)
+		}
+	}
+}

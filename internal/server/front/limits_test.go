@@ -1,0 +1,178 @@
+package front
+
+import (
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+func (r *rig) setQuota(pick func(*loop) *quota, limit int) {
+	r.server.eachLoop(func(l *loop) { pick(l).limit = limit })
+}
+
+// dialWarm returns a client whose replies the server expects to be small.
+func (r *rig) dialWarm() *testClient {
+	c := r.dial()
+	c.converse(strings.Repeat("GET a -> \"a\"\n", 100))
+	return c
+}
+
+var megabyte = strings.Repeat("v", 1<<20)
+
+// answerBig gives a megabyte for the key "big".
+func answerBig(req *engine.Request) {
+	if string(req.Key[1:]) == "big" {
+		req.Reply = op.AppendText(req.Reply, op.Bulk, megabyte)
+	} else {
+		answerWithKey(req)
+	}
+}
+
+func TestClientThatDoesNotReadIsPushedBack(t *testing.T) {
+	const gets = 150
+	eachVariant(t, Config{Loops: 1}, func(t *testing.T, r *rig) {
+		r.answerWith(answerBig)
+		slow, other := r.dial(), r.dial()
+		slow.sendRaw(strings.Repeat("GET big\r\n", gets))
+		r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
+		for range 20 {
+			other.converse(`GET a -> "a"`)
+		}
+		if s := r.server.Stats(); s.Commands > gets/2+20 || s.BufferedBytes > 70<<20 {
+			t.Errorf("ran %d commands and holds %d bytes", s.Commands, s.BufferedBytes)
+		}
+		for range gets {
+			if got := slow.read().Bytes; string(got) != megabyte {
+				t.Fatalf("got %.50q", got)
+			}
+		}
+	})
+}
+
+func TestCrowdAskingForLargeValuesIsPaced(t *testing.T) {
+	const crowd = 40
+	r := startRig(t, Config{Loops: 1})
+	r.answerWith(answerBig)
+	modest := r.dialWarm()
+	r.hold()
+	for range crowd {
+		r.dial().sendRaw(strings.Repeat("GET big\r\n", 100))
+	}
+	// The first two fill the quota with 16 requests each, and the rest get one each.
+	r.awaitHeld(2*16 + crowd - 2)
+	modest.sendRaw(strings.Repeat("GET a\r\n", 100))
+	r.awaitHeld(2*16 + crowd - 2 + 100)
+	r.release()
+	r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= maxHeldBytes/2 && s.InFlight == 0 })
+	if s := r.server.Stats(); s.Evicted > 0 {
+		t.Errorf("stats: %+v", s)
+	}
+}
+
+func TestWholePipelineMayBeWrittenBeforeReading(t *testing.T) {
+	const commands = 200_000
+	key := strings.Repeat("k", 80)
+	c := startRig(t, Config{}).dial()
+	c.sendRaw(strings.Repeat(encode("GET "+key), commands))
+	for range commands {
+		if got := c.read().Bytes; string(got) != key {
+			t.Fatalf("got %q", got)
+		}
+	}
+}
+
+func TestPipelineDepthIsBounded(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	c := r.dialWarm()
+	r.hold()
+	var writer sync.WaitGroup
+	writer.Go(func() { c.sendRaw(strings.Repeat("GET a\r\n", 3*maxPipeline)) })
+	r.awaitHeld(maxPipeline)
+	r.dial().converse("PING -> PONG")
+	if n := r.heldCount(); n != maxPipeline {
+		t.Errorf("%d requests in flight", n)
+	}
+	r.release()
+	for range 3 * maxPipeline {
+		c.expect(`"a"`)
+	}
+	writer.Wait()
+}
+
+func TestOverloadIsRefusedEarly(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	r.setQuota(func(l *loop) *quota { return &l.inFlight }, 2)
+	r.hold()
+	first, second := r.dial(), r.dial()
+	first.sendRaw("GET a\r\nGET b\r\n")
+	r.awaitHeld(2)
+	second.converse("INCR c -> -" + errOverloaded + "\nPING -> PONG")
+	r.release()
+	first.expect(`"a"`, `"b"`)
+	second.converse(`INCR c -> "c"`)
+}
+
+func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	r.setQuota(func(l *loop) *quota { return &l.inFlight }, 40)
+	deep, light := r.dialWarm(), r.dial()
+	r.hold()
+	deep.sendRaw(strings.Repeat("GET a\r\n", 100))
+	r.awaitHeld(20)
+	light.sendRaw("GET b\r\n")
+	r.awaitHeld(21)
+	r.release()
+	light.expect(`"b"`)
+	for range 100 {
+		deep.expect(`"a"`)
+	}
+}
+
+func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	r.setQuota(func(l *loop) *quota { return &l.inFlightBytes }, 1<<20)
+	r.hold()
+	c := r.dial()
+	c.sendRaw(encode("SET a "+megabyte) + encode("SET b "+megabyte) + encode("SET c 1"))
+	r.awaitHeld(2)
+	r.release()
+	c.expect(`"a"`, "-"+errOverloaded, `"c"`)
+}
+
+func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {
+	eachVariant(t, Config{Loops: 1}, func(t *testing.T, r *rig) {
+		r.setQuota(func(l *loop) *quota { return &l.heldBytes }, 1<<20)
+		modest, greedy := r.dial(), r.dial()
+		modest.sendRaw("*2\r\n$3\r\nGET\r\n$1\r\n")
+		_, _ = io.WriteString(greedy, "*1\r\n$3000000\r\n"+megabyte+megabyte) // it may be cut off already
+		r.await("an eviction", func(s Stats) bool { return s.Evicted == 1 })
+		if _, err := greedy.reader.Read(); err == nil {
+			t.Error("the greedy client got a reply")
+		}
+		modest.sendRaw("a\r\n")
+		modest.expect(`"a"`)
+	})
+}
+
+func TestClaimedLengthReservesNothing(t *testing.T) {
+	r := startRig(t, Config{})
+	r.dial().sendRaw("*1\r\n$4000000\r\nabc")
+	r.await("the input", func(s Stats) bool { return s.BytesRead > 0 })
+	if held := r.server.Stats().BufferedBytes; held > keptInputBytes {
+		t.Errorf("holds %d bytes", held)
+	}
+}
+
+func TestMaxClients(t *testing.T) {
+	r := startRig(t, Config{MaxClients: 1})
+	first := r.dial()
+	first.converse("PING -> PONG")
+	r.dial().expect("-ERR max number of clients reached")
+	first.Close()
+	r.await("a free place", func(s Stats) bool { return s.Clients == 0 })
+	r.dial().converse("PING -> PONG")
+}

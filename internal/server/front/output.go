@@ -1,0 +1,131 @@
+package front
+
+import (
+	"bytes"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+)
+
+// chunk is a stretch of encoded replies that waits for room in the socket.
+type chunk struct {
+	data []byte
+	// cost is what it adds to session.unsent: nothing, if other sessions share it.
+	cost int
+}
+
+// enqueue gives c the next place in the line of replies.
+func (s *session) enqueue(c *call, state callState) {
+	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.loop.now
+	s.calls.push(c)
+}
+
+// answer marks c's request.Reply as ready to be sent.
+func (s *session) answer(c *call, state callState) {
+	c.state = state
+	s.unsent += len(c.request.Reply)
+	s.touch()
+}
+
+// reply answers the current command with a copy of encoded.
+func (s *session) reply(encoded []byte) {
+	c := s.loop.newCall()
+	c.request.Reply = append(c.request.Reply, encoded...)
+	s.enqueue(c, encodedReply)
+	s.answer(c, encodedReply)
+}
+
+// replyShared answers with a large reply that never changes, without copying it.
+func (s *session) replyShared(encoded []byte) {
+	c := s.loop.newCall()
+	c.shared = encoded
+	s.enqueue(c, sharedReply)
+	s.answer(c, sharedReply)
+}
+
+// scratch returns an empty buffer in which to build the argument of reply.
+func (s *session) scratch() []byte { return s.loop.output[:0] }
+
+func (s *session) replyError(text string)  { s.reply(resp.AppendError(s.scratch(), text)) }
+func (s *session) replySimple(text string) { s.reply(resp.AppendSimple(s.scratch(), text)) }
+func (s *session) replyBulk(text string)   { s.reply(resp.AppendBulk(s.scratch(), text)) }
+func (s *session) replyInt(n int64)        { s.reply(resp.AppendInt(s.scratch(), n)) }
+func (s *session) replyOK()                { s.replySimple("OK") }
+
+// sendReplies sends the replies at the head of the line, in one write if they fit.
+// It goes on when the socket is full, to make room for a client's further commands.
+func (s *session) sendReplies() {
+	out := s.scratch()
+	for s.calls.length > 0 && s.calls.first.answered() {
+		if s.full && s.calls.first.state == sharedReply {
+			break // in the backlog it would count toward no limit
+		}
+		c := s.calls.pop()
+		s.unsent -= len(c.request.Reply)
+		out = s.encode(out, c)
+		if len(out) >= writeSize || c.state == sharedReply {
+			s.send(out, false)
+			s.send(c.shared, true)
+			out = out[:0]
+		}
+		s.loop.release(c)
+	}
+	s.send(out, false)
+	s.loop.output = out
+}
+
+func (s *session) encode(out []byte, c *call) []byte {
+	start := len(out)
+	if c.state == compactReply {
+		out = command.AppendRESP(out, c.request.Reply, c.resp3)
+	} else {
+		out = append(out, c.request.Reply...)
+	}
+	if len(out) > start && resp.Kind(out[start]) == resp.Error {
+		s.loop.counters.countError(out[start+1:])
+	}
+	return out
+}
+
+// send writes p, and adds to the backlog whatever the socket does not take.
+func (s *session) send(p []byte, shared bool) {
+	if len(p) > 0 && !s.full {
+		p = p[s.write(p):]
+	}
+	switch last := len(s.backlog) - 1; {
+	case len(p) == 0 || s.closed:
+	case shared:
+		s.backlog = append(s.backlog, chunk{data: p})
+	case last >= 0 && s.backlog[last].cost > 0 && s.backlog[last].cost+len(p) <= writeSize:
+		s.backlog[last] = chunk{append(s.backlog[last].data, p...), s.backlog[last].cost + len(p)}
+		s.unsent += len(p)
+	default:
+		s.backlog = append(s.backlog, chunk{bytes.Clone(p), len(p)})
+		s.unsent += len(p)
+	}
+}
+
+func (s *session) write(p []byte) int {
+	if s.closed {
+		return 0
+	}
+	n, full, err := s.socket.Write(p)
+	s.loop.counters.bytesSent += uint64(n)
+	if s.full = full; err != nil {
+		s.close()
+	}
+	return n
+}
+
+// Writable is called when a full socket has room again.
+func (s *session) Writable() {
+	s.touch()
+	s.write(nil)
+	for len(s.backlog) > 0 && !s.full {
+		first := &s.backlog[0]
+		if first.data = first.data[s.write(first.data):]; len(first.data) == 0 && !s.closed {
+			s.unsent -= first.cost
+			*first, s.backlog = chunk{}, s.backlog[1:]
+		}
+	}
+}

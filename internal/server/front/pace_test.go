@@ -1,0 +1,263 @@
+package front
+
+import (
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// run gives the pacer a stretch of time at a steady rate, with the backlog that
+// backlog gives for each interval, and reports whether it was ever ready to shed.
+func (p *pacer) run(during time.Duration, rate int, backlog func(interval int) int) (shed bool) {
+	for i := range int(during / paceInterval) {
+		s := sample{elapsed: paceInterval, finished: rate / int(time.Second/paceInterval), nodeBacklog: backlog(i)}
+		s.inFlight = min(s.nodeBacklog, p.window)
+		s.held = s.nodeBacklog - s.inFlight
+		s.delay = time.Duration(s.inFlight) * paceInterval // by Little's law
+		p.update(s)
+		shed = shed || p.refusals > 0
+	}
+	return shed
+}
+
+func steady(backlog int) func(int) int { return func(int) int { return backlog } }
+
+func TestStandingBacklogIsPacedAndThenShed(t *testing.T) {
+	const rate = 50_000
+	p := newPacer(1)
+	p.run(time.Second, rate, steady(50))
+	if p.run(shedAfter/2, rate, steady(100_000)) || p.window > rate/30 {
+		t.Errorf("early in the flood: %+v", p)
+	}
+	if !p.run(time.Second, rate, steady(100_000)) {
+		t.Errorf("later in the flood: %+v", p)
+	}
+	p.run(time.Second, rate, steady(50))
+	if p.refusals > 0 || p.window != calmWindow {
+		t.Errorf("a second after the flood: %+v", p)
+	}
+}
+
+func TestOnlyAStandingBacklogIsShed(t *testing.T) {
+	p := newPacer(1)
+	if p.run(time.Minute, 40_000, steady(16_384)) || p.window != calmWindow {
+		t.Errorf("a closed loop: %+v", p)
+	}
+	if p.run(time.Second, 0, steady(60_000)) {
+		t.Errorf("a stall: %+v", p)
+	}
+	if p.run(time.Second, 250_000, func(i int) int { return 60_000 - 2500*i }) {
+		t.Errorf("a backlog that is being worked off: %+v", p)
+	}
+}
+
+func TestPacingLeavesRoomForDistance(t *testing.T) {
+	const rate, trip = 50_000, 40 * time.Millisecond
+	p := newPacer(1)
+	p.run(time.Minute, rate, steady(int(rate*trip.Seconds())))
+	p.run(time.Minute, rate, steady(100_000))
+	if p.window < int(rate*trip.Seconds()) {
+		t.Errorf("the window cannot keep the rate up: %+v", p)
+	}
+}
+
+func TestFloodFillsOnlyTheWindow(t *testing.T) {
+	const floods = 4
+	r := startRig(t, Config{Loops: 1})
+	light, deep := r.dialWarm(), make([]*testClient, floods)
+	for i := range deep {
+		deep[i] = r.dialWarm()
+	}
+	r.hold()
+	before := r.server.Stats().BytesRead
+	for _, c := range deep {
+		c.sendRaw(strings.Repeat("GET a\r\n", maxPipeline))
+	}
+	light.sendRaw("GET b\r\n")
+	r.await("all input", func(s Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
+	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline {
+		t.Errorf("%d requests are in flight", n)
+	}
+	r.release()
+	light.expect(`"b"`)
+	for _, c := range deep {
+		for range maxPipeline {
+			c.expect(`"a"`)
+		}
+	}
+}
+
+// age makes all that the server has seen older, and lets commands wait for a minute.
+func (r *rig) age(by time.Duration) {
+	r.server.loops[0].do(func() { r.server.started, r.server.maxWait = r.server.started.Add(-by), time.Minute })
+}
+
+func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	var queued []time.Duration
+	r.answerWith(func(req *engine.Request) {
+		queued = append(queued, req.Queued)
+		answerWithKey(req)
+	})
+	r.hold()
+	c := r.dial() // a new connection lets 16 requests out
+	c.sendRaw(strings.Repeat("GET a\r\n", 16) + "GET old\r\n")
+	r.awaitHeld(16)
+	r.age(40 * time.Second)
+	c.sendRaw("GET newer\r\n")
+	r.await("the input", func(s Stats) bool { return s.BytesRead == 16*7+9+11 })
+	r.age(21 * time.Second)
+	r.release()
+	for range 16 {
+		c.expect(`"a"`)
+	}
+	c.expect("-"+errOverloaded, `"newer"`)
+	c.converse(`GET fresh -> "fresh"`)
+	r.locked(func() {
+		if len(queued) != 18 || queued[16] < 21*time.Second || queued[17] != 0 {
+			t.Errorf("the requests had waited %v", queued)
+		}
+	})
+}
+
+func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
+	commands := 16 + 2*maxReadAhead/1024 + 1
+	r := startRig(t, Config{Loops: 1})
+	r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
+	r.hold()
+	c := r.dial()
+	var writer sync.WaitGroup
+	writer.Go(func() { c.sendRaw(strings.Repeat("GET "+strings.Repeat("k", 1018)+"\r\n", commands)) })
+	r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+	r.age(2 * time.Minute)
+	r.release()
+	for range 16 {
+		c.expect("-" + errClusterDown)
+	}
+	for range commands - 16 {
+		c.expect("-" + errOverloaded)
+	}
+	writer.Wait()
+}
+
+func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
+	const pause, commands = 20 * time.Second, 16 + 2*maxReadAhead/1024 + 1
+	r := startRig(t, Config{Loops: 1})
+	var last time.Duration
+	r.answerWith(func(req *engine.Request) {
+		last, req.Reply = req.Queued, op.AppendText(req.Reply, op.Bulk, []byte("v"))
+	})
+	r.hold()
+	c := r.dial()
+	command := "GET " + strings.Repeat("k", 1018) + "\r\n"
+	c.sendRaw(strings.Repeat(command, 16+maxReadAhead/1024))
+	r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+	var writer sync.WaitGroup
+	writer.Go(func() { c.sendRaw(strings.Repeat(command, commands-16-maxReadAhead/1024)) })
+	r.age(pause)
+	r.release()
+	for range commands {
+		c.expect(`"v"`)
+	}
+	writer.Wait()
+	r.locked(func() {
+		if last < pause {
+			t.Errorf("the last request counts as having waited %v", last)
+		}
+	})
+}
+
+func TestPausesAddUpExceptInABulkLoad(t *testing.T) {
+	const pause = 100 * time.Millisecond
+	for read, want := range map[int]time.Duration{maxReadAhead / 2: 5 * pause, staleBytes: pause} {
+		var a arrivals
+		now := time.Second
+		for range 5 {
+			a.stamps, a.pausedAt, now = nil, now, now+pause
+			a.endPause(now, pause/2)
+			a.receive(read, now)
+		}
+		if got := a.waited(now); got != want {
+			t.Errorf("with %d bytes between pauses the last had waited %v, not %v", read, got, want)
+		}
+	}
+}
+
+func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	r.answerWith(func(req *engine.Request) { answerVersion(req, 8) })
+	r.hold()
+	c := r.dial()
+	c.sendRaw("REG.WAIT k 7 3600000\r\nREG.GET k\r\n")
+	r.awaitHeld(1)
+	r.age(2 * time.Minute)
+	r.release()
+	c.expect("[8 nil]", "[8 nil]")
+}
+
+func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	var queued time.Duration
+	r.answerWith(func(req *engine.Request) {
+		queued = req.Queued
+		answerBig(req)
+	})
+	r.hold()
+	c := r.dial()
+	c.sendRaw(strings.Repeat("GET big\r\n", 16) + "GET last\r\n")
+	r.awaitHeld(16)
+	r.age(20 * time.Second)
+	r.release()
+	for range 16 {
+		c.expect(strconv.Quote(megabyte))
+	}
+	c.expect(`"last"`)
+	r.locked(func() {
+		if least := 20*time.Second - 16<<20*replyByteTime; queued < least {
+			t.Errorf("the last request had waited %v, less than %v", queued, least)
+		}
+	})
+}
+
+func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	tries := map[string]int{}
+	r.answerWith(func(req *engine.Request) {
+		if tries[string(req.Key)]++; req.Kind == engine.Write && tries[string(req.Key)] < 3 {
+			req.Reply = op.AppendFault(req.Reply, op.Indexing)
+		} else {
+			answerWithKey(req)
+		}
+	})
+	c := r.dial()
+	c.converse(`INCR alone -> "alone"`)
+	r.hold()
+	c.sendRaw("INCR followed\r\nGET followed\r\n")
+	r.awaitHeld(2)
+	r.release()
+	c.expect("-"+op.Indexing.Error(), `"followed"`)
+}
+
+func TestSheddingSparesModestClients(t *testing.T) {
+	r := startRig(t, Config{Loops: 1})
+	r.hold()
+	modest, deep := r.dial(), r.dial()
+	modest.sendRaw(strings.Repeat("GET a\r\n", 16+modestHeld))
+	deep.sendRaw(strings.Repeat("GET a\r\n", 1000))
+	r.await("all input", func(s Stats) bool { return s.BytesRead == 7*(1016+modestHeld) })
+	r.age(time.Second)
+	r.server.eachLoop(func(l *loop) { l.pacer.refusals, l.gauge.at = 1000, time.Hour })
+	r.release()
+	for range 16 {
+		deep.expect(`"a"`)
+	}
+	deep.expect("-" + errOverloaded)
+	for range 16 + modestHeld {
+		modest.expect(`"a"`)
+	}
+}

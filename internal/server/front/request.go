@@ -1,0 +1,161 @@
+package front
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	errClusterDown = "CLUSTERDOWN no majority of the key's replicas can be reached, so the command did not take effect; regrid status tells why"
+	errOverloaded  = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
+	errUnknown     = "UNKNOWN the write may or may not have taken effect; read the key, or send writes as ONCE id command ... so that they can be repeated"
+	errUnknownOnce = "UNKNOWN the write may or may not have taken effect; repeat it with the same id to find out"
+	errNoWrite     = "NOPERM this password is read-only"
+	errNeedsID     = "ERR this node requires an id on every write: send it as ONCE id command ..."
+)
+
+// runRegisterCommand parses the operation straight into its request's buffer.
+func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
+	c := s.loop.newCall()
+	parsed, err := spec.Parse(args, c.request.Op, s.loop.scripts)
+	switch {
+	case err != nil:
+		s.refuse(err.Error())
+	case parsed.Write && s.role < creds.ReadWrite:
+		s.refuse(errNoWrite)
+	case s.transaction != nil:
+		s.queue(parsed)
+	case parsed.Wait:
+		s.startWatch(c, parsed)
+		return
+	default:
+		s.startRequest(c, parsed)
+		return
+	}
+	s.loop.release(c)
+}
+
+func (s *session) startRequest(c *call, parsed command.Parsed) {
+	waited := s.arrivals.waited(s.loop.now)
+	if refusal := s.admit(parsed, waited); refusal != "" {
+		s.loop.release(c)
+		s.replyError(refusal)
+		return
+	}
+	s.prepare(c, parsed)
+	c.request.Queued = waited
+	s.inFlight++
+	c.expected = s.replyGuess
+	s.loop.expectedBytes.used += c.expected
+	s.loop.inFlight.used++
+	s.loop.inFlightBytes.used += len(c.request.Op)
+	s.loop.add(c)
+}
+
+// admit returns the error with which to refuse an operation, if any.
+func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
+	switch l := s.loop; {
+	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
+		return errNeedsID
+	case s.tooLate(waited) || l.inFlight.spent() || l.inFlightBytes.spent() && len(parsed.Op) > keptCallBytes:
+		return errOverloaded
+	}
+	return ""
+}
+
+func (s *session) prepare(c *call, parsed command.Parsed) {
+	fill(&c.request, parsed)
+	c.request.Session = s.id
+	s.enqueue(c, submitted)
+}
+
+// fill makes req ask for an operation, and takes over parsed.Op.
+func fill(req *engine.Request, parsed command.Parsed) {
+	req.Slot, req.Kind, req.Hold, req.Queued = keyslot.Of(parsed.Key), kindOf(parsed), 0, 0
+	req.Key = append(append(req.Key[:0], engine.UserSpace), parsed.Key...)
+	req.Op = parsed.Op
+}
+
+func kindOf(parsed command.Parsed) engine.Kind {
+	switch {
+	case parsed.Wait:
+		return engine.Watch
+	case !parsed.Write:
+		return engine.Read
+	case parsed.HasID:
+		return engine.WriteOnce
+	}
+	return engine.Write
+}
+
+// completed is called when the backend hands c's request back.
+func (s *session) completed(c *call) {
+	l, req := s.loop, &c.request
+	if req.Kind == engine.Watch {
+		s.continueWatch(c)
+		return
+	}
+	if req.Status == engine.OK && op.IsFault(req.Reply, op.Indexing) && s.repeat(c) {
+		return // Each try takes the index further.
+	}
+	s.inFlight--
+	l.inFlight.used--
+	l.expectedBytes.used -= c.expected
+	l.inFlightBytes.used -= len(req.Op)
+	l.counters.observe(req.Kind, l.now-c.started)
+	s.answerRequest(c)
+}
+
+// repeat submits c again, if there is time and that keeps its connection's order.
+func (s *session) repeat(c *call) bool {
+	l, req := s.loop, &c.request
+	waited := req.Queued + l.now - c.started
+	if s.closed || waited > l.server.maxWait {
+		return false
+	}
+	for later := c.next; later != nil; later = later.next {
+		if bytes.Equal(later.request.Key, req.Key) {
+			return false
+		}
+	}
+	req.Queued, c.started = waited, l.now
+	l.add(c)
+	return true
+}
+
+func (s *session) answerRequest(c *call) {
+	if req := &c.request; req.Status != engine.OK {
+		s.answerError(c, failure(req))
+	} else {
+		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
+		s.answer(c, compactReply)
+		s.noteServed(len(req.Reply))
+	}
+}
+
+func (s *session) answerError(c *call, text string) {
+	c.request.Reply = resp.AppendError(c.request.Reply[:0], text)
+	s.answer(c, encodedReply)
+}
+
+// failure words the status of a request that got no reply.
+func failure(req *engine.Request) string {
+	switch {
+	case req.Status == engine.Overloaded:
+		return errOverloaded
+	case req.Status == engine.Unavailable:
+		return errClusterDown
+	case req.Kind == engine.WriteOnce:
+		return errUnknownOnce
+	case req.Kind == engine.Write:
+		return errUnknown
+	}
+	return errClusterDown // a read has no effect to be unsure of
+}

@@ -1,0 +1,129 @@
+package front
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	defaultScanCount = 10
+	// A SCAN ends early, with a cursor, once it has met any of these.
+	maxScanCount = 10_000
+	maxScanBytes = 1 << 20
+	maxScanTime  = 200 * time.Millisecond
+	// keyWave bounds a wave of pages that bring keys, where maxWave could bring too many.
+	keyWave = 256
+)
+
+// scan is one SCAN command.
+type scan struct {
+	at      position
+	endSlot int
+	count   int
+	pattern []byte
+	// noMatch is set if TYPE names anything but strings.
+	noMatch bool
+	detail  engine.ScanDetail
+	resp3   bool
+
+	examined, matched int
+	keys              []byte // those that matched, encoded
+}
+
+func (s *session) scan(args [][]byte) {
+	sc, err := parseScan(args)
+	if err != nil {
+		s.replyError(err.Error())
+		return
+	}
+	server := s.loop.server
+	sc.resp3 = s.resp3
+	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) { return sc.run(ctx, server) }))
+}
+
+func parseScan(args [][]byte) (*scan, error) {
+	cursor, ok := resp.ParseInt(args[0])
+	if !ok || cursor < 0 || cursor>>32 >= keyslot.Count {
+		return nil, refusal("ERR invalid cursor")
+	}
+	sc := &scan{at: position{int(cursor >> 32), uint32(cursor)}, endSlot: keyslot.Count, count: defaultScanCount, pattern: []byte("*")}
+	for pair := range slices.Chunk(args[1:], 2) {
+		if len(pair) < 2 || !sc.setOption(lower(pair[0]), pair[1]) {
+			return nil, refusal(errSyntax)
+		}
+	}
+	return sc, nil
+}
+
+func (sc *scan) setOption(name string, value []byte) bool {
+	n, isNumber := resp.ParseInt(value)
+	switch {
+	case name == "match" && len(value) <= op.MaxKey:
+		sc.pattern = bytes.Clone(value)
+	case name == "type":
+		sc.noMatch = lower(value) != "string"
+	case name == "with" && lower(value) == "dumps":
+		sc.detail = engine.ScanDumps
+	case name == "count" && isNumber && n > 0:
+		sc.count = int(min(n, maxScanCount))
+	case name == "endslot" && isNumber && n >= 0 && n <= keyslot.Count:
+		sc.endSlot = int(n)
+	default:
+		return false
+	}
+	return true
+}
+
+func (sc *scan) satisfied() bool {
+	return sc.at.slot >= sc.endSlot || sc.examined >= sc.count || len(sc.keys) >= maxScanBytes
+}
+
+// run asks more slots at once for as long as they turn out to hold few keys, so
+// that a sparse keyspace takes few round trips and a dense one wastes few pages.
+func (sc *scan) run(ctx context.Context, server *Server) ([]byte, error) {
+	start, deadline := sc.at, time.Now().Add(maxScanTime)
+	for width := 1; !sc.satisfied() && time.Now().Before(deadline); {
+		pages, err := server.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail)
+		sc.take(pages)
+		if err != nil && sc.at == start {
+			return nil, err
+		} else if err != nil {
+			break // the next call starts at the slot that failed
+		}
+		// Aim at the keys still wanted, going by the density so far.
+		slots := sc.at.slot - start.slot
+		width = min(1+slots*(sc.count-sc.examined)/(sc.examined+1), 8*width, keyWave)
+	}
+	if sc.at.slot >= sc.endSlot {
+		sc.at = position{}
+	}
+	reply := resp.AppendBulkInt(resp.AppendArray(nil, 2), sc.at.cursor())
+	return append(resp.AppendArray(reply, sc.matched), sc.keys...), nil
+}
+
+// take uses pages for as long as each starts where the last one ended.
+func (sc *scan) take(pages []engine.ScanPage) {
+	for _, page := range pages {
+		for i, key := range page.Keys {
+			if sc.noMatch || !matchGlob(sc.pattern, key) {
+				continue
+			}
+			sc.keys, sc.matched = resp.AppendBulk(sc.keys, key), sc.matched+1
+			if sc.detail == engine.ScanDumps {
+				sc.keys, sc.matched = command.AppendRESP(sc.keys, page.Dumps[i], sc.resp3), sc.matched+1
+			}
+		}
+		sc.examined += len(page.Keys)
+		if sc.at = sc.at.after(page); page.More || len(sc.keys) >= maxScanBytes {
+			return
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/store"
+)
+
+// Data is a data directory, locked and loaded into a core that has yet to run.
+type Data struct {
+	identity *identity.File
+	disk     *store.Disk
+	core     *engine.Node
+}
+
+// Load opens a data directory, which may be new. A damaged data file is set
+// aside, to be refilled from other nodes, unless there are no other copies.
+// markerDir is that of store.Dir.
+func Load(path, markerDir string, log *slog.Logger) (*Data, error) {
+	began := time.Now()
+	id, err := identity.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	d, dir := &Data{identity: id}, store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir}
+	err = d.load(store.OpenDir, dir)
+	if errors.Is(err, store.ErrDamaged) {
+		if d.onlyReplica() {
+			return nil, fmt.Errorf("%w; this cluster keeps one replica, so no other node can refill it: put back a good copy of %s, or found a new cluster and import a backup", err, path)
+		}
+		log.Error("the data file is damaged: starting empty and untrusted, to be refilled by other nodes",
+			"error", err, "set_aside_as", filepath.Join(path, store.DamagedFile))
+		err = d.load(store.ResetDir, dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.disk.NoMarker != nil {
+		log.Warn("no marker: after any restart this node must be trusted anew", "error", d.disk.NoMarker)
+	}
+	log.Info("loaded the data directory", "dir", path, "id", fmt.Sprintf("%016x", dir.Node),
+		"records", d.core.Stats().Records, "resumed", d.disk.Resumed(), "took", time.Since(began).Round(time.Millisecond))
+	return d, nil
+}
+
+func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) error {
+	disk, err := open(dir)
+	if err != nil {
+		return err
+	}
+	if disk.Behind() && d.onlyReplica() {
+		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
+	}
+	core := engine.New(engine.Config{ID: d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run()})
+	if err := loadCore(disk, core); err != nil {
+		return errors.Join(err, disk.Close())
+	}
+	if err := core.Start(disk.Last(), disk.KeptFrom()); err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", store.ErrDamaged, err), disk.Close())
+	}
+	if core.Stats().HeldSlots == 0 && d.onlyNode() {
+		return errors.Join(fmt.Errorf("%w: it is missing or empty", store.ErrDamaged), disk.Close())
+	}
+	d.disk, d.core = disk, core
+	return nil
+}
+
+func (d *Data) onlyReplica() bool {
+	record := d.identity.Record()
+	known := cmp.Or(record.Map, record.Founding)
+	return known != nil && known.Replicas == 1
+}
+
+// onlyNode reports whether this node must hold every slot. One of several may hold
+// none. If it has lost some, they have no owner, and the cluster's status says so.
+func (d *Data) onlyNode() bool {
+	record := d.identity.Record()
+	return record.Founding == nil && record.Map != nil && len(record.Map.Nodes) == 1 && record.Map.Nodes[0].ID == record.Node
+}
+
+// Close releases the directory. Call it once the node has stopped.
+func (d *Data) Close() error { return d.disk.Close() }

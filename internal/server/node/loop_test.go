@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/transport"
+)
+
+// scriptedDisk stores nothing, and fails when told to.
+type scriptedDisk struct {
+	failure  atomic.Pointer[error]
+	failures atomic.Int64
+}
+
+func (d *scriptedDisk) Commit([]byte, uint64) error {
+	if err := d.failure.Load(); err != nil {
+		d.failures.Add(1)
+		return *err
+	}
+	return nil
+}
+
+func (d *scriptedDisk) Full() bool { return false }
+func (d *scriptedDisk) Replenish() {}
+
+// solo is the loop and the committer of a cluster of one, with no peers.
+type solo struct {
+	*loop
+	disk      scriptedDisk
+	diskError chan error
+	stop      context.CancelFunc
+}
+
+func startSolo(t *testing.T) *solo {
+	core := engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1})
+	if err := core.Start(0, 1); err != nil {
+		t.Fatal(err)
+	}
+	members := []engine.NodeID{1}
+	core.SetPlacement(func(uint16) []engine.NodeID { return members })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, err := newLoop(core)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	s := &solo{loop: l, diskError: make(chan error, 1), stop: stop}
+	s.peers = transport.New(transport.Config{Poller: l.poller}, listener)
+	var running sync.WaitGroup
+	t.Cleanup(func() {
+		running.Wait()
+		s.peers.Close()
+		s.close()
+	})
+	s.complete = func(done []*engine.Request) {
+		for _, r := range done {
+			r.Context.(chan engine.Status) <- r.Status
+		}
+	}
+	c := &committer{disk: &s.disk, loop: s.loop, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
+	running.Go(func() { s.diskError <- c.run(ctx, nil) })
+	running.Go(func() { s.run(ctx, nil) })
+	s.Do((*engine.Node).Found)
+	// Idle slots are taken in turns. A test's first commit must be its own.
+	for settled := false; !settled; time.Sleep(time.Millisecond) {
+		s.Do(func(core *engine.Node) { settled = core.Stats().Takeovers == engine.Slots && core.Durable() })
+	}
+	s.awaitWrite(t)
+	return s
+}
+
+func increment(key string) *engine.Request {
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+	return &engine.Request{Kind: engine.Write, Key: []byte("u" + key), Op: add.Append(nil)}
+}
+
+func (s *solo) submit(r *engine.Request) engine.Status {
+	status := make(chan engine.Status, 1)
+	r.Context = status
+	s.Submit([]*engine.Request{r})
+	return <-status
+}
+
+func (s *solo) awaitWrite(t *testing.T) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); s.submit(increment("probe")) != engine.OK; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no write succeeds")
+		}
+	}
+}
+
+// Under the race detector this shows that only one goroutine drives at a time.
+func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
+	s := startSolo(t)
+	const callers, rounds = 8, 300
+	calls := 0
+	var before, after uint64
+	s.Do(func(core *engine.Node) { before = core.Stats().Operations })
+	var group sync.WaitGroup
+	for range callers {
+		group.Go(func() {
+			for range rounds {
+				own := increment("k")
+				err := s.Execute(t.Context(), own)
+				if status := s.submit(increment("k")); err != nil || own.Status != engine.OK || status != engine.OK {
+					t.Errorf("Execute: %v, %d; Submit: %d", err, own.Status, status)
+				}
+				s.assist()
+				s.Do(func(*engine.Node) { calls++ })
+			}
+		})
+	}
+	group.Wait()
+	s.Do(func(core *engine.Node) { after = core.Stats().Operations })
+	if calls != callers*rounds || after-before != 2*callers*rounds {
+		t.Errorf("%d calls and %d operations", calls, after-before)
+	}
+}
+
+func TestFailedCommitIsNeitherAcknowledgedNorRetried(t *testing.T) {
+	s := startSolo(t)
+	s.disk.failure.Store(&store.ErrFailed)
+	if s.submit(increment("k")) == engine.OK {
+		t.Error("the write was acknowledged")
+	}
+	if err := <-s.diskError; !errors.Is(err, store.ErrFailed) || s.disk.failures.Load() != 1 {
+		t.Errorf("%v, after %d tries", err, s.disk.failures.Load())
+	}
+}
+
+func TestFullDiskIsWaitedOut(t *testing.T) {
+	s := startSolo(t)
+	s.disk.failure.Store(&store.ErrFull)
+	if s.submit(increment("k")) == engine.OK {
+		t.Error("the write was acknowledged")
+	}
+	s.disk.failure.Store(nil)
+	s.awaitWrite(t)
+}
+
+func TestStoppedLoopKeepsNoCallerWaiting(t *testing.T) {
+	s := startSolo(t)
+	s.stop()
+	<-s.stopped
+	s.Do(func(*engine.Node) { t.Error("a call ran") })
+	if err := s.Execute(t.Context(), increment("k")); !errors.Is(err, errStopped) {
+		t.Errorf("Execute: %v", err)
+	}
+	if status := s.submit(increment("k")); status != engine.Unavailable {
+		t.Errorf("Submit: status %d", status)
+	}
+}

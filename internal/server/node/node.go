@@ -1,0 +1,164 @@
+// Package node puts one running node together: the protocol core, the loop that
+// drives it, its disk, its links to peers, its clients and its cluster agent.
+//
+// A request goes from package front into the loop's inbox, and from there into
+// the core (loop.step). What the core wants done goes to the committer, to
+// package transport and back to front (loop.perform).
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/transport"
+)
+
+const (
+	// A handover ends when no slot is left, when none has left for handoverStall
+	// (the other nodes may be stopping too), or at handoverLimit.
+	handoverPoll  = 20 * time.Millisecond
+	handoverStall = time.Second
+	handoverLimit = 5 * time.Second
+	// handoverLinger lets peers that still forward to this node hear of the new
+	// owners, where a broken link would leave their writes' outcome unknown.
+	handoverLinger = 150 * time.Millisecond
+	// answerLimit exceeds the deadline of any request in flight.
+	answerLimit = 2 * time.Second
+)
+
+// Config is everything about a node but its data.
+type Config struct {
+	// Cluster.Log is the whole node's log.
+	Cluster cluster.Config
+	Front   front.Config
+	Threads Threads
+	// PeerTLS is nil for plain TCP.
+	PeerTLS *tls.Config
+	// Clients and Peers are plain TCP listeners, which Run closes.
+	Clients, Peers net.Listener
+}
+
+// Node is one member of a cluster. Its methods are safe for concurrent use.
+type Node struct {
+	config Config
+	data   *Data
+	loop   *loop
+	peers  *transport.Transport
+	front  *front.Server
+	agent  *cluster.Agent
+
+	commitSeconds prometheus.Histogram
+	stopping      atomic.Bool
+}
+
+// New joins the parts, and starts nothing.
+func New(config Config, data *Data) (*Node, error) {
+	loop, err := newLoop(data.core)
+	if err != nil {
+		return nil, err
+	}
+	config.Front.Loops, config.Front.Seats = config.Threads.clientLoops, config.Threads.clients
+	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
+	n := &Node{config: config, data: data, loop: loop, commitSeconds: newCommitHistogram()}
+	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
+	n.front = front.New(config.Front, backend{n.loop, n.agent})
+	n.peers = transport.New(transport.Config{
+		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
+		Directory: n.agent, TLS: config.PeerTLS, Poller: loop.poller, Log: config.Cluster.Log,
+	}, config.Peers)
+	n.loop.peers, n.loop.complete = n.peers, n.front.Complete
+	return n, nil
+}
+
+// backend is a front.Backend.
+type backend struct {
+	*loop
+	*cluster.Agent
+}
+
+// agentHost is a cluster.Node.
+type agentHost struct {
+	*loop
+	node *Node
+}
+
+func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }
+
+func (h agentHost) DialControl(ctx context.Context, addr string) (net.Conn, error) {
+	return h.node.peers.DialControl(ctx, addr)
+}
+
+// Run serves until ctx ends, and then shuts down cleanly. If the disk or another
+// part fails, it stops at once, as in a crash, and returns that error.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.loop.close()
+	// The parts outlive ctx, because a clean shutdown needs them all.
+	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	parts, alive := errgroup.WithContext(alive)
+	committer := &committer{
+		disk: n.data.disk, loop: n.loop, log: n.config.Cluster.Log,
+		observe: func(d time.Duration) { n.commitSeconds.Observe(d.Seconds()) },
+	}
+	n.peers.Start()
+	parts.Go(func() error { n.trimWhenIdle(alive); return nil })
+	parts.Go(func() error { return committer.run(alive, n.config.Threads.disk) })
+	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
+	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
+	parts.Go(func() error {
+		n.loop.run(alive, n.config.Threads.core)
+		n.peers.Close()
+		return nil
+	})
+
+	select {
+	case <-ctx.Done():
+		n.stopping.Store(true)
+		n.handOver(alive)
+	case <-alive.Done():
+	}
+	answering, cancel := context.WithTimeout(alive, answerLimit)
+	defer cancel()
+	_ = n.front.Shutdown(answering) // it closes the connections either way
+	stop()
+	return parts.Wait()
+}
+
+// ignore drops the errors by which a part says that it was told to stop.
+func ignore(err error, expected ...error) error {
+	if slices.ContainsFunc(expected, func(e error) bool { return errors.Is(err, e) }) {
+		return nil
+	}
+	return err
+}
+
+// handOver gives this node's slots to other members. Clients are served meanwhile.
+func (n *Node) handOver(ctx context.Context) {
+	began := time.Now()
+	n.loop.Do((*engine.Node).Drain)
+	owned, progressed := n.coreStats().OwnedSlots, began
+	for owned > 0 && time.Since(progressed) < handoverStall && time.Since(began) < handoverLimit && ctx.Err() == nil {
+		time.Sleep(handoverPoll)
+		if left := n.coreStats().OwnedSlots; left < owned {
+			owned, progressed = left, time.Now()
+		}
+	}
+	n.config.Cluster.Log.Info("handed slots over", "still_owned", owned, "took", time.Since(began).Round(time.Millisecond))
+	time.Sleep(handoverLinger)
+}
+
+func (n *Node) coreStats() (stats engine.Stats) {
+	n.loop.Do(func(core *engine.Node) { stats = core.Stats() })
+	return stats
+}

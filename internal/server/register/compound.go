@@ -1,0 +1,123 @@
+package register
+
+import (
+	"errors"
+	"strconv"
+	"sync"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/script"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// runMulti runs a transaction. As in Redis, a step that fails does not undo the
+// others.
+func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
+	var step op.Op
+	steps := 0
+	for items := wire.NewReader(o.Items); items.Len() > 0; steps++ {
+		if steps == op.MaxSteps || !step.Decode(items.Bytes()) || step.Code == op.Multi || step.ID.Time != 0 {
+			return op.AppendFault(reply, op.Malformed)
+		}
+	}
+	start, before, fits := len(reply), r.checkpoint(), true
+	reply = op.AppendArray(reply, steps)
+	for items := wire.NewReader(o.Items); items.Len() > 0 && fits; {
+		step.Decode(items.Bytes())
+		reply = r.run(&step, reply)
+		r.work += commandWork
+		fits = len(reply)-start <= op.MaxReply
+	}
+	if r.finish(&before, fits); !fits {
+		return op.AppendFault(reply[:start], op.ReplyTooLong)
+	}
+	return reply
+}
+
+// host lets scripts run commands on a register.
+type host struct {
+	register  *Register
+	engine    *script.Engine
+	flags     op.Flags
+	op, reply []byte
+}
+
+// hosts shares a few interpreters, which are large, among all working copies.
+var hosts = sync.Pool{New: func() any { return &host{engine: script.NewEngine()} }}
+
+// borrowHost keeps one host to the end of the operation, so that the scripts of
+// a transaction share a budget.
+func (r *Register) borrowHost() {
+	if r.host == nil {
+		r.host, _ = hosts.Get().(*host)
+		r.host.register = r
+		r.host.engine.Refuel()
+	}
+}
+
+func (r *Register) returnHost() {
+	if r.host != nil {
+		r.work += r.host.engine.Spent()
+		r.host.register = nil
+		hosts.Put(r.host)
+		r.host = nil
+	}
+}
+
+var errReadOnly = errors.New("ERR Write commands are not allowed from read-only scripts.") //nolint:staticcheck,revive // Redis's text
+
+// runScript undoes a script whose reply is an error, so that an error always
+// means that nothing changed.
+func (r *Register) runScript(o *op.Op, reply []byte) []byte {
+	r.borrowHost()
+	r.host.flags = o.Flags
+	start, before := len(reply), r.checkpoint()
+	job := script.Job{Source: o.Value, Key: r.key, HasKey: o.Flags&op.NoKey == 0, Args: o.Items}
+	reply = r.host.engine.Run(job, r.host, reply)
+	first, _, _ := op.NextToken(reply[start:])
+	r.finish(&before, first.Kind != op.Error)
+	return reply
+}
+
+// Call implements script.Host.
+func (h *host) Call(args [][]byte) (reply []byte, work int) {
+	r := h.register
+	if len(args) == 1 && command.Is(args[0], "time") {
+		var digits [20]byte
+		h.reply = op.AppendText(op.AppendArray(h.reply[:0], 2), op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall/1e6, 10))
+		h.reply = op.AppendText(h.reply, op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall%1e6, 10))
+		return h.reply, 0
+	}
+	var o op.Op
+	if err := h.parse(args, &o); err != nil {
+		h.reply = op.AppendText(h.reply[:0], op.Error, err.Error())
+		return h.reply, 0
+	}
+	size := len(r.value)
+	h.reply = r.run(&o, h.reply[:0])
+	work = max(len(r.value)-size, 0)
+	if o.Code == op.AddFloat {
+		work = floatCost * (size + len(r.value) + len(o.Value))
+	}
+	return h.reply, work
+}
+
+// floatCost is how many times longer it takes to convert a digit than to copy it.
+const floatCost = 256
+
+func (h *host) parse(args [][]byte, o *op.Op) error {
+	p, err := command.ParseCall(args, h.op[:0], h.register.key)
+	switch {
+	case err != nil:
+		return err
+	case h.flags&op.NoKey != 0:
+		return command.ErrOtherKey
+	case h.flags&op.ReadOnly != 0 && p.Write:
+		return errReadOnly
+	case !o.Decode(p.Op):
+		return op.Malformed
+	}
+	h.op = p.Op
+	return nil
+}

@@ -1,0 +1,242 @@
+package register
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+const (
+	window = 2 * time.Minute
+	// startWall is a whole second in January 2027.
+	startWall = 1_799_152_840_000_000
+)
+
+var storedKey = []byte("uk")
+
+// owner drives the register "k" as a slot's owner does, on clocks of its own.
+// Every change also goes, encoded, to a follower that can take over.
+type owner struct {
+	tb             testing.TB
+	slot, follower table.Slot
+	register       Register
+	change         table.Change
+	scripts        command.Scripts
+	env            Env
+	mono, served   time.Duration
+	ballot         table.Ballot
+	opened         table.When
+	// sent is the size of the last change on the wire.
+	sent int
+	// alone leaves the follower out, for benchmarks.
+	alone bool
+}
+
+func newOwner(tb testing.TB) *owner {
+	return &owner{
+		tb: tb, slot: newSlot(), follower: newSlot(),
+		env: Env{Wall: startWall, Window: window}, ballot: table.Ballot{Epoch: 1},
+	}
+}
+
+func newSlot() table.Slot { return (&table.Table{BucketRecords: 32}).NewSlot() }
+
+func (o *owner) pass(d time.Duration) {
+	o.passUnserved(d)
+	o.served += d
+}
+
+func (o *owner) passUnserved(d time.Duration) {
+	o.mono += d
+	o.env.Wall += d.Microseconds()
+}
+
+func (o *owner) when() table.When {
+	return table.When{Stored: o.mono, Served: uint32(o.served / tick), Fresh: true}
+}
+
+func (o *owner) stored() Stored {
+	s := Stored{Key: storedKey[1:]}
+	if record := o.slot.Get(storedKey); record.Live() {
+		then := record.When()
+		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
+		s.Age, s.AgeExact = o.mono-then.Stored, then.Fresh
+		s.Served = time.Duration(o.when().Served-then.Served) * tick
+	}
+	return s
+}
+
+func (o *owner) nextID() table.Ballot {
+	o.ballot.Seq++
+	return o.ballot
+}
+
+func (o *owner) open() {
+	o.opened = o.when()
+	o.register.Open(o.stored(), o.env)
+}
+
+func (o *owner) seal() {
+	if !o.register.Changed() {
+		return
+	}
+	o.change.Reset()
+	o.register.Seal(&o.change, o.nextID)
+	o.propose()
+}
+
+func (o *owner) propose() {
+	c := &o.change
+	c.Key, c.Ballot = storedKey, o.nextID()
+	c.Stamp = c.Ballot
+	o.slot.Propose(c, o.opened)
+	if o.alone {
+		return
+	}
+	var received table.Change
+	encoded := c.Append(nil)
+	r := wire.NewReader(encoded)
+	if received.Read(&r); r.Err() != nil || !o.follower.Applies(o.follower.Get(storedKey), &received) {
+		o.tb.Fatalf("the follower cannot take the change %+v", c)
+	}
+	o.follower.Put(&received, o.opened)
+	o.sent = len(encoded)
+}
+
+// failOver makes the follower the owner. It has no cache.
+func (o *owner) failOver() {
+	o.slot, o.follower = o.follower, o.slot
+	o.ballot = table.Ballot{Epoch: o.ballot.Epoch + 1}
+}
+
+// restart makes the state look as if it had just been read from disk.
+func (o *owner) restart() {
+	if record := o.slot.Get(storedKey); record.Live() {
+		var c table.Change
+		record.Describe(&c)
+		c.Key, c.Head = storedKey, []byte(string(c.Head))
+		when := o.when()
+		when.Fresh = false
+		o.slot.Put(&c, when)
+	}
+}
+
+// tidy does all that is due, and removes the record if it can go.
+func (o *owner) tidy() {
+	for o.stored().Head != nil && Due(o.stored(), o.env) <= 0 {
+		o.open()
+		o.register.Tidy()
+		if version, horizon, ok := o.register.Removable(); ok {
+			o.env.BaseVersion, o.env.BaseHorizon = max(o.env.BaseVersion, version), max(o.env.BaseHorizon, horizon)
+			o.change.Reset()
+			o.change.Removed = true
+			o.propose()
+			return
+		}
+		if !o.register.Changed() {
+			o.tb.Fatal("the register is due, but tidying changes nothing")
+		}
+		o.seal()
+	}
+}
+
+func (o *owner) parse(words ...string) (command.Parsed, error) {
+	args := make([][]byte, len(words))
+	for i, word := range words {
+		args[i] = []byte(word)
+	}
+	spec := command.Lookup(args[0])
+	if spec == nil {
+		return command.Parsed{}, errors.New("ERR unknown command")
+	}
+	return spec.Parse(args, nil, &o.scripts)
+}
+
+func (o *owner) encode(words ...string) []byte {
+	o.tb.Helper()
+	p, err := o.parse(words...)
+	if err != nil {
+		o.tb.Fatalf("%q: %v", words, err)
+	}
+	return p.Op
+}
+
+// apply runs a command on the open register, and renders its reply.
+func (o *owner) apply(words ...string) string {
+	p, err := o.parse(words...)
+	if err != nil {
+		return "-" + err.Error()
+	}
+	return o.render(o.register.Apply(p.Op, nil))
+}
+
+func (o *owner) render(reply []byte) string {
+	var decoder resp.Decoder
+	encoded := command.AppendRESP(nil, reply, false)
+	value, size, err := decoder.Decode(encoded)
+	if err != nil || size != len(encoded) {
+		o.tb.Fatalf("the reply %q is not one RESP value: %v", encoded, err)
+	}
+	return value.String()
+}
+
+// do runs a command in a round of its own.
+func (o *owner) do(words ...string) string {
+	o.open()
+	defer o.seal()
+	return o.apply(words...)
+}
+
+func (o *owner) multi(commands ...[]string) string {
+	var steps []command.Parsed
+	for _, words := range commands {
+		p, err := o.parse(words...)
+		if err != nil {
+			return "-" + err.Error()
+		}
+		steps = append(steps, p)
+	}
+	p, err := command.Multi(steps, nil)
+	if err != nil {
+		return "-" + err.Error()
+	}
+	o.open()
+	defer o.seal()
+	return o.render(o.register.Apply(p.Op, nil))
+}
+
+// id returns an id of the present time.
+func (o *owner) id(lane any) string { return fmt.Sprintf("%v:%d", lane, o.env.Wall) }
+
+// expect runs lines of the form "command -> reply". Of an error, the start is
+// enough.
+func (o *owner) expect(lines ...string) {
+	o.tb.Helper()
+	for _, line := range lines {
+		text, want, _ := strings.Cut(line, " -> ")
+		o.check(text, o.do(strings.Fields(text)...), want)
+	}
+}
+
+func (o *owner) check(what, got, want string) {
+	o.tb.Helper()
+	if got != want && (want[0] != '-' || !strings.HasPrefix(got, want)) {
+		o.tb.Fatalf("%.200s: got %.200s, want %.200s", what, got, want)
+	}
+}
+
+// receipts returns the number that the stored state holds.
+func (o *owner) receipts() int {
+	var c table.Change
+	if record := o.slot.Get(storedKey); record.Live() {
+		record.Describe(&c)
+	}
+	return int(c.Receipts)
+}

@@ -1,0 +1,128 @@
+package register
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// head is the piece of a state that every change carries whole. Its encoding
+// starts with flags, and holds only the fields that they name, since most of
+// the millions of registers are idle and need no more than a version, a horizon
+// and a few bytes of value.
+type head struct {
+	version uint64
+	horizon int64
+	present bool
+	expiry  expiry
+	// A value is inline or, if chain.size is not zero, in parts.
+	inline []byte
+	chain  chain
+
+	clock ticks
+	packs packSummary
+	tail  []byte
+}
+
+const (
+	hasHorizon = 1 << iota
+	hasInline
+	hasChain
+	hasDeadline
+	hasLease
+	hasReceipts
+	hasPacks
+)
+
+// The first byte of a part.
+const (
+	partPack = iota + 1
+	partBase
+	partSplice
+)
+
+func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
+
+func (h *head) append(dst []byte) []byte {
+	var flags byte
+	start := len(dst)
+	dst = binary.AppendUvarint(append(dst, 0), h.version)
+	if h.horizon != 0 {
+		flags |= hasHorizon
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.horizon))
+	}
+	if h.chain.size > 0 {
+		flags |= hasChain
+		dst = h.chain.last.Append(appendUvarints(dst, h.chain.size, h.chain.splices, h.chain.debt))
+	} else if h.present {
+		flags |= hasInline
+		dst = wire.AppendBytes(dst, h.inline)
+	}
+	if h.expiry.token != 0 {
+		flags |= hasLease
+		dst = appendUvarints(dst, h.expiry.left, int64(h.expiry.token))
+	} else if h.expiry.set {
+		flags |= hasDeadline
+		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
+	}
+	if h.packs.count > 0 {
+		flags |= hasPacks
+		dst = appendUvarints(dst, h.packs.count, h.packs.receipts, h.packs.bytes, int(h.packs.oldest))
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.packs.latest))
+	}
+	if h.packs.count > 0 || len(h.tail) > 0 {
+		flags |= hasReceipts
+		dst = append(binary.AppendUvarint(dst, uint64(h.clock)), h.tail...)
+	}
+	dst[start] = flags
+	return dst
+}
+
+func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+// read decodes a stored head into a zero h, and brings its clocks up to the
+// present. It leaves h zero and returns false if the head is malformed.
+func (h *head) read(s *Stored, env *Env) bool {
+	if len(s.Head) == 0 {
+		h.version, h.horizon = env.BaseVersion, env.BaseHorizon
+		return true
+	}
+	flags, r := s.Head[0], wire.NewReader(s.Head[1:])
+	h.version = r.Uvarint()
+	if flags&hasHorizon != 0 {
+		h.horizon = int64(r.Uint64())
+	}
+	if flags&hasChain != 0 {
+		h.present = true
+		h.chain = chain{int(r.Below(op.MaxValue + 1)), int(r.Below(maxSplices + 1)), int(r.Uint32()), table.ReadBallot(&r)}
+	} else if flags&hasInline != 0 {
+		h.present, h.inline = true, r.Bytes()
+	}
+	if flags&hasLease != 0 {
+		h.expiry = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint()}
+	} else if flags&hasDeadline != 0 {
+		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
+	}
+	if flags&hasPacks != 0 {
+		h.packs = packSummary{int(r.Uint32()), int(r.Uint32()), int(r.Uint32()), ticks(r.Uint32()), int64(r.Uint64())}
+	}
+	if flags&hasReceipts != 0 {
+		h.clock = ticks(r.Uint32()) + ticks(s.Served/tick)
+		h.tail = r.Rest()
+	}
+	if r.Err() != nil {
+		*h = head{}
+		return false
+	}
+	if h.expiry.set {
+		h.expiry.age(s, env.Wall)
+	}
+	return true
+}

@@ -1,0 +1,212 @@
+package register
+
+import (
+	"math"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+const (
+	// indexedBytes is the size of packs from which a register is hot enough for
+	// an index: about 230 of a counter's receipts. Fewer are quicker to scan than
+	// to keep indexed.
+	indexedBytes = 8 << 10
+	// indexedAtOnce is how many receipts a new index starts with.
+	indexedAtOnce = 512
+	// indexedPerRound bounds how far back the searches of one round take the
+	// index, to a few milliseconds of work. It is more than 40,000 lanes hold.
+	indexedPerRound = 1 << 17
+)
+
+// packIndex is the owner's index of a hot register's packs. It finds a lane's
+// latest receipt, and the packs in which every receipt is superseded. It covers
+// only the newest packs, and goes further back when a search needs it to, so a
+// new owner starts at once however many receipts there are.
+type packIndex struct {
+	lanes laneTable
+	// ring holds the covered packs, which are numbered from first up to end.
+	// It holds them in blocks, so that growing it copies only pointers.
+	ring       []*refBlock
+	first, end uint32
+	// Packs up to the ID below are not covered, and hold no id later than reach.
+	below table.Ballot
+	reach int64
+	// superseded numbers the packs whose count of live receipts has reached zero.
+	superseded []uint32
+}
+
+type packRef struct {
+	id      table.Ballot
+	latest  int64
+	live    int32
+	dropped bool
+}
+
+const refsInBlock = 32
+
+type refBlock [refsInBlock]packRef
+
+// cache is what an owner keeps beside a register's parts. It describes only the
+// sealed state, so a working copy can be abandoned.
+type cache struct {
+	index *packIndex
+	value []byte
+}
+
+func cacheOf(parts *table.Parts) *cache {
+	c, ok := parts.Cache.(*cache)
+	if !ok {
+		c = new(cache)
+		parts.Cache = c
+	}
+	return c
+}
+
+// index returns nil for a register that does without one.
+func (b *receipts) index() *packIndex {
+	if b.parts == nil || (b.parts.Cache == nil && b.packs.bytes < indexedBytes) {
+		return nil
+	}
+	c := cacheOf(b.parts)
+	if c.index == nil && b.packs.bytes >= indexedBytes {
+		c.index = &packIndex{below: table.Ballot{Epoch: math.MaxUint32, Seq: math.MaxUint64}, reach: math.MaxInt64}
+		allowance := indexedAtOnce
+		c.index.extend(b.parts, &allowance, func() bool { return true })
+	}
+	return c.index
+}
+
+func (x *packIndex) block(number uint32) **refBlock {
+	return &x.ring[number/refsInBlock&uint32(len(x.ring)-1)]
+}
+
+func (x *packIndex) ref(number uint32) *packRef {
+	block := x.block(number)
+	if *block == nil {
+		*block = new(refBlock)
+	}
+	return &(*block)[number%refsInBlock]
+}
+
+// find is receipts.inPacks for a register with an index.
+func (x *packIndex) find(parts *table.Parts, id op.ID, allowance *int) (_ receipt, sure bool) {
+	var number uint32
+	var found bool
+	unsure := func() bool {
+		number, found = x.lanes.get(id.Lane)
+		return !found && id.Time <= x.reach
+	}
+	if unsure() {
+		if x.extend(parts, allowance, unsure); unsure() {
+			return nil, false
+		}
+	}
+	if !found || x.ref(number).latest < id.Time {
+		return nil, true
+	}
+	data, _ := parts.Get(x.ref(number).id)
+	return pack(data).receipts().find(id.Lane), true
+}
+
+// extend covers one older pack after another, while more returns true and the
+// allowance of receipts lasts.
+func (x *packIndex) extend(parts *table.Parts, allowance *int, more func() bool) {
+	stopped := false
+	parts.DescendFrom(x.below, func(part table.Part) bool {
+		p := asPack(part.Data)
+		if p == nil || part.ID == x.below {
+			return true
+		}
+		if stopped = *allowance <= 0 || !more(); !stopped {
+			x.addOldest(part)
+			*allowance -= p.count()
+		}
+		return !stopped
+	})
+	if !stopped {
+		x.reach = 0
+	}
+}
+
+func (x *packIndex) addOldest(part table.Part) {
+	x.makeRoom()
+	x.first--
+	p := x.cover(part, x.first)
+	for _, r := range p.receipts().all {
+		if _, superseded := x.lanes.get(r.lane()); superseded {
+			x.supersede(x.first)
+		} else {
+			x.lanes.swap(r.lane(), x.first)
+		}
+	}
+	x.below, x.reach = part.ID, p.reach()
+}
+
+func (x *packIndex) addNewest(part table.Part) {
+	x.makeRoom()
+	for _, r := range x.cover(part, x.end).receipts().all {
+		if earlier, ok := x.lanes.swap(r.lane(), x.end); ok {
+			x.supersede(earlier)
+		}
+	}
+	x.end++
+}
+
+func (x *packIndex) cover(part table.Part, number uint32) pack {
+	p := pack(part.Data)
+	*x.ref(number) = packRef{id: part.ID, latest: p.latest(), live: int32(p.count())}
+	return p
+}
+
+// supersede counts one receipt of a pack as no longer its lane's latest.
+func (x *packIndex) supersede(number uint32) {
+	ref := x.ref(number)
+	if ref.live--; ref.live == 0 {
+		x.superseded = append(x.superseded, number)
+	}
+}
+
+// makeRoom keeps a block to spare, so that the ring's two ends never share one.
+func (x *packIndex) makeRoom() {
+	x.trim()
+	if int(x.end-x.first) < (len(x.ring)-1)*refsInBlock {
+		return
+	}
+	old := *x
+	x.ring = make([]*refBlock, max(2*len(x.ring), 2))
+	for n := x.first; int32(x.end-n) > 0; n += refsInBlock - n%refsInBlock {
+		*x.block(n) = *old.block(n)
+	}
+}
+
+func (x *packIndex) trim() {
+	for x.first != x.end && x.ref(x.first).dropped {
+		x.first++
+	}
+}
+
+// forgetOldest takes out the register's oldest pack, if it is covered.
+func (x *packIndex) forgetOldest(part table.Part) {
+	if x.trim(); x.first == x.end || x.ref(x.first).id != part.ID {
+		return
+	}
+	x.ref(x.first).dropped = true
+	for _, r := range pack(part.Data).receipts().all {
+		x.lanes.remove(r.lane(), x.first)
+	}
+}
+
+// takeSuperseded takes out a pack that holds no lane's latest receipt.
+func (x *packIndex) takeSuperseded() (table.Ballot, bool) {
+	for last := len(x.superseded) - 1; last >= 0; last-- {
+		ref := x.ref(x.superseded[last])
+		x.superseded = x.superseded[:last]
+		// The pack may have aged out meanwhile, and its place been reused.
+		if ref.live == 0 && !ref.dropped && ref.id != (table.Ballot{}) {
+			ref.dropped = true
+			return ref.id, true
+		}
+	}
+	return table.Ballot{}, false
+}

@@ -1,0 +1,208 @@
+// Package register gives meaning to a register's state: value, version, expiry,
+// lease and receipts. Only a slot's owner runs it. To the protocol the state is
+// an opaque head, which always travels whole, and a set of immutable parts.
+//
+// The owner calls Open on the stored state, Apply for each waiting operation,
+// and then Seal, which yields one change for all of them. The package reads no
+// clock and does no I/O, so the same inputs always give the same bytes.
+package register
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// Never is the time until something that will not happen.
+const Never = time.Duration(math.MaxInt64)
+
+// keptBuffer is the most spare memory that a buffer carries from one register to
+// the next. An owner has many working copies.
+const keptBuffer = 64 << 10
+
+// Env is what a register needs to know of its slot and node.
+type Env struct {
+	// Wall is the time in Unix microseconds.
+	Wall int64
+	// Window is the served time for which receipts are kept.
+	Window time.Duration
+	// BaseVersion and BaseHorizon cover every register that the slot has removed.
+	BaseVersion uint64
+	BaseHorizon int64
+	// ReceiptsFull and DiskFull refuse growth.
+	ReceiptsFull, DiskFull bool
+}
+
+// Stored is a register as a node holds it.
+type Stored struct {
+	// Key is without its space.
+	Key []byte
+	// Head is nil if there is no record.
+	Head  []byte
+	Parts *table.Parts
+	// Age is the monotonic time since this node stored the head, and so a lower
+	// bound on the time since it was sealed.
+	Age time.Duration
+	// AgeExact is false if the head came from disk or by catch-up, so that it
+	// may be far older than Age.
+	AgeExact bool
+	// Served is the part of Age for which the slot was served, in steps of
+	// 100 ms. It ages receipts.
+	Served time.Duration
+}
+
+// Register is a working copy of one register at a time. The zero value is
+// ready, and reusing one keeps operations from allocating. It is not safe for
+// concurrent use, and must not be copied.
+type Register struct {
+	env   Env
+	key   []byte
+	parts *table.Parts
+
+	content
+	receipts receipts
+	// chain and sealedValue describe the large value, if any, that Open found.
+	chain       chain
+	sealedValue []byte
+	// loaded is set once content.value is valid.
+	loaded, damaged bool
+
+	buffer []byte // holds the value when content.owned
+	undo   []byte // values of the open checkpoints
+	head   []byte
+	differ differ
+	host   *host
+	// work is what the current operation has cost beyond its own bytes, and counted
+	// how much of a rewritten value has been counted since Open.
+	work    time.Duration
+	counted int
+}
+
+// content is the part of the state that a failed script must not change.
+type content struct {
+	// version keeps counting while the register is absent.
+	version uint64
+	present bool
+	value   []byte
+	expiry  expiry
+	// owned is false while value is shared with a part or the cache.
+	owned            bool
+	changed, rewrote bool
+}
+
+// Open starts work on a register, and lets its value expire if that is due.
+// Time stands still until Seal, and s.Key and s.Parts must not change meanwhile.
+func (r *Register) Open(s Stored, env Env) {
+	var h head
+	r.damaged = !h.read(&s, &env)
+	r.env, r.key, r.parts, r.counted = env, s.Key, s.Parts, 0
+	if cap(r.buffer) > 2*h.chain.size+keptBuffer {
+		r.buffer, r.undo, r.differ = nil, nil, differ{}
+	}
+	r.buffer = append(r.buffer[:0], h.inline...)
+	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
+	r.chain, r.sealedValue, r.loaded = h.chain, nil, h.chain.size == 0
+	r.receipts.open(&h, s.Parts)
+	if h.expired() {
+		r.remove()
+	}
+}
+
+// Apply runs an encoded operation and appends its compact reply. It keeps none
+// of the operation's bytes.
+func (r *Register) Apply(encoded, reply []byte) []byte {
+	var o op.Op
+	switch {
+	case !o.Decode(encoded):
+		return op.AppendFault(reply, op.Malformed)
+	case !r.load():
+		return op.AppendFault(reply, op.Damaged)
+	case o.ID.Time != 0:
+		return r.runOnce(&o, op.Command(encoded), reply)
+	}
+	reply, _ = r.runIfRoom(&o, reply)
+	return reply
+}
+
+// Unchanged reports whether the operation is a REG.WAIT that has no news yet.
+func (r *Register) Unchanged(encoded []byte) bool {
+	var o op.Op
+	return o.Decode(encoded) && o.Code == op.Wait && o.Version == r.visibleVersion()
+}
+
+// Fresh reports whether the operation is a write with an id that has surely not
+// run on this state.
+func (r *Register) Fresh(encoded []byte) bool {
+	var o op.Op
+	if r.damaged || !o.Decode(encoded) || o.ID.Time == 0 || o.Code == op.Resolve {
+		return false
+	}
+	saved, fault := r.receipts.check(o.ID)
+	return saved == nil && fault == 0
+}
+
+// Tidy drops receipts that no write has come to drop. It acts only once Due
+// says so, and its work is bounded, so it may be due again at once.
+func (r *Register) Tidy() {
+	if b := &r.receipts; untilTidy(b.clock, &b.packs, b.tail, &r.env) <= 0 {
+		b.dropOld(r.env.Window, packsPerTidy)
+		r.changed = true
+	}
+}
+
+// Changed reports whether there is anything to seal.
+func (r *Register) Changed() bool { return r.changed }
+
+// Seal writes the new state into c, as a difference from the one that was
+// opened. The change must then be applied to that state, or else its Parts.Cache
+// cleared. The data of added parts lasts until c.Reset, and c.Head until the next Seal.
+func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
+	if r.rewrote {
+		r.sealValue(c, nextID)
+	}
+	r.receipts.seal(c, r.env.Window, nextID)
+	if len(c.Drop) > 1 {
+		slices.SortFunc(c.Drop, table.Ballot.Compare)
+	}
+	h := head{
+		version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain,
+		horizon: r.receipts.horizon, clock: r.receipts.clock, packs: r.receipts.packs, tail: r.receipts.tail,
+	}
+	r.head = h.append(r.head[:0])
+	c.Head = r.head
+}
+
+// Removable reports whether the register is absent and has no receipts. Its
+// record may go once the slot's bases cover the version and the horizon.
+func (r *Register) Removable() (version uint64, horizon int64, ok bool) {
+	return r.version, r.receipts.horizon, !r.present && !r.damaged && r.receipts.empty()
+}
+
+// Due returns the time until Open and Tidy would change the register, or it is
+// removable. That is zero or less if it is so now.
+func Due(s Stored, env Env) time.Duration {
+	var h head
+	if !h.read(&s, &env) {
+		return Never
+	}
+	if !h.present && h.packs.count == 0 && len(h.tail) == 0 {
+		return 0
+	}
+	return min(h.expiry.until(), untilTidy(h.clock, &h.packs, h.tail, &env))
+}
+
+// Expires returns the time until the value expires, or Never.
+func Expires(s Stored, env Env) time.Duration {
+	var h head
+	h.read(&s, &env)
+	return h.expiry.until()
+}
+
+// Present reports whether the register has a value that has not expired.
+func Present(s Stored, env Env) bool {
+	var h head
+	return h.read(&s, &env) && h.present && !h.expired()
+}

@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// patience is how long a test waits for what should take milliseconds.
+const patience = 30 * time.Second
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type directory struct {
+	cluster uint64
+	banned  engine.NodeID
+	addrs   sync.Map
+}
+
+func (d *directory) ClusterID() uint64            { return d.cluster }
+func (d *directory) Admits(id engine.NodeID) bool { return id != d.banned }
+
+func (d *directory) PeerAddr(id engine.NodeID) (string, bool) {
+	addr, _ := d.addrs.Load(id)
+	text, ok := addr.(string)
+	return text, ok
+}
+
+// end is a transport with a Handler that checks the session contract. The test
+// is its driver, and counts silence for it too, so that no clock ends a link.
+type end struct {
+	*Transport
+	t        testing.TB
+	runs     map[engine.NodeID]uint64
+	downs    int
+	received [][]byte
+}
+
+func newEnd(t testing.TB, config Config) *end {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	config.Incarnation, config.Run = 1, max(config.Run, 1)
+	config.Log = slog.New(slog.DiscardHandler)
+	config.Poller, err = poll.New(ReadSize)
+	must(t, err)
+	t.Cleanup(config.Poller.Close)
+	e := &end{Transport: New(config, listener), t: t, runs: map[engine.NodeID]uint64{}}
+	config.Directory.(*directory).addrs.Store(config.ID, e.addr())
+	e.workers.Go(e.acceptAll)
+	t.Cleanup(e.Close)
+	return e
+}
+
+func (e *end) addr() string { return e.listener.Addr().String() }
+
+func (e *end) PeerUp(id engine.NodeID, _, run uint64) {
+	if e.runs[id] != 0 {
+		e.t.Errorf("PeerUp(%d) without PeerDown", id)
+	}
+	e.runs[id] = run
+}
+
+func (e *end) PeerDown(id engine.NodeID) {
+	if e.runs[id] == 0 {
+		e.t.Errorf("PeerDown(%d) without PeerUp", id)
+	}
+	delete(e.runs, id)
+	e.downs++
+}
+
+func (e *end) Receive(from engine.NodeID, frame []byte) error {
+	if e.runs[from] == 0 {
+		e.t.Errorf("a frame from %d outside a session", from)
+	}
+	if string(frame) == "bad" {
+		return errors.New("bad")
+	}
+	e.received = append(e.received, bytes.Clone(frame))
+	return nil
+}
+
+// until drives the ends until done is true.
+func until(t testing.TB, done func() bool, ends ...*end) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(100 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting")
+		}
+		for _, e := range ends {
+			e.Take()
+			e.Deliver(e)
+		}
+	}
+}
+
+func connect(t testing.TB, from, to *end) {
+	t.Helper()
+	until(t, func() bool {
+		from.Dial(to.config.ID)
+		return from.runs[to.config.ID] == to.config.Run && to.runs[from.config.ID] == from.config.Run
+	}, from, to)
+}
+
+func newPair(t testing.TB, secure *tls.Config) (a, b *end) {
+	d := &directory{cluster: 7}
+	return newEnd(t, Config{ID: 1, Directory: d, TLS: secure}), newEnd(t, Config{ID: 2, Directory: d, TLS: secure})
+}
+
+func peerTLS(t testing.TB) *tls.Config {
+	dir := t.TempDir()
+	must(t, creds.Create(dir, nil))
+	bundle, err := creds.Load(dir)
+	must(t, err)
+	return bundle.PeerTLS()
+}
+
+func plainAndTLS(t *testing.T, test func(t *testing.T, a, b *end)) {
+	for name, secure := range map[string]*tls.Config{"plain": nil, "tls": peerTLS(t)} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newPair(t, secure)
+			test(t, a, b)
+		})
+	}
+}
+
+// tryLink makes one attempt at a link, and returns why it failed.
+func (e *end) tryLink(id engine.NodeID) error { return e.open(id, &dial{}) }

@@ -1,0 +1,222 @@
+// Package transport keeps one TCP link to each peer that the protocol core wants
+// to talk to, and shares the peer port with the cluster's control traffic.
+//
+// A link is one ordered, reliable session with one run of a peer. Whenever a
+// frame may have been lost the link ends: the Handler sees PeerDown before the
+// next PeerUp, and no frame of the old link after it.
+//
+// Take, Deliver, Send and Close belong to whoever drives the core, one goroutine at
+// a time. The first three read and write the sockets themselves, and never block.
+// Everything else is safe for concurrent use.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	// tick is the step in which silence is counted. Counting steps, not reading a
+	// clock, keeps a process that was itself paused from blaming its peers.
+	tick = 250 * time.Millisecond
+	// silentTicks end a link. It exceeds any request's deadline, and is short
+	// enough that a healed partition never waits out a long TCP backoff.
+	silentTicks = 8
+	// heardTicks is how long a silent link keeps another run of its peer out.
+	heardTicks = 3
+)
+
+var (
+	errSilent     = errors.New("nothing heard")
+	errReplaced   = errors.New("the peer connected again")
+	errStandingBy = errors.New("another process may have this node's place")
+)
+
+// Directory is what the transport needs to know of the cluster.
+type Directory interface {
+	// ClusterID is zero while this node has no place in a cluster, and so no links.
+	ClusterID() uint64
+	PeerAddr(engine.NodeID) (string, bool)
+	Admits(engine.NodeID) bool
+}
+
+// Config describes this end of all links.
+type Config struct {
+	ID               engine.NodeID
+	Incarnation, Run uint64
+	Directory        Directory
+	// TLS serves for both dialling and accepting. Nil means plain TCP.
+	TLS *tls.Config
+	// Poller is for the links alone. Its Sleep ends when Take has something new.
+	Poller *poll.Poller
+	Log    *slog.Logger
+}
+
+// Stats count traffic on links, without the overhead of TLS and TCP.
+type Stats struct {
+	SentBytes, ReceivedBytes, SentFrames, Resets uint64
+	Links                                        int
+}
+
+// Transport is a node's end of its links.
+type Transport struct {
+	config   Config
+	listener net.Listener
+	control  *controlListener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+
+	sentBytes, receivedBytes, sentFrames, resets atomic.Uint64
+
+	// mu orders changes of links with the events that report them.
+	mu    sync.Mutex
+	links map[engine.NodeID]*link
+	dials map[engine.NodeID]*dial
+	news  []event
+
+	// These belong to the driver of the core. sessions lags links: it is what the
+	// Handler has been told, so that a frame meant for an old link never enters a
+	// new one.
+	taken    []event
+	sessions map[engine.NodeID]*link
+	jams     []engine.NodeID
+}
+
+// New makes a transport that owns listener. It accepts nothing until Start.
+func New(config Config, listener net.Listener) *Transport {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Transport{
+		config:   config,
+		listener: listener,
+		control:  newControlListener(ctx, listener.Addr()),
+		ctx:      ctx,
+		cancel:   cancel,
+		links:    map[engine.NodeID]*link{},
+		dials:    map[engine.NodeID]*dial{},
+		sessions: map[engine.NodeID]*link{},
+	}
+}
+
+// Start begins to accept connections.
+func (t *Transport) Start() {
+	t.workers.Go(t.acceptAll)
+	t.workers.Go(t.watchSilence)
+}
+
+// Close ends all links and waits for the transport's goroutines.
+func (t *Transport) Close() {
+	t.listener.Close()
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.workers.Wait()
+	for _, e := range t.takeNews() {
+		e.link.socket.Abort()
+	}
+	for _, l := range t.sessions {
+		l.socket.Abort()
+	}
+}
+
+// Stats returns the counters.
+func (t *Transport) Stats() Stats {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return Stats{
+		SentBytes:     t.sentBytes.Load(),
+		ReceivedBytes: t.receivedBytes.Load(),
+		SentFrames:    t.sentFrames.Load(),
+		Resets:        t.resets.Load(),
+		Links:         len(t.links),
+	}
+}
+
+// Send sends a frame on the link that the Handler knows, or drops it if there is
+// none. It keeps no reference to frame.
+func (t *Transport) Send(to engine.NodeID, frame []byte) {
+	l := t.sessions[to]
+	if l == nil {
+		return
+	}
+	if err := l.send(frame); err != nil {
+		l.fail(err)
+		return
+	}
+	if l.jammed() && !slices.Contains(t.jams, to) {
+		t.jams = append(t.jams, to)
+	}
+	t.sentFrames.Add(1)
+	t.sentBytes.Add(uint64(headerSize + len(frame)))
+}
+
+// Jams returns the peers for which much output awaits the kernel. Only the driver may call it.
+func (t *Transport) Jams() []engine.NodeID {
+	t.jams = slices.DeleteFunc(t.jams, func(id engine.NodeID) bool { return t.sessions[id] == nil || !t.sessions[id].jammed() })
+	return t.jams
+}
+
+// install makes l the link to its peer, and hands it to the driver. The caller holds mu.
+func (t *Transport) install(l *link) {
+	if old := t.links[l.peer.id]; old != nil {
+		t.remove(old, errReplaced)
+	}
+	t.links[l.peer.id] = l
+	t.report(linkUp, l)
+}
+
+func (t *Transport) end(l *link, cause error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.remove(l, cause)
+}
+
+// remove reports the end of l, once. The caller holds mu.
+func (t *Transport) remove(l *link, cause error) {
+	if t.links[l.peer.id] == l {
+		l.cause = cause
+		delete(t.links, l.peer.id)
+		t.resets.Add(1)
+		t.report(linkDown, l)
+	}
+}
+
+func (t *Transport) report(kind eventKind, l *link) {
+	t.news = append(t.news, event{kind, l})
+	t.config.Poller.Wake()
+}
+
+func (t *Transport) watchSilence() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+			t.countSilence()
+		}
+	}
+}
+
+func (t *Transport) countSilence() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.links {
+		if l.silence.tick() >= silentTicks {
+			t.remove(l, errSilent)
+		} else if t.config.Directory.ClusterID() == 0 {
+			t.remove(l, errStandingBy)
+		}
+	}
+}

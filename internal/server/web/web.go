@@ -1,0 +1,139 @@
+// Package web is a node's HTTP port: health checks, metrics, profiles and a
+// status page. Nothing here changes the cluster.
+package web
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/front"
+)
+
+const (
+	readTimeout = 10 * time.Second
+	// writeTimeout frees a scrape's place from a client that does not read. A profile extends it.
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 2 * time.Minute
+	// readyTimeout is within the second that probes commonly allow.
+	readyTimeout = 900 * time.Millisecond
+	// maxScrapes bounds the scrapes at one time, as each takes a turn of the core.
+	maxScrapes     = 4
+	maxHeaderBytes = 16 << 10
+)
+
+// Node is what the port reports on.
+type Node interface {
+	prometheus.Collector
+	Name() string
+	Ready(context.Context) error
+	Status(context.Context) (*status.Status, error)
+	ClientStats() front.Stats
+}
+
+// Config says who may use the port.
+type Config struct {
+	// TLS is nil for plain HTTP.
+	TLS *tls.Config
+	// Auth checks the password of HTTP basic authentication. Nil admits anyone.
+	Auth front.Authenticator
+	// LoopbackOnly refuses requests for any other host name. Without it, a web
+	// page could read an open port by pointing its own name at 127.0.0.1.
+	LoopbackOnly bool
+	Version      string
+	Log          *slog.Logger
+}
+
+// Serve answers on listener in the background, until the server is closed.
+func Serve(listener net.Listener, config Config, node Node) *http.Server {
+	server := &http.Server{
+		Handler:        Handler(config, node),
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
+	}
+	if config.TLS != nil {
+		listener = tls.NewListener(listener, config.TLS)
+	}
+	go func() { config.Log.Debug("the HTTP port closed", "cause", server.Serve(listener)) }()
+	return server
+}
+
+// Handler routes the port's requests.
+func Handler(config Config, node Node) http.Handler {
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", &page{node: node, version: config.Version, log: config.Log, window: windowFrom(time.Now())})
+	mux.Handle("GET /healthz", check(func(context.Context) error { return nil }))
+	mux.Handle("GET /readyz", check(node.Ready))
+	mux.Handle("GET /metrics", metricsHandler(node))
+	mux.Handle("GET /debug/pprof/", config.require(creds.Admin, profiles))
+	return config.require(creds.ReadOnly, mux)
+}
+
+func metricsHandler(node Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(node, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// A compressor costs a megabyte for each scrape, to save a few kilobytes.
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, DisableCompression: true})
+}
+
+// check answers 200 while it returns nil, and otherwise 503 with the reason.
+type check func(context.Context) error
+
+func (c check) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), readyTimeout)
+	defer cancel()
+	if err := c(ctx); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+func (c Config) require(need creds.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch role := c.role(r); {
+		case c.LoopbackOnly && !isLoopback(r.Host):
+			http.Error(w, "this port answers only to localhost and loopback addresses", http.StatusForbidden)
+		case role == creds.NoRole:
+			w.Header().Set("WWW-Authenticate", `Basic realm="regrid"`)
+			http.Error(w, "give any user name, and the password of a role", http.StatusUnauthorized)
+		case role < need:
+			http.Error(w, "this needs the admin's password", http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (c Config) role(r *http.Request) creds.Role {
+	if c.Auth == nil {
+		return creds.Admin
+	}
+	user, password, _ := r.BasicAuth()
+	return c.Auth.Authenticate(user, password)
+}
+
+func isLoopback(hostPort string) bool {
+	host := (&url.URL{Host: hostPort}).Hostname()
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
