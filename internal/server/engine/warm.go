@@ -30,7 +30,7 @@ func (n *Node) expectUse(id uint16, key []byte) {
 		w.slots = append(w.slots, s)
 	}
 	if key != nil {
-		w.targets = append(w.targets, table.Target{Slot: &s.registers, At: table.PositionOf(key)})
+		w.targets = append(w.targets, table.Target{Slot: &s.registers, Hash: table.HashOf(key)})
 	}
 }
 

@@ -26,8 +26,9 @@ const (
 	atReceipts     = 40 // uint32
 	atReceiptBytes = 44 // uint32
 	atParts        = 48 // uint32: one more than the place in Slot.parts, or zero
-	atStamp        = 52 // uint32, uint64
-	atKey          = 64 // then the head
+	atCommit       = 52 // uint32
+	atStamp        = 56 // uint32, uint64
+	atKey          = 68 // then the head
 
 	recordAlign = 16
 )
@@ -40,6 +41,8 @@ type When struct {
 	Served uint32
 	// Fresh says that the state had just been proposed.
 	Fresh bool
+	// Commit is the low bits of the number of the commit that last held the record.
+	Commit uint32
 }
 
 var le = binary.LittleEndian
@@ -91,8 +94,11 @@ func (r Record) Stamp() Ballot {
 
 // When returns the moment at which the state was stored.
 func (r Record) When() When {
-	return When{time.Duration(le.Uint64(r[atStored:])), le.Uint32(r[atServed:]), r[atFresh] != 0}
+	return When{time.Duration(le.Uint64(r[atStored:])), le.Uint32(r[atServed:]), r[atFresh] != 0, le.Uint32(r[atCommit:])}
 }
+
+// SetCommit changes the Commit of the record's When.
+func (r Record) SetCommit(commit uint32) { le.PutUint32(r[atCommit:], commit) }
 
 // Describe sets c to the record's state, with no parts added or dropped.
 func (r Record) Describe(c *Change) {
@@ -114,6 +120,7 @@ func (r Record) fill(c *Change, partsPlace uint32, when When) {
 	r[atRemoved], r[atFresh] = flag(c.Removed), flag(when.Fresh)
 	r.putBallot(atBallot, c.Ballot)
 	le.PutUint32(r[atServed:], when.Served)
+	r.SetCommit(when.Commit)
 	le.PutUint64(r[atStored:], uint64(when.Stored))
 	le.PutUint64(r[atSum:], c.Sum)
 	le.PutUint32(r[atReceipts:], c.Receipts)

@@ -17,8 +17,17 @@ type Position uint64
 // End is the position after all keys.
 const End Position = 1 << 32
 
+// Hash is a key's hash, the same on every node.
+type Hash uint64
+
+// HashOf returns the key's hash.
+func HashOf(key []byte) Hash { return Hash(xxh3.Hash(key)) }
+
+// Position returns the position of a key with this hash.
+func (h Hash) Position() Position { return Position(h >> 32) }
+
 // PositionOf returns the key's position.
-func PositionOf(key []byte) Position { return Position(xxh3.Hash(key) >> 32) }
+func PositionOf(key []byte) Position { return HashOf(key).Position() }
 
 // Digest is a sum over the key and stamp of live registers.
 type Digest struct{ Hi, Lo uint64 }
@@ -108,8 +117,10 @@ func (s *Slot) Applies(held Record, c *Change) bool {
 
 // Propose stores a state that the owner has just derived from the one held. It
 // fills in c.Sum, and keeps the memory of large parts.
-func (s *Slot) Propose(c *Change, when When) {
-	spot := s.locate(c.Key)
+func (s *Slot) Propose(c *Change, when When) { s.ProposeAt(s.locate(c.Key), c, when) }
+
+// ProposeAt is Propose for a key that has been looked up.
+func (s *Slot) ProposeAt(spot Place, c *Change, when When) {
 	place := spot.held.partsPlace()
 	switch {
 	case c.Removed || place == 0 && len(c.Add) == 0:
@@ -124,8 +135,10 @@ func (s *Slot) Propose(c *Change, when When) {
 }
 
 // Put stores a state that came from a peer or the disk, copying all of it.
-func (s *Slot) Put(c *Change, when When) {
-	spot := s.locate(c.Key)
+func (s *Slot) Put(c *Change, when When) { s.PutAt(s.locate(c.Key), c, when) }
+
+// PutAt is Put for a key that has been looked up.
+func (s *Slot) PutAt(spot Place, c *Change, when When) {
 	place := spot.held.partsPlace()
 	if c.Sum != 0 && !keepsParts(spot.held, c) {
 		place = s.changeParts(place, c, true)
@@ -133,21 +146,27 @@ func (s *Slot) Put(c *Change, when When) {
 	s.store(spot, c, place, when)
 }
 
-// spot is where a key's record is, or would go: entry i of bucket k.
-type spot struct {
+// Place is where a key's record is, or would go. It is valid until the table next changes.
+type Place struct {
 	k, i int
 	at   Position
 	held Record
 }
 
-func (s *Slot) locate(key []byte) (p spot) {
-	p.at = PositionOf(key)
+// Record returns the record at the place, or nil.
+func (p Place) Record() Record { return p.held }
+
+func (s *Slot) locate(key []byte) Place { return s.Find(key, HashOf(key)) }
+
+// Find looks up a key with the given hash.
+func (s *Slot) Find(key []byte, hash Hash) (p Place) {
+	p.at = hash.Position()
 	p.k = s.bucketAt(p.at)
 	p.i, p.held = s.buckets[p.k].find(p.at, key)
 	return p
 }
 
-func (s *Slot) store(p spot, c *Change, partsPlace uint32, when When) {
+func (s *Slot) store(p Place, c *Change, partsPlace uint32, when When) {
 	b, r := &s.buckets[p.k], p.held
 	if c.Sum == 0 {
 		s.freeParts(partsPlace)

@@ -3,7 +3,7 @@ package table
 // Target is a register that is about to be used.
 type Target struct {
 	Slot *Slot
-	At   Position
+	Hash Hash
 }
 
 // cacheLine is the unit in which the processor fetches memory.
@@ -18,17 +18,17 @@ func (t *Table) Warm(targets []Target) {
 	var seen uint64
 	buckets, records := t.warmBuckets[:0], t.warmRecords[:0]
 	for _, target := range targets {
-		b := &target.Slot.buckets[target.Slot.bucketAt(target.At)]
+		b := &target.Slot.buckets[target.Slot.bucketAt(target.Hash.Position())]
 		buckets, seen = append(buckets, b), seen+uint64(b.from)+b.digest.Lo+uint64(len(target.Slot.parts))
 	}
 	for i, b := range buckets {
 		if last := len(b.index) - 1; last >= 0 {
-			guess := b.guess(targets[i].At)
+			guess := b.guess(targets[i].Hash.Position())
 			seen += b.index[max(guess-cacheLine/8, 0)] + b.index[min(guess, last)] + b.index[min(guess+cacheLine/8, last)]
 		}
 	}
 	for i, b := range buckets {
-		if at := b.seek(targets[i].At); at < len(b.index) {
+		if at := b.seek(targets[i].Hash.Position()); at < len(b.index) {
 			records = append(records, b.record(at))
 			seen += uint64(b.arena[:cap(b.arena)][min(len(b.arena), cap(b.arena)-1)]) // where it goes if it grows
 		}
