@@ -10,7 +10,7 @@ import (
 
 const (
 	// FormatVersion is the version of the data file that this build writes.
-	FormatVersion = 2
+	FormatVersion = 3
 	// oldestFormat is the oldest that it reads. Later ones only add kinds of record.
 	oldestFormat = 1
 )

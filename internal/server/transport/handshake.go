@@ -17,7 +17,7 @@ const (
 	purposeControl = 'C'
 
 	// protocolVersion covers the handshake, the framing and the core's messages.
-	protocolVersion = 2
+	protocolVersion = 3
 	helloSize       = 2 + 5*8
 )
 
