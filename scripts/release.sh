@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds dist/regrid-VERSION-linux-ARCH.tar.gz for each architecture named (by
-# default amd64 and arm64): a static binary, the manual and the deployment files.
+# default amd64 and arm64): a static binary beside the whole tree, so that the manual's
+# links work, the examples run and a Go program can take the client from it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -14,7 +15,7 @@ for arch in "$@"; do
 	name=regrid-$version-linux-$arch
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -buildvcs=true -o "$stage/$name/regrid" ./cmd/regrid
-	git ls-files -z README.md 'LICENSE*' docs deploy | xargs -0 cp --parents -t "$stage/$name"
+	git ls-files -z | xargs -0 cp --parents -t "$stage/$name"
 	tar -C "$stage" --sort=name --owner=0 --group=0 --mtime="@$(git log -1 --format=%ct)" -czf "dist/$name.tar.gz" "$name"
 	(cd dist && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
 	echo "dist/$name.tar.gz"
