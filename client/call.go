@@ -39,8 +39,10 @@ type call struct {
 	id   []byte
 	// givenID is set if the id is the caller's, and so may have been sent before.
 	givenID bool
-	body    []byte // the command's words, encoded
-	words   int
+	// script is set if the command runs one.
+	script bool
+	body   []byte // the command's words, encoded
+	words  int
 	// hold is how long the node may rightly sit on the command.
 	hold time.Duration
 

@@ -22,7 +22,8 @@ type Client struct {
 	// seed makes this client's choice of nodes differ from the next one's.
 	seed maphash.Seed
 
-	routes atomic.Pointer[routes]
+	cluster clusterPin
+	routes  atomic.Pointer[routes]
 	// stale asks for an early refresh of the routes.
 	stale chan struct{}
 	// used is set if a call was made since the last refresh.
@@ -38,7 +39,8 @@ type Client struct {
 }
 
 // Dial connects to one of the nodes in config.Addrs and learns of the others.
-// It fails if none answers. ctx bounds only the dialling.
+// It fails if none answers. The Client then uses only that node's cluster.
+// ctx bounds only the dialling.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	config = config.withDefaults()
 	if err := config.check(); err != nil {
@@ -51,7 +53,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.lanes.init(time.Now())
 	c.routes.Store(&routes{})
 	c.install(&routing.Table{})
-	if err := c.greet(ctx); err != nil {
+	if err := c.reach(ctx); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("regrid: connect: %w", err)
 	}
@@ -61,9 +63,10 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	return c, nil
 }
 
-// greet gets the first routes. A node that is merely slow is passed over in
-// the first round, and awaited in the second.
-func (c *Client) greet(ctx context.Context) error {
+// reach gets the first routes. A node that is merely slow is passed over in the
+// first round, and awaited in the second. Nodes that are waiting for `regrid init`
+// are no failure: calls wait for it too.
+func (c *Client) reach(ctx context.Context) error {
 	nodes := c.routes.Load().nodes
 	failures := make([]error, len(nodes))
 	for i := range 2 * len(nodes) {
@@ -73,7 +76,15 @@ func (c *Client) greet(ctx context.Context) error {
 		}
 		failures[i%len(nodes)] = err
 	}
+	if slices.ContainsFunc(failures, isUnfounded) {
+		return nil
+	}
 	return errors.Join(failures...)
+}
+
+func isUnfounded(greeting error) bool {
+	refusal, ok := errors.AsType[ServerError](greeting)
+	return ok && routing.RefusalOf(string(refusal)) == routing.Down
 }
 
 // Close ends the calls in progress and closes the connections. Leases that are

@@ -2,13 +2,14 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -22,6 +23,9 @@ type Config struct {
 	TLS *tls.Config
 	// Username may be empty, since a password alone identifies a role.
 	Username, Password string
+	// PasswordFunc, if set, gives the password for each new connection, so that it
+	// can change while the client runs. It must be safe for concurrent use.
+	PasswordFunc func(context.Context) (string, error)
 
 	// RetryFor is how long a call keeps trying if its context does not end
 	// first. Keep it well under the cluster's retry window. Default 30 s.
@@ -45,7 +49,7 @@ type Config struct {
 
 // LoadTLS returns a Config.TLS that trusts the nodes of one cluster, given the
 // ca.pem that `regrid creds` made for it.
-func LoadTLS(caFile string) (*tls.Config, error) { return creds.ClientTLS(caFile) }
+func LoadTLS(caFile string) (*tls.Config, error) { return trust.ClientTLS(caFile) }
 
 // maxNodes keeps a search of the nodes in use short.
 const maxNodes = 255
@@ -63,6 +67,8 @@ func (c Config) check() error {
 	switch {
 	case len(c.Addrs) == 0:
 		return errors.New("no address of a node")
+	case c.Password != "" && c.PasswordFunc != nil:
+		return errors.New("both Password and PasswordFunc are set")
 	case c.RetryFor < 0 || c.MaxCalls < 0 || c.MaxWaits < 0:
 		return errors.New("RetryFor, MaxCalls and MaxWaits must not be negative")
 	case c.Silence < time.Millisecond:

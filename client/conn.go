@@ -151,30 +151,10 @@ func (c *conn) secure(raw net.Conn) net.Conn {
 	return tls.Client(raw, config)
 }
 
-// greet logs in, or pings. No call is sent before the answer, so that calls
-// queued for a node that is frozen or refuses us are known not to have run.
 func (c *conn) greet(socket net.Conn, reader *resp.Reader) error {
 	timer := time.AfterFunc(connectTimeout, func() { c.close(c.node.unavailable(errSilent)) })
 	defer timer.Stop()
-	if _, err := socket.Write(resp.AppendCommand(nil, greeting(&c.node.client.config)...)); err != nil {
-		return err
-	}
-	reply, err := reader.Read()
-	if err == nil && reply.Kind == resp.Error {
-		return ServerError(reply.Bytes)
-	}
-	return err
-}
-
-func greeting(config *Config) []string {
-	switch {
-	case config.Username != "":
-		return []string{"AUTH", config.Username, config.Password}
-	case config.Password != "":
-		return []string{"AUTH", config.Password}
-	default:
-		return []string{"PING"}
-	}
+	return c.node.client.greet(c.life, socket, reader)
 }
 
 // write sends what is waiting, with no timer.

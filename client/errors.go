@@ -3,7 +3,8 @@ package client
 import (
 	"errors"
 	"fmt"
-	"strings"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // The outcome of a failed operation. An *Error matches exactly one of them.
@@ -19,6 +20,9 @@ var (
 var (
 	// ErrUnavailable means that no node, or no majority, could be reached.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrOtherCluster means that a node belongs to another cluster than the one that
+	// the Client first reached. It comes with ErrUnavailable.
+	ErrOtherCluster = errors.New("a node of another cluster")
 	// ErrOverloaded means that the cluster or this client is at a limit.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrWrongType means that a lease and a plain value met on one key.
@@ -59,17 +63,14 @@ type ServerError string
 func (e ServerError) Error() string { return string(e) }
 
 // Prefix returns the first word, such as ERR or WRONGTYPE.
-func (e ServerError) Prefix() string {
-	prefix, _, _ := strings.Cut(string(e), " ")
-	return prefix
-}
+func (e ServerError) Prefix() string { return routing.Prefix(string(e)) }
 
 // Unwrap returns the named cause that the reply stands for, if any.
 func (e ServerError) Unwrap() error {
 	switch e.Prefix() {
 	case "CLUSTERDOWN", "UNKNOWN":
 		return ErrUnavailable
-	case "TRYAGAIN":
+	case "TRYAGAIN", "OOM":
 		return ErrOverloaded
 	case "WRONGTYPE":
 		return ErrWrongType

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
@@ -36,12 +37,14 @@ type fakes struct {
 
 	mu    sync.Mutex
 	owner func(slot int) int
+	// ids are the answers to CLUSTER ID, where they are not the usual one.
+	ids   map[int]string
 	log   []request
 	conns int
 }
 
 func startFakes(t testing.TB, nodes int, script func(request) string) *fakes {
-	f := &fakes{script: script, owner: func(int) int { return 0 }, ended: make(chan struct{})}
+	f := &fakes{script: script, owner: func(int) int { return 0 }, ended: make(chan struct{}), ids: map[int]string{}}
 	t.Cleanup(func() { close(f.ended) })
 	var listeners []net.Listener
 	for range nodes {
@@ -124,6 +127,9 @@ func (f *fakes) answer(r request) string {
 	case "PING":
 		return "+PONG"
 	case "CLUSTER":
+		if r.args[1] == "ID" {
+			return f.clusterOf(r.node)
+		}
 		return f.routes(r.args[2])
 	case "ONCE":
 		r.id, r.args = r.args[1], r.args[2:]
@@ -149,6 +155,18 @@ func (f *fakes) routes(tag string) string {
 		return strings.TrimSuffix(string(reply), "\r\n")
 	}
 	return "$-1"
+}
+
+func (f *fakes) clusterOf(node int) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return cmp.Or(f.ids[node], bulk("ours"))
+}
+
+func (f *fakes) setCluster(node int, answer string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.ids[node] = answer
 }
 
 func (f *fakes) member(slot int) int { return (f.owner(slot) + 1) % len(f.addrs) }

@@ -9,6 +9,7 @@ import "context"
 // The reply is nil, an int64, a string or a []any of these.
 func (c *Client) Eval(ctx context.Context, script, key string, args []string, options ...Option) (any, error) {
 	call := newCall(once, key).word("EVAL").word(script).number(1).word(key).all(args)
+	call.script = true
 	return do(ctx, c, call.with(options), decodeAny)
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	faults "github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -25,6 +24,9 @@ type operation struct {
 	clockSet bool
 	avoid    *node
 	pauses   int
+	// confirming is set once the register is being asked whether scriptError is its saved reply.
+	confirming  bool
+	scriptError ServerError
 }
 
 // run makes attempts until the call has a reply that is not an error, or fails
@@ -131,38 +133,41 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 }
 
 func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerError) (again bool) {
-	switch refusal.Prefix() {
-	case "UNKNOWN":
+	switch routing.RefusalOf(string(refusal)) {
+	case routing.Unknown:
 		op.doubt, op.avoid = op.form != plain, n
 		return true
-	case "CLUSTERDOWN":
+	case routing.Down:
 		op.avoid = n
 		return true
-	case "TRYAGAIN":
+	case routing.Busy:
 		op.avoid = nil
 		op.settleFirst()
 		return true
-	case "NOTAPPLIED":
+	case routing.Closed:
 		op.doubt = false
-		return op.renewID()
-	case "IDEXPIRED":
+		return !op.confirming && op.renewID()
+	case routing.Misdated:
 		return !op.doubt && op.followClock(ctx, n)
-	case "IDREUSED", "NOAUTH", "NOPERM", "NOSCRIPT":
+	case routing.Barred:
+		return false
+	case routing.Failed:
+		op.doubt = false
+		return false
+	default:
+		return op.judgeUnfamiliar(refusal)
+	}
+}
+
+// judgeUnfamiliar leaves a write in doubt. But a script may fail with any words,
+// and then has changed nothing, so the register is asked whether they are its saved reply.
+func (op *operation) judgeUnfamiliar(refusal ServerError) (again bool) {
+	op.doubt = op.form != plain && (!op.confirming || refusal != op.scriptError)
+	if !op.script || op.confirming {
 		return false
 	}
-	switch string(refusal) {
-	case faults.IDAhead.Error():
-		return !op.doubt && op.followClock(ctx, n)
-	case faults.Damaged.Error():
-		return false
-	case faults.ErrBadReply.Error():
-		op.doubt = op.form != plain
-		return false
-	}
-	// Any other error is the command's own, which every attempt would have met:
-	// either it cannot be parsed, or it ran once and this is its saved reply.
-	op.doubt = false
-	return false
+	op.confirming, op.scriptError, op.form = true, refusal, resolve
+	return true
 }
 
 // settleFirst turns from repeating a write in doubt to resolving it. Should the

@@ -53,7 +53,12 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"denied":                       {[]string{"-NOPERM x"}, "A", ErrNotApplied},
 		"denied in doubt":              {[]string{hangUp, "-NOPERM x"}, "A A", ErrUnknown},
 		"no script in doubt":           {[]string{hangUp, "-NOSCRIPT x"}, "A A", ErrUnknown},
-		"reply damaged on its way":     {[]string{"-" + op.ErrBadReply.Error()}, "A", ErrUnknown},
+		"reply damaged on its way":     {[]string{"-" + op.ErrBadReply.Error(), added}, "A A", nil},
+		"register damaged":             {[]string{"-" + op.Damaged.Error()}, "A", ErrNotApplied},
+		"register damaged in doubt":    {[]string{hangUp, "-DAMAGED in other words"}, "A A", ErrUnknown},
+		"out of memory in doubt":       {[]string{hangUp, "-OOM x"}, "A A", ErrUnknown},
+		"unfamiliar":                   {[]string{"-NOVEL x"}, "A", ErrUnknown},
+		"no prefix":                    {[]string{"-"}, "A", ErrUnknown},
 		"expired in doubt":             {[]string{"-UNKNOWN x", "-IDEXPIRED x"}, "A A", ErrUnknown},
 		"ahead in doubt":               {[]string{hangUp, ahead}, "A A", ErrUnknown},
 		"clock ahead":                  {[]string{ahead, clock, added}, "A t B", nil},
@@ -219,4 +224,14 @@ func TestQueryTakesAFirstArgumentThatIsNoKey(t *testing.T) {
 	c := startFakes(t, 1, inTurn(integer(1))).dial(t, Config{})
 	_, err := c.Query(t.Context(), "EVAL_RO", strings.Repeat(" ", MaxKey)+"return 1", "0")
 	must(t, err)
+}
+
+func TestScriptsOwnErrorIsNotAppliedOnceTheRegisterConfirmsIt(t *testing.T) {
+	for saved, want := range map[string]error{"-SOLDOUT x": ErrNotApplied, "-NOTAPPLIED x": ErrNotApplied, "-NOVEL x": ErrUnknown} {
+		f := startFakes(t, 1, inTurn("-SOLDOUT x", saved))
+		_, err := f.dial(t, Config{}).Eval(t.Context(), "return 1", "k", nil)
+		if !errors.Is(err, want) || story(f.requests()) != "A ?A" {
+			t.Errorf("with %q saved: %v after %q, want %v", saved, err, story(f.requests()), want)
+		}
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/regrid/regrid/internal/dirsync"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 const (
@@ -74,7 +75,7 @@ func Renew(dir string, hosts []string) error {
 }
 
 func loadCertificate(file string) (*x509.Certificate, error) {
-	text, err := readText(file)
+	text, err := trust.ReadText(file)
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +106,11 @@ func authorityTemplate() *x509.Certificate {
 
 func nodeTemplate(hosts []string) (*x509.Certificate, error) {
 	node := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: NodeName},
+		Subject:     pkix.Name{CommonName: trust.NodeName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, host := range append([]string{NodeName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+	for _, host := range append([]string{trust.NodeName, "localhost", "127.0.0.1", "::1"}, hosts...) {
 		switch ip := net.ParseIP(host); {
 		case ip != nil:
 			node.IPAddresses = append(node.IPAddresses, ip)

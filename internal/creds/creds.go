@@ -11,17 +11,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/regrid/regrid/internal/trust"
 )
-
-// NodeName is in every node certificate. Nodes and the command line check it in
-// place of a host name, so that a node can be added at any address.
-const NodeName = "node.regrid.internal"
 
 // The files of a credentials directory.
 const (
@@ -49,7 +43,7 @@ type Bundle struct {
 
 // Load reads a directory that Create wrote.
 func Load(dir string) (*Bundle, error) {
-	authority, err := loadAuthority(filepath.Join(dir, CAFile))
+	authority, err := trust.LoadAuthority(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +51,7 @@ func Load(dir string) (*Bundle, error) {
 	if err != nil {
 		return nil, fmt.Errorf("node certificate in %s: %w", dir, err)
 	}
-	if _, err := node.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: NodeName}); err != nil {
+	if _, err := node.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: trust.NodeName}); err != nil {
 		return nil, fmt.Errorf("node certificate in %s: %w", dir, err)
 	}
 	passwords, err := loadPasswords(dir)
@@ -79,25 +73,16 @@ func (b *Bundle) PeerTLS() *tls.Config {
 		RootCAs:                     b.authority,
 		ClientCAs:                   b.authority,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		ServerName:                  NodeName,
+		ServerName:                  trust.NodeName,
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
 }
 
-// ClientTLS trusts the nodes of the cluster whose authority is in caFile.
-func ClientTLS(caFile string) (*tls.Config, error) {
-	authority, err := loadAuthority(caFile)
-	if err != nil {
-		return nil, err
-	}
-	return &tls.Config{RootCAs: authority, ServerName: NodeName, MinVersion: tls.VersionTLS12}, nil
-}
-
 // ReadPassword reads a password file, without the white space around its text.
 func ReadPassword(file string) (string, error) {
-	text, err := readText(file)
+	text, err := trust.ReadText(file)
 	if err != nil {
 		return "", err
 	}
@@ -125,33 +110,11 @@ func loadPasswords(dir string) (Passwords, error) {
 	return Passwords{Reader: reader, Writer: writer, Admin: admin}, nil
 }
 
-func loadAuthority(file string) (*x509.CertPool, error) {
-	text, err := readText(file)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", file)
-	}
-	return pool, nil
-}
-
 func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
-	cert, certErr := readText(certFile)
-	key, keyErr := readText(keyFile)
+	cert, certErr := trust.ReadText(certFile)
+	key, keyErr := trust.ReadText(keyFile)
 	if err := cmp.Or(certErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
 	return tls.X509KeyPair(cert, key)
-}
-
-// readText heeds a byte-order mark, which would otherwise become part of a password.
-func readText(file string) ([]byte, error) {
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return nil, err
-	}
-	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	return text, err
 }

@@ -39,12 +39,12 @@ var faultTexts = [faultEnd][]byte{
 	IDExpired:    []byte("IDEXPIRED the register has dropped receipts as recent as this id"),
 	LaneMovedOn:  []byte("IDEXPIRED the id's lane has moved on to a later operation"),
 	IDReused:     []byte("IDREUSED the id was used on this key for a different command"),
-	IDAhead:      []byte("ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks"),
+	IDAhead:      []byte("IDAHEAD the operation id is dated more than a quarter of the retry window ahead; check the clocks"),
 	ReceiptsFull: []byte("TRYAGAIN the memory for receipts is full"),
 	DiskFull:     []byte("TRYAGAIN the disk is full"),
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
 	Malformed:    []byte("ERR malformed operation"),
-	Damaged:      []byte("ERR the register's stored state cannot be read"),
+	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),
 	Indexing:     []byte("TRYAGAIN the register's new owner is still indexing receipts as old as this id"),
 }
 

@@ -115,7 +115,7 @@ type Reply struct {
 }
 
 // ErrBadReply reports bytes that are not a reply.
-var ErrBadReply = errors.New("ERR malformed reply from the register's owner")
+var ErrBadReply = errors.New("UNKNOWN malformed reply from the register's owner")
 
 // ParseReply decodes a reply. Its texts point into encoded.
 func ParseReply(encoded []byte) (Reply, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 const dialTimeout = 3 * time.Second
@@ -58,7 +59,7 @@ func (f *Flags) Target() (Target, error) {
 		}
 	}
 	if err == nil && ca != "" {
-		target.TLS, err = creds.ClientTLS(ca)
+		target.TLS, err = trust.ClientTLS(ca)
 	}
 	return target, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 func makeCreds(t *testing.T) (dir string, passwords creds.Passwords, anonymous remote.Target) {
@@ -22,7 +23,7 @@ func makeCreds(t *testing.T) (dir string, passwords creds.Passwords, anonymous r
 	must(t, os.Remove(filepath.Join(dir, "ca.key"))) // nodes must not need it
 	bundle, err := creds.Load(dir)
 	must(t, err)
-	anonymous.TLS, err = creds.ClientTLS(filepath.Join(dir, creds.CAFile))
+	anonymous.TLS, err = trust.ClientTLS(filepath.Join(dir, creds.CAFile))
 	must(t, err)
 	return dir, bundle.Passwords, anonymous
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/regrid/regrid/internal/check/chaos/load"
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/trust"
 )
 
 // Config describes a run.
@@ -203,7 +204,7 @@ func makeCreds(dir string) (remote.Target, error) {
 	if err != nil {
 		return remote.Target{}, err
 	}
-	config, err := creds.ClientTLS(filepath.Join(dir, creds.CAFile))
+	config, err := trust.ClientTLS(filepath.Join(dir, creds.CAFile))
 	return remote.Target{TLS: config, Password: password}, err
 }
 

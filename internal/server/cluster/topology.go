@@ -60,7 +60,7 @@ func (a *Agent) Topology() *front.Topology {
 	a.findOwners(m, &c.owners)
 	nodes := a.clientNodes(m)
 	if c.madeFrom != m || c.snapshot.Owners != c.owners || !slices.Equal(c.snapshot.Nodes, nodes) {
-		c.snapshot = &front.Topology{Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
+		c.snapshot = &front.Topology{Cluster: m.Cluster, Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
 	}
 	c.madeFrom, c.madeAt = m, time.Now()
 	return c.snapshot

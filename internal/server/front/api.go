@@ -30,8 +30,10 @@ type Backend interface {
 // Topology is an immutable snapshot of who owns what, as advice for clients. It
 // is nil or has no nodes until the cluster is founded.
 type Topology struct {
-	Self  engine.NodeID
-	Nodes []Node
+	// Cluster tells this cluster from every other.
+	Cluster uint64
+	Self    engine.NodeID
+	Nodes   []Node
 	// Owners has each slot's owner. A slot whose owner is not among Nodes is
 	// reported as Self's, since any node serves any key.
 	Owners [keyslot.Count]engine.NodeID

@@ -20,6 +20,7 @@ var clusterCommands = map[string]builtin{
 	"nodes":  fromView(func(s *session, v *clusterView) { s.replyShared(v.nodeLines.in(s.resp3)) }),
 	"shards": fromView(func(s *session, v *clusterView) { s.replyShared(v.shards.in(s.resp3)) }),
 	"myid":   fromView(func(s *session, v *clusterView) { s.replyBulk(redisID(v.topology.Self)) }),
+	"id":     fromView(func(s *session, v *clusterView) { s.replyBulk(fmt.Sprintf("%016x", v.topology.Cluster)) }),
 	"routes": {arity: -2, role: creds.ReadOnly, run: (*session).clusterRoutes},
 	"info":   {arity: 2, role: creds.ReadOnly, run: (*session).clusterInfo},
 	"keyslot": {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) {

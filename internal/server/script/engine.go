@@ -165,7 +165,7 @@ func describe(err error) string {
 // reservedErrors make clients retry, redirect or draw conclusions about an id,
 // so a script may not give them.
 var reservedErrors = []string{
-	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "MOVED", "ASK", "NOSCRIPT",
+	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "IDAHEAD", "DAMAGED", "MOVED", "ASK", "NOSCRIPT",
 }
 
 func appendError(reply []byte, text string) []byte {

@@ -180,7 +180,7 @@ func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, boo
 	if r.spelling != nil && r.spelling.undone(string(text)) {
 		return history.NotApplied, true
 	}
-	return history.Refused, r.ID != 0 && mayBeAhead && bytes.Contains(text, []byte("ahead"))
+	return history.Refused, r.ID != 0 && mayBeAhead && string(prefix) == "IDAHEAD"
 }
 
 func (r *request) parseResult(reply resp.Value) (answer history.Answer, ok bool) {

@@ -1,0 +1,54 @@
+package routing
+
+import "strings"
+
+// Refusal is what an error reply says about the attempt that got it. It follows
+// from the reply's first word alone, so that a server may reword the rest.
+type Refusal uint8
+
+// The kinds of Refusal.
+const (
+	// Unfamiliar says nothing: the attempt may have run.
+	Unfamiliar Refusal = iota
+	// Unknown means that the attempt may have run, and that a repeat will tell.
+	Unknown
+	// Down, Busy, Misdated and Barred mean that this attempt did not run, and say
+	// nothing of earlier ones. Another node may help with Down, waiting with Busy,
+	// and an id from a better clock with Misdated.
+	Down
+	Busy
+	Misdated
+	Barred
+	// Closed means that no attempt with this id has run, or ever will.
+	Closed
+	// Failed is the command's own error, which every attempt meets. Nothing changed.
+	Failed
+)
+
+// Prefix returns the first word of an error reply.
+func Prefix(line string) string {
+	prefix, _, _ := strings.Cut(line, " ")
+	return prefix
+}
+
+// RefusalOf classifies an error reply.
+func RefusalOf(line string) Refusal {
+	switch Prefix(line) {
+	case "UNKNOWN":
+		return Unknown
+	case "CLUSTERDOWN":
+		return Down
+	case "TRYAGAIN":
+		return Busy
+	case "IDEXPIRED", "IDAHEAD":
+		return Misdated
+	case "IDREUSED", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT", "OOM", "DAMAGED":
+		return Barred
+	case "NOTAPPLIED":
+		return Closed
+	case "ERR", "WRONGTYPE", "CROSSSLOT":
+		return Failed
+	default:
+		return Unfamiliar
+	}
+}
