@@ -125,6 +125,9 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 		return true, op.failure
 	case op.reply.Kind == resp.Error:
 		refusal := ServerError(op.reply.Bytes)
+		if op.form == plain {
+			refusal = ServerError(resp.Unmask(op.reply.Bytes))
+		}
 		return op.judgeRefusal(ctx, n, refusal), refusal
 	default:
 		op.doubt = false

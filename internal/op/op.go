@@ -45,7 +45,7 @@ const (
 	Resolve         // ID
 	Restore         // Version, Value, Expiry; for a lease, Token and Millis
 	RaiseFloor      // Version
-	Multi           // Items, each an encoded operation
+	Multi           // Items, each an encoded operation; If
 	Eval            // Value (the script), Items (its arguments)
 	codeEnd
 )
@@ -74,6 +74,7 @@ const (
 	DeadlineMillis
 	Dump  // nil or [version, value, ttl, deadline, token]
 	Floor // the version from which the slot's new registers count
+	Stamp // a number that any later change of the register exceeds
 	shapeEnd
 )
 
@@ -88,6 +89,8 @@ const (
 	IfVersion  // the version is Op.Version, 0 if absent
 	IfEqual    // present, with the value Op.Match
 	IfNotEqual // absent, or with another value than Op.Match
+	// IfUnchanged is for a Multi: there has been no change since the stamp Op.Version.
+	IfUnchanged
 	conditionEnd
 )
 

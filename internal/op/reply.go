@@ -23,6 +23,7 @@ const (
 // A reply is kept in every receipt, so it is compact: it starts with its Kind,
 // or with a byte that holds the whole of a common reply or an array's length.
 const (
+	tagNilArray   = 0x0e
 	tagOK         = 0x0f
 	tagShortArray = 0x10
 	tagFault      = 0x20
@@ -34,6 +35,9 @@ const MaxDepth = 32
 
 // AppendNil appends a reply that holds nothing.
 func AppendNil(dst []byte) []byte { return append(dst, byte(Nil)) }
+
+// AppendNilArray appends the reply of a transaction whose guard failed.
+func AppendNilArray(dst []byte) []byte { return append(dst, tagNilArray) }
 
 // AppendOK appends the status OK.
 func AppendOK(dst []byte) []byte { return append(dst, tagOK) }
@@ -71,7 +75,7 @@ func IsFault(reply []byte, faults ...Fault) bool {
 // Token is one step through a reply: a scalar, or the start of an array.
 type Token struct {
 	Kind Kind
-	// Int is an integer, or the length of an array.
+	// Int is an integer, or the length of an array. It is -1 for the Nil in place of one.
 	Int  int64
 	Text []byte
 }
@@ -92,6 +96,8 @@ func NextToken(reply []byte) (t Token, rest []byte, ok bool) {
 		return Token{Kind: Error, Text: faultTexts[tag-tagFault]}, rest, true
 	case tag >= tagShortArray && tag < tagFault:
 		return Token{Kind: Array, Int: int64(tag - tagShortArray)}, rest, true
+	case tag == tagNilArray:
+		return Token{Kind: Nil, Int: -1}, rest, true
 	case tag == tagOK:
 		return Token{Kind: Status, Text: textOK}, rest, true
 	case kind == Nil:

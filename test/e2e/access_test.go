@@ -107,7 +107,7 @@ func TestRequireIDsAndDefaults(t *testing.T) {
 	node := grid.Nodes[0]
 	node.Env = []string{"REGRID_REQUIRE_IDS=true"}
 	must(t, grid.Start(t.Context()))
-	expect(t, plain, node.Addr, "GET k", "CLUSTERDOWN")
+	expect(t, plain, node.Addr, "GET k", "ERR CLUSTERDOWN")
 	if status, body := get(t, node, "/readyz"); status != http.StatusServiceUnavailable || !strings.Contains(body, "regrid init") {
 		t.Errorf("/readyz before init: %d %s", status, body)
 	}

@@ -97,7 +97,7 @@ func TestSlotsThatLostTheirMajorityNeverServeEmpty(t *testing.T) {
 		must(t, grid.Start(t.Context()))
 		awaitProblem(t, grid, "slots have no owner", "--wait", "3s")
 		for _, key := range keys {
-			if got := say(t, plain, grid.Nodes[0].Addr, "GET "+key); got != "v" && !strings.HasPrefix(got, "CLUSTERDOWN") {
+			if got := say(t, plain, grid.Nodes[0].Addr, "GET "+key); got != "v" && !strings.HasPrefix(got, "ERR CLUSTERDOWN") {
 				t.Errorf("with %s replicas, %s is %q", replicas, key, got)
 			}
 		}
@@ -149,7 +149,7 @@ func TestALostDiskAfterATotalPowerCut(t *testing.T) {
 	wipe(t, grid.Nodes[3])
 	start(t, grid.Nodes[:4]...)
 	awaitProblem(t, grid, "waiting for n4, n5")
-	expect(t, plain, grid.Nodes[0].Addr, "GET "+plantedKey(0), "CLUSTERDOWN")
+	expect(t, plain, grid.Nodes[0].Addr, "GET "+plantedKey(0), "ERR CLUSTERDOWN")
 	if out := operate(t, grid, "node", "remove", "n4", "--lost"); !strings.Contains(out, "regrid node remove n5 --lost") {
 		t.Errorf("the next step is not named in %q", out)
 	}

@@ -189,7 +189,7 @@ func TestNodeWithoutAMajorityRefusesAndIsNotReady(t *testing.T) {
 		status, _ := get(t, alone, "/readyz")
 		return status == http.StatusServiceUnavailable
 	})
-	expect(t, plain, alone.Addr, "GET k", "CLUSTERDOWN")
+	expect(t, plain, alone.Addr, "GET k", "ERR CLUSTERDOWN")
 	if status, body := get(t, alone, "/healthz"); status != http.StatusOK {
 		t.Errorf("/healthz: %d %s", status, body)
 	}

@@ -28,7 +28,7 @@ var (
 	errKeyTooLong  = fmt.Errorf("ERR key is longer than %d bytes", op.MaxKey)
 	errTooLarge    = fmt.Errorf("ERR command is larger than %d bytes", op.MaxSize)
 	errMultiLength = fmt.Errorf("ERR a transaction holds 1 to %d commands", op.MaxSteps)
-	errIDInMulti   = errors.New("ERR a transaction cannot hold operation ids: use ONCE id EVAL")
+	errIDInMulti   = errors.New("ERR a transaction cannot hold operation ids: end it with ONCE id EXEC")
 	errVersion     = errors.New("ERR version or token is not an integer or out of range")
 	errCompiling   = errors.New("TRYAGAIN too many new scripts are being compiled, so the command did not take effect; pass what varies in ARGV")
 	errTimeout     = errors.New("ERR timeout is not an integer or out of range")

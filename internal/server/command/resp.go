@@ -32,6 +32,8 @@ func appendToken(dst []byte, t op.Token, resp3 bool) []byte {
 		return resp.AppendSimple(dst, t.Text)
 	case t.Kind == op.Error:
 		return resp.AppendError(dst, t.Text)
+	case t.Kind == op.Nil && t.Int < 0 && !resp3:
+		return resp.AppendArray(dst, -1)
 	case t.Kind == op.Nil:
 		return resp.AppendNull(dst, resp3)
 	case t.Kind == op.Double && resp3:

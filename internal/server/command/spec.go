@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/wire"
 )
 
 // Spec describes a command, in the terms of Redis's COMMAND.
@@ -73,6 +72,10 @@ func indexSpecs() map[string]*Spec {
 
 // Specs lists the commands. The caller must not change them.
 func Specs() []*Spec { return specs }
+
+// Native reports whether the command is one of regrid's own, which a stock client
+// never sends by itself.
+func (s *Spec) Native() bool { return s.form == formOnce || strings.IndexByte(s.Name, '.') >= 0 }
 
 // Lookup finds a command in any case, or returns nil.
 func Lookup(name []byte) *Spec {
@@ -176,31 +179,6 @@ func parseOnce(args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
 		return Parsed{}, fmt.Errorf("ERR ONCE needs a write command, and '%s' is not one", printable(args[2]))
 	}
 	return inner.parseWithID(id, args[2:], buf, scripts)
-}
-
-// Multi joins the commands of a transaction, of which there must be at least
-// one, into one operation that it appends to buf.
-func Multi(ops []Parsed, buf []byte) (Parsed, error) {
-	if len(ops) == 0 || len(ops) > op.MaxSteps {
-		return Parsed{}, errMultiLength
-	}
-	joined := Parsed{Key: ops[0].Key}
-	var items []byte
-	for _, p := range ops {
-		switch {
-		case string(p.Key) != string(joined.Key):
-			return Parsed{}, ErrSeveralKeys
-		case p.HasID:
-			return Parsed{}, errIDInMulti
-		}
-		joined.Write = joined.Write || p.Write
-		items = wire.AppendBytes(items, p.Op)
-	}
-	joined.Op = (&op.Op{Code: op.Multi, Items: items}).Append(buf)
-	if len(joined.Op)-len(buf) > op.MaxSize {
-		return Parsed{}, errTooLarge
-	}
-	return joined, nil
 }
 
 // printable makes a client's word fit to quote in an error line.

@@ -4,6 +4,7 @@ import "github.com/regrid/regrid/internal/op"
 
 var specs = []*Spec{
 	read("reg.get", 2, op.Versioned),
+	read("reg.stamp", 2, op.Stamp),
 	write("reg.set", -3, op.Op{Code: op.Set, Expiry: op.NoExpiry}, parseRegSet),
 	write("reg.add", -3, op.Op{Code: op.Add, Shape: op.VerdictNumber}, parseRegAdd),
 	write("reg.patch", -4, op.Op{Code: op.Patch}, parseRegPatch),

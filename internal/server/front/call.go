@@ -15,6 +15,7 @@ type call struct {
 	next     *call
 	state    callState
 	resp3    bool // a later HELLO must not change this reply
+	native   bool // its errors need no mask
 	started  time.Duration
 	expected int // what counts toward the loop's expectedBytes
 	// shared is the reply of a call in the state sharedReply.

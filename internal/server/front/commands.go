@@ -21,6 +21,8 @@ type builtin struct {
 	subcommands map[string]builtin
 	// inMulti is set if the command acts at once inside a transaction.
 	inMulti bool
+	// native is set if the command is never part of a stock client's pipeline.
+	native bool
 }
 
 // builtins is filled in by init, because COMMAND refers back to it.
@@ -44,14 +46,15 @@ func init() {
 		"dbsize":    {arity: 1, role: creds.ReadOnly, run: (*session).dbSize},
 		"flushall":  {arity: -1, role: creds.Admin, run: (*session).flush},
 		"flushdb":   {arity: -1, role: creds.Admin, run: (*session).flush},
-		"regrid":    {arity: -2, role: creds.ReadOnly, run: (*session).admin},
+		"regrid":    {arity: -2, role: creds.ReadOnly, run: (*session).admin, native: true},
 		"client":    {arity: -2, role: creds.ReadOnly, subcommands: clientCommands},
-		"cluster":   {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands},
+		"cluster":   {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands, native: true},
 		"config":    {arity: -2, role: creds.ReadOnly, subcommands: configCommands},
 		"script":    {arity: -2, role: creds.ReadOnly, subcommands: scriptCommands},
 		"command":   {arity: -1, role: creds.ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
 		"function":  {arity: -2, role: creds.ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
-		"unwatch":   nothingToDo(1),
+		"watch":     {arity: -2, role: creds.ReadOnly, run: (*session).watchKey},
+		"unwatch":   {arity: 1, role: creds.ReadOnly, run: (*session).unwatch},
 		"asking":    nothingToDo(1),
 		"readonly":  nothingToDo(1),
 		"readwrite": nothingToDo(1),
@@ -59,7 +62,7 @@ func init() {
 }
 
 // nothingToDo is a command that asks for what is always so here: any node serves
-// any key, nothing is watched, and no function is loaded.
+// any key, and no function is loaded.
 func nothingToDo(arity int) builtin {
 	return builtin{arity: arity, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyOK() }}
 }
@@ -74,11 +77,15 @@ func (s *session) execute(args [][]byte) {
 		return
 	}
 	s.loop.counters.commands++
-	switch spec := command.Lookup(args[0]); {
+	spec := command.Lookup(args[0])
+	s.native = spec != nil && spec.Native()
+	switch {
 	case spec == nil:
 		s.runBuiltin(lower(args[0]), args)
 	case s.role == creds.NoRole:
 		s.refuse(errNoAuth)
+	case s.native && command.IsOnceExec(args):
+		s.finishTransaction(args)
 	default:
 		s.runRegisterCommand(spec, args)
 	}
@@ -90,6 +97,7 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		s.refuseUnknown(name, args[0])
 		return
 	}
+	s.native = b.native
 	rest := args[1:]
 	if b.subcommands != nil && len(rest) > 0 {
 		sub := lower(rest[0])
@@ -99,13 +107,17 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		}
 		name, rest = name+"|"+sub, rest[1:]
 	}
+	refuse := s.refuse
+	if name == "watch" {
+		refuse = s.refuseWatch
+	}
 	switch {
 	case len(args) != b.arity && (b.arity > 0 || len(args) < -b.arity):
-		s.refuse(errArity(name))
+		refuse(errArity(name))
 	case s.role < b.role:
-		s.refuse(s.denial(name, b.role))
+		refuse(s.denial(name, b.role))
 	case s.transaction != nil && !b.inMulti:
-		s.refuse(errNotInMulti(name))
+		refuse(errNotInMulti(name))
 	default:
 		b.run(s, rest)
 	}
@@ -150,7 +162,6 @@ var unsupported = []struct {
 		xadd xread xrange xreadgroup pfadd pfcount geoadd`)},
 	{"regrid is atomic for one key only", strings.Fields("rename renamenx copy move bitop lcs msetex")},
 	{"edit bits with a script (EVAL), or bytes with SETRANGE", strings.Fields("setbit getbit bitcount bitpos bitfield")},
-	{"read the version with REG.GET and write with REG.SET IFVER, or use a script (EVAL)", []string{"watch"}},
 	{"there are no channels; REG.WAIT waits for a register to change", strings.Fields("publish subscribe psubscribe spublish ssubscribe")},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},
 	{"a write is on a majority of disks before it is answered", strings.Fields("wait waitaof save bgsave bgrewriteaof")},

@@ -110,7 +110,7 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 	first, second := r.dial(), r.dial()
 	first.sendRaw("GET a\r\nGET b\r\n")
 	r.awaitHeld(2)
-	second.converse("INCR c -> -" + errOverloaded + "\nPING -> PONG")
+	second.converse("INCR c -> -ERR " + errOverloaded + "\nPING -> PONG")
 	r.release()
 	first.expect(`"a"`, `"b"`)
 	second.converse(`INCR c -> "c"`)
@@ -140,7 +140,7 @@ func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
 	c.sendRaw(encode("SET a "+megabyte) + encode("SET b "+megabyte) + encode("SET c 1"))
 	r.awaitHeld(2)
 	r.release()
-	c.expect(`"a"`, "-"+errOverloaded, `"c"`)
+	c.expect(`"a"`, "-ERR "+errOverloaded, `"c"`)
 }
 
 func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
@@ -17,6 +18,7 @@ type chunk struct {
 // enqueue gives c the next place in the line of replies.
 func (s *session) enqueue(c *call, state callState) {
 	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.loop.now
+	c.native = s.native
 	s.calls.push(c)
 }
 
@@ -83,6 +85,9 @@ func (s *session) encode(out []byte, c *call) []byte {
 	}
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
 		s.loop.counters.countError(out[start+1:])
+		if !c.native && resp.InvitesRetry(out[start+1:]) {
+			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
+		}
 	}
 	return out
 }

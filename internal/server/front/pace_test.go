@@ -116,7 +116,7 @@ func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
 	for range 16 {
 		c.expect(`"a"`)
 	}
-	c.expect("-"+errOverloaded, `"newer"`)
+	c.expect("-ERR "+errOverloaded, `"newer"`)
 	c.converse(`GET fresh -> "fresh"`)
 	r.locked(func() {
 		if len(queued) != 18 || queued[16] < 21*time.Second || queued[17] != 0 {
@@ -137,10 +137,10 @@ func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
 	r.age(2 * time.Minute)
 	r.release()
 	for range 16 {
-		c.expect("-" + errClusterDown)
+		c.expect("-ERR " + errClusterDown)
 	}
 	for range commands - 16 {
-		c.expect("-" + errOverloaded)
+		c.expect("-ERR " + errOverloaded)
 	}
 	writer.Wait()
 }
@@ -240,7 +240,7 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 	c.sendRaw("INCR followed\r\nGET followed\r\n")
 	r.awaitHeld(2)
 	r.release()
-	c.expect("-"+op.Indexing.Error(), `"followed"`)
+	c.expect("-ERR "+op.Indexing.Error(), `"followed"`)
 }
 
 func TestSheddingSparesModestClients(t *testing.T) {
@@ -256,7 +256,7 @@ func TestSheddingSparesModestClients(t *testing.T) {
 	for range 16 {
 		deep.expect(`"a"`)
 	}
-	deep.expect("-" + errOverloaded)
+	deep.expect("-ERR " + errOverloaded)
 	for range 16 + modestHeld {
 		modest.expect(`"a"`)
 	}

@@ -18,7 +18,7 @@ const (
 	errUnknown     = "UNKNOWN the write may or may not have taken effect; read the key, or send writes as ONCE id command ... so that they can be repeated"
 	errUnknownOnce = "UNKNOWN the write may or may not have taken effect; repeat it with the same id to find out"
 	errNoWrite     = "NOPERM this password is read-only"
-	errNeedsID     = "ERR this node requires an id on every write: send it as ONCE id command ..."
+	errNeedsID     = "ERR this node requires an id on every write: use one of the packages in clients/, or send ONCE id command ..."
 )
 
 // runRegisterCommand parses the operation straight into its request's buffer.

@@ -109,7 +109,7 @@ func TestScanStopsAtASlotThatIsDown(t *testing.T) {
 	if cursor != fmt.Sprint(int64(9000)<<32) {
 		t.Fatalf("stopped at %s", cursor)
 	}
-	c.converse("DBSIZE -> -CLUSTERDOWN ...\nFLUSHALL -> -UNKNOWN the flush stopped...")
+	c.converse("DBSIZE -> -ERR CLUSTERDOWN ...\nFLUSHALL -> -UNKNOWN the flush stopped...")
 	r.locked(func() { k.downSlot = -1 })
 	after, _ := c.scanFrom(cursor, "")
 	expectKeys(t, append(before, after...), all)

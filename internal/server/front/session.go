@@ -39,7 +39,9 @@ type session struct {
 
 	role  creds.Role
 	resp3 bool
-	dirty bool
+	// native is set while one of regrid's own commands runs.
+	native bool
+	dirty  bool
 	// full is set from a short write until the socket is writable again.
 	full bool
 	// reading says that the socket is watched for input.
@@ -56,6 +58,7 @@ type session struct {
 	job   *job
 
 	transaction *transaction
+	guard       *guard
 	timer       *time.Timer
 	addr        net.Addr
 	profile     profile

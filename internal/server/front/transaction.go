@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
@@ -58,25 +59,51 @@ func (s *session) discard([][]byte) {
 		s.replyError("ERR DISCARD without MULTI")
 		return
 	}
-	s.transaction = nil
+	s.transaction, s.guard = nil, nil
 	s.replyOK()
 }
 
-func (s *session) exec([][]byte) {
-	t := s.transaction
-	s.transaction = nil
-	switch {
-	case t == nil:
+func (s *session) exec([][]byte) { s.finishTransaction(nil) }
+
+// finishTransaction serves EXEC, or ONCE id EXEC if given its words.
+func (s *session) finishTransaction(once [][]byte) {
+	t, g := s.transaction, s.guard
+	if t == nil {
 		s.replyError("ERR EXEC without MULTI")
+		return
+	}
+	s.transaction, s.guard = nil, nil
+	switch {
 	case t.doomed:
 		s.replyError("EXECABORT Transaction discarded because of previous errors.")
-	case len(t.steps) == 0:
-		s.reply(resp.AppendArray(s.scratch(), 0))
+	case g == nil:
+		s.startTransaction(&command.Transaction{Steps: t.steps}, once)
+	case g.state == guardSet:
+		s.startTransaction(&command.Transaction{Steps: t.steps, Guards: []command.Guard{g.Guard}}, once)
+	case g.state == guardUnread:
+		s.reply(command.AppendRESP(s.scratch(), op.AppendNilArray(nil), s.resp3))
 	default:
-		if parsed, err := command.Multi(t.steps, nil); err != nil {
+		s.replyError("EXECABORT Transaction discarded because its WATCH was refused.")
+	}
+}
+
+func (s *session) startTransaction(t *command.Transaction, once [][]byte) {
+	if once != nil {
+		if err := t.AddOnce(once); err != nil {
 			s.replyError(err.Error())
-		} else {
-			s.startRequest(s.loop.newCall(), parsed)
+			return
 		}
+	}
+	if t.Empty() {
+		s.reply(resp.AppendArray(s.scratch(), 0))
+		return
+	}
+	switch parsed, err := t.Join(); {
+	case err != nil:
+		s.replyError(err.Error())
+	case parsed.Write && s.role < creds.ReadWrite:
+		s.replyError(errNoWrite)
+	default:
+		s.startRequest(s.loop.newCall(), parsed)
 	}
 }

@@ -14,6 +14,9 @@ import (
 // runMulti runs a transaction. As in Redis, a step that fails does not undo the
 // others.
 func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
+	if o.If == op.IfUnchanged && r.version > o.Version {
+		return op.AppendNilArray(reply)
+	}
 	var step op.Op
 	steps := 0
 	for items := wire.NewReader(o.Items); items.Len() > 0; steps++ {

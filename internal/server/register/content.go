@@ -8,6 +8,17 @@ func (r *Register) visibleVersion() uint64 {
 	return r.version
 }
 
+// stamp is a number that the version exceeds once the register has changed. The
+// visible version would not do: it is 0 again after a creation and a deletion.
+// Without a record the version is the slot's base, so removing other keys of the
+// slot can look like a change of an absent key.
+func (r *Register) stamp() uint64 {
+	if r.present {
+		return r.version
+	}
+	return max(r.version, r.env.BaseVersion)
+}
+
 // touch gives the register its next version. Each change calls it once.
 func (r *Register) touch() {
 	if !r.present || r.env.BaseVersion >= r.version+importGap {

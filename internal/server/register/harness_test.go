@@ -203,7 +203,7 @@ func (o *owner) multi(commands ...[]string) string {
 		}
 		steps = append(steps, p)
 	}
-	p, err := command.Multi(steps, nil)
+	p, err := (&command.Transaction{Steps: steps}).Join()
 	if err != nil {
 		return "-" + err.Error()
 	}

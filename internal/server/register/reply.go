@@ -47,6 +47,8 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		return r.appendTime(reply, r.expiry.unixMillis(r.env.Wall), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
 		return r.appendDump(reply, r.env.Wall)
+	case op.Stamp:
+		return op.AppendInt(reply, int64(r.stamp()))
 	case op.Floor:
 		return op.AppendInt(reply, int64(r.env.BaseVersion))
 	default:

@@ -28,6 +28,7 @@ func TestFailedScriptChangesNothing(t *testing.T) {
 	for ending, want := range map[string]string{
 		`error("no")`:                         "-ERR user_script:1: no",
 		`return redis.error_reply("MY no")`:   "-MY no",
+		`return {err = "LOADING riders"}`:     "-ERR LOADING riders",
 		`return {err = "TRYAGAIN later"}`:     "-ERR TRYAGAIN later",
 		`redis.call("INCR", KEYS[1])`:         "-ERR value is not an integer",
 		`redis.call("GET", "other")`:          "-ERR a script can use only",

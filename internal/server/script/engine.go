@@ -166,6 +166,7 @@ func describe(err error) string {
 // so a script may not give them.
 var reservedErrors = []string{
 	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "IDAHEAD", "DAMAGED", "MOVED", "ASK", "NOSCRIPT",
+	"LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS", "NOAUTH", "WRONGPASS", "ERR max number of clients", "ERR invalid password",
 }
 
 func appendError(reply []byte, text string) []byte {

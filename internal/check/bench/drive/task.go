@@ -147,6 +147,7 @@ func (l *loop) passBarrier(c *conn, reply resp.Value) {
 
 // refused handles an error reply.
 func (l *loop) refused(t *task, n *node, line []byte) {
+	line = resp.Unmask(line)
 	text := string(line[:min(len(line), maxErrorText)])
 	word, _, _ := bytes.Cut(line, []byte(" "))
 	switch prefix := text[:min(len(word), len(text))]; prefix {

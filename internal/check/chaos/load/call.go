@@ -164,7 +164,7 @@ func (c *call) parse(reply resp.Value, wrongClocks bool) (history.Answer, error)
 var errShape = errors.New("the interface does not allow that")
 
 func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, bool) {
-	prefix, _, _ := bytes.Cut(text, []byte(" "))
+	prefix, _, _ := bytes.Cut(resp.Unmask(text), []byte(" "))
 	switch string(prefix) {
 	case "CLUSTERDOWN", "TRYAGAIN":
 		return history.Refused, true

@@ -62,7 +62,7 @@ func (f *fake) run(args ...string) []byte {
 			parsed, _ := f.parse(strings.Fields(step))
 			steps = append(steps, parsed)
 		}
-		return f.apply(regcommand.Multi(steps, nil))
+		return f.apply((&regcommand.Transaction{Steps: steps}).Join())
 	}
 	return f.apply(f.parse(args))
 }

@@ -1,0 +1,77 @@
+package front
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// guard is what WATCH leaves for the next EXEC. Some clients never look at the
+// reply to WATCH, so one that fails must fail the EXEC too.
+type guard struct {
+	command.Guard
+	state guardState
+}
+
+type guardState uint8
+
+const (
+	guardRefused guardState = iota // the WATCH was wrong in itself
+	guardUnread                    // the stamp could not be read, which counts as a change
+	guardSet
+)
+
+var stampCommand = command.Lookup([]byte("reg.stamp"))
+
+// watchKey serves WATCH. It is a job, so an EXEC behind it waits for the stamp.
+func (s *session) watchKey(keys [][]byte) {
+	parsed, err := stampCommand.Parse([][]byte{nil, keys[0]}, nil, nil)
+	earlier := s.guard
+	if earlier != nil && earlier.state == guardSet {
+		keys = append(keys[:len(keys):len(keys)], earlier.Key)
+	}
+	for _, key := range keys {
+		if err == nil && !bytes.Equal(key, parsed.Key) {
+			err = command.ErrSeveralKeys
+		}
+	}
+	switch {
+	case err != nil:
+		s.refuseWatch(err.Error())
+	case earlier != nil:
+		s.replyOK() // the first WATCH decides
+	default:
+		s.guard = &guard{Guard: command.Guard{Key: bytes.Clone(parsed.Key)}, state: guardUnread}
+		s.replyLater(s.loop.server.readStamp(s.guard, parsed))
+	}
+}
+
+func (s *session) refuseWatch(text string) {
+	s.guard = &guard{state: guardRefused}
+	s.refuse(text)
+}
+
+func (s *Server) readStamp(g *guard, parsed command.Parsed) work {
+	req := new(engine.Request)
+	fill(req, parsed)
+	return func(ctx context.Context) ([]byte, error) {
+		if _, err := s.execute(ctx, []*engine.Request{req}); err != nil {
+			return nil, err
+		}
+		stamp, _, _ := op.NextToken(req.Reply)
+		if stamp.Kind != op.Int {
+			return command.AppendRESP(nil, req.Reply, false), nil
+		}
+		g.Stamp, g.state = uint64(stamp.Int), guardSet
+		return resp.AppendSimple(nil, "OK"), nil
+	}
+}
+
+func (s *session) unwatch([][]byte) {
+	s.guard = nil
+	s.replyOK()
+}

@@ -1,0 +1,108 @@
+package front
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// startGuardRig gives every key the stamp 7, and has transactions describe themselves.
+func startGuardRig(t *testing.T, config Config) *rig {
+	r := startRig(t, config)
+	r.answerWith(func(req *engine.Request) {
+		var o op.Op
+		o.Decode(req.Op)
+		switch {
+		case string(req.Key) == "udown":
+			req.Status = engine.Unavailable
+		case string(req.Key) == "ubusy":
+			req.Status = engine.Overloaded
+		case string(req.Key) == "ufull":
+			req.Reply = op.AppendFault(req.Reply, op.DiskFull)
+		case o.Shape == op.Stamp:
+			req.Reply = op.AppendInt(req.Reply, 7)
+		case o.If == op.IfUnchanged:
+			req.Reply = op.AppendText(req.Reply, op.Status, fmt.Sprintf("since %d at %d", o.Version, o.ID.Time))
+		default:
+			req.Reply = op.AppendText(req.Reply, op.Status, fmt.Sprintf("unguarded at %d", o.ID.Time))
+		}
+	})
+	return r
+}
+
+const transactionOnK = "\nMULTI -> OK\nINCR k -> QUEUED\nEXEC -> "
+
+func TestWatchGuardsOneTransaction(t *testing.T) {
+	c := startGuardRig(t, Config{}).dial()
+	c.converse("WATCH k k -> OK\nWATCH k -> OK" + transactionOnK + "since 7 at 0" + transactionOnK + "unguarded at 0")
+	c.converse("WATCH k -> OK\nMULTI -> OK\nEXEC -> since 7 at 0")
+	c.converse("WATCH other -> OK" + transactionOnK + "-ERR regrid is atomic for one key only...")
+	for _, end := range []string{"UNWATCH -> OK", "RESET -> RESET", "MULTI -> OK\nDISCARD -> OK"} {
+		c.converse("WATCH k -> OK\n" + end + transactionOnK + "unguarded at 0")
+	}
+	c.sendRaw("WATCH k\r\nMULTI\r\nINCR k\r\nEXEC\r\n")
+	c.expect("OK", "OK", "QUEUED", "since 7 at 0")
+}
+
+func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
+	c := startGuardRig(t, Config{}).dial()
+	for watch, exec := range map[string]string{
+		"WATCH -> -ERR wrong number...":                                  "-EXECABORT ...",
+		"WATCH k other -> -ERR regrid is atomic...":                      "-EXECABORT ...",
+		"WATCH k -> OK\nWATCH other -> -ERR regrid is atomic...":         "-EXECABORT ...",
+		"WATCH " + strings.Repeat("k", 2000) + " -> -ERR key is long...": "-EXECABORT ...",
+		"WATCH down -> -ERR CLUSTERDOWN ...":                             "nil",
+		"WATCH busy -> -ERR TRYAGAIN ...\nWATCH k -> OK":                 "nil",
+	} {
+		c.converse(watch + transactionOnK + exec + transactionOnK + "unguarded at 0")
+	}
+	c.converse("MULTI -> OK\nWATCH k -> -ERR 'watch' cannot...\nEXEC -> -EXECABORT ...")
+
+	guest := startGuardRig(t, withPasswords).dial()
+	guest.converse("WATCH k -> -NOAUTH ...\nAUTH w -> OK" + transactionOnK + "-EXECABORT ...")
+}
+
+// Lettuce takes only a null array for a discarded transaction.
+func TestAFailedGuardGivesANullArray(t *testing.T) {
+	c := startGuardRig(t, Config{}).dial()
+	c.sendRaw("WATCH down\r\nMULTI\r\nEXEC\r\nQUIT\r\n")
+	all, err := io.ReadAll(c)
+	if must(t, err); !strings.HasSuffix(string(all), "+OK\r\n*-1\r\n+OK\r\n") {
+		t.Errorf("got %q", all)
+	}
+}
+
+func TestTransactionWithAnID(t *testing.T) {
+	const open = "MULTI -> OK\nINCR k -> QUEUED\n"
+	startGuardRig(t, Config{RequireIDs: true}).dial().converse(`ONCE a:5 EXEC -> -ERR EXEC without MULTI
+		` + open + `ONCE a:5 EXEC -> unguarded at 5
+		` + open + `ONCE a:5 EXEC k 9 k 3 -> since 3 at 5
+		` + open + `ONCE a:5 EXEC k -> -ERR syntax error
+		` + open + `ONCE a:5 EXEC other 1 -> -ERR regrid is atomic...
+		` + open + `ONCE a EXEC -> -ERR invalid operation id...`)
+	startGuardRig(t, withPasswords).dial().converse("AUTH r -> OK\nMULTI -> OK\nGET k -> QUEUED\nONCE a:5 EXEC -> -NOPERM ...")
+}
+
+func TestOnlyNativeCommandsGetErrorsThatClientsRetry(t *testing.T) {
+	r := startGuardRig(t, Config{})
+	c := r.dial()
+	for key, prefix := range map[string]string{"down": "CLUSTERDOWN", "busy": "TRYAGAIN", "full": "TRYAGAIN"} {
+		c.converse(fmt.Sprintf(`
+			INCR %[1]s                 -> -ERR %[2]s ...
+			GET %[1]s                  -> -ERR %[2]s ...
+			EVAL return 1 %[1]s        -> -ERR %[2]s ...
+			MULTI                      -> OK
+			REG.ADD %[1]s 1            -> QUEUED
+			EXEC                       -> -ERR %[2]s ...
+			REG.GET %[1]s              -> -%[2]s ...
+			LEASE.RELEASE %[1]s 1      -> -%[2]s ...
+			ONCE a:5 INCR %[1]s        -> -%[2]s ...`, key, prefix))
+	}
+	if counts := r.server.Stats().Errors; counts["CLUSTERDOWN"] != 7 || counts["TRYAGAIN"] != 14 {
+		t.Errorf("errors are not counted by their cause: %v", counts)
+	}
+}
