@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -100,9 +101,25 @@ func (t *Transport) open(id engine.NodeID, d *dial) error {
 	return t.greet(c, id, d)
 }
 
-func (t *Transport) connect(ctx context.Context, addr string) (poll.Conn, error) {
+// dialTCP tries a host's addresses in turn, each for connectTimeout.
+func (t *Transport) dialTCP(ctx context.Context, addr string) (conn net.Conn, err error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := t.names.resolve(ctx, cmp.Or(host, "0.0.0.0")) // as package net reads an empty host
 	// Links have their own test of silence, so they need no keep-alive probes.
-	conn, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	for _, ip := range ips {
+		if conn, err = dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.String(), port)); err == nil {
+			break
+		}
+	}
+	return conn, err
+}
+
+func (t *Transport) connect(ctx context.Context, addr string) (poll.Conn, error) {
+	conn, err := t.dialTCP(ctx, addr)
 	if err != nil {
 		return poll.Conn{}, err
 	}

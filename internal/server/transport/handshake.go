@@ -16,8 +16,8 @@ const (
 	purposeLink    = 'L'
 	purposeControl = 'C'
 
-	// protocolVersion covers the handshake, the framing and the core's messages.
-	protocolVersion = 3
+	// ProtocolVersion covers the handshake, the framing and the core's messages.
+	ProtocolVersion = 3
 	helloSize       = 2 + 5*8
 )
 
@@ -97,7 +97,7 @@ func (v verdict) Error() string {
 
 func (t *Transport) helloTo(peer engine.NodeID) hello {
 	return hello{
-		version: protocolVersion, cluster: t.config.Directory.ClusterID(),
+		version: ProtocolVersion, cluster: t.config.Directory.ClusterID(),
 		id: t.config.ID, to: peer, incarnation: t.config.Incarnation, run: t.config.Run,
 	}
 }
@@ -106,7 +106,7 @@ func (t *Transport) helloTo(peer engine.NodeID) hello {
 func (t *Transport) judge(peer hello) verdict {
 	cluster := t.config.Directory.ClusterID()
 	switch {
-	case peer.version != protocolVersion:
+	case peer.version != ProtocolVersion:
 		return otherVersion
 	case cluster == 0:
 		return unclaimed

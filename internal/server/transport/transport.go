@@ -73,6 +73,7 @@ type Transport struct {
 	config   Config
 	listener net.Listener
 	control  *controlListener
+	names    *resolver
 	ctx      context.Context
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
@@ -100,6 +101,7 @@ func New(config Config, listener net.Listener) *Transport {
 		config:   config,
 		listener: listener,
 		control:  newControlListener(ctx, listener.Addr()),
+		names:    &resolver{ctx: ctx, lookup: net.DefaultResolver.LookupNetIP},
 		ctx:      ctx,
 		cancel:   cancel,
 		links:    map[engine.NodeID]*link{},
