@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,10 @@ const (
 	lockFile    = "lock"
 )
 
+// maxSetAside bounds the damaged files in a directory. None is ever deleted, since
+// it may hold the last copy of something.
+const maxSetAside = 8
+
 // ErrLocked means that another process has the directory, or the marker, open.
 var ErrLocked = errors.New("in use by another process")
 
@@ -28,9 +33,11 @@ var ErrLocked = errors.New("in use by another process")
 type Dir struct {
 	Path string
 	Node uint64
-	// MarkerDir is where the marker goes. It must lie outside Path, and should be
-	// a tmpfs. Empty means DefaultMarkerDir.
+	// MarkerDir is where the marker goes. It counts only on a tmpfs and outside
+	// Path. Empty means DefaultMarkerDir.
 	MarkerDir string
+	// Used says that the node has had a data file, so that a missing one is a loss.
+	Used bool
 }
 
 // Disk is a Store in a real directory.
@@ -39,6 +46,7 @@ type Disk struct {
 	// NoMarker says why this run has no marker, if it has none. The node is then
 	// safe, but starts untrusted now and next time.
 	NoMarker error
+	path     string
 	open     []io.Closer
 }
 
@@ -47,12 +55,12 @@ type Disk struct {
 // lets the node go on.
 func OpenDir(dir Dir) (*Disk, error) { return openDir(dir, false) }
 
-// ResetDir renames the data file to DamagedFile, replacing any earlier one, and
-// then does as OpenDir does: the node starts empty, under a new incarnation.
+// ResetDir renames the data file to DamagedFile, with a number if that is taken,
+// and then does as OpenDir does: the node starts empty, under a new incarnation.
 func ResetDir(dir Dir) (*Disk, error) { return openDir(dir, true) }
 
 func openDir(dir Dir, reset bool) (*Disk, error) {
-	d := &Disk{}
+	d := &Disk{path: dir.Path}
 	if err := d.start(dir, reset); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir.Path, err), d.Close())
 	}
@@ -69,13 +77,17 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 	d.open = append(d.open, lock)
 
-	path := filepath.Join(dir.Path, DataFile)
+	opts := Options{Node: dir.Node}
+	if dir.Used {
+		opts.IfEmpty = Missing
+	}
 	if reset {
-		if err := os.Rename(path, filepath.Join(dir.Path, DamagedFile)); err != nil {
+		if err := d.setAside(); err != nil {
 			return err
 		}
+		opts.IfEmpty = Damaged
 	}
-	file, err := openDataFile(path)
+	file, err := openDataFile(filepath.Join(dir.Path, DataFile))
 	if err != nil {
 		return err
 	}
@@ -84,14 +96,47 @@ func (d *Disk) start(dir Dir, reset bool) error {
 		return err
 	}
 
-	opts := Options{Node: dir.Node}
-	marker, err := openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Node)
+	marker, err := openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Path, dir.Node)
 	if d.NoMarker = err; err == nil {
 		opts.Marker = marker
 		d.open = append(d.open, marker)
 	}
 	d.Store, err = Open(file, opts)
 	return err
+}
+
+// SetAside lists the damaged files that the directory holds.
+func (d *Disk) SetAside() (paths []string) {
+	for i := range maxSetAside {
+		if _, err := os.Lstat(d.asidePath(i)); !errors.Is(err, fs.ErrNotExist) {
+			paths = append(paths, d.asidePath(i))
+		}
+	}
+	return paths
+}
+
+func (d *Disk) asidePath(i int) string {
+	if i == 0 {
+		return filepath.Join(d.path, DamagedFile)
+	}
+	return filepath.Join(d.path, fmt.Sprintf("%s.%d", DamagedFile, i+1))
+}
+
+func (d *Disk) setAside() error {
+	taken := d.SetAside()
+	for i := range maxSetAside {
+		if !slices.Contains(taken, d.asidePath(i)) {
+			return os.Rename(filepath.Join(d.path, DataFile), d.asidePath(i))
+		}
+	}
+	return fmt.Errorf("%w, as were %d before it: replace the disk, or move the files named %s* away", ErrDamaged, maxSetAside, DamagedFile)
+}
+
+// Free is the room that the file system has left for this user.
+func (d *Disk) Free() (int64, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(d.path, &stat)
+	return int64(stat.Bavail) * int64(stat.Bsize), os.NewSyscallError("statfs", err) //nolint:unconvert // the types differ between systems
 }
 
 // Close releases the directory. The marker stays, so that the next run can

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/server/store"
 )
@@ -19,7 +23,14 @@ func must(t testing.TB, err error) {
 }
 
 func newDir(t testing.TB) store.Dir {
-	return store.Dir{Path: filepath.Join(t.TempDir(), "node"), Node: 7, MarkerDir: t.TempDir()}
+	return store.Dir{Path: filepath.Join(t.TempDir(), "node"), Node: 7, MarkerDir: memoryDir(t)}
+}
+
+func memoryDir(t testing.TB) string {
+	dir, err := os.MkdirTemp(store.DefaultMarkerDir, "regrid-test-")
+	must(t, err)
+	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	return dir
 }
 
 // openDisk returns the disk, and its payloads joined together.
@@ -106,22 +117,81 @@ func TestAMarkerThatOthersCouldWriteIsNotUsed(t *testing.T) {
 	}
 }
 
-func TestADamagedFileIsSetAside(t *testing.T) {
+func TestAMarkerThatCouldBeRestoredWithTheDataIsNotUsed(t *testing.T) {
+	inside := store.Dir{Path: memoryDir(t), MarkerDir: filepath.Join(t.TempDir(), "link")}
+	must(t, os.Mkdir(filepath.Join(inside.Path, "markers"), 0o700))
+	must(t, os.Symlink(filepath.Join(inside.Path, "markers"), inside.MarkerDir))
+	dirs := map[string]store.Dir{"lies in the data directory": inside}
+	var stat unix.Statfs_t
+	onDisk := t.TempDir()
+	must(t, unix.Statfs(onDisk, &stat))
+	if stat.Type != unix.TMPFS_MAGIC {
+		dirs["is not on a tmpfs"] = store.Dir{Path: t.TempDir(), MarkerDir: onDisk}
+	}
+	for reason, dir := range dirs {
+		d, _ := openDisk(t, store.OpenDir, dir)
+		must(t, d.Close())
+		if d, _ = openDisk(t, store.OpenDir, dir); d.Resumed() || !strings.Contains(fmt.Sprint(d.NoMarker), reason) {
+			t.Errorf("%s: resumed %v; marker: %v", reason, d.Resumed(), d.NoMarker)
+		}
+	}
+}
+
+func TestRealFilesShowTheirSigns(t *testing.T) {
 	dir := newDir(t)
 	d, _ := openDisk(t, store.OpenDir, dir)
-	for _, size := range []int64{100, 5000} {
+	must(t, d.Commit([]byte("a"), 1))
+	must(t, d.Close())
+	dir.Used = true
+	expect := func(what string, dir store.Dir, want store.Sign) {
+		dir.MarkerDir = memoryDir(t) // as after a reboot
+		d, _ := openDisk(t, store.OpenDir, dir)
+		if must(t, d.Close()); d.Old() != want {
+			t.Errorf("%s: the sign is %q, not %q", what, d.Old(), want)
+		}
+	}
+	expect("untouched", dir, 0)
+	expect("copied", copyOf(t, dir), store.Copied)
+
+	renamed := dir
+	renamed.Path += "-renamed"
+	must(t, os.Rename(dir.Path, renamed.Path))
+	expect("in a renamed directory", renamed, 0)
+	must(t, os.Remove(filepath.Join(renamed.Path, store.DataFile)))
+	expect("removed", renamed, store.Missing)
+	expect("removed, at the second start", renamed, store.Missing)
+}
+
+func TestNoDamagedFileIsEverReplaced(t *testing.T) {
+	dir := newDir(t)
+	d, _ := openDisk(t, store.OpenDir, dir)
+	sizes := []int64{100, 5000, 1, 2, 3, 4, 5, 6}
+	ruin := func(size int64) {
 		must(t, d.Commit([]byte("a"), 1))
 		must(t, d.Close())
 		must(t, os.Truncate(filepath.Join(dir.Path, store.DataFile), size))
 		if _, err := store.OpenDir(dir); !errors.Is(err, store.ErrDamaged) {
 			t.Fatalf("cut to %d bytes: %v", size, err)
 		}
+	}
+	for _, size := range sizes {
+		ruin(size)
 		before := d.Incarnation()
-		d, _ = openDisk(t, store.ResetDir, dir)
-		kept, err := os.Stat(filepath.Join(dir.Path, store.DamagedFile))
-		must(t, err)
-		if d.Last() != 0 || d.Incarnation() == before || kept.Size() != size {
-			t.Errorf("last %d, resumed %v, kept %d bytes", d.Last(), d.Resumed(), kept.Size())
+		if d, _ = openDisk(t, store.ResetDir, dir); d.Last() != 0 || d.Incarnation() == before || d.Old() != store.Damaged {
+			t.Errorf("last %d, resumed %v, sign %q", d.Last(), d.Resumed(), d.Old())
 		}
+	}
+	ruin(7)
+	if _, err := store.ResetDir(dir); err == nil {
+		t.Error("a ninth file was set aside")
+	}
+	var kept []int64
+	for _, path := range d.SetAside() {
+		info, err := os.Stat(path)
+		must(t, err)
+		kept = append(kept, info.Size())
+	}
+	if !slices.Equal(kept, sizes) {
+		t.Errorf("the files set aside have sizes %v, not %v", kept, sizes)
 	}
 }

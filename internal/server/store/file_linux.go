@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,19 @@ func (f osFile) fallocate(mode uint32, offset, length int64) error {
 	return f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, mode, offset, length) })
 }
 
+func (f osFile) Stat() (id FileID, changed int64, err error) {
+	var stat unix.Statx_t
+	err = f.call("statx", func(fd int) error {
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &stat)
+	})
+	nanos := func(t unix.StatxTimestamp) int64 { return time.Unix(t.Sec, int64(t.Nsec)).UnixNano() }
+	id.Inode = stat.Ino
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		id.Born = nanos(stat.Btime)
+	}
+	return id, nanos(stat.Ctime), err
+}
+
 // call repeats a system call that a signal cut short, as package os does.
 func (f osFile) call(name string, syscall func(fd int) error) error {
 	for {
@@ -51,4 +65,12 @@ func (f osFile) call(name string, syscall func(fd int) error) error {
 func bootID() (uint64, error) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return xxh3.Hash(id), err
+}
+
+// inMemory reports whether a directory's file system keeps nothing on a disk.
+func inMemory(dir string) (bool, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(dir, &stat)
+	kind := uint32(stat.Type)
+	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC, os.NewSyscallError("statfs "+dir, err)
 }

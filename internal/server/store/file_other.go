@@ -5,6 +5,8 @@ package store
 import (
 	"errors"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 func openDataFile(path string) (osFile, error) {
@@ -15,5 +17,13 @@ func openDataFile(path string) (osFile, error) {
 func (f osFile) Allocate(offset, length int64) error { return f.writeZeros(offset, length) }
 
 func (f osFile) Release(_, _ int64) error { return errors.ErrUnsupported }
+
+func (f osFile) Stat() (id FileID, changed int64, err error) {
+	var stat unix.Stat_t
+	err = unix.Fstat(int(f.Fd()), &stat)
+	return FileID{Inode: stat.Ino}, stat.Ctim.Nano(), os.NewSyscallError("fstat", err)
+}
+
+func inMemory(string) (bool, error) { return false, errors.ErrUnsupported }
 
 func bootID() (uint64, error) { return 0, errors.New("markers are kept only on Linux") }

@@ -31,9 +31,10 @@ const (
 	// labelSize, and the places of the magic, the version and the checksum in
 	// it, are the same in every version. That is how a newer file is told from
 	// a flipped bit.
-	labelSize  = 64
-	stampSize  = 24
-	headerSize = 88
+	labelSize     = 64
+	stampSize     = 24
+	stampRestSize = 40
+	headerSize    = 88
 )
 
 var le = binary.LittleEndian
@@ -94,21 +95,43 @@ func validExtentSize(n int) bool {
 }
 
 // stamp names the run that opened the file last. It lies in the data file so
-// that an old copy of the data brings its old stamp along.
-type stamp struct{ incarnation, run uint64 }
+// that an old copy of the data brings its old stamp along. It fits in one sector,
+// so it cannot tear.
+type stamp struct {
+	incarnation, run uint64
+	// The rest is sealed apart. Builds before format 3 ignore it, and leave zeros there.
+	file FileID
+	// writesUntil is a time after which the run did not change the file, in Unix nanoseconds.
+	writesUntil int64
+	sign        Sign
+}
 
 func (s stamp) encode(b []byte) {
 	le.PutUint64(b, s.incarnation)
 	le.PutUint64(b[8:], s.run)
 	seal(b[:stampSize], stampOffset)
+	rest := b[stampSize:][:stampRestSize]
+	le.PutUint64(rest, s.file.Inode)
+	le.PutUint64(rest[8:], uint64(s.file.Born))
+	le.PutUint64(rest[16:], uint64(s.writesUntil))
+	le.PutUint64(rest[24:], uint64(s.sign))
+	seal(rest, stampOffset+stampSize)
 }
 
-// decodeStamp gives the zero stamp, which matches no marker, for a torn one.
-func decodeStamp(b []byte) stamp {
-	if !sealed(b[:stampSize], stampOffset) {
-		return stamp{}
+// decodeStamp gives the zero stamp, which matches no marker, for one that is not sound.
+func decodeStamp(b []byte) (_ stamp, sound bool) {
+	rest := b[stampSize:][:stampRestSize]
+	blank := [stampRestSize]byte(rest) == [stampRestSize]byte{}
+	if !sealed(b[:stampSize], stampOffset) || !blank && !sealed(rest, stampOffset+stampSize) {
+		return stamp{}, false
 	}
-	return stamp{incarnation: le.Uint64(b), run: le.Uint64(b[8:])}
+	return stamp{
+		incarnation: le.Uint64(b),
+		run:         le.Uint64(b[8:]),
+		file:        FileID{Inode: le.Uint64(rest), Born: int64(le.Uint64(rest[8:]))},
+		writesUntil: int64(le.Uint64(rest[16:])),
+		sign:        Sign(le.Uint64(rest[24:])),
+	}, true
 }
 
 // header precedes each fragment: the piece of a commit that lies in one extent.

@@ -31,7 +31,6 @@ func (noMarker) Delete()          {}
 func (s *Store) chooseRun(random func() uint64) {
 	mark := s.marker.Read()
 	s.resumed = mark.Run != 0 && mark.Node == s.label.node && mark.Run == s.stamp.run && mark.Commit <= s.last
-	s.behind = mark.Node == s.label.node && mark.Commit > s.last
 	if !s.resumed {
 		s.stamp.incarnation = nonZero(random)
 	}
@@ -42,9 +41,7 @@ func (s *Store) chooseRun(random func() uint64) {
 // after a crash of the process may have been only in a cache. The marker comes
 // last, so that it never vouches for a stamp that is not on disk.
 func (s *Store) recordRun() error {
-	block := alignedBuffer(BlockSize)
-	s.stamp.encode(block)
-	if err := s.write(block, stampOffset); err != nil {
+	if err := s.writeStamp(); err != nil {
 		return err
 	}
 	if err := s.sync(); err != nil {
@@ -67,7 +64,3 @@ func (s *Store) Run() uint64 { return s.stamp.run }
 // Resumed reports that the marker vouched for the file, so that the incarnation
 // is that of the previous run.
 func (s *Store) Resumed() bool { return s.resumed }
-
-// Behind reports that the marker knows of commits that the file lacks. The file
-// is then an old copy, or has lost its end.
-func (s *Store) Behind() bool { return s.behind }

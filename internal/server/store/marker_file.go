@@ -28,9 +28,12 @@ type fileMarker struct {
 	mapped []byte
 }
 
-func openMarker(parent string, node uint64) (*fileMarker, error) {
+func openMarker(parent, dataDir string, node uint64) (*fileMarker, error) {
 	boot, err := bootID()
 	if err != nil {
+		return nil, err
+	}
+	if err := checkApart(parent, dataDir); err != nil {
 		return nil, err
 	}
 	dir := filepath.Join(parent, fmt.Sprintf("regrid-%d", os.Geteuid()))
@@ -42,6 +45,36 @@ func openMarker(parent string, node uint64) (*fileMarker, error) {
 		return nil, err
 	}
 	return &fileMarker{file: file, boot: boot}, nil
+}
+
+// checkApart refuses a place from which a marker could be copied or reverted
+// together with the data. It would then vouch for the old copy.
+func checkApart(markerDir, dataDir string) error {
+	memory, err := inMemory(markerDir)
+	if err != nil {
+		return err
+	}
+	if !memory {
+		return fmt.Errorf("%s is not on a tmpfs", markerDir)
+	}
+	data, err := os.Stat(dataDir)
+	if err != nil {
+		return err
+	}
+	// The kernel resolves "..", so links and relative paths hide nothing.
+	var below fs.FileInfo
+	for path := markerDir; ; path += "/.." {
+		dir, err := os.Stat(path)
+		switch {
+		case err != nil:
+			return err
+		case os.SameFile(dir, data):
+			return fmt.Errorf("%s lies in the data directory", markerDir)
+		case os.SameFile(dir, below):
+			return nil
+		}
+		below = dir
+	}
 }
 
 // makePrivateDir refuses a directory that another user could have prepared,

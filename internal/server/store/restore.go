@@ -27,6 +27,9 @@ func (s *Store) survey(size int64, node uint64) error {
 }
 
 func (s *Store) readLabel(size int64, node uint64) error {
+	if size < extentOffset {
+		return damaged("it was cut to %d bytes", size)
+	}
 	start := alignedBuffer(extentOffset)
 	if err := s.read(start, 0); err != nil {
 		return err
@@ -39,7 +42,10 @@ func (s *Store) readLabel(size int64, node uint64) error {
 		return damaged("it belongs to node %016x, not to %016x", l.node, node)
 	}
 	s.adopt(l)
-	s.stamp = decodeStamp(start[stampOffset:])
+	var sound bool
+	if s.stamp, sound = decodeStamp(start[stampOffset:]); !sound {
+		s.stamp.sign = Damaged // it may have held any sign
+	}
 	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)
 	if len(s.space.states) == 0 {
 		return damaged("it was cut to %d bytes", size)

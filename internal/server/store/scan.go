@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"iter"
 	"unsafe"
 
@@ -102,10 +103,9 @@ func (s *Store) appendFragments(found []fragment, data []byte, extent int) []fra
 	return found
 }
 
-// read treats what cannot be read as damage.
 func (s *Store) read(b []byte, offset int64) error {
 	if n, err := s.file.ReadAt(b, offset); n < len(b) {
-		return damaged("reading %d bytes at %d: %w", len(b), offset, err)
+		return fmt.Errorf("%w: %d bytes at %d: %w", ErrUnreadable, len(b), offset, err)
 	}
 	return nil
 }

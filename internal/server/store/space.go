@@ -1,12 +1,14 @@
 package store
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 const (
-	// The reserve is minReserve extents and one more for every reserveShare in
-	// use. It is what a node lives on after its disk has filled up.
-	minReserve   = 4
-	reserveShare = 8
+	// The margin is minMargin extents and one more for every marginShare of the window.
+	minMargin   = 4
+	marginShare = 8
 	// maxReleases bounds the extents given back after one commit, and so the
 	// delay that shrinking adds to it.
 	maxReleases = 32
@@ -44,11 +46,24 @@ type space struct {
 	spare int
 	// durable is how many extents the file has even after a power cut.
 	durable int
+	// live is the size of the states that the kept commits hold.
+	live atomic.Int64
 }
 
 func (sp *space) offset(index int) int64 { return extentOffset + int64(index)*sp.extentSize }
 
-func (sp *space) reserve() int { return minReserve + len(sp.kept)/reserveShare }
+func (sp *space) liveExtents() int { return int(sp.live.Load() / sp.extentSize) }
+
+// window is the extents that the kept commits take, or will once overwrites have
+// made them twice the live data.
+func (sp *space) window() int { return max(len(sp.kept), 2*sp.liveExtents()) }
+
+func (sp *space) margin() int { return minMargin + sp.window()/marginShare }
+
+// reserve is the spare extents that a node lives on after its disk has filled up.
+// Nothing is freed before it has been written again, so beyond the window there
+// must be room to write all live data once more.
+func (sp *space) reserve() int { return sp.window() - len(sp.kept) + sp.liveExtents() + sp.margin() }
 
 func (sp *space) synced() { sp.durable = len(sp.states) }
 
@@ -113,11 +128,11 @@ func (sp *space) needed() int {
 // long as the next commit is the newest.
 func (sp *space) promise() int { return min(sp.durable, sp.needed()) }
 
-// shrink gives back spare extents beyond twice the reserve, and cuts holes off
+// shrink gives back spare extents beyond the reserve and a margin, and cuts holes off
 // the end of the file as far as the newest commit's promise allows. Errors are
 // ignored: they cost space, and no data.
 func (sp *space) shrink(promised int) {
-	excess := min(sp.spare-2*sp.reserve(), maxReleases)
+	excess := min(sp.spare-sp.reserve()-sp.margin(), maxReleases)
 	for index := len(sp.states) - 1; excess > 0; index-- {
 		if sp.states[index].spare() {
 			sp.release(index)

@@ -23,6 +23,8 @@ var (
 	// ErrDamaged means that something needed is missing from the file or wrong.
 	// Whatever was loaded from it must be thrown away.
 	ErrDamaged = errors.New("the data file is damaged")
+	// ErrUnreadable means that a read failed. That may pass, so it is not damage.
+	ErrUnreadable = errors.New("the data file cannot be read")
 	// ErrFormat means that the file is sound, but not for this build.
 	ErrFormat = errors.New("the data file has an unknown format")
 	// ErrFull means that there was no room for a commit. Nothing was written,
@@ -53,6 +55,10 @@ type File interface {
 	// Release gives the room of a range back. Its contents become unspecified.
 	Release(offset, length int64) error
 	Truncate(size int64) error
+	// Stat returns the file's identity, and when anything last changed it.
+	Stat() (id FileID, changed int64, err error)
+	// Now reads the clock by which changes are dated, in Unix nanoseconds.
+	Now() int64
 }
 
 // Options are the surroundings of a store. The zero value works.
@@ -61,6 +67,9 @@ type Options struct {
 	Node uint64
 	// Marker may be nil, and then every start is a new incarnation.
 	Marker Marker
+	// IfEmpty is the sign that an empty file gets. It is zero only for a node
+	// that has never had data.
+	IfEmpty Sign
 	// ExtentSize applies to a new file only. Zero means DefaultExtentSize.
 	ExtentSize int
 	// Random makes the salt, incarnations and runs. Nil means crypto/rand.
@@ -76,8 +85,8 @@ type Stats struct {
 	WrittenBytes, Commits uint64
 }
 
-// Store is an open data file. Full and Stats may be called from any goroutine,
-// and the other methods from one at a time.
+// Store is an open data file. Full, Old, SetLive and Stats may be called from any
+// goroutine, and the other methods from one at a time.
 type Store struct {
 	file   File
 	label  label
@@ -85,7 +94,6 @@ type Store struct {
 	stamp  stamp
 	// resumed is set if the incarnation is that of the previous run.
 	resumed bool
-	behind  bool
 	// heads is what Open leaves for Load.
 	heads []head
 
@@ -98,6 +106,7 @@ type Store struct {
 	failed error
 
 	full             atomic.Bool
+	old              atomic.Uint32
 	allocated, used  atomic.Int64
 	written, commits atomic.Uint64
 }
@@ -115,6 +124,10 @@ func Open(file File, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	id, changed, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
 	s := &Store{file: file, marker: opts.Marker, keptFrom: 1, failed: errNotLoaded}
 	if size == 0 {
 		err = s.create(opts)
@@ -125,6 +138,9 @@ func Open(file File, opts Options) (*Store, error) {
 		return nil, s.distrust(err)
 	}
 	s.chooseRun(opts.Random)
+	s.stamp.sign = s.findSign(id, changed)
+	s.stamp.file = id
+	s.old.Store(uint32(s.stamp.sign))
 	return s, nil
 }
 
@@ -137,9 +153,6 @@ func (s *Store) Load(load func(payload []byte) error) error {
 		return s.distrust(err)
 	}
 	if err := s.eraseTorn(); err != nil {
-		return err
-	}
-	if err := s.upgradeLabel(); err != nil {
 		return err
 	}
 	if err := s.recordRun(); err != nil {
@@ -169,24 +182,33 @@ func (s *Store) create(opts Options) error {
 	le.PutUint64(l.salt[:], opts.Random())
 	le.PutUint64(l.salt[8:], opts.Random())
 	s.adopt(l)
+	s.stamp.sign = opts.IfEmpty
 	if err := s.space.provide(1); err != nil {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	start := alignedBuffer(extentOffset)
 	l.encode(start)
+	s.stamp.encode(start[stampOffset:])
 	return s.write(start, 0)
 }
+
+// Outdated reports that the file still has an older format, which the build that
+// wrote it can open. The next commit ends that.
+func (s *Store) Outdated() bool { return s.label.version < FormatVersion }
 
 // upgradeLabel makes an older build refuse the file, where it would otherwise take
 // new kinds of record for damage. The label lies in one sector, so it cannot tear.
 func (s *Store) upgradeLabel() error {
-	if s.label.version == FormatVersion {
+	if !s.Outdated() {
 		return nil
 	}
 	s.label.version = FormatVersion
 	block := alignedBuffer(BlockSize)
 	s.label.encode(block)
-	return s.write(block, 0)
+	if err := s.write(block, 0); err != nil {
+		return err
+	}
+	return s.sync()
 }
 
 func (s *Store) adopt(l label) {
@@ -203,9 +225,15 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 	if s.failed != nil {
 		return s.failed
 	}
+	if err := s.renewLease(); err != nil {
+		return err
+	}
 	if err := s.space.provide(s.extentsFor(len(payload))); err != nil {
 		s.publish(true)
 		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	if err := s.upgradeLabel(); err != nil {
+		return err
 	}
 	h := header{
 		number:        s.last + 1,
@@ -229,7 +257,7 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 	s.space.freeBelow(s.keptFrom)
 	s.space.shrink(int(h.extents))
 	s.Replenish()
-	return nil
+	return s.failed
 }
 
 // extentsFor is how many free extents a payload needs beyond the newest one.
@@ -293,12 +321,12 @@ func (s *Store) fail(err error) error {
 // Replenish tops up the reserve of free space. Commit does so too; call it now
 // and then while Full is true and there is nothing to commit.
 func (s *Store) Replenish() {
-	if s.failed != nil {
+	if s.failed != nil || s.renewLease() != nil {
 		return
 	}
 	wanted := s.space.reserve()
 	if s.Full() {
-		wanted *= 2 // or each extent that a commit frees would count as room
+		wanted += s.space.margin() // or each extent that a commit frees would count as room
 	}
 	s.publish(s.space.provide(wanted) != nil)
 }
@@ -308,6 +336,10 @@ func (s *Store) publish(full bool) {
 	s.used.Store(int64(len(s.space.kept)) * s.space.extentSize)
 	s.allocated.Store(s.space.offset(len(s.space.kept) + s.space.spare))
 }
+
+// SetLive says how many bytes it would take to store all states afresh. The
+// reserve follows that.
+func (s *Store) SetLive(bytes int64) { s.space.live.Store(bytes) }
 
 // Full reports that the disk has refused the file more room. Commits go on in
 // the reserve, and the node should stop its data from growing.

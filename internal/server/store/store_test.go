@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -20,9 +21,11 @@ const extentSize = 4 * store.BlockSize
 // machine is a fake disk and marker, with a record of what was committed.
 type machine struct {
 	*store.Store
-	t      testing.TB
-	rng    *rand.Rand
-	file   *fakedisk.File
+	t    testing.TB
+	rng  *rand.Rand
+	file *fakedisk.File
+	// disk, if set, stands between the store and file.
+	disk   store.File
 	marker *fakedisk.Marker
 	// tried holds the latest payload that was offered under each number.
 	tried map[uint64][]byte
@@ -39,7 +42,7 @@ func newMachine(t testing.TB, seed uint64) *machine {
 
 // start opens the file, and checks that it hands back exactly the kept commits.
 func (m *machine) start() error {
-	s, err := store.Open(m.file, store.Options{Node: 7, Marker: m.marker, ExtentSize: extentSize, Random: m.rng.Uint64})
+	s, err := store.Open(cmp.Or[store.File](m.disk, m.file), store.Options{Node: 7, Marker: m.marker, ExtentSize: extentSize, Random: m.rng.Uint64})
 	if err != nil {
 		return err
 	}
@@ -95,7 +98,7 @@ func (m *machine) randomSize() int {
 	return m.rng.IntN(100 << m.rng.IntN(11))
 }
 
-func TestAFileOfVersion1OpensAndIsRelabelled(t *testing.T) {
+func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
 	m := newMachine(t, 1)
 	m.mustCommit(5, 100, 5)
 	label := make([]byte, store.BlockSize)
@@ -109,13 +112,16 @@ func TestAFileOfVersion1OpensAndIsRelabelled(t *testing.T) {
 	binary.LittleEndian.PutUint64(label[56:], xxh3.HashSeed(label[:56], 0))
 	check(m.file.WriteAt(label, 0))
 
-	m.mustStart()
-	m.file.PowerLoss(m.rng)
-	check(m.file.ReadAt(label, 0))
-	if version := binary.LittleEndian.Uint32(label[8:]); version != store.FormatVersion || m.Last() != 5 {
-		t.Errorf("version %d, with %d commits", version, m.Last())
+	for commits, want := range []uint32{1, store.FormatVersion} {
+		m.mustStart()
+		m.mustCommit(commits, 100, 5)
+		m.file.PowerLoss(m.rng)
+		m.mustStart()
+		check(m.file.ReadAt(label, 0))
+		if version := binary.LittleEndian.Uint32(label[8:]); version != want || m.Last() != uint64(5+commits) || m.Outdated() != (want == 1) {
+			t.Errorf("version %d, with %d commits", version, m.Last())
+		}
 	}
-	m.mustStart()
 }
 
 func TestCommitsSurviveACrashAtAnyStep(t *testing.T) {

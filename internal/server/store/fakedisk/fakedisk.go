@@ -40,8 +40,12 @@ type File struct {
 	// Fault, unless nil, is asked before each change and each sync. An error from
 	// it is returned instead of doing that.
 	Fault func() error
+	// Clock, unless nil, dates changes, in nanoseconds.
+	Clock func() int64
 
-	blocks []block
+	id      store.FileID
+	changed int64
+	blocks  []block
 	// unsynced and syncedLength lead back to what is surely on the disk.
 	unsynced     []undo
 	syncedLength int
@@ -143,15 +147,41 @@ func (f *File) Allocated() int64 {
 	return n
 }
 
-// Clone returns a sound and synced copy of what reads would see.
+// Stat returns the file's identity and the time of its last change.
+func (f *File) Stat() (store.FileID, int64, error) { return f.id, f.changed, nil }
+
+// Now reads Clock.
+func (f *File) Now() int64 {
+	if f.Clock == nil {
+		return 0
+	}
+	return f.Clock()
+}
+
+// Clone returns a sound and synced image of what reads would see. It is like a
+// snapshot of the volume: nothing tells it from the file as it was.
 func (f *File) Clone() *File {
-	return &File{blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks)}
+	return &File{Clock: f.Clock, id: f.id, changed: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks)}
+}
+
+// Copy is Clone into a new file, as by cp.
+func (f *File) Copy() *File {
+	c := f.Overwritten()
+	c.id.Inode++
+	return c
+}
+
+// Overwritten is Clone written back into the same file just now, as by dd.
+func (f *File) Overwritten() *File {
+	c := f.Clone()
+	c.changed = f.Now()
+	return c
 }
 
 // PowerLoss drops some, all or none of the unsynced changes, sector by sector.
 func (f *File) PowerLoss(rng *rand.Rand) {
 	lossRate := []float64{0, 0.02, 0.5, 1}[rng.IntN(4)]
-	length := len(f.blocks)
+	length, changed := len(f.blocks), f.changed
 	for _, u := range slices.Backward(slices.Clone(f.unsynced)) {
 		f.set(u.index, tear(u.old, f.at(u.index), lossRate, rng))
 	}
@@ -159,7 +189,7 @@ func (f *File) PowerLoss(rng *rand.Rand) {
 		length = f.syncedLength
 	}
 	f.blocks = append(f.blocks, make([]block, max(0, length-len(f.blocks)))...)[:length]
-	f.unsynced, f.syncedLength = nil, length
+	f.unsynced, f.syncedLength, f.changed = nil, length, changed
 }
 
 func tear(old, fresh block, lossRate float64, rng *rand.Rand) block {
@@ -194,7 +224,7 @@ func (f *File) set(index int, b block) {
 		f.blocks = append(f.blocks, nil)
 	}
 	f.unsynced = append(f.unsynced, undo{index, f.blocks[index]})
-	f.blocks[index] = b
+	f.blocks[index], f.changed = b, f.Now()
 }
 
 func (f *File) fault() error {

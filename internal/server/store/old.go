@@ -1,0 +1,101 @@
+package store
+
+import "time"
+
+// Sign is a reason to believe that a data file lacks commits that its node made.
+// Zero means that nothing shows it, which is no proof of the opposite.
+type Sign uint8
+
+// The values are stored.
+const (
+	// MarkerKnowsMore means that this machine made commits that the file lacks.
+	MarkerKnowsMore Sign = iota + 1
+	// PeersKnowMore means that another node heard of commits that the file lacks.
+	PeersKnowMore
+	// Copied means that the file is not the one that its stamp was written to.
+	Copied
+	// Changed means that something touched the file after its node last did.
+	Changed
+	// Missing means that the file replaces one that had vanished.
+	Missing
+	// Damaged means that the file replaces a damaged one, or that its stamp is unreadable.
+	Damaged
+)
+
+var signTexts = map[Sign]string{
+	MarkerKnowsMore: "the data file lacks commits that its machine made",
+	PeersKnowMore:   "the data file lacks commits that other nodes know of",
+	Copied:          "the data file is a copy",
+	Changed:         "the data file was changed while the node was stopped",
+	Missing:         "the data file was missing",
+	Damaged:         "the data file was damaged",
+}
+
+func (s Sign) String() string { return signTexts[s] }
+
+// FileID tells a file from its copies. Born is zero if the file system keeps no birth times.
+type FileID struct {
+	Inode uint64
+	Born  int64
+}
+
+// writeLease is how far ahead a stamp declares that its run may change the file.
+// It is renewed when half is left, so a busy node writes one more block a second.
+const writeLease = int64(2 * time.Second)
+
+// findSign looks at the file as it was found, before anything is written to it.
+func (s *Store) findSign(id FileID, changed int64) Sign {
+	mark := s.marker.Read()
+	switch {
+	case s.stamp.sign != 0 || s.resumed:
+		return s.stamp.sign
+	case mark.Node == s.label.node && mark.Commit > s.last:
+		return MarkerKnowsMore
+	case s.stamp.writesUntil == 0: // formats 1 and 2 do not describe their file
+		return 0
+	case s.stamp.file != id:
+		return Copied
+	case changed > s.stamp.writesUntil:
+		return Changed
+	}
+	return 0
+}
+
+// renewLease precedes every change to the file, so that its change time stays within the lease.
+func (s *Store) renewLease() error {
+	if left := s.stamp.writesUntil - s.file.Now(); left >= writeLease/2 && left <= writeLease {
+		return nil
+	}
+	return s.writeStamp()
+}
+
+func (s *Store) writeStamp() error {
+	s.stamp.writesUntil = s.file.Now() + writeLease
+	block := s.buffer[:BlockSize]
+	clear(block)
+	s.stamp.encode(block)
+	return s.write(block, stampOffset)
+}
+
+// Old says why the file is known to be an old copy, if it is. A sign lasts,
+// through restarts, until ClearOld.
+func (s *Store) Old() Sign { return Sign(s.old.Load()) }
+
+// MarkOld durably records a sign that was found elsewhere.
+func (s *Store) MarkOld(sign Sign) error {
+	if s.failed != nil {
+		return s.failed
+	}
+	s.stamp.sign = sign
+	if err := s.writeStamp(); err != nil {
+		return err
+	}
+	if err := s.sync(); err != nil {
+		return err
+	}
+	s.old.Store(uint32(sign))
+	return nil
+}
+
+// ClearOld is for a node that is trusted again in all of its slots.
+func (s *Store) ClearOld() error { return s.MarkOld(0) }

@@ -1,0 +1,149 @@
+package store_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+// clockedMachine has made a few commits. Its clock moves only by the returned function.
+func clockedMachine(t *testing.T) (m *machine, pass func(time.Duration)) {
+	m, now := newMachine(t, 1), int64(1000*time.Hour)
+	m.file.Clock = func() int64 { return now }
+	m.mustCommit(3, 10, 9)
+	return m, func(d time.Duration) { now += int64(d) }
+}
+
+func (m *machine) reboot() {
+	m.file.PowerLoss(m.rng)
+	m.marker = &fakedisk.Marker{}
+	m.mustStart()
+}
+
+func TestARestoredFileIsOldUntilCleared(t *testing.T) {
+	cases := map[string]struct {
+		restore  func(*fakedisk.File) *fakedisk.File
+		rebooted bool
+		want     store.Sign
+	}{
+		"a snapshot, on a live machine": {(*fakedisk.File).Clone, false, store.MarkerKnowsMore},
+		"a snapshot, after a reboot":    {(*fakedisk.File).Clone, true, 0},
+		"a copy":                        {(*fakedisk.File).Copy, true, store.Copied},
+		"written back in place":         {(*fakedisk.File).Overwritten, true, store.Changed},
+	}
+	for name, c := range cases {
+		m, pass := clockedMachine(t)
+		backup := m.file.Clone()
+		pass(3 * time.Second)
+		m.mustCommit(1, 10, 9)
+		m.file = c.restore(backup)
+		if c.rebooted {
+			m.marker = &fakedisk.Marker{}
+		}
+		for _, next := range []func(){m.mustStart, func() { m.mustCommit(5, 10, 9) }, m.mustStart, m.reboot} {
+			if next(); m.Old() != c.want {
+				t.Fatalf("%s: the sign is %q, not %q", name, m.Old(), c.want)
+			}
+		}
+		if err := m.ClearOld(); err != nil {
+			t.Fatal(err)
+		}
+		if m.reboot(); m.Old() != 0 {
+			t.Errorf("%s: %q outlived ClearOld", name, m.Old())
+		}
+	}
+}
+
+func TestANodesOwnWritesAreNoSign(t *testing.T) {
+	m, pass := clockedMachine(t)
+	for round := range 200 {
+		for range 1 + m.rng.IntN(5) {
+			pass([]time.Duration{0, 900 * time.Millisecond, 3 * time.Second, time.Hour, -time.Hour}[m.rng.IntN(5)])
+			m.mustCommit(1, m.randomSize(), m.rng.Uint64N(9))
+		}
+		pass(time.Minute)
+		if m.reboot(); m.Old() != 0 {
+			t.Fatalf("round %d: %q", round, m.Old())
+		}
+	}
+}
+
+func TestTheMarkerVouchesForACopyThatLacksNothing(t *testing.T) {
+	m, pass := clockedMachine(t)
+	pass(time.Hour)
+	m.file = m.file.Copy()
+	if m.mustStart(); m.Old() != 0 || !m.Resumed() {
+		t.Errorf("sign %q, resumed %v", m.Old(), m.Resumed())
+	}
+	if m.reboot(); m.Old() != 0 {
+		t.Errorf("after a reboot: %q", m.Old())
+	}
+}
+
+func TestAFlippedBitDoesNotClearASign(t *testing.T) {
+	for at := range int64(64) {
+		m := newMachine(t, 1)
+		if err := m.MarkOld(store.PeersKnowMore); err != nil {
+			t.Fatal(err)
+		}
+		m.file.Flip(store.BlockSize+at, byte(store.PeersKnowMore))
+		if m.mustStart(); m.Old() == 0 {
+			t.Errorf("byte %d of the stamp", at)
+		}
+	}
+}
+
+// flaky fails the reads that cover one offset.
+type flaky struct {
+	*fakedisk.File
+	at int64
+}
+
+func (f flaky) ReadAt(b []byte, offset int64) (int, error) {
+	if offset <= f.at && f.at < offset+int64(len(b)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestAReadErrorIsNotDamage(t *testing.T) {
+	m := newMachine(t, 1)
+	m.mustCommit(10, 5000, 100)
+	for at := int64(0); at < m.Stats().UsedBytes; at += store.BlockSize {
+		m.disk = flaky{m.file, at}
+		if err := m.start(); !errors.Is(err, store.ErrUnreadable) || errors.Is(err, store.ErrDamaged) {
+			t.Fatalf("at %d: %v", at, err)
+		}
+		m.disk = nil
+		if m.mustStart(); !m.Resumed() || m.Last() != 10 {
+			t.Fatalf("after an error at %d: resumed %v, with %d commits", at, m.Resumed(), m.Last())
+		}
+	}
+}
+
+// All data is in one slot, so nothing is freed until all of it has been written again.
+func TestAFullDiskHasRoomToWriteAllDataAgain(t *testing.T) {
+	const size = extentSize - 88
+	m := newMachine(t, 1)
+	m.file.Capacity = 400 * extentSize
+	live := 0
+	for ; !m.Full(); live++ {
+		m.SetLive(int64(live+1) * size)
+		m.mustCommit(1, size, 1000)
+	}
+	m.mustCommit(live, size, 1000) // overwrites double the window
+	for range 3 {
+		m.mustCommit(live, size, 1000)
+		if m.mustCommit(1, size, uint64(live)); !m.Full() {
+			t.Fatal("a smaller window counts as room for more data")
+		}
+	}
+	m.SetLive(int64(live) * size * 3 / 4)
+	if m.Replenish(); m.Full() {
+		t.Error("still full after a quarter of the data has gone")
+	}
+}
