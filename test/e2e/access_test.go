@@ -52,7 +52,13 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 	})
 
 	t.Run("http", func(t *testing.T) {
-		for path, reader := range map[string]int{"/": 200, "/healthz": 200, "/readyz": 200, "/metrics": 200, "/debug/pprof/heap": 403} {
+		for _, probe := range []string{"/healthz", "/readyz", "/servingz"} {
+			eventually(t, probe+" answers without a password", func() bool {
+				got, _ := fetch(t, "https://"+node.HTTPAddr+probe, anonymous.TLS, "")
+				return got == http.StatusOK
+			})
+		}
+		for path, reader := range map[string]int{"/": 200, "/metrics": 200, "/debug/pprof/heap": 403} {
 			for password, want := range map[string]int{"": 401, "guess": 401, passwords.Reader: reader, passwords.Admin: 200} {
 				if got, body := fetch(t, "https://"+node.HTTPAddr+path, anonymous.TLS, password); got != want {
 					t.Errorf("%s with %q: got %d, want %d: %.100s", path, password, got, want, body)

@@ -60,7 +60,7 @@ func TestDevKeepsItsDataAndLeavesNoProcesses(t *testing.T) {
 	must(t, err)
 	defer ports.Release()
 	port := strconv.Itoa(free)
-	dir, markers := t.TempDir(), t.TempDir()
+	dir, markers := t.TempDir(), markerDir(t)
 	first := startDev(t, dir, markers, port)
 	expect(t, plain, first.addrs[0], "SET k v", "OK")
 	if out, err := regrid(t, nil, "dev", "--dir", t.TempDir(), "--port", port); err == nil || !strings.Contains(out, "another --port") {

@@ -140,7 +140,7 @@ func TestKillingTwoAndThenAllLosesNothing(t *testing.T) {
 	// Without their markers, the nodes take it that their machines restarted.
 	grid.Kill()
 	for _, node := range grid.Nodes {
-		node.Flags = append(node.Flags, "--marker-dir", t.TempDir())
+		node.Flags = append(node.Flags, "--marker-dir", markerDir(t))
 	}
 	heal(t, grid)
 	load.awaitProgress()

@@ -23,6 +23,7 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/store"
 )
 
 // patience is how long a test waits for what takes a second on an idle machine.
@@ -65,11 +66,20 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
+// markerDir is on a tmpfs, since a marker counts nowhere else.
+func markerDir(t *testing.T) string {
+	t.Helper()
+	dir, err := os.MkdirTemp(store.DefaultMarkerDir, "regrid-e2e-")
+	must(t, err)
+	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	return dir
+}
+
 // layOut returns a cluster that has not started. If the test fails, it shows the logs.
 func layOut(t *testing.T, options local.Options) *local.Cluster {
 	t.Helper()
 	options.Binary, options.Dir = binary, t.TempDir()
-	options.Flags = append(options.Flags, "--marker-dir", t.TempDir())
+	options.Flags = append(options.Flags, "--marker-dir", markerDir(t))
 	grid, err := local.New(options)
 	must(t, err)
 	t.Cleanup(func() {

@@ -84,6 +84,15 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	return survey.Status(), ctx.Err()
 }
 
+// CopiesMissing is how many copies each slot lacks for want of nodes.
+func (a *Agent) CopiesMissing() int {
+	m := a.currentMap()
+	if m == nil {
+		return 0
+	}
+	return m.Replicas - status.Copies(m)
+}
+
 // findSlow tells the nodes that are merely slow from those that are down. A report
 // takes many turns of a node's core, but a greeting takes none.
 func (a *Agent) findSlow(ctx context.Context, survey status.Survey) map[engine.NodeID]bool {
@@ -126,6 +135,7 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	engine.ReportInSteps(a.doGently, tally.Add)
 	a.node.Do(func(core *engine.Node) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
+	a.node.Describe(report)
 	_, report.Joining = a.contacts.unlisted(m)
 	return report, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -83,6 +84,8 @@ func (s *stage) DialControl(ctx context.Context, addr string) (net.Conn, error) 
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", port)
 }
+
+func (*actor) Describe(*status.Report) {}
 
 func (p *actor) ControlListener() net.Listener { return p.listener }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -26,6 +27,8 @@ type Node interface {
 	// Execute runs one request to its end. After an error the request may still
 	// belong to the core.
 	Execute(ctx context.Context, req *engine.Request) error
+	// Describe adds what the process knows of itself and its machine.
+	Describe(*status.Report)
 	// ControlListener yields the connections that peers make with DialControl.
 	ControlListener() net.Listener
 	DialControl(ctx context.Context, peerAddr string) (net.Conn, error)

@@ -88,16 +88,24 @@ func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to engine.NodeI
 
 // broadcast calls every node in the map, and returns the answers that came.
 func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout time.Duration, in In) map[engine.NodeID]Out {
+	var all []engine.NodeID
+	for _, n := range a.currentMap().Nodes {
+		all = append(all, n.ID)
+	}
+	return m.multicast(ctx, a, all, timeout, in)
+}
+
+func (m peerMethod[In, Out]) multicast(ctx context.Context, a *Agent, to []engine.NodeID, timeout time.Duration, in In) map[engine.NodeID]Out {
 	var mu sync.Mutex
 	answers := map[engine.NodeID]Out{}
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
-	for _, n := range a.currentMap().Nodes {
+	for _, id := range to {
 		calls.Go(func() error {
-			if out, err := m.insist(ctx, a, n.ID, timeout, in); err == nil {
+			if out, err := m.insist(ctx, a, id, timeout, in); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers[n.ID] = out
+				answers[id] = out
 			}
 			return nil
 		})

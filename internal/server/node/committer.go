@@ -18,6 +18,7 @@ const fullDiskPoll = time.Second
 // disk is what a committer needs of a store.
 type disk interface {
 	Commit(payload []byte, keepFrom uint64) error
+	SetLive(bytes int64)
 	Full() bool
 	Replenish()
 }
@@ -37,6 +38,7 @@ type committer struct {
 // holds after a failed write or sync is unknown, and trying again would hide that.
 func (c *committer) run(ctx context.Context, seat *seat.Seat) error {
 	defer context.AfterFunc(ctx, c.loop.diskPoller.Wake)()
+	c.setFull(c.disk.Full())
 	for ctx.Err() == nil {
 		seat.Keep()
 		select {
@@ -66,6 +68,7 @@ func (c *committer) rest() {
 
 // store waits for room if it must, since ErrFull means that nothing was written.
 func (c *committer) store(ctx context.Context, commit engine.Commit) error {
+	c.disk.SetLive(c.loop.live.Load())
 	for {
 		began := time.Now()
 		err := c.disk.Commit(commit.Payload, commit.KeepFrom)

@@ -16,7 +16,7 @@ import (
 // Data is a data directory, locked and loaded into a core that has yet to run.
 type Data struct {
 	identity *identity.File
-	disk     *store.Disk
+	disk     *nodeDisk
 	core     *engine.Node
 }
 
@@ -29,18 +29,28 @@ func Load(path, markerDir string, log *slog.Logger) (*Data, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, dir := &Data{identity: id}, store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir}
-	err = d.load(store.OpenDir, dir)
-	if errors.Is(err, store.ErrDamaged) {
-		if d.onlyReplica() {
-			return nil, fmt.Errorf("%w; this cluster keeps one replica, so no other node can refill it: put back a good copy of %s, or found a new cluster and import a backup", err, path)
-		}
+	d := &Data{identity: id}
+	// A node gets a cluster only while it runs, and so after it has made its data file.
+	dir := store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir, Used: id.Record().Cluster != 0}
+	switch err = d.load(store.OpenDir, dir); {
+	case errors.Is(err, store.ErrUnreadable):
+		return nil, fmt.Errorf("%w; if this lasts, replace the disk, or move %s away to have it refilled by other nodes", err, filepath.Join(path, store.DataFile))
+	case errors.Is(err, store.ErrDamaged) && (d.onlyReplica() || d.onlyNode()):
+		return nil, fmt.Errorf("%w; this cluster has one replica, so no other node can refill it: put back a good copy of %s, or found a new cluster and import a backup", err, path)
+	case errors.Is(err, store.ErrDamaged):
 		log.Error("the data file is damaged: starting empty and untrusted, to be refilled by other nodes",
-			"error", err, "set_aside_as", filepath.Join(path, store.DamagedFile))
+			"error", err, "set_aside_as", filepath.Join(path, store.DamagedFile+"*"))
 		err = d.load(store.ResetDir, dir)
 	}
 	if err != nil {
 		return nil, err
+	}
+	switch sign := d.disk.Old(); sign {
+	case 0:
+	case store.Missing:
+		log.Error("the data file is missing: starting empty and untrusted, to be refilled by other nodes", "file", filepath.Join(path, store.DataFile))
+	default:
+		log.Warn("the data file is out of date: this node has no vote until it has caught up", "sign", sign.String())
 	}
 	if d.disk.NoMarker != nil {
 		log.Warn("no marker: after any restart this node must be trusted anew", "error", d.disk.NoMarker)
@@ -55,7 +65,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if err != nil {
 		return err
 	}
-	if disk.Behind() && d.onlyReplica() {
+	if disk.Old() == store.MarkerKnowsMore && d.onlyReplica() {
 		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
 	}
 	core := engine.New(engine.Config{ID: d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run()})
@@ -68,7 +78,9 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if core.Stats().HeldSlots == 0 && d.onlyNode() {
 		return errors.Join(fmt.Errorf("%w: it is missing or empty", store.ErrDamaged), disk.Close())
 	}
-	d.disk, d.core = disk, core
+	disk.SetLive(core.Stats().LiveBytes)
+	disk.Replenish()
+	d.disk, d.core = &nodeDisk{Disk: disk}, core
 	return nil
 }
 

@@ -10,13 +10,30 @@ import (
 	"github.com/regrid/regrid/internal/server/front"
 )
 
-// readyProbes is how many slots Ready tries, so that one slot's trouble does not
+// readyProbes is how many slots Serving tries, so that one slot's trouble does not
 // take every node out of a load balancer.
 const readyProbes = 3
 
-// Ready returns nil if clients should be sent here. It proves that with a read,
-// which only a majority can answer.
+// Ready returns nil if the node serves, and has come so far since its start that
+// the next node may be stopped or replaced. Later moves and other nodes' failures do
+// not undo that, or they would take every node out of a load balancer at once.
 func (n *Node) Ready(ctx context.Context) error {
+	if err := n.Serving(ctx); err != nil || n.settled.Load() {
+		return err
+	}
+	if err := n.agent.Settled(ctx); err != nil {
+		return err
+	}
+	if sign := n.data.disk.Old(); sign != 0 {
+		return errors.New(sign.String())
+	}
+	n.settled.Store(true)
+	return nil
+}
+
+// Serving returns nil if clients should be sent here. It proves that with a read,
+// which only a majority can answer.
+func (n *Node) Serving(ctx context.Context) error {
 	switch {
 	case n.stopping.Load():
 		return errors.New("shutting down")

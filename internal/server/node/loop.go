@@ -42,6 +42,8 @@ type loop struct {
 	commits    chan engine.Commit
 	diskPoller *poll.Poller
 	started    time.Time
+	// live is the size of the core's states as of that commit.
+	live atomic.Int64
 
 	inbox     inbox
 	stored    atomic.Bool
@@ -158,6 +160,7 @@ func (l *loop) step() (due time.Time) {
 // perform starts the slowest I/O first.
 func (l *loop) perform(ready *engine.Ready) {
 	if ready.Commit != nil {
+		l.live.Store(l.core.Stats().LiveBytes)
 		l.commits <- *ready.Commit
 		l.diskPoller.Wake()
 	}

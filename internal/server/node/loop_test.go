@@ -30,8 +30,9 @@ func (d *scriptedDisk) Commit([]byte, uint64) error {
 	return nil
 }
 
-func (d *scriptedDisk) Full() bool { return false }
-func (d *scriptedDisk) Replenish() {}
+func (d *scriptedDisk) Full() bool    { return false }
+func (d *scriptedDisk) Replenish()    {}
+func (d *scriptedDisk) SetLive(int64) {}
 
 // solo is the loop and the committer of a cluster of one, with no peers.
 type solo struct {

@@ -86,6 +86,7 @@ func (n *Node) collectSlots(out metrics) {
 	gauge(out, "slots_ownerless", ownerless, "Held slots for which this node hears no owner.")
 	gauge(out, "slots_untrusted", untrusted, "Held slots in which this node's vote does not count.")
 	gauge(out, "slots_degraded", degraded, "Owned slots with a voter that is unreachable or untrusted.")
+	gauge(out, "copies_missing", n.agent.CopiesMissing(), "Copies that each slot lacks because there are fewer nodes than replicas.")
 	gauge(out, "slots_moving", moving, "Owned slots whose members are changing.")
 }
 
@@ -114,6 +115,10 @@ func (n *Node) collectDisk(out metrics) {
 	gauge(out, "disk_allocated_bytes", s.AllocatedBytes, "Space that the data file takes.")
 	gauge(out, "disk_used_bytes", s.UsedBytes, "The part of the data file that is in use.")
 	gauge(out, "disk_full", oneIf(n.data.disk.Full()), "1 while the disk refuses the data file more room.")
+	r := n.data.disk.report()
+	gauge(out, "disk_free_bytes", r.FreeBytes, "Space that the data file could still grow by.")
+	gauge(out, "disk_old", oneIf(r.Old != ""), "1 while the data file is known to be out of date.")
+	gauge(out, "disk_damaged_files", r.SetAside, "Damaged data files that were set aside.")
 	out <- n.commitSeconds
 }
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
 	"github.com/regrid/regrid/internal/server/transport"
@@ -59,7 +60,8 @@ type Node struct {
 	agent  *cluster.Agent
 
 	commitSeconds prometheus.Histogram
-	stopping      atomic.Bool
+	// settled is set once this run has done its full part in the cluster.
+	stopping, settled atomic.Bool
 }
 
 // New joins the parts, and starts nothing.
@@ -93,6 +95,10 @@ type agentHost struct {
 	node *Node
 }
 
+func (h agentHost) Describe(r *status.Report) {
+	r.Protocol, r.Version, r.Disk = transport.ProtocolVersion, h.node.config.Front.Version, h.node.data.disk.report()
+}
+
 func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }
 
 func (h agentHost) DialControl(ctx context.Context, addr string) (net.Conn, error) {
@@ -111,9 +117,11 @@ func (n *Node) Run(ctx context.Context) error {
 		disk: n.data.disk, loop: n.loop, log: n.config.Cluster.Log,
 		observe: func(d time.Duration) { n.commitSeconds.Observe(d.Seconds()) },
 	}
+	n.data.disk.awaitCluster = func() error { return n.awaitCluster(alive) }
 	n.peers.Start()
+	parts.Go(func() error { return n.clearOld(alive) })
 	parts.Go(func() error { n.trimWhenIdle(alive); return nil })
-	parts.Go(func() error { return committer.run(alive, n.config.Threads.disk) })
+	parts.Go(func() error { return ignore(committer.run(alive, n.config.Threads.disk), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
 	parts.Go(func() error {

@@ -39,6 +39,7 @@ type Node interface {
 	prometheus.Collector
 	Name() string
 	Ready(context.Context) error
+	Serving(context.Context) error
 	Status(context.Context) (*status.Status, error)
 	ClientStats() front.Stats
 }
@@ -82,11 +83,26 @@ func Handler(config Config, node Node) http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", &page{node: node, version: config.Version, log: config.Log, window: windowFrom(time.Now())})
-	mux.Handle("GET /healthz", check(func(context.Context) error { return nil }))
-	mux.Handle("GET /readyz", check(node.Ready))
 	mux.Handle("GET /metrics", metricsHandler(node))
 	mux.Handle("GET /debug/pprof/", config.require(creds.Admin, profiles))
-	return config.require(creds.ReadOnly, mux)
+
+	// Probes need no password: a kubelet or a load balancer has no safe place for one.
+	open := http.NewServeMux()
+	open.Handle("GET /healthz", check(func(context.Context) error { return nil }))
+	open.Handle("GET /readyz", check(node.Ready))
+	open.Handle("GET /servingz", check(node.Serving))
+	open.Handle("/", config.require(creds.ReadOnly, mux))
+	return config.checkHost(open)
+}
+
+func (c Config) checkHost(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.LoopbackOnly && !isLoopback(r.Host) {
+			http.Error(w, "this port answers only to localhost and loopback addresses", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func metricsHandler(node Node) http.Handler {
@@ -112,8 +128,6 @@ func (c check) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (c Config) require(need creds.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch role := c.role(r); {
-		case c.LoopbackOnly && !isLoopback(r.Host):
-			http.Error(w, "this port answers only to localhost and loopback addresses", http.StatusForbidden)
 		case role == creds.NoRole:
 			w.Header().Set("WWW-Authenticate", `Basic realm="regrid"`)
 			http.Error(w, "give any user name, and the password of a role", http.StatusUnauthorized)

@@ -66,29 +66,38 @@ func wholeDomains(all, some []Node, kind string, domain func(Node) string, names
 }
 
 func (s Survey) problems(st *Status) []Problem {
-	p := s.stalls(st)
+	p, stalls := s.causes(st), s.stalls(st)
 	restart, passes := "Start it again; an empty disk will do. To do without it: regrid node remove NAME", noAction
+	unexplained := "Nothing, unless this lasts. Then check the network between the peer addresses."
 	if len(p) > 0 {
+		passes = "Nothing: this passes once the problems above are solved."
+		unexplained = passes
+	}
+	switch {
+	case len(stalls) > 0:
 		// Wiping a disk now could lose the last copies of something.
 		restart, passes = "Start it again, and keep its disk.", "Nothing: this passes once every slot has an owner."
-	} else {
-		if s.LargeOutage() {
-			restart = "Start them again, and keep their disks."
-		}
-		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.",
-			"Nothing, unless this lasts. Then check the network between the peer addresses.")
+		p = append(p, stalls...)
+	case s.LargeOutage():
+		restart = "Start them again, and keep their disks."
 	}
+	if len(stalls) == 0 {
+		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.", unexplained)
+	}
+	p = append(p, oldDisks(st)...)
+	mixed := len(s.protocols()) > 1
+	otherwiseWell := func(n Node) bool { return n.Answers && !mixed && !n.Disk.Full && !n.slowDisk() }
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down }, "No answer from %s.", restart)
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
-		"Ask again. If this lasts, look for a shortage of processor time, and check the network between the peer addresses.")
-	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Unreachable > 0 },
+		"Ask again. If this lasts, look for a shortage of processor time or memory, a disk that hangs, or a bad network.")
+	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Unreachable > 0 },
 		"Some owners cannot reach %s, though it is running.",
 		"If this lasts, check the network between the peer addresses.")
-	p.about(st.Nodes, func(n Node) bool { return n.Answers && n.Untrusted+n.Behind > 0 },
+	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Untrusted+n.Behind > 0 },
 		"Catching up, or not trusted yet: %s.", passes)
 	p.about(st.Nodes, func(n Node) bool { return n.State == Joining }, "Waiting to join: %s.", passes)
 	p.add(st.Slots.Moving, count(st.Slots.Moving, "slot is", "slots are")+" moving to other nodes.", noAction)
-	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", noAction)
+	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", passes)
 	p.add(s.outOfStep(), "A change to the cluster map has not reached every node yet.", noAction)
 	if len(p) == 0 {
 		p.about(st.Nodes, func(n Node) bool { return n.State == Lost && n.Slots > 0 }, "The slots of %s are about to be rebuilt.", noAction)
@@ -98,7 +107,7 @@ func (s Survey) problems(st *Status) []Problem {
 }
 
 func (s Survey) notes(st *Status) []Problem {
-	p := problems{}
+	p := diskNotes(st)
 	active := len(s.Map.Layout.Ring)
 	p.add(s.Map.Replicas-active,
 		fmt.Sprintf("Slots have only %s, not %d.", count(active, "copy", "copies"), s.Map.Replicas),

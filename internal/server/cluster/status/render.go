@@ -34,11 +34,26 @@ func (s *Status) Render(w io.Writer, all bool) error {
 	for _, p := range s.Notes {
 		fmt.Fprintf(out, "Note: %s %s\n", p.What, p.Action)
 	}
-	if s.Healthy {
-		fmt.Fprintln(out, "Healthy: every slot has an owner and all its members, and nothing is moving.")
+	if verdict := s.Verdict(); verdict != "" {
+		fmt.Fprintln(out, verdict)
 	}
 	return out.Flush()
 }
+
+// Verdict sums up a status that has no problems.
+func (s *Status) Verdict() string {
+	switch {
+	case !s.Healthy:
+		return ""
+	case s.ShortOfCopies():
+		return fmt.Sprintf("Short of copies: every slot serves, but with %s of %d, and survives the loss of %s.",
+			count(s.Copies, "copy", "copies"), s.Replicas, []string{"no node", "one node"}[min((s.Copies-1)/2, 1)])
+	}
+	return "Healthy: every slot has an owner and all its members, and nothing is moving."
+}
+
+// ShortOfCopies reports whether there are fewer nodes than replicas. An older release does not say.
+func (s *Status) ShortOfCopies() bool { return 0 < s.Copies && s.Copies < s.Replicas }
 
 func (s Slots) String() string {
 	text := fmt.Sprintf("%d of %d serving, %d degraded, %d moving", s.Serving, s.Total, s.Degraded, s.Moving)
@@ -71,7 +86,7 @@ func (s *Status) renderNodes(out io.Writer, all bool) {
 		fmt.Fprintln(out, "NAME\tSTATE\tADDRESS\tHOST\tZONE\tOWNS\tHOLDS")
 	}
 	for _, n := range shown {
-		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\t%d%s\n", n.Name, n.State, n.Addr, cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"), n.Owns, n.Slots, n.trouble())
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\t%d%s\n", n.Name, n.State, n.Addr, cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"), n.Owns, n.Holds, n.trouble())
 	}
 	if hidden := len(s.Nodes) - len(shown); hidden > 0 {
 		fmt.Fprintf(out, "(%d nodes are not listed; --all lists them.)\n", hidden)
@@ -85,6 +100,11 @@ func (n Node) trouble() string {
 		if slots > 0 && n.Answers {
 			faults = append(faults, fmt.Sprintf("%s in %d", []string{"unreachable", "untrusted", "behind"}[i], slots))
 		}
+	}
+	if n.Disk.Full {
+		faults = append(faults, "disk full")
+	} else if n.slowDisk() {
+		faults = append(faults, fmt.Sprintf("a commit takes %.2f s", n.Disk.CommitSeconds))
 	}
 	if len(faults) == 0 {
 		return ""

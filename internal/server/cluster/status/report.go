@@ -18,7 +18,12 @@ const maxHotKeys = 10
 // not its slots.
 type Report struct {
 	Revision clustermap.Revision `json:"revision"`
-	Held     slotset.Set         `json:"held,omitzero"`
+	// Protocol is the version of the peer protocol. Releases before 3 leave it out.
+	Protocol int    `json:"protocol,omitempty"`
+	Version  string `json:"version,omitempty"`
+	Disk     Disk   `json:"disk,omitzero"`
+
+	Held slotset.Set `json:"held,omitzero"`
 	// Untrusted counts the slots that the node should hold but has no vote in.
 	Untrusted int `json:"untrusted,omitempty"`
 
@@ -27,6 +32,8 @@ type Report struct {
 	Moving   slotset.Set               `json:"moving,omitzero"`
 	Degraded slotset.Set               `json:"degraded,omitzero"`
 	Members  map[engine.NodeID]*Member `json:"members,omitempty"`
+	// Bare holds the degraded ones that would stop if another member went.
+	Bare slotset.Set `json:"bare,omitzero"`
 	// StandIn holds those whose preferred owner is another node, unless that one's disk is slow.
 	StandIn slotset.Set `json:"standIn,omitzero"`
 
@@ -98,10 +105,17 @@ func (t *Tally) addServing(r *engine.SlotReport) {
 		t.report.StandIn.Add(r.Slot)
 	}
 	moving := r.Moving || len(r.Members) != len(wanted)
+	sound := 0
 	for _, m := range r.Members {
 		moving = moving || !m.Voter || !slices.Contains(wanted, m.ID)
-		if !t.member(m.ID).count(m) {
-			t.report.Degraded.Add(r.Slot)
+		if t.member(m.ID).count(m) {
+			sound++
+		}
+	}
+	if sound < len(r.Members) {
+		t.report.Degraded.Add(r.Slot)
+		if 2*(sound-1) <= len(r.Members) {
+			t.report.Bare.Add(r.Slot)
 		}
 	}
 	if moving {

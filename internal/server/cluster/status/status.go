@@ -15,9 +15,11 @@ type Status struct {
 	// and caught up, and no move is pending.
 	Healthy bool `json:"healthy"`
 	// Cluster is empty if the node that was asked has none yet.
-	Cluster     string    `json:"cluster"`
-	MapRevision uint64    `json:"mapRevision"`
-	Replicas    int       `json:"replicas"`
+	Cluster     string `json:"cluster"`
+	MapRevision uint64 `json:"mapRevision"`
+	Replicas    int    `json:"replicas"`
+	// Copies is below Replicas if there are too few nodes.
+	Copies      int       `json:"copies"`
 	RetryWindow string    `json:"retryWindow"`
 	Slots       Slots     `json:"slots"`
 	Nodes       []Node    `json:"nodes"`
@@ -63,6 +65,12 @@ type Node struct {
 	State    string `json:"state"`
 	Answers  bool   `json:"answers"`
 	Owns     int    `json:"owns"`
+	// Holds counts the slots that it says it has, or if it does not answer, that it should have.
+	Holds int `json:"holds"`
+	// Protocol, Version and Disk are its own word.
+	Protocol int    `json:"protocol,omitempty"`
+	Version  string `json:"version,omitempty"`
+	Disk     Disk   `json:"disk,omitzero"`
 	// Member is what the owners of its slots say of it.
 	Member
 
@@ -101,6 +109,7 @@ func (s Survey) Status() *Status {
 		Cluster:     clustermap.FormatID(s.Map.Cluster),
 		MapRevision: s.Map.Number,
 		Replicas:    s.Map.Replicas,
+		Copies:      Copies(s.Map),
 		RetryWindow: s.Map.RetryWindow.String(),
 		Slots:       s.slots(),
 		Nodes:       s.nodes(),
@@ -114,6 +123,9 @@ func (s Survey) Status() *Status {
 	st.Healthy = len(st.Problems) == 0
 	return st
 }
+
+// Copies is how many members the map gives each slot.
+func Copies(m *clustermap.Map) int { return min(m.Replicas, len(m.Layout.Ring)) }
 
 func (s Survey) slots() Slots {
 	serving, moving, unreported := s.serving(), s.moving(), s.unreported()
@@ -131,12 +143,19 @@ func (s Survey) slots() Slots {
 }
 
 func (s Survey) nodes() []Node {
-	members := s.members()
+	members, shares := s.members(), map[engine.NodeID]int{}
+	for slot := range uint16(engine.Slots) {
+		for _, id := range s.Map.Members(slot) {
+			shares[id]++
+		}
+	}
 	var lines []Node
 	for _, n := range s.Map.Nodes {
 		line := newNode(n)
 		line.Member, line.State = members[n.ID], cmp.Or(string(n.State), Down)
+		line.Holds = max(line.Slots, shares[n.ID])
 		if r := s.Reports[n.ID]; r != nil {
+			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
 		} else if s.Slow[n.ID] {

@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// neighbourTimeout leaves a probe time for its read, within the second that probes commonly allow.
+const neighbourTimeout = 600 * time.Millisecond
+
+// CaughtUp returns nil if the owners of all this node's slots trust it.
+func (a *Agent) CaughtUp(ctx context.Context) error {
+	survey, err := a.surveyNeighbours(ctx)
+	if err != nil {
+		return err
+	}
+	return survey.CaughtUp(a.self.ID)
+}
+
+// Settled returns nil if this node does its full part, so that another may go.
+func (a *Agent) Settled(ctx context.Context) error {
+	survey, err := a.surveyNeighbours(ctx)
+	if err != nil {
+		return err
+	}
+	return survey.NextMayGo(a.self.ID)
+}
+
+// surveyNeighbours asks the nodes that share slots with this one. It spares them
+// while this node can tell by itself that it has not caught up.
+func (a *Agent) surveyNeighbours(ctx context.Context) (status.Survey, error) {
+	if !a.Founded() {
+		return status.Survey{}, errNotFounded
+	}
+	select {
+	case a.surveys <- struct{}{}:
+		defer func() { <-a.surveys }()
+	case <-ctx.Done():
+		return status.Survey{}, errors.New("other surveys are under way")
+	}
+	ctx, cancel := context.WithTimeout(ctx, neighbourTimeout)
+	defer cancel()
+	s := status.Survey{Map: a.currentMap()}
+	own, err := a.report(ctx, None{})
+	if err != nil {
+		return s, err
+	}
+	if err := own.Trusted(s.Map, a.self.ID); err != nil {
+		return s, err
+	}
+	s.Reports = reportCall.multicast(ctx, a, s.Map.Layout.Neighbours(a.self.ID), neighbourTimeout, None{})
+	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
+	s.Reports[a.self.ID] = own
+	return s, nil
+}
+
+// HearsMajority reports whether this node and those that it hears make a majority
+// of some slot. A node that has no map yet waits for nobody.
+func (a *Agent) HearsMajority() bool {
+	m := a.currentMap()
+	if m == nil {
+		return true
+	}
+	heard := map[engine.NodeID]bool{a.self.ID: true}
+	a.node.Do(func(core *engine.Node) {
+		for _, n := range m.Nodes {
+			heard[n.ID] = heard[n.ID] || core.Hears(n.ID)
+		}
+	})
+	var last []engine.NodeID
+	for slot := range uint16(engine.Slots) {
+		members := m.Members(slot)
+		if slices.Equal(members, last) {
+			continue
+		}
+		last = members
+		silent := 0
+		for _, id := range members {
+			if !heard[id] {
+				silent++
+			}
+		}
+		if 2*silent < len(members) {
+			return true
+		}
+	}
+	return false
+}

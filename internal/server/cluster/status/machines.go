@@ -1,0 +1,95 @@
+package status
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const (
+	// fillingShare is how full a disk may be before it is noted.
+	fillingShare = 0.8
+	// A commit that takes slowCommit explains why its node lags. One that takes
+	// stalledCommit outlasts any request. Both are in seconds.
+	slowCommit, stalledCommit = 0.04, 1.0
+)
+
+// Disk is what a node says of its disk.
+type Disk struct {
+	Full bool `json:"full,omitempty"`
+	// Bytes is what the data file takes, and FreeBytes what it could still grow by.
+	Bytes     int64 `json:"bytes"`
+	FreeBytes int64 `json:"freeBytes"`
+	// CommitSeconds is how long the latest commit took, or has taken so far.
+	CommitSeconds float64 `json:"commitSeconds"`
+	// Old says why the data file is known to be out of date, if it is.
+	Old string `json:"old,omitempty"`
+	// SetAside counts the damaged data files in the directory.
+	SetAside int `json:"setAside,omitempty"`
+}
+
+func (d Disk) filling() bool {
+	return !d.Full && float64(d.Bytes) > fillingShare*float64(d.Bytes+d.FreeBytes)
+}
+
+// slowDisk reports whether a node's disk is slow enough to be what holds it back.
+func (n Node) slowDisk() bool {
+	lags := n.Unreachable+n.Untrusted+n.Behind > 0
+	return !n.Disk.Full && (n.Disk.CommitSeconds >= stalledCommit || n.Disk.CommitSeconds >= slowCommit && lags)
+}
+
+// protocols lists the versions of the peer protocol that the nodes speak, oldest first.
+func (s Survey) protocols() []int {
+	seen := map[int]bool{}
+	for _, r := range s.Reports {
+		seen[r.Protocol] = true
+	}
+	return slices.Sorted(maps.Keys(seen))
+}
+
+// causes finds what nodes say is wrong with themselves. Each looks like a bad
+// network from outside, so these come first, and their symptoms are left out.
+func (s Survey) causes(st *Status) problems {
+	p := problems{}
+	if versions := s.protocols(); len(versions) > 1 {
+		newest := versions[len(versions)-1]
+		var newer []string
+		for _, n := range st.Nodes {
+			if n.Protocol == newest {
+				newer = append(newer, n.Name)
+			}
+		}
+		p.about(st.Nodes, func(n Node) bool { return s.Reports[n.id] != nil && n.Protocol < newest },
+			fmt.Sprintf("Mismatch of versions: peer protocol %d on %s, and an older one on %%s. They cannot link.", newest, list(newer)),
+			"Run one release on every node. An upgraded node that has never been part of an upgraded majority can go back to the old one.")
+	}
+	p.about(st.Nodes, func(n Node) bool { return n.Disk.Full }, "The disk is full on %s.",
+		"Make room, delete keys or add nodes. Writes that add data are refused where no majority has room.")
+	p.about(st.Nodes, Node.slowDisk, "The disk is slow or stalled on %s.", "If this lasts, check or replace the disk.")
+	return p
+}
+
+// oldDisks names the nodes whose data files are known to be out of date.
+func oldDisks(st *Status) problems {
+	p := problems{}
+	signs := map[string]bool{}
+	for _, n := range st.Nodes {
+		signs[n.Disk.Old] = true
+	}
+	delete(signs, "")
+	for _, sign := range slices.Sorted(maps.Keys(signs)) {
+		p.about(st.Nodes, func(n Node) bool { return n.State == Up && n.Disk.Old == sign }, "On %s "+strings.ReplaceAll(sign, "%", "%%")+".",
+			"It has no vote until the other nodes have brought it up to date.")
+	}
+	return p
+}
+
+func diskNotes(st *Status) problems {
+	p := problems{}
+	p.about(st.Nodes, func(n Node) bool { return n.Disk.filling() },
+		fmt.Sprintf("The data file takes over %.0f%%%% of the room that it can get on %%s.", 100*fillingShare), "Make room, or add nodes.")
+	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
+		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")
+	return p
+}

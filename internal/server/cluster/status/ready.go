@@ -1,0 +1,62 @@
+package status
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// share returns the slots that the map gives a node.
+func share(m *clustermap.Map, id engine.NodeID) (slots slotset.Set) {
+	for slot := range uint16(engine.Slots) {
+		if slices.Contains(m.Members(slot), id) {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
+// Trusted returns nil if, by its own report, a node has a vote in all of its share.
+func (r *Report) Trusted(m *clustermap.Map, self engine.NodeID) error {
+	if entry, ok := m.Node(self); !ok || entry.State != clustermap.Active {
+		return errors.New("this node has no share of the slots")
+	}
+	return lacking(share(m, self).Without(r.Held).Len()+r.Untrusted, "not copied or not trusted here yet")
+}
+
+// CaughtUp returns nil if the owners of a node's slots say that it has stored all of them.
+func (s Survey) CaughtUp(id engine.NodeID) error {
+	slots, m := share(s.Map, id), s.members()[id]
+	if err := lacking(slots.Without(s.serving()).Len(), "without an owner that answers"); err != nil {
+		return err
+	}
+	return lacking(max(0, slots.Len()-m.Slots)+m.Unreachable+m.Untrusted+m.Behind, "still catching up here")
+}
+
+// NextMayGo returns nil if a node has caught up, and each of its slots has the
+// members that the map wants and can do without one of them.
+func (s Survey) NextMayGo(id engine.NodeID) error {
+	if s.outOfStep() > 0 {
+		return errors.New("a change to the cluster map is still spreading")
+	}
+	if err := s.CaughtUp(id); err != nil {
+		return err
+	}
+	others := share(s.Map, id).Complement()
+	if err := lacking(s.moving().Without(others).Len(), "still moving"); err != nil {
+		return err
+	}
+	bare := s.union(func(r *Report) slotset.Set { return r.Bare })
+	return lacking(bare.Without(others).Len(), "down to a bare majority")
+}
+
+func lacking(slots int, state string) error {
+	if slots == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s %s", count(slots, "slot is", "slots are"), state)
+}
