@@ -10,7 +10,8 @@ import (
 // that is not zero, behind a byte that names it. One operation has one
 // encoding, so a hash of the bytes after the id identifies the command.
 const (
-	idMark    = 0xff
+	acksMark  = 0xfe // starts an id with Acks
+	idMark    = 0xff // starts any other
 	idSize    = 17
 	fixedSize = 6
 )
@@ -32,9 +33,7 @@ const (
 // Append encodes o.
 func (o *Op) Append(dst []byte) []byte {
 	if o.ID != (ID{}) {
-		dst = append(dst, idMark)
-		dst = binary.LittleEndian.AppendUint64(dst, o.ID.Lane)
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(o.ID.Time))
+		dst = o.ID.append(dst)
 	}
 	dst = append(dst, byte(o.Code), byte(o.Shape), byte(o.If), byte(o.Expiry), byte(o.Flags), byte(o.Flags>>8))
 	dst = appendNumber(dst, fieldNumber, o.Number)
@@ -48,6 +47,20 @@ func (o *Op) Append(dst []byte) []byte {
 	dst = appendText(dst, fieldFloatMin, o.FloatMin)
 	dst = appendText(dst, fieldFloatMax, o.FloatMax)
 	return appendText(dst, fieldItems, o.Items)
+}
+
+func (id ID) append(dst []byte) []byte {
+	mark := byte(idMark)
+	if id.Acks {
+		mark = acksMark
+	}
+	dst = binary.LittleEndian.AppendUint64(append(dst, mark), id.Lane)
+	return binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
+}
+
+// AppendWithID appends an encoded operation under the given id, in place of any that it has.
+func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
+	return append(id.append(dst), Command(encoded)...)
 }
 
 func appendNumber(dst []byte, field byte, n int64) []byte {
@@ -66,7 +79,7 @@ func appendText(dst []byte, field byte, text []byte) []byte {
 
 // Command returns an encoded operation without its id.
 func Command(encoded []byte) []byte {
-	if len(encoded) >= idSize && encoded[0] == idMark {
+	if len(encoded) >= idSize && encoded[0] >= acksMark {
 		return encoded[idSize:]
 	}
 	return encoded
@@ -81,7 +94,8 @@ func (o *Op) Decode(encoded []byte) bool {
 		return false
 	}
 	if len(b) < len(encoded) {
-		o.ID = ID{Lane: binary.LittleEndian.Uint64(encoded[1:]), Time: int64(binary.LittleEndian.Uint64(encoded[9:]))}
+		o.ID.Lane, o.ID.Time = binary.LittleEndian.Uint64(encoded[1:]), int64(binary.LittleEndian.Uint64(encoded[9:]))
+		o.ID.Acks = encoded[0] == acksMark
 		if o.ID.Time <= 0 {
 			return false
 		}

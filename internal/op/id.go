@@ -1,7 +1,6 @@
 package op
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -15,24 +14,29 @@ const MaxLane = 64
 
 // ID identifies one write to one register.
 type ID struct {
-	// Lane is a hash of the lane's name, or of the whole of a single-use id.
-	// If two lanes collide, one may be refused as having moved on.
+	// Lane is a hash of the lane's name, or of the whole of a single-use id. Two
+	// names with one hash would be one lane.
 	Lane uint64
 	// Time is when the id was made, in Unix microseconds. It is positive.
 	Time int64
+	// Acks is set for the form lane@micros. Such an id acknowledges its lane's earlier
+	// ones, on whatever key: no one awaits them any more. A lane has ids of one form.
+	Acks bool
 }
 
 // ErrBadID is the reply to an id of no known form.
-var ErrBadID = errors.New("ERR invalid operation id: use a UUIDv7, a ULID, or lane:micros with a lane of 1 to 64 bytes and positive Unix microseconds")
+var ErrBadID = errors.New("ERR invalid operation id: use a UUIDv7, a ULID, or lane@micros or lane:micros with a lane of 1 to 64 bytes and positive Unix microseconds")
 
-// ParseID reads a UUIDv7, a ULID or lane:micros.
+// ParseID reads a UUIDv7, a ULID, lane@micros or lane:micros.
 func ParseID(text []byte) (ID, error) {
 	var id ID
-	switch colon := bytes.LastIndexByte(text, ':'); {
-	case colon > 0 && colon <= MaxLane:
-		if micros, ok := ParseInt(text[colon+1:]); ok {
-			id = ID{Lane: xxh3.Hash(text[:colon]), Time: micros}
-		}
+	mark := len(text) - 1
+	for mark >= 0 && text[mark] != '@' && text[mark] != ':' {
+		mark--
+	}
+	switch {
+	case mark > 0 && mark <= MaxLane:
+		id = parseLaneID(text[:mark], text[mark] == '@', text[mark+1:])
 	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
 		var digits [32]byte
 		n := 0
@@ -49,6 +53,18 @@ func ParseID(text []byte) (ID, error) {
 		return ID{}, ErrBadID
 	}
 	return id, nil
+}
+
+func parseLaneID(name []byte, acks bool, digits []byte) ID {
+	micros, ok := ParseInt(digits)
+	if !ok {
+		return ID{}
+	}
+	id := ID{Lane: xxh3.Hash(name), Time: micros, Acks: acks}
+	if acks {
+		id.Lane = ^id.Lane // one name makes a different lane in each form
+	}
+	return id
 }
 
 func parseUUID(digits []byte) ID {

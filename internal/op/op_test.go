@@ -63,9 +63,23 @@ func TestReplyRoundTrip(t *testing.T) {
 	}
 }
 
+func TestIDWithAcks(t *testing.T) {
+	acks, _ := ParseID([]byte("a:b@7"))
+	plain, _ := ParseID([]byte("a:b:7"))
+	mail, _ := ParseID([]byte("a@b:7"))
+	if !acks.Acks || acks.Time != 7 || plain.Acks || plain.Lane == acks.Lane || mail.Acks || mail.Time != 7 {
+		t.Fatalf("got %+v, %+v and %+v", acks, plain, mail)
+	}
+	add := Op{Code: Add, Number: 1}
+	var got Op
+	if !got.Decode(AppendWithID(nil, acks, AppendWithID(nil, plain, add.Append(nil)))) || got.ID != acks || got.Number != 1 {
+		t.Fatalf("got %+v", got)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	text := []byte("text")
-	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, ID{1, 2}, -3, -4, 5, 6, 8, 7, text, text, text, text, text}
+	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, ID{Lane: 1, Time: 2, Acks: true}, -3, -4, 5, 6, 8, 7, text, text, text, text, text}
 	var decoded Op
 	if !decoded.Decode(full.Append(nil)) || !reflect.DeepEqual(decoded, full) {
 		f.Fatalf("got %+v, want %+v", decoded, full)

@@ -11,9 +11,9 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// add sends eight writes, each of which leaves a receipt.
+// add sends writes that leave about 300 bytes of receipts.
 func (g *slotRig) add(via int, key string) {
-	for i := range int64(8) {
+	for i := range int64(11) {
 		id := op.ID{Lane: g.random.Uint64(), Time: testEpoch.Add(g.now).UnixMicro() + i}
 		add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: id}
 		g.nodes[via].Submit(&Request{Kind: WriteOnce, Key: []byte(key), Op: add.Append(nil)})

@@ -17,6 +17,7 @@ const workbenchSize = 256
 type workbench struct {
 	places [workbenchSize]*opened
 	used   []*opened
+	lanes  register.Lanes
 }
 
 type opened struct {
@@ -121,6 +122,7 @@ func (n *Node) env(s *slot) register.Env {
 	return register.Env{
 		Wall: n.wall, Window: n.cfg.RetryWindow,
 		BaseVersion: s.header.version, BaseHorizon: s.header.horizon,
+		Lanes: &n.proposer.lanes, ReceiptShare: register.Share(n.limits.ReceiptBytes, n.table.ReceiptBytes),
 		ReceiptsFull: n.table.ReceiptBytes >= n.limits.ReceiptBytes, DiskFull: n.lacksRoom(s),
 	}
 }

@@ -42,7 +42,7 @@ type owner struct {
 func newOwner(tb testing.TB) *owner {
 	return &owner{
 		tb: tb, slot: newSlot(), follower: newSlot(),
-		env: Env{Wall: startWall, Window: window}, ballot: table.Ballot{Epoch: 1},
+		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, ballot: table.Ballot{Epoch: 1},
 	}
 }
 
@@ -113,6 +113,7 @@ func (o *owner) propose() {
 // failOver makes the follower the owner. It has no cache.
 func (o *owner) failOver() {
 	o.slot, o.follower = o.follower, o.slot
+	o.env.Lanes = new(Lanes)
 	o.ballot = table.Ballot{Epoch: o.ballot.Epoch + 1}
 }
 

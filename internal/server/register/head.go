@@ -14,16 +14,12 @@ import (
 // and a few bytes of value.
 type head struct {
 	version uint64
-	horizon int64
 	present bool
 	expiry  expiry
 	// A value is inline or, if chain.size is not zero, in parts.
 	inline []byte
 	chain  chain
-
-	clock ticks
-	packs packSummary
-	tail  []byte
+	ledger
 }
 
 const (
@@ -34,25 +30,29 @@ const (
 	hasLease
 	hasReceipts
 	hasPacks
+	// isFormat3 is unset in the heads of formats 1 and 2; see oldformat.go.
+	isFormat3
 )
 
 // The first byte of a part.
 const (
-	partPack = iota + 1
+	partOldPack = iota + 1
 	partBase
 	partSplice
+	partPack
 )
 
 func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
 
+// idle reports whether an encoded head has a value, and nothing that time would change.
+func idle(head []byte) bool {
+	return len(head) > 0 && head[0]&(hasInline|hasChain) != 0 && head[0]&(hasDeadline|hasLease|hasReceipts) == 0
+}
+
 func (h *head) append(dst []byte) []byte {
-	var flags byte
+	flags := isFormat3 | h.ledger.flags()
 	start := len(dst)
 	dst = binary.AppendUvarint(append(dst, 0), h.version)
-	if h.horizon != 0 {
-		flags |= hasHorizon
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.horizon))
-	}
 	if h.chain.size > 0 {
 		flags |= hasChain
 		dst = h.chain.last.Append(appendUvarints(dst, h.chain.size, h.chain.splices, h.chain.debt))
@@ -67,17 +67,8 @@ func (h *head) append(dst []byte) []byte {
 		flags |= hasDeadline
 		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
 	}
-	if h.packs.count > 0 {
-		flags |= hasPacks
-		dst = appendUvarints(dst, h.packs.count, h.packs.receipts, h.packs.bytes, int(h.packs.oldest))
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(h.packs.latest))
-	}
-	if h.packs.count > 0 || len(h.tail) > 0 {
-		flags |= hasReceipts
-		dst = append(binary.AppendUvarint(dst, uint64(h.clock)), h.tail...)
-	}
 	dst[start] = flags
-	return dst
+	return h.ledger.append(dst)
 }
 
 func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
@@ -96,7 +87,7 @@ func (h *head) read(s *Stored, env *Env) bool {
 	}
 	flags, r := s.Head[0], wire.NewReader(s.Head[1:])
 	h.version = r.Uvarint()
-	if flags&hasHorizon != 0 {
+	if flags&(hasHorizon|isFormat3) == hasHorizon {
 		h.horizon = int64(r.Uint64())
 	}
 	if flags&hasChain != 0 {
@@ -110,13 +101,12 @@ func (h *head) read(s *Stored, env *Env) bool {
 	} else if flags&hasDeadline != 0 {
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
 	}
-	if flags&hasPacks != 0 {
-		h.packs = packSummary{int(r.Uint32()), int(r.Uint32()), int(r.Uint32()), ticks(r.Uint32()), int64(r.Uint64())}
+	if flags&isFormat3 != 0 {
+		h.ledger.read(&r, flags)
+	} else {
+		h.ledger.readOld(&r, flags)
 	}
-	if flags&hasReceipts != 0 {
-		h.clock = ticks(r.Uint32()) + ticks(s.Served/tick)
-		h.tail = r.Rest()
-	}
+	h.ledger.pass(ticks(s.Served / tick))
 	if r.Err() != nil {
 		*h = head{}
 		return false

@@ -96,7 +96,7 @@ func TestMissingPartIsAnError(t *testing.T) {
 	s := o.stored()
 	s.Parts = nil
 	o.register.Open(s, o.env)
-	o.check("read", o.apply("GET", "k"), "-ERR the register's stored state")
+	o.check("read", o.apply("GET", "k"), "-DAMAGED")
 }
 
 func FuzzDiff(f *testing.F) {

@@ -143,6 +143,10 @@ func (m *model) checkTotals() {
 	var packs packSummary
 	s, valueParts := m.stored(), 0
 	h.read(&s, &m.env)
+	inTail := 0
+	for range h.tail.all {
+		inTail++
+	}
 	s.Parts.Ascend(table.Ballot{}, func(part table.Part) bool {
 		if p := asPack(part.Data); p != nil {
 			packs.add(p)
@@ -152,7 +156,7 @@ func (m *model) checkTotals() {
 		return true
 	})
 	if packs.count != h.packs.count || packs.bytes != h.packs.bytes || packs.latest > h.packs.latest ||
-		m.receipts() != packs.receipts+receiptList(h.tail).count() {
+		m.receipts() != packs.receipts+inTail {
 		m.tb.Fatalf("the packs add up to %+v, and the head says %+v", packs, h.packs)
 	}
 	if want := min(h.chain.size, 1) + h.chain.splices; valueParts != want {

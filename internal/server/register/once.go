@@ -20,47 +20,43 @@ func Unsure(reply []byte) bool {
 // Whatever a first run answers is saved, refusals too: otherwise a late duplicate
 // could succeed after the client was told no.
 func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
+	// Dropping the receipt of an id that is far ahead would lift the horizon over everyone's.
+	ahead := o.ID.Time > min(r.env.Wall+r.env.Window.Microseconds()/4, maxIDTime)
+	var before int64
+	var novel bool
+	if o.ID.Acks && !ahead {
+		before, novel = r.receipts.note(o.ID.Lane, o.ID.Time)
+	}
+	if before > o.ID.Time {
+		return op.AppendFault(reply, op.LaneMovedOn)
+	}
 	hash := uint32(xxh3.Hash(command))
-	saved, fault := r.receipts.check(o.ID)
-	if saved != nil {
-		if saved.hash() == hash || o.Code == op.Resolve || bytes.Equal(saved.reply(), closedReply) {
-			return append(reply, saved.reply()...)
-		}
-		fault = op.IDReused
-	}
-	if fault == 0 {
-		fault = r.admit(o)
-	}
-	if fault != 0 {
+	saved, fault := r.receipts.check(o.ID, novel)
+	switch {
+	case saved != nil && (saved.hash() == hash || o.Code == op.Resolve || bytes.Equal(saved.reply(), closedReply)):
+		return append(reply, saved.reply()...)
+	case saved != nil:
+		return op.AppendFault(reply, op.IDReused)
+	case fault == op.NotApplied:
+		return op.AppendFenced(reply, r.receipts.fence)
+	case fault != 0:
 		return op.AppendFault(reply, fault)
+	case ahead:
+		return op.AppendFault(reply, op.IDAhead)
+	}
+	room := r.replyRoom(o, before != 0 && before < o.ID.Time)
+	if room < len(closedReply) {
+		return op.AppendFault(reply, r.shortage())
 	}
 	start, ran := len(reply), true
 	if o.Code == op.Resolve {
 		reply = append(reply, closedReply...)
 	} else {
-		reply, ran = r.runIfRoom(o, reply)
+		reply, ran = r.runIfRoom(o, reply, room)
 	}
 	if ran {
 		r.receipts.add(o.ID, hash, reply[start:])
 		r.changed = true
 	}
 	return reply
-}
-
-// admit decides whether a new id may have a receipt.
-func (r *Register) admit(o *op.Op) op.Fault {
-	switch {
-	case o.ID.Time > r.env.Wall+r.env.Window.Microseconds()/4:
-		// Dropping its receipt would lift the horizon over everyone's ids.
-		return op.IDAhead
-	case !r.env.ReceiptsFull && !r.env.DiskFull:
-		return 0
-	case r.receipts.inTail != nil:
-		return 0 // it replaces the lane's last receipt
-	case o.Code == op.Delete && r.present && r.meets(o), o.Code == op.Release && r.leasedTo(o.Token):
-		return 0
-	case r.env.DiskFull:
-		return op.DiskFull
-	}
-	return op.ReceiptsFull
 }

@@ -49,7 +49,7 @@ func TestResolveClosesAnID(t *testing.T) {
 func TestIDsAhead(t *testing.T) {
 	o := newOwner(t)
 	limit := startWall + window.Microseconds()/4
-	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> -ERR the operation id is dated`, limit+1), fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
+	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> -IDAHEAD`, limit+1), fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
 	o.env.Wall -= time.Hour.Microseconds()
 	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// pack is a part that holds receipts, at most one for a lane:
+// pack is a part that holds receipts:
 //
-//	partPack 1, count 1, newest stamp 4, latest id time 8, reach 8, receipts
+//	partPack 1, count 1, stamp 4, latest id time 8, reach 8, receipts
 //
 // Its reach is the latest id time in any earlier pack. So a search from the
 // newest pack backward knows when to stop, though ids need not arrive in order.
@@ -24,27 +24,23 @@ const (
 
 // asPack returns nil for another kind of part.
 func asPack(data []byte) pack {
-	if len(data) < packFixed || data[0] != partPack {
+	if len(data) < packFixed || data[0] != partPack && data[0] != partOldPack {
 		return nil
 	}
 	return data
 }
 
-// newPack packs the first receipts of a list, or returns nil if it has none.
-func newPack(c *table.Change, list receiptList, reach int64) pack {
+// newPack packs the first receipts of a list that is not empty.
+func newPack(c *table.Change, list receiptList, stamp ticks, reach int64) pack {
 	var (
 		count, size int
-		stamp       ticks
 		latest      int64
 	)
 	for _, r := range list.all {
 		if count == maxPackReceipts || size >= maxPackBytes {
 			break
 		}
-		count, size, stamp, latest = count+1, size+len(r), r.stamp(), max(latest, r.time())
-	}
-	if count == 0 {
-		return nil
+		count, size, latest = count+1, size+len(r), max(latest, r.time())
 	}
 	p := append(c.PartRoom(packFixed+size), partPack, byte(count))
 	p = binary.LittleEndian.AppendUint32(p, uint32(stamp))
@@ -53,11 +49,17 @@ func newPack(c *table.Change, list receiptList, reach int64) pack {
 	return append(p, list[:size]...)
 }
 
-func (p pack) count() int            { return int(p[1]) }
-func (p pack) stamp() ticks          { return ticks(binary.LittleEndian.Uint32(p[2:])) }
-func (p pack) latest() int64         { return int64(binary.LittleEndian.Uint64(p[6:])) }
-func (p pack) reach() int64          { return int64(binary.LittleEndian.Uint64(p[14:])) }
-func (p pack) receipts() receiptList { return receiptList(p[packFixed:]) }
+func (p pack) count() int    { return int(p[1]) }
+func (p pack) stamp() ticks  { return ticks(binary.LittleEndian.Uint32(p[2:])) }
+func (p pack) latest() int64 { return int64(binary.LittleEndian.Uint64(p[6:])) }
+func (p pack) reach() int64  { return int64(binary.LittleEndian.Uint64(p[14:])) }
+
+func (p pack) receipts() receiptList {
+	if p[0] == partOldPack {
+		return convertOldPack(p[packFixed:])
+	}
+	return receiptList(p[packFixed:])
+}
 
 // packSummary is what the head knows of the packs, so that most operations need
 // not look at one.
@@ -87,7 +89,7 @@ func (s *packSummary) remove(p pack) {
 // inPacks returns the latest receipt of the id's lane, unless that is earlier
 // than the id. It is not sure if this round has done all the indexing that it may.
 func (b *receipts) inPacks(id op.ID) (found receipt, sure bool) {
-	if index := b.index(); index != nil {
+	if index := b.index(true); index != nil {
 		return index.find(b.parts, id, &b.mayIndex)
 	}
 	b.parts.Descend(func(part table.Part) bool {

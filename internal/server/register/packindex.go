@@ -2,6 +2,7 @@ package register
 
 import (
 	"math"
+	"sort"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
@@ -29,6 +30,8 @@ type packIndex struct {
 	// It holds them in blocks, so that growing it copies only pointers.
 	ring       []*refBlock
 	first, end uint32
+	// lastNeeded is what end was then.
+	lastNeeded uint32
 	// Packs up to the ID below are not covered, and hold no id later than reach.
 	below table.Ballot
 	reach int64
@@ -47,34 +50,32 @@ const refsInBlock = 32
 
 type refBlock [refsInBlock]packRef
 
-// cache is what an owner keeps beside a register's parts. It describes only the
-// sealed state, so a working copy can be abandoned.
-type cache struct {
-	index *packIndex
-	value []byte
-}
-
-func cacheOf(parts *table.Parts) *cache {
-	c, ok := parts.Cache.(*cache)
-	if !ok {
-		c = new(cache)
-		parts.Cache = c
-	}
-	return c
-}
-
-// index returns nil for a register that does without one.
-func (b *receipts) index() *packIndex {
-	if b.parts == nil || (b.parts.Cache == nil && b.packs.bytes < indexedBytes) {
+// index returns the register's index, or nil if it does without. One is made only
+// when it is needed, and lasts while that is cheaper than making it again.
+func (b *receipts) index(needed bool) *packIndex {
+	wanted := needed && b.packs.bytes >= indexedBytes
+	if b.parts == nil || (b.parts.Cache == nil && !wanted) {
 		return nil
 	}
 	c := cacheOf(b.parts)
-	if c.index == nil && b.packs.bytes >= indexedBytes {
+	if c.index != nil && c.index.stale(b.packs.count) {
+		c.index = nil
+	}
+	if c.index == nil && wanted {
 		c.index = &packIndex{below: table.Ballot{Epoch: math.MaxUint32, Seq: math.MaxUint64}, reach: math.MaxInt64}
 		allowance := indexedAtOnce
 		c.index.extend(b.parts, &allowance, func() bool { return true })
 	}
+	if c.index != nil && needed {
+		c.index.lastNeeded = c.index.end
+	}
 	return c.index
+}
+
+// stale reports whether the register's packs have turned over since the index was
+// last needed, or a few old ones keep a ring that is nearly all gaps.
+func (x *packIndex) stale(packs int) bool {
+	return int(x.end-x.lastNeeded) > packs || int(x.end-x.first) > 64*(packs+refsInBlock)
 }
 
 func (x *packIndex) block(number uint32) **refBlock {
@@ -186,14 +187,16 @@ func (x *packIndex) trim() {
 	}
 }
 
-// forgetOldest takes out the register's oldest pack, if it is covered.
-func (x *packIndex) forgetOldest(part table.Part) {
-	if x.trim(); x.first == x.end || x.ref(x.first).id != part.ID {
+// forget takes out a pack, if it is covered.
+func (x *packIndex) forget(part table.Part) {
+	i, covered := sort.Find(int(x.end-x.first), func(i int) int { return part.ID.Compare(x.ref(x.first + uint32(i)).id) })
+	if !covered {
 		return
 	}
-	x.ref(x.first).dropped = true
+	number := x.first + uint32(i)
+	x.ref(number).dropped = true
 	for _, r := range pack(part.Data).receipts().all {
-		x.lanes.remove(r.lane(), x.first)
+		x.lanes.remove(r.lane(), number)
 	}
 }
 

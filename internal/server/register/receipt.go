@@ -2,36 +2,37 @@ package register
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
 )
 
-// ticks is a reading of a register's own clock, which runs only while its slot
-// is served, so that an outage does not use up the retry window. It starts
-// again from zero whenever the register has no receipts.
-type ticks uint32
-
-const (
-	tick = 100 * time.Millisecond
-	// windowMargin makes up for a stamp and a later reading each being rounded.
-	windowMargin = 2 * tick
-)
-
-func (now ticks) since(then ticks) time.Duration { return time.Duration(now-then) * tick }
-
 // receipt is the record of one operation, in its encoded form:
 //
-//	lane 8, id time 8, hash of the command 4, stamp 4, length 3, reply
+//	lane 8, form 1, id time 7, hash of the command 4, reply
+//
+// The form's top bit is op.ID.Acks, and the rest is the reply's length. If that is
+// longReply, the length is in three bytes before the reply.
 type receipt []byte
 
-const receiptFixed = 27
+const (
+	receiptFixed = 20
+	formAcks     = 0x80
+	longReply    = 0x7f
+	// maxIDTime is in the year 4253.
+	maxIDTime = 1<<56 - 1
+)
 
-func appendReceipt(dst []byte, id op.ID, hash uint32, stamp ticks, reply []byte) []byte {
+func appendReceipt(dst []byte, id op.ID, hash uint32, reply []byte) []byte {
+	form := uint64(min(len(reply), longReply))
+	if id.Acks {
+		form |= formAcks
+	}
 	dst = binary.LittleEndian.AppendUint64(dst, id.Lane)
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(hash)|uint64(stamp)<<32)
-	dst = append(dst, byte(len(reply)), byte(len(reply)>>8), byte(len(reply)>>16))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time)<<8|form)
+	dst = binary.LittleEndian.AppendUint32(dst, hash)
+	if len(reply) >= longReply {
+		dst = append(dst, byte(len(reply)), byte(len(reply)>>8), byte(len(reply)>>16))
+	}
 	return append(dst, reply...)
 }
 
@@ -40,14 +41,41 @@ func firstReceipt(list []byte) receipt {
 	if len(list) < receiptFixed {
 		return nil
 	}
-	size := receiptFixed + int(binary.LittleEndian.Uint32(list[23:])>>8)
-	if size > len(list) {
+	size := int(list[8] & longReply)
+	if size == longReply && len(list) > receiptFixed+3 {
+		size = 3 + int(binary.LittleEndian.Uint32(list[receiptFixed-1:])>>8)
+	}
+	if receiptFixed+size > len(list) {
 		return nil
 	}
-	return list[:size]
+	return list[:receiptFixed+size]
 }
 
-// receiptList is receipts laid end to end, oldest first.
+func (r receipt) lane() uint64 { return binary.LittleEndian.Uint64(r) }
+func (r receipt) acks() bool   { return r[8]&formAcks != 0 }
+func (r receipt) time() int64  { return int64(binary.LittleEndian.Uint64(r[8:]) >> 8) }
+func (r receipt) hash() uint32 { return binary.LittleEndian.Uint32(r[16:]) }
+
+func (r receipt) reply() []byte {
+	if r[8]&longReply == longReply {
+		return r[receiptFixed+3:]
+	}
+	return r[receiptFixed:]
+}
+
+// drop marks a receipt of the working copy's tail for Seal to leave out.
+func (r receipt) drop()         { clear(r[9:16]) }
+func (r receipt) dropped() bool { return r.time() == 0 }
+
+// later returns the later of two receipts, of which r may be nil.
+func (r receipt) later(other receipt) receipt {
+	if r != nil && r.time() > other.time() {
+		return r
+	}
+	return other
+}
+
+// receiptList is receipts laid end to end. Those of one lane are in order of time.
 type receiptList []byte
 
 // all yields each receipt with its offset.
@@ -61,29 +89,12 @@ func (list receiptList) all(yield func(int, receipt) bool) {
 	}
 }
 
-func (list receiptList) count() (n int) {
-	for range list.all {
-		n++
-	}
-	return n
-}
-
-// find returns a lane's receipt, or nil.
-func (list receiptList) find(lane uint64) receipt {
+// find returns a lane's latest receipt, or nil.
+func (list receiptList) find(lane uint64) (found receipt) {
 	for _, r := range list.all {
-		if r.lane() == lane && !r.replaced() {
-			return r
+		if r.lane() == lane {
+			found = r
 		}
 	}
-	return nil
+	return found
 }
-
-func (r receipt) lane() uint64  { return binary.LittleEndian.Uint64(r) }
-func (r receipt) time() int64   { return int64(binary.LittleEndian.Uint64(r[8:])) }
-func (r receipt) hash() uint32  { return binary.LittleEndian.Uint32(r[16:]) }
-func (r receipt) stamp() ticks  { return ticks(binary.LittleEndian.Uint32(r[20:])) }
-func (r receipt) reply() []byte { return r[receiptFixed:] }
-
-// replace marks a receipt of the working copy for Seal to leave out.
-func (r receipt) replace()       { binary.LittleEndian.PutUint64(r[8:], 0) }
-func (r receipt) replaced() bool { return r.time() == 0 }

@@ -1,7 +1,7 @@
 package register
 
 import (
-	"time"
+	"slices"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
@@ -9,55 +9,63 @@ import (
 
 const (
 	// maxTail bounds the receipts in the head, which every change sends again.
-	// It holds six of a counter's.
-	maxTail = 210
+	// It holds three of a counter's.
+	maxTail = 104
 	// packsPerSeal and packsPerTidy bound the old packs that one change drops. A
 	// write may drop as many more as it adds, so dropping keeps up.
 	packsPerSeal = 16
 	packsPerTidy = 256
 )
 
-// receipts is the working copy of a register's receipts. The newest are in the
-// tail, which is part of the head; older ones are in packs. A lane's receipt
-// supersedes the lane's earlier ones, wherever they are.
-//
-// The rule that gives at-most-once: for each id that has run, its lane has a
-// receipt at least as late, or the horizon is at least as late.
+// receipts is the working copy of a register's receipts. From the newest to the
+// oldest they are fresh, in the tail, or in packs. A lane's receipt supersedes the
+// lane's earlier ones, wherever they are.
 type receipts struct {
-	parts   *table.Parts
-	horizon int64
-	clock   ticks
-	packs   packSummary
-	tail    receiptList
-	lanes   tailIndex
+	ledger
+	env   *Env
+	parts *table.Parts
+	fresh freshReceipts
+	// spare is the buffer in which Seal builds the next tail.
+	spare []byte
+	// sealedLatest is packs.latest as Open found it.
+	sealedLatest int64
 	// inTail is the tail's receipt in the lane of the id that was checked last.
 	inTail receipt
 	// mayIndex is what is left of indexedPerRound.
 	mayIndex int
 
-	// aged is the packs that dropOld took, once it has run.
-	aged    []table.Part
-	dropped bool
+	// leaving is the packs that Seal is to drop. aged is set once the old ones are in it.
+	leaving []table.Part
+	aged    bool
 }
 
-func (b *receipts) open(h *head, parts *table.Parts) {
-	b.parts, b.horizon, b.clock, b.packs = parts, h.horizon, h.clock, h.packs
-	if cap(b.tail) > keptBuffer && h.packs.bytes < indexedBytes {
-		b.tail, b.lanes = nil, tailIndex{}
+func (b *receipts) open(h *head, parts *table.Parts, env *Env) {
+	buffer := b.tail[:0]
+	b.ledger, b.parts, b.env, b.sealedLatest = h.ledger, parts, env, h.packs.latest
+	b.tail = append(buffer, h.tail...)
+	if cap(b.fresh.list) > keptBuffer && h.packs.bytes < indexedBytes {
+		b.fresh = freshReceipts{}
 	}
-	b.tail = append(b.tail[:0], h.tail...)
-	b.lanes.reset()
-	b.aged, b.dropped, b.mayIndex = b.aged[:0], false, indexedPerRound
+	b.fresh.reset()
+	b.leaving, b.aged, b.mayIndex = b.leaving[:0], false, indexedPerRound
 }
 
-func (b *receipts) empty() bool { return b.packs.count == 0 && len(b.tail) == 0 }
+func (b *receipts) empty() bool { return b.ledger.empty() && b.fresh.count == 0 }
 
-// check returns an id's receipt, or why there is no telling, or neither
-// if the id has not run.
-func (b *receipts) check(id op.ID) (receipt, op.Fault) {
-	b.inTail = b.lanes.find(b.tail, id.Lane)
+func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fresh.list) }
+
+// check returns an id's receipt, or why there is no telling, or neither if the id has
+// not run. A novel id is one that this owner has surely not been given before. The
+// fault NotApplied stands for the fence.
+func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
+	b.inTail = b.tail.find(id.Lane)
 	latest := b.inTail
-	if latest == nil && id.Time <= b.packs.latest {
+	if !novel && id.Time <= b.fresh.latest {
+		if r := b.fresh.find(id.Lane); r != nil {
+			latest = r
+		}
+	}
+	if latest == nil && id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().inherited) {
 		var sure bool
 		if latest, sure = b.inPacks(id); !sure {
 			return nil, op.Indexing
@@ -70,6 +78,8 @@ func (b *receipts) check(id op.ID) (receipt, op.Fault) {
 		return nil, op.LaneMovedOn
 	case id.Time <= b.horizon:
 		return nil, op.IDExpired
+	case id.Time <= b.fence && id.Acks:
+		return nil, op.NotApplied
 	}
 	return nil, 0
 }
@@ -77,125 +87,142 @@ func (b *receipts) check(id op.ID) (receipt, op.Fault) {
 // add saves the receipt of the id that was checked last.
 func (b *receipts) add(id op.ID, hash uint32, reply []byte) {
 	if b.inTail != nil {
-		b.inTail.replace()
+		b.inTail.drop()
 	}
-	at := len(b.tail)
-	b.tail = appendReceipt(b.tail, id, hash, b.clock, reply)
-	b.lanes.add(b.tail, at)
-}
-
-// untilTidy returns the served time until dropping receipts is worth a round of
-// its own. That is a quarter of a window after a write could have dropped them,
-// and for a mere tail only when all of it can go.
-func untilTidy(now ticks, packs *packSummary, tail receiptList, env *Env) time.Duration {
-	if packs.count == 0 && len(tail) == 0 {
-		return Never
-	}
-	stamp, keep := packs.oldest, env.Window+windowMargin
-	if packs.count == 0 {
-		for _, r := range tail.all {
-			if stamp = r.stamp(); env.ReceiptsFull {
-				break
-			}
-		}
-	}
-	if !env.ReceiptsFull {
-		keep += env.Window / 4
-	}
-	return keep - now.since(stamp)
+	b.fresh.add(id, hash, reply)
 }
 
 // dropOld drops the receipts that are past the window, and raises the horizon
 // over them.
-func (b *receipts) dropOld(window time.Duration, maxPacks int) {
-	keep := window + windowMargin
-	if b.packs.count > 0 && !b.dropped && b.clock.since(b.packs.oldest) >= keep {
-		b.dropped = true
-		b.dropOldPacks(keep, maxPacks)
+func (b *receipts) dropOld(maxPacks int) {
+	keep := b.env.Window + windowMargin
+	if b.packs.count > 0 && !b.aged && b.age(b.packs.oldest) >= keep {
+		b.aged = true
+		b.dropOldPacks(maxPacks)
 	}
-	kept := b.tail[:0]
-	for at, r := range b.tail.all {
-		switch {
-		case r.replaced():
-		case b.clock.since(r.stamp()) >= keep:
-			b.horizon = max(b.horizon, r.time())
-		case at == len(kept):
-			kept = kept[:at+len(r)]
-		default:
-			kept = append(kept, r...)
+	left := 0
+	for age, r := range b.tail.all {
+		if (age + b.waited).duration() < keep {
+			left++
+			continue
 		}
+		b.horizon = max(b.horizon, r.time())
+		r.drop()
 	}
-	b.tail = kept
-	b.lanes.reset()
+	if left == 0 {
+		b.tail = b.tail[:0]
+	}
+	b.foldFence()
 }
 
-func (b *receipts) dropOldPacks(keep time.Duration, limit int) {
+// foldFence leaves only a horizon once the last receipt has gone. The fence rises
+// only in a change that adds a receipt, so by then it too is a window old.
+func (b *receipts) foldFence() {
+	if b.empty() {
+		b.horizon, b.fence = max(b.horizon, b.fence), 0
+	}
+}
+
+func (b *receipts) dropOldPacks(limit int) {
 	b.parts.Ascend(table.Ballot{}, func(part table.Part) bool {
 		p := asPack(part.Data)
 		if p == nil {
 			return true
 		}
 		b.packs.oldest = p.stamp()
-		if len(b.aged) == limit || b.clock.since(p.stamp()) < keep {
+		if len(b.leaving) == limit || b.age(p.stamp()) < b.env.Window+windowMargin {
 			return false
 		}
 		b.horizon = max(b.horizon, p.latest())
 		b.packs.remove(p)
-		b.aged = append(b.aged, part)
+		b.leaving = append(b.leaving, part)
 		return b.packs.count > 0
 	})
 }
 
-func (b *receipts) seal(c *table.Change, window time.Duration, nextID func() table.Ballot) {
-	index := b.index()
-	limit := packsPerSeal + len(b.tail)/maxTail
-	b.dropOld(window, limit)
-	for _, part := range b.aged {
+func (b *receipts) seal(c *table.Change, nextID func() table.Ballot) {
+	index := b.index(b.fresh.acks < b.fresh.count)
+	added := b.fresh.count/maxPackReceipts + len(b.fresh.list)/maxPackBytes + 1
+	b.dropOld(packsPerSeal + added)
+	if b.fresh.acks > 0 {
+		b.dropAcknowledged(2 * added)
+	}
+	for _, part := range b.leaving {
 		c.Drop = append(c.Drop, part.ID)
 		if index != nil {
-			index.forgetOldest(part)
+			index.forget(part)
 		}
 	}
-	clear(b.aged)
-	if len(b.tail) > maxTail {
-		b.packTail(c, index, nextID)
+	clear(b.leaving)
+	if b.packs.count == 0 {
+		b.clock = 0
 	}
+	inTail := b.sealTail(c, index, nextID)
 	if index != nil {
-		b.dropSuperseded(c, index, limit)
+		b.dropSuperseded(c, index, packsPerSeal+added)
 	}
-	c.Receipts, c.ReceiptBytes = uint32(b.packs.receipts+b.tail.count()), uint32(b.packs.bytes+len(b.tail))
+	c.Receipts, c.ReceiptBytes = uint32(b.packs.receipts+inTail), uint32(b.packs.bytes+len(b.tail))
 }
 
-func (b *receipts) packTail(c *table.Change, index *packIndex, nextID func() table.Ballot) {
-	for rest := b.tail; ; {
-		p := newPack(c, rest, b.packs.latest)
-		if p == nil {
-			break
+// sealTail joins the fresh receipts and the tail, or packs both if they are too many.
+// It returns the number that stay in the tail.
+func (b *receipts) sealTail(c *table.Change, index *packIndex, nextID func() table.Ballot) (count int) {
+	if len(b.fresh.list) <= maxTail {
+		next := tail(b.spare[:0])
+		for _, r := range b.fresh.list.all {
+			next, count = next.add(0, r), count+1
 		}
+		for age, r := range b.tail.all {
+			next, count = next.add(age+b.waited, r), count+1
+		}
+		if b.spare = next; len(next) <= maxTail {
+			b.tail, b.spare, b.waited = next, b.tail, 0
+			return count
+		}
+	}
+	b.pack(c, index, nextID)
+	return 0
+}
+
+func (b *receipts) pack(c *table.Change, index *packIndex, nextID func() table.Ballot) {
+	older := receiptList(b.spare[:0])
+	for _, r := range b.tail.all {
+		older = append(older, r...)
+	}
+	b.spare, b.tail = older, b.tail[:0]
+	b.adopt(older)
+	b.fresh.list = slices.Insert(b.fresh.list, 0, older...)
+	for rest := b.fresh.list; len(rest) > 0; {
+		p := newPack(c, rest, b.clock, b.packs.latest)
 		part := table.Part{ID: nextID(), Data: p}
 		c.Add = append(c.Add, part)
 		b.packs.add(p)
 		if index != nil {
 			index.addNewest(part)
 		}
-		rest = rest[len(p.receipts()):]
+		rest = rest[len(p)-packFixed:]
 	}
-	b.tail = b.tail[:0]
 }
 
-// dropSuperseded leaves the horizon alone, since each of the packs' lanes has a
-// later receipt.
+// dropSuperseded leaves the horizon and the fence alone, since each of the packs'
+// lanes has a later receipt.
 func (b *receipts) dropSuperseded(c *table.Change, index *packIndex, limit int) {
 	for range limit {
 		id, ok := index.takeSuperseded()
 		if !ok {
 			break
 		}
-		data, _ := b.parts.Get(id)
-		b.packs.remove(data)
-		c.Drop = append(c.Drop, id)
+		if data, sealed := b.parts.Get(id); sealed {
+			b.packs.remove(data)
+			c.Drop = append(c.Drop, id)
+			continue
+		}
+		i := slices.IndexFunc(c.Add, func(part table.Part) bool { return part.ID == id })
+		b.packs.remove(c.Add[i].Data)
+		c.Add = slices.Delete(c.Add, i, i+1)
 	}
 	if b.packs.count == 0 {
 		cacheOf(b.parts).index = nil
+		b.foldFence()
 	}
 }

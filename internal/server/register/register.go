@@ -32,6 +32,10 @@ type Env struct {
 	// BaseVersion and BaseHorizon cover every register that the slot has removed.
 	BaseVersion uint64
 	BaseHorizon int64
+	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
+	Lanes *Lanes
+	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
+	ReceiptShare int64
 	// ReceiptsFull and DiskFull refuse growth.
 	ReceiptsFull, DiskFull bool
 }
@@ -105,7 +109,7 @@ func (r *Register) Open(s Stored, env Env) {
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
 	r.chain, r.sealedValue, r.loaded = h.chain, nil, h.chain.size == 0
-	r.receipts.open(&h, s.Parts)
+	r.receipts.open(&h, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()
 	}
@@ -123,7 +127,7 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 	case o.ID.Time != 0:
 		return r.runOnce(&o, op.Command(encoded), reply)
 	}
-	reply, _ = r.runIfRoom(&o, reply)
+	reply, _ = r.runIfRoom(&o, reply, anyReply)
 	return reply
 }
 
@@ -140,15 +144,15 @@ func (r *Register) Fresh(encoded []byte) bool {
 	if r.damaged || !o.Decode(encoded) || o.ID.Time == 0 || o.Code == op.Resolve {
 		return false
 	}
-	saved, fault := r.receipts.check(o.ID)
+	saved, fault := r.receipts.check(o.ID, false)
 	return saved == nil && fault == 0
 }
 
 // Tidy drops receipts that no write has come to drop. It acts only once Due
 // says so, and its work is bounded, so it may be due again at once.
 func (r *Register) Tidy() {
-	if b := &r.receipts; untilTidy(b.clock, &b.packs, b.tail, &r.env) <= 0 {
-		b.dropOld(r.env.Window, packsPerTidy)
+	if r.receipts.untilTidy(&r.env) <= 0 {
+		r.receipts.dropOld(packsPerTidy)
 		r.changed = true
 	}
 }
@@ -163,14 +167,11 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if r.rewrote {
 		r.sealValue(c, nextID)
 	}
-	r.receipts.seal(c, r.env.Window, nextID)
+	r.receipts.seal(c, nextID)
 	if len(c.Drop) > 1 {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
-	h := head{
-		version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain,
-		horizon: r.receipts.horizon, clock: r.receipts.clock, packs: r.receipts.packs, tail: r.receipts.tail,
-	}
+	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain, ledger: r.receipts.ledger}
 	r.head = h.append(r.head[:0])
 	c.Head = r.head
 }
@@ -184,14 +185,17 @@ func (r *Register) Removable() (version uint64, horizon int64, ok bool) {
 // Due returns the time until Open and Tidy would change the register, or it is
 // removable. That is zero or less if it is so now.
 func Due(s Stored, env Env) time.Duration {
+	if idle(s.Head) {
+		return Never
+	}
 	var h head
 	if !h.read(&s, &env) {
 		return Never
 	}
-	if !h.present && h.packs.count == 0 && len(h.tail) == 0 {
+	if !h.present && h.ledger.empty() {
 		return 0
 	}
-	return min(h.expiry.until(), untilTidy(h.clock, &h.packs, h.tail, &env))
+	return min(h.expiry.until(), h.untilTidy(&env))
 }
 
 // Expires returns the time until the value expires, or Never.

@@ -16,18 +16,20 @@ type outcome struct {
 	floatSum, floatStep []byte
 }
 
-// runIfRoom runs an operation, unless it would grow the register on a full disk.
-func (r *Register) runIfRoom(o *op.Op, reply []byte) (_ []byte, ran bool) {
+// runIfRoom runs an operation, unless it would grow the register on a full disk, or
+// its reply would be longer than there is room to keep.
+func (r *Register) runIfRoom(o *op.Op, reply []byte, replyRoom int) (_ []byte, ran bool) {
 	defer r.returnHost()
-	if !r.env.DiskFull {
+	if !r.env.DiskFull && replyRoom >= anyReply {
 		return r.run(o, reply), true
 	}
 	start, before := len(reply), r.checkpoint()
 	reply = r.run(o, reply)
 	grew := len(r.value) > len(before.value) || (r.present && !before.present)
-	r.finish(&before, !grew)
-	if grew {
-		return op.AppendFault(reply[:start], op.DiskFull), false
+	fits := len(reply)-start <= replyRoom && !(grew && r.env.DiskFull)
+	r.finish(&before, fits)
+	if !fits {
+		return op.AppendFault(reply[:start], r.shortage()), false
 	}
 	return reply, true
 }

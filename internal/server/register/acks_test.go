@@ -1,0 +1,270 @@
+package register
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// acking returns an id of the form lane@micros, of the present time.
+func (o *owner) acking(lane any) string { return fmt.Sprintf("%v@%d", lane, o.env.Wall) }
+
+// elsewhere shows the owner an id that is meant for another key.
+func (o *owner) elsewhere(id string) {
+	var other Register
+	other.Open(Stored{Key: []byte("other")}, o.env)
+	other.Apply(o.encode("ONCE", id, "INCR", "other"), nil)
+}
+
+func (o *owner) expectReceipts(want int) {
+	o.tb.Helper()
+	if got := o.receipts(); got != want {
+		o.tb.Fatalf("%d receipts are held, want %d", got, want)
+	}
+}
+
+// fenced returns an owner that has run the id first and dropped its receipt.
+func fenced(t *testing.T) (o *owner, first string) {
+	o = newOwner(t)
+	first = o.acking("a")
+	o.expect(`ONCE ` + first + ` INCR k -> 1`)
+	o.pass(time.Second)
+	o.elsewhere(o.acking("a"))
+	o.expect(`ONCE ` + o.acking("b") + ` INCR k -> 2`)
+	o.expectReceipts(1)
+	return o, first
+}
+
+func TestLateDuplicateMeetsTheFence(t *testing.T) {
+	o, first := fenced(t)
+	o.expect(`ONCE ` + first + ` INCR k -> -IDEXPIRED`)
+	o.failOver()
+	refusal := fmt.Sprint("-", routing.Fenced, startWall)
+	o.expect(`ONCE `+first+` INCR k -> `+refusal, `GET k -> "2"`)
+}
+
+func TestOvertakenIDIsRefusedForGood(t *testing.T) {
+	o, _ := fenced(t)
+	slow := fmt.Sprint("slow@", startWall-5_000_000)
+	o.open()
+	write := o.encode("ONCE", slow, "INCR", "k")
+	reply := o.register.Apply(write, nil)
+	if fence, ok := op.Fenced(reply); !ok || fence != startWall || Unsure(reply) || o.register.Fresh(write) {
+		t.Fatalf("the reply is %q", reply)
+	}
+	o.expect(
+		`REG.RESOLVE k `+slow+` -> -NOTAPPLIED`,
+		fmt.Sprintf(`ONCE slow@%d INCR k -> 3`, startWall+1),
+		fmt.Sprintf(`ONCE slow:%d INCR k -> 4`, startWall-5_000_000), // the fence is not for this form
+	)
+}
+
+func TestUnacknowledgedReceiptLastsTheWindow(t *testing.T) {
+	o := newOwner(t)
+	repeat := `ONCE ` + o.acking("lost") + ` INCR k -> `
+	o.expect(repeat + `1`)
+	for i := range window / time.Second {
+		o.pass(time.Second)
+		for lane := range 20 {
+			o.do("ONCE", o.acking(lane), "INCR", "k")
+		}
+		if i%50 == 0 {
+			o.failOver()
+		}
+		o.expect(repeat + `1`)
+	}
+	if o.receipts() > 60 {
+		t.Fatalf("%d receipts are held", o.receipts())
+	}
+	o.pass(2 * time.Second)
+	o.do("ONCE", o.acking("b"), "INCR", "k")
+	o.expect(repeat + `-IDEXPIRED`)
+}
+
+func TestFenceOutlivesTheRecord(t *testing.T) {
+	o := newOwner(t)
+	first := o.acking("a")
+	o.expect(`ONCE ` + first + ` INCR k -> 1`)
+	o.pass(time.Second)
+	o.elsewhere(o.acking("a"))
+	o.expect(fmt.Sprintf(`ONCE slow@%d DEL k -> 1`, startWall-1), `INCR k -> 1`, `DEL k -> 1`)
+	o.expectReceipts(1)
+	o.pass(window)
+	if o.tidy(); o.env.BaseHorizon != 0 {
+		t.Fatal("the slot's horizon has risen within the window")
+	}
+	o.pass(window)
+	if o.tidy(); o.stored().Head != nil {
+		t.Fatal("the record should be gone")
+	}
+	o.failOver()
+	o.expect(`ONCE ` + first + ` INCR k -> -IDEXPIRED`)
+}
+
+func TestOneWrongClockDoesNotLiftTheFence(t *testing.T) {
+	for name, skew := range map[string]struct{ client, owner int64 }{"client": {client: 20e6}, "owner": {owner: 3600e6}} {
+		o := newOwner(t)
+		o.env.Wall += skew.owner
+		for i := range int64(100) {
+			o.pass(10 * time.Millisecond)
+			now := o.env.Wall - skew.owner
+			o.do("ONCE", fmt.Sprint("a", i%2, "@", now+skew.client), "INCR", "k")
+			o.elsewhere(fmt.Sprint("a", i%2, "@", now+skew.client+1))
+			o.check(name, o.do("ONCE", fmt.Sprint("b@", now-50e3), "INCR", "k"), fmt.Sprint(2*i+2))
+		}
+	}
+}
+
+func TestReceiptsFollowLanesAndNotTheRate(t *testing.T) {
+	const lanes, perMilli = 5000, 50
+	o, lane := newOwner(t), counting(lanes)
+	for range 3000 {
+		o.pass(time.Millisecond)
+		o.open()
+		for range perMilli {
+			n := lane()
+			o.apply("ONCE", o.acking(n), "INCR", "k")
+		}
+		o.seal()
+	}
+	if held, most := o.receipts(), perMilli*int((packGrace+2*tick)/time.Millisecond); held > most {
+		t.Fatalf("%d receipts are held", held)
+	}
+	if o.check("sum", o.do("GET", "k"), `"150000"`); cacheOf(o.stored().Parts).index != nil {
+		t.Fatal("new ids should need no index")
+	}
+}
+
+// caller is a lane that keeps its promise. It adds one to the register, over a
+// network that loses, delays and repeats requests and loses replies.
+type caller struct {
+	name       string
+	skew, last int64
+	// id is awaited, unless it is empty. ran is its reply, if it has run.
+	id, ran string
+	since   time.Duration
+}
+
+type crowd struct {
+	*owner
+	random  *rand.Rand
+	callers []*caller
+	// ended has the ids that are no longer awaited, and lost those of them that were given up.
+	ended     []string
+	lost      []caller
+	sum       int
+	ownerSkew int64
+}
+
+func TestAcknowledgementsAgainstModel(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := &crowd{owner: newOwner(t), random: rand.New(rand.NewPCG(seed, 1))}
+			c.env.Window = 20 * time.Second
+			skews := [][]int64{{0}, {0, 0, 0, 4e6}, {-3e6, 0, 1e3, -2e5}}[seed%3]
+			for i := range []int{2, 9, 60, 900}[seed%4] {
+				c.callers = append(c.callers, &caller{name: fmt.Sprint(i, "/"), skew: skews[i%len(skews)]})
+			}
+			for range 600 {
+				c.round()
+				(&model{owner: c.owner}).checkTotals()
+				c.disturb()
+			}
+		})
+	}
+}
+
+func (c *crowd) round() {
+	c.open()
+	for range c.random.IntN([]int{3, 12, 200}[c.random.IntN(3)]) {
+		c.pass(time.Microsecond)
+		switch who := c.callers[c.random.IntN(len(c.callers))]; {
+		case len(c.ended) > 0 && c.random.IntN(5) == 0:
+			c.apply("ONCE", c.ended[len(c.ended)-1-c.random.IntN(1+c.random.IntN(len(c.ended)))], "INCR", "k")
+		case len(c.lost) > 0 && c.random.IntN(20) == 0:
+			c.attempt(&c.lost[c.random.IntN(len(c.lost))])
+		case who.id != "":
+			c.pursue(who)
+		default:
+			who.last = max(who.last+1, c.env.Wall-c.ownerSkew+who.skew)
+			who.id, who.ran, who.since = fmt.Sprint(who.name, "@", who.last), "", c.served
+			if c.random.IntN(3) == 0 {
+				c.elsewhere(who.id)
+				who.id = ""
+			} else if c.random.IntN(4) > 0 {
+				c.pursue(who)
+			}
+		}
+	}
+	c.seal()
+	if got := c.do("INCRBY", "k", "0"); got != strconv.Itoa(c.sum) {
+		c.tb.Fatalf("the sum is %s, want %d", got, c.sum)
+	}
+}
+
+func (c *crowd) pursue(who *caller) {
+	reply := c.attempt(who)
+	switch answered := !strings.HasPrefix(reply, "-IDAHEAD") && !strings.HasPrefix(reply, "-IDEXPIRED"); {
+	case answered && c.random.IntN(8) > 0:
+		c.ended, who.id = append(c.ended, who.id), ""
+	case c.random.IntN(10) == 0:
+		c.lost = append(c.lost, *who)
+		who.name, who.id = fmt.Sprint(len(c.lost), "x"), ""
+	}
+}
+
+// attempt sends or resolves an id whose lane has not moved on. The reply must be true.
+func (c *crowd) attempt(who *caller) string {
+	words := []string{"ONCE", who.id, "INCR", "k"}
+	if c.random.IntN(10) == 0 {
+		words = []string{"REG.RESOLVE", "k", who.id}
+	}
+	switch reply := c.apply(words...); {
+	case strings.HasPrefix(reply, "-IDEXPIRED") && (who.ran == "" || c.served-who.since > c.env.Window):
+		return reply
+	case strings.HasPrefix(reply, "-IDAHEAD") && (who.ran == "" || who.ran == "-NOTAPPLIED"):
+		return reply
+	case who.ran == "-NOTAPPLIED" && reply[0] == '-':
+		return reply
+	case who.ran != "":
+		c.check(who.id, reply, who.ran)
+	case strings.HasPrefix(reply, "-NOTAPPLIED"):
+		who.ran = "-NOTAPPLIED"
+	default:
+		c.sum++
+		who.ran = strconv.Itoa(c.sum)
+		c.check(who.id, reply, who.ran)
+	}
+	return who.ran
+}
+
+func (c *crowd) disturb() {
+	c.pass(time.Duration(c.random.IntN(150)) * time.Millisecond)
+	switch c.random.IntN(80) {
+	case 0, 1:
+		c.failOver()
+	case 2: // an owner that is short of room for lanes
+		c.env.Lanes = &Lanes{doublings: maxLaneDoublings - c.random.IntN(3)}
+	case 3:
+		skew := []int64{0, 0, -6e6, 3600e6}[c.random.IntN(4)]
+		c.env.Wall, c.ownerSkew = c.env.Wall+skew-c.ownerSkew, skew
+	case 4:
+		c.pass(time.Duration(c.random.Int64N(int64(c.env.Window) * 3 / 2)))
+	case 5:
+		c.passUnserved(c.env.Window)
+	case 6: // a working copy that is abandoned
+		c.open()
+		c.register.Tidy()
+		c.apply("ONCE", c.acking("abandoned"), "INCR", "k")
+	case 7, 8, 9:
+		c.tidy()
+	case 10, 11:
+		c.do("ONCE", c.id(c.random.Uint64()), "INCRBY", "k", "0")
+	}
+}

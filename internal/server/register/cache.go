@@ -1,0 +1,25 @@
+package register
+
+import "github.com/regrid/regrid/internal/server/table"
+
+// cache is what an owner keeps beside a register's parts. It describes only the
+// sealed state, so a working copy can be abandoned.
+type cache struct {
+	index *packIndex
+	value []byte
+
+	// Each id with Acks in the packs has been noted in lanes, or is no later than inherited.
+	lanes     *Lanes
+	inherited int64
+	// The search for acknowledged packs goes round from firstPack, and is now at hand.
+	firstPack, hand table.Ballot
+}
+
+func cacheOf(parts *table.Parts) *cache {
+	c, ok := parts.Cache.(*cache)
+	if !ok {
+		c = new(cache)
+		parts.Cache = c
+	}
+	return c
+}

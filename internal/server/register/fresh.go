@@ -1,0 +1,71 @@
+package register
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// freshReceipts are those made since Open, which in a busy round are thousands.
+// They are indexed only as far as a search has needed it.
+type freshReceipts struct {
+	list   receiptList
+	count  int
+	latest int64
+	// acks counts the ones whose id has Acks.
+	acks int
+	// slots is an open-addressed table of offsets into list, plus one. It covers the
+	// first indexed bytes.
+	slots   []uint32
+	indexed int
+}
+
+// scannedBytes is the size up to which a list is quicker to scan than to index.
+const scannedBytes = 400
+
+// spread mixes a lane's bits into the top ones, which tables use.
+func spread(lane uint64) uint64 { return lane * 0x9e3779b97f4a7c15 }
+
+func (f *freshReceipts) reset() {
+	f.list, f.slots = f.list[:0], f.slots[:0]
+	f.count, f.latest, f.acks, f.indexed = 0, 0, 0, 0
+}
+
+func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
+	f.list = appendReceipt(f.list, id, hash, reply)
+	f.count, f.latest = f.count+1, max(f.latest, id.Time)
+	if id.Acks {
+		f.acks++
+	}
+}
+
+// find returns a lane's latest receipt, or nil.
+func (f *freshReceipts) find(lane uint64) receipt {
+	if len(f.list) <= scannedBytes {
+		return f.list.find(lane)
+	}
+	if 2*f.count >= len(f.slots) {
+		size := 8 << bits.Len(uint(f.count))
+		f.slots, f.indexed = slices.Grow(f.slots[:0], size)[:size], 0
+		clear(f.slots)
+	}
+	for at, r := range f.list[f.indexed:].all {
+		*f.slot(r.lane()) = uint32(f.indexed + at + 1)
+	}
+	f.indexed = len(f.list)
+	if at := *f.slot(lane); at != 0 {
+		return firstReceipt(f.list[at-1:])
+	}
+	return nil
+}
+
+// slot returns the place where a lane is, or would go.
+func (f *freshReceipts) slot(lane uint64) *uint32 {
+	mask := uint64(len(f.slots) - 1)
+	for i := spread(lane) >> bits.LeadingZeros64(mask); ; i = (i + 1) & mask {
+		if at := f.slots[i]; at == 0 || receipt(f.list[at-1:]).lane() == lane {
+			return &f.slots[i]
+		}
+	}
+}
