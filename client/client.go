@@ -34,7 +34,7 @@ type Client struct {
 	budget routing.Budget
 
 	calls, waits limit
-	lanes        lanes
+	ids          ids
 	folders      folders
 }
 
@@ -50,7 +50,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{config: config, seed: maphash.MakeSeed(), born: time.Now(), stale: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
-	c.lanes.init(time.Now())
+	c.ids.init(time.Now())
 	c.routes.Store(&routes{})
 	c.install(&routing.Table{})
 	if err := c.reach(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 )
@@ -17,7 +18,7 @@ type operation struct {
 	client *Client
 	// ownID is set for a write whose id the client makes, in lane.
 	ownID bool
-	lane  lane
+	lane  lanes.Lane
 	// doubt is set while some attempt may have run, or may yet. Only the
 	// register's own word ends it: the refusal of a later attempt does not.
 	doubt    bool
@@ -38,11 +39,12 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	}
 	defer c.calls.leave()
 	if op.ownID {
-		op.lane, op.id = c.lanes.take(call.key, call.id)
+		op.useID(c.ids.take())
 	}
 	cause := op.persist(ctx)
-	if op.ownID {
-		c.lanes.give(op.lane, !op.doubt)
+	if op.ownID && !op.doubt {
+		// Otherwise the lane ends, since its next id would erase the only record of the outcome.
+		c.ids.give(op.lane)
 	}
 	if cause != nil {
 		return op.failed(cause)
@@ -73,6 +75,7 @@ func (op *operation) persist(ctx context.Context) error {
 	for attempt := 0; ; attempt++ {
 		n := op.client.pick(op.slot, op.avoid)
 		n.exchange(ctx, op.call)
+		passes := op.lane.Passes
 		again, cause := op.judge(ctx, n)
 		if !again {
 			op.client.budget.Earn()
@@ -84,8 +87,9 @@ func (op *operation) persist(ctx context.Context) error {
 		if ctx.Err() == nil {
 			last = cause
 		}
-		// The first retry goes at once, unless the trouble is load.
-		atOnce := attempt == 0 && !errors.Is(cause, ErrOverloaded)
+		// The first retry goes at once, unless the trouble is load. So does an id that
+		// is dated to pass a fence, which a pause would let the fence overtake.
+		atOnce := attempt == 0 && !errors.Is(cause, ErrOverloaded) || passes < op.lane.Passes && passes < lanes.MaxPasses
 		switch allowed, err := op.awaitTurn(ctx, atOnce, first); {
 		case err != nil:
 			return interrupted(err, last)
@@ -149,7 +153,7 @@ func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerEr
 		return true
 	case routing.Closed:
 		op.doubt = false
-		return !op.confirming && op.renewID()
+		return !op.confirming && op.renewID(refusal)
 	case routing.Misdated:
 		return !op.doubt && op.followClock(ctx, n)
 	case routing.Barred:
@@ -182,13 +186,20 @@ func (op *operation) settleFirst() {
 }
 
 // renewID starts afresh once the old id is known not to have run.
-func (op *operation) renewID() bool {
-	if op.ownID {
-		op.client.lanes.give(op.lane, true)
-		op.lane, op.id = op.client.lanes.take(op.key, op.id[:0])
-		op.form = once
+func (op *operation) renewID(refusal ServerError) bool {
+	if !op.ownID {
+		return false
 	}
-	return op.ownID
+	if fence, ok := lanes.FenceOf(string(refusal)); ok {
+		op.useID(op.client.ids.pass(op.lane, fence))
+	} else {
+		op.useID(op.client.ids.next(op.lane))
+	}
+	return true
+}
+
+func (op *operation) useID(l lanes.Lane) {
+	op.lane, op.id, op.form = l, l.Append(op.id[:0], op.client.ids.name), once
 }
 
 // followClock dates ids by the clock of a node that found one too old or too
@@ -209,6 +220,7 @@ func (op *operation) followClock(ctx context.Context, n *node) bool {
 	if !okSeconds || !okMicros {
 		return false
 	}
-	op.client.lanes.setClock(seconds*1e6 + micros)
-	return op.renewID()
+	op.client.ids.setClock(seconds*1e6 + micros)
+	op.useID(op.client.ids.next(op.lane))
+	return true
 }

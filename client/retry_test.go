@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
 )
 
@@ -37,6 +38,7 @@ func story(requests []request) string {
 
 func TestOutcomeOfAWrite(t *testing.T) {
 	ahead, clock := "-"+op.IDAhead.Error(), array(bulk("1700000000"), bulk("0"))
+	fenced := "-" + lanes.Fenced + "1700000000000000"
 	for name, test := range map[string]struct {
 		answers []string
 		story   string
@@ -63,6 +65,8 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"ahead in doubt":               {[]string{hangUp, ahead}, "A A", ErrUnknown},
 		"clock ahead":                  {[]string{ahead, clock, added}, "A t B", nil},
 		"clock behind":                 {[]string{"-IDEXPIRED x", clock, added}, "A t B", nil},
+		"fenced":                       {[]string{fenced, fenced, added}, "A B C", nil},
+		"fenced in doubt":              {[]string{hangUp, fenced, added}, "A A B", nil},
 		"clock beyond help":            {[]string{ahead, clock, ahead}, "A t B", ErrNotApplied},
 		"reply of the wrong shape":     {[]string{integers(1)}, "A", ErrUnknown},
 		"not RESP":                     {[]string{"HTTP/1.1 400", added}, "A A", nil},
@@ -77,6 +81,26 @@ func TestOutcomeOfAWrite(t *testing.T) {
 				t.Errorf("attempts were %q, want %q", got, test.story)
 			}
 		})
+	}
+}
+
+func laneOf(id string) string { return id[:strings.LastIndexByte(id, '@')] }
+
+func TestClockThatIsBehindCatchesUpWithAFence(t *testing.T) {
+	fence := time.Now().Add(time.Minute).UnixMicro()
+	f := startFakes(t, 1, func(r request) string {
+		if id, _ := op.ParseID([]byte(r.id)); id.Time <= fence {
+			return "-" + lanes.Fenced + strconv.FormatInt(fence, 10)
+		}
+		return added
+	})
+	c := f.dial(t, Config{})
+	for _, key := range []string{"k", "other"} {
+		_, err := c.Add(t.Context(), key, 1)
+		must(t, err)
+	}
+	if sent := f.requests(); story(sent) != "A B C" || laneOf(sent[0].id) != laneOf(sent[2].id) {
+		t.Errorf("attempts: %v", sent)
 	}
 }
 

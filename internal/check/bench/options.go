@@ -62,7 +62,7 @@ type Options struct {
 	Conns    int            `group:"Connections" help:"Connections in all, divided evenly among the nodes."`
 	Pipeline int            `group:"Connections" help:"Most operations in flight on a connection."`
 	Route    string         `group:"Connections" default:"owner" enum:"owner,fixed" help:"Send to each key's owner, or from clients fixed to one node each: ${enum}."`
-	IDs      string         `group:"Connections" name:"ids" default:"lane" enum:"lane,uuid,none" help:"Ids of writes: ${enum}."`
+	IDs      string         `group:"Connections" name:"ids" default:"acks" enum:"acks,lane,uuid,none" help:"Ids of writes: ${enum}."`
 	Gather   *time.Duration `group:"Connections" help:"Time for a batch to form in an open loop. Default: 250us if pipelined." placeholder:"TIME"`
 	Silence  time.Duration  `group:"Connections" default:"200ms" help:"Retry elsewhere once a node has been silent for this long."`
 	Timeout  time.Duration  `group:"Connections" default:"10s" help:"Give an operation up this long after it was due."`

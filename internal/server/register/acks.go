@@ -3,7 +3,7 @@ package register
 import (
 	"time"
 
-	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -16,7 +16,7 @@ import (
 const (
 	// tailGrace is short because each change sends the tail again. Few ids can be
 	// overtaken there, since a busy register has packs.
-	tailGrace = routing.LeastGrace
+	tailGrace = lanes.LeastGrace
 	packGrace = 300 * time.Millisecond
 )
 

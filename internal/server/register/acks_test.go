@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
-	"github.com/regrid/regrid/internal/routing"
 )
 
 // acking returns an id of the form lane@micros, of the present time.
@@ -45,7 +45,7 @@ func TestLateDuplicateMeetsTheFence(t *testing.T) {
 	o, first := fenced(t)
 	o.expect(`ONCE ` + first + ` INCR k -> -IDEXPIRED`)
 	o.failOver()
-	refusal := fmt.Sprint("-", routing.Fenced, startWall)
+	refusal := fmt.Sprint("-", lanes.Fenced, startWall)
 	o.expect(`ONCE `+first+` INCR k -> `+refusal, `GET k -> "2"`)
 }
 
@@ -122,8 +122,8 @@ func TestOneWrongClockDoesNotLiftTheFence(t *testing.T) {
 }
 
 func TestReceiptsFollowLanesAndNotTheRate(t *testing.T) {
-	const lanes, perMilli = 5000, 50
-	o, lane := newOwner(t), counting(lanes)
+	const callers, perMilli = 5000, 50
+	o, lane := newOwner(t), counting(callers)
 	for range 3000 {
 		o.pass(time.Millisecond)
 		o.open()

@@ -17,7 +17,8 @@ import (
 
 // The ways to give writes an id.
 const (
-	IDsLane = "lane"
+	IDsAcks = "acks" // lane@micros
+	IDsLane = "lane" // lane:micros
 	IDsUUID = "uuid"
 	IDsNone = "none"
 )

@@ -3,6 +3,7 @@
 package drive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
@@ -10,74 +11,68 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/lanes"
 )
 
 // maxID holds a UUID, or a lane's name with its time.
 const maxID = 40
 
-// lane is one caller's series of writes.
-type lane struct {
-	number int
-	last   int64
-}
-
 // ids makes operation ids. They never follow from the seed, or a repeated run
 // would be taken for a retry of the first.
 type ids struct {
-	uuid bool
-	name string
+	form, name string
 	// wall is the Unix time at which Now was zero.
 	wall time.Duration
-	// The regular lanes take turns, as that many separate clients would. Spare
-	// ones cover bursts, and the last freed is the next used so that few are.
-	regular    fifo.Queue[*lane]
-	spare      []*lane
-	lanes, all int
+	// The first lanes take turns, as that many separate clients would. The pool's
+	// others cover bursts.
+	pool    lanes.Pool
+	regular fifo.Queue[lanes.Lane]
+	turns   uint64
 }
 
-func newIDs(uuid bool, lanes int) *ids {
-	g := &ids{uuid: uuid, lanes: lanes, name: strconv.FormatUint(rand.Uint64()>>28, 36) + "-"}
+func newIDs(form string, turns int) *ids {
+	g := &ids{form: form, turns: uint64(turns), name: strconv.FormatUint(rand.Uint64()>>28, 36) + "-"}
 	g.wall = time.Duration(time.Now().UnixNano()) - Now()
-	for g.all < lanes {
-		g.regular.Push(g.newLane())
+	for range turns {
+		g.regular.Push(g.pool.Take(g.micros(Now())))
 	}
 	return g
 }
 
-func (g *ids) newLane() *lane {
-	g.all++
-	return &lane{number: g.all}
-}
+func (g *ids) micros(now time.Duration) int64 { return (g.wall + now).Microseconds() }
 
 // next appends a new id. A lane that it returns is busy until it is freed.
-func (g *ids) next(dst []byte, now time.Duration) ([]byte, *lane) {
-	if g.uuid {
-		return appendUUID(dst, (g.wall + now).Milliseconds()), nil
+func (g *ids) next(dst []byte, now time.Duration) ([]byte, lanes.Lane) {
+	var l lanes.Lane
+	switch {
+	case g.form == IDsUUID:
+		return appendUUID(dst, (g.wall + now).Milliseconds()), l
+	case g.regular.Len() > 0:
+		l = g.pool.Next(g.regular.Pop(), g.micros(now))
+	default:
+		l = g.pool.Take(g.micros(now))
 	}
-	l := g.take()
-	l.last = max(l.last+1, (g.wall + now).Microseconds())
-	dst = strconv.AppendInt(append(dst, g.name...), int64(l.number), 36)
-	return strconv.AppendInt(append(dst, ':'), l.last, 10), l
+	dst = l.Append(dst, g.name)
+	if g.form == IDsLane {
+		dst[bytes.LastIndexByte(dst, '@')] = ':'
+	}
+	return dst, l
 }
 
-func (g *ids) take() *lane {
-	if g.regular.Len() > 0 {
-		return g.regular.Pop()
-	}
-	if last := len(g.spare) - 1; last >= 0 {
-		l := g.spare[last]
-		g.spare = g.spare[:last]
-		return l
-	}
-	return g.newLane()
+// pass appends the id that follows one that a fence has refused.
+func (g *ids) pass(dst []byte, l lanes.Lane, fence int64, now time.Duration) ([]byte, lanes.Lane) {
+	l = g.pool.Pass(l, fence, g.micros(now))
+	return l.Append(dst, g.name), l
 }
 
 // free takes back a lane whose operation has a result. Any other is never used again.
-func (g *ids) free(l *lane) {
-	if l.number <= g.lanes {
+func (g *ids) free(l lanes.Lane) {
+	switch {
+	case l.Number == 0:
+	case l.Number <= g.turns:
 		g.regular.Push(l)
-	} else {
-		g.spare = append(g.spare, l)
+	default:
+		g.pool.Give(l)
 	}
 }
 

@@ -66,7 +66,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 	}
 	l := &loop{
 		cfg: cfg, target: target, worker: worker, plan: plan, source: work.NewSource(plan, shared.ledger, worker), routes: shared.Routes,
-		ids: newIDs(cfg.IDs == IDsUUID, cfg.share(worker, cfg.Lanes)), reports: reports,
+		ids: newIDs(cfg.IDs, cfg.share(worker, cfg.Lanes)), reports: reports,
 		epoll: epoll, scratch: make([]byte, readSize), dialed: make(chan dialed, maxDials*len(target.Addrs)),
 	}
 	l.depth, l.arrivals = cfg.Pipeline, rand.New(rand.NewPCG(^plan.Seed, uint64(worker)))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -31,7 +32,7 @@ type task struct {
 	begun   bool
 	id      []byte
 	idBuf   [maxID]byte
-	lane    *lane
+	lane    lanes.Lane
 	pauses  int
 	retryAt time.Duration
 	// avoid is the node of the last failed attempt.
@@ -112,10 +113,8 @@ func (l *loop) replied(c *conn, s slot, reply resp.Value) {
 }
 
 func (l *loop) answered(c *conn, t *task, reply resp.Value) {
-	if t.lane != nil {
-		l.ids.free(t.lane)
-		t.lane = nil
-	}
+	l.ids.free(t.lane)
+	t.lane = lanes.Lane{}
 	more, err := l.source.Check(&t.op, reply, l.now)
 	switch {
 	case err != nil:
@@ -149,6 +148,14 @@ func (l *loop) passBarrier(c *conn, reply resp.Value) {
 func (l *loop) refused(t *task, n *node, line []byte) {
 	line = resp.Unmask(line)
 	text := string(line[:min(len(line), maxErrorText)])
+	if fence, ok := lanes.FenceOf(text); ok && l.cfg.IDs == IDsAcks {
+		t.second.countError("NOTAPPLIED", text, 1)
+		t.id, t.lane = l.ids.pass(t.idBuf[:0], t.lane, fence, l.now)
+		if !l.gaveUp(t) {
+			l.route(t)
+		}
+		return
+	}
 	word, _, _ := bytes.Cut(line, []byte(" "))
 	switch prefix := text[:min(len(word), len(text))]; prefix {
 	case "TRYAGAIN":
@@ -234,6 +241,6 @@ func (l *loop) newTask() *task {
 func (l *loop) retire(t *task) {
 	t.second.open--
 	l.open--
-	t.begun, t.pauses, t.avoid, t.lane, t.second = false, 0, nil, nil, nil
+	t.begun, t.pauses, t.avoid, t.lane, t.second = false, 0, nil, lanes.Lane{}, nil
 	l.idle = append(l.idle, t)
 }

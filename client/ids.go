@@ -1,0 +1,62 @@
+package client
+
+import (
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/lanes"
+)
+
+// nameLength gives a client's name 65 random bits.
+const nameLength = 13
+
+// ids makes operation ids of the form client.lane@micros.
+type ids struct {
+	name string
+	// Ids go by the monotonic time since origin, so that a jump of this machine's
+	// wall clock changes nothing.
+	origin time.Time
+
+	mu   sync.Mutex
+	pool lanes.Pool
+}
+
+func (s *ids) init(now time.Time) { s.name, s.origin = rand.Text()[:nameLength]+".", now }
+
+// lock returns the time.
+func (s *ids) lock() int64 {
+	now := s.origin.UnixMicro() + time.Since(s.origin).Microseconds()
+	s.mu.Lock()
+	return now
+}
+
+func (s *ids) take() lanes.Lane {
+	now := s.lock()
+	defer s.mu.Unlock()
+	return s.pool.Take(now)
+}
+
+func (s *ids) next(l lanes.Lane) lanes.Lane {
+	now := s.lock()
+	defer s.mu.Unlock()
+	return s.pool.Next(l, now)
+}
+
+func (s *ids) pass(l lanes.Lane, fence int64) lanes.Lane {
+	now := s.lock()
+	defer s.mu.Unlock()
+	return s.pool.Pass(l, fence, now)
+}
+
+func (s *ids) setClock(micros int64) {
+	now := s.lock()
+	defer s.mu.Unlock()
+	s.pool.SetClock(micros, now)
+}
+
+func (s *ids) give(l lanes.Lane) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pool.Give(l)
+}

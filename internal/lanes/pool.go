@@ -1,0 +1,81 @@
+// Package lanes is the caller's side of operation ids of the form lane@micros. Such
+// an id tells the cluster that its lane's earlier ones are no longer awaited, so a lane
+// serves one operation at a time, and ends with one whose outcome is unknown.
+package lanes
+
+import (
+	"strconv"
+	"time"
+)
+
+const (
+	// maxLead is how far ids may run ahead of the clock in order to keep rising.
+	maxLead = int64(time.Second / time.Microsecond)
+	grace   = int64(LeastGrace / time.Microsecond)
+	// MaxPasses is how often one operation's lead over the fence doubles, to 3 s.
+	MaxPasses = 6
+)
+
+// Lane is the right to use a lane for one operation, whose id has the given time.
+type Lane struct {
+	// Number tells the lane from its pool's others.
+	Number uint64
+	Time   int64
+	// Passes counts the operation's ids that a fence has refused.
+	Passes int
+}
+
+// Append appends the id. The name must differ between all pools that use a cluster.
+func (l Lane) Append(dst []byte, name string) []byte {
+	dst = strconv.AppendUint(append(dst, name...), l.Number, 36)
+	return strconv.AppendInt(append(dst, '@'), l.Time, 10)
+}
+
+// Pool has as many lanes as it has had operations in flight at once. Its methods
+// take the caller's clock, in Unix microseconds. The zero value is ready. It is not
+// safe for concurrent use.
+type Pool struct {
+	// free is a stack: the sooner a lane is used again, the sooner its last receipt can go.
+	free []Lane
+	made uint64
+	// offset corrects the caller's clock.
+	offset int64
+}
+
+// Take returns a lane with a new id. It is the caller's until Give.
+func (p *Pool) Take(now int64) Lane {
+	var l Lane
+	if last := len(p.free) - 1; last >= 0 {
+		l, p.free = p.free[last], p.free[:last]
+	}
+	return p.Next(l, now)
+}
+
+// Give returns a lane whose operation has a result, or surely has not run and never
+// will. Any other lane must be forgotten.
+func (p *Pool) Give(l Lane) { p.free = append(p.free, l) }
+
+// Next is Give and Take in one. It starts a new lane in place of the zero Lane, or
+// of one whose ids are far ahead.
+func (p *Pool) Next(l Lane, now int64) Lane {
+	now += p.offset
+	if l.Number == 0 || l.Time-now > maxLead {
+		p.made++
+		return Lane{Number: p.made, Time: now}
+	}
+	return Lane{Number: l.Number, Time: max(now, l.Time+1)}
+}
+
+// Pass gives an operation a later id, after a fence has refused its last one.
+//
+// A clock that is behind moves up for good, but only to a time that the owner's has
+// reached, so that clients cannot drive each other's ahead. If the way to the owner takes
+// longer than the grace that is not enough, so each further try is dated further ahead.
+func (p *Pool) Pass(l Lane, fence, now int64) Lane {
+	p.offset = max(p.offset, fence+grace-now)
+	lead := grace<<min(l.Passes, MaxPasses-1) - grace
+	return Lane{Number: l.Number, Time: max(now+p.offset+lead, l.Time+1), Passes: l.Passes + 1}
+}
+
+// SetClock makes ids count on from the given time.
+func (p *Pool) SetClock(micros, now int64) { p.offset = micros - now }
