@@ -73,6 +73,13 @@ func TestWindowCountsServedTime(t *testing.T) {
 	o.expect(repeat+`-IDEXPIRED`, `SET k z -> OK`, repeat+`-IDEXPIRED`)
 }
 
+func TestSlotHorizonRefusesIDsWithNoReceipt(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`ONCE a:5 INCR k -> 1`)
+	o.env.BaseHorizon = 7
+	o.expect(`ONCE a:5 INCR k -> 1`, `ONCE b:7 INCR k -> -IDEXPIRED`, `ONCE b@7 INCR k -> -IDEXPIRED`, `ONCE b@8 INCR k -> 2`)
+}
+
 func TestReceiptsFull(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a:1 INCR k -> 1`)

@@ -76,7 +76,7 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 		return latest, 0
 	case latest != nil && latest.time() > id.Time:
 		return nil, op.LaneMovedOn
-	case id.Time <= b.horizon:
+	case id.Time <= max(b.horizon, b.env.BaseHorizon):
 		return nil, op.IDExpired
 	case id.Time <= b.fence && id.Acks:
 		return nil, op.NotApplied

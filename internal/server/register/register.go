@@ -29,7 +29,8 @@ type Env struct {
 	Wall int64
 	// Window is the served time for which receipts are kept.
 	Window time.Duration
-	// BaseVersion and BaseHorizon cover every register that the slot has removed.
+	// BaseVersion and BaseHorizon cover every register that the slot has removed. No
+	// register runs an id as old as BaseHorizon.
 	BaseVersion uint64
 	BaseHorizon int64
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
