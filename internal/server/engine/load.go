@@ -80,6 +80,7 @@ func (n *Node) loadRecords(records []byte) error {
 				return err
 			}
 		}
+		n.table.Compact()
 	}
 	return nil
 }

@@ -125,6 +125,9 @@ func (n *Node) reclaimReady() {
 func (n *Node) tick() {
 	n.nextTick = n.awake + idleTick
 	n.sealAll()
+	if n.table.Compact() { // no register is open, so its bytes may move
+		n.nextTick = n.awake + busyTick
+	}
 	n.tickPeers()
 	n.tickOrphans()
 	n.tickLeads()

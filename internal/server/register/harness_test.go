@@ -25,7 +25,7 @@ var storedKey = []byte("uk")
 // Every change also goes, encoded, to a follower that can take over.
 type owner struct {
 	tb             testing.TB
-	slot, follower table.Slot
+	slot, follower *table.Slot
 	register       Register
 	change         table.Change
 	scripts        command.Scripts
@@ -46,7 +46,7 @@ func newOwner(tb testing.TB) *owner {
 	}
 }
 
-func newSlot() table.Slot { return (&table.Table{BucketRecords: 32}).NewSlot() }
+func newSlot() *table.Slot { return new((&table.Table{BucketRecords: 32}).NewSlot()) }
 
 func (o *owner) pass(d time.Duration) {
 	o.passUnserved(d)

@@ -111,7 +111,8 @@ func (r *Register) sealValue(c *table.Change, nextID func() table.Ballot) {
 	}
 	if len(r.value) > maxInline {
 		r.chain = chain{size: len(r.value), last: nextID()}
-		c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: slices.Concat([]byte{partBase}, r.value)})
+		data := append(append(c.PartRoom(1+len(r.value)), partBase), r.value...)
+		c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: data})
 	}
 }
 

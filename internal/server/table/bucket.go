@@ -1,124 +1,154 @@
 package table
 
 import (
-	"bytes"
-	"slices"
+	"math"
+	"math/bits"
+	"sort"
+	"unsafe"
+
+	"github.com/regrid/regrid/internal/server/table/arena"
 )
 
-// bucket holds the records of a range of key hashes in two blocks without
-// pointers, which the garbage collector need not look into. A bucket is small,
-// so tidying, splitting or listing one takes microseconds however large its
-// slot is.
+// link is an entry of the index: a key's position, then its record's cell.
+type link uint64
+
+// gap is no link. It sorts after all of them.
+const gap link = math.MaxUint64
+
+func linkTo(at Position, ref arena.Ref) link { return link(at)<<32 | link(ref) }
+func (l link) position() Position            { return Position(l >> 32) }
+func (l link) ref() arena.Ref                { return arena.Ref(l) }
+
+// before is 1 if l sorts before m, and otherwise 0, without a branch.
+func (l link) before(m link) int {
+	_, borrow := bits.Sub64(uint64(l), uint64(m), 0)
+	return int(borrow)
+}
+
+// bucket is the index of a range of positions: a hash table with linear probing, whose
+// links are kept in order. A link is at its home, which rises with its position, or
+// after it with no gap between. So a lookup reads a line or two, and a walk needs no
+// sorting. A bucket is small, so rebuilding one takes microseconds however large its
+// slot is. It fills one cache line.
 type bucket struct {
-	// from and to bound the hashes: from <= hash < to.
-	from, to Position
-	// index has one entry for each record, hash<<32 | offset, in hash order.
-	index []uint64
-	arena []byte
-	// unused counts the arena's bytes that no record has.
-	unused     int
-	tombstones int
+	// first and length are the links, in cell ref. The last is always a gap.
+	first  *link
+	length uint32
+	ref    arena.Ref
+	// The positions are from <= p <= last, and scale turns them into homes.
+	from, last uint32
+	scale      uint64
 	digest     Digest
+	// The bucket is rebuilt when count, which includes tombstones, passes limit.
+	count, limit, tombstones int32
 }
 
-const smallArena = 4 << 10
+// window is how many links a lookup reads without a branch. So many follow the last home.
+const window = 8
 
-func entryHash(entry uint64) Position { return Position(entry >> 32) }
+// noLinks serves every empty bucket, and is never written.
+var noLinks = [window]link{gap, gap, gap, gap, gap, gap, gap, gap}
 
-func (b *bucket) record(i int) Record { return b.arena[uint32(b.index[i]):] }
-
-// guess is within a cache line or two of a hash's entry, as hashes are spread evenly.
-func (b *bucket) guess(hash Position) int {
-	return int((hash - b.from) * Position(len(b.index)) / (b.to - b.from))
+func emptyBucket(from, to Position) bucket {
+	return bucket{first: &noLinks[0], length: window, from: uint32(from), last: uint32(to - 1)}
 }
 
-// seek returns the first entry whose hash is at least hash.
-func (b *bucket) seek(hash Position) int {
-	i := b.guess(hash)
-	for i > 0 && entryHash(b.index[i-1]) >= hash {
-		i--
+func (b *bucket) start() Position { return Position(b.from) }
+func (b *bucket) end() Position   { return Position(b.last) + 1 }
+func (b *bucket) links() []link   { return unsafe.Slice(b.first, b.length) }
+
+func (b *bucket) covers(at Position) bool { return uint32(at)-b.from <= b.last-b.from }
+func (b *bucket) home(at Position) int    { return int(uint64(uint32(at)-b.from) * b.scale >> 32) }
+
+// seek returns where the links at a position begin, or would.
+func (b *bucket) seek(at Position) int {
+	home, least := b.home(at), linkTo(at, 0)
+	near := (*[window]link)(b.links()[home:])
+	i := 4 * near[3].before(least)
+	i += 2 * near[(i+1)&(window-1)].before(least)
+	i += near[i&(window-1)].before(least)
+	if near[i&(window-1)] < least {
+		return b.seekFar(home+window, least)
 	}
-	for i < len(b.index) && entryHash(b.index[i]) < hash {
-		i++
-	}
-	return i
+	return home + i
 }
 
-// find returns the key's entry, or else the place for it and nil.
-func (b *bucket) find(hash Position, key []byte) (int, Record) {
-	i := b.seek(hash)
-	for ; i < len(b.index) && entryHash(b.index[i]) == hash; i++ {
-		if r := b.record(i); bytes.Equal(r.Key(), key) {
-			return i, r
-		}
+// seekFar is for long runs, as when keys arrive in order of position. Every link beyond
+// the run's end is later too, so the search can take long steps.
+func (b *bucket) seekFar(from int, least link) int {
+	links, step := b.links(), window
+	for from+step < len(links) && links[from+step-1] < least {
+		from, step = from+step, 2*step
 	}
-	return i, nil
+	return from + sort.Search(min(step, len(links)-from), func(i int) bool { return links[from+i] >= least })
 }
 
-// place inserts a record of the given size as entry i, and returns it blank.
-func (b *bucket) place(i int, hash Position, size int, scratch *[]byte) Record {
-	offset := b.allot(size, scratch)
-	b.index = slices.Insert(b.index, i, uint64(hash)<<32|offset)
-	return b.record(i)
+// insert puts a link at i, which is where it belongs, unless the bucket must be rebuilt for it.
+func (b *bucket) insert(i int, l link) bool {
+	if b.count >= b.limit {
+		return false
+	}
+	links, end := b.links(), i
+	for links[end] != gap {
+		end++
+	}
+	if end == len(links)-1 {
+		return false
+	}
+	copy(links[i+1:end+1], links[i:end])
+	links[i] = l
+	b.count++
+	return true
 }
 
-// enlarge gives entry i new room of the given size, and returns it blank.
-func (b *bucket) enlarge(i, size int, scratch *[]byte) Record {
-	offset := b.allot(size, scratch)
-	b.unused += b.record(i).size()
-	b.index[i] = b.index[i]>>32<<32 | offset
-	return b.record(i)
+// squeeze copies the links of src to dst, which is no shorter, and returns them.
+func squeeze(dst, src []link) []link {
+	count := 0
+	for _, l := range src {
+		dst[count] = l
+		count += l.before(gap)
+	}
+	return dst[:count]
 }
 
-func (b *bucket) allot(size int, scratch *[]byte) (offset uint64) {
-	if len(b.arena)+size > cap(b.arena) {
-		b.repack(size, scratch)
+// rebuild gives the bucket just the given links, which are in order and not in its own
+// cell. It is then four sevenths full, and grows again at thirteen sixteenths.
+func (b *bucket) rebuild(a *arena.Arena, all []link) {
+	b.free(a)
+	if len(all) == 0 {
+		return
 	}
-	offset = uint64(len(b.arena))
-	b.arena = b.arena[:len(b.arena)+size]
-	le.PutUint16(b.arena[offset+atSize:], uint16(size))
-	return offset
-}
-
-func (b *bucket) remove(i int) {
-	b.unused += b.record(i).size()
-	b.index = slices.Delete(b.index, i, i+1)
-}
-
-// repack closes the gaps in the arena and leaves room for extra bytes. It keeps
-// the same memory while that fits well, so that steady traffic makes no garbage.
-func (b *bucket) repack(extra int, scratch *[]byte) {
-	// One copy in order is quicker than a cache miss for each record.
-	old := bucket{index: b.index, arena: append((*scratch)[:0], b.arena...)}
-	need := extra
-	for i := range old.index {
-		need += roomFor(old.record(i).used())
+	homes := len(all)*7/4 + 3
+	b.count, b.limit = int32(len(all)), int32(homes*13/16)
+	b.scale = uint64(homes) << 32 / uint64(b.end()-b.start())
+	end := 0
+	for _, l := range all {
+		end = max(end, b.home(l.position())) + 1
 	}
-	if have := cap(b.arena); have < need+need/8 || have > 3*need {
-		// A small arena doubles, or loading a slot would copy it twenty times.
-		b.arena = slices.Grow([]byte(nil), need+max(need/4, min(need, smallArena)))
+	// Links that crowd the end of the range run on past the homes, and get as much room again.
+	length := homes + 2*max(end-homes, 0) + window
+	b.length = uint32(length)
+	b.place(a, a.Alloc(length*int(unsafe.Sizeof(gap))))
+	links := b.links()
+	for i := range links {
+		links[i] = gap
 	}
-	b.arena, b.unused, *scratch = b.arena[:0], 0, old.arena
-	for i, entry := range b.index {
-		r := old.record(i)
-		size := roomFor(r.used())
-		le.PutUint16(r[atSize:], uint16(size))
-		b.index[i] = entry>>32<<32 | uint64(len(b.arena))
-		b.arena = append(b.arena, r[:size]...)
+	next := 0
+	for _, l := range all {
+		next = max(next, b.home(l.position()))
+		links[next] = l
+		next++
 	}
 }
 
-// absorb appends those of other's records that lie in b's range.
-func (b *bucket) absorb(other *bucket, scratch *[]byte) {
-	for i, entry := range other.index {
-		if hash := entryHash(entry); b.from <= hash && hash < b.to {
-			r := other.record(i)
-			copy(b.place(len(b.index), hash, r.size(), scratch), r[:r.size()])
-			if r.Live() {
-				b.digest.add(r.digest())
-			} else {
-				b.tombstones++
-			}
-		}
+func (b *bucket) place(a *arena.Arena, ref arena.Ref) {
+	b.ref, b.first = ref, (*link)(unsafe.Pointer(&a.Cell(ref)[0]))
+}
+
+// free leaves the bucket without links. Its digest and count of tombstones stay.
+func (b *bucket) free(a *arena.Arena) {
+	if b.count > 0 {
+		a.Free(b.ref)
 	}
+	b.first, b.length, b.scale, b.count, b.limit = &noLinks[0], window, 0, 0, 0
 }

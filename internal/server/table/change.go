@@ -12,6 +12,8 @@ const (
 	MaxHead = 2048
 	// MaxKey bounds a key: a client's 1 KiB and one byte for its space.
 	MaxKey = 1025
+	// smallPart is the size up to which a Change keeps room for a part.
+	smallPart = 4 << 10
 )
 
 // Change is one register's state, as it is sent in an accept and written to
@@ -44,12 +46,17 @@ const (
 
 // Reset empties c and keeps its lists' memory.
 func (c *Change) Reset() {
-	clear(c.Add)
-	*c = Change{Add: c.Add[:0], Drop: c.Drop[:0], room: c.room[:0]}
+	// Field by field is quicker than assigning the whole.
+	c.Key, c.Head, c.Ballot, c.Stamp, c.Removed = nil, nil, Ballot{}, Ballot{}, false
+	c.Receipts, c.ReceiptBytes, c.Sum = 0, 0, 0
+	if len(c.Add) > 0 {
+		clear(c.Add)
+	}
+	c.Add, c.Drop, c.room = c.Add[:0], c.Drop[:0], c.room[:0]
 }
 
 // PartRoom returns an empty buffer for the data of a part that is to be proposed.
-// It lasts until Reset, or for good if it is so large that a slot would keep it.
+// It lasts until Reset.
 func (c *Change) PartRoom(size int) []byte {
 	const roomBytes = 16 * smallPart
 	if size > smallPart {

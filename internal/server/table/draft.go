@@ -31,7 +31,6 @@ func (s *Slot) ForkDraft(key []byte) {
 	s.BeginDraft(key)
 	if held := s.Parts(s.Get(key)); held != nil {
 		s.DraftParts().fork(held)
-		s.table.Bytes += int64(held.bytes)
 	}
 }
 
@@ -45,8 +44,8 @@ func (s *Slot) AmendDraft(c *Change) (complete bool) {
 // InstallDraft stores c's state with the draft's parts, and ends the draft.
 func (s *Slot) InstallDraft(c *Change, when When) {
 	spot := s.locate(c.Key)
-	s.freeParts(spot.held.partsPlace())
-	s.store(spot, c, s.draft.place, when)
+	s.freeParts(spot.Record().partsPlace())
+	s.store(spot, c, s.draft.place, &when)
 	s.draft = nil
 }
 

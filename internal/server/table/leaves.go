@@ -3,13 +3,15 @@ package table
 import (
 	"slices"
 	"sort"
+
+	"github.com/regrid/regrid/internal/server/table/arena"
 )
 
 // entry is a part without pointers, which the garbage collector need not look into.
 type entry struct {
 	id   Ballot
 	sum  uint64
-	cell cell
+	cell arena.Ref
 	size uint32
 }
 
@@ -40,13 +42,13 @@ func (p *Parts) seek(id Ballot) (k, i int, found bool) {
 func (p *Parts) insert(k, i int, e entry) {
 	switch {
 	case len(p.leaves) == 0:
-		p.leaves = append(p.leaves, nil)
+		p.leaves = append(p.leaves, p.only[:0])
 	case len(p.leaves[k]) == leafEntries:
 		cut := leafEntries / 2
 		if k == len(p.leaves)-1 && i == leafEntries {
 			cut = i
 		}
-		p.leaves = slices.Insert(p.leaves, k+1, append(p.shelf.newLeaf(), p.leaves[k][cut:]...))
+		p.leaves = slices.Insert(p.leaves, k+1, append(p.table.newLeaf(), p.leaves[k][cut:]...))
 		if p.leaves[k] = p.leaves[k][:cut]; i >= cut {
 			k, i = k+1, i-cut
 		}
@@ -69,22 +71,22 @@ func (p *Parts) remove(k, i int) {
 	default:
 		return
 	}
-	p.shelf.spareLeaf(p.leaves[k])
+	p.table.spareLeaf(p.leaves[k])
 	p.leaves = slices.Delete(p.leaves, k, k+1)
 }
 
-func (sh *shelf) newLeaf() leaf {
-	last := len(sh.leaves) - 1
+func (t *Table) newLeaf() leaf {
+	last := len(t.leaves) - 1
 	if last < 0 {
 		return make(leaf, 0, leafEntries)
 	}
-	l := sh.leaves[last]
-	sh.leaves = slices.Delete(sh.leaves, last, last+1)
+	l := t.leaves[last]
+	t.leaves = slices.Delete(t.leaves, last, last+1)
 	return l
 }
 
-func (sh *shelf) spareLeaf(l leaf) {
-	if cap(l) >= leafEntries && len(sh.leaves) < spareLeaves {
-		sh.leaves = append(sh.leaves, l[:0])
+func (t *Table) spareLeaf(l leaf) {
+	if cap(l) >= leafEntries && len(t.leaves) < spareLeaves {
+		t.leaves = append(t.leaves, l[:0])
 	}
 }

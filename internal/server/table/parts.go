@@ -3,6 +3,7 @@ package table
 import (
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 )
@@ -19,22 +20,31 @@ func (p Part) hash() uint64 {
 }
 
 // Parts is a register's set of parts, ordered by ID. Nil is the empty set. The data
-// that it hands out is valid until that part is dropped.
+// that it hands out is valid until that part is dropped or the table is compacted.
 type Parts struct {
-	// Cache is for the owner's use. It must depend on the parts alone, and is
-	// cleared when anyone else changes them.
+	// Cache is for the owner's use. It must depend on the parts alone and share no
+	// memory with them. It is cleared when anyone else changes them.
 	Cache any
 
-	shelf  *shelf
+	table *Table
+	// twin is the set with which this one shares cells: a register's and its draft's.
+	twin   *Parts
 	leaves []leaf
-	// first is room for leaves while there is only one.
+	// first and only are room for one leaf and one entry, which is all that most sets need.
 	first [1]leaf
+	only  [1]entry
 	sum   uint64
 	bytes int
 }
 
-func newParts(sh *shelf) *Parts {
-	p := &Parts{shelf: sh}
+// What a set and an entry take in Go's heap. A leaf is about two thirds full.
+const (
+	setOverhead   = int64(unsafe.Sizeof(Parts{})) + 16 - entryOverhead
+	entryOverhead = int64(unsafe.Sizeof(entry{})) * 3 / 2
+)
+
+func newParts(t *Table) *Parts {
+	p := &Parts{table: t}
 	p.leaves = p.first[:0]
 	return p
 }
@@ -72,7 +82,7 @@ func (p *Parts) find(id Ballot) (entry, bool) {
 	return entry{}, false
 }
 
-func (p *Parts) part(e entry) Part { return Part{e.id, p.shelf.bytes(e.cell, e.size)} }
+func (p *Parts) part(e entry) Part { return Part{e.id, p.table.arena.Cell(e.cell)[:e.size:e.size]} }
 
 // Ascend visits the parts from the given ID upward, while visit returns true.
 func (p *Parts) Ascend(from Ballot, visit func(Part) bool) {
@@ -131,9 +141,11 @@ func (p *Parts) sumAfter(c *Change) uint64 {
 	return sum
 }
 
-func (p *Parts) add(part Part, borrowed bool) {
-	e := entry{part.ID, part.hash(), p.shelf.put(part.Data, borrowed), uint32(len(part.Data))}
-	p.sum, p.bytes = p.sum+e.sum, p.bytes+int(e.size)
+func (p *Parts) add(part Part) {
+	t := p.table
+	e := entry{part.ID, part.hash(), t.arena.Alloc(len(part.Data)), uint32(len(part.Data))}
+	copy(t.arena.Cell(e.cell), part.Data)
+	p.count(e, 1)
 	if k, i, found := p.seek(part.ID); found {
 		p.release(p.leaves[k][i])
 		p.leaves[k][i] = e
@@ -149,20 +161,38 @@ func (p *Parts) drop(id Ballot) {
 	}
 }
 
-func (p *Parts) release(e entry) {
-	p.sum, p.bytes = p.sum-e.sum, p.bytes-int(e.size)
-	p.shelf.release(e.cell)
+// count adds an entry to the totals, or with sign -1 takes it out.
+func (p *Parts) count(e entry, sign int) {
+	p.sum += uint64(sign) * e.sum
+	p.bytes += sign * int(e.size)
+	p.table.Bytes += int64(sign) * int64(e.size)
+	p.table.partsOverhead += int64(sign) * entryOverhead
 }
 
-// fork fills an empty set with the parts of another, whose data it does not copy.
+func (p *Parts) release(e entry) {
+	p.count(e, -1)
+	if p.twin.sharing(e) == nil {
+		p.table.arena.Free(e.cell)
+	}
+}
+
+// sharing returns the set's entry for the same cell, if it has one.
+func (p *Parts) sharing(e entry) *entry {
+	if k, i, found := p.seek(e.id); found && p.leaves[k][i].cell == e.cell {
+		return &p.leaves[k][i]
+	}
+	return nil
+}
+
+// fork fills an empty set with the parts of another that has no twin. It copies no data.
 func (p *Parts) fork(from *Parts) {
+	p.twin, from.twin = from, p
 	for _, l := range from.leaves {
 		p.leaves = append(p.leaves, slices.Clone(l))
 		for _, e := range l {
-			p.shelf.share(e.cell)
+			p.count(e, 1)
 		}
 	}
-	p.sum, p.bytes = from.sum, from.bytes
 }
 
 func (s *Slot) partsAt(place uint32) *Parts {
@@ -173,33 +203,34 @@ func (s *Slot) partsAt(place uint32) *Parts {
 }
 
 // changeParts applies c's difference to the set at a place, or to a new one, and
-// returns its place. A change that is borrowed came from another node or the disk.
-func (s *Slot) changeParts(place uint32, c *Change, borrowed bool) uint32 {
+// returns its place. A change that is foreign came from another node or the disk.
+func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	if place == 0 {
 		place = s.allotParts()
 	}
 	parts := s.partsAt(place)
-	before := parts.bytes
 	for _, id := range c.Drop {
 		parts.drop(id)
 	}
 	for _, part := range c.Add {
-		parts.add(part, borrowed)
+		parts.add(part)
 	}
-	if borrowed {
+	if foreign {
 		parts.Cache = nil
 	}
-	s.table.Bytes += int64(parts.bytes - before)
 	return place
 }
 
 func (s *Slot) allotParts() (place uint32) {
+	s.table.enlist(s)
+	s.table.partsOverhead += setOverhead
+	s.partSets++
 	if last := len(s.vacantParts) - 1; last >= 0 {
 		place, s.vacantParts = s.vacantParts[last], s.vacantParts[:last]
-		s.parts[place-1] = newParts(s.shelf)
+		s.parts[place-1] = newParts(s.table)
 		return place
 	}
-	s.parts = append(s.parts, newParts(s.shelf))
+	s.parts = append(s.parts, newParts(s.table))
 	return uint32(len(s.parts))
 }
 
@@ -208,11 +239,19 @@ func (s *Slot) freeParts(place uint32) {
 	if parts == nil {
 		return
 	}
-	s.table.Bytes -= int64(parts.bytes)
 	for _, l := range parts.leaves {
 		for _, e := range l {
-			s.shelf.release(e.cell)
+			parts.release(e)
 		}
 	}
+	if parts.twin != nil {
+		parts.twin.twin = nil
+	}
+	parts.leaves = nil
 	s.parts[place-1], s.vacantParts = nil, append(s.vacantParts, place)
+	s.table.partsOverhead -= setOverhead
+	s.partSets--
+	if s.partSets == 0 {
+		s.parts, s.vacantParts = nil, nil
+	}
 }

@@ -66,6 +66,7 @@ func TestPartsAndDraftsMatchMaps(t *testing.T) {
 			adds, drops = 2, 40
 		}
 		s.Put(held.change(random, adds, drops), When{})
+		s.table.Compact()
 		switch choice := random.IntN(20); {
 		case choice == 0:
 			s.ForkDraft(key)
@@ -81,10 +82,8 @@ func TestPartsAndDraftsMatchMaps(t *testing.T) {
 		held.check(t, s.Parts(s.Get(key)), Ballot{random.Uint32N(4), random.Uint64N(5000)})
 	}
 	s.Clear()
-	for number, p := range s.shelf.pages {
-		if p.used|p.shared != 0 || p.data != nil && s.shelf.classes[p.class].spare > spareCells {
-			t.Fatalf("page %d is still held after the slot was cleared", number)
-		}
+	if used := s.table.Memory().Used; used != 0 || s.table.Bytes != 0 {
+		t.Fatalf("%d bytes of memory and %d of data are left after the slot was cleared", used, s.table.Bytes)
 	}
 }
 

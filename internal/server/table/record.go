@@ -3,35 +3,43 @@ package table
 import (
 	"encoding/binary"
 	"time"
-
-	"github.com/zeebo/xxh3"
+	"unsafe"
 )
 
-// Record is a view of one register in a slot's memory, valid until the slot
-// next changes. Nil means that the slot has no record of the key.
+// Record is a view of one register in the table's memory, valid until its slot next
+// changes or the table is compacted. Nil means that the slot has no record of the key.
+//
+// It is a whole cell of the arena: the fixed fields, the key, the head, and then those
+// extras that its flags name. Most registers are idle, and need none.
 type Record []byte
 
-// The layout of a record. Stamp and key are adjacent so that the digest can
-// hash them where they lie.
-const (
-	atSize         = 0  // uint16: the room that the record has, a multiple of recordAlign
-	atKeyLen       = 2  // uint16
-	atHeadLen      = 4  // uint16
-	atRemoved      = 6  // byte
-	atFresh        = 7  // byte
-	atBallot       = 8  // uint32, uint64
-	atServed       = 20 // uint32
-	atStored       = 24 // int64
-	atSum          = 32 // uint64
-	atReceipts     = 40 // uint32
-	atReceiptBytes = 44 // uint32
-	atParts        = 48 // uint32: one more than the place in Slot.parts, or zero
-	atCommit       = 52 // uint32
-	atStamp        = 56 // uint32, uint64
-	atKey          = 68 // then the head
+type fixed struct {
+	// shape is the lengths of key and head, and the flags.
+	shape  uint32
+	epoch  uint32
+	seq    uint64
+	stored time.Duration
+	served uint32
+	commit uint32
+}
 
-	recordAlign = 16
+const (
+	atKey = int(unsafe.Sizeof(fixed{}))
+
+	keyBits, headBits = 11, 13
+	_                 = uint(1<<keyBits-1-MaxKey) + uint(1<<headBits-1-MaxHead) // they must fit
 )
+
+// The flags. Those of the extras are in the order in which these lie.
+const (
+	hasReceipts = 1 << (keyBits + headBits + iota) // two uint32: their count and bytes
+	hasParts                                       // uint64: their sum; uint32: their place
+	hasStamp                                       // uint32, uint64; if not, the stamp is the ballot
+	isRemoved
+	isFresh
+)
+
+const receiptsBytes, partsBytes, stampBytes = 8, 12, 12
 
 // When is the moment at which this node stored a state. It lives only in memory.
 type When struct {
@@ -47,41 +55,59 @@ type When struct {
 
 var le = binary.LittleEndian
 
-func (r Record) size() int   { return int(le.Uint16(r[atSize:])) }
-func (r Record) keyEnd() int { return atKey + int(le.Uint16(r[atKeyLen:])) }
-func (r Record) used() int   { return r.keyEnd() + int(le.Uint16(r[atHeadLen:])) }
-func (r Record) sum() uint64 { return le.Uint64(r[atSum:]) }
+// shape says where a record's fields are.
+type shape uint32
 
-// partsPlace is zero for a record without parts.
-func (r Record) partsPlace() uint32 {
-	if r == nil {
-		return 0
+func shapeOf(c *Change, fresh bool) shape {
+	if len(c.Key) > MaxKey || len(c.Head) > MaxHead {
+		panic("table: a key or head is too long")
 	}
-	return le.Uint32(r[atParts:])
+	return shape(len(c.Key)|len(c.Head)<<keyBits) |
+		flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(c.Sum != 0, hasParts) |
+		flagIf(c.Stamp != c.Ballot && !c.Removed, hasStamp) | flagIf(c.Removed, isRemoved) | flagIf(fresh, isFresh)
 }
 
-func (r Record) ballotAt(at int) Ballot { return Ballot{le.Uint32(r[at:]), le.Uint64(r[at+4:])} }
+func flagIf(set bool, flag shape) shape {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func (s shape) atHead() int     { return atKey + int(s%(1<<keyBits)) }
+func (s shape) atReceipts() int { return s.atHead() + int(s>>keyBits%(1<<headBits)) }
+func (s shape) atParts() int    { return s.atReceipts() + int(s/hasReceipts%2)*receiptsBytes }
+func (s shape) atStamp() int    { return s.atParts() + int(s/hasParts%2)*partsBytes }
+func (s shape) size() int       { return s.atStamp() + int(s/hasStamp%2)*stampBytes }
+
+func (r Record) fixed() *fixed { return (*fixed)(unsafe.Pointer(&r[0])) }
+func (r Record) shape() shape  { return shape(r.fixed().shape) }
 
 // Live reports whether there is a record and it is not a tombstone.
-func (r Record) Live() bool { return r != nil && r[atRemoved] == 0 }
+func (r Record) Live() bool { return len(r) > 0 && r.shape()&isRemoved == 0 }
 
 // Key returns the register's key.
-func (r Record) Key() []byte { return r[atKey:r.keyEnd()] }
+func (r Record) Key() []byte {
+	end := r.shape().atHead()
+	return r[atKey:end:end]
+}
 
 // Head returns the state's head, or nil unless the record is live.
 func (r Record) Head() []byte {
 	if !r.Live() {
 		return nil
 	}
-	return r[r.keyEnd():r.used():r.used()]
+	s := r.shape()
+	return r[s.atHead():s.atReceipts():s.atReceipts()]
 }
 
 // Ballot returns the record's own accepted ballot, zero if there is no record.
 func (r Record) Ballot() Ballot {
-	if r == nil {
+	if len(r) == 0 {
 		return Ballot{}
 	}
-	return r.ballotAt(atBallot)
+	f := r.fixed()
+	return Ballot{f.epoch, f.seq}
 }
 
 // Stamp identifies the state. It is zero unless the record is live.
@@ -89,55 +115,73 @@ func (r Record) Stamp() Ballot {
 	if !r.Live() {
 		return Ballot{}
 	}
-	return r.ballotAt(atStamp)
+	s := r.shape()
+	if s&hasStamp == 0 {
+		return r.Ballot()
+	}
+	stamp := r[s.atStamp():]
+	return Ballot{le.Uint32(stamp), le.Uint64(stamp[4:])}
 }
 
 // When returns the moment at which the state was stored.
 func (r Record) When() When {
-	return When{time.Duration(le.Uint64(r[atStored:])), le.Uint32(r[atServed:]), r[atFresh] != 0, le.Uint32(r[atCommit:])}
+	f := r.fixed()
+	return When{Stored: f.stored, Served: f.served, Fresh: f.shape&isFresh != 0, Commit: f.commit}
 }
 
 // SetCommit changes the Commit of the record's When.
-func (r Record) SetCommit(commit uint32) { le.PutUint32(r[atCommit:], commit) }
+func (r Record) SetCommit(commit uint32) { r.fixed().commit = commit }
+
+func (r Record) receipts() (count, bytes uint32) {
+	s := r.shape()
+	if s&hasReceipts == 0 {
+		return 0, 0
+	}
+	both := le.Uint64(r[s.atReceipts():])
+	return uint32(both), uint32(both >> 32)
+}
+
+func (r Record) hasParts() bool { return len(r) > 0 && r.shape()&hasParts != 0 }
+
+// sum is zero for a record without parts.
+func (r Record) sum() uint64 {
+	if !r.hasParts() {
+		return 0
+	}
+	return le.Uint64(r[r.shape().atParts():])
+}
+
+// partsPlace is one more than the place in Slot.parts, or zero for a record without parts.
+func (r Record) partsPlace() uint32 {
+	if !r.hasParts() {
+		return 0
+	}
+	return le.Uint32(r[r.shape().atParts()+8:])
+}
 
 // Describe sets c to the record's state, with no parts added or dropped.
 func (r Record) Describe(c *Change) {
 	c.Reset()
 	c.Key, c.Ballot, c.Stamp, c.Removed = r.Key(), r.Ballot(), r.Stamp(), !r.Live()
 	c.Head, c.Sum = r.Head(), r.sum()
-	c.Receipts, c.ReceiptBytes = le.Uint32(r[atReceipts:]), le.Uint32(r[atReceiptBytes:])
+	c.Receipts, c.ReceiptBytes = r.receipts()
 }
 
-func (r Record) digest() xxh3.Uint128 { return xxh3.Hash128(r[atStamp:r.keyEnd()]) }
-
-func roomFor(bytes int) int { return (bytes + recordAlign - 1) &^ (recordAlign - 1) }
-
-// fill writes everything but the record's size.
-func (r Record) fill(c *Change, partsPlace uint32, when When) {
-	le.PutUint32(r[atParts:], partsPlace)
-	le.PutUint16(r[atKeyLen:], uint16(len(c.Key)))
-	le.PutUint16(r[atHeadLen:], uint16(len(c.Head)))
-	r[atRemoved], r[atFresh] = flag(c.Removed), flag(when.Fresh)
-	r.putBallot(atBallot, c.Ballot)
-	le.PutUint32(r[atServed:], when.Served)
-	r.SetCommit(when.Commit)
-	le.PutUint64(r[atStored:], uint64(when.Stored))
-	le.PutUint64(r[atSum:], c.Sum)
-	le.PutUint32(r[atReceipts:], c.Receipts)
-	le.PutUint32(r[atReceiptBytes:], c.ReceiptBytes)
-	r.putBallot(atStamp, c.Stamp)
-	copy(r[atKey:], c.Key)
-	copy(r[atKey+len(c.Key):], c.Head)
-}
-
-func (r Record) putBallot(at int, b Ballot) {
-	le.PutUint32(r[at:], b.Epoch)
-	le.PutUint64(r[at+4:], b.Seq)
-}
-
-func flag(set bool) byte {
-	if set {
-		return 1
+// fill writes everything but the key.
+func (r Record) fill(s shape, c *Change, partsPlace uint32, when *When) {
+	f := r.fixed()
+	f.shape, f.epoch, f.seq = uint32(s), c.Ballot.Epoch, c.Ballot.Seq
+	f.stored, f.served, f.commit = when.Stored, when.Served, when.Commit
+	copy(r[s.atHead():], c.Head)
+	if s&hasReceipts != 0 {
+		le.PutUint64(r[s.atReceipts():], uint64(c.Receipts)|uint64(c.ReceiptBytes)<<32)
 	}
-	return 0
+	if s&hasParts != 0 {
+		le.PutUint64(r[s.atParts():], c.Sum)
+		le.PutUint32(r[s.atParts()+8:], partsPlace)
+	}
+	if s&hasStamp != 0 {
+		le.PutUint32(r[s.atStamp():], c.Stamp.Epoch)
+		le.PutUint64(r[s.atStamp()+4:], c.Stamp.Seq)
+	}
 }

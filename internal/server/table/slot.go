@@ -1,93 +1,45 @@
-// Package table holds an acceptor's registers in memory: for each, one accepted
-// ballot and one state, replaced in place. A state is a small head and a set of
-// immutable parts, whose meaning is the owner's business. The package knows
-// nothing of promises or quorums, and is not safe for concurrent use.
 package table
 
 import (
 	"slices"
-
-	"github.com/zeebo/xxh3"
+	"unsafe"
 )
 
-// Position is a place in the order in which a slot's keys are visited. It
-// depends on the key alone, so it means the same on every node and at any time.
-type Position uint64
-
-// End is the position after all keys.
-const End Position = 1 << 32
-
-// Hash is a key's hash, the same on every node.
-type Hash uint64
-
-// HashOf returns the key's hash.
-func HashOf(key []byte) Hash { return Hash(xxh3.Hash(key)) }
-
-// Position returns the position of a key with this hash.
-func (h Hash) Position() Position { return Position(h >> 32) }
-
-// PositionOf returns the key's position.
-func PositionOf(key []byte) Position { return HashOf(key).Position() }
-
-// Digest is a sum over the key and stamp of live registers.
-type Digest struct{ Hi, Lo uint64 }
-
-func (d *Digest) add(h xxh3.Uint128) { d.Hi, d.Lo = d.Hi+h.Hi, d.Lo+h.Lo }
-func (d *Digest) sub(h xxh3.Uint128) { d.Hi, d.Lo = d.Hi-h.Hi, d.Lo-h.Lo }
-
-// Table is what a node's slots share.
-type Table struct {
-	// BucketRecords is the size at which a slot's bucket splits.
-	BucketRecords int
-	// Totals over all slots. Bytes is roughly their size on disk.
-	Records, Bytes, Receipts, ReceiptBytes int64
-
-	shelf *shelf
-
-	// The rest is scratch space.
-	scratch     []byte
-	warmBuckets []*bucket
-	warmRecords []Record
-	seen        uint64
-}
-
-// Slot holds one slot's records.
+// Slot holds one slot's records. It must not be copied once it has held any, and
+// its memory is freed only by Clear.
 type Slot struct {
+	// Every accept touches these, which fill the first cache line.
 	table   *Table
 	buckets []bucket // in order, covering every position
 	digest  Digest
 	draft   *Draft
+	// partSets counts the sets in parts.
+	partSets int
+
 	// parts is referred to by place, since records hold no pointers.
 	parts       []*Parts
 	vacantParts []uint32
-	// shelf is that of the table which made the slot, even after a Merge.
-	shelf *shelf
-}
-
-// NewSlot returns an empty slot that counts toward t's totals.
-func (t *Table) NewSlot() Slot {
-	if t.shelf == nil {
-		t.shelf = new(shelf)
-	}
-	return Slot{table: t, shelf: t.shelf, buckets: []bucket{{to: End}}}
-}
-
-// Merge takes over all the slots of another table, which must not be used again.
-func (t *Table) Merge(other *Table, slots []*Slot) {
-	t.Records, t.Bytes = t.Records+other.Records, t.Bytes+other.Bytes
-	t.Receipts, t.ReceiptBytes = t.Receipts+other.Receipts, t.ReceiptBytes+other.ReceiptBytes
-	for _, s := range slots {
-		s.table = t
-	}
+	// listedAt is one more than the slot's place in Table.slots, or zero.
+	listedAt int
 }
 
 // Digest returns the digest of the whole slot.
 func (s *Slot) Digest() Digest { return s.digest }
 
+// likelyBucket is the right one while all buckets are equally wide, as they mostly are.
+func (s *Slot) likelyBucket(at Position) int { return int(uint64(at) * uint64(len(s.buckets)) >> 32) }
+
 func (s *Slot) bucketAt(at Position) int {
+	if k := s.likelyBucket(at); s.buckets[k].covers(at) {
+		return k
+	}
+	return s.searchBuckets(at)
+}
+
+func (s *Slot) searchBuckets(at Position) int {
 	low, high := 0, len(s.buckets)-1
 	for low < high {
-		if mid := (low + high) / 2; s.buckets[mid].to <= at {
+		if mid := (low + high) / 2; s.buckets[mid].end() <= at {
 			low = mid + 1
 		} else {
 			high = mid
@@ -96,10 +48,41 @@ func (s *Slot) bucketAt(at Position) int {
 	return low
 }
 
-// Get returns the key's record.
-func (s *Slot) Get(key []byte) Record {
-	return s.locate(key).held
+// Place is where a key's record is, or would go. It is valid until the table next changes.
+type Place struct {
+	// With more than four fields or words, the compiler would not keep it in registers.
+	record *byte
+	size   int
+	hash   Hash
+	link   struct{ bucket, index int32 }
 }
+
+// Record returns the record at the place, or nil.
+func (p Place) Record() Record { return unsafe.Slice(p.record, p.size) }
+
+// Find looks up a key. The hash must be HashOf(key).
+func (s *Slot) Find(key []byte, hash Hash) Place {
+	at := hash.Position()
+	k := s.likelyBucket(at)
+	if !s.buckets[k].covers(at) {
+		k = s.searchBuckets(at)
+	}
+	b, p := &s.buckets[k], Place{hash: hash}
+	links, i := b.links(), b.seek(at)
+	for ; links[i].position() == at && links[i] != gap; i++ {
+		if r := s.table.record(links[i]); string(r.Key()) == string(key) {
+			p.record, p.size = &r[0], len(r)
+			break
+		}
+	}
+	p.link.bucket, p.link.index = int32(k), int32(i)
+	return p
+}
+
+func (s *Slot) locate(key []byte) Place { return s.Find(key, HashOf(key)) }
+
+// Get returns the key's record.
+func (s *Slot) Get(key []byte) Record { return s.locate(key).Record() }
 
 // Parts returns the parts of a record of this slot.
 func (s *Slot) Parts(r Record) *Parts { return s.partsAt(r.partsPlace()) }
@@ -112,150 +95,212 @@ func keepsParts(held Record, c *Change) bool {
 
 // Applies reports whether c's difference leads from what is held to c's state.
 func (s *Slot) Applies(held Record, c *Change) bool {
-	return c.Sum == 0 || keepsParts(held, c) || s.Parts(held).sumAfter(c) == c.Sum
+	return c.Sum == 0 || s.partsApply(held, c)
 }
 
-// Propose stores a state that the owner has just derived from the one held. It
-// fills in c.Sum, and keeps the memory of large parts.
+func (s *Slot) partsApply(held Record, c *Change) bool {
+	return keepsParts(held, c) || s.Parts(held).sumAfter(c) == c.Sum
+}
+
+// Propose stores a state that the owner has just derived from the one held, and
+// fills in c.Sum.
 func (s *Slot) Propose(c *Change, when When) { s.ProposeAt(s.locate(c.Key), c, when) }
 
 // ProposeAt is Propose for a key that has been looked up.
-func (s *Slot) ProposeAt(spot Place, c *Change, when When) {
-	place := spot.held.partsPlace()
+func (s *Slot) ProposeAt(p Place, c *Change, when When) {
+	parts := p.Record().partsPlace()
 	switch {
-	case c.Removed || place == 0 && len(c.Add) == 0:
+	case c.Removed || parts == 0 && len(c.Add) == 0:
 		c.Sum = 0
 	case len(c.Add)+len(c.Drop) == 0:
-		c.Sum = spot.held.sum()
+		c.Sum = p.Record().sum()
 	default:
-		place = s.changeParts(place, c, false)
-		c.Sum = s.partsAt(place).sum
+		parts = s.changeParts(parts, c, false)
+		c.Sum = s.partsAt(parts).sum
 	}
-	s.store(spot, c, place, when)
+	s.store(p, c, parts, &when)
 }
 
-// Put stores a state that came from a peer or the disk, copying all of it.
+// Put stores a state that came from a peer or the disk.
 func (s *Slot) Put(c *Change, when When) { s.PutAt(s.locate(c.Key), c, when) }
 
 // PutAt is Put for a key that has been looked up.
-func (s *Slot) PutAt(spot Place, c *Change, when When) {
-	place := spot.held.partsPlace()
-	if c.Sum != 0 && !keepsParts(spot.held, c) {
-		place = s.changeParts(place, c, true)
+func (s *Slot) PutAt(p Place, c *Change, when When) {
+	parts := p.Record().partsPlace()
+	if c.Sum != 0 && !keepsParts(p.Record(), c) {
+		parts = s.changeParts(parts, c, true)
 	}
-	s.store(spot, c, place, when)
-}
-
-// Place is where a key's record is, or would go. It is valid until the table next changes.
-type Place struct {
-	k, i int
-	at   Position
-	held Record
-}
-
-// Record returns the record at the place, or nil.
-func (p Place) Record() Record { return p.held }
-
-func (s *Slot) locate(key []byte) Place { return s.Find(key, HashOf(key)) }
-
-// Find looks up a key with the given hash.
-func (s *Slot) Find(key []byte, hash Hash) (p Place) {
-	p.at = hash.Position()
-	p.k = s.bucketAt(p.at)
-	p.i, p.held = s.buckets[p.k].find(p.at, key)
-	return p
-}
-
-func (s *Slot) store(p Place, c *Change, partsPlace uint32, when When) {
-	b, r := &s.buckets[p.k], p.held
-	if c.Sum == 0 {
-		s.freeParts(partsPlace)
-		partsPlace = 0
-	}
-	if size := roomFor(atKey + len(c.Key) + len(c.Head)); r == nil {
-		r = b.place(p.i, p.at, size, &s.table.scratch)
-	} else if s.count(b, r, -1); r.size() < size {
-		r = b.enlarge(p.i, size, &s.table.scratch)
-	}
-	r.fill(c, partsPlace, when)
-	s.count(b, r, 1)
-	if len(b.index) > s.table.BucketRecords && b.to-b.from > 1 {
-		middle := (b.from + b.to) / 2
-		s.buckets = slices.Replace(s.buckets, p.k, p.k+1, s.gather(b.from, middle, b), s.gather(middle, b.to, b))
-	}
+	s.store(p, c, parts, &when)
 }
 
 // recordOverhead is about what a record takes on disk beside its key and head.
 const recordOverhead = 16
 
-// count adds a record to the totals and digests, or with sign -1 takes it out.
-func (s *Slot) count(b *bucket, r Record, sign int64) {
-	t := s.table
-	t.Records += sign
-	t.Bytes += sign * int64(r.used()-atKey+recordOverhead)
-	t.Receipts += sign * int64(le.Uint32(r[atReceipts:]))
-	t.ReceiptBytes += sign * int64(le.Uint32(r[atReceiptBytes:]))
-	if !r.Live() {
-		b.tombstones += int(sign)
-	} else if h := r.digest(); sign > 0 {
-		s.digest.add(h)
-		b.digest.add(h)
+func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
+	t, b, held := s.table, &s.buckets[p.link.bucket], p.Record()
+	if c.Sum == 0 && partsPlace != 0 {
+		s.freeParts(partsPlace)
+	}
+	var change Digest
+	if c.Removed {
+		b.tombstones++
 	} else {
-		s.digest.sub(h)
-		b.digest.sub(h)
+		change = digestOf(p.hash, c.Stamp)
+	}
+	if held.Live() {
+		change = change.minus(digestOf(p.hash, held.Stamp()))
+	} else if held != nil {
+		b.tombstones--
+	}
+	s.digest, b.digest = s.digest.plus(change), b.digest.plus(change)
+	if held != nil {
+		t.discount(held)
+	}
+	t.Records++
+	t.Bytes += int64(len(c.Key) + len(c.Head) + recordOverhead)
+	t.Receipts += int64(c.Receipts)
+	t.ReceiptBytes += int64(c.ReceiptBytes)
+
+	// A record keeps its cell while it fills three quarters of it.
+	shape := shapeOf(c, when.Fresh)
+	if size := shape.size(); size <= len(held) && size >= len(held)-len(held)/4 {
+		held.fill(shape, c, partsPlace, when)
+	} else {
+		s.storeAfresh(p, shape, c, partsPlace, when)
 	}
 }
 
-func (s *Slot) gather(from, to Position, sources ...*bucket) bucket {
-	b := bucket{from: from, to: to}
-	for _, source := range sources {
-		b.absorb(source, &s.table.scratch)
+// storeAfresh puts a state in a new cell. The change's bytes may lie in the old one.
+func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, when *When) {
+	t, b := s.table, &s.buckets[p.link.bucket]
+	l := linkTo(p.hash.Position(), t.arena.Alloc(shape.size()))
+	r := t.record(l)
+	copy(r[atKey:], c.Key)
+	r.fill(shape, c, partsPlace, when)
+	if p.Record() != nil {
+		t.arena.Free(b.links()[p.link.index].ref())
+		b.links()[p.link.index] = l
+		return
 	}
-	return b
+	if !b.insert(int(p.link.index), l) {
+		t.enlist(s)
+		all := t.linksOf(b)
+		i, _ := slices.BinarySearch(all, linkTo(l.position(), 0))
+		b.rebuild(&t.arena, slices.Insert(all, i, l))
+	}
+	if int(b.count) > t.BucketRecords && b.from < b.last {
+		s.split(int(p.link.bucket))
+	}
 }
 
-// DropTombstones forgets the tombstones at or below floor, and gives back the
-// memory that removals have left unused.
+// discount takes a record out of the totals.
+func (t *Table) discount(r Record) {
+	receipts, receiptBytes := r.receipts()
+	t.Records--
+	t.Bytes -= int64(r.shape().atReceipts() - atKey + recordOverhead)
+	t.Receipts -= int64(receipts)
+	t.ReceiptBytes -= int64(receiptBytes)
+}
+
+// split halves the range of bucket k.
+func (s *Slot) split(k int) {
+	t, whole := s.table, &s.buckets[k]
+	middle, all := (whole.start()+whole.end())/2, t.linksOf(whole)
+	cut, _ := slices.BinarySearch(all, linkTo(middle, 0))
+	low, high := emptyBucket(whole.start(), middle), emptyBucket(middle, whole.end())
+	s.Walk(middle, whole.end(), func(r Record) bool {
+		high.digest = high.digest.plus(r.digest())
+		if !r.Live() {
+			high.tombstones++
+		}
+		return true
+	})
+	low.digest, low.tombstones = whole.digest.minus(high.digest), whole.tombstones-high.tombstones
+	whole.free(&t.arena)
+	low.rebuild(&t.arena, all[:cut])
+	high.rebuild(&t.arena, all[cut:])
+	s.buckets = slices.Replace(s.buckets, k, k+1, low, high)
+}
+
+// DropTombstones forgets the tombstones at or below floor.
 func (s *Slot) DropTombstones(floor Ballot) {
-	for k := len(s.buckets) - 1; k >= 0; k-- {
+	t, kept := s.table, 0
+	for k := range s.buckets {
 		b := &s.buckets[k]
-		if b.tombstones == 0 {
-			continue
+		if b.tombstones > 0 {
+			t.dropTombstones(b, floor)
 		}
-		for i := len(b.index) - 1; i >= 0; i-- {
-			if r := b.record(i); !r.Live() && !floor.Less(r.Ballot()) {
-				s.count(b, r, -1)
-				b.remove(i)
-			}
+		if kept < k {
+			s.buckets[kept] = *b
 		}
-		if k+1 < len(s.buckets) && len(b.index)+len(s.buckets[k+1].index) <= s.table.BucketRecords/2 {
-			next := &s.buckets[k+1]
-			s.buckets = slices.Replace(s.buckets, k, k+2, s.gather(b.from, next.to, b, next))
-		} else if b.unused > len(b.arena)/2 {
-			b.repack(0, &s.table.scratch)
+		for kept > 0 && t.join(&s.buckets[kept-1], &s.buckets[kept]) {
+			kept--
 		}
+		kept++
 	}
+	if kept < len(s.buckets) {
+		s.buckets = slices.Clone(s.buckets[:kept])
+	}
+}
+
+func (t *Table) dropTombstones(b *bucket, floor Ballot) {
+	all := t.linksOf(b)
+	t.fetch(all)
+	left := slices.DeleteFunc(all, func(l link) bool {
+		r := t.record(l)
+		if r.Live() || floor.Less(r.Ballot()) {
+			return false
+		}
+		t.discount(r)
+		t.arena.Free(l.ref())
+		b.tombstones--
+		return true
+	})
+	if len(left) < len(all) {
+		b.rebuild(&t.arena, left)
+	}
+}
+
+// join makes b cover the next bucket's range too, if the two are the halves of one
+// split and now hold little.
+func (t *Table) join(b, next *bucket) bool {
+	width := b.end() - b.start()
+	if int(b.count+next.count) > t.BucketRecords/2 || next.end()-next.start() != width || b.start()&width != 0 {
+		return false
+	}
+	all := t.linksOf(b, next)
+	next.free(&t.arena)
+	b.last, b.digest, b.tombstones = next.last, b.digest.plus(next.digest), b.tombstones+next.tombstones
+	b.rebuild(&t.arena, all)
+	return true
 }
 
 // Clear forgets every record, and the draft.
 func (s *Slot) Clear() {
+	t := s.table
 	s.DropDraft()
 	for k := range s.buckets {
-		b := &s.buckets[k]
-		for i := range b.index {
-			s.freeParts(b.record(i).partsPlace())
-			s.count(b, b.record(i), -1)
+		all := t.linksOf(&s.buckets[k])
+		t.fetch(all)
+		for _, l := range all {
+			s.freeParts(t.record(l).partsPlace())
+			t.discount(t.record(l))
+			t.arena.Free(l.ref())
 		}
+		s.buckets[k].free(&t.arena)
 	}
-	*s = s.table.NewSlot()
+	t.delist(s)
+	*s = t.NewSlot()
 }
 
 // Whole reports whether every register has just the parts that its head names.
 func (s *Slot) Whole() bool {
 	whole := true
-	s.Walk(0, End, func(r Record) bool {
-		whole = whole && (r.sum() == 0 || s.Parts(r).sum == r.sum())
-		return whole
-	})
+	if s.partSets > 0 {
+		s.Walk(0, End, func(r Record) bool {
+			whole = whole && s.Parts(r).Sum() == r.sum()
+			return whole
+		})
+	}
 	return whole
 }

@@ -1,24 +1,51 @@
 package table
 
-import "github.com/zeebo/xxh3"
+import "github.com/regrid/regrid/internal/prefetch"
+
+// walkStride is how many entries of the index a walk takes at a time.
+const walkStride = 48
 
 // Walk visits the records at positions from <= p < to in order, tombstones
 // included. Once visit has returned false it stops at the next new position,
 // and returns that; otherwise it returns to. Visit must not change the slot.
 func (s *Slot) Walk(from, to Position, visit func(Record) bool) Position {
-	more, last := true, from
-	for k := s.bucketAt(from); k < len(s.buckets) && s.buckets[k].from < to; k++ {
+	if from >= min(to, End) {
+		return to
+	}
+	var room [2][walkStride]link
+	t, more, last := s.table, true, from
+	for k := s.bucketAt(from); k < len(s.buckets) && s.buckets[k].start() < to; k++ {
 		b := &s.buckets[k]
-		for i := b.seek(max(from, b.from)); i < len(b.index); i++ {
-			at := entryHash(b.index[i])
-			if at >= to || !more && at != last {
-				return min(at, to)
+		rest := b.links()[b.seek(max(from, b.start())):]
+		// Each stride's records are fetched while those of the one before are visited.
+		var fetched []link
+		for turn := 0; len(rest)+len(fetched) > 0; turn++ {
+			ready, stride := fetched, min(len(rest), walkStride)
+			fetched, rest = squeeze(room[turn%2][:], rest[:stride]), rest[stride:]
+			t.fetch(fetched)
+			for _, l := range ready {
+				at := l.position()
+				if at >= to || !more && at != last {
+					return min(at, to)
+				}
+				more, last = visit(t.record(l)) && more, at
 			}
-			more, last = visit(b.record(i)) && more, at
 		}
 	}
 	return to
 }
+
+// fetchedBytes is as much of a record as is fetched ahead. The processor sees for
+// itself that the rest of a longer one is wanted.
+const fetchedBytes = 384
+
+func (t *Table) fetch(links []link) {
+	for _, l := range links {
+		t.record(l).fetch()
+	}
+}
+
+func (r Record) fetch() { prefetch.Slice(r[:min(len(r), fetchedBytes)]) }
 
 // Range is the digest of the live records from the end of the previous range
 // up to To.
@@ -32,23 +59,24 @@ type Range struct {
 func (s *Slot) Ranges() []Range {
 	ranges := make([]Range, len(s.buckets))
 	for k := range s.buckets {
-		ranges[k] = Range{s.buckets[k].to, s.buckets[k].digest}
+		ranges[k] = Range{s.buckets[k].end(), s.buckets[k].digest}
 	}
 	return ranges
 }
 
 // DigestOf returns the digest of the live records at from <= p < to.
 func (s *Slot) DigestOf(from, to Position) (d Digest) {
-	for k := s.bucketAt(from); k < len(s.buckets) && s.buckets[k].from < to; k++ {
+	if from >= min(to, End) {
+		return d
+	}
+	for k := s.bucketAt(from); k < len(s.buckets) && s.buckets[k].start() < to; k++ {
 		b := &s.buckets[k]
-		if from <= b.from && b.to <= to {
-			d.add(xxh3.Uint128(b.digest))
+		if from <= b.start() && b.end() <= to {
+			d = d.plus(b.digest)
 			continue
 		}
-		s.Walk(max(from, b.from), min(to, b.to), func(r Record) bool {
-			if r.Live() {
-				d.add(r.digest())
-			}
+		s.Walk(max(from, b.start()), min(to, b.end()), func(r Record) bool {
+			d = d.plus(r.digest())
 			return true
 		})
 	}

@@ -1,47 +1,76 @@
 package table
 
+import "github.com/regrid/regrid/internal/prefetch"
+
 // Target is a register that is about to be used.
 type Target struct {
 	Slot *Slot
 	Hash Hash
 }
 
-// cacheLine is the unit in which the processor fetches memory.
-const cacheLine = 64
+// warmGroup is how many lookups overlap.
+const warmGroup = 64
 
-// Warm brings the targets' memory into the processor's cache, and changes nothing.
+// Warm starts to bring the targets' memory into the processor's cache, and changes
+// nothing. It does best with 32 to 64 targets.
 //
 // Finding one register among millions takes several cache misses, each of which
-// needs the one before. Here every loop takes one such step for all targets, and
-// as its loads do not depend on each other, the processor overlaps them.
+// needs the one before. Here every loop takes one such step for all targets, so
+// that their misses overlap.
 func (t *Table) Warm(targets []Target) {
-	var seen uint64
-	buckets, records := t.warmBuckets[:0], t.warmRecords[:0]
+	for len(targets) > 0 {
+		group := targets[:min(len(targets), warmGroup)]
+		t.warm(group)
+		targets = targets[len(group):]
+	}
+}
+
+func (t *Table) warm(targets []Target) {
+	var buckets [warmGroup]*bucket
 	for _, target := range targets {
-		b := &target.Slot.buckets[target.Slot.bucketAt(target.Hash.Position())]
-		buckets, seen = append(buckets, b), seen+uint64(b.from)+b.digest.Lo+uint64(len(target.Slot.parts))
+		prefetch.Line(target.Slot)
 	}
-	for i, b := range buckets {
-		if last := len(b.index) - 1; last >= 0 {
-			guess := b.guess(targets[i].Hash.Position())
-			seen += b.index[max(guess-cacheLine/8, 0)] + b.index[min(guess, last)] + b.index[min(guess+cacheLine/8, last)]
+	for _, target := range targets {
+		s := target.Slot
+		prefetch.Line(&s.buckets[s.likelyBucket(target.Hash.Position())])
+	}
+	for i, target := range targets {
+		s, at := target.Slot, target.Hash.Position()
+		b := &s.buckets[s.bucketAt(at)]
+		prefetch.Value((*[window]link)(b.links()[b.home(at):]))
+		buckets[i] = b
+	}
+	withParts := t.withParts[:0]
+	for i, target := range targets {
+		b, at := buckets[i], target.Hash.Position()
+		if l := b.links()[b.seek(at)]; l.position() == at && l != gap {
+			r := t.record(l)
+			r.fetch()
+			if target.Slot.partSets > 0 {
+				withParts = append(withParts, warming{target.Slot, r})
+			}
 		}
 	}
-	for i, b := range buckets {
-		if at := b.seek(targets[i].Hash.Position()); at < len(b.index) {
-			records = append(records, b.record(at))
-			seen += uint64(b.arena[:cap(b.arena)][min(len(b.arena), cap(b.arena)-1)]) // where it goes if it grows
+	warmParts(withParts)
+	t.withParts = withParts
+}
+
+// warming is a record that may have parts.
+type warming struct {
+	slot   *Slot
+	record Record
+}
+
+func warmParts(list []warming) {
+	for _, w := range list {
+		if place := w.record.partsPlace(); place != 0 {
+			prefetch.Line(&w.slot.parts[place-1])
 		}
 	}
-	for _, r := range records {
-		seen += uint64(r[0]) + uint64(r[min(cacheLine, len(r)-1)]) + uint64(r[min(2*cacheLine, len(r)-1)])
-	}
-	for _, r := range records {
-		for at := 3 * cacheLine; at < r.size(); at += cacheLine {
-			seen += uint64(r[at])
+	for _, w := range list {
+		if parts := w.slot.Parts(w.record); parts != nil {
+			prefetch.Value(parts)
 		}
 	}
-	clear(buckets)
-	clear(records)
-	t.warmBuckets, t.warmRecords, t.seen = buckets, records, seen
+	clear(list)
 }

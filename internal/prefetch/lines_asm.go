@@ -1,0 +1,10 @@
+//go:build amd64 || arm64
+
+package prefetch
+
+import "unsafe"
+
+// lines fetches each 64-byte line that overlaps the size bytes at p. It never faults.
+//
+//go:noescape
+func lines(p unsafe.Pointer, size uintptr)

@@ -1,0 +1,135 @@
+package arena
+
+import "bytes"
+
+const (
+	unitBytes = 64 << 10
+	// Memory is taken from the system and given back in huge pages. Cells are touched at
+	// random, so small pages would cost a TLB miss each time. And Linux frees a killed
+	// process's memory before it closes its sockets, which for a gigabyte of small pages
+	// delays a failover by over 100 ms.
+	hugePage    = 2 << 20
+	regionBytes = 32 << 20
+
+	pageUnits   = hugePage / unitBytes
+	regionUnits = regionBytes / unitBytes
+	regionPages = regionBytes / hugePage
+
+	// A growing arena has an eighth more made ready, up to readyPages. In a virtual
+	// machine, the first touch of a page can take over 10 ms.
+	readyPages = 8
+)
+
+// regions hands out runs of units, lowest first, so that the high pages fall empty.
+type regions struct {
+	list []*region
+	// resident counts the huge pages that have been touched and not given back.
+	resident int
+}
+
+type region struct {
+	memory []byte
+	// taken is 1 for each unit in a span, and first has the span at its first unit.
+	taken [regionUnits]byte
+	first [regionUnits]*span
+	// noRun is a length of which there is no free run, or zero if none is known.
+	noRun int
+	pages [regionPages]page
+}
+
+type page struct {
+	units    uint8
+	resident bool
+}
+
+var freeRun [regionUnits]byte
+
+// at returns a region, and maps it if it is the next.
+func (rs *regions) at(number int) *region {
+	if number == len(rs.list) {
+		r := new(region)
+		r.memory = mapRegion(r)
+		rs.list = append(rs.list, r)
+	}
+	return rs.list[number]
+}
+
+func (rs *regions) take(s *span, units int) []byte {
+	for number := 0; ; number++ {
+		r := rs.at(number)
+		if r.noRun != 0 && units >= r.noRun {
+			continue
+		}
+		from := bytes.Index(r.taken[:], freeRun[:units])
+		if from < 0 {
+			r.noRun = units
+			continue
+		}
+		s.unit, r.first[from] = int32(number*regionUnits+from), s
+		for unit := from; unit < from+units; unit++ {
+			p := &r.pages[unit/pageUnits]
+			r.taken[unit] = 1
+			p.units++
+			if p.units == 1 {
+				rs.touch(p)
+				rs.makeReady(number*regionPages + unit/pageUnits + 1)
+			}
+		}
+		return r.memory[from*unitBytes:][:units*unitBytes]
+	}
+}
+
+func (rs *regions) touch(p *page) {
+	if !p.resident {
+		p.resident = true
+		rs.resident++
+	}
+}
+
+// makeReady has the pages from the given one on faulted in by another thread.
+func (rs *regions) makeReady(from int) {
+	for number := range min(rs.resident/8, readyPages) {
+		r, i := rs.at((from+number)/regionPages), (from+number)%regionPages
+		if !r.pages[i].resident {
+			rs.touch(&r.pages[i])
+			go r.populate(i)
+		}
+	}
+}
+
+func (r *region) page(i int) []byte { return r.memory[i*hugePage:][:hugePage] }
+
+func (rs *regions) put(s *span) {
+	r, from := rs.list[s.unit/regionUnits], int(s.unit%regionUnits)
+	r.first[from], r.noRun = nil, 0
+	for unit := from; unit < from+int(s.bytes/unitBytes); unit++ {
+		r.taken[unit] = 0
+		r.pages[unit/pageUnits].units--
+	}
+}
+
+// release gives up to the given number of empty pages back, and reports whether more are left.
+func (rs *regions) release(pages int) (more bool) {
+	for _, r := range rs.list {
+		for i, p := range r.pages {
+			if !p.resident || p.units > 0 {
+				continue
+			}
+			if pages == 0 {
+				return true
+			}
+			r.discard(i)
+			r.pages[i].resident = false
+			rs.resident--
+			pages--
+		}
+	}
+	return false
+}
+
+// merge returns what must be added to the numbers of the other's units.
+func (rs *regions) merge(other *regions) int32 {
+	units := int32(len(rs.list) * regionUnits)
+	rs.list, rs.resident = append(rs.list, other.list...), rs.resident+other.resident
+	return units
+}

@@ -1,0 +1,132 @@
+// Package table holds an acceptor's registers in memory: for each, one accepted
+// ballot and one state, replaced in place. A state is a small head and a set of
+// immutable parts, whose meaning is the owner's business. The package knows
+// nothing of promises or quorums, and is not safe for concurrent use.
+//
+// Records, parts' data and the index lie in an arena, outside the garbage collector's
+// sight. So bytes that the package hands out must be copied if they are to be kept.
+package table
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/table/arena"
+)
+
+// Capacity is the most memory that a table can use.
+const Capacity = arena.Capacity
+
+// Table is what a node's slots share. It must not be copied once it has a slot.
+type Table struct {
+	// BucketRecords is the size at which a slot's bucket splits.
+	BucketRecords int
+	// Totals over all slots. Bytes is roughly their size on disk.
+	Records, Bytes, Receipts, ReceiptBytes int64
+
+	arena arena.Arena
+	// partsOverhead is about what the sets of parts take in Go's heap.
+	partsOverhead int64
+	// slots are those that have cells.
+	slots []*Slot
+	pass  pass
+
+	// leaves are empty ones, of full size. The rest is scratch space.
+	leaves    []leaf
+	links     []link
+	withParts []warming
+}
+
+// Memory is what a table takes.
+type Memory struct {
+	// Used is what its contents need. It falls as soon as they are removed.
+	Used int64
+	// Held is what it takes from the system. Compact keeps that within about a quarter of Used.
+	Held int64
+	// Mapped is the part of Held that Go's runtime knows nothing of.
+	Mapped int64
+}
+
+// Memory returns what the table takes now.
+func (t *Table) Memory() Memory {
+	return Memory{t.arena.Used() + t.partsOverhead, t.arena.Held() + t.partsOverhead, t.arena.Mapped()}
+}
+
+// NewSlot returns an empty slot that counts toward t's totals.
+func (t *Table) NewSlot() Slot { return Slot{table: t, buckets: []bucket{emptyBucket(0, End)}} }
+
+// enlist is for a slot that is about to get a cell.
+func (t *Table) enlist(s *Slot) {
+	switch {
+	case s.listedAt == 0:
+		t.slots = append(t.slots, s)
+		s.listedAt = len(t.slots)
+	case t.slots[s.listedAt-1] != s:
+		panic("table: a slot was copied after its first use")
+	}
+}
+
+func (t *Table) delist(s *Slot) {
+	if s.listedAt > 0 {
+		last := len(t.slots) - 1
+		t.slots[s.listedAt-1], t.slots[last].listedAt = t.slots[last], s.listedAt
+		t.slots, s.listedAt = slices.Delete(t.slots, last, last+1), 0
+	}
+}
+
+// Merge takes over all the slots of another table, which must not be used again.
+// No record is copied.
+func (t *Table) Merge(other *Table, slots []*Slot) {
+	t.Records, t.Bytes = t.Records+other.Records, t.Bytes+other.Bytes
+	t.Receipts, t.ReceiptBytes = t.Receipts+other.Receipts, t.ReceiptBytes+other.ReceiptBytes
+	t.partsOverhead += other.partsOverhead
+	shift := t.arena.Merge(&other.arena)
+	for _, s := range slots {
+		s.table = t
+	}
+	for _, s := range other.slots {
+		s.table, s.listedAt = t, 0
+		t.enlist(s)
+		for k := range s.buckets {
+			s.buckets[k].shift(shift)
+		}
+		for _, p := range s.parts {
+			p.shift(t, shift)
+		}
+	}
+}
+
+func (b *bucket) shift(by arena.Ref) {
+	if b.count == 0 {
+		return
+	}
+	b.ref += by
+	links := b.links()
+	for i, l := range links {
+		links[i] = l + link(by)*link(l.before(gap))
+	}
+}
+
+func (p *Parts) shift(to *Table, by arena.Ref) {
+	if p == nil {
+		return
+	}
+	p.table = to
+	for _, l := range p.leaves {
+		for i := range l {
+			l[i].cell += by
+		}
+	}
+}
+
+func (t *Table) record(l link) Record { return t.arena.Cell(l.ref()) }
+
+// linksOf returns the links of some neighbouring buckets, until the next call.
+func (t *Table) linksOf(buckets ...*bucket) []link {
+	all := t.links[:0]
+	for _, b := range buckets {
+		all = slices.Grow(all, int(b.length))
+		all = all[:len(all)+len(squeeze(all[len(all):cap(all)], b.links()))]
+	}
+	t.links = all
+	return all
+}

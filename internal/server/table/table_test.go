@@ -1,0 +1,274 @@
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+	"unsafe"
+)
+
+// state is what a model knows of a register.
+type state struct {
+	change Change
+	when   When
+}
+
+// modelled is some slots, and maps that must agree with them.
+type modelled struct {
+	t      *testing.T
+	random *rand.Rand
+	table  *Table
+	slots  []*Slot
+	models []map[string]*state
+	seq    uint64
+}
+
+func newModelled(t *testing.T, seed uint64, slots, bucketRecords int) *modelled {
+	m := &modelled{t: t, random: rand.New(rand.NewPCG(seed, 7)), table: &Table{BucketRecords: bucketRecords}}
+	for range slots {
+		m.slots, m.models = append(m.slots, new(m.table.NewSlot())), append(m.models, map[string]*state{})
+	}
+	return m
+}
+
+func (m *modelled) bytes(limit int) []byte {
+	return bytes.Repeat([]byte{byte(m.random.Uint32())}, m.random.IntN(limit+1))
+}
+
+// write stores a state of a random shape, or a tombstone.
+func (m *modelled) write(number int, removed bool) {
+	m.seq++
+	random, slot, ballot := m.random, number%len(m.slots), Ballot{3, m.seq}
+	c := Change{Key: fmt.Appendf(nil, "%0*d", 1+number%40, number), Ballot: ballot, Removed: removed}
+	if !removed {
+		c.Stamp, c.Head = ballot, m.bytes([]int{20, 20, 200, MaxHead}[random.IntN(4)])
+		if random.IntN(3) == 0 {
+			c.Stamp = Ballot{2, random.Uint64()}
+		}
+		if random.IntN(3) == 0 {
+			c.Receipts, c.ReceiptBytes = random.Uint32N(3), random.Uint32()
+		}
+		if old := m.models[slot][string(c.Key)]; old != nil && len(old.change.Add) > 0 {
+			c.Drop = []Ballot{old.change.Add[0].ID}
+		}
+		if random.IntN(3) == 0 {
+			c.Add = []Part{{ballot, m.bytes(3000)}}
+		}
+	}
+	when := When{Stored: time.Duration(random.Int64()), Served: random.Uint32(), Fresh: random.IntN(2) == 0, Commit: random.Uint32()}
+	m.slots[slot].Propose(&c, when)
+	m.models[slot][string(c.Key)] = &state{c, when}
+}
+
+func (m *modelled) dropTombstones() {
+	for i, s := range m.slots {
+		s.DropTombstones(Ballot{3, m.seq})
+		for key, st := range m.models[i] {
+			if st.change.Removed {
+				delete(m.models[i], key)
+			}
+		}
+	}
+}
+
+func (m *modelled) check() {
+	m.t.Helper()
+	var records, size, receipts, receiptBytes int64
+	var got Change
+	for i, s := range m.slots {
+		var digest Digest
+		for key, st := range m.models[i] {
+			r, c := s.Get([]byte(key)), st.change
+			r.Describe(&got)
+			s.Parts(r).Ascend(Ballot{}, func(part Part) bool {
+				got.Add = append(got.Add, part)
+				return true
+			})
+			c.Drop = nil
+			if !bytes.Equal(got.Append(nil), c.Append(nil)) || r.When() != st.when {
+				m.t.Fatalf("%s is %+v at %+v, want %+v", key, got, r.When(), st)
+			}
+			records, size = records+1, size+int64(len(key)+len(c.Head)+recordOverhead+s.Parts(r).Bytes())
+			receipts, receiptBytes = receipts+int64(c.Receipts), receiptBytes+int64(c.ReceiptBytes)
+			digest = digest.plus(r.digest())
+		}
+		visited, last := 0, Position(0)
+		s.Walk(0, End, func(r Record) bool {
+			if PositionOf(r.Key()) < last {
+				m.t.Fatal("a walk is out of order")
+			}
+			visited, last = visited+1, PositionOf(r.Key())
+			return true
+		})
+		if visited != len(m.models[i]) || s.Digest() != digest || s.DigestOf(0, End) != digest || !s.Whole() {
+			m.t.Fatalf("slot %d has %d records and digest %v, want %d and %v", i, visited, s.Digest(), len(m.models[i]), digest)
+		}
+	}
+	t := m.table
+	if got, want := [...]int64{t.Records, t.Bytes, t.Receipts, t.ReceiptBytes}, [...]int64{records, size, receipts, receiptBytes}; got != want {
+		m.t.Fatalf("the totals are %v, want %v", got, want)
+	}
+}
+
+// Compactions go on amid the changes, and must in the end give the memory back.
+func TestTableGrowsAndShrinks(t *testing.T) {
+	const registers = 40_000
+	m := newModelled(t, 1, 7, 64)
+	for number := range registers {
+		m.write(number, false)
+	}
+	m.check()
+	full := m.table.Memory()
+	for step, number := range m.random.Perm(registers) {
+		m.write(number, number%10 != 0)
+		if step%1000 == 0 {
+			m.dropTombstones()
+		}
+		if step%100 == 0 {
+			m.table.Compact()
+		}
+	}
+	m.dropTombstones()
+	for m.table.Compact() {
+	}
+	m.check()
+	if now := m.table.Memory(); full.Mapped < 16<<20 || now.Held > now.Used+now.Used/4+4<<20 {
+		t.Errorf("memory went from %+v to %+v", full, now)
+	}
+	for _, s := range m.slots {
+		s.Clear()
+	}
+	for m.table.Compact() {
+	}
+	if now := m.table.Memory(); now != (Memory{}) || len(m.table.slots) > 0 {
+		t.Errorf("an empty table takes %+v", now)
+	}
+}
+
+func TestMergedSlotsGoOn(t *testing.T) {
+	m, other := newModelled(t, 1, 3, 16), newModelled(t, 2, 3, 16)
+	for number := range 9000 {
+		m.write(number, false)
+		other.write(number, false)
+	}
+	m.table.Merge(other.table, other.slots)
+	m.slots, m.models = append(m.slots, other.slots...), append(m.models, other.models...)
+	m.check()
+	for number := range 9000 {
+		m.write(number, number%4 != 0)
+		m.table.Compact()
+	}
+	m.dropTombstones()
+	m.check()
+}
+
+// The index is fed positions that no small set of keys would give: in order, crowded
+// at either end, and equal.
+func TestCrowdedPositions(t *testing.T) {
+	const count = 700
+	for name, position := range map[string]func(i Position) Position{
+		"rising":  func(i Position) Position { return i * (End / count) },
+		"falling": func(i Position) Position { return End - 1 - i*(End/count) },
+		"first":   func(i Position) Position { return i % 50 },
+		"last":    func(i Position) Position { return End - 1 - i%50 },
+	} {
+		for _, bucketRecords := range []int{4, 512} {
+			s := (&Table{BucketRecords: bucketRecords}).NewSlot()
+			find := func(i Position) (Place, []byte) {
+				key := fmt.Appendf(nil, "%d", i)
+				return s.Find(key, Hash(position(i)<<32)), key
+			}
+			for i := range Position(count) {
+				place, key := find(i)
+				s.PutAt(place, &Change{Key: key, Ballot: Ballot{1, uint64(i)}, Removed: true}, When{})
+			}
+			s.DropTombstones(Ballot{1, count/2 - 1})
+			for i := range Position(count) {
+				if place, _ := find(i); (place.Record() != nil) != (i >= count/2) {
+					t.Fatalf("%s: key %d has the record %v", name, i, place.Record())
+				}
+			}
+			visited := 0
+			for at := Position(0); at < End; {
+				at = s.Walk(at, End, func(Record) bool {
+					visited++
+					return false
+				})
+			}
+			if visited != count/2 {
+				t.Errorf("%s: a walk visits %d records, want %d", name, visited, count/2)
+			}
+		}
+	}
+}
+
+func TestStateMayComeFromItsOwnRecord(t *testing.T) {
+	s, key, head := (&Table{BucketRecords: 8}).NewSlot(), []byte("key"), []byte("a head of some length")
+	s.Put(&Change{Key: key, Head: head, Ballot: Ballot{1, 1}, Stamp: Ballot{1, 1}}, When{})
+	var c Change
+	s.Get(key).Describe(&c)
+	c.Ballot = Ballot{2, 5}
+	s.Put(&c, When{})
+	if r := s.Get(key); !bytes.Equal(r.Head(), head) || r.Stamp() != (Ballot{1, 1}) || r.Ballot() != c.Ballot {
+		t.Errorf("the record has head %q, stamp %v and ballot %v", r.Head(), r.Stamp(), r.Ballot())
+	}
+}
+
+// A sum of weakly mixed terms would miss that two registers have swapped stamps.
+func TestDigestsTellStampsApart(t *testing.T) {
+	seen := map[Digest]bool{}
+	for i := range uint64(1 << 16) {
+		a, b := Ballot{uint32(i % 4), i / 4 % 64}, Ballot{uint32(i / 256 % 4), i / 1024}
+		seen[digestOf(2, a).plus(digestOf(3, b))] = true
+	}
+	if len(seen) != 1<<16 {
+		t.Errorf("%d states have %d digests", 1<<16, len(seen))
+	}
+}
+
+func TestSteadyChangesMakeNoGarbage(t *testing.T) {
+	m, c := newModelled(t, 1, 4, 512), Change{}
+	keys, head, targets := make([][]byte, 2000), make([]byte, 200), make([]Target, 2000)
+	for i := range keys {
+		keys[i] = fmt.Appendf(nil, "key%d", i)
+		targets[i] = Target{m.slots[i%4], HashOf(keys[i])}
+	}
+	round := func() {
+		m.table.Warm(targets)
+		for i, target := range targets {
+			m.seq++
+			c.Key, c.Head = keys[i], head[:(i+int(m.seq)/len(keys))%2*len(head)]
+			target.Slot.PutAt(target.Slot.Find(c.Key, target.Hash), &c, When{})
+		}
+	}
+	round()
+	if allocs := testing.AllocsPerRun(10, round); allocs > 0 {
+		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func TestHotFieldsFitACacheLine(t *testing.T) {
+	if hot, size := unsafe.Offsetof(Slot{}.parts), unsafe.Sizeof(bucket{}); hot > 64 || size > 64 {
+		t.Errorf("a slot's hot fields take %d bytes, and a bucket %d", hot, size)
+	}
+}
+
+func TestResetClearsEveryField(t *testing.T) {
+	c := Change{Add: []Part{{}}, Drop: []Ballot{{}}}
+	fields := reflect.ValueOf(&c).Elem()
+	for field, value := range fields.Fields() {
+		if field.Type.Kind() != reflect.Slice {
+			*(*byte)(value.Addr().UnsafePointer()) = 1
+		}
+	}
+	c.Key, c.Head = c.PartRoom(1)[:1], c.PartRoom(1)[:1]
+	c.Reset()
+	for field, value := range fields.Fields() {
+		if !value.IsZero() && (value.Kind() != reflect.Slice || value.Len() > 0) {
+			t.Errorf("Reset leaves %s", field.Name)
+		}
+	}
+}
