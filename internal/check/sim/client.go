@@ -150,6 +150,7 @@ func (c *client) assignLane(o *operation) {
 	}
 	o.lane = c.lanes[i]
 	o.id = op.ID{Lane: o.lane.name, Time: max(o.id.Time, o.lane.latest.id.Time+1)}
+	o.id.Acks = o.lane.name%4 > 0
 	o.lane.latest = o
 }
 

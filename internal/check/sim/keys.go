@@ -222,6 +222,12 @@ func (o *operation) answer(r *engine.Request) (history.Answer, error) {
 	case engine.Unknown:
 		return history.Answer{Outcome: history.Unknown}, nil
 	}
+	if _, fenced := op.Fenced(r.Reply); fenced {
+		if o.lane.latest != o {
+			return history.Answer{Outcome: history.Expired}, nil // It says nothing of an id that was acknowledged.
+		}
+		return history.Answer{Outcome: history.NotApplied}, nil
+	}
 	reply, err := op.ParseReply(r.Reply)
 	if err != nil {
 		return history.Answer{}, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -32,6 +33,8 @@ type request struct {
 	born time.Duration
 	// receipted is set on a repeat of a write that is known to have an outcome.
 	receipted bool
+	// acknowledged is set on a repeat whose lane may have said that no one awaits it.
+	acknowledged bool
 }
 
 // call is one attempt at a request.
@@ -171,6 +174,9 @@ func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, boo
 	case "UNKNOWN":
 		return history.Unknown, r.Kind != history.Get
 	case "NOTAPPLIED":
+		if _, fenced := lanes.FenceOf(string(text)); fenced && r.acknowledged {
+			return history.Expired, true
+		}
 		return history.NotApplied, r.ID != 0
 	case "IDEXPIRED":
 		return history.Expired, r.ID != 0

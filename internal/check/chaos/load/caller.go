@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,7 +49,7 @@ func (l *Load) newCaller(ctx context.Context, stage string, number int) *caller 
 	rng := rand.New(rand.NewPCG(l.config.Seed, uint64(number)))
 	c := &caller{Load: l, ctx: ctx, rng: rng, unpipelined: number%8 == 7, due: l.Now()}
 	for i := 0; number%4 != 1 && i < maxBurst; i++ {
-		c.lanes = append(c.lanes, fmt.Sprintf("%s-%s%d.%d:", l.prefix, stage, number, i))
+		c.lanes = append(c.lanes, fmt.Sprintf("%s-%s%d.%d%c", l.prefix, stage, number, i, "@:@"[number%3]))
 	}
 	switch number % 63 {
 	case 10:
@@ -229,14 +230,16 @@ func (c *caller) backOff() {
 
 // repeatOld sends a duplicate of a write that ended a while ago, as a delayed
 // packet or a client that woke up would. A lane may have moved on since, unless
-// the write is the last of a register that the caller has to itself.
+// the write is the last of a register that the caller has to itself, and its id has
+// not the form lane@micros, which a write to any key acknowledges.
 func (c *caller) repeatOld(reg *register, alone bool) {
 	old, ok := reg.recall(c.rng)
 	if !ok {
 		return
 	}
 	onLane := old.id[len(old.id)-len("-0123456789ab")] != '-'
-	isLast := alone && old.ID == reg.lastID
+	old.acknowledged = strings.Contains(old.id, "@")
+	isLast := alone && old.ID == reg.lastID && !old.acknowledged
 	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), onLane && !isLast, true
 	c.exchange(reg, []*call{{request: old, done: &c.replies}}, nil)
 }

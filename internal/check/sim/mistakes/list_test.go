@@ -114,4 +114,13 @@ var mistakes = []mistake{
 	{name: "a drop that keeps the floor", aim: "--scenes --faults=move", edits: []edit{
 		{"engine/acceptor.go", "stance{promise: s.promise,", "stance{promise: s.promise, floor: s.floor,"},
 	}},
+	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
+		{"register/acks.go", "b.fence = max(b.fence, r.time())", ""},
+	}},
+	{name: "an id that acknowledges itself", aim: "--faults=crash,link-reset", edits: []edit{
+		{"register/acks.go", "latest(r.lane()) > r.time()", "latest(r.lane()) >= r.time()"},
+	}},
+	{name: "a new owner that takes inherited ids for new", aim: "--faults=crash,move", edits: []edit{
+		{"register/acks.go", "b.env.Lanes, b.sealedLatest", "b.env.Lanes, 0"},
+	}},
 }
