@@ -24,6 +24,7 @@ type Decoder struct {
 	spans  []span // for each of values: where its bytes or elements lie
 	open   []span // the runs of values still to be read, innermost last
 	at     int    // how much of the reply has been read
+	usual  [3]Value
 }
 
 type span struct{ start, end int }
@@ -33,6 +34,9 @@ type span struct{ start, end int }
 // have moved. The value is valid until buf changes or Decode is called again.
 func (d *Decoder) Decode(buf []byte) (v Value, size int, err error) {
 	if len(d.open) == 0 {
+		if v, size = d.decodeUsual(buf); size > 0 {
+			return v, size, nil
+		}
 		d.begin()
 	}
 	for len(d.open) > 0 {
@@ -42,6 +46,44 @@ func (d *Decoder) Decode(buf []byte) (v Value, size int, err error) {
 	}
 	d.link(buf)
 	return d.values[0], d.at, nil
+}
+
+// decodeUsual reads a whole reply of a register command in one pass: a short array
+// of counts and strings. For anything else its size is zero.
+func (d *Decoder) decodeUsual(buf []byte) (v Value, size int) {
+	count, size := countLine(buf)
+	if size == 0 || Kind(buf[0]) != Array || count > int64(len(d.usual)) {
+		return Value{}, 0
+	}
+	elems := d.usual[:count]
+	for i := range elems {
+		n, line := countLine(buf[size:])
+		start := size + line
+		switch {
+		case line > 0 && Kind(buf[size]) == Integer:
+			elems[i], size = Value{Kind: Integer, Int: n}, start
+		case line > 0 && Kind(buf[size]) == Bulk && n+2 <= int64(min(len(buf), MaxReply)-start):
+			end := start + int(n)
+			elems[i], size = Value{Kind: Bulk, Bytes: buf[start:end:end]}, end+2
+		default:
+			return Value{}, 0
+		}
+	}
+	return Value{Kind: Array, Elems: elems}, size
+}
+
+// countLine is numberLine for a whole line whose number is neither negative nor long
+// enough to overflow. For any other its size is zero.
+func countLine(b []byte) (n int64, size int) {
+	const safeDigits = 18
+	at := 1
+	for ; at < len(b) && at <= safeDigits && b[at]-'0' <= 9; at++ {
+		n = n*10 + int64(b[at]-'0')
+	}
+	if at > 1 && at+1 < len(b) && b[at] == '\r' && b[at+1] == '\n' {
+		return n, at + 2
+	}
+	return 0, 0
 }
 
 // Reset forgets a partial reply, so that the Decoder can serve a new connection.
