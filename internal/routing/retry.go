@@ -8,10 +8,15 @@ import (
 
 const (
 	firstPause, longestPause = 2 * time.Millisecond, 500 * time.Millisecond
-	// A Budget holds at most maxRetries. An empty one allows one in each probeGap.
-	maxRetries, probeGap = 1024, 10 * time.Millisecond
-	// longestPatience is above the second within which a working node answers.
-	longestPatience = 1250 * time.Millisecond
+	// A Budget holds at most maxRetries. An empty one allows one in each retryGap.
+	maxRetries, retryGap = 1024, 10 * time.Millisecond
+	// The same for hedges, each of which takes hedgeCost successes to earn.
+	maxHedges, hedgeGap, hedgeCost = 16, 100 * time.Millisecond, 10
+	// Silence is the default for how long a node may owe replies before it is passed
+	// over. Its peers take as long, so a hedge arrives as they take its slots over.
+	Silence = 50 * time.Millisecond
+	// LongestPatience is above the second within which a working node answers.
+	LongestPatience = 1250 * time.Millisecond
 	// gapMemory is how long a Patience remembers that its node was slow.
 	gapMemory = 3 * time.Second
 )
@@ -29,29 +34,46 @@ func Doubled(first time.Duration, times int, most time.Duration) time.Duration {
 // Pause returns the wait before an operation's next attempt, given its earlier pauses.
 func Pause(earlier int) time.Duration { return Jitter(Doubled(firstPause, earlier, longestPause)) }
 
-// Budget ties a client's repeated retries to its successes. Pauses alone do not
-// bound them, since operations pile up for as long as an outage lasts. The zero
-// value is full, and it is safe for concurrent use.
-type Budget struct {
-	spent     atomic.Int64
-	nextProbe atomic.Int64
-}
+// Budget ties a client's repeated retries, and its hedges, to its successes. Pauses
+// alone do not bound them, since operations pile up for as long as an outage lasts.
+// The zero value is full, and it is safe for concurrent use.
+//
+// A hedge is a second attempt beside one whose node is silent. Few are needed: one
+// that is answered first shows that the node is stuck and the cluster is not, and then
+// all that waits for that node may be retried. In an overloaded cluster a hedge only
+// queues behind its original, so the load rises by a tenth at most.
+type Budget struct{ retries, hedges bucket }
 
 // Earn notes a success.
 func (b *Budget) Earn() {
+	b.retries.earn()
+	b.hedges.earn()
+}
+
+// Spend reports whether a retry may go. The caller chooses the clock's zero.
+func (b *Budget) Spend(now time.Duration) bool { return b.retries.spend(1, maxRetries, retryGap, now) }
+
+// SpendHedge reports whether a hedge may go.
+func (b *Budget) SpendHedge(now time.Duration) bool {
+	return b.hedges.spend(hedgeCost, maxHedges*hedgeCost, hedgeGap, now)
+}
+
+// bucket is a token bucket that successes fill. An empty one lets a probe through now and then.
+type bucket struct{ spent, nextProbe atomic.Int64 }
+
+func (b *bucket) earn() {
 	if b.spent.Load() > 0 {
 		b.spent.Add(-1)
 	}
 }
 
-// Spend reports whether a retry may go. The caller chooses the clock's zero.
-func (b *Budget) Spend(now time.Duration) bool {
-	if b.spent.Load() < maxRetries {
-		b.spent.Add(1)
+func (b *bucket) spend(cost, size int64, gap, now time.Duration) bool {
+	if b.spent.Load()+cost <= size {
+		b.spent.Add(cost)
 		return true
 	}
 	next := b.nextProbe.Load()
-	return int64(now) >= next && b.nextProbe.CompareAndSwap(next, int64(now+probeGap))
+	return int64(now) >= next && b.nextProbe.CompareAndSwap(next, int64(now+gap))
 }
 
 // Patience is how long one node may owe replies and send nothing. It grows when
@@ -71,5 +93,5 @@ func (p *Patience) Limit(least, now time.Duration) time.Duration {
 	if now >= p.until {
 		return least
 	}
-	return max(least, min(2*p.gap, longestPatience))
+	return max(least, min(2*p.gap, LongestPatience))
 }

@@ -69,7 +69,7 @@ func TestBudgetFollowsSuccesses(t *testing.T) {
 		return n
 	}
 	b.Earn() // A full budget saves nothing up.
-	first, idle, probe := allowed(0), allowed(probeGap-1), allowed(time.Hour)
+	first, idle, probe := allowed(0), allowed(retryGap-1), allowed(time.Hour)
 	b.Earn()
 	b.Earn()
 	if got := []int{first, idle, probe, allowed(time.Hour)}; !slices.Equal(got, []int{maxRetries + 1, 0, 1, 2}) {
@@ -85,7 +85,7 @@ func TestPatienceLearnsAndForgets(t *testing.T) {
 		{300 * ms, 1000 * ms, 600 * ms},
 		{ms, 3999 * ms, 600 * ms},
 		{ms, 4000 * ms, least},
-		{time.Minute, 5000 * ms, longestPatience},
+		{time.Minute, 5000 * ms, LongestPatience},
 	} {
 		if p.Heard(step.gap, step.now); p.Limit(least, step.now) != step.want {
 			t.Errorf("%+v: got %v", step, p.Limit(least, step.now))
@@ -93,5 +93,19 @@ func TestPatienceLearnsAndForgets(t *testing.T) {
 	}
 	if got := p.Limit(least, time.Hour); got != least {
 		t.Errorf("after an idle hour: %v", got)
+	}
+}
+
+func TestHedgesAreATenthOfSuccesses(t *testing.T) {
+	var b Budget
+	hedges := 0
+	for range 10_000 {
+		for b.SpendHedge(0) {
+			hedges++
+		}
+		b.Earn()
+	}
+	if hedges < 1000 || hedges > 1000+maxHedges+1 || !b.Spend(0) {
+		t.Errorf("%d hedges, or they used up the retries", hedges)
 	}
 }

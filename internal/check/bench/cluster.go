@@ -55,18 +55,22 @@ func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) 
 		nodes.Nodes[i].CPUs = cpus
 	}
 	c := &cluster{Cluster: nodes, dir: dir, markers: markers, scrapable: o.Creds == ""}
-	if err := c.found(ctx); err != nil {
+	if err := c.found(ctx, o.Replicas); err != nil {
 		c.remove()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *cluster) found(ctx context.Context) error {
+func (c *cluster) found(ctx context.Context, replicas int) error {
 	if err := c.Start(ctx); err != nil {
 		return err
 	}
-	if err := c.Init(ctx); err != nil {
+	var flags []string
+	if replicas > 0 {
+		flags = []string{"--replicas", strconv.Itoa(replicas)}
+	}
+	if err := c.Init(ctx, flags...); err != nil {
 		return errors.Join(err, c.crashes())
 	}
 	return c.WaitHealthy(ctx, healthyWithin)

@@ -47,7 +47,7 @@ type fake struct {
 	// requests counts register commands, and connections those accepted.
 	requests, connections int
 	// hold, if set, may block before a node reads a request.
-	hold func(node int)
+	hold func(node int, args []string)
 }
 
 const fakeNodes = 3
@@ -98,7 +98,7 @@ func (f *fake) serve(node int, conn io.ReadWriteCloser) {
 			args = append(args, string(e.Bytes))
 		}
 		if f.hold != nil {
-			f.hold(node)
+			f.hold(node, args)
 		}
 		reply := resp.AppendError(nil, "NOAUTH wrong or missing password")
 		if admitted = admitted || args[0] == "AUTH" && args[1] == f.password; admitted {
@@ -118,6 +118,9 @@ func (f *fake) answer(node int, args []string) []byte {
 	case "PING", "AUTH":
 		return resp.AppendSimple(nil, "OK")
 	case "CLUSTER":
+		if args[1] == "ID" {
+			return resp.AppendBulk(nil, "fake")
+		}
 		return f.routes()
 	case "ONCE":
 		r.once, r.args = args[:2], args[2:]

@@ -15,15 +15,24 @@ import (
 // headStart is the time for an order to reach every worker.
 const headStart = 50 * time.Millisecond
 
-// load runs one step: a warm-up and then the measured time, at one rate, or in a
-// closed loop if that is zero.
-func (r *runner) load(ctx context.Context, rate float64) (*Step, error) {
-	step := &Step{Offered: rate, Callers: r.Callers, Warmup: int(r.Warmup / time.Second), Seconds: int(r.Duration / time.Second)}
+// phase returns the usual load: at one rate, or in a closed loop if that is zero.
+func (r *runner) phase(rate float64) drive.Phase {
+	p := drive.Phase{Stage: drive.Load, Length: r.Warmup + r.Duration, Rate: rate, Callers: r.Callers}
+	if r.Burst > 0 {
+		p.Burst = drive.Burst{Factor: r.Burst, First: r.BurstEvery - r.BurstFor, Length: r.BurstFor, Period: r.BurstEvery}
+	}
+	return p
+}
+
+// load runs one step: a warm-up, the measured time, and whatever is left of the phase.
+func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
+	step := &Step{Offered: phase.Rate, Burst: phase.Burst.Factor, Callers: phase.Callers, Warmup: int(r.Warmup / time.Second), Seconds: int(r.Duration / time.Second)}
 	fmt.Fprintf(r.progress, "%s\n%s\n", step.title(), progressHeader)
 	servers, before := r.servers(), r.cluster.counters(ctx)
-	phase := drive.Phase{Stage: drive.Load, Start: drive.Now() + headStart, Length: r.Warmup + r.Duration, Rate: rate, Callers: r.Callers}
+	phase.Start = drive.Now() + headStart
+	var writes int64
 	measured := drive.NewSecond(0, len(r.plan.Classes))
-	watch := newMonitor(servers, r.crew.workers)
+	watch := newMonitor(servers, r.crew.workers, r.cpus)
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return watch.run(running, phase) })
@@ -35,7 +44,7 @@ func (r *runner) load(ctx context.Context, rate float64) (*Step, error) {
 	}
 	group.Go(func() error {
 		out, err := r.crew.run(running, phase, func(s *drive.Second) {
-			if s.Index >= step.Warmup {
+			if s.Index >= step.Warmup && s.Index < step.Warmup+step.Seconds {
 				measured.Merge(s)
 			}
 			step.Series = append(step.Series, newPoint(s))
@@ -43,6 +52,7 @@ func (r *runner) load(ctx context.Context, rate float64) (*Step, error) {
 		})
 		if out.total != nil {
 			r.result.count(out.total)
+			writes = countWrites(out.total)
 		}
 		return err
 	})
@@ -52,8 +62,24 @@ func (r *runner) load(ctx context.Context, rate float64) (*Step, error) {
 	step.summarise(r.plan.Classes, measured)
 	watch.summarise(step)
 	step.Counters = growth(before, r.cluster.counters(ctx))
+	if writes > 0 {
+		step.DiskBytes = round(step.Counters["disk_written_bytes"] / float64(writes))
+		step.PeerBytes = round(step.Counters["peer_sent_bytes"] / float64(writes))
+	}
+	if r.cluster == nil {
+		step.Host.Others = 0 // The servers may be among them.
+	}
+	step.Host.judge(step.All.P99)
 	r.result.Steps = append(r.result.Steps, step)
 	return step, nil
+}
+
+// countWrites relies on the classes being reads and writes in turn.
+func countWrites(s *drive.Second) (writes int64) {
+	for i := 1; i < len(s.Classes); i += 2 {
+		writes += s.Classes[i].Answered()
+	}
+	return writes
 }
 
 func (r *runner) servers() (servers []server) {

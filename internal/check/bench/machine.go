@@ -20,6 +20,8 @@ type machine struct {
 	cores, workerCores int
 	// files is the number of connections that one process can hold.
 	files int
+	// cpus are those that the run uses.
+	cpus []string
 	// With pinning, these are lists as taskset takes them.
 	nodeCPUs   []string
 	workerCPUs []string
@@ -44,6 +46,7 @@ func surveyMachine(o *Options) (machine, error) {
 	if o.local() && o.CoresPerNode == 0 && !o.NoPin && m.cores == len(cpus) {
 		o.CoresPerNode, cpus = defaultPinning(o.Nodes, cpus)
 	}
+	m.cpus = cpus
 	if o.CoresPerNode == 0 {
 		return m, nil
 	}
@@ -58,15 +61,15 @@ func surveyMachine(o *Options) (machine, error) {
 	return m, nil
 }
 
-// pinned returns the command line of worker i. Each gets a core to itself if there
+// pinned returns the command line of worker i. Each gets its threads' cores to itself if there
 // are enough: the kernel would let two share one for milliseconds while others idle.
-func (m *machine) pinned(argv []string, i, workers int) []string {
+func (m *machine) pinned(argv []string, i, workers, threads int) []string {
 	cpus := m.workerCPUs
 	if len(cpus) == 0 {
 		return argv
 	}
-	if workers <= len(cpus) {
-		cpus = cpus[i : i+1]
+	if workers*threads <= len(cpus) {
+		cpus = cpus[i*threads : (i+1)*threads]
 	}
 	return append([]string{"taskset", "-c", strings.Join(cpus, ",")}, argv...)
 }

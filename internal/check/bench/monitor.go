@@ -56,15 +56,17 @@ type monitor struct {
 	workers      []*drive.Process
 	serverGauges []gauge
 	workerGauges []gauge
+	cpus         []string
 
 	mu        sync.Mutex
 	usage     []Usage
 	workerCPU []float64
 	loopback  []uint64
+	host      []hostTimes
 }
 
-func newMonitor(servers []server, workers []*drive.Process) *monitor {
-	m := &monitor{servers: servers, workers: workers, serverGauges: make([]gauge, len(servers)), workerGauges: make([]gauge, len(workers))}
+func newMonitor(servers []server, workers []*drive.Process, cpus []string) *monitor {
+	m := &monitor{servers: servers, workers: workers, cpus: cpus, serverGauges: make([]gauge, len(servers)), workerGauges: make([]gauge, len(workers))}
 	for _, s := range servers {
 		m.usage = append(m.usage, Usage{Name: s.name})
 	}
@@ -96,6 +98,7 @@ func (m *monitor) sample() {
 		total += cpu
 	}
 	m.workerCPU, m.loopback = append(m.workerCPU, total), append(m.loopback, loopbackBytes())
+	m.host = append(m.host, readHost(m.cpus))
 }
 
 // busiest orders the servers by their CPU use in the last second.
@@ -116,15 +119,19 @@ func (m *monitor) busiest() []int {
 // summarise adds the samples to a step that has its counts, once run has returned.
 func (m *monitor) summarise(step *Step) {
 	ops, serverCPU := max(step.Rate*float64(step.Seconds), 1), 0.0
+	from, to := step.Warmup, step.Warmup+step.Seconds
 	for _, u := range m.usage {
 		// The first sample only set the gauges.
 		u.Cores, u.RSS, u.Disk = u.Cores[1:], u.RSS[1:], u.Disk[1:]
-		serverCPU += sum(u.Cores[step.Warmup:])
+		serverCPU += sum(u.Cores[from:to])
+		step.PeakRSS = max(step.PeakRSS, slices.Max(u.RSS))
 		step.Servers = append(step.Servers, u)
 	}
 	step.ServerCPU = round(serverCPU * 1e6 / ops)
-	step.GeneratorCores = round(sum(m.workerCPU[1+step.Warmup:]) / float64(step.Seconds))
-	step.LoopbackBytes = round(float64(m.loopback[len(m.loopback)-1]-m.loopback[step.Warmup]) / ops)
+	generatorCPU := sum(m.workerCPU[1+from : 1+to])
+	step.GeneratorCores, step.GeneratorCPU = round(generatorCPU/float64(step.Seconds)), round(generatorCPU*1e6/ops)
+	step.LoopbackBytes = round(float64(m.loopback[to]-m.loopback[from]) / ops)
+	step.Host = hostBetween(m.host[from], m.host[to], serverCPU+generatorCPU)
 }
 
 func sum(values []float64) (total float64) {

@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/bench/drive"
@@ -27,6 +28,7 @@ type Result struct {
 	IDs          string       `json:"ids"`
 	TLS          bool         `json:"tls"`
 	Workers      int          `json:"workers"`
+	Clients      int          `json:"go_clients,omitempty"`
 	Steps        []*Step      `json:"steps"`
 	// HighestRate is the best rate of a search whose p99 was within SearchLimit.
 	HighestRate float64 `json:"highest_rate,omitempty"`
@@ -44,6 +46,8 @@ type Result struct {
 // and Counters take it in.
 type Step struct {
 	Offered float64 `json:"offered,omitempty"`
+	// Burst is the factor by which the rate rose at times.
+	Burst   float64 `json:"burst,omitempty"`
 	Callers int     `json:"callers,omitempty"`
 	Warmup  int     `json:"warmup_s"`
 	Seconds int     `json:"seconds"`
@@ -53,6 +57,13 @@ type Step struct {
 	Classes []Waits `json:"classes"`
 	// Sides are the slots of --apart, and the rest.
 	Sides []Waits `json:"sides,omitempty"`
+	// Small is all classes but those of large values, if there are both.
+	Small *Waits `json:"small,omitempty"`
+	// With impatient clients, these time error replies and results that came too late, from when each command was sent.
+	Refusals Waits     `json:"refusals,omitzero"`
+	Unwanted Waits     `json:"unwanted,omitzero"`
+	Overload *Overload `json:"overload,omitempty"`
+	Host     Host      `json:"host"`
 	// Lag is the generator's own delay, which the waits include.
 	Lag        Waits             `json:"lag"`
 	Errors     map[string]int64  `json:"errors,omitempty"`
@@ -60,11 +71,16 @@ type Step struct {
 	Series     []Point           `json:"series"`
 	Events     []Event           `json:"events,omitempty"`
 
-	Servers        []Usage            `json:"servers,omitempty"`
-	ServerCPU      float64            `json:"server_cpu_us_per_op,omitempty"`
-	GeneratorCores float64            `json:"generator_cores"`
-	LoopbackBytes  float64            `json:"loopback_bytes_per_op"`
-	Counters       map[string]float64 `json:"counters,omitempty"`
+	Servers        []Usage `json:"servers,omitempty"`
+	ServerCPU      float64 `json:"server_cpu_us_per_op,omitempty"`
+	GeneratorCores float64 `json:"generator_cores"`
+	GeneratorCPU   float64 `json:"generator_cpu_us_per_op"`
+	PeakRSS        float64 `json:"peak_rss_mb,omitempty"`
+	// DiskBytes and PeerBytes are those of all nodes together, for each write that was answered.
+	DiskBytes     float64            `json:"disk_bytes_per_write,omitempty"`
+	PeerBytes     float64            `json:"peer_bytes_per_write,omitempty"`
+	LoopbackBytes float64            `json:"loopback_bytes_per_op"`
+	Counters      map[string]float64 `json:"counters,omitempty"`
 }
 
 // Waits describes how long some operations took, from when each was due.
@@ -169,10 +185,18 @@ func newPoint(s *drive.Second) Point {
 func (s *Step) summarise(classes []string, measured *drive.Second) {
 	s.All, s.Sides, s.Lag = newWaits("all", measured.All()), newSides(measured), newWaits("", &measured.Lag)
 	s.Rate, s.Errors, s.ErrorTexts = round(float64(measured.Completed)/float64(s.Seconds)), measured.Errors, measured.Texts
+	s.Refusals, s.Unwanted = newWaits("", &measured.Refusals), newWaits("", &measured.Unwanted)
+	var small drive.Tally
 	for i, name := range classes {
+		if !strings.HasPrefix(name, work.LargeGroup) {
+			small.Merge(&measured.Classes[i])
+		}
 		if w := newWaits(name, &measured.Classes[i]); w.Ops+w.Failed > 0 {
 			s.Classes = append(s.Classes, w)
 		}
+	}
+	if small.Answered() < s.All.Ops {
+		s.Small = new(newWaits("all but large", &small))
 	}
 }
 

@@ -20,8 +20,10 @@ import (
 // runner holds one run together.
 type runner struct {
 	Options
-	config   drive.Config
-	plan     *work.Plan
+	config drive.Config
+	plan   *work.Plan
+	// cpus are those of the machine that the run uses.
+	cpus     []string
 	progress io.Writer
 	// cluster is nil with --addr.
 	cluster *cluster
@@ -46,7 +48,7 @@ func Run(ctx context.Context, o Options, worker []string, progress io.Writer) (*
 		defer r.cluster.remove()
 		r.config.Remote.Addr = r.cluster.Addrs()
 	}
-	err = r.runWith(ctx, func(i int) []string { return m.pinned(worker, i, r.config.Workers) })
+	err = r.runWith(ctx, func(i int) []string { return m.pinned(worker, i, r.config.Workers, max(r.config.Threads, 1)) })
 	if r.cluster != nil {
 		err = errors.Join(err, r.cluster.crashes())
 	}
@@ -63,6 +65,7 @@ func (r *runner) prepare() (m machine, err error) {
 	if r.config, err = r.settle(m); err != nil {
 		return m, err
 	}
+	r.cpus = m.cpus
 	r.config.Remote = remote.Flags{Addr: r.Addr, Access: r.Access}
 	r.plan, err = work.NewPlan(r.config.Work)
 	return m, err
@@ -96,8 +99,11 @@ func (r *runner) runWith(ctx context.Context, worker func(i int) []string) error
 		publish(r.crew.shared.Routes, target.Addrs, table)
 		background.Go(func() { followRoutes(ctx, target, r.crew.shared.Routes, table.Tag) })
 	}
-	if r.config.Barrier > 0 {
-		background.Go(func() { promptReplicas(ctx, target) })
+	if r.config.Sharded {
+		publishShards(r.crew.shared.Routes, len(target.Addrs))
+		for _, addr := range target.Addrs {
+			background.Go(func() { promptReplicas(ctx, target, addr) })
+		}
 	}
 	return r.stages(ctx)
 }
@@ -140,9 +146,9 @@ func (r *runner) connect(ctx context.Context) error {
 	}
 	r.result = &Result{
 		System: r.System, Workload: c.Work, Nodes: len(c.Remote.Addr), CoresPerNode: r.CoresPerNode, Conns: out.conns,
-		Pipeline: c.Pipeline, Route: r.Route, IDs: c.IDs, TLS: r.Creds != "" || r.CA != "", Workers: c.Workers,
+		Pipeline: c.Pipeline, Route: r.Route, IDs: c.IDs, TLS: r.Creds != "" || r.CA != "", Workers: c.Workers, Clients: c.Clients,
 	}
-	if !c.ToOwner {
+	if !c.ToOwner && !c.Sharded {
 		r.result.Route = "fixed"
 	}
 	return nil
@@ -182,10 +188,13 @@ func (r *runner) bulk(ctx context.Context, stage drive.Stage, verb string) (*dri
 }
 
 func (r *runner) loads(ctx context.Context) error {
+	if len(r.Overload) > 0 {
+		return r.overload(ctx)
+	}
 	if r.Search > 0 {
 		var err error
 		r.result.HighestRate, err = search(r.Rate[0], func(rate float64) (bool, error) {
-			step, err := r.load(ctx, rate)
+			step, err := r.load(ctx, r.phase(rate))
 			return err == nil && step.All.P99.within(r.Search), err
 		})
 		r.result.SearchLimit = millis(r.Search)
@@ -195,7 +204,7 @@ func (r *runner) loads(ctx context.Context) error {
 		r.Rate = []float64{0}
 	}
 	for _, rate := range r.Rate {
-		if _, err := r.load(ctx, rate); err != nil {
+		if _, err := r.load(ctx, r.phase(rate)); err != nil {
 			return err
 		}
 	}

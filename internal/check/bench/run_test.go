@@ -64,6 +64,10 @@ func pass(t *testing.T, f *fake, flags string) *Step {
 
 func TestHonestServerPassesEveryWorkload(t *testing.T) {
 	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
+	runs = append(runs, "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
+	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry"} {
+		runs = append(runs, name+" --clients 3")
+	}
 	for _, flags := range append(runs, work.Names()...) {
 		t.Run(flags, func(t *testing.T) {
 			t.Parallel()
@@ -121,6 +125,7 @@ func TestLiesAreCaught(t *testing.T) {
 		{"stale read", "storm --registers 1 --writes 0.5", replay("REG.GET"), []string{"version is older"}},
 		{"add acknowledged and not applied", "hot", replay("REG.ADD"), []string{"version is older", "one version"}},
 		{"add applied twice", "hot", lie("REG.ADD", twice), []string{"above the count of adds"}},
+		{"add applied twice, through the Go client", "hot --clients 1", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"script applied twice", "script", lie("EVAL", twice), []string{"above the count of adds"}},
 		{"set applied twice", "rewrite --registers 1 --no-preload", func(f *fake, r request) []byte {
 			defer f.run(r.args...)
@@ -262,7 +267,7 @@ func TestFrozenNodeIsLeftAndReturnedTo(t *testing.T) {
 		}
 		return honest(f, r)
 	}}
-	f.hold = func(node int) {
+	f.hold = func(node int, _ []string) {
 		f.mu.Lock()
 		frozen := node == 0 && f.requests > 0
 		f.mu.Unlock()
@@ -274,7 +279,7 @@ func TestFrozenNodeIsLeftAndReturnedTo(t *testing.T) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	// Four connections can have held four requests; the rest came after the return.
-	if step.Errors["silent"] == 0 || served <= 4 || step.All.Max < millis(250*time.Millisecond) {
+	if step.Errors["hedged"] == 0 || served <= 4 || step.All.Max < millis(250*time.Millisecond) {
 		t.Errorf("errors %v, node 0 served %d, longest wait %v ms", step.Errors, served, step.All.Max)
 	}
 }
@@ -317,16 +322,22 @@ func TestTLSAndPassword(t *testing.T) {
 
 func TestBadOptionsAreRefused(t *testing.T) {
 	for flags, want := range map[string]string{
-		"stampede":             "no workload",
-		"--rate 0":             "--rate must",
-		"--rate 5 --callers 5": "closed loop",
-		"--registers=-1":       "negative",
-		"--writes 2":           "from 0 to 1",
-		"--duration 1500ms":    "whole seconds",
-		"--prefix {a}":         "braces",
-		"--kill-at 1s":         "local cluster",
-		"--system valkey":      "plain counters",
-		"hot --search 10ms":    "--search needs",
+		"stampede":               "no workload",
+		"--rate 0":               "--rate must",
+		"--rate 5 --callers 5":   "closed loop",
+		"--registers=-1":         "negative",
+		"--writes 2":             "from 0 to 1",
+		"--duration 1500ms":      "whole seconds",
+		"--prefix {a}":           "braces",
+		"--kill-at 1s":           "local cluster",
+		"--system valkey":        "plain counters",
+		"--small-size 4-9":       "--small-size must",
+		"--overload 2 --rate 5":  "its own rates",
+		"hot --burst 2":          "need a --rate",
+		"--bulk 1e9":             "--bulk must",
+		"--hang-up":              "needs --impatient",
+		"--clients 1 --ids uuid": "--clients needs",
+		"hot --search 10ms":      "--search needs",
 	} {
 		if _, err := try(t, &fake{addrs: []string{"127.0.0.1:0"}}, flags); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gave %v, want %q", flags, err, want)
@@ -362,5 +373,63 @@ func TestRetriesStayWithTheMembers(t *testing.T) {
 	}
 	if apart, rest := step.Sides[0].Ops, step.Sides[1].Ops; apart == 0 || rest == 0 || apart+rest != step.All.Ops {
 		t.Errorf("%d operations were divided into %d and %d", step.All.Ops, apart, rest)
+	}
+}
+
+func TestImpatientClientsRepeatWithTheSameID(t *testing.T) {
+	for _, flags := range []string{"", "--hang-up"} {
+		// The first add is held until another copy of it has been run.
+		var mu sync.Mutex
+		var firstID string
+		repeated := make(chan struct{})
+		release := sync.OnceFunc(func() { close(repeated) })
+		f := &fake{behave: honest}
+		f.hold = func(_ int, args []string) {
+			mu.Lock()
+			first := args[0] == "ONCE" && firstID == ""
+			if first {
+				firstID = args[1]
+			} else if args[0] == "ONCE" && args[1] == firstID {
+				release()
+			}
+			mu.Unlock()
+			if first {
+				<-repeated
+			}
+		}
+		step := pass(t, f.start(t, nil), "hot --rate 100 --pipeline 1 --conns 30 --impatient 50ms "+flags)
+		if step.Errors["impatient"] == 0 {
+			t.Errorf("%q: errors %v", flags, step.Errors)
+		}
+	}
+}
+
+func TestOverloadOffersMultiplesOfThePeak(t *testing.T) {
+	f := &fake{behave: honest, hold: func(int, []string) { time.Sleep(time.Millisecond) }}
+	result, err := try(t, f.start(t, nil), "hot --callers 2 --overload 3 --impatient 10s")
+	if err != nil || result.Err() != nil {
+		t.Fatal(err, result)
+	}
+	peak, step := result.Steps[0].Rate, result.Steps[1]
+	if offered := float64(step.All.Ops + step.All.Failed); math.Abs(offered-3*peak) > 6*math.Sqrt(3*peak) || step.Overload.Peak != peak {
+		t.Errorf("%.0f operations came in a second, after a peak of %.0f", offered, peak)
+	}
+}
+
+func TestHostIsBlamedOnlyIfItWasBusy(t *testing.T) {
+	for _, test := range []struct {
+		used hostTimes
+		p99  Millis
+		want Host
+	}{
+		{hostTimes{all: 100, idle: 49}, 50, Host{Others: 0.01}},
+		{hostTimes{all: 100, idle: 45, stolen: 5}, 5, Host{Steal: 0.05}},
+		{hostTimes{all: 100, idle: 45, stolen: 5}, 50, Host{Steal: 0.05, TooBusy: true}},
+		{hostTimes{all: 100, idle: 20}, 50, Host{Others: 0.3, TooBusy: true}},
+	} {
+		got := hostBetween(hostTimes{}, test.used, 50)
+		if got.judge(test.p99); got != test.want {
+			t.Errorf("%+v: got %+v", test, got)
+		}
 	}
 }

@@ -47,13 +47,19 @@ func (s *Step) title() string {
 	if s.Callers > 0 {
 		return fmt.Sprintf("closed loop of %d callers for %d s", s.Callers, s.Seconds)
 	}
+	if s.Burst > 0 {
+		return fmt.Sprintf("open loop at %.0f ops/s, with bursts of %.0f, for %d s", s.Offered, s.Offered*s.Burst, s.Seconds)
+	}
 	return fmt.Sprintf("open loop at %.0f ops/s for %d s", s.Offered, s.Seconds)
 }
 
 // WriteText prints the result for people.
 func (r *Result) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "\n%s on %s: %d nodes, %d registers, %d connections (pipeline %d, route %s), ids %s, seed %d\n",
-		r.Workload.Name, r.System, r.Nodes, r.Workload.Registers, r.Conns, r.Pipeline, r.Route, r.IDs, r.Workload.Seed)
+	through := fmt.Sprintf("%d connections (pipeline %d, route %s), ids %s", r.Conns, r.Pipeline, r.Route, r.IDs)
+	if r.Clients > 0 {
+		through = fmt.Sprintf("%d Go clients (route %s)", r.Clients, r.Route)
+	}
+	fmt.Fprintf(w, "\n%s on %s: %d nodes, %d registers, %s, seed %d\n", r.Workload.Name, r.System, r.Nodes, r.Workload.Registers, through, r.Workload.Seed)
 	for _, step := range r.Steps {
 		step.writeText(w)
 	}
@@ -70,7 +76,11 @@ func (s *Step) writeText(w io.Writer) {
 	fmt.Fprintf(w, "\n%s: %.0f ops/s answered\n", s.title(), s.Rate)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "class\tops\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
-	for _, c := range slices.Concat(s.Classes, []Waits{s.All}, s.Sides) {
+	rows := slices.Concat(s.Classes, []Waits{s.All}, s.Sides)
+	if s.Small != nil {
+		rows = append(rows, *s.Small)
+	}
+	for _, c := range rows {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%v\t%v\t%v\t%v\t\n", c.Class, c.Ops, c.Failed, c.P50, c.P99, c.P999, c.Max)
 	}
 	_ = table.Flush()
@@ -80,12 +90,14 @@ func (s *Step) writeText(w io.Writer) {
 	if len(s.Errors) > 0 {
 		fmt.Fprintln(w, "failed attempts:", describeErrors(s.Errors, s.ErrorTexts))
 	}
+	s.writeOverload(w)
 	s.writeGenerator(w)
+	s.Host.writeText(w)
 	s.writeServers(w)
 }
 
 func (s *Step) writeGenerator(w io.Writer) {
-	fmt.Fprintf(w, "generator: %.2f cores", s.GeneratorCores)
+	fmt.Fprintf(w, "generator: %.2f cores, %.1f µs an operation", s.GeneratorCores, s.GeneratorCPU)
 	if s.Callers == 0 {
 		fmt.Fprintf(w, ", own lag p99 %v ms, max %v ms", s.Lag.P99, s.Lag.Max)
 	}
@@ -100,6 +112,9 @@ func (s *Step) writeServers(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "servers: %.1f µs of CPU an operation", s.ServerCPU)
+	if s.DiskBytes > 0 {
+		fmt.Fprintf(w, ", %.0f disk and %.0f peer bytes a write", s.DiskBytes, s.PeerBytes)
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
 		fmt.Fprintf(w, ", %s %.0f", name, s.Counters[name])
 	}
@@ -107,7 +122,7 @@ func (s *Step) writeServers(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "node\tcores\tRSS MB first, peak, last\tdisk MB first, peak, last\t")
 	for _, u := range s.Servers {
-		fmt.Fprintf(table, "%s\t%.2f\t%s\t%s\t\n", u.Name, sum(u.Cores[s.Warmup:])/float64(s.Seconds), course(u.RSS), course(u.Disk))
+		fmt.Fprintf(table, "%s\t%.2f\t%s\t%s\t\n", u.Name, sum(u.Cores[s.Warmup:][:s.Seconds])/float64(s.Seconds), course(u.RSS), course(u.Disk))
 	}
 	_ = table.Flush()
 }

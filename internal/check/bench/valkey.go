@@ -5,16 +5,25 @@ package bench
 import (
 	"context"
 
+	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
 )
+
+// publishShards deals the slots to primaries that know nothing of each other.
+func publishShards(routes *drive.Routes, shards int) {
+	for slot := range keyslot.Count {
+		routes.Set(slot, []uint32{uint32(slot%shards + 1)})
+	}
+}
 
 // promptReplicas keeps Valkey asking its replicas how far they have synced. It
 // asks once when a client starts to wait, and if that answer comes before the
 // replica's fsync, the client waits up to a second for the next. A wait that can
 // only time out, repeated, has it ask every few milliseconds.
-func promptReplicas(ctx context.Context, target remote.Target) {
-	conn, err := target.Dial(ctx, target.Addrs[0])
+func promptReplicas(ctx context.Context, target remote.Target, primary string) {
+	conn, err := target.Dial(ctx, primary)
 	if err != nil {
 		return // The workers report it.
 	}

@@ -38,10 +38,19 @@ type Config struct {
 	IDs                       string
 	// Lanes is the number of lanes used in turn. More are made if all are busy.
 	Lanes int
-	// Gather is how long an open loop collects operations before it sends them.
+	// Gather is the least time between two turns of an open loop, in which operations
+	// and replies collect.
 	Gather time.Duration
-	// Silence is how long a node may owe replies before its operations go elsewhere.
+	// Silence is how long a node may owe replies before its operations are hedged.
 	Silence time.Duration
+	// Impatience, unless 0, is how long an attempt is awaited. It is then repeated at once
+	// and with no budget, and with HangUp its connection is closed.
+	Impatience time.Duration
+	HangUp     bool
+	// Clients, unless 0, is the number of Go clients that carry the load, on Threads threads a worker.
+	Clients, Threads int
+	// Sharded says that only a key's owner can serve it.
+	Sharded bool
 	// Timeout is how long after it was due an operation is given up.
 	Timeout time.Duration
 	// Barrier is the number of replicas that must have synced a batch of writes,
@@ -77,4 +86,20 @@ type Phase struct {
 	Length  time.Duration
 	Rate    float64
 	Callers int
+	Burst   Burst
+}
+
+// Burst multiplies an open loop's rate by Factor for Length, first at the time First
+// from the start and again after each Period. The zero value is no burst.
+type Burst struct {
+	Factor                float64
+	First, Length, Period time.Duration
+}
+
+// factorAt returns the multiple of the rate at a time from the start.
+func (b *Burst) factorAt(at time.Duration) float64 {
+	if b.Length > 0 && at >= b.First && (at-b.First)%b.Period < b.Length {
+		return b.Factor
+	}
+	return 1
 }

@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -22,7 +24,7 @@ type conn struct {
 	tls  *tls.Conn
 	node *node
 	// owed holds what each coming reply is for.
-	owed    fifo.Queue[slot]
+	owed    fifo.Queue[attempt]
 	decoder resp.Decoder
 	// partial is the start of a reply.
 	partial []byte
@@ -31,6 +33,8 @@ type conn struct {
 	// held are writes that have their reply and wait for their barrier's.
 	held []*task
 	uses int
+	// abandoned counts the oldest of owed, with which patience has run out.
+	abandoned int
 
 	// free and dirty say whether it is in node.free and loop.dirty.
 	free, dirty         bool
@@ -38,12 +42,18 @@ type conn struct {
 	awaitsRoom, dropped bool
 }
 
-// slot is a command in flight. With no task and no barrier it was abandoned: its
-// task went to another node, and its reply only shows that this one is back.
-type slot struct {
-	task    *task
-	barrier bool
+// attempt is a command in flight, or a barrier.
+type attempt struct {
+	task *task
+	// round is the task's when it was sent.
+	round          uint32
+	hedge, barrier bool
+	sent           time.Duration
 }
+
+// awaited is false once the task has gone on without this attempt. Its reply then
+// only shows that the node is there.
+func (a *attempt) awaited() bool { return a.task != nil && a.task.round == a.round }
 
 var errUnasked = errors.New("a reply came that no command asked for")
 
@@ -71,12 +81,13 @@ func (l *loop) offer(c *conn) {
 	}
 }
 
-func (l *loop) expect(c *conn, s slot) {
+func (l *loop) expect(c *conn, a attempt) {
 	if c.node.owed == 0 {
 		c.node.heard = l.now
 	}
 	c.node.owed++
-	c.owed.Push(s)
+	a.sent = l.now
+	c.owed.Push(a)
 }
 
 // flush sends each connection's batch with one system call.
@@ -94,7 +105,7 @@ func (l *loop) flush() {
 		if c.needsBarrier {
 			c.needsBarrier = false
 			*c.batch() = resp.AppendCommand(*c.batch(), "WAITAOF", "1", strconv.Itoa(l.cfg.Barrier), "0")
-			l.expect(c, slot{barrier: true})
+			l.expect(c, attempt{barrier: true})
 		}
 		l.offer(c)
 		if err := l.write(c); err != nil {
@@ -170,13 +181,29 @@ func unlessBlocked(err error) error {
 	return err
 }
 
+// prefetch starts to load a coming reply's task and, once that has arrived, its part of the ledger.
+func (l *loop) prefetch(c *conn) {
+	if c.owed.Len() > 2*lookAhead {
+		prefetch.Value(c.owed.Nth(2 * lookAhead).task)
+	}
+	if c.owed.Len() > lookAhead/2 {
+		if t := c.owed.Nth(lookAhead / 2).task; t != nil {
+			l.source.Prefetch(&t.op)
+		}
+	}
+}
+
 // consume handles the replies that data completes.
 func (l *loop) consume(c *conn, data []byte) error {
 	if len(c.partial) > 0 {
 		c.partial = append(c.partial, data...)
 		data = c.partial
 	}
+	for i := range min(c.owed.Len(), 2*lookAhead) {
+		prefetch.Value(c.owed.Nth(i).task)
+	}
 	for len(data) > 0 {
+		l.prefetch(c)
 		reply, size, err := c.decoder.Decode(data)
 		if err != nil {
 			return err
@@ -188,6 +215,7 @@ func (l *loop) consume(c *conn, data []byte) error {
 			return errUnasked
 		}
 		c.node.owed--
+		c.abandoned = max(c.abandoned-1, 0)
 		l.replied(c, c.owed.Pop(), reply)
 		data = data[size:]
 	}

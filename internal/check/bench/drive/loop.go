@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxEvents keeps a turn of the loop short, so that sending stays punctual.
-	maxEvents = 64
+	maxEvents = 256
 	// tick is the longest sleep, and the period of the slow chores.
 	tick = time.Millisecond
 )
@@ -49,7 +49,11 @@ type loop struct {
 	nextTick time.Duration
 	paused   paused
 	budget   routing.Budget
-	idle     []*task
+	// goClients is nil unless they carry the load.
+	goClients *goClients
+	// turnBegan is when the loop last stopped waiting.
+	turnBegan time.Duration
+	idle      []*task
 	// open counts the tasks that have not ended.
 	open int
 	schedule
@@ -75,7 +79,10 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 		// Workers give their odd connections to different nodes.
 		l.nodes = append(l.nodes, &node{addr: addr, want: max((conns+(i+worker)%nodes)/nodes, 1)})
 	}
-	return l, nil
+	if cfg.Clients > 0 {
+		l.goClients, err = dialGoClients(&cfg, target, cfg.share(worker, cfg.Clients), l.source)
+	}
+	return l, err
 }
 
 // run returns only if the kernel refuses to poll.
@@ -95,6 +102,7 @@ func (l *loop) run(phases <-chan Phase) error {
 			l.adopt(d)
 			l.replenish(d.node)
 		}
+		l.collectCalls()
 		l.dispatch()
 		l.generate()
 		l.flush()
@@ -106,6 +114,7 @@ func (l *loop) chores(phases <-chan Phase) {
 		l.watch(n)
 		l.replenish(n)
 	}
+	l.losePatience()
 	if l.active {
 		l.report()
 		return
@@ -118,14 +127,37 @@ func (l *loop) chores(phases <-chan Phase) {
 }
 
 // poll waits for replies, but not beyond the next thing to do.
+//
+// Under an open loop it first sleeps out the turn without watching the sockets. A reply
+// then wakes no one, which on loopback would be the server's work too.
 func (l *loop) poll() error {
-	n, err := waitForEvents(l.epoll, l.events[:], min(l.nextTick, l.nextWork())-Now())
+	wait := min(l.nextTick, l.nextWork()) - Now()
+	if l.phase.Rate > 0 || l.viaGoClients() {
+		l.sleep(l.turnBegan + l.cfg.Gather - Now())
+		wait = min(l.nextTick, l.nextWork()) - Now()
+	}
+	if l.viaGoClients() {
+		wait = 0
+	}
+	n, err := waitForEvents(l.epoll, l.events[:], wait)
+	l.turnBegan = Now()
 	for _, e := range l.events[:n] {
 		if c := l.conns[e.Fd]; c != nil {
 			l.ready(c, e.Events)
 		}
 	}
 	return unlessBlocked(err)
+}
+
+// sleep is finer than Go's timers. It gives up its processor only if callers need it.
+func (l *loop) sleep(d time.Duration) {
+	switch t := unix.NsecToTimespec(int64(d)); {
+	case d <= 0:
+	case l.goClients != nil:
+		_ = unix.Nanosleep(&t, nil) // A signal only makes the turn early.
+	default:
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
+	}
 }
 
 // waitForEvents is epoll_wait with a timeout finer than a millisecond. It hides

@@ -77,7 +77,7 @@ func (l *loop) choose(t *task) *node {
 		}
 		busy = lessBusy(t, busy, n)
 	}
-	if reached {
+	if reached || l.cfg.Sharded {
 		return busy
 	}
 	return l.chooseAny(t)
@@ -125,67 +125,26 @@ func (l *loop) hear(n *node) {
 	}
 }
 
-// watch acts on a node that has owed replies for too long.
-func (l *loop) watch(n *node) {
-	switch wait := l.now - n.heard; {
-	case n.owed == 0:
-	case wait > l.cfg.Timeout:
-		for _, c := range l.conns {
-			if c != nil && c.node == n && c.owed.Len() > 0 {
-				l.broken(c, errNoReply)
-			}
-		}
-	case wait > n.patience.Limit(l.cfg.Silence, l.now) && n.health == up && l.otherIsUp(n):
-		l.evacuate(n, silent, failSilent)
-	}
-}
-
-func (l *loop) otherIsUp(n *node) bool {
-	for _, other := range l.nodes {
-		if other != n && other.health == up {
-			return true
-		}
-	}
-	return false
-}
-
-// evacuate takes a node out of use, and sends elsewhere whatever waits for it
-// and is safe to send twice. Its connections stay open.
-func (l *loop) evacuate(n *node, h health, why string) {
-	n.health = h
-	for _, c := range l.conns {
-		if c == nil || c.node != n {
-			continue
-		}
-		for i := range c.owed.Len() {
-			if s := c.owed.Nth(i); s.task != nil && s.task.idempotent() {
-				t := s.task
-				s.task = nil
-				l.attemptFailed(t, n, why, n.addr)
-			}
-		}
-	}
-	for n.backlog.Len() > 0 {
-		l.route(n.backlog.Pop())
-	}
-}
-
 // broken handles a connection that failed. The first one stands for all of its
 // node's, because a dying process takes a long time to close thousands.
 func (l *loop) broken(c *conn, err error) {
 	n := c.node
 	l.drop(c)
 	if n.health != down {
-		l.evacuate(n, down, failBroken)
+		n.health = down
+		l.evacuate(n, failBroken)
 	}
-	tasks := c.held
-	for n.owed -= c.owed.Len(); c.owed.Len() > 0; {
-		if t := c.owed.Pop().task; t != nil {
-			tasks = append(tasks, t)
-		}
+	l.loseAll(c, failBroken, n.addr+": "+err.Error())
+}
+
+// loseAll fails the attempts of a connection that has been dropped.
+func (l *loop) loseAll(c *conn, prefix, text string) {
+	for _, t := range c.held {
+		l.attemptFailed(t, c.node, prefix, text)
 	}
-	for _, t := range tasks {
-		l.attemptFailed(t, n, failBroken, n.addr+": "+err.Error())
+	for c.node.owed -= c.owed.Len(); c.owed.Len() > 0; {
+		a := c.owed.Pop()
+		l.lose(&a, c.node, prefix, text)
 	}
 }
 
@@ -204,7 +163,7 @@ func (l *loop) replenish(n *node) {
 			n.nextDial = l.now + probeGap
 		case n.health != up || n.dials == maxDials || n.open+n.dials >= n.want:
 			return
-		case l.phase.Stage != Connect && l.cfg.ConnUses == 0:
+		case l.phase.Stage != Connect && l.cfg.ConnUses == 0 && !l.cfg.HangUp:
 			n.nextDial = max(n.nextDial, l.now-time.Millisecond) + time.Second*time.Duration(l.cfg.Workers)/redialRate
 		}
 		n.dials++

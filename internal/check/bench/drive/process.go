@@ -101,7 +101,7 @@ func Main() error {
 		return err
 	}
 	// The loop keeps one thread; dialling and reporting must not wait for it.
-	runtime.GOMAXPROCS(2)
+	runtime.GOMAXPROCS(max(h.Config.Threads, 2))
 	phases, reports, failed := make(chan Phase), make(chan Report, reportQueue), make(chan error, 3)
 	l, err := newLoop(h.Config, h.Worker, plan, shared, reports)
 	if err != nil {

@@ -22,13 +22,15 @@ func (p *paused) Pop() any {
 	return last
 }
 
-// retry sends a task to another node: the first time at once, and later after a pause.
+// retry sends a task to another node than from, which may be nil: the first time at once, and later after a pause.
 func (l *loop) retry(t *task, from *node) {
-	first := t.avoid == nil && t.pauses == 0
-	if t.avoid = from; first {
-		l.route(t)
-	} else {
+	first := !t.retried && t.pauses == 0
+	t.avoid, t.retried = from, true
+	switch {
+	case !first && l.cfg.Impatience == 0:
 		l.pause(t)
+	case !l.gaveUp(t):
+		l.route(t)
 	}
 }
 
@@ -43,7 +45,7 @@ func (l *loop) resume() {
 	for len(l.paused) > 0 && l.paused[0].retryAt <= l.now {
 		switch t := heap.Pop(&l.paused).(*task); {
 		case l.gaveUp(t):
-		case l.choose(t) != nil && l.budget.Spend(l.now):
+		case l.choose(t) != nil && (l.cfg.Impatience > 0 || l.budget.Spend(l.now)):
 			l.route(t)
 		default:
 			l.pause(t)

@@ -14,6 +14,8 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// maxBurst bounds the operations started in one turn of the loop.
 	maxBurst = 1024
+	// lookAhead is how many operations have their memory loading at once.
+	lookAhead = 16
 	// maxOpen bounds a worker's unfinished operations. Those beyond it fail.
 	maxOpen = 1 << 19
 	// A preload or an audit keeps up to bulkOps operations, or bulkBytes of
@@ -37,9 +39,8 @@ type schedule struct {
 	widest  int
 	fastest time.Duration
 	// next is when an open loop's next operation is due, in fractional nanoseconds
-	// from the start, and gathered is when it last took some up.
-	next     float64
-	gathered time.Duration
+	// from the start.
+	next float64
 	// register is the next one for this worker to preload or audit.
 	register int
 	// seconds are those not yet reported, and reported counts the others.
@@ -81,7 +82,8 @@ func (l *loop) pace(wait time.Duration) {
 
 // advance draws the next arrival of a Poisson process.
 func (l *loop) advance() {
-	l.next += l.arrivals.ExpFloat64() * float64(time.Second) * float64(l.cfg.Workers) / l.phase.Rate
+	rate := l.phase.Rate * l.phase.Burst.factorAt(time.Duration(l.next))
+	l.next += l.arrivals.ExpFloat64() * float64(time.Second) * float64(l.cfg.Workers) / rate
 }
 
 // frontier is the earliest time at which an operation may yet be due, or never.
@@ -101,29 +103,32 @@ func (l *loop) frontier() time.Duration {
 
 // nextWork is when generate will have something to do, if no reply comes first.
 func (l *loop) nextWork() time.Duration {
-	switch {
-	case l.phase.Rate > 0:
-		return max(l.frontier(), l.gathered+l.cfg.Gather)
-	case l.open < l.window:
+	if l.phase.Rate > 0 || l.open < l.window {
 		return l.frontier()
 	}
 	return never
 }
 
-// generate starts the operations that are due.
+// generate starts the operations that are due, a few at a time so that their cache misses overlap.
 func (l *loop) generate() {
-	for i := range maxBurst {
-		if l.nextWork() > l.now {
-			if i > 0 {
-				l.gathered = l.now
+	var batch [lookAhead]*task
+	for range maxBurst / lookAhead {
+		n, tries := 0, 0
+		for ; tries < lookAhead && l.nextWork() <= l.now; tries++ {
+			due, t := l.frontier(), l.newTask()
+			if l.fill(t) {
+				l.admit(t, due)
+				batch[n] = t
+				n++
+			} else {
+				l.idle = append(l.idle, t)
 			}
-			return
 		}
-		due, t := l.frontier(), l.newTask()
-		if l.fill(t) {
-			l.admit(t, due)
-		} else {
-			l.idle = append(l.idle, t)
+		for _, t := range batch[:n] {
+			l.start(t)
+		}
+		if tries < lookAhead {
+			return
 		}
 	}
 }
@@ -152,12 +157,15 @@ func (l *loop) admit(t *task, due time.Duration) {
 	if l.phase.Rate > 0 {
 		t.second.Lag.Record(l.now - due)
 	}
+}
+
+func (l *loop) start(t *task) {
 	if l.open > maxOpen {
 		t.second.countError(failBacklog, "too many operations are unanswered", 1)
 		l.fail(t)
-		return
+	} else {
+		l.route(t)
 	}
-	l.route(t)
 }
 
 func (l *loop) second(index int) *Second {

@@ -95,6 +95,9 @@ type Second struct {
 	Completed int64
 	// Lag is how late the generator itself was in taking each operation up.
 	Lag Tally
+	// With Config.Impatience, these time the replies that came during the second from when
+	// their commands were sent: errors, and results that were no longer awaited.
+	Refusals, Unwanted Tally
 	// Apart and Rest divide the operations by Config.Apart, if that is set.
 	Apart, Rest Tally
 	// Errors counts failed attempts by prefix, retried ones included, and
@@ -122,6 +125,8 @@ func (s *Second) Merge(other *Second) {
 	}
 	s.Completed += other.Completed
 	s.Lag.Merge(&other.Lag)
+	s.Refusals.Merge(&other.Refusals)
+	s.Unwanted.Merge(&other.Unwanted)
 	s.Apart.Merge(&other.Apart)
 	s.Rest.Merge(&other.Rest)
 	for prefix, n := range other.Errors {

@@ -9,18 +9,25 @@ import (
 
 	"github.com/regrid/regrid/internal/check/bench/work"
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 )
 
-const maxErrorText = 160
+const (
+	maxErrorText = 160
+	ruleNoCause  = "an error came that nothing sent could cause"
+)
 
 // Failures that are not error replies. They are counted beside those.
 const (
-	failBroken  = "broken"
-	failSilent  = "silent"
-	failTimeout = "timeout"
-	failBacklog = "backlog"
-	failBarrier = "unsynced"
+	failBroken    = "broken"
+	failSilent    = "silent"
+	failHedged    = "hedged"
+	failImpatient = "impatient"
+	failClient    = "client"
+	failTimeout   = "timeout"
+	failBacklog   = "backlog"
+	failBarrier   = "unsynced"
 )
 
 // task is an operation from when it is due until it ends.
@@ -36,7 +43,15 @@ type task struct {
 	pauses  int
 	retryAt time.Duration
 	// avoid is the node of the last failed attempt.
-	avoid *node
+	avoid   *node
+	retried bool
+	// flying counts the awaited attempts. Raising round disowns them all.
+	flying uint8
+	round  uint32
+	// stuckAt is the node of the attempt that has been hedged.
+	stuckAt *node
+	// caller is the goroutine that runs it through a Go client, if it ever has.
+	caller *caller
 }
 
 // idempotent reports whether the command may be sent while another attempt
@@ -45,6 +60,11 @@ func (t *task) idempotent() bool { return !t.op.Writes() || len(t.id) > 0 }
 
 // route sends a task, or queues it.
 func (l *loop) route(t *task) {
+	if l.viaGoClients() {
+		l.source.Begin(&t.op, l.now)
+		l.goClients.call(t)
+		return
+	}
 	n := l.choose(t)
 	if n == nil {
 		l.pause(t)
@@ -62,6 +82,8 @@ func (l *loop) dispatch() {
 		for n.backlog.Len() > 0 {
 			if l.gaveUp(*n.backlog.Nth(0)) {
 				n.backlog.Pop()
+			} else if n.health != up {
+				l.route(n.backlog.Pop())
 			} else if c := l.connFor(n); c != nil {
 				l.send(c, n.backlog.Pop())
 			} else {
@@ -91,7 +113,8 @@ func (l *loop) send(c *conn, t *task) {
 	}
 	batch := c.batch()
 	*batch = l.source.Append(*batch, &t.op, t.id)
-	l.expect(c, slot{task: t})
+	l.expect(c, attempt{task: t, round: t.round, hedge: t.flying > 0})
+	t.flying++
 	c.uses++
 	c.needsBarrier = c.needsBarrier || l.cfg.Barrier > 0 && t.op.Writes()
 	if !c.dirty {
@@ -100,15 +123,51 @@ func (l *loop) send(c *conn, t *task) {
 	}
 }
 
-func (l *loop) replied(c *conn, s slot, reply resp.Value) {
-	switch {
-	case s.barrier:
+func (l *loop) replied(c *conn, a attempt, reply resp.Value) {
+	if l.cfg.Impatience > 0 {
+		l.timeReply(&a, reply)
+	}
+	switch t := a.task; {
+	case a.barrier:
 		l.passBarrier(c, reply)
-	case s.task == nil:
+	case !a.awaited():
+	case reply.Kind == resp.Error && t.flying > 1:
+		t.flying-- // The other attempt decides.
 	case reply.Kind == resp.Error:
-		l.refused(s.task, c.node, reply.Bytes)
+		t.flying--
+		l.refused(t, c.node, reply.Bytes)
 	default:
-		l.answered(c, s.task, reply)
+		outran := a.hedge && t.stuckAt.health == silent
+		stuckAt := t.stuckAt
+		t.round, t.flying = t.round+1, 0
+		l.answered(c, t, reply)
+		if outran {
+			l.evacuate(stuckAt, failSilent)
+		}
+	}
+}
+
+// timeReply tallies a reply by the time since its command was sent, whatever became of the task.
+func (l *loop) timeReply(a *attempt, reply resp.Value) {
+	switch s := l.currentSecond(); {
+	case s == nil:
+	case reply.Kind == resp.Error:
+		s.Refusals.Record(l.now - a.sent)
+	case !a.awaited():
+		s.Unwanted.Record(l.now - a.sent)
+	}
+}
+
+// lose handles an attempt that will get no reply, or none that is awaited.
+func (l *loop) lose(a *attempt, n *node, prefix, text string) {
+	if !a.awaited() {
+		return
+	}
+	t := a.task
+	a.task = nil
+	t.flying--
+	if t.flying == 0 {
+		l.attemptFailed(t, n, prefix, text)
 	}
 }
 
@@ -120,7 +179,7 @@ func (l *loop) answered(c *conn, t *task, reply resp.Value) {
 	case err != nil:
 		l.wrong(t, err.Error(), t.op.Describe(reply))
 	case more:
-		t.begun, t.pauses, t.avoid = false, 0, nil
+		t.begun, t.retried, t.pauses, t.avoid = false, false, 0, nil
 		if !l.gaveUp(t) {
 			l.route(t)
 		}
@@ -168,7 +227,7 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 	case "UNKNOWN":
 		l.attemptFailed(t, n, prefix, text)
 	case "IDREUSED", "NOTAPPLIED", "WRONGTYPE":
-		l.wrong(t, "an error came that nothing sent could cause", strconv.Quote(text))
+		l.wrong(t, ruleNoCause, strconv.Quote(text))
 	default:
 		t.second.countError(prefix, text, 1)
 		l.fail(t)
@@ -233,6 +292,7 @@ func (l *loop) newTask() *task {
 	if last < 0 {
 		return new(task)
 	}
+	prefetch.Value(l.idle[max(last-lookAhead/4, 0)])
 	t := l.idle[last]
 	l.idle = l.idle[:last]
 	return t
@@ -241,6 +301,6 @@ func (l *loop) newTask() *task {
 func (l *loop) retire(t *task) {
 	t.second.open--
 	l.open--
-	t.begun, t.pauses, t.avoid, t.lane, t.second = false, 0, nil, lanes.Lane{}, nil
+	t.begun, t.retried, t.pauses, t.avoid, t.lane, t.second = false, false, 0, nil, lanes.Lane{}, nil
 	l.idle = append(l.idle, t)
 }

@@ -19,7 +19,7 @@ const (
 // blob is a value that is overwritten: a random stamp, which names the write,
 // and a body that any reader can work out and compare.
 type blob struct {
-	size int
+	sizes Sizes
 	// steady keeps the body the same, so that a write changes only the stamp.
 	steady bool
 	// patch sends only the stamp.
@@ -54,7 +54,7 @@ func (k blob) check(s *Source, op *Op, c *cell, a answer) (bool, error) {
 		op.value = 0
 	case op.verb == get:
 		op.value = stampOf(a.bytes)
-		if len(a.bytes) != k.size || !bytes.Equal(a.bytes[stampSize:], s.body(op)) {
+		if len(a.bytes) < stampSize || !bytes.Equal(a.bytes[stampSize:], s.body(op)) {
 			return false, errCorrupt
 		}
 		if c.issued == c.acked && a.version > c.written && !s.plan.Shared {
@@ -83,14 +83,16 @@ func (s *Source) body(op *Op) []byte {
 	if k.steady {
 		from = uint64(op.register)
 	}
-	return s.noise[mix(from)%noiseSpan:][:k.size-stampSize]
+	return s.noise[mix(from)%noiseSpan:][:k.sizes.of(^uint64(op.register))-stampSize]
 }
 
 func (s *Source) appendBlob(dst []byte, op *Op) []byte {
-	body := s.body(op)
-	dst = strconv.AppendInt(append(dst, '$'), int64(stampSize+len(body)), 10)
-	dst = binary.LittleEndian.AppendUint64(append(dst, "\r\n"...), uint64(op.value))
-	return append(append(dst, body...), "\r\n"...)
+	dst = strconv.AppendInt(append(dst, '$'), int64(stampSize+len(s.body(op))), 10)
+	return append(s.appendValue(append(dst, "\r\n"...), op), "\r\n"...)
+}
+
+func (s *Source) appendValue(dst []byte, op *Op) []byte {
+	return append(binary.LittleEndian.AppendUint64(dst, uint64(op.value)), s.body(op)...)
 }
 
 // newStamp returns eight random letters as one number.
@@ -104,6 +106,8 @@ func appendStamp(dst []byte, stamp int64) []byte {
 	binary.LittleEndian.PutUint64(b[:], uint64(stamp))
 	return resp.AppendBulk(dst, b[:])
 }
+
+func stampText(stamp int64) []byte { return binary.LittleEndian.AppendUint64(nil, uint64(stamp)) }
 
 // stampOf returns the stamp at the start of b, or 0, which is no stamp.
 func stampOf(b []byte) int64 {

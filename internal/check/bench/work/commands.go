@@ -102,7 +102,7 @@ func (s *Source) appendRedis(dst []byte, op *Op, id []byte) []byte {
 		return resp.AppendBulk(start(dst, id, "INCRBY", op, 1), "1")
 	case op.verb == script:
 		dst = resp.AppendBulk(resp.AppendBulk(once(dst, id, 5), "EVAL"), addScript)
-		return resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(dst, "1"), op.key()), "1")
+		return resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(dst, "1"), op.key), "1")
 	default:
 		return start(dst, id, "GET", op, 0)
 	}
@@ -110,7 +110,7 @@ func (s *Source) appendRedis(dst []byte, op *Op, id []byte) []byte {
 
 // start appends a command up to its key, which args more arguments must follow.
 func start(dst, id []byte, name string, op *Op, args int) []byte {
-	return resp.AppendBulk(resp.AppendBulk(once(dst, id, args+2), name), op.key())
+	return resp.AppendBulk(resp.AppendBulk(once(dst, id, args+2), name), op.key)
 }
 
 func once(dst, id []byte, words int) []byte {

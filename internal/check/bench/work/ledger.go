@@ -74,10 +74,12 @@ func (p *Plan) NewLedger(memory []byte) Ledger {
 	}
 }
 
+func factPlace(register int, version uint64) uint64 { return mix(uint64(register)+1) + version }
+
 // note records that a register held value at version, and whether the reply
 // that says so is that of the write which made it. The cell must be locked.
 func (l Ledger) note(register int, version uint64, value int64, claim bool) error {
-	place := mix(uint64(register)+1) + version
+	place := factPlace(register, version)
 	slot := &l.facts[place%factCount]
 	fact := mix(place)&factTag | mix(uint64(value))&factValue
 	if claim {

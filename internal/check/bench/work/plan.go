@@ -15,7 +15,7 @@ const (
 	maxRegisters = 200_000_000
 	maxValue     = 1 << 20
 	zipfExponent = 0.99
-	movingPeriod = 2 * time.Second
+	maxKey       = 1 << 10
 )
 
 // Options choose and size a workload.
@@ -25,8 +25,16 @@ type Options struct {
 	HotShare  float64 `json:"hot_share"`
 	Writes    float64 `json:"write_share"`
 	ValueSize int     `json:"value_size"`
-	Prefix    string  `json:"prefix"`
-	Seed      uint64  `json:"seed"`
+	// KeySize and SmallSize are the lengths of keys and of small values. The zero
+	// Sizes leaves each at its shortest.
+	KeySize   Sizes `json:"key_size"`
+	SmallSize Sizes `json:"small_size"`
+	// LargeShare is the share of operations that rewrite large values, where the workload has none of its own.
+	LargeShare float64 `json:"large_share,omitempty"`
+	// MoveEvery is how long moving hot registers stay hot.
+	MoveEvery time.Duration `json:"-"`
+	Prefix    string        `json:"prefix"`
+	Seed      uint64        `json:"seed"`
 	// Shared says that other generators use the same keys. It drops the checks
 	// that need to know of every write, and preloading overwrites nothing.
 	Shared bool `json:"shared"`
@@ -60,10 +68,16 @@ type stream struct {
 	spread spread
 	groups []group
 	tagged bool
+	// writesOnly sets Options.Writes aside.
+	writesOnly bool
+	// period is how long a moving stream stays on the same registers.
+	period time.Duration
 	// transient streams use a new key for each operation, and need no preloading.
 	transient bool
 
-	prefix                string
+	prefix string
+	// firstNumber is the number in the key of its first register.
+	firstNumber           uint64
 	firstCell, firstClass int
 	zipfLow, zipfWidth    float64
 }
@@ -83,20 +97,31 @@ type Plan struct {
 
 // NewPlan checks the options and lays the workload out.
 func NewPlan(o Options) (*Plan, error) {
-	w, ok := workloads[o.Name]
-	if !ok {
-		return nil, fmt.Errorf("no workload %q: choose from %s", o.Name, strings.Join(Names(), ", "))
+	w, err := Lookup(o.Name)
+	if err != nil {
+		return nil, err
 	}
 	if err := o.check(); err != nil {
 		return nil, err
 	}
 	p := &Plan{Options: o, LargestValue: stampSize, streams: w.streams(o)}
+	if o.LargeShare > 0 {
+		p.addLarge()
+	}
 	for i := range p.streams {
 		if err := p.layOut(i); err != nil {
 			return nil, err
 		}
 	}
 	return p, nil
+}
+
+func (p *Plan) addLarge() {
+	for i := range p.streams {
+		p.streams[i].share *= 1 - p.LargeShare
+	}
+	p.streams = append(p.streams, large(p.Options, p.LargeShare))
+	p.streams[len(p.streams)-1].writesOnly = true
 }
 
 func (o Options) check() error {
@@ -107,6 +132,14 @@ func (o Options) check() error {
 		return errors.New("--hot-share and --writes must be from 0 to 1")
 	case o.ValueSize < stampSize || o.ValueSize > maxValue:
 		return fmt.Errorf("--value-size must be from %d to %d", stampSize, maxValue)
+	case o.KeySize != Sizes{} && !o.KeySize.within(1, maxKey):
+		return fmt.Errorf("--key-size must be from 1 to %d", maxKey)
+	case o.SmallSize != Sizes{} && !o.SmallSize.within(stampSize, maxValue):
+		return fmt.Errorf("--small-size must be from %d to %d", stampSize, maxValue)
+	case o.MoveEvery <= 0:
+		return errors.New("--move-every must be positive")
+	case !(o.LargeShare >= 0 && o.LargeShare < 1):
+		return errors.New("--bulk must not be negative, nor need all of --rate")
 	case len(o.Prefix) > maxPrefix || strings.ContainsAny(o.Prefix, "{}"):
 		return fmt.Errorf("--prefix must be at most %d bytes, without braces", maxPrefix)
 	case o.Shared && o.Absent:
@@ -124,11 +157,11 @@ func (p *Plan) layOut(i int) error {
 			return fmt.Errorf("workload %s needs regrid: other systems run plain counters only", p.Name)
 		}
 		if b, ok := g.kind.(blob); ok {
-			p.LargestValue = max(p.LargestValue, b.size)
+			p.LargestValue = max(p.LargestValue, b.sizes.Most)
 		}
 		p.Classes = append(p.Classes, g.name+" read", g.name+" write")
 	}
-	s.prefix = p.keyPrefix(i)
+	s.prefix, s.firstNumber = p.keyPrefix(i)
 	// The bounds of the integral that pick inverts. The lower one gives rank 1
 	// exactly its weight; rank 2 gets 2% too much, and later ranks are closer.
 	const power = 1 - zipfExponent
@@ -137,19 +170,28 @@ func (p *Plan) layOut(i int) error {
 	return nil
 }
 
-// keyPrefix names a stream. Large streams keep their names from run to run, so
-// that repeated runs do not fill a cluster. Small ones take the seed, so that no
-// result rests on one lucky placement of the hot keys.
-func (p *Plan) keyPrefix(i int) string {
+// keyPrefix names a stream, and numbers its first key. Large streams keep their keys
+// from run to run, so that repeated runs do not fill a cluster. Small ones take the
+// seed, so that no result rests on one lucky placement of the hot keys.
+//
+// Keys of a chosen size are spelled tightly, so that they can be as short as 8 bytes.
+func (p *Plan) keyPrefix(i int) (prefix string, firstNumber uint64) {
 	s := &p.streams[i]
+	fresh := !p.Shared && (p.Absent || s.count <= hotRegisters)
+	if p.KeySize != (Sizes{}) && !s.tagged {
+		if fresh {
+			firstNumber = mix(p.Seed) >> 34
+		}
+		return p.Prefix + strconv.Itoa(i), firstNumber
+	}
 	name := p.Prefix + ":" + s.groups[0].name[:2]
-	if !p.Shared && (p.Absent || s.count <= hotRegisters) {
+	if fresh {
 		name += strconv.FormatUint(mix(p.Seed)>>34, 36)
 	}
 	if s.tagged {
-		return "{" + name + "}"
+		return "{" + name + "}", 0
 	}
-	return name + ":"
+	return name + ":", 0
 }
 
 // choose draws a stream by its share.
@@ -184,7 +226,7 @@ func (s *stream) pick(rng *rand.Rand, now time.Duration) int {
 		rank := math.Pow(s.zipfLow+rng.Float64()*s.zipfWidth, 1/(1-zipfExponent))
 		return min(max(int(rank+0.5), 1), s.count) - 1
 	case moving:
-		return (int(now/movingPeriod)*hotRegisters + rng.IntN(hotRegisters)) % s.count
+		return (int(now/s.period)*hotRegisters + rng.IntN(hotRegisters)) % s.count
 	default:
 		return rng.IntN(s.count)
 	}

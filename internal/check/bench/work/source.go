@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -36,8 +38,9 @@ type Op struct {
 	register int
 	// serial is the number in the key of a transient register.
 	serial uint64
-	keyLen int
-	keyBuf [maxPrefix + 32]byte
+	// key lies in keyBuf, unless it has outgrown that.
+	key    []byte
+	keyBuf [24]byte
 	// value and version are the command's arguments, as its verb defines them.
 	value   int64
 	version uint64
@@ -52,12 +55,21 @@ type known struct {
 	value, acked     int64
 }
 
-func (op *Op) key() []byte { return op.keyBuf[:op.keyLen] }
-
-func (op *Op) name(prefix string, n uint64) {
-	op.keyLen = len(strconv.AppendUint(append(op.keyBuf[:0], prefix...), n, 10))
-	op.Slot = keyslot.Of(op.key())
+func (s *Source) name(op *Op, st *stream, n uint64) {
+	if op.key == nil {
+		op.key = op.keyBuf[:0]
+	}
+	op.key = append(op.key[:0], st.prefix...)
+	if sizes := s.plan.KeySize; sizes == (Sizes{}) {
+		op.key = strconv.AppendUint(op.key, n, 10)
+	} else {
+		op.key = strconv.AppendUint(op.key, st.firstNumber+n, 36)
+		op.key = append(op.key, padding[:max(sizes.of(n)-len(op.key), 0)]...)
+	}
+	op.Slot = keyslot.Of(op.key)
 }
+
+var padding = strings.Repeat("-", maxKey)
 
 // Writes reports whether the current command may change the register.
 func (op *Op) Writes() bool { return op.verb != get }
@@ -89,14 +101,14 @@ type Source struct {
 // NewSource returns a Source whose random choices follow from the plan's seed
 // and the worker's number.
 func NewSource(p *Plan, l Ledger, worker int) *Source {
-	return &Source{plan: p, ledger: l, rng: rand.New(rand.NewPCG(p.Seed, uint64(worker))), noise: makeNoise(p.ValueSize)}
+	return &Source{plan: p, ledger: l, rng: rand.New(rand.NewPCG(p.Seed, uint64(worker))), noise: makeNoise(p.LargestValue)}
 }
 
 // Next fills op with the workload's next operation.
 func (s *Source) Next(op *Op, now time.Duration) {
 	st := s.plan.choose(s.rng)
 	p := toRead
-	if s.rng.Float64() < s.plan.Writes {
+	if s.rng.Float64() < s.plan.Writes || st.writesOnly {
 		p = toWrite
 	}
 	s.now = now
@@ -129,15 +141,22 @@ func (s *Source) Audit(op *Op, n int) bool {
 func (s *Source) aim(op *Op, st *stream, index int, p purpose) {
 	g := index % len(st.groups)
 	op.purpose, op.step, op.kind, op.register = p, 0, st.groups[g].kind, st.firstCell+index
+	prefetch.Line(&s.ledger.cells[op.register])
 	op.Class = st.firstClass + 2*g
 	if p == toWrite || p == toPreload {
 		op.Class++
 	}
 	if st.transient {
-		op.name(st.prefix, s.transientKey(op))
+		s.name(op, st, s.transientKey(op))
 	} else {
-		op.name(st.prefix, uint64(index))
+		s.name(op, st, uint64(index))
 	}
+}
+
+// Prefetch starts to load what Check will need. The ledger is far larger than a cache.
+func (s *Source) Prefetch(op *Op) {
+	prefetch.Line(&s.ledger.cells[op.register])
+	prefetch.Line(&s.ledger.facts[factPlace(op.register, op.before.version+1)%factCount])
 }
 
 // Begin fixes op's next command. Call it once, before that command is first sent.
@@ -155,11 +174,11 @@ func (s *Source) Begin(op *Op, now time.Duration) {
 // true, the operation goes on with another Begin. An error is the rule that a wrong
 // answer broke.
 func (s *Source) Check(op *Op, reply resp.Value, now time.Duration) (more bool, err error) {
-	s.now = now
 	a, err := s.decode(op, reply)
 	if err != nil {
 		return false, err
 	}
+	s.now = now
 	c := &s.ledger.cells[op.register]
 	c.lock()
 	more, err = op.kind.check(s, op, c, a)
@@ -171,7 +190,7 @@ func (s *Source) Check(op *Op, reply resp.Value, now time.Duration) (more bool, 
 // Describe sets a reply beside the command that got it.
 func (op *Op) Describe(reply resp.Value) string {
 	return fmt.Sprintf("%s of %s got %.80s, and was sent after version %d and %d acknowledged writes",
-		verbNames[op.verb], op.key(), reply.String(), op.before.version, op.before.acked)
+		verbNames[op.verb], op.key, reply.String(), op.before.version, op.before.acked)
 }
 
 var errStale = errors.New("the version is older than one seen before the command was sent")

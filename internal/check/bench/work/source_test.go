@@ -12,7 +12,7 @@ import (
 
 func newSource(t *testing.T, workload string, registers int) *Source {
 	t.Helper()
-	plan, err := NewPlan(Options{Name: workload, Registers: registers, HotShare: 2.0 / 3, Writes: 1, ValueSize: stampSize, Absent: true})
+	plan, err := NewPlan(Options{Name: workload, Registers: registers, HotShare: 2.0 / 3, Writes: 1, ValueSize: stampSize, MoveEvery: time.Second, Absent: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,8 +20,7 @@ func newSource(t *testing.T, workload string, registers int) *Source {
 }
 
 func added(version, number int64) resp.Value {
-	integer := func(n int64) resp.Value { return resp.Value{Kind: resp.Integer, Int: n} }
-	return resp.Value{Kind: resp.Array, Elems: []resp.Value{integer(1), integer(version), integer(number)}}
+	return resp.Value{Kind: resp.Array, Elems: []resp.Value{integer[int64](1), integer(version), integer(number)}}
 }
 
 func TestZipfMatchesItsDefinition(t *testing.T) {
@@ -92,5 +91,21 @@ func TestAnOperationAllocatesNothing(t *testing.T) {
 	})
 	if allocations > 0 {
 		t.Errorf("%v allocations", allocations)
+	}
+}
+
+func TestKeysCoverTheirSizesAndStayDistinct(t *testing.T) {
+	plan, err := NewPlan(Options{Name: "rush", Registers: 50_000, ValueSize: stampSize, MoveEvery: time.Second, Prefix: "b", KeySize: Sizes{8, 200}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, op := NewSource(plan, plan.NewLedger(make([]byte, plan.LedgerSize())), 0), new(Op)
+	keys, got := map[string]bool{}, Sizes{Least: maxKey}
+	for n := range plan.Total {
+		s.Preload(op, n)
+		keys[string(op.key)], got = true, Sizes{min(got.Least, len(op.key)), max(got.Most, len(op.key))}
+	}
+	if len(keys) != plan.Total || got != plan.KeySize {
+		t.Errorf("%d registers have %d keys of %v bytes", plan.Total, len(keys), got)
 	}
 }

@@ -1,12 +1,15 @@
 // Package work says what the load generator sends and judges what comes back.
-// It does no I/O. A Plan lays out a workload's registers, a Ledger holds what is
+// A Plan lays out a workload's registers, a Ledger holds what is
 // known of each of them, and each worker's Source makes operations and checks
 // their replies against the Ledger.
 package work
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Workload is a mix of traffic, with the load at which it runs unless the user
@@ -39,25 +42,36 @@ const (
 	largeRegisters  = 1000
 )
 
-var (
-	plain   = counter{}
-	kestrel = []group{{"surge", blob{size: stampSize}}, {"quota", counter{limit: quotaLimit}}, {"promo", plain}, {"lease", lease{}}}
-)
+// LargeGroup starts the names of the classes of large values that run beside small ones.
+const LargeGroup = "large"
+
+var plain = counter{}
+
+func small(o Options) blob { return blob{sizes: cmp.Or(o.SmallSize, Sizes{stampSize, stampSize})} }
+
+func kestrel(o Options) stream {
+	return rest(o, group{"surge", small(o)}, group{"quota", counter{limit: quotaLimit}}, group{"promo", plain}, group{"lease", lease{}})
+}
+
+func large(o Options, share float64) stream {
+	return stream{share: share, count: largeRegisters, groups: []group{{LargeGroup, blob{sizes: Sizes{o.ValueSize, o.ValueSize}}}}}
+}
 
 var workloads = map[string]Workload{
 	"rush": rush("ten hot counters, and Zipf traffic on surge multipliers, quotas, promo counters and leases", func(o Options) []stream {
-		return []stream{hot(o, hotRegisters, uniform), rest(o, kestrel...)}
+		return []stream{hot(o, hotRegisters, uniform), kestrel(o)}
 	}),
 	"counters": rush("the rush with counters only, which other systems can run too", func(o Options) []stream {
 		return []stream{hot(o, hotRegisters, uniform), rest(o, group{"cold", plain})}
 	}),
-	"moving": rush("the rush, with other hot registers every two seconds", func(o Options) []stream {
-		return []stream{hot(o, movingRegisters, moving), rest(o, kestrel...)}
+	"moving": rush("the rush, with other hot registers after each --move-every", func(o Options) []stream {
+		return []stream{hot(o, movingRegisters, moving), kestrel(o)}
 	}),
 	"mixed": rush("the rush, with one operation in a hundred on large values", func(o Options) []stream {
-		large := stream{share: 0.01, count: largeRegisters, groups: []group{{"large", blob{size: o.ValueSize}}}}
-		return []stream{hot(o, hotRegisters, uniform), rest(o, kestrel...), large}
+		return []stream{hot(o, hotRegisters, uniform), kestrel(o), large(o, 0.01)}
 	}),
+	"values":  rush("reads and writes of small values, spread evenly", func(o Options) []stream { return only("value", small(o))(o) }),
+	"leases":  rush("leases read, acquired, renewed and released, spread evenly", only("lease", lease{})),
 	"hot":     {About: "adds to one register", Callers: 1024, Conns: 64, Pipeline: 256, Registers: 1, Writes: 1, streams: only("counter", plain)},
 	"spread":  {About: "adds spread evenly", Callers: 8192, Conns: 64, Pipeline: 256, Registers: kestrelRegisters, Writes: 1, streams: only("counter", plain)},
 	"single":  {About: "one caller, one add at a time", Callers: 1, Conns: 1, Pipeline: 1, Registers: 1, Writes: 1, streams: only("counter", plain)},
@@ -79,9 +93,12 @@ var workloads = map[string]Workload{
 func Names() []string { return slices.Sorted(maps.Keys(workloads)) }
 
 // Lookup finds a workload by name.
-func Lookup(name string) (Workload, bool) {
+func Lookup(name string) (Workload, error) {
 	w, ok := workloads[name]
-	return w, ok
+	if !ok {
+		return w, fmt.Errorf("no workload %q: choose from %s", name, strings.Join(Names(), ", "))
+	}
+	return w, nil
 }
 
 func rush(about string, streams func(Options) []stream) Workload {
@@ -91,13 +108,13 @@ func rush(about string, streams func(Options) []stream) Workload {
 func values(about string, b blob) Workload {
 	return Workload{About: about, Callers: 64, Conns: 320, Pipeline: 1, Registers: largeRegisters, Writes: 1, streams: func(o Options) []stream {
 		sized := b
-		sized.size = o.ValueSize
+		sized.sizes = Sizes{o.ValueSize, o.ValueSize}
 		return only("value", sized)(o)
 	}}
 }
 
 func hot(o Options, count int, s spread) stream {
-	return stream{share: o.HotShare, count: count, spread: s, groups: []group{{"hot", plain}}}
+	return stream{share: o.HotShare, count: count, spread: s, period: o.MoveEvery, groups: []group{{"hot", plain}}}
 }
 
 func rest(o Options, groups ...group) stream {
