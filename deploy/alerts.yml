@@ -29,6 +29,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no disk space left to grow into."
 
+      - alert: RegridDiskFilling
+        expr: >-
+          regrid_disk_allocated_bytes > 4 * regrid_disk_free_bytes
+          or predict_linear(regrid_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 80% full, or will be full within four hours."
+
+      - alert: RegridDiskDamaged
+        expr: regrid_disk_damaged_files > 0 or regrid_disk_old == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found its data file damaged, missing or out of date. Run regrid status."
+
+      - alert: RegridShortOfCopies
+        expr: max(regrid_copies_missing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Every slot lacks {{ $value }} of its copies, since there are too few nodes."
+
       - alert: RegridSlotsDegraded
         expr: sum(regrid_slots_degraded) > 0
         for: 15m

@@ -11,6 +11,7 @@ source ../../.ci/retry.sh
 
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/regrid-ci/redis-clients
 work=$(mktemp -d)
+markers=$(mktemp -d -p /dev/shm)
 clusters=()
 
 finish() {
@@ -18,7 +19,7 @@ finish() {
 	[ ${#clusters[@]} = 0 ] || kill "${clusters[@]}" || true
 	wait
 	[ $status = 0 ] || find "$work" -name "*.log" -exec tail -n 10 {} +
-	rm -rf "$work"
+	rm -rf "$work" "$markers"
 }
 trap finish EXIT
 
@@ -47,8 +48,8 @@ test_python() { install_tools && "$tools/bin/python" -B python/test_redis_py.py;
 
 (cd ../.. && go build -o "$work/regrid" ./cmd/regrid)
 "$work/regrid" creds --out "$work/creds" >/dev/null
-start_cluster open -- --enable-flush --marker-dir "$work"
-start_cluster secure --creds "$work/creds" -- --marker-dir "$work"
+start_cluster open -- --enable-flush --marker-dir "$markers"
+start_cluster secure --creds "$work/creds" -- --marker-dir "$markers"
 
 OPEN_PORT=$(port_of open 1) SECOND_PORT=$(port_of open 2) SECURE_PORT=$(port_of secure 1)
 SECURE_CA=$work/creds/ca.pem SECURE_PASSWORD=$(cat "$work/creds/writer.password")

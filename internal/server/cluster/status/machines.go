@@ -93,3 +93,18 @@ func diskNotes(st *Status) problems {
 		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")
 	return p
 }
+
+// AllowForOlderRelease completes a status that came from a release before peer
+// protocol 3, which takes a mismatch of versions for a bad network.
+func (s *Status) AllowForOlderRelease() {
+	if s.Cluster == "" || s.Copies > 0 {
+		return
+	}
+	for i := range s.Nodes {
+		s.Nodes[i].Holds = s.Nodes[i].Slots
+	}
+	s.Notes = append(s.Notes, Problem{
+		"The node that answered runs an older release than this command, and cannot link with nodes of this version.",
+		"If any has been upgraded, ask that one.",
+	})
+}
