@@ -9,7 +9,6 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/wait"
 )
 
 // The cluster's limits on a register.
@@ -30,6 +29,14 @@ const (
 	resolve             // not at all: REG.RESOLVE asks what became of the id
 )
 
+// news is what a connection tells a caller about an attempt.
+type news uint8
+
+const (
+	ended   news = iota // it has its reply or its failure
+	overdue             // it goes on, but its node is silent
+)
+
 // call is one operation, through all its attempts. Calls are pooled, so that an
 // operation allocates only the value that it returns.
 type call struct {
@@ -45,9 +52,12 @@ type call struct {
 	words  int
 	// hold is how long the node may rightly sit on the command.
 	hold time.Duration
+	// mayHedge is set if the caller wants to hear that an attempt is overdue.
+	mayHedge bool
 
-	// From submit until done is signalled, the rest belongs to the connection.
-	done    chan struct{}
+	// From submit until done says that it has ended, the rest belongs to the connection.
+	done    chan news  // with room for one of each
+	overdue bool       // the caller has been told so
 	place   fifo.Place // in the connection's queue of unsent or sent calls
 	sent    bool       // the node may have received this attempt
 	pending bool       // it is in one of those queues
@@ -56,7 +66,7 @@ type call struct {
 	elems   [3]resp.Value // room for the usual reply's elements
 }
 
-var calls = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+var calls = sync.Pool{New: func() any { return &call{done: make(chan news, 2)} }}
 
 // newCall starts a command that concerns key, with no words yet.
 func newCall(f form, key string) *call {
@@ -70,6 +80,14 @@ func newCall(f form, key string) *call {
 
 // command starts a command whose first argument is the key.
 func command(f form, name, key string) *call { return newCall(f, key).word(name).word(key) }
+
+// clone returns a call that sends the same bytes.
+func (c *call) clone() *call {
+	twin := calls.Get().(*call)
+	twin.key, twin.slot, twin.form, twin.words, twin.mayHedge = c.key, c.slot, c.form, c.words, c.mayHedge
+	twin.id, twin.body = append(twin.id, c.id...), append(twin.body, c.body...)
+	return twin
+}
 
 func (c *call) free() {
 	if cap(c.body) <= keptBuffer {
@@ -141,10 +159,18 @@ func (c *call) receive(v resp.Value) {
 	c.finish(nil)
 }
 
+// refusal returns an error reply in the words that regrid's own commands get.
+func (c *call) refusal() ServerError {
+	if c.form == plain {
+		return ServerError(resp.Unmask(c.reply.Bytes))
+	}
+	return ServerError(c.reply.Bytes)
+}
+
 // finish ends an attempt. The place of a withdrawn call is nil, and is ignored.
 func (c *call) finish(failure error) {
 	if c != nil {
 		c.failure, c.pending = failure, false
-		wait.Signal(c.done)
+		c.done <- ended
 	}
 }

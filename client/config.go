@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/trust"
 )
 
@@ -31,7 +32,7 @@ type Config struct {
 	// first. Keep it well under the cluster's retry window. Default 30 s.
 	RetryFor time.Duration
 	// Silence is how long a node may owe replies and send nothing before its
-	// calls go to another. Keep it above the round trip. Default 200 ms.
+	// calls are sent to another too. Keep it above the round trip. Default 50 ms.
 	// A node that has lately been slow is given longer.
 	Silence time.Duration
 
@@ -56,7 +57,7 @@ const maxNodes = 255
 
 func (c Config) withDefaults() Config {
 	c.RetryFor = cmp.Or(c.RetryFor, 30*time.Second)
-	c.Silence = cmp.Or(c.Silence, 200*time.Millisecond)
+	c.Silence = cmp.Or(c.Silence, routing.Silence)
 	c.MaxNodes = cmp.Or(c.MaxNodes, 16)
 	c.MaxCalls = cmp.Or(c.MaxCalls, 1<<16)
 	c.MaxWaits = cmp.Or(c.MaxWaits, 256)

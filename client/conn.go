@@ -14,7 +14,6 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -30,25 +29,26 @@ const (
 type conn struct {
 	node *node
 	// hold is how long the node may rightly sit on each command.
-	hold  time.Duration
-	life  context.Context
-	close context.CancelCauseFunc
-	wake  chan struct{} // there is something to write
-	heard atomic.Uint64 // rises whenever bytes arrive
-	// patience belongs to the goroutine that is watching.
-	patience routing.Patience
+	hold    time.Duration
+	life    context.Context
+	close   context.CancelCauseFunc
+	wake    chan struct{} // there is something to write
+	heard   atomic.Uint64 // rises whenever bytes arrive
+	greeted atomic.Bool
+	// replacement is set if it was opened because the one before went silent.
+	replacement bool
 
 	mu sync.Mutex
 	// A call that is withdrawn leaves nil in its place.
 	unsent fifo.Queue[*call]
 	// sent has a place for each reply that the node owes.
-	sent     fifo.Queue[*call]
-	watching bool
-	failure  error
+	sent    fifo.Queue[*call]
+	watch   watch
+	failure error
 }
 
-func newConn(n *node, hold time.Duration) *conn {
-	c := &conn{node: n, hold: hold, wake: make(chan struct{}, 1)}
+func newConn(n *node, hold time.Duration, replacement bool) *conn {
+	c := &conn{node: n, hold: hold, replacement: replacement, wake: make(chan struct{}, 1)}
 	c.life, c.close = context.WithCancelCause(n.life)
 	go c.run()
 	return c
@@ -57,16 +57,29 @@ func newConn(n *node, hold time.Duration) *conn {
 // exchange makes one attempt, and leaves its reply or failure in the call.
 func (c *conn) exchange(ctx context.Context, call *call) {
 	c.submit(call)
+	c.await(ctx, call)
+}
+
+// await returns the next news of an attempt, which it ends if ctx does.
+func (c *conn) await(ctx context.Context, call *call) news {
 	select {
-	case <-call.done:
+	case got := <-call.done:
+		return got
 	case <-ctx.Done():
-		c.withdraw(call, ctx.Err())
-		<-call.done
+		c.abandon(call, ctx.Err())
+		return ended
+	}
+}
+
+// abandon ends an attempt whose end the caller has not yet heard of.
+func (c *conn) abandon(call *call, err error) {
+	c.withdraw(call, err)
+	for <-call.done != ended {
 	}
 }
 
 func (c *conn) submit(call *call) {
-	call.sent, call.pending = false, true
+	call.sent, call.pending, call.overdue = false, true, false
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failure != nil {
@@ -77,9 +90,8 @@ func (c *conn) submit(call *call) {
 		wait.Signal(c.wake)
 	}
 	call.place = c.unsent.Push(call)
-	if !c.watching {
-		c.watching = true
-		go c.watch()
+	if !c.watch.running {
+		c.startWatch()
 	}
 }
 
@@ -99,24 +111,31 @@ func (c *conn) withdraw(call *call, err error) {
 // evict fails every call. Replies that still arrive for them are dropped.
 // The caller holds mu.
 func (c *conn) evict(err error) {
-	for c.unsent.Len() > 0 {
-		c.unsent.Pop().finish(err)
+	for place := range c.places {
+		(*place).finish(err)
+		*place = nil
 	}
-	for i := range c.sent.Len() {
-		call := c.sent.Nth(i)
-		(*call).finish(err)
-		*call = nil
+}
+
+// places lists those of the calls in both queues, oldest first. The caller holds mu.
+func (c *conn) places(yield func(**call) bool) {
+	for _, queue := range [...]*fifo.Queue[*call]{&c.sent, &c.unsent} {
+		for i := range queue.Len() {
+			if !yield(queue.Nth(i)) {
+				return
+			}
+		}
 	}
 }
 
 func (c *conn) run() {
 	c.close(c.node.unavailable(c.serve()))
 	err := context.Cause(c.life)
-	if !errors.Is(err, errRetired) {
-		c.node.lost()
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !errors.Is(err, errRetired) && !c.watch.replaced {
+		c.node.lost()
+	}
 	c.failure = err
 	c.evict(err)
 }
@@ -134,6 +153,7 @@ func (c *conn) serve() error {
 	if err := c.greet(socket, reader); err != nil {
 		return err
 	}
+	c.greeted.Store(true)
 	c.node.answered()
 	go c.write(socket)
 	return c.read(reader)
@@ -217,6 +237,7 @@ func (c *conn) deliver(reply resp.Value) bool {
 	if call := c.sent.Pop(); call != nil {
 		call.receive(reply)
 	}
+	c.stopWatchIfIdle()
 	return true
 }
 

@@ -38,6 +38,7 @@ type node struct {
 	mu       sync.Mutex
 	redials  int
 	nextDial time.Time
+	patience routing.Patience
 }
 
 func (c *Client) newNode(addr string) *node {
@@ -61,6 +62,18 @@ func (n *node) answered() {
 
 func (n *node) lost() { n.down.Store(true) }
 
+func (n *node) heardAfter(gap time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.patience.Heard(gap, time.Since(n.client.born))
+}
+
+func (n *node) silenceLimit(least time.Duration) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.patience.Limit(least, time.Since(n.client.born))
+}
+
 // connect returns the shared connection. Soon after a failure that is still
 // the failed one, which refuses calls with its reason.
 func (n *node) connect() *conn {
@@ -73,12 +86,29 @@ func (n *node) connect() *conn {
 	if c != nil && (c.life.Err() == nil || now.Before(n.nextDial)) {
 		return c
 	}
+	return n.dial(now, false)
+}
+
+// replace opens a new shared connection in place of one that is silent, unless it is too soon.
+func (n *node) replace(silent *conn) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Now()
+	if n.shared.Load() != silent || now.Before(n.nextDial) {
+		return false
+	}
+	n.dial(now, true)
+	return true
+}
+
+// dial needs mu.
+func (n *node) dial(now time.Time, replacement bool) *conn {
 	if now.Sub(n.nextDial) > connectTimeout+lastRedial {
 		n.redials = 0 // a new outage
 	}
 	n.nextDial = now.Add(routing.Jitter(routing.Doubled(firstRedial, n.redials, lastRedial)))
 	n.redials++
-	c = newConn(n, 0)
+	c := newConn(n, 0, replacement)
 	n.shared.Store(c)
 	return c
 }
@@ -106,6 +136,6 @@ func (n *node) holder(hold time.Duration) *conn {
 	case c := <-n.holders:
 		return c
 	default:
-		return newConn(n, hold)
+		return newConn(n, hold, false)
 	}
 }

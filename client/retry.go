@@ -73,8 +73,7 @@ func (op *operation) persist(ctx context.Context) error {
 	var first time.Time
 	var last error
 	for attempt := 0; ; attempt++ {
-		n := op.client.pick(op.slot, op.avoid)
-		n.exchange(ctx, op.call)
+		n := op.attempt(ctx, op.client.pick(op.slot, op.avoid))
 		passes := op.lane.Passes
 		again, cause := op.judge(ctx, n)
 		if !again {
@@ -124,14 +123,11 @@ func interrupted(reason, last error) error {
 func (op *operation) judge(ctx context.Context, n *node) (again bool, cause error) {
 	switch {
 	case op.failure != nil:
-		op.doubt = op.doubt || op.sent && op.form != plain
+		op.noteUnanswered(op.call)
 		op.avoid = n
 		return true, op.failure
 	case op.reply.Kind == resp.Error:
-		refusal := ServerError(op.reply.Bytes)
-		if op.form == plain {
-			refusal = ServerError(resp.Unmask(op.reply.Bytes))
-		}
+		refusal := op.refusal()
 		return op.judgeRefusal(ctx, n, refusal), refusal
 	default:
 		op.doubt = false

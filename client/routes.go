@@ -86,3 +86,14 @@ func (n *node) usable() bool {
 func (r *routes) anyUp() bool {
 	return slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.down.Load() })
 }
+
+// isOneNodes reports whether the cluster gives an address as that of exactly one node.
+func (r *routes) isOneNodes(addr string) bool {
+	nodes := 0
+	for _, n := range r.table.Nodes {
+		if n.Addr == addr {
+			nodes++
+		}
+	}
+	return nodes == 1
+}

@@ -3,12 +3,17 @@ package client
 import (
 	"errors"
 	"time"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 const (
 	// silenceChecks is the number of checks within Config.Silence. Counting
 	// checks, not time, keeps a pause of this process from being blamed on a node.
 	silenceChecks = 8
+	// The steps that cost a new connection wait for a multiple of the silence that starts
+	// hedges, so that a node which is only riding out another's failover gets through it.
+	replaceAfter, withdrawAfter = 2, 4
 	// deadAfter is the further silence after which a connection is closed. A
 	// working node answers every command within a second.
 	deadAfter = 3 * time.Second
@@ -16,60 +21,153 @@ const (
 
 var errSilent = errors.New("no answer")
 
-// watch runs while the connection has calls, and acts if the node goes silent.
-//
-// The calls then move to another node, but the connection stays open. The node
-// may only have been waiting out another's failover, and its next reply puts
-// it back in use with no storm of new connections.
-func (c *conn) watch() {
-	client := c.node.client
-	interval := client.config.Silence / silenceChecks
-	// quiet is the silence beyond what the node may rightly hold a command for.
-	heard, quiet := c.heard.Load(), -c.hold
-	for watching := true; watching && client.pause(c.life, interval) == nil; {
-		now := time.Since(client.born)
-		if latest := c.heard.Load(); latest != heard {
-			c.patience.Heard(quiet, now)
-			heard, quiet = latest, -c.hold
-		} else {
-			quiet += interval
+// watch measures a connection's silence while replies are owed. The connection's mu guards it.
+type watch struct {
+	timer   *time.Timer
+	running bool
+	// quiet is the time since conn.heard last changed from heard, less what the node may
+	// rightly hold a command for.
+	heard uint64
+	quiet time.Duration
+	// replaced is set once the node's new calls go to another connection.
+	replaced bool
+}
+
+func (c *conn) checkInterval() time.Duration { return c.node.client.config.Silence / silenceChecks }
+
+// startWatch needs mu, as does all below that does not take it.
+func (c *conn) startWatch() {
+	w := &c.watch
+	w.running, w.heard, w.quiet = true, c.heard.Load(), -c.hold
+	if w.timer == nil {
+		w.timer = time.AfterFunc(c.checkInterval(), c.check)
+	} else {
+		w.timer.Reset(c.checkInterval())
+	}
+}
+
+// stopWatchIfIdle spares a client that calls now and then a wake-up after each call.
+func (c *conn) stopWatchIfIdle() {
+	if c.unsent.Len() > 0 || c.sent.Len() > 0 {
+		return
+	}
+	c.endSilence()
+	c.watch.running = false
+	c.watch.timer.Stop()
+	if c.watch.replaced {
+		c.close(errRetired)
+	}
+}
+
+// endSilence reports whether bytes have arrived since it was last called.
+func (c *conn) endSilence() bool {
+	w, heard := &c.watch, c.heard.Load()
+	if heard == w.heard {
+		return false
+	}
+	if w.quiet > 0 {
+		c.node.heardAfter(w.quiet)
+	}
+	w.heard, w.quiet = heard, -c.hold
+	return true
+}
+
+func (c *conn) check() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stopWatchIfIdle()
+	if !c.watch.running || c.failure != nil {
+		return
+	}
+	c.watch.timer.Reset(c.checkInterval())
+	if !c.endSilence() {
+		c.watch.quiet += c.checkInterval()
+		c.actOnSilence()
+	}
+}
+
+// actOnSilence leaves the connection open until it is surely dead. The node's next
+// reply then puts it back in use, with no storm of new connections.
+func (c *conn) actOnSilence() {
+	client, quiet := c.node.client, c.watch.quiet
+	least := silenceChecks * c.checkInterval()
+	limit := c.node.silenceLimit(least)
+	switch {
+	case quiet >= least+deadAfter:
+		c.close(c.node.unavailable(errSilent))
+		return
+	case quiet < limit || c.hold > 0 && quiet < withdrawAfter*least:
+		return
+	case !c.watch.replaced:
+		c.node.lost()
+	}
+	routes := client.routes.Load()
+	if !routes.anyUp() && quiet >= replaceAfter*limit && c.mayBeBalanced(routes) {
+		c.watch.replaced = c.watch.replaced || c.node.replace(c)
+	}
+	switch {
+	case !routes.anyUp() && !c.watch.replaced:
+		// Waiting is what lets calls finish on a slow network or an overloaded cluster.
+	case quiet >= max(least, routing.LongestPatience):
+		c.evict(c.node.unavailable(errSilent))
+	default:
+		c.hedge(quiet >= withdrawAfter*least)
+	}
+}
+
+// mayBeBalanced reports whether the address may be a load balancer's, where another
+// connection can reach another node. A first handshake that is slow is left to finish.
+func (c *conn) mayBeBalanced(r *routes) bool {
+	return (c.greeted.Load() || c.replacement) && !r.isOneNodes(c.node.addr)
+}
+
+// hedge tells the callers that may hedge to do so, as far as the budget allows. If
+// withdraw is set, it fails the other calls.
+func (c *conn) hedge(withdraw bool) {
+	client, allowed := c.node.client, true
+	for place := range c.places {
+		switch call := *place; {
+		case call == nil || call.overdue:
+		case call.mayHedge:
+			allowed = allowed && client.budget.SpendHedge(time.Since(client.born))
+			if allowed {
+				call.overdue = true
+				call.done <- overdue
+			}
+		case withdraw:
+			*place = nil
+			call.finish(c.node.unavailable(errSilent))
 		}
-		limit := c.patience.Limit(silenceChecks*interval, now)
-		switch watching = c.keepWatching(); {
-		case !watching:
-		case quiet >= client.config.Silence+deadAfter:
-			c.close(c.node.unavailable(errSilent))
-		case quiet >= limit:
-			c.suspect()
-		}
+	}
+}
+
+// allowHedge lets a call be found overdue again.
+func (c *conn) allowHedge(call *call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.overdue = false
+}
+
+// outrun notes that a hedge was answered before its original on this connection. If the
+// silence still lasts, the connection is stuck and the cluster is not, so all its calls go elsewhere.
+func (c *conn) outrun() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.endSilence() || c.watch.quiet < silenceChecks*c.checkInterval() {
+		return
+	}
+	c.evict(c.node.unavailable(errSilent))
+	if c.watch.replaced {
+		c.close(errRetired)
 	}
 }
 
 // probe sends a ping that nobody waits for, unless an answer is due anyway.
 func (c *conn) probe() {
 	c.mu.Lock()
-	idle := !c.watching && c.failure == nil
+	idle := !c.watch.running && c.failure == nil
 	c.mu.Unlock()
 	if idle {
 		c.submit(newCall(plain, "").word("PING"))
 	}
-}
-
-func (c *conn) keepWatching() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.watching = c.unsent.Len() > 0 || c.sent.Len() > 0
-	return c.watching
-}
-
-// suspect moves the calls away, unless there is nowhere better: then waiting
-// is what lets them finish on a slow network or an overloaded cluster.
-func (c *conn) suspect() {
-	c.node.down.Store(true)
-	if !c.node.client.routes.Load().anyUp() {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.evict(c.node.unavailable(errSilent))
 }

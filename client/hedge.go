@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
+)
+
+// attempt sends the call to n, and to another node as well if n goes silent. It leaves
+// the reply or the failure in the call, and returns the node that gave it.
+func (op *operation) attempt(ctx context.Context, n *node) *node {
+	if op.hold > 0 {
+		n.exchange(ctx, op.call)
+		return n
+	}
+	first := n.connect()
+	op.mayHedge = true
+	first.submit(op.call)
+	if first.await(ctx, op.call) == ended {
+		return n
+	}
+	return op.race(ctx, first)
+}
+
+// race keeps one hedge going beside the first attempt, until that ends or a hedge is
+// answered. Each hedge waits for the word of a connection's watch, which has the budget.
+func (op *operation) race(ctx context.Context, first *conn) *node {
+	hedge := op.clone()
+	defer hedge.free()
+	for last := first; ; {
+		last = op.client.connBeside(op.slot, last.node, first.node)
+		last.submit(hedge)
+		firstEnded, hedgeNews := false, overdue
+		select {
+		case <-op.done:
+			firstEnded = true
+		case <-ctx.Done():
+			first.abandon(op.call, ctx.Err())
+			firstEnded = true
+		case hedgeNews = <-hedge.done:
+		}
+		if hedgeNews != ended {
+			last.abandon(hedge, errSilent)
+		}
+		switch {
+		case firstEnded:
+			op.noteUnanswered(hedge)
+			return first.node
+		case hedge.decides():
+			first.abandon(op.call, errSilent)
+			op.noteUnanswered(op.call)
+			first.outrun()
+			op.reply, op.failure = hedge.reply.Clone(), nil
+			return last.node
+		}
+		op.noteUnanswered(hedge)
+		if hedgeNews == ended {
+			first.allowHedge(op.call)
+			if first.await(ctx, op.call) == ended {
+				return first.node
+			}
+		}
+	}
+}
+
+// noteUnanswered takes in an attempt whose reply is not judged.
+func (op *operation) noteUnanswered(attempt *call) {
+	op.doubt = op.doubt || attempt.sent && attempt.form != plain
+}
+
+// connBeside returns the connection for a hedge: to another node if one is up, and
+// else the latest to the first attempt's address.
+func (c *Client) connBeside(slot uint16, avoid, first *node) *conn {
+	if n := c.pick(slot, avoid); !n.down.Load() {
+		return n.connect()
+	}
+	return first.connect()
+}
+
+// decides reports whether an attempt that has ended leaves no reason to await another.
+func (c *call) decides() bool {
+	if c.failure != nil || c.reply.Kind != resp.Error {
+		return c.failure == nil
+	}
+	refusal := routing.RefusalOf(string(c.refusal()))
+	return refusal != routing.Unknown && refusal != routing.Down && refusal != routing.Busy
+}

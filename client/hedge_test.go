@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const briefSilence = 8 * time.Millisecond
+
+func TestFirstAttemptStaysInTheRace(t *testing.T) {
+	for _, toHedge := range []string{freeze, hangUp, "-TRYAGAIN x", "-CLUSTERDOWN x"} {
+		hedged := make(chan struct{})
+		noteHedge := sync.OnceFunc(func() { close(hedged) })
+		f := startFakes(t, 2, func(r request) string {
+			if r.node == 1 {
+				noteHedge()
+				return toHedge
+			}
+			<-hedged
+			return added
+		})
+		count, err := f.dial(t, Config{Silence: briefSilence}).Add(t.Context(), "k", 1)
+		requests := f.requests()
+		if err != nil || count.Number != 42 || requests[0].id != requests[1].id || f.count("REG.RESOLVE") > 0 {
+			t.Errorf("with %q to the hedge: %v, %v after %v", toHedge, count, err, requests)
+		}
+	}
+}
+
+func TestUnansweredHedgeLeavesAWriteInDoubt(t *testing.T) {
+	hedged := make(chan struct{})
+	noteHedge := sync.OnceFunc(func() { close(hedged) })
+	f := startFakes(t, 2, func(r request) string {
+		if r.node == 1 {
+			noteHedge()
+			return freeze
+		}
+		<-hedged
+		return "-NOPERM x"
+	})
+	if _, err := f.dial(t, Config{Silence: briefSilence}).Add(t.Context(), "k", 1); !errors.Is(err, ErrUnknown) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The watch's timer never fires here: the test makes its checks.
+func TestHedgesAreFewUntilOneIsAnswered(t *testing.T) {
+	const callers, budget = 200, 16
+	answer := make(chan struct{})
+	f := startFakes(t, 2, func(r request) string {
+		if r.node == 0 {
+			return freeze
+		}
+		<-answer
+		return added
+	})
+	c := f.dial(t, Config{Silence: time.Hour})
+	stuck, other := c.routes.Load().inUse[0].connect(), c.routes.Load().inUse[1].connect()
+	waiting := func(on *conn, sent func(*call) bool) (n int) {
+		on.mu.Lock()
+		defer on.mu.Unlock()
+		for place := range on.places {
+			if *place != nil && sent(*place) {
+				n++
+			}
+		}
+		return n
+	}
+	all, hedged := func(*call) bool { return true }, func(c *call) bool { return c.overdue }
+	var done sync.WaitGroup
+	for range callers {
+		done.Go(func() {
+			if _, err := c.Add(t.Context(), "k", 1); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	eventually(t, "all calls wait", func() bool { return waiting(stuck, all) == callers })
+	stuck.mu.Lock()
+	stuck.endSilence()
+	stuck.watch.quiet = time.Hour
+	stuck.node.lost()
+	stuck.hedge(false)
+	stuck.mu.Unlock()
+	// An empty budget lets a probe through.
+	if got := waiting(stuck, hedged); got < budget || got > 2*budget {
+		t.Errorf("%d calls were hedged", got)
+	}
+	eventually(t, "the hedges are sent", func() bool { return waiting(other, all) == waiting(stuck, hedged) })
+	close(answer)
+	done.Wait()
+}
+
+func TestQuietConnectionBehindABalancerIsReplaced(t *testing.T) {
+	var attempts atomic.Int32
+	f := startFakes(t, 1, func(request) string {
+		if attempts.Add(1) <= 2 {
+			return freeze
+		}
+		return added
+	})
+
+	c := f.dial(t, Config{NoDiscovery: true, Silence: briefSilence})
+	first := c.routes.Load().nodes[0].connect()
+	_, err := c.Add(t.Context(), "k", 1)
+	must(t, err)
+	if got := story(f.requests()[:3]); got != "A A A" || !errors.Is(context.Cause(first.life), errRetired) {
+		t.Errorf("attempts were %q, and the first connection ended with %v", got, context.Cause(first.life))
+	}
+}
+
+func TestRepliesReachTheirCallersAmongHedges(t *testing.T) {
+	var served atomic.Int32
+	f := startFakes(t, 3, func(r request) string {
+		if served.Add(1)%200 == 0 {
+			time.Sleep(3 * briefSilence)
+		}
+		return array(integer(1), bulk(r.args[1]))
+	})
+	c := f.dial(t, Config{Silence: time.Millisecond})
+	parallel(32, func(caller int) {
+		for i := range 100 {
+			key := string(rune('A'+caller)) + integer(i)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i*i)*5*time.Microsecond)
+			value, err := c.Get(ctx, key)
+			cancel()
+			if err == nil && string(value.Data) != key || err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("Get(%s) = %q, %v", key, value.Data, err)
+			}
+		}
+	})
+}
