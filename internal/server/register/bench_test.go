@@ -1,78 +1,162 @@
 package register
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
 )
 
-// load offers a register 20,000 additions a second, ten to a round. Ids are up
-// to 2 ms old, as they are when many clients send them.
+// traffic is a stream of additions, whose ids are up to 2 ms old, as they are when
+// many clients send them.
+type traffic struct {
+	name string
+	// lanes is zero for single-use ids.
+	lanes, perSecond uint64
+	acks             bool
+	// fast gives a client in a hundred a clock that is 25 s ahead.
+	fast bool
+}
+
+// load drives registers with traffic, on the clocks of its owner.
 type load struct {
 	*owner
+	traffic
 	random         *rand.Rand
-	lanes          uint64
-	count          int
-	fast           bool // a client in a hundred has a clock 25 s ahead
+	count          uint64
 	encoded, reply []byte
 }
 
-func newLoad(tb testing.TB, lanes uint64) *load {
-	l := &load{owner: newOwner(tb), random: rand.New(rand.NewPCG(1, 1)), lanes: lanes}
+func newLoad(tb testing.TB, t traffic) *load {
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Time: 1, Acks: t.acks}}
+	l := &load{owner: newOwner(tb), traffic: t, random: rand.New(rand.NewPCG(1, 1)), encoded: add.Append(nil)}
 	l.alone = true
-	l.open()
 	return l
 }
 
-func (l *load) step() {
-	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Lane: l.random.Uint64N(l.lanes)}}
-	add.ID.Time = l.env.Wall + int64(l.count%10) - int64(add.ID.Lane%2000)
-	if l.fast && add.ID.Lane%100 == 0 {
-		add.ID.Time += 25e6
+// add applies the next addition to the open register.
+func (l *load) add() {
+	lane := l.random.Uint64()
+	if l.lanes > 0 {
+		lane, _ = bits.Mul64(lane, l.lanes)
 	}
-	l.encoded = add.Append(l.encoded[:0])
+	l.count++
+	// A lane that is drawn twice in a microsecond would repeat its id, which is rare enough.
+	micros := startWall + int64(l.count*1e6/l.perSecond-lane%2000)
+	if l.fast && lane%100 == 0 {
+		micros += 25e6
+	}
+	binary.LittleEndian.PutUint64(l.encoded[1:], spread(lane^lane<<32))
+	binary.LittleEndian.PutUint64(l.encoded[9:], uint64(micros))
 	l.reply = l.register.Apply(l.encoded, l.reply[:0])
-	if l.count++; l.count%10 == 0 {
-		l.seal()
-		l.pass(500 * time.Microsecond)
-		l.open()
-	}
 }
 
-func (l *load) fill() {
-	for l.served < window+time.Second {
-		l.step()
-	}
+// catchUp brings the clocks to the time of the next addition.
+func (l *load) catchUp() {
+	l.pass(time.Duration(l.count*1e6/l.perSecond)*time.Microsecond - l.served)
 }
 
-func heapBytes() float64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
+// round is half a millisecond on the one register, and returns its operations.
+func (l *load) round() int {
+	l.catchUp()
+	l.open()
+	for range l.perSecond / 2000 {
+		l.add()
+	}
+	l.seal()
+	return int(l.perSecond / 2000)
+}
+
+// settled is how long the traffic takes to reach a steady state.
+func (t traffic) settled() time.Duration {
+	if t.acks && !t.fast || t.lanes > 0 && t.perSecond > 1e6 {
+		return 20 * time.Second
+	}
+	return window + time.Second
 }
 
 // BenchmarkHot measures an operation in steady state, with its share of Open,
 // Seal and the table's work.
 func BenchmarkHot(b *testing.B) {
-	for _, test := range []struct {
-		name  string
-		lanes uint64
-		fast  bool
-	}{{"1000 lanes", 1000, false}, {"40000 lanes", 40_000, false}, {"fast clocks", 40_000, true}, {"single use", 1 << 63, false}} {
-		b.Run(test.name, func(b *testing.B) {
-			empty, l := heapBytes(), newLoad(b, test.lanes)
-			l.fast = test.fast
-			l.fill()
-			for b.Loop() {
-				l.step()
+	for _, t := range []traffic{
+		{name: "acks flat out", lanes: 4000, perSecond: 2e6, acks: true},
+		{name: "lanes flat out", lanes: 4000, perSecond: 2e6},
+		{name: "acks", lanes: 40_000, perSecond: 20_000, acks: true},
+		{name: "lanes", lanes: 40_000, perSecond: 20_000},
+		{name: "acks and fast clocks", lanes: 40_000, perSecond: 20_000, acks: true, fast: true},
+		{name: "lanes and fast clocks", lanes: 40_000, perSecond: 20_000, fast: true},
+		{name: "single use", perSecond: 20_000},
+	} {
+		b.Run(t.name, func(b *testing.B) {
+			l, operations := newLoad(b, t), 0
+			for l.served < t.settled() {
+				l.round()
 			}
-			b.ReportMetric((heapBytes()-empty)/1e6, "MB")
+			for b.Loop() {
+				operations += l.round()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(operations), "ns/op")
 			b.ReportMetric(float64(l.receipts()), "receipts")
+		})
+	}
+}
+
+// BenchmarkSpread measures Open, Apply, Seal and the table's work on so few registers
+// that they stay in the processor's cache. Each gets writes as often as one of
+// 2 million would, at 3 million a second or with single-use ids at 1 million.
+func BenchmarkSpread(b *testing.B) {
+	const registers = 2000
+	for _, t := range []traffic{
+		{name: "acks", lanes: 80, perSecond: 3000, acks: true},
+		{name: "lanes", lanes: 16_000, perSecond: 3000},
+		{name: "single use", perSecond: 1000},
+	} {
+		b.Run(t.name, func(b *testing.B) {
+			l := newLoad(b, t)
+			nextID := l.nextID
+			write := func() {
+				l.catchUp()
+				l.key = binary.LittleEndian.AppendUint64(l.key[:1], l.random.Uint64N(registers))
+				l.open()
+				l.add()
+				l.change.Reset()
+				l.register.Seal(&l.change, nextID)
+				l.propose()
+			}
+			for l.served < window+30*time.Second {
+				write()
+			}
+			const sampled = 50_000
+			heads, sent := 0, 0
+			for range sampled {
+				write()
+				heads, sent = heads+len(l.change.Head), sent+len(l.change.Append(nil))
+			}
+			held := l.table.Bytes
+			for b.Loop() {
+				write()
+			}
+			b.ReportMetric(float64(heads)/sampled, "head-B")
+			b.ReportMetric(float64(sent)/sampled, "sent-B")
+			b.ReportMetric(float64(held)/registers, "held-B/register")
+		})
+	}
+}
+
+// BenchmarkDue measures the owner's look at a register with nothing due.
+func BenchmarkDue(b *testing.B) {
+	for name, words := range map[string][]string{"idle": {"INCR", "k"}, "one receipt": coldCommands["add"]} {
+		b.Run(name, func(b *testing.B) {
+			o := newOwner(b)
+			o.do(words...)
+			stored := o.stored()
+			for b.Loop() {
+				Due(stored, o.env)
+			}
 		})
 	}
 }
@@ -93,11 +177,13 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
-// coldRound returns a round of one operation on a register with three receipts.
+// coldRound returns a round of one operation on a register with one receipt, which
+// is acknowledged and past its grace.
 func coldRound(o *owner, words ...string) func() {
-	for i := range 3 {
-		o.do("ONCE", o.id(i), "INCRBY", "k", "1000")
-	}
+	o.pass(-time.Second)
+	o.do("ONCE", o.acking("b"), "INCRBY", "k", "1000")
+	o.pass(time.Second)
+	o.elsewhere(o.acking("b"))
 	stored, encoded, nextID := o.stored(), o.encode(words...), o.nextID
 	var reply []byte
 	return func() {
@@ -109,8 +195,8 @@ func coldRound(o *owner, words ...string) func() {
 }
 
 var coldCommands = map[string][]string{
-	"add":  {"ONCE", "a:1799152840000000", "REG.ADD", "k", "1", "MAX", "1000000"},
-	"set":  {"ONCE", "a:1799152840000000", "REG.SET", "k", "1.25", "PX", "5000"},
+	"add":  {"ONCE", "a@1799152840000000", "REG.ADD", "k", "1", "MAX", "1000000"},
+	"set":  {"ONCE", "a@1799152840000000", "REG.SET", "k", "1.25", "PX", "5000"},
 	"read": {"REG.GET", "k"},
 }
 
@@ -137,14 +223,16 @@ func BenchmarkCold(b *testing.B) {
 }
 
 func BenchmarkScript(b *testing.B) {
-	benchmarkRound(b, "ONCE", "a:1799152840000000", "EVAL", movingAverage, "1", "k", "1.37", "0.1")
+	benchmarkRound(b, "ONCE", "a@1799152840000000", "EVAL", movingAverage, "1", "k", "1.37", "0.1")
 }
 
 // BenchmarkTakeover measures a new owner's first operation on a register with
 // 2.4 million receipts, by the age of the operation's id.
 func BenchmarkTakeover(b *testing.B) {
-	l := newLoad(b, 1<<63)
-	l.fill()
+	l := newLoad(b, traffic{perSecond: 20_000})
+	for l.served < window {
+		l.round()
+	}
 	for _, age := range []time.Duration{0, time.Second, 100 * time.Second} {
 		b.Run(age.String(), func(b *testing.B) {
 			encoded := l.encode("ONCE", fmt.Sprintf("a:%d", l.env.Wall-age.Microseconds()), "INCR", "k")

@@ -19,13 +19,13 @@ const (
 	startWall = 1_799_152_840_000_000
 )
 
-var storedKey = []byte("uk")
-
 // owner drives the register "k" as a slot's owner does, on clocks of its own.
 // Every change also goes, encoded, to a follower that can take over.
 type owner struct {
 	tb             testing.TB
+	table          *table.Table
 	slot, follower *table.Slot
+	key            []byte
 	register       Register
 	change         table.Change
 	scripts        command.Scripts
@@ -40,8 +40,9 @@ type owner struct {
 }
 
 func newOwner(tb testing.TB) *owner {
+	t := &table.Table{BucketRecords: 32}
 	return &owner{
-		tb: tb, slot: newSlot(), follower: newSlot(),
+		tb: tb, table: t, key: []byte("uk"), slot: new(t.NewSlot()), follower: newSlot(),
 		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, ballot: table.Ballot{Epoch: 1},
 	}
 }
@@ -63,8 +64,8 @@ func (o *owner) when() table.When {
 }
 
 func (o *owner) stored() Stored {
-	s := Stored{Key: storedKey[1:]}
-	if record := o.slot.Get(storedKey); record.Live() {
+	s := Stored{Key: o.key[1:]}
+	if record := o.slot.Get(o.key); record.Live() {
 		then := record.When()
 		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
 		s.Age, s.AgeExact = o.mono-then.Stored, then.Fresh
@@ -94,7 +95,7 @@ func (o *owner) seal() {
 
 func (o *owner) propose() {
 	c := &o.change
-	c.Key, c.Ballot = storedKey, o.nextID()
+	c.Key, c.Ballot = o.key, o.nextID()
 	c.Stamp = c.Ballot
 	o.slot.Propose(c, o.opened)
 	if o.alone {
@@ -103,7 +104,7 @@ func (o *owner) propose() {
 	var received table.Change
 	encoded := c.Append(nil)
 	r := wire.NewReader(encoded)
-	if received.Read(&r); r.Err() != nil || !o.follower.Applies(o.follower.Get(storedKey), &received) {
+	if received.Read(&r); r.Err() != nil || !o.follower.Applies(o.follower.Get(o.key), &received) {
 		o.tb.Fatalf("the follower cannot take the change %+v", c)
 	}
 	o.follower.Put(&received, o.opened)
@@ -119,10 +120,10 @@ func (o *owner) failOver() {
 
 // restart makes the state look as if it had just been read from disk.
 func (o *owner) restart() {
-	if record := o.slot.Get(storedKey); record.Live() {
+	if record := o.slot.Get(o.key); record.Live() {
 		var c table.Change
 		record.Describe(&c)
-		c.Key, c.Head = storedKey, []byte(string(c.Head))
+		c.Key, c.Head = o.key, []byte(string(c.Head))
 		when := o.when()
 		when.Fresh = false
 		o.slot.Put(&c, when)
@@ -236,7 +237,7 @@ func (o *owner) check(what, got, want string) {
 // receipts returns the number that the stored state holds.
 func (o *owner) receipts() int {
 	var c table.Change
-	if record := o.slot.Get(storedKey); record.Live() {
+	if record := o.slot.Get(o.key); record.Live() {
 		record.Describe(&c)
 	}
 	return int(c.Receipts)
