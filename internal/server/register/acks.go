@@ -31,10 +31,10 @@ func (b *receipts) acknowledged(r receipt) bool {
 
 // dropAcknowledged looks at the tail, and at the next few packs.
 func (b *receipts) dropAcknowledged(packs int) {
-	for age, r := range b.tail.all {
-		if b.pastGrace(r.time(), (age+b.waited).duration(), tailGrace) && b.acknowledged(r) {
+	for i := range b.held {
+		if r := &b.held[i]; !r.dropped && b.pastGrace(r.time(), r.age.duration(), tailGrace) && b.acknowledged(r.receipt) {
 			b.fence = max(b.fence, r.time())
-			r.drop()
+			r.dropped = true
 		}
 	}
 	if b.packs.count > 0 {

@@ -19,7 +19,11 @@ type head struct {
 	// A value is inline or, if chain.size is not zero, in parts.
 	inline []byte
 	chain  chain
-	ledger
+
+	// The encoding ends with the ledger, of which these are what read has passed over.
+	flags      byte
+	oldHorizon int64
+	rest       []byte
 }
 
 const (
@@ -49,8 +53,8 @@ func idle(head []byte) bool {
 	return len(head) > 0 && head[0]&(hasInline|hasChain) != 0 && head[0]&(hasDeadline|hasLease|hasReceipts) == 0
 }
 
-func (h *head) append(dst []byte) []byte {
-	flags := isFormat3 | h.ledger.flags()
+func (h *head) append(dst []byte, l *ledger) []byte {
+	flags := isFormat3 | l.flags()
 	start := len(dst)
 	dst = binary.AppendUvarint(append(dst, 0), h.version)
 	if h.chain.size > 0 {
@@ -68,7 +72,7 @@ func (h *head) append(dst []byte) []byte {
 		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
 	}
 	dst[start] = flags
-	return h.ledger.append(dst)
+	return l.append(dst)
 }
 
 func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
@@ -82,13 +86,13 @@ func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
 // present. It leaves h zero and returns false if the head is malformed.
 func (h *head) read(s *Stored, env *Env) bool {
 	if len(s.Head) == 0 {
-		h.version, h.horizon = env.BaseVersion, env.BaseHorizon
+		h.version, h.oldHorizon = env.BaseVersion, env.BaseHorizon
 		return true
 	}
 	flags, r := s.Head[0], wire.NewReader(s.Head[1:])
 	h.version = r.Uvarint()
 	if flags&(hasHorizon|isFormat3) == hasHorizon {
-		h.horizon = int64(r.Uint64())
+		h.oldHorizon = int64(r.Uint64())
 	}
 	if flags&hasChain != 0 {
 		h.present = true
@@ -101,12 +105,7 @@ func (h *head) read(s *Stored, env *Env) bool {
 	} else if flags&hasDeadline != 0 {
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
 	}
-	if flags&isFormat3 != 0 {
-		h.ledger.read(&r, flags)
-	} else {
-		h.ledger.readOld(&r, flags)
-	}
-	h.ledger.pass(ticks(s.Served / tick))
+	h.flags, h.rest = flags, r.Rest()
 	if r.Err() != nil {
 		*h = head{}
 		return false

@@ -21,11 +21,16 @@ const (
 
 // laneBucket is two cache lines. A free way has the time zero.
 type laneBucket struct {
-	lanes [laneWays]uint64
+	// tags has a byte of each way's lane, so that one comparison finds it.
+	tags uint64
 	// evicted is the latest time that the bucket has forgotten.
 	evicted int64
-	times   [laneWays]int64
-	_       int64
+	ways    [laneWays]laneEntry
+}
+
+type laneEntry struct {
+	lane uint64
+	time int64
 }
 
 func (t *Lanes) bucket(lane uint64) *laneBucket {
@@ -33,25 +38,31 @@ func (t *Lanes) bucket(lane uint64) *laneBucket {
 	return &t.buckets[i]
 }
 
-// way returns where a lane is, or -1. Which way that is cannot be predicted, so
-// the loop has no exit.
-func (b *laneBucket) way(lane uint64) int {
-	found := -1
-	for i := laneWays - 1; i >= 0; i-- {
-		if b.lanes[i] == lane {
-			found = i
+// find returns nil for a lane that is not there.
+func (b *laneBucket) find(lane uint64) *laneEntry {
+	const ones, tops = 0x01_0101_0101_0101, 0x80_8080_8080_8080
+	differences := b.tags ^ uint64(byte(lane))*ones
+	// The top bit is left in each byte that is zero, and in a few others.
+	for found := (differences - ones) &^ differences & tops; found != 0; found &= found - 1 {
+		if e := &b.ways[bits.TrailingZeros64(found)/8]; e.lane == lane {
+			return e
 		}
 	}
-	return found
+	return nil
 }
 
 func (b *laneBucket) oldest() (way int) {
-	for i, time := range &b.times {
-		if time < b.times[way] {
+	for i := range b.ways {
+		if b.ways[i].time < b.ways[way].time {
 			way = i
 		}
 	}
 	return way
+}
+
+func (b *laneBucket) put(way int, e laneEntry) {
+	b.evicted = max(b.evicted, b.ways[way].time)
+	b.ways[way], b.tags = e, b.tags&^(0xff<<(8*way))|uint64(byte(e.lane))<<(8*way)
 }
 
 // latest returns zero for a lane that is not known.
@@ -59,9 +70,8 @@ func (t *Lanes) latest(lane uint64) int64 {
 	if t == nil || len(t.buckets) == 0 {
 		return 0
 	}
-	b := t.bucket(lane)
-	if way := b.way(lane); way >= 0 {
-		return b.times[way]
+	if e := t.bucket(lane).find(lane); e != nil {
+		return e.time
 	}
 	return 0
 }
@@ -77,23 +87,22 @@ func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 		t.buckets = make([]laneBucket, 1)
 	}
 	b := t.bucket(lane)
-	way := b.way(lane)
-	if way < 0 {
-		b, way = t.makeRoom(lane, idle)
+	e := b.find(lane)
+	if e == nil {
+		b, e = t.makeRoom(lane, idle)
 	}
-	before = b.times[way]
-	b.times[way] = max(before, time)
+	before = e.time
+	e.time = max(before, time)
 	return before, time > max(before, b.evicted)
 }
 
-func (t *Lanes) makeRoom(lane uint64, idle int64) (*laneBucket, int) {
+func (t *Lanes) makeRoom(lane uint64, idle int64) (*laneBucket, *laneEntry) {
 	for {
 		b := t.bucket(lane)
 		way := b.oldest()
-		if b.times[way] <= max(idle, 0) || t.doublings == maxLaneDoublings {
-			b.evicted = max(b.evicted, b.times[way])
-			b.lanes[way], b.times[way] = lane, 0
-			return b, way
+		if b.ways[way].time <= max(idle, 0) || t.doublings == maxLaneDoublings {
+			b.put(way, laneEntry{lane: lane})
+			return b, &b.ways[way]
 		}
 		t.double()
 	}
@@ -104,13 +113,11 @@ func (t *Lanes) double() {
 	old := t.buckets
 	t.buckets, t.doublings = make([]laneBucket, 2*len(old)), t.doublings+1
 	for i := range old {
-		from := &old[i]
-		t.buckets[2*i].evicted, t.buckets[2*i+1].evicted = from.evicted, from.evicted
-		for way, time := range &from.times {
-			if time != 0 {
-				to := t.bucket(from.lanes[way])
-				free := to.oldest()
-				to.lanes[free], to.times[free] = from.lanes[way], time
+		t.buckets[2*i].evicted, t.buckets[2*i+1].evicted = old[i].evicted, old[i].evicted
+		for _, e := range &old[i].ways {
+			if e.time != 0 {
+				to := t.bucket(e.lane)
+				to.put(to.oldest(), e)
 			}
 		}
 	}

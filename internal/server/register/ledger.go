@@ -33,6 +33,9 @@ type ledger struct {
 	clock ticks
 	packs packSummary
 	tail  tail
+	// origin is the time from which the encoded horizon and fence count back: that of the
+	// tail's first receipt, or else the latest in the packs.
+	origin int64
 	// waited is how much older the tail's receipts are than it says.
 	waited ticks
 }
@@ -41,42 +44,21 @@ type ledger struct {
 // with its age in ticks, and the youngest is first.
 type tail []byte
 
-// all yields the receipts that are not dropped.
-func (t tail) all(yield func(age ticks, r receipt) bool) {
-	for len(t) > 0 {
-		age, size := binary.Uvarint(t)
-		r := firstReceipt(t[max(size, 0):])
-		if size <= 0 || r == nil || !r.dropped() && !yield(ticks(age), r) {
-			return
-		}
-		t = t[size+len(r):]
+// first returns no receipt at the tail's end.
+func (t tail) first() (age ticks, r receipt, rest tail) {
+	n, size := binary.Uvarint(t)
+	if size <= 0 {
+		return 0, nil, nil
 	}
+	r = firstReceipt(t[size:])
+	return ticks(n), r, t[size+len(r):]
 }
 
 func (t tail) add(age ticks, r receipt) tail {
 	return append(binary.AppendUvarint(t, uint64(age)), r...)
 }
 
-func (t tail) youngest() (ticks, receipt) {
-	for age, r := range t.all {
-		return age, r
-	}
-	return 0, nil
-}
-
-// find returns a lane's latest receipt, or nil.
-func (t tail) find(lane uint64) (found receipt) {
-	for _, r := range t.all {
-		if r.lane() == lane {
-			found = found.later(r)
-		}
-	}
-	return found
-}
-
 func (l *ledger) empty() bool { return l.packs.count == 0 && len(l.tail) == 0 }
-
-func (l *ledger) pass(served ticks) { l.clock, l.waited = l.clock+served, served }
 
 func (l *ledger) age(stamp ticks) time.Duration { return (l.clock - stamp).duration() }
 
@@ -94,7 +76,7 @@ func (l *ledger) untilTidy(env *Env) time.Duration {
 	if l.packs.count > 0 {
 		return keep - l.age(l.packs.oldest)
 	}
-	age, _ := l.tail.youngest()
+	age, _, _ := l.tail.first()
 	return keep - (age + l.waited).duration()
 }
 
@@ -111,23 +93,14 @@ func (l *ledger) flags() (flags byte) {
 	return flags
 }
 
-// origin is the time from which the encoded horizon and fence count back.
-func (l *ledger) origin() int64 {
-	if _, r := l.tail.youngest(); r != nil {
-		return r.time()
-	}
-	return l.packs.latest
-}
-
 // append ends a head, since the tail has no length of its own.
 func (l *ledger) append(dst []byte) []byte {
 	if l.packs.count > 0 {
 		dst = appendUvarints(dst, l.packs.count, l.packs.receipts, l.packs.bytes, int(l.packs.oldest), int(l.clock))
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(l.packs.latest))
 	}
-	origin := l.origin()
 	if l.horizon != 0 {
-		dst = binary.AppendVarint(dst, origin-l.horizon)
+		dst = binary.AppendVarint(dst, l.origin-l.horizon)
 	}
 	switch {
 	case l.empty():
@@ -135,7 +108,7 @@ func (l *ledger) append(dst []byte) []byte {
 	case l.fence <= l.horizon:
 		dst = append(dst, noFence)
 	default:
-		dst = binary.AppendVarint(dst, (origin-l.fence)<<1|1)
+		dst = binary.AppendVarint(dst, (l.origin-l.fence)<<1|1)
 	}
 	return append(dst, l.tail...)
 }
@@ -143,23 +116,35 @@ func (l *ledger) append(dst []byte) []byte {
 // noFence is even, and the encoding of any fence is odd.
 const noFence = 0
 
-func (l *ledger) read(r *wire.Reader, flags byte) {
-	if flags&hasPacks != 0 {
+// read decodes the end of a head that has been served for some time. It overwrites
+// l, and reports whether the bytes were sound.
+func (l *ledger) read(h *head, served time.Duration) bool {
+	*l = ledger{horizon: h.oldHorizon, waited: ticks(served / tick)}
+	r := wire.NewReader(h.rest)
+	if h.flags&isFormat3 == 0 {
+		l.readOld(&r, h.flags)
+		return r.Err() == nil
+	}
+	if h.flags&hasPacks != 0 {
 		l.packs = packSummary{count: int(r.Uint32()), receipts: int(r.Uint32()), bytes: int(r.Uint32()), oldest: ticks(r.Uint32())}
-		l.clock, l.packs.latest = ticks(r.Uint32()), int64(r.Uint64())
+		l.clock, l.packs.latest = ticks(r.Uint32())+l.waited, int64(r.Uint64())
 	}
 	var toHorizon, toFence int64
-	if flags&hasHorizon != 0 {
+	if h.flags&hasHorizon != 0 {
 		toHorizon = r.Varint()
 	}
-	if flags&hasReceipts != 0 {
+	if h.flags&hasReceipts != 0 {
 		toFence, l.tail = r.Varint(), r.Rest()
 	}
-	origin := l.origin()
-	if flags&hasHorizon != 0 {
-		l.horizon = origin - toHorizon
+	l.origin = l.packs.latest
+	if _, first, _ := l.tail.first(); first != nil {
+		l.origin = first.time()
+	}
+	if h.flags&hasHorizon != 0 {
+		l.horizon = l.origin - toHorizon
 	}
 	if toFence != noFence {
-		l.fence = origin - toFence>>1
+		l.fence = l.origin - toFence>>1
 	}
+	return r.Err() == nil
 }

@@ -140,12 +140,14 @@ func (m *model) repeat() {
 // checkTotals finds leaked parts and miscounted receipts.
 func (m *model) checkTotals() {
 	var h head
+	var l ledger
 	var packs packSummary
 	s, valueParts := m.stored(), 0
 	h.read(&s, &m.env)
+	l.read(&h, s.Served)
 	inTail := 0
-	for range h.tail.all {
-		inTail++
+	for rest := l.tail; len(rest) > 0; inTail++ {
+		_, _, rest = rest.first()
 	}
 	s.Parts.Ascend(table.Ballot{}, func(part table.Part) bool {
 		if p := asPack(part.Data); p != nil {
@@ -155,9 +157,9 @@ func (m *model) checkTotals() {
 		}
 		return true
 	})
-	if packs.count != h.packs.count || packs.bytes != h.packs.bytes || packs.latest > h.packs.latest ||
+	if packs.count != l.packs.count || packs.bytes != l.packs.bytes || packs.latest > l.packs.latest ||
 		m.receipts() != packs.receipts+inTail {
-		m.tb.Fatalf("the packs add up to %+v, and the head says %+v", packs, h.packs)
+		m.tb.Fatalf("the packs add up to %+v, and the head says %+v", packs, l.packs)
 	}
 	if want := min(h.chain.size, 1) + h.chain.splices; valueParts != want {
 		m.tb.Fatalf("the value has %d parts, want %d", valueParts, want)

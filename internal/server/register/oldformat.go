@@ -49,8 +49,9 @@ func (l *ledger) readOld(r *wire.Reader, flags byte) {
 	if flags&hasReceipts == 0 {
 		return
 	}
-	l.clock = ticks(r.Uint32())
+	sealed := ticks(r.Uint32())
+	l.clock = sealed + l.waited
 	for stamp, converted := range oldReceipts(r.Rest()).all {
-		l.tail = slices.Concat(tail(nil).add(l.clock-stamp, converted), l.tail)
+		l.tail = slices.Concat(tail(nil).add(sealed-stamp, converted), l.tail)
 	}
 }

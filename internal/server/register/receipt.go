@@ -63,19 +63,7 @@ func (r receipt) reply() []byte {
 	return r[receiptFixed:]
 }
 
-// drop marks a receipt of the working copy's tail for Seal to leave out.
-func (r receipt) drop()         { clear(r[9:16]) }
-func (r receipt) dropped() bool { return r.time() == 0 }
-
-// later returns the later of two receipts, of which r may be nil.
-func (r receipt) later(other receipt) receipt {
-	if r != nil && r.time() > other.time() {
-		return r
-	}
-	return other
-}
-
-// receiptList is receipts laid end to end. Those of one lane are in order of time.
+// receiptList is receipts laid end to end.
 type receiptList []byte
 
 // all yields each receipt with its offset.
@@ -92,7 +80,7 @@ func (list receiptList) all(yield func(int, receipt) bool) {
 // find returns a lane's latest receipt, or nil.
 func (list receiptList) find(lane uint64) (found receipt) {
 	for _, r := range list.all {
-		if r.lane() == lane {
+		if r.lane() == lane && (found == nil || r.time() > found.time()) {
 			found = r
 		}
 	}

@@ -25,12 +25,13 @@ type receipts struct {
 	env   *Env
 	parts *table.Parts
 	fresh freshReceipts
-	// spare is the buffer in which Seal builds the next tail.
-	spare []byte
+	// held is the tail, decoded from a copy in buffer. Seal builds the next one in spare.
+	held          []heldReceipt
+	buffer, spare []byte
 	// sealedLatest is packs.latest as Open found it.
 	sealedLatest int64
 	// inTail is the tail's receipt in the lane of the id that was checked last.
-	inTail receipt
+	inTail *heldReceipt
 	// mayIndex is what is left of indexedPerRound.
 	mayIndex int
 
@@ -39,11 +40,25 @@ type receipts struct {
 	aged    bool
 }
 
-func (b *receipts) open(h *head, parts *table.Parts, env *Env) {
-	buffer := b.tail[:0]
-	b.ledger, b.parts, b.env, b.sealedLatest = h.ledger, parts, env, h.packs.latest
-	b.tail = append(buffer, h.tail...)
-	if cap(b.fresh.list) > keptBuffer && h.packs.bytes < indexedBytes {
+type heldReceipt struct {
+	receipt
+	age     ticks
+	dropped bool
+}
+
+// open goes on from the ledger that has just been read.
+func (b *receipts) open(parts *table.Parts, env *Env) {
+	b.parts, b.env, b.sealedLatest = parts, env, b.packs.latest
+	b.buffer, b.held = append(b.buffer[:0], b.tail...), b.held[:0]
+	b.tail = b.buffer
+	for rest := b.tail; len(rest) > 0; {
+		age, r, next := rest.first()
+		if r == nil {
+			break
+		}
+		b.held, rest = append(b.held, heldReceipt{receipt: r, age: age + b.waited}), next
+	}
+	if cap(b.fresh.list) > keptBuffer && b.packs.bytes < indexedBytes {
 		b.fresh = freshReceipts{}
 	}
 	b.fresh.reset()
@@ -58,8 +73,13 @@ func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fres
 // not run. A novel id is one that this owner has surely not been given before. The
 // fault NotApplied stands for the fence.
 func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
-	b.inTail = b.tail.find(id.Lane)
-	latest := b.inTail
+	var latest receipt
+	b.inTail = nil
+	for i := range b.held {
+		if r := &b.held[i]; r.lane() == id.Lane && !r.dropped && (latest == nil || r.time() > latest.time()) {
+			b.inTail, latest = r, r.receipt
+		}
+	}
 	if !novel && id.Time <= b.fresh.latest {
 		if r := b.fresh.find(id.Lane); r != nil {
 			latest = r
@@ -87,7 +107,7 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 // add saves the receipt of the id that was checked last.
 func (b *receipts) add(id op.ID, hash uint32, reply []byte) {
 	if b.inTail != nil {
-		b.inTail.drop()
+		b.inTail.dropped = true
 	}
 	b.fresh.add(id, hash, reply)
 }
@@ -100,17 +120,12 @@ func (b *receipts) dropOld(maxPacks int) {
 		b.aged = true
 		b.dropOldPacks(maxPacks)
 	}
-	left := 0
-	for age, r := range b.tail.all {
-		if (age + b.waited).duration() < keep {
-			left++
-			continue
-		}
-		b.horizon = max(b.horizon, r.time())
-		r.drop()
+	// The oldest are last.
+	for last := len(b.held) - 1; last >= 0 && b.held[last].age.duration() >= keep; last-- {
+		b.horizon, b.held = max(b.horizon, b.held[last].time()), b.held[:last]
 	}
-	if left == 0 {
-		b.tail = b.tail[:0]
+	if len(b.held) == 0 {
+		b.tail = nil
 	}
 	b.foldFence()
 }
@@ -161,35 +176,50 @@ func (b *receipts) seal(c *table.Change, nextID func() table.Ballot) {
 	if index != nil {
 		b.dropSuperseded(c, index, packsPerSeal+added)
 	}
+	if inTail == 0 {
+		b.origin = b.packs.latest
+	}
 	c.Receipts, c.ReceiptBytes = uint32(b.packs.receipts+inTail), uint32(b.packs.bytes+len(b.tail))
 }
 
 // sealTail joins the fresh receipts and the tail, or packs both if they are too many.
 // It returns the number that stay in the tail.
 func (b *receipts) sealTail(c *table.Change, index *packIndex, nextID func() table.Ballot) (count int) {
-	if len(b.fresh.list) <= maxTail {
-		next := tail(b.spare[:0])
-		for _, r := range b.fresh.list.all {
-			next, count = next.add(0, r), count+1
+	if len(b.fresh.list) > maxTail {
+		b.pack(c, index, nextID)
+		return 0
+	}
+	next := tail(b.spare[:0])
+	add := func(age ticks, r receipt) {
+		if count == 0 {
+			b.origin = r.time()
 		}
-		for age, r := range b.tail.all {
-			next, count = next.add(age+b.waited, r), count+1
-		}
-		if b.spare = next; len(next) <= maxTail {
-			b.tail, b.spare, b.waited = next, b.tail, 0
-			return count
+		next, count = next.add(age, r), count+1
+	}
+	for _, r := range b.fresh.list.all {
+		add(0, r)
+	}
+	for i := range b.held {
+		if r := &b.held[i]; !r.dropped {
+			add(r.age, r.receipt)
 		}
 	}
-	b.pack(c, index, nextID)
-	return 0
+	b.spare, b.tail = next, next
+	if len(next) > maxTail {
+		b.pack(c, index, nextID)
+		return 0
+	}
+	return count
 }
 
 func (b *receipts) pack(c *table.Change, index *packIndex, nextID func() table.Ballot) {
 	older := receiptList(b.spare[:0])
-	for _, r := range b.tail.all {
-		older = append(older, r...)
+	for _, r := range b.held {
+		if !r.dropped {
+			older = append(older, r.receipt...)
+		}
 	}
-	b.spare, b.tail = older, b.tail[:0]
+	b.spare, b.tail = older, nil
 	b.adopt(older)
 	b.fresh.list = slices.Insert(b.fresh.list, 0, older...)
 	for rest := b.fresh.list; len(rest) > 0; {

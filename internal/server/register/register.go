@@ -102,7 +102,10 @@ type content struct {
 // Time stands still until Seal, and s.Key and s.Parts must not change meanwhile.
 func (r *Register) Open(s Stored, env Env) {
 	var h head
-	r.damaged = !h.read(&s, &env)
+	r.damaged = !h.read(&s, &env) || !r.receipts.ledger.read(&h, s.Served)
+	if r.damaged {
+		h, r.receipts.ledger = head{}, ledger{}
+	}
 	r.env, r.key, r.parts, r.counted = env, s.Key, s.Parts, 0
 	if cap(r.buffer) > 2*h.chain.size+keptBuffer {
 		r.buffer, r.undo, r.differ = nil, nil, differ{}
@@ -110,7 +113,7 @@ func (r *Register) Open(s Stored, env Env) {
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
 	r.chain, r.sealedValue, r.loaded = h.chain, nil, h.chain.size == 0
-	r.receipts.open(&h, s.Parts, &r.env)
+	r.receipts.open(s.Parts, &r.env)
 	if h.expired() {
 		r.remove()
 	}
@@ -172,8 +175,8 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if len(c.Drop) > 1 {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
-	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain, ledger: r.receipts.ledger}
-	r.head = h.append(r.head[:0])
+	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
+	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head = r.head
 }
 
@@ -190,13 +193,14 @@ func Due(s Stored, env Env) time.Duration {
 		return Never
 	}
 	var h head
-	if !h.read(&s, &env) {
+	var l ledger
+	if !h.read(&s, &env) || !l.read(&h, s.Served) {
 		return Never
 	}
-	if !h.present && h.ledger.empty() {
+	if !h.present && l.empty() {
 		return 0
 	}
-	return min(h.expiry.until(), h.untilTidy(&env))
+	return min(h.expiry.until(), l.untilTidy(&env))
 }
 
 // Expires returns the time until the value expires, or Never.

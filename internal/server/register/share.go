@@ -38,8 +38,8 @@ func (r *Register) replyRoom(o *op.Op, follows bool) int {
 	if follows && !r.env.DiskFull && b.bytes() < acksShare {
 		room = max(room, smallReply)
 	}
-	for _, held := range b.tail.all {
-		if held.lane() == o.ID.Lane || o.ID.Acks && b.fresh.count == 0 && b.acknowledged(held) {
+	for _, held := range b.held {
+		if !held.dropped && (held.lane() == o.ID.Lane || o.ID.Acks && b.fresh.count == 0 && b.acknowledged(held.receipt)) {
 			room = max(room, smallReply, len(held.reply())) // it takes that receipt's place
 		}
 	}
