@@ -36,7 +36,7 @@ func (r *Register) setValue(value []byte) {
 // hold makes the value what was just built in the buffer.
 func (r *Register) hold(buffer []byte) {
 	r.buffer, r.value = buffer, buffer
-	r.owned, r.rewrote = true, true
+	r.owned, r.rewrote, r.isNumber = true, true, false
 }
 
 func (r *Register) remove() {

@@ -9,14 +9,14 @@ import (
 )
 
 func (r *Register) add(o *op.Op, out *outcome) {
-	var current int64
-	if r.present {
-		var ok bool
-		if current, ok = op.ParseInt(r.value); !ok {
-			out.fault = op.NotInteger
-			return
-		}
+	if !r.isNumber {
+		r.number, r.isNumber = op.ParseInt(r.value)
 	}
+	if r.present && !r.isNumber {
+		out.fault = op.NotInteger
+		return
+	}
+	current := r.number
 	out.sum = current
 	sum, crossed := boundedSum(o, current)
 	switch {
@@ -35,8 +35,18 @@ func (r *Register) add(o *op.Op, out *outcome) {
 	}
 	out.applied, out.sum, out.step = true, sum, sum-current
 	r.touch()
-	r.hold(strconv.AppendInt(r.buffer[:0], sum, 10))
+	r.setNumber(sum)
 	r.setExpiry(o)
+}
+
+func (r *Register) setNumber(n int64) {
+	if r.isNumber && r.owned && min(n, r.number) >= 0 && n/10 == r.number/10 {
+		r.value[len(r.value)-1] = '0' + byte(n%10)
+		r.hold(r.value)
+	} else {
+		r.hold(strconv.AppendInt(r.buffer[:0], n, 10))
+	}
+	r.number, r.isNumber = n, true
 }
 
 // boundedSum adds, and stops at a bound or at the end of the 64-bit range. It

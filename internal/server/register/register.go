@@ -96,6 +96,9 @@ type content struct {
 	// owned is false while value is shared with a part or the cache.
 	owned            bool
 	changed, rewrote bool
+	// number is what value spells, if isNumber. It spares a round of additions the parsing.
+	isNumber bool
+	number   int64
 }
 
 // Open starts work on a register, and lets its value expire if that is due.
