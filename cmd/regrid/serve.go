@@ -67,7 +67,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.Threads = node.TuneRuntime()
+	config.Workers = node.TuneRuntime()
 	data, err := node.Load(c.Dir, c.MarkerDir, log)
 	if err != nil {
 		return err

@@ -3,97 +3,148 @@ package poll
 import (
 	"errors"
 	"os"
+	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// epoller watches all sockets with one level-triggered epoll instance. A message
-// then costs one read or one write, and no goroutine.
+// eventBuffer is a worker's room for one batch of events.
+type eventBuffer [256]unix.EpollEvent
+
+// epoller watches all sockets with one edge-triggered epoll instance, so that an event
+// goes to one worker, and a socket costs no call of epoll_ctl between its first and last.
 type epoller struct {
-	*bell
-	fd      int
-	sockets map[int32]*Socket
-	events  [maxEvents]unix.EpollEvent
+	poller *Poller
+	fd     int
+
+	// mu lets other goroutines use waker, an eventfd, and timer while they are being closed.
+	mu           sync.RWMutex
+	waker, timer int
 }
 
-func newNativeWatcher() (watcher, error) {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
-	}
-	b, err := newBell(fd)
-	if err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	return &epoller{bell: b, fd: fd, sockets: map[int32]*Socket{}}, nil
-}
-
-func (p *epoller) close() {
-	p.bell.close()
-	_ = unix.Close(p.fd) // nothing to lose
-}
-
-func (p *epoller) add(s *Socket) error {
-	err := p.control(unix.EPOLL_CTL_ADD, s)
+func newNativeWatcher(p *Poller) (watcher, error) {
+	e := &epoller{poller: p}
+	var errs [3]error
+	e.fd, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	e.waker, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	e.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	err := errors.Join(errs[:]...)
 	if err == nil {
-		p.sockets[int32(s.fd)] = s
+		// Each write and each expiry is an edge, so neither needs reading.
+		err = errors.Join(e.watch(e.waker, 0, unix.EPOLLIN), e.watch(e.timer, 0, unix.EPOLLIN))
 	}
-	return err
+	if err != nil {
+		e.close()
+		return nil, os.NewSyscallError("epoll", err)
+	}
+	return e, nil
 }
 
-func (p *epoller) change(s *Socket) error { return p.control(unix.EPOLL_CTL_MOD, s) }
+func (e *epoller) close() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, fd := range []int{e.fd, e.waker, e.timer} {
+		_ = unix.Close(fd) // nothing to lose
+	}
+	e.waker, e.timer = -1, -1
+}
+
+func (e *epoller) watch(fd int, id int32, flags uint32) error {
+	return unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: flags | unix.EPOLLET, Fd: id})
+}
+
+func (e *epoller) add(s *Socket) error {
+	return os.NewSyscallError("epoll_ctl", e.watch(s.fd, s.id, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP))
+}
+
+func (e *epoller) await(*Socket, events) {}
 
 // remove does not leave it to close, because a child process between fork and exec
 // would keep the socket in epoll. Failures leave nothing to do.
-func (p *epoller) remove(s *Socket) {
-	delete(p.sockets, int32(s.fd))
-	_ = p.control(unix.EPOLL_CTL_DEL, s)
+func (e *epoller) remove(s *Socket) {
+	_ = unix.EpollCtl(e.fd, unix.EPOLL_CTL_DEL, s.fd, nil)
 	_ = unix.Close(s.fd)
 }
 
-func (p *epoller) control(action int, s *Socket) error {
-	event := unix.EpollEvent{Fd: int32(s.fd)}
-	if s.wanted&readable != 0 {
-		event.Events |= unix.EPOLLIN
-	}
-	if s.wanted&writable != 0 {
-		event.Events |= unix.EPOLLOUT
-	}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, action, s.fd, &event))
-}
-
-func (p *epoller) gather(handle func(*Socket, events, int)) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), maxEvents, 0, 0, 0)
-	if errno != 0 {
-		return
-	}
-	for _, event := range p.events[:n] {
-		// An earlier handler may have closed this socket.
-		if s := p.sockets[event.Fd]; s != nil {
-			handle(s, translate(event.Events), int(n))
+// gather takes all that the kernel has, so that no urgent socket waits there behind others.
+func (e *epoller) gather(w *Worker, block bool) {
+	for n := len(w.events); n == len(w.events); block = false {
+		n = e.wait(&w.events, block)
+		if n > 0 {
+			e.queue(w.events[:n])
 		}
 	}
 }
 
-func translate(flags uint32) (ready events) {
+// wait returns 0 after a signal, which is the only error that it can meet.
+func (e *epoller) wait(buf *eventBuffer, block bool) int {
+	if block {
+		n, _ := unix.EpollWait(e.fd, buf[:], -1)
+		return max(n, 0)
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(buf)), uintptr(len(buf)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+func (e *epoller) queue(batch []unix.EpollEvent) {
+	p := e.poller
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, event := range batch {
+		if s := p.sockets[event.Fd]; s != nil {
+			p.push(s, translate(event.Events))
+		} else if event.Fd == 0 {
+			p.woken.Store(true)
+		}
+	}
+}
+
+func translate(flags uint32) (news events) {
 	if flags&unix.EPOLLIN != 0 {
-		ready |= readable
+		news |= readable
 	}
 	if flags&unix.EPOLLOUT != 0 {
-		ready |= writable
+		news |= writable
+	}
+	if flags&unix.EPOLLRDHUP != 0 {
+		news |= readable | hungUp
 	}
 	if flags&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
-		ready |= broken
+		news |= readable | hungUp | broken
 	}
-	return ready
+	return news
+}
+
+func (e *epoller) wake() {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	one := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(e.waker), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one)) // fails only once closed
+}
+
+func (e *epoller) setAlarm(after time.Duration) {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	_ = unix.TimerfdSettime(e.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil) // fails only once closed
+}
+
+// The calls below are short, so Go's scheduler is not told of them. It would take a slow
+// one for a blocked one, and wake another thread. A signal ends a sleep, which is how the
+// garbage collector gets the processor.
+
+func sleep(d time.Duration) {
+	t := unix.NsecToTimespec(int64(d))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 }
 
 func receive(fd int, p []byte) (int, unix.Errno) { return transfer(unix.SYS_RECVFROM, fd, p) }
 func send(fd int, p []byte) (int, unix.Errno)    { return transfer(unix.SYS_SENDTO, fd, p) }
 
-// transfer cannot block, so the scheduler is not told of the call. Telling it wakes
-// its monitor thread, which would take a slow call for a blocked one and wake another.
 func transfer(call uintptr, fd int, p []byte) (int, unix.Errno) {
 	const flags = unix.MSG_DONTWAIT | unix.MSG_NOSIGNAL
 	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), flags, 0, 0)

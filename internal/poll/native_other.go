@@ -2,9 +2,20 @@
 
 package poll
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
 
-func newNativeWatcher() (watcher, error) { return newPortableWatcher(), nil }
+	"golang.org/x/sys/unix"
+)
+
+type eventBuffer struct{}
+
+func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }
+
+func xenv(_ string, def int) int { return def }
+func xpin(int)                   {}
+
+func sleep(d time.Duration) { time.Sleep(d) }
 
 func receive(fd int, p []byte) (int, unix.Errno) { return outcome(unix.Read(fd, p)) }
 func send(fd int, p []byte) (int, unix.Errno)    { return outcome(unix.Write(fd, p)) }

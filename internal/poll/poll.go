@@ -1,21 +1,24 @@
-// Package poll lets one goroutine at a time serve many TCP connections, plain or
-// TLS, without ever waiting for any one of them. Clients and peers both use it.
+// Package poll lets a few workers serve many TCP connections, plain or TLS, without
+// ever waiting for any one of them. Clients and peers both use it.
 //
-// A connection shakes hands as a Conn, which blocks. It then becomes a Socket,
-// which does not, and joins a Poller.
+// A connection shakes hands as a Conn, which blocks. It then becomes a Socket, which
+// does not, and joins a Poller. A socket that needs attention waits in one of the
+// Poller's queues, from which any Worker may take it. So a worker that loses its CPU
+// holds up one socket, and no share of them.
 package poll
 
-import "time"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
 
-const (
-	// maxEvents bounds the sockets in one turn, and turnBytes what is read from all
-	// of them together. Those with more to say are heard again in the next.
-	maxEvents = 256
-	turnBytes = 4 << 20
+	"github.com/regrid/regrid/internal/fifo"
 )
 
-// Handler hears of one socket. It may use and close any socket of the same Poller.
+// Handler hears of one socket. One worker at a time calls it, with the socket locked:
+// Begin, any of the next three, and End.
 type Handler interface {
+	Begin(w *Worker)
 	// Received must not keep data, which is plain text.
 	Received(data []byte)
 	// Ended reports io.EOF if the other end sends no more, though it may still
@@ -23,84 +26,184 @@ type Handler interface {
 	Ended(err error)
 	// Writable repeats for as long as it is watched for and true.
 	Writable()
+	End()
 }
 
-// events is a set of things that a socket is ready for, or is watched for.
-type events uint8
+// A priority is one of a Poller's queues. Work that is under way comes before new work.
+type priority int
 
 const (
-	readable events = 1 << iota
-	writable
-	broken
+	urgent    priority = iota // sockets from AddUrgent, whatever they need
+	scheduled                 // those that their owners have scheduled
+	reported                  // those that the kernel has reported
+	priorities
 )
 
-// watcher is the part that depends on the operating system.
+// watcher is the part that depends on the operating system. It reports edges: an event
+// is reported once, and again only after a read or a write has found it to be over.
 type watcher interface {
-	// add, change and remove act on s.wanted. remove closes the descriptor too.
 	add(s *Socket) error
-	change(s *Socket) error
+	// await is told of the events that are over.
+	await(s *Socket, over events)
+	// remove closes the descriptor too.
 	remove(s *Socket)
-	// gather calls handle for each of the sockets that are ready, with their number.
-	gather(handle func(s *Socket, ready events, among int))
-	sleep(until time.Time)
+	// gather queues the sockets that have news. If block is set, it first waits for
+	// some, for wake or for the alarm.
+	gather(w *Worker, block bool)
+	// wake ends one gather that blocks, or else the next.
 	wake()
+	setAlarm(after time.Duration)
 	close()
 }
 
-// Poller watches a set of sockets. Its caller must let only one goroutine at a time
-// use it and those sockets, except as Sleep and Wake say.
+// Poller watches a set of sockets for its workers. It is safe for concurrent use.
 type Poller struct {
 	watcher watcher
-	// handle is bound once, since a method value allocates.
-	handle func(*Socket, events, int)
-	// All sockets share these buffers, so an idle one needs none.
-	input []byte
-	plain [maxRecord]byte
+
+	mu     sync.Mutex
+	queues [priorities]fifo.Queue[*Socket]
+	// sockets are by id, not by descriptor, since that may be in use again by the
+	// time that a worker looks at an event.
+	sockets map[int32]*Socket
+	lastID  int32
+
+	// queued is the length of all queues, and sleepers the number of workers that block.
+	queued, sleepers atomic.Int32
+	woken, stopped   atomic.Bool
+
+	alarmMu sync.Mutex
+	alarm   time.Time
 }
 
-// New returns a Poller that reads at most readSize bytes from a socket in one turn.
-func New(readSize int) (*Poller, error) {
-	w, err := newNativeWatcher()
+// New returns a Poller with no sockets.
+func New() (*Poller, error) { return newPoller(newNativeWatcher) }
+
+// NewPortable is what New is on systems without epoll, so that Linux can test it.
+func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
+
+func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
+	p := &Poller{sockets: map[int32]*Socket{}}
+	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err
 	}
-	return newPoller(w, readSize), nil
+	p.watcher = w
+	return p, nil
 }
 
-// NewPortable is what New is on systems without epoll, so that Linux can test it.
-func NewPortable(readSize int) (*Poller, error) {
-	return newPoller(newPortableWatcher(), readSize), nil
-}
-
-func newPoller(w watcher, readSize int) *Poller {
-	p := &Poller{watcher: w, input: make([]byte, readSize)}
-	p.handle = func(s *Socket, ready events, among int) { s.handle(ready, p.input[:min(readSize, turnBytes/among)]) }
-	return p
-}
-
-// Add starts to watch s for input. A TLS handshake may have read some already, so h
-// may be called before Add returns.
+// Add starts to watch s for input. A worker may call h before Add returns.
 func (p *Poller) Add(s *Socket, h Handler) error {
-	s.handler, s.wanted = h, readable
+	s.mu.Lock()
+	defer s.unlock()
+	s.handler, s.poller = h, p
+	// A TLS handshake may have read some input already, which the kernel would not report.
+	s.wanted, s.ready = readable, readable|writable
+	p.register(s)
 	if err := p.watcher.add(s); err != nil {
 		return err
 	}
-	s.poller = p
-	s.deliver(nil)
+	s.news.Or(uint32(readable))
 	return nil
 }
 
-// Turn reads once from each socket that has input, and calls the handlers. It never waits.
-func (p *Poller) Turn() { p.watcher.gather(p.handle) }
+// AddUrgent is Add for a socket that goes ahead of all ordinary ones.
+func (p *Poller) AddUrgent(s *Socket, h Handler) error {
+	s.urgent = true
+	return p.Add(s, h)
+}
 
-// Sleep waits until a socket is ready, Wake is called, or the time comes; the zero
-// time never does. It may return early. One goroutine may sleep while another uses
-// the Poller.
-func (p *Poller) Sleep(until time.Time) { p.watcher.sleep(until) }
+func (p *Poller) register(s *Socket) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for s.id == 0 || p.sockets[s.id] != nil {
+		p.lastID++
+		s.id = p.lastID
+	}
+	p.sockets[s.id] = s
+}
 
-// Wake ends the current Sleep, or else the next. Any goroutine may call it, even
-// after Close.
-func (p *Poller) Wake() { p.watcher.wake() }
+func (p *Poller) remove(s *Socket) {
+	p.mu.Lock()
+	delete(p.sockets, s.id)
+	p.mu.Unlock()
+	p.watcher.remove(s)
+}
 
-// Close must follow that of all the sockets, and the last Sleep.
+// Schedule has the sockets' handlers called soon, even if they are closed. It wakes no
+// worker, so a caller that is not one must call Wake as well.
+func (p *Poller) Schedule(sockets ...*Socket) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range sockets {
+		p.push(s, asked)
+	}
+}
+
+func (p *Poller) report(s *Socket, news events) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.push(s, news)
+}
+
+// push adds to a socket's news, and queues it unless it is waiting there already.
+// The caller holds mu.
+func (p *Poller) push(s *Socket, news events) {
+	s.news.Or(uint32(news))
+	queue := reported
+	if s.urgent {
+		queue = urgent
+	} else if news&asked != 0 {
+		queue = scheduled
+	}
+	if !s.queued[queue] {
+		s.queued[queue] = true
+		p.queues[queue].Push(s)
+		p.queued.Add(1)
+	}
+}
+
+// pop returns the first socket of at least that priority, or nil.
+func (p *Poller) pop(least priority) *Socket {
+	if p.queued.Load() == 0 {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for queue := urgent; queue <= least; queue++ {
+		if p.queues[queue].Len() > 0 {
+			s := p.queues[queue].Pop()
+			s.queued[queue] = false
+			p.queued.Add(-1)
+			return s
+		}
+	}
+	return nil
+}
+
+// Wake has some worker begin a turn soon. It may be called even after Close.
+func (p *Poller) Wake() {
+	p.woken.Store(true)
+	p.rouse()
+}
+
+// rouse ends the wait of one worker that blocks, if there is one.
+func (p *Poller) rouse() {
+	if p.sleepers.Load() > 0 {
+		p.watcher.wake()
+	}
+}
+
+// WakeAt has some worker begin a turn at that time, or sooner. Only the earliest
+// such wish is kept, so repeat it in every turn.
+func (p *Poller) WakeAt(t time.Time) {
+	p.alarmMu.Lock()
+	defer p.alarmMu.Unlock()
+	now := time.Now()
+	if t.Before(p.alarm) || !p.alarm.After(now) {
+		p.alarm = t
+		p.watcher.setAlarm(max(t.Sub(now), 1))
+	}
+}
+
+// Close must follow the last call of a Worker.
 func (p *Poller) Close() { p.watcher.close() }

@@ -7,7 +7,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,12 +23,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// eachPoller gives the process enough processors for naps, however few the cores.
 func eachPoller(t *testing.T, test func(*testing.T, *Poller)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	for name, newPoller := range map[string]func(int) (*Poller, error){"native": New, "portable": NewPortable} {
+	for name, newPoller := range map[string]func() (*Poller, error){"native": New, "portable": NewPortable} {
 		t.Run(name, func(t *testing.T) {
-			p, err := newPoller(64 << 10)
+			p, err := newPoller()
 			must(t, err)
 			t.Cleanup(p.Close)
 			test(t, p)
@@ -43,6 +42,9 @@ type echo struct {
 	err    error
 }
 
+func (e *echo) Begin(*Worker) {}
+func (e *echo) End()          {}
+
 func (e *echo) Received(data []byte) {
 	if e.owed = append(e.owed, data...); !e.full {
 		e.Writable()
@@ -52,13 +54,24 @@ func (e *echo) Received(data []byte) {
 func (e *echo) Writable() {
 	n, full, err := e.socket.Write(e.owed)
 	e.owed, e.full = e.owed[n:], full
-	e.err = errors.Join(e.err, err, e.socket.Watch(e.err == nil, full))
+	e.err = errors.Join(e.err, err)
+	e.socket.Watch(e.err == nil, full)
 }
 
-func (e *echo) Ended(err error) { e.err = errors.Join(err, e.socket.Watch(false, e.full)) }
+func (e *echo) Ended(err error) {
+	e.err = err
+	e.socket.Watch(false, e.full)
+}
 
 // serve adds an echo to p, and returns the other end, which has sent first already.
 func serve(t *testing.T, p *Poller, config *tls.Config, first []byte) (*echo, Conn) {
+	socket, far := connect(t, config, first)
+	e := &echo{socket: socket}
+	must(t, p.Add(socket, e))
+	return e, far
+}
+
+func connect(t *testing.T, config *tls.Config, first []byte) (*Socket, Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
@@ -75,10 +88,8 @@ func serve(t *testing.T, p *Poller, config *tls.Config, first []byte) (*echo, Co
 	must(t, errors.Join(near.Handshake(t.Context()), <-sent))
 	socket, err := near.Detach(0)
 	must(t, err)
-	t.Cleanup(socket.Close)
-	e := &echo{socket: socket}
-	must(t, p.Add(socket, e))
-	return e, far
+	t.Cleanup(func() { socket.Do(socket.Close) })
+	return socket, far
 }
 
 // The other end reads nothing until it has written all, so the socket fills up.
@@ -99,9 +110,9 @@ func TestStreamSurvivesAFullSocketAndAHalfClose(t *testing.T) {
 				all, _ := io.ReadAll(far)
 				back <- all
 			}()
-			for e.err == nil || e.full {
-				p.Sleep(time.Time{})
-				p.Turn()
+			for w := p.NewWorker(64 << 10); e.err == nil || e.full; {
+				w.Wait()
+				w.Turn()
 			}
 			e.socket.CloseWrite()
 			if got := <-back; !errors.Is(e.err, io.EOF) || !bytes.Equal(got, sent) {
@@ -111,39 +122,137 @@ func TestStreamSurvivesAFullSocketAndAHalfClose(t *testing.T) {
 	})
 }
 
-// A lost wake-up would hang this test. The pauses take the sleeper through naps and parks.
+// patience only ends a test that would otherwise hang.
+const patience = 30 * time.Second
+
+func runPool(t *testing.T, p *Poller, workers int, step func(*Worker)) {
+	var running sync.WaitGroup
+	running.Go(func() { p.Run(t.Context(), workers, step) })
+	t.Cleanup(running.Wait)
+}
+
+// The pauses let the workers block.
 func TestNoWakeIsLost(t *testing.T) {
 	eachPoller(t, func(t *testing.T, p *Poller) {
-		const rounds = 5000
-		var asked, seen atomic.Int64
-		go func() {
-			for round := range int64(rounds) {
-				if round%100 == 0 {
-					time.Sleep(5 * time.Millisecond)
-				}
-				asked.Store(round + 1)
-				for p.Wake(); seen.Load() <= round; {
-					runtime.Gosched()
-				}
+		var wanted atomic.Bool
+		seen := make(chan struct{}, 1)
+		runPool(t, p, 3, func(*Worker) {
+			if wanted.Swap(false) {
+				seen <- struct{}{}
 			}
-		}()
-		for seen.Load() < rounds {
-			p.Sleep(time.Time{})
-			seen.Store(asked.Load())
+		})
+		for round := range 2000 {
+			if round%100 == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			wanted.Store(true)
+			if round%2 == 0 {
+				p.Wake()
+			} else {
+				p.WakeAt(time.Now())
+			}
+			select {
+			case <-seen:
+			case <-time.After(patience):
+				t.Fatalf("no step followed wake number %d", round)
+			}
 		}
 	})
 }
 
-func TestIdleSocketLetsASleepLastUntilItsTime(t *testing.T) {
+// Under the race detector this also shows that one worker at a time has a socket.
+func TestOthersServeWhileAWorkerIsStuck(t *testing.T) {
 	eachPoller(t, func(t *testing.T, p *Poller) {
-		serve(t, p, nil, []byte("hello"))
-		sleeps := 0
-		for until := time.Now().Add(100 * time.Millisecond); time.Now().Before(until); sleeps++ {
-			p.Sleep(until)
-			p.Turn()
-		}
-		if sleeps > 20 {
-			t.Errorf("it woke %d times", sleeps)
+		var first atomic.Bool
+		stuck := make(chan struct{})
+		runPool(t, p, 3, func(*Worker) {
+			if !first.Swap(true) {
+				close(stuck)
+				<-t.Context().Done()
+			}
+		})
+		p.Wake()
+		<-stuck
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		for seed := range byte(8) {
+			sent := make([]byte, 1<<20)
+			_, _ = rand.NewChaCha8([32]byte{seed}).Read(sent)
+			_, far := serve(t, p, nil, sent[:1])
+			must(t, far.SetDeadline(time.Now().Add(patience)))
+			clients.Go(func() {
+				for piece := range slices.Chunk(sent[1:], 1000) {
+					_, _ = far.Write(piece) // any failure shows in what comes back
+				}
+				got := make([]byte, len(sent))
+				if _, err := io.ReadFull(far, got); err != nil || !bytes.Equal(got, sent) {
+					t.Errorf("the echo differs: %v", err)
+				}
+			})
 		}
 	})
+}
+
+// recorder notes its turns.
+type recorder struct {
+	echo
+	name  string
+	order *[]string
+}
+
+func (r *recorder) End() { *r.order = append(*r.order, r.name) }
+
+func TestWorkUnderWayComesBeforeNewWork(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		var order []string
+		add := func(name string, add func(*Socket, Handler) error) *Socket {
+			socket, _ := connect(t, nil, nil)
+			must(t, add(socket, &recorder{echo{socket: socket}, name, &order}))
+			return socket
+		}
+		add("new", p.Add)
+		p.Schedule(add("scheduled", p.Add))
+		add("urgent", p.AddUrgent)
+		for w := p.NewWorker(1); len(order) < 3; {
+			w.Turn()
+		}
+		if want := []string{"urgent", "scheduled", "new"}; !slices.Equal(order, want) {
+			t.Errorf("served in the order %v", order)
+		}
+	})
+}
+
+func TestIdleSocketLetsAWaitLastUntilItsTime(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		serve(t, p, nil, []byte("hello"))
+		w, waits := p.NewWorker(64), 0
+		for until := time.Now().Add(100 * time.Millisecond); time.Now().Before(until); waits++ {
+			p.WakeAt(until)
+			w.Wait()
+			w.Turn()
+		}
+		if waits > 20 {
+			t.Errorf("it woke %d times", waits)
+		}
+	})
+}
+
+func TestRestsFollowTheWork(t *testing.T) {
+	const workers = 2
+	for took, want := range map[time.Duration]time.Duration{
+		10 * time.Microsecond:  dutyCycle * 10 * time.Microsecond,
+		100 * time.Microsecond: dutyCycle * 100 * time.Microsecond,
+		400 * time.Microsecond: workers * longestGap,
+	} {
+		p := pool{size: workers}
+		var began [workers]time.Duration
+		var period time.Duration
+		for turn := range 10 {
+			next := p.planTurn(began[turn%workers], took)
+			period, began[turn%workers] = next-began[turn%workers], next
+		}
+		if period != want {
+			t.Errorf("turns of %v begin every %v, not %v", took, period, want)
+		}
+	}
 }

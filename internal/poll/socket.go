@@ -4,49 +4,136 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-// Socket is a connection whose methods never block. Its input goes to a Handler.
+// events is a set of things that a socket is ready for, or is watched for.
+type events uint32
+
+const (
+	readable events = 1 << iota
+	writable
+	hungUp // the other end sends no more, though some input may be unread
+	broken
+	asked // by Poller.Schedule
+)
+
+// Socket is a connection whose methods never block. Its input goes to a Handler. Once it
+// is added to a Poller, its methods are for that Handler, and for functions given to Do.
 type Socket struct {
-	fd      int
-	secure  *secure // nil without TLS
-	poller  *Poller // nil until it is added
+	fd     int
+	secure *secure // nil without TLS
+
+	// Add sets these.
+	poller  *Poller
 	handler Handler
-	wanted  events
-	closed  bool
+	id      int32
+	urgent  bool
+	file    *os.File // of the portable watcher
+
+	// news is the events that no worker has taken yet.
+	news atomic.Uint32
+	// queued says in which queues the socket waits. Poller.mu guards it.
+	queued [priorities]bool
+
+	// mu guards the rest, and the Handler. No worker waits for it: its holder looks
+	// for news after it has let go.
+	mu            sync.Mutex
+	wanted, ready events
+	closed        bool
 }
 
-func (s *Socket) handle(ready events, buf []byte) {
+// serve gives the handler one read and one chance to write. If it could use more,
+// the socket goes to the back of its queue.
+func (s *Socket) serve(w *Worker) {
+	if s.news.Load() == 0 || !s.mu.TryLock() {
+		return
+	}
+	s.ready |= events(s.news.Swap(0)) &^ asked
+	s.handler.Begin(w)
 	switch {
-	case ready&readable != 0:
-		s.read(buf)
-	case ready&broken != 0:
+	case s.closed:
+	case s.ready&s.wanted&readable != 0:
+		s.read(w)
+	case s.ready&broken != 0:
+		s.ready &^= broken
 		s.handler.Ended(unix.ECONNRESET)
 	}
-	if ready&writable != 0 && !s.closed {
+	if s.ready&s.wanted&writable != 0 && !s.closed {
 		s.handler.Writable()
 	}
+	s.handler.End()
+	s.noteUnused()
+	s.mu.Unlock()
+	s.requeue()
 }
 
-// read reads once. If more is waiting, it is read after the other sockets' turn.
-func (s *Socket) read(buf []byte) {
-	switch n, errno := receive(s.fd, buf); {
-	case n > 0:
-		s.deliver(buf[:n])
-	case errno == 0:
-		s.handler.Ended(io.EOF)
-	case errno != unix.EAGAIN:
-		s.handler.Ended(os.NewSyscallError("read", errno))
+// noteUnused makes news of what the socket is both ready and watched for, since the
+// kernel reports it only once.
+func (s *Socket) noteUnused() {
+	if unused := s.ready & (s.wanted | broken); unused != 0 && !s.closed {
+		s.news.Or(uint32(unused))
 	}
 }
 
-func (s *Socket) deliver(data []byte) {
+// requeue reports whether the socket has news.
+func (s *Socket) requeue() bool {
+	news := events(s.news.Load())
+	if news != 0 {
+		s.poller.report(s, news&asked)
+	}
+	return news != 0
+}
+
+// unlock is for a goroutine that is not a worker.
+func (s *Socket) unlock() {
+	s.mu.Unlock()
+	if s.requeue() {
+		s.poller.rouse()
+	}
+}
+
+// Do calls f while no worker is in the socket's Handler, and then has one call that.
+// It waits, so it is not for workers.
+func (s *Socket) Do(f func()) {
+	s.mu.Lock()
+	defer s.unlock()
+	f()
+	s.news.Or(uint32(asked))
+}
+
+// over notes that the socket is no longer ready for something.
+func (s *Socket) over(e events) {
+	if s.ready&e != 0 && !s.closed {
+		s.ready &^= e
+		s.poller.watcher.await(s, e)
+	}
+}
+
+func (s *Socket) read(w *Worker) {
+	buf := w.input
+	if !s.urgent {
+		buf = buf[:len(buf)/urgentReads]
+	}
+	n, errno := receive(s.fd, buf)
+	// A short read has taken all that there is, except for the end of the stream.
+	if n == 0 || n < len(buf) && s.ready&hungUp == 0 {
+		s.over(readable)
+	}
 	if s.secure != nil {
-		s.secure.decrypt(data, s)
-	} else if len(data) > 0 {
-		s.handler.Received(data)
+		s.secure.decrypt(buf[:n], w.plain[:], s)
+	} else if n > 0 {
+		s.handler.Received(buf[:n])
+	}
+	switch {
+	case n > 0 || errno == unix.EAGAIN || s.closed:
+	case errno == 0:
+		s.handler.Ended(io.EOF)
+	default:
+		s.handler.Ended(os.NewSyscallError("read", errno))
 	}
 }
 
@@ -70,6 +157,9 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 	if errno != 0 && errno != unix.EAGAIN {
 		return 0, false, os.NewSyscallError("write", errno)
 	}
+	if n < len(p) {
+		s.over(writable)
+	}
 	return n, n < len(p), nil
 }
 
@@ -82,7 +172,7 @@ func (s *Socket) Held() int {
 }
 
 // Watch says whether the handler wants input, and whether it wants Writable.
-func (s *Socket) Watch(input, room bool) error {
+func (s *Socket) Watch(input, room bool) {
 	var wanted events
 	if input {
 		wanted |= readable
@@ -90,11 +180,11 @@ func (s *Socket) Watch(input, room bool) error {
 	if room {
 		wanted |= writable
 	}
-	if wanted == s.wanted || s.closed {
-		return nil
+	if wanted != s.wanted {
+		s.wanted = wanted
+		s.noteUnused()
+		s.requeue()
 	}
-	s.wanted = wanted
-	return s.poller.watcher.change(s)
 }
 
 // CloseWrite tells the other end that nothing more follows.
@@ -108,12 +198,12 @@ func (s *Socket) CloseWrite() {
 	_ = unix.Shutdown(s.fd, unix.SHUT_WR) // if it fails, the next read fails too
 }
 
-// Close lets the kernel send what it has taken. The handler hears no more.
+// Close lets the kernel send what it has taken. The handler hears of no more events.
 func (s *Socket) Close() {
 	switch {
 	case s.closed:
 	case s.poller != nil:
-		s.poller.watcher.remove(s)
+		s.poller.remove(s)
 	default:
 		_ = unix.Close(s.fd) // nothing to lose
 	}

@@ -32,10 +32,10 @@ type wire struct {
 
 // decrypt hands on the plain text of all the records that data completes. None may
 // stay behind, because the kernel would not report it.
-func (t *secure) decrypt(data []byte, s *Socket) {
+func (t *secure) decrypt(data, buf []byte, s *Socket) {
 	t.wire.input = data
 	defer func() { t.wire.input = nil }()
-	for buf := s.poller.plain[:]; !s.closed; {
+	for !s.closed {
 		n, err := t.conn.Read(buf)
 		if n > 0 {
 			s.handler.Received(buf[:n])

@@ -12,16 +12,17 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/seat"
 )
 
 // Backend is the node behind a Server. Its methods are called from any goroutine.
 type Backend interface {
 	// Submit takes requests in order. It never blocks and does not keep the slice.
 	// Each request comes back through Server.Complete, if need be with the status
-	// Overloaded or Unavailable, and possibly before Submit returns.
+	// Overloaded or Unavailable, and possibly before Submit returns. A step of the
+	// Poller's workers follows each call.
 	Submit(reqs []*engine.Request)
-	// Topology returns the same pointer for as long as nothing has changed.
+	// Topology returns the same pointer for as long as nothing has changed. It may
+	// wait for the engine, so no worker calls it.
 	Topology() *Topology
 	// Admin runs the command REGRID verb body. An error becomes an ERR reply.
 	Admin(ctx context.Context, verb string, body []byte) ([]byte, error)
@@ -73,10 +74,6 @@ type Config struct {
 	AllowFlush bool
 	// MaxClients bounds open connections. Zero means DefaultMaxClients.
 	MaxClients int
-	// Loops is the number of event loops. Zero means two.
-	Loops int
-	// Seats are for as many of the loops.
-	Seats []*seat.Seat
 	// Version is the product's version, for INFO.
 	Version string
 	// Log may be nil.

@@ -80,9 +80,10 @@ func (a *arrivals) excuse(part, now time.Duration) {
 // noteServed notes a request that has succeeded. A large reply excuses as much of the
 // waits behind it as it may have taken to carry.
 func (s *session) noteServed(replySize int) {
-	a, l := &s.arrivals, s.loop
-	if a.endPause(l.now, l.server.maxWait/catchUpPart); replySize >= largeReply {
-		a.excuse(time.Duration(replySize)*replyByteTime, l.now)
+	a, now := &s.arrivals, s.worker.now
+	a.endPause(now, s.server.maxWait/catchUpPart)
+	if replySize >= largeReply {
+		a.excuse(time.Duration(replySize)*replyByteTime, now)
 	}
 }
 
@@ -97,9 +98,9 @@ func (a *arrivals) waited(now time.Duration) time.Duration {
 	return now - a.stamps[0].at
 }
 
-// noteWaiting records what the session holds back at the end of a batch.
+// noteWaiting records what the session holds back when its worker leaves it.
 func (s *session) noteWaiting() {
-	a, now := &s.arrivals, s.loop.now
+	a, now := &s.arrivals, s.worker.now
 	var d demand
 	switch {
 	case s.waitsForItself():
@@ -112,7 +113,7 @@ func (s *session) noteWaiting() {
 	}
 	switch {
 	case s.reading:
-		catchUp := s.loop.server.maxWait / catchUpPart
+		catchUp := s.server.maxWait / catchUpPart
 		a.endPause(now, catchUp)
 		a.staleUntil = min(a.staleUntil, now+catchUp)
 	case a.pausedAt == 0 && d.held > 0:

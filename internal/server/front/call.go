@@ -1,6 +1,8 @@
 package front
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -10,14 +12,16 @@ import (
 // reused with their buffers, so that a request allocates nothing.
 type call struct {
 	// request.Reply also holds the reply of a command that needs no request.
-	request  engine.Request
-	session  *session
-	next     *call
-	state    callState
-	resp3    bool // a later HELLO must not change this reply
-	native   bool // its errors need no mask
-	started  time.Duration
-	expected int // what counts toward the loop's expectedBytes
+	request engine.Request
+	session *session
+	next    *call
+	// nextFinished links the calls of a finishedCalls.
+	nextFinished *call
+	state        callState
+	resp3        bool // a later HELLO must not change this reply
+	native       bool // its errors need no mask
+	started      time.Duration
+	expected     int // what counts toward the server's expectedBytes
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
 }
@@ -34,30 +38,38 @@ const (
 
 func (c *call) answered() bool { return c.state >= compactReply }
 
-// maxSpareCalls bounds the calls that a loop keeps after a burst.
-const maxSpareCalls = 32 << 10
-
-func (l *loop) newCall() *call {
-	last := len(l.spare) - 1
-	if last < 0 {
-		c := new(call)
-		c.request.Context = c
-		return c
-	}
-	c := l.spare[last]
-	l.spare[last], l.spare = nil, l.spare[:last]
+var spareCalls = sync.Pool{New: func() any {
+	c := new(call)
+	c.request.Context = c
 	return c
-}
+}}
 
-func (l *loop) release(c *call) {
-	if len(l.spare) == maxSpareCalls {
-		return
-	}
+func newCall() *call { return spareCalls.Get().(*call) }
+
+func (c *call) release() {
 	c.request.Op = reuse(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
-	c.session, c.next, c.shared = nil, nil, nil
-	l.spare = append(l.spare, c)
+	c.session, c.next, c.nextFinished, c.shared = nil, nil, nil, nil
+	spareCalls.Put(c)
 }
+
+// finishedCalls is those that the backend has handed back, and their session has yet to
+// see. It needs no lock, so the backend never waits for a session.
+type finishedCalls struct{ latest atomic.Pointer[call] }
+
+// push reports whether c is the first.
+func (f *finishedCalls) push(c *call) bool {
+	for {
+		before := f.latest.Load()
+		c.nextFinished = before
+		if f.latest.CompareAndSwap(before, c) {
+			return before == nil
+		}
+	}
+}
+
+// takeAll returns the latest call, from which nextFinished leads to the others.
+func (f *finishedCalls) takeAll() *call { return f.latest.Swap(nil) }
 
 // callQueue is a connection's calls, oldest first.
 type callQueue struct {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -58,7 +59,7 @@ func encodeSpec(spec *command.Spec) []byte {
 
 func (s *session) commandInfo(names [][]byte) {
 	if len(names) == 0 {
-		s.replyShared(wholeCatalog())
+		s.replyShared(func(context.Context) ([]byte, error) { return wholeCatalog(), nil })
 		return
 	}
 	b := resp.AppendArray(s.scratch(), len(names))
@@ -79,7 +80,7 @@ func (s *session) commandKeys(args [][]byte) {
 		s.replyError(errNoKey)
 		return
 	}
-	switch parsed, err := spec.Parse(args, nil, s.loop.scripts); {
+	switch parsed, err := spec.Parse(args, nil, s.worker.scripts); {
 	case err != nil:
 		s.replyError(err.Error())
 	case parsed.Key == nil:

@@ -82,26 +82,12 @@ func (s *session) replyText(text string) { s.reply(resp.AppendVerbatim(s.scratch
 func (s *session) describe() string {
 	p := &s.profile
 	return fmt.Sprintf("id=%d addr=%s name=%s age=%d db=0 qbuf=%d oll=%d omem=%d tot-mem=%d resp=%d lib-name=%s lib-ver=%s\n",
-		s.id, s.addr, p.name, (s.loop.now-p.connected)/time.Second, len(s.input), s.calls.length, s.unsent, s.held,
+		s.id, s.addr, p.name, (s.server.clock(time.Now())-p.connected)/time.Second, len(s.input), s.calls.length, s.unsent, s.held.Load(),
 		s.protocol(), p.library, p.libraryVersion)
 }
 
-// eachSession calls f under the session's lock, but lets each loop go on between
-// calls. It must not be called from a loop.
-func (s *Server) eachSession(f func(*session)) {
-	var sessions []*session
-	s.eachLoop(func(l *loop) {
-		for _, session := range l.sessions {
-			sessions = append(sessions, session)
-		}
-	})
-	for _, session := range sessions {
-		session.loop.do(func() { f(session) })
-	}
-}
-
 func (s *session) listClients([][]byte) {
-	server, resp3 := s.loop.server, s.resp3
+	server, resp3 := s.server, s.resp3
 	s.replyLater(server.limited(func(context.Context) ([]byte, error) {
 		var list strings.Builder
 		server.eachSession(func(other *session) { list.WriteString(other.describe()) })
@@ -110,7 +96,7 @@ func (s *session) listClients([][]byte) {
 }
 
 func (s *session) killClient(args [][]byte) {
-	server, filter, wanted := s.loop.server, lower(args[0]), string(args[1])
+	server, filter, wanted := s.server, lower(args[0]), string(args[1])
 	if filter != "id" && filter != "addr" {
 		s.replyError("ERR syntax error: use CLIENT KILL ID id, or CLIENT KILL ADDR host:port")
 		return

@@ -76,7 +76,7 @@ func (s *session) execute(args [][]byte) {
 	if len(args) == 0 {
 		return
 	}
-	s.loop.counters.commands++
+	s.worker.counters.commands++
 	spec := command.Lookup(args[0])
 	s.native = spec != nil && spec.Native()
 	switch {

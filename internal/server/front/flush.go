@@ -12,7 +12,7 @@ import (
 )
 
 func (s *session) flush(args [][]byte) {
-	switch server := s.loop.server; {
+	switch server := s.server; {
 	case len(args) > 1 || len(args) == 1 && lower(args[0]) != "sync" && lower(args[0]) != "async":
 		s.replyError(errSyntax)
 	case !server.config.AllowFlush:

@@ -8,22 +8,6 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-// memorySocket lets the test play the network.
-type memorySocket struct {
-	output []byte
-	closed chan struct{}
-}
-
-func (m *memorySocket) Write(p []byte) (int, bool, error) {
-	m.output = append(m.output, p...)
-	return len(p), false, nil
-}
-
-func (m *memorySocket) Held() int             { return 0 }
-func (m *memorySocket) Watch(_, _ bool) error { return nil }
-func (m *memorySocket) CloseWrite()           {}
-func (m *memorySocket) Close()                { close(m.closed) }
-
 // Whatever a client sends, it gets one well-formed reply for each command.
 func FuzzSession(f *testing.F) {
 	for _, seed := range []string{
@@ -37,18 +21,22 @@ func FuzzSession(f *testing.F) {
 	}
 	r := startRig(f, withPasswords)
 	r.topology.Store(&Topology{Self: 1, Nodes: scattered().Nodes, Members: scattered().Members})
-	r.dial()
-	r.await("the loops to start", func(s Stats) bool { return s.Clients == 1 })
 
+	defer func() { r.t = f }()
 	f.Fuzz(func(t *testing.T, input []byte, cut uint16) {
-		before, id := r.server.Stats().Commands, r.server.count()
-		l, m, at := r.server.loopOf(id), &memorySocket{closed: make(chan struct{})}, min(int(cut), len(input))
-		var s *session
-		l.do(func() { s = newSession(l, id, &net.TCPAddr{}, m) })
-		l.do(func() { s.Received(input[:at]) })
-		l.do(func() { s.Received(input[at:]); s.Ended(io.EOF) })
-		<-m.closed
-		commands, replies := r.server.Stats().Commands-before, splitReplies(t, m.output)
+		r.t = t
+		start, at := r.server.Stats(), min(int(cut), len(input))
+		before, conn := start.Commands, r.dial().Conn.(*net.TCPConn)
+		must(t, conn.SetLinger(0)) // or a long run uses up the ports
+		_, err := conn.Write(input[:at])
+		must(t, err)
+		r.await("the first part", func(s Stats) bool { return s.BytesRead >= start.BytesRead+uint64(at) })
+		_, _ = conn.Write(input[at:]) // the session may have ended
+		_ = conn.CloseWrite()
+		output, err := io.ReadAll(conn)
+		must(t, err)
+		r.await("the session to end", func(s Stats) bool { return s.Clients == 0 })
+		commands, replies := r.server.Stats().Commands-before, splitReplies(t, output)
 		if n := uint64(len(replies)); n != commands && (n != commands+1 || replies[commands].Kind != resp.Error) {
 			t.Fatalf("%d commands got %v", commands, replies)
 		}

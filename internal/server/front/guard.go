@@ -46,7 +46,7 @@ func (s *session) watchKey(keys [][]byte) {
 		s.replyOK() // the first WATCH decides
 	default:
 		s.guard = &guard{Guard: command.Guard{Key: bytes.Clone(parsed.Key)}, state: guardUnread}
-		s.replyLater(s.loop.server.readStamp(s.guard, parsed))
+		s.replyLater(s.server.readStamp(s.guard, parsed))
 	}
 }
 

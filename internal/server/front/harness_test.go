@@ -57,6 +57,7 @@ func (b *fakeBackend) complete(reqs []*engine.Request) {
 		b.answer(req)
 	}
 	b.server.Complete(reqs)
+	b.server.poller.Wake()
 }
 
 func (b *fakeBackend) Topology() *Topology { return b.topology.Load() }
@@ -108,7 +109,7 @@ type rig struct {
 // variant is one way for bytes to reach a session.
 type variant struct {
 	name      string
-	newPoller func(int) (*poll.Poller, error)
+	newPoller func() (*poll.Poller, error)
 	tls       bool
 }
 
@@ -134,8 +135,18 @@ func (v variant) start(t testing.TB, config Config) *rig {
 	if v.tls {
 		config.TLS, r.clientTLS = selfSigned(t)
 	}
-	r.server = New(config, r.fakeBackend)
-	r.server.newPoller, r.server.maxWait = v.newPoller, patience
+	poller, err := v.newPoller()
+	must(t, err)
+	r.server = New(config, r.fakeBackend, poller)
+	r.server.maxWait = patience
+	working, stopWorking := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { poller.Run(working, 2, func(*poll.Worker) {}) })
+	t.Cleanup(func() {
+		stopWorking()
+		workers.Wait()
+		poller.Close()
+	})
 	served := make(chan error)
 	go func() { served <- r.server.Serve(listener) }()
 	t.Cleanup(func() {

@@ -62,10 +62,10 @@ func (s *Server) infoSections() []infoSection {
 	}
 }
 
-// info is a job because it reads every loop's counters. It takes no turn among the
+// info is a job because it reads every worker's counters. It takes no turn among the
 // others, since some clients cannot connect without it.
 func (s *session) info(args [][]byte) {
-	server, resp3, all := s.loop.server, s.resp3, len(args) == 0
+	server, resp3, all := s.server, s.resp3, len(args) == 0
 	wanted := make([]string, len(args))
 	for i, arg := range args {
 		wanted[i] = lower(arg)
@@ -111,7 +111,7 @@ func (s *session) getConfig(args [][]byte) {
 	for i, arg := range args {
 		patterns[i] = []byte(lower(arg))
 	}
-	settings := slices.DeleteFunc(s.loop.server.settings(), func(setting [2]string) bool {
+	settings := slices.DeleteFunc(s.server.settings(), func(setting [2]string) bool {
 		name := []byte(setting[0])
 		return !slices.ContainsFunc(patterns, func(pattern []byte) bool { return matchGlob(pattern, name) })
 	})

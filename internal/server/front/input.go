@@ -9,19 +9,18 @@ import (
 // Received runs the commands that data completes. Mostly it holds whole ones, which
 // are parsed where they lie.
 func (s *session) Received(data []byte) {
-	s.loop.counters.bytesRead += uint64(len(data))
-	s.touch()
-	if s.leaving || s.loop.phase >= closing || len(data) == 0 {
+	s.worker.counters.bytesRead += uint64(len(data))
+	if s.leaving || s.server.phase() >= closing || len(data) == 0 {
 		return
 	}
-	s.arrivals.receive(len(data), s.loop.now)
+	s.arrivals.receive(len(data), s.worker.now)
 	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:
 		s.run(data)
 	case total >= s.need && total <= 2*readSize && !s.stalled():
-		l := s.loop
-		l.joined = append(append(l.joined[:0], s.input...), data...)
-		s.run(l.joined)
+		w := s.worker
+		w.joined = append(append(w.joined[:0], s.input...), data...)
+		s.run(w.joined)
 	default:
 		s.extendInput(data)
 	}
@@ -44,7 +43,7 @@ func (s *session) hasCommand() bool { return len(s.input) > 0 && len(s.input) >=
 func (s *session) run(input []byte) {
 	s.need = 0
 	for len(input) > 0 && !s.stalled() && !s.leaving {
-		args, size, err := s.loop.parser.Parse(input)
+		args, size, err := s.worker.parser.Parse(input)
 		switch {
 		case err != nil:
 			s.fail("ERR " + err.Error())

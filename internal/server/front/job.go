@@ -7,13 +7,16 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-// job is a command that takes too long for a loop, and so runs on a goroutine of
+// job is a command that takes too long for a worker, and so runs on a goroutine of
 // its own. It starts when the connection's earlier commands have their replies, so
 // that it sees what they did.
 type job struct {
 	work   work
 	call   *call
 	cancel context.CancelFunc // nil until it starts
+	// shared is set if the reply is one that many clients get, and that never changes.
+	// Such a job reads no register, so it starts at once.
+	shared bool
 }
 
 // work returns an encoded reply, or an error whose text is the error reply. It
@@ -27,13 +30,19 @@ func (r refusal) Error() string { return string(r) }
 
 // replyLater answers the current command with the outcome of w.
 func (s *session) replyLater(w work) {
-	s.job = &job{work: w, call: s.loop.newCall()}
+	s.job = &job{work: w, call: newCall()}
 	s.enqueue(s.job.call, awaitingJob)
+}
+
+// replyShared is replyLater for a large reply that is not to be copied.
+func (s *session) replyShared(w work) {
+	s.replyLater(w)
+	s.job.shared = true
 }
 
 func (s *session) startJob() {
 	j := s.job
-	if j.cancel != nil || s.inFlight > 0 {
+	if j.cancel != nil || s.inFlight > 0 && !j.shared {
 		return
 	}
 	var ctx context.Context
@@ -43,10 +52,15 @@ func (s *session) startJob() {
 		if err != nil {
 			reply = resp.AppendError(nil, err.Error())
 		}
-		s.loop.do(func() {
+		s.socket.Do(func() {
 			s.cancelJob()
-			j.call.request.Reply = reply
-			s.answer(j.call, encodedReply)
+			if j.shared && err == nil {
+				j.call.shared = reply
+				s.answer(j.call, sharedReply)
+			} else {
+				j.call.request.Reply = reply
+				s.answer(j.call, encodedReply)
+			}
 		})
 	}()
 }

@@ -52,26 +52,16 @@ const (
 	drainTime = 500 * time.Millisecond
 )
 
-// Limits of the whole server, shared evenly among its loops.
+// Limits of the whole server. budget.go has those on memory.
 const (
-	// At either of these, new requests get TRYAGAIN. REG.WAIT does not count toward
-	// the first, since a connection has only one at a time.
-	maxInFlight      = 128 << 10
-	maxInFlightBytes = 128 << 20
-	// busyReplyBytes is the sum of expected replies at which the server counts as busy.
-	busyReplyBytes = 32 << 20
-	// maxHeldBytes bounds partial commands, open transactions and unsent replies.
-	// Beyond it, the connections that hold the most are closed.
-	maxHeldBytes = 256 << 20
-
 	// maxJobs bounds the scans and admin commands that run at once. Others wait for
 	// up to jobWait, and then get TRYAGAIN.
 	maxJobs = 64
 	jobWait = 500 * time.Millisecond
 
-	maxLoops = 64
-	// maxBatch lets the backend start on a flood of requests while more are parsed.
-	maxBatch = 1024
+	// maxBatch is how many requests a worker gathers before the backend and the other
+	// workers learn of them.
+	maxBatch = 256
 )
 
 // Sizes of buffers, and of those that are kept for reuse.

@@ -10,10 +10,6 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-func (r *rig) setQuota(pick func(*loop) *quota, limit int) {
-	r.server.eachLoop(func(l *loop) { pick(l).limit = limit })
-}
-
 // dialWarm returns a client whose replies the server expects to be small.
 func (r *rig) dialWarm() *testClient {
 	c := r.dial()
@@ -34,7 +30,7 @@ func answerBig(req *engine.Request) {
 
 func TestClientThatDoesNotReadIsPushedBack(t *testing.T) {
 	const gets = 150
-	eachVariant(t, Config{Loops: 1}, func(t *testing.T, r *rig) {
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		r.answerWith(answerBig)
 		slow, other := r.dial(), r.dial()
 		slow.sendRaw(strings.Repeat("GET big\r\n", gets))
@@ -55,19 +51,19 @@ func TestClientThatDoesNotReadIsPushedBack(t *testing.T) {
 
 func TestCrowdAskingForLargeValuesIsPaced(t *testing.T) {
 	const crowd = 40
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	r.answerWith(answerBig)
 	modest := r.dialWarm()
 	r.hold()
-	for range crowd {
-		r.dial().sendRaw(strings.Repeat("GET big\r\n", 100))
-	}
 	// The first two fill the quota with 16 requests each, and the rest get one each.
-	r.awaitHeld(2*16 + crowd - 2)
+	for i := range crowd {
+		r.dial().sendRaw(strings.Repeat("GET big\r\n", 100))
+		r.awaitHeld(16*min(i+1, 2) + max(i-1, 0))
+	}
 	modest.sendRaw(strings.Repeat("GET a\r\n", 100))
 	r.awaitHeld(2*16 + crowd - 2 + 100)
 	r.release()
-	r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= maxHeldBytes/2 && s.InFlight == 0 })
+	r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= DefaultBufferLimit/heldPart/2 && s.InFlight == 0 })
 	if s := r.server.Stats(); s.Evicted > 0 {
 		t.Errorf("stats: %+v", s)
 	}
@@ -86,7 +82,7 @@ func TestWholePipelineMayBeWrittenBeforeReading(t *testing.T) {
 }
 
 func TestPipelineDepthIsBounded(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	c := r.dialWarm()
 	r.hold()
 	var writer sync.WaitGroup
@@ -104,10 +100,10 @@ func TestPipelineDepthIsBounded(t *testing.T) {
 }
 
 func TestOverloadIsRefusedEarly(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
-	r.setQuota(func(l *loop) *quota { return &l.inFlight }, 2)
+	r := startRig(t, Config{})
+	first, second := r.dialWarm(), r.dial()
+	r.server.SetBufferLimit(2 * requestOverhead * requestsPart)
 	r.hold()
-	first, second := r.dial(), r.dial()
 	first.sendRaw("GET a\r\nGET b\r\n")
 	r.awaitHeld(2)
 	second.converse("INCR c -> -ERR " + errOverloaded + "\nPING -> PONG")
@@ -117,9 +113,9 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 }
 
 func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
-	r.setQuota(func(l *loop) *quota { return &l.inFlight }, 40)
+	r := startRig(t, Config{})
 	deep, light := r.dialWarm(), r.dial()
+	r.server.SetBufferLimit(40 * requestOverhead * requestsPart)
 	r.hold()
 	deep.sendRaw(strings.Repeat("GET a\r\n", 100))
 	r.awaitHeld(20)
@@ -133,10 +129,10 @@ func TestDeepPipelineLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
-	r.setQuota(func(l *loop) *quota { return &l.inFlightBytes }, 1<<20)
+	r := startRig(t, Config{})
+	c := r.dialWarm()
+	r.server.SetBufferLimit(2 << 20 * requestsPart)
 	r.hold()
-	c := r.dial()
 	c.sendRaw(encode("SET a "+megabyte) + encode("SET b "+megabyte) + encode("SET c 1"))
 	r.awaitHeld(2)
 	r.release()
@@ -144,8 +140,8 @@ func TestLargeWritesDoNotCrowdOutSmallOnes(t *testing.T) {
 }
 
 func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {
-	eachVariant(t, Config{Loops: 1}, func(t *testing.T, r *rig) {
-		r.setQuota(func(l *loop) *quota { return &l.heldBytes }, 1<<20)
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
+		r.server.SetBufferLimit(1 << 20 * heldPart)
 		modest, greedy := r.dial(), r.dial()
 		modest.sendRaw("*2\r\n$3\r\nGET\r\n$1\r\n")
 		_, _ = io.WriteString(greedy, "*1\r\n$3000000\r\n"+megabyte+megabyte) // it may be cut off already

@@ -13,7 +13,7 @@ const defaultUser = "default"
 
 // logOut gives the session the standing of a new connection.
 func (s *session) logOut() {
-	if s.loop.server.config.Auth == nil {
+	if s.server.config.Auth == nil {
 		s.role = creds.Admin
 		return
 	}
@@ -23,7 +23,7 @@ func (s *session) logOut() {
 
 // logIn replies only if it fails.
 func (s *session) logIn(user, password string) bool {
-	auth := s.loop.server.config.Auth
+	auth := s.server.config.Auth
 	if auth == nil {
 		s.replyError("ERR AUTH <password> called without any password configured for the default user: this node was started without credentials")
 		return false

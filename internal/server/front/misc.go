@@ -37,7 +37,7 @@ func (s *session) time([][]byte) {
 
 // admin serves REGRID verb [body].
 func (s *session) admin(args [][]byte) {
-	server, verb := s.loop.server, lower(args[0])
+	server, verb := s.server, lower(args[0])
 	switch {
 	case len(args) > 2:
 		s.replyError(errArity("regrid"))
@@ -62,7 +62,7 @@ var scriptCommands = map[string]builtin{
 }
 
 func (s *session) loadScript(args [][]byte) {
-	if sha, err := s.loop.scripts.Load(args[0]); err != nil {
+	if sha, err := s.worker.scripts.Load(args[0]); err != nil {
 		s.replyError(err.Error())
 	} else {
 		s.replyBulk(sha)
@@ -73,7 +73,7 @@ func (s *session) scriptsExist(shas [][]byte) {
 	b := resp.AppendArray(s.scratch(), len(shas))
 	for _, sha := range shas {
 		var exists int64
-		if s.loop.server.scripts.Exists(sha) {
+		if s.server.scripts.Exists(sha) {
 			exists = 1
 		}
 		b = resp.AppendInt(b, exists)
@@ -82,6 +82,6 @@ func (s *session) scriptsExist(shas [][]byte) {
 }
 
 func (s *session) flushScripts([][]byte) {
-	s.loop.server.scripts.Flush()
+	s.server.scripts.Flush()
 	s.replyOK()
 }

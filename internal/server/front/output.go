@@ -17,7 +17,7 @@ type chunk struct {
 
 // enqueue gives c the next place in the line of replies.
 func (s *session) enqueue(c *call, state callState) {
-	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.loop.now
+	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.worker.now
 	c.native = s.native
 	s.calls.push(c)
 }
@@ -26,27 +26,18 @@ func (s *session) enqueue(c *call, state callState) {
 func (s *session) answer(c *call, state callState) {
 	c.state = state
 	s.unsent += len(c.request.Reply)
-	s.touch()
 }
 
 // reply answers the current command with a copy of encoded.
 func (s *session) reply(encoded []byte) {
-	c := s.loop.newCall()
+	c := newCall()
 	c.request.Reply = append(c.request.Reply, encoded...)
 	s.enqueue(c, encodedReply)
 	s.answer(c, encodedReply)
 }
 
-// replyShared answers with a large reply that never changes, without copying it.
-func (s *session) replyShared(encoded []byte) {
-	c := s.loop.newCall()
-	c.shared = encoded
-	s.enqueue(c, sharedReply)
-	s.answer(c, sharedReply)
-}
-
 // scratch returns an empty buffer in which to build the argument of reply.
-func (s *session) scratch() []byte { return s.loop.output[:0] }
+func (s *session) scratch() []byte { return s.worker.output[:0] }
 
 func (s *session) replyError(text string)  { s.reply(resp.AppendError(s.scratch(), text)) }
 func (s *session) replySimple(text string) { s.reply(resp.AppendSimple(s.scratch(), text)) }
@@ -70,10 +61,10 @@ func (s *session) sendReplies() {
 			s.send(c.shared, true)
 			out = out[:0]
 		}
-		s.loop.release(c)
+		c.release()
 	}
 	s.send(out, false)
-	s.loop.output = out
+	s.worker.output = out
 }
 
 func (s *session) encode(out []byte, c *call) []byte {
@@ -84,7 +75,7 @@ func (s *session) encode(out []byte, c *call) []byte {
 		out = append(out, c.request.Reply...)
 	}
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
-		s.loop.counters.countError(out[start+1:])
+		s.worker.counters.countError(out[start+1:])
 		if !c.native && resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}
@@ -115,7 +106,7 @@ func (s *session) write(p []byte) int {
 		return 0
 	}
 	n, full, err := s.socket.Write(p)
-	s.loop.counters.bytesSent += uint64(n)
+	s.worker.counters.bytesSent += uint64(n)
 	if s.full = full; err != nil {
 		s.close()
 	}
@@ -124,7 +115,6 @@ func (s *session) write(p []byte) int {
 
 // Writable is called when a full socket has room again.
 func (s *session) Writable() {
-	s.touch()
 	s.write(nil)
 	for len(s.backlog) > 0 && !s.full {
 		first := &s.backlog[0]

@@ -1,6 +1,8 @@
 package front
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,8 +37,6 @@ const (
 	// by baseStep an interval at most, so that a failover hardly moves it.
 	lightBacklog = calmBacklog / 8
 	baseStep     = 250 * time.Microsecond
-	// backlogUnit is the step in which loops report their backlogs to the server.
-	backlogUnit = 64
 )
 
 // demand is what connections ask of the backend.
@@ -45,7 +45,7 @@ type demand struct {
 	deep int // connections that are owed more than busyPipeline replies
 }
 
-// sample is what a loop has seen in one interval.
+// sample is what the server has seen in one interval.
 type sample struct {
 	elapsed                     time.Duration
 	finished                    int
@@ -53,11 +53,10 @@ type sample struct {
 	inFlight, held, nodeBacklog int
 }
 
-// pacer decides how much one loop lets through.
+// pacer decides how much the server lets through.
 type pacer struct {
-	loops  int // among which the node's windows are divided
 	pacing bool
-	// window is how many requests the loop aims to have in flight at most.
+	// window is how many requests the server aims to have in flight at most.
 	window int
 	// pressure grows while the backlog stands, and falls while there is none.
 	pressure time.Duration
@@ -69,13 +68,7 @@ type pacer struct {
 	lastBacklog int
 }
 
-func newPacer(loops int) pacer { return pacer{loops: loops, window: calmWindow / loops} }
-
-// holds reports whether a connection that has own of all requests in flight must wait.
-// A shallow one never does. One below its share among the deep may overdraw by a quarter.
-func (p *pacer) holds(own, all, deep int) bool {
-	return all >= p.window && own >= busyPipeline && (own*deep >= p.window || all >= p.window+p.window/4)
-}
+func newPacer() pacer { return pacer{window: calmWindow} }
 
 func (p *pacer) update(s sample) {
 	crowded, shrinking := s.nodeBacklog > calmBacklog, s.nodeBacklog < p.lastBacklog-p.lastBacklog/32
@@ -93,7 +86,7 @@ func (p *pacer) update(s sample) {
 		least = minWindow
 	}
 	// By Little's law, this many requests in flight take the target time.
-	p.window = max(int(p.rate*p.target().Seconds()), least/p.loops)
+	p.window = max(int(p.rate*p.target().Seconds()), least)
 	if p.refusals = 0; p.pressure >= shedAfter {
 		p.refusals = int(shedRatio * p.rate * paceInterval.Seconds())
 	}
@@ -113,49 +106,59 @@ func (p *pacer) learn(s sample, crowded, shrinking bool) {
 	p.rate += (float64(s.finished)/s.elapsed.Seconds() - p.rate) / 4
 }
 
-// gauge is a loop's means of taking samples. It reads counters that are kept
-// anyway, so a request costs it nothing.
-type gauge struct {
-	demand
-	reported int // the loop's part of Server.backlog
-	// These are as of the last sample.
-	at       time.Duration
-	finished uint64
-	delay    time.Duration
+// pacing is the pacer, its samples and its decisions.
+type pacing struct {
+	window, refusals atomic.Int64
+	// sampledAt is the time of the last sample.
+	sampledAt atomic.Int64
+
+	mu    sync.Mutex
+	pacer pacer
 }
 
-// pace ends each batch.
-func (l *loop) pace() {
-	g, c := &l.gauge, &l.counters
-	if backlog := (l.inFlight.used + g.held) / backlogUnit * backlogUnit; backlog != g.reported {
-		l.server.backlog.Add(int64(backlog - g.reported))
-		g.reported = backlog
-	}
-	if l.now-g.at < paceInterval {
+// pace takes a sample if one is due.
+func (s *Server) pace(now time.Duration) {
+	p := &s.pacing
+	last := p.sampledAt.Load()
+	if now-time.Duration(last) < paceInterval || !p.sampledAt.CompareAndSwap(last, int64(now)) {
 		return
 	}
-	finished, delay := c.reads.Count+c.writes.Count, c.reads.Sum+c.writes.Sum
-	l.pacer.update(sample{
-		elapsed: l.now - g.at, finished: int(finished - g.finished), delay: delay - g.delay,
-		inFlight: l.inFlight.used, held: g.held, nodeBacklog: int(l.server.backlog.Load()),
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	inFlight, held := int(s.load.inFlight.Load()), int(s.load.held.Load())
+	p.pacer.update(sample{
+		elapsed: now - time.Duration(last), finished: int(s.load.finished.Swap(0)), delay: time.Duration(s.load.delay.Swap(0)),
+		inFlight: inFlight, held: held, nodeBacklog: inFlight + held,
 	})
-	g.at, g.finished, g.delay = l.now, finished, delay
+	p.window.Store(int64(p.pacer.window))
+	p.refusals.Store(int64(p.pacer.refusals))
 }
 
-// setDemand replaces the session's part of its loop's demand.
+// paced reports whether the session must wait for room in the window. A shallow one never
+// does. One below its share among the deep may overdraw by a quarter.
+func (s *session) paced() bool {
+	if s.inFlight < busyPipeline {
+		return false
+	}
+	load, window := &s.server.load, int(s.server.pacing.window.Load())
+	all := int(load.inFlight.Load()) + s.worker.change.inFlight
+	return all >= window && (s.inFlight*int(load.deep.Load()) >= window || all >= window+window/4)
+}
+
+// setDemand replaces the session's part of the server's demand.
 func (s *session) setDemand(d demand) {
-	total := &s.loop.gauge.demand
-	total.held += d.held - s.demand.held
-	total.deep += d.deep - s.demand.deep
+	change := &s.worker.change
+	change.held += d.held - s.demand.held
+	change.deep += d.deep - s.demand.deep
 	s.demand = d
 }
 
 // tooLate reports whether a command that was held back for this long is refused.
 func (s *session) tooLate(waited time.Duration) bool {
-	p := &s.loop.pacer
-	late := waited > s.loop.server.maxWait || waited > shedWait && s.demand.held > modestHeld && p.refusals > 0
+	refusals := &s.server.pacing.refusals
+	late := waited > s.server.maxWait || waited > shedWait && s.demand.held > modestHeld && refusals.Load() > 0
 	if late {
-		p.refusals--
+		refusals.Add(-1)
 	}
 	return late
 }

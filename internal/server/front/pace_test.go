@@ -29,7 +29,7 @@ func steady(backlog int) func(int) int { return func(int) int { return backlog }
 
 func TestStandingBacklogIsPacedAndThenShed(t *testing.T) {
 	const rate = 50_000
-	p := newPacer(1)
+	p := newPacer()
 	p.run(time.Second, rate, steady(50))
 	if p.run(shedAfter/2, rate, steady(100_000)) || p.window > rate/30 {
 		t.Errorf("early in the flood: %+v", p)
@@ -44,7 +44,7 @@ func TestStandingBacklogIsPacedAndThenShed(t *testing.T) {
 }
 
 func TestOnlyAStandingBacklogIsShed(t *testing.T) {
-	p := newPacer(1)
+	p := newPacer()
 	if p.run(time.Minute, 40_000, steady(16_384)) || p.window != calmWindow {
 		t.Errorf("a closed loop: %+v", p)
 	}
@@ -58,7 +58,7 @@ func TestOnlyAStandingBacklogIsShed(t *testing.T) {
 
 func TestPacingLeavesRoomForDistance(t *testing.T) {
 	const rate, trip = 50_000, 40 * time.Millisecond
-	p := newPacer(1)
+	p := newPacer()
 	p.run(time.Minute, rate, steady(int(rate*trip.Seconds())))
 	p.run(time.Minute, rate, steady(100_000))
 	if p.window < int(rate*trip.Seconds()) {
@@ -68,7 +68,7 @@ func TestPacingLeavesRoomForDistance(t *testing.T) {
 
 func TestFloodFillsOnlyTheWindow(t *testing.T) {
 	const floods = 4
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	light, deep := r.dialWarm(), make([]*testClient, floods)
 	for i := range deep {
 		deep[i] = r.dialWarm()
@@ -80,7 +80,7 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 	}
 	light.sendRaw("GET b\r\n")
 	r.await("all input", func(s Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
-	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline {
+	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline+maxBatch {
 		t.Errorf("%d requests are in flight", n)
 	}
 	r.release()
@@ -94,11 +94,15 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 
 // age makes all that the server has seen older, and lets commands wait for a minute.
 func (r *rig) age(by time.Duration) {
-	r.server.loops[0].do(func() { r.server.started, r.server.maxWait = r.server.started.Add(-by), time.Minute })
+	for _, w := range r.server.workers {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+	}
+	r.server.started, r.server.maxWait = r.server.started.Add(-by), time.Minute
 }
 
 func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	var queued []time.Duration
 	r.answerWith(func(req *engine.Request) {
 		queued = append(queued, req.Queued)
@@ -127,7 +131,7 @@ func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
 
 func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
 	commands := 16 + 2*maxReadAhead/1024 + 1
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
 	r.hold()
 	c := r.dial()
@@ -147,7 +151,7 @@ func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
 
 func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
 	const pause, commands = 20 * time.Second, 16 + 2*maxReadAhead/1024 + 1
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	var last time.Duration
 	r.answerWith(func(req *engine.Request) {
 		last, req.Reply = req.Queued, op.AppendText(req.Reply, op.Bulk, []byte("v"))
@@ -189,7 +193,7 @@ func TestPausesAddUpExceptInABulkLoad(t *testing.T) {
 }
 
 func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	r.answerWith(func(req *engine.Request) { answerVersion(req, 8) })
 	r.hold()
 	c := r.dial()
@@ -201,7 +205,7 @@ func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
 }
 
 func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	var queued time.Duration
 	r.answerWith(func(req *engine.Request) {
 		queued = req.Queued
@@ -225,7 +229,7 @@ func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
 }
 
 func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	tries := map[string]int{}
 	r.answerWith(func(req *engine.Request) {
 		if tries[string(req.Key)]++; req.Kind == engine.Write && tries[string(req.Key)] < 3 {
@@ -244,14 +248,15 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 }
 
 func TestSheddingSparesModestClients(t *testing.T) {
-	r := startRig(t, Config{Loops: 1})
+	r := startRig(t, Config{})
 	r.hold()
 	modest, deep := r.dial(), r.dial()
 	modest.sendRaw(strings.Repeat("GET a\r\n", 16+modestHeld))
 	deep.sendRaw(strings.Repeat("GET a\r\n", 1000))
 	r.await("all input", func(s Stats) bool { return s.BytesRead == 7*(1016+modestHeld) })
 	r.age(time.Second)
-	r.server.eachLoop(func(l *loop) { l.pacer.refusals, l.gauge.at = 1000, time.Hour })
+	r.server.pacing.sampledAt.Store(int64(time.Hour))
+	r.server.pacing.refusals.Store(1000)
 	r.release()
 	for range 16 {
 		deep.expect(`"a"`)

@@ -23,8 +23,8 @@ const (
 
 // runRegisterCommand parses the operation straight into its request's buffer.
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
-	c := s.loop.newCall()
-	parsed, err := spec.Parse(args, c.request.Op, s.loop.scripts)
+	c := newCall()
+	parsed, err := spec.Parse(args, c.request.Op, s.worker.scripts)
 	switch {
 	case err != nil:
 		s.refuse(err.Error())
@@ -39,32 +39,38 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.startRequest(c, parsed)
 		return
 	}
-	s.loop.release(c)
+	c.release()
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
-	waited := s.arrivals.waited(s.loop.now)
+	waited := s.arrivals.waited(s.worker.now)
 	if refusal := s.admit(parsed, waited); refusal != "" {
-		s.loop.release(c)
+		c.release()
 		s.replyError(refusal)
 		return
 	}
 	s.prepare(c, parsed)
 	c.request.Queued = waited
-	s.inFlight++
 	c.expected = s.replyGuess
-	s.loop.expectedBytes.used += c.expected
-	s.loop.inFlight.used++
-	s.loop.inFlightBytes.used += len(c.request.Op)
-	s.loop.add(c)
+	s.count(c, 1)
+	s.submit(c)
+}
+
+// count adds a request to the load, or takes it off.
+func (s *session) count(c *call, sign int) {
+	change := &s.worker.change
+	s.inFlight += sign
+	change.inFlight += sign
+	change.requestBytes += sign * (len(c.request.Op) + requestOverhead)
+	change.expectedBytes += sign * c.expected
 }
 
 // admit returns the error with which to refuse an operation, if any.
 func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
-	switch l := s.loop; {
-	case l.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
+	switch requests := s.requestQuota(); {
+	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
-	case s.tooLate(waited) || l.inFlight.spent() || l.inFlightBytes.spent() && len(parsed.Op) > keptCallBytes:
+	case s.tooLate(waited) || requests.spent() || requests.halfSpent() && len(parsed.Op) > keptCallBytes:
 		return errOverloaded
 	}
 	return ""
@@ -97,7 +103,7 @@ func kindOf(parsed command.Parsed) engine.Kind {
 
 // completed is called when the backend hands c's request back.
 func (s *session) completed(c *call) {
-	l, req := s.loop, &c.request
+	w, req := s.worker, &c.request
 	if req.Kind == engine.Watch {
 		s.continueWatch(c)
 		return
@@ -105,19 +111,18 @@ func (s *session) completed(c *call) {
 	if req.Status == engine.OK && op.IsFault(req.Reply, op.Indexing) && s.repeat(c) {
 		return // Each try takes the index further.
 	}
-	s.inFlight--
-	l.inFlight.used--
-	l.expectedBytes.used -= c.expected
-	l.inFlightBytes.used -= len(req.Op)
-	l.counters.observe(req.Kind, l.now-c.started)
+	s.count(c, -1)
+	w.change.finished++
+	w.change.delay += w.now - c.started
+	w.counters.observe(req.Kind, w.now-c.started)
 	s.answerRequest(c)
 }
 
 // repeat submits c again, if there is time and that keeps its connection's order.
 func (s *session) repeat(c *call) bool {
-	l, req := s.loop, &c.request
-	waited := req.Queued + l.now - c.started
-	if s.closed || waited > l.server.maxWait {
+	w, req := s.worker, &c.request
+	waited := req.Queued + w.now - c.started
+	if s.closed || waited > s.server.maxWait {
 		return false
 	}
 	for later := c.next; later != nil; later = later.next {
@@ -125,8 +130,8 @@ func (s *session) repeat(c *call) bool {
 			return false
 		}
 	}
-	req.Queued, c.started = waited, l.now
-	l.add(c)
+	req.Queued, c.started = waited, w.now
+	s.submit(c)
 	return true
 }
 

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -16,12 +17,13 @@ func (s *session) clusterRoutes(args [][]byte) {
 		s.replyError(errSyntax)
 		return
 	}
-	fromView(func(s *session, v *clusterView) {
-		if reply, tag := v.routes(); len(args) == 1 && string(args[0]) == tag {
-			s.reply(resp.AppendNull(s.scratch(), s.resp3))
-		} else {
-			s.replyShared(reply)
+	known := string(bytes.Join(args, nil))
+	fromView(func(v *clusterView, resp3 bool) []byte {
+		reply, tag := v.routes()
+		if known == tag {
+			return resp.AppendNull(nil, resp3)
 		}
+		return reply
 	}).run(s, nil)
 }
 

@@ -44,7 +44,7 @@ func (s *session) scan(args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
-	server := s.loop.server
+	server := s.server
 	sc.resp3 = s.resp3
 	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) { return sc.run(ctx, server) }))
 }

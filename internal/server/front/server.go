@@ -4,9 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
-	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // acceptPause is the wait after a failed accept, which mostly means that the
@@ -25,19 +25,25 @@ const acceptPause = 100 * time.Millisecond
 type Server struct {
 	config    Config
 	backend   Backend
-	newPoller func(readSize int) (*poll.Poller, error)
+	poller    *poll.Poller
 	drainTime time.Duration
 	maxWait   time.Duration
-	loops     []*loop
+	workers   [poll.MaxWorkers]*worker
+	sessions  sessionSet
 	started   time.Time
 	scripts   command.Scripts
 	view      atomic.Pointer[clusterView]
+	viewMu    sync.Mutex
 	jobs      chan struct{} // holds a token for each running job
 	census    census
 
-	clients            atomic.Int64
-	backlog            atomic.Int64 // commands in flight or held back, in all loops
-	accepted, rejected atomic.Uint64
+	load                   sharedLoad
+	pacing                 pacing
+	heldBytes, bufferLimit atomic.Int64
+	evicting               atomic.Bool
+
+	clients                     atomic.Int64
+	accepted, rejected, evicted atomic.Uint64
 	// open counts the accept loop and the connections, for Shutdown.
 	open sync.WaitGroup
 
@@ -45,33 +51,42 @@ type Server struct {
 	beginClosing context.CancelFunc
 	mu           sync.Mutex // orders Serve and Shutdown
 	used         bool
+	reached      atomic.Int32 // a phase
 }
 
-// New returns a Server. It starts nothing and does not call the backend.
-func New(config Config, backend Backend) *Server {
+// phase is how far the server has come in shutting down.
+type phase int32
+
+const (
+	serving  phase = iota
+	draining       // each connection closes when it falls quiet
+	closing        // new input is dropped, so that every connection falls quiet
+	stopped
+)
+
+// New returns a Server whose connections the workers of poller serve. It starts nothing
+// and does not call the backend.
+func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	s := &Server{
 		config:    config.withDefaults(),
 		backend:   backend,
-		newPoller: poll.New,
+		poller:    poller,
 		drainTime: drainTime,
 		maxWait:   maxWait,
 		started:   time.Now(),
 		jobs:      make(chan struct{}, maxJobs),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
-	for i := range s.config.Loops {
-		if s.loops = append(s.loops, newLoop(s)); i < len(config.Seats) {
-			s.loops[i].seat = config.Seats[i]
-		}
+	s.bufferLimit.Store(DefaultBufferLimit)
+	s.pacing.pacer = newPacer()
+	s.pacing.window.Store(calmWindow)
+	for i := range s.workers {
+		s.workers[i] = &worker{scripts: command.NewRation(&s.scripts)}
 	}
 	return s
 }
 
 func (c Config) withDefaults() Config {
-	if c.Loops <= 0 {
-		c.Loops = 2
-	}
-	c.Loops = min(c.Loops, maxLoops)
 	if c.MaxClients <= 0 {
 		c.MaxClients = DefaultMaxClients
 	}
@@ -121,11 +136,6 @@ func (s *Server) start() error {
 		return errors.New("the server is already serving")
 	}
 	s.used = true
-	for _, l := range s.loops {
-		if err := l.start(); err != nil {
-			return fmt.Errorf("start an event loop: %w", err)
-		}
-	}
 	s.open.Add(1)
 	return nil
 }
@@ -152,10 +162,15 @@ func (s *Server) attach(id uint64, c poll.Conn) {
 		s.leave()
 		return
 	}
-	s.loopOf(id).attach(id, addr, socket)
+	session := &session{server: s, socket: socket, id: id, addr: addr}
+	if err := s.poller.Add(socket, session); err != nil {
+		s.config.Log.Warn("cannot serve a client", "error", err)
+		socket.Close()
+		s.leave()
+	}
 }
 
-// admitTLS shakes hands off the loops, which could not wait for the client.
+// admitTLS shakes hands off the workers, which could not wait for the client.
 func (s *Server) admitTLS(id uint64, secure poll.Conn, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(s.closing, handshakeTimeout)
 	defer cancel()
@@ -191,41 +206,12 @@ func (s *Server) leave() {
 	s.open.Done()
 }
 
-func (s *Server) loopOf(session uint64) *loop {
-	return s.loops[uint32(session)%uint32(len(s.loops))]
-}
-
-// Complete hands back finished requests. It may be called from inside Submit,
-// never waits for a client, and does not keep the slice.
-func (s *Server) Complete(done []*engine.Request) {
-	// One pass sorts them all, because a request may be reused once its taker can see it.
-	for _, l := range s.loops {
-		l.inbox.mu.Lock()
-	}
-	for _, req := range done {
-		if req.Session == 0 {
-			req.Context.(*sync.WaitGroup).Done()
-		} else {
-			in := &s.loopOf(req.Session).inbox
-			in.done = append(in.done, req)
-		}
-	}
-	var wanted [maxLoops]bool
-	for i, l := range s.loops {
-		wanted[i] = len(l.inbox.done) > 0
-		l.inbox.mu.Unlock()
-	}
-	// Waking takes a system call, which no loop should have to wait for.
-	for i, l := range s.loops {
-		if wanted[i] {
-			l.poller.Wake()
-		}
-	}
-}
+// clock turns a time into one since the server's start.
+func (s *Server) clock(t time.Time) time.Duration { return t.Sub(s.started) }
 
 // Shutdown stops accepting clients, and closes each connection at a moment when it
 // awaits no reply. One that stays busy is soon read no further, and closed once all
-// that was taken from it is answered. The backend must keep working until Shutdown
+// that was taken from it is answered. The backend and the workers must keep working until Shutdown
 // returns. If ctx ends first, what is left is cut.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
@@ -243,10 +229,49 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) enter(next phase) { s.eachLoop(func(l *loop) { l.enter(next) }) }
+func (s *Server) phase() phase { return phase(s.reached.Load()) }
 
-func (s *Server) eachLoop(f func(*loop)) {
-	for _, l := range s.loops {
-		l.do(func() { f(l) })
+// enter has every connection look at the new phase.
+func (s *Server) enter(next phase) {
+	for now := s.phase(); now < next; now = s.phase() {
+		s.reached.CompareAndSwap(int32(now), int32(next))
 	}
+	for _, session := range s.sessions.list() {
+		s.poller.Schedule(session.socket)
+	}
+	s.poller.Wake()
+}
+
+// eachSession calls f under each session's lock in turn. It is not for workers.
+func (s *Server) eachSession(f func(*session)) {
+	for _, session := range s.sessions.list() {
+		session.socket.Do(func() { f(session) })
+	}
+}
+
+// sessionSet is the open connections. It is safe for concurrent use.
+type sessionSet struct {
+	mu  sync.Mutex
+	all map[*session]struct{}
+}
+
+func (set *sessionSet) add(s *session) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if set.all == nil {
+		set.all = map[*session]struct{}{}
+	}
+	set.all[s] = struct{}{}
+}
+
+func (set *sessionSet) remove(s *session) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	delete(set.all, s)
+}
+
+func (set *sessionSet) list() []*session {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	return slices.AppendSeq(make([]*session, 0, len(set.all)), maps.Keys(set.all))
 }

@@ -4,44 +4,42 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/poll"
 )
 
-// socket is a *poll.Socket, except in the fuzz test.
-type socket interface {
-	Write(p []byte) (n int, full bool, err error)
-	Held() int
-	Watch(input, room bool) error
-	CloseWrite()
-	Close()
-}
-
-// session is one client's connection, and its poll.Handler. Its loop's lock guards it.
+// session is one client's connection, and its poll.Handler. Its socket's lock guards it.
 type session struct {
-	loop   *loop
-	socket socket
+	server *Server
+	socket *poll.Socket
 	id     uint64
+	// worker is set from Begin to End.
+	worker *worker
+
+	// These two need no lock. held is what counts toward the server's heldBytes.
+	finished finishedCalls
+	held     atomic.Int64
 
 	input []byte // received but not yet run
 	need  int    // the length of input at which its first command may be whole
 
 	arrivals arrivals
-	demand   demand // what counts toward the loop's gauge
+	demand   demand // what counts toward the server's load
 
 	calls      callQueue
 	inFlight   int
 	replyGuess int     // the likely size of the next reply from the backend
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
-	held       int     // what counts toward the loop's heldBytes
 
 	role  creds.Role
 	resp3 bool
 	// native is set while one of regrid's own commands runs.
 	native bool
-	dirty  bool
+	opened bool
 	// full is set from a short write until the socket is writable again.
 	full bool
 	// reading says that the socket is watched for input.
@@ -64,31 +62,20 @@ type session struct {
 	profile     profile
 }
 
-func newSession(l *loop, id uint64, addr net.Addr, socket socket) *session {
-	s := &session{loop: l, id: id, addr: addr, socket: socket, replyGuess: firstReplyGuess, reading: true}
-	s.profile.connected = l.now
-	l.sessions[id] = s
+// open is for the first worker that serves the session.
+func (s *session) open() {
+	s.opened, s.reading, s.replyGuess, s.profile.connected = true, true, firstReplyGuess, s.worker.now
+	s.server.sessions.add(s)
 	s.logOut()
-	s.touch()
-	return s
-}
-
-// touch has the session settled at the end of this batch.
-func (s *session) touch() {
-	if !s.dirty {
-		s.dirty = true
-		s.loop.dirty = append(s.loop.dirty, s)
-	}
 }
 
 // stalled reports whether the next command must wait. Each reason ends with an event
-// of this session, so no other needs to wake it. As the loop's quotas fill, those
-// who use them most wait sooner, which leaves room for the rest.
+// of this session, so no other needs to wake it.
 func (s *session) stalled() bool {
-	l, expected := s.loop, s.inFlight*s.replyGuess
-	return s.waitsForItself() || l.pacer.holds(s.inFlight, l.inFlight.used, l.gauge.deep) ||
-		s.calls.length >= maxPipeline || s.inFlight >= busyPipeline && l.inFlight.halfSpent() ||
-		expected >= maxExpectedBytes || expected >= busyExpectedBytes && l.expectedBytes.spent()
+	expected := s.inFlight * s.replyGuess
+	return s.waitsForItself() || s.paced() ||
+		s.calls.length >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
+		expected >= maxExpectedBytes || expected >= busyExpectedBytes && s.expectedQuota().spent()
 }
 
 // waitsForItself reports whether the next command is held back by the client's own
@@ -96,7 +83,7 @@ func (s *session) stalled() bool {
 // wait counts toward no deadline.
 func (s *session) waitsForItself() bool {
 	return s.watch != nil || s.job != nil || s.unsent >= maxUnsentBytes ||
-		s.full && (s.loop.heldBytes.halfSpent() || s.calls.length >= maxPipeline)
+		s.full && (s.server.heldQuota().halfSpent() || s.calls.length >= maxPipeline)
 }
 
 // settle sends the replies that are ready, runs the commands for which that makes
@@ -111,18 +98,21 @@ func (s *session) settle() {
 	if s.calls.length == 0 && !s.full && s.expectsNothing() {
 		s.finish()
 	}
-	if !s.closed {
-		s.account()
-		s.updateWatch()
+	if s.server.phase() == stopped {
+		s.close()
 	}
-	if !s.closed {
-		s.noteWaiting()
+	if s.closed {
+		s.setDemand(demand{})
+		return
 	}
+	s.account()
+	s.updateWatch()
+	s.noteWaiting()
 }
 
 // expectsNothing reports whether the session should end once it owes no reply.
 func (s *session) expectsNothing() bool {
-	phase := s.loop.phase
+	phase := s.server.phase()
 	return s.leaving || s.inputEnded || phase >= closing || phase == draining && len(s.input) == 0
 }
 
@@ -131,21 +121,18 @@ func (s *session) account() {
 	if s.transaction != nil {
 		held += s.transaction.bytes
 	}
-	s.loop.heldBytes.used += held - s.held
-	s.held = held
+	s.hold(held)
 }
 
 func (s *session) updateWatch() {
 	s.reading = !s.inputEnded && (len(s.input) < maxReadAhead || !s.stalled())
-	if s.socket.Watch(s.reading, s.full) != nil {
-		s.close()
-	}
+	s.socket.Watch(s.reading, s.full)
 }
 
 // Ended is called at the end of the input. The client may still await replies.
 func (s *session) Ended(err error) {
 	s.inputEnded = true
-	if s.touch(); !errors.Is(err, io.EOF) {
+	if !errors.Is(err, io.EOF) {
 		s.close()
 	}
 }
@@ -170,7 +157,7 @@ func (s *session) finish() {
 
 func (s *session) closeAfter(wait time.Duration) {
 	s.stopTimer()
-	s.timer = time.AfterFunc(wait, func() { s.loop.do(s.close) })
+	s.timer = time.AfterFunc(wait, func() { s.socket.Do(s.close) })
 }
 
 func (s *session) stopTimer() {
@@ -180,7 +167,7 @@ func (s *session) stopTimer() {
 	}
 }
 
-// close may be called again. Requests in flight still take effect, and their calls
+// close may be called again, and needs no worker. Requests in flight still take effect, and their calls
 // are left to the garbage collector.
 func (s *session) close() {
 	if s.closed {
@@ -194,9 +181,8 @@ func (s *session) close() {
 		s.calls.pop().next = nil // or one call in flight would keep all later ones
 	}
 	s.backlog = nil
-	s.setDemand(demand{})
 	s.socket.Close()
-	s.loop.heldBytes.used -= s.held
-	delete(s.loop.sessions, s.id)
-	s.loop.server.leave()
+	s.hold(0)
+	s.server.sessions.remove(s)
+	s.server.leave()
 }

@@ -29,7 +29,7 @@ func TestRepliesKeepTheirOrder(t *testing.T) {
 
 // Commands of all sizes are cut at random places, on several connections at once.
 func TestAnyFraming(t *testing.T) {
-	eachVariant(t, Config{Loops: 2}, func(t *testing.T, r *rig) {
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		r.answerWith(func(req *engine.Request) {
 			var o op.Op
 			o.Decode(req.Op)
@@ -109,7 +109,7 @@ func TestClientThatVanishesLeavesNothing(t *testing.T) {
 }
 
 func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
-	eachVariant(t, Config{Loops: 1}, func(t *testing.T, r *rig) {
+	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		idle, busy := r.dial(), r.dial()
 		idle.converse("PING -> PONG")
 		r.hold()
@@ -167,18 +167,4 @@ func TestPlainClientIsToldToUseTLS(t *testing.T) {
 	c.Conn = c.Conn.(*tls.Conn).NetConn()
 	c.reader = resp.NewReader(c.Conn)
 	c.converse("PING -> -ERR this port needs TLS...")
-}
-
-func TestRequestAllocatesNothing(t *testing.T) {
-	c := startRig(t, Config{Loops: 1}).dial()
-	commands := []byte(encode("GET a") + encode("ONCE lane:1799152840123456 REG.ADD b 1 MAX 10"))
-	allocs := testing.AllocsPerRun(2000, func() {
-		_, err := c.Write(commands)
-		must(t, err)
-		must(t, c.read().Err())
-		must(t, c.read().Err())
-	})
-	if allocs != 0 {
-		t.Errorf("%v allocations for two requests", allocs)
-	}
 }

@@ -15,9 +15,9 @@ var errorPrefixes = [...]string{
 	"WRONGTYPE", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT", "CROSSSLOT", "EXECABORT",
 }
 
-// counters belong to one loop, so that counting needs no atomic operations.
+// counters belong to one worker, so that counting needs no atomic operations.
 type counters struct {
-	commands, evicted    uint64
+	commands             uint64
 	bytesRead, bytesSent uint64
 	errors               [len(errorPrefixes)]uint64
 	reads, writes        Histogram
@@ -54,25 +54,28 @@ func (h *Histogram) add(other *Histogram) {
 	h.Sum += other.Sum
 }
 
-// Stats returns the counters. It waits for each loop's current batch, so the
-// backend must not call it from Submit.
+// Stats returns the counters. It waits for each worker to finish with its connection,
+// so it is not for workers.
 func (s *Server) Stats() Stats {
 	stats := Stats{
 		Clients:  int(s.clients.Load()),
 		Accepted: s.accepted.Load(),
 		Rejected: s.rejected.Load(),
+		Evicted:  s.evicted.Load(),
 		Errors:   make(map[string]uint64, len(errorPrefixes)),
 	}
-	s.eachLoop(func(l *loop) { l.addTo(&stats) })
+	for _, w := range s.workers {
+		w.addTo(&stats)
+	}
+	stats.InFlight, stats.BufferedBytes = int(s.load.inFlight.Load()), s.BufferedBytes()
 	return stats
 }
 
-func (l *loop) addTo(stats *Stats) {
-	c := &l.counters
-	stats.InFlight += l.inFlight.used
-	stats.BufferedBytes += int64(l.inFlightBytes.used + l.heldBytes.used)
+func (w *worker) addTo(stats *Stats) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := &w.counters
 	stats.Commands += c.commands
-	stats.Evicted += c.evicted
 	stats.BytesRead += c.bytesRead
 	stats.BytesSent += c.bytesSent
 	stats.Reads.add(&c.reads)

@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"strconv"
@@ -16,11 +17,11 @@ import (
 const errNotFounded = "CLUSTERDOWN this node is not part of a cluster yet: run regrid init, or check its --join"
 
 var clusterCommands = map[string]builtin{
-	"slots":  fromView(func(s *session, v *clusterView) { s.replyShared(v.slots()) }),
-	"nodes":  fromView(func(s *session, v *clusterView) { s.replyShared(v.nodeLines.in(s.resp3)) }),
-	"shards": fromView(func(s *session, v *clusterView) { s.replyShared(v.shards.in(s.resp3)) }),
-	"myid":   fromView(func(s *session, v *clusterView) { s.replyBulk(redisID(v.topology.Self)) }),
-	"id":     fromView(func(s *session, v *clusterView) { s.replyBulk(fmt.Sprintf("%016x", v.topology.Cluster)) }),
+	"slots":  fromView(func(v *clusterView, _ bool) []byte { return v.slots() }),
+	"nodes":  fromView(func(v *clusterView, resp3 bool) []byte { return v.nodeLines.in(resp3) }),
+	"shards": fromView(func(v *clusterView, resp3 bool) []byte { return v.shards.in(resp3) }),
+	"myid":   fromAnyView(func(v *clusterView) string { return redisID(v.topology.Self) }),
+	"id":     fromAnyView(func(v *clusterView) string { return fmt.Sprintf("%016x", v.topology.Cluster) }),
 	"routes": {arity: -2, role: creds.ReadOnly, run: (*session).clusterRoutes},
 	"info":   {arity: 2, role: creds.ReadOnly, run: (*session).clusterInfo},
 	"keyslot": {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) {
@@ -28,12 +29,28 @@ var clusterCommands = map[string]builtin{
 	}},
 }
 
-func fromView(reply func(*session, *clusterView)) builtin {
+// fromView is a command that a job answers, since a view takes milliseconds to make and render.
+func fromView(render func(v *clusterView, resp3 bool) []byte) builtin {
 	return builtin{arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) {
-		if view := s.loop.server.currentView(); view != nil {
-			reply(s, view)
+		server, resp3 := s.server, s.resp3
+		s.replyShared(func(context.Context) ([]byte, error) {
+			view := server.currentView()
+			if view == nil {
+				return nil, refusal(errNotFounded)
+			}
+			return render(view, resp3), nil
+		})
+	}}
+}
+
+// fromAnyView is a command that asks for what never changes, so that the last view will do.
+func fromAnyView(text func(*clusterView) string) builtin {
+	first := fromView(func(v *clusterView, _ bool) []byte { return resp.AppendBulk(nil, text(v)) })
+	return builtin{arity: 2, role: creds.ReadOnly, run: func(s *session, args [][]byte) {
+		if view := s.server.view.Load(); view != nil {
+			s.replyBulk(text(view))
 		} else {
-			s.replyError(errNotFounded)
+			first.run(s, args)
 		}
 	}}
 }
@@ -89,6 +106,8 @@ func (s *Server) currentView() *clusterView {
 	if topology == nil || len(topology.Nodes) == 0 {
 		return nil
 	}
+	s.viewMu.Lock() // so that a crowd makes one view
+	defer s.viewMu.Unlock()
 	view := s.view.Load()
 	if view == nil || view.topology != topology {
 		view = newClusterView(topology)
@@ -194,12 +213,15 @@ func (n *nodeView) appendShardNode(b []byte, resp3 bool) []byte {
 // clusterInfo says only whether the cluster is founded, because clients stop using
 // every slot when the state is not ok. Health is for regrid status to tell.
 func (s *session) clusterInfo([][]byte) {
-	state, slots, nodes, epoch := "fail", 0, 1, uint64(0)
-	if view := s.loop.server.currentView(); view != nil {
-		state, slots, nodes, epoch = "ok", keyslot.Count, len(view.nodes), view.topology.Epoch
-	}
-	s.replyText(string(appendLines(nil, []field{
-		{"cluster_state", state}, {"cluster_slots_assigned", slots},
-		{"cluster_known_nodes", nodes}, {"cluster_size", nodes}, {"cluster_current_epoch", epoch},
-	})))
+	server, resp3 := s.server, s.resp3
+	s.replyShared(func(context.Context) ([]byte, error) {
+		state, slots, nodes, epoch := "fail", 0, 1, uint64(0)
+		if view := server.currentView(); view != nil {
+			state, slots, nodes, epoch = "ok", keyslot.Count, len(view.nodes), view.topology.Epoch
+		}
+		return resp.AppendVerbatim(nil, string(appendLines(nil, []field{
+			{"cluster_state", state}, {"cluster_slots_assigned", slots},
+			{"cluster_known_nodes", nodes}, {"cluster_size", nodes}, {"cluster_current_epoch", epoch},
+		})), resp3), nil
+	})
 }

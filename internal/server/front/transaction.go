@@ -104,6 +104,6 @@ func (s *session) startTransaction(t *command.Transaction, once [][]byte) {
 	case parsed.Write && s.role < creds.ReadWrite:
 		s.replyError(errNoWrite)
 	default:
-		s.startRequest(s.loop.newCall(), parsed)
+		s.startRequest(newCall(), parsed)
 	}
 }

@@ -48,6 +48,7 @@ func (s *Server) execute(ctx context.Context, reqs []*engine.Request) (succeeded
 		req.Context = &pending
 	}
 	s.backend.Submit(reqs)
+	s.poller.Wake()
 	pending.Wait()
 	for i, req := range reqs {
 		if req.Status != engine.OK {

@@ -19,17 +19,17 @@ func (s *session) startWatch(c *call, parsed command.Parsed) {
 }
 
 func (s *session) timeLeft(c *call) time.Duration {
-	return s.watch.timeout - (s.loop.now - c.started)
+	return s.watch.timeout - (s.worker.now - c.started)
 }
 
 func (s *session) poll(c *call) {
 	c.request.Hold, c.request.Queued = min(max(s.timeLeft(c), 0), engine.MaxHold), 0
-	s.loop.add(c)
+	s.submit(c)
 }
 
 // continueWatch ends a wait on a connection that is closing as if its time were up.
 func (s *session) continueWatch(c *call) {
-	req, ending := &c.request, s.closed || s.inputEnded || s.loop.phase >= draining
+	req, ending := &c.request, s.closed || s.inputEnded || s.server.phase() >= draining
 	if req.Status == engine.OK && s.timeLeft(c) > 0 && !changed(req) && !ending {
 		s.poll(c)
 		return

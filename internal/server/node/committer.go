@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/seat"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -25,9 +25,9 @@ type disk interface {
 
 // committer stores the core's commits, one at a time.
 type committer struct {
-	disk disk
-	loop *loop
-	log  *slog.Logger
+	disk   disk
+	driver *driver
+	log    *slog.Logger
 	// observe is told how long each commit took.
 	observe func(time.Duration)
 	// full is what the core was last told.
@@ -36,31 +36,31 @@ type committer struct {
 
 // run returns nil when ctx ends. After an error the node must stop: what a file
 // holds after a failed write or sync is unknown, and trying again would hide that.
-func (c *committer) run(ctx context.Context, seat *seat.Seat) error {
-	defer context.AfterFunc(ctx, c.loop.diskPoller.Wake)()
+func (c *committer) run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, c.driver.diskPoller.Wake)()
 	c.setFull(c.disk.Full())
-	for ctx.Err() == nil {
-		seat.Keep()
+	for sleeper := c.driver.diskPoller.NewWorker(0); ctx.Err() == nil; {
 		select {
-		case commit := <-c.loop.commits:
+		case commit := <-c.driver.commits:
 			if err := c.store(ctx, commit); err != nil {
 				return fmt.Errorf("commit %d: %w", commit.Number, err)
 			}
 		default:
-			c.rest()
+			c.rest(sleeper)
 		}
 	}
 	return nil
 }
 
 // rest sleeps until there may be a commit, or until a full disk has been asked for room.
-func (c *committer) rest() {
-	if !c.full {
-		c.loop.diskPoller.Sleep(time.Time{})
-		return
-	}
+func (c *committer) rest(sleeper *poll.Worker) {
 	due := time.Now().Add(fullDiskPoll)
-	if c.loop.diskPoller.Sleep(due); !time.Now().Before(due) {
+	if c.full {
+		c.driver.diskPoller.WakeAt(due)
+	}
+	sleeper.Wait()
+	sleeper.Turn()
+	if c.full && !time.Now().Before(due) {
 		c.disk.Replenish()
 		c.setFull(c.disk.Full())
 	}
@@ -68,15 +68,15 @@ func (c *committer) rest() {
 
 // store waits for room if it must, since ErrFull means that nothing was written.
 func (c *committer) store(ctx context.Context, commit engine.Commit) error {
-	c.disk.SetLive(c.loop.live.Load())
+	c.disk.SetLive(c.driver.live.Load())
 	for {
 		began := time.Now()
 		err := c.disk.Commit(commit.Payload, commit.KeepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
-			c.loop.stored.Store(true)
-			c.loop.assist()
+			c.driver.stored.Store(true)
+			c.driver.poller.Wake()
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {
@@ -96,7 +96,7 @@ func (c *committer) setFull(full bool) {
 		return
 	}
 	c.full = full
-	c.loop.post(func(core *engine.Node) { core.SetDiskFull(full) })
+	c.driver.post(func(core *engine.Node) { core.SetDiskFull(full) })
 	if full {
 		c.log.Error("the disk is full: handing slots over, and refusing growth where no majority has room")
 	} else {

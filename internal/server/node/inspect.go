@@ -43,7 +43,7 @@ func (n *Node) Serving(ctx context.Context) error {
 	probe := engine.Request{Kind: engine.Read, Key: []byte{engine.SystemSpace}, Op: (&op.Op{Code: op.Get, Shape: op.Versioned}).Append(nil)}
 	for i := range uint64(readyProbes) {
 		probe.Slot = uint16((uint64(n.data.identity.NodeID()) + i*engine.Slots/readyProbes) % engine.Slots)
-		if n.loop.Execute(ctx, &probe) == nil && probe.Status == engine.OK {
+		if n.driver.Execute(ctx, &probe) == nil && probe.Status == engine.OK {
 			return nil
 		}
 	}

@@ -64,7 +64,7 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "relayed_total", s.Relayed, "Packets passed on between two other nodes.")
 	counter(out, "paced_total", s.Paced, "Times that a frame was held back for a congested network or a crowded peer.")
 	counter(out, "forwards_total", s.Forwards, "Requests sent on to another node.")
-	counter(out, "batches_total", n.loop.steps.Load(), "Batches of input that the core took.")
+	counter(out, "batches_total", n.driver.steps.Load(), "Batches of input that the core took.")
 	gauge(out, "records", s.Records, "Registers held, slot headers included.")
 	gauge(out, "live_bytes", s.LiveBytes, "Size of the states held.")
 	gauge(out, "receipts", s.Receipts, "Receipts held.")
@@ -72,12 +72,12 @@ func (n *Node) collectCore(out metrics) {
 	gauge(out, "slots_held", s.HeldSlots, "Slots that this node holds.")
 	gauge(out, "slots_owned", s.OwnedSlots, "Slots that this node owns.")
 	gauge(out, "requests_pending", s.Pending, "Requests inside the core.")
-	gauge(out, "requests_queued", n.loop.inbox.len(), "Requests that wait for the core.")
+	gauge(out, "requests_queued", n.driver.waiting(), "Requests that wait for the core.")
 }
 
 func (n *Node) collectSlots(out metrics) {
 	var ownerless, untrusted, degraded, moving int
-	engine.ReportInSteps(n.loop.Do, func(slot *engine.SlotReport) {
+	engine.ReportInSteps(n.driver.Do, func(slot *engine.SlotReport) {
 		ownerless += oneIf(slot.Owner == 0)
 		untrusted += oneIf(!slot.Trusted)
 		degraded += oneIf(slot.Serving && !allSound(slot.Members))

@@ -1,9 +1,9 @@
-// Package node puts one running node together: the protocol core, the loop that
-// drives it, its disk, its links to peers, its clients and its cluster agent.
+// Package node puts one running node together: the engine, the workers that drive it,
+// its disk, its links to peers, its clients and its cluster agent.
 //
-// A request goes from package front into the loop's inbox, and from there into
-// the core (loop.step). What the core wants done goes to the committer, to
-// package transport and back to front (loop.perform).
+// A worker reads requests (package front) and frames (package transport), runs them on
+// the engine (driver.step), and writes the frames and replies that result. Commits go
+// to the committer.
 package node
 
 import (
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +44,8 @@ type Config struct {
 	// Cluster.Log is the whole node's log.
 	Cluster cluster.Config
 	Front   front.Config
-	Threads Threads
+	// Workers comes from TuneRuntime.
+	Workers int
 	// PeerTLS is nil for plain TCP.
 	PeerTLS *tls.Config
 	// Clients and Peers are plain TCP listeners, which Run closes.
@@ -54,7 +56,7 @@ type Config struct {
 type Node struct {
 	config Config
 	data   *Data
-	loop   *loop
+	driver *driver
 	peers  *transport.Transport
 	front  *front.Server
 	agent  *cluster.Agent
@@ -66,32 +68,31 @@ type Node struct {
 
 // New joins the parts, and starts nothing.
 func New(config Config, data *Data) (*Node, error) {
-	loop, err := newLoop(data.core)
+	driver, err := newDriver(data.core)
 	if err != nil {
 		return nil, err
 	}
-	config.Front.Loops, config.Front.Seats = config.Threads.clientLoops, config.Threads.clients
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
-	n := &Node{config: config, data: data, loop: loop, commitSeconds: newCommitHistogram()}
-	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.loop, n})
-	n.front = front.New(config.Front, backend{n.loop, n.agent})
+	n := &Node{config: config, data: data, driver: driver, commitSeconds: newCommitHistogram()}
+	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
+	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
-		Directory: n.agent, TLS: config.PeerTLS, Poller: loop.poller, Log: config.Cluster.Log,
+		Directory: n.agent, TLS: config.PeerTLS, Poller: driver.poller, Log: config.Cluster.Log,
 	}, config.Peers)
-	n.loop.peers, n.loop.complete = n.peers, n.front.Complete
+	n.driver.peers, n.driver.complete = n.peers, n.front.Complete
 	return n, nil
 }
 
 // backend is a front.Backend.
 type backend struct {
-	*loop
+	*driver
 	*cluster.Agent
 }
 
 // agentHost is a cluster.Node.
 type agentHost struct {
-	*loop
+	*driver
 	node *Node
 }
 
@@ -108,25 +109,33 @@ func (h agentHost) DialControl(ctx context.Context, addr string) (net.Conn, erro
 // Run serves until ctx ends, and then shuts down cleanly. If the disk or another
 // part fails, it stops at once, as in a crash, and returns that error.
 func (n *Node) Run(ctx context.Context) error {
-	defer n.loop.close()
+	defer n.driver.close()
 	// The parts outlive ctx, because a clean shutdown needs them all.
 	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	parts, alive := errgroup.WithContext(alive)
 	committer := &committer{
-		disk: n.data.disk, loop: n.loop, log: n.config.Cluster.Log,
+		disk: n.data.disk, driver: n.driver, log: n.config.Cluster.Log,
 		observe: func(d time.Duration) { n.commitSeconds.Observe(d.Seconds()) },
 	}
 	n.data.disk.awaitCluster = func() error { return n.awaitCluster(alive) }
+	// The workers outlive the parts, because they close the clients' connections.
+	working, stopWorking := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	workers.Go(func() { n.driver.run(working, n.config.Workers) })
+	defer func() {
+		stopWorking()
+		workers.Wait()
+		n.peers.Close()
+	}()
 	n.peers.Start()
 	parts.Go(func() error { return n.clearOld(alive) })
-	parts.Go(func() error { n.trimWhenIdle(alive); return nil })
-	parts.Go(func() error { return ignore(committer.run(alive, n.config.Threads.disk), context.Canceled) })
+	parts.Go(func() error { return ignore(committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
 	parts.Go(func() error {
-		n.loop.run(alive, n.config.Threads.core)
-		n.peers.Close()
+		<-alive.Done()
+		n.driver.stop()
 		return nil
 	})
 
@@ -154,7 +163,7 @@ func ignore(err error, expected ...error) error {
 // handOver gives this node's slots to other members. Clients are served meanwhile.
 func (n *Node) handOver(ctx context.Context) {
 	began := time.Now()
-	n.loop.Do((*engine.Node).Drain)
+	n.driver.Do((*engine.Node).Drain)
 	owned, progressed := n.coreStats().OwnedSlots, began
 	for owned > 0 && time.Since(progressed) < handoverStall && time.Since(began) < handoverLimit && ctx.Err() == nil {
 		time.Sleep(handoverPoll)
@@ -167,6 +176,6 @@ func (n *Node) handOver(ctx context.Context) {
 }
 
 func (n *Node) coreStats() (stats engine.Stats) {
-	n.loop.Do(func(core *engine.Node) { stats = core.Stats() })
+	n.driver.Do(func(core *engine.Node) { stats = core.Stats() })
 	return stats
 }

@@ -7,56 +7,65 @@ import (
 
 const (
 	minBuffer = 4 << 10
-	// A link keeps a buffer of up to smallBuffer for good, and a larger one only
-	// while it makes fair use of it. So a burst leaves no megabytes behind.
-	smallBuffer = 16 << 10
-	fairUse     = 16
 	// maxKeptBuffer is the largest buffer that is used more than once.
 	maxKeptBuffer = 4 << 20
+	// hugeSlack is room for the frames that follow a huge one.
+	hugeSlack = 1 << 20
 )
 
-// spareBuffers holds those that links gave up, by the logarithm of their size.
+// spareBuffers holds the memory of released buffers, by the logarithm of its size.
 var spareBuffers [bits.UintSize]sync.Pool
 
-// withRoom returns buf, or a copy in its place, with room for that many more bytes.
-func withRoom(buf []byte, room int) []byte {
-	need := len(buf) + room
-	if need <= cap(buf) {
-		return buf
-	}
-	grown := append(newBuffer(need, cap(buf)), buf...)
-	release(buf)
-	return grown
+// buffer is bytes on their way between a socket and the engine. It passes from one
+// goroutine to the next, and the last releases it. So an idle link holds no memory.
+type buffer struct {
+	bytes []byte
+	// home is what the pool keeps, so that releasing allocates nothing.
+	home *[]byte
 }
 
-func newBuffer(need, outgrown int) []byte {
+// append adds the parts, and moves the bytes if they need more room.
+func (b *buffer) append(parts ...[]byte) {
+	need := len(b.bytes)
+	for _, part := range parts {
+		need += len(part)
+	}
+	if need > cap(b.bytes) {
+		grown := newBuffer(need, cap(b.bytes))
+		grown.bytes = append(grown.bytes, b.bytes...)
+		b.release()
+		*b = grown
+	}
+	for _, part := range parts {
+		b.bytes = append(b.bytes, part...)
+	}
+}
+
+func newBuffer(need, outgrown int) buffer {
 	if need > maxKeptBuffer {
-		// The extra is for the frames that follow a huge one.
-		return make([]byte, 0, max(need, min(2*outgrown, MaxFrame))+ReadSize)
+		return buffer{bytes: make([]byte, 0, max(need, min(2*outgrown, MaxFrame))+hugeSlack)}
 	}
 	class := bits.Len(uint(max(need, minBuffer) - 1))
-	if spare, ok := spareBuffers[class].Get().(*[]byte); ok {
-		return *spare
+	if home, ok := spareBuffers[class].Get().(*[]byte); ok {
+		return buffer{*home, home}
 	}
-	return make([]byte, 0, 1<<class)
+	memory := make([]byte, 0, 1<<class)
+	return buffer{memory, &memory}
 }
 
-func release(buf []byte) {
-	if cap(buf) > 0 && cap(buf) <= maxKeptBuffer {
-		empty := buf[:0]
-		spareBuffers[bits.Len(uint(cap(buf)-1))].Put(&empty)
+// release leaves the buffer empty.
+func (b *buffer) release() {
+	if b.home != nil {
+		spareBuffers[bits.Len(uint(cap(*b.home)-1))].Put(b.home)
 	}
+	*b = buffer{}
 }
 
-// without returns what is to be used in place of a buffer whose first bytes are spent.
-func without(buf []byte, spent int) []byte {
-	if spent == 0 {
-		return buf
-	}
-	rest := buf[spent:]
-	if cap(buf) <= smallBuffer || cap(buf) <= min(fairUse*len(buf), maxKeptBuffer) {
-		return append(buf[:0], rest...)
-	}
-	defer release(buf)
-	return append(withRoom(nil, len(rest)), rest...)
+// cut takes the first bytes away, as a buffer of their own. It copies only the rest.
+func (b *buffer) cut(size int) buffer {
+	first := *b
+	*b = buffer{}
+	b.append(first.bytes[size:])
+	first.bytes = first.bytes[:size]
+	return first
 }

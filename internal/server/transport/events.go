@@ -1,12 +1,14 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
-	"log/slog"
+	"slices"
 
 	"github.com/regrid/regrid/internal/server/engine"
 )
+
+// maxTaken bounds the frames of one batch, unless a single one is larger.
+const maxTaken = 4 << 20
 
 // Handler hears what happens on links. *engine.Node is one.
 type Handler interface {
@@ -27,41 +29,22 @@ const (
 type event struct {
 	kind eventKind
 	link *link
+	// frames are the whole ones that a linkData event brings.
+	frames buffer
 }
 
-// Take reads what the links have received, and sets it aside for Deliver with the
-// news of links. It is a call of its own so that the caller can read its clocks in between.
-func (t *Transport) Take() {
-	// Reading comes first, so that a link's last frames precede its end.
-	t.config.Poller.Turn()
-	for _, e := range t.takeNews() {
-		t.taken = append(t.taken, e)
-		if e.kind == linkDown {
-			e.link.socket.Abort()
-			t.logEnd(e.link)
-		} else if err := t.config.Poller.Add(e.link.socket, e.link); err != nil {
-			e.link.fail(err)
-		}
-	}
-}
-
-func (t *Transport) takeNews() (news []event) {
+// Take sets a batch of what has happened on links aside for Deliver, and reports whether
+// more is waiting. It is a call of its own so that the caller can read its clocks in between.
+func (t *Transport) Take() (more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	news, t.news = t.news, nil
-	return news
-}
-
-// logEnd leaves the writing to another goroutine, since a log can block.
-func (t *Transport) logEnd(l *link) {
-	// Silence is how every on-demand link ends, so it is no news.
-	level := slog.LevelInfo
-	if errors.Is(l.cause, errSilent) {
-		level = slog.LevelDebug
+	count := 0
+	for size := 0; count < len(t.news) && size < maxTaken; count++ {
+		size += len(t.news[count].frames.bytes)
 	}
-	t.workers.Go(func() {
-		t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.addr.String(), "cause", l.cause)
-	})
+	t.taken = append(t.taken, t.news[:count]...)
+	t.news = slices.Delete(t.news, 0, count)
+	return len(t.news) > 0
 }
 
 // Deliver passes the batch from Take to h.
@@ -76,11 +59,25 @@ func (t *Transport) Deliver(h Handler) {
 			delete(t.sessions, peer.id)
 			h.PeerDown(peer.id)
 		case linkData:
-			if err := e.link.deliver(func(frame []byte) error { return h.Receive(peer.id, frame) }); err != nil {
-				e.link.fail(fmt.Errorf("bad frame: %w", err))
-			}
+			e.link.deliver(e.frames, h)
 		}
 	}
 	clear(t.taken)
 	t.taken = t.taken[:0]
+}
+
+func (l *link) deliver(frames buffer, h Handler) {
+	defer frames.release()
+	if l.rejected {
+		return
+	}
+	_, err := cutFrames(frames.bytes, func(frame []byte) error { return h.Receive(l.peer.id, frame) })
+	if err != nil {
+		l.rejected = true
+		l.transport.end(l, fmt.Errorf("bad frame: %w", err))
+	}
+	size := int64(len(frames.bytes))
+	if before := l.undelivered.Add(-size) + size; before >= maxUndelivered {
+		l.transport.config.Poller.Schedule(l.socket) // to read again
+	}
 }

@@ -19,7 +19,7 @@ func cutFrames(data []byte, use func(frame []byte) error) (rest []byte, err erro
 	for len(data) >= headerSize {
 		size := binary.BigEndian.Uint32(data)
 		if size > MaxFrame {
-			return nil, errFrameSize
+			return data, errFrameSize
 		}
 		end := headerSize + int(size)
 		if end > len(data) {
@@ -33,6 +33,14 @@ func cutFrames(data []byte, use func(frame []byte) error) (rest []byte, err erro
 	return data, nil
 }
 
-func appendFrame(dst, frame []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(withRoom(dst, headerSize+len(frame)), uint32(len(frame))), frame...)
+// wholeFrames returns the size of the whole frames at the start of data.
+func wholeFrames(data []byte) (int, error) {
+	rest, err := cutFrames(data, func([]byte) error { return nil })
+	return len(data) - len(rest), err
+}
+
+func (b *buffer) appendFrame(frame []byte) {
+	var header [headerSize]byte
+	binary.BigEndian.PutUint32(header[:], uint32(len(frame)))
+	b.append(header[:], frame)
 }

@@ -26,10 +26,13 @@ func FuzzFraming(f *testing.F) {
 			return nil
 		}
 		for piece := range slices.Chunk(stream, size) {
-			if l.Received(piece); cap(l.input) > minBuffer+2*len(stream) {
-				t.Fatalf("a buffer of %d bytes for a stream of %d", cap(l.input), len(stream))
+			l.Received(piece)
+			if room := cap(l.input.bytes); room > minBuffer+2*len(stream) {
+				t.Fatalf("a buffer of %d bytes for a stream of %d", room, len(stream))
 			}
-			if l.deliver(rebuild) != nil {
+			whole, err := wholeFrames(l.input.bytes)
+			_, _ = cutFrames(l.input.cut(whole).bytes, rebuild)
+			if err != nil {
 				break
 			}
 		}

@@ -45,6 +45,7 @@ func (d *directory) PeerAddr(id engine.NodeID) (string, bool) {
 type end struct {
 	*Transport
 	t        testing.TB
+	worker   *poll.Worker
 	runs     map[engine.NodeID]uint64
 	downs    int
 	received [][]byte
@@ -55,10 +56,10 @@ func newEnd(t testing.TB, config Config) *end {
 	must(t, err)
 	config.Incarnation, config.Run = 1, max(config.Run, 1)
 	config.Log = slog.New(slog.DiscardHandler)
-	config.Poller, err = poll.New(ReadSize)
+	config.Poller, err = poll.New()
 	must(t, err)
 	t.Cleanup(config.Poller.Close)
-	e := &end{Transport: New(config, listener), t: t, runs: map[engine.NodeID]uint64{}}
+	e := &end{Transport: New(config, listener), t: t, worker: config.Poller.NewWorker(64 << 10), runs: map[engine.NodeID]uint64{}}
 	config.Directory.(*directory).addrs.Store(config.ID, e.addr())
 	e.workers.Go(e.acceptAll)
 	t.Cleanup(e.Close)
@@ -101,10 +102,18 @@ func until(t testing.TB, done func() bool, ends ...*end) {
 			t.Fatal("gave up waiting")
 		}
 		for _, e := range ends {
+			e.serve()
 			e.Take()
 			e.Deliver(e)
 		}
 	}
+}
+
+// serve reads and writes the sockets, without waiting.
+func (e *end) serve() {
+	e.config.Poller.Wake()
+	e.worker.Wait()
+	e.worker.Turn()
 }
 
 func connect(t testing.TB, from, to *end) {

@@ -3,47 +3,60 @@ package transport
 import (
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
 )
 
 const (
-	// ReadSize is the most that a step should read from one link, and maxWrite the most
-	// that it writes to one at a time. So a huge frame cannot keep the core waiting.
-	ReadSize = 1 << 20
+	// maxUndelivered is how far a link is read ahead of the engine.
+	maxUndelivered = 1 << 20
+	// maxWrite is the most that is written at a time, so that a huge frame keeps no worker for long.
 	maxWrite = 2 << 20
 	// maxBacklog bounds the bytes that wait for one peer, not counting the largest
 	// frame among them. A peer that falls further behind loses its link.
 	maxBacklog = 64 << 20
-	// jamBacklog is where the core is asked to hold large operations back.
+	// jamBacklog is where the engine is asked to hold large operations back.
 	jamBacklog = 256 << 10
 )
 
 var errBacklog = errors.New("the peer does not read what it is sent")
 
-// link is one connection whose handshake is done, and its poll.Handler.
+// link is one connection whose handshake is done, and its poll.Handler. Workers read and
+// write it, and the driver of the engine only takes and leaves buffers.
 type link struct {
 	transport *Transport
 	peer      hello
 	addr      net.Addr
+	socket    *poll.Socket
 	// dialled is set if this node opened the connection.
 	dialled bool
 	silence silence
 	// cause is why the link ended. Transport.mu guards it.
 	cause error
 
-	// The rest belongs to the driver of the core.
-	socket *poll.Socket
-	// input grows only as bytes arrive, so that a claimed length costs nothing. fresh
-	// says that it has grown since the last delivery.
-	input []byte
-	fresh bool
-	// output[sent:] waits for the kernel. Meanwhile the link is behind, and largest is
-	// the largest frame since that began.
-	output        []byte
-	sent, largest int
-	behind        bool
+	// undelivered is the bytes that await Deliver, and backlog those that await the kernel.
+	undelivered, backlog atomic.Int64
+	// behind is set while a write has left something over.
+	behind atomic.Bool
+
+	mu sync.Mutex
+	// queued is the frames that no worker has taken yet.
+	queued buffer
+
+	// These belong to the driver. largest is the largest frame since there was no backlog.
+	largest  int
+	rejected bool
+
+	// The socket's lock guards the rest.
+	worker *poll.Worker
+	// input is the start of a frame. It grows only as bytes arrive, so that a claimed
+	// length costs nothing.
+	input buffer
+	// output.bytes[sent:] waits for the kernel.
+	output buffer
+	sent   int
 }
 
 func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err error) {
@@ -52,70 +65,99 @@ func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err
 	return l, err
 }
 
-// fail ends the link at once. Only the driver may call it.
-func (l *link) fail(cause error) {
-	l.socket.Abort()
-	l.transport.end(l, cause)
-}
-
+// send leaves a copy of frame for a worker to write.
 func (l *link) send(frame []byte) error {
 	if len(frame) > MaxFrame {
 		return errFrameSize
 	}
-	if !l.behind {
+	backlog := int(l.backlog.Load())
+	if backlog == 0 {
 		l.largest = 0
 	}
 	l.largest = max(l.largest, len(frame))
-	if len(l.output)-l.sent+len(frame)-l.largest > maxBacklog {
+	if backlog+len(frame)-l.largest > maxBacklog {
 		return errBacklog
 	}
 	l.silence.spoke.Store(true)
-	if l.output = appendFrame(l.output, frame); l.behind {
-		return nil
-	}
-	return l.flush()
+	l.backlog.Add(int64(headerSize + len(frame)))
+	l.mu.Lock()
+	l.queued.appendFrame(frame)
+	l.mu.Unlock()
+	l.transport.config.Poller.Schedule(l.socket)
+	return nil
 }
 
-func (l *link) jammed() bool { return len(l.output)-l.sent >= jamBacklog }
+func (l *link) jammed() bool { return l.behind.Load() && l.backlog.Load() >= jamBacklog }
 
-// flush writes once. Usually the kernel takes all there is.
-func (l *link) flush() error {
-	n, full, err := l.socket.Write(l.output[l.sent:min(l.sent+maxWrite, len(l.output))])
-	if err != nil {
-		return err
-	}
-	// Moving the rest down only once half is spent keeps the cost of a byte constant.
-	if l.sent += n; 2*l.sent >= len(l.output) {
-		l.output, l.sent = without(l.output, l.sent), 0
-	}
-	l.behind = full || len(l.output) > 0
-	return l.socket.Watch(true, l.behind)
-}
-
-func (l *link) Writable() {
-	if err := l.flush(); err != nil {
-		l.fail(err)
-	}
-}
+func (l *link) Begin(w *poll.Worker) { l.worker = w }
 
 // Received notes any byte as a sign of life, so that a huge frame is not silence.
 func (l *link) Received(data []byte) {
 	l.silence.heard.Store(true)
 	l.transport.receivedBytes.Add(uint64(len(data)))
-	l.input = append(withRoom(l.input, len(data)), data...)
-	if !l.fresh {
-		l.fresh = true
-		l.transport.taken = append(l.transport.taken, event{linkData, l})
+	l.input.append(data)
+}
+
+func (l *link) Ended(err error) {
+	l.passFrames()
+	l.fail(err)
+}
+
+func (l *link) Writable() {
+	wasJammed := l.jammed()
+	l.write()
+	if wasJammed && !l.jammed() {
+		l.worker.WantStep()
 	}
 }
 
-func (l *link) Ended(err error) { l.fail(err) }
+func (l *link) End() {
+	l.passFrames()
+	if !l.behind.Load() {
+		l.write()
+	}
+	l.socket.Watch(l.undelivered.Load() < maxUndelivered, l.behind.Load())
+}
 
-// deliver passes on the frames that are whole.
-func (l *link) deliver(use func(frame []byte) error) error {
-	rest, err := cutFrames(l.input, use)
-	l.input, l.fresh = without(l.input, len(l.input)-len(rest)), false
-	return err
+// passFrames hands the whole frames of the input to the driver.
+func (l *link) passFrames() {
+	size, err := wholeFrames(l.input.bytes)
+	if err != nil {
+		l.fail(err)
+	} else if size > 0 {
+		l.undelivered.Add(int64(size))
+		l.transport.received(l, l.input.cut(size))
+		l.worker.WantStep()
+	}
+}
+
+// write writes once. Usually the kernel takes all there is.
+func (l *link) write() {
+	if len(l.output.bytes) == 0 {
+		l.mu.Lock()
+		l.output, l.queued = l.queued, buffer{}
+		l.mu.Unlock()
+	}
+	rest := l.output.bytes[l.sent:]
+	n, full, err := l.socket.Write(rest[:min(len(rest), maxWrite)])
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	l.backlog.Add(int64(-n))
+	l.sent += n
+	if n == len(rest) {
+		l.output.release()
+		l.sent = 0
+	}
+	// Frames that were queued while it was behind bring no call of their own.
+	l.behind.Store(full || n < len(rest) || l.behind.Load() && len(rest) > 0)
+}
+
+// fail ends the link at once.
+func (l *link) fail(cause error) {
+	l.socket.Abort()
+	l.transport.end(l, cause)
 }
 
 // silence counts the ticks for which a link has been quiet.

@@ -5,8 +5,8 @@
 // frame may have been lost the link ends: the Handler sees PeerDown before the
 // next PeerUp, and no frame of the old link after it.
 //
-// Take, Deliver, Send and Close belong to whoever drives the core, one goroutine at
-// a time. The first three read and write the sockets themselves, and never block.
+// Take, Deliver, Send, Jams and HangUp belong to whoever drives the engine, one goroutine
+// at a time. They only move buffers: the Poller's workers read and write the sockets.
 // Everything else is safe for concurrent use.
 package transport
 
@@ -57,7 +57,7 @@ type Config struct {
 	Directory        Directory
 	// TLS serves for both dialling and accepting. Nil means plain TCP.
 	TLS *tls.Config
-	// Poller is for the links alone. Its Sleep ends when Take has something new.
+	// Poller serves the links, and is woken when Take has something new.
 	Poller *poll.Poller
 	Log    *slog.Logger
 }
@@ -91,7 +91,8 @@ type Transport struct {
 	// new one.
 	taken    []event
 	sessions map[engine.NodeID]*link
-	jams     []engine.NodeID
+	// jams are those of the backlogged peers whose output a worker has tried to write.
+	backlogged, jams []engine.NodeID
 }
 
 // New makes a transport that owns listener. It accepts nothing until Start.
@@ -116,18 +117,16 @@ func (t *Transport) Start() {
 	t.workers.Go(t.watchSilence)
 }
 
-// Close ends all links and waits for the transport's goroutines.
+// Close ends all links and waits for the transport's goroutines. The Poller's workers
+// must have stopped.
 func (t *Transport) Close() {
 	t.listener.Close()
 	t.mu.Lock()
 	t.cancel()
 	t.mu.Unlock()
 	t.workers.Wait()
-	for _, e := range t.takeNews() {
-		e.link.socket.Abort()
-	}
-	for _, l := range t.sessions {
-		l.socket.Abort()
+	for _, l := range t.links {
+		l.socket.Do(l.socket.Abort)
 	}
 }
 
@@ -152,11 +151,11 @@ func (t *Transport) Send(to engine.NodeID, frame []byte) {
 		return
 	}
 	if err := l.send(frame); err != nil {
-		l.fail(err)
+		t.end(l, err)
 		return
 	}
-	if l.jammed() && !slices.Contains(t.jams, to) {
-		t.jams = append(t.jams, to)
+	if l.backlog.Load() >= jamBacklog && !slices.Contains(t.backlogged, to) {
+		t.backlogged = append(t.backlogged, to)
 	}
 	t.sentFrames.Add(1)
 	t.sentBytes.Add(uint64(headerSize + len(frame)))
@@ -164,7 +163,15 @@ func (t *Transport) Send(to engine.NodeID, frame []byte) {
 
 // Jams returns the peers for which much output awaits the kernel. Only the driver may call it.
 func (t *Transport) Jams() []engine.NodeID {
-	t.jams = slices.DeleteFunc(t.jams, func(id engine.NodeID) bool { return t.sessions[id] == nil || !t.sessions[id].jammed() })
+	t.backlogged = slices.DeleteFunc(t.backlogged, func(id engine.NodeID) bool {
+		return t.sessions[id] == nil || t.sessions[id].backlog.Load() < jamBacklog
+	})
+	t.jams = t.jams[:0]
+	for _, id := range t.backlogged {
+		if t.sessions[id].jammed() {
+			t.jams = append(t.jams, id)
+		}
+	}
 	return t.jams
 }
 
@@ -175,6 +182,18 @@ func (t *Transport) install(l *link) {
 	}
 	t.links[l.peer.id] = l
 	t.report(linkUp, l)
+	if err := t.config.Poller.AddUrgent(l.socket, l); err != nil {
+		t.remove(l, err)
+	}
+}
+
+// received queues frames for Take, unless their link has ended.
+func (t *Transport) received(l *link, frames buffer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.links[l.peer.id] == l {
+		t.news = append(t.news, event{linkData, l, frames})
+	}
 }
 
 func (t *Transport) end(l *link, cause error) {
@@ -190,11 +209,23 @@ func (t *Transport) remove(l *link, cause error) {
 		delete(t.links, l.peer.id)
 		t.resets.Add(1)
 		t.report(linkDown, l)
+		t.workers.Go(func() { t.closeLink(l, cause) })
 	}
 }
 
+// closeLink has a goroutine of its own, since the socket's lock and the log can block.
+func (t *Transport) closeLink(l *link, cause error) {
+	l.socket.Do(l.socket.Abort)
+	// Silence is how every on-demand link ends, so it is no news.
+	level := slog.LevelInfo
+	if errors.Is(cause, errSilent) {
+		level = slog.LevelDebug
+	}
+	t.config.Log.Log(t.ctx, level, "peer link ended", "peer", hexID(l.peer.id), "addr", l.addr.String(), "cause", cause)
+}
+
 func (t *Transport) report(kind eventKind, l *link) {
-	t.news = append(t.news, event{kind, l})
+	t.news = append(t.news, event{kind: kind, link: l})
 	t.config.Poller.Wake()
 }
 

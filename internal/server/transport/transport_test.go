@@ -15,7 +15,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, a, b *end) {
 		connect(t, a, b)
 		random := rand.NewChaCha8([32]byte{})
-		sizes := []int{0, 1, 16<<10 - headerSize, 16 << 10, ReadSize, maxWrite, 20 << 20, 3}
+		sizes := []int{0, 1, 16<<10 - headerSize, 16 << 10, maxUndelivered, maxWrite, 20 << 20, 3}
 		for range 2000 {
 			sizes = append(sizes, int(random.Uint64()%(1<<(random.Uint64()%16))))
 		}
@@ -57,8 +57,9 @@ func TestCrossingDialsLeaveOneWorkingLink(t *testing.T) {
 func TestFrameForAnOldSessionStaysOutOfTheNewOne(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)
-	b.sessions[1].fail(io.EOF)
+	b.end(b.sessions[1], io.EOF)
 	until(t, func() bool {
+		a.serve()
 		a.Take()
 		b.Dial(1)
 		return b.downs == 1 && b.runs[1] != 0
@@ -66,7 +67,7 @@ func TestFrameForAnOldSessionStaysOutOfTheNewOne(t *testing.T) {
 	a.Send(2, []byte("old")) // a's Handler has yet to hear of either change
 	until(t, func() bool { return a.downs == 1 && a.runs[2] != 0 }, a)
 	a.Send(2, []byte("new"))
-	until(t, func() bool { return len(b.received) > 0 }, b)
+	until(t, func() bool { return len(b.received) > 0 }, a, b)
 	if got := string(b.received[0]); got != "new" {
 		t.Errorf("received %q", got)
 	}
@@ -108,24 +109,28 @@ func TestFrameAboveTheBacklogLimitGetsThrough(t *testing.T) {
 	until(t, func() bool { return len(b.received) == 2 }, a, b)
 }
 
-func TestHugeFrameIsMovedInBoundedSteps(t *testing.T) {
+func TestSlowEngineJamsItsPeerAndLosesNothing(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, a, b *end) {
 		connect(t, a, b)
-		const size = 8 * maxWrite
-		a.Send(2, make([]byte, size))
-		if l := a.sessions[2]; len(l.output)-l.sent < size-maxWrite {
-			t.Errorf("Send left only %d bytes for later", len(l.output)-l.sent)
+		const frames = 3000
+		for range frames {
+			a.Send(2, make([]byte, 16<<10))
 		}
-		var before uint64
 		until(t, func() bool {
-			received := b.Stats().ReceivedBytes
-			// TLS may have had most of a record in hand.
-			if received-before > ReadSize+16<<10 {
-				t.Fatalf("one step read %d bytes", received-before)
-			}
-			before = received
-			return len(b.received) == 1
-		}, a, b)
+			b.serve()
+			return b.sessions[1].undelivered.Load() >= maxUndelivered
+		}, a)
+		for range 100 {
+			a.serve()
+			b.serve()
+		}
+		if read := b.Stats().ReceivedBytes; read > 2*maxUndelivered || len(a.Jams()) != 1 {
+			t.Errorf("%d bytes were read ahead, and the jams are %v", read, a.Jams())
+		}
+		until(t, func() bool { return len(b.received) == frames }, a, b)
+		if len(a.Jams()) != 0 {
+			t.Error("the jam has not cleared")
+		}
 	})
 }
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -34,12 +33,11 @@ func (d *scriptedDisk) Full() bool    { return false }
 func (d *scriptedDisk) Replenish()    {}
 func (d *scriptedDisk) SetLive(int64) {}
 
-// solo is the loop and the committer of a cluster of one, with no peers.
+// solo is the driver and the committer of a cluster of one, with no peers.
 type solo struct {
-	*loop
+	*driver
 	disk      scriptedDisk
 	diskError chan error
-	stop      context.CancelFunc
 }
 
 func startSolo(t *testing.T) *solo {
@@ -53,12 +51,12 @@ func startSolo(t *testing.T) *solo {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := newLoop(core)
+	l, err := newDriver(core)
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, stop := context.WithCancel(t.Context())
-	s := &solo{loop: l, diskError: make(chan error, 1), stop: stop}
+	ctx := t.Context()
+	s := &solo{driver: l, diskError: make(chan error, 1)}
 	s.peers = transport.New(transport.Config{Poller: l.poller}, listener)
 	var running sync.WaitGroup
 	t.Cleanup(func() {
@@ -71,9 +69,9 @@ func startSolo(t *testing.T) *solo {
 			r.Context.(chan engine.Status) <- r.Status
 		}
 	}
-	c := &committer{disk: &s.disk, loop: s.loop, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
-	running.Go(func() { s.diskError <- c.run(ctx, nil) })
-	running.Go(func() { s.run(ctx, nil) })
+	c := &committer{disk: &s.disk, driver: s.driver, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
+	running.Go(func() { s.diskError <- c.run(ctx) })
+	running.Go(func() { s.run(ctx, 3) })
 	s.Do((*engine.Node).Found)
 	// Idle slots are taken in turns. A test's first commit must be its own.
 	for settled := false; !settled; time.Sleep(time.Millisecond) {
@@ -92,6 +90,7 @@ func (s *solo) submit(r *engine.Request) engine.Status {
 	status := make(chan engine.Status, 1)
 	r.Context = status
 	s.Submit([]*engine.Request{r})
+	s.poller.Wake()
 	return <-status
 }
 
@@ -120,7 +119,7 @@ func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 				if status := s.submit(increment("k")); err != nil || own.Status != engine.OK || status != engine.OK {
 					t.Errorf("Execute: %v, %d; Submit: %d", err, own.Status, status)
 				}
-				s.assist()
+				s.poller.Wake()
 				s.Do(func(*engine.Node) { calls++ })
 			}
 		})
@@ -153,10 +152,9 @@ func TestFullDiskIsWaitedOut(t *testing.T) {
 	s.awaitWrite(t)
 }
 
-func TestStoppedLoopKeepsNoCallerWaiting(t *testing.T) {
+func TestStoppedDriverKeepsNoCallerWaiting(t *testing.T) {
 	s := startSolo(t)
 	s.stop()
-	<-s.stopped
 	s.Do(func(*engine.Node) { t.Error("a call ran") })
 	if err := s.Execute(t.Context(), increment("k")); !errors.Is(err, errStopped) {
 		t.Errorf("Execute: %v", err)

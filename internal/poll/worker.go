@@ -1,0 +1,87 @@
+package poll
+
+import "time"
+
+const (
+	// timeSlice is how long a worker serves sockets before it looks at anything else.
+	timeSlice = 500 * time.Microsecond
+	// wakeCost is about what it takes to get a thread out of a sleep.
+	wakeCost = 50 * time.Microsecond
+)
+
+// Worker serves a Poller's sockets on one goroutine. Poller.Run keeps a pool of them. A
+// program with a loop of its own calls Wait and Turn instead. If that is the only worker,
+// its goroutine may use any socket at any time.
+type Worker struct {
+	poller *Poller
+	index  int
+	now    time.Time
+	events eventBuffer
+	// All sockets share these buffers, so an idle one needs none.
+	input []byte
+	plain [maxRecord]byte
+}
+
+// NewWorker returns a Worker that reads at most readSize bytes from a socket at a time.
+// An urgent socket gets urgentReads times as much.
+func (p *Poller) NewWorker(readSize int) *Worker {
+	return &Worker{poller: p, input: make([]byte, urgentReads*readSize)}
+}
+
+const urgentReads = 4
+
+// Index tells the workers of a pool apart. It is below MaxWorkers.
+func (w *Worker) Index() int { return w.index }
+
+// Now is when the worker took up the socket that it is serving.
+func (w *Worker) Now() time.Time { return w.now }
+
+// WantStep is Poller.Wake for a worker's own use. It wakes no other worker, since
+// this one will see to it.
+func (w *Worker) WantStep() {
+	if woken := &w.poller.woken; !woken.Load() {
+		woken.Store(true)
+	}
+}
+
+// Wait returns when a socket needs attention, or after Wake or the time of WakeAt. It may
+// return early.
+func (w *Worker) Wait() {
+	p := w.poller
+	p.watcher.gather(w, false)
+	if p.idle() {
+		p.sleepers.Add(1)
+		if p.idle() { // Whoever brings work after this sees the sleeper.
+			p.watcher.gather(w, true)
+		}
+		p.sleepers.Add(-1)
+	}
+	w.now = time.Now()
+}
+
+func (p *Poller) idle() bool { return p.queued.Load() == 0 && !p.woken.Load() && !p.stopped.Load() }
+
+// Turn serves the sockets that need attention, for a time slice at most. It never waits.
+// What Wake was called for must be looked at after it.
+func (w *Worker) Turn() {
+	w.serve(reported)
+	w.poller.woken.Store(false)
+}
+
+// serve takes sockets of at least that priority. If they keep it for longer than it takes
+// to wake another worker, it calls one to help.
+func (w *Worker) serve(least priority) {
+	p := w.poller
+	w.now = time.Now()
+	for began, helped := w.now, false; w.now.Sub(began) < timeSlice; w.now = time.Now() {
+		s := p.pop(least)
+		if s == nil {
+			return
+		}
+		if !helped && w.now.Sub(began) > 2*wakeCost && p.queued.Load() > 0 {
+			helped = true
+			p.rouse()
+		}
+		s.serve(w)
+	}
+}

@@ -1,0 +1,126 @@
+package front
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// DefaultBufferLimit is the limit on BufferedBytes until SetBufferLimit is called.
+const DefaultBufferLimit = 512 << 20
+
+// The one limit on buffered bytes is shared out in these parts. As a part fills, those who
+// use it most are held back first, which leaves room for the rest.
+const (
+	// Requests in flight get one half. Beyond half of that, deep pipelines wait and large
+	// requests get TRYAGAIN. Beyond all of it, every request does. REG.WAIT does not count,
+	// since a connection has only one at a time.
+	requestsPart = 2
+	// Partial commands, open transactions and unsent replies get the other. Beyond half of
+	// that, clients that do not read wait. Beyond all of it, those that hold most are closed.
+	heldPart = 2
+	// Once the replies that are expected come to this part, those who expect much wait.
+	expectedPart = 16
+
+	// requestOverhead is about what a request takes besides its operation, here and in the engine.
+	requestOverhead = 1 << 10
+)
+
+// load is what connections ask of the backend, or a change in that.
+type load struct {
+	inFlight, requestBytes, expectedBytes int
+	demand
+	// finished counts requests, and delay is the sum of their waits.
+	finished int
+	delay    time.Duration
+}
+
+// sharedLoad is the load of all connections. Each worker adds to it once for each
+// batch, and not for each request.
+type sharedLoad struct {
+	inFlight, requestBytes, expectedBytes, held, deep, finished, delay atomic.Int64
+}
+
+func (l *sharedLoad) add(change load) {
+	add(&l.inFlight, change.inFlight)
+	add(&l.requestBytes, change.requestBytes)
+	add(&l.expectedBytes, change.expectedBytes)
+	add(&l.held, change.held)
+	add(&l.deep, change.deep)
+	add(&l.finished, change.finished)
+	add(&l.delay, int(change.delay))
+}
+
+func add(total *atomic.Int64, change int) {
+	if change != 0 {
+		total.Add(int64(change))
+	}
+}
+
+// quota is the use of a part of the limit.
+type quota struct{ used, limit int64 }
+
+func (q quota) spent() bool     { return q.used >= q.limit }
+func (q quota) halfSpent() bool { return 2*q.used >= q.limit }
+
+func (s *session) requestQuota() quota {
+	return quota{s.server.load.requestBytes.Load() + int64(s.worker.change.requestBytes), s.server.bufferLimit.Load() / requestsPart}
+}
+
+func (s *session) expectedQuota() quota {
+	return quota{s.server.load.expectedBytes.Load() + int64(s.worker.change.expectedBytes), s.server.bufferLimit.Load() / expectedPart}
+}
+
+func (s *Server) heldQuota() quota { return quota{s.heldBytes.Load(), s.bufferLimit.Load() / heldPart} }
+
+// BufferedBytes is the memory held for partial commands, requests in flight and unread replies.
+func (s *Server) BufferedBytes() int64 { return s.load.requestBytes.Load() + s.heldBytes.Load() }
+
+// SetBufferLimit bounds BufferedBytes. It may be called at any time.
+func (s *Server) SetBufferLimit(bytes int64) {
+	s.bufferLimit.Store(bytes)
+	s.enforceLimit()
+}
+
+// hold sets the session's part of the server's held bytes.
+func (s *session) hold(bytes int) {
+	if before := s.held.Load(); before != int64(bytes) {
+		s.held.Store(int64(bytes))
+		s.server.heldBytes.Add(int64(bytes) - before)
+		s.server.enforceLimit()
+	}
+}
+
+// enforceLimit leaves evictions to a goroutine, since they look at every connection.
+func (s *Server) enforceLimit() {
+	if s.heldQuota().spent() && !s.evicting.Swap(true) {
+		go func() {
+			for s.heldQuota().spent() {
+				if !s.evictLargest() {
+					s.evicting.Store(false)
+					return
+				}
+			}
+			s.evicting.Store(false)
+			s.enforceLimit()
+		}()
+	}
+}
+
+// evictLargest reports whether any connection held memory.
+func (s *Server) evictLargest() bool {
+	var largest *session
+	var most int64
+	for _, session := range s.sessions.list() {
+		if held := session.held.Load(); held > most {
+			largest, most = session, held
+		}
+	}
+	if largest == nil {
+		return false
+	}
+	s.config.Log.Warn("closing the client that holds the most memory, in half-sent commands or unread replies",
+		"client", largest.addr, "bytes", most)
+	largest.socket.Do(largest.close)
+	s.evicted.Add(1)
+	return true
+}

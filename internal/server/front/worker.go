@@ -1,0 +1,102 @@
+package front
+
+import (
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// worker is what a poll.Worker lends to the session that it is serving. The scratch space
+// is why an idle connection needs no buffers.
+type worker struct {
+	pool *poll.Worker
+	now  time.Duration // since the server's start
+	// batch is the session's new requests, and change what it has added to the server's load.
+	batch  []*engine.Request
+	change load
+
+	scripts *command.Ration
+	parser  resp.Parser
+	joined  []byte
+	output  []byte
+
+	// mu is held while a session is served, for the sake of Stats.
+	mu       sync.Mutex
+	counters counters
+}
+
+// Begin lends the session a worker, and takes in the requests that have finished.
+func (s *session) Begin(pool *poll.Worker) {
+	w := s.server.workers[pool.Index()]
+	w.mu.Lock()
+	w.pool, w.now, s.worker = pool, s.server.clock(pool.Now()), w
+	if !s.opened {
+		s.open()
+	}
+	for c := s.finished.takeAll(); c != nil; {
+		next := c.nextFinished
+		s.completed(c)
+		c = next
+	}
+}
+
+// End sends replies and submits requests. It does that while the socket is still
+// locked, which keeps a connection's requests in order.
+func (s *session) End() {
+	w := s.worker
+	s.settle()
+	s.submitBatch()
+	s.worker = nil
+	w.mu.Unlock()
+	s.server.pace(w.now)
+}
+
+// submit puts c's request into the batch, after which it belongs to the backend.
+func (s *session) submit(c *call) {
+	s.worker.batch = append(s.worker.batch, &c.request)
+	if len(s.worker.batch) == maxBatch {
+		s.submitBatch()
+	}
+}
+
+func (s *session) submitBatch() {
+	w := s.worker
+	s.server.load.add(w.change)
+	if len(w.batch) > 0 {
+		s.server.backend.Submit(w.batch)
+		w.pool.WantStep()
+		clear(w.batch)
+	}
+	w.batch, w.change = w.batch[:0], load{}
+}
+
+// Complete hands back finished requests, and schedules their connections. A caller that is
+// not one of the Poller's workers must then wake one. It may be called from inside
+// Submit, never waits, and does not keep the slice.
+func (s *Server) Complete(done []*engine.Request) {
+	// Connections are scheduled last, so that each gets its replies in one write.
+	var room [256]*poll.Socket
+	sockets := room[:0]
+	for _, req := range done {
+		c, ok := req.Context.(*call)
+		if !ok {
+			req.Context.(*sync.WaitGroup).Done()
+			continue
+		}
+		session := c.session // Once it is pushed, c may be reused.
+		if session.finished.push(c) {
+			sockets = append(sockets, session.socket)
+		}
+		if len(sockets) == len(room) {
+			s.poller.Schedule(sockets...)
+			sockets = room[:0]
+		}
+	}
+	if len(sockets) > 0 {
+		s.poller.Schedule(sockets...)
+	}
+}
