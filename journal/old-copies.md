@@ -1,0 +1,47 @@
+# Old copies: what a disk can show by itself
+
+## The problem
+
+A rebooted node cannot prove that its disk is the latest. Letting four of five such nodes serve assumes that at most one disk is an old
+copy *with nothing to show it*, so every restore that can be revealed widens what is safe. Three related faults were reproduced on cc079a9:
+
+- With `--marker-dir` inside `--dir`, a copy of the directory brought its own marker, which vouched for it. An acknowledged write was lost.
+- A cluster shrunk to one node set its damaged file aside, and the supervisor's second start replaced that with an empty one.
+- A read error counted as damage, so a passing `EIO` threw a sound file away. A file that had vanished was not even logged.
+
+## Dating the last write
+
+A copy in new files has another inode and birth time. A copy written over the file has neither, and shows only in a change time that is later than the
+node's last write. So the file must say when that was.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Compare the change time with the modification time | none | `cp` without `-p` and `dd` set both to now. |
+| A time in each commit's header | 8 bytes a commit | Two header sizes in one file, for good. It also misses the changes that are no commit, such as `fallocate` on a full disk, and a torn commit after an idle hour would look like a restore. |
+| **A lease in the stamp**: "this run may write until T", renewed before any change when under half is left | one more block a second, inside a sync that happens anyway | Chosen. A restore within 2 s of the copy's last write goes unseen. |
+
+The first two were argued and not built. The lease lies in bytes of the stamp that older builds ignore and blank, so it needs no new format, and survives
+a trial upgrade. Its cost is below the noise of this disk: three alternating runs of 8,000 commits of 2 KiB gave means of 287, 235 and 271 µs before, and
+308, 177 and 171 µs after (0.5% steal, and other work on the disk).
+
+The lease reads the kernel's clock and not `time.Now`, since the kernel dates the file. A clock that steps back also renews it.
+
+## False signs
+
+A false sign costs availability: the node counts as absent until others have refilled it. Twelve power cuts and reboots of three or five nodes under
+load, on ext4 with the journal dropped, gave 57 starts without a marker and no sign. `chown` cannot be told from `cp -p` over the file, so it is a sign; we took
+that over missing such restores. A marker that vouches overrules every sign, since it proves that no commit is missing.
+
+A missing or damaged file carries a sign too. The sign is stored, because after the first start the file's identity is its own again while its data is still old.
+
+## The marker's place
+
+Refusing a bad `--marker-dir` would stop nodes that ran before. Going without a marker is always safe, so the node does that and logs why. The test
+for "inside the data directory" walks up by `..` and compares inodes, so links do not fool it.
+
+## Raising the format
+
+Relabelling at start made a trial of one node final. Relabelling at the first commit is not enough either: a node commits by itself when its window is too large, and
+two upgraded nodes of five can talk. So a commit to an older file waits until the node has links to a majority of some slot in the map, and links need
+the same protocol. We go by the map and not by the slots' headers, as a recovery changes the map first. With both released binaries, one node of three was upgraded,
+ran for 3 s and went back with its incarnation.
