@@ -51,6 +51,19 @@ groups:
         annotations:
           summary: "Every slot lacks {{ $value }} of its copies, since there are too few nodes."
 
+      - alert: RegridMemoryFull
+        expr: regrid_memory_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its memory limit, so writes that add data to its slots are refused."
+
+      - alert: RegridMemoryFilling
+        expr: regrid_memory_used_bytes / regrid_memory_limit_bytes > 0.8 or predict_linear(regrid_memory_used_bytes[1h], 4 * 3600) > regrid_memory_limit_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used over 80% of its memory for data, or will have used all in four hours."
+
       - alert: RegridSlotsDegraded
         expr: sum(regrid_slots_degraded) > 0
         for: 15m

@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/server/node"
 	"github.com/regrid/regrid/internal/server/web"
 )
@@ -33,6 +34,7 @@ type serveCmd struct {
 	EnableFlush bool   `group:"Access" help:"Allow FLUSHALL and FLUSHDB."`
 	MaxClients  int    `group:"Access" default:"${maxClients}" help:"Limit on client connections."`
 
+	MaxMemory   memory.Size   `placeholder:"SIZE" help:"Memory for the whole process, such as 8GiB. Near it, writes that add data are refused. Default: what the cgroup, GOMEMLIMIT, ulimit -v and the machine allow."`
 	RepairAfter time.Duration `default:"${repairAfter}" help:"Rebuild a dead node's slots elsewhere after this long; 0 for never."`
 	MarkerDir   string        `default:"/dev/shm" help:"A tmpfs, for the marker that tells a process restart from a reboot."`
 	LogLevel    slog.Level    `default:"info" help:"debug, info, warn or error."`
@@ -58,7 +60,7 @@ func (c *serveCmd) Validate() error {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
-	log := c.logger()
+	log, budget := c.logger(), c.budget()
 	ports, err := c.Ports.resolve(c.Creds != "" || c.Insecure)
 	if err != nil {
 		return err
@@ -68,7 +70,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	config.Workers = node.TuneRuntime()
-	data, err := node.Load(c.Dir, c.MarkerDir, log)
+	data, err := node.Load(c.Dir, c.MarkerDir, budget, log)
 	if err != nil {
 		return err
 	}
@@ -96,6 +98,13 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	}
 	log.Info("stopped")
 	return nil
+}
+
+func (c *serveCmd) budget() memory.Budget {
+	if c.MaxMemory == 0 {
+		return memory.Default()
+	}
+	return memory.Budget{Size: c.MaxMemory, Source: "--max-memory"}
 }
 
 func (c *serveCmd) logger() *slog.Logger {

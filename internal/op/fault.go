@@ -24,6 +24,7 @@ const (
 	Malformed
 	Damaged
 	Indexing
+	MemoryFull
 	faultEnd
 )
 
@@ -42,6 +43,7 @@ var faultTexts = [faultEnd][]byte{
 	IDAhead:      []byte("IDAHEAD the operation id is dated more than a quarter of the retry window ahead; check the clocks"),
 	ReceiptsFull: []byte("TRYAGAIN the memory for receipts is full"),
 	DiskFull:     []byte("TRYAGAIN the disk is full"),
+	MemoryFull:   []byte("OOM a node that holds this key has reached its --max-memory; delete keys, or add memory or nodes"),
 	ReplyTooLong: []byte("ERR the reply would be too long, so nothing was changed"),
 	Malformed:    []byte("ERR malformed operation"),
 	Damaged:      []byte("DAMAGED the register's stored state cannot be read"),

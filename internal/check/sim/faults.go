@@ -38,6 +38,7 @@ var faults = []fault{
 	{"disk-stall", (*machine).stallDisk},
 	{"disk-error", (*machine).failDisk},
 	{"full-disk", (*machine).fillDisk},
+	{"full-memory", (*machine).fillMemory},
 	{"clock-jump", (*machine).jumpClock},
 	{"move", (*machine).move},
 	{"move", (*machine).move},
@@ -275,6 +276,15 @@ func (m *machine) fillDisk() {
 	if file := m.file; m.process != nil {
 		file.Capacity = max(file.Allocated()-extentSize, 1)
 		m.later(func() { file.Capacity = 0 })
+	}
+}
+
+// fillMemory leaves the node little room or none, also after a restart.
+func (m *machine) fillMemory() {
+	if m.process != nil {
+		full := max(m.process.core.Stats().Memory.Used+pick[int64](m.rng, -1000, 0, 200, 2000), 1)
+		m.memory = engine.Memory{Full: full, Brim: full + pick[int64](m.rng, 0, 1000), Cache: 1}
+		m.later(func() { m.memory = engine.Memory{} })
 	}
 }
 

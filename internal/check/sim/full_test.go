@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 func TestAFullOwnerRefusesGrowthOnlyIfNoMajorityHasRoom(t *testing.T) {
@@ -15,4 +17,39 @@ func TestAFullOwnerRefusesGrowthOnlyIfNoMajorityHasRoom(t *testing.T) {
 			w.expect(outcome, w.ask(owner, w.keys[0], increment))
 		})
 	}
+}
+
+func TestOneMemberWithFullMemoryStopsGrowthAndNothingElse(t *testing.T) {
+	tell(t, 3, 2, func(w *world) {
+		owner, full := w.owner(), w.follower()
+		withoutID := func(k *key, command history.Command) *attempt {
+			w.profile.withoutID = 1
+			return w.ask(owner, k, command)
+		}
+		w.expect(history.OK, withoutID(w.keys[0], increment))
+		full.memory = engine.Memory{Full: 1, Brim: 1}
+		w.runFor(200 * time.Millisecond)
+		w.expect(history.Refused, withoutID(w.keys[1], increment))
+		w.expect(history.OK, withoutID(w.keys[0], increment), withoutID(w.keys[0], read))
+		full.kill(false)
+		w.runFor(time.Second)
+		w.expect(history.OK, withoutID(w.keys[1], increment))
+		full.memory = engine.Memory{}
+	})
+}
+
+func TestAMemberAtItsBrimIsCaughtUpOnlyOnceItHasRoom(t *testing.T) {
+	tell(t, 3, 8, func(w *world) {
+		owner, m := w.owner(), w.follower().machine
+		before := m.process.core.Stats().Records
+		m.kill(false)
+		w.expect(history.OK, w.askOfEach(owner, w.keys, increment)...)
+		m.memory = engine.Memory{Full: 1, Brim: 1}
+		m.boot()
+		w.runFor(4 * time.Second)
+		if records, sent := m.process.core.Stats().Records, owner.core.Stats().CatchUps; records != before || sent > 2 {
+			t.Errorf("it went from %d to %d records, and was sent %d states", before, records, sent)
+		}
+		m.memory = engine.Memory{}
+	})
 }

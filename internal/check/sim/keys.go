@@ -211,6 +211,7 @@ var faultOutcomes = map[error]history.Outcome{
 	op.LaneMovedOn:  history.Expired,
 	op.IDAhead:      history.Refused,
 	op.ReceiptsFull: history.Refused,
+	op.MemoryFull:   history.Refused,
 	op.DiskFull:     history.Refused,
 }
 

@@ -26,6 +26,7 @@ type machine struct {
 	clock  clock
 	// stalls counts the faults that keep the disk from finishing anything.
 	stalls int
+	memory engine.Memory
 	// scrapped is set once the machine is gone for good.
 	scrapped bool
 	// changed is when the node last changed its standing in a slot, or its disk.
@@ -195,6 +196,7 @@ func (p *process) step() {
 		p.store.Replenish()
 	}
 	p.core.SetDiskFull(p.store.Full())
+	p.core.SetMemory(p.memory)
 	p.core.SetJams(p.drawJams())
 	for _, call := range p.inputs {
 		call()

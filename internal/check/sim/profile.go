@@ -14,8 +14,6 @@ const (
 	maxDrift = 0.004
 	maxSlots = 3
 	maxNodes = 7
-	// scarceReceipts is a limit on receipts that a run soon reaches.
-	scarceReceipts = 1000
 )
 
 // profile is the character of one run. Each seed leaves most kinds of fault out
@@ -106,7 +104,7 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 		p.keys, p.uses, p.withoutID = 1, []use{rush}, 0
 		// Small limits would refuse the flood.
 		roomy := engine.DefaultLimits()
-		p.limits.Pending, p.limits.Waiting, p.limits.ReceiptBytes = roomy.Pending, roomy.Waiting, roomy.ReceiptBytes
+		p.limits.Pending, p.limits.Waiting = roomy.Pending, roomy.Waiting
 		p.limits.StepWork, p.limits.DeferredBytes = roomy.StepWork, roomy.DeferredBytes
 	}
 	return p
@@ -155,7 +153,6 @@ func drawLimits(t *timeline) engine.Limits {
 	l.Moves = pick(rng, l.Moves, 1)
 	l.Mesh = pick(rng, l.Mesh, 1)
 	l.TidyRecords = pick(rng, l.TidyRecords, 1, 1)
-	l.ReceiptBytes = pick(rng, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, l.ReceiptBytes, scarceReceipts)
 	l.BucketRecords = pick(rng, l.BucketRecords, 2, 4)
 	l.KeptBytes = pick[int64](rng, 0, 16<<10, 64<<10)
 	l.StepWork = pick(rng, l.StepWork, 1, time.Microsecond)

@@ -14,9 +14,7 @@ import (
 
 // settle finds out what became of every id.
 func (w *world) settle() {
-	if w.awaitAnswers(); w.profile.limits.ReceiptBytes == scarceReceipts {
-		return // There may be no room to run or close them.
-	}
+	w.awaitAnswers()
 	for _, c := range w.clients {
 		for _, o := range c.issued {
 			// An id from a clock that is an hour fast is refused for good.

@@ -89,7 +89,7 @@ func (n *Node) onRepair(e envelope, r *wire.Reader) {
 // and its difference leads from what is held, or drafted, to the state that it names.
 func (n *Node) accept(s *slot, c *table.Change, encoded []byte, fresh bool) bool {
 	held := s.registers.Get(c.Key)
-	if !s.effective(held).Max(s.droppedAt).Less(c.Ballot) || n.takesNoAccepts() {
+	if !s.effective(held).Max(s.droppedAt).Less(c.Ballot) || n.takesNoAccepts() || !fresh && n.overflows(s, held, c) {
 		return false
 	}
 	drafted := s.registers.Draft().For(c.Key)

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"time"
+
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // Slots is the number of slots over which keys are spread.
@@ -145,6 +147,7 @@ type Stats struct {
 	Relayed      uint64 // packets passed on for others
 
 	Records, Receipts, ReceiptBytes, LiveBytes int64
+	Memory                                     table.Memory
 	HeldSlots, OwnedSlots, Pending             int
 }
 

@@ -185,7 +185,11 @@ func (n *Node) onDiffers(e envelope, r *wire.Reader) {
 			n.retryCatchUp(s, f, retryCatchUpAfter)
 			return
 		}
-		f.guessing, f.guessed, f.since = f.leisurely && !f.guessed, true, since
+		if f.peer.memoryFull && f.leisurely && f.guessed && !f.guessing {
+			n.retryCatchUp(s, f, retryFullAfter) // It has been offered everything once.
+			return
+		}
+		f.guessing, f.guessed, f.since = f.leisurely && !f.guessed && !f.peer.memoryFull, true, since
 		n.offerInTurn(s, f)
 	}
 }

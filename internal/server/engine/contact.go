@@ -49,7 +49,10 @@ func (n *Node) heedFlags(p *peer, flags peerFlags) {
 		}
 	}
 	p.crowded, p.slow, p.deaf = flags&flagCrowded != 0, flags&flagSlow != 0, flags&flagUnheard != 0
-	if flags &^= flagListening | flagCrowded | flagSlow | flagUnheard; flags != p.flags {
+	p.memoryFull = flags&flagMemoryFull != 0
+	n.anyFull = n.anyFull || p.memoryFull
+	flags &^= flagListening | flagCrowded | flagSlow | flagUnheard | flagMemoryFull
+	if flags != p.flags {
 		if p.flags = flags; n.concerns(p) {
 			n.steerSoon()
 		}
@@ -180,7 +183,7 @@ func (n *Node) tickPeers() {
 		n.tickPeer(p)
 		if p.neighbour && p.alive {
 			balance++
-			n.anyFull = n.anyFull || p.flags&flagFull != 0
+			n.anyFull = n.anyFull || p.flags&flagFull != 0 || p.memoryFull
 		} else if p.neighbour && !p.lost {
 			balance--
 		}

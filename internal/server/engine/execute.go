@@ -122,22 +122,8 @@ func (n *Node) env(s *slot) register.Env {
 	return register.Env{
 		Wall: n.wall, Window: n.cfg.RetryWindow,
 		BaseVersion: s.header.version, BaseHorizon: s.header.horizon,
-		Lanes: &n.proposer.lanes, ReceiptShare: register.Share(n.limits.ReceiptBytes, n.table.ReceiptBytes),
-		ReceiptsFull: n.table.ReceiptBytes >= n.limits.ReceiptBytes, DiskFull: n.lacksRoom(s),
+		Lanes: &n.proposer.lanes, ReceiptShare: n.receiptShare(), NoRoom: n.noRoom(s),
 	}
-}
-
-// lacksRoom reports whether growth could use up the reserve of a disk that the
-// slot cannot do without. The owner's own is not special: it is about to hand the
-// slot over, and would store the same growth as a member.
-func (n *Node) lacksRoom(s *slot) bool {
-	return (n.diskFull || n.anyFull) && !s.header.majority(func(i int) bool {
-		p := s.header.members[i].peer
-		if p == n.self {
-			return !n.diskFull
-		}
-		return p.alive && p.flags&flagFull == 0
-	})
 }
 
 // seal proposes what has become of an open register, and frees its place.

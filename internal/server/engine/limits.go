@@ -19,8 +19,6 @@ type Limits struct {
 	CostlyWindow int
 	// Watches bounds the watches held here. Beyond it a watch is Overloaded.
 	Watches int
-	// ReceiptBytes bounds the receipts held. Beyond it new ids are refused.
-	ReceiptBytes int64
 	// UnstoredBytes bounds the states that await the disk. Beyond it the node
 	// takes no accepts, and is caught up later.
 	UnstoredBytes int
@@ -59,14 +57,13 @@ type Limits struct {
 	BlockBytes int
 }
 
-// DefaultLimits suit a node with about 2 GB of memory.
+// DefaultLimits suit a node with 4 GB or more of memory.
 func DefaultLimits() Limits {
 	return Limits{
 		Pending: 1 << 17, PendingBytes: 128 << 20,
 		Waiting: 1 << 16, WaitingBytes: 128 << 20,
 		StepWork: 2 * time.Millisecond, DeferredBytes: 128 << 20, CostlyWindow: 4 << 20,
 		Watches:       1 << 17,
-		ReceiptBytes:  1 << 30,
 		UnstoredBytes: 128 << 20,
 		LargeChange:   16 << 10,
 		PageRecords:   2048, PageBytes: 256 << 10,
@@ -83,6 +80,13 @@ func DefaultLimits() Limits {
 		CarryBytes:    128 << 10,
 		BlockBytes:    4096,
 	}
+}
+
+// WithQueues returns the limits with each queue bounded to so many bytes.
+func (l Limits) WithQueues(bytes int) Limits {
+	l.PendingBytes, l.WaitingBytes, l.DeferredBytes, l.UnstoredBytes = bytes, bytes, bytes, bytes
+	l.CostlyWindow = min(l.CostlyWindow, bytes/2)
+	return l
 }
 
 // Timers affect only how soon things happen, never what is answered.

@@ -27,6 +27,7 @@ type Node struct {
 	placement func(slot uint16) []NodeID
 	draining  bool
 	diskFull  bool
+	memory    Memory
 
 	peerSet
 	disk      persister
@@ -62,6 +63,7 @@ func New(cfg Config) *Node {
 		n.limits = DefaultLimits()
 	}
 	n.table.BucketRecords = n.limits.BucketRecords
+	n.SetMemory(Memory{})
 	n.placement = func(uint16) []NodeID { return nil }
 	n.peers = map[NodeID]*peer{}
 	n.self = n.peer(cfg.ID)

@@ -99,7 +99,7 @@ func (n *Node) onOffer(e envelope, r *wire.Reader) {
 		if held.Live() {
 			shared++
 		}
-		if held.Stamp() != theirs.stamp {
+		if held.Stamp() != theirs.stamp && (held.Live() || theirs.key[0] == headerSpace || !n.atBrim()) {
 			wants = n.wantFor(s, theirs.key, e.epoch).append(wants)
 		}
 	})

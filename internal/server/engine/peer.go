@@ -23,6 +23,8 @@ const (
 	flagUnheard
 	// flagSlow says that commits take long.
 	flagSlow
+	// flagMemoryFull says that the table has reached Memory.Full.
+	flagMemoryFull
 )
 
 // peer is another node, or this one: a node sends itself the same messages.
@@ -38,7 +40,7 @@ type peer struct {
 	flags     peerFlags
 	listed    bool
 	// These are the flags that change too often to steer by.
-	crowded, slow, deaf bool
+	crowded, slow, deaf, memoryFull bool
 	// via is the relay, if the link is a tunnel.
 	via    *peer
 	tunnel tunnel
@@ -87,7 +89,7 @@ type peerSet struct {
 	// membersChanged says that the neighbours must be worked out again.
 	membersChanged bool
 	neighboursAt   time.Duration
-	// isolated says that most neighbours are not heard; anyFull, that a disk of one is full.
+	// isolated says that most neighbours are not heard; anyFull, that the disk or memory of one is full.
 	isolated, anyFull bool
 
 	roster     roster
@@ -204,7 +206,10 @@ func (n *Node) ownFlags() (flags peerFlags) {
 	if n.awake < n.congestion.crowdedUntil {
 		flags |= flagCrowded
 	}
-	if n.retiring() || n.isolated {
+	if n.memoryFull() {
+		flags |= flagMemoryFull
+	}
+	if !n.fit(n.self) || n.isolated {
 		flags |= flagUnfit
 	}
 	return flags
@@ -216,7 +221,7 @@ func (n *Node) retiring() bool { return n.draining || n.disk.stalled || n.diskFu
 // fit reports whether p could take a slot over.
 func (n *Node) fit(p *peer) bool {
 	if p == n.self {
-		return !n.retiring()
+		return !n.retiring() && !n.atBrim()
 	}
 	return p.alive && !p.deaf && p.flags&flagUnfit == 0
 }

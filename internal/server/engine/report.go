@@ -10,7 +10,7 @@ import (
 func (n *Node) Stats() Stats {
 	stats, t := n.stats, &n.table
 	stats.Records, stats.Receipts, stats.ReceiptBytes, stats.LiveBytes = t.Records, t.Receipts, t.ReceiptBytes, t.Bytes
-	stats.Pending = n.router.pending
+	stats.Pending, stats.Memory = n.router.pending, t.Memory()
 	return stats
 }
 

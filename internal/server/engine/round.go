@@ -84,6 +84,7 @@ func (n *Node) propose(s *slot, c *table.Change, previous uint64) {
 	l := s.lead
 	c.Ballot = l.nextBallot()
 	c.Stamp = c.Ballot
+	before := n.table.Bytes
 	s.registers.Propose(c, n.when(s, true))
 	s.highest, s.through = c.Ballot, c.Ballot
 	m := binary.AppendUvarint(n.begin(msgAccept, s.id, l.epoch), previous)
@@ -95,7 +96,10 @@ func (n *Node) propose(s *slot, c *table.Change, previous uint64) {
 		n.proposer.waitingBytes += len(m) - r.bytes
 		r.bytes = len(m)
 	}
-	if len(m) >= n.limits.LargeChange && n.worthSkipping(c) {
+	// Growth goes to all members, or data could outrun the memory of those left out.
+	if n.table.Bytes-before >= int64(n.limits.LargeChange) {
+		n.recallSpared(s)
+	} else if len(m) >= n.limits.LargeChange && n.worthSkipping(c) {
 		n.spareMinority(s)
 	}
 	n.broadcast(l, m)

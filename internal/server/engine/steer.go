@@ -179,12 +179,12 @@ func (n *Node) readyToJoin(s *slot, wanted []NodeID) bool {
 	return 2*ready > len(wanted)
 }
 
-// startMove names the newcomers, without a vote, if all of them are heard.
+// startMove names the newcomers, without a vote, if all of them are heard and have room.
 func (n *Node) startMove(s *slot, wanted []NodeID) {
 	var newcomers []member
 	for _, id := range wanted {
 		p := n.peer(id)
-		if !s.header.votes(p) && !p.alive {
+		if !s.header.votes(p) && (!p.alive || p.memoryFull) {
 			n.need(p)
 			n.setMoving(s.lead, false)
 			return

@@ -74,6 +74,8 @@ type Config struct {
 	AllowFlush bool
 	// MaxClients bounds open connections. Zero means DefaultMaxClients.
 	MaxClients int
+	// MaxMemory is the node's budget, for CONFIG GET.
+	MaxMemory int64
 	// Version is the product's version, for INFO.
 	Version string
 	// Log may be nil.

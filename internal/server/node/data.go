@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -18,18 +19,19 @@ type Data struct {
 	identity *identity.File
 	disk     *nodeDisk
 	core     *engine.Node
+	budget   memory.Budget
 }
 
 // Load opens a data directory, which may be new. A damaged data file is set
 // aside, to be refilled from other nodes, unless there are no other copies.
 // markerDir is that of store.Dir.
-func Load(path, markerDir string, log *slog.Logger) (*Data, error) {
+func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data, error) {
 	began := time.Now()
 	id, err := identity.Load(path)
 	if err != nil {
 		return nil, err
 	}
-	d := &Data{identity: id}
+	d := &Data{identity: id, budget: budget}
 	// A node gets a cluster only while it runs, and so after it has made its data file.
 	dir := store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir, Used: id.Record().Cluster != 0}
 	switch err = d.load(store.OpenDir, dir); {
@@ -56,7 +58,8 @@ func Load(path, markerDir string, log *slog.Logger) (*Data, error) {
 		log.Warn("no marker: after any restart this node must be trusted anew", "error", d.disk.NoMarker)
 	}
 	log.Info("loaded the data directory", "dir", path, "id", fmt.Sprintf("%016x", dir.Node),
-		"records", d.core.Stats().Records, "resumed", d.disk.Resumed(), "took", time.Since(began).Round(time.Millisecond))
+		"records", d.core.Stats().Records, "max_memory", budget.Size, "set_by", budget.Source,
+		"resumed", d.disk.Resumed(), "took", time.Since(began).Round(time.Millisecond))
 	return d, nil
 }
 
@@ -68,7 +71,12 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if disk.Old() == store.MarkerKnowsMore && d.onlyReplica() {
 		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
 	}
-	core := engine.New(engine.Config{ID: d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run()})
+	shares := d.budget.Shares()
+	core := engine.New(engine.Config{
+		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
+		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(),
+	})
+	core.SetMemory(engine.Memory{Full: shares.Full, Brim: shares.Brim, Cache: shares.Cache})
 	if err := loadCore(disk, core); err != nil {
 		return errors.Join(err, disk.Close())
 	}

@@ -27,6 +27,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.collectSlots(out)
 	n.collectPeers(out)
 	n.collectDisk(out)
+	n.collectMemory(out)
 	n.collectClients(out)
 }
 

@@ -72,10 +72,12 @@ func New(config Config, data *Data) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Front.MaxMemory = int64(data.budget.Size)
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: newCommitHistogram()}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
+	n.front.SetBufferLimit(data.budget.Shares().Clients)
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
 		Directory: n.agent, TLS: config.PeerTLS, Poller: driver.poller, Log: config.Cluster.Log,
@@ -98,6 +100,7 @@ type agentHost struct {
 
 func (h agentHost) Describe(r *status.Report) {
 	r.Protocol, r.Version, r.Disk = transport.ProtocolVersion, h.node.config.Front.Version, h.node.data.disk.report()
+	r.Memory = h.node.memoryReport(h.node.coreStats())
 }
 
 func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }
@@ -130,6 +133,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}()
 	n.peers.Start()
 	parts.Go(func() error { return n.clearOld(alive) })
+	parts.Go(func() error { n.watchMemory(alive); return nil })
 	parts.Go(func() error { return ignore(committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })

@@ -6,7 +6,6 @@ import "github.com/regrid/regrid/internal/server/table"
 // sealed state, so a working copy can be abandoned.
 type cache struct {
 	index *packIndex
-	value []byte
 
 	// Each id with Acks in the packs has been noted in lanes, or is no later than inherited.
 	lanes     *Lanes

@@ -56,17 +56,18 @@ func (c *chain) value(parts *table.Parts) []byte {
 		base, _ := parts.Get(c.last)
 		return base[min(len(base), 1):]
 	}
-	cached := cacheOf(parts)
-	if cached.value == nil {
+	value := parts.Assembled()
+	if value == nil {
 		for i, piece := range slices.Backward(c.walk(parts)) {
 			if i == c.splices {
-				cached.value = slices.Clone(piece.Data)
+				value = slices.Clone(piece.Data)
 			} else {
-				cached.value = applyEdits(cached.value, piece.Data)
+				value = applyEdits(value, piece.Data)
 			}
 		}
+		parts.SetAssembled(value)
 	}
-	return cached.value
+	return value
 }
 
 // applyEdits changes value in place. Each edit is a count of bytes to keep, a
@@ -101,9 +102,9 @@ func (r *Register) load() bool {
 }
 
 // sealValue stores the round's last value as a splice if that is cheap, and
-// otherwise whole.
+// otherwise whole. Splices can double a value's memory, so a full one gets none.
 func (r *Register) sealValue(c *table.Change, nextID func() table.Ballot) {
-	if len(r.value) > maxInline && r.sealedValue != nil && r.sealSplice(c, nextID) {
+	if len(r.value) > maxInline && r.sealedValue != nil && r.env.NoRoom != op.MemoryFull && r.sealSplice(c, nextID) {
 		return
 	}
 	if r.chain.size > 0 {
@@ -120,8 +121,8 @@ func (r *Register) dropChain(c *table.Change) {
 	for _, piece := range r.chain.walk(r.parts) {
 		c.Drop = append(c.Drop, piece.ID)
 	}
-	if r.parts != nil && r.parts.Cache != nil {
-		cacheOf(r.parts).value = nil
+	if r.parts != nil {
+		r.parts.SetAssembled(nil)
 	}
 	r.chain = chain{}
 }
@@ -139,7 +140,7 @@ func (r *Register) sealSplice(c *table.Change, nextID func() table.Ballot) bool 
 	part := table.Part{ID: nextID(), Data: slices.Concat(r.chain.last.Append(append(room[:0], partSplice)), edits)}
 	c.Add = append(c.Add, part)
 	if r.chain.splices > 0 {
-		cacheOf(r.parts).value = applyEdits(r.sealedValue, edits)
+		r.parts.SetAssembled(applyEdits(r.sealedValue, edits))
 	}
 	r.chain = chain{size: len(r.value), splices: r.chain.splices + 1, debt: debt + cost, last: part.ID}
 	return true

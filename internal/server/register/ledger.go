@@ -70,7 +70,7 @@ func (l *ledger) untilTidy(env *Env) time.Duration {
 		return Never
 	}
 	keep := env.Window + windowMargin
-	if !env.ReceiptsFull {
+	if env.NoRoom == 0 {
 		keep += env.Window / 4
 	}
 	if l.packs.count > 0 {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/op"
 )
 
 func TestRepeatGetsTheFirstReply(t *testing.T) {
@@ -80,16 +82,16 @@ func TestSlotHorizonRefusesIDsWithNoReceipt(t *testing.T) {
 	o.expect(`ONCE a:5 INCR k -> 1`, `ONCE b:7 INCR k -> -IDEXPIRED`, `ONCE b@7 INCR k -> -IDEXPIRED`, `ONCE b@8 INCR k -> 2`)
 }
 
-func TestReceiptsFull(t *testing.T) {
+func TestFullMemoryTakesNoNewReceipts(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a:1 INCR k -> 1`)
-	o.env.ReceiptsFull = true
+	o.env.NoRoom = op.MemoryFull
 	o.expect(
-		`ONCE b:1 INCR k -> -TRYAGAIN`, `REG.RESOLVE k b:1 -> -TRYAGAIN`,
+		`ONCE b:1 INCR k -> -OOM`, `REG.RESOLVE k b:1 -> -OOM`,
 		`ONCE a:1 INCR k -> 1`, `ONCE a:2 INCR k -> 2`, `INCR k -> 3`,
-		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> -TRYAGAIN`,
+		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> -OOM`,
 	)
-	o.env.ReceiptsFull = false
+	o.env.NoRoom = 0
 	o.expect(`ONCE b:1 INCR k -> 1`)
 }
 

@@ -37,8 +37,8 @@ type Env struct {
 	Lanes *Lanes
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
 	ReceiptShare int64
-	// ReceiptsFull and DiskFull refuse growth.
-	ReceiptsFull, DiskFull bool
+	// NoRoom, unless zero, is op.DiskFull or op.MemoryFull, with which growth is refused.
+	NoRoom op.Fault
 }
 
 // Stored is a register as a node holds it.
@@ -168,8 +168,8 @@ func (r *Register) Tidy() {
 func (r *Register) Changed() bool { return r.changed }
 
 // Seal writes the new state into c, as a difference from the one that was
-// opened. The change must then be applied to that state, or else its Parts.Cache
-// cleared. The data of added parts lasts until c.Reset, and c.Head until the next Seal.
+// opened. The change must then be applied to that state, or else its Parts' cache
+// and assembled value cleared. The data of added parts lasts until c.Reset, and c.Head until the next Seal.
 func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	if r.rewrote {
 		r.sealValue(c, nextID)

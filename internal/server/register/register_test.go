@@ -175,7 +175,7 @@ func TestDumpAndRestore(t *testing.T) {
 func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`SET k abc -> OK`)
-	o.env.DiskFull = true
+	o.env.NoRoom = op.DiskFull
 	o.expect(
 		`APPEND k d -> -TRYAGAIN`,
 		`REG.GET k -> [1 "abc"]`,
@@ -238,6 +238,7 @@ func FuzzOpen(f *testing.F) {
 		var r Register
 		s := o.stored()
 		s.Head, s.Parts.Cache = head, nil
+		s.Parts.SetAssembled(nil)
 		Due(s, o.env)
 		r.Open(s, o.env)
 		if _, err := op.ParseReply(r.Apply(write, nil)); err != nil {

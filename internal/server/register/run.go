@@ -16,17 +16,17 @@ type outcome struct {
 	floatSum, floatStep []byte
 }
 
-// runIfRoom runs an operation, unless it would grow the register on a full disk, or
+// runIfRoom runs an operation, unless it would grow a register that has no room, or
 // its reply would be longer than there is room to keep.
 func (r *Register) runIfRoom(o *op.Op, reply []byte, replyRoom int) (_ []byte, ran bool) {
 	defer r.returnHost()
-	if !r.env.DiskFull && replyRoom >= anyReply {
+	if r.env.NoRoom == 0 && replyRoom >= anyReply {
 		return r.run(o, reply), true
 	}
 	start, before := len(reply), r.checkpoint()
 	reply = r.run(o, reply)
 	grew := len(r.value) > len(before.value) || (r.present && !before.present)
-	fits := len(reply)-start <= replyRoom && !(grew && r.env.DiskFull)
+	fits := len(reply)-start <= replyRoom && !(grew && r.env.NoRoom != 0)
 	r.finish(&before, fits)
 	if !fits {
 		return op.AppendFault(reply[:start], r.shortage()), false

@@ -1,6 +1,10 @@
 package register
 
-import "github.com/regrid/regrid/internal/op"
+import (
+	"cmp"
+
+	"github.com/regrid/regrid/internal/op"
+)
 
 // This file shares out the memory for receipts, so that one key or client cannot
 // take it all.
@@ -27,7 +31,7 @@ func Share(limit, used int64) int64 { return max(limit-limit/4-used, leastShare)
 func (r *Register) replyRoom(o *op.Op, follows bool) int {
 	b, room := &r.receipts, anyReply
 	switch {
-	case r.env.ReceiptsFull || r.env.DiskFull:
+	case r.env.NoRoom != 0:
 		room = 0
 	case r.env.ReceiptShare != 0:
 		room = int(min(r.env.ReceiptShare-int64(b.bytes()+receiptFixed), anyReply))
@@ -35,7 +39,7 @@ func (r *Register) replyRoom(o *op.Op, follows bool) int {
 	if room == anyReply || r.freesOrRenews(o) {
 		return anyReply
 	}
-	if follows && !r.env.DiskFull && b.bytes() < acksShare {
+	if follows && r.env.NoRoom != op.DiskFull && b.bytes() < acksShare {
 		room = max(room, smallReply)
 	}
 	for _, held := range b.held {
@@ -52,8 +56,5 @@ func (r *Register) freesOrRenews(o *op.Op) bool {
 
 // shortage names what there is no room in.
 func (r *Register) shortage() op.Fault {
-	if r.env.DiskFull {
-		return op.DiskFull
-	}
-	return op.ReceiptsFull
+	return cmp.Or(r.env.NoRoom, op.ReceiptsFull)
 }

@@ -12,8 +12,6 @@ const (
 	MaxHead = 2048
 	// MaxKey bounds a key: a client's 1 KiB and one byte for its space.
 	MaxKey = 1025
-	// smallPart is the size up to which a Change keeps room for a part.
-	smallPart = 4 << 10
 )
 
 // Change is one register's state, as it is sent in an accept and written to
@@ -58,12 +56,9 @@ func (c *Change) Reset() {
 // PartRoom returns an empty buffer for the data of a part that is to be proposed.
 // It lasts until Reset.
 func (c *Change) PartRoom(size int) []byte {
-	const roomBytes = 16 * smallPart
-	if size > smallPart {
-		return make([]byte, 0, size)
-	}
+	const roomBytes = 4 << 20
 	if len(c.room)+size > cap(c.room) {
-		c.room = make([]byte, 0, min(2*cap(c.room)+size, roomBytes))
+		c.room = make([]byte, 0, max(min(2*cap(c.room)+size, roomBytes), size))
 	}
 	start := len(c.room)
 	c.room = c.room[:start+size]

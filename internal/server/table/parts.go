@@ -1,6 +1,7 @@
 package table
 
 import (
+	"container/list"
 	"math"
 	"slices"
 	"unsafe"
@@ -30,6 +31,8 @@ type Parts struct {
 	// twin is the set with which this one shares cells: a register's and its draft's.
 	twin   *Parts
 	leaves []leaf
+	// assembled is its place in the table's cache.
+	assembled *list.Element
 	// first and only are room for one leaf and one entry, which is all that most sets need.
 	first [1]leaf
 	only  [1]entry
@@ -217,6 +220,7 @@ func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	}
 	if foreign {
 		parts.Cache = nil
+		parts.SetAssembled(nil)
 	}
 	return place
 }
@@ -248,6 +252,7 @@ func (s *Slot) freeParts(place uint32) {
 		parts.twin.twin = nil
 	}
 	parts.leaves = nil
+	parts.SetAssembled(nil)
 	s.parts[place-1], s.vacantParts = nil, append(s.vacantParts, place)
 	s.table.partsOverhead -= setOverhead
 	s.partSets--

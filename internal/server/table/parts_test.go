@@ -27,7 +27,7 @@ func (m partsModel) change(random *rand.Rand, adds, drops int) *Change {
 			id = ids[len(ids)-1]
 			id.Seq += random.Uint64N(50)
 		}
-		size := []int{0, 40, 48, smallPart, smallPart + 1}[id.Seq%5]
+		size := []int{0, 40, 48, 2048, 2049}[id.Seq%5]
 		m[id] = bytes.Repeat([]byte{byte(random.Uint32())}, size)
 		c.Add = append(c.Add, Part{id, m[id]})
 	}

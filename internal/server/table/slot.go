@@ -102,6 +102,25 @@ func (s *Slot) partsApply(held Record, c *Change) bool {
 	return keepsParts(held, c) || s.Parts(held).sumAfter(c) == c.Sum
 }
 
+// Grows reports whether c's state has more bytes than the one held.
+func (s *Slot) Grows(held Record, c *Change) bool {
+	if c.Removed || !held.Live() {
+		return !c.Removed
+	}
+	parts, growth := s.Parts(held), len(c.Head)-len(held.Head())
+	if c.Sum == 0 {
+		return growth > parts.Bytes()
+	}
+	for _, id := range c.Drop {
+		dropped, _ := parts.find(id)
+		growth -= int(dropped.size)
+	}
+	for _, part := range c.Add {
+		growth += len(part.Data)
+	}
+	return growth > 0
+}
+
 // Propose stores a state that the owner has just derived from the one held, and
 // fills in c.Sum.
 func (s *Slot) Propose(c *Change, when When) { s.ProposeAt(s.locate(c.Key), c, when) }

@@ -20,6 +20,8 @@ const Capacity = arena.Capacity
 type Table struct {
 	// BucketRecords is the size at which a slot's bucket splits.
 	BucketRecords int
+	// CacheBytes bounds the assembled values that are kept, beside the latest.
+	CacheBytes int64
 	// Totals over all slots. Bytes is roughly their size on disk.
 	Records, Bytes, Receipts, ReceiptBytes int64
 
@@ -29,6 +31,7 @@ type Table struct {
 	// slots are those that have cells.
 	slots []*Slot
 	pass  pass
+	cache cache
 
 	// leaves are empty ones, of full size. The rest is scratch space.
 	leaves    []leaf

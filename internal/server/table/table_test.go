@@ -272,3 +272,48 @@ func TestResetClearsEveryField(t *testing.T) {
 		}
 	}
 }
+
+func TestAssembledValuesAreBounded(t *testing.T) {
+	table := &Table{BucketRecords: 8, CacheBytes: 250}
+	s := table.NewSlot()
+	write := func(key string, seq uint64) *Parts {
+		s.Put(&Change{Key: []byte(key), Sum: 1, Add: []Part{{Ballot{1, seq}, nil}}}, When{})
+		return s.Parts(s.Get([]byte(key)))
+	}
+	a, b, c := write("a", 1), write("b", 2), write("c", 3)
+	a.SetAssembled(make([]byte, 100))
+	b.SetAssembled(make([]byte, 100))
+	a.Assembled()
+	c.SetAssembled(make([]byte, 100))
+	if a.Assembled() == nil || b.Assembled() != nil || c.Assembled() == nil {
+		t.Error("just the value that was used least recently should have gone")
+	}
+	if write("a", 4).Assembled() != nil {
+		t.Error("a value outlasts another node's change")
+	}
+	s.Clear()
+	if table.cache.bytes != 0 || table.cache.used.Len() != 0 {
+		t.Errorf("%d bytes are cached for an empty table", table.cache.bytes)
+	}
+}
+
+func TestGrows(t *testing.T) {
+	s, key := (&Table{BucketRecords: 8}).NewSlot(), []byte("k")
+	part := func(seq uint64, size int) []Part { return []Part{{Ballot{1, seq}, make([]byte, size)}} }
+	s.Propose(&Change{Key: key, Head: make([]byte, 10), Add: part(1, 500)}, When{})
+	for name, test := range map[string]struct {
+		change Change
+		grows  bool
+	}{
+		"a new register":      {Change{Key: []byte("j")}, true},
+		"a new tombstone":     {Change{Key: []byte("j"), Removed: true}, false},
+		"a longer head":       {Change{Key: key, Head: make([]byte, 11), Sum: 1}, true},
+		"a head for the part": {Change{Key: key, Head: make([]byte, 300)}, false},
+		"another part":        {Change{Key: key, Head: make([]byte, 10), Sum: 1, Add: part(2, 1)}, true},
+		"a part as long":      {Change{Key: key, Head: make([]byte, 10), Sum: 1, Add: part(2, 500), Drop: []Ballot{{1, 1}}}, false},
+	} {
+		if got := s.Grows(s.Get(test.change.Key), &test.change); got != test.grows {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
+}

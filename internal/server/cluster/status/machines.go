@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// fillingShare is how full a disk may be before it is noted.
+	// fillingShare is how full a disk or a memory may be before it is noted.
 	fillingShare = 0.8
 	// A commit that takes slowCommit explains why its node lags. One that takes
 	// stalledCommit outlasts any request. Both are in seconds.
@@ -66,6 +66,7 @@ func (s Survey) causes(st *Status) problems {
 	}
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.Full }, "The disk is full on %s.",
 		"Make room, delete keys or add nodes. Writes that add data are refused where no majority has room.")
+	p.aboutMemory(st.Nodes, Memory.Full, "The memory is full on %s. Writes that add data to their slots are refused.")
 	p.about(st.Nodes, Node.slowDisk, "The disk is slow or stalled on %s.", "If this lasts, check or replace the disk.")
 	return p
 }
@@ -85,10 +86,11 @@ func oldDisks(st *Status) problems {
 	return p
 }
 
-func diskNotes(st *Status) problems {
+func machineNotes(st *Status) problems {
 	p := problems{}
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.filling() },
 		fmt.Sprintf("The data file takes over %.0f%%%% of the room that it can get on %%s.", 100*fillingShare), "Make room, or add nodes.")
+	p.aboutMemory(st.Nodes, Memory.filling, fmt.Sprintf("The memory is over %.0f%%%% full on %%s.", 100*fillingShare))
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
 		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")
 	return p

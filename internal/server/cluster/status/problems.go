@@ -86,7 +86,7 @@ func (s Survey) problems(st *Status) []Problem {
 	}
 	p = append(p, oldDisks(st)...)
 	mixed := len(s.protocols()) > 1
-	otherwiseWell := func(n Node) bool { return n.Answers && !mixed && !n.Disk.Full && !n.slowDisk() }
+	otherwiseWell := func(n Node) bool { return n.Answers && !mixed && !n.Disk.Full && !n.Memory.Full() && !n.slowDisk() }
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down }, "No answer from %s.", restart)
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
 		"Ask again. If this lasts, look for a shortage of processor time or memory, a disk that hangs, or a bad network.")
@@ -107,7 +107,7 @@ func (s Survey) problems(st *Status) []Problem {
 }
 
 func (s Survey) notes(st *Status) []Problem {
-	p := diskNotes(st)
+	p := machineNotes(st)
 	active := len(s.Map.Layout.Ring)
 	p.add(s.Map.Replicas-active,
 		fmt.Sprintf("Slots have only %s, not %d.", count(active, "copy", "copies"), s.Map.Replicas),

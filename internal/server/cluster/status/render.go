@@ -83,10 +83,10 @@ func (s *Status) renderNodes(out io.Writer, all bool) {
 		shown = shown[:min(len(shown), maxLines)]
 	}
 	if len(shown) > 0 {
-		fmt.Fprintln(out, "NAME\tSTATE\tADDRESS\tHOST\tZONE\tOWNS\tHOLDS")
+		fmt.Fprintln(out, "NAME\tSTATE\tADDRESS\tHOST\tZONE\tMEMORY\tOWNS\tHOLDS")
 	}
 	for _, n := range shown {
-		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\t%d%s\n", n.Name, n.State, n.Addr, cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"), n.Owns, n.Holds, n.trouble())
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%v\t%d\t%d%s\n", n.Name, n.State, n.Addr, cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"), n.Memory, n.Owns, n.Holds, n.trouble())
 	}
 	if hidden := len(s.Nodes) - len(shown); hidden > 0 {
 		fmt.Fprintf(out, "(%d nodes are not listed; --all lists them.)\n", hidden)
@@ -100,6 +100,9 @@ func (n Node) trouble() string {
 		if slots > 0 && n.Answers {
 			faults = append(faults, fmt.Sprintf("%s in %d", []string{"unreachable", "untrusted", "behind"}[i], slots))
 		}
+	}
+	if n.Memory.Full() {
+		faults = append(faults, "memory full")
 	}
 	if n.Disk.Full {
 		faults = append(faults, "disk full")

@@ -22,6 +22,7 @@ type Report struct {
 	Protocol int    `json:"protocol,omitempty"`
 	Version  string `json:"version,omitempty"`
 	Disk     Disk   `json:"disk,omitzero"`
+	Memory   Memory `json:"memory,omitzero"`
 
 	Held slotset.Set `json:"held,omitzero"`
 	// Untrusted counts the slots that the node should hold but has no vote in.

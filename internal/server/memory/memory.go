@@ -1,0 +1,67 @@
+// Package memory finds out how much memory a node may use, and shares it out.
+package memory
+
+import (
+	"fmt"
+	"math"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+)
+
+// Size is a number of bytes, written as in 512MiB or 8GB.
+type Size int64
+
+// Least is the smallest budget: enough for all slots' headers and some data.
+const Least Size = 96 << 20
+
+// UnmarshalText reads a budget.
+func (s *Size) UnmarshalText(text []byte) error {
+	bytes, err := humanize.ParseBytes(string(text))
+	switch {
+	case err != nil || bytes > math.MaxInt64:
+		return fmt.Errorf("%q is not a size such as 512MiB or 8GB", text)
+	case Size(bytes) < Least:
+		return fmt.Errorf("%q is under %v, the least that a node needs", text, Least)
+	}
+	*s = Size(bytes)
+	return nil
+}
+
+func (s Size) String() string { return humanize.IBytes(uint64(s)) }
+
+// Budget is the memory that a node's process may take.
+type Budget struct {
+	Size Size
+	// Source names what set it.
+	Source string
+}
+
+// Default returns the tightest of the limits on this process. Call it at the start,
+// before anything has changed Go's memory limit.
+func Default() Budget {
+	// A limit that cannot be read is as good as none, and comes as zero.
+	machine, _ := memlimit.FromSystem()
+	cgroup, _ := memlimit.FromCgroup()
+	return tightest(machine, cgroup, uint64(debug.SetMemoryLimit(-1)), freeAddressSpace())
+}
+
+func tightest(machine, cgroup, goLimit, addressSpace uint64) Budget {
+	least := Budget{math.MaxInt64, "nothing"}
+	for _, b := range []Budget{
+		// The rest is for the system and other programs.
+		{Size(machine / 4 * 3), "the machine"},
+		// A cgroup also counts the kernel's buffers for the process's sockets.
+		{Size(cgroup / 10 * 9), "the cgroup"},
+		{Size(goLimit), "GOMEMLIMIT"},
+		// Go's heap and the table each keep all the addresses that they have ever needed.
+		{Size(addressSpace / 2), "ulimit -v"},
+	} {
+		if b.Size > 0 && b.Size < least.Size {
+			least = b
+		}
+	}
+	least.Size = max(least.Size, Least)
+	return least
+}

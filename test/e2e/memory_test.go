@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/local"
+)
+
+// fill writes values of a quarter of a MiB until it has so many or one is refused for
+// lack of memory, and returns how many were stored.
+func fill(t *testing.T, addr string, most int) (stored int) {
+	t.Helper()
+	s := session{addr: addr}
+	defer s.close()
+	eventually(t, "the memory is filled", func() bool {
+		for ; stored < most; stored++ {
+			if _, err := s.do("SETRANGE", fmt.Sprint("big", stored), "262143", "x"); err != nil {
+				return strings.HasPrefix(err.Error(), "OOM ")
+			}
+		}
+		return true
+	})
+	return stored
+}
+
+// insist sends a command until the reply starts as wanted.
+func insist(t *testing.T, addr, command, want string) {
+	t.Helper()
+	eventually(t, command+" gives "+want, func() bool { return strings.HasPrefix(say(t, plain, addr, command), want) })
+}
+
+func deleteBig(t *testing.T, addr string, count int) {
+	for i := range count {
+		insist(t, addr, fmt.Sprintf("ONCE del%d:%d DEL big%d", i, time.Now().UnixMicro(), i), "1")
+	}
+}
+
+func awaitStatus(t *testing.T, addr, want string) {
+	t.Helper()
+	eventually(t, "status says "+want, func() bool {
+		out, _ := regrid(t, nil, "status", "--addr", addr)
+		return strings.Contains(out, want)
+	})
+}
+
+func gaugeOf(t *testing.T, node *local.Node, name string) (value float64) {
+	t.Helper()
+	_, body := get(t, node, "/metrics")
+	_, rest, _ := strings.Cut(body, "\nregrid_"+name+" ")
+	_, err := fmt.Sscan(rest, &value)
+	must(t, err)
+	return value
+}
+
+func TestFullMemoryRefusesOnlyGrowth(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3, Flags: []string{"--max-memory", "128MiB"}})
+	node, addr := grid.Nodes[0], grid.Nodes[0].Addr
+	once := fmt.Sprintf("ONCE lane:%d INCR counter", time.Now().UnixMicro())
+	insist(t, addr, once, "1")
+	lease := session{addr: addr}
+	defer lease.close()
+	granted, err := lease.do("LEASE.ACQUIRE", "lock", "me", "600000")
+	must(t, err)
+	token := granted.Elems[1].Int
+
+	stored := fill(t, addr, 1000)
+	if stored < 50 || stored == 1000 {
+		t.Fatalf("%d MiB were stored in a budget of 128", stored/4)
+	}
+	for _, restart := range []bool{false, true} {
+		if restart {
+			grid.Kill()
+			must(t, grid.Start(t.Context()))
+		}
+		insist(t, addr, "SET another value", "OOM ")
+		insist(t, addr, "STRLEN big0", "262144")
+		insist(t, addr, "SETRANGE big0 5 same-length", "262144")
+		insist(t, addr, once, "1")
+		renewal := fmt.Sprintf("ONCE renewal%t:%d LEASE.RENEW lock %d 600000", restart, time.Now().UnixMicro(), token)
+		eventually(t, "the lease is renewed", func() bool {
+			reply, err := lease.do(strings.Fields(renewal)...)
+			return err == nil && reply.Elems[0].Int == 1
+		})
+		awaitStatus(t, addr, "The memory is full on")
+		awaitStatus(t, addr, "16384 of 16384 serving, 0 degraded")
+	}
+
+	deleteBig(t, addr, stored)
+	insist(t, addr, "SET another value", "OK")
+	must(t, grid.WaitHealthy(t.Context(), patience))
+	if gaugeOf(t, node, "memory_full") != 0 || gaugeOf(t, node, "memory_used_bytes") > gaugeOf(t, node, "memory_limit_bytes")/2 {
+		t.Error("the metrics say that the memory is still in use")
+	}
+}
+
+func TestSmallNodeSurvivesItsCatchUp(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	addr, small := grid.Nodes[0].Addr, grid.Nodes[2]
+	must(t, small.Stop())
+	const values = 500
+	fill(t, addr, values)
+
+	small.Flags = slices.Concat(small.Flags, []string{"--max-memory", "96MiB"})
+	must(t, grid.Start(t.Context()))
+	awaitStatus(t, addr, "The memory is full on n3.")
+	insist(t, addr, "SET another value", "OOM ")
+	for range 100 {
+		if used, limit := gaugeOf(t, small, "memory_used_bytes"), gaugeOf(t, small, "memory_limit_bytes"); used > limit*1.2 {
+			t.Fatalf("the small node uses %.0f bytes, with a limit of %.0f", used, limit)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+
+	deleteBig(t, addr, values-10)
+	must(t, grid.WaitHealthy(t.Context(), patience))
+	insist(t, addr, "SET another value", "OK")
+}
+
+func TestNodeStartsOnMoreThanItsBudget(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	const values = 500
+	fill(t, node.Addr, values)
+	node.Kill()
+	node.Flags = slices.Concat(node.Flags, []string{"--max-memory", "96MiB"})
+	must(t, grid.Start(t.Context()))
+	insist(t, node.Addr, "SET another value", "OOM ")
+	deleteBig(t, node.Addr, values)
+	insist(t, node.Addr, "SET another value", "OK")
+	eventually(t, "the memory has gone back", func() bool { return gaugeOf(t, node, "memory_held_bytes") < 96<<20 })
+}
