@@ -5,13 +5,15 @@ set -euo pipefail
 
 usage() {
 	cat >&2 <<-EOF
-		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-p PORT] [-o DIR]
-		  -s  any of regrid,valkey,etcd (default: all). Valkey needs valkey-server and valkey-cli on PATH
+		usage: scripts/compare.sh [-s SYSTEMS] [-w WORKLOADS] [-r RUNS] [-d SECONDS] [-c CORES] [-n SHARDS] [-p PORT] [-o DIR]
+		  -s  any of regrid,valkey,sharded,etcd (default: all). Valkey needs valkey-server and valkey-cli on PATH.
+		      sharded is Valkey too, and runs only spread and pipelined
 		  -w  any of hot,spread,pipelined,unpipelined,single (default: all)
 		  -r  runs of each (default 3)
 		  -d  measured seconds at each rate (default 3)
 		  -c  cores a node (default 2); the generator gets the next ten. 0 pins nothing
-		  -p  first of 15 loopback ports (default 7600); regrid also uses five 1000 and 2000 higher
+		  -n  shards of the sharded Valkey (default 15)
+		  -p  first of the loopback ports (default 7600): 15, or five a shard; regrid also uses five 1000 and 2000 higher
 		  -o  directory for the results (default: a new one). Results already there stay in the table
 	EOF
 	exit 2
@@ -22,23 +24,24 @@ die() {
 	exit 1
 }
 
-systems=regrid,valkey,etcd workloads=hot,spread,pipelined,unpipelined,single
-runs=3 seconds=3 cores=2 port=7600 out=
-while getopts s:w:r:d:c:p:o:h option; do
+systems=regrid,valkey,sharded,etcd workloads=hot,spread,pipelined,unpipelined,single
+runs=3 seconds=3 cores=2 shards=15 port=7600 out=
+while getopts s:w:r:d:c:n:p:o:h option; do
 	case $option in
 	s) systems=$OPTARG ;;
 	w) workloads=$OPTARG ;;
 	r) runs=$OPTARG ;;
 	d) seconds=$OPTARG ;;
 	c) cores=$OPTARG ;;
+	n) shards=$OPTARG ;;
 	p) port=$OPTARG ;;
 	o) out=$OPTARG ;;
 	*) usage ;;
 	esac
 done
-[[ ,$systems =~ ^(,(regrid|valkey|etcd))+$ && ,$workloads =~ ^(,(hot|spread|pipelined|unpipelined|single))+$ ]] || usage
-[[ $runs,$seconds,$cores,$port =~ ^[0-9]+(,[0-9]+){3}$ && $OPTIND -gt $# ]] || usage
-[[ $systems != *valkey* ]] || hash valkey-server valkey-cli || die "install Valkey, or leave it out with -s"
+[[ ,$systems =~ ^(,(regrid|valkey|sharded|etcd))+$ && ,$workloads =~ ^(,(hot|spread|pipelined|unpipelined|single))+$ ]] || usage
+[[ $runs,$seconds,$cores,$port,$shards =~ ^[0-9]+(,[0-9]+){4}$ && $shards -gt 0 && $OPTIND -gt $# ]] || usage
+[[ ! $systems =~ valkey|sharded ]] || hash valkey-server valkey-cli || die "install Valkey, or leave it out with -s"
 
 readonly nodes=5 generator_cores=10
 cpus=()
@@ -58,7 +61,7 @@ root=$(cd "$(dirname "$0")/.." && pwd)
 out=${out:-$(mktemp -d -t compare-XXXXXX)}
 scratch=$(mktemp -d)
 mkdir -p "$out"
-servers=() helpers=()
+servers=() helpers=() addrs=
 
 stop_cluster() {
 	if ((${#servers[@]})); then
@@ -70,10 +73,10 @@ stop_cluster() {
 }
 trap 'stop_cluster; rm -rf "$scratch"' EXIT
 
-# start_node INDEX COMMAND... runs a server on that node's cores.
+# start_node INDEX COMMAND... runs a server on the cores of machine INDEX modulo five.
 start_node() {
 	mkdir -p "$scratch/data/$1"
-	taskset -c "$(cpu_list $(($1 * cores)) "$cores")" "${@:2}" >"$out/node$1.log" 2>&1 &
+	taskset -c "$(cpu_list $(($1 % nodes * cores)) "$cores")" "${@:2}" >"$out/node$1.log" 2>&1 &
 	servers+=($!)
 }
 
@@ -85,22 +88,40 @@ await() {
 	die "the cluster did not start; its logs are in $out"
 }
 
-listens() { : <>"/dev/tcp/127.0.0.1/$port"; }
-replicated() { [[ $(valkey-cli -p "$port" info replication | grep -c state=online) -eq $((nodes - 1)) ]]; }
+listens() { : <>"/dev/tcp/127.0.0.1/$1"; }
+replicated() { [[ $(valkey-cli -p "$1" info replication | grep -c state=online) -eq $((nodes - 1)) ]]; }
 # A replica is online before its own append-only file is in place.
-synced() { [[ $(printf 'SET ready 1\nWAITAOF 1 4 100\n' | valkey-cli -p "$port" | tail -n 1) -eq $((nodes - 1)) ]]; }
+synced() { [[ $(printf 'SET ready 1\nWAITAOF 1 4 100\n' | valkey-cli -p "$1" | tail -n 1) -eq $((nodes - 1)) ]]; }
 
-start_valkey() {
-	local i role=()
-	for ((i = 0; i < nodes; i++)); do
-		start_node $i valkey-server --bind 127.0.0.1 --port $((port + i)) --dir "$scratch/data/$i" --save '' \
-			--appendonly yes --appendfsync always --hz 500 --repl-diskless-sync-delay 0 "${role[@]}"
-		role=(--replicaof 127.0.0.1 "$port")
-		await listens
+# start_shards COUNT gives each machine one server of each shard. The machines take turns to have the primary.
+start_shards() {
+	local shard copy index role primary primaries=()
+	for ((shard = 0; shard < $1; shard++)); do
+		role=()
+		for ((copy = 0; copy < nodes; copy++)); do
+			index=$((shard * nodes + (shard + copy) % nodes))
+			! listens $((port + index)) 2>/dev/null || die "port $((port + index)) is in use; choose others with -p"
+			# A replica that falls behind must not be dropped, and a short run must not end in a rewrite of the log.
+			start_node $index valkey-server --bind 127.0.0.1 --port $((port + index)) --dir "$scratch/data/$index" --save '' \
+				--appendonly yes --appendfsync always --hz 500 --repl-diskless-sync-delay 0 \
+				--client-output-buffer-limit 'replica 2gb 0 0' --auto-aof-rewrite-min-size 1gb "${role[@]}"
+			if ((copy == 0)); then
+				primaries+=($((port + index)))
+				role=(--replicaof 127.0.0.1 $((port + index)))
+				await listens $((port + index))
+			fi
+		done
 	done
-	await replicated
-	await synced
+	addrs=
+	for primary in "${primaries[@]}"; do
+		await replicated "$primary"
+		await synced "$primary"
+		addrs+=${addrs:+,}127.0.0.1:$primary
+	done
 }
+
+start_valkey() { start_shards 1; }
+start_sharded() { start_shards "$shards"; }
 
 start_etcd() {
 	local i members='' endpoints=()
@@ -116,7 +137,8 @@ start_etcd() {
 	done
 	taskset -c "$generator_cpus" "$scratch/etcdbridge" "127.0.0.1:$port" "${endpoints[@]}" >"$out/bridge.log" 2>&1 &
 	helpers+=($!)
-	await listens
+	await listens "$port"
+	addrs=127.0.0.1:$port
 }
 
 # load SYSTEM WORKLOAD prints the generator's flags. A search's rate is only where
@@ -127,10 +149,13 @@ load() {
 	etcd,hot) echo hot --callers 1024 --conns 1024 --pipeline 1 --timeout 2s ;;
 	*,hot) echo hot --callers 1024 --conns 64 --pipeline 256 ;;
 	etcd,spread) echo spread --callers 2048 --conns 2048 --pipeline 1 ;;
-	*,spread) echo spread --callers 16384 --conns 64 --pipeline 512 ;;
+	valkey,spread) echo spread --callers 16384 --conns 64 --pipeline 512 ;;
+	sharded,spread) echo spread --callers $((4096 * shards)) --conns $((10 * shards)) --pipeline 4096 ;;
+	regrid,spread) echo spread --callers 32768 --conns 64 --pipeline 1024 ;;
 	etcd,*pipelined) echo counters --conns 4000 --pipeline 1 "$search" 2000 ;;
 	valkey,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 200000 ;;
-	regrid,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 600000 ;;
+	sharded,pipelined) echo counters --conns $((10 * shards)) --pipeline 1024 --gather 1ms "$search" 400000 ;;
+	regrid,pipelined) echo counters --conns 64 --pipeline 1024 --gather 1ms "$search" 1500000 ;;
 	valkey,unpipelined) echo counters --conns 4000 --pipeline 1 "$search" 20000 ;;
 	regrid,unpipelined) echo counters --conns 4000 --pipeline 1 "$search" 160000 ;;
 	*,single) echo single ;;
@@ -146,9 +171,9 @@ measure() {
 		on=$(cpu_list 0 $((nodes * cores + generator_cores)))
 		flags+=(--nodes "$nodes" --cores-per-node "$cores" --dir "$scratch" --port "$port")
 	else
-		! listens 2>/dev/null || die "port $port is in use; choose another with -p"
+		! listens "$port" 2>/dev/null || die "port $port is in use; choose another with -p"
 		"start_$1"
-		flags+=(--system "$1" --addr "127.0.0.1:$port" --pids "$(tr ' ' , <<<"${servers[*]}")")
+		flags+=(--system "${1/sharded/valkey}" --addr "$addrs" --pids "$(tr ' ' , <<<"${servers[*]}")")
 	fi
 	# Loading two million keys into etcd would take longer than all its runs.
 	[[ $1 != etcd ]] || flags+=(--no-preload)
@@ -165,6 +190,7 @@ go build -C "$root/scripts/peers" -o "$scratch" ./figures
 for run in $(seq "$runs"); do
 	for workload in ${workloads//,/ }; do
 		for system in ${systems//,/ }; do
+			[[ $system != sharded || $workload == spread || $workload == pipelined ]] || continue
 			echo "run $run of $runs: $workload on $system" >&2
 			measure "$system" "$workload" >"$scratch/result"
 			mv "$scratch/result" "$out/$workload.$system.$run.json"
