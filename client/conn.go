@@ -22,6 +22,8 @@ const (
 	connectTimeout = 5 * time.Second
 	// batchBytes ends a batch, so that a pile of large values is not copied at once.
 	batchBytes = 64 << 10
+	// directBytes fits in the smallest send buffer, so writing it to an idle socket cannot block.
+	directBytes = 2 << 10
 )
 
 // conn is one pipelined connection. It takes calls from the moment it is made,
@@ -37,6 +39,12 @@ type conn struct {
 	greeted atomic.Bool
 	// replacement is set if it was opened because the one before went silent.
 	replacement bool
+
+	// writing is held from taking a batch until it is written, and guards the batch.
+	// The socket is set before greeted.
+	writing sync.Mutex
+	socket  net.Conn
+	batch   []byte
 
 	mu sync.Mutex
 	// A call that is withdrawn leaves nil in its place.
@@ -78,21 +86,36 @@ func (c *conn) abandon(call *call, err error) {
 	}
 }
 
+// submit starts an attempt. On an idle connection the caller writes it, which spares
+// waking the writer; calls that come meanwhile form the writer's next batch.
 func (c *conn) submit(call *call) {
 	call.sent, call.pending, call.overdue = false, true, false
+	if c.enqueue(call) {
+		c.flush()
+	}
+}
+
+// enqueue reports whether it has taken c.writing for the caller.
+func (c *conn) enqueue(call *call) (direct bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failure != nil {
 		call.finish(c.failure)
-		return
+		return false
+	}
+	if !c.watch.running {
+		c.startWatch()
+		direct = len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
+	}
+	if direct {
+		c.addToBatch(call)
+		return true
 	}
 	if c.unsent.Len() == 0 {
 		wait.Signal(c.wake)
 	}
 	call.place = c.unsent.Push(call)
-	if !c.watch.running {
-		c.startWatch()
-	}
+	return false
 }
 
 // withdraw fails a call, unless it has just ended.
@@ -153,9 +176,10 @@ func (c *conn) serve() error {
 	if err := c.greet(socket, reader); err != nil {
 		return err
 	}
+	c.socket = socket
 	c.greeted.Store(true)
 	c.node.answered()
-	go c.write(socket)
+	go c.write()
 	return c.read(reader)
 }
 
@@ -178,8 +202,7 @@ func (c *conn) greet(socket net.Conn, reader *resp.Reader) error {
 }
 
 // write sends what is waiting, with no timer.
-func (c *conn) write(socket net.Conn) {
-	var batch []byte
+func (c *conn) write() {
 	for {
 		select {
 		case <-c.wake:
@@ -188,31 +211,41 @@ func (c *conn) write(socket net.Conn) {
 		}
 		// Callers that one read has woken get to queue their next calls.
 		runtime.Gosched()
-		batch = c.nextBatch(batch[:0])
-		if _, err := socket.Write(batch); err != nil {
-			c.close(c.node.unavailable(err))
-		}
-		if cap(batch) > keptBuffer {
-			batch = nil
-		}
+		c.writing.Lock()
+		c.fillBatch()
+		c.flush()
 	}
 }
 
-func (c *conn) nextBatch(batch []byte) []byte {
+func (c *conn) fillBatch() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unsent.Len() > 0 && len(batch) < batchBytes {
-		call := c.unsent.Pop()
-		if call == nil {
-			continue
+	for c.unsent.Len() > 0 && len(c.batch) < batchBytes {
+		if call := c.unsent.Pop(); call != nil {
+			c.addToBatch(call)
 		}
-		batch = call.appendTo(batch)
-		call.sent, call.place = true, c.sent.Push(call)
 	}
 	if c.unsent.Len() > 0 {
 		wait.Signal(c.wake)
 	}
-	return batch
+}
+
+// addToBatch needs both locks.
+func (c *conn) addToBatch(call *call) {
+	c.batch = call.appendTo(c.batch)
+	call.sent, call.place = true, c.sent.Push(call)
+}
+
+// flush writes the batch, and releases c.writing.
+func (c *conn) flush() {
+	defer c.writing.Unlock()
+	if _, err := c.socket.Write(c.batch); err != nil {
+		c.close(c.node.unavailable(err))
+	}
+	c.batch = c.batch[:0]
+	if cap(c.batch) > keptBuffer {
+		c.batch = nil
+	}
 }
 
 func (c *conn) read(reader *resp.Reader) error {
