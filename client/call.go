@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -54,11 +55,14 @@ type call struct {
 	hold time.Duration
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
+	// ctx, if set, lets the connection take over the watching of it.
+	ctx context.Context
 
 	// From submit until done says that it has ended, the rest belongs to the connection.
 	done    chan news  // with room for one of each
 	overdue bool       // the caller has been told so
 	place   fifo.Place // in the connection's queue of unsent or sent calls
+	watched bool       // the connection ends this attempt if ctx does
 	sent    bool       // the node may have received this attempt
 	pending bool       // it is in one of those queues
 	failure error      // why this attempt has no reply

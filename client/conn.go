@@ -52,6 +52,7 @@ type conn struct {
 	// sent has a place for each reply that the node owes.
 	sent    fifo.Queue[*call]
 	watch   watch
+	context sharedContext
 	failure error
 }
 
@@ -70,6 +71,9 @@ func (c *conn) exchange(ctx context.Context, call *call) {
 
 // await returns the next news of an attempt, which it ends if ctx does.
 func (c *conn) await(ctx context.Context, call *call) news {
+	if call.watched {
+		return <-call.done
+	}
 	select {
 	case got := <-call.done:
 		return got
@@ -103,6 +107,7 @@ func (c *conn) enqueue(call *call) (direct bool) {
 		call.finish(c.failure)
 		return false
 	}
+	call.watched = call.ctx != nil && c.watches(call.ctx)
 	if !c.watch.running {
 		c.startWatch()
 		direct = len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
@@ -158,6 +163,9 @@ func (c *conn) run() {
 	defer c.mu.Unlock()
 	if !errors.Is(err, errRetired) && !c.watch.replaced {
 		c.node.lost()
+	}
+	if c.context.stop != nil {
+		c.context.stop()
 	}
 	c.failure = err
 	c.evict(err)

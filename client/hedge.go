@@ -15,7 +15,7 @@ func (op *operation) attempt(ctx context.Context, n *node) *node {
 		return n
 	}
 	first := n.connect()
-	op.mayHedge = true
+	op.mayHedge, op.ctx = true, ctx
 	first.submit(op.call)
 	if first.await(ctx, op.call) == ended {
 		return n

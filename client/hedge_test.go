@@ -134,3 +134,32 @@ func TestRepliesReachTheirCallersAmongHedges(t *testing.T) {
 		}
 	})
 }
+
+func TestSharedContextEndsItsOwnCallsOnly(t *testing.T) {
+	release := make(chan struct{})
+	f := startFakes(t, 1, func(request) string { <-release; return added })
+	c := f.dial(t, Config{})
+	on, ended := c.routes.Load().nodes[0].connect(), make(chan error)
+	start := func(ctx context.Context, calls, total int) {
+		for range calls {
+			go func() { _, err := c.Add(ctx, "k", 1); ended <- err }()
+		}
+		eventually(t, "the calls are sent", func() bool {
+			on.mu.Lock()
+			defer on.mu.Unlock()
+			return on.sent.Len() == total
+		})
+	}
+	shared, cancel := context.WithCancel(t.Context())
+	start(shared, 2*sharedAfter, 2*sharedAfter)
+	start(context.Background(), 1, 2*sharedAfter+1)
+	start(t.Context(), 1, 2*sharedAfter+2)
+	cancel()
+	for range 2 * sharedAfter {
+		if err := <-ended; !errors.Is(err, context.Canceled) || !errors.Is(err, ErrUnknown) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	close(release)
+	must(t, errors.Join(<-ended, <-ended))
+}
