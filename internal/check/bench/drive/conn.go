@@ -3,14 +3,12 @@
 package drive
 
 import (
-	"crypto/tls"
 	"errors"
 	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -20,16 +18,19 @@ const readSize = 128 << 10
 
 // conn is a connection that belongs to the event loop. It stays on one node.
 type conn struct {
-	*socket
-	tls  *tls.Conn
-	node *node
+	loop   *loop
+	socket *poll.Socket
+	// index is its place in loop.conns.
+	index int
+	node  *node
 	// owed holds what each coming reply is for.
 	owed    fifo.Queue[attempt]
 	decoder resp.Decoder
 	// partial is the start of a reply.
 	partial []byte
-	// plain is the batch that TLS has yet to seal.
-	plain []byte
+	// out holds commands, of which the socket has taken out[:written].
+	out     []byte
+	written int
 	// held are writes that have their reply and wait for their barrier's.
 	held []*task
 	uses int
@@ -37,9 +38,9 @@ type conn struct {
 	abandoned int
 
 	// free and dirty say whether it is in node.free and loop.dirty.
-	free, dirty         bool
-	needsBarrier        bool
-	awaitsRoom, dropped bool
+	free, dirty  bool
+	needsBarrier bool
+	dropped      bool
 }
 
 // attempt is a command in flight, or a barrier.
@@ -56,14 +57,6 @@ type attempt struct {
 func (a *attempt) awaited() bool { return a.task != nil && a.task.round == a.round }
 
 var errUnasked = errors.New("a reply came that no command asked for")
-
-// batch returns the buffer to which commands are appended.
-func (c *conn) batch() *[]byte {
-	if c.tls != nil {
-		return &c.plain
-	}
-	return &c.out
-}
 
 func (l *loop) hasRoom(c *conn) bool {
 	return !c.dropped && c.owed.Len() < l.depth && !l.usedUp(c)
@@ -104,46 +97,23 @@ func (l *loop) flush() {
 		}
 		if c.needsBarrier {
 			c.needsBarrier = false
-			*c.batch() = resp.AppendCommand(*c.batch(), "WAITAOF", "1", strconv.Itoa(l.cfg.Barrier), "0")
+			c.out = resp.AppendCommand(c.out, "WAITAOF", "1", strconv.Itoa(l.cfg.Barrier), "0")
 			l.expect(c, attempt{barrier: true})
 		}
 		l.offer(c)
-		if err := l.write(c); err != nil {
-			l.broken(c, err)
-		}
+		c.Writable()
 	}
 	l.dirty = l.dirty[:0]
 }
 
-func (l *loop) write(c *conn) error {
-	if len(c.plain) > 0 {
-		if _, err := c.tls.Write(c.plain); err != nil {
-			return err
-		}
-		c.plain = c.plain[:0]
-	}
-	left, err := c.push()
-	if err != nil || left == c.awaitsRoom {
-		return err
-	}
-	c.awaitsRoom = left
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}
-	if left {
-		event.Events |= unix.EPOLLOUT
-	}
-	return unix.EpollCtl(l.epoll, unix.EPOLL_CTL_MOD, c.fd, &event)
-}
+// Begin implements poll.Handler, as do the next four.
+func (c *conn) Begin(*poll.Worker) {}
 
-// ready serves one event.
-func (l *loop) ready(c *conn, events uint32) {
-	var err error
-	if events&unix.EPOLLOUT != 0 {
-		err = l.write(c)
-	}
-	if err == nil && events != unix.EPOLLOUT {
-		err = l.read(c)
-	}
-	switch {
+func (c *conn) Received(data []byte) {
+	l := c.loop
+	l.now = Now()
+	l.hear(c.node)
+	switch err := l.consume(c, data); {
 	case err != nil:
 		l.broken(c, err)
 	case l.usedUp(c) && c.owed.Len() == 0:
@@ -153,33 +123,23 @@ func (l *loop) ready(c *conn, events uint32) {
 	}
 }
 
-func (l *loop) read(c *conn) error {
-	c.mayRead = true
-	for {
-		var n int
-		var err error
-		if c.tls != nil {
-			n, err = c.tls.Read(l.scratch)
-		} else {
-			n, err = c.Read(l.scratch)
-		}
-		if n > 0 {
-			l.now = Now()
-			l.hear(c.node)
-			err = errors.Join(l.consume(c, l.scratch[:n]), unlessBlocked(err))
-		}
-		if err != nil {
-			return unlessBlocked(err)
-		}
+func (c *conn) Ended(err error) { c.loop.broken(c, err) }
+
+func (c *conn) Writable() {
+	n, full, err := c.socket.Write(c.out[c.written:])
+	if err != nil {
+		c.loop.broken(c, err)
+		return
 	}
+	c.written += n
+	// Moving the rest down only when it is the smaller part keeps the cost linear.
+	if c.written >= len(c.out)-c.written {
+		c.out, c.written = c.out[:copy(c.out, c.out[c.written:])], 0
+	}
+	c.socket.Watch(true, full)
 }
 
-func unlessBlocked(err error) error {
-	if wouldBlock(err) {
-		return nil
-	}
-	return err
-}
+func (c *conn) End() {}
 
 // prefetch starts to load a coming reply's task and, once that has arrived, its part of the ledger.
 func (l *loop) prefetch(c *conn) {

@@ -3,7 +3,6 @@
 package drive
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"time"
 	"unsafe"
@@ -11,16 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/routing"
 )
 
-const (
-	// maxEvents keeps a turn of the loop short, so that sending stays punctual.
-	maxEvents = 256
-	// tick is the longest sleep, and the period of the slow chores.
-	tick = time.Millisecond
-)
+// tick is the longest sleep, and the period of the slow chores.
+const tick = time.Millisecond
 
 // loop is a worker's whole state. One goroutine uses it.
 type loop struct {
@@ -33,11 +29,11 @@ type loop struct {
 	ids     *ids
 	reports chan<- Report
 
-	epoll   int
-	events  [maxEvents]unix.EpollEvent
-	scratch []byte
-	// conns is indexed by file descriptor.
+	poller  *poll.Poller
+	sockets *poll.Worker
+	// conns has nil at the places that vacant lists.
 	conns     []*conn
+	vacant    []int
 	dirty     []*conn
 	nodes     []*node
 	turn      int
@@ -64,14 +60,14 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 	if err != nil {
 		return nil, err
 	}
-	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	poller, err := poll.New()
 	if err != nil {
-		return nil, fmt.Errorf("making an epoll: %w", err)
+		return nil, err
 	}
 	l := &loop{
 		cfg: cfg, target: target, worker: worker, plan: plan, source: work.NewSource(plan, shared.ledger, worker), routes: shared.Routes,
 		ids: newIDs(cfg.IDs, cfg.share(worker, cfg.Lanes)), reports: reports,
-		epoll: epoll, scratch: make([]byte, readSize), dialed: make(chan dialed, maxDials*len(target.Addrs)),
+		poller: poller, sockets: poller.NewWorker(readSize), dialed: make(chan dialed, maxDials*len(target.Addrs)),
 	}
 	l.depth, l.arrivals = cfg.Pipeline, rand.New(rand.NewPCG(^plan.Seed, uint64(worker)))
 	conns, nodes := cfg.share(worker, cfg.Conns), len(target.Addrs)
@@ -85,13 +81,11 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 	return l, err
 }
 
-// run returns only if the kernel refuses to poll.
-func (l *loop) run(phases <-chan Phase) error {
+// run never returns.
+func (l *loop) run(phases <-chan Phase) {
 	l.begin(<-phases)
 	for {
-		if err := l.poll(); err != nil {
-			return fmt.Errorf("polling: %w", err)
-		}
+		l.poll()
 		l.now = Now()
 		if l.now >= l.nextTick {
 			l.nextTick = l.now + tick
@@ -130,23 +124,19 @@ func (l *loop) chores(phases <-chan Phase) {
 //
 // Under an open loop it first sleeps out the turn without watching the sockets. A reply
 // then wakes no one, which on loopback would be the server's work too.
-func (l *loop) poll() error {
-	wait := min(l.nextTick, l.nextWork()) - Now()
+func (l *loop) poll() {
 	if l.phase.Rate > 0 || l.viaGoClients() {
 		l.sleep(l.turnBegan + l.cfg.Gather - Now())
-		wait = min(l.nextTick, l.nextWork()) - Now()
 	}
-	if l.viaGoClients() {
-		wait = 0
+	next := min(l.nextTick, l.nextWork())
+	if next <= Now() || l.viaGoClients() {
+		l.sockets.WantStep()
+	} else {
+		l.poller.WakeAt(clockZero.Add(next))
 	}
-	n, err := waitForEvents(l.epoll, l.events[:], wait)
+	l.sockets.Wait()
 	l.turnBegan = Now()
-	for _, e := range l.events[:n] {
-		if c := l.conns[e.Fd]; c != nil {
-			l.ready(c, e.Events)
-		}
-	}
-	return unlessBlocked(err)
+	l.sockets.Turn()
 }
 
 // sleep is finer than Go's timers. It gives up its processor only if callers need it.
@@ -158,19 +148,4 @@ func (l *loop) sleep(d time.Duration) {
 	default:
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
 	}
-}
-
-// waitForEvents is epoll_wait with a timeout finer than a millisecond. It hides
-// the wait, at most a tick, from Go's scheduler, which would otherwise wake other
-// threads to take over from this one thousands of times a second.
-func waitForEvents(epoll int, events []unix.EpollEvent, wait time.Duration) (int, error) {
-	if wait > 0 {
-		timeout, fd := unix.NsecToTimespec(int64(wait)), unix.PollFd{Fd: int32(epoll), Events: unix.POLLIN}
-		ready, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fd)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-		if n, err := result(ready, errno); n == 0 {
-			return 0, err
-		}
-	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	return result(n, errno)
 }

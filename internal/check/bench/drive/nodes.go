@@ -6,9 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/routing"
 )
 
@@ -51,9 +50,9 @@ type node struct {
 }
 
 type dialed struct {
-	node *node
-	conn *conn
-	err  error
+	node   *node
+	socket *poll.Socket
+	err    error
 }
 
 var errNoReply = errors.New("no reply within the timeout")
@@ -151,8 +150,8 @@ func (l *loop) loseAll(c *conn, prefix, text string) {
 func (l *loop) drop(c *conn) {
 	c.dropped = true
 	c.node.open--
-	l.conns[c.fd] = nil
-	_ = unix.Close(c.fd)
+	l.conns[c.index], l.vacant = nil, append(l.vacant, c.index)
+	c.socket.Close()
 }
 
 // replenish starts to open the connections that a node lacks.
@@ -168,18 +167,19 @@ func (l *loop) replenish(n *node) {
 		}
 		n.dials++
 		go func() {
-			c, err := dial(l.target, n.addr)
-			l.dialed <- dialed{n, c, err}
+			socket, err := dial(l.target, n.addr)
+			l.dialed <- dialed{n, socket, err}
+			l.poller.Wake()
 		}()
 	}
 }
 
 // adopt takes the result of a dial.
 func (l *loop) adopt(d dialed) {
-	n, c := d.node, d.conn
+	n, c := d.node, &conn{loop: l, node: d.node, socket: d.socket}
 	n.dials--
 	if d.err == nil {
-		d.err = l.enlist(n, c)
+		d.err = l.enlist(c)
 	}
 	if n.refused = d.err != nil; n.refused {
 		l.dialError, n.nextDial = d.err.Error(), l.now+probeGap
@@ -194,15 +194,17 @@ func (l *loop) adopt(d dialed) {
 	l.offer(c)
 }
 
-func (l *loop) enlist(n *node, c *conn) error {
-	if err := unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}); err != nil {
-		_ = unix.Close(c.fd)
+func (l *loop) enlist(c *conn) error {
+	if err := l.poller.Add(c.socket, c); err != nil {
+		c.socket.Close()
 		return err
 	}
-	for len(l.conns) <= c.fd {
-		l.conns = append(l.conns, nil)
+	if last := len(l.vacant) - 1; last >= 0 {
+		c.index, l.vacant = l.vacant[last], l.vacant[:last]
+	} else {
+		c.index, l.conns = len(l.conns), append(l.conns, nil)
 	}
-	l.conns[c.fd], c.node = c, n
-	n.open++
+	l.conns[c.index] = c
+	c.node.open++
 	return nil
 }

@@ -102,14 +102,14 @@ func Main() error {
 	}
 	// The loop keeps one thread; dialling and reporting must not wait for it.
 	runtime.GOMAXPROCS(max(h.Config.Threads, 2))
-	phases, reports, failed := make(chan Phase), make(chan Report, reportQueue), make(chan error, 3)
+	phases, reports, failed := make(chan Phase), make(chan Report, reportQueue), make(chan error, 2)
 	l, err := newLoop(h.Config, h.Worker, plan, shared, reports)
 	if err != nil {
 		return err
 	}
 	go func() { failed <- readOrders(orders, phases) }()
 	go func() { failed <- writeReports(gob.NewEncoder(os.Stdout), reports) }()
-	go func() { failed <- l.run(phases) }()
+	go l.run(phases)
 	if err := <-failed; !errors.Is(err, io.EOF) {
 		return err
 	}

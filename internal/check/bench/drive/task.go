@@ -111,8 +111,7 @@ func (l *loop) send(c *conn, t *task) {
 			t.id, t.lane = l.ids.next(t.idBuf[:0], l.now)
 		}
 	}
-	batch := c.batch()
-	*batch = l.source.Append(*batch, &t.op, t.id)
+	c.out = l.source.Append(c.out, &t.op, t.id)
 	l.expect(c, attempt{task: t, round: t.round, hedge: t.flying > 0})
 	t.flying++
 	c.uses++
