@@ -140,7 +140,7 @@ func (o *Op) decodeFields(b []byte) bool {
 
 func (o *Op) valid() bool {
 	switch o.Code {
-	case Patch:
+	case Patch, GetBit, SetBit:
 		if o.Number < 0 {
 			return false
 		}

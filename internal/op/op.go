@@ -47,14 +47,18 @@ const (
 	RaiseFloor      // Version
 	Multi           // Items, each an encoded operation; If
 	Eval            // Value (the script), Items (its arguments)
+	GetBit          // Number (the offset)
+	SetBit          // Number (the offset), BitOn
+	CountBits       // Min and Max, as for GetRange; InBits
+	FindBit         // Min, Max if HasMax, InBits, BitOn
 	codeEnd
 )
 
 // Shape says which facts the reply holds.
 type Shape uint8
 
-// Wait, GetRange, Resolve, Multi and Eval have one reply each, and ignore the
-// shape.
+// Wait, GetRange, Resolve, Multi, Eval and those on bits have one reply each,
+// and ignore the shape.
 const (
 	Verdict       Shape = iota // [applied, version]
 	VerdictNumber              // [applied, version, number]
@@ -121,6 +125,8 @@ const (
 	IfSooner   // only if that shortens it
 	ReadOnly   // the script may not write
 	NoKey      // the script names no register
+	BitOn      // the bit to set or find is 1
+	InBits     // a range counts bits, not bytes
 )
 
 // Op is one operation. Fields that its Code does not read are left zero.

@@ -12,7 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-func parse(line string, scripts Sources) (Parsed, error) {
+func parse(line string, scripts *Scripts) (Parsed, error) {
 	args := bytes.Split([]byte(line), []byte(" "))
 	spec := Lookup(args[0])
 	if spec == nil {
@@ -53,7 +53,6 @@ var refusals = map[string]string{
 	"MSET a 1 b 2":                           "ERR regrid is atomic",
 	"EVAL return 2 a b":                      "ERR regrid is atomic",
 	"EVAL return 1":                          "ERR Number of keys",
-	"EVAL ( 0":                               "ERR Error compiling script",
 	"EVALSHA ffff 0":                         "NOSCRIPT",
 }
 

@@ -30,7 +30,6 @@ var (
 	errMultiLength = fmt.Errorf("ERR a transaction holds 1 to %d commands", op.MaxSteps)
 	errIDInMulti   = errors.New("ERR a transaction cannot hold operation ids: end it with ONCE id EXEC")
 	errVersion     = errors.New("ERR version or token is not an integer or out of range")
-	errCompiling   = errors.New("TRYAGAIN too many new scripts are being compiled, so the command did not take effect; pass what varies in ARGV")
 	errTimeout     = errors.New("ERR timeout is not an integer or out of range")
 	errBounds      = errors.New("ERR the lower bound is above the upper bound")
 	errDigest      = errors.New("ERR IFDEQ and IFDNE are not supported: use IFEQ, IFNE or REG.SET with IFVER")
@@ -41,9 +40,9 @@ func errArity(name string) error {
 }
 
 // ErrOtherKey refuses a script's command on a key that the script did not name.
-var ErrOtherKey = errors.New("ERR a script can use only the one key that it was given as KEYS[1]")
+var ErrOtherKey = Unsupported{errors.New("ERR a script can use only the one key that it was given as KEYS[1]")}
 
 var (
-	errUnknownCall    = errors.New("ERR Unknown command called from script")
+	errCallArity      = errors.New("ERR Wrong number of args calling command from script")
 	errCallNotAllowed = errors.New("ERR This command is not allowed from script")
 )

@@ -2,6 +2,8 @@ package command
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/regrid/regrid/internal/op"
@@ -26,34 +28,22 @@ type Scripts struct {
 	bytes   int
 }
 
-// Sources is where Parse finds and leaves scripts: a Scripts, or a Ration of one.
-type Sources interface {
-	load(source []byte) (script.Digest, error)
-	source(sha []byte) ([]byte, bool)
-}
-
-// Load remembers a script that compiles, and returns its SHA-1 in hex.
-func (s *Scripts) Load(source []byte) (string, error) { return inHex(s.load(source)) }
-
-func inHex(digest script.Digest, err error) (string, error) {
-	if err != nil {
+// Load remembers a script that compiles, and returns its SHA-1 in hex. It may have to
+// compile, which takes up to a few milliseconds.
+func (s *Scripts) Load(source []byte) (string, error) {
+	if err := script.Check(source); err != nil {
 		return "", err
 	}
+	digest := s.remember(source)
 	return string(digest[:]), nil
 }
 
-func (s *Scripts) load(source []byte) (script.Digest, error) { return s.loadIf(script.Check, source) }
-
-func (s *Scripts) loadIf(check func([]byte) error, source []byte) (script.Digest, error) {
+func (s *Scripts) remember(source []byte) script.Digest {
 	digest := script.DigestOf(source)
-	if _, ok := s.source(digest[:]); ok {
-		return digest, nil
+	if _, ok := s.source(digest[:]); !ok {
+		s.add(digest, source)
 	}
-	if err := check(source); err != nil {
-		return digest, err
-	}
-	s.add(digest, source)
-	return digest, nil
+	return digest
 }
 
 func (s *Scripts) add(digest script.Digest, source []byte) {
@@ -74,10 +64,17 @@ func (s *Scripts) add(digest script.Digest, source []byte) {
 	}
 }
 
-// Exists reports whether the script with this SHA-1 is remembered.
+// Exists reports whether the script with this SHA-1 is remembered, and compiles.
+// Like Load, it may have to compile.
 func (s *Scripts) Exists(sha []byte) bool {
-	_, ok := s.source(sha)
-	return ok
+	source, ok := s.source(sha)
+	return ok && script.Check(source) == nil
+}
+
+// MustCompile reports whether Exists would have to compile.
+func (s *Scripts) MustCompile(sha []byte) bool {
+	source, ok := s.source(sha)
+	return ok && !script.Cached(source)
 }
 
 // Flush forgets all scripts.
@@ -104,11 +101,15 @@ func (s *Scripts) source(sha []byte) ([]byte, bool) {
 	return source, ok
 }
 
-// resolve returns the source that an EVAL or an EVALSHA names.
-func resolve(s Sources, form form, arg []byte) ([]byte, error) {
+// resolve returns the source that an EVAL or an EVALSHA names. It does not compile:
+// the owner does, and answers with the error if there is one.
+func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
 	if form == formEval {
-		_, err := s.load(arg)
-		return arg, err
+		if len(arg) > script.MaxSource {
+			return nil, script.ErrTooLong
+		}
+		s.remember(arg)
+		return arg, nil
 	}
 	source, ok := s.source(arg)
 	if !ok {
@@ -119,7 +120,7 @@ func resolve(s Sources, form form, arg []byte) ([]byte, error) {
 
 // parseEval gives EVAL and EVALSHA of one script the same operation, so that a
 // retry with an id may use either.
-func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
+func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
 	o, p := s.base, Parsed{Write: s.Write, HasID: id != op.ID{}}
 	keys, err := parseInt(args[2])
 	switch {
@@ -136,7 +137,7 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts Sources) (
 	default:
 		o.Flags, p.Write = o.Flags|op.NoKey, p.HasID
 	}
-	if o.Value, err = resolve(scripts, s.form, args[1]); err != nil {
+	if o.Value, err = scripts.resolve(s.form, args[1]); err != nil {
 		return Parsed{}, err
 	}
 	var room [256]byte
@@ -148,19 +149,27 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts Sources) (
 	return p, nil
 }
 
+// Unsupported is a refusal of a script's command that Redis might have run. It ends the
+// script, which could otherwise catch it and go on to another result than in Redis.
+type Unsupported struct{ error }
+
 // ParseCall parses what a script passes to redis.call: a command, of which
 // args[0] is the name, on the script's own key.
 func ParseCall(args [][]byte, buf, key []byte) (Parsed, error) {
 	s := Lookup(args[0])
 	switch {
 	case s == nil:
-		return Parsed{}, errUnknownCall
+		return Parsed{}, Unsupported{fmt.Errorf("ERR Unknown command called from script: '%s'", printable(args[0]))}
+	case !s.takes(len(args)):
+		return Parsed{}, errCallArity
 	case s.form != formPlain || s.base.Code == op.Resolve:
 		return Parsed{}, errCallNotAllowed
+	case !bytes.Equal(args[1], key):
+		return Parsed{}, ErrOtherKey
 	}
 	p, err := s.Parse(args, buf, nil)
-	if err == nil && !bytes.Equal(p.Key, key) {
-		return Parsed{}, ErrOtherKey
+	if errors.Is(err, ErrSeveralKeys) || errors.Is(err, op.TooLong) || errors.Is(err, errTooLarge) {
+		err = Unsupported{err}
 	}
 	return p, err
 }

@@ -99,12 +99,14 @@ func fold(into *[maxName]byte, word []byte) []byte {
 
 // Parse checks a command, whose name is args[0], and appends its operation to
 // buf. The text of an error is the line to send to the client.
-func (s *Spec) Parse(args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
+func (s *Spec) Parse(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
 	return s.parseWithID(op.ID{}, args, buf, scripts)
 }
 
-func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts Sources) (p Parsed, err error) {
-	if len(args) != s.Arity && (s.Arity > 0 || len(args) < -s.Arity) {
+func (s *Spec) takes(words int) bool { return words == s.Arity || s.Arity < 0 && words >= -s.Arity }
+
+func (s *Spec) parseWithID(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (p Parsed, err error) {
+	if !s.takes(len(args)) {
 		return Parsed{}, errArity(s.Name)
 	}
 	switch s.form {
@@ -169,7 +171,7 @@ func (s *Spec) named(err error) error {
 	return err
 }
 
-func parseOnce(args [][]byte, buf []byte, scripts Sources) (Parsed, error) {
+func parseOnce(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
 	id, err := op.ParseID(args[1])
 	if err != nil {
 		return Parsed{}, err

@@ -39,6 +39,11 @@ var specs = []*Spec{
 	write("append", 3, op.Op{Code: op.Patch, Shape: op.Length, Flags: op.AtEnd}, parseValue),
 	write("setrange", 4, op.Op{Code: op.Patch, Shape: op.Length}, parseRange),
 
+	readWith("getbit", 3, op.GetBit, parseBitOffset),
+	write("setbit", 4, op.Op{Code: op.SetBit}, parseSetBit),
+	readWith("bitcount", -2, op.CountBits, parseBitRange),
+	readWith("bitpos", -3, op.FindBit, parseBitPos),
+
 	write("incr", 2, op.Op{Code: op.Add, Shape: op.Sum, Number: 1}, nil),
 	write("decr", 2, op.Op{Code: op.Add, Shape: op.Sum, Number: -1}, nil),
 	write("incrby", 3, op.Op{Code: op.Add, Shape: op.Sum}, parseIncrement),

@@ -80,7 +80,7 @@ func (s *session) commandKeys(args [][]byte) {
 		s.replyError(errNoKey)
 		return
 	}
-	switch parsed, err := spec.Parse(args, nil, s.worker.scripts); {
+	switch parsed, err := spec.Parse(args, nil, &s.server.scripts); {
 	case err != nil:
 		s.replyError(err.Error())
 	case parsed.Key == nil:

@@ -161,7 +161,7 @@ var unsupported = []struct {
 		zadd zrem zrange zrangebyscore zremrangebyscore zscore zcard zcount zincrby zpopmin zscan
 		xadd xread xrange xreadgroup pfadd pfcount geoadd`)},
 	{"regrid is atomic for one key only", strings.Fields("rename renamenx copy move bitop lcs msetex")},
-	{"edit bits with a script (EVAL), or bytes with SETRANGE", strings.Fields("setbit getbit bitcount bitpos bitfield")},
+	{"use SETBIT and GETBIT, or SETRANGE in a script (EVAL)", strings.Fields("bitfield bitfield_ro")},
 	{"there are no channels; REG.WAIT waits for a register to change", strings.Fields("publish subscribe psubscribe spublish ssubscribe")},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},
 	{"a write is on a majority of disks before it is answered", strings.Fields("wait waitaof save bgsave bgrewriteaof")},

@@ -54,34 +54,3 @@ func (s *session) admin(args [][]byte) {
 		}))
 	}
 }
-
-var scriptCommands = map[string]builtin{
-	"load":   {arity: 3, role: creds.ReadOnly, run: (*session).loadScript},
-	"exists": {arity: -3, role: creds.ReadOnly, run: (*session).scriptsExist},
-	"flush":  {arity: -2, role: creds.ReadWrite, run: (*session).flushScripts},
-}
-
-func (s *session) loadScript(args [][]byte) {
-	if sha, err := s.worker.scripts.Load(args[0]); err != nil {
-		s.replyError(err.Error())
-	} else {
-		s.replyBulk(sha)
-	}
-}
-
-func (s *session) scriptsExist(shas [][]byte) {
-	b := resp.AppendArray(s.scratch(), len(shas))
-	for _, sha := range shas {
-		var exists int64
-		if s.server.scripts.Exists(sha) {
-			exists = 1
-		}
-		b = resp.AppendInt(b, exists)
-	}
-	s.reply(b)
-}
-
-func (s *session) flushScripts([][]byte) {
-	s.server.scripts.Flush()
-	s.replyOK()
-}

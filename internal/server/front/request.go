@@ -24,7 +24,7 @@ const (
 // runRegisterCommand parses the operation straight into its request's buffer.
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	c := newCall()
-	parsed, err := spec.Parse(args, c.request.Op, s.worker.scripts)
+	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
 	switch {
 	case err != nil:
 		s.refuse(err.Error())

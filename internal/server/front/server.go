@@ -35,6 +35,7 @@ type Server struct {
 	view      atomic.Pointer[clusterView]
 	viewMu    sync.Mutex
 	jobs      chan struct{} // holds a token for each running job
+	compiler  chan struct{} // holds a token while a job compiles
 	census    census
 
 	load                   sharedLoad
@@ -75,13 +76,14 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		maxWait:   maxWait,
 		started:   time.Now(),
 		jobs:      make(chan struct{}, maxJobs),
+		compiler:  make(chan struct{}, 1),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
 	s.bufferLimit.Store(DefaultBufferLimit)
 	s.pacing.pacer = newPacer()
 	s.pacing.window.Store(calmWindow)
 	for i := range s.workers {
-		s.workers[i] = &worker{scripts: command.NewRation(&s.scripts)}
+		s.workers[i] = &worker{}
 	}
 	return s
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
-	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -19,10 +18,9 @@ type worker struct {
 	batch  []*engine.Request
 	change load
 
-	scripts *command.Ration
-	parser  resp.Parser
-	joined  []byte
-	output  []byte
+	parser resp.Parser
+	joined []byte
+	output []byte
 
 	// mu is held while a session is served, for the sake of Stats.
 	mu       sync.Mutex

@@ -61,7 +61,7 @@ func (r *Register) borrowHost() {
 
 func (r *Register) returnHost() {
 	if r.host != nil {
-		r.work += r.host.engine.Spent()
+		r.work += r.host.engine.Work()
 		r.host.register = nil
 		hosts.Put(r.host)
 		r.host = nil
@@ -77,33 +77,42 @@ func (r *Register) runScript(o *op.Op, reply []byte) []byte {
 	r.host.flags = o.Flags
 	start, before := len(reply), r.checkpoint()
 	job := script.Job{Source: o.Value, Key: r.key, HasKey: o.Flags&op.NoKey == 0, Args: o.Items}
-	reply = r.host.engine.Run(job, r.host, reply)
+	reply = r.host.engine.Run(job, r.host, &r.scripts, reply)
 	first, _, _ := op.NextToken(reply[start:])
 	r.finish(&before, first.Kind != op.Error)
 	return reply
 }
 
 // Call implements script.Host.
-func (h *host) Call(args [][]byte) (reply []byte, work int) {
+func (h *host) Call(args [][]byte) (reply []byte, work int, err error) {
 	r := h.register
 	if len(args) == 1 && command.Is(args[0], "time") {
 		var digits [20]byte
 		h.reply = op.AppendText(op.AppendArray(h.reply[:0], 2), op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall/1e6, 10))
 		h.reply = op.AppendText(h.reply, op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall%1e6, 10))
-		return h.reply, 0
+		return h.reply, 0, nil
 	}
 	var o op.Op
 	if err := h.parse(args, &o); err != nil {
+		if _, fatal := errors.AsType[command.Unsupported](err); fatal {
+			return nil, 0, err
+		}
 		h.reply = op.AppendText(h.reply[:0], op.Error, err.Error())
-		return h.reply, 0
+		return h.reply, 0, nil
 	}
 	size := len(r.value)
 	h.reply = r.run(&o, h.reply[:0])
-	work = max(len(r.value)-size, 0)
-	if o.Code == op.AddFloat {
-		work = floatCost * (size + len(r.value) + len(o.Value))
+	if op.IsFault(h.reply, op.TooLong) { // Redis's limit is higher
+		return nil, 0, op.TooLong
 	}
-	return h.reply, work
+	work = max(len(r.value)-size, 0)
+	switch o.Code {
+	case op.AddFloat:
+		work = floatCost * (size + len(r.value) + len(o.Value))
+	case op.CountBits, op.FindBit:
+		work = size
+	}
+	return h.reply, work, nil
 }
 
 // floatCost is how many times longer it takes to convert a digit than to copy it.

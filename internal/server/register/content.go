@@ -60,6 +60,7 @@ func (r *Register) checkpoint() checkpoint {
 	c := checkpoint{r.content, len(r.undo)}
 	if r.owned {
 		r.undo = append(r.undo, r.value...)
+		r.work += scanWork(len(r.value))
 	}
 	return c
 }

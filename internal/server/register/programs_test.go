@@ -53,7 +53,7 @@ var luaGrammar = map[string][]string{
 const (
 	programDepth = 7
 	programStart = `local out, fs, o = {}, {}, {}
-local function log(...) for i = 1, select('#', ...) do out[#out + 1] = tostring((select(i, ...))):gsub('^-0$', '0') end end
+local function log(...) for i = 1, select('#', ...) do out[#out + 1] = tostring((select(i, ...))) end end
 local function id(x) return x end
 local function two(x, y) return x, y end
 local function none() end
@@ -69,23 +69,22 @@ return table.concat(out, ' ')`
 
 var luaRule = regexp.MustCompile(`<[a-z]+>`)
 
-func randomLua(random *rand.Rand, text string, depth int) string {
+func randomLua(grammar map[string][]string, random *rand.Rand, text string, depth int) string {
 	return luaRule.ReplaceAllStringFunc(text, func(name string) string {
-		lines := luaGrammar[name[1:len(name)-1]]
+		lines := grammar[name[1:len(name)-1]]
 		if depth >= programDepth {
 			lines = lines[:1]
 		}
 		forms := strings.Split(lines[random.IntN(len(lines))], "|")
-		return randomLua(random, forms[random.IntN(len(forms))], depth+1)
+		return randomLua(grammar, random, forms[random.IntN(len(forms))], depth+1)
 	})
 }
 
-// The interpreter's compiler has its own faults, which examples alone did not find.
 func TestProgramsAgainstValkey(t *testing.T) {
 	v, o, random := startValkey(t), newOwner(t), rand.New(rand.NewPCG(3, 3))
 	shortest := ""
 	for range *programs {
-		body := randomLua(random, "<body>", random.IntN(programDepth))
+		body := randomLua(luaGrammar, random, "<body>", random.IntN(programDepth))
 		words := []string{"EVAL", programStart + body + programEnd, "0"}
 		if got, want := o.do(words...), v.do(words...); got != want && (shortest == "" || len(body) < len(shortest)) {
 			shortest = body

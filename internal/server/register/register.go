@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -80,6 +81,8 @@ type Register struct {
 	head   []byte
 	differ differ
 	host   *host
+	// scripts outlasts Open, since it tells what is compiled already.
+	scripts script.Recent
 	// work is what the current operation has cost beyond its own bytes, and counted
 	// how much of a rewritten value has been counted since Open.
 	work    time.Duration

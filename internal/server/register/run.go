@@ -44,6 +44,14 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 		return r.appendVersioned(reply)
 	case op.GetRange:
 		return op.AppendText(reply, op.Bulk, substring(r.value, o.Min, o.Max))
+	case op.GetBit:
+		return appendBool(reply, bitAt(r.value, o.Number))
+	case op.SetBit:
+		return r.setBit(o, reply)
+	case op.CountBits:
+		return op.AppendInt(reply, r.countBits(o))
+	case op.FindBit:
+		return op.AppendInt(reply, r.findBit(o))
 	}
 	start := len(reply)
 	reply = r.appendBefore(reply, o.Shape)
@@ -156,20 +164,27 @@ func (r *Register) deleteIf(condition bool) bool {
 	return condition
 }
 
-// substring follows GETRANGE: both ends count, and from the back if negative.
+// substring follows GETRANGE.
 func substring(value []byte, first, last int64) []byte {
-	size := int64(len(value))
-	if last < 0 && first < 0 && first > last {
+	from, to := span(first, last, int64(len(value)))
+	if backwards(first, last) {
 		return nil
 	}
+	return value[from:to]
+}
+
+// span turns a range in which both ends count, and from the back if negative, into one
+// that excludes its end.
+func span(first, last, size int64) (from, to int64) {
 	if first < 0 {
 		first = max(first+size, 0)
 	}
 	if last < 0 {
 		last = max(last+size, 0)
 	}
-	if last = min(last, size-1); first > last {
-		return nil
-	}
-	return value[first : last+1]
+	to = min(last, size-1) + 1
+	return min(first, to), to
 }
+
+// backwards reports whether a range is empty even if both of its ends lie before the value.
+func backwards(first, last int64) bool { return last < first && first < 0 }

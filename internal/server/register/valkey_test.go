@@ -68,6 +68,8 @@ var templates = []string{
 	"SET k $value", "SET k $value *set", "SET k $value *set", "SET k $value *set", "SETNX k $value", "GETSET k $value",
 	"SETEX k $ttl $value", "PSETEX k $ttl $value", "MSET k $value", "MSETNX k $value", "MSET k $value k",
 	"APPEND k $value", "SETRANGE k $index $value",
+	"GETBIT k $offset", "SETBIT k $offset $bit", "SETBIT k $offset $bit", "BITCOUNT k *index", "BITCOUNT k $index $index *unit",
+	"BITPOS k $bit *index", "BITPOS k $bit $index $index *unit",
 	"INCR k", "DECR k", "INCRBY k $value", "DECRBY k $value", "INCRBYFLOAT k $value",
 	"DEL k", "UNLINK k", "GETDEL k", "DELIFEQ k $value",
 	"EXPIRE k $ttl *expire", "PEXPIRE k $ttl *expire", "EXPIREAT k $seconds *expire", "PEXPIREAT k $millis *expire",
@@ -79,9 +81,12 @@ var templates = []string{
 var choices = map[string][]string{
 	"value": {
 		"", "a", "0", "1", "-1", "17", "007", "+3", " 4", "-0", "1.5", "0.1", "-2.25e3", "1e-30", "1e400", "1e5000", ".5", "5.", "1e", "0x1p4", "inf", "-Infinity", "nan",
-		"9223372036854775807", "-9223372036854775808", "9223372036854775808", strings.Repeat("long", 100),
+		"9223372036854775807", "-9223372036854775808", "9223372036854775808", strings.Repeat("long", 100), "\xff\xff", "\x00\x00",
 	},
 	"index":   {"0", "1", "2", "5", "300", "-1", "-2", "-5", "-999", "x"},
+	"offset":  {"0", "1", "7", "8", "21", "3000", "-1", "4294967296", "x"},
+	"bit":     {"0", "1", "0", "1", "2", "x"},
+	"unit":    {"BIT", "bit", "BYTE", "WORD"},
 	"ttl":     {"0", "-5", "600000", "9000000", "x", "9223372036854775807", "-9223372036854775808"},
 	"seconds": {"0", "-5", "1000", "4000000000", "4000000100", "x", "9223372036854775807"},
 	"millis":  {"0", "-5", "1000", "4000000000000", "4000000200499", "4000000300500", "x"},

@@ -7,7 +7,7 @@ import (
 )
 
 // This file estimates the processor time of operations, so that an owner can keep its
-// steps short. The figures need only be of the right order. Scripts are timed.
+// steps short. The figures need only be of the right order. Scripts count their own.
 
 const (
 	commandWork = 250 * time.Nanosecond
@@ -18,11 +18,15 @@ const (
 
 func copyWork(bytes int) time.Duration { return time.Duration(bytes / 2) }
 
+// scanWork is for a pass over bytes that are in memory already.
+func scanWork(bytes int) time.Duration { return time.Duration(bytes / 16) }
+
 // Costly reports whether the operation may take many times as long as most do.
 func (r *Register) Costly(encoded []byte) bool {
 	var o op.Op
 	return max(len(encoded), len(r.value), r.chain.size) >= costlyBytes ||
-		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Patch && o.Number >= costlyBytes)
+		o.Decode(encoded) && (o.Code == op.Eval || o.Code == op.Multi || o.Code == op.Patch && o.Number >= costlyBytes ||
+			o.Code == op.SetBit && o.Number/8 >= costlyBytes)
 }
 
 // TakeWork returns the work of the last Apply, whose operation and reply had size bytes.

@@ -1,40 +1,44 @@
 // Package script runs Lua 5.1 scripts in a sandbox, with the conventions of
-// Redis's EVAL. A script runs on the goroutine that drives a node's consensus,
-// so its time and memory are tightly bounded. It reaches nothing but its Host,
-// and leaves nothing behind for the next script.
+// Redis's EVAL. A script runs where a node's consensus does, so its work and memory
+// are counted and tightly bounded. It reaches nothing but its Host, and leaves
+// nothing behind for the next script.
 package script
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
-
-	lua "github.com/yuin/gopher-lua"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/script/lua"
+	"github.com/regrid/regrid/internal/server/script/stdlib"
 	"github.com/regrid/regrid/internal/wire"
 )
 
+// The limits of one operation, shared by all the scripts in a transaction.
 const (
-	maxCompiled  = 256
-	maxCallDepth = 100
-	stackSlots   = 8192
-	stackStep    = 1024
-	maxErrorText = 1024
+	// MaxSteps counts operators, calls, and like work in library functions.
+	MaxSteps = 300_000
+	// MaxMemory counts the bytes of all the strings that a script makes or gets.
+	MaxMemory = 8 << 20
 )
 
-func init() {
-	// The interpreter fills an array up to any index below this at once, which by
-	// default lets t[6e7]=1 take a gigabyte. A script has too few steps to build
-	// a list this long.
-	lua.MaxArrayIndex = 1 << 16
-}
+const (
+	// stepTime and bytesPerNanosecond turn the counts into processor time, roughly.
+	stepTime           = 15 * time.Nanosecond
+	bytesPerNanosecond = 4
+	maxErrorText       = 1024
+)
 
 // Host runs a script's commands.
 type Host interface {
 	// Call runs a command and returns its compact reply, which is valid until the
 	// next call, and a measure in bytes of the work beyond reading the arguments
-	// and writing the reply.
-	Call(args [][]byte) (reply []byte, work int)
+	// and writing the reply. An error ends the script, which cannot catch it.
+	Call(args [][]byte) (reply []byte, work int, err error)
 }
 
 // Job is one run of a script.
@@ -46,23 +50,30 @@ type Job struct {
 	Args []byte
 }
 
+// Recent is a caller's memory of the scripts that it ran last. Engine.Work counts the
+// compiling of any other, whether or not the process had it cached. So the same
+// operations always count the same, and a simulation can be replayed.
+type Recent [4]uint64
+
+// note reports whether the script is new.
+func (r *Recent) note(script *compiled) bool {
+	if slices.Contains(r[:], script.hash) {
+		return false
+	}
+	copy(r[1:], r[:])
+	r[0] = script.hash
+	return true
+}
+
 // Engine runs one script at a time. It is not safe for concurrent use.
 type Engine struct {
-	budget
+	thread lua.Thread
+	calls  int
+	// inOperation has the scripts of this operation, whose compiling has taken compileSteps.
+	// Of those, newSteps were for scripts that were new to the caller.
+	inOperation            Recent
+	compileSteps, newSteps int
 
-	// state is the thread that runs now: the main one, or one of protected.
-	state *lua.LState
-	// protected has a thread for each depth of pcall, of which depth are in use.
-	protected []*lua.LState
-	depth     int
-	// globals is what scripts can read, through an empty table that is their
-	// environment.
-	globals, environment *lua.LTable
-	entry                *lua.LFunction
-	null                 *lua.LUserData
-	compiled             map[string]*lua.LFunction
-
-	job       Job
 	host      Host
 	reply     []byte
 	replyFrom int
@@ -74,106 +85,142 @@ type Engine struct {
 func NewEngine() *Engine {
 	e := new(Engine)
 	e.Refuel()
+	redis := e.redisLibrary().Table(&e.thread).Value()
+	stdlib.Open(&e.thread, stdlib.Fields{"redis": redis, "server": redis, "KEYS": lua.Null, "ARGV": lua.Null})
+	e.Refuel()
 	return e
 }
 
-func (e *Engine) start() {
-	e.state = lua.NewState(lua.Options{
-		SkipOpenLibs: true, CallStackSize: maxCallDepth,
-		RegistrySize: stackStep, RegistryGrowStep: stackStep, RegistryMaxSize: stackSlots,
-	})
-	e.protected, e.depth = nil, 0
-	e.compiled = map[string]*lua.LFunction{}
-	e.entry = e.state.NewFunction(e.runJob)
-	e.openLibraries()
-	e.state.SetContext(&e.budget)
+// Refuel starts the budget of a new operation.
+func (e *Engine) Refuel() {
+	e.thread.Budget = lua.Budget{Steps: MaxSteps, Bytes: MaxMemory}
+	e.calls, e.inOperation, e.compileSteps, e.newSteps = op.MaxSteps, Recent{}, 0, 0
+}
+
+// Work estimates the processor time that the operation's scripts have taken.
+func (e *Engine) Work() time.Duration {
+	steps, bytes := MaxSteps-max(e.thread.Steps, 0), MaxMemory-max(e.thread.Bytes, 0)
+	return time.Duration(steps+e.newSteps)*stepTime + time.Duration(bytes/bytesPerNanosecond)
+}
+
+var errManyScripts = errors.New("ERR the transaction has too many different scripts to compile")
+
+func (e *Engine) compile(source []byte, recent *Recent) (*lua.Program, error) {
+	if e.compileSteps > lua.MaxCompileSteps {
+		return nil, errManyScripts
+	}
+	script := shared.get(source)
+	if e.inOperation.note(script) {
+		e.compileSteps += script.steps
+	}
+	if recent.note(script) {
+		e.newSteps += script.steps
+	}
+	return script.program, script.err
 }
 
 // Run appends the compact reply of a script. If that is an error, the caller
 // should undo the script's commands.
-func (e *Engine) Run(job Job, host Host, reply []byte) []byte {
-	if e.state == nil {
-		e.start()
-	}
-	e.job, e.host, e.reply, e.replyFrom = job, host, reply, len(reply)
-	e.startClock()
-	e.state.Push(e.entry)
-	err := e.state.PCall(0, 0, nil)
-	e.clock.stop()
-	reply, e.job, e.reply = e.reply, Job{}, nil
-	if e.exceeded != nil {
-		// The interpreter was stopped mid-instruction, so it is not used again.
-		e.state, err = nil, e.exceeded
-	}
+func (e *Engine) Run(job Job, host Host, recent *Recent, reply []byte) []byte {
+	program, err := e.compile(job.Source, recent)
 	if err != nil {
-		return appendError(reply[:e.replyFrom], describe(err))
+		return appendError(reply, err.Error())
+	}
+	t := &e.thread
+	e.host, e.reply, e.replyFrom = host, reply, len(reply)
+	err = t.Run(func() {
+		e.setArguments(&job)
+		e.appendValue(t.Call(t.Load(program)), 0)
+	})
+	reply, e.reply = e.reply, nil
+	if err != nil {
+		return appendError(reply[:e.replyFrom], e.describe(err))
 	}
 	return reply
 }
 
-// runJob is called under protection, so anything in it may raise an error.
-func (e *Engine) runJob(state *lua.LState) int {
-	e.allocate(len(e.job.Source) + len(e.job.Args))
-	keys, args := state.CreateTable(1, 0), state.CreateTable(4, 0)
-	if e.job.HasKey {
-		keys.Append(lua.LString(e.job.Key))
-	}
-	for r := wire.NewReader(e.job.Args); r.Len() > 0; {
-		e.spend(2)
-		args.Append(lua.LString(r.Bytes()))
-	}
-	e.globals.RawSetString("KEYS", keys)
-	e.globals.RawSetString("ARGV", args)
-	state.Push(e.function(e.job.Source))
-	state.Call(0, 1)
-	e.appendValue(state.Get(-1), 0)
-	return 0
-}
+var keyKeys, keyArgs = lua.Key("KEYS"), lua.Key("ARGV")
 
-func (e *Engine) function(source []byte) *lua.LFunction {
-	if f := e.compiled[string(source)]; f != nil {
-		return f
+func (e *Engine) setArguments(job *Job) {
+	t := &e.thread
+	t.Allocate(len(job.Key) + len(job.Args))
+	// One string holds them all.
+	var all strings.Builder
+	all.Grow(len(job.Key) + len(job.Args))
+	all.Write(job.Key)
+	all.Write(job.Args)
+	text, count := all.String(), 0
+	for r := wire.NewReader(job.Args); r.Len() > 0; r.Bytes() {
+		count++
 	}
-	proto, err := compile(source)
-	if err != nil {
-		e.state.Error(e.replyTable("err", err.Error()), 0)
+	t.Spend(count)
+	args := t.NewTable(count, 0)
+	for i, r := 1, wire.NewReader(job.Args); i <= count; i++ {
+		size := len(r.Bytes())
+		t.Set(args, lua.Int(i), lua.String(text[len(text)-r.Len()-size:][:size]))
 	}
-	if len(e.compiled) == maxCompiled {
-		clear(e.compiled)
+	var keys *lua.Table
+	if job.HasKey {
+		keys = t.NewTable(1, 0)
+		t.Set(keys, lua.Int(1), lua.String(text[:len(job.Key)]))
+	} else {
+		keys = t.NewTable(0, 0)
 	}
-	f := e.state.NewFunctionFromProto(proto)
-	f.Env = e.environment
-	e.compiled[string(source)] = f
-	return f
+	t.Replace(t.Globals, keyKeys, keys.Value())
+	t.Replace(t.Globals, keyArgs, args.Value())
 }
 
 // describe returns the error line for a script that failed.
-func describe(err error) string {
-	var raised *lua.ApiError
-	if !errors.As(err, &raised) {
-		return "ERR " + err.Error()
+func (e *Engine) describe(err error) string {
+	raised, isRaised := errors.AsType[*lua.Error](err)
+	switch {
+	case errors.Is(err, lua.OutOfSteps):
+		return fmt.Sprintf("ERR script exceeded its time limit of %d steps", MaxSteps)
+	case errors.Is(err, lua.OutOfBytes):
+		return fmt.Sprintf("ERR script exceeded its memory limit of %d bytes", MaxMemory)
+	case !isRaised:
+		return "ERR " + strings.TrimPrefix(err.Error(), "ERR ")
 	}
-	if text, ok := errorField(raised.Object); ok {
-		return string(text)
-	}
-	if text, ok := asText(raised.Object); ok {
-		return "ERR " + text
-	}
-	return "ERR script raised a " + raised.Object.Type().String()
+	text := "ERR script raised a " + raised.Value.Kind().String()
+	// If the budget ends here, that text will do.
+	_ = e.thread.Run(func() {
+		if line, ok := e.field(raised.Value, keyErr); ok {
+			text = line
+		} else if line, ok := e.thread.ToText(raised.Value); ok {
+			text = "ERR " + line[:min(len(line), maxErrorText)]
+		}
+	})
+	return text
 }
 
 // reservedErrors make clients retry, redirect or draw conclusions about an id,
 // so a script may not give them.
 var reservedErrors = []string{
-	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "IDAHEAD", "DAMAGED", "MOVED", "ASK", "NOSCRIPT",
-	"LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS", "NOAUTH", "WRONGPASS", "ERR max number of clients", "ERR invalid password",
+	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "IDAHEAD", "DAMAGED",
+	"LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS", "NOAUTH", "WRONGPASS",
+}
+
+// reservedStarts are those that some stock clients act on even as the start of a longer word.
+var reservedStarts = []string{"MOVED", "ASK", "NOSCRIPT", "ERR max number of clients", "ERR invalid password"}
+
+func reserved(text string) bool {
+	code, _, _ := strings.Cut(text, " ")
+	return slices.Contains(reservedErrors, code) ||
+		slices.ContainsFunc(reservedStarts, func(start string) bool { return strings.HasPrefix(text, start) })
 }
 
 func appendError(reply []byte, text string) []byte {
-	for _, prefix := range reservedErrors {
-		if strings.HasPrefix(text, prefix) {
-			text = "ERR " + text
-		}
+	text = oneLine(text[:min(len(text), maxErrorText)])
+	if reserved(text) {
+		text = "ERR " + text
 	}
-	return op.AppendText(reply, op.Error, text[:min(len(text), maxErrorText)])
+	// Behind a mere ERR, these are the server's own refusals of plain commands.
+	if inner := resp.Unmask([]byte(text)); len(inner) < len(text) {
+		text = "ERR script: " + string(inner)
+	}
+	return op.AppendText(reply, op.Error, text)
 }
+
+var lineBreaks = strings.NewReplacer("\r", " ", "\n", " ")
+
+func oneLine(text string) string { return lineBreaks.Replace(lua.BeforeZero(text)) }

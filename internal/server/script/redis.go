@@ -1,94 +1,120 @@
 package script
 
 import (
-	"math"
-	"strconv"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
-
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/script/lua"
+	"github.com/regrid/regrid/internal/server/script/stdlib"
 )
 
-func (e *Engine) redisLibrary() *lua.LTable {
-	library := e.state.SetFuncs(e.state.NewTable(), functions{
-		"call":         func(*lua.LState) int { return e.call(true) },
-		"pcall":        func(*lua.LState) int { return e.call(false) },
-		"status_reply": func(state *lua.LState) int { return push(state, e.replyTable("ok", state.CheckString(1))) },
-		"error_reply":  e.errorReply,
-		"sha1hex":      e.sha1Hex,
+var keyErr, keyOK, keyDouble = lua.Key("err"), lua.Key("ok"), lua.Key("double")
+
+// keyCounted has no use here, but Valkey adds it to a command's error.
+var keyCounted = lua.Key("ignore_error_stats_update")
+
+// commandSteps is the cost of a command besides its bytes.
+const commandSteps = 16
+
+func (e *Engine) redisLibrary() stdlib.Fields {
+	library := stdlib.Functions{
+		"call":         func(*lua.Thread) int { return e.call(true) },
+		"pcall":        func(*lua.Thread) int { return e.call(false) },
+		"status_reply": e.replyMaker(func(text string) lua.Value { return e.replyTable(keyOK, text) }),
+		"error_reply":  e.replyMaker(e.errorTable),
+		"sha1hex":      sha1Hex,
 		// Only a script's effects are ever replicated.
-		"replicate_commands": func(state *lua.LState) int { return push(state, lua.LTrue) },
+		"replicate_commands": func(t *lua.Thread) int { return t.Return(lua.Bool(true)) },
 		// A script has no way out of its sandbox, the node's log included.
-		"log": func(*lua.LState) int { return 0 },
-	})
+		"log": func(*lua.Thread) int { return 0 },
+	}.Fields("redis.", "setresp set_repl acl_check_cmd debug breakpoint")
 	for level, name := range []string{"LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"} {
-		library.RawSetString(name, lua.LNumber(level))
+		library[name] = lua.Int(level)
+	}
+	for name, targets := range map[string]int{"REPL_NONE": 0, "REPL_AOF": 1, "REPL_SLAVE": 2, "REPL_REPLICA": 2, "REPL_ALL": 3} {
+		library[name] = lua.Int(targets)
 	}
 	return library
 }
 
 // replyTable is how Lua holds a status or an error.
-func (e *Engine) replyTable(field, text string) *lua.LTable {
-	t := e.state.CreateTable(0, 1)
-	t.RawSetString(field, lua.LString(text))
-	return t
+func (e *Engine) replyTable(field lua.Value, text string) lua.Value {
+	table := e.thread.NewTable(0, 1)
+	e.thread.Set(table, field, lua.String(text))
+	return table.Value()
 }
 
-// errorReply takes a text's first word for its code, if there are more.
-func (e *Engine) errorReply(state *lua.LState) int {
-	text := strings.TrimPrefix(state.CheckString(1), "-")
-	if !strings.Contains(text, " ") {
-		e.allocate(len(text))
-		text = "ERR " + text
+func (e *Engine) replyMaker(build func(text string) lua.Value) lua.Native {
+	return func(t *lua.Thread) int {
+		if len(t.Args()) != 1 || t.Arg(1).Kind() != lua.KindString {
+			return t.Return(e.replyTable(keyErr, "ERR wrong number or type of arguments"))
+		}
+		return t.Return(build(t.Arg(1).Text()))
 	}
-	return push(state, e.replyTable("err", text))
 }
 
-func (e *Engine) sha1Hex(state *lua.LState) int {
-	text := checkText(state, 1)
-	e.spend(len(text) / 16)
+// errorTable takes a text's first word for its code, if there are more.
+func (e *Engine) errorTable(text string) lua.Value {
+	e.thread.Allocate(len(text))
+	code, message, found := strings.Cut(strings.TrimPrefix(lua.BeforeZero(text), "-"), " ")
+	if !found {
+		code, message = "ERR", code
+	}
+	return e.replyTable(keyErr, code+" "+strings.Trim(message, "\r\n"))
+}
+
+func sha1Hex(t *lua.Thread) int {
+	if len(t.Args()) != 1 {
+		t.Abort("wrong number of arguments")
+	}
+	text, _ := t.ToText(t.Arg(1))
+	t.Spend(16 + len(text)/16)
 	digest := DigestOf([]byte(text))
-	return push(state, lua.LString(digest[:]))
+	return t.Return(lua.String(string(digest[:])))
 }
 
 // call is redis.call if it raises errors, and redis.pcall if it returns them.
 func (e *Engine) call(raises bool) int {
+	t := &e.thread
+	t.Spend(commandSteps + len(t.Args()))
 	if e.calls--; e.calls < 0 {
-		e.stop(errCalls)
+		t.Abort("script exceeded its limit of %d commands", op.MaxSteps)
 	}
-	var (
-		result lua.LValue
-		failed = true
-	)
+	var result lua.Value
+	failed := true
 	if problem := e.collectArgs(); problem != "" {
-		result = e.replyTable("err", problem)
+		result = e.replyTable(keyErr, problem)
 	} else {
-		reply, work := e.host.Call(e.args)
-		e.allocate(len(reply) + work)
+		reply, work, err := e.host.Call(e.args)
+		if err != nil {
+			t.Abort("%v", err)
+		}
+		t.Allocate(len(reply) + work)
 		first, _, _ := op.NextToken(reply)
 		failed = first.Kind == op.Error
 		result, _ = e.readValue(reply)
 	}
 	if failed && raises {
-		e.state.Error(result, 0)
+		t.Raise(result)
 	}
-	return push(e.state, result)
+	return t.Return(result)
 }
 
 func (e *Engine) collectArgs() (problem string) {
-	if e.state.GetTop() == 0 {
+	t := &e.thread
+	if len(t.Args()) == 0 {
 		return "ERR Please specify at least one argument for this call"
 	}
 	e.args, e.argBytes = e.args[:0], e.argBytes[:0]
-	for i := 1; i <= e.state.GetTop(); i++ {
+	for _, arg := range t.Args() {
 		start := len(e.argBytes)
-		switch arg := e.state.Get(i).(type) {
-		case lua.LString:
-			e.allocate(len(arg))
-			e.argBytes = append(e.argBytes, arg...)
-		case lua.LNumber:
-			e.argBytes = appendExact(e.argBytes, float64(arg))
+		switch arg.Kind() {
+		case lua.KindString:
+			t.Allocate(len(arg.Text()))
+			e.argBytes = append(e.argBytes, arg.Text()...)
+		case lua.KindNumber:
+			t.Spend(4)
+			e.argBytes = appendArgument(e.argBytes, arg.Float())
 		default:
 			return "ERR Command arguments must be strings or integers"
 		}
@@ -97,87 +123,102 @@ func (e *Engine) collectArgs() (problem string) {
 	return ""
 }
 
-// appendExact writes a number so that reading it gives the same number.
-func appendExact(dst []byte, f float64) []byte {
-	if size := math.Abs(f); size < 1<<63 && (size >= 1e-6 || size == 0) {
-		return strconv.AppendFloat(dst, f+0, 'f', -1, 64) // adding zero clears a negative zero's sign
-	}
-	return strconv.AppendFloat(dst, f, 'g', -1, 64)
-}
-
 // readValue converts a command's reply, as Redis does under RESP2.
-func (e *Engine) readValue(reply []byte) (_ lua.LValue, rest []byte) {
+func (e *Engine) readValue(reply []byte) (_ lua.Value, rest []byte) {
 	token, rest, _ := op.NextToken(reply)
 	switch token.Kind {
 	case op.Int:
-		return lua.LNumber(token.Int), rest
+		return lua.Number(float64(token.Int)), rest
 	case op.Bulk, op.Double:
-		return lua.LString(token.Text), rest
+		return lua.String(string(token.Text)), rest
 	case op.Status:
-		return e.replyTable("ok", string(token.Text)), rest
+		return e.replyTable(keyOK, string(token.Text)), rest
 	case op.Error:
-		return e.replyTable("err", string(token.Text)), rest
+		failure := e.replyTable(keyErr, string(token.Text))
+		e.thread.Set(failure.Table(), keyCounted, lua.Bool(true))
+		return failure, rest
 	case op.Array:
-		list := e.state.CreateTable(int(token.Int), 0)
-		for range token.Int {
-			var item lua.LValue
+		list := e.thread.NewTable(0, 0)
+		for i := range int(token.Int) {
+			var item lua.Value
 			item, rest = e.readValue(rest)
-			list.Append(item)
+			e.thread.Set(list, lua.Int(i+1), item)
 		}
-		return list, rest
+		return list.Value(), rest
 	default:
-		return lua.LFalse, rest
+		return lua.Bool(false), rest
 	}
 }
 
 // appendValue converts what a script returned.
-func (e *Engine) appendValue(v lua.LValue, depth int) {
-	e.spend(1)
-	switch v := v.(type) {
-	case lua.LString:
-		e.reply = op.AppendText(e.reply, op.Bulk, string(v))
-	case lua.LNumber:
-		e.reply = op.AppendInt(e.reply, truncate(float64(v)))
-	case *lua.LTable:
+func (e *Engine) appendValue(v lua.Value, depth int) {
+	e.thread.Spend(1)
+	switch {
+	case v.Kind() == lua.KindString:
+		e.reply = op.AppendText(e.reply, op.Bulk, v.Text())
+	case v.Kind() == lua.KindNumber:
+		e.reply = op.AppendInt(e.reply, lua.Truncate(v.Float()))
+	case v.Kind() == lua.KindTable:
 		e.appendTable(v, depth)
+	case v.Kind() == lua.KindBoolean && v.Truthy():
+		e.reply = op.AppendInt(e.reply, 1)
 	default:
-		if v == lua.LTrue {
-			e.reply = op.AppendInt(e.reply, 1)
-		} else {
-			e.reply = op.AppendNil(e.reply)
-		}
+		e.reply = op.AppendNil(e.reply)
 	}
 	if len(e.reply)-e.replyFrom > op.MaxReply {
-		e.stop(errReply)
+		e.thread.Abort("script's reply is longer than %d bytes", op.MaxReply)
 	}
 }
 
-// truncate gives the same result on every processor for a number out of range.
-func truncate(f float64) int64 {
-	if math.Abs(f) < 1<<63 {
-		return int64(f)
+// field returns a table's field if that is a string.
+func (e *Engine) field(v, key lua.Value) (string, bool) {
+	if v.Table() == nil {
+		return "", false
 	}
-	return math.MinInt64
+	value := e.thread.Get(v.Table(), key)
+	return value.Text(), value.Kind() == lua.KindString
 }
 
-func (e *Engine) appendTable(t *lua.LTable, depth int) {
-	if text, ok := errorField(t); ok {
-		e.reply = appendError(e.reply, string(text))
+// otherReplies are the fields that make a table a reply of a type that only RESP3 has.
+var otherReplies = []struct {
+	key  lua.Value
+	kind lua.Kind
+}{
+	{lua.Key("big_number"), lua.KindString}, {lua.Key("verbatim_string"), lua.KindTable},
+	{lua.Key("map"), lua.KindTable}, {lua.Key("set"), lua.KindTable},
+}
+
+func (e *Engine) appendTable(v lua.Value, depth int) {
+	t, table := &e.thread, v.Table()
+	t.Spend(2)
+	if text, ok := e.field(v, keyErr); ok {
+		e.reply = appendError(e.reply, text)
 		return
 	}
-	if text, ok := t.RawGetString("ok").(lua.LString); ok {
-		e.reply = op.AppendText(e.reply, op.Status, string(text))
+	if text, ok := e.field(v, keyOK); ok {
+		t.Allocate(len(text))
+		e.reply = op.AppendText(e.reply, op.Status, oneLine(text))
 		return
+	}
+	if double := t.Get(table, keyDouble); double.Kind() == lua.KindNumber {
+		t.Spend(4)
+		e.reply = op.AppendText(e.reply, op.Double, appendDouble(nil, double.Float()))
+		return
+	}
+	for _, other := range otherReplies {
+		if t.Get(table, other.key).Kind() == other.kind {
+			stdlib.Unsupported(t, "a reply of the type "+other.key.Text())
+		}
 	}
 	if depth == op.MaxDepth {
-		e.stop(errReply)
+		t.Abort("script's reply is nested more than %d deep", op.MaxDepth)
 	}
 	count := 0
-	for t.RawGetInt(count+1) != lua.LNil {
+	for !t.Get(table, lua.Int(count+1)).IsNil() {
 		count++
 	}
 	e.reply = op.AppendArray(e.reply, count)
 	for i := range count {
-		e.appendValue(t.RawGetInt(i+1), depth+1)
+		e.appendValue(t.Get(table, lua.Int(i+1)), depth+1)
 	}
 }

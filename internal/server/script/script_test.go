@@ -3,9 +3,9 @@ package script
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/wire"
@@ -14,14 +14,14 @@ import (
 // echo answers a command with its words.
 type echo struct{}
 
-func (echo) Call(args [][]byte) ([]byte, int) {
-	return op.AppendText(nil, op.Bulk, bytes.Join(args, []byte(" "))), 0
+func (echo) Call(args [][]byte) ([]byte, int, error) {
+	return op.AppendText(nil, op.Bulk, bytes.Join(args, []byte(" "))), 0, nil
 }
 
 func run(tb testing.TB, e *Engine, source string) string {
 	e.Refuel()
 	job := Job{Source: []byte(source), Key: []byte("k"), HasKey: true, Args: wire.AppendBytes(nil, []byte("arg"))}
-	reply, err := op.ParseReply(e.Run(job, echo{}, nil))
+	reply, err := op.ParseReply(e.Run(job, echo{}, new(Recent), nil))
 	if err != nil {
 		tb.Fatalf("%s: %v", source, err)
 	}
@@ -49,7 +49,7 @@ func render(r op.Reply) string {
 
 var examples = map[string]string{
 	`return {KEYS[1], ARGV[1], 2.9, true, false, {ok = "OK"}, nil, 1}`:                                              "[k arg 2 1 nil OK]",
-	`return redis.call("SET", KEYS[1], 0.1 + 0.2, 1799152840123456, 1e-9)`:                                          "SET k 0.30000000000000004 1799152840123456 1e-09",
+	`return redis.call("SET", KEYS[1], 0.1 + 0.2, 1799152840123456, 1e-9)`:                                          "SET k 0.30000000000000004 1799152840123456 1e-9",
 	`return redis.pcall("SET", {}).err`:                                                                             "ERR Command arguments must be strings or integers",
 	`return 1/3 .. "|" .. tonumber("1e-05") .. "|" .. tonumber("ff", 16)`:                                           "0.33333333333333|1e-05|255",
 	`return string.format("%5.2f|%03d|%g|%q", 3.14159, 7, 1/3, 'a"')`:                                               ` 3.14|007|0.333333|"a\""`,
@@ -63,7 +63,7 @@ var examples = map[string]string{
 
 func TestExamples(t *testing.T) {
 	e := NewEngine()
-	for _, table := range []map[string]string{examples, mended} {
+	for _, table := range []map[string]string{examples, corners} {
 		for source, want := range table {
 			if got := run(t, e, source); got != want {
 				t.Errorf("%s: got %s, want %s", source, got, want)
@@ -72,23 +72,8 @@ func TestExamples(t *testing.T) {
 	}
 }
 
-// sleeper stands for a machine that keeps taking the processor away.
-type sleeper struct{ echo }
-
-func (s sleeper) Call(args [][]byte) ([]byte, int) {
-	time.Sleep(MaxTime)
-	return s.echo.Call(args)
-}
-
-func TestTimeOffTheProcessorDoesNotCount(t *testing.T) {
-	reply, _ := op.ParseReply(NewEngine().Run(Job{Source: []byte(`for i = 1, 10 do redis.call("GET") end return 1`)}, sleeper{}, nil))
-	if got := render(reply); got != "1" {
-		t.Error(got)
-	}
-}
-
-// gopher-lua alone gives another answer to each of these.
-var mended = map[string]string{
+// Corners of the language, with Valkey's answers.
+var corners = map[string]string{
 	`local a, b = 1, 2 a, b = b, a return {a, b}`:                                                                             "[2 1]",
 	`local t, a = {}, 1 t.x, a = a, 2 return t.x`:                                                                             "1",
 	`local x = 0 local function up() x = x + 1 end pcall(error) up() return x`:                                                "1",
@@ -106,13 +91,22 @@ var mended = map[string]string{
 	`return ("%3s|%.2s|%f"):format("é", "éa", 1/0)`:                                                                           " é|é|inf",
 	`return cjson.decode(cjson.encode("\255\n")) .. cjson.decode('"\\ud83d\\ude95"')`:                                         "\xff\n🚕",
 	`return {select(2, pcall(redis.call)), select(2, pcall(error, "50%d"))}`:                                                  "[ERR Please specify at least one argument for this call 50%d]",
-	`return 1e`: "-ERR Error compiling script (new function): user_script:1: malformed number",
+	`return {double = 1.5}`: "1.5",
+	`return redis.call("SET", 2^60, 1/0, 1e-7, 1e19, 123456789012345678901234)`:     "SET 1152921504606846976 inf 1e-7 1e+19 123456789012345690000000",
+	`return {123456789012345678 % 97, type(redis)}`:                                 "[64 table]",
+	`local t = {} t[5] = "x" table.insert(t, "y") return t`:                         "[y]",
+	`return {bit.band(0xff, -2), bit.tohex(bit.lshift(1, 31)), bit.arshift(-8, 1)}`: "[254 80000000 -4]",
+	`return redis.error_reply("UNKNOWN_USER 7")`:                                    "-UNKNOWN_USER 7",
+	`return redis.error_reply("UNKNOWN user")`:                                      "-ERR UNKNOWN user",
+	`return pcall(function() return cmsgpack end)`:                                  "-ERR script uses cmsgpack, which regrid does not have",
+	`return {map = {}}`: "-ERR script uses a reply of the type map, which regrid does not have",
+	`return 1e`:         "-ERR Error compiling script (new function): user_script:1: malformed number near '1e'",
 }
 
 func TestNothingOutsideIsReachable(t *testing.T) {
 	e := NewEngine()
-	for name := range strings.FieldsSeq("os io debug package coroutine channel require dofile loadfile load loadstring print getfenv setfenv collectgarbage newproxy _G") {
-		if got := run(t, e, "return "+name); !strings.Contains(got, "nonexistent global") {
+	for name := range strings.FieldsSeq("os io debug package coroutine require dofile loadfile load loadstring print getfenv setfenv collectgarbage newproxy") {
+		if got := run(t, e, "return "+name+"()"); !strings.Contains(got, "nonexistent global") && !strings.Contains(got, "does not have") {
 			t.Errorf("%s: %s", name, got)
 		}
 	}
@@ -123,7 +117,7 @@ func TestScriptsLeaveNothingBehind(t *testing.T) {
 	for _, source := range []string{
 		`leak = 1`, `function leak() end`, `tostring = 1`, `string.len = 1`, `redis.call = 1`, `rawset(math, "pi", 3)`,
 		`getmetatable("").__index = {}`, `setmetatable("", {})`, `setmetatable(string, {})`, `table.insert(cjson.null, 1)`,
-		`("").__index.len = 1`,
+		`("").__index.len = 1`, `_G.leak = 1`, `rawset(_G, "leak", 1)`, `getmetatable(_G).__index = nil`, `table.insert(math, 1)`,
 	} {
 		if got := run(t, e, source); !strings.HasPrefix(got, "-ERR") {
 			t.Errorf("%s: %s", source, got)
@@ -144,9 +138,25 @@ var runaways = map[string]string{
 	"nested pcall":  `local function f() while true do pcall(f) end end f()`,
 	"tail calls":    `local function f() return f() end return pcall(f)`,
 	"doubling":      `local s = "x" while true do s = s .. s end`,
-	"rep":           `return ("x"):rep(2^40)`,
+	"rep":           `return ("x"):rep(2^30)`,
 	"tables":        `local all = {} while true do all[#all+1] = {} all[#all].x = 1 end`,
 	"sparse tables": `local all = {} while true do all = {all, [65000] = 1} end`,
+	"collisions":    `local t = {} for i = 1, 1e6 do t[2^52 + i * (2^32 - 1)] = 1 end`,
+	"rehashing":     `local t = {} for i = 1, 8192 do t[i] = i end while true do t.a = 1 t.a = nil t.b = 1 t.b = nil end`,
+	"emptied table": `local t = {} for i = 1, 8192 do t[-i] = i end for i = 1, 8192 do t[-i] = nil end while true do next(t) end`,
+	"hard numerals": `while true do tonumber("4.9e-324") end`,
+	"hard format":   `while true do ("%.99e"):format(5e-324) end`,
+	"powers":        `local x = 1.1 while true do x = x^0.999 end`,
+	"remainders":    `while true do math.fmod(1e300, 3) end`,
+	"errors":        `local function f(n) if n == 0 then error("x") end f(n - 1) end while true do pcall(f, 150) end`,
+	"closures":      `local a, b while true do local c local f = function() return a, b, c end end`,
+	"recursion":     `local function f() return 1 + f() end return pcall(f)`,
+	"long set":      megabyte + `return s:find("[" .. ("a"):rep(500) .. "x]*y")`,
+	"long find":     megabyte + `while true do s:find(("x"):rep(100) .. "y", 1, true) end`,
+	"long gsub":     `local s = ("x"):rep(1000) while true do s:gsub(".", "%0") end`,
+	"float json":    `local s = "[" .. ("1.5,"):rep(100) .. "1]" while true do cjson.decode(s) end`,
+	"many args":     `local t = {} for i = 1, 2000 do t[i] = i end local function f(...) return ... end while true do f(unpack(t)) end`,
+	"number text":   `local x = 1/3 while true do local s = x .. "" end`,
 	"long compares": megabyte + `local t = s:upper():lower() while s <= t do end`,
 	"long keys":     megabyte + `local t = {} while true do t[s] = 1 end`,
 	"long sort":     megabyte + `local t = {} for i = 1, 5000 do t[i] = s end table.sort(t)`,
@@ -187,12 +197,13 @@ func BenchmarkRunaway(b *testing.B) {
 			for b.Loop() {
 				run(b, e, source)
 			}
+			b.ReportMetric(float64(e.Work()), "ns-counted")
 		})
 	}
 }
 
 func TestCheck(t *testing.T) {
-	for _, source := range []string{"return (", "local x return " + strings.Repeat("x+", 8000) + "1", "return {" + strings.Repeat("1,", 50) + "unpack(ARGV)}", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
+	for _, source := range []string{"return (", "local x return " + strings.Repeat("x+", 8000) + "1", "return {" + strings.Repeat("5e-324,", 2000) + "}", "break", strings.Repeat(" ", MaxSource+1), "return " + strings.Repeat("a..", 4000) + "a"} {
 		if err := Check([]byte(source)); err == nil || !strings.HasPrefix(err.Error(), "ERR ") || strings.Contains(err.Error(), "\n") {
 			t.Errorf("%.20q: %v", source, err)
 		}
@@ -200,7 +211,7 @@ func TestCheck(t *testing.T) {
 }
 
 func FuzzRun(f *testing.F) {
-	for _, table := range []map[string]string{examples, mended} {
+	for _, table := range []map[string]string{examples, corners} {
 		for source := range table {
 			f.Add(source)
 		}
@@ -214,4 +225,90 @@ func FuzzRun(f *testing.F) {
 			t.Fatalf("the next script gave %s", got)
 		}
 	})
+}
+
+// Sources that are slow to compile, each nearly as long as a script may be.
+func longSources() map[string]string {
+	fill := func(before string, piece func(i int) string, after string) string {
+		source := before
+		for i := 0; len(source) < MaxSource-100; i++ {
+			source += piece(i)
+		}
+		return source + after
+	}
+	same := func(piece string) func(int) string { return func(int) string { return piece } }
+	return map[string]string{
+		"constants": fill("if false then local t = {", func(i int) string { return fmt.Sprint(i, ",") }, "} end return 1"),
+		"globals":   fill("if false then local t = {", same("a,"), "} end return 1"),
+		"calls":     fill("if false then ", same("a()"), " end return 1"),
+		"functions": fill("if false then ", same("function a()end "), " end return 1"),
+		"usual":     fill("if false then ", same("do local n = tonumber(redis.call('GET', KEYS[1]) or '0') + 1 end\n"), " end return 1"),
+	}
+}
+
+func TestCompilingIsCountedTheSameWhateverIsCached(t *testing.T) {
+	e := NewEngine()
+	work := func(source string, recent *Recent) int {
+		e.Refuel()
+		if reply := e.Run(Job{Source: []byte(source)}, echo{}, recent, nil); !bytes.Equal(reply, op.AppendInt(nil, 1)) {
+			t.Fatalf("%q", reply)
+		}
+		return int(e.Work())
+	}
+	for name, source := range longSources() {
+		var recent Recent
+		first, again, elsewhere := work(source, &recent), work(source, &recent), work(source, new(Recent))
+		if first != elsewhere || first < 20*len(source) || again > first/100 {
+			t.Errorf("%s: counted %d ns, then %d, and %d for another caller", name, first, again, elsewhere)
+		}
+	}
+}
+
+func TestAnOperationCompilesOnlySoMuch(t *testing.T) {
+	e, source, ran := NewEngine(), longSources()["constants"], 0
+	for i := range 100 {
+		reply, _ := op.ParseReply(e.Run(Job{Source: fmt.Appendf(nil, "%s --%d", source, i)}, echo{}, new(Recent), nil))
+		if reply.Err() == nil {
+			ran++
+		}
+	}
+	if ran < 2 || ran > 10 {
+		t.Errorf("%d of 100 long scripts ran", ran)
+	}
+}
+
+func TestTheCacheIsBoundedAndOutlastsARunaway(t *testing.T) {
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	for name, source := range longSources() {
+		c, before := cache{bySource: map[string]*compiled{}}, heap()
+		for i := range 40 {
+			c.get(fmt.Appendf(nil, "%s --%d", source, i))
+		}
+		if held := heap() - before; held > 32*cachedSteps || len(c.bySource) != len(c.oldest) || len(c.oldest) < 2 {
+			t.Errorf("%s: %d scripts take %d bytes", name, len(c.oldest), held)
+		}
+	}
+	e := NewEngine()
+	run(t, e, "return 17")
+	run(t, e, runaways["loop"])
+	if !Cached([]byte("return 17")) {
+		t.Error("a runaway emptied the cache")
+	}
+}
+
+func BenchmarkCompile(b *testing.B) {
+	for name, source := range longSources() {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				compile(source)
+			}
+			b.ReportMetric(float64(compile(source).steps*int(stepTime)), "ns-counted")
+		})
+	}
 }

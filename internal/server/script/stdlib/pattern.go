@@ -1,17 +1,16 @@
-package script
+package stdlib
 
 import (
 	"slices"
 	"strings"
 
-	lua "github.com/yuin/gopher-lua"
+	"github.com/regrid/regrid/internal/server/script/lua"
 )
 
-// matcher matches Lua's patterns by backtracking, and pays for each step. The
-// interpreter's own matcher cannot be stopped, and a short pattern can keep it
-// busy for hours.
+// matcher matches Lua's patterns by backtracking, and pays for each step, since a
+// short pattern can take hours.
 type matcher struct {
-	*Engine
+	*lua.Thread
 	text, pattern string
 	whole         span
 	captures      []span
@@ -28,10 +27,12 @@ const (
 	maxCaptures  = 32
 	maxPattern   = 512
 	bytesPerStep = 4
+	// scannedPerStep is for searches and comparisons of plain bytes.
+	scannedPerStep = 24
 )
 
-func (e *Engine) newMatcher() *matcher {
-	return &matcher{Engine: e, text: checkText(e.state, 1), pattern: checkText(e.state, 2)}
+func newMatcher(t *lua.Thread) *matcher {
+	return &matcher{Thread: t, text: t.TextArg(1), pattern: t.TextArg(2)}
 }
 
 func (m *matcher) anchored() bool { return strings.HasPrefix(m.pattern, "^") }
@@ -42,9 +43,9 @@ func (m *matcher) resume() int { return max(m.whole.end, m.whole.start+1) }
 // search finds the first match that starts at or after from.
 func (m *matcher) search(from int) bool {
 	if len(m.pattern) > maxPattern {
-		m.state.RaiseError("pattern is longer than %d bytes", maxPattern)
+		m.Abort("script has a pattern longer than %d bytes", maxPattern)
 	}
-	pattern, anchored := strings.CutPrefix(m.pattern, "^")
+	pattern, anchored := strings.CutPrefix(lua.BeforeZero(m.pattern), "^")
 	for ; from <= len(m.text); from++ {
 		m.captures = m.captures[:0]
 		if end := m.match(from, pattern); end != noMatch {
@@ -60,7 +61,7 @@ func (m *matcher) search(from int) bool {
 
 // match returns the end of the pattern's match at the given place, or noMatch.
 func (m *matcher) match(at int, pattern string) int {
-	m.spend(1)
+	m.Spend(1)
 	switch {
 	case at == noMatch || pattern == "":
 		return at
@@ -72,13 +73,19 @@ func (m *matcher) match(at int, pattern string) int {
 		return m.open(span{at, stillOpen}, pattern[1:])
 	case pattern[0] == ')':
 		return m.close(at, pattern[1:])
-	case strings.HasPrefix(pattern, "%b") && len(pattern) >= 4:
+	case strings.HasPrefix(pattern, "%b"):
+		if len(pattern) < 4 {
+			m.Errorf("unbalanced pattern")
+		}
 		return m.match(m.balanced(at, pattern[2], pattern[3]), pattern[4:])
-	case strings.HasPrefix(pattern, "%f["):
+	case strings.HasPrefix(pattern, "%f"):
+		if !strings.HasPrefix(pattern, "%f[") {
+			m.Errorf("missing '[' after '%%f' in pattern")
+		}
 		set := m.class(pattern[2:])
 		return m.match(m.onlyIf(!set.has(m.byteAt(at-1)) && set.has(m.byteAt(at)), at), pattern[2+len(set):])
-	case len(pattern) > 1 && pattern[0] == '%' && pattern[1] >= '1' && pattern[1] <= '9':
-		return m.match(m.again(at, int(pattern[1]-'1')), pattern[2:])
+	case len(pattern) > 1 && pattern[0] == '%' && pattern[1] >= '0' && pattern[1] <= '9':
+		return m.match(m.again(at, int(pattern[1])-'1'), pattern[2:])
 	}
 	item := m.class(pattern)
 	return m.repeat(at, item, pattern[len(item):])
@@ -122,7 +129,7 @@ func (m *matcher) repeat(at int, item class, rest string) int {
 			break
 		}
 		if count%bytesPerStep == bytesPerStep-1 {
-			m.spend(1)
+			m.Spend(1 + len(item)/bytesPerStep)
 		}
 	}
 	for ; !lazy && count >= least; count-- {
@@ -135,7 +142,7 @@ func (m *matcher) repeat(at int, item class, rest string) int {
 
 func (m *matcher) open(capture span, rest string) int {
 	if len(m.captures) == maxCaptures {
-		m.state.RaiseError("too many captures")
+		m.Errorf("too many captures")
 	}
 	m.captures = append(m.captures, capture)
 	end := m.match(capture.start, rest)
@@ -156,17 +163,18 @@ func (m *matcher) close(at int, rest string) int {
 			return end
 		}
 	}
-	m.state.RaiseError("invalid pattern capture")
+	m.Errorf("invalid pattern capture")
 	return noMatch
 }
 
 // again matches the text of an earlier capture.
 func (m *matcher) again(at, n int) int {
-	if n >= len(m.captures) {
-		m.state.RaiseError("invalid capture index")
+	if n < 0 || n >= len(m.captures) || m.captures[n].end == stillOpen {
+		m.Errorf("invalid capture index")
 	}
-	earlier, isText := m.capture(n).(lua.LString)
-	return m.onlyIf(isText && strings.HasPrefix(m.text[at:], string(earlier)), at+len(earlier))
+	earlier := m.capture(n)
+	m.Spend(len(earlier.Text()) / scannedPerStep)
+	return m.onlyIf(earlier.Kind() == lua.KindString && strings.HasPrefix(m.text[at:], earlier.Text()), at+len(earlier.Text()))
 }
 
 func (m *matcher) balanced(at int, opener, closer byte) int {
@@ -174,7 +182,7 @@ func (m *matcher) balanced(at int, opener, closer byte) int {
 		return noMatch
 	}
 	for depth := 1; at+1 < len(m.text); {
-		m.spend(1)
+		m.Spend(1)
 		switch at++; m.text[at] {
 		case closer:
 			if depth--; depth == 0 {
@@ -195,7 +203,7 @@ type class string
 func (m *matcher) class(pattern string) class {
 	switch {
 	case pattern == "%":
-		m.state.RaiseError("malformed pattern (ends with '%s')", "%")
+		m.Errorf("malformed pattern (ends with '%s')", "%")
 	case pattern[0] == '%':
 		return class(pattern[:2])
 	case pattern[0] != '[':
@@ -209,10 +217,11 @@ func (m *matcher) class(pattern string) class {
 		if pattern[i] == '%' {
 			i++
 		} else if pattern[i] == ']' && i > first {
+			m.Spend(i / (2 * bytesPerStep))
 			return class(pattern[:i+1])
 		}
 	}
-	m.state.RaiseError("malformed pattern (missing ']')")
+	m.Errorf("malformed pattern (missing ']')")
 	return ""
 }
 
