@@ -8,11 +8,16 @@ import (
 	"github.com/regrid/regrid/internal/op"
 )
 
-func (r *Register) add(o *op.Op, out *outcome) {
-	if !r.isNumber {
-		r.number, r.isNumber = op.ParseInt(r.value)
+// parseNumber sets number, and reports whether the value is one. An absent value counts as 0.
+func (c *content) parseNumber() bool {
+	if !c.isNumber {
+		c.number, c.isNumber = op.ParseInt(c.value)
 	}
-	if r.present && !r.isNumber {
+	return c.isNumber
+}
+
+func (r *Register) add(o *op.Op, out *outcome) {
+	if !r.parseNumber() && r.present {
 		out.fault = op.NotInteger
 		return
 	}

@@ -45,7 +45,7 @@ func firstReceipt(list []byte) receipt {
 	if size == longReply && len(list) > receiptFixed+3 {
 		size = 3 + int(binary.LittleEndian.Uint32(list[receiptFixed-1:])>>8)
 	}
-	if receiptFixed+size > len(list) {
+	if size == 0 || receiptFixed+size > len(list) {
 		return nil
 	}
 	return list[:receiptFixed+size]
@@ -55,6 +55,8 @@ func (r receipt) lane() uint64 { return binary.LittleEndian.Uint64(r) }
 func (r receipt) acks() bool   { return r[8]&formAcks != 0 }
 func (r receipt) time() int64  { return int64(binary.LittleEndian.Uint64(r[8:]) >> 8) }
 func (r receipt) hash() uint32 { return binary.LittleEndian.Uint32(r[16:]) }
+
+func (r receipt) setShortLength(n int) { r[8] = r[8]&formAcks | byte(n) }
 
 func (r receipt) reply() []byte {
 	if r[8]&longReply == longReply {

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/regrid/regrid/internal/op"
@@ -22,9 +23,11 @@ const (
 // lane's earlier ones, wherever they are.
 type receipts struct {
 	ledger
-	env   *Env
-	parts *table.Parts
-	fresh freshReceipts
+	// content is the rest of the working copy.
+	content *content
+	env     *Env
+	parts   *table.Parts
+	fresh   freshReceipts
 	// held is the tail, decoded from a copy in buffer. Seal builds the next one in spare.
 	held          []heldReceipt
 	buffer, spare []byte
@@ -47,10 +50,13 @@ type heldReceipt struct {
 }
 
 // open goes on from the ledger that has just been read.
-func (b *receipts) open(parts *table.Parts, env *Env) {
-	b.parts, b.env, b.sealedLatest = parts, env, b.packs.latest
-	b.buffer, b.held = append(b.buffer[:0], b.tail...), b.held[:0]
-	b.tail = b.buffer
+func (b *receipts) open(c *content, parts *table.Parts, env *Env) {
+	b.content, b.parts, b.env, b.sealedLatest = c, parts, env, b.packs.latest
+	b.held = b.held[:0]
+	if age, first, rest := b.tail.first(); first != nil {
+		b.buffer = append(first.appendWhole(binary.AppendUvarint(b.buffer[:0], uint64(age)), c), rest...)
+		b.tail = b.buffer
+	}
 	for rest := b.tail; len(rest) > 0; {
 		age, r, next := rest.first()
 		if r == nil {
@@ -192,9 +198,11 @@ func (b *receipts) sealTail(c *table.Change, index *packIndex, nextID func() tab
 	next := tail(b.spare[:0])
 	add := func(age ticks, r receipt) {
 		if count == 0 {
-			b.origin = r.time()
+			b.origin, next = r.time(), next.addFirst(age, r, b.content)
+		} else {
+			next = next.add(age, r)
 		}
-		next, count = next.add(age, r), count+1
+		count++
 	}
 	for _, r := range b.fresh.list.all {
 		add(0, r)

@@ -119,7 +119,7 @@ func (r *Register) Open(s Stored, env Env) {
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
 	r.chain, r.sealedValue, r.loaded = h.chain, nil, h.chain.size == 0
-	r.receipts.open(s.Parts, &r.env)
+	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()
 	}

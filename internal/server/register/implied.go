@@ -1,0 +1,53 @@
+package register
+
+import (
+	"bytes"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// Most heads hold one receipt, whose reply repeats the head: applied, the version and
+// perhaps the number. So the tail's first receipt keeps only the first byte of such a
+// reply. That starts an array, and cannot be taken for a whole reply.
+
+var startOfVerdict, startOfVerdictNumber = op.AppendArray(nil, 2)[0], op.AppendArray(nil, 3)[0]
+
+// appendImplied appends the reply with this start that a write which led to c would
+// have had, if there is one.
+func (c *content) appendImplied(dst []byte, start byte) (_ []byte, ok bool) {
+	if start != startOfVerdict && (start != startOfVerdictNumber || !c.parseNumber()) {
+		return dst, false
+	}
+	dst = op.AppendInt(appendBool(append(dst, start), true), int64(c.version))
+	if start == startOfVerdictNumber {
+		dst = op.AppendInt(dst, c.number)
+	}
+	return dst, true
+}
+
+// addFirst starts a tail for a head with the content c.
+func (t tail) addFirst(age ticks, r receipt, c *content) tail {
+	var room [32]byte
+	reply := r.reply()
+	implied, ok := c.appendImplied(room[:0], reply[0])
+	if !ok || !bytes.Equal(reply, implied) {
+		return t.add(age, r)
+	}
+	t = t.add(age, r[:receiptFixed+1])
+	receipt(t[len(t)-receiptFixed-1:]).setShortLength(1)
+	return t
+}
+
+// appendWhole appends a tail's first receipt as it was before addFirst.
+func (r receipt) appendWhole(dst []byte, c *content) []byte {
+	if len(r) != receiptFixed+1 {
+		return append(dst, r...)
+	}
+	start := len(dst)
+	dst, ok := c.appendImplied(append(dst, r[:receiptFixed]...), r[receiptFixed])
+	if !ok {
+		return append(dst, r[receiptFixed])
+	}
+	receipt(dst[start:]).setShortLength(len(dst) - start - receiptFixed)
+	return dst
+}
