@@ -43,8 +43,10 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	}
 	cause := op.persist(ctx)
 	if op.ownID && !op.doubt {
-		// Otherwise the lane ends, since its next id would erase the only record of the outcome.
 		c.ids.give(op.lane)
+	} else if op.ownID {
+		// The lane ends, since its next id would erase the only record of the outcome.
+		op.id = lanes.Lasting(op.id)
 	}
 	if cause != nil {
 		return op.failed(cause)

@@ -84,7 +84,7 @@ func TestOutcomeOfAWrite(t *testing.T) {
 	}
 }
 
-func laneOf(id string) string { return id[:strings.LastIndexByte(id, '@')] }
+func laneOf(id string) string { return id[:strings.LastIndexAny(id, "@:")] }
 
 func TestClockThatIsBehindCatchesUpWithAFence(t *testing.T) {
 	fence := time.Now().Add(time.Minute).UnixMicro()
@@ -146,7 +146,7 @@ func abandon(t *testing.T, f *fakes, c *Client) *Error {
 	eventually(t, "the write arrives", func() bool { return len(f.requests()) == 1 })
 	cancel()
 	err, _ := errors.AsType[*Error](<-failed)
-	if err == nil || !errors.Is(err, ErrUnknown) || !errors.Is(err, context.Canceled) || err.ID != f.requests()[0].id {
+	if err == nil || !errors.Is(err, ErrUnknown) || !errors.Is(err, context.Canceled) || err.ID != strings.Replace(f.requests()[0].id, "@", ":", 1) {
 		t.Fatalf("got %#v", err)
 	}
 	return err

@@ -20,7 +20,8 @@ type ID struct {
 	// Time is when the id was made, in Unix microseconds. It is positive.
 	Time int64
 	// Acks is set for the form lane@micros. Such an id acknowledges its lane's earlier
-	// ones, on whatever key: no one awaits them any more. A lane has ids of one form.
+	// ones, on whatever key: no one awaits them any more. Without Acks it is still the
+	// same id, which no fence refuses, but after which its lane must end.
 	Acks bool
 }
 
@@ -36,7 +37,9 @@ func ParseID(text []byte) (ID, error) {
 	}
 	switch {
 	case mark > 0 && mark <= MaxLane:
-		id = parseLaneID(text[:mark], text[mark] == '@', text[mark+1:])
+		if micros, ok := ParseInt(text[mark+1:]); ok {
+			id = ID{Lane: xxh3.Hash(text[:mark]), Time: micros, Acks: text[mark] == '@'}
+		}
 	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
 		var digits [32]byte
 		n := 0
@@ -53,18 +56,6 @@ func ParseID(text []byte) (ID, error) {
 		return ID{}, ErrBadID
 	}
 	return id, nil
-}
-
-func parseLaneID(name []byte, acks bool, digits []byte) ID {
-	micros, ok := ParseInt(digits)
-	if !ok {
-		return ID{}
-	}
-	id := ID{Lane: xxh3.Hash(name), Time: micros, Acks: acks}
-	if acks {
-		id.Lane = ^id.Lane // one name makes a different lane in each form
-	}
-	return id
 }
 
 func parseUUID(digits []byte) ID {

@@ -67,7 +67,7 @@ func TestIDWithAcks(t *testing.T) {
 	acks, _ := ParseID([]byte("a:b@7"))
 	plain, _ := ParseID([]byte("a:b:7"))
 	mail, _ := ParseID([]byte("a@b:7"))
-	if !acks.Acks || acks.Time != 7 || plain.Acks || plain.Lane == acks.Lane || mail.Acks || mail.Time != 7 {
+	if !acks.Acks || acks.Time != 7 || plain.Acks || plain.Lane != acks.Lane || mail.Acks || mail.Time != 7 {
 		t.Fatalf("got %+v, %+v and %+v", acks, plain, mail)
 	}
 	add := Op{Code: Add, Number: 1}

@@ -87,20 +87,24 @@ func (b *receipts) allAcknowledged(list receiptList) bool {
 func (b *receipts) cache() *cache {
 	c := cacheOf(b.parts)
 	if c.lanes != b.env.Lanes {
-		c.lanes, c.inherited = b.env.Lanes, b.sealedLatest
+		c.lanes, c.unnoted = b.env.Lanes, b.sealedLatest
 	}
 	return c
 }
 
-// adopt keeps the cache's rule when the tail, which another owner may have made, is packed.
-func (b *receipts) adopt(list receiptList) {
+// adopt keeps the cache's rule when the fresh receipts are packed, along with older
+// ones that another owner may have made.
+func (b *receipts) adopt(older receiptList) {
 	if b.parts == nil || b.parts.Cache == nil {
 		return
 	}
-	b.cache()
-	for _, r := range list.all {
+	c := b.cache()
+	c.unnoted = max(c.unnoted, b.fresh.latestLasting)
+	for _, r := range older.all {
 		if r.acks() {
 			b.note(r.lane(), r.time())
+		} else {
+			c.unnoted = max(c.unnoted, r.time())
 		}
 	}
 }

@@ -61,8 +61,30 @@ func TestOvertakenIDIsRefusedForGood(t *testing.T) {
 	o.expect(
 		`REG.RESOLVE k `+slow+` -> -NOTAPPLIED`,
 		fmt.Sprintf(`ONCE slow@%d INCR k -> 3`, startWall+1),
-		fmt.Sprintf(`ONCE slow:%d INCR k -> 4`, startWall-5_000_000), // the fence is not for this form
+		fmt.Sprintf(`ONCE other:%d INCR k -> 4`, startWall-5_000_000), // the fence is not for this form
 	)
+}
+
+func TestBothSpellingsAreOneID(t *testing.T) {
+	for _, between := range []int{0, 1, 50} {
+		o := newOwner(t)
+		busy := func(rounds int) {
+			for range rounds {
+				o.seal()
+				o.pass(time.Microsecond)
+				o.open()
+				for lane := range 5 {
+					o.apply("ONCE", o.acking(lane), "INCRBY", "k", "0")
+				}
+			}
+		}
+		o.open()
+		busy(100)
+		o.check("first", o.apply("ONCE", o.id("a"), "INCR", "k"), "1")
+		late := o.acking("a")
+		busy(between)
+		o.check("late", o.apply("ONCE", late, "INCR", "k"), "1")
+	}
 }
 
 func TestUnacknowledgedReceiptLastsTheWindow(t *testing.T) {
@@ -149,6 +171,8 @@ type caller struct {
 	// id is awaited, unless it is empty. ran is its reply, if it has run.
 	id, ran string
 	since   time.Duration
+	// ended is set once the lane has been given up. Its id then comes in both spellings.
+	ended bool
 }
 
 type crowd struct {
@@ -214,21 +238,31 @@ func (c *crowd) pursue(who *caller) {
 	case answered && c.random.IntN(8) > 0:
 		c.ended, who.id = append(c.ended, who.id), ""
 	case c.random.IntN(10) == 0:
-		c.lost = append(c.lost, *who)
-		who.name, who.id = fmt.Sprint(len(c.lost), "x"), ""
+		lost := *who
+		lost.ended = true
+		if lost.ran != "-NOTAPPLIED" {
+			c.lost = append(c.lost, lost)
+		}
+		who.name, who.id = fmt.Sprint(c.random.Uint64()), ""
 	}
 }
 
 // attempt sends or resolves an id whose lane has not moved on. The reply must be true.
 func (c *crowd) attempt(who *caller) string {
-	words := []string{"ONCE", who.id, "INCR", "k"}
+	id := who.id
+	if who.ended && c.random.IntN(2) == 0 {
+		id = strings.Replace(id, "@", ":", 1)
+	}
+	words := []string{"ONCE", id, "INCR", "k"}
 	if c.random.IntN(10) == 0 {
-		words = []string{"REG.RESOLVE", "k", who.id}
+		words = []string{"REG.RESOLVE", "k", id}
 	}
 	switch reply := c.apply(words...); {
 	case strings.HasPrefix(reply, "-IDEXPIRED") && (who.ran == "" || c.served-who.since > c.env.Window):
 		return reply
 	case strings.HasPrefix(reply, "-IDAHEAD") && (who.ran == "" || who.ran == "-NOTAPPLIED"):
+		return reply
+	case strings.HasPrefix(reply, "-"+lanes.Fenced) && who.ended && who.ran == "" && id == who.id:
 		return reply
 	case who.ran == "-NOTAPPLIED" && reply[0] == '-':
 		return reply

@@ -7,9 +7,9 @@ import "github.com/regrid/regrid/internal/server/table"
 type cache struct {
 	index *packIndex
 
-	// Each id with Acks in the packs has been noted in lanes, or is no later than inherited.
-	lanes     *Lanes
-	inherited int64
+	// Each id in the packs has been noted in lanes, or is no later than unnoted.
+	lanes   *Lanes
+	unnoted int64
 	// The search for acknowledged packs goes round from firstPack, and is now at hand.
 	firstPack, hand table.Ballot
 }

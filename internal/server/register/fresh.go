@@ -10,11 +10,10 @@ import (
 // freshReceipts are those made since Open, which in a busy round are thousands.
 // They are indexed only as far as a search has needed it.
 type freshReceipts struct {
-	list   receiptList
-	count  int
-	latest int64
-	// acks counts the ones whose id has Acks.
-	acks int
+	list  receiptList
+	count int
+	// These are the latest id times with and without Acks, or zero.
+	latestAcks, latestLasting int64
 	// slots is an open-addressed table of offsets into list, plus one. It covers the
 	// first indexed bytes.
 	slots   []uint32
@@ -29,14 +28,16 @@ func spread(lane uint64) uint64 { return lane * 0x9e3779b97f4a7c15 }
 
 func (f *freshReceipts) reset() {
 	f.list, f.slots = f.list[:0], f.slots[:0]
-	f.count, f.latest, f.acks, f.indexed = 0, 0, 0, 0
+	f.count, f.latestAcks, f.latestLasting, f.indexed = 0, 0, 0, 0
 }
 
 func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
 	f.list = appendReceipt(f.list, id, hash, reply)
-	f.count, f.latest = f.count+1, max(f.latest, id.Time)
+	f.count++
 	if id.Acks {
-		f.acks++
+		f.latestAcks = max(f.latestAcks, id.Time)
+	} else {
+		f.latestLasting = max(f.latestLasting, id.Time)
 	}
 }
 

@@ -76,7 +76,7 @@ func (b *receipts) empty() bool { return b.ledger.empty() && b.fresh.count == 0 
 func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fresh.list) }
 
 // check returns an id's receipt, or why there is no telling, or neither if the id has
-// not run. A novel id is one that this owner has surely not been given before. The
+// not run. A novel id is one that this owner has surely not been given with Acks before. The
 // fault NotApplied stands for the fence.
 func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 	var latest receipt
@@ -86,12 +86,12 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 			b.inTail, latest = r, r.receipt
 		}
 	}
-	if !novel && id.Time <= b.fresh.latest {
+	if id.Time <= b.fresh.latestLasting || !novel && id.Time <= b.fresh.latestAcks {
 		if r := b.fresh.find(id.Lane); r != nil {
 			latest = r
 		}
 	}
-	if latest == nil && id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().inherited) {
+	if latest == nil && id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().unnoted) {
 		var sure bool
 		if latest, sure = b.inPacks(id); !sure {
 			return nil, op.Indexing
@@ -162,10 +162,10 @@ func (b *receipts) dropOldPacks(limit int) {
 }
 
 func (b *receipts) seal(c *table.Change, nextID func() table.Ballot) {
-	index := b.index(b.fresh.acks < b.fresh.count)
+	index := b.index(b.fresh.latestLasting != 0)
 	added := b.fresh.count/maxPackReceipts + len(b.fresh.list)/maxPackBytes + 1
 	b.dropOld(packsPerSeal + added)
-	if b.fresh.acks > 0 {
+	if b.fresh.latestAcks != 0 {
 		b.dropAcknowledged(2 * added)
 	}
 	for _, part := range b.leaving {

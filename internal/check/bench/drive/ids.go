@@ -3,7 +3,6 @@
 package drive
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
@@ -54,7 +53,7 @@ func (g *ids) next(dst []byte, now time.Duration) ([]byte, lanes.Lane) {
 	}
 	dst = l.Append(dst, g.name)
 	if g.form == IDsLane {
-		dst[bytes.LastIndexByte(dst, '@')] = ':'
+		dst = lanes.Lasting(dst)
 	}
 	return dst, l
 }
