@@ -28,6 +28,7 @@ func story(requests []request) string {
 		case "REG.RESOLVE":
 			mark, r.id = "?", r.args[2]
 		}
+		r.id = strings.Replace(r.id, ":", "@", 1) // one id in two spellings
 		if letters[r.id] == "" {
 			letters[r.id] = string(rune('A' + len(letters)))
 		}

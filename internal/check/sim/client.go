@@ -40,6 +40,8 @@ type operation struct {
 type lane struct {
 	name   uint64
 	latest *operation
+	// ended is set once its last id has been sent without Acks, as after a caller gave up.
+	ended bool
 }
 
 // client is a caller with one connection at a time.
@@ -144,7 +146,7 @@ func (c *client) newOperation(k *key, command history.Command) *operation {
 }
 
 func (c *client) assignLane(o *operation) {
-	i := slices.IndexFunc(c.lanes, func(l *lane) bool { return l.latest.settled })
+	i := slices.IndexFunc(c.lanes, func(l *lane) bool { return l.latest.settled && !l.ended })
 	if i < 0 {
 		i, c.lanes = len(c.lanes), append(c.lanes, &lane{name: o.id.Lane, latest: o})
 	}
@@ -156,6 +158,9 @@ func (c *client) assignLane(o *operation) {
 
 // send attempts an operation, or with resolve asks what became of it.
 func (c *client) send(o *operation, resolve bool) *attempt {
+	if o.id.Acks && o.doubtful && !o.settled && o.number%4 == 0 {
+		o.id.Acks, o.lane.ended = false, true
+	}
 	conn := c.conn
 	if conn.inFlight == 0 {
 		conn.lastHeard = c.now

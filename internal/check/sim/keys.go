@@ -227,6 +227,9 @@ func (o *operation) answer(r *engine.Request) (history.Answer, error) {
 		if o.lane.latest != o {
 			return history.Answer{Outcome: history.Expired}, nil // It says nothing of an id that was acknowledged.
 		}
+		if o.lane.ended {
+			return history.Answer{Outcome: history.Refused}, nil // The other spelling may yet run.
+		}
 		return history.Answer{Outcome: history.NotApplied}, nil
 	}
 	reply, err := op.ParseReply(r.Reply)

@@ -108,7 +108,7 @@ type content struct {
 // Time stands still until Seal, and s.Key and s.Parts must not change meanwhile.
 func (r *Register) Open(s Stored, env Env) {
 	var h head
-	r.damaged = !h.read(&s, &env) || !r.receipts.ledger.read(&h, s.Served)
+	r.damaged = !h.read(&s, &env) || !r.receipts.read(&h, s.Served)
 	if r.damaged {
 		h, r.receipts.ledger = head{}, ledger{}
 	}

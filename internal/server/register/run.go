@@ -26,7 +26,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, replyRoom int) (_ []byte, r
 	start, before := len(reply), r.checkpoint()
 	reply = r.run(o, reply)
 	grew := len(r.value) > len(before.value) || (r.present && !before.present)
-	fits := len(reply)-start <= replyRoom && !(grew && r.env.NoRoom != 0)
+	fits := len(reply)-start <= replyRoom && (!grew || r.env.NoRoom == 0)
 	r.finish(&before, fits)
 	if !fits {
 		return op.AppendFault(reply[:start], r.shortage()), false

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/op"
 )
 
 // A node's registers take receipts with large replies until they are refused.
@@ -37,15 +39,22 @@ func TestLargeRepliesLeaveRoomForOthers(t *testing.T) {
 func TestWhatGoesOnWhenMemoryIsFull(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`)
-	o.env.ReceiptsFull = true
+	o.env.NoRoom = op.MemoryFull
 	o.expect(
 		`ONCE a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`,
-		`ONCE b:1 LEASE.RENEW k 7 5000 -> -TRYAGAIN`,
+		`ONCE b:1 LEASE.RENEW k 7 5000 -> -OOM`,
 		`ONCE b:1 LEASE.RENEW k 1 5000 -> [1 2]`,
 		`ONCE c:1 LEASE.RELEASE k 1 -> [1 3]`,
-		`ONCE new@1 INCR k -> -TRYAGAIN`,
+	)
+	o.env.NoRoom = 0
+	o.expect(`SET k 0 -> OK`)
+	o.env.NoRoom = op.MemoryFull
+	o.expect(
+		`ONCE new@1 INCR k -> -OOM`,
 		`ONCE new@2 INCR k -> 1`, // It lets a receipt go, wherever that is.
 	)
+	o.env.NoRoom = 0
 	o.do("SET", "k", strings.Repeat("x", 200))
-	o.expect(`ONCE new@3 GETSET k y -> -TRYAGAIN`, `STRLEN k -> 200`)
+	o.env.NoRoom = op.MemoryFull
+	o.expect(`ONCE new@3 GETSET k y -> -OOM`, `STRLEN k -> 200`)
 }
