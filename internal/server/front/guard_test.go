@@ -66,7 +66,6 @@ func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
 	guest.converse("WATCH k -> -NOAUTH ...\nAUTH w -> OK" + transactionOnK + "-EXECABORT ...")
 }
 
-// Lettuce takes only a null array for a discarded transaction.
 func TestAFailedGuardGivesANullArray(t *testing.T) {
 	c := startGuardRig(t, Config{}).dial()
 	c.sendRaw("WATCH down\r\nMULTI\r\nEXEC\r\nQUIT\r\n")

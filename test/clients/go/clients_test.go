@@ -19,22 +19,29 @@ import (
 	"github.com/go-redsync/redsync/v4"
 	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/clients/go/regridredis"
 )
 
 func addr(portVariable string) string { return "127.0.0.1:" + os.Getenv(portVariable) }
 
-// eachClient runs a test in each mode, with a key of its own.
-func eachClient(t *testing.T, test func(t *testing.T, c redis.UniversalClient, key string)) {
+func secureConfig(t *testing.T) *tls.Config {
 	ca, err := os.ReadFile(os.Getenv("SECURE_CA"))
 	must(t, err)
 	secure := &tls.Config{RootCAs: x509.NewCertPool()}
 	secure.RootCAs.AppendCertsFromPEM(ca)
+	return secure
+}
+
+// eachClient runs a test in each mode, with a key of its own.
+func eachClient(t *testing.T, test func(t *testing.T, c redis.UniversalClient, key string)) {
 	for name, c := range map[string]redis.UniversalClient{
-		"alone":   redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT")}),
-		"resp2":   redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT"), Protocol: 2}),
-		"cluster": redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr("OPEN_PORT")}}),
+		"alone":        redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT")}),
+		"resp2":        redis.NewClient(&redis.Options{Addr: addr("OPEN_PORT"), Protocol: 2}),
+		"cluster":      redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{addr("OPEN_PORT")}}),
+		"exactly once": redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{Addrs: []string{addr("OPEN_PORT")}})),
 		"secure": redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: []string{addr("SECURE_PORT")}, TLSConfig: secure, Password: os.Getenv("SECURE_PASSWORD"),
+			Addrs: []string{addr("SECURE_PORT")}, TLSConfig: secureConfig(t), Password: os.Getenv("SECURE_PASSWORD"),
 		}),
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, rand.Text()) })
@@ -105,6 +112,36 @@ func TestPipelineAndTransaction(t *testing.T) {
 		must(t, err)
 		expect(t, count, "1")
 		expect(t, set, "true")
+	})
+}
+
+func TestWatch(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx := t.Context()
+		err := guardedIncr(ctx, c, key, func() {
+			c.Set(ctx, key, 1, 0)
+			c.Del(ctx, key)
+		})
+		if !errors.Is(err, redis.TxFailedErr) {
+			t.Errorf("after a creation and a deletion: %v", err)
+		}
+		expect(t, c.Incr(ctx, key), "1")
+		must(t, guardedIncr(ctx, c, key, func() {}))
+		expect(t, c.Get(ctx, key), "2")
+	})
+}
+
+// The write behind the error would run again if go-redis took that error for one to retry.
+func TestNoErrorRepeatsAPipeline(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx := t.Context()
+		for i, text := range []string{"TRYAGAIN x", "LOADING x", "READONLY x", "MASTERDOWN x", "NOREPLICAS x", "ERR max number of clients reached"} {
+			p := c.Pipeline()
+			failed, sum := p.Eval(ctx, "return redis.error_reply(ARGV[1])", []string{key}, text), p.Incr(ctx, key)
+			_, _ = p.Exec(ctx) // each command has its own error
+			expect(t, failed, "ERR ")
+			expect(t, sum, fmt.Sprint(i+1))
+		}
 	})
 }
 

@@ -1,0 +1,118 @@
+package regridredis
+
+import (
+	"crypto/sha1"
+	"encoding/hex"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// command is a command's words. Its methods say what must be known to send it again safely.
+type command []string
+
+type kind uint8
+
+const (
+	write kind = iota // also any unfamiliar command, which is the safe mistake
+	read
+	repeatable
+)
+
+var kinds = func() map[string]kind {
+	byName := map[string]kind{}
+	for name := range strings.FieldsSeq(`get mget strlen getrange substr exists type ttl pttl expiretime pexpiretime
+		getbit bitcount bitpos bitfield_ro eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor`) {
+		byName[name] = read
+	}
+	for name := range strings.FieldsSeq(`hello auth quit reset ping echo select time info exec discard scan dbsize
+		flushall flushdb regrid client cluster config script command function asking readonly readwrite pubsub
+		reg.wait reg.resolve reg.raisefloor`) {
+		byName[name] = repeatable
+	}
+	return byName
+}()
+
+const (
+	// walkTime is how long the commands that visit every slot may take.
+	walkTime   = time.Minute
+	maxScripts = 1024
+)
+
+func (c command) word(position int) string {
+	if position < len(c) {
+		return c[position]
+	}
+	return ""
+}
+
+func (c command) lower(position int) string { return strings.ToLower(c.word(position)) }
+
+// inner returns the command without any ONCE id before it.
+func (c command) inner() command {
+	if c.lower(0) == "once" && len(c) > 2 {
+		return c[2:]
+	}
+	return c
+}
+
+func (c command) isScript() bool { return strings.HasPrefix(c.lower(0), "eval") }
+
+func (c command) kind() kind {
+	if c.isScript() && c.word(2) == "0" {
+		return repeatable
+	}
+	return kinds[c.lower(0)]
+}
+
+func (c command) key() string {
+	if c.isScript() {
+		return c.word(3)
+	}
+	return c.word(1)
+}
+
+// hold returns how long a healthy node may hold the reply back.
+func (c command) hold() time.Duration {
+	switch c.lower(0) {
+	case "reg.wait":
+		millis, _ := strconv.ParseUint(c.word(3), 10, 31)
+		return time.Duration(millis) * time.Millisecond
+	case "dbsize", "flushall", "flushdb", "regrid":
+		return walkTime
+	}
+	return 0
+}
+
+// scripts remembers scripts, since the node that takes over from another may never have seen them.
+type scripts struct {
+	mu      sync.Mutex
+	sources map[string]string
+}
+
+// spellOut turns EVALSHA into EVAL if it can. The two count as one command under an id.
+func (s *scripts) spellOut(c command) {
+	switch name := c.lower(0); {
+	case name == "eval" || name == "eval_ro":
+		s.remember(c.word(1))
+	case name == "script" && c.lower(1) == "load":
+		s.remember(c.word(2))
+	case c.isScript():
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if source, ok := s.sources[c.lower(1)]; ok {
+			c[0], c[1] = strings.Replace(name, "sha", "", 1), source
+		}
+	}
+}
+
+func (s *scripts) remember(source string) {
+	digest := sha1.Sum([]byte(source))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sources == nil || len(s.sources) >= maxScripts {
+		s.sources = map[string]string{}
+	}
+	s.sources[hex.EncodeToString(digest[:])] = strings.Clone(source)
+}

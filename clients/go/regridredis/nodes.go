@@ -1,0 +1,108 @@
+package regridredis
+
+import (
+	"math/rand/v2"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	avoidTime = 5 * time.Second // how long a node that failed is left alone
+	listTime  = time.Minute     // how often the list of nodes is read
+)
+
+// nodes is what all the connections of one client know about the cluster.
+type nodes struct {
+	scripts scripts
+
+	mu            sync.Mutex
+	seeds, listed []string
+	listedAt      time.Time
+	avoidUntil    map[string]time.Time
+	cluster       string
+}
+
+func newNodes(seeds []string) *nodes {
+	return &nodes{seeds: slices.Clone(seeds), avoidUntil: map[string]time.Time{}}
+}
+
+// addSeed returns how many addresses are known.
+func (n *nodes) addSeed(addr string) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !slices.Contains(n.seeds, addr) {
+		n.seeds = append(n.seeds, addr)
+	}
+	return len(n.seeds) + len(n.listed)
+}
+
+// choose prefers home, the node that the client asked for. When that is due for
+// another try, only one connection makes it.
+func (n *nodes) choose(home, current string) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Now()
+	avoided := func(addr string) bool { return n.avoidUntil[addr].After(now) }
+	if !avoided(home) {
+		if _, failed := n.avoidUntil[home]; failed {
+			n.avoidUntil[home] = now.Add(avoidTime)
+		}
+		return home
+	}
+	if current != "" && !avoided(current) {
+		return current
+	}
+	all := slices.Concat(n.seeds, n.listed)
+	switch good := slices.DeleteFunc(slices.Clone(all), avoided); {
+	case len(good) > 0:
+		return good[rand.IntN(len(good))]
+	case current != "":
+		return current
+	}
+	return slices.MinFunc(all, func(a, b string) int { return n.avoidUntil[a].Compare(n.avoidUntil[b]) })
+}
+
+func (n *nodes) failed(addr string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.avoidUntil[addr] = time.Now().Add(avoidTime)
+}
+
+func (n *nodes) answered(addr string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.avoidUntil, addr)
+}
+
+// isOurs reports whether an id is that of the cluster that was reached first.
+func (n *nodes) isOurs(cluster string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cluster == "" {
+		n.cluster = cluster
+	}
+	return cluster == n.cluster
+}
+
+func (n *nodes) stale() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return time.Since(n.listedAt) > listTime
+}
+
+var listedAddr = regexp.MustCompile(` (\S+):(\d+)@`)
+
+// learn takes the reply to CLUSTER NODES.
+func (n *nodes) learn(reply string) {
+	var listed []string
+	for _, match := range listedAddr.FindAllStringSubmatch(reply, -1) {
+		listed = append(listed, net.JoinHostPort(strings.Trim(match[1], "[]"), match[2]))
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.listed, n.listedAt = listed, time.Now()
+}

@@ -1,0 +1,64 @@
+// What must be known of a command to send it again safely.
+import { createHash } from "node:crypto";
+import { text } from "./resp.js";
+
+/** @import { Command } from "./resp.js" */
+
+const READS = new Set(
+  `get mget strlen getrange substr exists type ttl pttl expiretime pexpiretime getbit bitcount bitpos bitfield_ro
+  eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor`.split(/\s+/),
+);
+
+const REPEATABLE = new Set(
+  `hello auth quit reset ping echo select time info exec discard scan dbsize flushall flushdb regrid client cluster config
+  script command function asking readonly readwrite pubsub reg.wait reg.resolve reg.raisefloor
+  subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe`.split(/\s+/),
+);
+
+/** How long the commands that visit every slot may take. */
+const WALK_MS = 60_000;
+const MAX_SCRIPTS = 1024;
+
+/** @param {Command} command */
+export const nameOf = (command, position = 0) => text(command[position]).toLowerCase();
+
+/** Takes a command that it does not know for a write, which is the safe mistake. @param {Command} command */
+export function kindOf(command) {
+  const name = nameOf(command);
+  if (REPEATABLE.has(name) || (name.startsWith("eval") && text(command[2]) === "0")) return "repeatable";
+  return READS.has(name) ? "read" : "write";
+}
+
+/** @param {Command} command @returns {string} */
+export function keyOf(command) {
+  const name = nameOf(command);
+  return name === "once" ? keyOf(command.slice(2)) : text(command[name.startsWith("eval") ? 3 : 1]);
+}
+
+/** Gives the milliseconds for which a healthy node may hold the reply back. @param {Command} command */
+export function holdOf(command) {
+  const name = nameOf(command);
+  if (name === "reg.wait") return Math.min(Math.max(Number(text(command[3])) || 0, 0), 2 ** 30);
+  return ["dbsize", "flushall", "flushdb", "regrid"].includes(name) ? WALK_MS : 0;
+}
+
+/** Remembers scripts, since the node that takes over from another may never have seen them. */
+export class Scripts {
+  /** @type {Map<string, Buffer>} */
+  #sources = new Map();
+
+  /** Turns EVALSHA into EVAL where it can. The two count as one command under an id. @param {Command} command */
+  spellOut(command) {
+    const name = nameOf(command);
+    if (name === "eval" || name === "eval_ro") this.#remember(command[1]);
+    else if (name === "script" && nameOf(command, 1) === "load") this.#remember(command[2]);
+    const source = name.startsWith("evalsha") && this.#sources.get(nameOf(command, 1));
+    return source ? [name.replace("sha", ""), source, ...command.slice(2)] : command;
+  }
+
+  /** @param {Buffer | string} source */
+  #remember(source = "") {
+    if (this.#sources.size >= MAX_SCRIPTS) this.#sources.clear();
+    this.#sources.set(createHash("sha1").update(source).digest("hex"), Buffer.from(source));
+  }
+}

@@ -1,0 +1,74 @@
+"""What must be known of a command to send it again safely."""
+
+import enum
+import hashlib
+
+from ._resp import Command
+
+_READS = frozenset(
+    b"""get mget strlen getrange substr exists type ttl pttl expiretime pexpiretime getbit bitcount bitpos bitfield_ro
+    eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor""".split()
+)
+_REPEATABLE = frozenset(
+    b"""hello auth quit reset ping echo select time info exec discard scan dbsize flushall flushdb regrid client cluster
+    config script command function asking readonly readwrite pubsub reg.wait reg.resolve reg.raisefloor""".split()
+)
+_WALK_SECONDS = 60.0  # how long the commands that visit every slot may take
+_MAX_SCRIPTS = 1024
+
+
+class Kind(enum.Enum):
+    REPEATABLE = enum.auto()
+    READ = enum.auto()
+    WRITE = enum.auto()
+
+
+def word(command: Command, position: int) -> bytes:
+    return command[position] if position < len(command) else b""
+
+
+def name_of(command: Command, position: int = 0) -> bytes:
+    return word(command, position).lower()
+
+
+def kind_of(command: Command) -> Kind:
+    """Take an unfamiliar command for a write, which is the safe mistake."""
+    name = name_of(command)
+    if name in _REPEATABLE or (name.startswith(b"eval") and word(command, 2) == b"0"):
+        return Kind.REPEATABLE
+    return Kind.READ if name in _READS else Kind.WRITE
+
+
+def key_of(command: Command) -> bytes:
+    name = name_of(command)
+    return key_of(command[2:]) if name == b"once" else word(command, 3 if name.startswith(b"eval") else 1)
+
+
+def hold_of(command: Command) -> float:
+    """Return the seconds for which a healthy node may hold the reply back."""
+    name = name_of(command)
+    if name == b"reg.wait" and word(command, 3).isdigit():
+        return min(float(command[3]) / 1000, 1e6)
+    return _WALK_SECONDS if name in (b"dbsize", b"flushall", b"flushdb", b"regrid") else 0
+
+
+class Scripts:
+    """Remembers scripts, since the node that takes over from another may never have seen them."""
+
+    def __init__(self) -> None:
+        self._sources: dict[bytes, bytes] = {}
+
+    def spell_out(self, command: Command) -> Command:
+        """Turn EVALSHA into EVAL if possible. The two count as one command under an id."""
+        name = name_of(command)
+        if name in (b"eval", b"eval_ro"):
+            self._remember(word(command, 1))
+        elif name == b"script" and name_of(command, 1) == b"load":
+            self._remember(word(command, 2))
+        source = self._sources.get(name_of(command, 1)) if name.startswith(b"evalsha") else None
+        return [name.replace(b"sha", b""), source, *command[2:]] if source else command
+
+    def _remember(self, source: bytes) -> None:
+        if len(self._sources) >= _MAX_SCRIPTS:
+            self._sources.clear()
+        self._sources[hashlib.sha1(source, usedforsecurity=False).hexdigest().encode()] = source

@@ -1,0 +1,75 @@
+"""What all the connections of one client know about the cluster."""
+
+import math
+import random
+import re
+import time
+from collections.abc import Iterable
+
+from ._commands import Scripts
+
+Address = tuple[str, int]
+
+_AVOID_SECONDS = 5  # how long a node that failed is left alone
+_LIST_SECONDS = 60  # how often the list of nodes is read
+
+
+def _parse(address: str) -> Address:
+    match = re.fullmatch(r"\[?(.+?)]?:(\d{1,5})", address)
+    if match is None:
+        raise ValueError(f"a node's address must be host:port, not {address!r}")
+    return match[1], int(match[2])
+
+
+class Nodes:
+    """Threads share it without a lock, which a fork could leave held. A race costs an attempt at most."""
+
+    def __init__(self, timeout: float, seeds: Iterable[str]) -> None:
+        if not timeout > 0:
+            raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
+        self.timeout = timeout
+        self.scripts = Scripts()
+        self.seeds = {_parse(seed) for seed in seeds}
+        self._listed: set[Address] = set()
+        self._listed_at = -math.inf
+        self._avoid_until: dict[Address, float] = {}
+        self._cluster = b""
+
+    @property
+    def all(self) -> set[Address]:
+        return self.seeds | self._listed
+
+    def choose(self, home: Address, current: Address | None) -> Address:
+        """Prefer home, the node that the client asked for. When it is due for another try, one connection makes it."""
+        now = time.monotonic()
+        if self._until(home) <= now:
+            if home in self._avoid_until:
+                self.failed(home)
+            return home
+        if current and self._until(current) <= now:
+            return current
+        good = [address for address in self.all if self._until(address) <= now]
+        return random.choice(good) if good else current or min(self.all, key=self._until)
+
+    def _until(self, address: Address) -> float:
+        return self._avoid_until.get(address, -math.inf)
+
+    def failed(self, address: Address) -> None:
+        self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS
+
+    def answered(self, address: Address) -> None:
+        self._avoid_until.pop(address, None)
+
+    def is_ours(self, cluster: bytes) -> bool:
+        """Tell whether an id is that of the cluster that was reached first."""
+        self._cluster = self._cluster or cluster
+        return cluster == self._cluster
+
+    @property
+    def stale(self) -> bool:
+        return time.monotonic() - self._listed_at > _LIST_SECONDS
+
+    def learn(self, reply: bytes) -> None:
+        """Take the reply to CLUSTER NODES."""
+        self._listed = {_parse(address) for address in re.findall(r" (\S+:\d+)@", reply.decode())}
+        self._listed_at = time.monotonic()

@@ -1,0 +1,7 @@
+"""The same as regrid_redis, for the clients of redis.asyncio."""
+
+from ._nonblocking import exactly_once
+from ._registers import AsyncLease as Lease
+from ._registers import AsyncRegisters as Registers
+
+__all__ = ["Lease", "Registers", "exactly_once"]

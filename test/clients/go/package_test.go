@@ -1,0 +1,270 @@
+package clients
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-redis/redis_rate/v10"
+	"github.com/go-redsync/redsync/v4"
+	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
+	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/clients/go/regridredis"
+)
+
+// This file tests the package in clients/go.
+
+const countSource = "return redis.call('INCR', KEYS[1])"
+
+var (
+	count = redis.NewScript(countSource)
+	// slowRate gives nothing back while a test runs.
+	slowRate = redis_rate.Limit{Rate: 1, Period: time.Hour, Burst: 100_000}
+)
+
+type worker struct {
+	client          redis.UniversalClient
+	shared, own     string
+	rounds, longest atomic.Int64
+}
+
+// round adds 1 to each of the worker's keys, in every way.
+func (w *worker) round(ctx context.Context) error {
+	c, registers, number := w.client, regridredis.Registers{Client: w.client}, w.rounds.Load()
+	_, added := registers.Add(ctx, w.shared+"register", 1)
+	_, limited := redis_rate.NewLimiter(c).Allow(ctx, w.shared, slowRate)
+	tx := c.TxPipeline()
+	tx.Incr(ctx, w.shared+"transaction")
+	_, committed := tx.Exec(ctx)
+
+	lock := redsync.New(goredis.NewPool(c)).NewMutex(w.own+"lock", redsync.WithExpiry(time.Hour))
+	locked := lock.TryLock()
+	p := c.Pipeline()
+	before, sum, after := p.Get(ctx, w.own), p.Incr(ctx, w.own), p.Get(ctx, w.own)
+	_, piped := p.Exec(ctx)
+	if piped == nil && (before.Val() != fmt.Sprint(number) || sum.Val() != number+1 || after.Val() != fmt.Sprint(number+1)) {
+		piped = fmt.Errorf("in round %d: %v; %v; %v", number, before, sum, after)
+	}
+	_, unlocked := lock.Unlock()
+	return errors.Join(added, limited, committed, locked, piped, unlocked,
+		c.Incr(ctx, w.shared+"plain").Err(), count.Run(ctx, c, []string{w.shared + "script"}).Err())
+}
+
+func (w *worker) work(t *testing.T, stop *atomic.Bool) {
+	err := w.client.Set(t.Context(), w.own, 0, 0).Err()
+	for ; err == nil && !stop.Load(); w.rounds.Add(1) {
+		began := time.Now()
+		err = w.round(t.Context())
+		w.longest.Store(max(w.longest.Load(), time.Since(began).Milliseconds()))
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCountsAreExactThroughKillsAndFreezes(t *testing.T) {
+	r, password := startRig(t, "-creds", os.Getenv("SECURE_CREDS")), os.Getenv("SECURE_PASSWORD")
+	var workers []*worker
+	for _, addr := range r.addrs[:2] {
+		for _, c := range []redis.UniversalClient{
+			redis.NewClient(regridredis.ExactlyOnce(&redis.Options{Addr: addr, TLSConfig: secureConfig(t), Password: password})),
+			redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{
+				Addrs: []string{addr}, TLSConfig: secureConfig(t), Password: password,
+			})),
+		} {
+			defer c.Close()
+			shared := rand.Text()
+			for range 8 {
+				workers = append(workers, &worker{client: c, shared: shared, own: rand.Text()})
+			}
+		}
+	}
+	var stop atomic.Bool
+	var working sync.WaitGroup
+	for _, w := range workers {
+		working.Go(func() { w.work(t, &stop) })
+	}
+	for _, fault := range []string{"thaw 0", "kill 0", "mend", "freeze 1", "thaw 1"} {
+		r.cause(t, fault)
+		t.Logf("%s: the longest round took %d ms", fault, awaitRounds(t, workers))
+	}
+	stop.Store(true)
+	working.Wait()
+	checkCounts(t, workers)
+}
+
+// awaitRounds waits for more rounds of every worker, and returns the longest's milliseconds.
+func awaitRounds(t *testing.T, workers []*worker) (longest int64) {
+	for _, w := range workers {
+		for goal := w.rounds.Load() + 2; w.rounds.Load() < goal && !t.Failed(); {
+			time.Sleep(time.Millisecond)
+		}
+		longest = max(longest, w.longest.Swap(0))
+	}
+	return longest
+}
+
+func checkCounts(t *testing.T, workers []*worker) {
+	c, rounds := workers[0].client, map[string]int{}
+	for _, w := range workers {
+		rounds[w.shared] += int(w.rounds.Load())
+	}
+	for shared, want := range rounds {
+		for _, way := range []string{"plain", "script", "transaction", "register"} {
+			expect(t, c.Get(t.Context(), shared+way), fmt.Sprint(want))
+		}
+		left, err := redis_rate.NewLimiter(c).AllowN(t.Context(), shared, slowRate, 0)
+		if must(t, err); left.Remaining != slowRate.Burst-want {
+			t.Errorf("the rate limiter counted %d of %d", slowRate.Burst-left.Remaining, want)
+		}
+	}
+}
+
+func connect(t *testing.T, options redis.Options, nodes ...string) *redis.Client {
+	c := redis.NewClient(regridredis.ExactlyOnce(&options, nodes...))
+	t.Cleanup(func() { c.Close() })
+	must(t, c.Ping(t.Context()).Err())
+	return c
+}
+
+func TestEachFaultOnItsOwn(t *testing.T) {
+	r := startRig(t)
+	for name, test := range map[string]func(*testing.T, *rig, *redis.Client, string){
+		"lost replies": lostReplies, "lost script": lostScript, "watch": watchOutlivesItsNode,
+		"order": refusedWriteKeepsItsPlace, "outage": outage, "registers": registersAndLeases, "large": largePipeline,
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer r.cause(t, "mend")
+			test(t, r, connect(t, redis.Options{Addr: r.proxy}), rand.Text())
+		})
+	}
+}
+
+func lostReplies(t *testing.T, r *rig, c *redis.Client, key string) {
+	ctx, p := t.Context(), c.Pipeline()
+	must(t, count.Load(ctx, c).Err())
+	r.cause(t, "deafen")
+	before, first, second, after := p.Get(ctx, key), p.Incr(ctx, key), count.EvalSha(ctx, p, []string{key}), p.Get(ctx, key)
+	_, _ = p.Exec(ctx) // each command has its own error
+	expect(t, before, "redis: nil")
+	expect(t, first, "1")
+	expect(t, second, "2")
+	expect(t, after, "2")
+}
+
+func lostScript(t *testing.T, r *rig, c *redis.Client, key string) {
+	sha := connect(t, redis.Options{Addr: r.addrs[0]}).ScriptLoad(t.Context(), countSource+" -- "+key).Val()
+	r.cause(t, "deafen")
+	expect(t, c.EvalSha(t.Context(), sha, []string{key}), "1")
+}
+
+// guardedIncr increments a watched key, after calling meanwhile.
+func guardedIncr(ctx context.Context, c redis.UniversalClient, key string, meanwhile func()) error {
+	return c.Watch(ctx, func(tx *redis.Tx) error {
+		meanwhile()
+		_, err := tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Incr(ctx, key).Err() })
+		return err
+	}, key)
+}
+
+func watchOutlivesItsNode(t *testing.T, r *rig, c *redis.Client, key string) {
+	ctx := t.Context()
+	must(t, guardedIncr(ctx, c, key, func() { r.cause(t, "deafen") }))
+	if err := guardedIncr(ctx, c, key, func() { c.Incr(ctx, key) }); !errors.Is(err, redis.TxFailedErr) {
+		t.Errorf("after a change: %v", err)
+	}
+	conn := c.Conn()
+	defer conn.Close()
+	expect(t, conn.Do(ctx, "WATCH", key, "other"), "ERR ")
+	expect(t, conn.Do(ctx, "MULTI"), "OK")
+	expect(t, conn.Do(ctx, "INCR", key), "QUEUED")
+	expect(t, conn.Do(ctx, "EXEC"), "EXECABORT ")
+	expect(t, c.Get(ctx, key), "2")
+}
+
+func refusedWriteKeepsItsPlace(t *testing.T, r *rig, c *redis.Client, key string) {
+	ctx, p := t.Context(), c.Pipeline()
+	for i, refusal := range []string{"TRYAGAIN busy", "NOTAPPLIED the id came too late and is closed; use one later than 5"} {
+		r.cause(t, "refuse "+refusal)
+		sum, after := p.Incr(ctx, key), p.Get(ctx, key)
+		_, err := p.Exec(ctx)
+		must(t, err)
+		expect(t, sum, fmt.Sprint(i+1))
+		expect(t, after, fmt.Sprint(i+1))
+	}
+	for _, refusal := range []string{"TRYAGAIN busy", "UNKNOWN perhaps"} {
+		r.cause(t, "refuse "+refusal)
+		first, second := p.Set(ctx, key, "first", 0), p.Set(ctx, key, "second", 0)
+		_, _ = p.Exec(ctx) // each command has its own error
+		expect(t, first, "ERR TRYAGAIN ")
+		expect(t, second, "OK")
+		expect(t, c.Get(ctx, key), "second")
+	}
+}
+
+// outage wants true errors, and no write to another cluster.
+func outage(t *testing.T, r *rig, _ *redis.Client, key string) {
+	c := connect(t, redis.Options{Addr: r.proxy}, addr("OPEN_PORT")).WithTimeout(300 * time.Millisecond)
+	r.cause(t, "deafen")
+	expect(t, c.Incr(t.Context(), key), "UNKNOWN ")
+	for node := range 3 {
+		r.cause(t, fmt.Sprint("kill ", node))
+	}
+	expect(t, c.Incr(t.Context(), key), "ERR CLUSTERDOWN ")
+}
+
+func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
+	ctx, registers := t.Context(), regridredis.Registers{Client: c}
+	set, err := registers.Set(ctx, key, 10, "IFVER", 0)
+	must(t, err)
+	want := func(applied bool, changes, number int64, value string) func(regridredis.Result, error) {
+		return func(got regridredis.Result, err error) {
+			t.Helper()
+			if must(t, err); got != (regridredis.Result{Applied: applied, Version: set.Version + changes, Number: number, Value: value}) {
+				t.Errorf("got %+v after %+v", got, set)
+			}
+		}
+	}
+	want(false, 0, 10, "")(registers.Add(ctx, key, 5, "MAX", 12))
+	want(true, 1, 0, "")(registers.Patch(ctx, key, 1, "1"))
+	want(false, 1, 0, "11")(registers.Wait(ctx, key, set.Version))
+	want(false, 1, 0, "11")(registers.Get(ctx, key))
+	want(true, 2, 0, "")(registers.Delete(ctx, key))
+
+	r.cause(t, "deafen")
+	lease, err := registers.Acquire(ctx, key, "me", time.Minute)
+	if must(t, err); lease.Remaining() == 0 || lease.Remaining() > time.Minute-400*time.Millisecond {
+		t.Errorf("%v remains, but the stopwatch should count from the first attempt", lease.Remaining())
+	}
+	if other, err := registers.Acquire(ctx, key, "other", time.Minute); other != nil || err != nil {
+		t.Errorf("a held lease gave %v, %v", other, err)
+	}
+	if held, err := lease.Renew(ctx, time.Hour); !held || lease.Remaining() < time.Minute {
+		t.Errorf("renewal: %v", err)
+	}
+	if held, err := lease.Release(ctx); !held || lease.Remaining() != 0 {
+		t.Errorf("release: %v", err)
+	}
+}
+
+func largePipeline(t *testing.T, r *rig, _ *redis.Client, key string) {
+	ctx, p, large := t.Context(), connect(t, redis.Options{Addr: r.addrs[0], Protocol: 2}).Pipeline(), strings.Repeat("x", 1<<20)
+	p.Set(ctx, key, large, 0)
+	old := p.GetDel(ctx, key)
+	for range 3000 {
+		p.Incr(ctx, key)
+	}
+	sum := p.Get(ctx, key)
+	_, err := p.Exec(ctx)
+	must(t, err)
+	expect(t, old, large)
+	expect(t, sum, "3000")
+}

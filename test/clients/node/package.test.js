@@ -1,0 +1,208 @@
+// Tests the package in clients/javascript, as installed. ../run.sh runs it.
+import assert from "node:assert/strict";
+import { createHash, randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import IORedis from "ioredis";
+import { RateLimiterRedis } from "rate-limiter-flexible";
+import { createClient, createCluster, WatchError } from "redis";
+import { Mutex } from "redis-semaphore";
+import * as forIORedis from "regrid-redis/ioredis";
+import * as forNodeRedis from "regrid-redis/node-redis";
+import { startRig } from "./rig.js";
+
+const host = "127.0.0.1";
+const ca = readFileSync(process.env.SECURE_CA);
+const password = process.env.SECURE_PASSWORD;
+const keyPrefix = "app:";
+const script = "return redis.call('INCR', KEYS[1])";
+
+function onIORedis(t, client) {
+  t.after(() => client.disconnect());
+  client.defineCommand("count", { numberOfKeys: 1, lua: script });
+  const values = (results) => results.map(([error, value]) => error ?? value);
+  return {
+    client,
+    registers: forIORedis.registers(client),
+    limiter: new RateLimiterRedis({ storeClient: client, points: 1e9, duration: 3600 }),
+    script: (key) => client.count(key),
+    pipeline: async (key) => values(await client.pipeline().get(key).incr(key).get(key).exec()),
+    transaction: async (key) => values(await client.multi().incr(key).expire(key, 3600).exec()),
+    async lock(key) {
+      const mutex = new Mutex(client, key, { lockTimeout: 600_000, acquireAttemptsLimit: 1, acquireTimeout: 600_000 });
+      await mutex.acquire();
+      await mutex.release();
+    },
+  };
+}
+
+async function onNodeRedis(t, client) {
+  t.after(() => client.destroy());
+  await client.connect();
+  return {
+    client,
+    registers: forNodeRedis.registers(client),
+    limiter: new RateLimiterRedis({ storeClient: client, useRedisPackage: true, points: 1e9, duration: 3600 }),
+    script: (key) => client.eval(script, { keys: [key] }),
+    pipeline: (key) => client.multi().get(key).incr(key).get(key).execAsPipeline(),
+    transaction: (key) => client.multi().incr(key).expire(key, 3600).exec(),
+  };
+}
+
+async function secureClients(t, port) {
+  const io = { tls: { ca }, password };
+  const socket = { tls: true, ca };
+  const cluster = { rootNodes: [{ socket: { host, port } }], defaults: { socket, password }, keyPrefix };
+  return [
+    onIORedis(t, new IORedis(port, host, forIORedis.exactlyOnce({ ...io, keyPrefix }))),
+    onIORedis(t, new IORedis.Cluster([{ host, port }], forIORedis.exactlyOnce({ redisOptions: io, keyPrefix }))),
+    await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce({ url: `rediss://${host}:${port}`, socket, password, keyPrefix }))),
+    await onNodeRedis(t, createCluster(forNodeRedis.exactlyOnce(cluster))),
+  ];
+}
+
+/** Adds 1 to each of its keys in every way. The round's number is what the worker's own key must hold. */
+async function round(grid, shared, own, number) {
+  await grid.client.incr(`${shared}:plain`);
+  await grid.script(`${shared}:script`);
+  await grid.transaction(`${shared}:transaction`);
+  await grid.registers.add(`${shared}:register`, 1);
+  await grid.limiter.consume(shared);
+  assert.deepEqual(await grid.pipeline(own), [number ? String(number) : null, number + 1, String(number + 1)]);
+  assert.ok(await (await grid.registers.acquire(`${own}:lease`, "me", 600_000)).release());
+  await grid.lock?.(own);
+}
+
+test("counts are exact through kills and freezes", async (t) => {
+  const rig = await startRig(t, "-creds", process.env.SECURE_CREDS);
+  const grids = [...(await secureClients(t, rig.ports[0])), ...(await secureClients(t, rig.ports[1]))];
+  const workers = grids.flatMap((grid, i) => Array.from({ length: 8 }, () => ({ grid, shared: `c${i}`, rounds: 0 })));
+  let [running, longest] = [true, 0];
+  t.after(() => (running = false));
+  const work = Promise.all(
+    workers.map(async (worker) => {
+      for (const own = randomUUID(); running; worker.rounds++) {
+        const began = performance.now();
+        await round(worker.grid, worker.shared, own, worker.rounds);
+        longest = Math.max(longest, performance.now() - began);
+      }
+    }),
+  );
+  for (const fault of ["thaw 0", "kill 0", "mend", "freeze 1", "thaw 1"]) {
+    await Promise.race([work, rig.cause(fault)]);
+    const goals = workers.map((worker) => worker.rounds + 3);
+    while (workers.some((worker, i) => worker.rounds < goals[i])) await Promise.race([work, sleep(10)]);
+    t.diagnostic(`${fault}: the longest round took ${Math.round(longest)} ms`);
+    longest = 0;
+  }
+  running = false;
+  await work;
+  for (const [i, grid] of grids.entries()) {
+    const rounds = workers.filter((worker) => worker.grid === grid).reduce((sum, worker) => sum + worker.rounds, 0);
+    for (const way of ["plain", "script", "transaction", "register"]) {
+      assert.equal(await grid.client.get(`c${i}:${way}`), String(rounds), `client ${i}, ${way}`);
+    }
+    assert.equal((await grid.limiter.get(`c${i}`)).consumedPoints, rounds);
+  }
+});
+
+test("each fault on its own", async (t) => {
+  const rig = await startRig(t);
+  const direct = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce({ socket: { host, port: rig.ports[2] } })));
+  const check = (name, body, settings) =>
+    t.test(name, async (t) => {
+      const grid = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce({ socket: { host, port: rig.proxy } }, settings)));
+      await grid.client.ping();
+      await body(grid, randomUUID(), t);
+      await rig.cause("mend");
+    });
+
+  await check("lost replies are the first replies", async (grid, key) => {
+    const sha = await grid.client.scriptLoad(script);
+    await rig.cause("deafen");
+    const replies = [grid.pipeline(key), grid.client.evalSha(sha, { keys: [key] }), grid.transaction(key), grid.client.get(key)];
+    assert.deepEqual(await Promise.all(replies), [[null, 1, "1"], 2, [3, 1], "3"]);
+  });
+
+  await check("a script that only the lost node knew is resolved", async (grid, key, t) => {
+    const source = `${script} -- ${key}`;
+    const loader = await onNodeRedis(t, createClient({ socket: { host, port: rig.ports[0] } }));
+    await loader.client.scriptLoad(source);
+    await rig.cause("deafen");
+    assert.equal(await grid.client.evalSha(createHash("sha1").update(source).digest("hex"), { keys: [key] }), 1);
+  });
+
+  await check("a watch outlives its node", async (grid, key) => {
+    await grid.client.watch(key);
+    await rig.cause("deafen");
+    assert.deepEqual(await grid.transaction(key), [1, 1]);
+    await grid.client.watch(key);
+    await direct.client.incr(key);
+    await assert.rejects(grid.transaction(key), WatchError);
+    await assert.rejects(grid.client.watch([key, "other"]));
+    await assert.rejects(grid.transaction(key), /EXECABORT/);
+    assert.equal(await grid.client.get(key), "2");
+  });
+
+  await check("a refused write keeps its place", async (grid, key) => {
+    for (const [i, refusal] of ["TRYAGAIN busy", "NOTAPPLIED the id came too late and is closed; use one later than 5"].entries()) {
+      await rig.cause(`refuse ${refusal}`);
+      assert.deepEqual(await Promise.all([grid.client.incr(key), grid.client.get(key)]), [i + 1, String(i + 1)]);
+    }
+    for (const refusal of ["TRYAGAIN busy", "UNKNOWN perhaps"]) {
+      await rig.cause(`refuse ${refusal}`);
+      const [first, second] = await Promise.allSettled([grid.client.set(key, "first"), grid.client.set(key, "second")]);
+      assert.match(first.reason.message, /^ERR TRYAGAIN /);
+      assert.deepEqual([second.value, await grid.client.get(key)], ["OK", "second"]);
+    }
+  });
+
+  const otherCluster = { timeout: 100, nodes: [`${host}:${process.env.OPEN_PORT}`] };
+  await check(
+    "an outage gives true errors, and no write to another cluster",
+    async (grid, key) => {
+      await rig.cause("deafen");
+      await assert.rejects(grid.client.incr(key), /UNKNOWN /);
+      for (const node of [0, 1, 2]) await rig.cause(`kill ${node}`);
+      for (let i = 0; i < 3; i++) await assert.rejects(grid.client.incr(key), /ERR CLUSTERDOWN /);
+    },
+    otherCluster,
+  );
+
+  await check("registers and leases", async ({ registers }, key) => {
+    const { version } = await registers.set(key, "10", { ifVersion: 0, ttl: 600_000 });
+    assert.deepEqual(await registers.add(key, 5, { max: 12 }), { applied: false, version, number: 10 });
+    const patched = await registers.patch(key, 1, "1", { ifVersion: version });
+    assert.deepEqual(await registers.wait(key, version, 60_000), { version: patched.version, value: "11" });
+    assert.equal((await registers.delete(key, { ifVersion: version })).applied, false);
+    assert.equal((await registers.delete(key)).applied, true);
+    assert.deepEqual(await registers.get(key), { version: 0, value: null });
+
+    await rig.cause("deafen");
+    const lease = await registers.acquire(key, "me", 60_000);
+    assert.ok(lease.remaining() > 0 && lease.remaining() < 59_600, "the stopwatch counts from the first attempt");
+    assert.equal(await registers.acquire(key, "other", 60_000), null);
+    assert.ok((await lease.renew(600_000)) && lease.remaining() > 60_000);
+    await registers.delete(key);
+    assert.deepEqual([await lease.renew(600_000), lease.remaining(), await lease.release()], [false, 0, false]);
+  });
+
+  await t.test("connections end as usual", async (t) => {
+    const { client } = onIORedis(t, new IORedis(rig.ports[0], host, forIORedis.exactlyOnce()));
+    const [key, large] = [randomUUID(), "x".repeat(1 << 20)];
+    await client.set(key, large);
+    assert.equal(await client.getdel(key), large);
+    const counted = Promise.all(Array.from({ length: 3000 }, () => client.incr(key)));
+    client.disconnect(true);
+    assert.equal((await counted).at(-1), 3000);
+    assert.equal(await client.get(key), "3000");
+    assert.equal(await client.quit(), "OK");
+
+    await rig.cause("kill 0");
+    const options = { socket: { host, port: rig.ports[0], reconnectStrategy: false } };
+    await assert.rejects(createClient(forNodeRedis.exactlyOnce(options)).on("error", () => {}).connect(), /ECONNREFUSED/);
+    const seeded = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce(options, { nodes: [`${host}:${rig.ports[1]}`] })));
+    assert.equal(await seeded.client.get(key), "3000");
+  });
+});

@@ -1,0 +1,218 @@
+"""Tests the package in clients/python, as installed. ../run.sh runs it."""
+
+import asyncio
+import os
+import subprocess
+import time
+import unittest
+import uuid
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import limits
+import redis
+import redis.asyncio
+import regrid_redis
+import regrid_redis.asyncio
+
+HOST = "127.0.0.1"
+SCRIPT = "return redis.call('INCR', KEYS[1])"
+SECURE = {"ssl": True, "ssl_ca_certs": os.environ["SECURE_CA"], "password": os.environ["SECURE_PASSWORD"]}
+RATE = limits.RateLimitItemPerDay(10**9)
+
+
+class Rig:
+    """Runs ../rig."""
+
+    def __init__(self, *flags: str) -> None:
+        self.process = subprocess.Popen([os.environ["RIG"], *flags], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        *self.ports, self.proxy = (int(address.split(":")[1]) for address in self.process.stdout.readline().split())
+
+    def cause(self, fault: str) -> None:
+        print(fault, file=self.process.stdin, flush=True)
+        assert self.process.stdout.readline() == "ok\n"
+
+    def stop(self) -> None:
+        self.process.communicate()
+
+
+def blocking_round(client: redis.Redis, shared: str, own: str) -> list:
+    """Add 1 to each key in every way, and return what a pipeline saw of the worker's own."""
+    registers = regrid_redis.Registers(client)
+    client.incr(shared + "plain")
+    client.register_script(SCRIPT)([shared + "script"])
+    client.pipeline(transaction=True).incr(shared + "transaction").expire(shared + "transaction", 3600).execute()
+    registers.add(shared + "register", 1)
+    assert registers.acquire(own + "lease", "me", 600).release()
+    with client.lock(own + "lock", timeout=600, blocking=False):
+        return client.pipeline(transaction=False).get(own).incr(own).get(own).execute()
+
+
+async def async_round(client: redis.asyncio.Redis, shared: str, own: str) -> list:
+    registers = regrid_redis.asyncio.Registers(client)
+    await client.incr(shared + "plain")
+    await client.register_script(SCRIPT)([shared + "script"])
+    await client.pipeline(transaction=True).incr(shared + "transaction").expire(shared + "transaction", 3600).execute()
+    await registers.add(shared + "register", 1)
+    assert await (await registers.acquire(own + "lease", "me", 600)).release()
+    async with client.lock(own + "lock", timeout=600, blocking=False):
+        return await client.pipeline(transaction=False).get(own).incr(own).get(own).execute()
+
+
+@dataclass
+class Worker:
+    shared: str
+    run_round: Callable[[str, str], Awaitable[list]]
+    rounds: int = 0
+    longest: float = 0
+    running: bool = True
+
+    async def work(self) -> None:
+        own = uuid.uuid4().hex
+        while self.running:
+            began, number = time.monotonic(), self.rounds
+            seen = await self.run_round(self.shared, own)
+            assert seen == [b"%d" % number if number else None, number + 1, b"%d" % (number + 1)], (seen, number)
+            self.rounds, self.longest = number + 1, max(self.longest, time.monotonic() - began)
+
+
+class Faults(unittest.IsolatedAsyncioTestCase):
+    def workers_at(self, port: int) -> list[Worker]:
+        rounds = []
+        for kind in redis.Redis, redis.RedisCluster:
+            client = self.enterContext(regrid_redis.exactly_once(kind(HOST, port, **SECURE)))
+            rounds.append(lambda *keys, client=client: asyncio.to_thread(blocking_round, client, *keys))
+        for kind in redis.asyncio.Redis, redis.asyncio.RedisCluster:
+            client = regrid_redis.asyncio.exactly_once(kind(host=HOST, port=port, **SECURE))
+            self.addAsyncCleanup(client.aclose)
+            rounds.append(lambda *keys, client=client: async_round(client, *keys))
+        return [Worker(f"{port}:{i}:", run_round) for i, run_round in enumerate(rounds) for _ in range(2)]
+
+    async def test_counts_are_exact_through_kills_and_freezes(self) -> None:
+        asyncio.get_running_loop().set_debug(False)
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(16))
+        rig = Rig("-creds", os.environ["SECURE_CREDS"])
+        self.addCleanup(rig.stop)
+        workers = self.workers_at(rig.ports[0]) + self.workers_at(rig.ports[1])
+        async with asyncio.TaskGroup() as tasks:
+            for worker in workers:
+                tasks.create_task(worker.work())
+            for fault in "thaw 0", "kill 0", "mend", "freeze 1", "thaw 1":
+                await asyncio.to_thread(rig.cause, fault)
+                for worker, goal in [(worker, worker.rounds + 3) for worker in workers]:
+                    while worker.rounds < goal:
+                        await asyncio.sleep(0.01)
+                print(f"{fault}: the longest round took {max(worker.longest for worker in workers):.3f} s")
+                for worker in workers:
+                    worker.longest = 0
+            for worker in workers:
+                worker.running = False
+        reader = self.enterContext(redis.Redis(HOST, rig.ports[2], **SECURE))
+        for shared in {worker.shared for worker in workers}:
+            rounds = sum(worker.rounds for worker in workers if worker.shared == shared)
+            for way in "plain", "script", "transaction", "register":
+                self.assertEqual(int(reader.get(shared + way)), rounds, shared + way)
+
+
+class EachFault(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.rig = Rig()
+        cls.addClassCleanup(cls.rig.stop)
+
+    def setUp(self) -> None:
+        self.addCleanup(self.rig.cause, "mend")
+        self.key = uuid.uuid4().hex
+        self.client = self.connect(self.rig.proxy)
+
+    def connect(self, port: int, **settings: object) -> redis.Redis:
+        client = self.enterContext(regrid_redis.exactly_once(redis.Redis(HOST, port, protocol=3), **settings))
+        client.ping()
+        return client
+
+    def test_lost_replies_are_the_first_replies(self) -> None:
+        key, sha = self.key, self.client.script_load(SCRIPT)
+        self.rig.cause("deafen")
+        pipeline = self.client.pipeline(transaction=False).get(key).incr(key).get(key).evalsha(sha, 1, key).get(key)
+        self.assertEqual(pipeline.execute(), [None, 1, b"1", 2, b"2"])
+
+    def test_a_script_that_only_the_lost_node_knew_is_resolved(self) -> None:
+        sha = self.connect(self.rig.ports[0]).script_load(f"{SCRIPT} -- {self.key}")
+        self.rig.cause("deafen")
+        self.assertEqual(self.client.evalsha(sha, 1, self.key), 1)
+
+    def test_a_rate_limiter_counts_once(self) -> None:
+        storage = limits.storage.RedisStorage("redis://", connection_pool=self.client.connection_pool)
+        limiter = limits.strategies.FixedWindowRateLimiter(storage)
+        self.assertTrue(limiter.hit(RATE, self.key))
+        self.rig.cause("deafen")
+        self.assertTrue(limiter.hit(RATE, self.key))
+        self.assertEqual(limiter.get_window_stats(RATE, self.key).remaining, RATE.amount - 2)
+
+    def test_a_watch_outlives_its_node(self) -> None:
+        pipeline = self.enterContext(self.client.pipeline())
+        pipeline.watch(self.key)
+        pipeline.multi()
+        self.rig.cause("deafen")
+        self.assertEqual(pipeline.incr(self.key).execute(), [1])
+        pipeline.watch(self.key)
+        pipeline.multi()
+        self.connect(self.rig.ports[2]).incr(self.key)
+        self.assertRaises(redis.WatchError, pipeline.incr(self.key).execute)
+        self.assertRaises(redis.ResponseError, pipeline.watch, self.key, "other")
+        self.assertRaises(redis.exceptions.ExecAbortError, pipeline.incr(self.key).execute)
+        self.assertEqual(self.client.get(self.key), b"2")
+
+    def test_a_refused_write_keeps_its_place(self) -> None:
+        key, pipeline = self.key, self.client.pipeline(transaction=False)
+        for count, refusal in enumerate(
+            ["TRYAGAIN busy", "NOTAPPLIED the id came too late and is closed; use one later than 5"], 1
+        ):
+            self.rig.cause(f"refuse {refusal}")
+            self.assertEqual(pipeline.incr(key).get(key).execute(), [count, b"%d" % count])
+        for refusal in "TRYAGAIN busy", "UNKNOWN perhaps":
+            self.rig.cause(f"refuse {refusal}")
+            first, second = pipeline.set(key, "first").set(key, "second").execute(raise_on_error=False)
+            self.assertEqual((str(first)[:9], second, self.client.get(key)), ("TRYAGAIN ", True, b"second"))
+
+    def test_an_outage_gives_true_errors_and_no_write_to_another_cluster(self) -> None:
+        client = self.connect(self.rig.proxy, timeout=0.1, nodes=[f"{HOST}:{os.environ['OPEN_PORT']}"])
+        self.rig.cause("deafen")
+        self.assertRaisesRegex(redis.ResponseError, "^UNKNOWN ", client.incr, self.key)
+        for node in range(3):
+            self.rig.cause(f"kill {node}")
+        for _ in range(3):
+            self.assertRaisesRegex(redis.ResponseError, "^CLUSTERDOWN ", client.incr, self.key)
+
+    def test_registers_and_leases(self) -> None:
+        key, registers = self.key, regrid_redis.Registers(self.client)
+        version = registers.set(key, "10", if_version=0, ttl=600).version
+        self.assertEqual(registers.add(key, 5, maximum=12), (False, version, 10))
+        patched = registers.patch(key, 1, "1", if_version=version)
+        self.assertEqual(registers.wait(key, version, 60), (patched.version, b"11"))
+        self.assertFalse(registers.delete(key, if_version=version).applied)
+        self.assertTrue(registers.delete(key).applied)
+        self.assertEqual(registers.get(key), (0, None))
+
+        self.rig.cause("deafen")
+        lease = registers.acquire(key, "me", 60)
+        self.assertTrue(0 < lease.remaining() < 59.6, "the stopwatch counts from the first attempt")
+        self.assertIsNone(registers.acquire(key, "other", 60))
+        self.assertTrue(lease.renew(600) and lease.remaining() > 60)
+        registers.delete(key)
+        self.assertEqual((lease.renew(600), lease.remaining(), lease.release()), (False, 0, False))
+
+    def test_a_client_that_was_in_use_and_large_pipelines(self) -> None:
+        client = self.enterContext(redis.Redis(HOST, self.rig.ports[0], single_connection_client=True))
+        self.assertRaisesRegex(redis.ResponseError, "requires an id", client.incr, self.key)
+        large = b"x" * (1 << 20)
+        self.assertTrue(regrid_redis.exactly_once(client).set(self.key, large))
+        pipeline = client.pipeline(transaction=False).getdel(self.key)
+        for _ in range(3000):
+            pipeline.incr(self.key)
+        self.assertEqual(pipeline.execute(), [large, *range(1, 3001)])
+
+
+if __name__ == "__main__":
+    unittest.main()
