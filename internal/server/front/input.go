@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // Received runs the commands that data completes. Mostly it holds whole ones, which
@@ -43,10 +44,18 @@ func (s *session) hasCommand() bool { return len(s.input) > 0 && len(s.input) >=
 func (s *session) run(input []byte) {
 	s.need = 0
 	for len(input) > 0 && !s.stalled() && !s.leaving {
+		if s.skipper.Active() {
+			input = s.skip(input)
+			if s.skipper.Active() {
+				s.need = len(input) + 1
+				break
+			}
+			continue
+		}
 		args, size, err := s.worker.parser.Parse(input)
 		switch {
 		case err != nil:
-			s.fail("ERR " + err.Error())
+			input = s.refuseInput(input, "ERR "+err.Error())
 		case s.role == creds.NoRole && size > maxGuestBytes:
 			s.fail("ERR Protocol error: unauthenticated command is too long")
 		case size > len(input):
@@ -60,6 +69,30 @@ func (s *session) run(input []byte) {
 		}
 	}
 	s.keep(input)
+}
+
+// refuseInput answers a command that cannot be parsed, and returns what follows its
+// header. The connection goes on if the command is merely too large.
+func (s *session) refuseInput(input []byte, text string) []byte {
+	s.worker.counters.commands++
+	header := s.skipper.Start(input)
+	switch {
+	case header == 0 || s.role == creds.NoRole:
+		s.fail(text)
+	case resp.MayBeNamed(input[header:], "watch"):
+		s.refuseWatch(text)
+	default:
+		s.refuse(text)
+	}
+	return input[header:]
+}
+
+func (s *session) skip(input []byte) []byte {
+	used, err := s.skipper.Skip(input)
+	if err != nil {
+		s.leave() // the command has had its reply
+	}
+	return input[used:]
 }
 
 func (s *session) keep(rest []byte) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // session is one client's connection, and its poll.Handler. Its socket's lock guards it.
@@ -23,8 +24,9 @@ type session struct {
 	finished finishedCalls
 	held     atomic.Int64
 
-	input []byte // received but not yet run
-	need  int    // the length of input at which its first command may be whole
+	input   []byte // received but not yet run
+	need    int    // the length of input at which its first command may be whole
+	skipper resp.Skipper
 
 	arrivals arrivals
 	demand   demand // what counts toward the server's load

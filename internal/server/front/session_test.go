@@ -65,11 +65,11 @@ func writeInPieces(t *testing.T, w io.Writer, stream []byte, random *rand.Rand) 
 func TestBadInputGetsAnErrorAfterEarlierReplies(t *testing.T) {
 	eachVariant(t, Config{}, func(_ *testing.T, r *rig) {
 		for input, want := range map[string]string{
-			"*1\r\n:1\r\n":                       "-ERR Protocol error: expected '$', got ':'",
-			"*99999999\r\n":                      "-ERR Protocol error: invalid multibulk length...",
-			"POST / HTTP/1.1\r\nDEL k\r\n":       "-ERR this port speaks the Redis protocol, not HTTP",
-			strings.Repeat("x", resp.MaxInline):  "-ERR Protocol error: too big inline request",
-			"*1\r\n$99999999\r\nand so it goes ": "-ERR Protocol error: invalid bulk length...",
+			"*1\r\n:1\r\n":                        "-ERR Protocol error: expected '$', got ':'",
+			"*99999999\r\n":                       "-ERR Protocol error: invalid multibulk length...",
+			"POST / HTTP/1.1\r\nDEL k\r\n":        "-ERR this port speaks the Redis protocol, not HTTP",
+			strings.Repeat("x", resp.MaxInline):   "-ERR Protocol error: too big inline request",
+			"*1\r\n$999999999\r\nand so it goes ": "-ERR Protocol error: invalid bulk length...",
 		} {
 			c := r.dial()
 			c.sendRaw(encode("GET a") + input)
