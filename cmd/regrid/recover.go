@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
 type recoverCmd struct {
@@ -23,7 +24,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stuck, err := client.Recover(ctx, printRecovery)
+	return failIfStuck(client.Recover(ctx, printRecovery))
+}
+
+func failIfStuck(stuck *status.Status, err error) error {
 	if stuck != nil {
 		return errors.Join(stuck.Render(os.Stdout, false), errors.New("some slots still have no owner"))
 	}

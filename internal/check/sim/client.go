@@ -183,7 +183,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 		c.logf("client sends to %v on %d.%d: %s id %d resolve=%t %+v", conn.to, conn.id, conn.sent, o.key.name, o.number, resolve, o.Command)
 	}
 	conn.to.attempts = append(conn.to.attempts, a)
-	conn.to.input(func() { conn.to.core.Submit(&a.request) })
+	conn.to.submit(&a.request)
 	return a
 }
 

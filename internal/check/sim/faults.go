@@ -31,7 +31,11 @@ var faults = []fault{
 	{"link-reset", (*machine).resetLinks},
 	{"slow-routes", (*machine).slowRoutes},
 	{"congestion", (*machine).congest},
-	{"old-disk", (*machine).restoreBackup},
+	{"old-disk", (*machine).revertVolume},
+	{"old-disk-under-marker", (*machine).revertUnderMarker},
+	{"copied-disk", (*machine).restoreCopy},
+	{"overwritten-disk", (*machine).overwriteFile},
+	{"wiped-disk", (*machine).wipeFile},
 	{"damaged-disk", (*machine).damageDisk},
 	{"empty-disk", (*machine).replaceDisk},
 	{"twin", (*machine).startTwin},
@@ -42,6 +46,8 @@ var faults = []fault{
 	{"clock-jump", (*machine).jumpClock},
 	{"move", (*machine).move},
 	{"move", (*machine).move},
+	{"resume", (*machine).orderResume},
+	{"recover", (*machine).orderRecover},
 }
 
 // maxFaults keeps ambushes, which cause further ambushes, from taking over.
@@ -52,13 +58,13 @@ func (w *world) breakThings() {
 		return
 	}
 	w.after(w.between(w.profile.faultGap/30, 4*w.profile.faultGap), w.breakThings)
-	w.backUp(pick(w.rng, w.machines...), 0.4)
+	w.perhapsBackUp(pick(w.rng, w.machines...), 0.4)
 	w.strike(w.pickTarget())
 }
 
-func (w *world) backUp(m *machine, chance float64) {
+func (w *world) perhapsBackUp(m *machine, chance float64) {
 	if w.chance(chance) {
-		m.backups = append(m.backups, m.file.Clone())
+		m.backUp()
 	}
 }
 
@@ -87,12 +93,16 @@ func (w *world) later(repair func()) {
 	w.after(w.between(w.profile.outage/100, w.profile.outage), repair)
 }
 
-// heal ends all faults, and does what an operator would about lost disks.
-func (w *world) heal() {
-	w.logf("HEAL")
+func (w *world) endFaults() {
 	for i := 0; i < len(w.repairs); i++ {
 		w.repairs[i]()
 	}
+}
+
+// heal ends all faults, and does what an operator would about lost disks.
+func (w *world) heal() {
+	w.logf("HEAL")
+	w.endFaults()
 	for _, m := range w.machines {
 		m.clock.frozen = false
 		m.boot()
@@ -192,71 +202,6 @@ func (m *machine) slowRoutes() {
 func (m *machine) congest() {
 	m.net.frameCost = m.between(200*time.Microsecond, 10*time.Millisecond)
 	m.later(func() { m.net.frameCost = 0 })
-}
-
-// stop ends the process, with or without its machine.
-func (m *machine) stop() {
-	if m.chance(0.5) {
-		m.crash()
-	} else {
-		m.losePower()
-	}
-}
-
-func (m *machine) restoreBackup() {
-	if m.mayImpair(m) {
-		m.stop()
-		m.file = pick(m.rng, m.backups...).Clone()
-	}
-}
-
-func (m *machine) damageDisk() {
-	if !m.mayImpair(m) {
-		return
-	}
-	m.stop()
-	m.file = m.file.Clone()
-	size, _ := m.file.Size()
-	if size == 0 || m.chance(0.3) {
-		_ = m.file.Truncate(m.rng.Int64N(size/extentSize+1) * extentSize) // a clone has no fault
-		return
-	}
-	for range 1 + m.rng.IntN(20) {
-		m.file.Flip(m.rng.Int64N(size)&^0xf00, 1<<m.rng.IntN(8)) // commits start their blocks
-	}
-}
-
-// replaceDisk gives the machine a new node, which takes the old one's places.
-func (m *machine) replaceDisk() {
-	if len(m.machines) > m.profile.nodes || !m.mayImpair(m) {
-		return
-	}
-	m.stop()
-	m.gone = append(m.gone, m.id)
-	m.ids = slices.DeleteFunc(m.ids, m.isGone)
-	m.id, m.file, m.backups = m.newID(), &fakedisk.File{}, []*fakedisk.File{{}}
-	m.name = nodeName(m.id)
-	m.later(func() { m.replace(m.isGone) })
-	if m.chance(0.5) {
-		m.later(m.declareLosses)
-	}
-}
-
-// startTwin runs a copy of the disk on another machine, until one of them is
-// taken away.
-func (m *machine) startTwin() {
-	if len(m.machines) > m.profile.nodes || !m.mayImpair(m) {
-		return
-	}
-	twin := m.addMachine(m.id, pick(m.rng, m.file, pick(m.rng, m.backups...)).Clone())
-	twin.name = m.name + "'"
-	twin.boot()
-	m.later(func() {
-		loser := pick(m.rng, twin, twin, m)
-		loser.kill(false)
-		loser.scrapped = true
-		m.machines = slices.DeleteFunc(m.machines, func(other *machine) bool { return other == loser })
-	})
 }
 
 func (m *machine) stallDisk() {

@@ -28,7 +28,7 @@ type slotView struct {
 
 // observe checks a node after each step, and may strike when something changed.
 func (w *world) observe(p *process) {
-	var views [maxSlots]slotView
+	views := make([]slotView, len(p.seen))
 	p.core.Report(func(r *engine.SlotReport) {
 		view := slotView{held: true, serving: r.Serving, trusted: r.Trusted, moving: r.Moving, epoch: r.Epoch, members: len(r.Members)}
 		for _, m := range r.Members {
@@ -38,7 +38,7 @@ func (w *world) observe(p *process) {
 		}
 		views[r.Slot] = view
 	})
-	if views == p.seen {
+	if slices.Equal(views, p.seen) {
 		return
 	}
 	for slot, view := range views {
@@ -72,8 +72,14 @@ func (w *world) checkSoleOwner(p *process, t tenure) {
 // placement names. All of them are trusted and caught up, by the owner's account
 // and by their own.
 func (w *world) ailment() error {
+	running := w.running()
 	for slot := range w.placement {
-		if err := w.slotAilment(uint16(slot)); err != nil {
+		if err := w.slotAilment(uint16(slot), running); err != nil {
+			return err
+		}
+	}
+	for _, p := range running {
+		if err := w.ownerAilment(p, running); err != nil {
 			return err
 		}
 	}
@@ -82,8 +88,7 @@ func (w *world) ailment() error {
 
 var errUnserved = errors.New("a slot is not served")
 
-func (w *world) slotAilment(slot uint16) error {
-	running := w.running()
+func (w *world) slotAilment(slot uint16, running []*process) error {
 	i := slices.IndexFunc(running, func(p *process) bool { return p.seen[slot].serving })
 	if i < 0 {
 		return errUnserved
@@ -101,13 +106,17 @@ func (w *world) slotAilment(slot uint16) error {
 			return fmt.Errorf("%v has not dropped slot %d", p, slot)
 		}
 	}
-	var err error
+	return nil
+}
+
+func (w *world) ownerAilment(owner *process, running []*process) (err error) {
 	owner.core.Report(func(r *engine.SlotReport) {
+		members := w.placement[r.Slot]
 		for _, m := range r.Members {
 			// The owner may mean a copy of the member, which has just been taken away.
 			named := func(p *process) bool { return p.id == m.ID && p.store.Incarnation() == m.Incarnation }
-			if r.Slot == slot && (!m.Trusted || !m.CaughtUp || !slices.Contains(members, m.ID) || !slices.ContainsFunc(running, named)) {
-				err = fmt.Errorf("the owner of slot %d reports %+v", slot, m)
+			if r.Serving && (!m.Trusted || !m.CaughtUp || !slices.Contains(members, m.ID) || !slices.ContainsFunc(running, named)) {
+				err = fmt.Errorf("the owner of slot %d reports %+v", r.Slot, m)
 			}
 		}
 	})
@@ -126,20 +135,4 @@ func (w *world) stuck(reason error) {
 		p.core.Report(func(r *engine.SlotReport) { fmt.Fprintf(&state, "\n\t%v: %+v", p, *r) })
 	}
 	w.failf("no progress: %w; the placement is %v%s", reason, w.placement, state.String())
-}
-
-// mayImpair reports whether a node can lose data within the promise, which
-// needs a majority of every slot intact, and if so notes that it has.
-func (w *world) mayImpair(m *machine) bool {
-	sound := func(p *process) bool { return !w.impaired[p.id] || p.core.Durable() && len(p.inputs) == 0 }
-	if len(w.machines) == w.profile.nodes && w.ailment() == nil && !slices.ContainsFunc(w.machines, func(m *machine) bool {
-		return m.process == nil || !sound(m.process)
-	}) {
-		clear(w.impaired)
-	}
-	if !w.impaired[m.id] && len(w.impaired) >= w.profile.replicas/2 {
-		return false
-	}
-	w.impaired[m.id] = true
-	return true
 }

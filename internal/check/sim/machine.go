@@ -27,12 +27,11 @@ type machine struct {
 	// stalls counts the faults that keep the disk from finishing anything.
 	stalls int
 	memory engine.Memory
-	// scrapped is set once the machine is gone for good.
-	scrapped bool
+	// unplugged is set while the machine is away, or gone for good.
+	unplugged bool
 	// changed is when the node last changed its standing in a slot, or its disk.
 	changed time.Duration
-	// backups are earlier copies of the file.
-	backups []*fakedisk.File
+	backups []backup
 	// process is nil while the machine runs none.
 	process *process
 }
@@ -41,12 +40,12 @@ func (m *machine) String() string { return m.name }
 
 // boot starts a process, as a node does: one that finds damage starts empty.
 func (m *machine) boot() {
-	if m.process != nil || m.scrapped {
+	if m.process != nil || m.unplugged {
 		return
 	}
 	m.file.Fault, m.marker.Frozen = nil, false
 	p, err := m.open()
-	if errors.Is(err, store.ErrDamaged) && m.impaired[m.id] {
+	if _, impaired := m.impaired[m.id]; impaired && errors.Is(err, store.ErrDamaged) {
 		m.logf("%v finds damage: %v", m, err)
 		m.file = &fakedisk.File{}
 		p, err = m.open()
@@ -62,15 +61,18 @@ func (m *machine) boot() {
 		m, p.store.KeptFrom(), p.store.Last(), p.store.Resumed(), p.store.Incarnation(), p.store.Run())
 	m.process = p
 	m.brief(p)
+	m.observe(p)
+	p.after(confirmEvery, p.confirmSlots)
 }
 
 func (m *machine) open() (*process, error) {
+	m.file.Clock = func() int64 { return m.clock.wall(m.now).UnixNano() }
 	s, err := store.Open(m.file, store.Options{Node: uint64(m.id), Marker: m.marker, ExtentSize: extentSize, Random: m.rng.Uint64})
 	if err != nil {
 		return nil, err
 	}
 	core := engine.New(engine.Config{
-		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), RetryWindow: m.profile.window, Limits: m.profile.limits,
+		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
 	})
 	if err := m.load(s, core); err != nil {
 		return nil, err
@@ -79,7 +81,7 @@ func (m *machine) open() (*process, error) {
 		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return &process{
-		machine: m, id: m.id, core: core, store: s, stepped: m.now,
+		machine: m, id: m.id, core: core, store: s, stepped: m.now, seen: make([]slotView, m.profile.slots),
 		links: map[engine.NodeID]*end{}, dialling: map[engine.NodeID]bool{},
 	}, nil
 }
@@ -131,6 +133,12 @@ func (m *machine) powerOff() {
 	m.marker = &fakedisk.Marker{}
 }
 
+// unplug takes a machine that has stopped out of the run.
+func (m *machine) unplug() {
+	m.unplugged = true
+	m.machines = slices.DeleteFunc(slices.Clone(m.machines), func(other *machine) bool { return other == m })
+}
+
 // process is one run of a node: the real core and the real store, driven as the
 // node's loop drives them.
 type process struct {
@@ -145,6 +153,8 @@ type process struct {
 	resumed time.Duration
 
 	inputs []func()
+	// requests are those of the next batch, which the core gets in one call.
+	requests []*engine.Request
 	// stepping is set while a step for the inputs is on its way, and alarm is when
 	// the timer will go off.
 	stepping bool
@@ -155,7 +165,7 @@ type process struct {
 	dialling map[engine.NodeID]bool
 	attempts []*attempt
 	// seen is the latest report of each slot.
-	seen [maxSlots]slotView
+	seen []slotView
 }
 
 // input queues a call of the core for the next batch.
@@ -166,6 +176,16 @@ func (p *process) input(call func()) {
 		p.after(p.about(p.profile.batching), func() {
 			p.stepping = false
 			p.step()
+		})
+	}
+}
+
+func (p *process) submit(request *engine.Request) {
+	p.requests = append(p.requests, request)
+	if len(p.requests) == 1 {
+		p.input(func() {
+			p.core.SubmitAll(p.requests)
+			p.requests = nil
 		})
 	}
 }
@@ -204,6 +224,22 @@ func (p *process) step() {
 	p.inputs = p.inputs[:0]
 	p.perform(p.core.Flush())
 	p.observe(p)
+	p.clearSign()
+}
+
+// clearSign forgets that the disk was old once the node is trusted in all its slots.
+func (p *process) clearSign() {
+	if p.dead || p.store.Old() == 0 || !p.core.Durable() || p.stalls > 0 {
+		return
+	}
+	for slot, members := range p.placement {
+		if slices.Contains(members, p.id) && !p.seen[slot].trusted {
+			return
+		}
+	}
+	if p.store.ClearOld() != nil {
+		p.crash()
+	}
 }
 
 func (p *process) perform(ready *engine.Ready) {

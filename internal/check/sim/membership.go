@@ -24,8 +24,12 @@ type membership struct {
 	placement placement
 	// size is how many members a slot that moves is to have.
 	size int
-	// ids are the nodes whose disks exist, and gone those whose disks do not.
-	ids, gone []engine.NodeID
+	// placements are all that there have been.
+	placements []placement
+	// ids are the nodes that may be given slots, out those that may not, and gone those
+	// whose disks no longer exist.
+	ids, out, gone []engine.NodeID
+	lastID         engine.NodeID
 	// declared are the gone nodes that the operator has called lost.
 	declared []engine.NodeID
 }
@@ -34,7 +38,7 @@ func nodeName(id engine.NodeID) string { return fmt.Sprint("n", id) }
 
 func (w *world) addMachine(id engine.NodeID, file *fakedisk.File) *machine {
 	m := &machine{world: w, name: nodeName(id), id: id, file: file, marker: &fakedisk.Marker{}}
-	m.backups = append(m.backups, file.Clone())
+	m.backUp()
 	if w.profile.wrongClocks {
 		m.clock.drift = pick(w.rng, -maxDrift, 0, maxDrift)
 	}
@@ -43,9 +47,9 @@ func (w *world) addMachine(id engine.NodeID, file *fakedisk.File) *machine {
 }
 
 func (w *world) newID() engine.NodeID {
-	id := engine.NodeID(len(w.ids) + len(w.gone) + 1)
-	w.ids = append(w.ids, id)
-	return id
+	w.lastID++
+	w.ids = append(w.ids, w.lastID)
+	return w.lastID
 }
 
 // found starts the nodes as init does, and waits until every slot serves.
@@ -57,13 +61,14 @@ func (w *world) found() {
 	for range w.profile.slots {
 		w.placement = append(w.placement, w.drawMembers(nil))
 	}
+	w.placements = append(w.placements, w.placement)
 	for _, m := range w.machines {
 		m.boot()
 		m.process.input(m.process.core.Found)
 	}
 	w.awaitHealth()
 	for _, m := range w.machines {
-		m.backups = append(m.backups, m.file.Clone())
+		m.backUp()
 	}
 }
 
@@ -87,6 +92,7 @@ func (w *world) replace(leaves func(engine.NodeID) bool) {
 			w.placement[slot] = w.drawMembers(kept)
 		}
 	}
+	w.placements = append(w.placements, w.placement)
 	w.logf("placement %v", w.placement)
 	w.spread()
 }
@@ -102,6 +108,7 @@ func (w *world) spread() {
 func (w *world) brief(p *process) {
 	p.input(func() {
 		p.core.SetPlacement(w.placement.of)
+		p.core.SetAutoResume(w.profile.autoResume)
 		p.core.SetRoster(slices.Clone(w.ids))
 		for _, id := range w.declared {
 			p.core.DeclareLost(id)

@@ -12,8 +12,9 @@ import (
 const (
 	// maxDrift is how far a clock's rate may be from true time.
 	maxDrift = 0.004
-	maxSlots = 3
-	maxNodes = 7
+	// manySlots is for the few runs in which campaigns, catch-ups and moves must take turns.
+	manySlots = 200
+	maxNodes  = 7
 )
 
 // profile is the character of one run. Each seed leaves most kinds of fault out
@@ -55,16 +56,23 @@ type profile struct {
 	// chance that anything in them is cut short.
 	scenes int
 	cuts   float64
+	// chapters, unless zero, is the length of a saga that is played in place of a storm.
+	chapters int
+
+	// hiddenHarms is how many old disks that nothing reveals the cluster should survive
+	// at a time. It follows from the grace and from autoResume.
+	hiddenHarms int
+	autoResume  bool
 }
 
 // timely reports whether monotonic clocks keep time.
 func (p *profile) timely() bool { return p.scenes == 0 }
 
-func drawProfile(t *timeline, faults []fault, scenes bool) profile {
+func drawProfile(t *timeline, faults []fault, opts Options) profile {
 	rng := t.rng
 	p := profile{
 		replicas: pick(rng, 3, 3, 3, 3, 3, 3, 5, 5, 5, 1),
-		slots:    pick(rng, 1, 1, 1, 2, maxSlots),
+		slots:    pick(rng, 1, 1, 1, 2, 3),
 		limits:   drawLimits(t),
 		window:   pick(rng, 200*time.Millisecond, 400*time.Millisecond, time.Second, 2*time.Minute),
 
@@ -98,9 +106,15 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 	if p.nodes = max(3, p.replicas); slices.ContainsFunc(faults, func(f fault) bool { return f.name == "move" }) {
 		p.nodes = min(p.nodes+pick(rng, 0, 1, 2, 2, 3), maxNodes)
 	}
-	if t.chance(0.5) || scenes {
+	p.drawAssumption(t)
+	switch {
+	case opts.Sagas || !opts.Scenes && t.chance(0.1):
+		p.lengthen(t)
+	case opts.Scenes || t.chance(0.5):
 		p.stage(t)
-	} else if t.chance(0.06) {
+	case t.chance(0.02):
+		p.widen(t)
+	case t.chance(0.06):
 		p.keys, p.uses, p.withoutID = 1, []use{rush}, 0
 		// Small limits would refuse the flood.
 		roomy := engine.DefaultLimits()
@@ -108,6 +122,38 @@ func drawProfile(t *timeline, faults []fault, scenes bool) profile {
 		p.limits.StepWork, p.limits.DeferredBytes = roomy.StepWork, roomy.DeferredBytes
 	}
 	return p
+}
+
+// drawAssumption decides what the cluster takes for granted once the grace has passed. The
+// grace affects only speed, so it may be far shorter than the real one.
+func (p *profile) drawAssumption(t *timeline) {
+	p.limits.Grace, p.hiddenHarms = t.between(time.Millisecond, time.Second), 1
+	switch t.rng.IntN(8) {
+	case 0:
+		p.autoResume, p.hiddenHarms = true, 0
+	case 1, 2, 3:
+		p.limits.Grace, p.hiddenHarms = time.Hour, p.replicas/2
+	}
+}
+
+// lengthen makes the run a saga, on a network that lets the cluster settle quickly.
+func (p *profile) lengthen(t *timeline) {
+	p.chapters, p.replicas = 6+t.rng.IntN(12), max(p.replicas, 3)
+	p.nodes, p.keys = p.replicas+t.rng.IntN(3), 2+t.rng.IntN(5)
+	p.latency, p.syncTime, p.ambush = p.latency/4, p.syncTime/4, p.ambush/4
+	if t.chance(0.02) {
+		p.widen(t)
+		p.chapters /= 2
+	}
+}
+
+// widen gives the run hundreds of slots.
+func (p *profile) widen(t *timeline) {
+	p.slots, p.keys, p.ambush, p.audits = manySlots, 32, p.ambush/manySlots, p.audits/manySlots
+	roomy := engine.DefaultLimits()
+	p.limits.Campaigns, p.limits.CatchUps = pick(t.rng, roomy.Campaigns, 16), pick(t.rng, roomy.CatchUps, 16)
+	p.limits.Moves, p.limits.CatchUpBytes = roomy.Moves, roomy.CatchUpBytes
+	p.limits.UnstoredBytes, p.limits.PageBytes = roomy.UnstoredBytes, max(p.limits.PageBytes, 3000)
 }
 
 // stage makes the run one of scenes, in which little happens by itself.

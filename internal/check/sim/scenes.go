@@ -57,7 +57,7 @@ func (w *world) setStage() (heal func()) {
 	w.logf("SCENE without %v", off)
 	for _, m := range w.machines {
 		m.clock.frozen = w.chance(0.15) || slices.Contains(off, m) && w.chance(0.8)
-		w.backUp(m, 0.2)
+		w.perhapsBackUp(m, 0.2)
 	}
 	apart := w.chance(0.5)
 	routes := w.routesWhere(func(r route) bool {
@@ -109,7 +109,7 @@ func (w *world) watch() bool {
 
 func (w *world) moving() bool {
 	return slices.ContainsFunc(w.running(), func(p *process) bool {
-		return slices.ContainsFunc(p.seen[:], func(v slotView) bool { return v.moving })
+		return slices.ContainsFunc(p.seen, func(v slotView) bool { return v.moving })
 	})
 }
 

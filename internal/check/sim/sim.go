@@ -4,7 +4,7 @@
 //
 //	go run ./internal/check/sim/simulate --from SEED --count 1 --trace
 //
-// A run founds a cluster and works it through a storm of faults. Then it heals
+// A run founds a cluster and works it through a storm, scenes or a saga. Then it heals
 // the faults and demands progress and full trust, and has package history check
 // all that the clients saw.
 package sim
@@ -51,8 +51,8 @@ type Options struct {
 	Trace io.Writer
 	// Faults names the kinds to inject. With none, the seed picks a few.
 	Faults []string
-	// Scenes rules out a storm.
-	Scenes bool
+	// Scenes and Sagas each rule out the other kinds of run.
+	Scenes, Sagas bool
 }
 
 // Run plays one seed.
@@ -62,7 +62,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	if w.faults, err = chooseFaults(w.rng, opts.Faults); err != nil {
 		return Totals{}, err
 	}
-	w.profile = drawProfile(&w.timeline, w.faults, opts.Scenes)
+	w.profile = drawProfile(&w.timeline, w.faults, opts)
 	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {
@@ -75,16 +75,18 @@ func Run(seed uint64, opts Options) (Totals, error) {
 type world struct {
 	timeline
 	membership
-	profile  profile
-	faults   []fault
-	net      network
-	machines []*machine
+	harms
+	profile profile
+	faults  []fault
+	net     network
+	// machines are those at hand, and away those that a saga keeps off for long.
+	machines, away []*machine
 	// stormy is set while clients work and faults happen.
 	stormy bool
 	// repairs end the faults that are in force.
 	repairs []func()
-	// impaired are the nodes that may have lost data, and have not been made good.
-	impaired map[engine.NodeID]bool
+	// overwhelmed is set from the loss of a majority until it has been recovered from.
+	overwhelmed bool
 	// tenures says which run served under each epoch of each slot.
 	tenures map[tenure]*process
 
@@ -108,7 +110,8 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
-		impaired: map[engine.NodeID]bool{}, tenures: map[tenure]*process{}, proofreader: engine.New(engine.Config{}),
+		harms:    harms{impaired: map[engine.NodeID]harm{}},
+		tenures:  map[tenure]*process{}, proofreader: engine.New(engine.Config{}),
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}
 	return w
@@ -138,9 +141,12 @@ func (w *world) play() {
 	w.logf("%+v %v", w.profile, w.faults)
 	w.found()
 	w.populate()
-	if w.profile.scenes > 0 {
+	switch {
+	case w.profile.scenes > 0:
 		w.playScenes()
-	} else {
+	case w.profile.chapters > 0:
+		w.playSaga()
+	default:
 		w.storm()
 	}
 	w.heal()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
 const oneWay = 10 * time.Millisecond
@@ -170,26 +169,6 @@ func TestAnOwnerThatIsCutOffRefuses(t *testing.T) {
 	})
 }
 
-func TestARebootedMajorityWaitsForEveryMember(t *testing.T) {
-	tell(t, 5, 1, func(w *world) {
-		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
-		for _, m := range w.machines {
-			m.powerOff()
-		}
-		for _, m := range w.machines[1:] {
-			m.boot()
-		}
-		w.runFor(3 * time.Second)
-		w.expect(history.Refused, w.ask(w.follower(), w.keys[0], read))
-
-		w.scrap(w.machines[0])
-		w.runFor(time.Second)
-		if answer := w.insist(&operation{Command: read, key: w.keys[0]}, false); answer.Seen != 1 {
-			t.Errorf("after the loss was declared: %+v", answer)
-		}
-	})
-}
-
 // block cuts the routes from one machine to others.
 func (w *world) block(from *machine, to ...*machine) (heal func()) {
 	heal = sync.OnceFunc(w.net.cut(w.routesWhere(func(r route) bool { return r.from == from && slices.Contains(to, r.to) })))
@@ -274,36 +253,6 @@ func TestADeletionOutlastsItsOwner(t *testing.T) {
 		}
 		w.readAll()
 	})
-}
-
-func TestRecoveryGoesOnFromTheOneMemberThatIsLeft(t *testing.T) {
-	tell(t, 3, 1, func(w *world) {
-		survivor := w.follower()
-		w.expect(history.OK, w.ask(survivor, w.keys[0], increment))
-		for _, m := range slices.Clone(w.machines) {
-			if m != survivor.machine {
-				w.scrap(m)
-			}
-		}
-		w.runFor(3 * time.Second)
-		w.expect(history.Refused, w.ask(survivor, w.keys[0], read))
-
-		if slots := survivor.core.Recover(); !slices.Equal(slots, []uint16{0}) {
-			t.Errorf("recovered %v", slots)
-		}
-		w.runFor(time.Second)
-		w.expect(history.OK, w.ask(survivor, w.keys[0], increment))
-	})
-}
-
-// scrap declares a machine lost, and advises a new one in its place.
-func (w *world) scrap(m *machine) {
-	m.powerOff()
-	w.gone, m.scrapped = append(w.gone, m.id), true
-	w.ids = slices.DeleteFunc(w.ids, w.isGone)
-	w.addMachine(w.newID(), &fakedisk.File{}).boot()
-	w.declareLosses()
-	w.replace(w.isGone)
 }
 
 func TestDeletionGivesTheDiskBack(t *testing.T) {

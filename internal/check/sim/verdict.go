@@ -136,7 +136,7 @@ func (w *world) scan(slot uint16) (listed map[string]int, ok bool) {
 		request := &engine.Request{Slot: slot, Kind: engine.Scan, Op: engine.AppendScanOp(nil, page.Next, engine.ScanKeys)}
 		request.Context = func() { w.inFlight-- }
 		w.inFlight++
-		p.input(func() { p.core.Submit(request) })
+		p.submit(request)
 		if w.awaitAnswers(); request.Status != engine.OK {
 			return nil, false
 		}

@@ -21,6 +21,8 @@ const gentleStep = 1500 * time.Microsecond
 
 var errNotFounded = errors.New("this node is not part of a cluster yet: found one with 'regrid init', or check its --join")
 
+var errStopping = errors.New("the node is stopping")
+
 // Agent is one node's part in running the cluster. Its methods are safe for
 // concurrent use.
 type Agent struct {
@@ -88,7 +90,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.balance} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -167,6 +169,7 @@ func (a *Agent) advise(before *identity.Record) {
 		}
 		if now.Map != before.Map {
 			core.SetRetryWindow(now.Map.RetryWindow)
+			core.SetAutoResume(now.Map.AutoResume)
 			core.SetPlacement(now.Map.Members)
 			core.SetRoster(roster)
 		}

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,13 +18,15 @@ import (
 
 // The operator's calls, which arrive on the client port as REGRID verb json.
 const (
-	HelloCall   control.Method[None, Hello]              = "hello"
-	ClaimCall   control.Method[*clustermap.Map, None]    = "claim"
-	ClaimedCall control.Method[None, *clustermap.Map]    = "claimed"
-	FoundCall   control.Method[uint64, None]             = "found"
-	StatusCall  control.Method[None, *status.Status]     = "status"
-	RemoveCall  control.Method[Removal, []engine.NodeID] = "remove"
-	RecoverCall control.Method[None, Recovery]           = "recover"
+	HelloCall      control.Method[None, Hello]              = "hello"
+	ClaimCall      control.Method[*clustermap.Map, None]    = "claim"
+	ClaimedCall    control.Method[None, *clustermap.Map]    = "claimed"
+	FoundCall      control.Method[uint64, None]             = "found"
+	StatusCall     control.Method[None, *status.Status]     = "status"
+	RemoveCall     control.Method[Removal, []engine.NodeID] = "remove"
+	RecoverCall    control.Method[None, Recovery]           = "recover"
+	ResumeCall     control.Method[None, Recovery]           = "resume"
+	AutoResumeCall control.Method[bool, None]               = "auto-resume"
 )
 
 // AdminTimeout bounds any of the operator's calls.
@@ -50,6 +51,8 @@ func (a *Agent) adminHandlers() control.Handlers {
 	StatusCall.Handle(h, func(ctx context.Context, _ None) (*status.Status, error) { return a.Status(ctx) })
 	RemoveCall.Handle(h, a.remove)
 	RecoverCall.Handle(h, a.recover)
+	ResumeCall.Handle(h, a.resume)
+	AutoResumeCall.Handle(h, a.setAutoResume)
 	return h
 }
 
@@ -131,7 +134,7 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	m := a.currentMap()
 	tally := status.NewTally(m, a.self.ID)
 	var hot []engine.HotKey
-	err := errors.New("the node is stopping")
+	err := errStopping
 	engine.ReportInSteps(a.doGently, tally.Add)
 	a.node.Do(func(core *engine.Node) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)

@@ -68,6 +68,11 @@ func (a *Agent) hear(g gossip) error {
 			a.contacts.note(m, c)
 		}
 	}
+	if g.Revision.After(m.Revision()) {
+		// The losses come again with that map. Beside an older one, they could make
+		// former members of a slot seem to be all that is left of it.
+		return nil
+	}
 	return a.learnLost(g.Lost)
 }
 

@@ -1,8 +1,8 @@
 // Package cluster decides where slots should be, and tells every node.
 //
 // It founds a cluster, lets nodes join and leave, keeps the cluster map (itself
-// a register), and answers the operator's commands. All of it is advice to the
-// protocol core: no read, write or failover waits for anything here.
+// a register), and answers the operator's commands. Nearly all of it is advice to
+// the protocol core: only a slot that has no trusted majority may wait for anything here.
 package cluster
 
 import (

@@ -37,7 +37,8 @@ const (
 	pulseCall    peerMethod[pulse, None]                         = "pulse"
 	standInsCall peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
 	lostCall     peerMethod[[]engine.NodeID, None]               = "lost"
-	salvageCall  peerMethod[salvage, slotset.Set]                = "salvage"
+	inspectCall  peerMethod[slotset.Set, inspection]             = "inspect"
+	allowCall    peerMethod[allowance, None]                     = "allow"
 )
 
 // errStranger answers a call that was meant for another node or cluster, which
@@ -53,7 +54,8 @@ func (a *Agent) peerHandlers() control.Handlers {
 	pulseCall.handle(a, h, a.board.post)
 	standInsCall.handle(a, h, a.board.standIns)
 	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) { return None{}, a.learnLost(ids) })
-	salvageCall.handle(a, h, a.salvage)
+	inspectCall.handle(a, h, a.answerInspection)
+	allowCall.handle(a, h, a.allow)
 	return h
 }
 
@@ -96,13 +98,19 @@ func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout ti
 }
 
 func (m peerMethod[In, Out]) multicast(ctx context.Context, a *Agent, to []engine.NodeID, timeout time.Duration, in In) map[engine.NodeID]Out {
+	return m.callEach(ctx, a, to, timeout, func(engine.NodeID) In { return in })
+}
+
+func (m peerMethod[In, Out]) callEach(
+	ctx context.Context, a *Agent, to []engine.NodeID, timeout time.Duration, in func(engine.NodeID) In,
+) map[engine.NodeID]Out {
 	var mu sync.Mutex
 	answers := map[engine.NodeID]Out{}
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
 	for _, id := range to {
 		calls.Go(func() error {
-			if out, err := m.insist(ctx, a, id, timeout, in); err == nil {
+			if out, err := m.insist(ctx, a, id, timeout, in(id)); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[id] = out

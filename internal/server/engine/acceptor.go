@@ -22,7 +22,7 @@ func (n *Node) admit(e envelope, r *wire.Reader) *slot {
 	if e.epoch > s.promise || s.owner != e.from || !s.isServed {
 		n.follow(s, e.from, e.epoch)
 		n.setServed(s, s.owner != nil)
-		s.vacancy.override = false
+		s.vacancy.leeway = leeway{}
 	}
 	return s
 }

@@ -29,6 +29,9 @@ type Config struct {
 	// Run is new at every start of the process, and never zero. It also seeds
 	// the jitter of retries.
 	Run uint64
+	// Old says that the disk is known to be an old copy, or to have lost data. The node
+	// then counts in no takeover of a slot until it has been trusted in it again.
+	Old bool
 	// RetryWindow is the served time for which receipts are kept.
 	RetryWindow time.Duration
 	// Limits may be left zero, which means DefaultLimits.
@@ -163,8 +166,9 @@ type SlotReport struct {
 	Serving bool
 	// Stuck is set if there is no owner, and a campaign has found no quorum.
 	Stuck bool
-	// Trusted is this node's own standing.
-	Trusted bool
+	// Trusted and Witness are this node's own standing. A witness counts in a
+	// takeover, though for less if it is not trusted.
+	Trusted, Witness bool
 	// Moving is set while the members differ from the placement.
 	Moving bool
 	// Operations counts those run in this tenure.

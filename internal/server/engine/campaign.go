@@ -21,9 +21,6 @@ const (
 	merging
 )
 
-// overrideLeap keeps the epochs after a recovery clear of any that lost members used.
-const overrideLeap = 1 << 16
-
 // campaign is an attempt to become a slot's owner.
 type campaign struct {
 	phase phase
@@ -34,16 +31,18 @@ type campaign struct {
 	header       header
 	headerData   []byte
 	headerBallot table.Ballot
-	// unanimous says that the quorum is every member, not a trusted majority.
-	unanimous bool
+	// basis is that of the latest quorum: the probe's, and then the promises'.
+	basis basis
+	// salvagers are the new members, if that is bySalvage.
+	salvagers []Voter
 	merge
 }
 
 type elector struct {
-	peer             *peer
-	answered, agrees bool
-	grant, floor     table.Ballot
-	listing          listing
+	peer                      *peer
+	answered, agrees, witness bool
+	grant                     table.Ballot
+	listing                   listing
 }
 
 func (c *campaign) elector(p *peer) *elector {
@@ -59,12 +58,12 @@ func (c *campaign) allAnswered() bool {
 
 // standing is an acceptor's answer to a probe or a prepare.
 type standing struct {
-	agrees  bool
-	promise uint32
+	agrees, witness bool
+	promise         uint32
 	// owner is the owner that the acceptor hears, if any.
-	owner                      NodeID
-	grant, floor, headerBallot table.Ballot
-	header                     []byte
+	owner               NodeID
+	grant, headerBallot table.Ballot
+	header              []byte
 }
 
 func (n *Node) appendStanding(dst []byte, s *slot, agrees bool) []byte {
@@ -75,22 +74,33 @@ func (n *Node) appendStanding(dst []byte, s *slot, agrees bool) []byte {
 	if s.owner != nil {
 		owner = s.owner.id
 	}
-	dst = binary.AppendUvarint(wire.AppendBool(dst, agrees), uint64(s.promise))
-	dst = s.floor.Append(n.grantOf(s).Append(binary.LittleEndian.AppendUint64(dst, uint64(owner))))
+	dst = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(dst, agrees), s.witness()), uint64(s.promise))
+	dst = n.grantOf(s).Append(binary.LittleEndian.AppendUint64(dst, uint64(owner)))
+	ballot, data := s.newestHeader()
+	return wire.AppendBytes(ballot.Append(dst), data)
+}
+
+// newestHeader returns the header held, or else the one that came with the drop.
+func (s *slot) newestHeader() (table.Ballot, []byte) {
 	if !s.held() {
-		return wire.AppendBytes(s.droppedAt.Append(dst), s.pointer)
+		return s.droppedAt, s.pointer
 	}
 	record := s.registers.Get(headerKey)
-	return wire.AppendBytes(s.effective(record).Append(dst), record.Head())
+	return s.effective(record), record.Head()
 }
 
 func readStanding(r *wire.Reader) standing {
-	return standing{r.Bool(), r.Uint32(), NodeID(r.Uint64()), table.ReadBallot(r), table.ReadBallot(r), table.ReadBallot(r), r.Bytes()}
+	return standing{r.Bool(), r.Bool(), r.Uint32(), NodeID(r.Uint64()), table.ReadBallot(r), table.ReadBallot(r), r.Bytes()}
 }
 
 func (n *Node) onProbe(e envelope) {
 	s := n.slots[e.slot]
-	n.send(e.from, n.appendStanding(n.begin(msgVerdict, e.slot, 0), s, s == nil || s.owner == nil || s.owner == e.from))
+	agrees := s == nil || s.owner == nil || s.owner == e.from
+	n.send(e.from, n.appendStanding(n.begin(msgVerdict, e.slot, 0), s, agrees))
+	if !agrees && s.owner != n.self {
+		// An owner resigns only to its members. Any other node would oppose for good; see checkOwner.
+		n.send(s.owner, n.begin(msgProbe, s.id, 0))
+	}
 	if s != nil && s.lead.admits() && e.from != n.self {
 		n.announce(s, e.from)
 		n.dismiss(s, e.from)
@@ -99,16 +109,25 @@ func (n *Node) onProbe(e envelope) {
 
 // onPrepare promises a strictly higher epoch, unless a working owner is heard.
 func (n *Node) onPrepare(e envelope, r *wire.Reader) {
-	resigned := r.Uint32()
+	resigned, salvage := r.Uint32(), r.Bool()
 	if r.Err() != nil {
 		return
 	}
 	s := n.slot(e.slot)
 	agrees := e.epoch > s.promise && (s.owner == nil || s.owner == e.from || s.promise == resigned)
 	if agrees {
-		n.follow(s, e.from, e.epoch)
+		n.promise(s, e.from, e.epoch, salvage)
 	}
 	n.sendOnceStored(e.from, n.appendStanding(n.begin(msgPromise, s.id, e.epoch), s, agrees))
+}
+
+// promise follows a candidate. A salvage changes the members without a joint phase, so
+// each who promises to it stops being a witness: no earlier header can then find a quorum.
+func (n *Node) promise(s *slot, candidate *peer, epoch uint32, salvage bool) {
+	if salvage {
+		s.grant = table.Ballot{}
+	}
+	n.follow(s, candidate, epoch) // The epoch is higher, so this stores the stance.
 }
 
 func (n *Node) newCampaign(s *slot) *campaign {
@@ -128,6 +147,7 @@ func (n *Node) probe(s *slot) {
 	c := n.newCampaign(s)
 	n.restart(s, c, probing)
 	n.askMembers(s, c, &c.header)
+	n.askPermitted(s, c)
 	if s.vacancy.tries > 0 {
 		for _, id := range n.placement(s.id) {
 			n.ask(s, c, n.peer(id))
@@ -141,16 +161,14 @@ func (n *Node) probe(s *slot) {
 // prepare asks for promises, first of the members that the probe has found.
 func (n *Node) prepare(s *slot, c *campaign) {
 	v, probed := &s.vacancy, c.header
-	c.epoch = max(s.promise, v.highestPromise) + 1
-	if v.override {
-		c.epoch += overrideLeap
-	}
+	c.epoch = max(s.promise, v.highestPromise) + 1 + n.leap(c.basis)
 	n.restart(s, c, preparing)
-	n.follow(s, n.self, c.epoch)
+	n.promise(s, n.self, c.epoch, c.basis == bySalvage)
 	c.electors = append(c.electors, elector{peer: n.self})
 	n.sendOnceStored(n.self, n.appendStanding(n.begin(msgPromise, s.id, c.epoch), s, true))
 	n.askMembers(s, c, &c.header)
 	n.askMembers(s, c, &probed)
+	n.askPermitted(s, c)
 	v.resigned = 0
 }
 
@@ -158,6 +176,14 @@ func (n *Node) askMembers(s *slot, c *campaign, h *header) {
 	for _, m := range h.members {
 		if m.roles != 0 || m.peer == n.self {
 			n.ask(s, c, m.peer)
+		}
+	}
+}
+
+func (n *Node) askPermitted(s *slot, c *campaign) {
+	if permit := s.vacancy.permit; permit != nil {
+		for _, v := range permit.Quorum {
+			n.ask(s, c, n.peer(v.ID))
 		}
 	}
 }
@@ -173,7 +199,8 @@ func (n *Node) ask(s *slot, c *campaign, p *peer) {
 	if c.phase == probing {
 		n.send(p, n.begin(msgProbe, s.id, 0))
 	} else {
-		n.send(p, binary.AppendUvarint(n.begin(msgPrepare, s.id, c.epoch), uint64(s.vacancy.resigned)))
+		m := binary.AppendUvarint(n.begin(msgPrepare, s.id, c.epoch), uint64(s.vacancy.resigned))
+		n.send(p, wire.AppendBool(m, c.basis == bySalvage))
 	}
 }
 
@@ -199,7 +226,7 @@ func (n *Node) onStanding(e envelope, during phase, r *wire.Reader) {
 		return
 	}
 	c := s.campaign
-	el.answered, el.agrees, el.grant, el.floor = true, answer.agrees, answer.grant, answer.floor
+	el.answered, el.agrees, el.witness, el.grant = true, answer.agrees, answer.witness, answer.grant
 	s.vacancy.highestPromise = max(s.vacancy.highestPromise, answer.promise)
 	if len(answer.header) > 0 && c.headerBallot.Less(answer.headerBallot) {
 		if c.headerBallot = answer.headerBallot; !bytes.Equal(answer.header, c.headerData) {
@@ -220,27 +247,19 @@ func (n *Node) onStanding(e envelope, during phase, r *wire.Reader) {
 
 // tally moves on if the answers make a quorum, and gives up if they cannot.
 func (n *Node) tally(s *slot, c *campaign) {
-	h := &c.header
-	agreeing := func(test func(*member, *elector) bool) func(int) bool {
-		return func(i int) bool {
-			el := c.elector(h.members[i].peer)
-			return el != nil && el.agrees && test(&h.members[i], el)
+	switch found := n.quorum(s, c); {
+	case found != noQuorum && c.phase == probing:
+		c.basis = found
+		n.prepare(s, c)
+	case found != noQuorum && found <= max(c.basis, byAll): // A weaker one needs a prepare of its own kind.
+		c.basis = found
+		if found == bySalvage {
+			c.salvagers = s.vacancy.permit.Quorum
 		}
-	}
-	trusted := h.majority(agreeing(func(m *member, el *elector) bool { return m.trusts(el.grant) }))
-	everyone := h.everyone(agreeing(func(*member, *elector) bool { return true }))
-	holders := h.majority(agreeing(func(_ *member, el *elector) bool { return el.floor.Epoch != 0 }))
-	own := c.elector(n.self)
-	switch {
-	case (trusted || everyone && (holders || s.vacancy.override)) && h.votes(n.self) && own != nil && own.agrees:
-		if c.unanimous = !trusted; c.phase == probing {
-			n.prepare(s, c)
-		} else {
-			n.survey(s, c)
-		}
+		n.survey(s, c)
 	case c.allAnswered():
-		opposed := slices.ContainsFunc(c.electors, func(el elector) bool { return !el.agrees })
-		s.vacancy.stuck, s.vacancy.short = !opposed, everyone && !holders
+		s.vacancy.stuck = c.unopposed()
+		s.vacancy.accounted = c.unopposed() && c.accounted()
 		n.failCampaign(s)
 	}
 }
@@ -279,29 +298,4 @@ func (n *Node) abandon(s *slot) {
 			n.sendResign(m.peer, s, c.epoch, 0)
 		}
 	}
-}
-
-// refoundedHeader returns the header that a takeover by all members must write:
-// one that names afresh each member that is not trusted. After an override it
-// also leaves out the lost.
-func (n *Node) refoundedHeader(s *slot, c *campaign) (h header, changed bool) {
-	override := s.vacancy.override
-	s.vacancy.override, s.vacancy.short = false, false
-	if !c.unanimous {
-		return h, false
-	}
-	h = s.header.clone()
-	if override {
-		h.members = slices.DeleteFunc(h.members, func(m member) bool { return m.peer.lost || m.roles == 0 })
-	}
-	for i := range h.members {
-		m := &h.members[i]
-		if el := c.elector(m.peer); el != nil && !m.trusts(el.grant) {
-			m.incarnation, m.named = m.peer.incarnation, table.Ballot{}
-		}
-		if override {
-			m.roles = inBoth
-		}
-	}
-	return h, true
 }

@@ -36,7 +36,7 @@ func newTrio(tb testing.TB, onFrame, onCommit func([]byte)) *trio {
 		if err := n.Start(0, 1); err != nil {
 			tb.Fatal(err)
 		}
-		n.found(0, 1)
+		n.found(0, 1, n.placement(0))
 		for _, other := range trioIDs {
 			n.PeerUp(other, uint64(other), uint64(other))
 		}

@@ -34,7 +34,7 @@ type lead struct {
 
 	// headerSeq is the last write of the header.
 	headerSeq uint64
-	// founding is the ballot of the header that a takeover by all members wrote.
+	// founding is the ballot of the header that a takeover with no trusted majority wrote.
 	// The incarnations named there may be trusted at once.
 	founding table.Ballot
 	// steering says that a change of the header is under way.
@@ -114,9 +114,9 @@ func (n *Node) beginTenure(s *slot, c *campaign) {
 			l.departed = append(l.departed, el.peer)
 		}
 	}
-	if h, changed := n.refoundedHeader(s, c); changed {
+	if c.basis != byTrust {
 		l.founding = table.Ballot{Epoch: l.epoch, Seq: l.seq + 1}
-		n.proposeHeader(s, h)
+		n.proposeHeader(s, n.refoundedHeader(s, c))
 	}
 	n.sweepOwn(s)
 	for i := range l.followers {
@@ -249,6 +249,7 @@ func (n *Node) beginServing(s *slot) {
 	s.lead.serving, s.lead.steering = true, true
 	n.stats.Takeovers++
 	s.vacancy.end()
+	s.vacancy.leeway = leeway{}
 	n.setServed(s, true)
 	n.tidyBy(s.lead, s.lead.tidyAt)
 	n.steerNextLap()

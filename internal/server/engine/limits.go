@@ -36,6 +36,9 @@ type Limits struct {
 	CatchUps, CatchUpBytes int
 	// Campaigns bounds the takeovers under way for slots that no request awaits.
 	Campaigns int
+	// Grace is how long a takeover waits for missing members before it goes on with
+	// restarted ones that could not outvote two old disks.
+	Grace time.Duration
 	// Moves bounds the slots that this node moves at a time. In one step it starts
 	// half as many hand-overs if it is retiring, and an eighth otherwise.
 	Moves int
@@ -71,6 +74,7 @@ func DefaultLimits() Limits {
 		FetchPages: 8,
 		CatchUps:   128, CatchUpBytes: 128 << 10,
 		Campaigns:     96,
+		Grace:         5 * time.Second,
 		Moves:         64,
 		Delay:         500 * time.Millisecond,
 		Mesh:          64,

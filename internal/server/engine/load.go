@@ -162,6 +162,10 @@ func (n *Node) Start(lastCommit, keptFrom uint64) error {
 		if s.held() {
 			s.wasThrough = s.highest
 		}
+		if n.cfg.Old && s.witness() && s.grantee != n.cfg.Incarnation {
+			s.grant = table.Ballot{}
+			n.storeStance(s)
+		}
 		n.orphan(s, 0)
 	}
 	n.disk.resume(max(keptFrom, 1))

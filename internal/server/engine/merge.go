@@ -81,7 +81,7 @@ func (n *Node) mergeNext(s *slot, c *campaign) {
 	switch {
 	case len(c.todo) > 0:
 		n.askElectors(s, c, c.todo[0].append(n.begin(msgList, s.id, c.epoch)))
-	case bytes.Equal(s.registers.Get(headerKey).Head(), c.headerData):
+	case c.basis == bySalvage || bytes.Equal(s.registers.Get(headerKey).Head(), c.headerData):
 		n.beginTenure(s, c)
 	default:
 		// The quorum was counted by a header that none of it holds.

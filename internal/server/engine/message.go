@@ -28,7 +28,7 @@ const (
 
 	msgProbe    // nothing
 	msgVerdict  // standing
-	msgPrepare  // the epoch whose owner has resigned, or 0
+	msgPrepare  // the epoch whose owner has resigned or 0, whether it is a salvage
 	msgPromise  // standing
 	msgSurvey   // ranges
 	msgSurveyed // indexes of the ranges that differ

@@ -24,10 +24,11 @@ type Node struct {
 	slots [Slots]*slot
 	known []*slot // the slots that are not nil, oldest first
 
-	placement func(slot uint16) []NodeID
-	draining  bool
-	diskFull  bool
-	memory    Memory
+	placement  func(slot uint16) []NodeID
+	draining   bool
+	diskFull   bool
+	autoResume bool
+	memory     Memory
 
 	peerSet
 	disk      persister

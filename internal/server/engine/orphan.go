@@ -34,15 +34,14 @@ type vacancy struct {
 	// spokenFor says that it has named another.
 	spokenFor bool
 	// stuck says that no member hears an owner and that no quorum is in sight;
-	// short, that this is so although every member is accounted for.
-	stuck, short bool
-	// override lets a campaign succeed on what is left; see Node.Recover.
-	override bool
+	// accounted, that only a Permit is lacking; see Node.AwaitingPermit.
+	stuck, accounted bool
+	leeway
 }
 
 // end forgets all that belongs to one vacancy, now that the slot has an owner.
 func (v *vacancy) end() {
-	*v = vacancy{listed: v.listed, since: never, wantedUntil: v.wantedUntil, highestPromise: v.highestPromise, override: v.override}
+	*v = vacancy{listed: v.listed, since: never, wantedUntil: v.wantedUntil, highestPromise: v.highestPromise, leeway: v.leeway}
 }
 
 type elections struct {
@@ -219,7 +218,7 @@ func (n *Node) tickOrphan(s *slot) {
 		n.failCampaign(s)
 	case v.resigned != 0 && h.votes(n.self):
 		n.prepare(s, n.newCampaign(s))
-	case h.majority(func(i int) bool { return h.members[i].peer.alive }) ||
+	case v.permit != nil || h.majority(func(i int) bool { return h.members[i].peer.alive }) ||
 		h.everyone(func(i int) bool { return h.members[i].peer.alive }):
 		n.probe(s)
 	case v.tries == 0:
@@ -239,20 +238,9 @@ func (n *Node) failCampaign(s *slot) {
 	v := &s.vacancy
 	v.tries = min(v.tries+1, maxTries)
 	wait := min(shortestRetry<<(v.tries-1), longestRetry)
-	n.orphan(s, wait+time.Duration(n.random.Int64N(int64(wait/2))))
-}
-
-// Recover is the override for slots that have lost a majority of their disks: a
-// campaign may then succeed with the members that are left, if all answer. It
-// returns those slots, which may have lost saved operations.
-func (n *Node) Recover() (slots []uint16) {
-	for _, s := range n.known {
-		h := &s.header
-		if s.vacant() && (s.vacancy.short || !h.majority(func(i int) bool { return !h.members[i].peer.lost })) {
-			s.vacancy.override = true
-			slots = append(slots, s.id)
-		}
+	wait += time.Duration(n.random.Int64N(int64(wait / 2)))
+	if n.awake < v.graceEnds {
+		wait = min(wait, v.graceEnds-n.awake)
 	}
-	n.rankOrphans()
-	return slots
+	n.orphan(s, wait)
 }

@@ -176,8 +176,8 @@ func (p *peer) forgetLink() {
 	p.out, p.storing, p.unstored = emptyFrame(nil), nil, nil
 }
 
-// DeclareLost records that a node's disk will never come back. In a takeover it
-// then counts as present and empty, and it is never listened to again.
+// DeclareLost records that a node's disk will never come back. It is never
+// listened to again, and its slots stop waiting for it; see AwaitingPermit.
 func (n *Node) DeclareLost(id NodeID) {
 	if p := n.peer(id); p != n.self && !p.lost {
 		n.unlink(p)

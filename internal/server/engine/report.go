@@ -53,7 +53,7 @@ func reportInSteps(do func(func(*Node)), wanted func(*slot) bool, visit func(*Sl
 func (n *Node) describe(s *slot, report *SlotReport) {
 	h, l := &s.header, s.lead
 	*report = SlotReport{Slot: s.id, Epoch: s.promise, Serving: l.admits(), Members: report.Members[:0]}
-	report.Stuck = s.vacant() && s.vacancy.stuck
+	report.Stuck, report.Witness = s.vacant() && s.vacancy.stuck, s.witness()
 	if s.owner != nil && s.isServed {
 		report.Owner = s.owner.id
 	}

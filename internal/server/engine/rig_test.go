@@ -48,7 +48,7 @@ func newSlotRig(t *testing.T) *slotRig {
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = testPage, 16, 0, 512
 	for i := range g.nodes {
 		g.start(i)
-		g.nodes[i].found(0, 1)
+		g.nodes[i].found(0, 1, g.nodes[i].placement(0))
 	}
 	g.until("the slot is whole", g.whole)
 	return g

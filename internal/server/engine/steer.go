@@ -26,27 +26,17 @@ func (n *Node) Drain() {
 }
 
 // Found writes the first header of each slot that the placement gives this node.
-// The header names no incarnation, so a slot serves only once all its members
+// The header names no incarnation, so a slot serves only once its members
 // have done the same. Slots of which anything is known are left alone.
 func (n *Node) Found() {
 	for id := range uint16(Slots) {
 		if s := n.slots[id]; s == nil || s.highest.Epoch == 0 {
-			n.found(id, 1)
+			n.found(id, 1, n.placement(id))
 		}
 	}
 }
 
-// Refound does as Found for slots of which no member is left.
-func (n *Node) Refound(slots []uint16) {
-	for _, id := range slots {
-		if id < Slots && !n.slots[id].held() {
-			n.found(id, overrideLeap*overrideLeap/4)
-		}
-	}
-}
-
-func (n *Node) found(id uint16, epoch uint32) {
-	wanted := n.placement(id)
+func (n *Node) found(id uint16, epoch uint32, wanted []NodeID) {
 	if !slices.Contains(wanted, n.cfg.ID) {
 		return
 	}
@@ -59,6 +49,7 @@ func (n *Node) found(id uint16, epoch uint32) {
 	n.change.Key, n.change.Head, n.change.Stamp = headerKey, h.append(nil), first
 	if n.acceptAs(s, &n.change, first) {
 		s.promise, s.floor = max(s.promise, epoch), first
+		s.grant, s.grantee = first, 0 // A founder is a witness, under no incarnation.
 		n.storeStance(s)
 		n.orphan(s, 0)
 	}

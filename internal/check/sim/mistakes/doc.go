@@ -1,4 +1,4 @@
-// Package mistakes tests the simulator. It builds it with each of sixteen known
+// Package mistakes tests the simulator. It builds it with each of some known
 // protocol mistakes made, through an overlay that leaves the sources alone, and
 // demands that it reports a wrong answer.
 //

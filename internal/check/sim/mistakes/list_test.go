@@ -29,7 +29,7 @@ var mistakes = []mistake{
 	}},
 	{name: "serving before the sweep", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"engine/lead.go", "n.sweepOwn(s)", `
-			if n.sweepOwn(s); !c.unanimous {
+			if n.sweepOwn(s); c.basis == byTrust {
 				l.chosen = l.seq
 				for i := range l.followers { l.followers[i].trusted = true }
 				defer n.beginServing(s)
@@ -79,7 +79,7 @@ var mistakes = []mistake{
 		{"store/marker.go", "if !s.resumed {", "if s.stamp.incarnation == 0 {"},
 	}},
 	{name: "distrust that is not on disk", aim: "--scenes --faults=old-disk,crash,wide-crash", edits: []edit{
-		{"store/marker.go", "s.stamp.encode(block)", `
+		{"store/old.go", "s.stamp.encode(block)", `
 			written := s.stamp
 			if s.read(block, stampOffset) == nil && decodeStamp(block).incarnation != 0 {
 				written.incarnation = decodeStamp(block).incarnation
@@ -87,7 +87,7 @@ var mistakes = []mistake{
 			written.encode(block)`},
 	}},
 	{name: "a takeover by an untrusted majority", aim: "--scenes --faults=old-disk,wide-power-loss", edits: []edit{
-		{"engine/campaign.go", "everyone := h.everyone(", "everyone := h.majority("},
+		{"engine/quorum.go", "case c.survives(maxMembers, true):", "case c.survives(0, true):"},
 	}},
 	{name: "damage that keeps the floor", aim: "--scenes --faults=damaged-disk,wide-power-loss", edits: []edit{
 		// Start-up skips the damaged commits and keeps the rest, untrusted.
@@ -110,9 +110,10 @@ var mistakes = []mistake{
 		// Only a member that has been swept answers for the joint header, so to
 		// wait for the new members' answers is to wait for their sweep.
 		{"engine/header.go", "return oldLead > 0 && newLead > 0", "return oldLead > 0"},
+		{"engine/quorum.go", "[]roles{inOld, inNew}", "[]roles{inOld}"},
 	}},
 	{name: "a drop that keeps the floor", aim: "--scenes --faults=move", edits: []edit{
-		{"engine/acceptor.go", "stance{promise: s.promise,", "stance{promise: s.promise, floor: s.floor,"},
+		{"engine/acceptor.go", "stance{promise: s.promise,", "stance{promise: s.promise, floor: s.floor, grant: s.grant,"},
 	}},
 	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.fence = max(b.fence, r.time())", ""},
@@ -122,5 +123,45 @@ var mistakes = []mistake{
 	}},
 	{name: "a new owner that takes inherited ids for new", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.env.Lanes, b.sealedLatest", "b.env.Lanes, 0"},
+	}},
+
+	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
+		{"engine/quorum.go", "case el == nil || !el.agrees || !el.witness:", `
+			case m.peer.lost && withRestarted:
+				restarted++
+			case el == nil || !el.agrees || !el.witness:`},
+	}},
+	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
+		{"engine/quorum.go", " || !el.agrees || !el.witness:", " || !el.agrees:"},
+	}},
+	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
+		{"engine/quorum.go", "\treturn 1\n", "\treturn 0\n"},
+	}},
+	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
+		{"cluster/rescue/rescue.go", "return silent > (copies-1)/2", "return false"},
+	}},
+	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: []edit{
+		{"engine/quorum.go", " && el.peer.incarnation == v.Incarnation", ""},
+	}},
+	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{
+		{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
+			for i := range quorum {
+				p.give(quorum[i:i+1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum[i:i+1], Ballot: c.newest.Ballot})
+			}`},
+	}},
+	{name: "an assumption without a leap", story: "TestAWrongAssumptionUsesNoEpochTwice", edits: []edit{
+		{"engine/quorum.go", "return 1 + n.random.Uint32N(assumptionLeap)", "return 0"},
+	}},
+	{name: "an old disk that keeps its vote", aim: "--scenes --faults=copied-disk,resume", edits: []edit{
+		{"engine/load.go", "if n.cfg.Old &&", "if false &&"},
+	}},
+	{name: "a marker that is not compared", aim: "--scenes --faults=old-disk-under-marker,resume", edits: []edit{
+		{"store/old.go", "return MarkerKnowsMore", "return 0"},
+	}},
+	{name: "a copy that passes for its original", aim: "--scenes --faults=copied-disk,resume", edits: []edit{
+		{"store/old.go", "case s.stamp.file != id:", "case false:"},
+	}},
+	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
+		{"store/old.go", "case changed > s.stamp.writesUntil:", "case false:"},
 	}},
 }

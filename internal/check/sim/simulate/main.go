@@ -23,7 +23,8 @@ type batch struct {
 	Failures int      `default:"10" help:"Stop after this many failures."`
 	Trace    bool     `help:"Print every event."`
 	Faults   []string `help:"The kinds of fault to inject. By default each seed picks a few."`
-	Scenes   bool     `help:"Play only scenes, and no storms."`
+	Scenes   bool     `help:"Play only scenes."`
+	Sagas    bool     `help:"Play only sagas."`
 	Unsafe   bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
 
 	mu     sync.Mutex
@@ -62,7 +63,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes}))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas}))
 	}
 }
 

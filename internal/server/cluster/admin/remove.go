@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -49,11 +50,31 @@ func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *st
 // Recover lets slots that have lost their majority go on with what is left. It
 // calls report before it waits for them to serve, and returns as Remove does.
 func (c *Client) Recover(ctx context.Context, report func(cluster.Recovery)) (stuck *status.Status, err error) {
+	return c.rescue(ctx, cluster.RecoverCall, report)
+}
+
+// Resume is like Recover, for slots of which a bare majority is back after reboots.
+func (c *Client) Resume(ctx context.Context, report func(cluster.Recovery)) (stuck *status.Status, err error) {
+	return c.rescue(ctx, cluster.ResumeCall, report)
+}
+
+// SetAutoResume says whether a bare majority is to resume by itself.
+func (c *Client) SetAutoResume(ctx context.Context, on bool) error {
+	addr, _, err := c.findNode(ctx)
+	if err == nil {
+		_, err = cluster.AutoResumeCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, on)
+	}
+	return err
+}
+
+func (c *Client) rescue(
+	ctx context.Context, call control.Method[cluster.None, cluster.Recovery], report func(cluster.Recovery),
+) (stuck *status.Status, err error) {
 	addr, _, err := c.findNode(ctx)
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := cluster.RecoverCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{})
+	recovery, err := call.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{})
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,8 @@ type Contents struct {
 	Replicas    int           `json:"replicas"`
 	RetryWindow time.Duration `json:"retryWindow"`
 	Nodes       []Node        `json:"nodes"`
+	// AutoResume is the operator's standing word that no disk is put back to an old copy.
+	AutoResume bool `json:"autoResume,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxMessage has room for a cluster map and what travels with it.
-	maxMessage = 4 << 20
+	// maxMessage has room for a cluster map, and for a node's account of every slot.
+	maxMessage = 16 << 20
 	// dialTimeout bounds a connection's set-up, which goes on in the background
 	// after the call that wanted it has given up.
 	dialTimeout = 5 * time.Second

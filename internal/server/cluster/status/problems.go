@@ -122,6 +122,9 @@ func (s Survey) notes(st *Status) []Problem {
 	if s.LargeOutage() && active > s.Map.Replicas {
 		p.add(1, "No slots are rebuilt while over a fifth of the nodes are silent.", "To give a node up anyway: regrid node remove NAME")
 	}
+	if s.Map.AutoResume {
+		p.add(1, "A bare majority resumes by itself after reboots, so one reverted volume can lose writes.", "To end that: regrid resume --automatic off")
+	}
 	hosts, zones := map[string]bool{}, map[string]bool{}
 	for _, n := range s.Map.Nodes {
 		if n.State == clustermap.Active {

@@ -38,6 +38,11 @@ type Report struct {
 	// StandIn holds those whose preferred owner is another node, unless that one's disk is slow.
 	StandIn slotset.Set `json:"standIn,omitzero"`
 
+	// Of the slots with no owner, Restarted holds those in which the node counts but is not
+	// trusted, and Disowned those in which its copy does not count at all.
+	Restarted slotset.Set `json:"restarted,omitzero"`
+	Disowned  slotset.Set `json:"disowned,omitzero"`
+
 	Stalled []*Stall          `json:"stalled,omitempty"`
 	Joining []clustermap.Node `json:"joining,omitempty"`
 	HotKeys []HotKey          `json:"hotKeys,omitempty"`
@@ -89,8 +94,15 @@ func (t *Tally) Add(r *engine.SlotReport) {
 	}
 	if r.Serving {
 		t.addServing(r)
-	} else if r.Stuck {
+		return
+	}
+	if r.Stuck {
 		t.addStalled(r)
+	}
+	if r.Owner == 0 && !r.Trusted && r.Witness {
+		t.report.Restarted.Add(r.Slot)
+	} else if r.Owner == 0 && !r.Trusted {
+		t.report.Disowned.Add(r.Slot)
 	}
 }
 

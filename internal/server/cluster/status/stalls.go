@@ -2,9 +2,11 @@ package status
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -13,31 +15,51 @@ import (
 type cause int
 
 const (
-	choosing    cause = iota // nothing is in the way
-	awaited                  // members are silent
-	lostForGood              // a majority was declared lost
-	forgotten                // a majority runs, but has lost its copy
-	uncopied                 // no node has a copy
+	choosing     cause = iota // nothing is in the way
+	inGrace                   // enough members are back, and give the rest a moment
+	bareMajority              // too few are back to outvote an old disk
+	unconfirmed               // all are accounted for, but too many other nodes are silent to be sure of that
+	awaited                   // a majority needs members that are silent
+	lostForGood               // a majority was declared lost
+	copied                    // a majority has copies that do not count
+	forgotten                 // a majority runs, but has lost its copy
+	uncopied                  // no node has a copy
 	causes
 )
 
-// stalls explains the slots that will get no owner without the operator.
+const (
+	noReverts  = "no volume was put back to an earlier state"
+	lostAdvice = "If that disk is gone for good: regrid node remove NAME --lost"
+)
+
+// stalls explains the slots that lack an owner for more than a failover.
 func (s Survey) stalls(st *Status) problems {
 	var slots [causes]slotset.Set
-	culprits := map[engine.NodeID]cause{}
-	unheld, voters := s.Unheld(), s.stalledMembers()
+	culprits := map[engine.NodeID][causes]bool{}
+	unheld, voters, silent := s.unheld(), s.stalledMembers(), len(s.Silent())
 	for slot := range st.Slots.Ownerless.All() {
-		why, ids := s.diagnose(slot, voters[slot], unheld.Has(slot))
+		why, ids := s.diagnose(slot, voters[slot], unheld.Has(slot), silent)
 		slots[why].Add(slot)
 		for _, id := range ids {
-			culprits[id] = why
+			blame := culprits[id]
+			blame[why] = true
+			culprits[id] = blame
 		}
 	}
 	p := problems{}
-	p.about(st.Nodes, func(n Node) bool { return culprits[n.id] == awaited }, noOwner(slots[awaited])+", waiting for %s.",
-		"Start it again with its disk. If that disk is gone for good: regrid node remove NAME --lost")
-	p.about(st.Nodes, func(n Node) bool { return culprits[n.id] == forgotten }, noOwner(slots[forgotten])+": no copy is left on %s.",
-		"If init was cut short, run it again. If the disk was damaged, stop the node and give the disk up: regrid node remove NAME --lost")
+	blame := func(why cause, what, action string) {
+		p.about(st.Nodes, func(n Node) bool { return culprits[n.id][why] }, noOwner(slots[why])+what, action)
+	}
+	blame(inGrace, ", giving %s a few seconds to return.", noAction)
+	blame(bareMajority, " after reboots, waiting for %s.",
+		"Start it again with its disk. To go on without it, run 'regrid resume' if "+noReverts+". "+lostAdvice)
+	p.add(slots[unconfirmed].Len(), noOwner(slots[unconfirmed])+" after reboots, and a node that does not answer may have a newer copy.",
+		"Start the nodes that are down. To go on without them, if "+noReverts+": regrid resume")
+	blame(awaited, ", waiting for %s.", "Start it again with its disk. "+lostAdvice)
+	blame(copied, ": the data on %s is a copy, or out of date.",
+		"If it was moved on purpose and is the latest, run 'regrid resume'. If not, to go on with what is left: regrid recover --accept-data-loss")
+	blame(forgotten, ": no copy is left on %s.",
+		"If init was cut short, run it again. If the data is gone, to go on with what is left: regrid recover --accept-data-loss")
 	p.add(slots[lostForGood].Len(), noOwner(slots[lostForGood])+": a majority of the members was declared lost.",
 		"To go on with what is left, which may lack saved writes: regrid recover --accept-data-loss")
 	p.add(slots[uncopied].Len(), noOwner(slots[uncopied])+", and no node has a copy.",
@@ -45,60 +67,98 @@ func (s Survey) stalls(st *Status) problems {
 	return p
 }
 
-// diagnose goes by the slot's voters if a node has named them, and else by the map.
-func (s Survey) diagnose(slot uint16, voters []engine.NodeID, unheld bool) (cause, []engine.NodeID) {
-	members := voters
-	if len(voters) == 0 {
-		members = s.Map.Members(slot)
-	}
-	var lost, silent, empty []engine.NodeID
+// roll sorts a slot's members by what they can give to a takeover.
+type roll struct {
+	lost, silent, empty, disowned, restarted, trusted []engine.NodeID
+}
+
+func (s Survey) roll(slot uint16, members []engine.NodeID) (r roll) {
 	for _, id := range members {
 		switch report := s.Reports[id]; {
 		case slices.Contains(s.Lost, id):
-			lost = append(lost, id)
+			r.lost = append(r.lost, id)
 		case s.Slow[id]: // It is there, and may well have its copy.
+			r.trusted = append(r.trusted, id)
 		case report == nil:
-			silent = append(silent, id)
+			r.silent = append(r.silent, id)
 		case !report.Held.Has(slot):
-			empty = append(empty, id)
+			r.empty = append(r.empty, id)
+		case report.Disowned.Has(slot):
+			r.disowned = append(r.disowned, id)
+		case report.Restarted.Has(slot):
+			r.restarted = append(r.restarted, id)
+		default:
+			r.trusted = append(r.trusted, id)
 		}
 	}
+	return r
+}
+
+// diagnose goes by the slot's voters if a node has found it stuck, and else by the map.
+func (s Survey) diagnose(slot uint16, voters []engine.NodeID, unheld bool, silentNodes int) (cause, []engine.NodeID) {
+	members, stuck := voters, len(voters) > 0
+	if !stuck {
+		members = s.Map.Members(slot)
+	}
+	r := s.roll(slot, members)
+	most := func(count int) bool { return 2*count > len(members) }
+	witnesses := len(r.trusted) + len(r.restarted)
 	switch {
-	case len(silent) > 0 && (len(voters) > 0 || 2*(len(silent)+len(lost)+len(empty)) >= len(members)):
-		// With most members there and none of them stuck, it is an ordinary failover.
-		return awaited, silent
-	case 2*len(lost) >= len(members):
+	case most(witnesses) && !stuck: // It is an ordinary failover.
+		return choosing, nil
+	case most(witnesses) && !most(len(r.trusted)):
+		return s.diagnoseReboots(r, most(witnesses-1), rescue.MayHideSlot(silentNodes, Copies(s.Map)))
+	case len(r.silent) > 0:
+		return awaited, r.silent
+	case !most(len(members) - len(r.lost)):
 		return lostForGood, nil
 	case unheld && len(s.Slow) == 0:
 		return uncopied, nil
-	case 2*(len(lost)+len(empty)) >= len(members) && len(voters) > 0:
-		return forgotten, empty
+	case most(witnesses) || !stuck:
+		return choosing, nil
+	case most(witnesses + len(r.disowned)):
+		return copied, r.disowned
+	}
+	return forgotten, slices.Concat(r.empty, r.disowned)
+}
+
+// diagnoseReboots is for a slot that has most of its members, but too few that are trusted.
+func (s Survey) diagnoseReboots(r roll, oneToSpare, mayBeHidden bool) (cause, []engine.NodeID) {
+	switch {
+	case oneToSpare || s.Map.AutoResume:
+		return inGrace, r.silent
+	case len(r.silent) > 0:
+		return bareMajority, r.silent
+	case mayBeHidden && len(r.lost)+len(r.empty)+len(r.disowned) > 0:
+		return unconfirmed, nil
 	}
 	return choosing, nil
 }
 
-// WithoutMajority returns the slots of which a majority was declared lost.
-func (s Survey) WithoutMajority() slotset.Set {
-	var slots slotset.Set
-	serving := s.serving()
-	for slot, voters := range s.stalledMembers() {
-		if why, _ := s.diagnose(slot, voters, false); why == lostForGood && !serving.Has(slot) {
-			slots.Add(slot)
-		}
-	}
-	return slots
-}
-
+// stalledMembers returns the voters of each slot that some node has found stuck. A former
+// member names others than the present ones do, so it takes those most like the map's.
 func (s Survey) stalledMembers() map[uint16][]engine.NodeID {
 	members := map[uint16][]engine.NodeID{}
-	for _, r := range s.Reports {
-		for _, stall := range r.Stalled {
+	for _, id := range slices.Sorted(maps.Keys(s.Reports)) {
+		for _, stall := range s.Reports[id].Stalled {
 			for slot := range stall.Slots.All() {
-				members[slot] = stall.Members
+				if members[slot] == nil || s.placed(slot, stall.Members) > s.placed(slot, members[slot]) {
+					members[slot] = stall.Members
+				}
 			}
 		}
 	}
 	return members
+}
+
+// placed counts the nodes to which the map gives the slot.
+func (s Survey) placed(slot uint16, ids []engine.NodeID) (count int) {
+	for _, id := range s.Map.Members(slot) {
+		if slices.Contains(ids, id) {
+			count++
+		}
+	}
+	return count
 }
 
 func noOwner(slots slotset.Set) string {

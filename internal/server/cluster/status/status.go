@@ -20,6 +20,7 @@ type Status struct {
 	Replicas    int    `json:"replicas"`
 	// Copies is below Replicas if there are too few nodes.
 	Copies      int       `json:"copies"`
+	AutoResume  bool      `json:"autoResume"`
 	RetryWindow string    `json:"retryWindow"`
 	Slots       Slots     `json:"slots"`
 	Nodes       []Node    `json:"nodes"`
@@ -111,6 +112,7 @@ func (s Survey) Status() *Status {
 		MapRevision: s.Map.Number,
 		Replicas:    s.Map.Replicas,
 		Copies:      Copies(s.Map),
+		AutoResume:  s.Map.AutoResume,
 		RetryWindow: s.Map.RetryWindow.String(),
 		Slots:       s.slots(),
 		Nodes:       s.nodes(),

@@ -33,12 +33,15 @@ func (s Survey) serving() slotset.Set {
 	return s.union(func(r *Report) slotset.Set { return r.Serving })
 }
 
+// Unserved returns the slots that no node that answered serves.
+func (s Survey) Unserved() slotset.Set { return s.serving().Complement() }
+
 func (s Survey) moving() slotset.Set {
 	return s.union(func(r *Report) slotset.Set { return r.Moving })
 }
 
-// Unheld returns the slots of which no node that answered has a copy.
-func (s Survey) Unheld() slotset.Set {
+// unheld returns the slots of which no node that answered has a copy.
+func (s Survey) unheld() slotset.Set {
 	return s.union(func(r *Report) slotset.Set { return r.Held }).Complement()
 }
 

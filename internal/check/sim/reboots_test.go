@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/cluster/rescue"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+var grace = engine.DefaultLimits().Grace
+
+// reboot cuts the power of all machines, and starts some again.
+func (w *world) reboot(back ...*machine) {
+	for _, m := range w.machines {
+		m.powerOff()
+	}
+	for _, m := range back {
+		m.boot()
+	}
+}
+
+// expectAfter reads the first key once some time has passed.
+func (w *world) expectAfter(wait time.Duration, outcome history.Outcome) {
+	w.runFor(wait)
+	w.expect(outcome, w.ask(w.running()[0], w.keys[0], read))
+}
+
+// scrap declares a machine lost, and advises a new one in its place.
+func (w *world) scrap(m *machine) {
+	m.powerOff()
+	m.giveNewDisk()
+	m.boot()
+	w.declareLosses()
+	w.replace(w.isGone)
+}
+
+func TestFourOfFiveServeAfterTheGrace(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		snapshot := w.machines[1].file.Clone()
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+		w.reboot()
+		w.machines[1].file = snapshot
+		w.reboot(w.machines[1:]...)
+		w.expectAfter(grace-time.Second, history.Refused)
+		w.expectAfter(2*time.Second, history.OK)
+	})
+}
+
+func TestAllFiveServeAtOnce(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		w.reboot(w.machines...)
+		w.expectAfter(time.Second, history.OK)
+	})
+}
+
+func TestABareMajorityWaitsForTheOperator(t *testing.T) {
+	for _, copies := range []int{3, 5} {
+		tell(t, copies, 1, func(w *world) {
+			w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+			back := w.machines[copies/2:]
+			w.reboot(back...)
+			w.expectAfter(3*grace, history.Refused)
+			w.profile.latency = oneWay
+			back[0].orderResume()
+			w.expectAfter(2*time.Second, history.OK)
+
+			w.reboot(back...) // The operator's word was for that once.
+			w.expectAfter(3*grace, history.Refused)
+		})
+	}
+}
+
+func TestABareMajorityResumesByItselfIfToldTo(t *testing.T) {
+	tellWith(t, 3, 1, func(p *profile) { p.autoResume = true }, func(w *world) {
+		w.reboot(w.machines[1:]...)
+		w.expectAfter(grace-time.Second, history.Refused)
+		w.expectAfter(2*time.Second, history.OK)
+	})
+}
+
+func TestAMajorityServesOnceTheRestIsKnownToBeLostOrOld(t *testing.T) {
+	for _, spoil := range []func(*machine){
+		func(m *machine) { m.scrap(m) },
+		func(m *machine) { m.file = &fakedisk.File{} },
+		func(m *machine) { m.file = m.backups[1].file.Copy() },
+	} {
+		tell(t, 5, 1, func(w *world) {
+			w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+			w.reboot()
+			spoil(w.machines[3])
+			spoil(w.machines[4])
+			w.reboot(w.machines...)
+			w.expectAfter(2*time.Second, history.OK)
+		})
+	}
+}
+
+// writeWithout has the first key written while one of three machines is off.
+func (w *world) writeWithout(absent *machine) {
+	absent.powerOff()
+	w.runFor(time.Second)
+	w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+}
+
+func TestOneOldDiskNeverDecides(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		x, y := w.machines[0], w.machines[1]
+		snapshot := y.file.Clone()
+		w.writeWithout(x)
+		w.reboot()
+		y.file = snapshot
+		w.reboot(x, y)
+		w.runFor(3 * grace)
+		w.ask(x.process, w.keys[0], read)
+		w.awaitAnswers()
+	})
+}
+
+// A permit is held up on its way. Meanwhile the slot goes on without x, and y is put back.
+func TestAPermitSaysNothingOfADiskThatIsPutBackLater(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		x, y, z := w.machines[0], w.machines[1], w.machines[2]
+		w.reboot(x, y)
+		var plan rescue.Plan
+		x.process.inspect(w.allSlots(), func(s rescue.Survey) { plan = s.Resume() })
+		w.runFor(time.Second)
+		snapshot := y.file.Clone()
+		z.boot()
+		w.awaitHealth()
+		w.writeWithout(x)
+
+		w.reboot()
+		y.file = snapshot
+		w.reboot(x, y)
+		if len(plan.Permits[x.id]) == 0 {
+			w.failf("there is no permit")
+		}
+		x.process.allow(plan.Permits[x.id])
+		w.runFor(time.Second)
+		w.ask(x.process, w.keys[0], read)
+		w.awaitAnswers()
+	})
+}
+
+// The operator's word is false, so data may go. But two tenures must not share their ballots.
+func TestAWrongAssumptionUsesNoEpochTwice(t *testing.T) {
+	tellWith(t, 3, 0, func(p *profile) { p.autoResume = true }, func(w *world) {
+		x, y, z := w.machines[0], w.machines[1], w.machines[2]
+		w.reboot()
+		snapshot := y.file.Clone()
+		w.reboot(y, z)
+		w.runFor(2 * grace)
+		w.reboot()
+		y.file = snapshot
+		w.reboot(x, y)
+		if w.runFor(2 * grace); len(w.owners(0)) != 1 {
+			w.failf("the slot has not resumed")
+		}
+	})
+}
+
+func TestRecoveryGoesOnFromTheOneMemberThatIsLeft(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		survivor := w.follower()
+		w.expect(history.OK, w.ask(survivor, w.keys[0], increment))
+		for _, m := range w.machines {
+			if m != survivor.machine {
+				w.scrap(m)
+			}
+		}
+		w.runFor(3 * grace)
+		w.expect(history.Refused, w.ask(survivor, w.keys[0], read))
+
+		w.overwhelmed = true
+		survivor.orderRecover()
+		w.runFor(time.Second)
+		w.expect(history.OK, w.ask(survivor, w.keys[0], increment))
+	})
+}
+
+// The second time, the slot is founded on a node that held it in between and has dropped it.
+func TestASlotCanBeEmptiedTwice(t *testing.T) {
+	tellWith(t, 2, 0, replicas(1), func(w *world) {
+		w.overwhelmed = true
+		holder := w.owner().machine
+		other := w.machines[1-slices.Index(w.machines, holder)]
+		for range 2 {
+			w.scrap(holder)
+			w.placement = placement{{other.id}}
+			w.spread()
+			other.orderRecover()
+			w.awaitHealth()
+			w.moveTo(holder)
+		}
+	})
+}

@@ -1,0 +1,215 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/rescue"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+// This file restarts the slots that their members cannot: it asks every node what it
+// holds, has package rescue decide, and hands the permits out.
+
+const (
+	// inspectTimeout and allowTimeout are for a call about every slot, to a node that may be busy.
+	inspectTimeout, allowTimeout = 4 * time.Second, 15 * time.Second
+	// slotsInStep bounds the slots that the core looks at in one step.
+	slotsInStep = 512
+)
+
+// Recovery lists the slots that recover or resume has restarted.
+type Recovery struct {
+	// Resumed slots go on from a majority of their members.
+	Resumed slotset.Set `json:"resumed,omitzero"`
+	// Salvaged slots go on from the copies that are left, which may lack the
+	// latest writes.
+	Salvaged slotset.Set `json:"salvaged"`
+	// Emptied slots had no copy left.
+	Emptied slotset.Set `json:"emptied"`
+	// Unconfirmed counts the nodes that did not say that they had done their part.
+	Unconfirmed int `json:"unconfirmed,omitempty"`
+}
+
+// inspection is one node's account of some slots.
+type inspection struct {
+	rescue.Answer
+	Revision clustermap.Revision `json:"revision"`
+}
+
+// allowance is one node's part in a rescue.
+type allowance struct {
+	Map     *clustermap.Map `json:"map"`
+	Lost    []engine.NodeID `json:"lost"`
+	Permits []engine.Permit `json:"permits"`
+}
+
+// confirmSlots restarts the slots held here whose missing members are all empty or
+// declared lost, once the whole cluster has shown that nobody has a newer copy.
+func (a *Agent) confirmSlots(ctx context.Context) {
+	for rest := minRest; wait.For(ctx, rest); {
+		rest = minRest
+		var waiting []uint16
+		a.node.Do(func(core *engine.Node) { waiting = core.AwaitingPermit() })
+		if len(waiting) == 0 || !a.Founded() {
+			continue
+		}
+		if survey, err := a.inspect(ctx, slotset.Of(waiting...)); err == nil {
+			a.applyPermits(survey.Confirm().Permits[a.self.ID])
+		}
+		rest += restPerNode * time.Duration(len(a.currentMap().Nodes))
+	}
+}
+
+// resume takes the operator's word that no volume was put back to an earlier state.
+func (a *Agent) resume(ctx context.Context, _ None) (Recovery, error) {
+	if !a.Founded() {
+		return Recovery{}, errNotFounded
+	}
+	survey, err := a.inspectSteady(ctx, a.survey(ctx).Unserved())
+	if err != nil {
+		return Recovery{}, err
+	}
+	recovery := a.carryOut(ctx, survey.Resume())
+	a.config.Log.Warn("resumed slots on the operator's word", "resumed", recovery.Resumed.String(), "from_copies", recovery.Salvaged.String())
+	return recovery, nil
+}
+
+func (a *Agent) setAutoResume(ctx context.Context, on bool) (None, error) {
+	if !a.Founded() {
+		return None{}, errNotFounded
+	}
+	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+		d.AutoResume = on
+		return nil
+	})
+}
+
+// recover gives up on the members that are lost or empty, even where they were a
+// majority. It needs an answer from every other node, lest one that is merely down
+// holds a newer copy.
+func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
+	if !a.Founded() {
+		return Recovery{}, errNotFounded
+	}
+	state := a.survey(ctx)
+	survey, err := a.inspectSteady(ctx, state.Unserved())
+	if err != nil {
+		return Recovery{}, err
+	}
+	if len(survey.Silent) > 0 {
+		return Recovery{}, a.errSilent(survey.Silent)
+	}
+	// The map's own slot may be among those to recover, so this revision goes
+	// straight to the nodes. The next ordinary change writes it to the register.
+	draft := a.currentMap().Edit()
+	a.removeLost(draft)
+	for _, n := range state.Waiting() {
+		// It could not join while the map was down, and the slots may as well be
+		// rebuilt on it at once. If it is refused, it hears why when it next asks.
+		_ = draft.Join(n, clustermap.Node{})
+	}
+	next, err := draft.Finish()
+	if err == nil {
+		err = a.adopt(next)
+	}
+	if err != nil {
+		return Recovery{}, err
+	}
+	survey.Placement = next.Members
+	recovery := a.carryOut(ctx, survey.Recover())
+	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
+	return recovery, nil
+}
+
+func (a *Agent) errSilent(ids []engine.NodeID) error {
+	var names []string
+	for _, id := range ids {
+		n, _ := a.locate(id)
+		names = append(names, n.Name)
+	}
+	return fmt.Errorf("no answer from %s: start each, or declare its disk gone with 'regrid node remove NAME --lost'", strings.Join(names, ", "))
+}
+
+func (a *Agent) inspectSteady(ctx context.Context, slots slotset.Set) (rescue.Survey, error) {
+	first, err := a.inspect(ctx, slots)
+	if err != nil {
+		return first, err
+	}
+	second, err := a.inspect(ctx, slots)
+	return second.Steady(first), err
+}
+
+// inspect asks every node about some slots. It fails if one knows of nodes that were not asked.
+func (a *Agent) inspect(ctx context.Context, slots slotset.Set) (rescue.Survey, error) {
+	r := a.file.Record()
+	answers := inspectCall.broadcast(ctx, a, inspectTimeout, slots)
+	survey := rescue.Survey{Slots: slots, Answers: map[engine.NodeID]rescue.Answer{}, Placement: r.Map.Members}
+	for _, n := range r.Map.Nodes {
+		switch answer, answered := answers[n.ID]; {
+		case slices.Contains(r.Lost, n.ID):
+		case !answered:
+			survey.Silent = append(survey.Silent, n.ID)
+		case answer.Revision.After(r.Map.Revision()):
+			return survey, errMapChanged
+		default:
+			survey.Answers[n.ID] = answer.Answer
+		}
+	}
+	return survey, ctx.Err()
+}
+
+func (a *Agent) answerInspection(_ context.Context, slots slotset.Set) (answer inspection, err error) {
+	answer.Revision = a.currentMap().Revision()
+	for step := range slices.Chunk(slices.Collect(slots.All()), slotsInStep) {
+		ran := false
+		a.doGently(func(core *engine.Node) {
+			answer.Add(core, step)
+			ran = true
+		})
+		if !ran {
+			return answer, errStopping
+		}
+	}
+	return answer, nil
+}
+
+// carryOut gives every node its permits, with the map and the losses that they rest on.
+func (a *Agent) carryOut(ctx context.Context, plan rescue.Plan) Recovery {
+	r := a.file.Record()
+	confirmed := allowCall.callEach(ctx, a, slices.Collect(maps.Keys(plan.Permits)), allowTimeout, func(id engine.NodeID) allowance {
+		return allowance{r.Map, r.Lost, plan.Permits[id]}
+	})
+	return Recovery{plan.Resumed, plan.Salvaged, plan.Emptied, len(plan.Permits) - len(confirmed)}
+}
+
+func (a *Agent) allow(_ context.Context, in allowance) (None, error) {
+	if in.Map == nil {
+		return None{}, errNotFounded
+	}
+	if err := a.adopt(in.Map); err != nil {
+		return None{}, err
+	}
+	if err := a.learnLost(in.Lost); err != nil {
+		return None{}, err
+	}
+	a.applyPermits(in.Permits)
+	return None{}, nil
+}
+
+func (a *Agent) applyPermits(permits []engine.Permit) {
+	for step := range slices.Chunk(permits, slotsInStep) {
+		a.doGently(func(core *engine.Node) {
+			for _, p := range step {
+				core.Allow(p)
+			}
+		})
+	}
+}

@@ -1,0 +1,223 @@
+// Package rescue works out how slots that their members cannot restart may go on.
+// It takes what every node holds, so that the copy of a former member is never
+// taken for the newest, and it returns permits for the cores. It does no I/O.
+package rescue
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	// maxSalvagers is the voters of a move between two sets of five.
+	maxSalvagers = 10
+	// leastRefoundEpoch is far above the epochs of members of whom no trace is left.
+	leastRefoundEpoch = 1 << 30
+)
+
+// Answer is one node's account of the slots that were asked about.
+type Answer struct {
+	Incarnation uint64           `json:"incarnation"`
+	Holdings    []engine.Holding `json:"holdings"`
+}
+
+// Add notes what a core knows of some more slots.
+func (a *Answer) Add(core *engine.Node, slots []uint16) {
+	a.Incarnation = core.Incarnation()
+	for _, slot := range slots {
+		if h, known := core.Holding(slot); known {
+			a.Holdings = append(a.Holdings, h)
+		}
+	}
+}
+
+// Survey is the answers of a cluster about some of its slots.
+type Survey struct {
+	Slots   slotset.Set
+	Answers map[engine.NodeID]Answer
+	// Silent are the cluster's nodes that gave no answer, and are not declared lost.
+	Silent []engine.NodeID
+	// Placement says where a slot should be.
+	Placement func(slot uint16) []engine.NodeID
+}
+
+// Plan is what the nodes are to be told.
+type Plan struct {
+	Permits map[engine.NodeID][]engine.Permit
+	// Resumed slots lose nothing. Salvaged ones go on from the copies that are left,
+	// and Emptied ones have none.
+	Resumed, Salvaged, Emptied slotset.Set
+}
+
+// MayHideSlot reports whether so many silent nodes could be all that know of a newer
+// header, for a slot that should have so many copies. Most of its members know of it.
+func MayHideSlot(silent, copies int) bool { return silent > (copies-1)/2 }
+
+// Confirm needs no operator. It lets a slot go on if most of its newest members are
+// witnesses and the rest are empty or lost: only a majority of bad disks can then
+// lose a write.
+func (s Survey) Confirm() Plan {
+	return s.plan(func(p *Plan, c *copies) {
+		if c.most(isWitness) && !c.awaits(s.Silent) && !MayHideSlot(len(s.Silent), len(s.Placement(c.slot))) {
+			p.resume(c)
+		}
+	})
+}
+
+// Resume takes the operator's word that no disk is an old copy, so any majority of
+// witnesses will do. Disks that were copied whole are no witnesses. They are taken
+// too, but only once every node has answered.
+func (s Survey) Resume() Plan {
+	return s.plan(func(p *Plan, c *copies) {
+		if c.most(isWitness) {
+			p.resume(c)
+		} else if len(s.Silent) == 0 && c.most(isWhole) {
+			p.salvage(c)
+		}
+	})
+}
+
+// Recover goes on from whatever is left. It does nothing while a node is silent.
+func (s Survey) Recover() Plan {
+	return s.plan(func(p *Plan, c *copies) {
+		switch {
+		case len(s.Silent) > 0:
+		case c.most(isWitness):
+			p.resume(c)
+		case len(c.those(isHeld)) > 0:
+			p.salvage(c)
+		default:
+			p.refound(c, s.Placement(c.slot))
+		}
+	})
+}
+
+// Steady leaves out the slots whose newest header has changed since an earlier survey.
+// Nodes answer at different times, so a slot that moves meanwhile may seem to have lost
+// its copies. Resume and Recover must be given a steady survey.
+func (s Survey) Steady(earlier Survey) Survey {
+	before, now := earlier.bySlot(), s.bySlot()
+	var changed slotset.Set
+	for slot := range s.Slots.All() {
+		if copiesOf(slot, before).newest.Ballot != copiesOf(slot, now).newest.Ballot {
+			changed.Add(slot)
+		}
+	}
+	s.Slots = s.Slots.Without(changed)
+	return s
+}
+
+// plan decides on each slot that nobody serves.
+func (s Survey) plan(decide func(*Plan, *copies)) Plan {
+	p, bySlot := Plan{Permits: map[engine.NodeID][]engine.Permit{}}, s.bySlot()
+	for slot := range s.Slots.All() {
+		if c := copiesOf(slot, bySlot); len(c.those(isServing)) == 0 {
+			decide(&p, &c)
+		}
+	}
+	return p
+}
+
+func (s Survey) bySlot() map[uint16][]replica {
+	bySlot := map[uint16][]replica{}
+	for _, id := range slices.Sorted(maps.Keys(s.Answers)) {
+		answer := s.Answers[id]
+		for _, h := range answer.Holdings {
+			bySlot[h.Slot] = append(bySlot[h.Slot], replica{engine.Voter{ID: id, Incarnation: answer.Incarnation}, h})
+		}
+	}
+	return bySlot
+}
+
+func (p *Plan) resume(c *copies) {
+	quorum := c.those(func(r replica) bool { return r.Witness && c.votes(r.ID) })
+	p.Resumed.Add(c.slot)
+	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum})
+}
+
+// salvage merges every copy, so that the newest state of each register wins. Only
+// the node with the newest header may do it, which gives the slot one owner.
+func (p *Plan) salvage(c *copies) {
+	quorum := c.those(isHeld)
+	quorum = quorum[:min(len(quorum), maxSalvagers)]
+	p.Salvaged.Add(c.slot)
+	p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})
+}
+
+func (p *Plan) refound(c *copies, members []engine.NodeID) {
+	permit := engine.Permit{Slot: c.slot, Kind: engine.Refound, Epoch: leastRefoundEpoch}
+	for _, r := range c.all {
+		permit.Epoch = max(permit.Epoch, r.Promise+engine.SalvageLeap)
+	}
+	for _, id := range members {
+		permit.Quorum = append(permit.Quorum, engine.Voter{ID: id})
+	}
+	p.Emptied.Add(c.slot)
+	p.give(permit.Quorum, permit)
+}
+
+func (p *Plan) give(to []engine.Voter, permit engine.Permit) {
+	for _, v := range to {
+		p.Permits[v.ID] = append(p.Permits[v.ID], permit)
+	}
+}
+
+// replica is what one node knows of one slot.
+type replica struct {
+	engine.Voter
+	engine.Holding
+}
+
+func isHeld(r replica) bool    { return r.Held }
+func isWhole(r replica) bool   { return r.Whole }
+func isWitness(r replica) bool { return r.Witness }
+func isServing(r replica) bool { return r.Serving }
+
+func newestFirst(a, b replica) int {
+	return cmp.Or(cmp.Compare(b.Ballot.Epoch, a.Ballot.Epoch), cmp.Compare(b.Ballot.Seq, a.Ballot.Seq))
+}
+
+// copies is what all nodes know of one slot, the newest header first.
+type copies struct {
+	slot   uint16
+	all    []replica
+	newest engine.Holding
+}
+
+func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
+	c := copies{slot: slot, all: bySlot[slot]}
+	slices.SortStableFunc(c.all, newestFirst)
+	if len(c.all) > 0 {
+		c.newest = c.all[0].Holding
+	}
+	return c
+}
+
+func (c *copies) those(match func(replica) bool) (voters []engine.Voter) {
+	for _, r := range c.all {
+		if match(r) {
+			voters = append(voters, r.Voter)
+		}
+	}
+	return voters
+}
+
+// most reports whether a majority of each of the newest header's sets match.
+func (c *copies) most(match func(replica) bool) bool {
+	for _, set := range c.newest.Voters {
+		if 2*len(c.those(func(r replica) bool { return match(r) && slices.Contains(set, r.ID) })) <= len(set) {
+			return false
+		}
+	}
+	return len(c.newest.Voters) > 0
+}
+
+func (c *copies) votes(id engine.NodeID) bool {
+	return slices.ContainsFunc(c.newest.Voters, func(set []engine.NodeID) bool { return slices.Contains(set, id) })
+}
+
+func (c *copies) awaits(silent []engine.NodeID) bool { return slices.ContainsFunc(silent, c.votes) }
