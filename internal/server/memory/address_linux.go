@@ -1,9 +1,14 @@
 package memory
 
 import (
+	"runtime"
+
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
+
+// blockedThreads is how many threads a busy node has beyond one for each core.
+const blockedThreads = 12
 
 // freeAddressSpace is how much more the process may map, or zero if there is no limit.
 func freeAddressSpace() uint64 {
@@ -14,5 +19,8 @@ func freeAddressSpace() uint64 {
 	// Go reserves about a gigabyte at its start. Without /proc, that goes uncounted.
 	self, _ := procfs.Self()
 	stat, _ := self.Stat()
-	return max(limit.Cur, uint64(stat.VSize)+2) - uint64(stat.VSize)
+	// Threads to come are for Go's processors, and for system calls that block.
+	threads := max(runtime.GOMAXPROCS(0)+blockedThreads-stat.NumThreads, 0)
+	taken := uint64(stat.VSize) + uint64(threads)*threadAddresses
+	return max(limit.Cur, taken+uint64(Least)) - taken
 }

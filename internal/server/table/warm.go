@@ -72,5 +72,12 @@ func warmParts(list []warming) {
 			prefetch.Value(parts)
 		}
 	}
+	for _, w := range list {
+		// A lone part is mostly a value, which is about to be read or replaced.
+		if parts := w.slot.Parts(w.record); parts != nil && len(parts.leaves) == 1 && len(parts.leaves[0]) == 1 {
+			data := parts.part(parts.leaves[0][0]).Data
+			prefetch.Slice(data[:min(len(data), fetchedBytes)])
+		}
+	}
 	clear(list)
 }

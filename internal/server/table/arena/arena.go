@@ -50,8 +50,9 @@ type Arena struct {
 // view is the little that it takes to find a cell. It is apart from the span, so that
 // all views stay in the processor's cache.
 type view struct {
-	base unsafe.Pointer
-	size uint32
+	base  unsafe.Pointer
+	size  uint32
+	class uint8
 	// leaving is set while a compaction empties the span.
 	leaving bool
 }
@@ -75,7 +76,13 @@ type class struct {
 	// open lists the spans that have room and are not leaving. The last is the warmest.
 	open    []*span
 	spanned int64
+	// recent are cells that were just freed, which their spans still count as used. Most
+	// frees are followed by an Alloc, and this spares both a cache miss on the span.
+	recent []Ref
 }
+
+// A class keeps recentCells, if they are no larger than largestRecent.
+const recentCells, largestRecent = 32, 4 << 10
 
 // classOf rounds a size up to a multiple of 8, and from 128 on by at most an eighth.
 func classOf(size int) (index, cell int) {
@@ -102,11 +109,18 @@ func (a *Arena) Cell(ref Ref) []byte {
 // Alloc returns a cell of at least the given size, with any contents.
 func (a *Arena) Alloc(size int) Ref {
 	index, cell := classOf(size)
-	if index >= len(a.classes) || len(a.classes[index].open) == 0 {
+	a.used += int64(cell)
+	a.haveClass(index)
+	c := &a.classes[index]
+	if last := len(c.recent) - 1; last >= 0 {
+		ref := c.recent[last]
+		c.recent = c.recent[:last]
+		return ref
+	}
+	if len(c.open) == 0 {
 		a.addSpan(index, cell)
 	}
-	open := a.classes[index].open
-	s := open[len(open)-1]
+	s := c.open[len(c.open)-1]
 	word := bits.TrailingZeros32(^s.full)
 	bit := bits.TrailingZeros64(^s.used[word])
 	s.used[word] |= 1 << bit
@@ -117,12 +131,31 @@ func (a *Arena) Alloc(size int) Ref {
 	if s.count == s.cells {
 		a.close(s)
 	}
-	a.used += int64(cell)
 	return Ref(s.number)<<cellBits | Ref(word*64+bit)
 }
 
 // Free ends the use of a cell. Its contents last until the next Alloc or compaction.
 func (a *Arena) Free(ref Ref) {
+	v := &a.views[ref>>cellBits]
+	a.used -= int64(v.size)
+	if c := &a.classes[v.class]; len(c.recent) < recentCells && v.size <= largestRecent && !v.leaving {
+		c.recent = append(c.recent, ref)
+	} else {
+		a.giveToSpan(ref)
+	}
+}
+
+func (a *Arena) forgetRecent() {
+	for index := range a.classes {
+		c := &a.classes[index]
+		for _, ref := range c.recent {
+			a.giveToSpan(ref)
+		}
+		c.recent = c.recent[:0]
+	}
+}
+
+func (a *Arena) giveToSpan(ref Ref) {
 	s, v := a.spans[ref>>cellBits], &a.views[ref>>cellBits]
 	word, bit := ref%maxCells/64, uint64(1)<<(ref%64)
 	if s.used[word]&bit == 0 {
@@ -130,7 +163,6 @@ func (a *Arena) Free(ref Ref) {
 	}
 	s.used[word] &^= bit
 	s.full &^= 1 << word
-	a.used -= int64(v.size)
 	if s.count == s.cells && !v.leaving {
 		a.open(s)
 	}
@@ -157,7 +189,6 @@ func (a *Arena) close(s *span) {
 }
 
 func (a *Arena) addSpan(index, cell int) {
-	a.haveClass(index)
 	s := &span{class: int32(index), unit: noUnit}
 	var memory []byte
 	small := max(int(min(max(a.classes[index].spanned, minSpan), unitBytes))/cell, 1) * cell
@@ -175,7 +206,7 @@ func (a *Arena) addSpan(index, cell int) {
 		a.spans, a.views = append(a.spans, nil), append(a.views, view{})
 		a.checkSpans()
 	}
-	a.spans[s.number], a.views[s.number] = s, view{base: unsafe.Pointer(&memory[0]), size: uint32(cell)}
+	a.spans[s.number], a.views[s.number] = s, view{base: unsafe.Pointer(&memory[0]), size: uint32(cell), class: uint8(index)}
 	a.enter(s)
 }
 
@@ -228,6 +259,7 @@ func (a *Arena) dropSpan(s *span) {
 // Merge takes over the cells of another arena, and leaves that empty. The cells stay
 // where they are, but shift must be added to their Refs.
 func (a *Arena) Merge(other *Arena) (shift Ref) {
+	other.forgetRecent()
 	other.endMoves()
 	numbers, units := len(a.spans), a.regions.merge(&other.regions)
 	a.spans, a.views = append(a.spans, other.spans...), append(a.views, other.views...)

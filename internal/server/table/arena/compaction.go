@@ -30,6 +30,7 @@ func (a *Arena) BeginCompaction() bool {
 		return false
 	}
 	c.held, c.spanned = held, a.spanned
+	a.forgetRecent()
 	a.markLeaving()
 	return true
 }

@@ -1,6 +1,9 @@
 package arena
 
-import "bytes"
+import (
+	"bytes"
+	"sync"
+)
 
 const (
 	unitBytes = 64 << 10
@@ -86,13 +89,20 @@ func (rs *regions) touch(p *page) {
 	}
 }
 
+// populating keeps that work to one thread.
+var populating sync.Mutex
+
 // makeReady has the pages from the given one on faulted in by another thread.
 func (rs *regions) makeReady(from int) {
 	for number := range min(rs.resident/8, readyPages) {
 		r, i := rs.at((from+number)/regionPages), (from+number)%regionPages
 		if !r.pages[i].resident {
 			rs.touch(&r.pages[i])
-			go r.populate(i)
+			go func() {
+				populating.Lock()
+				defer populating.Unlock()
+				r.populate(i)
+			}()
 		}
 	}
 }
