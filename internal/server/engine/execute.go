@@ -129,7 +129,9 @@ func (n *Node) env(s *slot) register.Env {
 // seal proposes what has become of an open register, and frees its place.
 func (n *Node) seal(o *opened) {
 	s := o.slot
-	if o.slot = nil; s == nil || !o.register.Changed() {
+	o.slot = nil
+	if s == nil || !o.register.Changed() {
+		o.register.Close()
 		return
 	}
 	l, c := s.lead, &n.change
@@ -137,6 +139,7 @@ func (n *Node) seal(o *opened) {
 	c.Reset()
 	c.Key = o.key
 	o.register.Seal(c, l.nextBallot)
+	o.register.Close()
 	n.propose(s, c, previous)
 	n.tidyBy(l, n.now+tidyRest)
 	n.wakeWatches(l, o.key)

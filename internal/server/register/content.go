@@ -30,6 +30,9 @@ func (r *Register) touch() {
 
 // setValue copies in a whole value.
 func (r *Register) setValue(value []byte) {
+	if len(value) > ownedBytes {
+		r.borrow()
+	}
 	r.hold(append(r.buffer[:0], value...))
 }
 

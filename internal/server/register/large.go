@@ -129,7 +129,9 @@ func (r *Register) dropChain(c *table.Change) {
 
 func (r *Register) sealSplice(c *table.Change, nextID func() table.Ballot) bool {
 	debt := r.chain.debt + spliceCost + max(r.chain.size-len(r.value), 0)
-	edits, cost, ok := r.differ.diff(r.sealedValue, r.value, len(r.value)-debt)
+	d := spareDiffers.Get().(*differ)
+	defer spareDiffers.Put(d)
+	edits, cost, ok := d.diff(r.sealedValue, r.value, len(r.value)-debt)
 	if ok && len(edits) == 0 {
 		return true
 	}

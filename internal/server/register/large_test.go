@@ -115,3 +115,16 @@ func FuzzDiff(f *testing.F) {
 		}
 	})
 }
+
+func TestClosedCopyKeepsNoLargeValue(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`SETRANGE k 100000 x -> 100001`, `SETRANGE k 5 y -> 100001`, `SETRANGE k 9 z -> 100001`)
+	for _, command := range []string{`STRLEN k -> 100001`, `APPEND k w -> 100002`} {
+		o.expect(command)
+		r := &o.register
+		r.Close()
+		if kept := cap(r.buffer) + cap(r.undo) + cap(r.value) + cap(r.sealedValue); kept > ownedBytes {
+			t.Errorf("after %s, %d bytes are kept", command, kept)
+		}
+	}
+}

@@ -76,11 +76,11 @@ type Register struct {
 	// loaded is set once content.value is valid.
 	loaded, damaged bool
 
-	buffer []byte // holds the value when content.owned
-	undo   []byte // values of the open checkpoints
-	head   []byte
-	differ differ
-	host   *host
+	buffer   []byte // holds the value when content.owned
+	undo     []byte // values of the open checkpoints
+	head     []byte
+	borrowed *scratch
+	host     *host
 	// scripts outlasts Open, since it tells what is compiled already.
 	scripts script.Recent
 	// work is what the current operation has cost beyond its own bytes, and counted
@@ -107,18 +107,16 @@ type content struct {
 // Open starts work on a register, and lets its value expire if that is due.
 // Time stands still until Seal, and s.Key and s.Parts must not change meanwhile.
 func (r *Register) Open(s Stored, env Env) {
+	r.Close()
 	var h head
 	r.damaged = !h.read(&s, &env) || !r.receipts.read(&h, s.Served)
 	if r.damaged {
 		h, r.receipts.ledger = head{}, ledger{}
 	}
 	r.env, r.key, r.parts, r.counted = env, s.Key, s.Parts, 0
-	if cap(r.buffer) > 2*h.chain.size+keptBuffer {
-		r.buffer, r.undo, r.differ = nil, nil, differ{}
-	}
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
-	r.chain, r.sealedValue, r.loaded = h.chain, nil, h.chain.size == 0
+	r.chain, r.loaded = h.chain, h.chain.size == 0
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()

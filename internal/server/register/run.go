@@ -152,6 +152,9 @@ func (r *Register) patch(o *op.Op) (bool, op.Fault) {
 		r.setValue(r.value)
 	}
 	padding := max(int(offset)+len(o.Value)-len(r.value), 0)
+	if len(r.value)+padding > ownedBytes {
+		r.borrow()
+	}
 	r.hold(append(r.value, make([]byte, padding)...))
 	copy(r.value[offset:], o.Value)
 	return true, 0
