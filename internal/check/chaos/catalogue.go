@@ -35,8 +35,13 @@ const (
 	// destroys: its victims may lose acknowledged data, so until the cluster is
 	// healthy again it must keep to one minority.
 	destroys
+	// hides: its victim may lose acknowledged data with nothing to show it. A
+	// cluster survives one such disk whatever else is down, so a storm has one.
+	hides
+	// vouches: the operator gives the word that no disk hides a loss.
+	vouches
 	// unseats: its victim's id never comes back. A cluster that has also lost the
-	// trust of a majority then waits for an operator, as designed.
+	// trust of a majority may then wait for the operator, as designed.
 	unseats
 	// distrusts: its victims come back untrusted, with their data.
 	distrusts
@@ -46,6 +51,7 @@ const (
 	single
 	// long: it is never part of a storm.
 	long
+	needsFive
 	needsDisks
 	needsClocks
 )
@@ -63,6 +69,8 @@ var catalogue = []*kind{
 	{"reboot", one, handles | distrusts, (*fault).reboot},
 	{"reboot-majority", majority, handles | distrusts | single, (*fault).reboot},
 	{"reboot-all", everyone, handles | distrusts | single, (*fault).reboot},
+	{"reboot-all-but-one", everyone, handles | distrusts | hides | long | needsFive, (*fault).rebootAllButOne},
+	{"reboot-bare-majority", everyone, handles | distrusts | vouches | long, (*fault).rebootBareMajority},
 
 	{"isolate", one, 0, (*fault).split},
 	{"split", minority, 0, (*fault).split},
@@ -77,12 +85,19 @@ var catalogue = []*kind{
 
 	{"empty-disk", one, handles | destroys | unseats | single, (*fault).emptyDisk},
 	{"old-disk", one, handles | destroys, (*fault).oldDisk},
-	{"truncate", one, handles | destroys, (*fault).truncate},
-	{"flip-bits", one, handles | destroys, (*fault).flipBits},
-	{"false-majority", one, handles | destroys | single, (*fault).falseMajority},
+	{"old-disk-in-place", one, handles | destroys | single, (*fault).oldDiskInPlace},
+	{"old-snapshot", one, handles | destroys | hides, (*fault).oldSnapshot},
+	{"truncate", one, handles | destroys | hides, (*fault).truncate},
+	{"flip-bits", one, handles | destroys | hides, (*fault).flipBits},
+	{"false-majority", one, handles | destroys | hides | single, (*fault).falseMajority},
 	{"twin", one, handles | destroys | single, (*fault).twin},
 	{"replace", one, removes, (*fault).replace},
 	{"replace-lost", one, destroys | unseats | removes, (*fault).replaceLost},
+	{"go-away", one, destroys | unseats | removes, (*fault).goAway},
+	{"come-back", everyone, single, (*fault).comeBack},
+	{"former-majority", majority, hides | long, (*fault).formerMajority},
+	{"needless-commands", everyone, 0, (*fault).needlessCommands},
+	{"resume", everyone, vouches, (*fault).resume},
 	{"overload", everyone, long, (*fault).overload},
 
 	{"power-cut", one, handles | distrusts | needsDisks, (*fault).powerCut},
@@ -109,6 +124,8 @@ func FaultNames() []string {
 
 func (c *Config) allows(k *kind) error {
 	switch {
+	case k.has(needsFive) && c.Replicas != 5:
+		return fmt.Errorf("the fault %s needs --replicas 5", k.name)
 	case k.has(needsDisks) && !c.OwnDisks:
 		return fmt.Errorf("the fault %s needs --own-disks", k.name)
 	case k.has(needsClocks) && !c.Load.WrongClocks:

@@ -131,15 +131,19 @@ func TestStormsStayWithinThePromise(t *testing.T) {
 	}
 	n := &nemesis{run: r, kinds: catalogue, rng: rand.New(rand.NewPCG(1, 1))}
 	for range 1000 {
-		damaged := map[*member]bool{}
+		damaged, hiding := map[*member]bool{}, map[*member]bool{}
 		var seen trait
 		for _, f := range n.storm(t.Context()) {
 			seen |= f.traits
 			if f.has(destroys) {
 				damaged[f.victims[0]] = true
 			}
+			if f.has(hides) {
+				hiding[f.victims[0]] = true
+			}
 		}
-		if len(damaged) > 2 || seen&(unseats|distrusts) == unseats|distrusts || seen&long != 0 {
+		stranded := seen&(unseats|distrusts) == unseats|distrusts
+		if len(damaged) > 2 || len(hiding) > 1 || len(hiding) > 0 && (stranded || seen&vouches != 0) || seen&long != 0 {
 			t.Fatalf("a storm damaged %d nodes, with traits %b", len(damaged), seen)
 		}
 	}

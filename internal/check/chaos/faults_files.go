@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -49,9 +50,15 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// oldDisk brings a node back on a copy from a moment ago or from an earlier
+func (f *fault) oldDisk() error { return f.putBack((*member).restoreCopy) }
+
+func (f *fault) oldDiskInPlace() error { return f.putBack((*member).restoreInPlace) }
+
+func (f *fault) oldSnapshot() error { return f.putBack((*member).restoreSnapshot) }
+
+// putBack brings a node back on a copy from a moment ago or from an earlier
 // fault, with or without its marker.
-func (f *fault) oldDisk() error {
+func (f *fault) putBack(restore func(*member) error) error {
 	if m := f.victims[0]; !m.hasOldCopy || f.rng.IntN(2) == 0 {
 		if err := f.copyDisk(m, m.oldCopy()); err != nil {
 			return err
@@ -59,11 +66,42 @@ func (f *fault) oldDisk() error {
 		m.hasOldCopy = true
 		f.sleep(f.length)
 	}
-	return f.restore()
+	return f.damage(restore)
 }
 
-func (f *fault) restore() error {
-	return f.damage(func(m *member) error { return copyDir(m.oldCopy(), m.Dir) })
+// restoreCopy makes new files, as cp -a, tar or rsync do.
+func (m *member) restoreCopy() error { return copyDir(m.oldCopy(), m.Dir) }
+
+// restoreInPlace writes over the files that are there, as dd does. Only their change
+// time shows it, and only if the copy is older than store.WriteLease.
+func (m *member) restoreInPlace() error {
+	info, err := os.Stat(m.oldCopy())
+	if err != nil {
+		return err
+	}
+	time.Sleep(time.Until(info.ModTime().Add(store.WriteLease + 100*time.Millisecond)))
+	return m.overwrite(func([]byte) {})
+}
+
+// restoreSnapshot stands for a volume that is reverted below the file system. That
+// takes root, so instead the copy loses the notes by which it could be told.
+func (m *member) restoreSnapshot() error { return m.overwrite(store.BlankFileID) }
+
+func (m *member) overwrite(editData func([]byte)) error {
+	for _, name := range []string{identity.FileName, store.DataFile} {
+		content, err := os.ReadFile(filepath.Join(m.oldCopy(), name))
+		if err != nil {
+			return err
+		}
+		if name == store.DataFile {
+			editData(content)
+		}
+		path := filepath.Join(m.Dir, name)
+		if err := errors.Join(os.WriteFile(path, content, 0o600), syncPath(path)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // damage is a crash in which the machine may have gone down too.
@@ -137,7 +175,9 @@ func (f *fault) falseMajority() error {
 		defer f.load.During(&m.endpoint.Faulty)()
 	}
 	f.length, f.alone = 0, false
-	if err := [...]func() error{f.restore, f.restore, f.truncate, f.flipBits}[f.rng.IntN(4)](); err != nil {
+	restore := [...]func(*member) error{(*member).restoreCopy, (*member).restoreSnapshot}[f.rng.IntN(2)]
+	revert := func() error { return f.damage(restore) }
+	if err := [...]func() error{revert, revert, f.truncate, f.flipBits}[f.rng.IntN(4)](); err != nil {
 		return err
 	}
 	f.sleep(1500 * time.Millisecond)

@@ -21,7 +21,7 @@ func (f *fault) crash(meanwhile func(*member) error) error {
 		return err
 	}
 	f.hold()
-	return each(f.victims, func(m *member) error { return m.start(f.ctx) })
+	return f.startAll(f.victims)
 }
 
 func (f *fault) kill() error { return f.crash(func(*member) error { return nil }) }

@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/check/chaos/proxy"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -41,6 +42,10 @@ type grid struct {
 	// nodes that have left.
 	members, all []*member
 	counters     counters
+
+	// returning guards former: the nodes that have been removed, but still have their disks.
+	returning sync.Mutex
+	former    []*member
 }
 
 func (g *grid) found(ctx context.Context) error {
@@ -117,6 +122,11 @@ func (g *grid) current() []*member {
 
 // command runs a regrid subcommand against the members.
 func (g *grid) command(ctx context.Context, args ...string) error {
+	_, err := g.output(ctx, args...)
+	return err
+}
+
+func (g *grid) output(ctx context.Context, args ...string) ([]byte, error) {
 	g.mu.Lock()
 	view := *g.cluster
 	view.Nodes = nil
@@ -124,8 +134,7 @@ func (g *grid) command(ctx context.Context, args ...string) error {
 		view.Nodes = append(view.Nodes, m.Node)
 	}
 	g.mu.Unlock()
-	_, err := view.Run(ctx, args...)
-	return err
+	return view.Run(ctx, args...)
 }
 
 // awaitHealth waits until `regrid status` is content.
@@ -138,20 +147,35 @@ func (g *grid) awaitHealth(ctx context.Context) error {
 // not wait for nodes to get back the slots that they owned, which for one that
 // fails often takes a minute. It also finds a node that has exited by itself.
 func (g *grid) awaitWhole(ctx context.Context) error {
-	for end := time.Now().Add(healLimit); ctx.Err() == nil; time.Sleep(statusInterval) {
+	return g.await(ctx, "whole", func(st *status.Status) (bool, error) {
 		members := g.current()
-		if err := each(members, (*member).checkAlive); err != nil {
-			return err
-		}
-		st, err := cluster.StatusCall.Call(ctx, g.run.Load.Target, members[0].Addr, cluster.AdminTimeout, cluster.None{})
-		if err == nil && len(st.Nodes) == len(members) && st.Slots.Serving == st.Slots.Total && st.Slots.Degraded+st.Slots.Moving == 0 {
-			return nil
+		old := slices.ContainsFunc(st.Nodes, func(n status.Node) bool { return n.Disk.Old != "" })
+		whole := len(st.Nodes) == len(members) && st.Slots.Serving == st.Slots.Total && st.Slots.Degraded+st.Slots.Moving == 0
+		return whole && !old, each(members, (*member).checkAlive)
+	})
+}
+
+// await asks for the status until it shows a state, for at most healLimit.
+func (g *grid) await(ctx context.Context, state string, reached func(*status.Status) (bool, error)) error {
+	for end := time.Now().Add(healLimit); ctx.Err() == nil; time.Sleep(statusInterval) {
+		st, silence := g.status(ctx)
+		if silence == nil {
+			if done, err := reached(st); done || err != nil {
+				return err
+			}
 		}
 		if time.Now().After(end) {
-			return errors.Join(fmt.Errorf("not whole after %v", healLimit), err, g.command(ctx, "status"))
+			return errors.Join(fmt.Errorf("not %s after %v", state, healLimit), silence, g.command(ctx, "status"))
 		}
 	}
 	return ctx.Err()
+}
+
+// status asks the oldest member that runs.
+func (g *grid) status(ctx context.Context) (*status.Status, error) {
+	members := g.current()
+	asked := members[max(0, slices.IndexFunc(members, (*member).Running))]
+	return cluster.StatusCall.Call(ctx, g.run.Load.Target, asked.Addr, cluster.AdminTimeout, cluster.None{})
 }
 
 func (g *grid) close() {

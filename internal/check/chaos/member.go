@@ -68,8 +68,13 @@ func (m *member) start(ctx context.Context) error {
 // others refill it, so no client would notice.
 func (m *member) checkIntact() error {
 	setAside, tampered := filepath.Join(m.Dir, store.DamagedFile), m.tampered
-	if m.tampered = false; tampered {
-		return errors.Join(os.RemoveAll(setAside), syncPath(m.Dir)) // or a power cut brings it back
+	m.tampered = false
+	if tampered {
+		paths, err := filepath.Glob(setAside + "*")
+		for _, path := range paths {
+			err = errors.Join(err, os.Remove(path))
+		}
+		return errors.Join(err, syncPath(m.Dir)) // or a power cut brings them back
 	}
 	if _, err := os.Stat(setAside); err == nil {
 		return fmt.Errorf("%s found its data damaged, though no fault had touched it; see %s", m.Name, m.LogFile)
@@ -82,12 +87,12 @@ func (m *member) dropMarker() error {
 	return errors.Join(os.RemoveAll(m.markers), os.Mkdir(m.markers, 0o700))
 }
 
-// discard ends a node for good, and leaves its files as evidence.
-func (m *member) discard() error {
-	if m.gone {
-		return nil
-	}
+// leave kills a node and takes it out of the run. It keeps its ports and its disk.
+func (m *member) leave() {
 	m.Kill()
+	if m.gone {
+		return
+	}
 	g := m.grid
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -96,12 +101,20 @@ func (m *member) discard() error {
 	if m.endpoint != nil {
 		g.run.load.Remove(m.endpoint)
 	}
+}
+
+// discard ends a node for good, and leaves its files as evidence.
+func (m *member) discard() error {
+	m.leave()
+	m.grid.mu.Lock()
+	defer m.grid.mu.Unlock()
 	if m.proxy != nil {
 		m.proxy.Close()
 		m.proxy = nil
 	}
-	if m.disk != nil {
-		return m.disk.unmount()
+	if d := m.disk; d != nil {
+		m.disk = nil
+		return d.unmount()
 	}
 	return nil
 }

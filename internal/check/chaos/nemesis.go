@@ -72,8 +72,13 @@ func (n *nemesis) disturb(ctx context.Context) error {
 	return err
 }
 
-func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) error {
+func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) (err error) {
 	n.load.Enter(name)
+	attended, stopAttending := n.attendance(faults), func() error { return nil }
+	defer func() { err = errors.Join(err, stopAttending()) }()
+	if attended == throughout {
+		stopAttending = n.grid.attend(ctx)
+	}
 	if len(faults) == 0 {
 		time.Sleep(calmTime)
 	}
@@ -85,6 +90,9 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) err
 	running.Wait()
 	if err := errors.Join(errs...); err != nil {
 		return err
+	}
+	if attended == atTheEnd {
+		stopAttending = n.grid.attend(ctx)
 	}
 	ended := time.Now()
 	if len(faults) == 1 && !faults[0].lifted.IsZero() {
@@ -109,6 +117,34 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) err
 	return nil
 }
 
+// attendance says when an operator runs `regrid resume` if the status asks for it.
+type attendance int
+
+const (
+	never attendance = iota
+	atTheEnd
+	throughout
+)
+
+// attendance allows an operator only where a bare majority may be all that is left.
+// If a disk may hide a loss, the operator waits until every node is back.
+func (n *nemesis) attendance(faults []*fault) attendance {
+	var seen trait
+	destroyed := map[*member]bool{}
+	for _, f := range faults {
+		if seen |= f.traits; f.has(destroys) {
+			destroyed[f.victims[0]] = true
+		}
+	}
+	switch {
+	case seen&distrusts == 0 || len(destroyed) < n.tolerated():
+		return never
+	case seen&hides != 0:
+		return atTheEnd
+	}
+	return throughout
+}
+
 func (n *nemesis) alone(ctx context.Context) *fault {
 	if len(n.turns) == 0 {
 		n.turns = shuffled(n.rng, n.kinds)
@@ -120,21 +156,28 @@ func (n *nemesis) alone(ctx context.Context) *fault {
 }
 
 // storm plans faults that together stay within the promise: whatever destroys
-// data keeps to one minority, and lost ids never meet a wide loss of trust.
+// data keeps to one minority, and whatever hides that to one node. In half of the
+// storms nothing hides, so that the operator may vouch for the disks. Only there may
+// lost ids meet a wide loss of trust.
 func (n *nemesis) storm(ctx context.Context) []*fault {
 	members := n.grid.current()
 	fragile := shuffled(n.rng, members)[:n.tolerated()]
 	var faults []*fault
 	var seen trait
 	var start time.Duration
+	barred := [...]trait{hides, vouches}[n.rng.IntN(2)]
 	for tries := 0; len(faults) < stormSize && tries < 10*stormSize; tries++ {
 		k := n.kinds[n.rng.IntN(len(n.kinds))]
 		repeated := slices.ContainsFunc(faults, func(f *fault) bool { return f.kind == k })
-		stranding := (seen|k.traits)&(unseats|distrusts) == unseats|distrusts
-		if k.has(long) || (k.has(single) && repeated) || k.has(seen&removes) || stranding {
+		stranding := barred != hides && (seen|k.traits)&(unseats|distrusts) == unseats|distrusts
+		if k.has(long|barred) || (k.has(single) && repeated) || k.has(seen&removes) || stranding {
 			continue
 		}
-		f := n.plan(ctx, k, members, fragile)
+		pool := fragile
+		if k.has(hides) {
+			pool = fragile[:1]
+		}
+		f := n.plan(ctx, k, members, pool)
 		if slices.ContainsFunc(faults, f.clashes) {
 			continue
 		}

@@ -39,9 +39,9 @@ type FileID struct {
 	Born  int64
 }
 
-// writeLease is how far ahead a stamp declares that its run may change the file.
+// WriteLease is how far ahead a stamp declares that its run may change the file.
 // It is renewed when half is left, so a busy node writes one more block a second.
-const writeLease = int64(2 * time.Second)
+const WriteLease = 2 * time.Second
 
 // findSign looks at the file as it was found, before anything is written to it.
 func (s *Store) findSign(id FileID, changed int64) Sign {
@@ -63,14 +63,14 @@ func (s *Store) findSign(id FileID, changed int64) Sign {
 
 // renewLease precedes every change to the file, so that its change time stays within the lease.
 func (s *Store) renewLease() error {
-	if left := s.stamp.writesUntil - s.file.Now(); left >= writeLease/2 && left <= writeLease {
+	if left := time.Duration(s.stamp.writesUntil - s.file.Now()); left >= WriteLease/2 && left <= WriteLease {
 		return nil
 	}
 	return s.writeStamp()
 }
 
 func (s *Store) writeStamp() error {
-	s.stamp.writesUntil = s.file.Now() + writeLease
+	s.stamp.writesUntil = s.file.Now() + int64(WriteLease)
 	block := s.buffer[:BlockSize]
 	clear(block)
 	s.stamp.encode(block)
@@ -99,3 +99,11 @@ func (s *Store) MarkOld(sign Sign) error {
 
 // ClearOld is for a node that is trusted again in all of its slots.
 func (s *Store) ClearOld() error { return s.MarkOld(0) }
+
+// BlankFileID removes from the image of a data file all that would reveal a copy of
+// it. Fault runs use that in place of a volume's snapshot.
+func BlankFileID(image []byte) {
+	if len(image) >= extentOffset {
+		clear(image[stampOffset+stampSize:][:stampRestSize])
+	}
+}

@@ -1,0 +1,131 @@
+//go:build linux
+
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+const (
+	// commandLimit cuts an operator's command short, as Ctrl-C would.
+	commandLimit = 3 * time.Second
+	// attendInterval is how often an attentive operator looks at the status.
+	attendInterval = 500 * time.Millisecond
+)
+
+// try runs a command that may well be refused. It must never give data up, since
+// no fault destroys a majority.
+func (g *grid) try(ctx context.Context, args ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, commandLimit)
+	defer cancel()
+	out, _ := g.output(ctx, args...)
+	for _, loss := range []string{"may have lost", "start empty", "lack any write"} {
+		if strings.Contains(string(out), loss) {
+			return fmt.Errorf("regrid %s gave data up: %s", args[0], out)
+		}
+	}
+	return nil
+}
+
+// needlessCommands runs what a worried operator might, though nothing calls for it.
+func (f *fault) needlessCommands() error {
+	for _, args := range shuffled(f.rng, [][]string{{"init"}, {"recover", "--accept-data-loss"}, {"status"}}) {
+		if err := f.grid.try(f.ctx, args...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fault) resume() error { return f.grid.try(f.ctx, "resume") }
+
+// attend runs `regrid resume` whenever the status asks for it, until stop is called.
+func (g *grid) attend(ctx context.Context) (stop func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		asks := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume") }
+		for err == nil && wait.For(ctx, attendInterval) {
+			if st, _ := g.status(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
+				g.run.logf("the status asks for regrid resume")
+				err = g.try(ctx, "resume")
+			}
+		}
+		done <- err
+	}()
+	return func() error {
+		cancel()
+		return <-done
+	}
+}
+
+// rebootAllButOne reboots every machine, and one stays down. The rest must serve by
+// themselves, although one of them is back on a snapshot that lacks recent writes.
+// It comes up first, with only the nodes that missed those writes.
+func (f *fault) rebootAllButOne() error {
+	nodes := shuffled(f.rng, f.members)
+	reverted, behind, rest := nodes[0], nodes[1:1+f.tolerated()], nodes[1+f.tolerated():]
+	if err := f.copyDisk(reverted, reverted.oldCopy()); err != nil {
+		return err
+	}
+	reverted.hasOldCopy, reverted.tampered = true, true
+	if err := errors.Join(f.rebootAfterMissing(behind), reverted.restoreSnapshot()); err != nil {
+		return err
+	}
+	if err := f.startAll(append([]*member{reverted}, behind...)); err != nil {
+		return err
+	}
+	f.sleep(outlastGrace)
+	if err := f.startAll(rest[1:]); err != nil {
+		return err
+	}
+	return f.serveWithout(rest[:1])
+}
+
+// rebootBareMajority reboots every machine, and a minority stays down. The rest must
+// serve on the operator's word, with the writes that some of them missed.
+func (f *fault) rebootBareMajority() error {
+	nodes := shuffled(f.rng, f.members)
+	down, back := nodes[:f.tolerated()], nodes[f.tolerated():]
+	if err := errors.Join(f.rebootAfterMissing(back[:f.tolerated()]), f.startAll(back)); err != nil {
+		return err
+	}
+	stop := f.grid.attend(f.ctx)
+	return errors.Join(f.serveWithout(down), stop())
+}
+
+// rebootAfterMissing takes every machine down, after some have missed a second of writes.
+func (f *fault) rebootAfterMissing(behind []*member) error {
+	defer f.grid.network.Impose(around(behind))()
+	defer f.grid.network.Reset(around(behind))
+	f.sleep(time.Second)
+	return each(f.members, func(m *member) error {
+		m.Kill()
+		return m.dropMarker()
+	})
+}
+
+func (f *fault) startAll(members []*member) error {
+	return each(members, func(m *member) error { return m.start(f.ctx) })
+}
+
+// serveWithout waits until every slot serves, and only then starts the missing nodes.
+func (f *fault) serveWithout(missing []*member) error {
+	began := time.Now()
+	err := f.grid.await(f.ctx, "serving", func(st *status.Status) (bool, error) { return st.Slots.Serving == st.Slots.Total, nil })
+	if err != nil {
+		return err
+	}
+	f.logf("serving after %v, with %d nodes down", time.Since(began).Round(time.Millisecond), len(missing))
+	f.hold()
+	return f.startAll(missing)
+}
