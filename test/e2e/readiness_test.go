@@ -104,3 +104,35 @@ func TestTheLastCopyIsNeverSetAside(t *testing.T) {
 		return say(t, plain, last.Addr, "GET k") == "v"
 	})
 }
+
+// moveAway copies the nodes' directories, as to other machines.
+func moveAway(t *testing.T, grid *local.Cluster) {
+	t.Helper()
+	powerCut(t, grid)
+	for _, node := range grid.Nodes {
+		must(t, os.CopyFS(node.Dir+"-moved", os.DirFS(node.Dir)))
+		node.Dir += "-moved"
+	}
+	must(t, grid.Start(t.Context()))
+}
+
+func TestAClusterThatWasCopiedServesOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	plant(t, grid.Nodes[0])
+	moveAway(t, grid)
+	awaitProblem(t, grid, "regrid resume")
+	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "CLUSTERDOWN")
+	operate(t, grid, "resume")
+	heal(t, grid)
+	expectPlanted(t, grid.Nodes[0])
+}
+
+func TestACopyOfTheOnlyReplicaServes(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	expect(t, plain, grid.Nodes[0].Addr, "SET k v", "OK")
+	moveAway(t, grid)
+	heal(t, grid)
+	expect(t, plain, grid.Nodes[0].Addr, "GET k", "v")
+}

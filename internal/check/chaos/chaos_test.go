@@ -47,6 +47,12 @@ func TestARunWithCredentialsKeepsEveryPromise(t *testing.T) {
 	}
 }
 
+func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"come-back"}, 400
+	mustPass(t, config)
+}
+
 func mustPass(t *testing.T, config Config) *Report {
 	t.Helper()
 	report, err := Run(t.Context(), config)

@@ -47,9 +47,11 @@ func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data
 	if err != nil {
 		return nil, err
 	}
-	switch sign := d.disk.Old(); sign {
-	case 0:
-	case store.Missing:
+	switch sign := d.disk.Old(); {
+	case sign == 0:
+	case d.onlyReplica():
+		log.Error("the data file may be out of date, and with one replica no other node can mend it", "sign", sign.String())
+	case sign == store.Missing:
 		log.Error("the data file is missing: starting empty and untrusted, to be refilled by other nodes", "file", filepath.Join(path, store.DataFile))
 	default:
 		log.Warn("the data file is out of date: this node has no vote until it has caught up", "sign", sign.String())

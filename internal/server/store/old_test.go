@@ -66,9 +66,24 @@ func TestANodesOwnWritesAreNoSign(t *testing.T) {
 			m.mustCommit(1, m.randomSize(), m.rng.Uint64N(9))
 		}
 		pass(time.Minute)
+		m.file.Fault = fakedisk.FailAfter(m.rng.IntN(4), fakedisk.ErrCrashed)
+		_ = m.commit(m.randomSize(), 9) // it may be cut short
+		m.file.Fault = nil
 		if m.reboot(); m.Old() != 0 {
 			t.Fatalf("round %d: %q", round, m.Old())
 		}
+	}
+}
+
+func TestACrashInTheFirstStartIsNoSign(t *testing.T) {
+	m := newMachine(t, 1)
+	m.file, m.marker = &fakedisk.File{Fault: fakedisk.FailAfter(2, fakedisk.ErrCrashed)}, &fakedisk.Marker{}
+	if err := m.start(); !errors.Is(err, fakedisk.ErrCrashed) {
+		t.Fatal(err)
+	}
+	m.file.Fault = nil
+	if m.mustStart(); m.Old() != 0 {
+		t.Error(m.Old())
 	}
 }
 
@@ -87,6 +102,7 @@ func TestTheMarkerVouchesForACopyThatLacksNothing(t *testing.T) {
 func TestAFlippedBitDoesNotClearASign(t *testing.T) {
 	for at := range int64(64) {
 		m := newMachine(t, 1)
+		m.mustCommit(1, 10, 9)
 		if err := m.MarkOld(store.PeersKnowMore); err != nil {
 			t.Fatal(err)
 		}

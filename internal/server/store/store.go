@@ -137,6 +137,9 @@ func Open(file File, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, s.distrust(err)
 	}
+	if s.last == 0 && s.stamp.run == 0 { // the file is new, or a crash cut its making short
+		s.stamp.sign = opts.IfEmpty
+	}
 	s.chooseRun(opts.Random)
 	s.stamp.sign = s.findSign(id, changed)
 	s.stamp.file = id
@@ -182,13 +185,11 @@ func (s *Store) create(opts Options) error {
 	le.PutUint64(l.salt[:], opts.Random())
 	le.PutUint64(l.salt[8:], opts.Random())
 	s.adopt(l)
-	s.stamp.sign = opts.IfEmpty
 	if err := s.space.provide(1); err != nil {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	start := alignedBuffer(extentOffset)
 	l.encode(start)
-	s.stamp.encode(start[stampOffset:])
 	return s.write(start, 0)
 }
 

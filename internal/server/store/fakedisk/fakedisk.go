@@ -47,8 +47,9 @@ type File struct {
 	changed int64
 	blocks  []block
 	// unsynced and syncedLength lead back to what is surely on the disk.
-	unsynced     []undo
-	syncedLength int
+	unsynced      []undo
+	syncedLength  int
+	syncedChanged int64
 }
 
 // FailAfter returns a Fault that lets n steps pass and fails all later ones.
@@ -96,7 +97,7 @@ func (f *File) Sync() error {
 	if err := f.fault(); err != nil {
 		return err
 	}
-	f.unsynced, f.syncedLength = f.unsynced[:0], len(f.blocks)
+	f.unsynced, f.syncedLength, f.syncedChanged = f.unsynced[:0], len(f.blocks), f.changed
 	return nil
 }
 
@@ -161,7 +162,7 @@ func (f *File) Now() int64 {
 // Clone returns a sound and synced image of what reads would see. It is like a
 // snapshot of the volume: nothing tells it from the file as it was.
 func (f *File) Clone() *File {
-	return &File{Clock: f.Clock, id: f.id, changed: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks)}
+	return &File{Clock: f.Clock, id: f.id, changed: f.changed, syncedChanged: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks)}
 }
 
 // Copy is Clone into a new file, as by cp.
@@ -174,14 +175,15 @@ func (f *File) Copy() *File {
 // Overwritten is Clone written back into the same file just now, as by dd.
 func (f *File) Overwritten() *File {
 	c := f.Clone()
-	c.changed = f.Now()
+	c.changed, c.syncedChanged = f.Now(), f.Now()
 	return c
 }
 
 // PowerLoss drops some, all or none of the unsynced changes, sector by sector.
+// The change time goes back: a journal that stores it flushes the writes before it too.
 func (f *File) PowerLoss(rng *rand.Rand) {
 	lossRate := []float64{0, 0.02, 0.5, 1}[rng.IntN(4)]
-	length, changed := len(f.blocks), f.changed
+	length := len(f.blocks)
 	for _, u := range slices.Backward(slices.Clone(f.unsynced)) {
 		f.set(u.index, tear(u.old, f.at(u.index), lossRate, rng))
 	}
@@ -189,7 +191,7 @@ func (f *File) PowerLoss(rng *rand.Rand) {
 		length = f.syncedLength
 	}
 	f.blocks = append(f.blocks, make([]block, max(0, length-len(f.blocks)))...)[:length]
-	f.unsynced, f.syncedLength, f.changed = nil, length, changed
+	f.unsynced, f.syncedLength, f.changed = nil, length, f.syncedChanged
 }
 
 func tear(old, fresh block, lossRate float64, rng *rand.Rand) block {
