@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"reflect"
 	"slices"
@@ -66,7 +67,7 @@ func checkValue(value *kong.Value) error {
 	switch target := value.Target; {
 	case (value.Required || value.Default != "") && (target.Kind() == reflect.String || target.Kind() == reflect.Slice) && target.Len() == 0:
 		return fmt.Errorf("%s must not be empty", value.ShortSummary())
-	case target.CanInt() && target.Int() < 0:
+	case target.CanInt() && target.Int() < 0 && target.Type() != reflect.TypeFor[slog.Level]():
 		return fmt.Errorf("%s must not be negative", value.ShortSummary())
 	}
 	return nil

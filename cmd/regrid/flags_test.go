@@ -57,3 +57,12 @@ func TestUselessValuesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryLogLevelIsTaken(t *testing.T) {
+	for _, level := range []string{"debug", "info", "warn", "error"} {
+		c, err := parse(t, nil, "serve", "--name=a", "--dir=d", "--log-level", level)
+		if err != nil || !strings.EqualFold(c.Serve.LogLevel.String(), level) {
+			t.Errorf("%s: %v", level, err)
+		}
+	}
+}
