@@ -90,25 +90,6 @@ func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Du
 	}
 }
 
-// Acquire is TryAcquire, but waits for as long as the lease is held. Waiters
-// are served in no particular order.
-func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	for {
-		lease, err := c.TryAcquire(ctx, key, holder, ttl)
-		held, ok := errors.AsType[*HeldError](err)
-		if !ok {
-			return lease, err
-		}
-		for version := held.Version; version != 0; {
-			value, err := c.Wait(ctx, key, version)
-			if err != nil {
-				return nil, err
-			}
-			version = value.Version
-		}
-	}
-}
-
 type grant struct {
 	Result
 	holder string

@@ -14,6 +14,8 @@ type Quota struct {
 	key    string
 	limit  int64
 	period time.Duration
+	ends   bool
+	end    time.Time
 }
 
 // Usage is the outcome of taking from a Quota, or giving back.
@@ -21,6 +23,8 @@ type Usage struct {
 	// Applied is false if nothing changed, because not all of the units were there.
 	Applied    bool
 	Used, Left int64
+	// Ended is set if nothing changed because the end given to QuotaUntil has passed.
+	Ended bool
 }
 
 // Quota returns the quota at key. With a period above zero, it starts again
@@ -28,6 +32,17 @@ type Usage struct {
 func (c *Client) Quota(key string, limit int64, period time.Duration) Quota {
 	return Quota{client: c, key: key, limit: limit, period: period}
 }
+
+// QuotaUntil returns a quota that is reset at a given moment, such as a shift's end. From
+// then on, by the cluster's clock, its calls change nothing, so that a late one cannot
+// touch the next shift. The end of the first Take after a reset is the one that counts.
+func (c *Client) QuotaUntil(key string, limit int64, end time.Time) Quota {
+	return Quota{client: c, key: key, limit: limit, end: end, ends: true}
+}
+
+const changeUntil = `local now = redis.call('TIME')
+if now[1] * 1000 + now[2] / 1000 >= tonumber(ARGV[1]) then return {0, 0, 1} end
+return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
 
 // Take takes n units, or none if fewer are left. It takes WithID.
 func (q Quota) Take(ctx context.Context, n int64, options ...Option) (Usage, error) {
@@ -46,6 +61,10 @@ func (q Quota) change(ctx context.Context, n, delta int64, bound Option, options
 	if n <= 0 {
 		return Usage{}, notApplied(q.key, fmt.Errorf("%w: %d units", ErrInvalid, n))
 	}
+	if q.ends {
+		call := newCall(once, q.key).word("EVAL").word(changeUntil).number(1).word(q.key).number(q.end.UnixMilli())
+		return do(ctx, q.client, call.number(delta).with([]Option{bound}).with(options), q.decode)
+	}
 	call := command(once, "INCREX", q.key).word("BYINT").number(delta).with([]Option{bound})
 	if q.period > 0 {
 		call.word("PX").number(millis(q.period)).word("ENX")
@@ -54,6 +73,9 @@ func (q Quota) change(ctx context.Context, n, delta int64, bound Option, options
 }
 
 func (q Quota) decode(v resp.Value) (Usage, bool) {
+	if shaped(v, 3, 3) {
+		return Usage{Ended: true}, true
+	}
 	if !shaped(v, 2, 2) {
 		return Usage{}, false
 	}

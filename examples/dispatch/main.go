@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/examples/recipes"
 )
 
 const driver = "example:dispatch:driver-17"
@@ -46,11 +47,17 @@ func dispatch(ctx context.Context, c *client.Client, name string) error {
 	if err := offerRide(lease.Context(), name, lease.Token()); err != nil {
 		return err
 	}
+	assigned, err := recipes.Assign(ctx, c, driver+":ride", lease.Token(), name+"'s ride")
+	if err != nil {
+		return err
+	}
+	if !assigned {
+		return client.ErrLeaseLost
+	}
 	return lease.Release(ctx)
 }
 
-// offerRide stands for a call to the driver's phone, which refuses any token
-// below the highest that it has seen.
+// offerRide stands for a call to the driver's phone.
 func offerRide(ctx context.Context, name string, token uint64) error {
 	select {
 	case <-time.After(200 * time.Millisecond):

@@ -1,4 +1,4 @@
-// Promo lets 5,000 riders race for 1,000 redemptions of a code.
+// Promo lets 5,000 riders race for 1,000 redemptions of a code, and each try twice.
 package main
 
 import (
@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/examples/recipes"
 )
 
 const (
@@ -41,10 +42,11 @@ func run(ctx context.Context, addr string) error {
 	}
 	var winners atomic.Int64
 	var group errgroup.Group
-	for range riders {
+	promo := recipes.Promo{Client: c, Key: code, Supply: supply}
+	for try := range 2 * riders {
 		group.Go(func() error {
-			won, err := redeem(ctx, c)
-			if won {
+			verdict, err := redeem(ctx, promo, try/2)
+			if verdict == recipes.Admitted {
 				winners.Add(1)
 			}
 			return err
@@ -53,20 +55,20 @@ func run(ctx context.Context, addr string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	counted, err := c.Number(ctx, code)
+	counted, err := promo.Count(ctx)
 	if err == nil {
 		fmt.Printf("%d of %d riders got the discount, and the counter says %d\n", winners.Load(), riders, counted)
 	}
 	return err
 }
 
-func redeem(ctx context.Context, c *client.Client) (bool, error) {
+func redeem(ctx context.Context, promo recipes.Promo, rider int) (recipes.Verdict, error) {
 	quick, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	count, err := c.Add(quick, code, 1, client.Max(supply))
+	verdict, err := promo.Redeem(quick, rider)
 	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrUnknown) {
-		// Time ran out after the write was sent. Under the same id it cannot count twice.
-		count, err = c.Add(ctx, code, 1, client.Max(supply), client.WithID(failure.ID))
+		// Time ran out after the write was sent. The same id gets the first answer.
+		verdict, err = promo.Redeem(ctx, rider, client.WithID(failure.ID))
 	}
-	return count.Applied, err
+	return verdict, err
 }

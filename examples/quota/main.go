@@ -34,8 +34,8 @@ func run(ctx context.Context, addr string) error {
 	if _, err := c.Delete(ctx, driver); err != nil { // left by an earlier run
 		return err
 	}
-	// The count starts again a day after the first ride.
-	shift := c.Quota(driver, shiftMinutes, 24*time.Hour)
+	// The count starts again when the shift ends, whenever its first ride was.
+	shift := c.QuotaUntil(driver, shiftMinutes, time.Now().Add(12*time.Hour))
 	for _, minutes := range []int64{240, 300, 90, 45} {
 		usage, err := shift.Take(ctx, minutes)
 		if err != nil {

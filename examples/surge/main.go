@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"log"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/examples/recipes"
 )
 
 const (
@@ -20,14 +22,6 @@ const (
 	// weight is the share of one report in the average.
 	weight = 0.02
 )
-
-// averageScript is average, run at the register's owner. That suits a register
-// that many processes write, since they then never conflict.
-const averageScript = `
-local surge = tonumber(redis.call('GET', KEYS[1]) or '1')
-local next = string.format('%.4f', surge + ARGV[1] * (ARGV[2] - surge))
-redis.call('SET', KEYS[1], next)
-return next`
 
 func average(demand float64) client.UpdateFunc {
 	return func(current []byte) ([]byte, error) {
@@ -81,9 +75,11 @@ func run(ctx context.Context, addr string) error {
 	}
 	fmt.Printf("%d reports, folded into %d swaps, raised it to %s\n", reports, peak.Version-calm.Version, peak.Data)
 
-	eased, err := c.Eval(ctx, averageScript, zone, []string{fmt.Sprint(weight), "1"})
+	// A script suits a register that many processes write, since they then never conflict.
+	surge := recipes.Surge{Client: c, Key: zone, Weight: weight, Ceiling: 5, Fresh: time.Minute}
+	eased, err := surge.Report(ctx, 1)
 	if err == nil {
-		fmt.Printf("one scripted report eased it to %s\n", eased)
+		fmt.Printf("one scripted report eased it to %.4f\n", eased)
 	}
 	return err
 }

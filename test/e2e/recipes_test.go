@@ -1,0 +1,261 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/examples/recipes"
+	"github.com/regrid/regrid/internal/check/local"
+)
+
+var promoRiders = flag.Int("riders", 5000, "how many of a million riders try for the promo")
+
+func TestTheManualHasTheRecipesScripts(t *testing.T) {
+	page, err := os.ReadFile("../../docs/recipes.md")
+	must(t, err)
+	for _, script := range []string{recipes.RedeemScript, recipes.ReportScript, recipes.AssignScript} {
+		if !strings.Contains(string(page), script) {
+			t.Errorf("docs/recipes.md lacks:\n%s", script)
+		}
+	}
+}
+
+// throughKills makes so many calls, while each node in turn is killed and comes back.
+func throughKills(t *testing.T, grid *local.Cluster, calls, callers int, call func(i int) error) {
+	var group errgroup.Group
+	group.SetLimit(callers)
+	for n, node := range grid.Nodes {
+		from, to := calls*n/len(grid.Nodes), calls*(n+1)/len(grid.Nodes)
+		for i := from; i < to; i++ {
+			if i == (from+to)/2 {
+				node.Kill()
+			}
+			group.Go(func() error { return call(i) })
+		}
+		must(t, group.Wait())
+		heal(t, grid)
+	}
+}
+
+func TestRecipesThroughKills(t *testing.T) {
+	t.Parallel()
+	ctx, grid := t.Context(), found(t, local.Options{Nodes: 3, Flags: []string{"--require-ids"}})
+	c, riders := dialClient(t, grid), *promoRiders
+	promo := recipes.Promo{Client: c, Key: "promo", Supply: riders * 9 / 10}
+	surge := recipes.Surge{Client: c, Key: "surge", Weight: 1 / float64(riders), Ceiling: 5, Fresh: time.Hour}
+	quota := c.QuotaUntil("shift", int64(riders/5*4), time.Now().Add(time.Hour))
+	admissions := make([]atomic.Int32, riders)
+	var booked atomic.Int64
+	// Each rider tries twice, at about the same time. Their numbers are spread over a million.
+	number := func(rider int) int { return rider * 999_983 % 1_000_000 }
+	throughKills(t, grid, 2*riders, 512, func(i int) error {
+		verdict, err := promo.Redeem(ctx, number(i/2))
+		if verdict == recipes.Admitted {
+			admissions[i/2].Add(1)
+		}
+		if err != nil {
+			return err
+		}
+		if i%2 == 0 {
+			_, err = surge.Report(ctx, 3)
+			return err
+		}
+		usage, err := quota.Take(ctx, 1)
+		if usage.Applied {
+			booked.Add(1)
+		}
+		return err
+	})
+
+	state, err := c.Get(ctx, promo.Key)
+	must(t, err)
+	admitted := 0
+	for rider := range riders {
+		bit := 80 + number(rider)
+		marked := bit/8 < len(state.Data) && state.Data[bit/8]&(0x80>>(bit%8)) != 0
+		if times := admissions[rider].Load(); times > 1 || marked != (times == 1) {
+			t.Fatalf("rider %d was admitted %d times, and marked: %v", rider, times, marked)
+		}
+		admitted += int(admissions[rider].Load())
+	}
+	same(t, admitted, promo.Supply)
+	same(t, got(promo.Count(ctx)), promo.Supply)
+	same(t, booked.Load(), int64(riders/5*4))
+	same(t, got(quota.Used(ctx)), booked.Load())
+
+	want := 1.0 // one report more or fewer would show
+	for range riders {
+		want += float64(surge.Weight * (3 - want))
+	}
+	value, err := c.Get(ctx, surge.Key)
+	must(t, err)
+	same(t, got(recipes.Multiplier(value)), want)
+}
+
+func TestRecipes(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
+	for name, test := range map[string]func(*testing.T, *local.Cluster){
+		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "order": waitersKeepTheirOrder,
+		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, grid) })
+	}
+}
+
+func promoEdges(t *testing.T, grid *local.Cluster) {
+	ctx, promo := t.Context(), recipes.Promo{Client: dialClient(t, grid), Key: "promo", Supply: 2}
+	id := client.WithID(fmt.Sprint("checkout:", time.Now().UnixMicro()))
+	same(t, got(promo.Count(ctx)), 0)
+	same(t, got(promo.Redeem(ctx, 0, id)), recipes.Admitted)
+	same(t, got(promo.Redeem(ctx, 0, id)), recipes.Admitted) // a repeat of a call whose answer was lost
+	same(t, got(promo.Redeem(ctx, 0)), recipes.AlreadyAdmitted)
+	for _, rider := range []int{-1, recipes.MaxRider + 1} {
+		if _, err := promo.Redeem(ctx, rider); err == nil {
+			t.Errorf("rider %d was taken", rider)
+		}
+	}
+	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.Admitted)
+	same(t, got(promo.Redeem(ctx, 7)), recipes.SoldOut)
+	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.AlreadyAdmitted)
+	same(t, got(promo.Count(ctx)), 2)
+}
+
+func surgeEdges(t *testing.T, grid *local.Cluster) {
+	ctx, c := t.Context(), dialClient(t, grid)
+	surge := recipes.Surge{Client: c, Key: "surge", Weight: 0.5, Ceiling: 4, Fresh: time.Hour}
+	same(t, got(surge.Report(ctx, 0)), 1.0)
+	same(t, got(surge.Report(ctx, 1e9)), 4.0)
+	for _, demand := range []float64{math.NaN(), math.Inf(1), -1} {
+		if _, err := surge.Report(ctx, demand); !errors.Is(err, client.ErrNotApplied) {
+			t.Errorf("a demand of %v: %v", demand, err)
+		}
+	}
+	surge.Fresh = 50 * time.Millisecond
+	same(t, got(surge.Report(ctx, 2)), 3.0)
+	eventually(t, "the surge falls back", func() bool {
+		value, err := c.Get(ctx, surge.Key)
+		return err == nil && got(recipes.Multiplier(value)) == 1.0
+	})
+}
+
+func shiftEnds(t *testing.T, grid *local.Cluster) {
+	ctx, c := t.Context(), dialClient(t, grid)
+	end := time.Now().Add(3 * time.Second)
+	early, late := c.QuotaUntil("shift", 10, end), c.QuotaUntil("shift", 10, end.Add(time.Hour))
+	same(t, got(early.Take(ctx, 8)), client.Usage{Applied: true, Used: 8, Left: 2})
+	same(t, got(early.Take(ctx, 3)), client.Usage{Used: 8, Left: 2})
+	same(t, got(early.GiveBack(ctx, 1)), client.Usage{Applied: true, Used: 7, Left: 3})
+	eventually(t, "the count is reset", func() bool { return got(late.Used(ctx)) == int64(0) })
+	if left := time.Until(end); left > time.Millisecond {
+		t.Errorf("it was reset %v early", left)
+	}
+	same(t, got(early.Take(ctx, 1)), client.Usage{Ended: true})
+	same(t, got(late.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
+	same(t, got(early.GiveBack(ctx, 7)), client.Usage{Ended: true})
+	same(t, got(late.Used(ctx)), int64(10))
+}
+
+func awaitLine(t *testing.T, c *client.Client, key string, waiters int) {
+	eventually(t, fmt.Sprint(waiters, " wait"), func() bool {
+		return got(c.Query(t.Context(), "STRLEN", "regrid-line:{"+key+"}")) == int64(8*waiters)
+	})
+}
+
+// Each waiter comes back as soon as it has released, which is how one used to be starved.
+func waitersKeepTheirOrder(t *testing.T, grid *local.Cluster) {
+	const waiters, rounds = 8, 25
+	ctx, c := t.Context(), dialClient(t, grid)
+	first, err := c.Acquire(ctx, "driver", "first", time.Minute)
+	must(t, err)
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+		order []int
+	)
+	for i := range waiters {
+		own := dialClient(t, grid)
+		group.Go(func() error {
+			for range rounds {
+				lease, err := own.Acquire(ctx, "driver", strconv.Itoa(i), time.Minute)
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				order = append(order, i)
+				mu.Unlock()
+				if err := lease.Release(ctx); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		awaitLine(t, c, "driver", i+1)
+	}
+	must(t, first.Release(ctx))
+	must(t, group.Wait())
+	var last [waiters]int
+	longest := 0
+	for at, i := range order {
+		longest, last[i] = max(longest, at-last[i]), at
+	}
+	// A waiter that gets no processor for a turn is passed, and then comes first.
+	if t.Logf("the longest wait was %d grants", longest); longest > 3*waiters || slices.Index(order, 0) > slices.Index(order, waiters-1) {
+		t.Errorf("the order was %v", order)
+	}
+	awaitLine(t, c, "driver", 0)
+}
+
+func deadWaitersArePassed(t *testing.T, grid *local.Cluster) {
+	ctx, c, doomed := t.Context(), dialClient(t, grid), dialClient(t, grid)
+	held, err := c.Acquire(ctx, "van", "first", time.Minute)
+	must(t, err)
+	impatient, giveUp := context.WithCancel(ctx)
+	var waiting sync.WaitGroup
+	for _, wait := range append(slices.Repeat([]context.Context{ctx}, 20), impatient) {
+		waiting.Go(func() {
+			if _, err := doomed.Acquire(wait, "van", "doomed", time.Minute); err == nil {
+				t.Error("a held lease was granted")
+			}
+		})
+	}
+	awaitLine(t, c, "van", 21)
+	giveUp()
+	awaitLine(t, c, "van", 20)
+	doomed.Close() // its tickets stay, as after a crash
+	waiting.Wait()
+	must(t, held.Release(ctx))
+	next, err := c.Acquire(ctx, "van", "next", time.Minute)
+	if err != nil || next.Token() <= held.Token() {
+		t.Fatal(err)
+	}
+	awaitLine(t, c, "van", 0)
+	_, err = c.Acquire(ctx, strings.Repeat("k", client.MaxKey), "long", time.Minute)
+	must(t, err)
+}
+
+func lateDispatcherIsFenced(t *testing.T, grid *local.Cluster) {
+	ctx, c, paused := t.Context(), dialClient(t, grid), dialClient(t, grid)
+	old, err := paused.Acquire(ctx, "cab", "north", 300*time.Millisecond)
+	must(t, err)
+	paused.Close() // it renews no more
+	lease, err := c.Acquire(ctx, "cab", "south", time.Minute)
+	must(t, err)
+	same(t, got(recipes.Assign(ctx, c, "cab:ride", lease.Token(), "airport")), true)
+	same(t, got(recipes.Assign(ctx, c, "cab:ride", old.Token(), "stadium")), false)
+	same(t, got(c.Query(ctx, "GET", "cab:ride")), fmt.Sprint(lease.Token(), " airport"))
+}
