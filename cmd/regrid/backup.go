@@ -9,14 +9,18 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/backup"
 	"github.com/regrid/regrid/internal/dirsync"
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 )
 
 // standardStream is the file name that stands for standard input or output.
@@ -70,10 +74,29 @@ func writeWhole(path string, write func(io.Writer) error) error {
 
 type importCmd struct {
 	remote.Flags `embed:""`
-	File         string `arg:"" default:"-" help:"File from 'regrid export'. Default: standard input."`
-	Check        bool   `env:"-" help:"Only check the file and say what it holds. Needs no cluster."`
-	Partial      bool   `env:"-" help:"Accept a file that was filtered or cut short."`
-	Overwrite    bool   `env:"-" help:"Replace the values of keys that exist, instead of keeping them."`
+	File         string   `arg:"" default:"-" help:"File from 'regrid export'. Default: standard input."`
+	Check        bool     `env:"-" help:"Only check the file and say what it holds. Needs no cluster."`
+	Partial      bool     `env:"-" help:"Accept a file that was filtered or cut short."`
+	Overwrite    bool     `env:"-" help:"Replace the values of keys that exist, instead of keeping them."`
+	Slots        slotList `env:"-" placeholder:"0-99,512" help:"Import only the keys of these slots, as 'regrid recover' lists them. May be repeated."`
+}
+
+// slotList gathers slots and ranges of them, in any order.
+type slotList struct{ set slotset.Set }
+
+func (l *slotList) UnmarshalText(text []byte) error {
+	ranges := strings.FieldsFunc(string(text), func(c rune) bool { return c == ',' || unicode.IsSpace(c) })
+	if len(ranges) == 0 {
+		return errors.New("the list of slots is empty")
+	}
+	for _, one := range ranges {
+		var slots slotset.Set
+		if err := slots.UnmarshalText([]byte(one)); err != nil {
+			return fmt.Errorf("%w: slots run from 0 to %d, as in 0-99,512", err, keyslot.Count-1)
+		}
+		l.set.AddAll(slots)
+	}
+	return nil
 }
 
 func (cmd *importCmd) Run(ctx context.Context) error {
@@ -110,13 +133,16 @@ func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backu
 		}
 		defer file.Close()
 	}
-	options := backup.ImportOptions{Partial: cmd.Partial, Overwrite: cmd.Overwrite, Progress: progress}
+	options := backup.ImportOptions{Partial: cmd.Partial, Overwrite: cmd.Overwrite, Slots: cmd.Slots.set, Progress: progress}
 	imported, err := backup.Import(ctx, c, file, options)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("read %v\nrestored %d and kept %d that the cluster already had, in %.1f s\n",
-		imported.Contents, imported.Registers-imported.Kept, imported.Kept, time.Since(start).Seconds())
+		imported.Contents, imported.Registers-imported.Kept-imported.Outside, imported.Kept, time.Since(start).Seconds())
+	if !cmd.Slots.set.IsZero() {
+		fmt.Printf("left out %d that are not in the %d slots\n", imported.Outside, cmd.Slots.set.Len())
+	}
 	return nil
 }
 

@@ -44,6 +44,9 @@ func printRecovery(r cluster.Recovery) {
 	if !r.Emptied.IsZero() {
 		fmt.Printf("%d slots had no copy left, and start empty: %s\n", r.Emptied.Len(), r.Emptied)
 	}
+	if !r.Salvaged.IsZero() || !r.Emptied.IsZero() {
+		fmt.Println("to restore just their keys from a backup, pass a list to: regrid import --slots")
+	}
 	if r.Unconfirmed > 0 {
 		fmt.Printf("%d nodes did not confirm: keep these lists, and run recover again\n", r.Unconfirmed)
 	}

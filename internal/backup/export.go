@@ -42,10 +42,10 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 	if err := eachSlot(ctx, readers, 1, e.noteFloor); err != nil {
 		return Contents{}, err
 	}
-	if err := within("highest_version", e.contents.HighestVersion, 0, maxVersion); err != nil {
-		return Contents{}, fmt.Errorf("a version was forced too high to be imported: %w", err)
-	}
-	if err := e.write(&line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion}, nil); err != nil {
+	// The median, since one wrong clock must not hold up an import.
+	slices.Sort(e.latestIDs[:])
+	e.contents.LatestID = e.latestIDs[keyslot.Count/2]
+	if err := e.write(&line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion, LatestID: e.contents.LatestID}, nil); err != nil {
 		return Contents{}, err
 	}
 	return e.contents, e.out.Flush()
@@ -56,9 +56,10 @@ type exporter struct {
 	progress Progress
 	slots    atomic.Int64 // those scanned so far
 
-	mu       sync.Mutex
-	out      *bufio.Writer
-	contents Contents
+	mu        sync.Mutex
+	out       *bufio.Writer
+	contents  Contents
+	latestIDs [keyslot.Count]int64
 }
 
 // scan writes the registers that come with their keys, and sends the other keys on.
@@ -113,7 +114,8 @@ func (e *exporter) noteFloor(ctx context.Context, slot int) error {
 	floor, err := floorOf(ctx, e.client, slot)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.contents.HighestVersion = max(e.contents.HighestVersion, floor)
+	e.contents.HighestVersion = max(e.contents.HighestVersion, floor.version)
+	e.latestIDs[slot] = floor.latestID
 	return err
 }
 

@@ -22,7 +22,7 @@ const (
 	// which new keys count after an import. It covers the versions that the
 	// export could not see: keys deleted just before it, and changes after it.
 	floorMargin = 1 << 32
-	maxVersion  = op.MaxForcedVersion - floorMargin
+	maxVersion  = op.MaxImportedVersion - floorMargin
 	// maxLeaseMillis is the largest integer that every JSON reader keeps exact.
 	maxLeaseMillis = 1<<53 - 1
 	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.
@@ -49,6 +49,8 @@ type line struct {
 	Registers *int64 `json:"registers,omitzero"`
 	// HighestVersion covers deleted keys too.
 	HighestVersion int64 `json:"highest_version,omitzero"`
+	// LatestID is a Unix time in milliseconds after which no id that has run is dated.
+	LatestID int64 `json:"latest_id_unix_ms,omitzero"`
 }
 
 // register is one key's state.
@@ -80,7 +82,7 @@ func spell(s *string) (text *string, binary []byte) {
 
 func (l *line) isHeader() bool { return l.Format != "" || l.FormatVersion != 0 || l.Started != "" }
 
-func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 }
+func (l *line) isEnd() bool { return l.Registers != nil || l.HighestVersion != 0 || l.LatestID != 0 }
 
 func (l *line) isRegister() bool {
 	return l.Key != nil || l.KeyBase64 != nil || l.Value != nil || l.ValueBase64 != nil ||

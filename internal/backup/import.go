@@ -7,22 +7,19 @@ import (
 	"io"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 )
 
 const (
 	// writers is high because every write waits for a sync on several disks.
 	writers       = 1024
 	bytesInFlight = 16 << 20
-	floorPoll     = 100 * time.Millisecond
-	// floorPatience bounds the wait for one slot to take its new floor.
-	floorPatience = time.Minute
 )
 
 // ImportOptions adjust Import.
@@ -31,7 +28,9 @@ type ImportOptions struct {
 	Partial bool
 	// Overwrite replaces the values of keys that exist. Held leases are kept even so.
 	Overwrite bool
-	Progress  Progress
+	// Slots, unless it is empty, confines the import to those slots.
+	Slots    slotset.Set
+	Progress Progress
 }
 
 // Imported says what Import did.
@@ -39,6 +38,8 @@ type Imported struct {
 	Contents
 	// Kept counts the registers that were left as the cluster had them.
 	Kept int64
+	// Outside counts the registers of other slots than those asked for.
+	Outside int64
 }
 
 // Import checks the whole file, and only then restores it. Unless Overwrite is
@@ -53,26 +54,43 @@ func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options I
 		return Imported{}, err
 	}
 	im := &importer{client: c, file: file, options: options, contents: contents, room: semaphore.NewWeighted(bytesInFlight)}
-	err = inParallel(ctx, writers, im.read, im.restore)
-	if err == nil && im.done.Load() != contents.Registers {
-		err = errors.New("the file changed after it was checked")
-	}
-	if err == nil {
-		err = im.raiseFloors(ctx)
-	}
-	if err != nil {
+	if err := im.run(ctx); err != nil {
 		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Registers)
 	}
-	return Imported{Contents: contents, Kept: im.kept.Load()}, nil
+	return Imported{Contents: contents, Kept: im.kept.Load(), Outside: im.outside.Load()}, nil
 }
 
 type importer struct {
-	client     *client.Client
-	file       io.Reader
-	options    ImportOptions
-	contents   Contents
-	room       *semaphore.Weighted // for the bytes of values in flight
-	done, kept atomic.Int64
+	client   *client.Client
+	file     io.Reader
+	options  ImportOptions
+	contents Contents
+	room     *semaphore.Weighted // for the bytes of values in flight
+	// reached is the floor that all slots of the import are known to have.
+	reached             floor
+	done, kept, outside atomic.Int64
+}
+
+// run shuts out old ids first, since one that ran on a restored value would count twice.
+// Versions come last, since a key cannot be restored at one below its slot's floor.
+func (im *importer) run(ctx context.Context) error {
+	if err := im.raiseFloors(ctx, "refusing earlier ids", floor{refusedIDs: nextMilli()}); err != nil {
+		return err
+	}
+	if err := inParallel(ctx, writers, im.read, im.restore); err != nil {
+		return err
+	}
+	if im.done.Load() != im.contents.Registers {
+		return errors.New("the file changed after it was checked")
+	}
+	if err := im.raiseFloors(ctx, "raising the versions of slots", floor{version: im.contents.HighestVersion + floorMargin}); err != nil {
+		return err
+	}
+	return im.raiseFloors(ctx, "refusing ids from fast clocks", floor{refusedIDs: im.contents.LatestID})
+}
+
+func (im *importer) covers(slot int) bool {
+	return im.options.Slots.IsZero() || im.options.Slots.Has(uint16(slot))
 }
 
 type numbered struct {
@@ -88,6 +106,11 @@ func (im *importer) read(ctx context.Context, send func(numbered) error) error {
 		r, err := l.register()
 		if err != nil {
 			return err
+		}
+		if !im.covers(int(keyslot.Of([]byte(r.key)))) {
+			im.outside.Add(1)
+			im.done.Add(1)
+			return nil
 		}
 		if err := im.room.Acquire(ctx, int64(len(r.value))); err != nil {
 			return err
@@ -124,42 +147,15 @@ func (im *importer) arguments(r *register) []string {
 	return forced(r.version, args...)
 }
 
-// forced ends the arguments with FORCE if the version needs it.
+// forced ends the arguments with the word that the version needs, if any.
 func forced(version int64, args ...string) []string {
-	if version > op.MaxRestoredVersion {
+	switch {
+	case version > op.MaxForcedVersion:
+		return append(args, "IMPORT")
+	case version > op.MaxRestoredVersion:
 		return append(args, "FORCE")
 	}
 	return args
 }
 
 func decimal(n int64) string { return strconv.FormatInt(n, 10) }
-
-// raiseFloors makes later versions start above any that the exported cluster
-// can have given out. It comes last because a key cannot be restored at a
-// version below its slot's floor.
-func (im *importer) raiseFloors(ctx context.Context) error {
-	floor := im.contents.HighestVersion + floorMargin
-	err := eachSlot(ctx, writers, 1, func(ctx context.Context, slot int) error {
-		// It is harmless to repeat, and a receipt would hold the raise back for
-		// the whole retry window, so it goes without an id.
-		_, err := im.client.Query(ctx, "REG.RAISEFLOOR", forced(floor, slotKeys()[slot], decimal(floor))...)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	var raised atomic.Int64
-	return eachSlot(ctx, writers, 1, func(ctx context.Context, slot int) error {
-		defer func() { im.options.Progress("raising the versions of slots", raised.Add(1), keyslot.Count) }()
-		return im.awaitFloor(ctx, slot, floor)
-	})
-}
-
-func (im *importer) awaitFloor(ctx context.Context, slot int, want int64) error {
-	for start := time.Now(); time.Since(start) < floorPatience; time.Sleep(floorPoll) {
-		if floor, err := floorOf(ctx, im.client, slot); err != nil || floor >= want {
-			return err
-		}
-	}
-	return fmt.Errorf("slot %d did not raise its versions to %d; does the key %q hold a value?", slot, want, slotKeys()[slot])
-}

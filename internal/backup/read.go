@@ -94,6 +94,8 @@ type Contents struct {
 	// Bytes counts keys and values.
 	Bytes          int64
 	HighestVersion int64
+	// LatestID is the end line's, or zero.
+	LatestID int64
 }
 
 func (c *Contents) add(r *register) {
@@ -179,7 +181,7 @@ func (c *checker) visitEnd(number int, l *line) error {
 	if c.end != 0 {
 		return fmt.Errorf("a second end line, after the one on line %d", c.end)
 	}
-	c.end, c.promised = number, *l.Registers
+	c.end, c.promised, c.contents.LatestID = number, *l.Registers, l.LatestID
 	c.contents.HighestVersion = max(c.contents.HighestVersion, l.HighestVersion)
 	return within("highest_version", l.HighestVersion, 0, maxVersion)
 }

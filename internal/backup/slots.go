@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strconv"
 	"sync"
@@ -10,11 +11,13 @@ import (
 	"github.com/regrid/regrid/internal/keyslot"
 )
 
-// slotKeys has a key in each slot, through which to reach the slot's floor.
+// slotKeys has a key in each slot, through which to reach the slot's floor. The names are
+// random, since a value under one of them would keep that floor from rising.
 var slotKeys = sync.OnceValue(func() *[keyslot.Count]string {
 	var keys [keyslot.Count]string
+	prefix := "regrid-import-floor:" + rand.Text() + ":"
 	for n, missing := 0, len(keys); missing > 0; n++ {
-		key := "regrid-import-floor:" + strconv.Itoa(n)
+		key := prefix + strconv.Itoa(n)
 		if slot := keyslot.Of([]byte(key)); keys[slot] == "" {
 			keys[slot] = key
 			missing--
@@ -35,14 +38,21 @@ func eachSlot(ctx context.Context, workers, stride int, work func(ctx context.Co
 	}, work)
 }
 
-// floorOf returns the version from which a slot's new keys count.
-func floorOf(ctx context.Context, c *client.Client, slot int) (int64, error) {
-	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot])
-	floor, ok := reply.(int64)
-	if err == nil && !ok {
+// floor is where a slot's versions and ids start.
+type floor struct {
+	// version is that from which new keys count.
+	version int64
+	// Ids dated up to refusedIDs do not run, and nor do those after latestID. Both are
+	// Unix milliseconds.
+	refusedIDs, latestID int64
+}
+
+func floorOf(ctx context.Context, c *client.Client, slot int) (f floor, _ error) {
+	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot], "IDS")
+	if err == nil && !unpack(reply, &f.version, &f.refusedIDs, &f.latestID) {
 		err = unexpected("REG.FLOOR", reply)
 	}
-	return floor, err
+	return f, err
 }
 
 func unexpected(command string, reply any) error {

@@ -153,7 +153,7 @@ func (o *Op) valid() bool {
 			return false
 		}
 	case Restore, RaiseFloor:
-		if o.Version > MaxForcedVersion || o.Token > o.Version || (o.Token != 0 && o.Millis <= 0) {
+		if o.Version > MaxImportedVersion || o.Token > o.Version || (o.Token != 0 && o.Millis <= 0) {
 			return false
 		}
 	}

@@ -17,12 +17,14 @@ const (
 	MaxReply = MaxValue + 1<<16
 	// MaxSteps bounds the commands of a transaction or a script.
 	MaxSteps = 1000
-	// MaxRestoredVersion is the most that may be asked for without FORCE. The room above
-	// it is for changes and imports, so that such a register can still be backed up.
+	// MaxRestoredVersion is the most that may be asked for without FORCE, and
+	// MaxForcedVersion the most that a writer may ask for.
 	MaxRestoredVersion = 1 << 52
-	// MaxForcedVersion leaves a register 2^51 changes before its version would
-	// reach 2^53, where JSON and Lua numbers stop being exact.
-	MaxForcedVersion = 3 << 51
+	MaxForcedVersion   = 3 << 51
+	// MaxImportedVersion is the most that an admin may ask for. The 2^50 below it are for
+	// changes and imports, so that whatever a writer does can be backed up and restored.
+	// As many lie above it, before 2^53, where JSON and Lua numbers stop being exact.
+	MaxImportedVersion = 7 << 50
 )
 
 // Code says what an operation does.
@@ -44,7 +46,7 @@ const (
 	Release         // Token
 	Resolve         // ID
 	Restore         // Version, Value, Expiry; for a lease, Token and Millis
-	RaiseFloor      // Version
+	RaiseFloor      // Version, Millis (the Unix time up to which to refuse ids)
 	Multi           // Items, each an encoded operation; If
 	Eval            // Value (the script), Items (its arguments)
 	GetBit          // Number (the offset)
@@ -76,9 +78,10 @@ const (
 	TTLMillis
 	DeadlineSeconds
 	DeadlineMillis
-	Dump  // nil or [version, value, ttl, deadline, token]
-	Floor // the version from which the slot's new registers count
-	Stamp // a number that any later change of the register exceeds
+	Dump        // nil or [version, value, ttl, deadline, token]
+	Floor       // the version from which the slot's new registers count
+	Stamp       // a number that any later change of the register exceeds
+	FloorAndIDs // [that floor, the Unix ms up to which the slot refuses ids, and beyond which it does]
 	shapeEnd
 )
 

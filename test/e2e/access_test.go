@@ -43,6 +43,7 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 		expect(t, as(passwords.Reader), node.Addr, "SET k v", "NOPERM")
 		expect(t, as(passwords.Writer), node.Addr, "SET k v", "OK")
 		expect(t, as(passwords.Writer), node.Addr, "FLUSHALL", "NOPERM")
+		expect(t, as(passwords.Writer), node.Addr, "REG.RESTORE k 6755399441055745 v IMPORT", "NOPERM")
 		expect(t, as(passwords.Writer), node.Addr, "REGRID remove {}", "NOPERM")
 		for _, addr := range grid.Addrs() {
 			expect(t, as(passwords.Reader), addr, "GET k", "v")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -59,28 +60,93 @@ func compareRegisters(t *testing.T, from, to *client.Client, keys []string) {
 	}
 }
 
-func TestTheHighestRestoredVersionSurvivesBackups(t *testing.T) {
+// foundBriefly founds a cluster with a short retry window. An import that follows an export
+// at once waits for a quarter of that.
+func foundBriefly(t *testing.T, options local.Options) *local.Cluster {
+	t.Helper()
+	grid := layOut(t, options)
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context(), "--retry-window", "40s"))
+	return grid
+}
+
+func TestNothingThatAWriterDoesStopsBackups(t *testing.T) {
 	t.Parallel()
 	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
-	source, target := found(t, local.Options{Nodes: 1}), found(t, local.Options{Nodes: 1})
+	source, target := foundBriefly(t, local.Options{Nodes: 1}), foundBriefly(t, local.Options{Nodes: 1})
 	from, to := dialClient(t, source), dialClient(t, target)
-	_, err := from.Exec(ctx, "REG.RESTORE", "k", strconv.Itoa(op.MaxRestoredVersion), "1")
+	highest := strconv.Itoa(op.MaxForcedVersion)
+	for _, command := range [][]string{
+		{"REG.RESTORE", "k", highest, "1", "FORCE"},
+		{"REG.RESTORE", "lease", highest, "me", "LEASE", highest, "9000000000000000000", "FORCE"},
+		{"SET", "regrid-import-floor:0", "in the way"},
+	} {
+		_, err := from.Exec(ctx, command[0], command[1], command[2:]...)
+		must(t, err)
+	}
+	_, err := from.Query(ctx, "REG.RAISEFLOOR", "absent", highest, "FORCE")
 	must(t, err)
 	changed, err := from.Add(ctx, "k", 1)
 	must(t, err)
-	runBackup(t, source, "exported 1 registers", "export", file)
-	runBackup(t, target, "restored 1 and kept 0", "import", file)
+	runBackup(t, source, "exported 3 registers", "export", file)
+	runBackup(t, target, "restored 3 and kept 0", "import", file)
 	if restored, err := to.Get(ctx, "k"); err != nil || restored.Version != changed.Version {
 		t.Errorf("version %d came back as %d (%v)", changed.Version, restored.Version, err)
 	}
-	runBackup(t, target, "exported 1 registers", "export", file)
-	runBackup(t, target, "the file holds 1 registers", "import", "--check", file)
+	runBackup(t, target, "exported 3 registers", "export", file)
+	runBackup(t, target, "the file holds 3 registers", "import", "--check", file)
+}
 
-	_, err = from.Exec(ctx, "REG.RESTORE", "k", strconv.Itoa(op.MaxForcedVersion), "1", "FORCE")
-	must(t, err)
-	if out, err := regrid(t, nil, "export", file, "--addr", source.Nodes[0].Addr); err == nil || !strings.Contains(out, "too high") {
-		t.Errorf("an export that cannot be imported: %v\n%s", err, out)
+func TestOldIDsDoNotRunAfterAnImport(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	source, target := foundBriefly(t, local.Options{Nodes: 1}), foundBriefly(t, local.Options{Nodes: 1})
+	from, to := source.Nodes[0].Addr, target.Nodes[0].Addr
+	var commands []string
+	for i, at := range []time.Time{time.Now(), time.Now().Add(9 * time.Second)} { // the second from a fast clock
+		uuid := fmt.Sprintf("%012x70008000%012x", at.UnixMilli(), i)
+		for _, id := range []string{fmt.Sprintf("a%d:%d", i, at.UnixMicro()), fmt.Sprintf("b%d@%d", i, at.UnixMicro()), uuid} {
+			commands = append(commands, "ONCE "+id+" INCR kept", "ONCE "+id+" INCR deleted")
+		}
 	}
+	for i, command := range commands {
+		expect(t, plain, from, command, strconv.Itoa(i/2+1))
+	}
+	expect(t, plain, from, "DEL deleted", "1")
+	runBackup(t, source, "exported 1 registers", "export", file)
+	runBackup(t, target, "restored 1 and kept 0", "import", file)
+	for _, command := range commands {
+		expect(t, plain, to, command, "IDEXPIRED")
+	}
+	expect(t, plain, to, "EXISTS deleted", "0")
+	expect(t, plain, to, fmt.Sprintf("ONCE a0:%d INCR kept", time.Now().UnixMicro()), "7")
+}
+
+func TestImportOfSomeSlots(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	grid := foundBriefly(t, local.Options{Nodes: 1})
+	addr := grid.Nodes[0].Addr
+	for _, key := range []string{"a", "b", "c"} {
+		expect(t, plain, addr, "SET "+key+" old", "OK")
+	}
+	runBackup(t, grid, "exported 3 registers", "export", file)
+	for _, key := range []string{"a", "b", "c"} {
+		expect(t, plain, addr, "DEL "+key, "1")
+	}
+	for _, bad := range []string{"", "16384", "9-3", "a"} {
+		if out, err := regrid(t, nil, "import", "--addr", addr, "--slots", bad, file); err == nil || !strings.Contains(out, "slots") {
+			t.Errorf("--slots %q: %v\n%s", bad, err, out)
+		}
+	}
+	earlier := fmt.Sprint("ONCE lane:", time.Now().UnixMicro())
+	// The keys are in the slots 15495, 3300 and 7365.
+	runBackup(t, grid, "restored 2 and kept 0", "import", "--slots", "15000-16383, 7", "--slots", "3300", file)
+	expect(t, plain, addr, "GET a", "old")
+	expect(t, plain, addr, "GET b", "old")
+	expect(t, plain, addr, "GET c", "nil")
+	expect(t, plain, addr, earlier+" APPEND a x", "IDEXPIRED")
+	expect(t, plain, addr, earlier+" APPEND c x", "1")
 }
 
 func TestExportNeedsAFoundedCluster(t *testing.T) {
@@ -95,7 +161,7 @@ func TestExportNeedsAFoundedCluster(t *testing.T) {
 func TestExportAndImport(t *testing.T) {
 	t.Parallel()
 	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.jsonl")
-	source, target := found(t, local.Options{Nodes: 3}), found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
+	source, target := foundBriefly(t, local.Options{Nodes: 3}), found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
 	from, to := dialClient(t, source), dialClient(t, target)
 	keys := fillForBackup(t, from)
 	source.Nodes[2].Kill()

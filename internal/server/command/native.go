@@ -110,23 +110,40 @@ func parseRelease(o op.Op, args [][]byte) (_ op.Op, err error) {
 	return o, err
 }
 
-// parseRestoredVersion takes a FORCE from the end of the options, and returns the others.
+// parseRestoredVersion takes a FORCE or an IMPORT from the end of the options, and returns the others.
 func parseRestoredVersion(o *op.Op, version []byte, options [][]byte) (_ [][]byte, err error) {
 	most := uint64(op.MaxRestoredVersion)
 	if last := len(options) - 1; last >= 0 && Is(options[last], "force") {
 		most, options = op.MaxForcedVersion, options[:last]
+	} else if last >= 0 && Is(options[last], "import") {
+		most, options = op.MaxImportedVersion, options[:last]
 	}
-	if o.Version, err = parseVersion(version); o.Version > most {
+	o.Version, err = parseVersion(version)
+	if o.Version > most {
 		err = errVersion
 	}
 	return options, err
 }
 
+func parseFloor(o op.Op, args [][]byte) (op.Op, error) {
+	o.Shape = op.Floor
+	if len(args) == 1 && Is(args[0], "ids") {
+		o.Shape = op.FloorAndIDs
+	} else if len(args) > 0 {
+		return o, errSyntax
+	}
+	return o, nil
+}
+
 func parseRaiseFloor(o op.Op, args [][]byte) (op.Op, error) {
 	args, err := parseRestoredVersion(&o, args[0], args[1:])
-	if err == nil && len(args) > 0 {
-		err = errSyntax
+	switch {
+	case err != nil || len(args) == 0:
+		return o, err
+	case len(args) != 2 || !Is(args[0], "ids"):
+		return o, errSyntax
 	}
+	o.Millis, err = parseInt(args[1])
 	return o, err
 }
 

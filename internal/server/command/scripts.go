@@ -168,6 +168,9 @@ func ParseCall(args [][]byte, buf, key []byte) (Parsed, error) {
 		return Parsed{}, ErrOtherKey
 	}
 	p, err := s.Parse(args, buf, nil)
+	if p.NeedsAdmin {
+		return Parsed{}, errCallNotAllowed
+	}
 	if errors.Is(err, ErrSeveralKeys) || errors.Is(err, op.TooLong) || errors.Is(err, errTooLarge) {
 		err = Unsupported{err}
 	}

@@ -53,6 +53,8 @@ type Parsed struct {
 	Write, HasID bool
 	// Repeatable marks a write that needs no id, since a second run changes nothing.
 	Repeatable bool
+	// NeedsAdmin marks a restore of a version that a writer may not ask for.
+	NeedsAdmin bool
 	// Wait marks REG.WAIT, which polls for as long as Timeout.
 	Wait    bool
 	Timeout time.Duration
@@ -144,6 +146,7 @@ func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
 		return Parsed{}, op.TooLong
 	}
 	p := Parsed{Key: args[1], Write: s.Write, HasID: o.ID != op.ID{}, Repeatable: o.Code == op.RaiseFloor}
+	p.NeedsAdmin = (o.Code == op.Restore || o.Code == op.RaiseFloor) && o.Version > op.MaxForcedVersion
 	if o.Code == op.Wait {
 		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
 	}

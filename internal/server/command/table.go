@@ -18,7 +18,7 @@ var specs = []*Spec{
 
 	read("reg.dump", 2, op.Dump),
 	write("reg.restore", -4, op.Op{Code: op.Restore, Expiry: op.NoExpiry}, parseRestore),
-	read("reg.floor", 2, op.Floor),
+	readWith("reg.floor", -2, op.Get, parseFloor),
 	write("reg.raisefloor", -3, op.Op{Code: op.RaiseFloor}, parseRaiseFloor),
 
 	read("get", 2, op.OldValue),

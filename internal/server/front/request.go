@@ -30,6 +30,8 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuse(err.Error())
 	case parsed.Write && s.role < creds.ReadWrite:
 		s.refuse(errNoWrite)
+	case parsed.NeedsAdmin && s.role < creds.Admin:
+		s.refuse("NOPERM only the admin's password can restore so high a version")
 	case s.transaction != nil:
 		s.queue(parsed)
 	case parsed.Wait:

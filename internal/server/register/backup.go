@@ -21,16 +21,19 @@ func (r *Register) restore(o *op.Op) bool {
 	return true
 }
 
-// raiseFloor makes an absent register look as if it was deleted at the given
-// version. Removing its record then raises the slot's base, and with it the
-// first version of every key that an export did not hold.
-func (r *Register) raiseFloor(version uint64) bool {
-	if r.present {
+// raiseFloor makes an absent register look as if it was deleted at the given version,
+// and had dropped receipts up to the given time. Removing its record then raises the
+// slot's bases, which hold for every key. A time to come would shut out new ids.
+func (r *Register) raiseFloor(version uint64, unixMillis int64) bool {
+	if r.present || unixMillis > r.env.Wall/1000 {
 		return false
 	}
 	r.version = max(r.version, r.env.BaseVersion)
 	if version > r.version {
 		r.version, r.changed = version, true
+	}
+	if horizon := max(unixMillis, 0) * 1000; horizon > max(r.receipts.horizon, r.env.BaseHorizon) {
+		r.receipts.horizon, r.changed = horizon, true
 	}
 	return true
 }

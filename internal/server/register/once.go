@@ -21,7 +21,7 @@ func Unsure(reply []byte) bool {
 // could succeed after the client was told no.
 func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	// Dropping the receipt of an id that is far ahead would lift the horizon over everyone's.
-	ahead := o.ID.Time > min(r.env.Wall+r.env.Window.Microseconds()/4, maxIDTime)
+	ahead := o.ID.Time > r.env.latestID()
 	var before int64
 	var novel bool
 	if o.ID.Acks && !ahead {
@@ -60,3 +60,6 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	}
 	return reply
 }
+
+// latestID returns the latest time that an id may have now.
+func (e *Env) latestID() int64 { return min(e.Wall+e.Window.Microseconds()/4, maxIDTime) }

@@ -162,6 +162,7 @@ func TestDumpAndRestore(t *testing.T) {
 		`REG.RESTORE k 99 b -> [0 43]`,
 		`REG.RAISEFLOOR k 1000 -> [0 43]`,
 		`LEASE.RELEASE k 39 -> [1 44]`,
+		`REG.RAISEFLOOR k 1000 IDS 1799152850000 -> [0 0]`,
 		`REG.RAISEFLOOR k 1000 -> [1 1000]`,
 	)
 	o.tidy()

@@ -49,6 +49,9 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 		return r.appendDump(reply, r.env.Wall)
 	case op.Stamp:
 		return op.AppendInt(reply, int64(r.stamp()))
+	case op.FloorAndIDs:
+		reply = op.AppendInt(op.AppendArray(reply, 3), int64(r.env.BaseVersion))
+		return op.AppendInt(op.AppendInt(reply, r.env.BaseHorizon/1000), r.env.latestID()/1000+1)
 	case op.Floor:
 		return op.AppendInt(reply, int64(r.env.BaseVersion))
 	default:

@@ -96,7 +96,7 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 	case op.Restore:
 		out.applied = r.restore(o)
 	case op.RaiseFloor:
-		out.applied = r.raiseFloor(o.Version)
+		out.applied = r.raiseFloor(o.Version, o.Millis)
 	default:
 		out.fault = op.Malformed
 	}

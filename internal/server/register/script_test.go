@@ -26,19 +26,20 @@ func TestScriptUnderOnce(t *testing.T) {
 
 func TestFailedScriptChangesNothing(t *testing.T) {
 	for ending, want := range map[string]string{
-		`error("no")`:                                          "-ERR user_script:1: no",
-		`return redis.error_reply("MY no")`:                    "-MY no",
-		`return {err = "LOADING riders"}`:                      "-ERR LOADING riders",
-		`return {err = "TRYAGAIN later"}`:                      "-ERR script: TRYAGAIN later",
-		`error("CLUSTERDOWN now", 0)`:                          "-ERR script: CLUSTERDOWN now",
-		`redis.call("INCR", KEYS[1])`:                          "-ERR value is not an integer",
-		`redis.call("GET", "other")`:                           "-ERR a script can use only",
-		`redis.call("LPUSH", KEYS[1], 1)`:                      "-ERR Unknown command called from script: 'LPUSH'",
-		`redis.pcall("HSET", KEYS[1], 1, 2) return 1`:          "-ERR Unknown command called from script: 'HSET'",
-		`redis.pcall("GET", "other") return 1`:                 "-ERR a script can use only",
-		`redis.pcall("SETRANGE", KEYS[1], 2^20, "x") return 1`: "-ERR string exceeds",
-		`redis.call("EVAL", "return 1", "0")`:                  "-ERR This command is not allowed",
-		`while true do end`:                                    "-ERR script exceeded its time limit",
+		`error("no")`:                                               "-ERR user_script:1: no",
+		`return redis.error_reply("MY no")`:                         "-MY no",
+		`return {err = "LOADING riders"}`:                           "-ERR LOADING riders",
+		`return {err = "TRYAGAIN later"}`:                           "-ERR script: TRYAGAIN later",
+		`error("CLUSTERDOWN now", 0)`:                               "-ERR script: CLUSTERDOWN now",
+		`redis.call("INCR", KEYS[1])`:                               "-ERR value is not an integer",
+		`redis.call("GET", "other")`:                                "-ERR a script can use only",
+		`redis.call("LPUSH", KEYS[1], 1)`:                           "-ERR Unknown command called from script: 'LPUSH'",
+		`redis.pcall("HSET", KEYS[1], 1, 2) return 1`:               "-ERR Unknown command called from script: 'HSET'",
+		`redis.pcall("GET", "other") return 1`:                      "-ERR a script can use only",
+		`redis.pcall("SETRANGE", KEYS[1], 2^20, "x") return 1`:      "-ERR string exceeds",
+		`redis.call("EVAL", "return 1", "0")`:                       "-ERR This command is not allowed",
+		`redis.call("REG.RAISEFLOOR", KEYS[1], 7 * 2^50, "IMPORT")`: "-ERR This command is not allowed",
+		`while true do end`:                                         "-ERR script exceeded its time limit",
 	} {
 		for _, value := range []string{"small", strings.Repeat("large", 200)} {
 			o := newOwner(t)
