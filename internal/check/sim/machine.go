@@ -32,6 +32,8 @@ type machine struct {
 	// changed is when the node last changed its standing in a slot, or its disk.
 	changed time.Duration
 	backups []backup
+	// fellows are the members of one of its slots, as of when it went away.
+	fellows []engine.NodeID
 	// process is nil while the machine runs none.
 	process *process
 }

@@ -21,32 +21,41 @@ type chapter struct {
 	play func(*machine)
 }
 
-var chapters = []chapter{
-	{"absence", (*machine).goAway},
-	{"absence", (*machine).goAway},
-	{"loss", (*machine).beLost},
-	{"loss", (*machine).beLost},
-	{"wipe", (*machine).wipeFile},
-	{"retirement", (*machine).retire},
-	{"move", (*machine).move},
-	{"homecoming", (*machine).comeHome},
-	{"homecoming", (*machine).comeHome},
-	{"blackout", (*machine).blackOut},
-	{"disaster", (*machine).disaster},
-	{"fault", func(m *machine) { m.strike(m) }},
-	{"fault", func(m *machine) { m.strike(m) }},
-}
+var (
+	absence    = chapter{"absence", (*machine).goAway}
+	homecoming = chapter{"homecoming", (*machine).comeHome}
+	// Each saga has a few of these, between an absence and a homecoming.
+	interludes = []chapter{
+		absence,
+		{"loss", (*machine).beLost},
+		{"loss", (*machine).beLost},
+		{"wipe", (*machine).wipeFile},
+		{"retirement", (*machine).retire},
+		{"move", (*machine).move},
+		{"blackout", (*machine).blackOut},
+		{"disaster", (*machine).disaster},
+		{"fault", func(m *machine) { m.strike(m) }},
+	}
+)
 
 // settlingTime is how long a saga waits for a cluster that may not be able to become whole.
 const settlingTime = 3 * time.Second
 
 func (w *world) playSaga() {
 	w.stormy = true
+	themes := []chapter{pick(w.rng, interludes...), pick(w.rng, interludes...), pick(w.rng, interludes...)}
 	for range w.profile.chapters {
+		c := pick(w.rng, themes...)
+		if len(w.away) == 0 && w.chance(0.6) {
+			c = absence
+		} else if len(w.away) > 0 && w.chance(0.4) {
+			c = homecoming
+		}
 		for _, m := range w.machines {
 			w.perhapsBackUp(m, 0.2)
 		}
-		if c, m := pick(w.rng, chapters...), w.pickMember(); w.twins == 0 {
+		if w.twins == 0 {
+			m := w.pickMember()
 			w.logf("CHAPTER %s at %v", c.name, m)
 			w.totals.Faults++
 			c.play(m)
@@ -65,11 +74,16 @@ func (w *world) playSaga() {
 	}
 }
 
-// pickMember favours the nodes that slots depend on.
+// pickMember favours the nodes that slots depend on, and those that an absent node
+// takes for its fellow members.
 func (w *world) pickMember() *machine {
-	id := pick(w.rng, pick(w.rng, w.placement...)...)
-	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.id == id }); i >= 0 && w.chance(0.7) {
-		return w.machines[i]
+	favoured := pick(w.rng, w.placement...)
+	if len(w.away) > 0 && w.chance(0.7) {
+		favoured = pick(w.rng, w.away...).fellows
+	}
+	at := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !slices.Contains(favoured, m.id) })
+	if len(at) > 0 && w.chance(0.85) {
+		return pick(w.rng, at...)
 	}
 	return pick(w.rng, w.machines...)
 }
@@ -88,7 +102,16 @@ func (m *machine) goAway() {
 	if len(m.machines) == 1 {
 		return
 	}
-	if m.kill(false); m.chance(0.5) {
+	for _, members := range m.placement {
+		if slices.Contains(members, m.id) {
+			m.fellows = members
+		}
+	}
+	for _, other := range m.machines {
+		other.perhapsBackUp(other, 0.7)
+	}
+	m.kill(false)
+	if m.chance(0.5) {
 		m.powerOff()
 	}
 	m.unplug()
@@ -151,7 +174,7 @@ func (m *machine) comeHome() {
 	for _, other := range back {
 		other.rejoin()
 	}
-	if m.chance(0.7) {
+	if m.chance(0.9) {
 		pick(m.rng, m.revertVolume, m.revertVolume, m.revertVolume, m.restoreCopy, m.overwriteFile)()
 		m.boot()
 	}
@@ -159,9 +182,14 @@ func (m *machine) comeHome() {
 		m.placement = pick(m.rng, m.placements...)
 		m.replace(func(id engine.NodeID) bool { return !slices.Contains(m.ids, id) })
 	}
-	if m.chance(0.5) {
-		m.divide(append(back, m, pick(m.rng, m.machines...))...)
-	}
+	side := append(back, m, pick(m.rng, m, m, m.pickMember()))
+	apart := m.chance(0.7)
+	heal := m.net.cut(m.routesWhere(func(r route) bool {
+		return apart && slices.Contains(side, r.from) != slices.Contains(side, r.to)
+	}))
+	m.runFor(m.between(200*time.Millisecond, 2*time.Second))
+	m.useKeys()
+	heal()
 }
 
 // blackOut cuts all power. Some machines stay away, and some come back with old disks.
