@@ -26,8 +26,9 @@ func tell(t *testing.T, nodes, keys int, story func(w *world)) {
 
 func replicas(count int) func(*profile) { return func(p *profile) { p.replicas = count } }
 
-// unpaced is for stories that freeze clocks, which would hold a paced frame for good.
-func unpaced(p *profile) { p.limits.Delay = 0 }
+// unpaced is for stories that freeze clocks, which would hold a paced frame for good. A node
+// with a frozen clock sends no heartbeats either, so it is given as long as one at rest.
+func unpaced(p *profile) { p.limits.Delay, p.limits.Suspicion = 0, time.Second }
 
 func tellWith(t *testing.T, nodes, keys int, adjust func(*profile), story func(w *world)) {
 	w := newWorld(1, nil)

@@ -3,22 +3,58 @@ package engine
 import (
 	"time"
 
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/engine/execute"
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/persist"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// Slots is the number of slots over which keys are spread.
-const Slots = 16384
-
-// The first byte of a key says whose it is, so that no client can name a
-// header or the cluster map.
-const (
-	UserSpace   = 'u'
-	SystemSpace = 's'
-	headerSpace = 'h'
+// These types and constants of the engine's parts are its interface too, and are described there.
+type (
+	NodeID     = quorum.NodeID
+	Limits     = limit.Limits
+	Memory     = limit.Memory
+	Request    = forward.Request
+	Kind       = forward.Kind
+	Status     = forward.Status
+	Frame      = link.Frame
+	Commit     = persist.Commit
+	HotKey     = execute.HotKey
+	ScanPage   = execute.ScanPage
+	ScanDetail = execute.ScanDetail
+	Holding    = paxos.Holding
+	Permit     = paxos.Permit
+	PermitKind = paxos.PermitKind
+	Voter      = paxos.Voter
 )
 
-// NodeID names a data directory for life. It is random and never zero.
-type NodeID uint64
+const (
+	Slots                                 = keyslot.Count
+	UserSpace, SystemSpace                = forward.UserSpace, forward.SystemSpace
+	Read, Write, WriteOnce, Watch, Scan   = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
+	OK, Unavailable, Overloaded, Unknown  = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown
+	MaxHold                               = forward.MaxHold
+	ScanKeys, ScanCount, ScanDumps        = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
+	Resume, Salvage, Refound, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.SalvageLeap
+)
+
+// DefaultLimits returns the limits of a Config that names none.
+func DefaultLimits() Limits { return limit.Default() }
+
+// AppendScanOp encodes the operation of a Scan. A slot starts at cursor 0.
+func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
+	return execute.AppendScanOp(dst, cursor, detail)
+}
+
+// ParseScanReply decodes the reply to a Scan. The keys share its memory.
+func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
+	return execute.ParseScanReply(reply, detail)
+}
 
 // Config is what a Node needs to know of itself.
 type Config struct {
@@ -38,96 +74,18 @@ type Config struct {
 	Limits Limits
 }
 
-// Kind tells the core how it may treat a request.
-type Kind uint8
-
-const (
-	// Read changes nothing, so it may be sent again.
-	Read Kind = iota
-	// Write has no id, so it is never sent again once it may have run.
-	Write
-	// WriteOnce has an id, so it may be sent again.
-	WriteOnce
-	// Watch is a read that the owner holds back, for at most Request.Hold,
-	// while the register keeps the version that the operation names.
-	Watch
-	// Scan lists one page of a slot's keys; see AppendScanOp and ParseScanReply.
-	Scan
-)
-
-// Status says how a request ended.
-type Status uint8
-
-const (
-	// OK means that Request.Reply holds the answer.
-	OK Status = iota
-	// Unavailable means that no majority was reached, and that the request did
-	// not and will not take effect.
-	Unavailable
-	// Overloaded means that a limit was met, and that the request did not and
-	// will not take effect.
-	Overloaded
-	// Unknown means that the write may or may not take effect.
-	Unknown
-)
-
-// MaxHold bounds Request.Hold. A longer wait is a series of watches.
-const MaxHold = 500 * time.Millisecond
-
-// Request is one operation on one register. From Submit until it appears in
-// Ready.Done it belongs to the core; after that it may be used again.
-type Request struct {
-	Slot uint16
-	Kind Kind
-	// Key starts with its space. A Scan has none.
-	Key []byte
-	// Op is an operation as package register encodes it.
-	Op []byte
-	// Session is the same for requests of one connection, which take effect in
-	// order for each key. Zero asks for no order.
-	Session uint64
-	Hold    time.Duration
-	// Queued is how long the request had waited before Submit. It counts toward
-	// the deadline.
-	Queued time.Duration
-	// Context is the caller's own.
-	Context any
-
-	Status Status
-	// Reply is overwritten, reusing its capacity.
-	Reply []byte
-
-	transit transit
-}
-
-// Frame is a batch of messages for one peer.
-type Frame struct {
-	To   NodeID
-	Data []byte
-}
-
-// Commit is a batch of states for the disk.
-type Commit struct {
-	Number uint64
-	// Payload stays valid until Node.Stored.
-	Payload []byte
-	// KeepFrom is the oldest commit that holds the only copy of anything, once
-	// this one is durable.
-	KeepFrom uint64
-}
-
 // Ready is the I/O that a batch of inputs has led to. All of it may be done at
 // once and in any order: an answer that vouches for a stored state stays inside
-// the core until Node.Stored reports the commit that holds that state. It is
+// the engine until Node.Stored reports the commit that holds that state. It is
 // valid until the next call of the Node.
 type Ready struct {
 	Frames []Frame
 	// Commit is nil while an earlier one awaits Node.Stored.
 	Commit *Commit
 	Done   []*Request
-	// HangUp names peers whose links are to be closed. The core has let go of them.
+	// HangUp names peers whose links are to be closed. The engine has let go of them.
 	HangUp []NodeID
-	// Dial names peers to which a link is wanted. The core repeats the wish
+	// Dial names peers to which a link is wanted. The engine repeats the wish
 	// while it lasts.
 	Dial []NodeID
 	// Wake is the longest that the caller may wait before the next Advance and
@@ -189,9 +147,10 @@ type MemberReport struct {
 	Slow, Ready bool
 }
 
-// HotKey is a busy register that this node owns.
-type HotKey struct {
-	Key       string // without its space
-	Slot      uint16
-	PerSecond float64
+// Takeover counts the slots that this node has begun to serve for one reason.
+type Takeover struct {
+	// Former is their last owner, or zero if this node knew of none.
+	Former NodeID
+	Reason string
+	Slots  int
 }

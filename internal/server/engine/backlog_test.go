@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 )
 
 // flood gives the owner's step room for one operation, and submits count additions.
 func (g *slotRig) flood(via, count int) (requests []*Request) {
-	g.runFor(idleTick)
-	g.nodes[g.owner()].limits.StepWork = 1
+	g.runFor(timing.IdleTick)
+	g.nodes[g.owner()].cfg.Limits.StepWork = 1
 	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1}
 	for range count {
 		r := &Request{Kind: Write, Key: []byte("uk"), Op: add.Append(nil), Session: 1}
@@ -24,7 +26,7 @@ func (g *slotRig) flood(via, count int) (requests []*Request) {
 // expectInOrder awaits the additions, and returns how many ran. The rest must be refused.
 func (g *slotRig) expectInOrder(requests []*Request) (ran int64) {
 	g.until("all have ended", func() bool {
-		return !slices.ContainsFunc(requests, func(r *Request) bool { return r.transit != transit{} })
+		return !slices.ContainsFunc(requests, func(r *Request) bool { return !g.ended(r) })
 	})
 	for i, r := range requests {
 		if r.Status == Overloaded {
@@ -43,7 +45,7 @@ func (g *slotRig) expectInOrder(requests []*Request) (ran int64) {
 
 func TestAnOwnerRefusesWhatItCannotRunInTime(t *testing.T) {
 	g := newSlotRig(t)
-	steps := int64(longestDeferral / time.Millisecond)
+	steps := int64(forward.LeastTimeLeft / time.Millisecond)
 	if ran := g.expectInOrder(g.flood((g.owner()+1)%3, 2000)); ran < steps-5 || ran > steps+5 {
 		t.Errorf("%d additions ran in %d steps", ran, steps)
 	}
@@ -54,30 +56,31 @@ func TestWhatIsPutOffFollowsAHandOver(t *testing.T) {
 	owner := g.nodes[g.owner()]
 	requests := g.flood((g.owner()+1)%3, 100)
 	g.runFor(5 * time.Millisecond)
-	owner.handOver(owner.slot(0), owner.successor(owner.slot(0)))
-	if ran := g.expectInOrder(requests); ran != 100 || owner.proposer.deferredBytes != 0 {
-		t.Errorf("%d additions ran, and %d bytes are left", ran, owner.proposer.deferredBytes)
+	owner.leader().HandOver(nil)
+	owner.settle()
+	if ran := g.expectInOrder(requests); ran != 100 {
+		t.Errorf("%d additions ran", ran)
 	}
 }
 
 func TestLargeOperationsWaitForAJammedLink(t *testing.T) {
 	g := newSlotRig(t)
-	g.runFor(idleTick)
+	g.runFor(timing.IdleTick)
 	owner, via := g.owner(), (g.owner()+1)%3
 	for _, ends := range [][2]int{{via, owner}, {owner, via}} {
 		set := g.largeWrite()
 		large := &Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)}
 		g.nodes[ends[0]].SetJams([]NodeID{NodeID(ends[1] + 1)})
 		g.nodes[via].Submit(large)
-		g.runFor(idleTick)
-		if large.transit == (transit{}) {
+		g.runFor(timing.IdleTick)
+		if g.ended(large) {
 			t.Fatalf("node %d sent into a jam", ends[0])
 		}
 		if ends[0] == owner {
 			g.expectRead(via, OK, askEvery)
 		}
 		g.nodes[ends[0]].SetJams(nil)
-		if g.until("the write ends", func() bool { return large.transit == transit{} }); large.Status != OK {
+		if g.until("the write ends", func() bool { return g.ended(large) }); large.Status != OK {
 			t.Errorf("the status is %d", large.Status)
 		}
 	}
@@ -89,10 +92,10 @@ func TestABusySlotDoesNotHoldUpOthers(t *testing.T) {
 	for _, n := range c.nodes {
 		n.Found()
 	}
-	for range 2 * shortestTenure / busyTick {
+	for range 2 * shortestTenure / timing.BusyTick {
 		c.step(t)
 	}
-	c.nodes[1].limits.StepWork = 1
+	c.nodes[1].cfg.Limits.StepWork = 1
 	read := func(slot uint16) *Request {
 		r := &Request{Slot: slot, Key: []byte("uk"), Op: (&op.Op{Code: op.Get}).Append(nil), Status: Unknown}
 		c.nodes[2].Submit(r)
@@ -115,7 +118,7 @@ func TestAWatchDoesNotHoldUpWhatWaitedForAJam(t *testing.T) {
 	g.runFor(time.Second)
 	owner, via := g.owner(), (g.owner()+1)%3
 	g.nodes[via].Submit(&Request{Kind: Watch, Key: []byte("uwatched"), Op: (&op.Op{Code: op.Wait}).Append(nil), Hold: MaxHold})
-	g.runFor(busyTick)
+	g.runFor(timing.BusyTick)
 	set := g.largeWrite()
 	g.nodes[via].SetJams([]NodeID{NodeID(owner + 1)})
 	g.nodes[via].Submit(&Request{Kind: Write, Key: []byte("ularge"), Op: set.Append(nil)})
@@ -139,7 +142,7 @@ func TestAnotherNodesBacklogDoesNotSpoilAResend(t *testing.T) {
 	}
 	g.step()
 	g.cut[via][owner] = false
-	g.nodes[via].recall(g.nodes[via].route(0))
+	g.recall(via)
 	g.runFor(time.Second)
 	for i, r := range requests {
 		if r.Status != OK {
@@ -160,7 +163,7 @@ func TestAResentReadDoesNotFollowALaterWriteThatWasPutOff(t *testing.T) {
 		g.nodes[via].Submit(r)
 		g.runFor(3 * time.Millisecond)
 	}
-	g.nodes[via].recall(g.nodes[via].route(0))
+	g.recall(via)
 	if g.runFor(time.Second); read.Status != Overloaded || write.Status != OK {
 		t.Errorf("the read ended with status %d, and the write with %d", read.Status, write.Status)
 	}

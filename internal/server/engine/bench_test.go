@@ -9,17 +9,18 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/link"
 )
 
 // rig is five cores in one goroutine, with no sockets or disks. Its times are
 // the sum over all five, so they show what the protocol itself costs.
 type rig struct {
-	nodes   mesh
-	now     time.Duration
-	random  *rand.Rand
-	spare   []*Request
-	batches [5][]*Request
-	done    int
+	nodes      mesh
+	now        time.Duration
+	random     *rand.Rand
+	spare      []*Request
+	batches    [5][]*Request
+	done, rate int
 	// kept are the commits that node 0 would find on its disk, from number keptFrom.
 	kept     [][]byte
 	keptFrom uint64
@@ -33,14 +34,15 @@ const rigRegisters, rigLanes = 2_000_000, 40_000
 var rigEpoch = time.Unix(1<<31, 0)
 
 func newRig(b *testing.B, recorded bool) *rig {
-	g := &rig{nodes: make([]*Node, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, recorded: recorded}
+	g := &rig{nodes: make([]*Node, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, rate: 300, recorded: recorded}
 	for i := range g.nodes {
 		g.start(b, i, 1, nil)
 		g.nodes[i].Found()
 	}
 	g.settle(b)
 	for i := range rigRegisters {
-		if g.submit(i, op.Op{Code: op.Add, Number: 1}); i%2000 == 0 {
+		g.submit(i, op.Op{Code: op.Add, Number: 1})
+		if i%2000 == 0 {
 			g.step(b)
 		}
 	}
@@ -90,7 +92,7 @@ func (g *rig) step(b *testing.B) (news bool) {
 		ready := n.Flush()
 		for _, frame := range ready.Frames {
 			g.peerBytes += len(frame.Data)
-			news = news || len(frame.Data) > framePrefix
+			news = news || len(frame.Data) > link.FramePrefix
 			if err := g.nodes[frame.To-1].Receive(n.cfg.ID, frame.Data); err != nil {
 				b.Fatal(err)
 			}
@@ -121,22 +123,24 @@ func (g *rig) store(i int, c *Commit) {
 // settle steps until nothing more happens, and returns how many steps that took.
 func (g *rig) settle(b *testing.B) (steps int) {
 	for quiet := 0; quiet < 3; steps++ {
-		if quiet++; g.step(b) {
+		quiet++
+		if g.step(b) {
 			quiet = 0
 		}
 	}
 	return steps - 3
 }
 
-// drive runs count operations, 300 in each millisecond of the nodes' time.
+// drive runs count operations, g.rate in each millisecond of the nodes' time.
 func (g *rig) drive(b *testing.B, count int, pick func() (register int, write bool)) {
 	for i := range count {
 		register, write := pick()
 		o := op.Op{Code: op.Get}
 		if write {
-			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: uint64(1 + i%rigLanes), Time: rigEpoch.Add(g.now).UnixMicro()}}
+			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: uint64(1+i%rigLanes) * 0x9e3779b97f4a7c15, Time: rigEpoch.Add(g.now).UnixMicro(), Acks: true}}
 		}
-		if g.submit(register, o); i%300 == 299 {
+		g.submit(register, o)
+		if (i+1)%g.rate == 0 {
 			g.step(b)
 		}
 	}
@@ -168,9 +172,10 @@ func BenchmarkOperations(b *testing.B) {
 			const batch = 300_000
 			g := newRig(b, false)
 			pick := traffic(g)
-			if name != "spread" { // which would take minutes
-				g.drive(b, pastWindow, pick)
+			if name != "rush" {
+				g.rate = 3000
 			}
+			g.drive(b, pastWindow, pick)
 			g.done, g.diskBytes, g.peerBytes = 0, 0, 0
 			for b.Loop() {
 				g.drive(b, batch, pick)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 )
 
 func (g *slotRig) largeWrite() op.Op {
@@ -19,9 +20,10 @@ func (g *slotRig) largeWrite() op.Op {
 func TestALargeChangeDoesNotWaitForASlowDisk(t *testing.T) {
 	for slow := range 3 {
 		g := newSlotRig(t)
+		g.do(g.owner(), Write, g.largeWrite()) // Only a rewrite spares members.
 		g.stuck[slow] = true
 		g.fill("uother", 1)
-		g.runFor(slowCommit + 2*idleTick)
+		g.runFor(slowCommit + 2*timing.IdleTick)
 		if status, took := g.do(g.owner(), Write, g.largeWrite()); status != OK || took >= recallSparedAfter {
 			t.Errorf("with disk %d slow, the write ended with status %d after %v", slow, status, took)
 		}
@@ -30,6 +32,7 @@ func TestALargeChangeDoesNotWaitForASlowDisk(t *testing.T) {
 
 func TestReadsDoNotDelayTheRecallOfASparedMember(t *testing.T) {
 	g := newSlotRig(t)
+	g.do(g.owner(), Write, g.largeWrite())
 	owner, began := g.nodes[g.owner()], g.now
 	g.stuck[g.owner()] = true
 	set, get := g.largeWrite(), op.Op{Code: op.Get}
@@ -39,7 +42,7 @@ func TestReadsDoNotDelayTheRecallOfASparedMember(t *testing.T) {
 		if g.now%(2*time.Millisecond) == 0 {
 			owner.Submit(&Request{Key: []byte("uother"), Op: get.Append(nil)})
 		}
-		return write.transit == transit{}
+		return g.ended(write)
 	})
 	if took := g.now - began; write.Status != OK || took > spareFor/4 {
 		t.Errorf("the write ended with status %d after %v", write.Status, took)
@@ -64,7 +67,7 @@ func TestASparedMemberIsExcusedOnlyForAWhile(t *testing.T) {
 	}
 	g.until("the slot is whole", g.whole)
 	g.do(g.owner(), Write, g.largeWrite())
-	left := slices.IndexFunc(g.nodes[g.owner()].slots[0].lead.followers, func(f follower) bool { return f.state == spared })
+	left := slices.IndexFunc([]int{0, 1, 2}, func(i int) bool { return g.member(i).Spared })
 	g.stuck[left] = true
 	g.runFor(excuseFor)
 	if m := g.member(left); m.CaughtUp || m.Spared {
@@ -72,22 +75,13 @@ func TestASparedMemberIsExcusedOnlyForAWhile(t *testing.T) {
 	}
 }
 
-func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
+func TestAnUrgentCatchUpDoesNotWaitForRoomInTheWindow(t *testing.T) {
 	g := newSlotRig(t)
-	owner := g.nodes[g.owner()]
+	g.do(g.owner(), Write, g.largeWrite())
+	g.until("the slot is whole", g.whole)
+	g.nodes[g.owner()].cfg.Limits.CatchUpBytes = 0
 	g.stuck[g.owner()] = true // so that the write needs the member that is spared
-	set := g.largeWrite()
-	write := &Request{Kind: Write, Key: []byte("uk"), Op: set.Append(nil)}
-	owner.Submit(write)
-	g.until("the write ends", func() bool {
-		for _, p := range owner.peerList {
-			if p.offered > 0 {
-				t.Fatalf("node %d's window is charged with %d bytes", p.id, p.offered)
-			}
-		}
-		return write.transit == transit{}
-	})
-	if write.Status != OK {
-		t.Errorf("the write ended with status %d", write.Status)
+	if status, took := g.do(g.owner(), Write, g.largeWrite()); status != OK || took < recallSparedAfter || took > spareFor/4 {
+		t.Errorf("the write ended with status %d after %v", status, took)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 )
 
 func (g *slotRig) expectRead(via int, want Status, within time.Duration) {
@@ -18,10 +19,10 @@ func TestANodeThatCannotSendRefusesAtOnce(t *testing.T) {
 	g := newSlotRig(t)
 	g.runFor(time.Second)
 	g.cut[1] = [3]bool{true, true, true}
-	g.runFor(cutOffAfter + 2*idleTick)
+	g.runFor(timing.CutOffAfter + 2*timing.IdleTick)
 	g.expectRead(1, Unavailable, 0)
 	g.cut[1] = [3]bool{}
-	g.runFor(2 * idleTick)
+	g.runFor(2 * timing.IdleTick)
 	g.expectRead(1, OK, askEvery)
 }
 
@@ -57,14 +58,14 @@ func TestAMajorityOnlyInNameRefusesAtOnce(t *testing.T) {
 		}
 		g.start(1)
 		g.expectRead(2, Unavailable, 0)
-		g.runFor(cutOffAfter + idleTick)
-		for range cutOffAfter / idleTick {
+		g.runFor(timing.CutOffAfter + timing.IdleTick)
+		for range timing.CutOffAfter / timing.IdleTick {
 			g.expectRead(1, Unavailable, 2*askEvery)
-			g.runFor(idleTick)
+			g.runFor(timing.IdleTick)
 		}
 		for range 5 { // By now it knows whom not to ask, and takes one round trip.
 			g.expectRead(1, Unavailable, 3*time.Millisecond)
-			g.runFor(idleTick)
+			g.runFor(timing.IdleTick)
 		}
 		g.start(0)
 		g.until("the slot is whole", g.whole)

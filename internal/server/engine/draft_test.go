@@ -5,10 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // add sends writes that leave about 300 bytes of receipts.
@@ -30,10 +32,13 @@ func (g *slotRig) fill(key string, steps int) {
 
 // contents describes what counts of a node's slot.
 func contents(n *Node) (records []table.Change) {
-	s := n.slot(0)
-	s.registers.Walk(0, table.End, func(r table.Record) bool {
+	if n.paxos.Slot(0) == nil {
+		return nil
+	}
+	registers := n.paxos.Slot(0).Registers()
+	registers.Walk(0, table.End, func(r table.Record) bool {
 		if r.Live() {
-			records = append(records, table.Change{Key: r.Key(), Stamp: r.Stamp(), Head: r.Head(), Sum: s.registers.Parts(r).Sum()})
+			records = append(records, table.Change{Key: bytes.Clone(r.Key()), Stamp: r.Stamp(), Head: bytes.Clone(r.Head()), Sum: registers.Parts(r).Sum()})
 		}
 		return true
 	})
@@ -63,7 +68,7 @@ func TestALargeRegisterIsCaughtUpInPagesWhileItIsWritten(t *testing.T) {
 		g.add(owner, "uhot")
 		return g.whole()
 	})
-	g.until("all is chosen", func() bool { return g.nodes[owner].slots[0].lead.settled() })
+	g.until("all is chosen", func() bool { return g.nodes[owner].leader().Settled() })
 	g.expectAlike(g.nodes[owner], g.load(away))
 	g.expectOnlyPages()
 }
@@ -84,20 +89,31 @@ func lagging(t *testing.T, steps int) (g *slotRig, holder, laggard int) {
 	return g, holder, laggard
 }
 
+// campaign has one node campaign before any other.
 func (g *slotRig) campaign(i int) {
-	for _, n := range g.nodes {
-		if n != nil {
-			n.abandon(n.slots[0])
-			n.orphan(n.slots[0], time.Hour)
+	g.until("the node has its promises", func() bool {
+		promised := true
+		for k, n := range g.nodes {
+			if n == nil {
+				continue
+			}
+			s := n.paxos.Slot(0)
+			if k != i && s.Campaigning() {
+				s.GiveUp()
+			} else if k == i && !s.Campaigning() {
+				s.Campaign(nil)
+			}
+			n.settle()
+			promised = promised && s.Owner() != nil && s.Owner().ID == NodeID(i+1)
 		}
-	}
-	g.nodes[i].probe(g.nodes[i].slots[0])
+		return promised
+	})
 }
 
 func TestATakeoverFetchesLargeRegistersInPages(t *testing.T) {
 	g, holder, laggard := lagging(t, 1000)
-	g.nodes[holder].Drain() // so that it cannot be left the slot
-	g.until("the holder is known to be unfit", func() bool { return !g.nodes[laggard].fit(g.nodes[laggard].peers[NodeID(holder+1)]) })
+	g.nodes[holder].Drain() // so that it does not keep the slot
+	g.until("the holder is known to be unfit", func() bool { return !g.nodes[laggard].links.Fit(g.nodes[laggard].peers.Peer(NodeID(holder + 1))) })
 	g.campaign(laggard)
 	g.until("the laggard serves", func() bool { return g.owner() == laggard })
 	g.expectAlike(g.nodes[holder], g.load(laggard))
@@ -124,21 +140,75 @@ func TestATakeoverCostsWhatChanged(t *testing.T) {
 	}
 }
 
+// copySource plays an owner that a member copies registers from.
+type copySource struct {
+	*slotRig
+	registers table.Slot
+	ballot    table.Ballot
+}
+
+func (s *copySource) next() table.Ballot {
+	s.ballot.Seq++
+	return s.ballot
+}
+
 // churn adds and drops a few random parts of a register.
-func churn(n *Node, key []byte, random *rand.Rand, next func() table.Ballot) *table.Change {
-	registers, c := &n.slot(0).registers, &table.Change{Key: key}
-	registers.Parts(registers.Get(key)).Ascend(table.Ballot{}, func(part table.Part) bool {
-		if random.IntN(12) == 0 {
+func (s *copySource) churn(key []byte) table.Change {
+	c := table.Change{Key: key}
+	s.registers.Parts(s.registers.Get(key)).Ascend(table.Ballot{}, func(part table.Part) bool {
+		if s.random.IntN(12) == 0 {
 			c.Drop = append(c.Drop, part.ID)
 		}
 		return true
 	})
-	for range random.IntN(3) {
-		c.Add = append(c.Add, table.Part{ID: next(), Data: make([]byte, 1+random.IntN(200))})
+	for range s.random.IntN(3) {
+		c.Add = append(c.Add, table.Part{ID: s.next(), Data: make([]byte, 1+s.random.IntN(200))})
 	}
-	c.Stamp = next()
-	registers.Propose(c, table.When{})
+	c.Stamp = s.next()
+	s.registers.Propose(&c, table.When{})
 	return c
+}
+
+// tell gives the member a message, and returns its answer.
+func (s *copySource) tell(body msg.Body) (answer msg.Body) {
+	n, decoder := s.nodes[0], msg.NewDecoder()
+	decode := func(data []byte) (msg.Envelope, msg.Body) {
+		r := wire.NewReader(bytes.Clone(data))
+		e := msg.ReadEnvelope(&r)
+		body, err := decoder.Body(e.Kind, &r)
+		if err != nil {
+			s.Fatal(err)
+		}
+		return e, body
+	}
+	e, body := decode(msg.Append(nil, 0, 1, body))
+	if accept, ok := body.(*msg.Accept); ok {
+		accept.Hash = table.HashOf(accept.State.Key)
+	}
+	if err := n.paxos.Step(n.peers.Peer(2), e, body); err != nil {
+		s.Fatal(err)
+	}
+	for _, mail := range slices.Concat(n.paxos.Output.Send, n.paxos.Output.AfterSync) {
+		_, answer = decode(mail.Data)
+	}
+	n.settle()
+	return answer
+}
+
+func (s *copySource) repair(c table.Change, left delta.IDSpan) {
+	c.Ballot = s.next()
+	s.tell(&msg.Repair{Page: msg.Page{State: msg.State{Change: c}, Left: left}})
+}
+
+// sendPage offers the member a register, and answers what it wants of it.
+func (s *copySource) sendPage(key []byte, limits delta.Limits) {
+	at := table.PositionOf(key)
+	page := delta.List(&s.registers, table.Ballot{}, delta.Span{From: at, To: at + 1}, limits)
+	for _, w := range s.tell(&msg.Offer{Seq: s.next().Seq, Page: page}).(*msg.Wants).Wants {
+		var c table.Change
+		left := w.Supply(&s.registers, &c, limits)
+		s.repair(c, left)
+	}
 }
 
 // A node may crash after any commit. Its disk must then give just the states that it
@@ -146,32 +216,35 @@ func churn(n *Node, key []byte, random *rand.Rand, next func() table.Ballot) *ta
 func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
 	g := &slotRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = 150, 6, 0, 1
-	source := g.load(1)
+	source := &copySource{slotRig: g, registers: g.load(1).paxos.Table.NewSlot(), ballot: table.Ballot{Epoch: 1}}
 	g.nodes[0] = g.load(0)
-	ballot, installs, key := table.Ballot{Epoch: 1}, 0, []byte("ua")
-	next := func() table.Ballot { ballot.Seq++; return ballot }
+	installs, key := 0, []byte("ua")
 	for range 20_000 {
-		n, s := g.nodes[0], g.nodes[0].slot(0)
+		source.tell(&msg.Confirm{})
+		n := g.nodes[0]
+		registers := n.paxos.Slot(0).Registers()
 		switch draw := g.random.IntN(100); {
 		case draw < 1:
 			g.nodes[0] = g.load(0)
 		case draw < 2: // The register has no record when its next draft begins.
-			n.acceptAs(s, n.tombstone(key), next())
-			n.acceptSweep(s, sweep{ballot: next(), digest: s.registers.Digest()})
+			source.repair(table.Change{Key: key, Removed: true}, delta.IDSpan{})
+			source.tell(&msg.Sweep{Seq: source.next().Seq, Digest: registers.Digest()})
 		case draw < 5:
 			key = []byte{UserSpace, byte('a' + g.random.IntN(3))}
 		case draw < 15: // The accept is missed.
-			churn(source, key, g.random, next)
+			source.churn(key)
 		case draw < 30:
-			n.acceptAs(s, churn(source, key, g.random, next), next())
+			c := source.churn(key)
+			c.Ballot = source.next()
+			source.tell(&msg.Accept{State: msg.State{Change: c}})
 		case draw < 65:
-			c, left := source.supply(source.slot(0), n.wantFor(s, key, 1))
-			n.notePage(s, c, left, 1)
-			if drafted := s.registers.Draft().For(key); n.acceptAs(s, c, next()) && drafted {
+			drafted := registers.Draft().For(key)
+			source.sendPage(key, delta.Limits{Records: 1, Bytes: g.limits.PageBytes, Parts: g.limits.PageParts})
+			if drafted && registers.Draft() == nil {
 				installs++
 			}
 		default:
-			g.store(0, n.nextCommit())
+			g.store(0, n.disk.NextCommit())
 			g.expectAlike(n, g.load(0))
 		}
 	}

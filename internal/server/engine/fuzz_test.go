@@ -1,11 +1,15 @@
 package engine
 
 import (
-	"encoding/binary"
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
 
 // trio is three nodes of one slot, joined by links that lose nothing.
@@ -36,7 +40,7 @@ func newTrio(tb testing.TB, onFrame, onCommit func([]byte)) *trio {
 		if err := n.Start(0, 1); err != nil {
 			tb.Fatal(err)
 		}
-		n.found(0, 1, n.placement(0))
+		n.found()
 		for _, other := range trioIDs {
 			n.PeerUp(other, uint64(other), uint64(other))
 		}
@@ -59,14 +63,14 @@ func (c *trio) write(tb testing.TB) bool {
 }
 
 func (c *trio) step(tb testing.TB) {
-	c.now += busyTick
+	c.now += timing.BusyTick
 	for _, id := range trioIDs {
 		n := c.nodes[id]
 		n.Advance(c.now, time.Unix(1<<30, 0))
 		ready := n.Flush()
 		for _, frame := range ready.Frames {
 			if frame.To == 1 {
-				c.onFrame(frame.Data[framePrefix:])
+				c.onFrame(frame.Data[link.FramePrefix:])
 			}
 			if err := c.nodes[frame.To].Receive(id, frame.Data); err != nil {
 				tb.Fatalf("node %d sent a frame that node %d cannot read: %v", id, frame.To, err)
@@ -81,23 +85,35 @@ func (c *trio) step(tb testing.TB) {
 	}
 }
 
+// inject has node 2 send the messages in a frame of its own making.
+func (c *trio) inject(to NodeID, messages []byte) error {
+	from := c.nodes[2]
+	from.links.Send(from.peers.Peer(to), 0, 0, &msg.Who{})
+	frames := from.Flush().Frames
+	frame := frames[slices.IndexFunc(frames, func(f Frame) bool { return f.To == to })]
+	return c.nodes[to].Receive(2, append(bytes.Clone(frame.Data), messages...))
+}
+
 func ignore([]byte) {}
 
 // Whatever a peer sends, no node may panic or send a malformed frame of its own.
 func FuzzReceive(f *testing.F) {
-	newTrio(f, func(messages []byte) { f.Add(append([]byte(nil), messages...), true) }, ignore)
+	newTrio(f, func(messages []byte) {
+		f.Add(bytes.Clone(messages), true)
+		if err := newTrio(f, ignore, ignore).inject(1, messages); err != nil {
+			f.Fatalf("a recorded frame does not parse: %v", err)
+		}
+	}, ignore)
 	for k := range byte(32) {
 		f.Add([]byte{20, k, 0, 0, 2, 1, 1, 'u', 2, 9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, k%2 == 0)
 	}
 	f.Fuzz(func(t *testing.T, messages []byte, toOwner bool) {
 		c := newTrio(t, ignore, ignore)
-		n := c.nodes[3]
+		to := NodeID(3)
 		if toOwner {
-			n = c.nodes[1]
+			to = 1
 		}
-		from := n.peers[2]
-		frame := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, frameTag(from, n.self)), from.received+1)
-		_ = n.Receive(from.id, append(append(frame, 0), messages...)) // an error is a proper outcome
+		_ = c.inject(to, messages) // An error is a proper outcome.
 		c.write(t)
 	})
 }
@@ -111,8 +127,8 @@ func FuzzLoad(f *testing.F) {
 			return
 		}
 		for i := range time.Duration(8) {
-			n.Advance(i*longestStep, time.Unix(1<<30, 0))
-			if wake := n.Flush().Wake; wake > idleTick {
+			n.Advance(i*timing.IdleTick, time.Unix(1<<30, 0))
+			if wake := n.Flush().Wake; wake > timing.IdleTick {
 				t.Fatalf("the node asks to sleep for %v", wake)
 			}
 		}

@@ -4,168 +4,215 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/engine/elect"
+	"github.com/regrid/regrid/internal/server/engine/execute"
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/persist"
+	"github.com/regrid/regrid/internal/server/engine/rebalance"
+	"github.com/regrid/regrid/internal/server/engine/repair"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// Node is one node's protocol state. It is not safe for concurrent use.
+// Node is one node's engine. It is not safe for concurrent use.
 type Node struct {
-	cfg    Config
-	limits Limits
-	random *rand.Rand
+	cfg       Config
+	clock     timing.Clock
+	peers     quorum.Directory
+	placement quorum.Placement
 
-	now   time.Duration // the monotonic clock
-	awake time.Duration // the same without long pauses; timers run on it
-	wall  int64         // Unix microseconds
-	// nextTick is when, on the awake clock, timers are next looked at.
-	nextTick time.Duration
-	started  bool
+	paxos     *paxos.Node
+	links     *link.Set
+	router    *forward.Router
+	executor  *execute.Executor
+	disk      *persist.Disk
+	elections *elect.Elections
+	repair    *repair.Scheduler
+	balancer  *rebalance.Balancer
 
-	table table.Table
-	slots [Slots]*slot
-	known []*slot // the slots that are not nil, oldest first
+	health link.Health
+	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
+	membersChanged bool
+	neighboursAt   time.Duration
+	takeovers      map[elect.Cause]int
 
-	placement  func(slot uint16) []NodeID
-	draining   bool
-	diskFull   bool
-	autoResume bool
-	memory     Memory
-
-	peerSet
-	disk      persister
-	router    router
-	proposer  proposer
-	elections elections
-	steering  steering
-	strays    strays
-	tidier    tidier
-	watches   watchSet
-	heat      heat
-	warmer    warmer
-
-	// unacked are the slots whose owners are owed word of this batch's accepts.
-	unacked []*slot
-
+	inbox inbox
 	ready Ready
-	// handedOut says that the caller has seen ready, which can be emptied.
-	handedOut bool
-	stats     Stats
-	// These are scratch space. A change that has come in has its own, since taking
-	// it may end a tenure, which seals open registers first.
-	change, incoming table.Change
-	// So has an encoded state, which must outlast any message that is sent meanwhile.
-	message, encoded []byte
-	group            [groupSize]message
 }
 
 // New returns a node with no slots. Load its disk into it, then call Start.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, limits: cfg.Limits, random: rand.New(rand.NewPCG(cfg.Run, uint64(cfg.ID)))}
-	if n.limits == (Limits{}) {
-		n.limits = DefaultLimits()
+	if cfg.Limits == (Limits{}) {
+		cfg.Limits = DefaultLimits()
 	}
-	n.table.BucketRecords = n.limits.BucketRecords
+	n := &Node{cfg: cfg, placement: func(uint16) []NodeID { return nil }, inbox: inbox{decoder: msg.NewDecoder()}}
+	clock, limits := &n.clock, &n.cfg.Limits
+	random := rand.New(rand.NewPCG(cfg.Run, uint64(cfg.ID)))
+	placement := func(slot uint16) []NodeID { return n.placement(slot) }
+	self := n.peers.Peer(cfg.ID)
+	self.Incarnation = cfg.Incarnation
+
+	page := delta.Limits{Records: limits.PageRecords, Bytes: limits.PageBytes, Parts: limits.PageParts}
+	n.paxos = paxos.NewNode(self, &n.peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
+	n.paxos.Table.BucketRecords = limits.BucketRecords
+	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
+	n.disk = persist.New(n.paxos, n.links, clock, limits)
+	n.elections = elect.New(n.paxos, n.links, clock, limits, random, placement)
+	n.repair = repair.New(n.links, clock, limits)
+	n.balancer = rebalance.New(rebalance.Parts{
+		Node: n.paxos, Links: n.links, Elections: n.elections, Repair: n.repair, Clock: clock, Limits: limits, Placement: placement,
+	})
+	n.router = forward.New(forward.Parts{
+		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Placement: placement,
+	})
+	n.executor = execute.New(execute.Parts{
+		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Clock: clock, Limits: limits, Random: random,
+	})
+	n.router.Executor, n.executor.RetryWindow = n.executor, cfg.RetryWindow
 	n.SetMemory(Memory{})
-	n.placement = func(uint16) []NodeID { return nil }
-	n.peers = map[NodeID]*peer{}
-	n.self = n.peer(cfg.ID)
-	n.self.incarnation, n.self.run, n.self.linked, n.self.alive = cfg.Incarnation, cfg.Run, true, true
-	n.self.out = n.self.out[:0]
 	return n
 }
 
 // Advance sets the clocks. Read them after taking the inputs that follow from
 // their queues: a lease must not start before its request arrived.
 func (n *Node) Advance(mono time.Duration, wall time.Time) {
-	n.sealAll()
-	n.proposer.worked, n.proposer.overdrawn = 0, 0
-	if n.started {
-		n.awake += min(max(mono-n.now, 0), longestStep)
-	} else {
-		n.started, n.disk.loadedAt = true, mono
-	}
-	n.now, n.wall = mono, wall.UnixMicro()
+	n.executor.BeginBatch()
+	n.settle()
+	n.clock.Advance(mono, wall)
+	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.clock.Uptime(), n.clock.Awake.Milliseconds()
 }
-
-// uptime is the time since the first Advance, pauses included.
-func (n *Node) uptime() time.Duration { return n.now - n.disk.loadedAt }
 
 // Flush ends a batch of inputs, and returns the I/O that they call for.
 func (n *Node) Flush() *Ready {
-	n.reclaimReady()
-	if n.awake >= n.nextTick {
+	if n.clock.Awake >= n.clock.NextTick {
 		n.tick()
 	}
-	unfinished := n.runDeferred()
-	for more := true; more; more = n.receiveOwn() {
-		n.pumpRoutes()
-		n.closeRounds()
-		n.pumpCatchUps()
-		n.sendAcks()
+	unfinished := n.executor.RunDeferred()
+	for more := true; more; more = n.receiveOwn() || n.router.Stirred() || n.executor.Unfinished() {
+		n.router.Pump()
+		n.executor.EndBatch()
+		n.repair.Pump()
+		n.settle()
+		n.paxos.EndBatch()
+		n.settle()
 	}
-	n.ready.Commit = n.nextCommit()
-	mailDue := n.collectFrames()
-	if n.busy() {
-		n.nextTick = min(n.nextTick, n.awake+busyTick)
+	ready, out := &n.ready, &n.links.Output
+	ready.Commit = n.disk.NextCommit()
+	n.noteMemory()
+	mailDue := n.links.Flush()
+	if n.router.Pending() > 0 || n.executor.Busy() {
+		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}
-	n.ready.Wake = min(max(n.nextTick-n.awake, 0), mailDue)
+	ready.Wake = min(max(n.clock.NextTick-n.clock.Awake, 0), mailDue)
 	if unfinished {
-		n.ready.Wake = 0
+		ready.Wake = 0
 	}
-	n.handedOut = true
-	return &n.ready
+	handOut(&ready.Done, &n.router.Done)
+	handOut(&ready.Frames, &out.Frames)
+	handOut(&ready.Dial, &out.Dial)
+	handOut(&ready.HangUp, &out.HangUp)
+	return ready
 }
 
-// reclaimReady empties the last Ready, before anything is added to the next.
-func (n *Node) reclaimReady() {
-	if n.handedOut {
-		clear(n.ready.Done)
-		clear(n.ready.Frames)
-		n.ready = Ready{Frames: n.ready.Frames[:0], Done: n.ready.Done[:0], Dial: n.ready.Dial[:0]}
-		n.handedOut = false
-	}
+// handOut puts what has gathered in a Ready's list, and takes that list's memory for what gathers next.
+func handOut[T any](ready, gathered *[]T) {
+	clear(*ready)
+	*ready, *gathered = *gathered, (*ready)[:0]
 }
 
+// tick lets each part look at its timers, and act on what the parts before it have done.
 func (n *Node) tick() {
-	n.nextTick = n.awake + idleTick
-	n.sealAll()
-	if n.table.Compact() { // no register is open, so its bytes may move
-		n.nextTick = n.awake + busyTick
-	}
-	n.tickPeers()
-	n.tickOrphans()
-	n.tickLeads()
-	n.tickSteering()
-	n.tickStrays()
-	n.tickTidy()
-	n.tickWatches()
-	n.tickDeferred()
-	n.tickRoutes()
+	n.clock.NextTick = n.clock.Awake + timing.IdleTick
 	n.tickDisk()
-	n.tickHeat()
-}
-
-// busy reports whether some timer needs the finer tick.
-func (n *Node) busy() bool {
-	return n.router.pending > 0 || len(n.proposer.active) > 0 || n.tidier.passing || n.watches.count > 0 || n.proposer.turns.Len() > 0 ||
-
-		len(n.elections.orphans) > 0 && n.elections.next < n.awake+idleTick || n.steering.next < n.awake+idleTick
-}
-
-// SetRetryWindow sets the served time for which receipts are kept.
-func (n *Node) SetRetryWindow(window time.Duration) { n.cfg.RetryWindow = window }
-
-// SetDiskFull tells the node that its disk is down to its reserve. It then gives
-// its slots to members with room, and refuses growth where no majority has room.
-func (n *Node) SetDiskFull(full bool) {
-	n.diskFull = full
-	n.steerSoon()
-}
-
-// trimmed empties a buffer for reuse, or lets it go if a burst has made it large.
-func trimmed(buffer []byte) []byte {
-	const largestKept = 4 << 20
-	if cap(buffer) > largestKept {
-		return nil
+	n.tickNeighbours()
+	n.links.Tick()
+	n.settle()
+	n.elections.Tick()
+	n.settle()
+	n.repair.Tick()
+	n.settle()
+	n.balancer.Tick(n.executor.Stats.Operations)
+	n.settle()
+	n.executor.Tick()
+	n.settle()
+	n.router.Tick()
+	if n.paxos.Table.Compact() { // No register is open after the executor's tick, so bytes may move.
+		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}
-	return buffer[:0]
+}
+
+func (n *Node) tickDisk() {
+	n.disk.Tick()
+	health := n.health
+	health.Stalled, health.Slow = n.disk.Stalled(), n.disk.Slow()
+	n.setHealth(health)
+}
+
+// noteMemory precedes every frame, so that owners stop growth before it goes far.
+func (n *Node) noteMemory() {
+	health, used := n.health, n.paxos.Table.Memory().Used
+	health.MemoryFull, health.AtBrim = used >= n.executor.MemoryLimit, used >= n.paxos.MemoryLimit
+	n.setHealth(health)
+}
+
+func (n *Node) setHealth(health link.Health) {
+	wasRetiring := n.links.Retiring()
+	n.health = health
+	n.links.SetHealth(health)
+	if n.links.Retiring() != wasRetiring {
+		n.balancer.LookSoon()
+		n.elections.RetryAll()
+	}
+}
+
+// tickNeighbours forgets the peers with which no slot is shared any more.
+func (n *Node) tickNeighbours() {
+	if !n.membersChanged || n.clock.Awake < n.neighboursAt {
+		return
+	}
+	n.membersChanged, n.neighboursAt = false, n.clock.Awake+link.InterestLasts
+	n.links.SetNeighbours(func(yield func(*quorum.Header) bool) {
+		for _, s := range n.paxos.Known() {
+			if !yield(s.Header()) {
+				return
+			}
+		}
+	})
+}
+
+// Stored reports that the last commit is durable. The answers that waited for
+// it leave with the next Flush.
+func (n *Node) Stored() {
+	n.disk.Stored()
+	if n.health.Stalled {
+		n.tickDisk()
+	}
+}
+
+// Durable reports whether all that the node holds is on disk.
+func (n *Node) Durable() bool { return n.disk.Durable() }
+
+// PeerUp reports a new link to one run of a peer.
+func (n *Node) PeerUp(id NodeID, incarnation, run uint64) {
+	n.links.Up(id, incarnation, run)
+	n.settle()
+}
+
+// PeerDown reports that a peer's link has ended, and that frames may be lost.
+func (n *Node) PeerDown(id NodeID) {
+	n.links.Down(id)
+	n.settle()
+}
+
+// SetJams names the peers whose links cannot take what they have been sent, until it is
+// called again. Large operations wait for them, so that the rest is not stuck behind.
+func (n *Node) SetJams(ids []NodeID) {
+	if n.links.AnyJammed() {
+		n.router.StirAll()
+	}
+	n.links.SetJams(ids)
 }

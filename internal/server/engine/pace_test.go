@@ -2,9 +2,9 @@ package engine
 
 import (
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 )
 
 const pacedSlots = 200
@@ -36,7 +36,7 @@ func stepsToMove(t *testing.T, busy, dead bool) (steps int) {
 		}
 		c.step(t)
 	}
-	for range 2 * shortestTenure / busyTick {
+	for range 2 * shortestTenure / timing.BusyTick {
 		step()
 	}
 	if dead {
@@ -47,7 +47,7 @@ func stepsToMove(t *testing.T, busy, dead bool) (steps int) {
 	}
 	c.place(1, 2)
 	for moving := pacedSlots; moving > 0; steps++ {
-		if step(); steps > int(2*spreadOver/busyTick) {
+		if step(); steps > int(2*spreadOver/timing.BusyTick) {
 			t.Fatalf("%d slots never moved", moving)
 		}
 		moving = 0
@@ -61,7 +61,7 @@ func stepsToMove(t *testing.T, busy, dead bool) (steps int) {
 }
 
 func TestMovesArePacedOnlyForClients(t *testing.T) {
-	paced := int(pacedSlots * longestGap / busyTick)
+	paced := int(pacedSlots * longestGap / timing.BusyTick)
 	if steps := stepsToMove(t, true, false); steps < paced*9/10 || steps > paced*5/4 {
 		t.Errorf("with clients the moves took %d steps, not about %d", steps, paced)
 	}
@@ -70,37 +70,5 @@ func TestMovesArePacedOnlyForClients(t *testing.T) {
 	}
 	if steps := stepsToMove(t, true, true); steps > paced/10 {
 		t.Errorf("away from a member that has just died, the moves took %d steps", steps)
-	}
-}
-
-func TestMovesThatDragOnGetMoreRoom(t *testing.T) {
-	n := New(Config{ID: 1, Limits: DefaultLimits()})
-	n.steering.pace.busyUntil = never
-	for turn, want := range []int{busyMoves, 2 * busyMoves, 4 * busyMoves, n.limits.Moves, n.limits.Moves} {
-		n.awake = time.Duration(turn) * spreadOver
-		for n.mayStartMove() {
-			n.steering.moving++
-		}
-		if n.tickSteering(); n.steering.moving != want {
-			t.Errorf("after %v, %d moves are under way, not %d", n.awake, n.steering.moving, want)
-		}
-	}
-	n.steering.moving = 0
-	n.tickSteering()
-	if n.steering.moving = busyMoves; n.mayStartMove() {
-		t.Error("the next moves start with the room that the last ones had")
-	}
-}
-
-func TestSlotsTakeTurns(t *testing.T) {
-	var q slotQueue
-	for _, id := range []uint16{Slots - 1, 64, 63, 64} {
-		q.add(id)
-	}
-	for _, want := range []uint16{63, 64, Slots - 1, 63} {
-		if got := q.take(); got != want || q.count != 2 {
-			t.Fatalf("took %d, want %d, leaving %d", got, want, q.count)
-		}
-		q.add(want)
 	}
 }

@@ -1,21 +1,53 @@
 package engine
 
 import (
-	"cmp"
-	"slices"
-	"time"
+	"github.com/regrid/regrid/internal/server/paxos"
 )
 
 // Stats returns the node's counters and gauges.
 func (n *Node) Stats() Stats {
-	stats, t := n.stats, &n.table
-	stats.Records, stats.Receipts, stats.ReceiptBytes, stats.LiveBytes = t.Records, t.Receipts, t.ReceiptBytes, t.Bytes
-	stats.Pending, stats.Memory = n.router.pending, t.Memory()
-	return stats
+	p, x, t := &n.paxos.Stats, &n.executor.Stats, &n.paxos.Table
+	return Stats{
+		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps,
+		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
+		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred,
+		Forwards: n.router.Forwards, Pending: n.router.Pending(),
+		Paced: n.links.Stats.Paced, Relayed: n.links.Stats.Relayed,
+		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: t.Memory(),
+	}
 }
 
-// Hears reports whether a node is heard. One that is not needed may not be.
-func (n *Node) Hears(id NodeID) bool { return n.peers[id] != nil && n.peers[id].alive }
+// HotKeys returns the busiest registers of the last second, the busiest first.
+// The caller may keep the slice.
+func (n *Node) HotKeys() []HotKey { return n.executor.HotKeys() }
+
+// Incarnation is the one that a Permit must name for this node.
+func (n *Node) Incarnation() uint64 { return n.cfg.Incarnation }
+
+// Hears reports whether a node is alive. One that is not needed may not be.
+func (n *Node) Hears(id NodeID) bool {
+	p := n.peers.Find(id)
+	return p != nil && p.Alive
+}
+
+// Neighbours returns the nodes with which this one shares slots.
+func (n *Node) Neighbours() []NodeID { return n.links.Neighbours() }
+
+// Owner returns the node that serves a slot as far as this one knows, or zero.
+func (n *Node) Owner(slot uint16) NodeID {
+	if p := n.router.Owner(slot); p != nil {
+		return p.ID
+	}
+	return 0
+}
+
+// Holding reports false if the node knows nothing of the slot.
+func (n *Node) Holding(id uint16) (Holding, bool) {
+	if s := n.paxos.Slot(id); s != nil {
+		return s.Holding(), true
+	}
+	return Holding{}, false
+}
 
 // Report describes each slot that this node holds. With all 16,384 that takes
 // milliseconds, so a node that serves clients should use ReportInSteps.
@@ -23,24 +55,25 @@ func (n *Node) Report(visit func(*SlotReport)) {
 	ReportInSteps(func(f func(*Node)) { f(n) }, visit)
 }
 
-// ReportInSteps is Report in short steps, each of which it has do run on the core.
+// ReportInSteps is Report in short steps, each of which it has do run on the engine.
 func ReportInSteps(do func(func(*Node)), visit func(*SlotReport)) {
-	reportInSteps(do, (*slot).held, visit)
+	reportInSteps(do, (*paxos.Slot).Held, visit)
 }
 
 // ReportServingInSteps leaves out the slots that others own, and so most of the work.
 func ReportServingInSteps(do func(func(*Node)), visit func(*SlotReport)) {
-	reportInSteps(do, func(s *slot) bool { return s.lead.admits() }, visit)
+	reportInSteps(do, func(s *paxos.Slot) bool { return s.Leader().Serves() }, visit)
 }
 
-func reportInSteps(do func(func(*Node)), wanted func(*slot) bool, visit func(*SlotReport)) {
+func reportInSteps(do func(func(*Node)), wanted func(*paxos.Slot) bool, visit func(*SlotReport)) {
 	const slotsInStep = 512
 	var report SlotReport
 	for next, more := 0, true; more; next += slotsInStep {
-		more = false // as it stays if the core has stopped
+		more = false // as it stays if the engine has stopped
 		do(func(n *Node) {
-			more = next+slotsInStep < len(n.known)
-			for _, s := range n.known[next:min(next+slotsInStep, len(n.known))] {
+			known := n.paxos.Known()
+			more = next+slotsInStep < len(known)
+			for _, s := range known[next:min(next+slotsInStep, len(known))] {
 				if wanted(s) {
 					n.describe(s, &report)
 					visit(&report)
@@ -50,88 +83,28 @@ func reportInSteps(do func(func(*Node)), wanted func(*slot) bool, visit func(*Sl
 	}
 }
 
-func (n *Node) describe(s *slot, report *SlotReport) {
-	h, l := &s.header, s.lead
-	*report = SlotReport{Slot: s.id, Epoch: s.promise, Serving: l.admits(), Members: report.Members[:0]}
-	report.Stuck, report.Witness = s.vacant() && s.vacancy.stuck, s.witness()
-	if s.owner != nil && s.isServed {
-		report.Owner = s.owner.id
+func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
+	h, l := s.Header(), s.Leader()
+	*report = SlotReport{
+		Slot: s.ID(), Epoch: s.Promise(), Serving: l.Serves(), Stuck: n.elections.Stuck(s),
+		Trusted: s.Trusted(), Witness: s.Witness(), Members: report.Members[:0],
 	}
-	if i := h.index(n.self); i >= 0 {
-		report.Trusted = h.members[i].trusts(n.grantOf(s))
+	if s.Served() {
+		report.Owner = s.Owner().ID
 	}
-	for i, m := range h.members {
-		member := MemberReport{ID: m.peer.id, Incarnation: m.incarnation, Voter: m.roles != 0, Reachable: m.peer.alive}
+	for _, m := range h.Members {
+		member := MemberReport{ID: m.Peer.ID, Incarnation: m.Incarnation, Voter: m.Roles != 0, Reachable: m.Peer.Alive}
 		if l != nil {
-			f := &l.followers[i]
-			member.Trusted, member.CaughtUp = f.trusted, f.state == current && f.stored > 0
-			member.Spared = n.awake < f.excusedUntil && f.stored > 0
-			member.Slow, member.Ready = n.slower(m.peer), n.mayGiveTo(m.peer)
+			f := l.Follower(m.Peer)
+			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
+			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
+			member.Slow, member.Ready = n.links.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
 		}
 		report.Members = append(report.Members, member)
 	}
 	if l != nil {
-		wanted := n.placement(s.id)
-		// Until their leaving is chosen, a crash can make former members count again.
-		leaving := len(l.departed) > 0 && l.headerSeq > l.chosen
-		report.Moving = h.joint() || leaving || len(wanted) > 0 && !h.is(wanted)
-		report.Operations = l.operations
+		wanted := n.placement(s.ID())
+		report.Moving = h.Joint() || l.Shedding() || len(wanted) > 0 && !h.Is(wanted)
+		report.Operations = n.executor.Operations(s.ID())
 	}
 }
-
-const (
-	// One operation in sampleEvery, on average, is counted toward its key.
-	sampleEvery = 64
-	// sampledKeys bounds the keys counted in one period, and hotKeys those reported.
-	sampledKeys = 4096
-	hotKeys     = 16
-	heatPeriod  = time.Second
-)
-
-// heat estimates which of the registers owned here are the busiest.
-type heat struct {
-	skip   int
-	counts map[string]*HotKey
-	since  time.Duration
-	last   []HotKey
-}
-
-func (n *Node) sample(s *slot, key []byte) {
-	h := &n.heat
-	if h.skip--; h.skip > 0 || key[0] != UserSpace {
-		return
-	}
-	h.skip = 1 + n.random.IntN(2*sampleEvery-1)
-	if hot := h.counts[string(key[1:])]; hot != nil {
-		hot.PerSecond++
-	} else if len(h.counts) < sampledKeys {
-		if h.counts == nil {
-			h.counts = map[string]*HotKey{}
-		}
-		hot = &HotKey{Key: string(key[1:]), Slot: s.id, PerSecond: 1}
-		h.counts[hot.Key] = hot
-	}
-}
-
-func (n *Node) tickHeat() {
-	h := &n.heat
-	elapsed := n.now - h.since
-	if elapsed < heatPeriod {
-		return
-	}
-	h.last = nil
-	for _, hot := range h.counts {
-		if hot.PerSecond > 1 { // a single sample says little
-			h.last = append(h.last, HotKey{hot.Key, hot.Slot, hot.PerSecond * sampleEvery / elapsed.Seconds()})
-		}
-	}
-	slices.SortFunc(h.last, func(a, b HotKey) int {
-		return cmp.Or(cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(a.Key, b.Key))
-	})
-	h.last, h.since = h.last[:min(len(h.last), hotKeys)], n.now
-	clear(h.counts)
-}
-
-// HotKeys returns the busiest registers of the last second, the busiest first.
-// The caller may keep the slice.
-func (n *Node) HotKeys() []HotKey { return n.heat.last }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/paxos"
 )
 
 // slotRig is three nodes of one slot with small pages. It keeps each node's commits
@@ -31,6 +32,7 @@ type slotRig struct {
 	held  [3]*Commit
 	// reboots gives a node a new incarnation.
 	reboots [3]uint64
+	done    map[*Request]bool
 }
 
 // window is the commits that a disk keeps, of which the last has number last.
@@ -41,14 +43,40 @@ type window struct {
 
 const testPage = 4 << 10
 
+// These are the timers of the engine's parts, as docs/protocol.md gives them.
+const (
+	askEvery, suspectAfter      = 15 * time.Millisecond, 200 * time.Millisecond
+	recallSparedAfter, spareFor = 20 * time.Millisecond, 500 * time.Millisecond
+	excuseFor, shortestTenure   = 5 * time.Second, time.Second
+	slowCommit, stalledAfter    = 40 * time.Millisecond, time.Second
+	spreadOver, longestGap      = 20 * time.Second, 25 * time.Millisecond
+	longestProbation            = 16 * time.Second
+)
+
+func (n *Node) found() {
+	n.paxos.Found(0, trioIDs)
+	n.settle()
+}
+
+func (n *Node) leader() *paxos.Leader { return n.paxos.Slot(0).Leader() }
+
+func (g *slotRig) ended(r *Request) bool {
+	return g.done[r] || slices.ContainsFunc(g.nodes, func(n *Node) bool { return n != nil && slices.Contains(n.router.Done, r) })
+}
+
+// recall has a node send again what it has in flight, as after a broken link.
+func (g *slotRig) recall(via int) {
+	g.nodes[via].router.LinkBroken(g.nodes[via].peers.Peer(NodeID(g.owner() + 1)))
+}
+
 var testEpoch = time.Unix(1<<30, 0)
 
 func newSlotRig(t *testing.T) *slotRig {
-	g := &slotRig{nodes: make(mesh, 3), T: t, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
+	g := &slotRig{nodes: make(mesh, 3), T: t, done: map[*Request]bool{}, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
 	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = testPage, 16, 0, 512
 	for i := range g.nodes {
 		g.start(i)
-		g.nodes[i].found(0, 1, g.nodes[i].placement(0))
+		g.nodes[i].found()
 	}
 	g.until("the slot is whole", g.whole)
 	return g
@@ -86,6 +114,9 @@ func (g *slotRig) step() {
 			if to := frame.To - 1; !g.cut[i][to] {
 				g.queued[i][to] = append(g.queued[i][to], bytes.Clone(frame.Data))
 			}
+		}
+		for _, r := range ready.Done {
+			g.done[r] = true
 		}
 		g.deliver(i)
 		if g.held[i] = cmp.Or(g.held[i], ready.Commit); !g.stuck[i] {
@@ -128,14 +159,20 @@ func (g *slotRig) until(what string, done func() bool) {
 }
 
 func (g *slotRig) owner() int {
-	return slices.IndexFunc(g.nodes[:], func(n *Node) bool { return n != nil && n.slot(0).lead.admits() })
+	return slices.IndexFunc(g.nodes[:], func(n *Node) bool { return n != nil && n.leader().Serves() })
 }
 
 // whole reports whether every running node is caught up.
 func (g *slotRig) whole() bool {
-	return g.owner() >= 0 && !slices.ContainsFunc(g.nodes[g.owner()].slots[0].lead.followers, func(f follower) bool {
-		return f.peer.alive && (f.state != current || !f.trusted)
-	})
+	for i := range g.nodes {
+		if g.owner() < 0 {
+			return false
+		}
+		if m := g.member(i); m.Reachable && (!m.CaughtUp || !m.Trusted) {
+			return false
+		}
+	}
+	return true
 }
 
 func (g *slotRig) runFor(d time.Duration) {
@@ -148,6 +185,6 @@ func (g *slotRig) runFor(d time.Duration) {
 func (g *slotRig) do(via int, kind Kind, o op.Op) (Status, time.Duration) {
 	r, began := &Request{Kind: kind, Key: []byte("uk"), Op: o.Append(nil)}, g.now
 	g.nodes[via].Submit(r)
-	g.until("the request ends", func() bool { return r.transit == transit{} })
+	g.until("the request ends", func() bool { return g.ended(r) })
 	return r.Status, g.now - began
 }

@@ -3,6 +3,8 @@ package engine
 import (
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
 )
 
 func TestARequestThatHadQueuedIsNotKeptByAFresherOne(t *testing.T) {
@@ -11,10 +13,10 @@ func TestARequestThatHadQueuedIsNotKeptByAFresherOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.Advance(0, time.Now())
-	key, queued := []byte{UserSpace}, answerWithin/2
+	key, queued := []byte{UserSpace}, timing.AnswerWithin/2
 	n.Submit(&Request{Key: key})
 	n.Submit(&Request{Key: key, Queued: queued})
-	n.Advance(answerWithin-queued, time.Now())
+	n.Advance(timing.AnswerWithin-queued, time.Now())
 	if done := n.Flush().Done; len(done) != 2 {
 		t.Errorf("%d requests have ended", len(done))
 	}

@@ -3,6 +3,9 @@ package engine
 import (
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
 // Nodes 1 and 2 cannot reach each other. 3 and 4 reach both.
@@ -17,7 +20,10 @@ func TestALostWelcomeDoesNotBlockTheTunnel(t *testing.T) {
 	join := func(a, b int) {
 		nodes[a].PeerUp(NodeID(b), 1, uint64(b))
 		nodes[b].PeerUp(NodeID(a), 1, uint64(a))
-		nodes[a].peer(NodeID(b)).neighbour, nodes[b].peer(NodeID(a)).neighbour = true, true
+		for _, ends := range [][2]int{{a, b}, {b, a}} {
+			n := nodes[ends[0]]
+			n.links.Befriend(&quorum.Header{Members: []quorum.Member{{Peer: n.peers.Peer(NodeID(ends[1]))}}})
+		}
 	}
 	join(1, 3)
 	join(1, 4)
@@ -26,16 +32,17 @@ func TestALostWelcomeDoesNotBlockTheTunnel(t *testing.T) {
 	a, b := nodes[1], nodes[2]
 	var deafTo NodeID // the relay of the first knock, whose frames to node 1 are lost from then on
 	for now := time.Duration(0); now < 2*time.Second; now += time.Millisecond {
-		if a.needFor(a.peer(2), briefInterest); a.peer(2).linked {
+		a.links.NeedFor(a.peers.Peer(2), timing.IdleTick)
+		if a.Hears(2) {
 			return
 		}
 		for _, n := range nodes[1:] {
 			for _, f := range n.Flush().Frames {
-				if via := b.peer(1).via; via != nil && deafTo == 0 {
-					deafTo = via.id
-				}
 				if f.To != 1 || n.cfg.ID != deafTo {
 					_ = nodes[f.To].Receive(n.cfg.ID, f.Data)
+				}
+				if b.Hears(1) && deafTo == 0 {
+					deafTo = n.cfg.ID
 				}
 			}
 			n.Advance(now, time.Now())

@@ -14,66 +14,66 @@ type mistake struct {
 }
 
 // keepLostElectors makes a campaign keep the promise of a peer that has gone.
-var keepLostElectors = edit{"engine/campaign.go", "case el == nil:", "case el == nil || el.agrees:"}
+var keepLostElectors = edit{"paxos/candidate.go", "case el == nil:", "case el == nil || el.agrees:"}
 
 var mistakes = []mistake{
 	{name: "a read without a confirm", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"engine/round.go", "r.confirm = n.askToConfirm(s)", "defer n.release(s)"},
+		{"paxos/leader.go", "if l.seq == since {", "if false {"},
 	}},
 	{name: "a read of an unchosen state", aim: "--scenes --faults=wide-crash", edits: []edit{
-		{"engine/round.go", "r.confirm = n.askToConfirm(s)", `
-			if r.seq, r.confirm = l.chosen, n.askToConfirm(s); l.first != nil && l.last.confirm == 0 {
-				r.next, l.first = l.first, r
+		{"paxos/leader.go", "return Barrier{l.seq, l.asked}", "return Barrier{l.chosen, l.asked}"},
+		{"engine/execute/round.go", "if t.first == nil {", `
+			if t.first != nil && t.repliedAt == t.leader.Seq() {
+				r.next, t.first = t.first, r
 				return
-			}`},
+			}
+			if t.first == nil {`},
 	}},
 	{name: "serving before the sweep", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"engine/lead.go", "n.sweepOwn(s)", `
-			if n.sweepOwn(s); c.basis == byTrust {
-				l.chosen = l.seq
-				for i := range l.followers { l.followers[i].trusted = true }
-				defer n.beginServing(s)
+		{"paxos/candidate.go", "l.emit(Elected, nil, 0)", `
+			l.emit(Elected, nil, 0)
+			if c.basis == byTrust {
+				for i := range l.followers { l.followers[i].trusted = l.followers[i].peer.Alive }
+				l.choose(l.seq)
 			}`},
 	}},
 	{name: "absence with no ballot", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"engine/merge.go", "view[j].ballot = electors[j].listing.floor", "view[j].ballot = table.Ballot{}"},
+		{"paxos/merge.go", "view[j].Ballot = electors[j].listing.Floor", "view[j].Ballot = table.Ballot{}"},
 	}},
 	{name: "a listing without tombstones", story: "TestADeletionOutlastsItsOwner", edits: []edit{
-		{"engine/listing.go", "l.entries = r.Stamp()", "if !r.Live() { return }; l.entries = r.Stamp()"},
+		{"paxos/delta/listing.go", "l.Entries = r.Stamp()", "if !r.Live() { return }; l.Entries = r.Stamp()"},
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{
 		keepLostElectors,
-		{"engine/contact.go", "p.alive, p.aliveAt = true, n.awake", `
-			p.alive, p.aliveAt = true, n.awake
-			for _, s := range n.known {
-				switch c := s.campaign; {
-				case c == nil || c.elector(p) == nil || c.elector(p).answered:
-				case c.phase == surveying:
-					n.send(p, appendRanges(n.begin(msgSurvey, s.id, c.epoch), c.ranges))
-				case c.phase == merging:
-					n.send(p, c.todo[0].append(n.begin(msgList, s.id, c.epoch)))
-				}
-			}`},
-		{"engine/merge.go", "if s.promise != e.epoch {", "if s.promise > e.epoch {"},
+		{"paxos/node.go", "if l := s.leader; l != nil && l.follower(p) != nil {", `
+			switch c := s.candidate; {
+			case c == nil || c.elector(p) == nil || c.elector(p).answered:
+			case c.phase == surveying:
+				s.send(p, c.epoch, &msg.Survey{Ranges: c.ranges})
+			case c.phase == merging:
+				s.send(p, c.epoch, &msg.List{Span: c.todo[0]})
+			}
+			if l := s.leader; l != nil && l.follower(p) != nil {`},
+		{"paxos/acceptor.go", "if s.hard.promise != epoch {", "if s.hard.promise > epoch {"},
 	}},
 	{name: "promising an equal epoch", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"engine/campaign.go", "agrees := e.epoch > s.promise", "agrees := e.epoch >= s.promise"},
+		{"paxos/acceptor.go", "agrees := epoch > s.hard.promise", "agrees := epoch >= s.hard.promise"},
 	}},
 	{name: "promises not confirmed before writing", story: "TestStalePromisesFromEveryMemberAreNoQuorum", edits: []edit{
-		// Promises carry digests, and the survey is skipped if they agree.
+		// The survey is skipped. In the story the copies are alike, as promises with digests would show.
 		keepLostElectors,
-		{"engine/campaign.go", "var owner NodeID", "dst = appendDigest(dst, s.registers.Digest()); var owner NodeID"},
-		{"engine/campaign.go", "answer := readStanding(r)", `
-			digest, answer := readDigest(r), readStanding(r)
-			if s, el := n.awaited(e, preparing, r); el != nil && digest != s.registers.Digest() {
-				s.campaign.differ = []bool{true}
-			}`},
-		{"engine/merge.go", "c.ranges = s.registers.Ranges()", `
-			if c.differ == nil {
-				n.mergeNext(s, c)
+		{"paxos/merge.go", "c.ranges = c.slot.registers.Ranges()", `
+			if c.basis == byAll || c.basis == byTrust && c.electors[0].grant.Epoch == 0 {
+				c.mergeNext()
 				return
 			}
-			c.ranges = s.registers.Ranges()`},
+			c.ranges = c.slot.registers.Ranges()`},
+	}},
+	{name: "a batch answer that hides a refusal", aim: "--scenes --faults=link-reset", edits: []edit{
+		{"paxos/batch.go", "Except: slices.Compact(b.refused)", "Except: nil"},
+	}},
+	{name: "a batch answer before the sync", aim: "--scenes --faults=wide-power-loss", edits: []edit{
+		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},
 	}},
 	{name: "trusting a restarted node", aim: "--scenes --faults=old-disk", edits: []edit{
 		{"store/marker.go", "if !s.resumed {", "if s.stamp.incarnation == 0 {"},
@@ -81,13 +81,15 @@ var mistakes = []mistake{
 	{name: "distrust that is not on disk", aim: "--scenes --faults=old-disk,crash,wide-crash", edits: []edit{
 		{"store/old.go", "s.stamp.encode(block)", `
 			written := s.stamp
-			if s.read(block, stampOffset) == nil && decodeStamp(block).incarnation != 0 {
-				written.incarnation = decodeStamp(block).incarnation
+			if s.read(block, stampOffset) == nil {
+				if before, _ := decodeStamp(block); before.incarnation != 0 {
+					written.incarnation = before.incarnation
+				}
 			}
 			written.encode(block)`},
 	}},
 	{name: "a takeover by an untrusted majority", aim: "--scenes --faults=old-disk,wide-power-loss", edits: []edit{
-		{"engine/quorum.go", "case c.survives(maxMembers, true):", "case c.survives(0, true):"},
+		{"paxos/basis.go", "case c.survives(quorum.MaxMembers, true):", "case c.survives(0, true):"},
 	}},
 	{name: "damage that keeps the floor", aim: "--scenes --faults=damaged-disk,wide-power-loss", edits: []edit{
 		// Start-up skips the damaged commits and keeps the rest, untrusted.
@@ -99,21 +101,21 @@ var mistakes = []mistake{
 		{"store/marker.go", "s.resumed = mark.Run != 0", "s.resumed = false && mark.Run != 0"},
 	}},
 	{name: "a grant before the header that names it is chosen", aim: "--scenes --faults=old-disk", edits: []edit{
-		{"engine/catchup.go", "(chosen || m.named == l.founding)", "(chosen || true)"},
-		{"engine/steer.go", "\treturn h.members != nil", "n.grantTrust(s); return h.members != nil"},
+		{"paxos/reconfigure.go", "(chosen || m.Named == l.founding)", "(chosen || true)"},
+		{"paxos/reconfigure.go", "\treturn h.Members != nil", "l.grantTrust(); return h.Members != nil"},
 	}},
 	{name: "a move without the joint phase", aim: "--scenes --faults=move", edits: []edit{
-		{"engine/steer.go", "m.roles |= inNew", "m.roles = inBoth"},
-		{"engine/steer.go", "m.roles &^= inNew", "m.roles = 0"},
+		{"paxos/reconfigure.go", "return m.Roles | quorum.InNew", "return quorum.InBoth"},
+		{"paxos/reconfigure.go", "return m.Roles &^ quorum.InNew", "return 0"},
 	}},
 	{name: "ending a move before the sweep", aim: "--scenes --faults=move", edits: []edit{
 		// Only a member that has been swept answers for the joint header, so to
 		// wait for the new members' answers is to wait for their sweep.
-		{"engine/header.go", "return oldLead > 0 && newLead > 0", "return oldLead > 0"},
-		{"engine/quorum.go", "[]roles{inOld, inNew}", "[]roles{inOld}"},
+		{"paxos/quorum/header.go", "return t.oldLead > 0 && t.newLead > 0", "return t.oldLead > 0"},
+		{"paxos/basis.go", "{quorum.InOld, quorum.InNew}", "{quorum.InOld}"},
 	}},
 	{name: "a drop that keeps the floor", aim: "--scenes --faults=move", edits: []edit{
-		{"engine/acceptor.go", "stance{promise: s.promise,", "stance{promise: s.promise, floor: s.floor, grant: s.grant,"},
+		{"paxos/acceptor.go", "hardState{promise: s.hard.promise,", "hardState{promise: s.hard.promise, floor: s.hard.floor, grant: s.hard.grant,"},
 	}},
 	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.fence = max(b.fence, r.time())", ""},
@@ -126,22 +128,22 @@ var mistakes = []mistake{
 	}},
 
 	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"engine/quorum.go", "case el == nil || !el.agrees || !el.witness:", `
-			case m.peer.lost && withRestarted:
+		{"paxos/basis.go", "case el == nil || !el.agrees || !el.witness:", `
+			case m.Peer.Lost && withRestarted:
 				restarted++
 			case el == nil || !el.agrees || !el.witness:`},
 	}},
 	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"engine/quorum.go", " || !el.agrees || !el.witness:", " || !el.agrees:"},
+		{"paxos/basis.go", " || !el.agrees || !el.witness:", " || !el.agrees:"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
-		{"engine/quorum.go", "\treturn 1\n", "\treturn 0\n"},
+		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
 	}},
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
 		{"cluster/rescue/rescue.go", "return silent > (copies-1)/2", "return false"},
 	}},
 	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: []edit{
-		{"engine/quorum.go", " && el.peer.incarnation == v.Incarnation", ""},
+		{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
 	}},
 	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{
 		{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
@@ -150,10 +152,10 @@ var mistakes = []mistake{
 			}`},
 	}},
 	{name: "an assumption without a leap", story: "TestAWrongAssumptionUsesNoEpochTwice", edits: []edit{
-		{"engine/quorum.go", "return 1 + n.random.Uint32N(assumptionLeap)", "return 0"},
+		{"paxos/basis.go", "return 1 + random.Uint32N(assumptionLeap)", "return 0"},
 	}},
 	{name: "an old disk that keeps its vote", aim: "--scenes --faults=copied-disk,resume", edits: []edit{
-		{"engine/load.go", "if n.cfg.Old &&", "if false &&"},
+		{"paxos/record.go", "if old &&", "if false &&"},
 	}},
 	{name: "a marker that is not compared", aim: "--scenes --faults=old-disk-under-marker,resume", edits: []edit{
 		{"store/old.go", "return MarkerKnowsMore", "return 0"},

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"math"
+	"time"
+)
+
+// This file is what the rest of the node, and through it an operator, may tell the engine.
+
+// SetPlacement gives the cluster map's advice: for each slot, its members, with
+// the preferred owner first and its heir second. Owners move their slots toward it.
+func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
+	n.placement = placement
+	n.balancer.Replaced()
+}
+
+// SetRoster names the cluster's nodes, those that are near each other together,
+// and keeps the slice. It is advice, on which nodes need not agree.
+func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
+
+// SetRetryWindow sets the served time for which receipts are kept.
+func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }
+
+// SetAutoResume says whether a bare majority of witnesses serves after the grace,
+// on the operator's standing word that no disk is ever put back to an old copy.
+func (n *Node) SetAutoResume(on bool) { n.paxos.AutoResume = on }
+
+// SetDiskFull tells the node that its disk is down to its reserve. It then gives
+// its slots to members with room, and refuses growth where no majority has room.
+func (n *Node) SetDiskFull(full bool) {
+	health := n.health
+	health.DiskFull = full
+	n.setHealth(health)
+	n.disk.SetFull(full)
+}
+
+// SetMemory sets the bounds. Loading knows none, so a node starts on whatever it has stored.
+func (n *Node) SetMemory(m Memory) {
+	if m == (Memory{}) {
+		m = Memory{Full: math.MaxInt64, Brim: math.MaxInt64, Cache: math.MaxInt64}
+	}
+	n.executor.MemoryLimit, n.paxos.MemoryLimit, n.paxos.Table.CacheBytes = m.Full, m.Brim, m.Cache
+}
+
+// Drain hands every owned slot over, and takes no more while another member can.
+func (n *Node) Drain() {
+	health := n.health
+	health.Draining = true
+	n.setHealth(health)
+}
+
+// Found writes the first header of each slot that the placement gives this node. Slots
+// of which anything is known are left alone.
+func (n *Node) Found() {
+	for id := range uint16(Slots) {
+		n.paxos.Found(id, n.placement(id))
+		n.settle()
+	}
+}
+
+// DeclareLost records that a node's disk will never come back. It is never
+// listened to again, and its slots stop waiting for it; see AwaitingPermit.
+func (n *Node) DeclareLost(id NodeID) {
+	if n.links.DeclareLost(id) {
+		n.settle()
+		n.elections.RetryAll()
+	}
+}
+
+// AwaitingPermit returns the slots that lack only the assurance that their header is
+// the newest: most members are witnesses, and the rest are empty or declared lost.
+func (n *Node) AwaitingPermit() (slots []uint16) {
+	for _, s := range n.elections.Vacant() {
+		if s.AwaitsPermit() {
+			slots = append(slots, s.ID())
+		}
+	}
+	return slots
+}
+
+// Allow acts on a permit, unless the slot has found an owner meanwhile.
+func (n *Node) Allow(p Permit) {
+	n.paxos.Allow(p)
+	n.settle()
+	if s := n.paxos.Slot(p.Slot); s.Held() {
+		n.elections.Retry(s)
+	}
+}

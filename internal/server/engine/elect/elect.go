@@ -1,0 +1,351 @@
+// Package elect decides when a node campaigns for a slot that has no owner.
+package elect
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+const (
+	// rankStep is the head start that each member gets over the next in rank. For a
+	// slot that no request awaits it is longer, since such slots take turns.
+	rankStep     = 20 * time.Millisecond
+	idleRankStep = 150 * time.Millisecond
+	// wantLasts is how long a slot counts as awaited after a node has asked for its owner.
+	wantLasts = 50 * time.Millisecond
+	// A failed campaign is tried again after a wait that doubles between these.
+	shortestRetry = 4 * time.Millisecond
+	longestRetry  = 2 * time.Second
+	maxTries      = 10
+)
+
+// vacancy is a slot's state while this node hears no owner.
+type vacancy struct {
+	// open says that since is set, and listed that the slot is in Elections.vacant.
+	open, listed, running bool
+	// stuck says that no member hears an owner, and that no quorum is in sight.
+	stuck bool
+	// spokenFor says that the last owner has named another node as its successor.
+	spokenFor bool
+	// resigned is the epoch whose owner has named this node.
+	resigned uint32
+	tries    int
+	cause    Cause
+
+	since, retryAt time.Duration
+	// wantedUntil is set while requests await an owner.
+	wantedUntil time.Duration
+	// graceEnds is when missing members are no longer waited for, or zero.
+	graceEnds time.Duration
+}
+
+// Cause is why a slot lost its owner.
+type Cause struct {
+	// Former is zero if this node knew of none.
+	Former quorum.NodeID
+	Reason paxos.Reason
+}
+
+// Elections are a node's timers for vacant slots.
+type Elections struct {
+	node      *paxos.Node
+	links     *link.Set
+	clock     *timing.Clock
+	limits    *limit.Limits
+	random    *rand.Rand
+	placement quorum.Placement
+
+	vacancies dense.Map[vacancy]
+	// vacant are the slots that have no owner, or for which this node campaigns.
+	vacant []*paxos.Slot
+	next   time.Duration
+	// running counts the campaigns, and heldBack says that more are due.
+	running  int
+	heldBack bool
+}
+
+// New returns elections with no vacancies.
+func New(node *paxos.Node, links *link.Set, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
+	return &Elections{node: node, links: links, clock: clock, limits: limits, random: random, placement: placement}
+}
+
+func (e *Elections) of(s *paxos.Slot) *vacancy { return e.vacancies.At(int(s.ID())) }
+
+// Handle acts on an event that concerns a slot's owner.
+func (e *Elections) Handle(event *paxos.Event) {
+	s := event.Slot
+	v := e.of(s)
+	switch event.Kind {
+	case paxos.Vacated:
+		e.vacated(s, event)
+	case paxos.Followed:
+		*v = vacancy{listed: v.listed, running: v.running, wantedUntil: v.wantedUntil, graceEnds: v.graceEnds}
+		if s.Served() {
+			v.graceEnds = 0
+		}
+	case paxos.Serving:
+		*v = vacancy{listed: v.listed, running: v.running}
+	case paxos.CampaignAdvanced:
+		e.campaignAt(s, e.clock.Awake+e.links.Slowed(timing.GiveUpAfter))
+	case paxos.CampaignFailed:
+		e.failed(s, event.Reason)
+	}
+	e.count(s)
+}
+
+// count keeps track of the campaigns under way, and lets more start when half have ended.
+func (e *Elections) count(s *paxos.Slot) {
+	v := e.of(s)
+	if v.running == s.Campaigning() {
+		return
+	}
+	v.running = s.Campaigning()
+	if v.running {
+		e.running++
+		return
+	}
+	e.running--
+	if e.heldBack && e.running <= e.limits.Campaigns/2 {
+		e.dueAt(e.clock.Awake)
+	}
+}
+
+func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
+	v := e.of(s)
+	if !v.open {
+		v.cause = Cause{event.Former, event.Reason}
+	}
+	if s.Campaigning() {
+		return // Its suspect owner has turned out to be lost.
+	}
+	switch event.Peer {
+	case nil:
+		e.schedule(s, 0)
+	case e.links.Self():
+		e.schedule(s, 0)
+		v.resigned = event.Epoch
+		e.campaignAt(s, e.clock.Awake)
+	default:
+		e.schedule(s, e.links.Slowed(2*rankStep))
+		v.spokenFor = true
+	}
+}
+
+// failed waits longer each time before it tries again.
+func (e *Elections) failed(s *paxos.Slot, why paxos.Reason) {
+	v, now := e.of(s), e.clock.Awake
+	if why != paxos.Interrupted {
+		v.stuck = why != paxos.Refused
+	}
+	v.tries = min(v.tries+1, maxTries)
+	wait := min(shortestRetry<<(v.tries-1), longestRetry)
+	wait += time.Duration(e.random.Int64N(int64(wait / 2)))
+	if why == paxos.InGrace && v.graceEnds == 0 {
+		v.graceEnds = now + max(e.limits.Grace, 1)
+	}
+	if now < v.graceEnds {
+		wait = min(wait, v.graceEnds-now)
+	}
+	e.schedule(s, wait)
+}
+
+// schedule sets the time of a campaign, by this node's rank.
+func (e *Elections) schedule(s *paxos.Slot, delay time.Duration) {
+	if !s.Vacant() {
+		return
+	}
+	v, now := e.of(s), e.clock.Awake
+	if !v.listed {
+		v.listed, e.vacant = true, append(e.vacant, s)
+	}
+	if !v.open {
+		v.open, v.since = true, now
+	}
+	step := idleRankStep
+	if now < v.wantedUntil {
+		step = rankStep
+	}
+	e.campaignAt(s, now+delay+time.Duration(e.rank(s))*e.links.Slowed(step))
+}
+
+func (e *Elections) campaignAt(s *paxos.Slot, at time.Duration) {
+	e.of(s).retryAt = at
+	e.dueAt(at)
+}
+
+func (e *Elections) dueAt(at time.Duration) {
+	e.next = min(e.next, at)
+	e.clock.TickBy(at)
+}
+
+// Want notes that a request awaits the slot's owner. A dead node leaves thousands
+// of slots, and taking all at once would make each wait for the work of the rest.
+// So those that are wanted go at once, and the others a few at a time.
+func (e *Elections) Want(s *paxos.Slot) {
+	if !s.Held() {
+		return
+	}
+	v, now := e.of(s), e.clock.Awake
+	if now >= v.wantedUntil && s.Owner() == nil && !s.Campaigning() && v.tries == 0 && !v.spokenFor {
+		e.campaignAt(s, min(v.retryAt, now+time.Duration(e.rank(s))*e.links.Slowed(rankStep)))
+	}
+	v.wantedUntil = now + e.links.Slowed(wantLasts)
+}
+
+// Retry starts a slot's waits afresh.
+func (e *Elections) Retry(s *paxos.Slot) {
+	v := e.of(s)
+	v.tries, v.stuck = 0, false // Requests may wait for the next campaign again.
+	if !s.Campaigning() {
+		e.schedule(s, 0)
+	}
+}
+
+// RetryAll is for a change among the peers, which may have opened the way.
+func (e *Elections) RetryAll() {
+	for _, s := range e.vacant {
+		e.Retry(s)
+	}
+}
+
+// Vacant returns a list with all vacant slots, and perhaps some that have just found an owner.
+func (e *Elections) Vacant() []*paxos.Slot { return e.vacant }
+
+// Cause returns why the slot's present vacancy began.
+func (e *Elections) Cause(s *paxos.Slot) Cause { return e.of(s).cause }
+
+// Stuck reports whether the slot has no owner, and a campaign has found no quorum.
+func (e *Elections) Stuck(s *paxos.Slot) bool { return s.Vacant() && e.of(s).stuck }
+
+// Hopeless reports whether a held slot has long been vacant, with no quorum in sight. Members
+// that may have forgotten something count only if all are alive.
+func (e *Elections) Hopeless(s *paxos.Slot) bool {
+	v, h := e.of(s), s.Header()
+	return s.Vacant() && v.open && e.clock.Awake-v.since >= timing.CutOffAfter &&
+		(v.stuck || !h.Majority((*quorum.Member).Present) && !h.Everyone(heard))
+}
+
+func heard(m *quorum.Member) bool { return m.Peer.Heard() }
+
+// rank counts the members that should try before this node does.
+func (e *Elections) rank(s *paxos.Slot) (rank int) {
+	h, self := s.Header(), e.links.Self()
+	if !h.Votes(self) {
+		return len(h.Members)
+	}
+	own := e.Claim(s, &h.Members[h.Index(self)])
+	for i := range h.Members {
+		if m := &h.Members[i]; m.Roles != 0 && m.Peer.Heard() && e.Claim(s, m) > own {
+			rank++
+		}
+	}
+	if s.Behind() {
+		rank += 2 // Members that are caught up go first.
+	}
+	return rank
+}
+
+// Claim orders the members as owners: those that are fit, those that have not restarted,
+// the preferred owner, its heir, and then by a hash that spreads the rest.
+func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
+	score := (uint64(m.Peer.ID) ^ uint64(s.ID())*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	score = (score ^ score>>32) * 0x94d049bb133111eb >> 4
+	if place := slices.Index(e.placement(s.ID()), m.Peer.ID); place == 0 || place == 1 {
+		score |= 1 << (61 - place)
+	}
+	if m.Present() {
+		score |= 1 << 62
+	}
+	if e.links.Fit(m.Peer) {
+		score |= 1 << 63
+	}
+	return score
+}
+
+// Tick starts the campaigns that are due, and ends those that have taken too long.
+func (e *Elections) Tick() {
+	if e.clock.Awake < e.next {
+		e.clock.TickBy(e.next)
+		return
+	}
+	e.next, e.heldBack = timing.Never, false
+	e.vacant = slices.DeleteFunc(e.vacant, func(s *paxos.Slot) bool {
+		v := e.of(s)
+		switch {
+		case !s.Vacant():
+			v.listed = false
+			v.open = v.open && s.Leader() != nil
+		case e.clock.Awake < v.retryAt:
+			e.dueAt(v.retryAt)
+		case e.mustTakeTurn(s):
+			e.heldBack = true
+			e.dueAt(e.clock.Awake + timing.BusyTick)
+		default:
+			e.campaign(s)
+			e.count(s)
+		}
+		return !v.listed
+	})
+}
+
+func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
+	v := e.of(s)
+	return e.running >= e.limits.Campaigns && !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
+}
+
+func (e *Elections) campaign(s *paxos.Slot) {
+	h, v := s.Header(), e.of(s)
+	if v.graceEnds != 0 && e.clock.Awake >= v.graceEnds {
+		v.graceEnds = 0
+		s.EndGrace()
+	}
+	resigned := v.resigned
+	v.resigned = 0
+	switch {
+	case s.Campaigning():
+		s.GiveUp()
+	case resigned != 0 && h.Votes(e.links.Self()):
+		s.Succeed(resigned)
+	case v.tries == 0 && (s.Permitted() || h.Majority(heard) || h.Everyone(heard)):
+		s.Campaign(nil)
+	case v.tries == 0:
+		v.tries, v.stuck = 1, true
+		e.campaignAt(s, e.clock.Awake+longestRetry)
+	default:
+		if !s.Permitted() && !h.Majority(heard) && !h.Everyone(heard) {
+			v.tries = maxTries
+		}
+		// The slot may have moved on to members that the header here does not name.
+		s.Campaign(e.placement(s.ID()))
+	}
+}
+
+// String says it for an operator.
+func (c Cause) String() string {
+	switch c.Reason {
+	case paxos.Resigned:
+		return "the owner handed them over or stepped down"
+	case paxos.OwnerLost:
+		return "the owner's link ended"
+	case paxos.OwnerSilent:
+		return "the owner fell silent"
+	case paxos.Disowned:
+		return "the supposed owner was none"
+	case paxos.NoQuorum:
+		return "this node had lost its majority"
+	case paxos.Refused:
+		return "this node had met a higher promise"
+	}
+	if c.Former == 0 {
+		return "this node had just started"
+	}
+	return "this node had made no progress"
+}

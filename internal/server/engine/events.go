@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"github.com/regrid/regrid/internal/server/engine/elect"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/paxos"
+)
+
+// settle passes on the mail and the events that calls have left, and whatever follows from
+// those. Every method of Node that can leave any ends with it, so that mail is on its link
+// before that link can end, and so that a link's end is known before another's first message.
+func (n *Node) settle() {
+	out, links := &n.paxos.Output, &n.links.Output
+	for n.unsettled() {
+		for i := 0; i < len(links.Events); i++ {
+			n.onLinkEvent(links.Events[i])
+		}
+		links.Events = links.Events[:0]
+		for i := 0; i < len(out.Events); i++ {
+			event := out.Events[i]
+			n.onEvent(&event)
+		}
+		clear(out.Events)
+		out.Events = out.Events[:0]
+	}
+	for _, m := range out.Send {
+		n.links.SendEncoded(m.To, m.Data)
+	}
+	for _, m := range out.AfterSync {
+		n.disk.SendAfterSync(m)
+	}
+	out.ClearMail()
+}
+
+func (n *Node) unsettled() bool { return len(n.paxos.Output.Events)+len(n.links.Output.Events) > 0 }
+
+func (n *Node) onLinkEvent(e link.Event) {
+	switch e.Kind {
+	case link.Regained:
+		if n.links.Concerns(e.Peer) {
+			n.paxos.PeerRegained(e.Peer)
+			n.elections.RetryAll()
+			n.balancer.LookSoon()
+		}
+	case link.Suspected:
+		n.paxos.PeerSuspected(e.Peer)
+	case link.Cleared:
+		n.elections.RetryAll()
+	case link.Silenced, link.Broken:
+		if e.Kind == link.Broken {
+			n.router.LinkBroken(e.Peer)
+		}
+		n.paxos.PeerLost(e.Peer)
+		n.repair.PeerLost(e.Peer, n.paxos.Known())
+	case link.HealthChanged:
+		n.balancer.LookSoon()
+	}
+	n.router.StirAll()
+}
+
+func (n *Node) onEvent(e *paxos.Event) {
+	s := e.Slot
+	switch e.Kind {
+	case paxos.Advanced:
+		n.executor.Handle(e)
+	case paxos.Busy, paxos.Lagging, paxos.PageDue, paxos.CatchUpEnded:
+		n.repair.Handle(e)
+	case paxos.Vacated, paxos.Followed, paxos.CampaignAdvanced, paxos.CampaignFailed:
+		if e.Reason == paxos.Disowned {
+			n.router.ForgetOwner(s.ID(), e.Epoch)
+		}
+		n.elections.Handle(e)
+	case paxos.Needed:
+		n.links.Need(e.Peer)
+	case paxos.HeaderChanged:
+		n.links.Befriend(s.Header())
+		n.balancer.HeaderChanged()
+		n.membersChanged = true
+	case paxos.Elected:
+		n.elections.Handle(e)
+		n.repair.Handle(e)
+	case paxos.Serving:
+		n.countTakeover(n.elections.Cause(s))
+		n.elections.Handle(e)
+		n.executor.Handle(e)
+		n.balancer.Serving(s)
+		n.router.LearnOwner(s.ID(), n.links.Self(), e.Epoch, n.links.Self())
+	case paxos.Leaving:
+		n.leave(e)
+	case paxos.Deposed:
+		n.router.ForgetOwner(s.ID(), e.Epoch)
+		n.executor.Handle(e)
+		n.repair.Handle(e)
+	}
+}
+
+// leave lets a tenure end, once the executor has proposed the last of its work there.
+func (n *Node) leave(e *paxos.Event) {
+	if e.Leader.Ended() {
+		return
+	}
+	n.router.ForgetOwner(e.Slot.ID(), e.Epoch)
+	n.executor.Handle(e)
+	successor := e.Peer
+	if successor == nil {
+		successor = n.balancer.Successor(e.Leader)
+	}
+	e.Leader.Resign(successor)
+}
+
+// mostCauses bounds the counts of takeovers if no one takes them.
+const mostCauses = 256
+
+func (n *Node) countTakeover(cause elect.Cause) {
+	if n.takeovers == nil {
+		n.takeovers = map[elect.Cause]int{}
+	}
+	if len(n.takeovers) < mostCauses {
+		n.takeovers[cause]++
+	}
+}
+
+// TakeTakeovers returns the takeovers since the last call, by their reasons.
+func (n *Node) TakeTakeovers() (list []Takeover) {
+	for cause, slots := range n.takeovers {
+		list = append(list, Takeover{cause.Former, cause.String(), slots})
+	}
+	clear(n.takeovers)
+	return list
+}

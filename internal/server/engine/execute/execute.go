@@ -1,0 +1,252 @@
+// Package execute runs operations in the slots that a node owns. All of a batch's
+// operations on one register fold into a single new state, which it proposes, and their
+// replies wait until consensus vouches for them. It is the only part of the engine
+// that knows what a state means.
+package execute
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/persist"
+	"github.com/regrid/regrid/internal/server/engine/repair"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// Parts are what an Executor works with.
+type Parts struct {
+	Node   *paxos.Node
+	Links  *link.Set
+	Router *forward.Router
+	Repair *repair.Scheduler
+	Disk   *persist.Disk
+	Clock  *timing.Clock
+	Limits *limit.Limits
+	Random *rand.Rand
+}
+
+// Stats count the operations run, those that a batch had no time for, and the rounds of replies.
+type Stats struct{ Operations, Deferred, Rounds uint64 }
+
+// Executor is the owner's side of requests.
+type Executor struct {
+	Parts
+	// RetryWindow is the served time for which receipts are kept.
+	RetryWindow time.Duration
+	// MemoryLimit is the table's size from which growth is refused.
+	MemoryLimit int64
+	Stats       Stats
+
+	tenures dense.Map[tenure]
+	// touched are the tenures with an open round.
+	touched []*tenure
+	// ranAhead has, for resent streams, the last try whose write may have run.
+	ranAhead map[stream]uint64
+
+	bench   workbench
+	rounds  rounds
+	backlog backlog
+	watches watches
+	tidier  tidier
+	heat    heat
+}
+
+// tenure is a slot's state while this node serves it.
+type tenure struct {
+	// leader is nil at other times.
+	leader *paxos.Leader
+	// open gathers this batch's replies; first to last await their barriers.
+	open, first, last *round
+	// repliedAt is the leader's seq as of the last reply made.
+	repliedAt  uint64
+	operations uint64
+	tidyAt     time.Duration
+	deferred   map[string]*queue
+	watches    map[string][]*watch
+	// unswept says that the slot holds tombstones.
+	unswept bool
+}
+
+// stream is one connection's requests for one key.
+type stream struct {
+	peer    *quorum.Peer
+	session uint64
+	key     string
+}
+
+// New returns an executor that serves no slot.
+func New(parts Parts) *Executor { return &Executor{Parts: parts} }
+
+func (x *Executor) tenure(slot uint16) *tenure { return x.tenures.At(int(slot)) }
+
+// serving returns the tenure in which operations for this slot and epoch may run, or nil.
+func (x *Executor) serving(slot uint16, epoch uint32) *tenure {
+	if t := x.tenure(slot); t.leader.Serves() && t.leader.Epoch() == epoch {
+		return t
+	}
+	return nil
+}
+
+// Handle acts on an event of a tenure.
+func (x *Executor) Handle(e *paxos.Event) {
+	t := x.tenure(e.Slot.ID())
+	if e.Kind == paxos.Serving {
+		*t = tenure{leader: e.Leader, tidyAt: timing.Never}
+		x.tidyBy(t, x.Clock.Now+tidyRest)
+	}
+	if t.leader != e.Leader {
+		return
+	}
+	switch e.Kind {
+	case paxos.Advanced:
+		x.release(t)
+	case paxos.Leaving:
+		x.sealAll()
+		x.closeRound(t)
+		x.releaseWaiting(t)
+	case paxos.Deposed:
+		x.abortRounds(t)
+		x.releaseWaiting(t)
+		*t = tenure{}
+	}
+}
+
+// releaseWaiting sends back to their forwarders the operations that have yet to run.
+func (x *Executor) releaseWaiting(t *tenure) {
+	x.releaseWatches(t)
+	x.releaseDeferred(t)
+}
+
+// Operations returns how many have run in the slot's present tenure.
+func (x *Executor) Operations(slot uint16) uint64 { return x.tenure(slot).operations }
+
+// Prefetch starts to load what an operation in the slot will need.
+func (x *Executor) Prefetch(slot uint16) { prefetch.Value(x.tenure(slot)) }
+
+// Execute runs an operation, if this node serves the epoch that it is meant for.
+func (x *Executor) Execute(o *forward.Operation) {
+	switch t := x.serving(o.Slot, o.Epoch); {
+	case t == nil:
+		x.Router.Reply(o.From, msg.Misdirected, nil)
+	case o.Deadline <= x.Clock.Now || x.overtaken(t, o):
+		x.refuse(o.From)
+	default:
+		x.schedule(t, o)
+	}
+}
+
+func (x *Executor) refuse(from forward.Origin) { x.Router.Reply(from, msg.Refused, nil) }
+
+func (x *Executor) run(t *tenure, o *forward.Operation) {
+	switch {
+	case x.rounds.waiting >= x.Limits.Waiting || x.crowded(len(o.Op)) || o.Kind.Writes() && x.Disk.Backlogged():
+		x.refuse(o.From)
+	case o.Kind == forward.Scan:
+		x.scan(t, o)
+		x.backlog.worked += scanWork
+	default:
+		x.apply(t, o)
+	}
+}
+
+// crowded reports whether an operation or reply of this size must be refused.
+// Large ones get only half of the room, so that they cannot shut small ones out.
+func (x *Executor) crowded(size int) bool {
+	return x.rounds.waitingBytes >= x.Limits.WaitingBytes/x.shareOf(size)
+}
+
+func (x *Executor) shareOf(size int) int {
+	if size >= x.Limits.LargeChange {
+		return 2
+	}
+	return 1
+}
+
+func (x *Executor) apply(t *tenure, o *forward.Operation) {
+	reg := &x.open(t, o.Key, o.Hash).register
+	if o.Kind == forward.Watch && x.mayHold(o) && reg.Unchanged(o.Op) {
+		x.holdWatch(t, o)
+		return
+	}
+	r := x.openRound(t)
+	before := len(r.replies)
+	r.replies = reg.Apply(o.Op, r.replies)
+	replied := len(r.replies) - before
+	x.backlog.worked += reg.TakeWork(len(o.Op) + replied)
+	if !o.Kind.Writes() && x.crowded(replied) {
+		r.replies = r.replies[:before]
+		x.refuse(o.From)
+		return
+	}
+	x.rounds.await(r, o.From, len(o.Op)+replied)
+	t.operations++
+	x.Stats.Operations++
+	x.heat.sample(o.Slot, o.Key, x.Random)
+}
+
+// Heed notes a write that may have run, or whose first try may be among those that are
+// put off. The requests that it concerns are in the same frame, so the note need only
+// last for the batch.
+func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.Warning) {
+	t := x.serving(slot, epoch)
+	if t == nil {
+		return
+	}
+	fromLink := forward.Origin{Peer: from, Session: x.Links.Session(from)}
+	if !t.deferred[string(m.Key)].fedBy(fromLink) && x.openKey(t, m.Key).register.Fresh(m.Op) {
+		return
+	}
+	if x.ranAhead == nil {
+		x.ranAhead = map[stream]uint64{}
+	}
+	x.ranAhead[stream{from, m.Session, string(m.Key)}] = m.Try
+}
+
+// overtaken reports whether a request would take effect behind a later write of
+// its stream. One that has run already is merely answered from its receipt.
+func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
+	return o.ResentBy != 0 && o.From.Try() < x.ranAhead[stream{o.From.Peer, o.ResentBy, string(o.Key)}] &&
+		(!o.Kind.Writes() || x.open(t, o.Key, o.Hash).register.Fresh(o.Op))
+}
+
+// BeginBatch must precede each change of the clock, since time stands still for an open register.
+func (x *Executor) BeginBatch() {
+	x.sealAll()
+	x.backlog.worked, x.backlog.overdrawn = 0, 0
+}
+
+// EndBatch proposes what the batch has changed, and sets the barriers for its replies.
+func (x *Executor) EndBatch() {
+	x.sealAll()
+	x.runWokenWatches()
+	x.sealAll()
+	for _, t := range x.touched {
+		x.closeRound(t)
+	}
+	x.touched, x.ranAhead = x.touched[:0], nil
+}
+
+// Unfinished reports whether EndBatch has work.
+func (x *Executor) Unfinished() bool { return len(x.touched)+len(x.watches.woken) > 0 }
+
+// Tick looks at the timers.
+func (x *Executor) Tick() {
+	x.sealAll()
+	x.tickTidy()
+	x.tickWatches()
+	x.tickDeferred()
+	x.heat.tick(x.Clock.Now)
+}
+
+// Busy reports whether some timer needs the finer tick.
+func (x *Executor) Busy() bool {
+	return x.tidier.passing || x.watches.count > 0 || x.backlog.turns.Len() > 0
+}

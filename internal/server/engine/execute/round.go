@@ -1,0 +1,125 @@
+package execute
+
+import (
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+)
+
+// round is the replies that one batch has made in one slot. They leave in order, once its barrier is passed.
+type round struct {
+	barrier paxos.Barrier
+	next    *round
+	waiters []waiter
+	replies []byte
+	// bytes is what the round counts toward Limits.WaitingBytes.
+	bytes int
+	// Most rounds have one short reply, which then lies beside the rest.
+	firstWaiter [1]waiter
+	firstReply  [16]byte
+}
+
+type waiter struct {
+	forward.Origin
+	replyEnd int
+}
+
+// rounds is what all rounds share.
+type rounds struct {
+	free *round
+	// waiting and waitingBytes measure those that are not yet answered.
+	waiting, waitingBytes int
+}
+
+func (rs *rounds) take() *round {
+	r := rs.free
+	if r == nil {
+		r = new(round)
+		r.waiters, r.replies = r.firstWaiter[:0], r.firstReply[:0]
+	}
+	rs.free, r.next = r.next, nil
+	return r
+}
+
+// await holds back the reply that has just been appended to the round.
+func (rs *rounds) await(r *round, to forward.Origin, cost int) {
+	r.waiters = append(r.waiters, waiter{to, len(r.replies)})
+	r.bytes += cost
+	rs.waiting++
+	rs.waitingBytes += cost
+}
+
+// grow counts a round, if there is one, as at least the size of its change. A small operation can make a large value.
+func (rs *rounds) grow(r *round, size int) {
+	if r != nil && size > r.bytes {
+		rs.waitingBytes += size - r.bytes
+		r.bytes = size
+	}
+}
+
+func (rs *rounds) give(r *round) {
+	rs.waiting -= len(r.waiters)
+	rs.waitingBytes -= r.bytes
+	// Spare rounds are many, so each keeps little memory.
+	const largestSpare = 32 << 10
+	if cap(r.replies) <= largestSpare {
+		r.waiters, r.replies, r.bytes, r.next = r.waiters[:0], r.replies[:0], 0, rs.free
+		rs.free = r
+	}
+}
+
+// openRound returns the round that takes the slot's next reply.
+func (x *Executor) openRound(t *tenure) *round {
+	if t.open == nil {
+		t.open, x.touched = x.rounds.take(), append(x.touched, t)
+	}
+	t.repliedAt = t.leader.Seq() // Only an accept that is sent from now on vouches for this reply.
+	return t.open
+}
+
+// closeRound must follow the sealing of the slot's registers, so that the barrier covers their states.
+func (x *Executor) closeRound(t *tenure) {
+	r := t.open
+	if r == nil || t.leader.Ended() {
+		return
+	}
+	r.barrier, t.open = t.leader.Barrier(t.repliedAt), nil
+	if t.first == nil {
+		t.first = r
+	} else {
+		t.last.next = r
+	}
+	t.last = r
+	x.Stats.Rounds++
+	x.release(t)
+}
+
+// release sends the replies whose barriers have been passed.
+func (x *Executor) release(t *tenure) {
+	for r := t.first; r != nil && t.leader.Passed(r.barrier); r = t.first {
+		t.first = r.next
+		start := 0
+		for _, w := range r.waiters {
+			x.Router.Reply(w.Origin, msg.Answered, r.replies[start:w.replyEnd])
+			start = w.replyEnd
+		}
+		x.rounds.give(r)
+	}
+}
+
+// abortRounds is for a tenure that has ended. The next owner may yet finish what it proposed.
+func (x *Executor) abortRounds(t *tenure) {
+	abort := func(r *round) {
+		for _, w := range r.waiters {
+			x.Router.Reply(w.Origin, msg.Interrupted, nil)
+		}
+		x.rounds.give(r)
+	}
+	for r := t.first; r != nil; r = t.first {
+		t.first = r.next
+		abort(r)
+	}
+	if t.open != nil {
+		abort(t.open)
+	}
+}

@@ -1,0 +1,77 @@
+package execute
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// ScanPage is some of a slot's keys. A key that is present from the first page
+// to the last appears exactly once, whatever happens in between.
+type ScanPage struct {
+	// Keys are clients' keys, without their space.
+	Keys [][]byte
+	// Dumps has each key's compact reply to REG.DUMP, or a nil reply if its value is large.
+	Dumps [][]byte
+	Count int
+	// Next is the cursor of the next page, if there is More.
+	Next uint32
+	More bool
+}
+
+// ScanDetail says how much of a ScanPage is filled.
+type ScanDetail uint8
+
+// The details.
+const (
+	ScanKeys ScanDetail = iota
+	ScanCount
+	ScanDumps
+)
+
+// AppendScanOp encodes the operation of a Scan. A slot starts at cursor 0.
+func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
+	return append(binary.AppendUvarint(dst, uint64(cursor)), byte(detail))
+}
+
+// ParseScanReply decodes the reply to a Scan. The keys share its memory.
+func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
+	r := wire.NewReader(reply)
+	next := table.Position(r.Uvarint())
+	page := ScanPage{Count: int(r.Uint32()), Next: uint32(next), More: next < table.End}
+	for r.Len() > 0 {
+		page.Keys = append(page.Keys, r.Bytes())
+		if detail == ScanDumps {
+			page.Dumps = append(page.Dumps, r.Bytes())
+		}
+	}
+	return page, r.Err()
+}
+
+func (x *Executor) scan(t *tenure, o *forward.Operation) {
+	x.sealAll()
+	s, request := t.leader.Slot(), wire.NewReader(o.Op)
+	cursor, detail := table.Position(request.Uint32()), ScanDetail(request.Byte())
+	var keys, dump []byte
+	env, seen, count := x.env(s), 0, 0
+	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
+		if key := r.Key(); key[0] == forward.UserSpace && r.Live() && register.Present(stored(s, key, r), env) {
+			count++
+			if detail != ScanCount {
+				keys = wire.AppendBytes(keys, key[1:])
+			}
+			if detail == ScanDumps {
+				dump = register.AppendSmallDump(dump[:0], stored(s, key, r), env)
+				keys = wire.AppendBytes(keys, dump)
+			}
+		}
+		seen++
+		return seen < x.Limits.PageRecords && len(keys) < x.Limits.PageBytes
+	})
+	r := x.openRound(t)
+	r.replies = append(binary.AppendUvarint(binary.AppendUvarint(r.replies, uint64(next)), uint64(count)), keys...)
+	x.rounds.await(r, o.From, len(keys))
+}

@@ -1,0 +1,116 @@
+package execute
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// This file collects what no client asks for again: expired values, old receipts
+// and emptied registers. The owner looks through its slots a little at each tick,
+// and each thing collected is a change like any other.
+
+const (
+	// tidyRest is the least time between two looks at one slot.
+	tidyRest = 2 * time.Second
+	// tidyChange is what a change counts toward Limits.TidyRecords.
+	tidyChange = 4
+)
+
+type tidier struct {
+	// next is when some slot is due, on the monotonic clock.
+	next    time.Duration
+	passing bool
+	// hand is an index among the known slots, and position how far that slot has been seen.
+	hand     int
+	position table.Position
+}
+
+func (x *Executor) tidyBy(t *tenure, at time.Duration) {
+	t.tidyAt, x.tidier.next = min(t.tidyAt, at), min(x.tidier.next, at)
+}
+
+func (x *Executor) tickTidy() {
+	pass, known := &x.tidier, x.Node.Known()
+	if !pass.passing && x.Clock.Now < pass.next || x.Disk.Backlogged() {
+		return
+	}
+	if !pass.passing {
+		*pass = tidier{next: timing.Never, passing: true}
+	}
+	for work := x.Limits.TidyRecords; work > 0; {
+		if pass.hand == len(known) {
+			pass.passing, pass.next = false, max(pass.next, x.Clock.Now+tidyRest/4)
+			return
+		}
+		switch t := x.tenure(known[pass.hand].ID()); {
+		case !t.leader.Serves():
+		case pass.position == 0 && t.tidyAt > x.Clock.Now:
+			x.tidyBy(t, t.tidyAt)
+		default:
+			work -= x.tidy(t, work)
+			if pass.position < table.End {
+				continue
+			}
+			if t.unswept {
+				t.unswept = false
+				t.leader.SweepTombstones()
+			}
+		}
+		pass.hand, pass.position = pass.hand+1, 0
+	}
+}
+
+// tidy goes on through a slot, and returns the work done.
+func (x *Executor) tidy(t *tenure, allowed int) (work int) {
+	s, pass := t.leader.Slot(), &x.tidier
+	if pass.position == 0 {
+		t.tidyAt = timing.Never
+	}
+	var due [][]byte
+	env, soonest := x.env(s), register.Never
+	pass.position = s.Registers().Walk(pass.position, table.End, func(r table.Record) bool {
+		work++
+		if !r.Live() {
+			t.unswept = true
+		} else if key := r.Key(); key[0] != paxos.HeaderSpace {
+			wait := register.Due(stored(s, key, r), env)
+			soonest = min(soonest, wait)
+			if wait <= 0 {
+				due, work = append(due, bytes.Clone(key)), work+tidyChange
+			}
+		}
+		return work < allowed
+	})
+	if soonest != register.Never {
+		x.tidyBy(t, x.Clock.Now+min(max(soonest, tidyRest), timing.Never/2))
+	}
+	x.collect(t, due)
+	return work + 1
+}
+
+// collect tidies registers, and removes those that are left empty. Those that the
+// slot's header does not yet cover go at the next look.
+func (x *Executor) collect(t *tenure, keys [][]byte) {
+	var needVersion uint64
+	var needHorizon int64
+	for _, key := range keys {
+		o := x.openKey(t, key)
+		o.register.Tidy()
+		version, horizon, empty := o.register.Removable()
+		if empty && t.leader.Remove(key, version, horizon) {
+			o.leader, t.unswept = nil, true
+			x.wakeWatches(t, key)
+			continue
+		}
+		x.seal(o)
+		if empty {
+			needVersion, needHorizon = max(needVersion, version), max(needHorizon, horizon)
+		}
+	}
+	t.leader.Cover(needVersion, needHorizon)
+}

@@ -1,0 +1,126 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// The first byte of a key says whose it is, so that no client can name a slot's
+// header or the cluster map.
+const (
+	UserSpace   = 'u'
+	SystemSpace = 's'
+)
+
+// Kind tells the engine how it may treat a request.
+type Kind uint8
+
+const (
+	// Read changes nothing, so it may be sent again.
+	Read Kind = iota
+	// Write has no id, so it is never sent again once it may have run.
+	Write
+	// WriteOnce has an id, so it may be sent again.
+	WriteOnce
+	// Watch is a read that the owner holds back, for at most Request.Hold,
+	// while the register keeps the version that the operation names.
+	Watch
+	// Scan lists one page of a slot's keys; see execute.AppendScanOp.
+	Scan
+)
+
+// Status says how a request ended.
+type Status uint8
+
+const (
+	// OK means that Request.Reply holds the answer.
+	OK Status = iota
+	// Unavailable means that no majority was reached, and that the request did
+	// not and will not take effect.
+	Unavailable
+	// Overloaded means that a limit was met, and that the request did not and
+	// will not take effect.
+	Overloaded
+	// Unknown means that the write may or may not take effect.
+	Unknown
+)
+
+// MaxHold bounds Request.Hold. A longer wait is a series of watches.
+const MaxHold = 500 * time.Millisecond
+
+// Request is one operation on one register. From Submit until it is done
+// it belongs to the engine; after that it may be used again.
+type Request struct {
+	Slot uint16
+	Kind Kind
+	// Key starts with its space. A Scan has none.
+	Key []byte
+	// Op is an operation as package register encodes it.
+	Op []byte
+	// Session is the same for requests of one connection, which take effect in
+	// order for each key. Zero asks for no order.
+	Session uint64
+	Hold    time.Duration
+	// Queued is how long the request had waited before Submit. It counts toward
+	// the deadline.
+	Queued time.Duration
+	// Context is the caller's own.
+	Context any
+
+	Status Status
+	// Reply is overwritten, reusing its capacity.
+	Reply []byte
+
+	transit transit
+}
+
+// Writes reports whether a request of this kind may change its register.
+func (k Kind) Writes() bool { return k == Write || k == WriteOnce }
+
+// WellFormed reports whether a request may have this kind and key.
+func WellFormed(k Kind, key []byte) bool {
+	return k == Scan || k < Scan && len(key) > 0 && len(key) <= table.MaxKey && (key[0] == UserSpace || key[0] == SystemSpace)
+}
+
+// transit is the router's part of a Request.
+type transit struct {
+	previous, next      *Request
+	submitted, deadline time.Duration
+	hash                table.Hash
+	// ticket is set while an answer is awaited.
+	ticket uint64
+	// doubtful says that some try may have run.
+	doubtful bool
+}
+
+// Operation is one try of a request, as its owner gets it.
+type Operation struct {
+	Slot uint16
+	// Epoch is the one under which it may run.
+	Epoch   uint32
+	Kind    Kind
+	Key, Op []byte
+	Hash    table.Hash
+	// ResentBy is the session of a request that may have been here before, or zero.
+	ResentBy uint64
+	// Deadline is when its sender gives up, on the monotonic clock.
+	Deadline time.Duration
+	From     Origin
+}
+
+// Origin is where a reply must go.
+type Origin struct {
+	Peer *quorum.Peer
+	// Session is that of the peer's link. No one awaits the reply once it has ended.
+	Session uint32
+	Ticket  uint64
+}
+
+// A ticket is a place in Router.sent and a count of tries, so that the answer to
+// an earlier try finds nothing.
+const ticketPlaceBits = 20
+
+// Try returns the number of the try, which rises with each that its sender makes.
+func (o Origin) Try() uint64 { return o.Ticket >> ticketPlaceBits }

@@ -1,0 +1,129 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file is the way of one try, to the owner and back.
+
+// send makes the next try of a request, at the route's owner.
+func (r *Router) send(rt *route, req *Request) {
+	if len(r.vacant) == 0 {
+		r.vacant, r.sent = append(r.vacant, len(r.sent)), append(r.sent, nil)
+	}
+	place := r.vacant[len(r.vacant)-1]
+	r.vacant, r.sent[place] = r.vacant[:len(r.vacant)-1], req
+	r.tries++
+	t := &req.transit
+	t.ticket = r.tries<<ticketPlaceBits | uint64(place)
+	rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
+	rt.inFlight++
+	var resentBy uint64
+	if t.doubtful {
+		resentBy = req.Session
+	}
+	if rt.owner == r.Links.Self() {
+		o := &r.operation
+		o.Slot, o.Epoch, o.Kind, o.Key, o.Op, o.Hash = req.Slot, rt.epoch, req.Kind, req.Key, req.Op, t.hash
+		o.ResentBy, o.Deadline, o.From = resentBy, t.deadline, Origin{Peer: rt.owner, Ticket: t.ticket}
+		r.Executor.Execute(o)
+		return
+	}
+	r.Links.NeedFor(rt.owner, briefInterest)
+	r.forward = msg.Forward{
+		Key: req.Key, Op: req.Op, Ticket: t.ticket, RequestKind: byte(req.Kind), ResentBy: resentBy,
+		Micros: uint32(max(t.deadline-r.Clock.Now, 0).Microseconds()),
+	}
+	r.Links.Send(rt.owner, req.Slot, rt.epoch, &r.forward)
+	r.Forwards++
+}
+
+// OnForward has another node's try run here. The time that it has lost on the way counts
+// against its deadline, so an owner that has been paused does not run what no one awaits.
+func (r *Router) OnForward(in *link.Inbound, e msg.Envelope, m *msg.Forward, hash table.Hash) error {
+	if !WellFormed(Kind(m.RequestKind), m.Key) {
+		return wire.ErrMalformed
+	}
+	if !in.Late {
+		r.operation = Operation{
+			Slot: e.Slot, Epoch: e.Epoch, Kind: Kind(m.RequestKind), Key: m.Key, Op: m.Op, Hash: hash, ResentBy: m.ResentBy,
+			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
+			From:     Origin{in.From, r.Links.Session(in.From), m.Ticket},
+		}
+		r.Executor.Execute(&r.operation)
+	}
+	return nil
+}
+
+// Awaited reports whether a reply could still reach its origin.
+func (r *Router) Awaited(to Origin) bool { return r.Links.Session(to.Peer) == to.Session }
+
+// Reply answers a try that was meant to run here.
+func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
+	r.reply.Ticket, r.reply.Outcome, r.reply.Reply = to.Ticket, how, reply
+	if to.Peer == r.Links.Self() {
+		r.OnReply(to.Peer, &r.reply)
+	} else if r.Awaited(to) {
+		r.Links.Send(to.Peer, 0, 0, &r.reply)
+	}
+}
+
+// OnReply takes an owner's answer to a try.
+func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
+	place := placeOf(m.Ticket)
+	if place >= len(r.sent) || r.sent[place] == nil || r.sent[place].transit.ticket != m.Ticket {
+		return
+	}
+	req := r.sent[place]
+	rt := r.route(req.Slot)
+	if rt.sentTo != from {
+		return
+	}
+	r.land(rt, req)
+	switch {
+	case m.Outcome == msg.Answered && req.transit.doubtful && register.Unsure(m.Reply):
+		// That reply says that the attempt did not run, but an earlier try may have.
+		r.fail(rt, req, Unknown)
+	case m.Outcome == msg.Answered:
+		req.Reply = append(req.Reply[:0], m.Reply...)
+		r.finish(rt, req, OK)
+	case m.Outcome == msg.Refused:
+		r.fail(rt, req, Overloaded)
+	default:
+		req.transit.doubtful = req.transit.doubtful || m.Outcome == msg.Interrupted
+		rt.unsent, rt.rewound = rt.first, true
+		r.ForgetOwner(req.Slot, rt.sentEpoch)
+	}
+	if rt.unsent != nil && rt.inFlight == 0 {
+		r.stir(rt)
+	}
+}
+
+func placeOf(ticket uint64) int { return int(ticket & (1<<ticketPlaceBits - 1)) }
+
+// land ends the wait for the answer to a request's try.
+func (r *Router) land(rt *route, req *Request) {
+	place := placeOf(req.transit.ticket)
+	r.sent[place], r.vacant = nil, append(r.vacant, place)
+	req.transit.ticket = 0
+	rt.inFlight--
+}
+
+// recall stops waiting for the answers of an owner that is gone.
+func (r *Router) recall(rt *route) {
+	for req := rt.first; req != nil; req = req.transit.next {
+		if req.transit.ticket != 0 {
+			r.land(rt, req)
+			req.transit.doubtful = true
+		}
+	}
+	rt.unsent, rt.rewound = rt.first, true
+	r.stir(rt)
+}

@@ -1,0 +1,120 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
+)
+
+// This file measures links. Frames carry stamps, which give the round trip, and that
+// tells how much of it is a queue.
+
+const (
+	// delayWindow is how long a delay must last to count. A shorter one is a hiccup.
+	delayWindow = 100 * time.Millisecond
+	// harmlessQueue is the standing queue that a busy but sound link may have.
+	harmlessQueue = 5 * time.Millisecond
+	// A link that has had at most restingFrames to send in a window adds to no queue,
+	// so any delay counts as its path. A queue that others keep full would then pass
+	// for a path too, so a path counts only up to longestBase.
+	restingFrames = 4
+	longestBase   = 100 * time.Millisecond
+	// A delay that has been steady for fewestSteady windows may be a longer path, and the
+	// pacing is lifted to find out. If it then rises, the next trial waits twice as long.
+	// If it holds for provenSteady more, it is the new base.
+	fewestSteady = 2
+	mostSteady   = 128
+	provenSteady = 30
+)
+
+// stamps is the size of a frame's two stamps: the sender's clock, and the last that
+// it had from the receiver plus the time since. Both wrap around, and 0 is none.
+const stamps = 4 + 4
+
+// delay is what a link's stamps have shown.
+type delay struct {
+	// theirs is the peer's last stamp less the time at which it came.
+	theirs  uint32
+	stamped bool
+	// least is the least round trip of the window that ends at windowEnd, and
+	// standing that of the two before it, or of this one if that is less.
+	least, previous, standing time.Duration
+	windowEnd                 time.Duration
+	// usual is a moving average of the round trips.
+	usual time.Duration
+	// base is the round trip without a queue, or 0 until one is known.
+	base time.Duration
+	// level is where the least round trip has stayed for steady windows. extraSteady is
+	// what failed trials have added to the wait for the next.
+	level               time.Duration
+	steady, extraSteady int
+	// demand counts the batches in this window that had mail for the peer.
+	demand int
+	// nextFrame is when a paced link may send again.
+	nextFrame time.Duration
+}
+
+func timestamp(clock *timing.Clock) uint32 { return uint32(clock.Now.Microseconds()) }
+
+func (d *delay) write(dst []byte, clock *timing.Clock) {
+	var echo uint32
+	if d.stamped {
+		echo = d.theirs + timestamp(clock)
+	}
+	binary.LittleEndian.PutUint32(dst, timestamp(clock))
+	binary.LittleEndian.PutUint32(dst[4:], echo)
+}
+
+// read takes in a frame's timestamps, and returns by how much its round trip exceeds the
+// base. A round trip counts up to longest.
+func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) (excess time.Duration) {
+	d.theirs, d.stamped = binary.LittleEndian.Uint32(src)-timestamp(clock), true
+	echo := binary.LittleEndian.Uint32(src[4:])
+	if echo == 0 {
+		return 0
+	}
+	trip := time.Duration(max(int32(timestamp(clock)-echo), 1)) * time.Microsecond
+	if clock.Awake >= d.windowEnd {
+		d.judgePath()
+		d.previous, d.least, d.windowEnd, d.demand = d.least, trip, clock.Awake+delayWindow, 0
+	}
+	d.least = min(d.least, trip)
+	d.usual += (min(trip, longest) - d.usual) / 16
+	d.standing = min(d.previous, d.least, longest)
+	if d.base == 0 || trip < d.base {
+		d.base = trip
+	}
+	return trip - d.base
+}
+
+// judgePath ends a window, and tells a longer path from a queue. A queue moves, and
+// grows when it is fed, and a path does neither.
+func (d *delay) judgePath() {
+	slack := d.level/8 + time.Millisecond
+	if (d.least-d.level).Abs() <= slack && d.usual <= d.level+4*slack {
+		d.steady++
+	} else {
+		if d.onTrial() && d.least > d.level {
+			d.extraSteady = min(2*d.extraSteady+fewestSteady, mostSteady)
+		}
+		d.level, d.steady = d.least, 0
+	}
+	if proven := d.steady >= fewestSteady+d.extraSteady+provenSteady; proven || d.demand <= restingFrames {
+		d.base = d.standing
+		if proven {
+			d.extraSteady = 0
+		}
+	}
+}
+
+func (d *delay) onTrial() bool {
+	return d.steady >= fewestSteady+d.extraSteady && d.level > d.base+harmlessQueue
+}
+
+func (d *delay) queue() time.Duration {
+	if d.onTrial() {
+		return 0
+	}
+	return max(d.standing-min(d.base, longestBase), 0)
+}

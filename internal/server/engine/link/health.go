@@ -1,0 +1,140 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file is what nodes tell each other of their condition, in every frame.
+
+type flags uint16
+
+const (
+	// flagListening asks for heartbeats.
+	flagListening flags = 1 << iota
+	// flagUnfit asks not to be given slots.
+	flagUnfit
+	flagStalled
+	flagDiskFull
+	flagMemoryFull
+	// flagCrowded asks for fewer and larger frames.
+	flagCrowded
+	// flagUnheard says that the receiver's frames do not arrive.
+	flagUnheard
+	flagSlow
+	// flagBrisk says that the next frame follows within briskHeartbeat.
+	flagBrisk
+
+	// lastingFlags change seldom enough to move slots by.
+	lastingFlags = flagUnfit | flagStalled | flagDiskFull
+)
+
+// Health is a node's own condition.
+type Health struct {
+	// Draining says that it is about to stop, and DiskFull that its disk is down to its reserve.
+	Draining, DiskFull bool
+	// MemoryFull and AtBrim say which bounds of limit.Memory it has reached.
+	MemoryFull, AtBrim bool
+	// Stalled says that its disk takes no writes, and Slow that commits take long.
+	Stalled, Slow bool
+}
+
+type health struct {
+	own Health
+	// isolated says that most neighbours are not heard; anyFull, that one has no room.
+	isolated, anyFull bool
+	jams              []quorum.NodeID
+}
+
+// SetHealth sets what the peers are told.
+func (s *Set) SetHealth(h Health) { s.own = h }
+
+// SetJams names the peers whose links cannot take what they have been sent.
+func (s *Set) SetJams(ids []quorum.NodeID) { s.jams = append(s.jams[:0], ids...) }
+
+// AnyJammed reports whether Jammed is true of any peer.
+func (s *Set) AnyJammed() bool { return len(s.jams) > 0 }
+
+// Jammed reports whether large messages to the peer should wait, so that the rest is not stuck behind.
+func (s *Set) Jammed(p *quorum.Peer) bool {
+	return s.AnyJammed() && slices.Contains(s.jams, cmp.Or(s.of(p).via, s.of(p)).ID)
+}
+
+// HasRoom reports whether the peer's link should be given a large request now.
+func (s *Set) HasRoom(p *quorum.Peer) bool { return !s.Jammed(p) && len(s.of(p).out) < largestFrame }
+
+func (s *Set) flagsFor(l *link) (f flags) {
+	set := func(flag flags, on bool) {
+		if on {
+			f |= flag
+		}
+	}
+	set(flagListening, s.listensTo(l))
+	set(flagUnfit, !s.Fit(s.self.Peer) || s.isolated)
+	set(flagStalled, s.own.Stalled)
+	set(flagDiskFull, s.own.DiskFull)
+	set(flagMemoryFull, s.own.MemoryFull)
+	set(flagCrowded, s.clock.Awake < s.congestion.crowdedUntil)
+	set(flagUnheard, s.unheard(l))
+	set(flagSlow, s.own.Slow)
+	set(flagBrisk, s.brisk(l) && s.gap(l) < briskHeartbeat)
+	return f
+}
+
+func (l *link) says(f flags) bool { return l.flags&f != 0 }
+
+func (s *Set) surveyNeighbours() {
+	balance := 0
+	s.anyFull = false
+	for _, l := range s.listed {
+		if l.neighbour && l.Alive {
+			balance++
+			s.anyFull = s.anyFull || l.says(flagDiskFull|flagMemoryFull)
+		} else if l.neighbour && !l.Lost {
+			balance--
+		}
+	}
+	s.isolated = balance < 0
+}
+
+// Retiring reports whether this node should own nothing.
+func (s *Set) Retiring() bool { return s.own.Draining || s.own.Stalled || s.own.DiskFull }
+
+// Fit reports whether a node could take a slot over.
+func (s *Set) Fit(p *quorum.Peer) bool {
+	if p == s.self.Peer {
+		return !s.Retiring() && !s.own.AtBrim
+	}
+	return p.Heard() && !s.of(p).says(flagUnheard|flagUnfit)
+}
+
+// Slow reports whether a node's disk has lately been slow.
+func (s *Set) Slow(p *quorum.Peer) bool {
+	if p == s.self.Peer {
+		return s.own.Slow
+	}
+	return s.of(p).says(flagSlow)
+}
+
+// Slower reports whether the peer's disk is slow and this node's is not.
+func (s *Set) Slower(p *quorum.Peer) bool { return s.Slow(p) && !s.own.Slow }
+
+// MayGiveTo reports whether the peer should be given a slot that this node could keep. A takeover
+// waits twice for the new owner's disk, so a slow one would hold up the slot's clients.
+func (s *Set) MayGiveTo(p *quorum.Peer) bool {
+	l := s.of(p)
+	return s.Fit(p) && s.clock.Awake-l.aliveAt >= l.probation && !s.Slower(p)
+}
+
+// DiskFull reports whether a node's disk is down to its reserve.
+func (s *Set) DiskFull(p *quorum.Peer) bool {
+	if p == s.self.Peer {
+		return s.own.DiskFull
+	}
+	return s.of(p).says(flagDiskFull)
+}
+
+// AnyFull reports whether this node's disk, or a neighbour's disk or memory, may be full.
+func (s *Set) AnyFull() bool { return s.own.DiskFull || s.anyFull }

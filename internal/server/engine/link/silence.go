@@ -1,0 +1,100 @@
+package link
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
+)
+
+// This file is the failure detector. It judges a silent peer in two steps.
+//
+// A suspect is still sent everything, and is cleared by its next frame. But its slots may
+// be taken over if a majority suspects it. Being wrong about that costs little, so it
+// happens soon. A peer that stays silent is lost: its answers are forgotten, and it must
+// be caught up in every slot.
+
+const (
+	// heartbeatAfter is a little under an idle tick, so that a node at rest sends all its heartbeats in one waking.
+	heartbeatAfter = 40 * time.Millisecond
+	// For briskLasts after a message to a neighbour, a node sends it a frame every briskHeartbeat.
+	briskHeartbeat = 10 * time.Millisecond
+	briskLasts     = 200 * time.Millisecond
+	// pauseHalfLife is how fast a peer's longest pause is forgotten.
+	pauseHalfLife = 5 * time.Second
+	// loseAfter leaves time for a resent packet, and yet to refuse requests at timing.CutOffAfter.
+	loseAfter = timing.CutOffAfter - timing.IdleTick
+	// unheardAfter is the silence after which a peer that is at rest is suspected, and one that is lost is told so.
+	unheardAfter = 200 * time.Millisecond
+)
+
+type silence struct {
+	// briskUntil is when this node's own heartbeats to the peer slow down again.
+	briskUntil time.Duration
+	// pause is the longest silence that the peer has come back from, as of pauseAt.
+	pause, pauseAt time.Duration
+}
+
+func (s *Set) brisk(l *link) bool { return s.clock.Awake < l.silence.briskUntil }
+
+func (s *Set) heartbeatDue(l *link) bool {
+	idle := s.clock.Awake - l.sentAt
+	// The last frame that said brisk is followed as soon as any other.
+	if l.sentAt < l.silence.briskUntil {
+		s.clock.TickBy(s.clock.Awake + timing.BusyTick)
+		return idle >= briskHeartbeat
+	}
+	return (s.needs(l) || s.clock.Awake < l.listensUntil) && idle >= heartbeatAfter
+}
+
+// noteSilence learns from a frame how long the peer's pauses can be.
+func (s *Set) noteSilence(l *link, next flags) {
+	now, q := s.clock.Awake, &l.silence
+	if next&flagBrisk != 0 {
+		s.clock.TickBy(now + timing.BusyTick)
+	}
+	if pause := now - l.usedAt; l.Alive && l.says(flagBrisk) && pause > q.longestPause(now) {
+		q.pause, q.pauseAt = pause, now
+	}
+}
+
+func (q *silence) longestPause(now time.Duration) time.Duration {
+	return q.pause >> ((now - q.pauseAt) / pauseHalfLife)
+}
+
+// patience is the silence after which the peer is suspected, on a link without delay.
+func (s *Set) patience(l *link) time.Duration {
+	if !l.says(flagBrisk) {
+		return unheardAfter
+	}
+	return min(max(s.limits.Suspicion, 2*l.silence.longestPause(s.clock.Awake)), unheardAfter)
+}
+
+func (s *Set) judgeSilence(l *link) {
+	// A slow network must not look like a failure.
+	total := s.clock.Awake - l.heardAt
+	silent := total - 4*max(l.delay.standing, s.congestion.recent)
+	switch {
+	case silent >= unheardAfter && (total >= loseAfter || !l.neighbour || l.via != nil):
+		s.lose(l, Silenced)
+		if l.via != nil && s.needs(l) {
+			s.failTunnel(l)
+		}
+	case l.Suspect:
+	case silent >= s.patience(l):
+		l.Suspect = true
+		s.emit(Suspected, l)
+	case l.says(flagBrisk):
+		s.clock.TickBy(s.clock.Awake + timing.BusyTick)
+	}
+}
+
+// overdue reports whether a neighbour has been silent for so long that its link may be cut.
+func (s *Set) overdue(l *link) bool {
+	return l.neighbour && (!l.Alive || l.Suspect && s.clock.Awake-l.heardAt >= unheardAfter)
+}
+
+// unheard reports whether to tell the peer that its frames do not arrive. Any frame ends
+// that, also one that says the same, so two nodes cannot keep each other waiting.
+func (s *Set) unheard(l *link) bool {
+	return s.overdue(l) && s.clock.Awake-l.usedAt >= unheardAfter
+}

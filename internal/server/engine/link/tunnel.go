@@ -1,0 +1,237 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A tunnel is a link through a relay. It carries the same frames as a direct link,
+// and keeps the same contract by numbering them and ending at the first gap. Nodes
+// of a large cluster forward through tunnels, and any two nodes use one while they
+// cannot reach each other. A direct link always replaces it.
+
+const (
+	// knockEvery is the wait for a welcome, which doubles up to slowestKnock.
+	knockEvery   = 50 * time.Millisecond
+	slowestKnock = 400 * time.Millisecond
+	// headStart is how long only the preferred kind of link is tried.
+	headStart = 500 * time.Millisecond
+	// calmQueue is the congestion up to which a silent link is taken for a cut one.
+	calmQueue = 4 * harmlessQueue
+	// staleAfter is the silence after which a tunnel is not trusted with a new
+	// request, since its relay or far end may have gone unnoticed.
+	staleAfter = 5 * time.Second
+)
+
+// step is a packet's first byte. The tunnel's id follows, then the fields named here.
+type step byte
+
+const (
+	knock   step = iota // incarnation, run
+	welcome             // incarnation, run
+	carry               // number, frame
+	hangUp              // nothing
+	broken              // nothing, and no id: it is the relay's own word
+)
+
+type tunnel struct {
+	id             uint64
+	sent, received uint64
+
+	// offer is the id in this node's knocks, which it has sent since knockingSince.
+	offer                  uint64
+	knocks, turn           int
+	knockAt, knockingSince time.Duration
+}
+
+// packet is a relayed message that awaits the end of the frame that it came in.
+type packet struct {
+	from, via *link
+	body      wire.Reader
+}
+
+// reach tries for a link to a peer. If that is only forwarded to, the roster's relays go
+// first, and otherwise a direct link does. Later any neighbour may relay, and at
+// once if there is a direct link, which must have gone silent.
+func (s *Set) reach(l *link) {
+	t := &l.tunnel
+	if l.Lost {
+		return
+	}
+	if t.offer == 0 || s.clock.Awake-t.knockAt >= slowestKnock {
+		t.offer, t.knocks, t.knockAt, t.knockingSince = s.newTunnelID(), 0, s.clock.Awake, s.clock.Awake
+	}
+	corners, count := s.roster.corners(s.self.ID, l.ID)
+	switch {
+	case l.up || s.clock.Awake-t.knockingSince >= headStart:
+		s.dialDirect(l)
+		if s.clock.Awake >= t.knockAt {
+			s.knock(l, s.nextBystander(l))
+		}
+	case count == 0 || s.concerns(l):
+		s.dialDirect(l)
+		t.knockAt = s.clock.Awake
+	case s.clock.Awake >= t.knockAt:
+		s.knock(l, s.of(s.Peer(corners[(t.turn+t.knocks)%count])))
+	}
+}
+
+func (s *Set) newTunnelID() uint64 { return s.random.Uint64() | 1 }
+
+func (s *Set) knock(l, via *link) {
+	t := &l.tunnel
+	if knockEvery<<t.knocks > slowestKnock {
+		t.offer = s.newTunnelID() // The welcome to the last may be lost, and is not repeated.
+	}
+	t.knockAt = s.clock.Awake + min(knockEvery<<t.knocks, slowestKnock)
+	t.knocks = (t.knocks + 1) % 8
+	if via != nil {
+		s.greet(l, via, knock, t.offer)
+	}
+}
+
+// beginPacket starts a packet in scratch space.
+func (s *Set) beginPacket(kind step, id uint64) []byte {
+	return binary.LittleEndian.AppendUint64(append(trimmed(s.body), byte(kind)), id)
+}
+
+func (s *Set) sendPacket(to, via *link, body []byte) {
+	s.body = body
+	s.message = (&msg.Packet{Far: to.ID, Data: body}).Append(msg.Envelope{Kind: msg.KindRelay}.Append(trimmed(s.message)))
+	s.sendDirect(via, s.message)
+}
+
+func (s *Set) greet(l, via *link, kind step, id uint64) {
+	body := binary.LittleEndian.AppendUint64(s.beginPacket(kind, id), s.self.Incarnation)
+	s.sendPacket(l, via, binary.LittleEndian.AppendUint64(body, s.self.run))
+}
+
+func (s *Set) sendThroughTunnel(l *link, frame []byte) {
+	t := &l.tunnel
+	t.sent++
+	s.sendPacket(l, l.via, wire.AppendBytes(binary.AppendUvarint(s.beginPacket(carry, t.id), t.sent), frame))
+}
+
+func (s *Set) closeTunnel(l *link) {
+	s.sendHangUp(l)
+	s.unlink(l)
+}
+
+// CloseTunnel ends a tunnel that has brought a malformed message.
+func (s *Set) CloseTunnel(p *quorum.Peer) {
+	if l := s.of(p); l.via != nil {
+		s.closeTunnel(l)
+	}
+}
+
+// sendHangUp spares the far end the wait for silence.
+func (s *Set) sendHangUp(l *link) {
+	if l.via.direct() {
+		s.sendPacket(l, l.via, s.beginPacket(hangUp, l.tunnel.id))
+	}
+}
+
+// failTunnel makes the next tunnel try another relay first.
+func (s *Set) failTunnel(l *link) {
+	l.tunnel.turn++
+	s.closeTunnel(l)
+}
+
+// failTunnelsThrough leaves idle tunnels alone, which have lost nothing.
+func (s *Set) failTunnelsThrough(relay *link) {
+	for _, l := range s.listed {
+		if l.via == relay {
+			s.failTunnel(l)
+		}
+	}
+}
+
+// OnRelayed keeps a packet for OpenPacket.
+func (s *Set) OnRelayed(from *quorum.Peer, m *msg.Relayed) {
+	if via := s.of(from); m.Far != 0 && m.Far != s.self.ID && via.direct() {
+		s.packets = append(s.packets, packet{s.of(s.Peer(m.Far)), via, wire.NewReader(m.Data)})
+	}
+}
+
+// OpenPacket handles the next packet of the frame that has just been dealt with, and
+// returns its messages, if any. A bad one is no fault of the relay's, and counts as lost.
+func (s *Set) OpenPacket() (in Inbound, found bool) {
+	if s.opened == len(s.packets) {
+		clear(s.packets)
+		s.packets, s.opened = s.packets[:0], 0
+		return Inbound{}, false
+	}
+	k := &s.packets[s.opened]
+	s.opened++
+	// A tunnel is not wanted while a direct link works, as far as this end knows.
+	if k.from.Lost || k.from == k.via || k.from.direct() && !s.overdue(k.from) {
+		return Inbound{}, true
+	}
+	return s.openPacket(k.from, k.via, &k.body), true
+}
+
+func (s *Set) openPacket(l, via *link, r *wire.Reader) Inbound {
+	kind, id := step(r.Byte()), r.Uint64()
+	current := l.via != nil && l.tunnel.id == id
+	switch {
+	case r.Err() != nil:
+	case kind == knock || kind == welcome:
+		incarnation, run := r.Uint64(), r.Uint64()
+		if r.Err() == nil && !current && s.admitsTunnel(l, via, kind, id) {
+			s.openTunnel(l, via, kind, id, incarnation, run)
+		}
+	case kind == hangUp && current:
+		s.unlink(l)
+	case kind == broken && l.via == via:
+		s.failTunnel(l)
+	case kind == carry && current && l.via == via:
+		return s.receiveThroughTunnel(l, r)
+	case kind == carry:
+		s.sendPacket(l, via, s.beginPacket(hangUp, id))
+	}
+	return Inbound{}
+}
+
+func (s *Set) admitsTunnel(l, via *link, kind step, id uint64) bool {
+	if kind == knock {
+		// If the relay is new, this node may just have come back, and a direct link is near.
+		return !via.says(flagUnheard) && (!l.neighbour || s.clock.Awake-via.aliveAt >= headStart)
+	}
+	// When knocks cross, both ends settle on that of the lower node.
+	return id != 0 && id == l.tunnel.offer && (l.via == nil || s.self.ID < l.ID)
+}
+
+func (s *Set) openTunnel(l, via *link, kind step, id, incarnation, run uint64) {
+	t := &l.tunnel
+	if l.direct() {
+		s.Output.HangUp = append(s.Output.HangUp, l.ID)
+	}
+	s.unlink(l)
+	if kind == knock {
+		s.greet(l, via, welcome, id)
+	} else {
+		t.offer = 0
+	}
+	t.id, t.sent, t.received = id, 0, 0
+	l.via = via
+	s.connect(l, incarnation, run)
+}
+
+func (s *Set) receiveThroughTunnel(l *link, r *wire.Reader) Inbound {
+	number, frame := r.Uvarint(), r.Bytes()
+	if r.Err() != nil || number <= l.tunnel.received {
+		return Inbound{}
+	}
+	l.tunnel.received++
+	if number == l.tunnel.received {
+		if in, err := s.openFrame(l, frame); err == nil {
+			return in
+		}
+	}
+	s.closeTunnel(l)
+	return Inbound{}
+}

@@ -1,0 +1,262 @@
+// Package rebalance takes a node's slots toward the placement. A lap over all slots marks
+// those that are out of place, and their moves and hand-overs then take turns.
+package rebalance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/elect"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/repair"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+const (
+	// stepEvery is the time between two steps of the work.
+	stepEvery = timing.BusyTick
+	// lapStep is the slots that a busy node looks at in one step. All 16,384 would
+	// hold its clients up for 5 ms.
+	lapStep = 512
+	// shortestTenure gives the nodes time to agree on the placement, so that they
+	// do not pass a slot back and forth.
+	shortestTenure = time.Second
+	// lapAgainAfter is the wait before slots that could not move are looked at again.
+	lapAgainAfter = 250 * time.Millisecond
+)
+
+// Parts are what a Balancer works with.
+type Parts struct {
+	Node      *paxos.Node
+	Links     *link.Set
+	Elections *elect.Elections
+	Repair    *repair.Scheduler
+	Clock     *timing.Clock
+	Limits    *limit.Limits
+	Placement quorum.Placement
+}
+
+// Balancer starts the moves and hand-overs of the slots that a node owns.
+type Balancer struct {
+	Parts
+	tenures dense.Map[tenure]
+	next    time.Duration
+	// lapAt is when the next lap starts. The one under way has lapLeft slots to go,
+	// from index hand among the known slots.
+	lapAt              time.Duration
+	lapLeft, hand      int
+	toMove, toHandOver slotQueue
+	// placedAt is when the placement last changed.
+	placedAt time.Duration
+	moving   []*paxos.Leader
+	pace     pace
+	strays   strays
+}
+
+type tenure struct{ startedAt, signpostedAt time.Duration }
+
+// New returns a balancer.
+func New(parts Parts) *Balancer { return &Balancer{Parts: parts, pace: pace{clock: parts.Clock}} }
+
+// Serving notes the start of a tenure.
+func (b *Balancer) Serving(s *paxos.Slot) {
+	*b.tenures.At(int(s.ID())) = tenure{startedAt: b.Clock.Awake}
+	b.lapBy(b.Clock.Awake + lapAgainAfter)
+}
+
+// Replaced notes a new placement.
+func (b *Balancer) Replaced() {
+	b.placedAt, b.strays.possible = b.Clock.Awake, true
+	b.LookSoon()
+}
+
+// HeaderChanged notes that some slot has other members.
+func (b *Balancer) HeaderChanged() { b.strays.possible = true }
+
+// LookSoon starts a lap, as something has changed that may let slots move.
+func (b *Balancer) LookSoon() { b.lapBy(b.Clock.Awake) }
+
+func (b *Balancer) lapBy(at time.Duration) {
+	b.lapAt, b.next = min(b.lapAt, at), min(b.next, max(at, b.Clock.Awake+stepEvery))
+	b.Clock.TickBy(b.next)
+}
+
+// Tick takes the next step if it is due. Operations counts all that this node has run.
+func (b *Balancer) Tick(operations uint64) {
+	b.pace.measure(operations, b.Node.Stats.OwnedSlots)
+	b.tickStrays()
+	if b.Clock.Awake >= b.next {
+		b.step()
+	}
+	b.Clock.TickBy(b.next)
+}
+
+func (b *Balancer) step() {
+	b.moving = slices.DeleteFunc(b.moving, func(l *paxos.Leader) bool { return !l.Moving() })
+	most := lapStep
+	if !b.paced() {
+		most = keyslot.Count
+	}
+	b.markMisplaced(most)
+	b.startHandOvers(most)
+	for ; most > 0 && b.toMove.count > 0 && b.mayStartMove(); most-- {
+		b.redirect(b.Node.Slot(b.toMove.take()))
+	}
+	b.next = b.lapAt
+	if b.lapLeft+b.toMove.count+b.toHandOver.count > 0 {
+		b.next = b.Clock.Awake + stepEvery
+	}
+}
+
+// paced reports whether work is spread over time, for the sake of clients.
+func (b *Balancer) paced() bool { return b.pace.applies() && !b.Links.Retiring() }
+
+func (b *Balancer) mayStartMove() bool {
+	return len(b.moving) < b.Limits.Moves && (!b.paced() || len(b.moving) < busyMoves && b.pace.allows())
+}
+
+// markMisplaced goes on with the lap. A slot that cannot go on when its turn comes
+// is marked again by the next.
+func (b *Balancer) markMisplaced(most int) {
+	known := b.Node.Known()
+	if b.Clock.Awake >= b.lapAt {
+		b.lapAt, b.lapLeft = timing.Never, len(known)
+	}
+	for range min(most, b.lapLeft) {
+		b.lapLeft, b.hand = b.lapLeft-1, (b.hand+1)%len(known)
+		s := known[b.hand]
+		if !s.Leader().Serves() || b.inPlace(s) {
+			continue
+		}
+		b.lapBy(b.Clock.Awake + lapAgainAfter)
+		b.signpost(s)
+		b.hurryIfShort(s)
+		switch {
+		case b.Links.Retiring() || s.Header().Is(b.Placement(s.ID())):
+			b.toHandOver.add(s.ID())
+		case s.Leader().Moving():
+			b.redirect(s)
+		default:
+			b.toMove.add(s.ID())
+		}
+	}
+}
+
+// hurryIfShort lifts the pace for a slot whose move replaces a member that has just
+// died. After a longer absence, some seconds more add little to the risk.
+func (b *Balancer) hurryIfShort(s *paxos.Slot) {
+	for _, m := range s.Header().Members {
+		p := m.Peer
+		if !p.Alive && m.Roles != 0 && b.Clock.Awake-b.Links.HeardAt(p) < freshLoss && !slices.Contains(b.Placement(s.ID()), p.ID) {
+			b.pace.hurryUntil = b.Clock.Awake + 2*lapAgainAfter
+		}
+	}
+}
+
+func (b *Balancer) startHandOvers(most int) {
+	room := max(1, b.Limits.Moves/2)
+	if !b.Links.Retiring() {
+		if b.Clock.Awake < b.pace.hurryUntil {
+			return // A node that is being filled at full speed would keep its clients waiting.
+		}
+		room = max(1, room/4) // They all go to a node that has just come back.
+	}
+	for ; most > 0 && room > 0 && b.toHandOver.count > 0 && (!b.paced() || b.pace.allows()); most-- {
+		if b.redirect(b.Node.Slot(b.toHandOver.take())) {
+			room--
+			b.spend(handoverGap)
+		}
+	}
+}
+
+func (b *Balancer) spend(cost time.Duration) {
+	if b.paced() {
+		b.pace.spend(cost)
+	}
+}
+
+// signpost tells the nodes that should hold a slot, and do not yet, who owns it.
+// Others look for it there, and its turn to move may be a long way off.
+func (b *Balancer) signpost(s *paxos.Slot) {
+	t := b.tenures.At(int(s.ID()))
+	for _, id := range b.Placement(s.ID()) {
+		p := b.Links.Peer(id)
+		if s.Header().Has(p) {
+			continue
+		}
+		b.Links.Need(p)
+		if p.Alive && t.signpostedAt <= max(b.Links.AliveAt(p), b.placedAt) {
+			s.Leader().Announce(p)
+		}
+	}
+	t.signpostedAt = b.Clock.Awake
+}
+
+func (b *Balancer) inPlace(s *paxos.Slot) bool {
+	wanted := b.Placement(s.ID())
+	return !b.Links.Retiring() && (len(wanted) == 0 || wanted[0] == b.Links.Self().ID && s.Header().Is(wanted))
+}
+
+// redirect starts what a slot that is out of place needs next, and reports whether that is a hand-over.
+func (b *Balancer) redirect(s *paxos.Slot) bool {
+	l, h, wanted := s.Leader(), s.Header(), b.Placement(s.ID())
+	retiring := b.Links.Retiring()
+	switch {
+	case !l.Serves() || b.inPlace(s):
+		return false
+	case !l.HeaderChosen() || h.Joint() || !h.Votes(b.Links.Self()):
+		return false
+	case retiring:
+	case b.Clock.Awake-b.tenures.At(int(s.ID())).startedAt < shortestTenure:
+		return false
+	case !h.Is(wanted):
+		b.move(l, wanted)
+		return false
+	}
+	p := b.Successor(l)
+	if p == nil || !retiring && (p.ID != wanted[0] || !b.Links.MayGiveTo(p)) {
+		return false
+	}
+	l.HandOver(p)
+	return true
+}
+
+func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
+	if l.Moving() {
+		l.MoveTo(wanted)
+		return
+	}
+	if !b.mayStartMove() {
+		return
+	}
+	h := l.Slot().Header()
+	members := len(h.Members)
+	l.MoveTo(wanted)
+	if l.Moving() {
+		b.moving = append(b.moving, l)
+		// The slot is taken to be of this node's average size.
+		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
+		b.spend(b.pace.moveCost(b.toMove.count, copied))
+	}
+}
+
+// Successor returns the best other member that could own the slot at once, or nil.
+func (b *Balancer) Successor(l *paxos.Leader) (best *quorum.Peer) {
+	var bestClaim uint64
+	members := l.Slot().Header().Members
+	for i := range members {
+		m, f := &members[i], l.Follower(members[i].Peer)
+		if m.Peer == b.Links.Self() || m.Roles != quorum.InBoth || !b.Links.Fit(m.Peer) || !f.Trusted {
+			continue
+		}
+		if claim := b.Elections.Claim(l.Slot(), m); claim >= bestClaim && (f.State == paxos.Current || b.Repair.Spared(l, m.Peer)) {
+			best, bestClaim = m.Peer, claim
+		}
+	}
+	return best
+}

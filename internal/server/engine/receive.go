@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"fmt"
+
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// Most of the engine's time would go to waiting for memory, one miss after another, since
+// each input is for another slot and register. So inputs are taken in groups, and what a
+// group will need is prefetched first.
+
+// groupSize is enough to keep the memory busy, and little enough to stay cached.
+const groupSize = 32
+
+// inbox is scratch space for one group.
+type inbox struct {
+	decoder  *msg.Decoder
+	messages [groupSize]message
+	hashes   [groupSize]table.Hash
+	targets  []table.Target
+	// running are the slots in which an operation may be about to run.
+	running []*paxos.Slot
+}
+
+// message is one whose envelope has been read.
+type message struct {
+	msg.Envelope
+	body wire.Reader
+}
+
+// Submit takes a request, which comes back in Ready.Done within a second.
+func (n *Node) Submit(r *Request) {
+	n.router.Submit(r, table.HashOf(r.Key))
+	n.settle()
+}
+
+// SubmitAll is Submit for each request in turn, but faster.
+func (n *Node) SubmitAll(requests []*Request) {
+	for len(requests) > 0 {
+		group := requests[:min(len(requests), groupSize)]
+		for i, r := range group {
+			n.inbox.hashes[i] = table.HashOf(r.Key)
+			n.router.Prefetch(r.Slot % Slots)
+			n.expect(r.Slot, n.inbox.hashes[i], true)
+		}
+		n.prefetch()
+		for i, r := range group {
+			n.router.Submit(r, n.inbox.hashes[i])
+		}
+		n.settle()
+		requests = requests[len(group):]
+	}
+}
+
+// expect notes that the group concerns a register, and whether an operation on it may run here.
+func (n *Node) expect(slot uint16, hash table.Hash, runs bool) {
+	s := n.paxos.Slot(slot)
+	if s == nil {
+		return
+	}
+	s.Prefetch()
+	n.inbox.targets = append(n.inbox.targets, table.Target{Slot: s.Registers(), Hash: hash})
+	if runs {
+		s.PrefetchRoles()
+		n.executor.Prefetch(slot)
+		n.inbox.running = append(n.inbox.running, s)
+	}
+}
+
+func (n *Node) prefetch() {
+	in := &n.inbox
+	if len(in.targets) > 1 {
+		n.paxos.Table.Warm(in.targets)
+		for _, s := range in.running {
+			if l := s.Leader(); l != nil {
+				l.Prefetch()
+			}
+		}
+	}
+	in.targets, in.running = in.targets[:0], in.running[:0]
+}
+
+// Receive handles a frame from a peer, and keeps no reference to it. After an
+// error the caller should close the link.
+func (n *Node) Receive(from NodeID, frame []byte) error {
+	in, err := n.links.Receive(from, frame)
+	if err == nil {
+		err = n.receive(&in)
+	}
+	for {
+		tunnelled, found := n.links.OpenPacket()
+		if !found {
+			return err
+		}
+		if n.receive(&tunnelled) != nil {
+			n.links.CloseTunnel(tunnelled.From)
+			n.settle()
+		}
+	}
+}
+
+// receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
+func (n *Node) receiveOwn() bool {
+	in := n.links.TakeOwn()
+	if err := n.receive(&in); err != nil {
+		panic(fmt.Sprintf("engine: own message: %v", err))
+	}
+	return len(in.Messages) > 0
+}
+
+func (n *Node) receive(in *link.Inbound) error {
+	n.settle()
+	defer n.settle()
+	n.paxos.BeginFrame()
+	for frame := wire.NewReader(in.Messages); frame.Len() > 0; {
+		group := n.readGroup(&frame)
+		if frame.Err() != nil {
+			return frame.Err()
+		}
+		for i := range group {
+			m := &group[i]
+			if err := n.handle(in, m, n.inbox.hashes[i]); err != nil {
+				return fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
+			}
+			if n.unsettled() {
+				n.settle()
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) readGroup(frame *wire.Reader) []message {
+	count := 0
+	for ; frame.Len() > 0 && count < groupSize; count++ {
+		m := &n.inbox.messages[count]
+		m.body = wire.NewReader(frame.Bytes())
+		m.Envelope = msg.ReadEnvelope(&m.body)
+		if m.body.Err() != nil {
+			frame.Fail()
+		}
+		if key := msg.PeekKey(m.Kind, m.body); key != nil {
+			n.inbox.hashes[count] = table.HashOf(key)
+			n.expect(m.Slot, n.inbox.hashes[count], m.Kind == msg.KindForward)
+		} else if s := n.paxos.Slot(m.Slot); s != nil {
+			s.Prefetch()
+		}
+	}
+	n.prefetch()
+	return n.inbox.messages[:count]
+}
+
+// handle gives a message to the part that it is for. Hash is that of its key, if it has one.
+func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
+	body, err := n.inbox.decoder.Body(m.Kind, &m.body)
+	if err != nil {
+		return err
+	}
+	switch body := body.(type) {
+	case *msg.Accept:
+		body.Hash = hash
+	case *msg.Forward:
+		return n.router.OnForward(in, m.Envelope, body, hash)
+	case *msg.Reply:
+		n.router.OnReply(in.From, body)
+		return nil
+	case *msg.Warning:
+		if !forward.WellFormed(WriteOnce, body.Key) {
+			return wire.ErrMalformed
+		}
+		n.executor.Heed(in.From, m.Slot, m.Epoch, body)
+	case *msg.Relay:
+		n.links.OnRelay(in.From, body)
+	case *msg.Relayed:
+		n.links.OnRelayed(in.From, body)
+	case *msg.Who:
+		n.router.OnWho(in.From, m.Slot)
+	case *msg.CutOff:
+		if !in.Late {
+			n.router.OnCutOff(in.From, m.Slot)
+		}
+	case *msg.Owns:
+		if in.Late || body.Owner == 0 || body.Owner == n.cfg.ID {
+			return nil
+		}
+		n.router.LearnOwner(m.Slot, n.peers.Peer(body.Owner), m.Epoch, in.From)
+	case *msg.Resign:
+		// The sender may be a candidate that lost this very epoch to another.
+		if n.router.Owner(m.Slot) == in.From {
+			n.router.ForgetOwner(m.Slot, m.Epoch)
+		}
+	case *msg.Verdict:
+		if in.Late {
+			return nil
+		}
+	}
+	return n.paxos.Step(in.From, m.Envelope, body) // It ignores the kinds that are not its own.
+}

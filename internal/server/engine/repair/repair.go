@@ -1,0 +1,275 @@
+// Package repair decides when an owner catches its members up, and how fast. It also leaves
+// members out of large changes, and ends a tenure whose majority has stopped answering.
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+const (
+	// retryAfter is the wait after a member has refused a catch-up.
+	retryAfter = 100 * time.Millisecond
+	// retryFullAfter is that for one with no room. It is tried again, because a catch-up also brings it the deletions.
+	retryFullAfter = 5 * time.Second
+	// startsInBatch keeps the listings of many catch-ups from all coming in one batch.
+	startsInBatch = 8
+	// tickEvery is as fine as any timer here. Under load thousands of tenures are busy.
+	tickEvery = recallAfter / 2
+)
+
+// job is one member's catch-up in one slot.
+type job struct {
+	leader *paxos.Leader
+	peer   *quorum.Peer
+	state  state
+	// dueAt is when a job that rests or is spared is queued, and when one that runs is begun again.
+	dueAt time.Duration
+	timed bool
+	// urgent says that the slot's majority needs the member. Such a job does not take turns.
+	urgent bool
+	// charged is what its last page takes of the peer's window.
+	charged int
+	// excusedUntil is set if the member is behind only because it was spared.
+	excusedUntil time.Duration
+}
+
+type state byte
+
+const (
+	ended state = iota
+	resting
+	spared
+	// queued jobs start when the peer has room for another.
+	queued
+	running
+	// paused jobs send their next page when the peer's window has room.
+	paused
+)
+
+// window is the catch-ups of one peer. Its queues may hold jobs that have moved on.
+type window struct {
+	peer           *quorum.Peer
+	queued, paused fifo.Queue[*job]
+	// running counts the jobs that run or are paused, and charged their bytes.
+	running, charged int
+	listed           bool
+}
+
+// Scheduler has the catch-ups of the slots that a node owns.
+type Scheduler struct {
+	links  *link.Set
+	clock  *timing.Clock
+	limits *limit.Limits
+
+	jobs    dense.Map[[]*job]
+	windows dense.Map[window]
+	// waiting are the windows with something queued, and timed the jobs that may be due.
+	waiting  []*window
+	timed    []*job
+	busy     []busyTenure
+	nextTick time.Duration
+}
+
+// New returns a scheduler with nothing to do.
+func New(links *link.Set, clock *timing.Clock, limits *limit.Limits) *Scheduler {
+	return &Scheduler{links: links, clock: clock, limits: limits}
+}
+
+// Handle acts on an event of a tenure.
+func (r *Scheduler) Handle(e *paxos.Event) {
+	l := e.Leader
+	if e.Kind == paxos.Deposed {
+		r.endJobs(e.Slot.ID(), func(j *job) bool { return j.leader == l })
+	}
+	if l.Ended() {
+		return
+	}
+	switch e.Kind {
+	case paxos.Elected:
+		for _, m := range e.Slot.Header().Members {
+			if m.Peer != r.links.Self() && m.Present() {
+				r.start(r.jobFor(l, m.Peer), true)
+			} else if m.Peer != r.links.Self() && m.Peer.Alive {
+				r.queue(r.jobFor(l, m.Peer))
+			}
+		}
+	case paxos.Busy:
+		r.watch(l)
+	case paxos.Lagging:
+		r.lagging(l, e.Peer, e.Reason)
+	case paxos.PageDue:
+		r.pageDue(r.find(l, e.Peer))
+	case paxos.CatchUpEnded:
+		r.endJobs(e.Slot.ID(), func(j *job) bool { return j.peer == e.Peer })
+	}
+}
+
+func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
+	chosen, _ := l.Progress()
+	switch {
+	case !p.Alive:
+	case why != paxos.Refused:
+		r.queue(r.jobFor(l, p))
+	case p.MemoryFull && chosen > 0:
+		r.rest(r.jobFor(l, p), resting, retryFullAfter)
+	default:
+		r.rest(r.jobFor(l, p), resting, retryAfter)
+	}
+}
+
+// PeerLost ends a peer's catch-ups in these slots. Any member that was spared may be needed in its place.
+func (r *Scheduler) PeerLost(p *quorum.Peer, slots []*paxos.Slot) {
+	for _, s := range slots {
+		if l := s.Leader(); l != nil {
+			r.endJobs(s.ID(), func(j *job) bool { return j.peer == p })
+			r.recallSpared(l)
+		}
+	}
+}
+
+func (r *Scheduler) jobsOf(l *paxos.Leader) *[]*job { return r.jobs.At(int(l.Slot().ID())) }
+
+func (r *Scheduler) find(l *paxos.Leader, p *quorum.Peer) *job {
+	for _, j := range *r.jobsOf(l) {
+		if j.leader == l && j.peer == p {
+			return j
+		}
+	}
+	return nil
+}
+
+func (r *Scheduler) jobFor(l *paxos.Leader, p *quorum.Peer) *job {
+	j := r.find(l, p)
+	if j == nil {
+		j = &job{leader: l, peer: p}
+		*r.jobsOf(l) = append(*r.jobsOf(l), j)
+	}
+	return j
+}
+
+func (r *Scheduler) endJobs(slot uint16, ends func(*job) bool) {
+	jobs := r.jobs.At(int(slot))
+	*jobs = slices.DeleteFunc(*jobs, func(j *job) bool {
+		if ends(j) {
+			r.become(j, ended)
+		}
+		return j.state == ended
+	})
+}
+
+func (s state) underWay() bool { return s == running || s == paused }
+
+// become gives back what the job takes of its window, which it returns.
+func (r *Scheduler) become(j *job, next state) *window {
+	w := r.windows.At(j.peer.Index)
+	if j.state.underWay() {
+		w.running--
+	}
+	if next.underWay() {
+		w.running++
+	}
+	w.peer, w.charged = j.peer, w.charged-j.charged
+	j.state, j.charged = next, 0
+	if (next == queued || next == paused) && !w.listed {
+		w.listed, r.waiting = true, append(r.waiting, w)
+	}
+	return w
+}
+
+func (r *Scheduler) queue(j *job) {
+	if j.state != queued {
+		r.become(j, queued).queued.Push(j)
+	}
+}
+
+func (r *Scheduler) rest(j *job, as state, wait time.Duration) {
+	r.become(j, as)
+	j.dueAt = r.clock.Awake + wait
+	if !j.timed {
+		j.timed, r.timed = true, append(r.timed, j)
+		r.clock.TickBy(r.nextTick)
+	}
+}
+
+func (r *Scheduler) start(j *job, urgent bool) {
+	if j.leader.Ended() || !j.leader.Slot().Header().Has(j.peer) {
+		return // The event that ends the job is on its way.
+	}
+	r.rest(j, running, timing.GiveUpAfter)
+	j.urgent = urgent
+	j.leader.CatchUp(j.peer, !urgent)
+}
+
+func (r *Scheduler) pageDue(j *job) {
+	if j == nil || !j.state.underWay() {
+		return
+	}
+	r.noteProgress(j.leader)
+	w := r.become(j, running)
+	if !j.urgent && (w.paused.Len() > 0 || w.charged >= r.limits.CatchUpBytes) {
+		r.become(j, paused).paused.Push(j)
+		return
+	}
+	r.offer(j, w)
+}
+
+func (r *Scheduler) offer(j *job, w *window) {
+	r.rest(j, running, timing.GiveUpAfter)
+	size := j.leader.Offer(j.peer)
+	if !j.urgent { // Urgent pages could fill the window for good.
+		j.charged, w.charged = size, w.charged+size
+	}
+}
+
+// Pump sends the pages and starts the catch-ups for which peers have room.
+func (r *Scheduler) Pump() {
+	r.waiting = slices.DeleteFunc(r.waiting, func(w *window) bool {
+		for w.paused.Len() > 0 && w.charged < r.limits.CatchUpBytes {
+			if j := w.paused.Pop(); j.state == paused {
+				r.offer(j, w)
+			}
+		}
+		room := min(w.running+startsInBatch, r.limits.CatchUps)
+		for w.queued.Len() > 0 && ((*w.queued.Nth(0)).state != queued || w.running < room && !w.peer.Stalled) {
+			if j := w.queued.Pop(); j.state == queued {
+				chosen, _ := j.leader.Progress()
+				r.start(j, chosen == 0)
+			}
+		}
+		w.listed = w.paused.Len()+w.queued.Len() > 0
+		return !w.listed
+	})
+}
+
+// Tick looks at the timers.
+func (r *Scheduler) Tick() {
+	if r.clock.Awake >= r.nextTick {
+		r.nextTick = r.clock.Awake + tickEvery
+		r.tickJobs()
+		r.tickTenures()
+	}
+	if len(r.timed)+len(r.busy) > 0 {
+		r.clock.TickBy(r.nextTick)
+	}
+}
+
+func (r *Scheduler) tickJobs() {
+	r.timed = slices.DeleteFunc(r.timed, func(j *job) bool {
+		waits := j.state == resting || j.state == spared || j.state == running
+		if waits && r.clock.Awake >= j.dueAt {
+			r.queue(j)
+			waits = false
+		}
+		j.timed = waits
+		return !waits
+	})
+}

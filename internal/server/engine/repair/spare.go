@@ -1,0 +1,121 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// This file sends large changes to a bare majority at first, which other protocols call
+// being thrifty. The rest are caught up later, and so skip the versions in between.
+
+const (
+	// spareFor is how long a member may go without a large value.
+	spareFor = 500 * time.Millisecond
+	// excuseFor is how long such a member may take to catch up before it is reported as behind.
+	excuseFor = 5 * time.Second
+	// recallAfter is the wait for a bare majority after which all are asked.
+	recallAfter = 20 * time.Millisecond
+	// manyReceiptBytes is about 100,000 receipts, which only ids that are used once
+	// or tens of thousands of lanes bring to one register.
+	manyReceiptBytes = 4 << 20
+)
+
+// BeforeProposal spares the members that a change of this size can do without.
+func (r *Scheduler) BeforeProposal(l *paxos.Leader, c *table.Change, size int) {
+	switch {
+	case size < r.limits.LargeChange:
+	case size-droppedBytes(l, c) >= r.limits.LargeChange:
+		r.recallSpared(l) // Growth goes to all members, or data could outrun the memory of those left out.
+	case r.worthSkipping(c) && l.Steady():
+		r.spareMinority(l)
+	}
+}
+
+// droppedBytes returns the size of the parts that a change replaces.
+func droppedBytes(l *paxos.Leader, c *table.Change) (bytes int) {
+	registers := l.Slot().Registers()
+	parts := registers.Parts(registers.Get(c.Key))
+	for _, id := range c.Drop {
+		data, _ := parts.Get(id)
+		bytes += len(data)
+	}
+	return bytes
+}
+
+// worthSkipping reports whether later changes may soon replace a large one. Receipts
+// that pile up are not replaced, so a member left out would get them all in one lump.
+func (r *Scheduler) worthSkipping(c *table.Change) bool {
+	large := func(part table.Part) bool { return len(part.Data) >= r.limits.LargeChange }
+	return c.ReceiptBytes < manyReceiptBytes || slices.ContainsFunc(c.Add, large)
+}
+
+// spareMinority leaves out first the members that are furthest behind. If it can, it
+// keeps a majority without slow links or disks, the owner's included.
+func (r *Scheduler) spareMinority(l *paxos.Leader) {
+	h := l.Slot().Header()
+	counts := func(m *quorum.Member) bool {
+		f := l.Follower(m.Peer)
+		return f.State == paxos.Current && f.Trusted
+	}
+	choosy := h.Majority(func(m *quorum.Member) bool { return counts(m) && !r.slow(m.Peer) })
+	for {
+		slowest := r.slowest(l)
+		stays := func(m *quorum.Member) bool { return m.Peer != slowest && counts(m) && (!choosy || !r.slow(m.Peer)) }
+		if slowest == nil || !h.Majority(stays) {
+			return
+		}
+		l.Spare(slowest)
+		j := r.jobFor(l, slowest)
+		j.excusedUntil = r.clock.Awake + excuseFor
+		r.rest(j, spared, spareFor)
+	}
+}
+
+// slowest returns the current member that is furthest behind, or nil.
+func (r *Scheduler) slowest(l *paxos.Leader) (slowest *quorum.Peer) {
+	members := l.Slot().Header().Members
+	for k := range members {
+		// Starting at a place that depends on the slot spreads the traffic.
+		p := members[(k+int(l.Slot().ID()))%len(members)].Peer
+		if p != r.links.Self() && l.Follower(p).State == paxos.Current && (slowest == nil || r.behind(l, p, slowest)) {
+			slowest = p
+		}
+	}
+	return slowest
+}
+
+func (r *Scheduler) slow(p *quorum.Peer) bool {
+	return p.Suspect || r.links.Slow(p) || r.links.Jammed(p)
+}
+
+func (r *Scheduler) behind(l *paxos.Leader, p, other *quorum.Peer) bool {
+	if r.slow(p) != r.slow(other) {
+		return r.slow(p)
+	}
+	return l.Follower(p).Stored < l.Follower(other).Stored
+}
+
+// recallSpared catches up at once the members that were left out.
+func (r *Scheduler) recallSpared(l *paxos.Leader) {
+	for _, j := range *r.jobsOf(l) {
+		if j.state == spared {
+			r.start(j, true)
+		}
+	}
+}
+
+// Spared reports whether a member has just been left out of a large change, and is otherwise current.
+func (r *Scheduler) Spared(l *paxos.Leader, p *quorum.Peer) bool {
+	j := r.find(l, p)
+	return j != nil && j.state == spared
+}
+
+// Excused reports whether a member lags only because it was spared a short while ago.
+func (r *Scheduler) Excused(l *paxos.Leader, p *quorum.Peer) bool {
+	j := r.find(l, p)
+	return j != nil && r.clock.Awake < j.excusedUntil
+}

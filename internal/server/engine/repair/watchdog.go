@@ -1,0 +1,61 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+)
+
+// busyTenure is one that awaits a majority, and how far it had come at progressAt.
+type busyTenure struct {
+	leader            *paxos.Leader
+	chosen, confirmed uint64
+	progressAt        time.Duration
+}
+
+func (r *Scheduler) watch(l *paxos.Leader) {
+	chosen, confirmed := l.Progress()
+	r.busy = append(r.busy, busyTenure{l, chosen, confirmed, r.clock.Awake})
+	r.clock.TickBy(r.nextTick)
+}
+
+// noteProgress gives a takeover time for as long as its members take pages.
+func (r *Scheduler) noteProgress(l *paxos.Leader) {
+	if chosen, _ := l.Progress(); chosen == 0 {
+		if i := slices.IndexFunc(r.busy, func(t busyTenure) bool { return t.leader == l }); i >= 0 {
+			r.busy[i].progressAt = r.clock.Awake
+		}
+	}
+}
+
+func (r *Scheduler) tickTenures() {
+	kept := r.busy[:0]
+	for _, t := range r.busy {
+		if t.leader.Ended() || t.leader.Settled() {
+			t.leader.Rest()
+			continue
+		}
+		r.tickTenure(&t)
+		kept = append(kept, t)
+	}
+	clear(r.busy[len(kept):])
+	r.busy = kept
+}
+
+func (r *Scheduler) tickTenure(t *busyTenure) {
+	l := t.leader
+	chosen, confirmed := l.Progress()
+	// Confirms must not hide a write that is stuck.
+	if chosen > t.chosen || confirmed > t.confirmed && chosen == l.Seq() {
+		t.progressAt = r.clock.Awake
+	}
+	t.chosen, t.confirmed = chosen, confirmed
+	switch waited := r.clock.Awake - t.progressAt; {
+	case waited >= r.links.Slowed(timing.GiveUpAfter):
+		l.StepDown()
+	case waited >= recallAfter:
+		r.recallSpared(l)
+	}
+}

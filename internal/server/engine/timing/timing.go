@@ -1,0 +1,52 @@
+// Package timing has the engine's view of time, and the timers that its parts share.
+// Timers affect only how soon things happen, never what is answered.
+package timing
+
+import "time"
+
+const (
+	// BusyTick and IdleTick are how often timers are looked at.
+	BusyTick = 5 * time.Millisecond
+	IdleTick = 50 * time.Millisecond
+	// CutOffAfter is the time without a majority after which requests fail at once.
+	CutOffAfter = 500 * time.Millisecond
+	// AnswerWithin leaves a fifth of the promised second for the way in and out.
+	AnswerWithin = 800 * time.Millisecond
+	// GiveUpAfter ends a campaign, tenure or catch-up that makes no progress.
+	GiveUpAfter = time.Second
+	// Never is later than any timer.
+	Never = time.Duration(1 << 62)
+
+	// oversleep is how much later than it asked a node may wake, and count all of the time.
+	oversleep = 2 * BusyTick
+)
+
+// Clock is the time of the batch under way.
+type Clock struct {
+	// Now is the monotonic clock. Awake is the same without the node's own pauses, so that
+	// it does not blame them on its peers. Timers run on it.
+	Now, Awake time.Duration
+	// Wall is in Unix microseconds.
+	Wall int64
+	// NextTick is when, by Awake, timers are next looked at.
+	NextTick time.Duration
+
+	started   bool
+	startedAt time.Duration
+}
+
+// Advance sets the clocks.
+func (c *Clock) Advance(mono time.Duration, wall time.Time) {
+	if c.started {
+		c.Awake += min(max(mono-c.Now, 0), max(c.NextTick-c.Awake, 0)+oversleep)
+	} else {
+		c.started, c.startedAt = true, mono
+	}
+	c.Now, c.Wall = mono, wall.UnixMicro()
+}
+
+// Uptime is the time since the first Advance, pauses included.
+func (c *Clock) Uptime() time.Duration { return c.Now - c.startedAt }
+
+// TickBy has the timers looked at no later than the given time, by Awake.
+func (c *Clock) TickBy(at time.Duration) { c.NextTick = min(c.NextTick, at) }

@@ -1,0 +1,165 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file decides whether the answers to a pre-vote or a prepare are a quorum.
+//
+// Only witnesses count: members that hold the slot and have once been trusted in
+// it. A trusted witness has forgotten nothing. Any other has restarted, and its
+// disk may be an old copy. A member that is lost, empty or shown to be old never
+// counts, because the header that names it may be long out of date, and its loss
+// would then hide the header that came next.
+
+// basis is what a quorum rests on, the safest first.
+type basis byte
+
+const (
+	noQuorum basis = iota
+	// afterGrace is no quorum yet, but will be byAssumption once the grace has ended.
+	afterGrace
+	// byTrust is a trusted majority.
+	byTrust
+	// byAll holds a majority even if any minority of the disks are old copies.
+	byAll
+	// byAssumption holds one if no more than one is, or a Permit vouches for it.
+	byAssumption
+	// bySalvage is every copy that is left, and may lack saved writes.
+	bySalvage
+)
+
+const (
+	// assumptionLeap bounds the random leap of an epoch that is won byAssumption. If the
+	// assumption is wrong, a forgotten promise then seldom makes one epoch serve twice.
+	assumptionLeap = 1 << 12
+	// SalvageLeap keeps the epochs after a recovery clear of any that lost members used.
+	SalvageLeap = 1 << 16
+)
+
+// leeway is what lets a takeover go ahead with less than byAll. It lasts until
+// the slot has an owner.
+type leeway struct {
+	graceEnded bool
+	permit     *Permit
+	// accounted says that the last campaign lacked only a Permit.
+	accounted bool
+}
+
+// EndGrace stops campaigns waiting for missing members, until the slot has had an owner.
+func (s *Slot) EndGrace() { s.leeway.graceEnded = true }
+
+// judge returns what the answers so far amount to.
+func (c *candidate) judge() basis {
+	s, permit := c.slot, c.slot.leeway.permit
+	own := c.elector(s.node.self)
+	switch {
+	case own == nil || !own.agrees:
+		return noQuorum
+	case permit != nil && permit.Kind == Salvage && !permit.Ballot.Less(c.headerBallot) && c.includes(permit.Quorum):
+		return bySalvage
+	case !c.header.Votes(s.node.self):
+		return noQuorum
+	case c.survives(quorum.MaxMembers, false):
+		return byTrust
+	case c.survives(quorum.MaxMembers, true):
+		return byAll
+	case !c.unopposed():
+		return noQuorum
+	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.survives(0, true):
+		return byAssumption
+	case !c.survives(s.node.oldDisksAssumed(), true):
+		return noQuorum
+	case !s.leeway.graceEnded:
+		return afterGrace
+	}
+	return byAssumption
+}
+
+func (n *Node) oldDisksAssumed() int {
+	if n.AutoResume {
+		return 0
+	}
+	return 1
+}
+
+// survives reports whether the witnesses that agree hold a majority of both member
+// sets even if up to oldDisks of the restarted ones, and at most a minority of the
+// set, are old copies. Without withRestarted, only the trusted count.
+func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
+	for _, set := range [...]quorum.Roles{quorum.InOld, quorum.InNew} {
+		size, trusted, restarted := 0, 0, 0
+		for i := range c.header.Members {
+			m := &c.header.Members[i]
+			if m.Roles&set == 0 {
+				continue
+			}
+			size++
+			switch el := c.elector(m.Peer); {
+			case el == nil || !el.agrees || !el.witness:
+			case m.Trusts(el.grant):
+				trusted++
+			case withRestarted:
+				restarted++
+			}
+		}
+		if 2*(trusted+restarted-min(restarted, oldDisks, (size-1)/2)) <= size {
+			return false
+		}
+	}
+	return true
+}
+
+// unopposed reports whether all who were asked agree, so that the merge has every
+// copy that can be had. A promise from a stalled disk is not waited for.
+func (c *candidate) unopposed() bool {
+	return !slices.ContainsFunc(c.electors, func(el elector) bool { return !el.agrees && (el.answered || !el.peer.Stalled) })
+}
+
+// includes reports whether each of these very incarnations agrees.
+func (c *candidate) includes(voters []Voter) bool {
+	return !slices.ContainsFunc(voters, func(v Voter) bool {
+		return !slices.ContainsFunc(c.electors, func(el elector) bool {
+			return el.agrees && el.peer.ID == v.ID && el.peer.Incarnation == v.Incarnation
+		})
+	})
+}
+
+// accounted reports whether most members are witnesses, and the rest are empty or lost.
+func (c *candidate) accounted() bool {
+	return c.survives(0, true) && c.header.Everyone(func(m *quorum.Member) bool { return c.elector(m.Peer) != nil })
+}
+
+// leap returns how many epochs a prepare on the campaign's basis skips.
+func (c *candidate) leap() uint32 {
+	switch random := c.slot.node.random; c.basis {
+	case byAssumption:
+		return 1 + random.Uint32N(assumptionLeap)
+	case bySalvage:
+		return SalvageLeap + random.Uint32N(assumptionLeap)
+	}
+	return 0
+}
+
+// refoundedHeader returns the header that a takeover with no trusted majority must
+// write: one that names afresh each member that is not trusted. After a salvage its
+// members are the nodes that had a copy.
+func (c *candidate) refoundedHeader() quorum.Header {
+	h := c.slot.header.Clone()
+	if c.basis == bySalvage {
+		h.Members = nil
+		for _, v := range c.salvagers {
+			h.Members = append(h.Members, quorum.Member{Peer: c.slot.node.peers.Peer(v.ID), Incarnation: v.Incarnation, Roles: quorum.InBoth})
+		}
+		return h
+	}
+	for i := range h.Members {
+		m := &h.Members[i]
+		if el := c.elector(m.Peer); el != nil && !m.Trusts(el.grant) {
+			*m = quorum.Member{Peer: m.Peer, Incarnation: m.Peer.Incarnation, Roles: m.Roles}
+		}
+	}
+	return h
+}

@@ -1,0 +1,183 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file lets one message answer the accepts of many slots, and another their confirms.
+//
+// It only compresses. An owner remembers what it has asked a peer in each batch, and an
+// answer to the batch stands for a yes to each of those questions, but for the slots that
+// it names. That holds because a batch lies in one frame, which arrives whole or not at
+// all, and because its number is never used again. A yes quotes no grant, so it counts
+// only if the member has shown that it is trusted, on the same link.
+
+// mostQuestions bounds what is remembered for a peer that does not answer. To forget a
+// question is safe: the answer to a later accept covers it.
+const mostQuestions = 1 << 18
+
+// lookAhead is how many questions lie between the prefetching of one's leader and its use.
+const lookAhead = 8
+
+// question is an accept up to a seq, or a confirm of a round.
+type question struct {
+	leader *Leader
+	number uint64
+	batch  uint64
+}
+
+// questions are those of one kind that a peer has yet to answer, oldest first.
+type questions struct {
+	fifo.Queue[question]
+	// fresh counts those of the batch that is open.
+	fresh uint64
+}
+
+func (q *questions) ask(l *Leader, number, batch uint64) {
+	if q.Len() == mostQuestions {
+		q.Pop()
+	}
+	q.Push(question{l, number, batch})
+	q.fresh++
+}
+
+// next removes and returns the next question to which the answer says yes. Those of
+// earlier batches, whose answers were lost, go too.
+func (q *questions) next(answer *msg.BatchAnswer) (yes question, found bool) {
+	for q.Len() > 0 && q.Nth(0).batch <= answer.Number {
+		if q.Len() > lookAhead {
+			q.Nth(lookAhead).leader.Prefetch()
+		}
+		asked := q.Pop()
+		if asked.batch != answer.Number || asked.leader.ended {
+			continue
+		}
+		if len(answer.Except) > 0 {
+			if _, excepted := slices.BinarySearch(answer.Except, asked.leader.slot.id); excepted {
+				continue
+			}
+		}
+		return asked, true
+	}
+	return question{}, false
+}
+
+type peerQuestions struct {
+	peer              *quorum.Peer
+	accepts, confirms questions
+	listed            bool
+}
+
+// sentBatches is the owner's side.
+type sentBatches struct {
+	// open is the number of the batch that takes new questions, and asked are its peers.
+	open  uint64
+	asked []*peerQuestions
+	// peers is indexed by quorum.Peer.Index.
+	peers []*peerQuestions
+}
+
+func (b *sentBatches) of(p *quorum.Peer) *peerQuestions {
+	for p.Index >= len(b.peers) {
+		b.peers = append(b.peers, nil)
+	}
+	if b.peers[p.Index] == nil {
+		b.peers[p.Index] = &peerQuestions{peer: p}
+	}
+	return b.peers[p.Index]
+}
+
+func (b *sentBatches) asking(p *quorum.Peer) *peerQuestions {
+	q := b.of(p)
+	if !q.listed {
+		q.listed, b.asked = true, append(b.asked, q)
+	}
+	return q
+}
+
+func (b *sentBatches) noteAccept(to *quorum.Peer, l *Leader) {
+	b.asking(to).accepts.ask(l, l.seq, b.open)
+}
+
+func (b *sentBatches) noteConfirm(to *quorum.Peer, l *Leader) {
+	b.asking(to).confirms.ask(l, l.asked, b.open)
+}
+
+// end closes the open batch. The owner has stored its own accepts already, and so answers them itself.
+func (b *sentBatches) end(self *quorum.Peer, out *Output) {
+	for _, q := range b.asked {
+		if q.peer == self {
+			answer := msg.BatchStored{BatchAnswer: msg.BatchAnswer{Number: b.open}}
+			out.AfterSync = append(out.AfterSync, Mail{self, out.encode(0, 0, &answer)})
+		} else {
+			end := msg.EndBatch{Number: b.open, Accepts: q.accepts.fresh, Confirms: q.confirms.fresh}
+			out.Send = append(out.Send, Mail{q.peer, out.encode(0, 0, &end)})
+		}
+		q.accepts.fresh, q.confirms.fresh, q.listed = 0, 0, false
+	}
+	b.asked = b.asked[:0]
+	b.open++
+}
+
+// forget is for a peer whose next answers may come from another run.
+func (b *sentBatches) forget(p *quorum.Peer) {
+	if p.Index < len(b.peers) && b.peers[p.Index] != nil {
+		q := b.peers[p.Index]
+		q.accepts, q.confirms = questions{}, questions{}
+	}
+}
+
+func (b *sentBatches) onStored(from *quorum.Peer, answer *msg.BatchAnswer) {
+	accepts := &b.of(from).accepts
+	for q, found := accepts.next(answer); found; q, found = accepts.next(answer) {
+		q.leader.onStored(from, q.number)
+	}
+}
+
+func (b *sentBatches) onConfirmed(from *quorum.Peer, answer *msg.BatchAnswer) {
+	confirms := &b.of(from).confirms
+	for q, found := confirms.next(answer); found; q, found = confirms.next(answer) {
+		q.leader.onConfirmed(from, q.number)
+	}
+}
+
+// receivedBatch is the acceptor's side: what the frame has brought since its start, or its last EndBatch.
+type receivedBatch struct {
+	accepts, confirms uint64
+	// refused has the slots in which one of them was not taken.
+	refused []uint16
+}
+
+func (b *receivedBatch) reset() { *b = receivedBatch{refused: b.refused[:0]} }
+
+func (b *receivedBatch) noteAccept(slot uint16, taken bool) {
+	b.accepts++
+	if !taken {
+		b.refused = append(b.refused, slot)
+	}
+}
+
+func (b *receivedBatch) noteConfirm(slot uint16, taken bool) {
+	b.confirms++
+	if !taken {
+		b.refused = append(b.refused, slot)
+	}
+}
+
+// answer vouches for accepts once they are on disk. A confirm needs no disk: it says
+// only that nothing higher had been promised when it came.
+func (b *receivedBatch) answer(to *quorum.Peer, end *msg.EndBatch, out *Output) {
+	slices.Sort(b.refused)
+	answer := msg.BatchAnswer{Number: end.Number, Except: slices.Compact(b.refused)}
+	if end.Accepts > 0 && b.accepts >= end.Accepts {
+		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &msg.BatchStored{BatchAnswer: answer})})
+	}
+	if end.Confirms > 0 && b.confirms >= end.Confirms {
+		out.Send = append(out.Send, Mail{to, out.encode(0, 0, &msg.BatchConfirmed{BatchAnswer: answer})})
+	}
+	b.reset()
+}

@@ -1,0 +1,298 @@
+package paxos
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// candidate is one attempt to become a slot's owner. It is a Paxos prepare for all of
+// the slot's registers at once.
+type candidate struct {
+	slot  *Slot
+	phase phase
+	// epoch is zero during the pre-vote.
+	epoch uint32
+	// resigned is the epoch whose owner has named this node as its successor, or zero.
+	resigned uint32
+	// electors are the nodes asked; from the survey on, those that have promised.
+	electors []elector
+	// header is the one with the highest ballot among the answers. The quorum is counted by it.
+	header       quorum.Header
+	headerData   []byte
+	headerBallot table.Ballot
+	// basis is that of the latest quorum: the pre-vote's, and then the promises'.
+	basis basis
+	// salvagers are the new members, if that is bySalvage.
+	salvagers []Voter
+	merge
+}
+
+type phase byte
+
+const (
+	preVoting phase = iota
+	preparing
+	// surveying confirms the promises with the runs that gave them.
+	surveying
+	// merging finds the latest state of each register on which they differ.
+	merging
+)
+
+type elector struct {
+	peer     *quorum.Peer
+	answered bool
+	// These are from its msg.Standing.
+	agrees, witness bool
+	grant           table.Ballot
+	listing         delta.Listing
+}
+
+// Campaign starts a takeover of a vacant slot with a pre-vote. Beside the members it
+// asks the given others, who may know a later header.
+func (s *Slot) Campaign(others []quorum.NodeID) {
+	c := s.newCandidate()
+	c.begin(preVoting)
+	c.askMembers(&c.header)
+	for _, id := range others {
+		c.ask(s.node.peers.Peer(id))
+	}
+	if len(c.electors) == 0 { // A former member does not ask itself.
+		c.fail(Interrupted)
+	}
+}
+
+// Succeed starts the takeover of a slot whose owner has resigned in this node's favour.
+func (s *Slot) Succeed(resigned uint32) {
+	c := s.newCandidate()
+	c.resigned = resigned
+	c.prepare()
+}
+
+// GiveUp ends a campaign that has taken too long.
+func (s *Slot) GiveUp() { s.candidate.fail(Interrupted) }
+
+func (s *Slot) newCandidate() *candidate {
+	s.assert(s.Held() && s.leader == nil && s.candidate == nil, "a node has one role in a slot beside the acceptor's")
+	s.candidate = &candidate{slot: s, electors: make([]elector, 0, len(s.header.Members))}
+	return s.candidate
+}
+
+// begin forgets a phase's answers, and goes back to the header held here.
+func (c *candidate) begin(next phase) {
+	ballot, data := c.slot.newestHeader()
+	c.phase, c.electors = next, c.electors[:0]
+	c.header, c.headerData, c.headerBallot = c.slot.header, bytes.Clone(data), ballot
+	c.slot.emit(Event{Kind: CampaignAdvanced})
+}
+
+// prepare asks for promises, also of the members that the pre-vote has found.
+func (c *candidate) prepare() {
+	s, self, found := c.slot, c.slot.node.self, c.header
+	c.epoch = max(s.hard.promise, s.highestPromise) + 1 + c.leap()
+	c.begin(preparing)
+	s.promiseTo(self, c.epoch, c.basis == bySalvage)
+	c.electors = append(c.electors, elector{peer: self})
+	s.sendAfterSync(self, c.epoch, &msg.Promise{Standing: s.standing(true)})
+	c.askMembers(&c.header)
+	c.askMembers(&found)
+}
+
+// askMembers asks a header's voters, and those whom a permit names.
+func (c *candidate) askMembers(h *quorum.Header) {
+	n := c.slot.node
+	for _, m := range h.Members {
+		if m.Roles != 0 || m.Peer == n.self {
+			c.ask(m.Peer)
+		}
+	}
+	if permit := c.slot.leeway.permit; permit != nil {
+		for _, v := range permit.Quorum {
+			c.ask(n.peers.Peer(v.ID))
+		}
+	}
+}
+
+func (c *candidate) ask(p *quorum.Peer) {
+	s := c.slot
+	if !s.header.Has(p) {
+		s.emit(Event{Kind: Needed, Peer: p})
+	}
+	if !p.Heard() || c.elector(p) != nil {
+		return
+	}
+	c.electors = append(c.electors, elector{peer: p})
+	if c.phase == preVoting {
+		s.send(p, 0, &msg.PreVote{})
+	} else {
+		s.send(p, c.epoch, &msg.Prepare{Resigned: c.resigned, Salvage: c.basis == bySalvage})
+	}
+}
+
+func (c *candidate) elector(p *quorum.Peer) *elector {
+	for i := range c.electors {
+		if c.electors[i].peer == p {
+			return &c.electors[i]
+		}
+	}
+	return nil
+}
+
+func (c *candidate) allAnswered() bool {
+	return !slices.ContainsFunc(c.electors, func(el elector) bool { return !el.answered })
+}
+
+// step handles an answer under the campaign's epoch, if it is due.
+func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
+	el := c.elector(from)
+	due := func(during phase) bool { return c.phase == during && el != nil && !el.answered }
+	switch m := body.(type) {
+	case *msg.Verdict:
+		if due(preVoting) {
+			return c.onStanding(el, &m.Standing)
+		}
+	case *msg.Promise:
+		if due(preparing) {
+			return c.onStanding(el, &m.Standing)
+		}
+	case *msg.Surveyed:
+		if due(surveying) {
+			c.onSurveyed(el, m)
+		}
+	case *msg.Listed:
+		if due(merging) && len(c.todo) > 0 {
+			c.onListed(el, m)
+		}
+	case *msg.Fetched:
+		c.onFetched(from, m)
+	case *msg.Reject:
+		c.fail(Interrupted)
+	}
+	return nil
+}
+
+func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
+	s := c.slot
+	el.answered, el.agrees, el.witness, el.grant = true, m.Agrees, m.Witness, m.Grant
+	s.highestPromise = max(s.highestPromise, m.Promise)
+	if len(m.Header) > 0 && c.headerBallot.Less(m.HeaderBallot) {
+		c.headerBallot = m.HeaderBallot
+		if !bytes.Equal(m.Header, c.headerData) {
+			h, err := s.node.peers.ParseHeader(m.Header)
+			if err != nil {
+				return err
+			}
+			c.header, c.headerData = h, bytes.Clone(m.Header)
+			c.askMembers(&c.header)
+		}
+	}
+	if c.phase == preVoting && m.Owner != 0 {
+		c.ask(s.node.peers.Peer(m.Owner))
+	}
+	c.tally()
+	return nil
+}
+
+// tally moves on if the answers make a quorum, and gives up if they cannot.
+func (c *candidate) tally() {
+	found := c.judge()
+	switch {
+	case found > afterGrace && c.phase == preVoting:
+		c.basis = found
+		c.prepare()
+	case found > afterGrace && found <= max(c.basis, byAll): // A weaker one needs a prepare of its own kind.
+		c.basis = found
+		if found == bySalvage {
+			c.salvagers = c.slot.leeway.permit.Quorum
+		}
+		c.survey()
+	case !c.allAnswered():
+	case !c.unopposed():
+		c.slot.leeway.accounted = false
+		c.fail(Refused)
+	case found == afterGrace:
+		c.slot.leeway.accounted = c.accounted()
+		c.fail(InGrace)
+	default:
+		c.slot.leeway.accounted = c.accounted()
+		c.fail(NoQuorum)
+	}
+}
+
+// loseElector acts on a peer that is no longer heard. Its answers go with it, since
+// they count only from the run that gave them.
+func (c *candidate) loseElector(p *quorum.Peer) {
+	switch el := c.elector(p); {
+	case el == nil:
+	case c.phase >= surveying:
+		c.fail(Interrupted)
+	default:
+		*el = elector{peer: p, answered: true}
+		c.tally()
+	}
+}
+
+func (c *candidate) fail(why Reason) {
+	s := c.slot
+	c.abandon(nil)
+	if s.owner == s.node.self {
+		s.owner = nil
+	}
+	s.emit(Event{Kind: CampaignFailed, Reason: why})
+}
+
+// abandon ends the campaign, and frees those who may have promised to it.
+func (c *candidate) abandon(successor *quorum.Peer) {
+	s := c.slot
+	s.candidate = nil
+	if c.phase == preVoting {
+		return
+	}
+	for _, el := range c.electors {
+		if !c.header.Has(el.peer) {
+			s.sendResign(el.peer, c.epoch, nil)
+		}
+	}
+	for _, m := range c.header.Members {
+		s.sendResign(m.Peer, c.epoch, successor)
+	}
+}
+
+func (s *Slot) sendResign(to *quorum.Peer, epoch uint32, successor *quorum.Peer) {
+	var m msg.Resign
+	if successor != nil {
+		m.Successor = successor.ID
+	}
+	if to != s.node.self {
+		s.send(to, epoch, &m)
+	}
+}
+
+// win begins a tenure, now that the slot here has the latest state of every register.
+// Nothing is served until a trusted majority has accepted that, by a sweep.
+func (c *candidate) win() {
+	s := c.slot
+	s.assert(s.hard.promise == c.epoch, "a candidate holds its own promise")
+	l := &Leader{tenure: tenure{slot: s, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
+	s.leader, s.candidate = l, nil
+	s.node.Stats.OwnedSlots++
+	l.matchFollowers()
+	for _, el := range c.electors {
+		if !s.header.Has(el.peer) {
+			l.departed = append(l.departed, el.peer)
+		}
+	}
+	if c.basis != byTrust {
+		l.founding = table.Ballot{Epoch: l.epoch, Seq: l.seq + 1}
+		l.proposeHeader(c.refoundedHeader())
+	}
+	if own := l.follower(s.node.self); own != nil {
+		l.sweep(own)
+	}
+	l.emit(Elected, nil, 0)
+	l.beBusy()
+}

@@ -1,0 +1,196 @@
+package paxos
+
+import (
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// A member is caught up by a sweep. If its digest does not match, the owner repairs the
+// spans that differ, a page at a time, and sweeps again. New accepts flow to the member
+// all the while, in order with the rest. So a register that has once been repaired stays
+// current, and the last sweep finds the slot as the owner held it when it sent that sweep.
+// The caller says when each catch-up starts, and when each page goes.
+
+// FollowerState says what a member is sent.
+type FollowerState byte
+
+const (
+	// Behind members are sent no accepts.
+	Behind FollowerState = iota
+	// Syncing members are being caught up.
+	Syncing
+	// Current members have missed nothing, as far as the owner knows.
+	Current
+)
+
+// Follower is what the owner knows of a member.
+type Follower struct {
+	State   FollowerState
+	Trusted bool
+	// Stored is the seq through which it has everything on disk.
+	Stored uint64
+}
+
+// Follower describes a member. Any other peer is behind.
+func (l *Leader) Follower(p *quorum.Peer) Follower {
+	if f := l.follower(p); f != nil {
+		return Follower{f.state, f.trusted, f.stored}
+	}
+	return Follower{}
+}
+
+type catchUp struct {
+	// sweptAt and ranges describe the last sweep, while it is unanswered.
+	sweptAt uint64
+	ranges  []table.Range
+	// todo is what is left to offer.
+	todo delta.Spans
+	// guessing says that only what has changed since a ballot is offered. If that proves
+	// too little, the sweep fails and everything is listed.
+	mayGuess, guessing bool
+	// listedAll says that the member has been offered everything.
+	listedAll bool
+	since     table.Ballot
+}
+
+// leaveBehind stops sending accepts to a member that has missed some.
+func (l *Leader) leaveBehind(f *follower, why Reason) {
+	if f.peer != l.slot.node.self {
+		f.state, f.catchUp = Behind, nil
+		l.emit(Lagging, f.peer, why)
+	}
+}
+
+// Spare stops sending accepts to a member, until CatchUp.
+func (l *Leader) Spare(p *quorum.Peer) {
+	f := l.follower(p)
+	f.state, f.catchUp = Behind, nil
+}
+
+// CatchUp starts a member's catch-up afresh.
+func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
+	f := l.follower(p)
+	f.state, f.catchUp = Syncing, &catchUp{mayGuess: mayGuess}
+	l.sweep(f)
+	if !l.member(f).Present() {
+		l.reconfiguring = true
+		l.proceed()
+	}
+}
+
+// sweep sends an accept of the whole slot at the present ballot, with a grant of trust if one is due.
+func (l *Leader) sweep(f *follower) {
+	s := l.slot
+	m := msg.Sweep{Seq: l.seq, Digest: s.registers.Digest()}
+	if member := l.member(f); l.mayTrust(member) {
+		m.Grant, m.Grantee, f.granted = member.Named, member.Incarnation, true
+	}
+	if f.peer == s.node.self {
+		s.acceptSweep(l.epoch, &m)
+		return
+	}
+	if c := f.catchUp; c != nil {
+		c.sweptAt, c.ranges, c.todo = l.seq, s.registers.Ranges(), nil
+		m.Ranges = c.ranges
+	}
+	s.send(f.peer, l.epoch, &m)
+}
+
+// SweepTombstones lets the members forget removed registers. One that is away need
+// not be waited for: the floors of the others speak for those registers.
+func (l *Leader) SweepTombstones() {
+	for i := range l.followers {
+		if f := &l.followers[i]; f.state == Current {
+			l.sweep(f)
+		}
+	}
+}
+
+// noteSwept ends a catch-up whose last sweep is on the member's disk.
+func (l *Leader) noteSwept(f *follower, through uint64) {
+	if c := f.catchUp; c != nil && c.sweptAt != 0 && through >= c.sweptAt {
+		f.state, f.catchUp = Current, nil
+		l.emit(CatchUpEnded, f.peer, 0)
+	}
+}
+
+func (l *Leader) onDiffers(f *follower, m *msg.Differs) {
+	f.granted = false
+	c := f.catchUp
+	if f.state == Current {
+		l.leaveBehind(f, Interrupted)
+	}
+	if c == nil || c.sweptAt == 0 {
+		return
+	}
+	marks := make(delta.Marks, len(c.ranges))
+	marks.Add(m.Marks)
+	noRoom, guess := c.listedAll && f.peer.MemoryFull, c.mayGuess && !f.peer.MemoryFull
+	*c = catchUp{todo: marks.Spans(c.ranges), guessing: guess, listedAll: !guess, since: m.Since}
+	if len(c.todo) == 0 || noRoom {
+		l.leaveBehind(f, Refused)
+		return
+	}
+	l.emit(PageDue, f.peer, 0)
+}
+
+// Offer answers the event PageDue, and returns about how many bytes that sets on their way.
+func (l *Leader) Offer(p *quorum.Peer) (bytes int) {
+	s, f := l.slot, l.follower(p)
+	if f == nil || f.catchUp == nil || len(f.catchUp.todo) == 0 {
+		return 0
+	}
+	c, limits := f.catchUp, s.node.limits.Page
+	m := msg.Offer{Seq: l.seq, Complete: !c.guessing}
+	if c.guessing {
+		var unasked [][]byte
+		m.Page, unasked = delta.ListSince(&s.registers, s.hard.floor, c.since, c.todo[0], limits)
+		var repair msg.Repair
+		for _, key := range unasked {
+			l.repair(f, delta.Want{Key: key, Within: delta.AllIDs}, &repair)
+		}
+	} else {
+		m.Page = delta.List(&s.registers, s.hard.floor, c.todo[0], limits)
+	}
+	if c.guessing && len(m.Page.Entries) == 0 && len(c.todo) == 1 && m.Page.To == c.todo[0].To {
+		l.sweep(f)
+	} else {
+		s.send(p, l.epoch, &m)
+	}
+	return min(m.Page.Size, limits.Bytes)
+}
+
+func (l *Leader) onWants(f *follower, m *msg.Wants) {
+	c := f.catchUp
+	if c == nil || len(c.todo) == 0 || c.todo[0].From != m.Span.From {
+		return
+	}
+	done := m.Span.To
+	var repair msg.Repair
+	for _, w := range m.Wants {
+		if !l.repair(f, w, &repair) {
+			// The next offer starts at this register, and so asks about its next page.
+			done = min(max(table.PositionOf(w.Key), m.Span.From), m.Span.To)
+			break
+		}
+	}
+	c.todo = c.todo.After(done)
+	if len(c.todo) > 0 {
+		l.emit(PageDue, f.peer, 0)
+	} else {
+		l.sweep(f)
+	}
+}
+
+// repair answers a want with an accept at the present ballot, and reports whether one page was enough.
+func (l *Leader) repair(f *follower, w delta.Want, m *msg.Repair) bool {
+	l.slot.supply(w, &m.Page)
+	m.State.Ballot = l.ballot()
+	l.slot.send(f.peer, l.epoch, m)
+	if m.Left.Empty() {
+		l.slot.node.Stats.CatchUps++
+	}
+	return m.Left.Empty()
+}

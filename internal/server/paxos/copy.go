@@ -1,0 +1,134 @@
+package paxos
+
+import (
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file is how an acceptor gets states that it has missed.
+//
+// A state that comes in pages is put together in the slot's draft, in memory and on
+// disk, while the register keeps the state that it had. The differences of accepts
+// that arrive meanwhile go to the draft too. The first page or accept that brings
+// the draft to its own hash is accepted like any other, with the draft's parts. So
+// nothing depends on the order or the source of pages, and half a copy never counts.
+
+// copying says where to go on with the slot's draft. It is only a hint: if it is
+// wrong, the hash does not match in the end, and all parts are compared again.
+type copying struct {
+	// left is the span that has yet to be compared, as a page of this epoch gave it.
+	left  delta.IDSpan
+	epoch uint32
+	// yielded says that a takeover has been given up for lack of this register.
+	yielded bool
+}
+
+// onOffer compares a page of the owner's listing with what is held here. Keys that a
+// complete one does not list are absent at its ballot, and are accepted as such.
+func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
+	ballot := table.Ballot{Epoch: epoch, Seq: m.Seq}
+	if !s.admit(from, epoch) || !s.through.Less(ballot) {
+		return
+	}
+	s.fallBehind()
+	answer := msg.Wants{Span: m.Page.Span}
+	for theirs := range m.Page.All {
+		held := s.registers.Get(theirs.Key)
+		hasRoom := held.Live() || theirs.Key[0] == HeaderSpace || !s.node.outOfMemory()
+		if theirs.Stamp.Epoch != 0 && theirs.Stamp != held.Stamp() && hasRoom {
+			answer.Wants = append(answer.Wants, s.want(theirs.Key, epoch))
+		}
+	}
+	if m.Complete {
+		for _, key := range m.Page.Unlisted(&s.registers) {
+			s.acceptAs(tombstone([]byte(key)), ballot)
+		}
+	}
+	s.askForMore(from, epoch, &answer)
+}
+
+func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
+	ballot := m.State.Ballot
+	if s.admit(from, ballot.Epoch) && s.through.Less(ballot) {
+		s.fallBehind()
+		s.notePage(&m.Page, ballot.Epoch)
+		s.accept(&m.State, table.HashOf(m.State.Key), false)
+	}
+}
+
+// want asks, under an epoch, for what is missing here or in the slot's draft.
+func (s *Slot) want(key []byte, epoch uint32) delta.Want {
+	parts, within := s.registers.Parts(s.registers.Get(key)), delta.AllIDs
+	if s.registers.Draft().For(key) {
+		parts = s.registers.DraftParts()
+		if s.copying.epoch == epoch && !s.copying.left.Empty() {
+			within = s.copying.left
+		}
+	}
+	return delta.NewWant(key, parts, within, s.node.limits.Page)
+}
+
+// supply answers a want with the state held here.
+func (s *Slot) supply(w delta.Want, page *msg.Page) {
+	page.Left = w.Supply(&s.registers, &page.State.Change, s.node.limits.Page)
+}
+
+// askForMore sends a message that will bring more to store. If a page already awaits
+// the disk it waits too, so that the disk sets the pace and commits stay small.
+func (s *Slot) askForMore(to *quorum.Peer, epoch uint32, body msg.Body) {
+	if len(s.node.Output.Records) >= s.node.limits.Page.Bytes {
+		s.sendAfterSync(to, epoch, body)
+	} else {
+		s.send(to, epoch, body)
+	}
+}
+
+// notePage starts a draft for a page that is not the whole state, and notes where to go on.
+func (s *Slot) notePage(page *msg.Page, epoch uint32) {
+	c := &page.State.Change
+	if !s.registers.Draft().For(c.Key) {
+		if page.Left.Empty() || c.Key[0] == HeaderSpace || s.registers.Applies(s.registers.Get(c.Key), c) {
+			return
+		}
+		s.dropDraft()
+		s.registers.ForkDraft(c.Key)
+		s.node.Output.Records = wire.AppendBytes(s.beginRecord(recordFork), c.Key)
+	}
+	s.copying.left, s.copying.epoch = page.Left, epoch
+}
+
+// amendDraft takes a change that does not apply to the register as it is held, and
+// reports whether the draft has thereby become its state.
+func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
+	s.node.Output.Records = append(s.beginRecord(recordDraft), state.Encoded...)
+	if !s.registers.AmendDraft(&state.Change) {
+		return false
+	}
+	s.installDraft(&state.Change, when)
+	head := state.Change
+	head.Add, head.Drop = nil, nil
+	s.node.Output.Records = head.Append(s.beginRecord(recordInstall))
+	s.node.Stats.Accepts++
+	return true
+}
+
+func (s *Slot) installDraft(c *table.Change, when table.When) {
+	s.registers.InstallDraft(c, when)
+	s.highest, s.copying = s.highest.Max(c.Ballot), copying{}
+	s.draftsEnded++
+}
+
+// dropDraft needs no record: a draft that is never installed is dropped by Start.
+func (s *Slot) dropDraft() {
+	if s.registers.Draft() != nil {
+		s.registers.DropDraft()
+		s.copying = copying{}
+		s.draftsEnded++
+	}
+}
+
+// DraftsEnded counts the drafts that have been installed or dropped.
+func (s *Slot) DraftsEnded() uint32 { return s.draftsEnded }

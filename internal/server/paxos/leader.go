@@ -1,0 +1,400 @@
+package paxos
+
+import (
+	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// Leader is one tenure as a slot's owner. The states that the owner holds are those
+// of its own acceptor, always exactly as of ballot (epoch, seq).
+type Leader struct {
+	tenure
+	successor *quorum.Peer
+	membership
+}
+
+// tenure is the part of a Leader that every write needs.
+type tenure struct {
+	slot *Slot
+	// seq is the last that was used. Up to chosen, a
+	// trusted majority has stored every state.
+	seq, chosen uint64
+	// followers has one entry for each member of the header, in its order.
+	followers []follower
+	epoch     uint32
+	// serving is set once the takeover's sweep is chosen.
+	serving, ended, busy bool
+	// reconfiguring says that an answer may allow the next step of reconfigure.
+	reconfiguring bool
+	leaving       leaving
+	// proposed is the seq of the last accept. Parts use up seqs too.
+	proposed uint64
+	// asked is the last round of confirms, which was sent at seq askedAt. Up to round
+	// confirmed, a trusted majority has seen no higher epoch.
+	asked, askedAt, confirmed uint64
+	// room holds the followers of a slot with up to five members.
+	room [5]follower
+}
+
+// follower is the owner's view of a member, which may be the owner itself.
+type follower struct {
+	peer *quorum.Peer
+	// stored and confirmed are its answers so far.
+	stored, confirmed uint64
+	roles             quorum.Roles
+	state             FollowerState
+	// trusted says that it has quoted, on its present link, the grant that the header expects.
+	trusted bool
+	// granted says that it has been sent the trust that it is due.
+	granted bool
+	// rejects says that it has promised a higher epoch.
+	rejects bool
+	catchUp *catchUp
+}
+
+type leaving byte
+
+const (
+	staying leaving = iota
+	// stopping: the caller has been asked to stop proposing.
+	stopping
+	// resigning: it has, and the tenure ends once all is chosen and confirmed.
+	resigning
+)
+
+// Slot returns the slot that l leads, or led.
+func (l *Leader) Slot() *Slot { return l.slot }
+
+// Epoch returns the tenure's epoch.
+func (l *Leader) Epoch() uint32 { return l.epoch }
+
+// Seq returns the last seq that was used.
+func (l *Leader) Seq() uint64 { return l.seq }
+
+// Serves reports whether there is a tenure in which new operations may run.
+func (l *Leader) Serves() bool { return l != nil && l.serving && l.leaving == staying && !l.ended }
+
+// Ended reports whether the tenure is over. Nothing more may then be asked of it.
+func (l *Leader) Ended() bool { return l.ended }
+
+// Progress returns how far states are chosen, and how far confirms have been answered.
+func (l *Leader) Progress() (chosen, confirmed uint64) { return l.chosen, l.confirmed }
+
+// Settled reports whether the leader awaits no majority.
+func (l *Leader) Settled() bool { return l.chosen == l.seq && l.confirmed == l.asked }
+
+// Rest has Busy reported again when the leader next awaits a majority.
+func (l *Leader) Rest() { l.busy = false }
+
+// Prefetch starts to load what a proposal or an answer will need.
+func (l *Leader) Prefetch() { prefetch.Value(&l.tenure) }
+
+func (l *Leader) ballot() table.Ballot { return table.Ballot{Epoch: l.epoch, Seq: l.seq} }
+
+// NextID uses up a seq, as the ID of a part that the next proposal adds.
+func (l *Leader) NextID() table.Ballot {
+	l.seq++
+	return l.ballot()
+}
+
+func (l *Leader) emit(kind EventKind, p *quorum.Peer, why Reason) {
+	l.slot.emit(Event{Kind: kind, Peer: p, Reason: why, Epoch: l.epoch, Leader: l})
+}
+
+func (l *Leader) beBusy() {
+	if !l.busy {
+		l.busy = true
+		l.emit(Busy, nil, 0)
+	}
+}
+
+// Propose accepts a register's next state here, and sends it to the members that follow.
+// The state must be derived from the one that the slot holds.
+func (l *Leader) Propose(c *table.Change, hash table.Hash) {
+	s, n := l.slot, l.slot.node
+	s.assert(!l.ended && s.hard.promise == l.epoch, "only the holder of the promise proposes")
+	c.Ballot = l.NextID()
+	c.Stamp = c.Ballot
+	s.assert(s.highest.Less(c.Ballot), "ballots rise")
+	s.registers.ProposeAt(s.registers.Find(c.Key, hash), c, s.When(true))
+	s.highest, s.through = c.Ballot, c.Ballot
+
+	out := &n.Output
+	start := len(out.data)
+	out.data = msg.Envelope{Kind: msg.KindAccept, Slot: s.id, Epoch: l.epoch}.Append(out.data)
+	out.data = msg.AppendAcceptPrefix(out.data, l.proposed)
+	state := len(out.data)
+	out.data = c.Append(out.data)
+	s.storeChange(out.data[state:])
+	l.proposed = l.seq
+
+	for i := range l.followers {
+		f := &l.followers[i]
+		if f.state < Syncing {
+			continue
+		}
+		n.sent.noteAccept(f.peer, l)
+		if f.peer != n.self {
+			out.Send = append(out.Send, Mail{f.peer, out.data[start:]})
+		}
+	}
+	l.beBusy()
+}
+
+// Barrier is a point after which some replies may leave.
+type Barrier struct{ seq, round uint64 }
+
+// Barrier covers replies that were made while the seq was at most since. They may leave
+// when all that the slot now holds is chosen, so that they show nothing that could be
+// lost, and a trusted majority has answered a message that was sent after they were made,
+// so that no newer owner had served by then. An accept after since is such a message.
+// Otherwise this sends a confirm, which is the read index of other protocols.
+func (l *Leader) Barrier(since uint64) Barrier {
+	if l.seq == since {
+		l.askToConfirm()
+		return Barrier{l.seq, l.asked}
+	}
+	return Barrier{seq: l.seq}
+}
+
+// Passed reports whether the replies that b covers may leave. It stays true after the tenure.
+func (l *Leader) Passed(b Barrier) bool {
+	return b.seq < l.chosen || b.seq == l.chosen && b.round <= l.confirmed
+}
+
+// askToConfirm asks only members that are trusted now. The word of one that becomes so later would be too old.
+func (l *Leader) askToConfirm() {
+	n := l.slot.node
+	l.asked, l.askedAt = l.asked+1, l.seq
+	confirm := n.Output.encode(l.slot.id, l.epoch, &msg.Confirm{})
+	for i := range l.followers {
+		if f := &l.followers[i]; f.trusted && f.peer != n.self {
+			n.sent.noteConfirm(f.peer, l)
+			n.Output.Send = append(n.Output.Send, Mail{f.peer, confirm})
+		}
+	}
+	l.beBusy()
+	l.onConfirmed(n.self, l.asked)
+}
+
+func (l *Leader) follower(p *quorum.Peer) *follower {
+	for i := range l.followers {
+		if l.followers[i].peer == p {
+			return &l.followers[i]
+		}
+	}
+	return nil
+}
+
+func (l *Leader) step(from *quorum.Peer, body msg.Body) {
+	f := l.follower(from)
+	if reject, ok := body.(*msg.Reject); ok && from.Alive {
+		l.onReject(f, reject)
+		return
+	}
+	if f == nil || !from.Alive {
+		return
+	}
+	switch m := body.(type) {
+	case *msg.Accepted:
+		l.onAccepted(f, m)
+	case *msg.Differs:
+		l.onDiffers(f, m)
+	case *msg.Wants:
+		l.onWants(f, m)
+	}
+}
+
+// majorityStored reports whether a trusted majority has every state up to seq on disk.
+func (l *Leader) majorityStored(seq uint64) bool {
+	var t quorum.Tally
+	for i := range l.followers {
+		f := &l.followers[i]
+		t.Vote(f.roles, f.trusted && f.stored >= seq)
+	}
+	return t.Won()
+}
+
+// onStored takes a member's word that it has every state up to seq on disk.
+func (l *Leader) onStored(from *quorum.Peer, seq uint64) {
+	f := l.follower(from)
+	if f == nil {
+		return
+	}
+	f.stored = max(f.stored, seq)
+	if seq > l.chosen && l.majorityStored(seq) {
+		l.choose(seq)
+	}
+	l.proceed()
+}
+
+// onAccepted is onStored for an answer that also shows whether the member is trusted.
+func (l *Leader) onAccepted(f *follower, m *msg.Accepted) {
+	if m.Through > l.seq {
+		return
+	}
+	if m.Through == 0 {
+		if f.state == Current {
+			l.leaveBehind(f, Interrupted)
+		}
+		return
+	}
+	wasTrusted := f.trusted
+	f.stored, f.trusted, f.rejects = max(f.stored, m.Through), l.member(f).Trusts(m.Grant), false
+	l.reconfiguring = l.reconfiguring || !f.trusted || l.target != nil
+	l.noteSwept(f, m.Through)
+	if f.trusted && !wasTrusted && l.confirmed < l.asked {
+		l.askToConfirm() // The majority may now depend on this member.
+	}
+	for i := range l.followers {
+		if seq := l.followers[i].stored; seq > l.chosen && l.majorityStored(seq) {
+			l.choose(seq)
+		}
+	}
+	l.proceed()
+}
+
+func (l *Leader) member(f *follower) *quorum.Member {
+	h := &l.slot.header
+	return &h.Members[h.Index(f.peer)]
+}
+
+func (l *Leader) choose(seq uint64) {
+	l.slot.assert(seq <= l.seq, "only what was proposed is chosen")
+	l.chosen = seq
+	if seq > l.askedAt {
+		l.confirmed = l.asked // That accept was sent after the last confirm, and says as much.
+	}
+	if !l.serving {
+		l.beginServing()
+	}
+	l.emit(Advanced, nil, 0)
+}
+
+// beginServing follows the choosing of the takeover's sweep. An unfinished write of
+// an earlier owner is now either chosen or beaten for good.
+func (l *Leader) beginServing() {
+	l.serving, l.reconfiguring = true, true
+	l.slot.node.Stats.Takeovers++
+	l.slot.setServed(true)
+	l.slot.leeway = leeway{}
+	l.emit(Serving, nil, 0)
+	for i := range l.followers {
+		l.Announce(l.followers[i].peer)
+	}
+}
+
+// Announce tells a peer that this node serves the slot.
+func (l *Leader) Announce(to *quorum.Peer) {
+	if self := l.slot.node.self; l.Serves() && to != self {
+		l.slot.send(to, l.epoch, &msg.Owns{Owner: self.ID})
+	}
+}
+
+// onConfirmed takes a member's word that it had promised nothing higher when a round of confirms came.
+func (l *Leader) onConfirmed(from *quorum.Peer, round uint64) {
+	f := l.follower(from)
+	if f == nil || round <= l.confirmed {
+		return
+	}
+	f.confirmed = max(f.confirmed, round)
+	var t quorum.Tally
+	for i := range l.followers {
+		f := &l.followers[i]
+		t.Vote(f.roles, f.trusted && f.confirmed >= round)
+	}
+	if t.Won() {
+		l.confirmed = round
+		l.emit(Advanced, nil, 0)
+		l.resignIfSettled()
+	}
+}
+
+// proceed takes the next step that the members' answers allow.
+func (l *Leader) proceed() {
+	if l.leaving != staying {
+		l.resignIfSettled()
+	} else if l.reconfiguring {
+		l.reconfigure()
+	}
+}
+
+// onReject learns of a higher promise. If its holder got as far as a sweep, it owns
+// the slot. If it is gone, its campaign failed, and this owner prepares again.
+func (l *Leader) onReject(f *follower, m *msg.Reject) {
+	s := l.slot
+	if m.SweptEpoch > l.epoch && m.RivalHeard {
+		l.end(nil, Refused)
+		return
+	}
+	if !m.RivalHeard {
+		s.highestPromise = max(s.highestPromise, m.Promise)
+		l.HandOver(s.node.self)
+	}
+	if f != nil {
+		f.rejects = true
+		l.leaveBehind(f, Refused)
+		l.checkMajority()
+	}
+}
+
+// loseFollower forgets a member's answers, which count only from the run that gave them.
+func (l *Leader) loseFollower(p *quorum.Peer) {
+	if f := l.follower(p); f != nil {
+		*f = follower{peer: p, roles: f.roles}
+		l.checkMajority()
+	}
+}
+
+// checkMajority steps down if no trusted majority can answer any more.
+func (l *Leader) checkMajority() {
+	if !l.slot.header.Majority(func(m *quorum.Member) bool { return m.Present() && !l.follower(m.Peer).rejects }) {
+		l.end(nil, NoQuorum)
+	}
+}
+
+// HandOver starts to give the slot to a successor, which may be nil.
+func (l *Leader) HandOver(successor *quorum.Peer) {
+	if l.leaving == staying {
+		l.leaving = stopping
+		l.emit(Leaving, successor, 0)
+	}
+}
+
+// Resign answers the event Leaving. The tenure ends once every barrier is passed.
+func (l *Leader) Resign(successor *quorum.Peer) {
+	l.leaving, l.successor = resigning, successor
+	l.resignIfSettled()
+}
+
+func (l *Leader) resignIfSettled() {
+	if l.leaving != resigning || !l.Settled() || l.ended {
+		return
+	}
+	s := l.slot
+	s.node.Stats.Handovers++
+	l.end(l.successor, Resigned)
+	if !s.header.Has(s.node.self) {
+		s.drop(l.ballot(), s.registers.Get(headerKey).Head())
+	}
+}
+
+// StepDown ends the tenure at once. What is proposed and not chosen may yet be finished by the next owner.
+func (l *Leader) StepDown() { l.end(nil, Interrupted) }
+
+func (l *Leader) end(successor *quorum.Peer, why Reason) {
+	s := l.slot
+	s.assert(s.leader == l, "a tenure ends once")
+	l.ended, s.leader = true, nil
+	s.node.Stats.OwnedSlots--
+	l.emit(Deposed, nil, why)
+	for i := range l.followers {
+		s.sendResign(l.followers[i].peer, l.epoch, successor)
+	}
+	for _, p := range l.departed {
+		s.sendResign(p, l.epoch, nil)
+	}
+	s.vacate(successor, l.epoch, why)
+}

@@ -1,0 +1,205 @@
+package paxos
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// This file is the second half of a takeover. The candidate confirms its promises, and
+// learns in the same step where the quorum is not consistent. There it adopts, for each
+// register, the state with the highest effective ballot.
+
+// adoptionSeq is the seq at which a new owner holds what it has found.
+const adoptionSeq = 1
+
+type merge struct {
+	ranges []table.Range
+	differ delta.Marks
+	todo   delta.Spans
+	// fetching names the registers that have been asked for, and of whom.
+	fetching map[string]*quorum.Peer
+	// paged are those that one answer has not settled. They take turns with the draft.
+	paged []string
+	pages int
+}
+
+// survey asks again each run that has promised. One may have restarted on an old disk
+// since, and helped another candidate to the same epoch. Nothing is written before all
+// have answered, so of two such candidates at most one goes on.
+func (c *candidate) survey() {
+	c.phase = surveying
+	c.electors = slices.DeleteFunc(c.electors, func(el elector) bool { return !el.agrees })
+	c.ranges = c.slot.registers.Ranges()
+	c.differ = make(delta.Marks, len(c.ranges))
+	c.askElectors(&msg.Survey{Ranges: c.ranges})
+}
+
+func (c *candidate) askElectors(question msg.Body) {
+	c.slot.emit(Event{Kind: CampaignAdvanced})
+	for i := range c.electors {
+		c.electors[i].answered = false
+		c.slot.send(c.electors[i].peer, c.epoch, question)
+	}
+}
+
+func (c *candidate) onSurveyed(el *elector, m *msg.Surveyed) {
+	el.answered = true
+	c.differ.Add(m.Marks)
+	if c.allAnswered() {
+		c.phase, c.todo = merging, c.differ.Spans(c.ranges)
+		c.mergeNext()
+	}
+}
+
+func (c *candidate) mergeNext() {
+	switch {
+	case len(c.todo) > 0:
+		c.askElectors(&msg.List{Span: c.todo[0]})
+	case c.basis == bySalvage || bytes.Equal(c.slot.registers.Get(headerKey).Head(), c.headerData):
+		c.win()
+	default:
+		c.fail(Interrupted) // The quorum was counted by a header that none of it holds.
+	}
+}
+
+func (c *candidate) onListed(el *elector, m *msg.Listed) {
+	if m.From != c.todo[0].From {
+		return
+	}
+	el.answered, el.listing = true, m.Listing
+	el.listing.Entries = bytes.Clone(m.Entries)
+	if c.allAnswered() {
+		c.mergePage()
+	}
+}
+
+// mergePage settles every register in the span that all listings cover.
+func (c *candidate) mergePage() {
+	end := table.End
+	for i := range c.electors {
+		end = min(end, c.electors[i].listing.To)
+	}
+	keys, views := collate(c.electors, end)
+	c.todo, c.fetching = c.todo.After(end), map[string]*quorum.Peer{}
+	for _, key := range keys {
+		if !c.settle([]byte(key), views[key]) {
+			c.fail(Interrupted)
+			return
+		}
+	}
+	if len(c.fetching) == 0 {
+		c.mergeNext()
+	}
+}
+
+// collate gives each listed key one entry for each elector. Where an elector has
+// no record, the register is absent there, accepted at its floor.
+func collate(electors []elector, end table.Position) (keys []string, views map[string][]delta.Entry) {
+	views = map[string][]delta.Entry{}
+	for i := range electors {
+		for e := range electors[i].listing.All {
+			view := views[string(e.Key)]
+			if view == nil {
+				if table.PositionOf(e.Key) >= end {
+					continue
+				}
+				view = make([]delta.Entry, len(electors))
+				for j := range view {
+					view[j].Ballot = electors[j].listing.Floor
+				}
+				keys = append(keys, string(e.Key))
+				views[keys[len(keys)-1]] = view
+			}
+			view[i] = e
+		}
+	}
+	return keys, views
+}
+
+// settle makes the register's latest state the one held here, or asks for it.
+func (c *candidate) settle(key []byte, view []delta.Entry) bool {
+	latest, split := 0, false
+	for i, e := range view {
+		split = split || e.Stamp != view[0].Stamp
+		if view[latest].Ballot.Less(e.Ballot) {
+			latest = i
+		}
+	}
+	if split && key[0] != HeaderSpace {
+		c.slot.node.Stats.RepairWrites++
+	}
+	switch stamp := view[latest].Stamp; {
+	case stamp == c.slot.registers.Get(key).Stamp():
+	case stamp.Epoch == 0:
+		return c.adopt(tombstone(key))
+	default:
+		c.fetching[string(key)] = c.electors[latest].peer
+		c.fetch(string(key))
+	}
+	return true
+}
+
+func (c *candidate) adopt(state table.Change) bool {
+	return c.slot.acceptAs(state, table.Ballot{Epoch: c.epoch, Seq: adoptionSeq})
+}
+
+func (c *candidate) fetch(key string) {
+	c.slot.emit(Event{Kind: CampaignAdvanced})
+	c.slot.askForMore(c.fetching[key], c.epoch, &msg.Fetch{Want: c.slot.want([]byte(key), c.epoch)})
+}
+
+func (c *candidate) onFetched(from *quorum.Peer, m *msg.Fetched) {
+	key := string(m.State.Key)
+	if c.fetching[key] != from {
+		return
+	}
+	hasTurn := len(c.paged) == 0 || c.paged[0] == key
+	if hasTurn {
+		c.slot.notePage(&m.Page, c.epoch)
+	}
+	switch {
+	case c.adopt(m.State.Change):
+		c.endFetch(key)
+	case m.Left.Empty():
+		c.fail(Interrupted)
+	default:
+		if !slices.Contains(c.paged, key) {
+			c.paged = append(c.paged, key)
+		}
+		if hasTurn && !c.yield(from) {
+			c.fetch(key)
+		}
+	}
+}
+
+func (c *candidate) endFetch(key string) {
+	delete(c.fetching, key)
+	i := slices.Index(c.paged, key)
+	if i >= 0 {
+		c.paged = slices.Delete(c.paged, i, i+1)
+	}
+	if len(c.fetching) == 0 {
+		c.mergeNext()
+	} else if i == 0 && len(c.paged) > 0 {
+		c.fetch(c.paged[0])
+	}
+}
+
+// yield leaves the slot to the holder of a register that is slow to fetch, which can
+// serve without that wait. It does so once, as the holder may be unable to take over.
+func (c *candidate) yield(holder *quorum.Peer) bool {
+	s := c.slot
+	c.pages++
+	if c.pages < s.node.limits.FetchPages || s.copying.yielded || !c.header.Votes(holder) {
+		return false
+	}
+	s.copying.yielded = true
+	c.abandon(holder)
+	s.vacate(holder, c.epoch, Resigned)
+	return true
+}

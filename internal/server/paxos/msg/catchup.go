@@ -1,0 +1,129 @@
+package msg
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file has the messages by which an owner catches a member up.
+
+// Sweep is an accept of a whole slot, as its owner held it at Seq.
+type Sweep struct {
+	Seq    uint64
+	Digest table.Digest
+	// Grant, unless zero, makes the incarnation Grantee trusted.
+	Grant   table.Ballot
+	Grantee uint64
+	// Ranges let a member whose digest differs say where.
+	Ranges []table.Range
+}
+
+func (*Sweep) Kind() Kind { return KindSweep }
+
+func (m *Sweep) Append(dst []byte) []byte {
+	dst = appendDigest(binary.AppendUvarint(dst, m.Seq), m.Digest)
+	return appendRanges(binary.LittleEndian.AppendUint64(m.Grant.Append(dst), m.Grantee), m.Ranges)
+}
+
+func (m *Sweep) Read(r *wire.Reader) {
+	*m = Sweep{r.Uvarint(), readDigest(r), table.ReadBallot(r), r.Uint64(), readRanges(r)}
+}
+
+// Differs refuses a sweep.
+type Differs struct {
+	Marks delta.Marks
+	// Since is a guess at the last ballot through which the member had missed nothing.
+	Since table.Ballot
+}
+
+func (*Differs) Kind() Kind                 { return KindDiffers }
+func (m *Differs) Append(dst []byte) []byte { return m.Since.Append(wire.AppendBytes(dst, m.Marks)) }
+func (m *Differs) Read(r *wire.Reader)      { *m = Differs{r.Bytes(), table.ReadBallot(r)} }
+
+// Offer is a page of the owner's listing at Seq.
+type Offer struct {
+	Seq uint64
+	// Complete says that registers which it does not list are absent.
+	Complete bool
+	Page     delta.Listing
+}
+
+func (*Offer) Kind() Kind { return KindOffer }
+
+func (m *Offer) Append(dst []byte) []byte {
+	return m.Page.Append(wire.AppendBool(binary.AppendUvarint(dst, m.Seq), m.Complete))
+}
+
+func (m *Offer) Read(r *wire.Reader) { *m = Offer{r.Uvarint(), r.Bool(), delta.ReadListing(r)} }
+
+// Wants answers an offer.
+type Wants struct {
+	Span  delta.Span
+	Wants []delta.Want
+}
+
+func (*Wants) Kind() Kind { return KindWants }
+
+func (m *Wants) Append(dst []byte) []byte {
+	dst = m.Span.Append(dst)
+	for _, w := range m.Wants {
+		dst = w.Append(dst)
+	}
+	return dst
+}
+
+func (m *Wants) Read(r *wire.Reader) {
+	*m = Wants{Span: delta.ReadSpan(r)}
+	for r.Len() > 0 {
+		m.Wants = append(m.Wants, delta.ReadWant(r))
+	}
+}
+
+// Page is a register's state, with some or all of the parts that the receiver lacks.
+type Page struct {
+	State State
+	// Left is the span of parts that has yet to be compared.
+	Left delta.IDSpan
+}
+
+func (m *Page) Append(dst []byte) []byte { return m.Left.Append(m.State.Append(dst)) }
+
+func (m *Page) Read(r *wire.Reader) {
+	m.State.read(r)
+	m.Left = delta.ReadIDSpan(r)
+}
+
+// Repair is an accept of a state that a member has missed.
+type Repair struct{ Page }
+
+func (*Repair) Kind() Kind { return KindRepair }
+
+func appendDigest(dst []byte, d table.Digest) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, d.Hi), d.Lo)
+}
+
+func readDigest(r *wire.Reader) table.Digest { return table.Digest{Hi: r.Uint64(), Lo: r.Uint64()} }
+
+func appendRanges(dst []byte, ranges []table.Range) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(ranges)))
+	for _, r := range ranges {
+		dst = appendDigest(binary.AppendUvarint(dst, uint64(r.To)), r.Digest)
+	}
+	return dst
+}
+
+func readRanges(r *wire.Reader) []table.Range {
+	ranges := make([]table.Range, r.Count())
+	var from table.Position
+	for i := range ranges {
+		ranges[i] = table.Range{To: table.Position(r.Uvarint()), Digest: readDigest(r)}
+		if ranges[i].To <= from || ranges[i].To > table.End {
+			r.Fail()
+		}
+		from = ranges[i].To
+	}
+	return ranges
+}

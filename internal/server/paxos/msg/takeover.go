@@ -1,0 +1,147 @@
+package msg
+
+import (
+	"encoding/binary"
+
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file has the messages by which a slot changes its owner or its members.
+
+// PreVote asks whether a prepare would succeed, and changes nothing.
+type PreVote struct{ empty }
+
+func (*PreVote) Kind() Kind { return KindPreVote }
+
+// Prepare asks for a promise of the envelope's epoch. It is Paxos's phase 1a.
+type Prepare struct {
+	// Resigned is the epoch whose owner has named the sender as its successor, or zero.
+	Resigned uint32
+	// Salvage says that the takeover will replace the members outright.
+	Salvage bool
+}
+
+func (*Prepare) Kind() Kind { return KindPrepare }
+
+func (m *Prepare) Append(dst []byte) []byte {
+	return wire.AppendBool(binary.AppendUvarint(dst, uint64(m.Resigned)), m.Salvage)
+}
+
+func (m *Prepare) Read(r *wire.Reader) { *m = Prepare{r.Uint32(), r.Bool()} }
+
+// Standing is what an acceptor tells a candidate of itself.
+type Standing struct {
+	Agrees bool
+	// Witness says that it has once been trusted in the slot.
+	Witness bool
+	Promise uint32
+	// Owner is the owner that the acceptor hears, if any.
+	Owner quorum.NodeID
+	Grant table.Ballot
+	// Header is the latest that the acceptor knows, accepted at HeaderBallot.
+	HeaderBallot table.Ballot
+	Header       []byte
+}
+
+func (m *Standing) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(dst, m.Agrees), m.Witness), uint64(m.Promise))
+	dst = m.Grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
+	return wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
+}
+
+func (m *Standing) Read(r *wire.Reader) {
+	*m = Standing{
+		Agrees: r.Bool(), Witness: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
+		Grant: table.ReadBallot(r), HeaderBallot: table.ReadBallot(r), Header: r.Bytes(),
+	}
+}
+
+// Verdict answers a pre-vote.
+type Verdict struct{ Standing }
+
+func (*Verdict) Kind() Kind { return KindVerdict }
+
+// Promise answers a prepare. With the listings that follow, it is Paxos's phase 1b.
+type Promise struct{ Standing }
+
+func (*Promise) Kind() Kind { return KindPromise }
+
+// Survey asks an acceptor to confirm its promise, and to compare its slot with the candidate's.
+type Survey struct{ Ranges []table.Range }
+
+func (*Survey) Kind() Kind                 { return KindSurvey }
+func (m *Survey) Append(dst []byte) []byte { return appendRanges(dst, m.Ranges) }
+func (m *Survey) Read(r *wire.Reader)      { m.Ranges = readRanges(r) }
+
+// Surveyed answers a survey.
+type Surveyed struct{ Marks delta.Marks }
+
+func (*Surveyed) Kind() Kind                 { return KindSurveyed }
+func (m *Surveyed) Append(dst []byte) []byte { return wire.AppendBytes(dst, m.Marks) }
+func (m *Surveyed) Read(r *wire.Reader)      { m.Marks = r.Bytes() }
+
+// List asks for the first page of a span.
+type List struct{ delta.Span }
+
+func (*List) Kind() Kind            { return KindList }
+func (m *List) Read(r *wire.Reader) { m.Span = delta.ReadSpan(r) }
+
+// Listed answers List.
+type Listed struct{ delta.Listing }
+
+func (*Listed) Kind() Kind            { return KindListed }
+func (m *Listed) Read(r *wire.Reader) { m.Listing = delta.ReadListing(r) }
+
+// Fetch asks for a register's state.
+type Fetch struct{ delta.Want }
+
+func (*Fetch) Kind() Kind            { return KindFetch }
+func (m *Fetch) Read(r *wire.Reader) { m.Want = delta.ReadWant(r) }
+
+// Fetched answers a fetch.
+type Fetched struct{ Page }
+
+func (*Fetched) Kind() Kind { return KindFetched }
+
+// Owns names the node that serves under the envelope's epoch.
+type Owns struct{ Owner quorum.NodeID }
+
+func (*Owns) Kind() Kind { return KindOwns }
+
+func (m *Owns) Append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint64(dst, uint64(m.Owner))
+}
+
+func (m *Owns) Read(r *wire.Reader) { m.Owner = quorum.NodeID(r.Uint64()) }
+
+// Resign ends a tenure or a campaign.
+type Resign struct {
+	// Successor should campaign at once. It may be zero.
+	Successor quorum.NodeID
+}
+
+func (*Resign) Kind() Kind { return KindResign }
+
+func (m *Resign) Append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint64(dst, uint64(m.Successor))
+}
+
+func (m *Resign) Read(r *wire.Reader) { m.Successor = quorum.NodeID(r.Uint64()) }
+
+// Drop tells a former member to forget the slot.
+type Drop struct {
+	Seq uint64
+	// Header is the chosen one, which leaves the receiver out.
+	Header []byte
+}
+
+func (*Drop) Kind() Kind { return KindDrop }
+
+func (m *Drop) Append(dst []byte) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(dst, m.Seq), m.Header)
+}
+
+func (m *Drop) Read(r *wire.Reader) { *m = Drop{r.Uvarint(), r.Bytes()} }

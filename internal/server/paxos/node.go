@@ -1,0 +1,207 @@
+package paxos
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// Limits bound what one message and one takeover may cost.
+type Limits struct {
+	Page delta.Limits
+	// FetchPages is how many pages a takeover fetches before it lets their holder try.
+	FetchPages int
+}
+
+// Stats are a node's counters and gauges.
+type Stats struct {
+	Accepts      uint64 // register states stored
+	RepairWrites uint64 // registers that a takeover found split
+	CatchUps     uint64 // states sent to lagging members
+	Takeovers    uint64
+	Handovers    uint64
+
+	HeldSlots, OwnedSlots int
+}
+
+// Node is what a node's slots share. It is not safe for concurrent use.
+type Node struct {
+	// The caller keeps these up to date. Date is noted with each state that is
+	// stored, and AwakeMillis goes into the served time beside it. Nothing is decided by either.
+	Date        table.When
+	AwakeMillis int64
+	// RecordLimit is the size of Output.Records beyond which no state is accepted.
+	RecordLimit int
+	// MemoryLimit is the table's size from which it takes growth only in states that have just been proposed.
+	MemoryLimit int64
+	// AutoResume lets a bare majority of witnesses serve after the grace, on the operator's
+	// standing word that no disk is ever put back to an old copy.
+	AutoResume bool
+
+	Output Output
+	Stats  Stats
+	Table  table.Table
+
+	self   *quorum.Peer
+	peers  *quorum.Directory
+	limits Limits
+	random *rand.Rand
+	// slots is indexed by id, and known lists those that are not nil, oldest first.
+	slots, known []*Slot
+
+	sent     sentBatches
+	received receivedBatch
+	// unacked are the slots whose owners are owed an Accepted.
+	unacked []*Slot
+}
+
+// NewNode returns a node with no slots. Self has the node's own incarnation.
+func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
+	return &Node{self: self, peers: peers, limits: limits, random: random, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
+}
+
+func (n *Node) outOfMemory() bool { return n.Table.Memory().Used >= n.MemoryLimit }
+
+// Slot returns a slot of which something is known, or nil.
+func (n *Node) Slot(id uint16) *Slot {
+	if int(id) < len(n.slots) {
+		return n.slots[id]
+	}
+	return nil
+}
+
+// Known returns the slots that are not nil. The list only grows.
+func (n *Node) Known() []*Slot { return n.known }
+
+// open returns a slot, which it adds if need be.
+func (n *Node) open(id uint16) *Slot {
+	s := n.Slot(id)
+	if s == nil {
+		s = &Slot{progress: progress{id: id}, registers: n.Table.NewSlot()}
+		n.add(s)
+	}
+	return s
+}
+
+func (n *Node) add(s *Slot) {
+	for int(s.id) >= len(n.slots) {
+		n.slots = append(n.slots, nil)
+	}
+	s.node, n.slots[s.id], n.known = n, s, append(n.known, s)
+}
+
+// Step handles a message. The sender must be the run of the peer whose incarnation is
+// noted there. Messages may be lost, repeated and reordered; an error means that one was malformed.
+func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
+	switch m := body.(type) {
+	case *msg.Accept:
+		if m.State.Ballot.Epoch != e.Epoch {
+			return wire.ErrMalformed
+		}
+		n.received.noteAccept(e.Slot, n.open(e.Slot).onAccept(from, m))
+	case *msg.Confirm:
+		n.received.noteConfirm(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
+	case *msg.EndBatch:
+		n.received.answer(from, m, &n.Output)
+	case *msg.BatchStored:
+		n.sent.onStored(from, &m.BatchAnswer)
+	case *msg.BatchConfirmed:
+		n.sent.onConfirmed(from, &m.BatchAnswer)
+	case *msg.Repair:
+		if m.State.Ballot.Epoch != e.Epoch {
+			return wire.ErrMalformed
+		}
+		n.open(e.Slot).onRepair(from, m)
+	case *msg.Sweep:
+		n.open(e.Slot).onSweep(from, e.Epoch, m)
+	case *msg.Offer:
+		n.open(e.Slot).onOffer(from, e.Epoch, m)
+	case *msg.PreVote:
+		n.onPreVote(from, e.Slot)
+	case *msg.Prepare:
+		n.open(e.Slot).onPrepare(from, e.Epoch, m)
+	case *msg.Survey, *msg.List, *msg.Fetch:
+		n.open(e.Slot).onInquiry(from, e.Epoch, body)
+	default:
+		if s := n.Slot(e.Slot); s != nil {
+			return s.step(from, e.Epoch, body)
+		}
+	}
+	return nil
+}
+
+// step handles the messages that mean nothing to a node which has never seen the slot.
+func (s *Slot) step(from *quorum.Peer, epoch uint32, body msg.Body) error {
+	switch m := body.(type) {
+	case *msg.Owns:
+		s.onOwns(from, epoch, m)
+	case *msg.Resign:
+		s.onResign(from, epoch, m)
+	case *msg.Drop:
+		return s.onDrop(from, epoch, m)
+	default:
+		if l := s.leader; l != nil && l.epoch == epoch {
+			l.step(from, body)
+		} else if c := s.candidate; c != nil && c.epoch == epoch {
+			return c.step(from, body)
+		} else if verdict, ok := body.(*msg.Verdict); ok {
+			s.checkOwner(from, verdict.Owner)
+		}
+	}
+	return nil
+}
+
+// BeginFrame must precede the messages of each frame.
+func (n *Node) BeginFrame() { n.received.reset() }
+
+// EndBatch must follow any calls before their mail leaves, in one frame for each peer.
+func (n *Node) EndBatch() {
+	for _, s := range n.unacked {
+		s.acknowledge()
+	}
+	n.unacked = n.unacked[:0]
+	n.sent.end(n.self, &n.Output)
+}
+
+// PeerLost acts on a peer whose link has ended or gone silent. It must be called before
+// any message of another link to that peer.
+func (n *Node) PeerLost(p *quorum.Peer) {
+	n.sent.forget(p)
+	for _, s := range n.known {
+		if s.owner == p {
+			s.vacate(nil, 0, OwnerLost)
+		}
+		if s.leader != nil {
+			s.leader.loseFollower(p)
+		} else if s.candidate != nil {
+			s.candidate.loseElector(p)
+		}
+	}
+}
+
+// PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated.
+// They are its own again if it is heard before another node has been promised them.
+func (n *Node) PeerSuspected(p *quorum.Peer) {
+	for _, s := range n.known {
+		if s.candidate != nil {
+			s.candidate.loseElector(p)
+		} else if s.owner == p {
+			s.emit(Event{Kind: Vacated, Reason: OwnerSilent, Former: p.ID})
+		}
+	}
+}
+
+// PeerRegained tells a peer that is alive again which of its slots are owned here.
+func (n *Node) PeerRegained(p *quorum.Peer) {
+	for _, s := range n.known {
+		if l := s.leader; l != nil && l.follower(p) != nil {
+			l.Announce(p)
+			l.leaveBehind(l.follower(p), Interrupted)
+		}
+	}
+}

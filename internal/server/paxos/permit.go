@@ -1,0 +1,122 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// A slot's members cannot tell by themselves that their header is the newest in the
+// cluster. So a slot that needs more than they can know waits for a Permit, which
+// package rescue works out from the Holdings of all nodes.
+
+// Holding is what one node knows of a slot.
+type Holding struct {
+	Slot    uint16
+	Promise uint32
+	// Ballot is that of the header held, or of the one that the node was left with
+	// when it dropped the slot. Voters are that header's sets: two in a move, else one.
+	Ballot table.Ballot
+	Voters [][]quorum.NodeID
+	// Held says that the node has some of the slot, Whole that it has once had all of
+	// it, and Witness that it counts in a takeover.
+	Held, Whole, Witness bool
+	Serving              bool `json:",omitempty"`
+}
+
+// Voter is one incarnation of a node.
+type Voter struct {
+	ID          quorum.NodeID
+	Incarnation uint64
+}
+
+// PermitKind says what a Permit allows.
+type PermitKind byte
+
+const (
+	// Resume vouches that the quorum, taken together, has forgotten nothing.
+	Resume PermitKind = iota
+	// Salvage goes on from the copies that the quorum has, which becomes the members.
+	Salvage
+	// Refound starts the slot empty, with the quorum as its members.
+	Refound
+)
+
+// Permit allows a takeover in which all of Quorum take part. It names incarnations,
+// so it says nothing of a disk that is put back later.
+type Permit struct {
+	Slot   uint16
+	Kind   PermitKind
+	Quorum []Voter
+	// Ballot is the highest that any node had for the header. A higher one shows
+	// that the slot has had an owner since, and voids a Salvage.
+	Ballot table.Ballot
+	// Epoch is the first of a slot that is refounded.
+	Epoch uint32 `json:",omitempty"`
+}
+
+// Holding describes the slot here.
+func (s *Slot) Holding() Holding {
+	ballot, data := s.newestHeader()
+	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
+	holding := Holding{
+		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Voters: [][]quorum.NodeID{h.Voters(quorum.InOld)},
+		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, Witness: s.Witness(), Serving: s.leader.Serves(),
+	}
+	if h.Joint() {
+		holding.Voters = append(holding.Voters, h.Voters(quorum.InNew))
+	}
+	return holding
+}
+
+// AwaitsPermit reports whether the slot lacks only the assurance that its header is
+// the newest: most members are witnesses, and the rest are empty or declared lost.
+func (s *Slot) AwaitsPermit() bool { return s.Vacant() && s.leeway.accounted }
+
+// Permitted reports whether a permit applies to the slot's campaigns.
+func (s *Slot) Permitted() bool { return s.leeway.permit != nil }
+
+// Allow acts on a permit, unless the slot has found an owner meanwhile.
+func (n *Node) Allow(p Permit) {
+	nameless := func(v Voter) bool { return v.ID == 0 }
+	if p.Slot >= keyslot.Count || len(p.Quorum) == 0 || len(p.Quorum) > quorum.MaxMembers || slices.ContainsFunc(p.Quorum, nameless) {
+		return
+	}
+	switch s := n.open(p.Slot); {
+	case p.Kind != Refound && s.Vacant():
+		s.leeway.permit = &p
+	case p.Kind == Refound && !s.Held() && s.hard.promise < p.Epoch:
+		var members []quorum.NodeID
+		for _, v := range p.Quorum {
+			members = append(members, v.ID)
+		}
+		n.found(p.Slot, p.Epoch, members)
+	}
+}
+
+// Found writes a slot's first header, unless anything is known of the slot. The header
+// names no incarnation, so the slot serves only once its members have done the same.
+func (n *Node) Found(id uint16, members []quorum.NodeID) {
+	if s := n.Slot(id); s == nil || s.highest.Epoch == 0 {
+		n.found(id, 1, members)
+	}
+}
+
+func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID) {
+	if !slices.Contains(members, n.self.ID) {
+		return
+	}
+	var h quorum.Header
+	for _, member := range slices.Sorted(slices.Values(members)) {
+		h.Members = append(h.Members, quorum.Member{Peer: n.peers.Peer(member), Roles: quorum.InBoth})
+	}
+	s, first := n.open(id), table.Ballot{Epoch: epoch, Seq: 1}
+	if s.acceptAs(table.Change{Key: headerKey, Head: h.Append(nil), Stamp: first}, first) {
+		s.hard.promise, s.hard.floor = max(s.hard.promise, epoch), first
+		s.hard.grant, s.hard.grantee = first, 0 // A founder is a witness, under no incarnation.
+		s.storeHardState()
+		s.vacate(nil, 0, Interrupted)
+	}
+}

@@ -1,0 +1,160 @@
+package quorum
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// MaxMembers bounds a header: five old members, five new ones, and room to spare.
+const MaxMembers = 16
+
+// Roles says in which of a slot's two member sets a node votes. They are the same
+// set except in the joint phase of a move. A learner has no role.
+type Roles byte
+
+// The roles.
+const (
+	InOld Roles = 1 << iota
+	InNew
+	InBoth = InOld | InNew
+)
+
+// Member is one acceptor of a slot.
+type Member struct {
+	Peer        *Peer
+	Incarnation uint64
+	// Named is the ballot of the header that named this incarnation. A grant of
+	// trust quotes it, so trust from an earlier naming can never count again.
+	Named table.Ballot
+	Roles Roles
+}
+
+// Present reports whether the incarnation that the header names is alive.
+func (m *Member) Present() bool { return m.Peer.Alive && m.Peer.Incarnation == m.Incarnation }
+
+// Trusts reports whether an answer that quotes this grant counts toward a majority.
+func (m *Member) Trusts(grant table.Ballot) bool {
+	return grant.Epoch != 0 && grant == m.Named && m.Peer.Incarnation == m.Incarnation
+}
+
+// Header is a slot's configuration. It is the state of a register of the slot, and
+// so is changed by Paxos like any other.
+type Header struct {
+	Members []Member
+	// Version and Horizon cover every register that has been removed.
+	Version uint64
+	Horizon int64
+}
+
+// Clone returns a header that can be edited.
+func (h Header) Clone() Header {
+	h.Members = slices.Clone(h.Members)
+	return h
+}
+
+// Index returns the peer's place among the members, or -1.
+func (h *Header) Index(p *Peer) int {
+	return slices.IndexFunc(h.Members, func(m Member) bool { return m.Peer == p })
+}
+
+// Has reports whether the peer is a member, with or without a vote.
+func (h *Header) Has(p *Peer) bool { return h.Index(p) >= 0 }
+
+// Votes reports whether the peer is a member with a vote.
+func (h *Header) Votes(p *Peer) bool {
+	i := h.Index(p)
+	return i >= 0 && h.Members[i].Roles != 0
+}
+
+// Voters returns the members of one set.
+func (h *Header) Voters(set Roles) (ids []NodeID) {
+	for _, m := range h.Members {
+		if m.Roles&set != 0 {
+			ids = append(ids, m.Peer.ID)
+		}
+	}
+	return ids
+}
+
+// Joint reports whether the old and the new set differ.
+func (h *Header) Joint() bool {
+	return slices.ContainsFunc(h.Members, func(m Member) bool { return m.Roles == InOld || m.Roles == InNew })
+}
+
+// Is reports whether the members are exactly the wanted ones, all voting.
+func (h *Header) Is(wanted []NodeID) bool {
+	return len(h.Members) == len(wanted) && !slices.ContainsFunc(h.Members, func(m Member) bool {
+		return m.Roles != InBoth || !slices.Contains(wanted, m.Peer.ID)
+	})
+}
+
+// Tally counts votes in both member sets. Give it every member's, for or against.
+type Tally struct{ oldLead, newLead int }
+
+// Vote adds one member's vote.
+func (t *Tally) Vote(roles Roles, agrees bool) {
+	vote := -1
+	if agrees {
+		vote = 1
+	}
+	if roles&InOld != 0 {
+		t.oldLead += vote
+	}
+	if roles&InNew != 0 {
+		t.newLead += vote
+	}
+}
+
+// Won reports whether most of both sets agree. Any two such quorums share a member,
+// also if one is counted before a step of a move and the other after it.
+func (t Tally) Won() bool { return t.oldLead > 0 && t.newLead > 0 }
+
+// Majority reports whether the members that agree are most of both sets.
+func (h *Header) Majority(agrees func(*Member) bool) bool {
+	var t Tally
+	for i := range h.Members {
+		t.Vote(h.Members[i].Roles, agrees(&h.Members[i]))
+	}
+	return t.Won()
+}
+
+// Everyone reports whether each voter agrees or has been declared lost.
+func (h *Header) Everyone(agrees func(*Member) bool) bool {
+	for i := range h.Members {
+		m := &h.Members[i]
+		if m.Roles != 0 && !m.Peer.Lost && !agrees(m) {
+			return false
+		}
+	}
+	return len(h.Members) > 0
+}
+
+// Append encodes h.
+func (h *Header) Append(dst []byte) []byte {
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, h.Version), h.Horizon)
+	dst = binary.AppendUvarint(dst, uint64(len(h.Members)))
+	for _, m := range h.Members {
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(m.Peer.ID))
+		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
+		dst = append(m.Named.Append(dst), byte(m.Roles))
+	}
+	return dst
+}
+
+// ParseHeader decodes what Header.Append wrote.
+func (d *Directory) ParseHeader(data []byte) (Header, error) {
+	r := wire.NewReader(data)
+	h := Header{Version: r.Uvarint(), Horizon: r.Varint()}
+	h.Members = make([]Member, r.Below(MaxMembers+1))
+	for i := range h.Members {
+		id, incarnation, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
+		if id == 0 || roles > InBoth || r.Err() != nil {
+			return Header{}, wire.ErrMalformed
+		}
+		h.Members[i] = Member{d.Peer(id), incarnation, named, roles}
+	}
+	return h, r.Err()
+}

@@ -1,0 +1,61 @@
+// Package quorum says who a slot's members are, and which sets of them decide.
+package quorum
+
+// NodeID names a data directory for life. It is random and never zero.
+type NodeID uint64
+
+// Peer is what this node knows of a node, which may be itself. Consensus only
+// reads it; the links keep it up to date.
+type Peer struct {
+	ID NodeID
+	// Index is small and unique, so that others can keep their own state for a peer in a list.
+	Index int
+	// Incarnation is the one that the peer gave when its latest link began.
+	Incarnation uint64
+	// Alive says that a link is up and carries frames both ways.
+	Alive bool
+	// Suspect says that it is alive but overdue. It is still sent everything, but
+	// its slots may be taken over.
+	Suspect bool
+	// Stalled says that its disk takes no writes, so that it can promise nothing.
+	Stalled bool
+	// MemoryFull says that it has no room for more registers.
+	MemoryFull bool
+	// Lost is an operator's word that the peer's disk is gone for good.
+	Lost bool
+}
+
+// Heard reports whether an answer from the peer can be expected soon.
+func (p *Peer) Heard() bool { return p.Alive && !p.Suspect }
+
+// Directory has one Peer for each node that has been mentioned. The zero value is empty.
+type Directory struct{ peers map[NodeID]*Peer }
+
+// Peer returns the node's entry, which it adds if need be.
+func (d *Directory) Peer(id NodeID) *Peer {
+	p := d.peers[id]
+	if p == nil {
+		if d.peers == nil {
+			d.peers = map[NodeID]*Peer{}
+		}
+		p = &Peer{ID: id, Index: len(d.peers)}
+		d.peers[id] = p
+	}
+	return p
+}
+
+// Find returns the node's entry, or nil.
+func (d *Directory) Find(id NodeID) *Peer { return d.peers[id] }
+
+// Peers returns the entries of several nodes, in their order.
+func (d *Directory) Peers(ids []NodeID) []*Peer {
+	peers := make([]*Peer, len(ids))
+	for i, id := range ids {
+		peers[i] = d.Peer(id)
+	}
+	return peers
+}
+
+// Placement is the cluster map's advice: for each slot, its members, with the
+// preferred owner first and its heir second. Nodes need not agree on it.
+type Placement func(slot uint16) []NodeID

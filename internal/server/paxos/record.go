@@ -1,0 +1,182 @@
+package paxos
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// A record is one of these bytes, a slot, and the fields named here. The newest copy
+// of anything wins. docs/storage.md has the format.
+const (
+	recordChange    = iota + 1 // change
+	recordHardState            // promise, floor, grant, grantee, ballot of the drop, pointer
+	recordClear                // nothing
+	recordCarried              // the oldest commit that the slot still needs
+	recordFork                 // key: the slot's draft starts from that register's parts
+	recordDraft                // change, of which only the difference counts, for the draft
+	recordInstall              // change, whose parts are the draft's
+)
+
+func (s *Slot) appendRecord(dst []byte, kind byte) []byte {
+	return binary.AppendUvarint(append(dst, kind), uint64(s.id))
+}
+
+func (s *Slot) beginRecord(kind byte) []byte { return s.appendRecord(s.node.Output.Records, kind) }
+
+func (s *Slot) storeHardState() { s.node.Output.Records = s.AppendHardState(s.node.Output.Records) }
+
+func (s *Slot) storeClear() { s.node.Output.Records = s.AppendHardState(s.beginRecord(recordClear)) }
+
+func (s *Slot) storeChange(encoded []byte) {
+	s.node.Output.Records = append(s.beginRecord(recordChange), encoded...)
+	s.node.Stats.Accepts++
+}
+
+// The Append methods let the caller write again what is held, so that old commits can go.
+
+// AppendHardState appends a record of all that the slot stores beside its registers.
+func (s *Slot) AppendHardState(dst []byte) []byte {
+	h := &s.hard
+	dst = binary.AppendUvarint(s.appendRecord(dst, recordHardState), uint64(h.promise))
+	dst = binary.LittleEndian.AppendUint64(h.grant.Append(h.floor.Append(dst)), h.grantee)
+	return wire.AppendBytes(h.droppedAt.Append(dst), h.pointer)
+}
+
+// AppendChange appends a record of a register's state, with some of its parts.
+func (s *Slot) AppendChange(dst []byte, c *table.Change) []byte {
+	return c.Append(s.appendRecord(dst, recordChange))
+}
+
+// AppendDraft appends a record of some of the draft's parts.
+func (s *Slot) AppendDraft(dst []byte, c *table.Change) []byte {
+	return c.Append(s.appendRecord(dst, recordDraft))
+}
+
+// AppendCarried appends a note that the slot needs no commit before the given one.
+func (s *Slot) AppendCarried(dst []byte, commit uint64) []byte {
+	return binary.AppendUvarint(s.appendRecord(dst, recordCarried), commit)
+}
+
+// Record is a decoded record, with the fields that its kind has.
+type Record struct {
+	Slot uint16
+	// Carried is what AppendCarried was given, and otherwise zero.
+	Carried uint64
+	// Hash is that of the key that Key returns. The caller fills it in.
+	Hash table.Hash
+
+	kind   byte
+	change table.Change
+	hard   hardState
+}
+
+// Key returns the key of a register's state, or nil for another kind of record.
+func (d *Record) Key() []byte {
+	if d.kind != recordChange {
+		return nil
+	}
+	return d.change.Key
+}
+
+// Read decodes the next record, whose bytes then share the reader's memory.
+func (d *Record) Read(r *wire.Reader) {
+	d.kind, d.Slot, d.Carried = r.Byte(), uint16(r.Below(keyslot.Count)), 0
+	switch d.kind {
+	case recordChange:
+		d.change.Read(r)
+	case recordDraft, recordInstall:
+		d.change.Read(r)
+		if r.Err() == nil && d.change.Key[0] == HeaderSpace {
+			r.Fail()
+		}
+	case recordFork:
+		d.change.Key = delta.ReadKey(r)
+	case recordHardState:
+		d.hard = hardState{
+			promise: r.Uint32(), floor: table.ReadBallot(r), grant: table.ReadBallot(r), grantee: r.Uint64(),
+			droppedAt: table.ReadBallot(r), pointer: r.Bytes(),
+		}
+	case recordCarried:
+		d.Carried = r.Uvarint()
+	case recordClear:
+	default:
+		r.Fail()
+	}
+}
+
+// Restore applies a record from the disk. Call it for each, oldest first, and then Start.
+func (n *Node) Restore(d *Record) error {
+	s, c := n.open(d.Slot), &d.change
+	n.Output.Events = n.Output.Events[:0]
+	switch d.kind {
+	case recordChange:
+		return s.put(s.registers.Find(c.Key, d.Hash), c, n.Date)
+	case recordHardState:
+		s.hard, s.hard.pointer = d.hard, bytes.Clone(d.hard.pointer)
+		s.highest = s.highest.Max(s.hard.floor).Max(s.hard.droppedAt)
+		s.registers.DropTombstones(s.hard.floor)
+	case recordClear:
+		s.clear()
+	case recordFork:
+		s.registers.ForkDraft(c.Key)
+	case recordDraft, recordInstall:
+		// The fork's commit may have gone; a later copy of the slot then has the other parts.
+		if !s.registers.Draft().For(c.Key) {
+			s.registers.BeginDraft(c.Key)
+		}
+		s.registers.AmendDraft(c)
+		if d.kind == recordInstall {
+			s.installDraft(c, n.Date)
+		}
+	}
+	return nil
+}
+
+// Gather takes over the slots that another node has restored, so that several
+// processors can load one disk. The other must not be used again.
+func (n *Node) Gather(other *Node) {
+	var registers []*table.Slot
+	for _, s := range other.known {
+		n.add(s)
+		registers = append(registers, &s.registers)
+		h := s.header
+		for i := range h.Members {
+			h.Members[i].Peer = n.peers.Peer(h.Members[i].Peer.ID)
+		}
+		s.header = quorum.Header{}
+		s.setHeader(h)
+	}
+	n.Table.Merge(&other.Table, registers)
+}
+
+var errMissingParts = errors.New("a register lacks parts of its state")
+
+// Start ends the loading. A disk that is known to be old is a witness in no slot until it
+// is trusted there again. An error means that the disk is damaged.
+func (n *Node) Start(old bool) error {
+	n.Output.Events = n.Output.Events[:0]
+	for _, s := range n.known {
+		s.dropDraft()
+		if !s.registers.Whole() {
+			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
+		}
+		if old && s.Witness() && s.hard.grantee != n.self.Incarnation {
+			s.hard.grant = table.Ballot{}
+			s.storeHardState()
+		}
+		if s.Held() {
+			s.wasThrough = s.highest
+			s.emit(Event{Kind: HeaderChanged})
+			s.vacate(nil, 0, Interrupted)
+		}
+	}
+	return nil
+}
