@@ -62,9 +62,11 @@ func (s *Step) recovery() int {
 }
 
 func (s *Step) writeOverload(w io.Writer) {
-	if s.Refusals.Ops+s.Unwanted.Ops > 0 {
-		fmt.Fprintf(w, "%d refusals, after p50 %v ms and at most %v ms; %d results that came after their sender gave up, at most %v ms after it sent them\n",
-			s.Refusals.Ops, s.Refusals.P50, s.Refusals.Max, s.Unwanted.Ops, s.Unwanted.Max)
+	if r := s.Refusals; r.Ops > 0 {
+		fmt.Fprintf(w, "%d refusals came, p50 %v ms and at most %v ms after their commands\n", r.Ops, r.P50, r.Max)
+	}
+	if u := s.Unwanted; u.Ops > 0 {
+		fmt.Fprintf(w, "%d results came after their sender gave up, p50 %v ms and at most %v ms after their commands\n", u.Ops, u.P50, u.Max)
 	}
 	if o := s.Overload; o != nil {
 		fmt.Fprintf(w, "at %g times its peak it answered %.0f%% of that peak, and %d of the next %.0f seconds were not yet normal\n",

@@ -106,8 +106,8 @@ func (o *Options) settleLoad(w *work.Workload) error {
 func shrink(w work.Workload, scale float64, files int) work.Workload {
 	if scale < 1 {
 		// A node's rounds cost about the same however few operations they carry,
-		// so a small machine gets less than its share.
-		w.Rate = math.Round(w.Rate * scale / 2)
+		// so the smaller a machine is, the less of its share it gets.
+		w.Rate = math.Round(w.Rate * scale * math.Sqrt(scale))
 	}
 	if w.Conns > 1000 {
 		w.Registers = int(float64(w.Registers) * scale)

@@ -31,9 +31,13 @@ type conn struct {
 	// out holds commands, of which the socket has taken out[:written].
 	out     []byte
 	written int
+	// full is set while the kernel takes no more. Tasks then wait unsent, and can still be given up.
+	full bool
 	// held are writes that have their reply and wait for their barrier's.
 	held []*task
-	uses int
+	// atBarrier holds new commands back for one large batch. Barriers that queue on a connection each take a sync.
+	atBarrier bool
+	uses      int
 	// abandoned counts the oldest of owed, with which patience has run out.
 	abandoned int
 
@@ -59,7 +63,7 @@ func (a *attempt) awaited() bool { return a.task != nil && a.task.round == a.rou
 var errUnasked = errors.New("a reply came that no command asked for")
 
 func (l *loop) hasRoom(c *conn) bool {
-	return !c.dropped && c.owed.Len() < l.depth && !l.usedUp(c)
+	return !c.dropped && !c.full && !c.atBarrier && c.owed.Len() < l.depth && !l.usedUp(c)
 }
 
 func (l *loop) usedUp(c *conn) bool {
@@ -96,11 +100,10 @@ func (l *loop) flush() {
 			continue
 		}
 		if c.needsBarrier {
-			c.needsBarrier = false
+			c.needsBarrier, c.atBarrier = false, true
 			c.out = resp.AppendCommand(c.out, "WAITAOF", "1", strconv.Itoa(l.cfg.Barrier), "0")
 			l.expect(c, attempt{barrier: true})
 		}
-		l.offer(c)
 		c.Writable()
 	}
 	l.dirty = l.dirty[:0]
@@ -137,6 +140,8 @@ func (c *conn) Writable() {
 		c.out, c.written = c.out[:copy(c.out, c.out[c.written:])], 0
 	}
 	c.socket.Watch(true, full)
+	c.full = full
+	c.loop.offer(c)
 }
 
 func (c *conn) End() {}

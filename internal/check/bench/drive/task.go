@@ -115,7 +115,7 @@ func (l *loop) send(c *conn, t *task) {
 	l.expect(c, attempt{task: t, round: t.round, hedge: t.flying > 0})
 	t.flying++
 	c.uses++
-	c.needsBarrier = c.needsBarrier || l.cfg.Barrier > 0 && t.op.Writes()
+	c.needsBarrier = c.needsBarrier || l.awaitsBarrier(t)
 	if !c.dirty {
 		c.dirty = true
 		l.dirty = append(l.dirty, c)
@@ -182,11 +182,16 @@ func (l *loop) answered(c *conn, t *task, reply resp.Value) {
 		if !l.gaveUp(t) {
 			l.route(t)
 		}
-	case l.cfg.Barrier > 0 && t.op.Writes():
+	case l.awaitsBarrier(t):
 		c.held = append(c.held, t)
 	default:
 		l.succeed(t)
 	}
+}
+
+// awaitsBarrier leaves preloading out, which is not measured.
+func (l *loop) awaitsBarrier(t *task) bool {
+	return l.cfg.Barrier > 0 && t.op.Writes() && l.phase.Stage == Load
 }
 
 func (l *loop) passBarrier(c *conn, reply resp.Value) {
@@ -199,7 +204,7 @@ func (l *loop) passBarrier(c *conn, reply resp.Value) {
 			l.fail(t)
 		}
 	}
-	c.held = c.held[:0]
+	c.held, c.atBarrier = c.held[:0], false
 }
 
 // refused handles an error reply.
