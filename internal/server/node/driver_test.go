@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"net"
@@ -40,7 +41,10 @@ type solo struct {
 	diskError chan error
 }
 
-func startSolo(t *testing.T) *solo {
+func startSolo(t *testing.T) *solo { return startSoloOn(t, nil) }
+
+// startSoloOn uses the scripted disk if it is given no other.
+func startSoloOn(t *testing.T, other disk) *solo {
 	core := engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1})
 	if err := core.Start(0, 1); err != nil {
 		t.Fatal(err)
@@ -69,7 +73,7 @@ func startSolo(t *testing.T) *solo {
 			r.Context.(chan engine.Status) <- r.Status
 		}
 	}
-	c := &committer{disk: &s.disk, driver: s.driver, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
+	c := &committer{disk: cmp.Or[disk](other, &s.disk), driver: s.driver, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
 	running.Go(func() { s.diskError <- c.run(ctx) })
 	running.Go(func() { s.run(ctx, 3) })
 	s.Do((*engine.Node).Found)
