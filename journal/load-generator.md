@@ -39,6 +39,30 @@ The guess that wake-ups were the main cost was wrong. Raw calls help only a near
 before, 0.11 after). The sleep was within the noise and adds to every measured wait, so it was dropped uncommitted.
 At 60,000/s one worker was saturated, at 16 µs an operation. The default is a worker for each 25,000/s.
 
+## Keeping up with a faster server
+
+Measured against a prototype server of five two-core nodes, with the generator on three to five cores. Single runs of 2 or 3 s.
+
+| | Before | After |
+|---|---|---|
+| Spread writes, closed loop, three cores | 1.85 million/s, 1.6 µs | 2.78 million/s, 1.0 µs |
+| The counters rush, pipelined, at 2 million/s on five cores | 3.97 cores, lag p99 5.6 ms | 2.87 cores, lag p99 1.2 ms |
+| Unpipelined, 136,000/s on 18,000 connections, two runs | 24.3, 23.7 µs | 21.7, 22.4 µs |
+
+Two changes were measured together for the first two rows. In the profile before, misses in the ledger and on tasks were 42% and the
+reply decoder 13%. Operations now start 16 at a time with their cells prefetched, and replies prefetch ahead; the usual reply is
+decoded in one pass, which is 4% of what is left.
+
+**The unpipelined cost hardly moved, and cannot move far.** Four fifths of it is the kernel's TCP, for both ends: the command is 43%,
+and the read 31%, of which three quarters is an ACK that the read sends. A connection rests for 133 ms, longer than an ACK can be
+delayed, so it never rides on the next command. Real clients send it too. Tried for the rest:
+
+| Option | µs an operation | |
+|---|---|---|
+| Turns at least 100 µs apart, with no waking for replies | 21.7, 22.4 | Kept |
+| 400 µs apart | 20.4, 19.4 | Adds 0.4 ms to the median. It is `--gather 400us`. |
+| Reno in place of BBR on the generator's sockets | 21.4, 23.0 against 22.0, 21.5 | No gain |
+
 ## Mistakes in measuring
 
 - Counting operations by the second in which they were due showed "49,943 ops/s answered" for a cluster that was
@@ -52,6 +76,9 @@ At 60,000/s one worker was saturated, at 16 µs an operation. The default is a w
   answering the primary's request before its fsync and then only on its one-second timer. A side connection that repeats
   `WAIT` with a 1 ms timeout makes the primary ask again: 220 writes a second. With 1,024 callers on 64 connections it cut
   the longest wait from 913 ms to 15 ms.
+- **Sharded Valkey** first did 25,000 writes a second at a p99 of 2 s. Replies from eight shards came in dribbles, each dribble became a
+  small batch with its own `WAITAOF`, and those queued one sync behind another on a connection. With one barrier at a time on each
+  connection it did 726,000 on the same ten cores.
 - **etcd** with 1,024 callers on one counter did 17 adds a second with backoff capped at 128 ms, and 61 with a cap of
   2 s. One caller did 303 and 208 in the same two sittings.
 - etcd's client inside `regrid` would have put gRPC in the product, and needed a second engine beside the event loop. A

@@ -1,0 +1,46 @@
+# Hedging in the Go client
+
+The client waited out 200 ms of silence before it moved a frozen node's calls, which was most of the 240 to 280 ms that a freeze
+cost. Behind a load balancer it had no other node to move to, and waited 3.2 s for the connection to count as dead, so a
+one-second lease was lost. Shortening the wait is easy. The difficulty is that a slow cluster looks the same as a stuck node, and
+40,000 clients that each repeat everything would turn a stall into an overload.
+
+The options were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Move the calls sooner | It discards the first attempt, so a wrong guess costs the whole wait again, and nothing bounds the repeats. |
+| Hedge each call after its own p99 | Replies on a connection come in order, so silence is a property of the connection. One timer for it is enough, and a busy node that still answers is never hedged. |
+| Hedge everything, within a tenth of the successes | A frozen node holds 50 ms of a client's traffic, which is thousands of calls in a large process. A bucket that deep lets a small client hedge everything for minutes, and one that follows the rate needs a rate estimator. |
+| **A few hedges as an experiment** | Chosen. The bucket holds 16. A hedge goes through the same owner as its original and starts later, so in an overload it loses. If it wins while the connection is still silent, the connection is stuck, and all its calls move. That costs one more round trip. |
+
+The wait is 50 ms because the servers suspect an owner after about as long. An earlier hedge would only be forwarded to the frozen
+owner, and would hold up the healthy member's connection while it waited.
+
+**Behind a balancer** the other route is another connection to the same address. It is opened after twice the silence, since a healthy
+node that forwards to a frozen owner is silent for about as long as the first, and every client would shake hands at each failover. The
+first rule was "if no other node has an open connection". An older test failed under it: a slow single node got its writes twice. The
+rule is now that the address is not exactly one node's own. A first handshake is never replaced, or a crowd of TLS clients would multiply.
+
+## The client's own cost
+
+Against a prototype server that is faster than the client, on five cores of a shared machine. The profile is flat, and mostly cache
+misses as goroutines move between cores: an `Add` took 3.9 µs on one core and 8.6 µs on five.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| The connection watches a context that many calls share, in place of a `select` in each. The `select` was 23% of the profile. | 2,048 callers, calls a second, three runs | 404,000, 510,000, 528,000 | 437,000, 548,000, 608,000 |
+| The caller writes by itself on an idle connection | 2,000 clients at 30,000/s, one run: CPU a call, with the harness; p50 | 118 µs; 1.73 ms | 110 µs; 1.52 ms |
+| Waking callers outside the connection's lock (not kept) | 2,048 callers, with no `select` | 572,000, 676,000, 688,000 | 617,000, 635,000, 966,000 |
+
+The last was within the noise. With thousands of clients the cost is that of waking a mostly idle process: a quarter is the
+write, which on loopback includes waking the server, and another quarter is Go's scheduler and its monitor thread.
+
+## Errors by prefix, and scripts
+
+An unfamiliar prefix leaves a write in doubt. But a script may fail with any words and has then changed nothing, and a program that
+repeats `ErrUnknown` with its id would loop for ever on `SOLDOUT`. Putting `ERR` before such errors would have changed what stock
+clients see. So the client asks `REG.RESOLVE`, and takes the same words from there as the register's confirmation.
+
+The client stays in the server's module. A module of its own would need the protocol and routing packages to be public, since the server shares
+them, and would break the `replace` lines of existing users. A test keeps it to the standard library instead.
