@@ -10,14 +10,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// parkAfter is how long a worker with nothing to do keeps its thread and its Go processor.
+const parkAfter = 2 * time.Millisecond
+
 // eventBuffer is a worker's room for one batch of events.
 type eventBuffer [256]unix.EpollEvent
 
 // epoller watches all sockets with one edge-triggered epoll instance, so that an event
 // goes to one worker, and a socket costs no call of epoll_ctl between its first and last.
+//
+// Go's scheduler is not told of the system calls in this file, which are all short. It would
+// hand the processor to another thread. A signal ends a wait, which is how the garbage
+// collector gets the processor.
 type epoller struct {
-	poller *Poller
-	fd     int
+	poller  *Poller
+	fd      int
+	parking *parking
 
 	// mu lets other goroutines use waker, an eventfd, and timer while they are being closed.
 	mu           sync.RWMutex
@@ -35,6 +43,9 @@ func newNativeWatcher(p *Poller) (watcher, error) {
 		// Each write and each expiry is an edge, so neither needs reading.
 		err = errors.Join(e.watch(e.waker, 0, unix.EPOLLIN), e.watch(e.timer, 0, unix.EPOLLIN))
 	}
+	if err == nil {
+		e.parking, err = newParking(e.fd)
+	}
 	if err != nil {
 		e.close()
 		return nil, os.NewSyscallError("epoll", err)
@@ -49,6 +60,9 @@ func (e *epoller) close() {
 		_ = unix.Close(fd) // nothing to lose
 	}
 	e.waker, e.timer = -1, -1
+	if e.parking != nil {
+		e.parking.file.Close()
+	}
 }
 
 func (e *epoller) watch(fd int, id int32, flags uint32) error {
@@ -68,23 +82,32 @@ func (e *epoller) remove(s *Socket) {
 	_ = unix.Close(s.fd)
 }
 
-// gather takes all that the kernel has, so that no urgent socket waits there behind others.
+// gather waits in the kernel first, so that an event wakes just the thread that will serve it.
 func (e *epoller) gather(w *Worker, block bool) {
-	for n := len(w.events); n == len(w.events); block = false {
-		n = e.wait(&w.events, block)
-		if n > 0 {
-			e.queue(w.events[:n])
-		}
+	switch {
+	case !block:
+		e.take(w, 0)
+	case !e.take(w, parkAfter):
+		e.parking.until(func() bool { return e.take(w, 0) })
 	}
 }
 
-// wait returns 0 after a signal, which is the only error that it can meet.
-func (e *epoller) wait(buf *eventBuffer, block bool) int {
-	if block {
-		n, _ := unix.EpollWait(e.fd, buf[:], -1)
-		return max(n, 0)
+// take queues all that the kernel has, so that no urgent socket waits there behind others.
+// It reports whether there was anything.
+func (e *epoller) take(w *Worker, timeout time.Duration) (found bool) {
+	for n := len(w.events); n == len(w.events); timeout = 0 {
+		n = e.wait(&w.events, timeout)
+		if n > 0 {
+			found = true
+			e.queue(w.events[:n])
+		}
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(buf)), uintptr(len(buf)), 0, 0, 0)
+	return found
+}
+
+// wait returns 0 after a signal, which is the only error that it can meet.
+func (e *epoller) wait(buf *eventBuffer, timeout time.Duration) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.fd), uintptr(unsafe.Pointer(buf)), uintptr(len(buf)), uintptr(timeout.Milliseconds()), 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -132,10 +155,6 @@ func (e *epoller) setAlarm(after time.Duration) {
 	defer e.mu.RUnlock()
 	_ = unix.TimerfdSettime(e.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil) // fails only once closed
 }
-
-// The calls below are short, so Go's scheduler is not told of them. It would take a slow
-// one for a blocked one, and wake another thread. A signal ends a sleep, which is how the
-// garbage collector gets the processor.
 
 func sleep(d time.Duration) {
 	t := unix.NsecToTimespec(int64(d))

@@ -1,22 +1,28 @@
 package poll
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// timeSlice is how long a worker serves sockets before it looks at anything else.
 	timeSlice = 500 * time.Microsecond
 	// wakeCost is about what it takes to get a thread out of a sleep.
 	wakeCost = 50 * time.Microsecond
+	// Go preempts a goroutine that has run for 10 ms, wherever it is. A worker yields a
+	// little sooner, between turns, when it holds no lock.
+	yieldEvery = 7 * time.Millisecond
 )
 
 // Worker serves a Poller's sockets on one goroutine. Poller.Run keeps a pool of them. A
 // program with a loop of its own calls Wait and Turn instead. If that is the only worker,
 // its goroutine may use any socket at any time.
 type Worker struct {
-	poller *Poller
-	index  int
-	now    time.Time
-	events eventBuffer
+	poller       *Poller
+	index        int
+	now, yielded time.Time
+	events       eventBuffer
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
@@ -48,6 +54,10 @@ func (w *Worker) WantStep() {
 // return early.
 func (w *Worker) Wait() {
 	p := w.poller
+	if w.now.Sub(w.yielded) >= yieldEvery {
+		w.yielded = w.now
+		runtime.Gosched()
+	}
 	p.watcher.gather(w, false)
 	if p.idle() {
 		p.sleepers.Add(1)
@@ -56,7 +66,11 @@ func (w *Worker) Wait() {
 		}
 		p.sleepers.Add(-1)
 	}
+	before := w.now
 	w.now = time.Now()
+	if w.now.Sub(before) >= yieldEvery {
+		w.yielded = w.now // It has been parked.
+	}
 }
 
 func (p *Poller) idle() bool { return p.queued.Load() == 0 && !p.woken.Load() && !p.stopped.Load() }

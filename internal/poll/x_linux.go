@@ -33,3 +33,15 @@ func xpin(i int) {
 		}
 	}
 }
+
+func (p *Poller) XWorker() *Worker {
+	w := p.NewWorker(poolReadSize)
+	w.index = MaxWorkers - 1
+	return w
+}
+func (w *Worker) XOut() {
+	w.serve(urgent)
+	if w.poller.queued.Load() > 0 || w.poller.woken.Load() {
+		w.poller.rouse()
+	}
+}
