@@ -59,6 +59,16 @@ func (c Conn) Detach(lowest int) (*Socket, error) {
 	return s, nil
 }
 
+// Peek reports whether a descriptor has input, and whether the other end sends no more.
+// It never waits.
+func Peek(fd uintptr) (input, hungUp bool) {
+	fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | pollHangUp}}
+	for _, err := unix.Poll(fds, 0); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll(fds, 0)
+	}
+	return fds[0].Revents != 0, fds[0].Revents&(pollHangUp|unix.POLLHUP|unix.POLLERR) != 0
+}
+
 func duplicate(conn net.Conn, lowest int) (fd int, err error) {
 	source, ok := conn.(syscall.Conn)
 	if !ok {

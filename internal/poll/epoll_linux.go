@@ -2,16 +2,26 @@ package poll
 
 import (
 	"errors"
+	"math"
+	"math/bits"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // parkAfter is how long a worker with nothing to do keeps its thread and its Go processor.
 const parkAfter = 2 * time.Millisecond
+
+const (
+	unreadRequest = unix.TIOCINQ
+	pollHangUp    = unix.POLLRDHUP
+)
 
 // eventBuffer is a worker's room for one batch of events.
 type eventBuffer [256]unix.EpollEvent
@@ -27,13 +37,21 @@ type epoller struct {
 	fd      int
 	parking *parking
 
-	// mu lets other goroutines use waker, an eventfd, and timer while they are being closed.
+	// sockets are by descriptor. One may be in use again by the time that a worker looks
+	// at an event, so events have a serial number too.
+	sockets    atomic.Pointer[[]atomic.Pointer[Socket]]
+	placing    sync.Mutex
+	lastSerial int32
+
+	// mu lets other goroutines use waker, an eventfd, and
+	// timer while they are being closed.
 	mu           sync.RWMutex
 	waker, timer int
 }
 
 func newNativeWatcher(p *Poller) (watcher, error) {
 	e := &epoller{poller: p}
+	e.sockets.Store(new([]atomic.Pointer[Socket]))
 	var errs [3]error
 	e.fd, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	e.waker, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -65,12 +83,35 @@ func (e *epoller) close() {
 	}
 }
 
-func (e *epoller) watch(fd int, id int32, flags uint32) error {
-	return unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: flags | unix.EPOLLET, Fd: id})
+func (e *epoller) watch(fd int, serial int32, flags uint32) error {
+	return unix.EpollCtl(e.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: flags | unix.EPOLLET, Fd: int32(fd), Pad: serial})
 }
 
 func (e *epoller) add(s *Socket) error {
-	return os.NewSyscallError("epoll_ctl", e.watch(s.fd, s.id, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP))
+	e.place(s.fd, s)
+	return os.NewSyscallError("epoll_ctl", e.watch(s.fd, s.serial, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP))
+}
+
+// place notes which socket, if any, has a descriptor.
+func (e *epoller) place(fd int, s *Socket) {
+	e.placing.Lock()
+	defer e.placing.Unlock()
+	sockets := *e.sockets.Load()
+	if fd >= len(sockets) {
+		grown := make([]atomic.Pointer[Socket], 1<<bits.Len(uint(fd)))
+		for i := range sockets {
+			if old := sockets[i].Load(); old != nil {
+				grown[i].Store(old)
+			}
+		}
+		e.sockets.Store(&grown)
+		sockets = grown
+	}
+	if s != nil {
+		e.lastSerial = e.lastSerial%math.MaxInt32 + 1 // zero is for the waker and the timer
+		s.serial = e.lastSerial
+	}
+	sockets[fd].Store(s)
 }
 
 func (e *epoller) await(*Socket, events) {}
@@ -78,6 +119,7 @@ func (e *epoller) await(*Socket, events) {}
 // remove does not leave it to close, because a child process between fork and exec
 // would keep the socket in epoll. Failures leave nothing to do.
 func (e *epoller) remove(s *Socket) {
+	e.place(s.fd, nil)
 	_ = unix.EpollCtl(e.fd, unix.EPOLL_CTL_DEL, s.fd, nil)
 	_ = unix.Close(s.fd)
 }
@@ -114,17 +156,22 @@ func (e *epoller) wait(buf *eventBuffer, timeout time.Duration) int {
 	return int(n)
 }
 
-func (e *epoller) queue(batch []unix.EpollEvent) {
-	p := e.poller
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, event := range batch {
-		if s := p.sockets[event.Fd]; s != nil {
-			p.push(s, translate(event.Events))
-		} else if event.Fd == 0 {
-			p.woken.Store(true)
+func (e *epoller) queue(found []unix.EpollEvent) {
+	sockets := *e.sockets.Load()
+	for _, event := range found {
+		if event.Pad != 0 {
+			prefetch.Value(sockets[event.Fd].Load())
 		}
 	}
+	batch := arrivals{queues: &e.poller.queues}
+	for _, event := range found {
+		if event.Pad == 0 {
+			e.poller.woken.Store(true)
+		} else if s := sockets[event.Fd].Load(); s != nil && s.serial == event.Pad {
+			batch.add(s, translate(event.Events))
+		}
+	}
+	batch.flush()
 }
 
 func translate(flags uint32) (news events) {

@@ -8,6 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	unreadRequest = 0x4004667f // FIONREAD on macOS and the BSDs
+	pollHangUp    = unix.POLLHUP
+)
+
 type eventBuffer struct{}
 
 func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/regrid/regrid/internal/fifo"
 )
 
 // Handler hears of one socket. One worker at a time calls it, with the socket locked:
@@ -29,15 +27,9 @@ type Handler interface {
 	End()
 }
 
-// A priority is one of a Poller's queues. Work that is under way comes before new work.
-type priority int
-
-const (
-	urgent    priority = iota // sockets from AddUrgent, whatever they need
-	scheduled                 // those that their owners have scheduled
-	reported                  // those that the kernel has reported
-	priorities
-)
+// Prefetcher is a Handler that can ask for its own memory ahead of Begin. With thousands
+// of sockets little of it is in the cache, and it arrives while the kernel reads.
+type Prefetcher interface{ Prefetch() }
 
 // watcher is the part that depends on the operating system. It reports edges: an event
 // is reported once, and again only after a read or a write has found it to be over.
@@ -60,16 +52,11 @@ type watcher interface {
 type Poller struct {
 	watcher watcher
 
-	mu     sync.Mutex
-	queues [priorities]fifo.Queue[*Socket]
-	// sockets are by id, not by descriptor, since that may be in use again by the
-	// time that a worker looks at an event.
-	sockets map[int32]*Socket
-	lastID  int32
+	queues queues
 
-	// queued is the length of all queues, and sleepers the number of workers that block.
-	queued, sleepers atomic.Int32
-	woken, stopped   atomic.Bool
+	// sleepers is the number of workers that block.
+	sleepers       atomic.Int32
+	woken, stopped atomic.Bool
 
 	alarmMu sync.Mutex
 	alarm   time.Time
@@ -82,7 +69,7 @@ func New() (*Poller, error) { return newPoller(newNativeWatcher) }
 func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
-	p := &Poller{sockets: map[int32]*Socket{}}
+	p := new(Poller)
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err
@@ -96,9 +83,9 @@ func (p *Poller) Add(s *Socket, h Handler) error {
 	s.mu.Lock()
 	defer s.unlock()
 	s.handler, s.poller = h, p
+	s.prefetcher, _ = h.(Prefetcher)
 	// A TLS handshake may have read some input already, which the kernel would not report.
 	s.wanted, s.ready = readable, readable|writable
-	p.register(s)
 	if err := p.watcher.add(s); err != nil {
 		return err
 	}
@@ -112,72 +99,20 @@ func (p *Poller) AddUrgent(s *Socket, h Handler) error {
 	return p.Add(s, h)
 }
 
-func (p *Poller) register(s *Socket) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for s.id == 0 || p.sockets[s.id] != nil {
-		p.lastID++
-		s.id = p.lastID
-	}
-	p.sockets[s.id] = s
-}
-
-func (p *Poller) remove(s *Socket) {
-	p.mu.Lock()
-	delete(p.sockets, s.id)
-	p.mu.Unlock()
-	p.watcher.remove(s)
-}
-
 // Schedule has the sockets' handlers called soon, even if they are closed. It wakes no
 // worker, so a caller that is not one must call Wake as well.
 func (p *Poller) Schedule(sockets ...*Socket) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	batch := arrivals{queues: &p.queues}
 	for _, s := range sockets {
-		p.push(s, asked)
+		batch.add(s, asked)
 	}
+	batch.flush()
 }
 
 func (p *Poller) report(s *Socket, news events) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.push(s, news)
-}
-
-// push adds to a socket's news, and queues it unless it is waiting there already.
-// The caller holds mu.
-func (p *Poller) push(s *Socket, news events) {
-	s.news.Or(uint32(news))
-	queue := reported
-	if s.urgent {
-		queue = urgent
-	} else if news&asked != 0 {
-		queue = scheduled
-	}
-	if !s.queued[queue] {
-		s.queued[queue] = true
-		p.queues[queue].Push(s)
-		p.queued.Add(1)
-	}
-}
-
-// pop returns the first socket of at least that priority, or nil.
-func (p *Poller) pop(least priority) *Socket {
-	if p.queued.Load() == 0 {
-		return nil
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for queue := urgent; queue <= least; queue++ {
-		if p.queues[queue].Len() > 0 {
-			s := p.queues[queue].Pop()
-			s.queued[queue] = false
-			p.queued.Add(-1)
-			return s
-		}
-	}
-	return nil
+	batch := arrivals{queues: &p.queues}
+	batch.add(s, news)
+	batch.flush()
 }
 
 // Wake has some worker begin a turn soon. It may be called even after Close.

@@ -61,7 +61,7 @@ func (p *pool) work(w *Worker) {
 		w.Turn()
 		p.step(w)
 		w.serve(scheduled)
-		if p.queued.Load() > 0 {
+		if p.queues.length.Load() > 0 {
 			continue
 		}
 		// A sleep that is shorter than a waking is left out, and lengthens a later one.

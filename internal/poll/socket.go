@@ -28,16 +28,15 @@ type Socket struct {
 	secure *secure // nil without TLS
 
 	// Add sets these.
-	poller  *Poller
-	handler Handler
-	id      int32
-	urgent  bool
-	file    *os.File // of the portable watcher
+	poller     *Poller
+	handler    Handler
+	prefetcher Prefetcher // or nil
+	serial     int32      // of the epoller
+	urgent     bool
+	file       *os.File // of the portable watcher
 
-	// news is the events that no worker has taken yet.
+	// news is the events that no worker has taken yet, and the flags of the queues that it is in.
 	news atomic.Uint32
-	// queued says in which queues the socket waits. Poller.mu guards it.
-	queued [priorities]bool
 
 	// mu guards the rest, and the Handler. No worker waits for it: its holder looks
 	// for news after it has let go.
@@ -49,17 +48,28 @@ type Socket struct {
 // serve gives the handler one read and one chance to write. If it could use more,
 // the socket goes to the back of its queue.
 func (s *Socket) serve(w *Worker) {
-	if s.news.Load() == 0 || !s.mu.TryLock() {
+	if s.news.Load()&allEvents == 0 || !s.mu.TryLock() {
 		return
 	}
-	s.ready |= events(s.news.Swap(0)) &^ asked
+	if s.prefetcher != nil {
+		s.prefetcher.Prefetch()
+	}
+	s.ready |= events(s.news.And(^uint32(allEvents))&allEvents) &^ asked
+	// No one awaits the answers to what a broken connection has sent. An urgent one is read
+	// to its end, since its input may be answers itself.
+	reading := s.ready&s.wanted&readable != 0 && !s.closed && (s.urgent || s.ready&broken == 0)
+	var data []byte
+	var errno unix.Errno
+	if reading {
+		data, errno = s.read(w)
+	}
 	s.handler.Begin(w)
 	switch {
 	case s.closed:
-	case s.ready&s.wanted&readable != 0:
-		s.read(w)
+	case reading:
+		s.deliver(w, data, errno)
 	case s.ready&broken != 0:
-		s.ready &^= broken
+		s.ready &^= broken | readable
 		s.handler.Ended(unix.ECONNRESET)
 	}
 	if s.ready&s.wanted&writable != 0 && !s.closed {
@@ -81,7 +91,7 @@ func (s *Socket) noteUnused() {
 
 // requeue reports whether the socket has news.
 func (s *Socket) requeue() bool {
-	news := events(s.news.Load())
+	news := events(s.news.Load() & allEvents)
 	if news != 0 {
 		s.poller.report(s, news&asked)
 	}
@@ -113,7 +123,7 @@ func (s *Socket) over(e events) {
 	}
 }
 
-func (s *Socket) read(w *Worker) {
+func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 	buf := w.input
 	if !s.urgent {
 		buf = buf[:len(buf)/urgentReads]
@@ -123,13 +133,17 @@ func (s *Socket) read(w *Worker) {
 	if n == 0 || n < len(buf) && s.ready&hungUp == 0 {
 		s.over(readable)
 	}
+	return buf[:n], errno
+}
+
+func (s *Socket) deliver(w *Worker, data []byte, errno unix.Errno) {
 	if s.secure != nil {
-		s.secure.decrypt(buf[:n], w.plain[:], s)
-	} else if n > 0 {
-		s.handler.Received(buf[:n])
+		s.secure.decrypt(data, w.plain[:], s)
+	} else if len(data) > 0 {
+		s.handler.Received(data)
 	}
 	switch {
-	case n > 0 || errno == unix.EAGAIN || s.closed:
+	case len(data) > 0 || errno == unix.EAGAIN || s.closed:
 	case errno == 0:
 		s.handler.Ended(io.EOF)
 	default:
@@ -161,6 +175,15 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 		s.over(writable)
 	}
 	return n, n < len(p), nil
+}
+
+// Unread asks the kernel how much input it holds.
+func (s *Socket) Unread() int {
+	if s.closed {
+		return 0
+	}
+	n, _ := unix.IoctlGetInt(s.fd, unreadRequest) // a broken socket has none
+	return n
 }
 
 // Held is the memory taken by what Write has accepted and the kernel has not.
@@ -203,7 +226,7 @@ func (s *Socket) Close() {
 	switch {
 	case s.closed:
 	case s.poller != nil:
-		s.poller.remove(s)
+		s.poller.watcher.remove(s)
 	default:
 		_ = unix.Close(s.fd) // nothing to lose
 	}

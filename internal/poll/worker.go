@@ -73,7 +73,9 @@ func (w *Worker) Wait() {
 	}
 }
 
-func (p *Poller) idle() bool { return p.queued.Load() == 0 && !p.woken.Load() && !p.stopped.Load() }
+func (p *Poller) idle() bool {
+	return p.queues.length.Load() == 0 && !p.woken.Load() && !p.stopped.Load()
+}
 
 // Turn serves the sockets that need attention, for a time slice at most. It never waits.
 // What Wake was called for must be looked at after it.
@@ -88,11 +90,11 @@ func (w *Worker) serve(least priority) {
 	p := w.poller
 	w.now = time.Now()
 	for began, helped := w.now, false; w.now.Sub(began) < timeSlice; w.now = time.Now() {
-		s := p.pop(least)
+		s := p.queues.pop(least)
 		if s == nil {
 			return
 		}
-		if !helped && w.now.Sub(began) > 2*wakeCost && p.queued.Load() > 0 {
+		if !helped && w.now.Sub(began) > 2*wakeCost && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
 		}

@@ -41,7 +41,7 @@ func (p *Poller) XWorker() *Worker {
 }
 func (w *Worker) XOut() {
 	w.serve(urgent)
-	if w.poller.queued.Load() > 0 || w.poller.woken.Load() {
+	if w.poller.queues.length.Load() > 0 || w.poller.woken.Load() {
 		w.poller.rouse()
 	}
 }

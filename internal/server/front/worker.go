@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -26,6 +27,9 @@ type worker struct {
 	mu       sync.Mutex
 	counters counters
 }
+
+// Prefetch makes a session a poll.Prefetcher.
+func (s *session) Prefetch() { prefetch.Value(s) }
 
 // Begin lends the session a worker, and takes in the requests that have finished.
 func (s *session) Begin(pool *poll.Worker) {
@@ -72,6 +76,9 @@ func (s *session) submitBatch() {
 	w.batch, w.change = w.batch[:0], load{}
 }
 
+// prefetchAhead is about the number of cache misses that a processor can have under way.
+const prefetchAhead = 8
+
 // Complete hands back finished requests, and schedules their connections. A caller that is
 // not one of the Poller's workers must then wake one. It may be called from inside
 // Submit, never waits, and does not keep the slice.
@@ -79,7 +86,12 @@ func (s *Server) Complete(done []*engine.Request) {
 	// Connections are scheduled last, so that each gets its replies in one write.
 	var room [256]*poll.Socket
 	sockets := room[:0]
-	for _, req := range done {
+	for i, req := range done {
+		if ahead := i + prefetchAhead; ahead < len(done) {
+			if c, ok := done[ahead].Context.(*call); ok {
+				prefetch.Line(c.session)
+			}
+		}
 		c, ok := req.Context.(*call)
 		if !ok {
 			req.Context.(*sync.WaitGroup).Done()

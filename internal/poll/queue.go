@@ -1,0 +1,100 @@
+package poll
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/prefetch"
+)
+
+// A priority is one of a Poller's queues. Work that is under way comes before new work.
+type priority int
+
+const (
+	urgent    priority = iota // sockets from AddUrgent, whatever they need
+	scheduled                 // those that their owners have scheduled
+	reported                  // those that the kernel has reported
+	priorities
+)
+
+// flag is the bit of Socket.news that says that the socket waits in this queue.
+func (p priority) flag() uint32 { return 1 << (16 + p) }
+
+// allEvents is the other bits.
+const allEvents = 1<<16 - 1
+
+// queues holds the sockets that need a worker. With thousands of them each is a cache
+// miss, so none is touched under the lock.
+type queues struct {
+	// length is that of all together.
+	length atomic.Int32
+
+	mu    sync.Mutex
+	lines [priorities]fifo.Queue[*Socket]
+}
+
+// arrivals gathers sockets for the queues, so that a batch of them takes the lock once.
+type arrivals struct {
+	queues  *queues
+	count   int
+	entries [64]struct {
+		socket *Socket
+		queue  priority
+	}
+}
+
+// add adds to a socket's news, and has it queued unless it is waiting there already.
+func (a *arrivals) add(s *Socket, news events) {
+	queue := reported
+	if s.urgent {
+		queue = urgent
+	} else if news&asked != 0 {
+		queue = scheduled
+	}
+	if s.news.Or(uint32(news)|queue.flag())&queue.flag() != 0 {
+		return
+	}
+	entry := &a.entries[a.count]
+	entry.socket, entry.queue = s, queue
+	a.count++
+	if a.count == len(a.entries) {
+		a.flush()
+	}
+}
+
+func (a *arrivals) flush() {
+	if a.count == 0 {
+		return
+	}
+	q := a.queues
+	q.mu.Lock()
+	for _, entry := range a.entries[:a.count] {
+		q.lines[entry.queue].Push(entry.socket)
+	}
+	q.length.Add(int32(a.count))
+	q.mu.Unlock()
+	a.count = 0
+}
+
+// pop returns the first socket of at least that priority, or nil.
+func (q *queues) pop(least priority) *Socket {
+	if q.length.Load() == 0 {
+		return nil
+	}
+	q.mu.Lock()
+	for queue := urgent; queue <= least; queue++ {
+		if line := &q.lines[queue]; line.Len() > 0 {
+			s := line.Pop()
+			if line.Len() > 0 {
+				prefetch.Value(*line.Nth(0))
+			}
+			q.length.Add(-1)
+			q.mu.Unlock()
+			s.news.And(^queue.flag())
+			return s
+		}
+	}
+	q.mu.Unlock()
+	return nil
+}
