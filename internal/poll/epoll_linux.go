@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,12 @@ const (
 	pollHangUp    = unix.POLLRDHUP
 )
 
-// eventBuffer is a worker's room for one batch of events.
+// gatherer is a worker's own part of the watcher.
+type gatherer struct {
+	events eventBuffer
+	park   func()
+}
+
 type eventBuffer [256]unix.EpollEvent
 
 // epoller watches all sockets with one edge-triggered epoll instance, so that an event
@@ -130,7 +136,12 @@ func (e *epoller) gather(w *Worker, block bool) {
 	case !block:
 		e.take(w, 0)
 	case !e.take(w, parkAfter):
-		e.parking.until(func() bool { return e.take(w, 0) })
+		if w.park == nil {
+			w.park = e.parking.waiter(func() bool { return e.take(w, 0) })
+		}
+		w.park()
+		// This thread was the one that waited in Go's poller. Yielding has another take that over.
+		runtime.Gosched()
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	pollHangUp    = unix.POLLHUP
 )
 
-type eventBuffer struct{}
+type gatherer struct{}
 
 func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }
 

@@ -36,21 +36,21 @@ func newParking(source int) (*parking, error) {
 	return p, nil
 }
 
-// until calls found whenever the source may have events, until that is true. The
-// runtime lets one caller at a time read a file, so the others wait behind it.
-func (p *parking) until(found func() bool) {
+// waiter returns a function that calls found whenever the source may have events, until
+// that is true. The runtime lets one caller at a time read a file, so the others wait behind it.
+func (p *parking) waiter(found func() bool) (wait func()) {
 	linked := false
-	_ = p.raw.Read(func(uintptr) bool { // fails only once closed
+	check := func(uintptr) bool {
 		if !linked {
-			linked = true
 			p.link(unix.EPOLLIN)
 		}
-		if !found() {
-			return false
+		linked = !found()
+		if !linked {
+			p.link(0)
 		}
-		p.link(0)
-		return true
-	})
+		return !linked
+	}
+	return func() { _ = p.raw.Read(check) } // fails only once closed
 }
 
 func (p *parking) link(events uint32) {

@@ -22,7 +22,7 @@ type Worker struct {
 	poller       *Poller
 	index        int
 	now, yielded time.Time
-	events       eventBuffer
+	gatherer
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
 	plain [maxRecord]byte
