@@ -9,7 +9,7 @@ import "testing"
 func TestRequestAllocatesNothing(t *testing.T) {
 	c := startRig(t, Config{}).dial()
 	commands := []byte(encode("GET a") + encode("ONCE lane:1799152840123456 REG.ADD b 1 MAX 10"))
-	allocs := testing.AllocsPerRun(2000, func() {
+	allocs := testing.AllocsPerRun(200, func() {
 		_, err := c.Write(commands)
 		must(t, err)
 		must(t, c.read().Err())

@@ -76,6 +76,8 @@ type Config struct {
 	MaxClients int
 	// MaxMemory is the node's budget, for CONFIG GET.
 	MaxMemory int64
+	// Handshakes is how many of TLS may compute at once. Zero means one.
+	Handshakes int
 	// Version is the product's version, for INFO.
 	Version string
 	// Log may be nil.

@@ -107,7 +107,10 @@ func (s *session) noteWaiting() {
 		a.stamps, a.pausedAt, a.staleUntil = a.stamps[:0], 0, 0
 	case s.hasCommand():
 		a.date(now)
-		d.held = min(len(s.input)/max(a.size, 1), maxPipeline)
+		d.held = len(s.input) / max(a.size, 1)
+		if s.native && !s.reading {
+			d.held += s.socket.Unread() / max(a.size, 1)
+		}
 	default:
 		a.stamps = a.stamps[:0]
 	}
@@ -119,8 +122,8 @@ func (s *session) noteWaiting() {
 	case a.pausedAt == 0 && d.held > 0:
 		a.pausedAt = now
 	}
-	if s.inFlight+d.held > busyPipeline {
-		d.deep = 1
+	if s.inFlight > 0 {
+		d.active = 1
 	}
 	s.setDemand(d)
 }

@@ -31,13 +31,15 @@ type load struct {
 	demand
 	// finished counts requests, and delay is the sum of their waits.
 	finished int
-	delay    time.Duration
+	// refused counts the commands that were refused early.
+	refused int
+	delay   time.Duration
 }
 
 // sharedLoad is the load of all connections. Each worker adds to it once for each
 // batch, and not for each request.
 type sharedLoad struct {
-	inFlight, requestBytes, expectedBytes, held, deep, finished, delay atomic.Int64
+	inFlight, requestBytes, expectedBytes, held, active, finished, refused, delay atomic.Int64
 }
 
 func (l *sharedLoad) add(change load) {
@@ -45,7 +47,8 @@ func (l *sharedLoad) add(change load) {
 	add(&l.requestBytes, change.requestBytes)
 	add(&l.expectedBytes, change.expectedBytes)
 	add(&l.held, change.held)
-	add(&l.deep, change.deep)
+	add(&l.active, change.active)
+	add(&l.refused, change.refused)
 	add(&l.finished, change.finished)
 	add(&l.delay, int(change.delay))
 }

@@ -22,6 +22,9 @@ type call struct {
 	native       bool // its errors need no mask
 	started      time.Duration
 	expected     int // what counts toward the server's expectedBytes
+	// overloaded is set if the reply is that refusal. It also answers the next repeats commands.
+	overloaded bool
+	repeats    int
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
 }
@@ -50,6 +53,7 @@ func (c *call) release() {
 	c.request.Op = reuse(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
 	c.session, c.next, c.nextFinished, c.shared = nil, nil, nil, nil
+	c.overloaded = false
 	spareCalls.Put(c)
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,6 +141,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 	r.server = New(config, r.fakeBackend, poller)
 	r.server.maxWait = patience
 	working, stopWorking := context.WithCancel(context.Background())
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 4)) // the workers keep two
 	var workers sync.WaitGroup
 	workers.Go(func() { poller.Run(working, 2, func(*poll.Worker) {}) })
 	t.Cleanup(func() {

@@ -11,9 +11,10 @@ import (
 // are parsed where they lie.
 func (s *session) Received(data []byte) {
 	s.worker.counters.bytesRead += uint64(len(data))
-	if s.leaving || s.server.phase() >= closing || len(data) == 0 {
+	if !s.takesInput() || len(data) == 0 {
 		return
 	}
+	s.heardAt = s.worker.now
 	s.arrivals.receive(len(data), s.worker.now)
 	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:

@@ -47,9 +47,6 @@ const (
 	// lingerTime is how long a closing connection's input is read and dropped.
 	// Closing with unread input would reset it, and could cost the last reply.
 	lingerTime = 500 * time.Millisecond
-	// drainTime is how long a connection is served during Shutdown, in the hope that
-	// it falls quiet and can be closed with no command under way.
-	drainTime = 500 * time.Millisecond
 )
 
 // Limits of the whole server. budget.go has those on memory.

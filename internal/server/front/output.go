@@ -36,6 +36,19 @@ func (s *session) reply(encoded []byte) {
 	s.answer(c, encodedReply)
 }
 
+// replyOverloaded refuses the current command. A run of such refusals takes one place in
+// the line, so that they are cheap and do not fill the pipeline.
+func (s *session) replyOverloaded() {
+	s.worker.change.refused++
+	if last := s.calls.last; last != nil && last.overloaded && last.native == s.native {
+		last.repeats++
+		s.unsent += len(last.request.Reply)
+		return
+	}
+	s.replyError(errOverloaded)
+	s.calls.last.overloaded = true
+}
+
 // scratch returns an empty buffer in which to build the argument of reply.
 func (s *session) scratch() []byte { return s.worker.output[:0] }
 
@@ -49,13 +62,21 @@ func (s *session) replyOK()                { s.replySimple("OK") }
 // It goes on when the socket is full, to make room for a client's further commands.
 func (s *session) sendReplies() {
 	out := s.scratch()
-	for s.calls.length > 0 && s.calls.first.answered() {
+	for s.calls.length > 0 && s.calls.first.answered() && !s.keepsLastReply() {
 		if s.full && s.calls.first.state == sharedReply {
 			break // in the backlog it would count toward no limit
 		}
 		c := s.calls.pop()
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)
+		for ; c.repeats > 0; c.repeats-- {
+			out = s.encode(out, c)
+			if len(out) >= writeSize {
+				s.send(out, false)
+				out = out[:0]
+			}
+			s.unsent -= len(c.request.Reply)
+		}
 		if len(out) >= writeSize || c.state == sharedReply {
 			s.send(out, false)
 			s.send(c.shared, true)

@@ -1,16 +1,16 @@
 package front
 
 import (
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// This file deals with overload, in two stages. Pacing keeps the backend's queues
-// short by holding deep pipelines back, so that the wait falls on the connections
-// that cause it. If the backlog stands even so, shedding refuses what is held back.
-// Both go by the time from request to reply, which takes in every queue on the way,
-// on any node.
+// This file deals with overload. A window on the requests in flight keeps the backend's
+// queues short, and the wait falls on the connections that have more than their share of
+// it. It goes by the time from request to reply, which takes in every queue on the way,
+// on any node. If a large backlog stands even so, what does not fit is refused at once.
 
 const (
 	// calmBacklog is how many commands a node may owe, in flight or held back,
@@ -22,15 +22,9 @@ const (
 	// The first bounds the queue that a flood can build before its delay is known.
 	calmWindow = 8192
 	minWindow  = 512
-	// shedAfter is how long a backlog must stand before shedding starts. A command
-	// is then refused if it has been held back for shedWait, on a connection that has
-	// more than modestHeld waiting.
-	shedAfter  = 500 * time.Millisecond
-	modestHeld = 64
-	shedWait   = 50 * time.Millisecond
-	// shedRatio bounds the commands that are shed for each one served. Refusing takes
-	// CPU too, and a sender that never waits would get it all.
-	shedRatio = 8
+	// refuseAfter is how long a backlog must stand, not counting stalls or the time
+	// in which it shrinks. So a failover leads to no refusals.
+	refuseAfter = 150 * time.Millisecond
 
 	paceInterval = 50 * time.Millisecond
 	// The base delay is measured while the backlog is at most lightBacklog. It rises
@@ -41,16 +35,16 @@ const (
 
 // demand is what connections ask of the backend.
 type demand struct {
-	held int // an estimate of the commands held back, with at most maxPipeline from each
-	deep int // connections that are owed more than busyPipeline replies
+	held   int // an estimate of the commands held back
+	active int // connections with requests in flight
 }
 
 // sample is what the server has seen in one interval.
 type sample struct {
-	elapsed                     time.Duration
-	finished                    int
-	delay                       time.Duration // the sum over the finished requests
-	inFlight, held, nodeBacklog int
+	elapsed                 time.Duration
+	finished                int
+	delay                   time.Duration // the sum over the finished requests
+	inFlight, held, refused int
 }
 
 // pacer decides how much the server lets through.
@@ -60,8 +54,6 @@ type pacer struct {
 	window int
 	// pressure grows while the backlog stands, and falls while there is none.
 	pressure time.Duration
-	// refusals is how many more commands may be shed in this interval.
-	refusals int
 
 	rate        float64 // finished requests a second
 	base        time.Duration
@@ -70,9 +62,13 @@ type pacer struct {
 
 func newPacer() pacer { return pacer{window: calmWindow} }
 
+func (p *pacer) refusing() bool { return p.pressure >= refuseAfter }
+
 func (p *pacer) update(s sample) {
-	crowded, shrinking := s.nodeBacklog > calmBacklog, s.nodeBacklog < p.lastBacklog-p.lastBacklog/32
-	p.lastBacklog = s.nodeBacklog
+	// What has been refused counts for as long as it could have been held back.
+	backlog := s.inFlight + s.held + int(float64(s.refused)*float64(maxWait)/float64(s.elapsed))
+	crowded, shrinking := backlog > calmBacklog, backlog < p.lastBacklog-p.lastBacklog/32
+	p.lastBacklog = backlog
 	if !crowded {
 		p.pressure = max(p.pressure-s.elapsed, 0)
 		p.pacing = p.pacing && (s.held > 0 || s.inFlight >= p.window)
@@ -87,28 +83,26 @@ func (p *pacer) update(s sample) {
 	}
 	// By Little's law, this many requests in flight take the target time.
 	p.window = max(int(p.rate*p.target().Seconds()), least)
-	if p.refusals = 0; p.pressure >= shedAfter {
-		p.refusals = int(shedRatio * p.rate * paceInterval.Seconds())
-	}
 }
 
 func (p *pacer) target() time.Duration { return targetDelay + 2*p.base }
 
 func (p *pacer) learn(s sample, crowded, shrinking bool) {
 	delay := s.delay / time.Duration(s.finished)
-	if !p.pacing && s.nodeBacklog <= lightBacklog {
+	if !p.pacing && p.lastBacklog <= lightBacklog {
 		p.base = min(delay, p.base+baseStep)
 	}
 	p.pacing = p.pacing || crowded && delay > p.target()
 	if p.pacing && crowded && !shrinking {
-		p.pressure = min(p.pressure+min(s.elapsed, 2*paceInterval), 2*shedAfter)
+		p.pressure = min(p.pressure+min(s.elapsed, 2*paceInterval), 2*refuseAfter)
 	}
 	p.rate += (float64(s.finished)/s.elapsed.Seconds() - p.rate) / 4
 }
 
 // pacing is the pacer, its samples and its decisions.
 type pacing struct {
-	window, refusals atomic.Int64
+	window   atomic.Int64
+	refusing atomic.Bool
 	// sampledAt is the time of the last sample.
 	sampledAt atomic.Int64
 
@@ -128,37 +122,32 @@ func (s *Server) pace(now time.Duration) {
 	inFlight, held := int(s.load.inFlight.Load()), int(s.load.held.Load())
 	p.pacer.update(sample{
 		elapsed: now - time.Duration(last), finished: int(s.load.finished.Swap(0)), delay: time.Duration(s.load.delay.Swap(0)),
-		inFlight: inFlight, held: held, nodeBacklog: inFlight + held,
+		inFlight: inFlight, held: held, refused: int(s.load.refused.Swap(0)),
 	})
 	p.window.Store(int64(p.pacer.window))
-	p.refusals.Store(int64(p.pacer.refusals))
+	p.refusing.Store(p.pacer.refusing() && xrefuse)
 }
 
-// paced reports whether the session must wait for room in the window. A shallow one never
-// does. One below its share among the deep may overdraw by a quarter.
+var xrefuse = os.Getenv("X_HOLD") == ""
+
+// paced reports whether the window is full, and the session has its share of it.
 func (s *session) paced() bool {
-	if s.inFlight < busyPipeline {
+	if s.inFlight == 0 {
 		return false
 	}
 	load, window := &s.server.load, int(s.server.pacing.window.Load())
-	all := int(load.inFlight.Load()) + s.worker.change.inFlight
-	return all >= window && (s.inFlight*int(load.deep.Load()) >= window || all >= window+window/4)
+	return int(load.inFlight.Load())+s.worker.change.inFlight >= window && s.inFlight*int(max(load.active.Load(), 1)) >= window
 }
+
+// refusesEarly reports whether a command that is paced is refused rather than held back,
+// going by the session's latest. Only regrid's own commands are, since their senders try
+// again. A plain Redis command may be part of a bulk load, for which waiting is right.
+func (s *session) refusesEarly() bool { return s.native && s.server.pacing.refusing.Load() }
 
 // setDemand replaces the session's part of the server's demand.
 func (s *session) setDemand(d demand) {
 	change := &s.worker.change
 	change.held += d.held - s.demand.held
-	change.deep += d.deep - s.demand.deep
+	change.active += d.active - s.demand.active
 	s.demand = d
-}
-
-// tooLate reports whether a command that was held back for this long is refused.
-func (s *session) tooLate(waited time.Duration) bool {
-	refusals := &s.server.pacing.refusals
-	late := waited > s.server.maxWait || waited > shedWait && s.demand.held > modestHeld && refusals.Load() > 0
-	if late {
-		refusals.Add(-1)
-	}
-	return late
 }

@@ -12,38 +12,37 @@ import (
 )
 
 // run gives the pacer a stretch of time at a steady rate, with the backlog that
-// backlog gives for each interval, and reports whether it was ever ready to shed.
-func (p *pacer) run(during time.Duration, rate int, backlog func(interval int) int) (shed bool) {
+// backlog gives for each interval, and reports whether it was ever ready to refuse.
+func (p *pacer) run(during time.Duration, rate int, backlog func(interval int) int) (refused bool) {
 	for i := range int(during / paceInterval) {
-		s := sample{elapsed: paceInterval, finished: rate / int(time.Second/paceInterval), nodeBacklog: backlog(i)}
-		s.inFlight = min(s.nodeBacklog, p.window)
-		s.held = s.nodeBacklog - s.inFlight
+		s := sample{elapsed: paceInterval, finished: rate / int(time.Second/paceInterval), inFlight: min(backlog(i), p.window)}
+		s.held = backlog(i) - s.inFlight
 		s.delay = time.Duration(s.inFlight) * paceInterval // by Little's law
 		p.update(s)
-		shed = shed || p.refusals > 0
+		refused = refused || p.refusing()
 	}
-	return shed
+	return refused
 }
 
 func steady(backlog int) func(int) int { return func(int) int { return backlog } }
 
-func TestStandingBacklogIsPacedAndThenShed(t *testing.T) {
+func TestStandingBacklogIsPacedAndThenRefused(t *testing.T) {
 	const rate = 50_000
 	p := newPacer()
 	p.run(time.Second, rate, steady(50))
-	if p.run(shedAfter/2, rate, steady(100_000)) || p.window > rate/30 {
+	if p.run(refuseAfter/2, rate, steady(100_000)) || p.window > rate/30 {
 		t.Errorf("early in the flood: %+v", p)
 	}
 	if !p.run(time.Second, rate, steady(100_000)) {
 		t.Errorf("later in the flood: %+v", p)
 	}
 	p.run(time.Second, rate, steady(50))
-	if p.refusals > 0 || p.window != calmWindow {
+	if p.refusing() || p.window != calmWindow {
 		t.Errorf("a second after the flood: %+v", p)
 	}
 }
 
-func TestOnlyAStandingBacklogIsShed(t *testing.T) {
+func TestOnlyAStandingBacklogIsRefused(t *testing.T) {
 	p := newPacer()
 	if p.run(time.Minute, 40_000, steady(16_384)) || p.window != calmWindow {
 		t.Errorf("a closed loop: %+v", p)
@@ -80,7 +79,7 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 	}
 	light.sendRaw("GET b\r\n")
 	r.await("all input", func(s Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
-	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline+maxBatch {
+	if n := r.heldCount(); n > 2*calmWindow {
 		t.Errorf("%d requests are in flight", n)
 	}
 	r.release()
@@ -247,22 +246,38 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 	c.expect("-ERR "+op.Indexing.Error(), `"followed"`)
 }
 
-func TestSheddingSparesModestClients(t *testing.T) {
+func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
+	const window, commands = 40, 2 * maxPipeline
 	r := startRig(t, Config{})
+	flood, bulk, light := r.dialWarm(), r.dialWarm(), r.dialWarm()
+	pacing := &r.server.pacing
+	pacing.sampledAt.Store(int64(time.Hour))
+	pacing.mu.Lock()
+	pacing.window.Store(window)
+	pacing.refusing.Store(true)
+	pacing.mu.Unlock()
 	r.hold()
-	modest, deep := r.dial(), r.dial()
-	modest.sendRaw(strings.Repeat("GET a\r\n", 16+modestHeld))
-	deep.sendRaw(strings.Repeat("GET a\r\n", 1000))
-	r.await("all input", func(s Stats) bool { return s.BytesRead == 7*(1016+modestHeld) })
-	r.age(time.Second)
-	r.server.pacing.sampledAt.Store(int64(time.Hour))
-	r.server.pacing.refusals.Store(1000)
+	before := r.server.Stats().Commands
+	flood.sendRaw(strings.Repeat("REG.GET a\r\n", commands))
+	r.await("the whole flood to be read", func(s Stats) bool { return s.Commands == before+commands })
+	r.awaitHeld(window)
+	light.sendRaw(strings.Repeat("REG.GET b\r\n", 3))
+	r.awaitHeld(window + 3)
+	bulk.sendRaw(strings.Repeat("GET c\r\n", 1000))
+	r.awaitHeld(window + 3 + window/2)
 	r.release()
-	for range 16 {
-		deep.expect(`"a"`)
+	for i := range commands {
+		if i < window {
+			flood.expect(`"a"`)
+		} else {
+			flood.expect("-" + errOverloaded)
+		}
 	}
-	deep.expect("-ERR " + errOverloaded)
-	for range 16 + modestHeld {
-		modest.expect(`"a"`)
+	light.expect(`"b"`, `"b"`, `"b"`)
+	for range 1000 {
+		bulk.expect(`"c"`)
+	}
+	if s := r.server.Stats(); s.Errors["TRYAGAIN"] != commands-window {
+		t.Errorf("the errors were counted as %v", s.Errors)
 	}
 }

@@ -23,6 +23,10 @@ const (
 
 // runRegisterCommand parses the operation straight into its request's buffer.
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
+	if s.transaction == nil && s.refusesEarly() && s.paced() {
+		s.replyOverloaded() // unparsed, since this may be most of the node's work
+		return
+	}
 	c := newCall()
 	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
 	switch {
@@ -52,6 +56,7 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		return
 	}
 	s.prepare(c, parsed)
+	s.unrepeatable = s.unrepeatable || c.request.Kind == engine.Write && s.calls.length > 1
 	c.request.Queued = waited
 	c.expected = s.replyGuess
 	s.count(c, 1)
@@ -72,7 +77,7 @@ func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
 	switch requests := s.requestQuota(); {
 	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
-	case s.tooLate(waited) || requests.spent() || requests.halfSpent() && len(parsed.Op) > keptCallBytes:
+	case waited > s.server.maxWait || requests.spent() || requests.halfSpent() && len(parsed.Op) > keptCallBytes:
 		return errOverloaded
 	}
 	return ""

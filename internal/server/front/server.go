@@ -2,7 +2,6 @@ package front
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"maps"
@@ -23,20 +22,21 @@ const acceptPause = 100 * time.Millisecond
 
 // Server serves clients. Its methods are safe for concurrent use.
 type Server struct {
-	config    Config
-	backend   Backend
-	poller    *poll.Poller
-	drainTime time.Duration
-	maxWait   time.Duration
-	workers   [poll.MaxWorkers]*worker
-	sessions  sessionSet
-	started   time.Time
-	scripts   command.Scripts
-	view      atomic.Pointer[clusterView]
-	viewMu    sync.Mutex
-	jobs      chan struct{} // holds a token for each running job
-	compiler  chan struct{} // holds a token while a job compiles
-	census    census
+	config     Config
+	backend    Backend
+	poller     *poll.Poller
+	drainTime  time.Duration
+	maxWait    time.Duration
+	workers    [poll.MaxWorkers]*worker
+	sessions   sessionSet
+	started    time.Time
+	scripts    command.Scripts
+	view       atomic.Pointer[clusterView]
+	viewMu     sync.Mutex
+	jobs       chan struct{} // holds a token for each running job
+	compiler   chan struct{} // holds a token while a job compiles
+	handshakes handshakeGate
+	census     census
 
 	load                   sharedLoad
 	pacing                 pacing
@@ -55,16 +55,6 @@ type Server struct {
 	reached      atomic.Int32 // a phase
 }
 
-// phase is how far the server has come in shutting down.
-type phase int32
-
-const (
-	serving  phase = iota
-	draining       // each connection closes when it falls quiet
-	closing        // new input is dropped, so that every connection falls quiet
-	stopped
-)
-
 // New returns a Server whose connections the workers of poller serve. It starts nothing
 // and does not call the backend.
 func New(config Config, backend Backend, poller *poll.Poller) *Server {
@@ -80,6 +70,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
 	s.bufferLimit.Store(DefaultBufferLimit)
+	s.handshakes.free = max(config.Handshakes, 1)
 	s.pacing.pacer = newPacer()
 	s.pacing.window.Store(calmWindow)
 	for i := range s.workers {
@@ -149,10 +140,10 @@ func (s *Server) admit(conn net.Conn) {
 		return
 	}
 	id := s.count()
-	if c := poll.Wrap(conn, tls.Server, s.config.TLS); s.config.TLS == nil {
-		s.attach(id, c)
+	if s.config.TLS == nil {
+		s.attach(id, poll.Wrap(conn, nil, nil))
 	} else {
-		go s.admitTLS(id, c, conn)
+		go s.admitTLS(id, conn)
 	}
 }
 
@@ -170,24 +161,6 @@ func (s *Server) attach(id uint64, c poll.Conn) {
 		socket.Close()
 		s.leave()
 	}
-}
-
-// admitTLS shakes hands off the workers, which could not wait for the client.
-func (s *Server) admitTLS(id uint64, secure poll.Conn, conn net.Conn) {
-	ctx, cancel := context.WithTimeout(s.closing, handshakeTimeout)
-	defer cancel()
-	err := secure.Handshake(ctx)
-	if err == nil {
-		s.attach(id, secure)
-		return
-	}
-	s.config.Log.Debug("a client's TLS handshake failed", "client", conn.RemoteAddr(), "error", err)
-	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		refuseConn(conn, "ERR this port needs TLS (redis-cli: --tls --cacert; regrid: --creds or --ca)")
-	}
-	conn.Close()
-	s.rejected.Add(1)
-	s.leave()
 }
 
 // refuseConn cannot block, because a new socket has room for one line.
@@ -210,39 +183,6 @@ func (s *Server) leave() {
 
 // clock turns a time into one since the server's start.
 func (s *Server) clock(t time.Time) time.Duration { return t.Sub(s.started) }
-
-// Shutdown stops accepting clients, and closes each connection at a moment when it
-// awaits no reply. One that stays busy is soon read no further, and closed once all
-// that was taken from it is answered. The backend and the workers must keep working until Shutdown
-// returns. If ctx ends first, what is left is cut.
-func (s *Server) Shutdown(ctx context.Context) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.beginClosing()
-	s.enter(draining)
-	defer time.AfterFunc(s.drainTime, func() { s.enter(closing) }).Stop()
-	stopCutting := context.AfterFunc(ctx, func() { s.enter(stopped) })
-	s.open.Wait()
-	inTime := stopCutting()
-	s.enter(stopped)
-	if !inTime {
-		return ctx.Err()
-	}
-	return nil
-}
-
-func (s *Server) phase() phase { return phase(s.reached.Load()) }
-
-// enter has every connection look at the new phase.
-func (s *Server) enter(next phase) {
-	for now := s.phase(); now < next; now = s.phase() {
-		s.reached.CompareAndSwap(int32(now), int32(next))
-	}
-	for _, session := range s.sessions.list() {
-		s.poller.Schedule(session.socket)
-	}
-	s.poller.Wake()
-}
 
 // eachSession calls f under each session's lock in turn. It is not for workers.
 func (s *Server) eachSession(f func(*session)) {

@@ -28,6 +28,7 @@ type session struct {
 	need    int    // the length of input at which its first command may be whole
 	skipper resp.Skipper
 
+	heardAt  time.Duration
 	arrivals arrivals
 	demand   demand // what counts toward the server's load
 
@@ -42,12 +43,15 @@ type session struct {
 	// native is set while one of regrid's own commands runs.
 	native bool
 	opened bool
+	// unrepeatable is set once a pipeline has held a write without an id.
+	unrepeatable bool
 	// full is set from a short write until the socket is writable again.
 	full bool
 	// reading says that the socket is watched for input.
 	reading bool
 
 	// A session ends by stages, and may skip any of them.
+	drained    bool // no more input is taken
 	leaving    bool // no more commands are run
 	inputEnded bool // the client sends no more
 	lingering  bool // all replies are out, and the client has been told so
@@ -75,7 +79,7 @@ func (s *session) open() {
 // of this session, so no other needs to wake it.
 func (s *session) stalled() bool {
 	expected := s.inFlight * s.replyGuess
-	return s.waitsForItself() || s.paced() ||
+	return s.waitsForItself() || s.paced() && !s.refusesEarly() ||
 		s.calls.length >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
 		expected >= maxExpectedBytes || expected >= busyExpectedBytes && s.expectedQuota().spent()
 }
@@ -97,6 +101,10 @@ func (s *session) settle() {
 	if s.job != nil {
 		s.startJob()
 	}
+	if s.server.phase() != serving {
+		s.drain()
+		s.sendReplies()
+	}
 	if s.calls.length == 0 && !s.full && s.expectsNothing() {
 		s.finish()
 	}
@@ -110,12 +118,6 @@ func (s *session) settle() {
 	s.account()
 	s.updateWatch()
 	s.noteWaiting()
-}
-
-// expectsNothing reports whether the session should end once it owes no reply.
-func (s *session) expectsNothing() bool {
-	phase := s.server.phase()
-	return s.leaving || s.inputEnded || phase >= closing || phase == draining && len(s.input) == 0
 }
 
 func (s *session) account() {
@@ -157,9 +159,12 @@ func (s *session) finish() {
 	}
 }
 
-func (s *session) closeAfter(wait time.Duration) {
+func (s *session) closeAfter(wait time.Duration) { s.after(wait, s.close) }
+
+// after replaces the session's timer by one that calls f, and has the session settled.
+func (s *session) after(wait time.Duration, f func()) {
 	s.stopTimer()
-	s.timer = time.AfterFunc(wait, func() { s.socket.Do(s.close) })
+	s.timer = time.AfterFunc(wait, func() { s.socket.Do(f) })
 }
 
 func (s *session) stopTimer() {
@@ -169,8 +174,8 @@ func (s *session) stopTimer() {
 	}
 }
 
-// close may be called again, and needs no worker. Requests in flight still take effect, and their calls
-// are left to the garbage collector.
+// close may be called again, and needs no worker. Requests in flight still take effect,
+// and their calls are left to the garbage collector.
 func (s *session) close() {
 	if s.closed {
 		return

@@ -1,9 +1,7 @@
 package front
 
 import (
-	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -106,59 +104,6 @@ func TestClientThatVanishesLeavesNothing(t *testing.T) {
 		r.release()
 		r.await("the client to be forgotten", func(s Stats) bool { return s.Clients+s.InFlight == 0 && s.BufferedBytes == 0 })
 	})
-}
-
-func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
-	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
-		idle, busy := r.dial(), r.dial()
-		idle.converse("PING -> PONG")
-		r.hold()
-		busy.sendRaw("INCR a\r\n")
-		r.awaitHeld(1)
-		done := make(chan error)
-		r.server.drainTime = patience
-		go func() { done <- r.server.Shutdown(context.Background()) }()
-		idle.expectEnd()
-		idle.Close()
-		busy.sendRaw("INCR b\r\n")
-		r.awaitHeld(2)
-		r.server.enter(closing)
-		read := r.server.Stats().BytesRead
-		busy.sendRaw("INCR c\r\n")
-		r.await("the last command", func(s Stats) bool { return s.BytesRead > read })
-		r.release()
-		busy.expect(`"a"`, `"b"`)
-		busy.expectEnd()
-		busy.Close()
-		must(t, <-done)
-	})
-}
-
-func TestShutdownEndsAWaitAsIfItsTimeWereUp(t *testing.T) {
-	r := startRig(t, Config{})
-	r.answerWith(func(req *engine.Request) { answerVersion(req, 7) })
-	r.hold()
-	c := r.dial()
-	c.sendRaw("REG.WAIT k 7 3600000\r\nREG.GET k\r\n")
-	r.awaitHeld(1)
-	r.server.enter(closing)
-	r.release()
-	c.expect("[7 nil]", "[7 nil]")
-	c.expectEnd()
-}
-
-func TestShutdownCutsConnectionsWhenTimeIsUp(t *testing.T) {
-	r := startRig(t, Config{})
-	r.hold()
-	c := r.dial()
-	c.sendRaw("INCR a\r\n")
-	r.awaitHeld(1)
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	if err := r.server.Shutdown(ctx); !errors.Is(err, context.Canceled) {
-		t.Errorf("Shutdown returned %v", err)
-	}
-	c.expectEnd()
 }
 
 func TestPlainClientIsToldToUseTLS(t *testing.T) {

@@ -44,6 +44,7 @@ func (s *session) Begin(pool *poll.Worker) {
 		s.completed(c)
 		c = next
 	}
+	s.submitBatch() // so that a client that has its reply finds the room that it left
 }
 
 // End sends replies and submits requests. It does that while the socket is still

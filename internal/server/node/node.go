@@ -35,8 +35,8 @@ const (
 	// handoverLinger lets peers that still forward to this node hear of the new
 	// owners, where a broken link would leave their writes' outcome unknown.
 	handoverLinger = 150 * time.Millisecond
-	// answerLimit exceeds the deadline of any request in flight.
-	answerLimit = 2 * time.Second
+	// answerLimit exceeds the deadline of the last request that a shutdown takes.
+	answerLimit = front.PipelineTime + 2*time.Second
 )
 
 // Config is everything about a node but its data.
@@ -73,6 +73,7 @@ func New(config Config, data *Data) (*Node, error) {
 		return nil, err
 	}
 	config.Front.MaxMemory = int64(data.budget.Size)
+	config.Front.Handshakes = (config.Workers + 1) / 2 // which leaves half to the clients that are in
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: newCommitHistogram()}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
