@@ -122,6 +122,9 @@ func Check(ctx context.Context, source io.Reader, partial bool, progress Progres
 	if err := readLines(ctx, source, c.visit); err != nil {
 		return Contents{}, err
 	}
+	if c.header == 0 && c.end == 0 && c.contents.Registers == 0 {
+		return Contents{}, errors.New("the input is empty")
+	}
 	if partial {
 		return c.contents, nil
 	}
@@ -189,8 +192,6 @@ func (c *checker) visitEnd(number int, l *line) error {
 func (c *checker) complete() error {
 	const advice = "if that is intended, use --partial"
 	switch found := c.contents.Registers; {
-	case c.header == 0 && c.end == 0 && found == 0:
-		return errors.New("the input is empty")
 	case c.header == 0:
 		return fmt.Errorf("no header line, so this is not a whole export; %s", advice)
 	case c.end == 0:

@@ -128,3 +128,10 @@ func FuzzAnyBytesSurviveALine(f *testing.F) {
 		}
 	})
 }
+
+func TestAFilterThatMatchedNothingIsAnError(t *testing.T) {
+	_, err := Check(t.Context(), strings.NewReader("\r\n"), true, func(string, int64, int64) {})
+	if err == nil || !strings.Contains(err.Error(), "empty") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -3,6 +3,10 @@ package register
 import (
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/command"
 )
 
 const movingAverage = `
@@ -63,4 +67,33 @@ func TestScriptsOfATransactionShareABudget(t *testing.T) {
 	}
 	o.check("afterwards", o.do("EVAL", `return redis.call("TIME")`, "0"), `["1799152840" "0"]`)
 	o.check("without a key", o.do("EVAL", `return redis.call("GET", "")`, "0"), `-ERR a script can use only`)
+}
+
+// BenchmarkScriptInARound measures one run, with an id, of the script that regrid bench sends.
+func BenchmarkScriptInARound(b *testing.B) {
+	const add = `local n = tonumber(redis.call('GET', KEYS[1]) or '0') + tonumber(ARGV[1])
+redis.call('SET', KEYS[1], string.format('%d', n))
+return n`
+	o := newOwner(b)
+	o.alone = true
+	words := [][]byte{[]byte("EVAL"), []byte(add), []byte("1"), []byte("k"), []byte("1")}
+	parsed, err := command.Lookup(words[0]).Parse(words, nil, &o.scripts)
+	if err != nil {
+		b.Fatal(err)
+	}
+	var encoded, reply []byte
+	b.ReportAllocs()
+	o.open()
+	for i := int64(0); b.Loop(); i++ {
+		encoded = op.AppendWithID(encoded[:0], op.ID{Lane: uint64(i % 1024), Time: startWall + i, Acks: true}, parsed.Op)
+		reply = o.register.Apply(encoded, reply[:0])
+		if i%256 == 0 {
+			o.seal()
+			o.pass(256 * time.Microsecond)
+			o.open()
+		}
+	}
+	if last, _ := op.ParseReply(reply); last.Int != int64(b.N) {
+		b.Fatalf("%d runs gave %v", b.N, last)
+	}
 }
