@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/script"
 )
 
 func parse(line string, scripts *Scripts) (Parsed, error) {
@@ -178,4 +179,21 @@ func FuzzAppendRESP(f *testing.F) {
 			t.Fatalf("%q is not one reply: %v", encoded, err)
 		}
 	})
+}
+
+func TestEvalRemembersItsScriptAgainAfterAFlush(t *testing.T) {
+	var scripts Scripts
+	digest := script.DigestOf([]byte("return"))
+	for range 2 {
+		for range 3 {
+			if _, err := parse("EVAL return 0", &scripts); err != nil || !scripts.Exists(digest[:]) {
+				t.Fatalf("it is not remembered (%v)", err)
+			}
+		}
+		scripts.Flush()
+	}
+	broken := script.DigestOf([]byte("("))
+	if _, err := parse("EVAL ( 0", &scripts); err != nil || scripts.Exists(broken[:]) {
+		t.Errorf("a script that does not compile exists (%v)", err)
+	}
 }

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/script"
@@ -26,6 +29,8 @@ type Scripts struct {
 	sources map[script.Digest][]byte
 	oldest  []script.Digest
 	bytes   int
+	// recent has remembered sources by a quick hash, so that an EVAL of one needs no SHA-1 or lock.
+	recent [64]atomic.Pointer[[]byte]
 }
 
 // Load remembers a script that compiles, and returns its SHA-1 in hex. It may have to
@@ -40,16 +45,19 @@ func (s *Scripts) Load(source []byte) (string, error) {
 
 func (s *Scripts) remember(source []byte) script.Digest {
 	digest := script.DigestOf(source)
-	if _, ok := s.source(digest[:]); !ok {
-		s.add(digest, source)
-	}
+	s.add(digest, source)
 	return digest
+}
+
+func (s *Scripts) recentPlace(source []byte) *atomic.Pointer[[]byte] {
+	return &s.recent[xxh3.Hash(source)%uint64(len(s.recent))]
 }
 
 func (s *Scripts) add(digest script.Digest, source []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, ok := s.sources[digest]; ok {
+	if known, ok := s.sources[digest]; ok {
+		s.recentPlace(known).Store(&known)
 		return
 	}
 	if s.sources == nil {
@@ -58,7 +66,9 @@ func (s *Scripts) add(digest script.Digest, source []byte) {
 	s.sources[digest], s.oldest = bytes.Clone(source), append(s.oldest, digest)
 	s.bytes += len(source)
 	for len(s.oldest) > maxScripts || s.bytes > maxScriptBytes {
-		s.bytes -= len(s.sources[s.oldest[0]])
+		forgotten := s.sources[s.oldest[0]]
+		s.recentPlace(forgotten).Store(nil)
+		s.bytes -= len(forgotten)
 		delete(s.sources, s.oldest[0])
 		s.oldest = s.oldest[1:]
 	}
@@ -82,6 +92,9 @@ func (s *Scripts) Flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sources, s.oldest, s.bytes = nil, nil, 0
+	for i := range s.recent {
+		s.recent[i].Store(nil)
+	}
 }
 
 func (s *Scripts) source(sha []byte) ([]byte, bool) {
@@ -108,7 +121,9 @@ func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
 		if len(arg) > script.MaxSource {
 			return nil, script.ErrTooLong
 		}
-		s.remember(arg)
+		if known := s.recentPlace(arg).Load(); known == nil || !bytes.Equal(*known, arg) {
+			s.remember(arg)
+		}
 		return arg, nil
 	}
 	source, ok := s.source(arg)

@@ -100,9 +100,11 @@ return show{pcall(function()
 
 // refused reports whether a script was ended for something that only Valkey can do.
 func refused(reply string) bool {
-	return strings.HasPrefix(reply, "-ERR script ") || strings.HasPrefix(reply, "-ERR string exceeds") ||
+	return strings.HasPrefix(reply, "-ERR script ") && !strings.Contains(reply, "inside the interpreter") || strings.HasPrefix(reply, "-ERR string exceeds") ||
 		strings.HasPrefix(reply, "-ERR regrid is atomic") || strings.HasPrefix(reply, "-ERR wrong number of arguments")
 }
+
+func isCompileError(reply string) bool { return strings.HasPrefix(reply, "-ERR Error compiling") }
 
 func TestProbesAgainstValkey(t *testing.T) {
 	if runtime.GOARCH != "amd64" {
@@ -118,7 +120,7 @@ func TestProbesAgainstValkey(t *testing.T) {
 			ended++
 			continue // Valkey may take gigabytes for it
 		}
-		if want := v.do(words...); got != want && (got[0] != '-' || want[0] != '-') {
+		if want := v.do(words...); got != want && (!isCompileError(got) || !isCompileError(want)) {
 			differed++
 			t.Errorf("%s\ngives  %.300s\nValkey %.300s", probe, got, want)
 		}

@@ -69,6 +69,8 @@ func (r *Recent) note(script *compiled) bool {
 type Engine struct {
 	thread lua.Thread
 	calls  int
+	// last spares most runs the shared cache and its lock.
+	last *compiled
 	// inOperation has the scripts of this operation, whose compiling has taken compileSteps.
 	// Of those, newSteps were for scripts that were new to the caller.
 	inOperation            Recent
@@ -109,7 +111,10 @@ func (e *Engine) compile(source []byte, recent *Recent) (*lua.Program, error) {
 	if e.compileSteps > lua.MaxCompileSteps {
 		return nil, errManyScripts
 	}
-	script := shared.get(source)
+	if e.last == nil || e.last.source != string(source) || e.last == tooLong {
+		e.last = shared.get(source)
+	}
+	script := e.last
 	if e.inOperation.note(script) {
 		e.compileSteps += script.steps
 	}
@@ -144,25 +149,19 @@ var keyKeys, keyArgs = lua.Key("KEYS"), lua.Key("ARGV")
 func (e *Engine) setArguments(job *Job) {
 	t := &e.thread
 	t.Allocate(len(job.Key) + len(job.Args))
-	// One string holds them all.
-	var all strings.Builder
-	all.Grow(len(job.Key) + len(job.Args))
-	all.Write(job.Key)
-	all.Write(job.Args)
-	text, count := all.String(), 0
+	count := 0
 	for r := wire.NewReader(job.Args); r.Len() > 0; r.Bytes() {
 		count++
 	}
-	t.Spend(count)
+	t.Spend(2 * count)
 	args := t.NewTable(count, 0)
 	for i, r := 1, wire.NewReader(job.Args); i <= count; i++ {
-		size := len(r.Bytes())
-		t.Set(args, lua.Int(i), lua.String(text[len(text)-r.Len()-size:][:size]))
+		t.Set(args, lua.Int(i), t.Copy(r.Bytes()))
 	}
 	var keys *lua.Table
 	if job.HasKey {
 		keys = t.NewTable(1, 0)
-		t.Set(keys, lua.Int(1), lua.String(text[:len(job.Key)]))
+		t.Set(keys, lua.Int(1), t.Copy(job.Key))
 	} else {
 		keys = t.NewTable(0, 0)
 	}

@@ -130,9 +130,9 @@ func (e *Engine) readValue(reply []byte) (_ lua.Value, rest []byte) {
 	case op.Int:
 		return lua.Number(float64(token.Int)), rest
 	case op.Bulk, op.Double:
-		return lua.String(string(token.Text)), rest
+		return e.thread.Copy(token.Text), rest
 	case op.Status:
-		return e.replyTable(keyOK, string(token.Text)), rest
+		return e.replyTable(keyOK, e.thread.Copy(token.Text).Text()), rest
 	case op.Error:
 		failure := e.replyTable(keyErr, string(token.Text))
 		e.thread.Set(failure.Table(), keyCounted, lua.Bool(true))

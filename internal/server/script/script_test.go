@@ -22,8 +22,8 @@ func run(tb testing.TB, e *Engine, source string) string {
 	e.Refuel()
 	job := Job{Source: []byte(source), Key: []byte("k"), HasKey: true, Args: wire.AppendBytes(nil, []byte("arg"))}
 	reply, err := op.ParseReply(e.Run(job, echo{}, new(Recent), nil))
-	if err != nil {
-		tb.Fatalf("%s: %v", source, err)
+	if err != nil || reply.Kind == op.Error && bytes.Contains(reply.Text, []byte("inside the interpreter: runtime")) {
+		tb.Fatalf("%s: %s (%v)", source, reply.Text, err)
 	}
 	return render(reply)
 }
@@ -215,6 +215,9 @@ func FuzzRun(f *testing.F) {
 		for source := range table {
 			f.Add(source)
 		}
+	}
+	for _, source := range runaways {
+		f.Add(source)
 	}
 	e := NewEngine()
 	f.Fuzz(func(t *testing.T, source string) {

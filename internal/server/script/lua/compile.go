@@ -59,11 +59,12 @@ type parser struct {
 func Compile(source string) (program *Program, steps int, err error) {
 	p := &parser{lexer: lexer{source: source, line: 1, steps: len(source) / 4}, scope: &scope{prototype: &prototype{vararg: true}}}
 	defer func() {
-		raised := recover()
-		if syntax, ok := raised.(syntaxError); ok {
-			steps, err = p.steps, syntax
-		} else if raised != nil {
-			panic(raised)
+		switch raised := recover().(type) {
+		case nil:
+		case syntaxError:
+			steps, err = p.steps, raised
+		default:
+			steps, err = p.steps, internalFault(raised)
 		}
 	}()
 	p.declare("(arg)")

@@ -67,7 +67,7 @@ func (p *parser) entryKey() (key expression, ok bool) {
 func (p *parser) following() token {
 	ahead := p.lexer
 	ahead.next()
-	p.steps = ahead.steps
+	p.steps, p.peeked = ahead.steps, true
 	return ahead.token
 }
 

@@ -73,6 +73,8 @@ type lexer struct {
 	number float64
 	// steps is the work of compiling so far.
 	steps int
+	// peeked is set once the next word has been looked at. Errors then name that word's line.
+	peeked bool
 }
 
 // syntaxError is raised by a panic, which Compile recovers.
@@ -113,6 +115,9 @@ func (l *lexer) next() {
 	l.spend(tokenSteps)
 	l.skipBlanks()
 	l.start = l.end
+	if l.peeked {
+		l.lastLine, l.peeked = l.line, false
+	}
 	switch c := l.peek(); {
 	case l.end == len(l.source):
 		l.token = tokenEOF

@@ -32,10 +32,11 @@ const maxArrayBits = 26
 func (t *Thread) NewTable(length, keys int) *Table {
 	t.Spend(3)
 	t.objects++
-	table := &Table{id: t.objects}
+	table := &t.scratch.tables.take(1)[0]
+	table.id = t.objects
 	if length > 0 {
 		t.Spend(length / 4)
-		table.array = make([]Value, length)
+		table.array = t.scratch.values.take(length)
 	}
 	t.newNodes(table, keys)
 	return table
@@ -46,7 +47,7 @@ func (t *Thread) newNodes(table *Table, keys int) {
 	if keys > 0 {
 		size := 1 << bits.Len(uint(keys-1))
 		t.Spend(size / 2)
-		table.nodes, table.free = make([]node, size), int32(size)
+		table.nodes, table.free = t.scratch.nodes.take(size), int32(size)
 	}
 }
 

@@ -64,6 +64,7 @@ type Thread struct {
 	// raising is set while an *Error is on its way out.
 	raising bool
 	objects uint32
+	scratch scratch
 }
 
 type frame struct {
@@ -101,10 +102,17 @@ func (t *Thread) Allocate(bytes int) {
 // Abort ends the run.
 func (t *Thread) Abort(format string, args ...any) { panic(Abort(fmt.Sprintf(format, args...))) }
 
+// internalFault makes a bug of the interpreter's fail one script, not every owner in turn.
+func internalFault(raised any) Abort {
+	return Abort(fmt.Sprint("script failed inside the interpreter: ", raised))
+}
+
 // Run calls body, which may use the thread as a Native does, and leaves nothing of the
-// run behind. The error is an *Error or an Abort.
+// run behind. The error is an Abort, or an *Error whose value lasts until another
+// run makes a table or a string.
 func (t *Thread) Run(body func()) (err error) {
 	t.objects, t.touched = 0, cleanStack
+	t.scratch.renew()
 	defer func() {
 		switch raised := recover().(type) {
 		case nil:
@@ -113,10 +121,10 @@ func (t *Thread) Run(body func()) (err error) {
 		case Abort:
 			err = raised
 		default:
-			// A fault of the interpreter's own should fail one script, not every owner in turn.
-			err = Abort(fmt.Sprint("script failed inside the interpreter: ", raised))
+			err = internalFault(raised)
 		}
 		t.unwind(0, 0)
+		t.scratch.close()
 		clear(t.stack[:t.touched])
 		t.base, t.tail, t.raising = 0, Nil, false
 	}()

@@ -4,6 +4,7 @@
 package stdlib
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -73,14 +74,24 @@ func missingGlobal(t *lua.Thread) int {
 // builder builds a string within the budget.
 type builder struct {
 	thread *lua.Thread
-	text   strings.Builder
+	// first is the whole string until there is more.
+	first string
+	text  strings.Builder
 }
 
 func (b *builder) add(text string) {
 	b.thread.Spend(1)
 	b.thread.Allocate(len(text))
+	if b.first == "" {
+		b.first = text
+		return
+	}
+	if b.text.Len() == 0 {
+		b.text.Grow(len(b.first) + len(text))
+		b.text.WriteString(b.first)
+	}
 	b.text.Grow(len(text)) // doubles, where appending would grow by a quarter
 	b.text.WriteString(text)
 }
 
-func (b *builder) value() lua.Value { return lua.String(b.text.String()) }
+func (b *builder) value() lua.Value { return lua.String(cmp.Or(b.text.String(), b.first)) }
