@@ -196,6 +196,7 @@ func drawLimits(t *timeline) engine.Limits {
 	l.CatchUps = pick(rng, l.CatchUps, 1)
 	l.CatchUpBytes = pick(rng, l.CatchUpBytes, 1)
 	l.Campaigns = pick(rng, l.Campaigns, 1)
+	l.Suspicion = pick(rng, l.Suspicion, l.Suspicion, 5*time.Millisecond, 200*time.Millisecond)
 	l.Moves = pick(rng, l.Moves, 1)
 	l.Mesh = pick(rng, l.Mesh, 1)
 	l.TidyRecords = pick(rng, l.TidyRecords, 1, 1)

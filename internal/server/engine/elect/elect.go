@@ -70,6 +70,8 @@ type Elections struct {
 	// running counts the campaigns, and heldBack says that more are due.
 	running  int
 	heldBack bool
+	// peersChangedAt is the time of the last RetryAll.
+	peersChangedAt time.Duration
 }
 
 // New returns elections with no vacancies.
@@ -148,11 +150,13 @@ func (e *Elections) failed(s *paxos.Slot, why paxos.Reason) {
 	v.tries = min(v.tries+1, maxTries)
 	wait := min(shortestRetry<<(v.tries-1), longestRetry)
 	wait += time.Duration(e.random.Int64N(int64(wait / 2)))
-	if why == paxos.InGrace && v.graceEnds == 0 {
-		v.graceEnds = now + max(e.limits.Grace, 1)
-	}
-	if now < v.graceEnds {
-		wait = min(wait, v.graceEnds-now)
+	if why == paxos.InGrace {
+		// The grace runs from when these members were back, however long the slot has waited
+		// for its turn. Only another's return can end it early, and that retries all slots.
+		if v.graceEnds == 0 {
+			v.graceEnds = max(v.since, e.peersChangedAt) + max(e.limits.Grace, 1)
+		}
+		wait = max(v.graceEnds-now, 0)
 	}
 	e.schedule(s, wait)
 }
@@ -211,6 +215,7 @@ func (e *Elections) Retry(s *paxos.Slot) {
 
 // RetryAll is for a change among the peers, which may have opened the way.
 func (e *Elections) RetryAll() {
+	e.peersChangedAt = e.clock.Awake
 	for _, s := range e.vacant {
 		e.Retry(s)
 	}
