@@ -42,7 +42,7 @@ func (m *machine) orderRecover() {
 	needless := !m.overwhelmed
 	m.process.order("recover", func(s rescue.Survey) rescue.Plan {
 		plan := s.Recover()
-		if needless && !m.overwhelmed && !(plan.Salvaged.IsZero() && plan.Emptied.IsZero()) {
+		if needless && !m.overwhelmed && plan.Salvaged.Len()+plan.Emptied.Len() > 0 {
 			m.failf("%w: with a majority intact, recover salvages {%v} and empties {%v}", ErrUnsafe, plan.Salvaged, plan.Emptied)
 		}
 		return plan

@@ -1,0 +1,49 @@
+package status
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// rebooted is the survey of a cluster with no owners, in which all nodes that answer have restarted.
+func rebooted(m *clustermap.Map, down ...engine.NodeID) Survey {
+	s := surveyOf(m, m, down...)
+	for id := range s.Reports {
+		tally := NewTally(m, id)
+		for slot := range share(m, id).All() {
+			r := engine.SlotReport{Slot: slot, Stuck: true, Witness: true}
+			for _, member := range m.Members(slot) {
+				r.Members = append(r.Members, engine.MemberReport{ID: member, Voter: true})
+			}
+			tally.Add(&r)
+		}
+		s.Reports[id] = tally.Report(nil)
+	}
+	return s
+}
+
+func TestResumeIsAdvisedOnlyWhereItIsNeededAndEnough(t *testing.T) {
+	m := founded(t, 5)
+	expect(t, rebooted(m, 4, 5), false, "after reboots, waiting for n4, n5.", "regrid resume")
+
+	moved := rebooted(m)
+	for _, r := range moved.Reports {
+		r.Restarted, r.Disowned = r.Disowned, r.Restarted
+	}
+	expect(t, moved, false, "the data on n1, n2, n3, n4, n5 is a copy", "regrid resume", "regrid recover")
+
+	declared := rebooted(m, 4, 5)
+	declared.Lost = []engine.NodeID{4, 5}
+	for want, s := range map[string]Survey{
+		"giving n5 a few seconds": rebooted(m, 5),
+		"waiting for n3, n4, n5.": rebooted(m, 3, 4, 5),
+		"just now":                declared,
+	} {
+		if out := expect(t, s, false, want); strings.Contains(out, "resume") {
+			t.Errorf("resume is advised in:\n%s", out)
+		}
+	}
+}
