@@ -45,3 +45,12 @@ Relabelling at start made a trial of one node final. Relabelling at the first co
 two upgraded nodes of five can talk. So a commit to an older file waits until the node has links to a majority of some slot in the map, and links need
 the same protocol. We go by the map and not by the slots' headers, as a recovery changes the map first. With both released binaries, one node of three was upgraded,
 ran for 3 s and went back with its incarnation.
+
+## In fault runs
+
+A storm must stay within what is promised, or a breach proves nothing. One disk that hides a loss is survived, but not together with `regrid resume`, which is the word that
+there is none. So a storm has either one node that may hide a loss, or an operator who may resume at any moment. Truncation and flipped bits count as hiding, since
+within the write lease they can pass for a torn commit.
+
+`reboot-all-but-one` first starts the reverted node with only the two that missed the same writes. With a planted mistake (no old disk assumed), one such fault gave 290 breaches.
+The simulator also found a false sign: its disk kept a change time whose write it dropped, which a journal's flush rules out. That was the model's fault.
