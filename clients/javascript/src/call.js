@@ -1,5 +1,5 @@
 import { holdOf, keyOf, kindOf, nameOf } from "./commands.js";
-import { errorOf, errorReply, text } from "./resp.js";
+import { errorOf, errorReply } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 
@@ -47,7 +47,7 @@ export class Call {
    */
   constructor(command, steps) {
     const hasID = nameOf(command) === "once";
-    this.id = hasID ? text(command[1]) : "";
+    this.id = hasID ? command[1] : "";
     this.#command = hasID ? command.slice(2) : command;
     this.#steps = steps;
     this.hold = holdOf(command);

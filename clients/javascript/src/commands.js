@@ -1,6 +1,5 @@
 // What must be known of a command to send it again safely.
 import { createHash } from "node:crypto";
-import { text } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 
@@ -20,31 +19,31 @@ const WALK_MS = 60_000;
 const MAX_SCRIPTS = 1024;
 
 /** @param {Command} command */
-export const nameOf = (command, position = 0) => text(command[position]).toLowerCase();
+export const nameOf = (command, position = 0) => (command[position] ?? "").toLowerCase();
 
 /** Takes a command that it does not know for a write, which is the safe mistake. @param {Command} command */
 export function kindOf(command) {
   const name = nameOf(command);
-  if (REPEATABLE.has(name) || (name.startsWith("eval") && text(command[2]) === "0")) return "repeatable";
+  if (REPEATABLE.has(name) || (name.startsWith("eval") && command[2] === "0")) return "repeatable";
   return READS.has(name) ? "read" : "write";
 }
 
 /** @param {Command} command @returns {string} */
 export function keyOf(command) {
   const name = nameOf(command);
-  return name === "once" ? keyOf(command.slice(2)) : text(command[name.startsWith("eval") ? 3 : 1]);
+  return name === "once" ? keyOf(command.slice(2)) : (command[name.startsWith("eval") ? 3 : 1] ?? "");
 }
 
 /** Gives the milliseconds for which a healthy node may hold the reply back. @param {Command} command */
 export function holdOf(command) {
   const name = nameOf(command);
-  if (name === "reg.wait") return Math.min(Math.max(Number(text(command[3])) || 0, 0), 2 ** 30);
+  if (name === "reg.wait") return Math.min(Math.max(Number(command[3]) || 0, 0), 2 ** 30);
   return ["dbsize", "flushall", "flushdb", "regrid"].includes(name) ? WALK_MS : 0;
 }
 
 /** Remembers scripts, since the node that takes over from another may never have seen them. */
 export class Scripts {
-  /** @type {Map<string, Buffer>} */
+  /** @type {Map<string, string>} */
   #sources = new Map();
 
   /** Turns EVALSHA into EVAL where it can. The two count as one command under an id. @param {Command} command */
@@ -56,9 +55,8 @@ export class Scripts {
     return source ? [name.replace("sha", ""), source, ...command.slice(2)] : command;
   }
 
-  /** @param {Buffer | string} source */
   #remember(source = "") {
     if (this.#sources.size >= MAX_SCRIPTS) this.#sources.clear();
-    this.#sources.set(createHash("sha1").update(source).digest("hex"), Buffer.from(source));
+    this.#sources.set(createHash("sha1").update(source, "latin1").digest("hex"), source);
   }
 }

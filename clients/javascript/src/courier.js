@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Clock } from "./clock.js";
 import { Link } from "./link.js";
-import { errorOf, text } from "./resp.js";
+import { errorOf } from "./resp.js";
 
 /** @import { Socket } from "node:net" */
 /** @import { Call } from "./call.js" */
@@ -119,9 +119,9 @@ export class Courier {
     const [id, list] = await link.receive(stale ? 2 : 1, patience);
     if (errorOf(id).startsWith("NOAUTH ")) return; // the node will tell the client so
     if (errorOf(id)) throw new Error(`${link.address} answered ${errorOf(id)}`);
-    if (!this.#nodes.isOurs(text(id))) throw new Error(`${link.address} is a node of another cluster`);
+    if (!this.#nodes.isOurs(String(id))) throw new Error(`${link.address} is a node of another cluster`);
     link.checked = true;
-    if (list) this.#nodes.learn(text(list));
+    if (list) this.#nodes.learn(String(list));
   }
 
   #leave() {

@@ -1,24 +1,16 @@
 // As much of RESP as it takes to find where values end, and to rewrite commands.
 
-/** @typedef {(Buffer | string)[]} Command */
-
-const CRLF = Buffer.from("\r\n");
+/** @typedef {string[]} Command Its words have one character for each byte. */
 
 /** @param {Command[]} commands */
 export function encode(commands) {
-  const parts = [];
+  let encoded = "";
   for (const command of commands) {
-    parts.push(Buffer.from(`*${command.length}\r\n`));
-    for (const word of command) {
-      const bytes = typeof word === "string" ? Buffer.from(word, "latin1") : word;
-      parts.push(Buffer.from(`$${bytes.length}\r\n`), bytes, CRLF);
-    }
+    encoded += `*${command.length}\r\n`;
+    for (const word of command) encoded += `$${word.length}\r\n${word}\r\n`;
   }
-  return Buffer.concat(parts);
+  return Buffer.from(encoded, "latin1");
 }
-
-/** Gives a word as a string with one character for each byte. @param {Buffer | string | undefined} word */
-export const text = (word = "") => (typeof word === "string" ? word : word.toString("latin1"));
 
 /** @param {string} line */
 export const errorReply = (line) => Buffer.from(`-${line.replace(/[\r\n]/g, " ")}\r\n`);
@@ -63,11 +55,11 @@ function valueEnd(bytes) {
 
 /** Gives the words of a whole command. @param {Buffer} bytes @returns {Command} */
 export function wordsOf(bytes) {
-  const words = [];
-  for (let at = bytes.indexOf(0x0a) + 1; at < bytes.length; ) {
-    const start = bytes.indexOf(0x0a, at) + 1;
-    const end = start + Number(bytes.toString("latin1", at + 1, start - 2));
-    words.push(bytes.subarray(start, end));
+  const [encoded, words] = [bytes.toString("latin1"), /** @type {Command} */ ([])];
+  for (let at = encoded.indexOf("\n") + 1; at < encoded.length; ) {
+    const start = encoded.indexOf("\n", at) + 1;
+    const end = start + Number(encoded.slice(at + 1, start - 2));
+    words.push(encoded.slice(start, end));
     at = end + 2;
   }
   return words;

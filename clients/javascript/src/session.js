@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { Call } from "./call.js";
 import { kindOf, nameOf } from "./commands.js";
-import { encode, errorOf, Splitter, text, wordsOf } from "./resp.js";
+import { encode, errorOf, Splitter, wordsOf } from "./resp.js";
 
 /** @import { Scripts } from "./commands.js" */
 /** @import { Command } from "./resp.js" */
@@ -20,7 +20,7 @@ export class Session {
 
   #scripts;
   #input = new Splitter();
-  /** @type {Buffer | undefined} */
+  /** The next command. @type {Command | undefined} */
   #head;
   /** @type {Command[] | undefined} */
   #transaction;
@@ -41,27 +41,34 @@ export class Session {
 
   /** Whether the next command starts a subscription, whose replies come unasked. */
   get subscribing() {
-    this.#head ??= this.#input.next();
-    return this.#head !== undefined && !this.#transaction && /^[sp]?subscribe$/.test(nameOf(wordsOf(this.#head)));
+    return !this.#transaction && /^[sp]?subscribe$/i.test(this.#peek()?.[0] ?? "");
+  }
+
+  #peek() {
+    const bytes = this.#head ? undefined : this.#input.next();
+    if (bytes) this.#head = wordsOf(bytes);
+    return this.#head;
   }
 
   /** Gives the commands so far for a connection that has subscribed, where nothing could keep an id. */
   passThrough() {
     const commands = [];
-    for (this.#head ??= this.#input.next(); this.#head; this.#head = this.#input.next()) {
-      const command = wordsOf(this.#head);
+    for (let command = this.#peek(); command; command = this.#peek()) {
       commands.push(kindOf(command) === "write" ? NO_WRITES : command);
+      this.#head = undefined;
     }
     return encode(commands);
   }
 
   /** Gives the calls to send together. The last batch must be settled, since this one uses its lanes again. */
   nextBatch() {
+    /** @type {Call[]} */
     const batch = [];
-    for (let size = 0; !this.subscribing && this.#head && batch.length < MAX_BATCH && !batch.at(-1)?.endsBatch; ) {
-      size += this.#head.length;
-      if (size > MAX_BATCH_BYTES && batch.length > 0) break;
-      batch.push(this.#translate(this.#scripts.spellOut(wordsOf(this.#head))));
+    let size = 0;
+    for (let command = this.#peek(); command && !this.subscribing && batch.length < MAX_BATCH; command = this.#peek()) {
+      size += command.reduce((sum, word) => sum + word.length, 0);
+      if (batch.length > 0 && (size > MAX_BATCH_BYTES || batch[batch.length - 1].endsBatch)) break;
+      batch.push(this.#translate(this.#scripts.spellOut(command)));
       this.#head = undefined;
     }
     this.#identify(batch);
@@ -129,7 +136,7 @@ export class Session {
     call.finish = (reply) => {
       this.#watchRefused ||= errorOf(reply) !== "";
       if (errorOf(reply)) return reply;
-      this.#guards.push(command[1], text(reply).slice(1, -2));
+      this.#guards.push(command[1], String(reply).slice(1, -2));
       return Buffer.from("+OK\r\n");
     };
     return call;

@@ -134,6 +134,11 @@ func (s *session) denial(name string, needed creds.Role) string {
 	return fmt.Sprintf("NOPERM '%s' needs the %s password", name, needed)
 }
 
+func isUnknown(name []byte) bool {
+	_, isBuiltin := builtins[lower(name)]
+	return !isBuiltin && command.Lookup(name) == nil
+}
+
 func (s *session) refuseUnknown(name string, typed []byte) {
 	if name == "post" || name == "host:" {
 		// A web page can make a browser post commands to a port on loopback.

@@ -30,6 +30,8 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	c := newCall()
 	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
 	switch {
+	case err != nil && spec.Name == "once" && len(args) > 2 && isUnknown(args[2]):
+		s.refuseUnknown(lower(args[2]), args[2])
 	case err != nil:
 		s.refuse(err.Error())
 	case parsed.Write && s.role < creds.ReadWrite:

@@ -140,6 +140,7 @@ func TestEachFaultOnItsOwn(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *rig, *redis.Client, string){
 		"lost replies": lostReplies, "lost script": lostScript, "watch": watchOutlivesItsNode,
 		"order": refusedWriteKeepsItsPlace, "outage": outage, "registers": registersAndLeases, "large": largePipeline,
+		"subscription": subscription,
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer r.cause(t, "mend")
@@ -252,6 +253,18 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	}
 	if held, err := lease.Release(ctx); !held || lease.Remaining() != 0 {
 		t.Errorf("release: %v", err)
+	}
+}
+
+func subscription(t *testing.T, _ *rig, c *redis.Client, key string) {
+	sub := c.Subscribe(t.Context())
+	defer sub.Close()
+	messages := sub.Channel()
+	for _, channel := range []string{key, key + "2"} {
+		must(t, sub.Subscribe(t.Context(), channel))
+		if message := <-messages; message.Channel != channel || message.Payload != "news" {
+			t.Errorf("got %v", message)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 // Tests the package in clients/javascript, as installed. ../run.sh runs it.
 import assert from "node:assert/strict";
 import { createHash, randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -188,9 +189,19 @@ test("each fault on its own", async (t) => {
     assert.deepEqual([await lease.renew(600_000), lease.remaining(), await lease.release()], [false, 0, false]);
   });
 
+  await check("subscriptions pass through, and bar writes", async ({ client }, key, t) => {
+    for (const channel of [key, "second"]) {
+      assert.equal(await new Promise((resolve) => client.subscribe(channel, resolve)), "news");
+    }
+    await assert.rejects(client.incr(key), /cannot write/);
+    const other = onIORedis(t, new IORedis(rig.proxy, host, forIORedis.exactlyOnce())).client;
+    const [message] = await Promise.all([once(other, "message"), other.subscribe(key)]);
+    assert.deepEqual(message, [key, "news"]);
+  });
+
   await t.test("connections end as usual", async (t) => {
     const { client } = onIORedis(t, new IORedis(rig.ports[0], host, forIORedis.exactlyOnce()));
-    const [key, large] = [randomUUID(), "x".repeat(1 << 20)];
+    const [key, large] = [randomUUID(), "é\r\n".repeat(1 << 18)];
     await client.set(key, large);
     assert.equal(await client.getdel(key), large);
     const counted = Promise.all(Array.from({ length: 3000 }, () => client.incr(key)));

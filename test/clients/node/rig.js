@@ -6,7 +6,10 @@ import { createInterface } from "node:readline";
 /** Starts ../rig for the length of a test. */
 export async function startRig(t, ...flags) {
   const child = spawn(process.env.RIG, flags, { stdio: ["pipe", "pipe", "inherit"] });
-  t.after(() => once(child.stdin.end() && child, "exit"));
+  t.after(() => {
+    child.stdin.end();
+    return once(child, "exit");
+  });
   const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
   const ports = (await lines.next()).value.split(" ").map((address) => Number(address.split(":")[1]));
   return {

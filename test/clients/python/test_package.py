@@ -203,6 +203,22 @@ class EachFault(unittest.TestCase):
         registers.delete(key)
         self.assertEqual((lease.renew(600), lease.remaining(), lease.release()), (False, 0, False))
 
+    def test_subscriptions_pass_through(self) -> None:
+        subscription = self.enterContext(self.client.pubsub(ignore_subscribe_messages=True))
+        for channel in self.key, "second":
+            subscription.subscribe(channel)
+            self.assertEqual(next(subscription.listen())["channel"], channel.encode())
+        self.assertIsNone(subscription.get_message(timeout=0.01))
+
+        async def listen() -> None:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=self.rig.proxy))
+            async with client, client.pubsub(ignore_subscribe_messages=True) as subscription:
+                for channel in self.key, "second":
+                    await subscription.subscribe(channel)
+                    self.assertEqual((await anext(subscription.listen()))["channel"], channel.encode())
+
+        asyncio.run(listen())
+
     def test_a_client_that_was_in_use_and_large_pipelines(self) -> None:
         client = self.enterContext(redis.Redis(HOST, self.rig.ports[0], single_connection_client=True))
         self.assertRaisesRegex(redis.ResponseError, "requires an id", client.incr, self.key)

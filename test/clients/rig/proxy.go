@@ -9,7 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 )
 
-// proxy relays commands to one node, one at a time.
+// proxy relays commands to one node, one at a time. It answers SUBSCRIBE itself.
 type proxy struct {
 	listener net.Listener
 	deaf     atomic.Bool
@@ -44,15 +44,18 @@ func (p *proxy) relay(client net.Conn, addr string) {
 	defer node.Close()
 	var reply bytes.Buffer
 	commands, replies := resp.NewReader(client), resp.NewReader(io.TeeReader(node, &reply))
-	for losing := false; err == nil; {
+	for losing, resp3 := false, false; err == nil; {
 		var command resp.Value
 		if command, err = commands.Read(); err != nil {
 			return
 		}
 		reply.Reset()
-		losing = losing || isWrite(command) && p.deaf.Load()
+		resp3 = resp3 || is(command, "HELLO") && len(command.Elems) > 1 && string(command.Elems[1].Bytes) == "3"
+		losing = losing || is(command, "ONCE") && p.deaf.Load()
 		if refusal := p.takeRefusal(command); refusal != nil {
 			reply.Write(resp.AppendError(nil, *refusal))
+		} else if is(command, "SUBSCRIBE") {
+			reply.Write(subscription(command, resp3))
 		} else if _, err = node.Write(encode(command)); err == nil {
 			_, err = replies.Read()
 		}
@@ -62,12 +65,23 @@ func (p *proxy) relay(client net.Conn, addr string) {
 	}
 }
 
-func isWrite(command resp.Value) bool {
-	return len(command.Elems) > 0 && string(command.Elems[0].Bytes) == "ONCE"
+func is(command resp.Value, name string) bool {
+	return len(command.Elems) > 0 && bytes.EqualFold(command.Elems[0].Bytes, []byte(name))
+}
+
+// subscription is a confirmation, and then a message that nothing asked for.
+func subscription(command resp.Value, resp3 bool) []byte {
+	channel := command.Elems[len(command.Elems)-1].Bytes
+	confirmation := resp.AppendInt(resp.AppendBulk(resp.AppendBulk(resp.AppendArray(nil, 3), "subscribe"), channel), 1)
+	message := resp.AppendCommand(nil, "message", string(channel), "news")
+	if resp3 {
+		confirmation[0], message[0] = '>', '>'
+	}
+	return append(confirmation, message...)
 }
 
 func (p *proxy) takeRefusal(command resp.Value) *string {
-	if !isWrite(command) {
+	if !is(command, "ONCE") {
 		return nil
 	}
 	return p.refusal.Swap(nil)
