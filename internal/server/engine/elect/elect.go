@@ -321,7 +321,7 @@ func (e *Elections) campaign(s *paxos.Slot) {
 		s.Succeed(resigned)
 	case v.tries == 0 && (s.Permitted() || h.Majority(heard) || h.Everyone(heard)):
 		s.Campaign(nil)
-	case v.tries == 0:
+	case v.tries == 0 && !e.mayHaveMoved(s):
 		v.tries, v.stuck = 1, true
 		e.campaignAt(s, e.clock.Awake+longestRetry)
 	default:
@@ -331,6 +331,14 @@ func (e *Elections) campaign(s *paxos.Slot) {
 		// The slot may have moved on to members that the header here does not name.
 		s.Campaign(e.placement(s.ID()))
 	}
+}
+
+// mayHaveMoved reports whether the placement names a node that the header here does not.
+// A former member must ask those, as its fellow members may all be gone.
+func (e *Elections) mayHaveMoved(s *paxos.Slot) bool {
+	return slices.ContainsFunc(e.placement(s.ID()), func(id quorum.NodeID) bool {
+		return !slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.ID == id })
+	})
 }
 
 // String says it for an operator.
