@@ -127,7 +127,7 @@ const patience = 30 * time.Second
 
 func runPool(t *testing.T, p *Poller, workers int, step func(*Worker)) {
 	var running sync.WaitGroup
-	running.Go(func() { p.Run(t.Context(), workers, step) })
+	running.Go(func() { p.Run(t.Context(), workers, func(w *Worker) bool { step(w); return false }) })
 	t.Cleanup(running.Wait)
 }
 
@@ -247,11 +247,11 @@ func TestRestsFollowTheWork(t *testing.T) {
 		p := pool{size: workers}
 		var began [workers]time.Duration
 		var period time.Duration
-		for turn := range 10 {
+		for turn := range 200 {
 			next := p.planTurn(began[turn%workers], took)
 			period, began[turn%workers] = next-began[turn%workers], next
 		}
-		if period != want {
+		if (period - want).Abs() > want/100 {
 			t.Errorf("turns of %v begin every %v, not %v", took, period, want)
 		}
 	}

@@ -28,18 +28,20 @@ var (
 type pool struct {
 	*Poller
 	size    int
-	step    func(*Worker)
+	step    func(*Worker) (more bool)
 	started time.Time
 	// lastTurn is the latest time, since started, for which a worker has planned its turn.
 	lastTurn atomic.Int64
+	// usualTurn is a moving average of the time that turns take.
+	usualTurn atomic.Int64
 }
 
 // Run serves the sockets with a pool of identical workers, until ctx ends. In each turn a
 // worker serves sockets, calls step, and serves those that step has scheduled. Several
-// may be in step at once.
+// may be in step at once. A worker does not rest while sockets wait, or if step has more to do.
 //
 // A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
-func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker)) {
+func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more bool)) {
 	pool := &pool{Poller: p, size: min(max(workers, 1), MaxWorkers), step: step, started: time.Now()}
 	var running sync.WaitGroup
 	for i := range pool.size {
@@ -59,9 +61,9 @@ func (p *pool) work(w *Worker) {
 	for w.Wait(); !p.stopped.Load(); w.Wait() {
 		began := w.now
 		w.Turn()
-		p.step(w)
+		more := p.step(w)
 		w.serve(scheduled)
-		if p.queues.length.Load() > 0 {
+		if more || p.queues.length.Load() > 0 {
 			continue
 		}
 		// A sleep that is shorter than a waking is left out, and lengthens a later one.
@@ -73,7 +75,13 @@ func (p *pool) work(w *Worker) {
 
 // planTurn returns when a worker's next turn is to begin, given its last.
 func (p *pool) planTurn(began, took time.Duration) time.Duration {
-	gap := min(dutyCycle*took/time.Duration(p.size), longestGap)
+	// Longer turns than this would all lead to the same gap, and one that a pause has
+	// stretched should not count for more.
+	took = min(took, longestGap*time.Duration(p.size))
+	usual := time.Duration(p.usualTurn.Load())
+	usual += (took - usual) / 8
+	p.usualTurn.Store(int64(usual)) // It may overwrite another's, which is as good.
+	gap := min(dutyCycle*usual/time.Duration(p.size), longestGap)
 	for {
 		last := p.lastTurn.Load()
 		next := max(time.Duration(last), began) + gap

@@ -143,7 +143,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 	working, stopWorking := context.WithCancel(context.Background())
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 4)) // the workers keep two
 	var workers sync.WaitGroup
-	workers.Go(func() { poller.Run(working, 2, func(*poll.Worker) {}) })
+	workers.Go(func() { poller.Run(working, 2, func(*poll.Worker) bool { return false }) })
 	t.Cleanup(func() {
 		stopWorking()
 		workers.Wait()

@@ -14,11 +14,13 @@ import (
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
-// A batch takes a few milliseconds at most, so that heartbeats, peers' frames and
-// finished commits never wait long behind clients.
+// A step feeds the engine requests, a chunk at a time, for requestTime at most. So heartbeats,
+// frames and finished commits never wait long behind clients, here or at the peers that
+// get the accepts.
 const (
-	maxBatchRequests = 2048
-	maxBatchBytes    = 4 << 20
+	requestTime   = 500 * time.Microsecond
+	chunkRequests = 128
+	chunkBytes    = 1 << 20
 )
 
 var errStopped = errors.New("the node has stopped")
@@ -44,13 +46,19 @@ type driver struct {
 	// mu guards the input that waits for a step. The front's budget bounds requests.
 	// Those who add calls wait for them, or add few.
 	mu       sync.Mutex
-	requests fifo.Queue[arrival]
+	arrivals []arrival
 	calls    []call
 	closed   bool
 	stored   atomic.Bool
 
 	// stepping is held while the engine runs. No system call is made under it.
 	stepping sync.Mutex
+	// taken is the requests that a step has taken, and had no time for. waiting counts
+	// them together with the arrivals.
+	taken   fifo.Queue[arrival]
+	spare   []arrival
+	chunk   []*engine.Request
+	waiting atomic.Int64
 	// missed says that a worker has found it held.
 	missed  atomic.Bool
 	steps   atomic.Uint64
@@ -69,11 +77,9 @@ type call struct {
 	done chan struct{}
 }
 
-// step is the input of one step, and what is left to do once the engine is free again.
+// step is what is left to do after a step, once the engine is free again.
 type step struct {
-	calls    []call
-	requests []*engine.Request
-
+	calls      []call
 	committing bool
 	done       []*engine.Request
 	dial       []engine.NodeID
@@ -114,11 +120,12 @@ func (d *driver) stop() {
 	close(d.stopped)
 	d.mu.Lock()
 	d.closed = true
-	var left []*engine.Request
-	for d.requests.Len() > 0 {
-		left = append(left, d.requests.Pop().request)
-	}
 	d.mu.Unlock()
+	d.take()
+	var left []*engine.Request
+	for d.taken.Len() > 0 {
+		left = append(left, d.taken.Pop().request)
+	}
 	d.refuse(left)
 	d.poller.Wake()
 }
@@ -129,10 +136,11 @@ func (d *driver) close() {
 	d.diskPoller.Close()
 }
 
-func (d *driver) step(w *poll.Worker) {
+// step reports whether it has left input for which it had no time.
+func (d *driver) step(w *poll.Worker) (more bool) {
 	d.missed.Store(true)
 	if !d.stepping.TryLock() {
-		return
+		return false
 	}
 	d.missed.Store(false)
 	s := &d.scratch[w.Index()]
@@ -142,18 +150,20 @@ func (d *driver) step(w *poll.Worker) {
 	if s.committing {
 		d.diskPoller.Wake()
 	}
-	if s.due.IsZero() || d.missed.Load() {
+	more = s.due.IsZero()
+	if more || d.missed.Load() {
 		d.poller.Wake()
 	} else {
 		d.poller.WakeAt(s.due)
 	}
 	d.finish(s)
+	return more
 }
 
 func (d *driver) runEngine(s *step) {
 	stored := d.stored.Swap(false)
 	moreFrames := d.peers.Take()
-	moreRequests := d.take(s)
+	s.calls = d.take()
 
 	// The clocks are read after the inputs are taken, so that none seems to have
 	// arrived earlier than it did. A lease counts on that.
@@ -169,30 +179,48 @@ func (d *driver) runEngine(s *step) {
 	for _, c := range s.calls {
 		c.f(d.core)
 	}
-	d.core.SubmitAll(s.requests)
+	d.submit(wall.Sub(d.started))
 	ready := d.core.Flush()
 	d.steps.Add(1)
 
 	d.copyOut(ready, s)
 	s.due = wall.Add(ready.Wake)
-	if moreFrames || moreRequests || ready.Wake <= 0 {
+	if moreFrames || d.taken.Len() > 0 || ready.Wake <= 0 {
 		s.due = time.Time{}
 	}
 }
 
-// take fills s with the calls and a batch of requests, and reports whether any remain.
-func (d *driver) take(s *step) (more bool) {
+// take moves the arrivals to taken, and returns the calls.
+func (d *driver) take() (calls []call) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	s.calls, d.calls = d.calls, nil
-	now := time.Since(d.started)
-	for size := 0; d.requests.Len() > 0 && len(s.requests) < maxBatchRequests && size < maxBatchBytes; {
-		a := d.requests.Pop()
-		a.request.Queued += now - a.at
-		s.requests = append(s.requests, a.request)
-		size += len(a.request.Op)
+	d.arrivals, d.spare = d.spare, d.arrivals
+	calls, d.calls = d.calls, nil
+	d.mu.Unlock()
+	for _, a := range d.spare {
+		d.taken.Push(a)
 	}
-	return d.requests.Len() > 0
+	clear(d.spare)
+	d.spare = d.spare[:0]
+	return calls
+}
+
+// submit feeds the engine as many requests as it has time for. now is the engine's clock.
+func (d *driver) submit(now time.Duration) {
+	for began := time.Now(); d.taken.Len() > 0; {
+		for size := 0; d.taken.Len() > 0 && len(d.chunk) < chunkRequests && size < chunkBytes; {
+			a := d.taken.Pop()
+			a.request.Queued += now - a.at
+			d.chunk = append(d.chunk, a.request)
+			size += len(a.request.Op)
+		}
+		d.core.SubmitAll(d.chunk)
+		d.waiting.Add(-int64(len(d.chunk)))
+		clear(d.chunk)
+		d.chunk = d.chunk[:0]
+		if time.Since(began) >= requestTime {
+			return
+		}
+	}
 }
 
 // copyOut takes all from ready, which lasts only until the next step.
@@ -233,9 +261,8 @@ func (d *driver) finish(s *step) {
 	for _, id := range s.dial {
 		d.peers.Dial(id)
 	}
-	clear(s.requests)
 	clear(s.done)
-	*s = step{requests: s.requests[:0], done: s.done[:0], dial: s.dial[:0]}
+	*s = step{done: s.done[:0], dial: s.dial[:0]}
 }
 
 // Submit leaves clients' requests for the next step.
@@ -248,8 +275,9 @@ func (d *driver) Submit(requests []*engine.Request) {
 		return
 	}
 	for _, r := range requests {
-		d.requests.Push(arrival{r, now})
+		d.arrivals = append(d.arrivals, arrival{r, now})
 	}
+	d.waiting.Add(int64(len(requests)))
 	d.mu.Unlock()
 }
 
@@ -258,13 +286,6 @@ func (d *driver) refuse(requests []*engine.Request) {
 		r.Status, r.Reply = engine.Unavailable, r.Reply[:0]
 	}
 	d.complete(requests)
-}
-
-// waiting returns the number of requests that no step has taken yet.
-func (d *driver) waiting() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.requests.Len()
 }
 
 // post has f run in the next step.

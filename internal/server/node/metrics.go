@@ -73,7 +73,7 @@ func (n *Node) collectCore(out metrics) {
 	gauge(out, "slots_held", s.HeldSlots, "Slots that this node holds.")
 	gauge(out, "slots_owned", s.OwnedSlots, "Slots that this node owns.")
 	gauge(out, "requests_pending", s.Pending, "Requests inside the core.")
-	gauge(out, "requests_queued", n.driver.waiting(), "Requests that wait for the core.")
+	gauge(out, "requests_queued", n.driver.waiting.Load(), "Requests that wait for the core.")
 }
 
 func (n *Node) collectSlots(out metrics) {

@@ -7,8 +7,8 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// maxTaken bounds the frames of one batch, unless a single one is larger.
-const maxTaken = 4 << 20
+// maxTaken bounds the frames of one batch, but for the last read, so that a step is short.
+const maxTaken = 256 << 10
 
 // Handler hears what happens on links. *engine.Node is one.
 type Handler interface {
