@@ -174,11 +174,14 @@ func (e *epoller) queue(found []unix.EpollEvent) {
 			prefetch.Value(sockets[event.Fd].Load())
 		}
 	}
-	batch := arrivals{queues: &e.poller.queues}
+	batch, now := arrivals{queues: &e.poller.queues}, time.Since(e.poller.started)
 	for _, event := range found {
 		if event.Pad == 0 {
 			e.poller.woken.Store(true)
 		} else if s := sockets[event.Fd].Load(); s != nil && s.serial == event.Pad {
+			if event.Events&unix.EPOLLIN != 0 && s.inputAt.Load() == 0 {
+				s.inputAt.Store(int64(now))
+			}
 			batch.add(s, translate(event.Events))
 		}
 	}

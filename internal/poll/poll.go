@@ -51,6 +51,7 @@ type watcher interface {
 // Poller watches a set of sockets for its workers. It is safe for concurrent use.
 type Poller struct {
 	watcher watcher
+	started time.Time
 
 	queues queues
 
@@ -69,7 +70,7 @@ func New() (*Poller, error) { return newPoller(newNativeWatcher) }
 func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
-	p := new(Poller)
+	p := &Poller{started: time.Now()}
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err

@@ -27,9 +27,8 @@ var (
 // pool staggers the turns of its workers.
 type pool struct {
 	*Poller
-	size    int
-	step    func(*Worker) (more bool)
-	started time.Time
+	size int
+	step func(*Worker) (more bool)
 	// lastTurn is the latest time, since started, for which a worker has planned its turn.
 	lastTurn atomic.Int64
 	// usualTurn is a moving average of the time that turns take.
@@ -42,7 +41,7 @@ type pool struct {
 //
 // A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
 func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more bool)) {
-	pool := &pool{Poller: p, size: min(max(workers, 1), MaxWorkers), step: step, started: time.Now()}
+	pool := &pool{Poller: p, size: min(max(workers, 1), MaxWorkers), step: step}
 	var running sync.WaitGroup
 	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,8 @@ type Socket struct {
 
 	// news is the events that no worker has taken yet, and the flags of the queues that it is in.
 	news atomic.Uint32
+	// inputAt is since when input has awaited a worker, on the Poller's clock, or zero.
+	inputAt atomic.Int64
 
 	// mu guards the rest, and the Handler. No worker waits for it: its holder looks
 	// for news after it has let go.
@@ -58,6 +61,7 @@ func (s *Socket) serve(w *Worker) {
 	// No one awaits the answers to what a broken connection has sent. An urgent one is read
 	// to its end, since its input may be answers itself.
 	reading := s.ready&s.wanted&readable != 0 && !s.closed && (s.urgent || s.ready&broken == 0)
+	w.inputAt = 0
 	var data []byte
 	var errno unix.Errno
 	if reading {
@@ -128,6 +132,7 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 	if !s.urgent {
 		buf = buf[:len(buf)/urgentReads]
 	}
+	w.inputAt = time.Duration(s.inputAt.Swap(0))
 	n, errno := receive(s.fd, buf)
 	// A short read has taken all that there is, except for the end of the stream.
 	if n == 0 || n < len(buf) && s.ready&hungUp == 0 {
@@ -176,6 +181,9 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 	}
 	return n, n < len(p), nil
 }
+
+// HungUp reports whether the other end is known to send no more, even if some input is unread.
+func (s *Socket) HungUp() bool { return s.ready&hungUp != 0 }
 
 // Unread asks the kernel how much input it holds.
 func (s *Socket) Unread() int {

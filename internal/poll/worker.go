@@ -22,6 +22,7 @@ type Worker struct {
 	poller       *Poller
 	index        int
 	now, yielded time.Time
+	inputAt      time.Duration
 	gatherer
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
@@ -41,6 +42,14 @@ func (w *Worker) Index() int { return w.index }
 
 // Now is when the worker took up the socket that it is serving.
 func (w *Worker) Now() time.Time { return w.now }
+
+// Waited is how long the input that the worker has just read had waited for one, as far as is known.
+func (w *Worker) Waited() time.Duration {
+	if w.inputAt == 0 {
+		return 0
+	}
+	return w.now.Sub(w.poller.started) - w.inputAt
+}
 
 // WantStep is Poller.Wake for a worker's own use. It wakes no other worker, since
 // this one will see to it.

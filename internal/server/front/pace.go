@@ -25,6 +25,8 @@ const (
 	// refuseAfter is how long a backlog must stand, not counting stalls or the time
 	// in which it shrinks. So a failover leads to no refusals.
 	refuseAfter = 150 * time.Millisecond
+	// abandonedAfter is less than any client's patience, and more than a wait at a calm node.
+	abandonedAfter = 50 * time.Millisecond
 
 	paceInterval = 50 * time.Millisecond
 	// The base delay is measured while the backlog is at most lightBacklog. It rises
@@ -143,6 +145,13 @@ func (s *session) paced() bool {
 // going by the session's latest. Only regrid's own commands are, since their senders try
 // again. A plain Redis command may be part of a bulk load, for which waiting is right.
 func (s *session) refusesEarly() bool { return s.native && s.server.pacing.refusing.Load() }
+
+// abandoned reports whether the current command's sender has most likely given up: it
+// closed its connection while the command waited. One that has only finished sending looks
+// the same, so as with early refusals, plain Redis commands still run.
+func (s *session) abandoned(heldBack time.Duration) bool {
+	return s.native && s.socket.HungUp() && heldBack+s.worker.pool.Waited() > abandonedAfter
+}
 
 // setDemand replaces the session's part of the server's demand.
 func (s *session) setDemand(d demand) {

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"net"
 	"strconv"
 	"strings"
 	"sync"
@@ -280,4 +281,30 @@ func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
 	if s := r.server.Stats(); s.Errors["TRYAGAIN"] != commands-window {
 		t.Errorf("the errors were counted as %v", s.Errors)
 	}
+}
+
+func TestCommandsOfAClientThatGaveUpDoNotRun(t *testing.T) {
+	r := startRig(t, Config{})
+	ran := map[string]int{}
+	r.answerWith(func(req *engine.Request) {
+		ran[string(req.Key[1:])]++
+		answerWithKey(req)
+	})
+	r.hold()
+	c := r.dial() // a new connection lets 16 requests out
+	c.sendRaw(strings.Repeat("REG.GET a\r\n", 16) + "REG.ADD abandoned 1\r\nINCR bulk\r\n")
+	r.awaitHeld(16)
+	must(t, c.Conn.(*net.TCPConn).CloseWrite())
+	r.await("the end of the input", func(Stats) (ended bool) {
+		r.server.eachSession(func(s *session) { ended = s.inputEnded })
+		return ended
+	})
+	r.age(time.Second)
+	r.release()
+	r.await("the session to end", func(s Stats) bool { return s.Clients == 0 })
+	r.locked(func() {
+		if ran["abandoned"] != 0 || ran["bulk"] != 1 {
+			t.Errorf("these ran: %v", ran)
+		}
+	})
 }

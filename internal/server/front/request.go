@@ -79,7 +79,7 @@ func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
 	switch requests := s.requestQuota(); {
 	case s.server.config.RequireIDs && parsed.Write && !parsed.HasID && !parsed.Repeatable:
 		return errNeedsID
-	case waited > s.server.maxWait || requests.spent() || requests.halfSpent() && len(parsed.Op) > keptCallBytes:
+	case waited > s.server.maxWait || s.abandoned(waited) || requests.spent() || requests.halfSpent() && len(parsed.Op) > keptCallBytes:
 		return errOverloaded
 	}
 	return ""
