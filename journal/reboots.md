@@ -41,8 +41,8 @@ had its first pre-vote seconds late. The core was rewritten between the two colu
 Peers could remember each node's latest durable commit, and reveal a disk that comes back with less. That would catch most reverted volumes.
 But a bare number misleads. Commits start again from 1 on a wiped file, and go back after a revert that has since been made good, so a peer
 that was away meanwhile would condemn a sound disk, and that costs a vote just when votes are short. A note must therefore name an
-incarnation, and the disk must know which incarnations came before its own. It also adds to every frame and commit. The limits in
-`docs/guarantees.md` do not count on it.
+incarnation, and then misses a snapshot from before the node's last reboot. It must also outlast a total power cut, so it adds to every
+frame and commit. The limits in `docs/guarantees.md` could not count on it, and do not.
 
 ## Wrong guesses
 
