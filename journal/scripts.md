@@ -1,5 +1,7 @@
 # Scripts
 
+This is the first design, on gopher-lua. [interpreter.md](interpreter.md) tells why it was replaced.
+
 Times are from `go test ./internal/register ./internal/script -bench 'Script|Runaway'`, one run each, on four cores of an AMD
 EPYC machine that was heavily shared (load average 35 to 270), so they are upper bounds.
 
