@@ -19,6 +19,11 @@ import (
 func powerCut(t *testing.T, grid *local.Cluster) {
 	t.Helper()
 	grid.Kill()
+	removeMarkers(t, grid)
+}
+
+func removeMarkers(t *testing.T, grid *local.Cluster) {
+	t.Helper()
 	flags := grid.Nodes[0].Flags
 	markers := flags[slices.Index(flags, "--marker-dir")+1]
 	must(t, os.RemoveAll(markers))

@@ -45,6 +45,7 @@ func TestFormerMembersDoNotServeAnOldSlot(t *testing.T) {
 	plant(t, informed[0])
 
 	revert()
+	removeMarkers(t, grid) // Its marker would reveal it.
 	for _, node := range informed {
 		node.Pause()
 	}
@@ -52,7 +53,7 @@ func TestFormerMembersDoNotServeAnOldSlot(t *testing.T) {
 	start(t, reverted, absent)
 	// Nothing marks the moment at which they have given up, so this outlasts the grace.
 	for end := time.Now().Add(7 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
-		for i := range 10 {
+		for i := range 30 {
 			if got := say(t, plain, absent.Addr, "GET "+plantedKey(i)); !strings.Contains(got, "CLUSTERDOWN") {
 				t.Fatalf("former members answer %q for %s", got, plantedKey(i))
 			}
