@@ -106,7 +106,7 @@ func TestSmallNodeSurvivesItsCatchUp(t *testing.T) {
 	const values = 500
 	fill(t, addr, values)
 
-	small.Flags = slices.Concat(small.Flags, []string{"--max-memory", "96MiB"})
+	small.Flags = slices.Concat(small.Flags, []string{"--max-memory", "128MiB"})
 	must(t, grid.Start(t.Context()))
 	awaitStatus(t, addr, "The memory is full on n3.")
 	insist(t, addr, "SET another value", "OOM ")
@@ -129,7 +129,7 @@ func TestNodeStartsOnMoreThanItsBudget(t *testing.T) {
 	const values = 500
 	fill(t, node.Addr, values)
 	node.Kill()
-	node.Flags = slices.Concat(node.Flags, []string{"--max-memory", "96MiB"})
+	node.Flags = slices.Concat(node.Flags, []string{"--max-memory", "128MiB"})
 	must(t, grid.Start(t.Context()))
 	insist(t, node.Addr, "SET another value", "OOM ")
 	deleteBig(t, node.Addr, values)

@@ -14,7 +14,7 @@ import (
 type Size int64
 
 // Least is the smallest budget: enough for all slots' headers and some data.
-const Least Size = 96 << 20
+const Least Size = 128 << 20
 
 // UnmarshalText reads a budget.
 func (s *Size) UnmarshalText(text []byte) error {

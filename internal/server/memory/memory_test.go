@@ -10,7 +10,7 @@ import (
 func TestSizesAreReadOrRefused(t *testing.T) {
 	for text, want := range map[string]Size{
 		"512MiB": 512 << 20, "8GB": 8e9, "1.5 gib": 3 << 29, "2Gi": 2 << 30, "200000000": 2e8,
-		"": 0, "0": 0, "512": 0, "95MiB": 0, "-1GiB": 0, "50%": 0, "lots": 0, "15EiB": 0,
+		"": 0, "0": 0, "512": 0, "127MiB": 0, "-1GiB": 0, "50%": 0, "lots": 0, "15EiB": 0,
 	} {
 		var got Size
 		if err := got.UnmarshalText([]byte(text)); got != want || (err != nil) != (want == 0) {
@@ -43,10 +43,10 @@ func TestSharesFitTheBudget(t *testing.T) {
 		if s.Full < 12<<20 || s.Full < last.Full || s.Full >= s.Brim || held > table.Capacity {
 			t.Fatalf("%v is shared out as %+v", size, s)
 		}
-		if heap := b.Heap(table.Memory{Held: held, Mapped: held}); held+heap > int64(size) {
+		if heap := b.Heap(held, base); held+heap > int64(size) {
 			t.Fatalf("of %v, the table may take %d and the heap %d", size, held, heap)
 		}
-		if heap := b.Heap(table.Memory{Held: 2 * int64(size), Mapped: 2 * int64(size)}); heap < base {
+		if heap := b.Heap(2*int64(size), int64(size)); heap <= int64(size) {
 			t.Fatalf("with twice the budget of %v loaded, the heap gets %d", size, heap)
 		}
 		last = s

@@ -15,7 +15,8 @@ type Shares struct {
 }
 
 const (
-	// base is for the program, Go's runtime and the bookkeeping of 16,384 slots.
+	// program is for the executable, and base for Go's runtime and the bookkeeping of 16,384 slots.
+	program = 16 << 20
 	base = 40 << 20
 	// A queue holds at least a few of the largest values. With more than maxQueue in it,
 	// requests would miss their deadlines anyway.
@@ -30,17 +31,21 @@ func (b Budget) Shares() Shares {
 	total := int64(b.Size)
 	s := Shares{Queue: min(max(total/32, minQueue), maxQueue), Cache: total / 32}
 	s.Clients = clientQueues * s.Queue
-	state := min(total-base-coreQueues*s.Queue-s.Clients-s.Cache, table.Capacity)
+	state := min(total-program-s.besideTable(), table.Capacity)
 	// Between compactions, the table may hold a quarter more than it uses.
 	s.Brim = state / 5 * 4
 	s.Full = s.Brim / 8 * 7
 	return s
 }
 
-// Heap returns the limit for Go's runtime beside a table. That is what the table's
-// mappings leave of the budget, but never so little that the collector would run all
-// the time, as it would after a start with more data than the budget is meant for.
-func (b Budget) Heap(t table.Memory) int64 {
-	s := b.Shares()
-	return max(int64(b.Size)-t.Mapped, base+coreQueues*s.Queue+s.Clients+s.Cache+(t.Held-t.Mapped)*5/4)
+// mappedPerSecond is about the fastest that a table can grow.
+const mappedPerSecond = 1 << 30
+
+// Heap returns the limit for Go's runtime for the next second, given what the table has
+// mapped and what is live in the heap. That is what the table will leave of the budget,
+// but never so little that the collector would run all the time.
+func (b Budget) Heap(mapped, live int64) int64 {
+	return max(int64(b.Size)-program-mapped-mappedPerSecond, b.Shares().besideTable(), live+live/4)
 }
+
+func (s Shares) besideTable() int64 { return base + coreQueues*s.Queue + s.Clients + s.Cache }

@@ -29,7 +29,8 @@ func (n *Node) watchMemory(ctx context.Context) {
 	for ticks := time.Tick(watchMemoryEvery); ; {
 		stats := n.coreStats()
 		// Setting the limit stops the world, so small changes wait.
-		if want := budget.Heap(stats.Memory); want < limit-limit/32 || want > limit+limit/32 {
+		want := budget.Heap(stats.Memory.Mapped, runtimeGauge("/gc/heap/live:bytes"))
+		if want < limit-limit/32 || want > limit+limit/32 {
 			limit = want
 			debug.SetMemoryLimit(limit)
 		}
@@ -70,9 +71,13 @@ func (t *trimmer) look(s engine.Stats) {
 
 // runtimeBytes is what Go's runtime holds, as its memory limit counts it.
 func runtimeBytes() int64 {
-	samples := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	runtimemetrics.Read(samples)
-	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64())
+	return runtimeGauge("/memory/classes/total:bytes") - runtimeGauge("/memory/classes/heap/released:bytes")
+}
+
+func runtimeGauge(name string) int64 {
+	sample := []runtimemetrics.Sample{{Name: name}}
+	runtimemetrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }
 
 func (n *Node) memoryReport(s engine.Stats) status.Memory {
