@@ -17,7 +17,7 @@ type Shares struct {
 const (
 	// program is for the executable, and base for Go's runtime and the bookkeeping of 16,384 slots.
 	program = 16 << 20
-	base = 40 << 20
+	base    = 40 << 20
 	// A queue holds at least a few of the largest values. With more than maxQueue in it,
 	// requests would miss their deadlines anyway.
 	minQueue, maxQueue = 4 << 20, 128 << 20

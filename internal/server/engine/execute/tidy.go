@@ -104,6 +104,7 @@ func (x *Executor) collect(t *tenure, keys [][]byte) {
 		version, horizon, empty := o.register.Removable()
 		if empty && t.leader.Remove(key, version, horizon) {
 			o.leader, t.unswept = nil, true
+			o.register.Close()
 			x.wakeWatches(t, key)
 			continue
 		}
