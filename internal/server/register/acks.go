@@ -26,7 +26,18 @@ func (b *receipts) pastGrace(idTime int64, age, grace time.Duration) bool {
 }
 
 func (b *receipts) acknowledged(r receipt) bool {
-	return r.acks() && b.env.Lanes.latest(r.lane()) > r.time()
+	return b.successor(r) != nil
+}
+
+// successor returns the later id that acknowledges a receipt, or nil.
+func (b *receipts) successor(r receipt) *laneEntry {
+	if !r.acks() {
+		return nil
+	}
+	if e := b.env.Lanes.find(r.lane()); e != nil && e.time > r.time() {
+		return e
+	}
+	return nil
 }
 
 // dropAcknowledged looks at the tail, and at the next few packs.
@@ -38,11 +49,25 @@ func (b *receipts) dropAcknowledged(packs int) {
 		}
 	}
 	if b.packs.count > 0 {
+		b.markHome()
 		b.dropAcknowledgedPacks(packs)
 	}
 }
 
-// dropAcknowledgedPacks goes round the packs that are past their grace. Since it
+// markHome notes that the fresh receipts are here, if they are sure to be packed.
+func (b *receipts) markHome() {
+	if len(b.fresh.list) <= maxTail {
+		return
+	}
+	home := b.cache().home
+	for _, r := range b.fresh.list.all {
+		if e := b.env.Lanes.find(r.lane()); e != nil && e.time == r.time() {
+			e.home = home
+		}
+	}
+}
+
+// dropAcknowledgedPacks goes round the packs. Since it
 // looks at more than a change adds, those that could go stay fewer than those that cannot.
 func (b *receipts) dropAcknowledgedPacks(limit int) {
 	c, aged := b.cache(), len(b.leaving)
@@ -57,29 +82,34 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 		if atFirst {
 			c.firstPack, atFirst = part.ID, false
 		}
-		age := b.age(p.stamp())
-		if age <= packGrace {
-			return false
-		}
 		if limit--; limit < 0 {
 			c.hand = part.ID
 			return false
 		}
-		if b.pastGrace(p.latest(), age, packGrace) && b.allAcknowledged(p.receipts()) {
-			b.fence = max(b.fence, p.latest())
-			b.packs.remove(p)
+		if b.dropIfAcknowledged(p, c.home) {
 			b.leaving = append(b.leaving, part)
 		}
 		return true
 	})
 }
 
-func (b *receipts) allAcknowledged(list receiptList) bool {
-	for _, r := range list.all {
-		if !b.acknowledged(r) {
+// dropIfAcknowledged needs neither the grace nor the fence for a pack whose lanes
+// all have a later receipt in this register.
+func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
+	mayFence, fence := b.pastGrace(p.latest(), b.age(p.stamp()), packGrace), b.fence
+	for _, r := range p.receipts().all {
+		switch next := b.successor(r); {
+		case next == nil:
+			return false
+		case next.home == home:
+		case mayFence:
+			fence = max(fence, r.time())
+		default:
 			return false
 		}
 	}
+	b.fence = fence
+	b.packs.remove(p)
 	return true
 }
 
@@ -87,7 +117,7 @@ func (b *receipts) allAcknowledged(list receiptList) bool {
 func (b *receipts) cache() *cache {
 	c := cacheOf(b.parts)
 	if c.lanes != b.env.Lanes {
-		c.lanes, c.unnoted = b.env.Lanes, b.sealedLatest
+		c.lanes, c.unnoted, c.home = b.env.Lanes, b.sealedLatest, b.env.Lanes.newHome()
 	}
 	return c
 }

@@ -144,22 +144,31 @@ func TestOneWrongClockDoesNotLiftTheFence(t *testing.T) {
 }
 
 func TestReceiptsFollowLanesAndNotTheRate(t *testing.T) {
-	const callers, perMilli = 5000, 50
-	o, lane := newOwner(t), counting(callers)
-	for range 3000 {
-		o.pass(time.Millisecond)
-		o.open()
-		for range perMilli {
-			n := lane()
-			o.apply("ONCE", o.acking(n), "INCR", "k")
+	const callers, perMilli = 1000, 50
+	for _, test := range []struct {
+		alsoElsewhere bool
+		most          int
+	}{{false, 3 * callers}, {true, 2 * perMilli * int((packGrace+tick)/time.Millisecond)}} {
+		o, lane := newOwner(t), counting(callers)
+		for range 2000 {
+			o.pass(time.Millisecond)
+			o.open()
+			for range perMilli {
+				o.apply("ONCE", o.acking(lane()), "INCR", "k")
+			}
+			o.seal()
+			for i := 0; test.alsoElsewhere && i < callers && o.served%(10*time.Millisecond) == 0; i++ {
+				id, _ := op.ParseID([]byte(o.acking(i)))
+				o.env.Lanes.note(id.Lane, id.Time+1, 0)
+			}
 		}
-		o.seal()
-	}
-	if held, most := o.receipts(), perMilli*int((packGrace+2*tick)/time.Millisecond); held > most {
-		t.Fatalf("%d receipts are held", held)
-	}
-	if o.check("sum", o.do("GET", "k"), `"150000"`); cacheOf(o.stored().Parts).index != nil {
-		t.Fatal("new ids should need no index")
+		if o.receipts() > test.most {
+			t.Fatalf("%+v: %d receipts are held", test, o.receipts())
+		}
+		o.check("sum", o.do("GET", "k"), `"100000"`)
+		if cacheOf(o.stored().Parts).index != nil {
+			t.Fatal("new ids should need no index")
+		}
 	}
 }
 

@@ -10,6 +10,8 @@ type cache struct {
 	// Each id in the packs has been noted in lanes, or is no later than unnoted.
 	lanes   *Lanes
 	unnoted int64
+	// home is the register's number in lanes. Like the cache, it ends if its packs may have been lost.
+	home uint64
 	// The search for acknowledged packs goes round from firstPack, and is now at hand.
 	firstPack, hand table.Ballot
 }

@@ -11,26 +11,31 @@ type Lanes struct {
 	buckets []laneBucket
 	// doublings counts toward maxLaneDoublings.
 	doublings int
+	// homes counts the numbers given to registers.
+	homes uint64
 }
 
 const (
 	laneWays = 7
-	// maxLaneDoublings allows 8 MiB, for about 400,000 lanes.
+	// maxLaneDoublings allows 12 MiB, for about 400,000 lanes.
 	maxLaneDoublings = 16
 )
 
-// laneBucket is two cache lines. A free way has the time zero.
+// laneBucket is three cache lines. A free way has the time zero.
 type laneBucket struct {
 	// tags has a byte of each way's lane, so that one comparison finds it.
 	tags uint64
 	// evicted is the latest time that the bucket has forgotten.
 	evicted int64
 	ways    [laneWays]laneEntry
+	_       uint64
 }
 
 type laneEntry struct {
 	lane uint64
 	time int64
+	// home, unless zero, is the number of the register in whose packs that id has a receipt.
+	home uint64
 }
 
 func (t *Lanes) bucket(lane uint64) *laneBucket {
@@ -65,18 +70,24 @@ func (b *laneBucket) put(way int, e laneEntry) {
 	b.ways[way], b.tags = e, b.tags&^(0xff<<(8*way))|uint64(byte(e.lane))<<(8*way)
 }
 
-// latest returns zero for a lane that is not known.
-func (t *Lanes) latest(lane uint64) int64 {
+// find returns nil for a lane that is not known.
+func (t *Lanes) find(lane uint64) *laneEntry {
 	if t == nil || len(t.buckets) == 0 {
-		return 0
+		return nil
 	}
-	if e := t.bucket(lane).find(lane); e != nil {
-		return e.time
-	}
-	return 0
+	return t.bucket(lane).find(lane)
 }
 
-// note takes in an id. It returns what latest would have, and whether the id is
+// newHome returns a number that no other register has had.
+func (t *Lanes) newHome() uint64 {
+	if t == nil {
+		return 0
+	}
+	t.homes++
+	return t.homes
+}
+
+// note takes in an id. It returns the lane's time before, if any, and whether the id is
 // surely later than any of its lane that was noted before. Lanes that have
 // rested since before idle make room, or else the table grows if it can.
 func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
@@ -92,7 +103,9 @@ func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 		b, e = t.makeRoom(lane, idle)
 	}
 	before = e.time
-	e.time = max(before, time)
+	if time > before {
+		e.time, e.home = time, 0
+	}
 	return before, time > max(before, b.evicted)
 }
 

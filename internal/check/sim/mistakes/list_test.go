@@ -121,7 +121,7 @@ var mistakes = []mistake{
 		{"register/acks.go", "b.fence = max(b.fence, r.time())", ""},
 	}},
 	{name: "an id that acknowledges itself", aim: "--faults=crash,link-reset", edits: []edit{
-		{"register/acks.go", "latest(r.lane()) > r.time()", "latest(r.lane()) >= r.time()"},
+		{"register/acks.go", "e.time > r.time()", "e.time >= r.time()"},
 	}},
 	{name: "a new owner that takes inherited ids for new", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.env.Lanes, b.sealedLatest", "b.env.Lanes, 0"},
