@@ -3,6 +3,7 @@ package register
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // acking returns an id of the form lane@micros, of the present time.
@@ -85,6 +87,26 @@ func TestBothSpellingsAreOneID(t *testing.T) {
 		busy(between)
 		o.check("late", o.apply("ONCE", late, "INCR", "k"), "1")
 	}
+}
+
+// A change of the head alone leaves the owner's cache in place if it is lost.
+func TestLostChangeSupersedesNothing(t *testing.T) {
+	o := newOwner(t)
+	first := o.acking(0)
+	o.open()
+	for lane := range 5 {
+		o.apply("ONCE", o.acking(lane), "INCR", "k")
+	}
+	o.seal()
+	chosen := slices.Clone(o.stored().Head)
+	for lane := range 5 {
+		o.change = table.Change{Head: chosen}
+		o.propose()
+		o.pass(time.Millisecond)
+		o.expect(`ONCE ` + o.acking(lane) + ` INCR k -> 6`)
+	}
+	o.failOver()
+	o.expect(`ONCE ` + first + ` INCR k -> 1`)
 }
 
 func TestUnacknowledgedReceiptLastsTheWindow(t *testing.T) {
