@@ -237,22 +237,29 @@ func TestIdleSocketLetsAWaitLastUntilItsTime(t *testing.T) {
 	})
 }
 
-func TestRestsFollowTheWork(t *testing.T) {
-	const workers = 2
-	for took, want := range map[time.Duration]time.Duration{
-		10 * time.Microsecond:  dutyCycle * 10 * time.Microsecond,
-		100 * time.Microsecond: dutyCycle * 100 * time.Microsecond,
-		400 * time.Microsecond: workers * longestGap,
-	} {
-		p := pool{size: workers}
-		var began [workers]time.Duration
-		var period time.Duration
-		for turn := range 200 {
-			next := p.planTurn(began[turn%workers], took)
-			period, began[turn%workers] = next-began[turn%workers], next
+func TestTheGapBetweenTurnsFollowsTheLoad(t *testing.T) {
+	// One caller whose every event takes a short turn.
+	var light pool
+	for now := time.Duration(0); now < time.Second; now += 150 * time.Microsecond {
+		ended := now + 30*time.Microsecond
+		if next := light.planTurn(now, ended, false); next > ended {
+			t.Fatalf("a rest of %v at a light load", next-ended)
 		}
-		if (period - want).Abs() > want/100 {
-			t.Errorf("turns of %v begin every %v, not %v", took, period, want)
-		}
+	}
+	// Four workers, and a crowd that keeps one and a half of them busy.
+	var busy pool
+	var began [4]time.Duration
+	var period time.Duration
+	for turn := range 1000 {
+		at := &began[turn%len(began)]
+		ended := *at + 3*longestGap/2
+		next := max(busy.planTurn(*at, ended, false), ended)
+		period, *at = next-*at, next
+	}
+	if period != 4*longestGap {
+		t.Errorf("under load each worker's turn comes every %v", period)
+	}
+	if ended := began[0] + time.Microsecond; busy.planTurn(began[0], ended, true) != ended {
+		t.Error("a rest while work waits")
 	}
 }

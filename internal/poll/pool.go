@@ -2,8 +2,8 @@ package poll
 
 import (
 	"context"
+	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -15,24 +15,25 @@ const (
 )
 
 // A turn has fixed costs, in system calls and in frames to peers, that a larger batch
-// spreads. So each worker aims to work for one part in dutyCycle of the time, and rests for
-// the others while input gathers. The turns of all workers still begin at most longestGap
-// apart. With little to do, a turn is so short that no rest follows, and each event is
-// served as it comes.
-var (
-	dutyCycle  = time.Duration(xenv("X_DUTY", 3))
-	longestGap = time.Duration(xenv("X_GAP", 250)) * time.Microsecond
-)
+// spreads. So the pool leaves a gap between the starts of its turns, in which input gathers.
+// The gap grows with the square of the load, and is longestGap from a load of one core. At a
+// light load it is too short to sleep for, and each event is served as it comes.
+var longestGap = time.Duration(xenv("X_GAP", 250)) * time.Microsecond
+
+// loadMemory is about the time over which the load is averaged.
+const loadMemory = 10 * time.Millisecond
 
 // pool staggers the turns of its workers.
 type pool struct {
 	*Poller
-	size int
 	step func(*Worker) (more bool)
-	// lastTurn is the latest time, since started, for which a worker has planned its turn.
-	lastTurn atomic.Int64
-	// usualTurn is a moving average of the time that turns take.
-	usualTurn atomic.Int64
+
+	mu sync.Mutex
+	// lastTurn is the latest time for which a worker has planned its turn.
+	lastTurn time.Duration
+	// load is the number of cores that turns have lately kept busy, as of loadAt.
+	load   float64
+	loadAt time.Duration
 }
 
 // Run serves the sockets with a pool of identical workers, until ctx ends. In each turn a
@@ -41,12 +42,16 @@ type pool struct {
 //
 // A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
 func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more bool)) {
-	pool := &pool{Poller: p, size: min(max(workers, 1), MaxWorkers), step: step}
+	pool := &pool{Poller: p, step: step}
 	var running sync.WaitGroup
-	for i := range pool.size {
+	workers = min(max(workers, 1), MaxWorkers)
+	for i := range workers {
 		w := p.NewWorker(poolReadSize)
 		w.index = i
-		running.Go(func() { pool.work(w) })
+		running.Go(func() {
+			pin(i, workers)
+			pool.work(w)
+		})
 	}
 	<-ctx.Done()
 	p.stopped.Store(true)
@@ -56,36 +61,32 @@ func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more 
 
 func (p *pool) work(w *Worker) {
 	defer p.rouse() // so that the next one stops too
-	xpin(w.index)
 	for w.Wait(); !p.stopped.Load(); w.Wait() {
 		began := w.now
 		w.Turn()
 		more := p.step(w)
 		w.serve(scheduled)
-		if more || p.queues.length.Load() > 0 {
-			continue
-		}
+		ended := time.Since(p.started)
+		next := p.planTurn(began.Sub(p.started), ended, more || p.queues.length.Load() > 0)
 		// A sleep that is shorter than a waking is left out, and lengthens a later one.
-		if rest := p.planTurn(began.Sub(p.started), w.now.Sub(began)) - w.now.Sub(p.started); rest > wakeCost {
-			sleep(rest)
+		if next-ended > wakeCost {
+			sleep(next - ended)
 		}
 	}
 }
 
 // planTurn returns when a worker's next turn is to begin, given its last.
-func (p *pool) planTurn(began, took time.Duration) time.Duration {
-	// Longer turns than this would all lead to the same gap, and one that a pause has
-	// stretched should not count for more.
-	took = min(took, longestGap*time.Duration(p.size))
-	usual := time.Duration(p.usualTurn.Load())
-	usual += (took - usual) / 8
-	p.usualTurn.Store(int64(usual)) // It may overwrite another's, which is as good.
-	gap := min(dutyCycle*usual/time.Duration(p.size), longestGap)
-	for {
-		last := p.lastTurn.Load()
-		next := max(time.Duration(last), began) + gap
-		if p.lastTurn.CompareAndSwap(last, int64(next)) {
-			return next
-		}
+func (p *pool) planTurn(began, ended time.Duration, workWaits bool) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ended > p.loadAt {
+		p.load *= math.Exp(-float64(ended-p.loadAt) / float64(loadMemory))
+		p.loadAt = ended
 	}
+	p.load += float64(ended-began) / float64(loadMemory)
+	if workWaits {
+		return ended
+	}
+	p.lastTurn = max(p.lastTurn, began) + time.Duration(min(p.load*p.load, 1)*float64(longestGap))
+	return p.lastTurn
 }

@@ -22,9 +22,8 @@ type call struct {
 	native       bool // its errors need no mask
 	started      time.Duration
 	expected     int // what counts toward the server's expectedBytes
-	// overloaded is set if the reply is that refusal. It also answers the next repeats commands.
-	overloaded bool
-	repeats    int
+	// refusals is the number of commands right behind this one that were refused early.
+	refusals int
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
 }
@@ -53,7 +52,7 @@ func (c *call) release() {
 	c.request.Op = reuse(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
 	c.session, c.next, c.nextFinished, c.shared = nil, nil, nil, nil
-	c.overloaded = false
+	c.refusals = 0
 	spareCalls.Put(c)
 }
 

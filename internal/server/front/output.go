@@ -36,17 +36,15 @@ func (s *session) reply(encoded []byte) {
 	s.answer(c, encodedReply)
 }
 
-// replyOverloaded refuses the current command. A run of such refusals takes one place in
-// the line, so that they are cheap and do not fill the pipeline.
-func (s *session) replyOverloaded() {
+// earlyRefusal is short, because a node may send millions a second.
+const earlyRefusal = "-TRYAGAIN overloaded; not run\r\n"
+
+// refuseEarly refuses the current command, which must have others ahead of it. That takes
+// no place in the line of replies, so it is cheap and does not fill the pipeline.
+func (s *session) refuseEarly() {
+	s.calls.last.refusals++
+	s.unsent += len(earlyRefusal)
 	s.worker.change.refused++
-	if last := s.calls.last; last != nil && last.overloaded && last.native == s.native {
-		last.repeats++
-		s.unsent += len(last.request.Reply)
-		return
-	}
-	s.replyError(errOverloaded)
-	s.calls.last.overloaded = true
 }
 
 // scratch returns an empty buffer in which to build the argument of reply.
@@ -69,23 +67,32 @@ func (s *session) sendReplies() {
 		c := s.calls.pop()
 		s.unsent -= len(c.request.Reply)
 		out = s.encode(out, c)
-		for ; c.repeats > 0; c.repeats-- {
-			out = s.encode(out, c)
-			if len(out) >= writeSize {
-				s.send(out, false)
-				out = out[:0]
-			}
-			s.unsent -= len(c.request.Reply)
-		}
 		if len(out) >= writeSize || c.state == sharedReply {
 			s.send(out, false)
 			s.send(c.shared, true)
 			out = out[:0]
 		}
+		if c.refusals > 0 {
+			out = s.sendRefusals(out, c)
+		}
 		c.release()
 	}
 	s.send(out, false)
 	s.worker.output = out
+}
+
+// sendRefusals adds those that follow c's reply to out, and sends it whenever it is full.
+func (s *session) sendRefusals(out []byte, c *call) []byte {
+	s.unsent -= c.refusals * len(earlyRefusal)
+	s.worker.counters.countErrors([]byte(earlyRefusal[1:]), c.refusals)
+	for range c.refusals {
+		out = append(out, earlyRefusal...)
+		if len(out) >= writeSize {
+			s.send(out, false)
+			out = out[:0]
+		}
+	}
+	return out
 }
 
 func (s *session) encode(out []byte, c *call) []byte {
@@ -96,7 +103,7 @@ func (s *session) encode(out []byte, c *call) []byte {
 		out = append(out, c.request.Reply...)
 	}
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
-		s.worker.counters.countError(out[start+1:])
+		s.worker.counters.countErrors(out[start+1:], 1)
 		if !c.native && resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}

@@ -271,7 +271,7 @@ func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
 		if i < window {
 			flood.expect(`"a"`)
 		} else {
-			flood.expect("-" + errOverloaded)
+			flood.expect("-TRYAGAIN ...")
 		}
 	}
 	light.expect(`"b"`, `"b"`, `"b"`)

@@ -24,7 +24,7 @@ const (
 // runRegisterCommand parses the operation straight into its request's buffer.
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	if s.transaction == nil && s.refusesEarly() && s.paced() {
-		s.replyOverloaded() // unparsed, since this may be most of the node's work
+		s.refuseEarly() // unparsed, since this may be most of the node's work
 		return
 	}
 	c := newCall()

@@ -23,16 +23,16 @@ type counters struct {
 	reads, writes        Histogram
 }
 
-func (c *counters) countError(line []byte) {
+func (c *counters) countErrors(line []byte, n int) {
 	if end := bytes.IndexAny(line, " \r"); end > 0 {
 		for i, prefix := range errorPrefixes {
 			if string(line[:end]) == prefix {
-				c.errors[i]++
+				c.errors[i] += uint64(n)
 				return
 			}
 		}
 	}
-	c.errors[0]++
+	c.errors[0] += uint64(n)
 }
 
 func (c *counters) observe(kind engine.Kind, latency time.Duration) {

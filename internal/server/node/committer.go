@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/regrid/regrid/internal/poll"
@@ -15,8 +14,6 @@ import (
 
 // fullDiskPoll is how often a full disk is asked for room.
 const fullDiskPoll = time.Second
-
-var xstep *poll.Worker
 
 // disk is what a committer needs of a store.
 type disk interface {
@@ -41,9 +38,6 @@ type committer struct {
 // holds after a failed write or sync is unknown, and trying again would hide that.
 func (c *committer) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.driver.diskPoller.Wake)()
-	if os.Getenv("X_STEP") != "" {
-		xstep = c.driver.poller.XWorker()
-	}
 	c.setFull(c.disk.Full())
 	for sleeper := c.driver.diskPoller.NewWorker(0); ctx.Err() == nil; {
 		select {
@@ -82,12 +76,7 @@ func (c *committer) store(ctx context.Context, commit engine.Commit) error {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
 			c.driver.stored.Store(true)
-			if xstep != nil {
-				c.driver.step(xstep)
-				xstep.XOut()
-			} else {
-				c.driver.poller.Wake()
-			}
+			c.driver.poller.Wake()
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {
