@@ -5,14 +5,22 @@ cost. Behind a load balancer it had no other node to move to, and waited 3.2 s f
 one-second lease was lost. Shortening the wait is easy. The difficulty is that a slow cluster looks the same as a stuck node, and
 40,000 clients that each repeat everything would turn a stall into an overload.
 
-The options were reasoned about, and only the last was built.
+The first two options were only reasoned about. The client now has the last two together.
 
 | Option | Why not |
 |---|---|
 | Move the calls sooner | It discards the first attempt, so a wrong guess costs the whole wait again, and nothing bounds the repeats. |
 | Hedge each call after its own p99 | Replies on a connection come in order, so silence is a property of the connection. One timer for it is enough, and a busy node that still answers is never hedged. |
-| Hedge everything, within a tenth of the successes | A frozen node holds 50 ms of a client's traffic, which is thousands of calls in a large process. A bucket that deep lets a small client hedge everything for minutes, and one that follows the rate needs a rate estimator. |
-| **A few hedges as an experiment** | Chosen. The bucket holds 16. A hedge goes through the same owner as its original and starts later, so in an overload it loses. If it wins while the connection is still silent, the connection is stuck, and all its calls move. That costs one more round trip. |
+| **Hedges within a tenth of the successes** | A frozen node holds 50 ms of a client's traffic, which is thousands of calls in a large process. A fixed bucket that deep would let a small client hedge everything for minutes, so savings fade over a second. A client that has only just started has none. |
+| **A few hedges as an experiment** | Every client may send 16. A hedge goes through the same owner as its original and starts later, so in an overload it loses. If it wins while the connection is still silent, the connection is stuck, and all its calls move. |
+
+The experiment alone was built first, on the guess that its extra round trip would cost 2 ms. But it falls in the takeover, when rounds are
+slow. With the busiest node frozen at 80,000 operations a second, the longest wait was 103 and 104 ms, and 90 and 91 ms when a silence of
+15 ms got nearly everything hedged beforehand. So the savings were added. One Go client then waited 78, 103 and 111 ms, against 91, 102 and 116
+without; the host stole up to 5%, which hides a gain of that size. What they surely do is get all 800 stuck calls hedged, in place of 160.
+The rest of the wait is the servers'.
+
+With 50 clients behind a round-robin proxy and one of five nodes frozen for 4 s, none lost its one-second lease in three runs. The longest call took 220 ms.
 
 The wait is 50 ms because the servers suspect an owner after about as long. An earlier hedge would only be forwarded to the frozen
 owner, and would hold up the healthy member's connection while it waited.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,8 @@ const (
 	maxRetries, retryGap = 1024, 10 * time.Millisecond
 	// The same for hedges, each of which takes hedgeCost successes to earn.
 	maxHedges, hedgeGap, hedgeCost = 16, 100 * time.Millisecond, 10
+	// Beyond that, a busy client saves up the hedges that it earns in hedgeMemory.
+	hedgeMemory = time.Second
 	// Silence is the default for how long a node may owe replies before it is passed
 	// over. Its peers take as long, so a hedge arrives as they take its slots over.
 	Silence = 50 * time.Millisecond
@@ -38,16 +41,22 @@ func Pause(earlier int) time.Duration { return Jitter(Doubled(firstPause, earlie
 // alone do not bound them, since operations pile up for as long as an outage lasts.
 // The zero value is full, and it is safe for concurrent use.
 //
-// A hedge is a second attempt beside one whose node is silent. Few are needed: one
-// that is answered first shows that the node is stuck and the cluster is not, and then
-// all that waits for that node may be retried. In an overloaded cluster a hedge only
-// queues behind its original, so the load rises by a tenth at most.
-type Budget struct{ retries, hedges bucket }
+// A hedge is a second attempt beside one whose node is silent. They add a tenth to the
+// load at most, and few are enough: one that is answered first shows that the node is stuck
+// and the cluster is not, and then all that waits for that node may be retried. In an
+// overloaded cluster a hedge only queues behind its original.
+type Budget struct {
+	retries, hedges bucket
+	// aged is when the saved hedges were last cut down.
+	aged atomic.Int64
+}
 
 // Earn notes a success.
 func (b *Budget) Earn() {
-	b.retries.earn()
-	b.hedges.earn()
+	if b.retries.spent.Load() > 0 {
+		b.retries.spent.Add(-1)
+	}
+	b.hedges.spent.Add(-1)
 }
 
 // Spend reports whether a retry may go. The caller chooses the clock's zero.
@@ -55,17 +64,15 @@ func (b *Budget) Spend(now time.Duration) bool { return b.retries.spend(1, maxRe
 
 // SpendHedge reports whether a hedge may go.
 func (b *Budget) SpendHedge(now time.Duration) bool {
+	elapsed := max(now-time.Duration(b.aged.Swap(int64(now))), 0)
+	if saved := -b.hedges.spent.Load(); saved > 0 {
+		b.hedges.spent.Add(int64(math.Round(float64(saved) * float64(elapsed) / float64(elapsed+hedgeMemory))))
+	}
 	return b.hedges.spend(hedgeCost, maxHedges*hedgeCost, hedgeGap, now)
 }
 
 // bucket is a token bucket that successes fill. An empty one lets a probe through now and then.
 type bucket struct{ spent, nextProbe atomic.Int64 }
-
-func (b *bucket) earn() {
-	if b.spent.Load() > 0 {
-		b.spent.Add(-1)
-	}
-}
 
 func (b *bucket) spend(cost, size int64, gap, now time.Duration) bool {
 	if b.spent.Load()+cost <= size {

@@ -109,3 +109,20 @@ func TestHedgesAreATenthOfSuccesses(t *testing.T) {
 		t.Errorf("%d hedges, or they used up the retries", hedges)
 	}
 }
+
+func TestSavedHedgesFollowTheRate(t *testing.T) {
+	const successes = 1_000_000
+	for span, want := range map[time.Duration]int{9 * time.Second: 10_000, 99_999 * time.Second: 1} {
+		var b Budget
+		for range successes {
+			b.Earn()
+		}
+		hedges := 0
+		for b.SpendHedge(span) {
+			hedges++
+		}
+		if hedges != want+maxHedges+1 {
+			t.Errorf("successes over %v allowed %d hedges", span, hedges)
+		}
+	}
+}
