@@ -63,6 +63,9 @@ delayed, so it never rides on the next command. Real clients send it too. Tried 
 | 400 µs apart | 20.4, 19.4 | Adds 0.4 ms to the median. It is `--gather 400us`. |
 | Reno in place of BBR on the generator's sockets | 21.4, 23.0 against 22.0, 21.5 | No gain |
 
+Under overload the paused tasks were in a heap, and refusals were retried without a budget. The generator then used 4.7 cores to offer
+800,000 operations a second. With the client's budget and a timing wheel it takes 3.3 for 760,000.
+
 ## Mistakes in measuring
 
 - Counting operations by the second in which they were due showed "49,943 ops/s answered" for a cluster that was

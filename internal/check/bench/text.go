@@ -101,8 +101,8 @@ func (s *Step) writeGenerator(w io.Writer) {
 	if s.Callers == 0 {
 		fmt.Fprintf(w, ", own lag p99 %v ms, max %v ms", s.Lag.P99, s.Lag.Max)
 	}
-	if s.Lag.P99 > max(s.All.P99*lagShare, lagFloor) {
-		fmt.Fprint(w, " (short of CPU: much of the wait above is its own)")
+	if s.Lag.P99 > max(min(s.All.P99*lagShare, goodP99), lagFloor) {
+		fmt.Fprint(w, " (short of CPU: the waits above include this)")
 	}
 	fmt.Fprintln(w)
 }

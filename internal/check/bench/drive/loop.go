@@ -43,8 +43,10 @@ type loop struct {
 	// now is read again after anything that takes time.
 	now      time.Duration
 	nextTick time.Duration
-	paused   paused
-	budget   routing.Budget
+	// born is the zero of the clocks of paused and budget.
+	born   time.Duration
+	paused paused
+	budget routing.Budget
 	// goClients is nil unless they carry the load.
 	goClients *goClients
 	// turnBegan is when the loop last stopped waiting.
@@ -65,7 +67,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 		return nil, err
 	}
 	l := &loop{
-		cfg: cfg, target: target, worker: worker, plan: plan, source: work.NewSource(plan, shared.ledger, worker), routes: shared.Routes,
+		born: Now(), cfg: cfg, target: target, worker: worker, plan: plan, source: work.NewSource(plan, shared.ledger, worker), routes: shared.Routes,
 		ids: newIDs(cfg.IDs, cfg.share(worker, cfg.Lanes)), reports: reports,
 		poller: poller, sockets: poller.NewWorker(readSize), dialed: make(chan dialed, maxDials*len(target.Addrs)),
 	}

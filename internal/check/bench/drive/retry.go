@@ -3,24 +3,20 @@
 package drive
 
 import (
-	"container/heap"
-
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// paused is a heap of the tasks that wait for their next attempt.
-type paused []*task
-
-func (p paused) Len() int           { return len(p) }
-func (p paused) Less(i, j int) bool { return p[i].retryAt < p[j].retryAt }
-func (p paused) Swap(i, j int)      { p[i], p[j] = p[j], p[i] }
-func (p *paused) Push(t any)        { *p = append(*p, t.(*task)) }
-
-func (p *paused) Pop() any {
-	last := (*p)[len(*p)-1]
-	*p = (*p)[:len(*p)-1]
-	return last
+// paused is a timing wheel of the tasks that wait for their next attempt. Under overload
+// they are hundreds of thousands, and a heap of them took most of a worker's time.
+type paused struct {
+	// ticks go round in more than the longest pause.
+	ticks [1024][]*task
+	// next is the number of the first tick that has not come.
+	next int64
 }
+
+func (p *paused) at(number int64) *[]*task { return &p.ticks[number%int64(len(p.ticks))] }
 
 // retry sends a task to another node than from, which may be nil: the first time at once, and later after a pause.
 func (l *loop) retry(t *task, from *node) {
@@ -35,20 +31,26 @@ func (l *loop) retry(t *task, from *node) {
 }
 
 func (l *loop) pause(t *task) {
-	t.retryAt = l.now + routing.Pause(t.pauses)
+	list := l.paused.at(l.paused.next + int64(routing.Pause(t.pauses)/tick))
+	*list = append(*list, t)
 	t.pauses++
-	heap.Push(&l.paused, t)
 }
 
 // resume sends the tasks whose pause is over, as far as the budget allows.
 func (l *loop) resume() {
-	for len(l.paused) > 0 && l.paused[0].retryAt <= l.now {
-		switch t := heap.Pop(&l.paused).(*task); {
-		case l.gaveUp(t):
-		case l.choose(t) != nil && (l.cfg.Impatience > 0 || l.budget.Spend(l.now)):
-			l.route(t)
-		default:
-			l.pause(t)
+	for l.paused.next <= int64((l.now-l.born)/tick) {
+		list := l.paused.at(l.paused.next)
+		l.paused.next++
+		for i, t := range *list {
+			prefetch.Value((*list)[min(i+lookAhead/2, len(*list)-1)])
+			switch {
+			case l.gaveUp(t):
+			case l.choose(t) != nil && l.budget.Spend(l.now-l.born):
+				l.route(t)
+			default:
+				l.pause(t)
+			}
 		}
+		*list = (*list)[:0]
 	}
 }

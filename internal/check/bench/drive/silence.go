@@ -69,7 +69,7 @@ func (l *loop) hedge(n *node) {
 		}
 		t.avoid = n
 		other := l.choose(t)
-		if other == nil || l.connFor(other) == nil || !l.budget.SpendHedge(l.now) {
+		if other == nil || l.connFor(other) == nil || !l.budget.SpendHedge(l.now-l.born) {
 			return
 		}
 		if t.flying > 1 {

@@ -36,12 +36,11 @@ type task struct {
 	due    time.Duration
 	second *Second
 	// begun says that the current command is fixed, along with its id.
-	begun   bool
-	id      []byte
-	idBuf   [maxID]byte
-	lane    lanes.Lane
-	pauses  int
-	retryAt time.Duration
+	begun  bool
+	id     []byte
+	idBuf  [maxID]byte
+	lane   lanes.Lane
+	pauses int
 	// avoid is the node of the last failed attempt.
 	avoid   *node
 	retried bool
