@@ -85,3 +85,20 @@ func TestAnUrgentCatchUpDoesNotWaitForRoomInTheWindow(t *testing.T) {
 		t.Errorf("the write ended with status %d after %v", status, took)
 	}
 }
+
+func TestAnswersDoNotPileUpBehindAStalledDisk(t *testing.T) {
+	piledUp := func(stall time.Duration) int {
+		g := newSlotRig(t)
+		owner, member := g.owner(), (g.owner()+1)%3
+		g.stuck[member] = true
+		for began := g.now; g.now < began+stall; {
+			g.do(owner, Write, op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1})
+		}
+		g.stuck[member], g.delayed[member][owner] = false, true
+		g.runFor(timing.BusyTick)
+		return len(slices.Concat(g.queued[member][owner]...))
+	}
+	if short, long := piledUp(2*stalledAfter), piledUp(8*stalledAfter); long > 2*short {
+		t.Errorf("%d bytes of answers waited for a short stall, and %d for a long one", short, long)
+	}
+}

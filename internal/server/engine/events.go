@@ -45,6 +45,7 @@ func (n *Node) onLinkEvent(e link.Event) {
 	case link.Suspected:
 		n.paxos.PeerSuspected(e.Peer)
 	case link.Cleared:
+		n.paxos.PeerCleared(e.Peer)
 		n.elections.RetryAll()
 	case link.Silenced, link.Broken:
 		if e.Kind == link.Broken {

@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // admit applies the rule for all that an owner sends: the epoch must be at least the
@@ -120,8 +121,8 @@ func tombstone(key []byte) table.Change { return table.Change{Key: key, Removed:
 func (s *Slot) put(place table.Place, c *table.Change, when table.When) error {
 	if c.Key[0] == HeaderSpace {
 		h, err := s.node.peers.ParseHeader(c.Head)
-		if err != nil {
-			return err
+		if err != nil || len(c.Key) != len(headerKey) {
+			return wire.ErrMalformed
 		}
 		s.setHeader(h)
 	}

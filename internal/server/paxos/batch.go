@@ -146,38 +146,44 @@ func (b *sentBatches) onConfirmed(from *quorum.Peer, answer *msg.BatchAnswer) {
 }
 
 // receivedBatch is the acceptor's side: what the frame has brought since its start, or its last EndBatch.
-type receivedBatch struct {
-	accepts, confirms uint64
-	// refused has the slots in which one of them was not taken.
+type receivedBatch struct{ accepts, confirms received }
+
+// received counts the questions of one kind, and has the slots in which one was refused.
+type received struct {
+	count   uint64
 	refused []uint16
 }
 
-func (b *receivedBatch) reset() { *b = receivedBatch{refused: b.refused[:0]} }
+func (r *received) reset() { r.count, r.refused = 0, r.refused[:0] }
 
-func (b *receivedBatch) noteAccept(slot uint16, taken bool) {
-	b.accepts++
+func (r *received) note(slot uint16, taken bool) {
+	r.count++
 	if !taken {
-		b.refused = append(b.refused, slot)
+		r.refused = append(r.refused, slot)
 	}
 }
 
-func (b *receivedBatch) noteConfirm(slot uint16, taken bool) {
-	b.confirms++
-	if !taken {
-		b.refused = append(b.refused, slot)
-	}
+// has reports whether the batch asked something, and all of it has come.
+func (r *received) has(asked uint64) bool { return asked > 0 && r.count >= asked }
+
+func (r *received) answer(batch uint64) msg.BatchAnswer {
+	slices.Sort(r.refused)
+	return msg.BatchAnswer{Number: batch, Except: slices.Compact(r.refused)}
+}
+
+func (b *receivedBatch) reset() {
+	b.accepts.reset()
+	b.confirms.reset()
 }
 
 // answer vouches for accepts once they are on disk. A confirm needs no disk: it says
 // only that nothing higher had been promised when it came.
 func (b *receivedBatch) answer(to *quorum.Peer, end *msg.EndBatch, out *Output) {
-	slices.Sort(b.refused)
-	answer := msg.BatchAnswer{Number: end.Number, Except: slices.Compact(b.refused)}
-	if end.Accepts > 0 && b.accepts >= end.Accepts {
-		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &msg.BatchStored{BatchAnswer: answer})})
+	if b.accepts.has(end.Accepts) {
+		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &msg.BatchStored{BatchAnswer: b.accepts.answer(end.Number)})})
 	}
-	if end.Confirms > 0 && b.confirms >= end.Confirms {
-		out.Send = append(out.Send, Mail{to, out.encode(0, 0, &msg.BatchConfirmed{BatchAnswer: answer})})
+	if b.confirms.has(end.Confirms) {
+		out.Send = append(out.Send, Mail{to, out.encode(0, 0, &msg.BatchConfirmed{BatchAnswer: b.confirms.answer(end.Number)})})
 	}
 	b.reset()
 }

@@ -93,7 +93,12 @@ func (c *candidate) begin(next phase) {
 // prepare asks for promises, also of the members that the pre-vote has found.
 func (c *candidate) prepare() {
 	s, self, found := c.slot, c.slot.node.self, c.header
-	c.epoch = max(s.hard.promise, s.highestPromise) + 1 + c.leap()
+	highest := max(s.hard.promise, s.highestPromise)
+	c.epoch = highest + 1 + c.leap()
+	if c.epoch <= highest { // It has wrapped around, which only a faulty peer can bring about.
+		c.fail(NoQuorum)
+		return
+	}
 	c.begin(preparing)
 	s.promiseTo(self, c.epoch, c.basis == bySalvage)
 	c.electors = append(c.electors, elector{peer: self})

@@ -135,6 +135,10 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 		if f.state < Syncing {
 			continue
 		}
+		if f.peer.Stalled { // Its answers would pile up behind its disk, without limit.
+			l.leaveBehind(f, Interrupted)
+			continue
+		}
 		n.sent.noteAccept(f.peer, l)
 		if f.peer != n.self {
 			out.Send = append(out.Send, Mail{f.peer, out.data[start:]})

@@ -103,9 +103,9 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 		if m.State.Ballot.Epoch != e.Epoch {
 			return wire.ErrMalformed
 		}
-		n.received.noteAccept(e.Slot, n.open(e.Slot).onAccept(from, m))
+		n.received.accepts.note(e.Slot, n.open(e.Slot).onAccept(from, m))
 	case *msg.Confirm:
-		n.received.noteConfirm(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
+		n.received.confirms.note(e.Slot, n.open(e.Slot).admit(from, e.Epoch))
 	case *msg.EndBatch:
 		n.received.answer(from, m, &n.Output)
 	case *msg.BatchStored:
@@ -185,13 +185,25 @@ func (n *Node) PeerLost(p *quorum.Peer) {
 }
 
 // PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated.
-// They are its own again if it is heard before another node has been promised them.
 func (n *Node) PeerSuspected(p *quorum.Peer) {
 	for _, s := range n.known {
 		if s.candidate != nil {
 			s.candidate.loseElector(p)
 		} else if s.owner == p {
 			s.emit(Event{Kind: Vacated, Reason: OwnerSilent, Former: p.ID})
+		}
+	}
+}
+
+// PeerCleared follows a suspect again, now that it is heard, where it still holds the promise.
+func (n *Node) PeerCleared(p *quorum.Peer) {
+	for _, s := range n.known {
+		if s.owner != p {
+			continue
+		}
+		s.follow(p, s.hard.promise)
+		if s.isServed {
+			s.leeway = leeway{}
 		}
 	}
 }

@@ -70,7 +70,7 @@ var mistakes = []mistake{
 			c.ranges = c.slot.registers.Ranges()`},
 	}},
 	{name: "a batch answer that hides a refusal", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"paxos/batch.go", "Except: slices.Compact(b.refused)", "Except: nil"},
+		{"paxos/batch.go", "Except: slices.Compact(r.refused)", "Except: nil"},
 	}},
 	{name: "a batch answer before the sync", aim: "--scenes --faults=wide-power-loss", edits: []edit{
 		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},

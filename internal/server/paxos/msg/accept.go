@@ -2,6 +2,7 @@ package msg
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/table"
@@ -87,6 +88,9 @@ func (m *BatchAnswer) Read(r *wire.Reader) {
 	m.Number, m.Except = r.Uvarint(), m.Except[:0]
 	for r.Len() > 0 {
 		m.Except = append(m.Except, uint16(r.Below(keyslot.Count)))
+	}
+	if !slices.IsSorted(m.Except) { // A search would miss a slot, and so turn its no into a yes.
+		r.Fail()
 	}
 }
 

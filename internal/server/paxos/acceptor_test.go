@@ -1,0 +1,216 @@
+package paxos
+
+import (
+	"bytes"
+	"math"
+	"reflect"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+func state(name, value string, ballot table.Ballot) msg.State {
+	return msg.State{Change: table.Change{Key: key(name), Head: []byte(value), Ballot: ballot, Stamp: ballot}}
+}
+
+// missOne makes a member miss an accept, and keeps its owner from hearing of that.
+func (c *cluster) missOne(owner, member *node) {
+	c.hold(member.id, owner.id)
+	c.hold(owner.id, member.id)
+	owner.write("missed", "1")
+	c.release(owner.id, member.id)
+	owner.write("other", "1")
+	c.expect(member.slot().Behind(), "node %d is not behind", member.id)
+}
+
+// record returns the frames that go to a member while something happens, and delivers them too.
+func (c *cluster) record(owner, member *node, happen func()) []frame {
+	c.hold(owner.id, member.id)
+	happen()
+	frames := c.release(owner.id, member.id)
+	c.deliver(frames...)
+	return frames
+}
+
+func TestALateAcceptDoesNotReplaceANewerState(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	late := c.record(owner, member, func() { owner.write("k", "old") })
+	owner.mustWrite("k", "new")
+	c.missOne(owner, member)
+	c.deliver(late...)
+	member.expectValue("k", "new")
+}
+
+func TestALateAcceptDoesNotBringBackWhatASweepRemoved(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	late := c.record(owner, member, func() { owner.write("k", "old") })
+	owner.remove("k")
+	owner.leader().SweepTombstones()
+	c.run()
+	c.expect(member.slot().Registers().Get(key("k")) == nil, "the tombstone is still there")
+	c.missOne(owner, member)
+	c.deliver(late...)
+	member.expectValue("k", "")
+}
+
+func TestLateMessagesDoNotRefillADroppedSlot(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	late := c.record(owner, member, func() { owner.write("k", "v") })
+	owner.moveTo(1, 3, 4)
+	c.deliver(late...)
+	member.expectValue("k", "")
+	c.tell(1, 2, owner.leader().Epoch(), &msg.Sweep{Seq: owner.leader().Seq()}) // Its digest is that of an empty slot.
+	c.expect(!member.slot().Holding().Whole, "a sweep from before the drop has set a floor")
+}
+
+// A register comes and goes, so the late sweep's digest fits again. If it lowered the floor,
+// the member that has missed the removal would outrank the others.
+func TestALateSweepDoesNotLowerTheFloor(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	sweep := func() { owner.leader().SweepTombstones(); c.run() }
+	late := c.record(owner, member, sweep)
+	owner.mustWrite("k", "removed")
+	c.isolate(3)
+	owner.remove("k")
+	sweep()
+	c.deliver(late...)
+
+	c.isolate(1)
+	c.link(2, 3)
+	c.elect(3).expectValue("k", "")
+}
+
+func TestASweepNeedsTheSameRegisters(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	c.missOne(owner, member)
+	floor, l := member.slot().hard.floor, owner.leader()
+	answers := c.tell(1, 2, l.Epoch(), &msg.Sweep{Seq: l.Seq(), Digest: owner.slot().Registers().Digest()})
+	c.expect(len(answers) == 1 && answers[0].Kind() == msg.KindDiffers, "the answers are %v", answers)
+	c.expect(member.slot().hard.floor == floor, "the floor has risen")
+}
+
+func TestALateDropIsIgnoredByAMemberThatIsBack(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	late := only(msg.KindDrop, c.record(owner, member, func() { owner.moveTo(1, 3, 4) }))
+	c.expect(len(late) == 1 && !member.slot().Held(), "the slot was not dropped")
+	owner.moveTo(1, 2, 3)
+	owner.mustWrite("k", "v")
+	c.deliver(late...)
+	member.expectValue("k", "v")
+	c.expect(member.slot().Trusted(), "the member has lost its trust")
+}
+
+func TestADropLeavesOnlyThePromiseAndTheWayOn(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	owner := c.nodes[1]
+	owner.mustWrite("k", "v")
+	owner.moveTo(1, 3, 4)
+	l := owner.leader()
+	want := Holding{Promise: l.Epoch(), Ballot: l.ballot(), Voters: owner.slot().Holding().Voters}
+	for _, former := range []*node{c.nodes[2], c.reboot(2, c.nodes[2].disk)} {
+		former.expectValue("k", "")
+		got := former.slot().Holding()
+		c.expect(reflect.DeepEqual(got, want), "it holds %+v, not %+v", got, want)
+	}
+}
+
+func TestNothingIsTakenFromAnEarlierOwner(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	member, epoch := c.nodes[3], c.nodes[1].leader().Epoch()
+	c.nodes[1].mustWrite("k", "v")
+	ballot, header := table.Ballot{Epoch: epoch, Seq: 100}, member.slot().Header().Append(nil)
+	c.tell(2, 3, epoch+1, &msg.Prepare{Resigned: epoch})
+	disk := bytes.Clone(member.disk)
+	for _, body := range []msg.Body{
+		&msg.Accept{Previous: c.nodes[1].leader().Seq(), State: state("k", "late", ballot)},
+		&msg.Repair{Page: msg.Page{State: state("k", "late", ballot)}},
+		&msg.Confirm{},
+		&msg.Sweep{Seq: ballot.Seq, Digest: member.slot().Registers().Digest()},
+		&msg.Offer{Seq: ballot.Seq, Complete: true, Page: delta.Listing{Span: delta.Span{To: table.End}}},
+		&msg.Drop{Seq: ballot.Seq, Header: header},
+		&msg.Owns{Owner: 1},
+	} {
+		answers := c.tell(1, 3, epoch, body)
+		c.expect(len(answers) == 1 && answers[0].Kind() == msg.KindReject, "%T is answered with %v", body, answers)
+		c.expect(bytes.Equal(member.disk, disk) && member.slot().Owner().ID == 2, "%T has had an effect", body)
+	}
+}
+
+func TestAnEpochIsPromisedOnceEvenAcrossARestart(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	agrees := func(epoch uint32) bool { return c.tell(1, 3, epoch, &msg.Prepare{})[0].(*msg.Promise).Agrees }
+	c.expect(agrees(5), "the first prepare is refused")
+	c.expect(!agrees(5), "an epoch is promised twice")
+	c.reboot(3, c.nodes[3].disk)
+	c.expect(!agrees(5) && !agrees(4), "the promise is forgotten")
+	c.expect(agrees(6), "a higher epoch is refused")
+}
+
+func TestWhatVouchesForTheDiskWaitsForIt(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	member, l := c.nodes[3], c.nodes[1].leader()
+	member.stuck = true
+	next := table.Ballot{Epoch: l.Epoch(), Seq: l.Seq() + 1}
+	answers := c.tell(1, 3, l.Epoch(), &msg.Accept{Previous: l.Seq(), State: state("k", "v", next)}, &msg.EndBatch{Accepts: 1})
+	answers = append(answers, c.tell(1, 3, l.Epoch(), &msg.Sweep{Seq: next.Seq, Digest: member.slot().Registers().Digest()})...)
+	answers = append(answers, c.tell(1, 3, l.Epoch()+1, &msg.Prepare{})...)
+	c.expect(len(answers) == 0 && len(member.unsynced) == 3, "%v have left, and %d wait", answers, len(member.unsynced))
+}
+
+func TestAnAcceptorTellsACandidateNothingWithoutItsPromise(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	c.tell(1, 3, 5, &msg.Prepare{})
+	for _, body := range []msg.Body{&msg.Survey{}, &msg.List{Span: delta.Span{To: table.End}}, &msg.Fetch{Want: delta.Want{Key: key("k")}}} {
+		for epoch, rejected := range map[uint32]bool{4: true, 5: false, 6: true} {
+			answer := c.tell(1, 3, epoch, body)[0]
+			c.expect((answer.Kind() == msg.KindReject) == rejected, "%T under epoch %d is answered with %T", body, epoch, answer)
+		}
+	}
+}
+
+func TestAGrantIsForOneIncarnation(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	l := c.nodes[1].leader()
+	c.hold(1, 2)
+	granted := c.nodes[3].self.Incarnation
+	member := c.reboot(3, c.nodes[3].disk)
+	c.expect(member.slot().grant() == table.Ballot{} && member.slot().Witness(), "trust has outlasted a reboot")
+	c.tell(1, 3, l.Epoch(), &msg.Sweep{Seq: l.Seq(), Digest: member.slot().Registers().Digest(), Grant: l.ballot(), Grantee: granted})
+	c.expect(member.slot().grant() == table.Ballot{}, "it has taken a grant that was meant for its former self")
+}
+
+func TestAPromiseToASalvageEndsTheWitness(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	c.tell(1, 3, SalvageLeap, &msg.Prepare{Salvage: true})
+	c.expect(!c.reboot(3, c.nodes[3].disk).slot().Witness(), "it is still a witness")
+}
+
+func TestADiskThatIsKnownToBeOldIsNoWitness(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	old := c.start(3, 99, c.nodes[3].disk, true)
+	c.expect(!old.slot().Witness() && !c.reboot(3, old.disk).slot().Witness(), "it is still a witness")
+}
+
+func TestOnlyTheHeadersKeyTakesAHeader(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	l := c.nodes[1].leader()
+	stray := table.Change{Key: []byte{HeaderSpace, 'x'}, Head: l.Slot().Header().Append(nil), Ballot: l.ballot()}
+	c.tell(1, 4, l.Epoch(), &msg.Accept{State: msg.State{Change: stray}})
+	c.tell(1, 4, 0, &msg.PreVote{})
+	c.expect(!c.nodes[4].slot().Held(), "the slot counts as held, with no header's register")
+}
+
+func TestTheLastEpochIsNotFollowedByTheFirst(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	c.tell(2, 1, math.MaxUint32, &msg.Prepare{})
+	c.tell(2, 1, math.MaxUint32, &msg.Resign{})
+	c.expect(!c.campaign(1) && !c.nodes[1].slot().Campaigning(), "the campaign has not failed")
+}

@@ -1,0 +1,217 @@
+package paxos
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+func TestATakeoverFindsEachChosenWriteWhoeverMissedIt(t *testing.T) {
+	for _, candidate := range []quorum.NodeID{2, 3} {
+		c := newCluster(t, 3, 3)
+		owner := c.nodes[1]
+		for _, name := range []string{"changed", "removed", "swept"} {
+			owner.mustWrite(name, "old")
+		}
+		c.isolate(3)
+		owner.remove("swept")
+		owner.leader().SweepTombstones()
+		owner.remove("removed")
+		owner.mustWrite("changed", "new")
+		owner.mustWrite("created", "new")
+		c.isolate(1)
+		c.link(2, 3)
+		c.elect(candidate)
+		for _, n := range c.nodes[2:] {
+			for name, value := range map[string]string{"changed": "new", "created": "new", "removed": "", "swept": ""} {
+				n.expectValue(name, value)
+			}
+		}
+	}
+}
+
+// Only the first owner has the write, and the second has served without it.
+func TestAnUnfinishedWriteStaysBeaten(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.hold(1, 2, 3)
+	c.nodes[1].write("k", "unfinished")
+	c.isolate(1)
+	c.elect(2).expectValue("k", "")
+	c.isolate(2)
+	c.link(1, 3)
+	c.elect(1).expectValue("k", "")
+}
+
+func TestATakeoverServesOnlyOnceItsSweepIsChosen(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.isolate(1)
+	c.nodes[2].slot().Campaign(nil)
+	c.stopWhen(func() bool { return c.nodes[2].leader() != nil }, 3)
+	c.expect(c.nodes[2].leader() != nil && !c.nodes[2].leader().Serves(), "it does not await its sweep")
+	c.unstick(3)
+	c.expect(c.nodes[2].leader().Serves(), "it never serves")
+}
+
+func TestAPromiseIsVoidOnceItsLinkHasEnded(t *testing.T) {
+	c := newCluster(t, 5, 5)
+	c.isolate(1)
+	c.isolate(5)
+	candidate := c.nodes[2]
+	c.nodes[4].stuck = true
+	c.campaign(2)
+	c.isolate(3)
+	c.unstick(4)
+	c.expect(candidate.count(Elected) == 0 && !candidate.slot().Campaigning(), "two promises of five have won")
+}
+
+func TestAnOwnerThatIsHeardIsNotUnseated(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	epoch := c.nodes[1].leader().Epoch()
+	c.nodes[3].peers.Peer(1).Suspect = true
+	c.expect(!c.campaign(3), "one member's suspicion has unseated the owner")
+	for _, n := range c.nodes[1:] {
+		c.expect(n.slot().Promise() == epoch, "node %d has promised epoch %d", n.id, n.slot().Promise())
+	}
+}
+
+func TestASuspectThatIsHeardAgainIsFollowedAgain(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	member, owner := c.nodes[3], c.nodes[3].peers.Peer(1)
+	owner.Suspect = true
+	member.PeerSuspected(owner)
+	member.Allow(Permit{Quorum: []Voter{{2, 2}, {3, 3}}})
+	c.hold(2, 3)
+	c.campaign(3)
+	c.expect(member.slot().Campaigning() && member.slot().Permitted(), "no campaign is under way")
+	member.events, owner.Suspect = nil, false
+	member.PeerCleared(owner)
+	c.run()
+	c.expect(member.count(Followed) == 1 && member.slot().Served(), "the owner is not followed")
+	c.expect(!member.slot().Campaigning() && !member.slot().Permitted(), "something of the vacancy is left")
+}
+
+// Node 3 holds the first header, by which it and node 2 are a majority.
+func TestAQuorumIsCountedByTheNewestHeader(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.isolate(3)
+	c.nodes[1].moveTo(1, 4, 5)
+	c.isolate(1)
+	c.link(2, 3)
+	c.expect(!c.campaign(3) && c.nodes[3].count(Elected) == 0, "former members have taken the slot over")
+}
+
+func TestRebootedMembersNeedAllOrTheGraceOrAPermit(t *testing.T) {
+	for _, test := range []struct {
+		back          int
+		grace, permit bool
+		serves        bool
+	}{
+		{back: 5, serves: true},
+		{back: 4},
+		{back: 4, grace: true, serves: true},
+		{back: 3, grace: true},
+		{back: 3, permit: true, serves: true},
+		{back: 2, grace: true, permit: true},
+	} {
+		c := newCluster(t, 5, 5)
+		c.nodes[1].mustWrite("k", "v")
+		var voters []Voter
+		for _, n := range c.nodes[1:] {
+			voters = append(voters, Voter{n.id, c.reboot(n.id, n.disk).self.Incarnation})
+		}
+		for _, n := range c.nodes[1+test.back:] {
+			c.isolate(n.id)
+		}
+		if test.grace {
+			c.nodes[1].slot().EndGrace()
+		}
+		if test.permit {
+			c.nodes[1].Allow(Permit{Quorum: voters[:test.back]})
+		}
+		c.expect(c.campaign(1) == test.serves, "%+v does not hold", test)
+	}
+}
+
+func TestAPermitCountsOnlyForTheIncarnationsThatItNames(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	c.reboot(2, c.nodes[2].disk)
+	c.isolate(3)
+	c.nodes[1].Allow(Permit{Quorum: []Voter{{1, 1}, {2, 2}}})
+	c.expect(!c.campaign(1), "the permit has outlasted a reboot")
+}
+
+func TestACandidateGoesNoFurtherIfAPromiseIsForgotten(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.isolate(1)
+	member := c.nodes[3].slot()
+	before := member.hard
+	c.onMail = func(_ route, _ msg.Envelope, body msg.Body) {
+		if body.Kind() == msg.KindSurvey {
+			member.hard = before
+		}
+	}
+	c.expect(!c.campaign(2) && c.nodes[2].count(Elected) == 0, "it has won with a promise that no one keeps")
+}
+
+// survivesByTrial tries every choice of old disks against every majority that may have chosen a write.
+// Each argument is a set of members, as bits.
+func survivesByTrial(set, trusted, restarted uint, oldDisks int) bool {
+	size := bits.OnesCount(set)
+	for old := range set + 1 {
+		if count := bits.OnesCount(old); old&^(restarted&set) != 0 || count > oldDisks || 2*count >= size {
+			continue
+		}
+		if 2*bits.OnesCount((trusted|restarted)&set&^old) <= size {
+			return false
+		}
+	}
+	return size > 0
+}
+
+func TestAQuorumOfWitnessesSurvivesItsOldDisks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	named, outcomes := table.Ballot{Epoch: 2, Seq: 2}, map[bool]int{}
+	for range 20_000 {
+		var c candidate
+		var oldSet, newSet, trusted, restarted uint
+		for i := range 1 + random.IntN(7) {
+			p := &quorum.Peer{ID: quorum.NodeID(i + 1), Incarnation: 1}
+			m := quorum.Member{Peer: p, Incarnation: 1, Named: named, Roles: quorum.Roles(min(random.IntN(8), 3))}
+			el := elector{peer: p, agrees: true, witness: true}
+			switch random.IntN(10) {
+			case 0:
+				el.agrees, el.grant = false, named
+			case 1:
+				el.witness = false
+			case 2:
+				el.peer = nil
+			case 3:
+				restarted, el.grant = restarted|1<<i, table.Ballot{Epoch: 1, Seq: 2}
+			case 4:
+				restarted, el.grant, p.Incarnation = restarted|1<<i, named, 2
+			case 5, 6:
+				restarted |= 1 << i
+			default:
+				trusted, el.grant = trusted|1<<i, named
+			}
+			oldSet, newSet = oldSet|uint(m.Roles&1)<<i, newSet|uint(m.Roles>>1)<<i
+			c.header.Members, c.electors = append(c.header.Members, m), append(c.electors, el)
+		}
+		oldDisks, withRestarted := random.IntN(4), random.IntN(4) > 0
+		if !withRestarted {
+			restarted = 0
+		}
+		want := survivesByTrial(oldSet, trusted, restarted, oldDisks) && survivesByTrial(newSet, trusted, restarted, oldDisks)
+		if c.survives(oldDisks, withRestarted) != want {
+			t.Fatalf("sets %b and %b, with %b trusted, %b restarted and %d old: want %t", oldSet, newSet, trusted, restarted, oldDisks, want)
+		}
+		outcomes[want]++
+	}
+	if min(outcomes[true], outcomes[false]) < 2000 {
+		t.Errorf("the cases show little: %v", outcomes)
+	}
+}
