@@ -61,6 +61,14 @@ func TestWhatIsPutOffFollowsAHandOver(t *testing.T) {
 	if ran := g.expectInOrder(requests); ran != 100 {
 		t.Errorf("%d additions ran", ran)
 	}
+	// The first owner has all of its room again, when the slot comes back.
+	g.until("the first owner serves", func() bool { return owner.leader().Serves() })
+	owner.cfg.Limits.DeferredBytes = 8 << 10
+	requests = g.flood(g.owner(), 10)
+	g.until("all have ended", func() bool { return g.ended(requests[9]) })
+	if i := slices.IndexFunc(requests, func(r *Request) bool { return r.Status != OK }); i >= 0 {
+		t.Errorf("addition %d ended with status %d", i, requests[i].Status)
+	}
 }
 
 func TestLargeOperationsWaitForAJammedLink(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/table"
@@ -250,5 +252,18 @@ func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
 	}
 	if installs < 100 {
 		t.Errorf("only %d drafts were installed", installs)
+	}
+}
+
+func TestATakeoverHasTimeForAsLongAsItsMajorityTakesPages(t *testing.T) {
+	g, holder, laggard := lagging(t, 1000)
+	g.campaign(holder)
+	epoch, began := g.nodes[holder].paxos.Slot(0).Promise(), g.now
+	g.until("the holder serves", func() bool {
+		g.delayed[laggard][holder] = g.now%(30*time.Millisecond) != 0
+		return g.owner() == holder
+	})
+	if took, now := g.now-began, g.nodes[holder].leader().Epoch(); took < timing.GiveUpAfter || now != epoch {
+		t.Errorf("after %v it serves epoch %d, not %d", took, now, epoch)
 	}
 }

@@ -34,6 +34,9 @@ func TestALostWelcomeDoesNotBlockTheTunnel(t *testing.T) {
 	for now := time.Duration(0); now < 2*time.Second; now += time.Millisecond {
 		a.links.NeedFor(a.peers.Peer(2), timing.IdleTick)
 		if a.Hears(2) {
+			if deafTo == 0 {
+				t.Fatal("no welcome was lost")
+			}
 			return
 		}
 		for _, n := range nodes[1:] {

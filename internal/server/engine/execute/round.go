@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"unsafe"
+
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -29,15 +31,26 @@ type rounds struct {
 	free *round
 	// waiting and waitingBytes measure those that are not yet answered.
 	waiting, waitingBytes int
+	// spareBytes is the memory of the free rounds' lists.
+	spareBytes int
 }
+
+// A free round keeps its lists only within these bounds, for one and for all.
+const largestSpare, mostSpareBytes = 32 << 10, 16 << 20
+
+func (r *round) capacity() int { return cap(r.replies) + cap(r.waiters)*int(unsafe.Sizeof(waiter{})) }
+
+func (r *round) shrink() { r.waiters, r.replies = r.firstWaiter[:0], r.firstReply[:0] }
 
 func (rs *rounds) take() *round {
 	r := rs.free
 	if r == nil {
 		r = new(round)
-		r.waiters, r.replies = r.firstWaiter[:0], r.firstReply[:0]
+		r.shrink()
+		return r
 	}
 	rs.free, r.next = r.next, nil
+	rs.spareBytes -= r.capacity()
 	return r
 }
 
@@ -60,12 +73,12 @@ func (rs *rounds) grow(r *round, size int) {
 func (rs *rounds) give(r *round) {
 	rs.waiting -= len(r.waiters)
 	rs.waitingBytes -= r.bytes
-	// Spare rounds are many, so each keeps little memory.
-	const largestSpare = 32 << 10
-	if cap(r.replies) <= largestSpare {
-		r.waiters, r.replies, r.bytes, r.next = r.waiters[:0], r.replies[:0], 0, rs.free
-		rs.free = r
+	if cap(r.replies) > largestSpare || rs.spareBytes+r.capacity() > mostSpareBytes {
+		r.shrink()
 	}
+	r.waiters, r.replies, r.bytes, r.next = r.waiters[:0], r.replies[:0], 0, rs.free
+	rs.free = r
+	rs.spareBytes += r.capacity()
 }
 
 // openRound returns the round that takes the slot's next reply.

@@ -72,6 +72,8 @@ type Scheduler struct {
 
 	jobs    dense.Map[[]*job]
 	windows dense.Map[window]
+	// pagedAt is when a member last took a page of each slot.
+	pagedAt dense.Map[time.Duration]
 	// waiting are the windows with something queued, and timed the jobs that may be due.
 	waiting  []*window
 	timed    []*job

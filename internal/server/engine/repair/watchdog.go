@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -23,11 +22,7 @@ func (r *Scheduler) watch(l *paxos.Leader) {
 
 // noteProgress gives a takeover time for as long as its members take pages.
 func (r *Scheduler) noteProgress(l *paxos.Leader) {
-	if chosen, _ := l.Progress(); chosen == 0 {
-		if i := slices.IndexFunc(r.busy, func(t busyTenure) bool { return t.leader == l }); i >= 0 {
-			r.busy[i].progressAt = r.clock.Awake
-		}
-	}
+	*r.pagedAt.At(int(l.Slot().ID())) = r.clock.Awake
 }
 
 func (r *Scheduler) tickTenures() {
@@ -47,6 +42,9 @@ func (r *Scheduler) tickTenures() {
 func (r *Scheduler) tickTenure(t *busyTenure) {
 	l := t.leader
 	chosen, confirmed := l.Progress()
+	if chosen == 0 {
+		t.progressAt = max(t.progressAt, *r.pagedAt.At(int(l.Slot().ID())))
+	}
 	// Confirms must not hide a write that is stuck.
 	if chosen > t.chosen || confirmed > t.confirmed && chosen == l.Seq() {
 		t.progressAt = r.clock.Awake
