@@ -6,6 +6,8 @@ to 600 on 32 cores). They are floors. Where no figure is given, the choice was r
 
 ## Lanes are numbered for each key
 
+This held for ids of the form `lane:micros`. With [acknowledgements](acknowledgements.md), one pool of lanes for a process replaced it.
+
 A register keeps one receipt a lane, so the number of lanes that it sees is its memory. With one pool of lanes for a process, a
 key meets a different lane at nearly every write, up to the process's whole concurrency. But an id belongs to its key, so lane 0
 can be in use on any number of keys at once. The client keeps a count and a free list only for keys with writes in flight, and a

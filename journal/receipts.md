@@ -1,5 +1,7 @@
 # Receipts
 
+The sizes here are those of format 2. [acknowledgements.md](acknowledgements.md) has what format 3 changed.
+
 All times here are from `go test ./internal/register -bench 'Hot|Cold|Apply|Takeover'`, one run each, on four cores of an AMD
 EPYC machine that was shared with other heavy work (load average 35 to 125). Repeats differed by up to half. Counts and sizes
 do not depend on that.
