@@ -234,7 +234,8 @@ func (m *machine) fillMemory() {
 }
 
 func (m *machine) jumpClock() {
-	if m.profile.wrongClocks {
+	if m.profile.wrongClocks && (m.profile.manyWrong || m.wrongOne == nil || m.wrongOne == m) {
+		m.wrongOne = m
 		m.clock.skew = pick(m.rng, time.Hour, -time.Hour, time.Second, -time.Second)
 		m.later(func() { m.clock.skew = 0 })
 	}

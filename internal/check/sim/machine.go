@@ -24,6 +24,9 @@ type machine struct {
 	file   *fakedisk.File
 	marker *fakedisk.Marker
 	clock  clock
+	// bootID is zero while the power is off. mono is what the kernel's monotonic clock read at the latest step.
+	bootID        uint64
+	mono, stepped time.Duration
 	// stalls counts the faults that keep the disk from finishing anything.
 	stalls int
 	memory engine.Memory
@@ -73,8 +76,13 @@ func (m *machine) open() (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.bootID == 0 {
+		m.boots++
+		m.bootID, m.mono, m.stepped = m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
+	}
 	core := engine.New(engine.Config{
-		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
+		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID,
+		Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
 	})
 	if err := m.load(s, core); err != nil {
 		return nil, err
@@ -83,7 +91,7 @@ func (m *machine) open() (*process, error) {
 		return nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
 	}
 	return &process{
-		machine: m, id: m.id, core: core, store: s, stepped: m.now, seen: make([]slotView, m.profile.slots),
+		machine: m, id: m.id, core: core, store: s, seen: make([]slotView, m.profile.slots),
 		links: map[engine.NodeID]*end{}, dialling: map[engine.NodeID]bool{},
 	}, nil
 }
@@ -132,7 +140,7 @@ func (m *machine) kill(silently bool) {
 func (m *machine) powerOff() {
 	m.kill(true)
 	m.file.PowerLoss(m.rng)
-	m.marker = &fakedisk.Marker{}
+	m.marker, m.bootID = &fakedisk.Marker{}, 0
 }
 
 // unplug takes a machine that has stopped out of the run.
@@ -145,12 +153,10 @@ func (m *machine) unplug() {
 // node's loop drives them.
 type process struct {
 	*machine
-	id    engine.NodeID
-	core  *engine.Node
-	store *store.Store
-	// mono is what the monotonic clock read at the latest step.
-	mono, stepped time.Duration
-	dead, paused  bool
+	id           engine.NodeID
+	core         *engine.Node
+	store        *store.Store
+	dead, paused bool
 	// resumed is when the latest pause ended.
 	resumed time.Duration
 

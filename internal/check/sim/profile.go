@@ -43,6 +43,8 @@ type profile struct {
 	// These are shares of the commands.
 	reads, deletes, withoutID, singleUse float64
 	skewedClients, wrongClocks           bool
+	// manyWrong lets the wall clock of more than one machine be wrong in a run.
+	manyWrong bool
 
 	length, faultGap time.Duration
 	// outage is the longest that a fault lasts.
@@ -67,6 +69,9 @@ type profile struct {
 
 // timely reports whether monotonic clocks keep time.
 func (p *profile) timely() bool { return p.scenes == 0 }
+
+// outvoted reports whether a wrong wall clock may be all that a slot has to go by.
+func (p *profile) outvoted() bool { return p.manyWrong || p.wrongClocks && p.replicas == 1 }
 
 func drawProfile(t *timeline, faults []fault, opts Options) profile {
 	rng := t.rng
@@ -106,6 +111,7 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 	if p.nodes = max(3, p.replicas); slices.ContainsFunc(faults, func(f fault) bool { return f.name == "move" }) {
 		p.nodes = min(p.nodes+pick(rng, 0, 1, 2, 2, 3), maxNodes)
 	}
+	p.manyWrong = p.wrongClocks && p.clients == 2
 	p.drawAssumption(t)
 	switch {
 	case opts.Sagas || !opts.Scenes && t.chance(0.1):

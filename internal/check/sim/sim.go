@@ -73,6 +73,10 @@ func Run(seed uint64, opts Options) (Totals, error) {
 
 // world is all that there is in one run.
 type world struct {
+	// boots counts the machines' starts, and wrongOne is the last whose wall clock has jumped.
+	boots    uint64
+	wrongOne *machine
+
 	timeline
 	membership
 	harms

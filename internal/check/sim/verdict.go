@@ -89,12 +89,12 @@ func (w *world) checkPiledUpOrder(k *key) {
 }
 
 // promised returns a key's history without what was not promised: unlike a
-// lease, a plain expiry may come early when wall clocks are wrong, and neither
+// lease, a plain expiry may come early when most wall clocks are wrong, and neither
 // survives a monotonic clock that leaps.
 func (w *world) promised(k *key) []history.Op {
 	ops := slices.Clone(k.history)
 	for i := range ops {
-		if k.use != lease && w.profile.wrongClocks || !w.profile.timely() {
+		if k.use != lease && w.profile.outvoted() || !w.profile.timely() {
 			ops[i].TTL = min(ops[i].TTL, 1)
 		}
 	}

@@ -65,6 +65,9 @@ type Config struct {
 	// Run is new at every start of the process, and never zero. It also seeds
 	// the jitter of retries.
 	Run uint64
+	// Boot names the monotonic clock of Advance: runs with the same one share it. Zero
+	// means that no other run does.
+	Boot uint64
 	// Old says that the disk is known to be an old copy, or to have lost data. The node
 	// then counts in no takeover of a slot until it has been trusted in it again.
 	Old bool
@@ -109,7 +112,9 @@ type Stats struct {
 
 	Records, Receipts, ReceiptBytes, LiveBytes int64
 	Memory                                     table.Memory
-	HeldSlots, OwnedSlots, Pending             int
+	// Skew is how far the wall clock is ahead of the time that most neighbours keep.
+	Skew                           time.Duration
+	HeldSlots, OwnedSlots, Pending int
 }
 
 // SlotReport is what one node knows of a slot that it holds. It is valid only

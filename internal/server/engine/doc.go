@@ -9,6 +9,7 @@
 //   - forward: takes a request to its slot's owner, and resends it after a failover;
 //   - execute: runs operations there, and holds their replies until they are vouched for;
 //   - persist: commits, and the reuse of disk space;
+//   - dating: asks the other members how old leases and expiries are;
 //   - elect: when to campaign;
 //   - repair: when to catch a member up;
 //   - rebalance: when to move a slot or hand it over.

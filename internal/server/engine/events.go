@@ -39,6 +39,7 @@ func (n *Node) onLinkEvent(e link.Event) {
 	case link.Regained:
 		if n.links.Concerns(e.Peer) {
 			n.paxos.PeerRegained(e.Peer)
+			n.dater.PeerRegained(e.Peer)
 			n.elections.RetryAll()
 			n.balancer.LookSoon()
 		}
@@ -71,6 +72,8 @@ func (n *Node) onEvent(e *paxos.Event) {
 			n.router.ForgetOwner(s.ID(), e.Epoch)
 		}
 		n.elections.Handle(e)
+	case paxos.Undated:
+		n.dater.Doubt(s)
 	case paxos.Needed:
 		n.links.Need(e.Peer)
 	case paxos.HeaderChanged:

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/execute"
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -33,6 +35,7 @@ type Node struct {
 	elections *elect.Elections
 	repair    *repair.Scheduler
 	balancer  *rebalance.Balancer
+	dater     *dating.Dater
 
 	health link.Health
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
@@ -49,6 +52,7 @@ func New(cfg Config) *Node {
 	if cfg.Limits == (Limits{}) {
 		cfg.Limits = DefaultLimits()
 	}
+	cfg.Boot = cmp.Or(cfg.Boot, cfg.Run)
 	n := &Node{cfg: cfg, placement: func(uint16) []NodeID { return nil }, inbox: inbox{decoder: msg.NewDecoder()}}
 	clock, limits := &n.clock, &n.cfg.Limits
 	random := rand.New(rand.NewPCG(cfg.Run, uint64(cfg.ID)))
@@ -59,8 +63,10 @@ func New(cfg Config) *Node {
 	page := delta.Limits{Records: limits.PageRecords, Bytes: limits.PageBytes, Parts: limits.PageParts}
 	n.paxos = paxos.NewNode(self, &n.peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
+	n.paxos.Boot = uint32(cfg.Boot) | 1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
 	n.disk = persist.New(n.paxos, n.links, clock, limits)
+	n.dater = dating.New(n.paxos, n.links, n.disk, limits)
 	n.elections = elect.New(n.paxos, n.links, clock, limits, random, placement)
 	n.repair = repair.New(n.links, clock, limits)
 	n.balancer = rebalance.New(rebalance.Parts{
@@ -83,7 +89,8 @@ func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.executor.BeginBatch()
 	n.settle()
 	n.clock.Advance(mono, wall)
-	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.clock.Uptime(), n.clock.Awake.Milliseconds()
+	n.links.AgreeOnTime()
+	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.disk.Date(n.cfg.Boot, mono), n.clock.Awake.Milliseconds()
 }
 
 // Flush ends a batch of inputs, and returns the I/O that they call for.
@@ -104,7 +111,7 @@ func (n *Node) Flush() *Ready {
 	ready.Commit = n.disk.NextCommit()
 	n.noteMemory()
 	mailDue := n.links.Flush()
-	if n.router.Pending() > 0 || n.executor.Busy() {
+	if n.router.Pending() > 0 || n.executor.Busy() || n.dater.Busy() {
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}
 	ready.Wake = min(max(n.clock.NextTick-n.clock.Awake, 0), mailDue)
@@ -140,6 +147,7 @@ func (n *Node) tick() {
 	n.executor.Tick()
 	n.settle()
 	n.router.Tick()
+	n.dater.Tick()
 	if n.paxos.Table.Compact() { // No register is open after the executor's tick, so bytes may move.
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}

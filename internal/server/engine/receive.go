@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/link"
@@ -17,6 +18,9 @@ import (
 
 // groupSize is enough to keep the memory busy, and little enough to stay cached.
 const groupSize = 32
+
+// promptWithin is the longest delay of a frame whose states and ages are still exact.
+const promptWithin = 250 * time.Millisecond
 
 // inbox is scratch space for one group.
 type inbox struct {
@@ -118,6 +122,7 @@ func (n *Node) receive(in *link.Inbound) error {
 	n.settle()
 	defer n.settle()
 	n.paxos.BeginFrame()
+	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin
 	for frame := wire.NewReader(in.Messages); frame.Len() > 0; {
 		group := n.readGroup(&frame)
 		if frame.Err() != nil {
@@ -175,6 +180,11 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 			return wire.ErrMalformed
 		}
 		n.executor.Heed(in.From, m.Slot, m.Epoch, body)
+	case *msg.Ages:
+		if s := n.paxos.Slot(m.Slot); s != nil {
+			n.executor.TidySoon(m.Slot)
+			return n.dater.OnAges(in.From, s, body)
+		}
 	case *msg.Relay:
 		n.links.OnRelay(in.From, body)
 	case *msg.Relayed:

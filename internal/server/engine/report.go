@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"github.com/regrid/regrid/internal/server/paxos"
 )
 
@@ -14,6 +16,7 @@ func (n *Node) Stats() Stats {
 		Forwards: n.router.Forwards, Pending: n.router.Pending(),
 		Paced: n.links.Stats.Paced, Relayed: n.links.Stats.Relayed,
 		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: t.Memory(),
+		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond,
 	}
 }
 

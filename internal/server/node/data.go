@@ -76,7 +76,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	shares := d.budget.Shares()
 	core := engine.New(engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
-		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(),
+		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
 		Old: disk.Old() != 0 && !d.onlyReplica(), // An only copy has nobody to catch up from.
 	})
 	core.SetMemory(engine.Memory{Full: shares.Full, Brim: shares.Brim, Cache: shares.Cache})

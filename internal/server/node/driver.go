@@ -168,7 +168,7 @@ func (d *driver) runEngine(s *step) {
 	// The clocks are read after the inputs are taken, so that none seems to have
 	// arrived earlier than it did. A lease counts on that.
 	wall := time.Now()
-	d.core.Advance(wall.Sub(d.started), wall)
+	d.core.Advance(kernelClock(), wall)
 
 	// Work that is under way comes before new work.
 	if stored {

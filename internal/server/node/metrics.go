@@ -41,7 +41,7 @@ func counter(out metrics, name string, value uint64, help string) {
 	out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, float64(value))
 }
 
-func gauge[T int | int64](out metrics, name string, value T, help string) {
+func gauge[T int | int64 | float64](out metrics, name string, value T, help string) {
 	out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, float64(value))
 }
 
@@ -72,6 +72,7 @@ func (n *Node) collectCore(out metrics) {
 	gauge(out, "receipt_bytes", s.ReceiptBytes, "Size of the receipts held.")
 	gauge(out, "slots_held", s.HeldSlots, "Slots that this node holds.")
 	gauge(out, "slots_owned", s.OwnedSlots, "Slots that this node owns.")
+	gauge(out, "clock_skew_seconds", s.Skew.Seconds(), "How far the wall clock is ahead of the time that most neighbours keep.")
 	gauge(out, "requests_pending", s.Pending, "Requests inside the core.")
 	gauge(out, "requests_queued", n.driver.waiting.Load(), "Requests that wait for the core.")
 }

@@ -101,7 +101,8 @@ type agentHost struct {
 
 func (h agentHost) Describe(r *status.Report) {
 	r.Protocol, r.Version, r.Disk = transport.ProtocolVersion, h.node.config.Front.Version, h.node.data.disk.report()
-	r.Memory = h.node.memoryReport(h.node.coreStats())
+	stats := h.node.coreStats()
+	r.Memory, r.SkewSeconds = h.node.memoryReport(stats), stats.Skew.Seconds()
 }
 
 func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }

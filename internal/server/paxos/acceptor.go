@@ -94,18 +94,18 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
 	if !fresh && n.outOfMemory() && c.Key[0] != HeaderSpace && s.registers.Grows(place.Record(), c) {
 		return false
 	}
-	drafted := s.registers.Draft().For(c.Key)
+	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, fresh)
 	if !s.registers.Applies(place.Record(), c) {
-		return drafted && s.amendDraft(state, s.When(fresh))
+		return drafted && s.amendDraft(state, when)
 	}
 	if drafted {
 		s.dropDraft()
 		place = s.registers.Find(c.Key, hash)
 	}
-	if s.put(place, c, s.When(fresh)) != nil {
+	if s.put(place, c, when) != nil {
 		return false
 	}
-	s.storeChange(state.Encoded)
+	s.storeChange(state.Encoded, c, when)
 	return true
 }
 
@@ -127,6 +127,7 @@ func (s *Slot) put(place table.Place, c *table.Change, when table.When) error {
 		s.setHeader(h)
 	}
 	s.registers.PutAt(place, c, when)
+	s.noteDate(c, when)
 	s.highest = s.highest.Max(c.Ballot)
 	return nil
 }

@@ -74,6 +74,9 @@ func (s *Slot) want(key []byte, epoch uint32) delta.Want {
 // supply answers a want with the state held here.
 func (s *Slot) supply(w delta.Want, page *msg.Page) {
 	page.Left = w.Supply(&s.registers, &page.State.Change, s.node.limits.Page)
+	if c := &page.State.Change; c.Timed {
+		c.Age = s.registers.Get(c.Key).Age(s.node.Date.Stored)
+	}
 }
 
 // askForMore sends a message that will bring more to store. If a page already awaits
@@ -110,13 +113,14 @@ func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
 	s.installDraft(&state.Change, when)
 	head := state.Change
 	head.Add, head.Drop = nil, nil
-	s.node.Output.Records = head.Append(s.beginRecord(recordInstall))
+	s.node.Output.Records = s.node.appendDateOf(head.Append(s.beginRecord(recordInstall)), &head, when)
 	s.node.Stats.Accepts++
 	return true
 }
 
 func (s *Slot) installDraft(c *table.Change, when table.When) {
 	s.registers.InstallDraft(c, when)
+	s.noteDate(c, when)
 	s.highest, s.copying = s.highest.Max(c.Ballot), copying{}
 	s.draftsEnded++
 }

@@ -118,7 +118,9 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	c.Ballot = l.NextID()
 	c.Stamp = c.Ballot
 	s.assert(s.highest.Less(c.Ballot), "ballots rise")
-	s.registers.ProposeAt(s.registers.Find(c.Key, hash), c, s.When(true))
+	when := s.When()
+	when.Exact = true
+	s.registers.ProposeAt(s.registers.Find(c.Key, hash), c, when)
 	s.highest, s.through = c.Ballot, c.Ballot
 
 	out := &n.Output
@@ -127,7 +129,7 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	out.data = msg.AppendAcceptPrefix(out.data, l.proposed)
 	state := len(out.data)
 	out.data = c.Append(out.data)
-	s.storeChange(out.data[state:])
+	s.storeChange(out.data[state:], c, when)
 	l.proposed = l.seq
 
 	for i := range l.followers {

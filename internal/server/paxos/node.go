@@ -35,6 +35,8 @@ type Node struct {
 	// stored, and AwakeMillis goes into the served time beside it. Nothing is decided by either.
 	Date        table.When
 	AwakeMillis int64
+	// Boot, which is not zero, tells the dates that have stayed exact on disk. Set it before Restore.
+	Boot uint32
 	// RecordLimit is the size of Output.Records beyond which no state is accepted.
 	RecordLimit int
 	// MemoryLimit is the table's size from which it takes growth only in states that have just been proposed.

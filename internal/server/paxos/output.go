@@ -69,6 +69,8 @@ const (
 	HeaderChanged
 	// Needed asks for a link to Peer, which shares no slot with this node.
 	Needed
+	// Undated says that a timed state has been stored with no exact date. It comes once, until Slot.ClearUndated.
+	Undated
 	// CampaignAdvanced says that a campaign has begun a step.
 	CampaignAdvanced
 	// CampaignFailed says that it has ended for Reason, and the slot has no owner.

@@ -16,13 +16,15 @@ import (
 // A record is one of these bytes, a slot, and the fields named here. The newest copy
 // of anything wins. docs/storage.md has the format.
 const (
-	recordChange    = iota + 1 // change
+	recordChange    = iota + 1 // change, and its date if it is timed
 	recordHardState            // promise, floor, grant, grantee, ballot of the drop, pointer
 	recordClear                // nothing
 	recordCarried              // the oldest commit that the slot still needs
 	recordFork                 // key: the slot's draft starts from that register's parts
 	recordDraft                // change, of which only the difference counts, for the draft
-	recordInstall              // change, whose parts are the draft's
+	recordInstall              // the same as recordChange, but the parts are the draft's
+	recordDate                 // key, stamp, a better date for that state
+	recordNote                 // the caller's bytes
 )
 
 func (s *Slot) appendRecord(dst []byte, kind byte) []byte {
@@ -35,8 +37,8 @@ func (s *Slot) storeHardState() { s.node.Output.Records = s.AppendHardState(s.no
 
 func (s *Slot) storeClear() { s.node.Output.Records = s.AppendHardState(s.beginRecord(recordClear)) }
 
-func (s *Slot) storeChange(encoded []byte) {
-	s.node.Output.Records = append(s.beginRecord(recordChange), encoded...)
+func (s *Slot) storeChange(encoded []byte, c *table.Change, when table.When) {
+	s.node.Output.Records = s.node.appendDateOf(append(s.beginRecord(recordChange), encoded...), c, when)
 	s.node.Stats.Accepts++
 }
 
@@ -51,8 +53,8 @@ func (s *Slot) AppendHardState(dst []byte) []byte {
 }
 
 // AppendChange appends a record of a register's state, with some of its parts.
-func (s *Slot) AppendChange(dst []byte, c *table.Change) []byte {
-	return c.Append(s.appendRecord(dst, recordChange))
+func (s *Slot) AppendChange(dst []byte, c *table.Change, when table.When) []byte {
+	return s.node.appendDateOf(c.Append(s.appendRecord(dst, recordChange)), c, when)
 }
 
 // AppendDraft appends a record of some of the draft's parts.
@@ -70,12 +72,22 @@ type Record struct {
 	Slot uint16
 	// Carried is what AppendCarried was given, and otherwise zero.
 	Carried uint64
+	// Note is what AppendNote was given, and otherwise nil. Such a record is not for Restore.
+	Note []byte
 	// Hash is that of the key that Key returns. The caller fills it in.
 	Hash table.Hash
 
 	kind   byte
 	change table.Change
+	date   date
 	hard   hardState
+}
+
+// MarkTimed marks a register's state by its head, for formats that had no mark. Its date is then zero.
+func (d *Record) MarkTimed(timed func(head []byte) bool) {
+	if c := &d.change; (d.kind == recordChange || d.kind == recordInstall) && c.Key[0] != HeaderSpace {
+		c.Timed = c.Timed || timed(c.Head)
+	}
 }
 
 // Key returns the key of a register's state, or nil for another kind of record.
@@ -88,7 +100,7 @@ func (d *Record) Key() []byte {
 
 // Read decodes the next record, whose bytes then share the reader's memory.
 func (d *Record) Read(r *wire.Reader) {
-	d.kind, d.Slot, d.Carried = r.Byte(), uint16(r.Below(keyslot.Count)), 0
+	d.kind, d.Slot, d.Carried, d.Note, d.date = r.Byte(), uint16(r.Below(keyslot.Count)), 0, nil, date{}
 	switch d.kind {
 	case recordChange:
 		d.change.Read(r)
@@ -106,9 +118,16 @@ func (d *Record) Read(r *wire.Reader) {
 		}
 	case recordCarried:
 		d.Carried = r.Uvarint()
+	case recordDate:
+		d.change.Key, d.change.Stamp, d.date = delta.ReadKey(r), table.ReadBallot(r), readDate(r)
+	case recordNote:
+		d.Note = r.Bytes()
 	case recordClear:
 	default:
 		r.Fail()
+	}
+	if (d.kind == recordChange || d.kind == recordInstall) && d.change.Timed {
+		d.date = readDate(r)
 	}
 }
 
@@ -118,7 +137,11 @@ func (n *Node) Restore(d *Record) error {
 	n.Output.Events = n.Output.Events[:0]
 	switch d.kind {
 	case recordChange:
-		return s.put(s.registers.Find(c.Key, d.Hash), c, n.Date)
+		return s.put(s.registers.Find(c.Key, d.Hash), c, n.restoreDate(d.date))
+	case recordDate:
+		if held := s.registers.Get(c.Key); held.Timed() && held.Stamp() == c.Stamp {
+			held.Backdate(n.restoreDate(d.date))
+		}
 	case recordHardState:
 		s.hard, s.hard.pointer = d.hard, bytes.Clone(d.hard.pointer)
 		s.highest = s.highest.Max(s.hard.floor).Max(s.hard.droppedAt)
@@ -134,7 +157,7 @@ func (n *Node) Restore(d *Record) error {
 		}
 		s.registers.AmendDraft(c)
 		if d.kind == recordInstall {
-			s.installDraft(c, n.Date)
+			s.installDraft(c, n.restoreDate(d.date))
 		}
 	}
 	return nil
@@ -171,6 +194,9 @@ func (n *Node) Start(old bool) error {
 		if old && s.Witness() && s.hard.grantee != n.self.Incarnation {
 			s.hard.grant = table.Ballot{}
 			s.storeHardState()
+		}
+		if s.undated {
+			s.emit(Event{Kind: Undated})
 		}
 		if s.Held() {
 			s.wasThrough = s.highest

@@ -33,6 +33,8 @@ type Slot struct {
 	leeway         leeway
 	copying        copying
 	draftsEnded    uint32
+	// undated says that the event Undated has come.
+	undated bool
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
 }
@@ -121,9 +123,9 @@ func (s *Slot) Witness() bool { return s.hard.grant.Epoch != 0 }
 func (s *Slot) Behind() bool { return s.grant().Epoch != 0 && s.through.Epoch == 0 }
 
 // When returns the date of a state that is stored now.
-func (s *Slot) When(fresh bool) table.When {
+func (s *Slot) When() table.When {
 	when := s.node.Date
-	when.Served, when.Fresh = uint32(s.servedMillis()/ServedStepMillis), fresh
+	when.Served = uint32(s.servedMillis() / ServedStepMillis)
 	return when
 }
 

@@ -7,13 +7,13 @@ import (
 )
 
 // expiry counts down on the monotonic clock: a head holds the time that was
-// left when it was sealed, and each node subtracts how long it has held it.
+// left when it was sealed, and each node subtracts the head's age.
 type expiry struct {
 	set bool
 	// left is in microseconds.
 	left int64
-	// deadline, in Unix milliseconds, stands in for the time that a node could
-	// not count because it was down. A lease has none, and so ends late instead.
+	// deadline, in Unix milliseconds, stands in for the time that no member could
+	// count because all were rebooted. A lease has none, and so ends late instead.
 	deadline int64
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
@@ -31,12 +31,12 @@ const (
 func clampMillis(millis int64) int64 { return max(-maxMillis, min(millis, maxMillis)) }
 
 // requestedExpiry returns the plain expiry that an operation asks for.
-func requestedExpiry(o *op.Op, wall int64) expiry {
+func requestedExpiry(o *op.Op, env *Env) expiry {
 	switch o.Expiry {
 	case op.ExpireIn:
-		return expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: wall/1000 + clampMillis(o.Millis)}
+		return expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: (env.Wall+env.MayLag)/1000 + clampMillis(o.Millis)}
 	case op.ExpireAt:
-		return expiry{set: true, left: clampMillis(o.Millis)*1000 - wall, deadline: o.Millis}
+		return expiry{set: true, left: clampMillis(o.Millis)*1000 - (env.Wall - env.MayLead), deadline: o.Millis}
 	default:
 		return expiry{}
 	}
@@ -46,11 +46,11 @@ func leaseExpiry(token uint64, millis int64) expiry {
 	return expiry{set: true, token: token, left: clampMillis(millis)*leaseMicrosPerMilli + leaseSlackMicros}
 }
 
-func (e *expiry) age(s *Stored, wall int64) {
+func (e *expiry) age(s *Stored, env *Env) {
 	e.left -= s.Age.Microseconds()
 	if !s.AgeExact && e.token == 0 {
 		// The deadline was rounded down to a millisecond.
-		e.left = min(e.left, (clampMillis(e.deadline)+1)*1000-wall)
+		e.left = min(e.left, (clampMillis(e.deadline)+1)*1000-(env.Wall-env.MayLead))
 	}
 }
 
@@ -110,7 +110,7 @@ func (r *Register) setExpiry(o *op.Op) {
 	if !r.takesExpiry(o) {
 		return
 	}
-	r.expiry = requestedExpiry(o, r.env.Wall)
+	r.expiry = requestedExpiry(o, &r.env)
 	if r.expiry.set && r.expiry.left <= 0 {
 		r.clear()
 	}

@@ -60,7 +60,7 @@ func (o *owner) passUnserved(d time.Duration) {
 }
 
 func (o *owner) when() table.When {
-	return table.When{Stored: o.mono, Served: uint32(o.served / tick), Fresh: true}
+	return table.When{Stored: o.mono, Served: uint32(o.served / tick), Exact: true}
 }
 
 func (o *owner) stored() Stored {
@@ -68,7 +68,7 @@ func (o *owner) stored() Stored {
 	if record := o.slot.Get(o.key); record.Live() {
 		then := record.When()
 		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
-		s.Age, s.AgeExact = o.mono-then.Stored, then.Fresh
+		s.Age, s.AgeExact = o.mono-then.Stored, then.Exact
 		s.Served = time.Duration(o.when().Served-then.Served) * tick
 	}
 	return s
@@ -125,7 +125,7 @@ func (o *owner) restart() {
 		record.Describe(&c)
 		c.Key, c.Head = o.key, []byte(string(c.Head))
 		when := o.when()
-		when.Fresh = false
+		when.Exact = false
 		o.slot.Put(&c, when)
 	}
 }

@@ -53,6 +53,9 @@ func idle(head []byte) bool {
 	return len(head) > 0 && head[0]&(hasInline|hasChain) != 0 && head[0]&(hasDeadline|hasLease|hasReceipts) == 0
 }
 
+// Timed reports whether an encoded head has a lease or an expiry.
+func Timed(head []byte) bool { return len(head) > 0 && head[0]&(hasDeadline|hasLease) != 0 }
+
 func (h *head) append(dst []byte, l *ledger) []byte {
 	flags := isFormat3 | l.flags()
 	start := len(dst)
@@ -111,7 +114,7 @@ func (h *head) read(s *Stored, env *Env) bool {
 		return false
 	}
 	if h.expiry.set {
-		h.expiry.age(s, env.Wall)
+		h.expiry.age(s, env)
 	}
 	return true
 }

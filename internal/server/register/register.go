@@ -26,8 +26,9 @@ const keptBuffer = 64 << 10
 
 // Env is what a register needs to know of its slot and node.
 type Env struct {
-	// Wall is the time in Unix microseconds.
-	Wall int64
+	// Wall is the time in Unix microseconds. It may lead or lag the true time by so many,
+	// and an expiry assumes whichever makes it last longer.
+	Wall, MayLead, MayLag int64
 	// Window is the served time for which receipts are kept.
 	Window time.Duration
 	// BaseVersion and BaseHorizon cover every register that the slot has removed. No
@@ -49,11 +50,9 @@ type Stored struct {
 	// Head is nil if there is no record.
 	Head  []byte
 	Parts *table.Parts
-	// Age is the monotonic time since this node stored the head, and so a lower
-	// bound on the time since it was sealed.
+	// Age is a lower bound on the time since the head was sealed, by monotonic clocks.
 	Age time.Duration
-	// AgeExact is false if the head came from disk or by catch-up, so that it
-	// may be far older than Age.
+	// AgeExact is false if the head may be far older, as after every member has rebooted.
 	AgeExact bool
 	// Served is the part of Age for which the slot was served, in steps of
 	// 100 ms. It ages receipts.
@@ -181,7 +180,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
-	c.Head = r.head
+	c.Head, c.Timed = r.head, r.expiry.set
 }
 
 // Removable reports whether the register is absent and has no receipts. Its

@@ -61,8 +61,8 @@ func (f osFile) call(name string, syscall func(fd int) error) error {
 	}
 }
 
-// bootID differs each time that the machine starts.
-func bootID() (uint64, error) {
+// BootID differs each time that the machine starts.
+func BootID() (uint64, error) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return xxh3.Hash(id), err
 }

@@ -26,4 +26,5 @@ func (f osFile) Stat() (id FileID, changed int64, err error) {
 
 func inMemory(string) (bool, error) { return false, errors.ErrUnsupported }
 
-func bootID() (uint64, error) { return 0, errors.New("markers are kept only on Linux") }
+// BootID is known only on Linux.
+func BootID() (uint64, error) { return 0, errors.New("markers are kept only on Linux") }

@@ -29,7 +29,7 @@ type fileMarker struct {
 }
 
 func openMarker(parent, dataDir string, node uint64) (*fileMarker, error) {
-	boot, err := bootID()
+	boot, err := BootID()
 	if err != nil {
 		return nil, err
 	}

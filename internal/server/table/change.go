@@ -23,6 +23,10 @@ type Change struct {
 	Ballot, Stamp Ballot
 	// Removed makes the change a tombstone, which has only a key and a ballot.
 	Removed bool
+	// Timed says that the state's meaning depends on its age. Age is no part of the
+	// encoding, and is set only for a state that was not proposed just now.
+	Timed bool
+	Age   Age
 
 	Head []byte
 	// Receipts and ReceiptBytes are the totals that the state holds.
@@ -40,13 +44,14 @@ const (
 	changeRemoved = 1 << iota
 	changeRestamped
 	changeHasParts
+	changeTimed
 )
 
 // Reset empties c and keeps its lists' memory.
 func (c *Change) Reset() {
 	// Field by field is quicker than assigning the whole.
 	c.Key, c.Head, c.Ballot, c.Stamp, c.Removed = nil, nil, Ballot{}, Ballot{}, false
-	c.Receipts, c.ReceiptBytes, c.Sum = 0, 0, 0
+	c.Receipts, c.ReceiptBytes, c.Sum, c.Timed, c.Age = 0, 0, 0, false, Age{}
 	if len(c.Add) > 0 {
 		clear(c.Add)
 	}
@@ -74,6 +79,9 @@ func (c *Change) flags() (flags byte) {
 	}
 	if c.Sum != 0 {
 		flags |= changeHasParts
+	}
+	if c.Timed {
+		flags |= changeTimed
 	}
 	return flags
 }
@@ -132,7 +140,7 @@ func PeekKey(r wire.Reader) []byte {
 }
 
 func (c *Change) readState(r *wire.Reader, flags byte) {
-	c.Stamp = c.Ballot
+	c.Stamp, c.Timed = c.Ballot, flags&changeTimed != 0
 	if flags&changeRestamped != 0 {
 		c.Stamp = ReadBallot(r)
 	}

@@ -36,19 +36,20 @@ const (
 	hasParts                                       // uint64: their sum; uint32: their place
 	hasStamp                                       // uint32, uint64; if not, the stamp is the ballot
 	isRemoved
-	isFresh
+	isExact
+	isTimed
 )
 
 const receiptsBytes, partsBytes, stampBytes = 8, 12, 12
 
-// When is the moment at which this node stored a state. It lives only in memory.
+// When is the moment at which this node stored a state. Only a timed state's date goes to disk.
 type When struct {
-	// Stored is on the node's monotonic clock.
+	// Stored is the date: a time, on a clock of the node's, by which the state had been proposed.
 	Stored time.Duration
 	// Served is on the clock of the time for which the slot has been served.
 	Served uint32
-	// Fresh says that the state had just been proposed.
-	Fresh bool
+	// Exact says that it had only just been.
+	Exact bool
 	// Commit is the low bits of the number of the commit that last held the record.
 	Commit uint32
 }
@@ -58,13 +59,14 @@ var le = binary.LittleEndian
 // shape says where a record's fields are.
 type shape uint32
 
-func shapeOf(c *Change, fresh bool) shape {
+func shapeOf(c *Change, exact bool) shape {
 	if len(c.Key) > MaxKey || len(c.Head) > MaxHead {
 		panic("table: a key or head is too long")
 	}
 	return shape(len(c.Key)|len(c.Head)<<keyBits) |
 		flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(c.Sum != 0, hasParts) |
-		flagIf(c.Stamp != c.Ballot && !c.Removed, hasStamp) | flagIf(c.Removed, isRemoved) | flagIf(fresh, isFresh)
+		flagIf(c.Stamp != c.Ballot && !c.Removed, hasStamp) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
+		flagIf(c.Timed, isTimed)
 }
 
 func flagIf(set bool, flag shape) shape {
@@ -126,7 +128,7 @@ func (r Record) Stamp() Ballot {
 // When returns the moment at which the state was stored.
 func (r Record) When() When {
 	f := r.fixed()
-	return When{Stored: f.stored, Served: f.served, Fresh: f.shape&isFresh != 0, Commit: f.commit}
+	return When{Stored: f.stored, Served: f.served, Exact: f.shape&isExact != 0, Commit: f.commit}
 }
 
 // SetCommit changes the Commit of the record's When.
@@ -163,7 +165,7 @@ func (r Record) partsPlace() uint32 {
 func (r Record) Describe(c *Change) {
 	c.Reset()
 	c.Key, c.Ballot, c.Stamp, c.Removed = r.Key(), r.Ballot(), r.Stamp(), !r.Live()
-	c.Head, c.Sum = r.Head(), r.sum()
+	c.Head, c.Sum, c.Timed = r.Head(), r.sum(), r.Timed()
 	c.Receipts, c.ReceiptBytes = r.receipts()
 }
 

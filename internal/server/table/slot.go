@@ -181,7 +181,7 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	t.ReceiptBytes += int64(c.ReceiptBytes)
 
 	// A record keeps its cell while it fills three quarters of it.
-	shape := shapeOf(c, when.Fresh)
+	shape := shapeOf(c, when.Exact)
 	if size := shape.size(); size <= len(held) && size >= len(held)-len(held)/4 {
 		held.fill(shape, c, partsPlace, when)
 	} else {

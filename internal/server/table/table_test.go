@@ -58,7 +58,7 @@ func (m *modelled) write(number int, removed bool) {
 			c.Add = []Part{{ballot, m.bytes(3000)}}
 		}
 	}
-	when := When{Stored: time.Duration(random.Int64()), Served: random.Uint32(), Fresh: random.IntN(2) == 0, Commit: random.Uint32()}
+	when := When{Stored: time.Duration(random.Int64()), Served: random.Uint32(), Exact: random.IntN(2) == 0, Commit: random.Uint32()}
 	m.slots[slot].Propose(&c, when)
 	m.models[slot][string(c.Key)] = &state{c, when}
 }

@@ -166,4 +166,31 @@ var mistakes = []mistake{
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
 		{"store/old.go", "case changed > s.stamp.writesUntil:", "case false:"},
 	}},
+	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
+		{"engine/link/wall.go", "&s.vote; v.held {", "&s.vote; false {"},
+	}},
+	{name: "a deadline by the slower of two clocks", story: "TestOfTwoClocksThatDisagree", edits: []edit{
+		{"register/expiry.go", "(env.Wall+env.MayLag)/1000", "env.Wall/1000"},
+	}},
+	{name: "a time of day by the faster of two clocks", story: "TestOfTwoClocksThatDisagree", edits: []edit{
+		{"register/expiry.go", "*1000 - (env.Wall - env.MayLead), deadline", "*1000 - env.Wall, deadline"},
+	}},
+	{name: "a monotonic clock that outlasts its boot", aim: "--faults=wide-power-loss", edits: []edit{
+		{"engine/persist/clock.go", "if boot == l.boot {", "if l.boot != 0 {"},
+	}},
+	{name: "a monotonic clock that ends with its process", story: "TestLocksEndOnTimeAfterAllProcessesRestart", edits: []edit{
+		{"engine/node.go", "cfg.Boot = cmp.Or(cfg.Boot, cfg.Run)", "cfg.Boot = cmp.Or(cfg.Run)"},
+	}},
+	{name: "a carried state without its date", aim: "--faults=wide-crash", edits: []edit{
+		{"engine/persist/carry.go", "&c.change, r.When())", "&c.change, table.When{})"},
+	}},
+	{name: "a rebooted member that asks for no ages", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
+		{"engine/events.go", "n.dater.Doubt(s)", ""},
+	}},
+	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
+		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},
+	}},
+	{name: "a delayed accept that passes for exact", story: "TakenDuringAPause", edits: []edit{
+		{"engine/receive.go", "in.Delay < promptWithin", "true"},
+	}},
 }

@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,8 @@ const (
 	// A commit that takes slowCommit explains why its node lags. One that takes
 	// stalledCommit outlasts any request. Both are in seconds.
 	slowCommit, stalledCommit = 0.04, 1.0
+	// wrongClock is the skew, in seconds, from which a clock is noted.
+	wrongClock = 0.5
 )
 
 // Disk is what a node says of its disk.
@@ -38,6 +41,8 @@ func (n Node) slowDisk() bool {
 	lags := n.Unreachable+n.Untrusted+n.Behind > 0
 	return !n.Disk.Full && (n.Disk.CommitSeconds >= stalledCommit || n.Disk.CommitSeconds >= slowCommit && lags)
 }
+
+func (n Node) skewed() bool { return math.Abs(n.SkewSeconds) >= wrongClock }
 
 // protocols lists the versions of the peer protocol that the nodes speak, oldest first.
 func (s Survey) protocols() []int {
@@ -91,6 +96,7 @@ func machineNotes(st *Status) problems {
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.filling() },
 		fmt.Sprintf("The data file takes over %.0f%%%% of the room that it can get on %%s.", 100*fillingShare), "Make room, or add nodes.")
 	p.aboutMemory(st.Nodes, Memory.filling, fmt.Sprintf("The memory is over %.0f%%%% full on %%s.", 100*fillingShare))
+	p.about(st.Nodes, Node.skewed, "The wall clock is wrong on %s, and the others' time is used there.", "Check NTP.")
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
 		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")
 	return p

@@ -109,6 +109,9 @@ func (n Node) trouble() string {
 	} else if n.slowDisk() {
 		faults = append(faults, fmt.Sprintf("a commit takes %.2f s", n.Disk.CommitSeconds))
 	}
+	if n.skewed() {
+		faults = append(faults, fmt.Sprintf("clock off by %+.1f s", n.SkewSeconds))
+	}
 	if len(faults) == 0 {
 		return ""
 	}

@@ -23,6 +23,8 @@ type Report struct {
 	Version  string `json:"version,omitempty"`
 	Disk     Disk   `json:"disk,omitzero"`
 	Memory   Memory `json:"memory,omitzero"`
+	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.
+	SkewSeconds float64 `json:"skewSeconds,omitempty"`
 
 	Held slotset.Set `json:"held,omitzero"`
 	// Untrusted counts the slots that the node should hold but has no vote in.

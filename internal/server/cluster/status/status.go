@@ -68,11 +68,12 @@ type Node struct {
 	Owns     int    `json:"owns"`
 	// Holds counts the slots that it says it has, or if it does not answer, that it should have.
 	Holds int `json:"holds"`
-	// Protocol, Version, Disk and Memory are its own word.
-	Protocol int    `json:"protocol,omitempty"`
-	Version  string `json:"version,omitempty"`
-	Disk     Disk   `json:"disk,omitzero"`
-	Memory   Memory `json:"memory,omitzero"`
+	// Protocol, Version, Disk, Memory and SkewSeconds are its own word.
+	Protocol    int     `json:"protocol,omitempty"`
+	Version     string  `json:"version,omitempty"`
+	Disk        Disk    `json:"disk,omitzero"`
+	Memory      Memory  `json:"memory,omitzero"`
+	SkewSeconds float64 `json:"skewSeconds,omitempty"`
 	// Member is what the owners of its slots say of it.
 	Member
 
@@ -159,7 +160,7 @@ func (s Survey) nodes() []Node {
 		line.Holds = max(line.Slots, shares[n.ID])
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
-			line.Memory = r.Memory
+			line.Memory, line.SkewSeconds = r.Memory, r.SkewSeconds
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
 		} else if s.Slow[n.ID] {

@@ -34,6 +34,13 @@ func (x *Executor) tidyBy(t *tenure, at time.Duration) {
 	t.tidyAt, x.tidier.next = min(t.tidyAt, at), min(x.tidier.next, at)
 }
 
+// TidySoon is for a slot whose states may be older than they seemed.
+func (x *Executor) TidySoon(slot uint16) {
+	if t := x.tenure(slot); t.leader != nil {
+		x.tidyBy(t, x.Clock.Now+tidyRest)
+	}
+}
+
 func (x *Executor) tickTidy() {
 	pass, known := &x.tidier, x.Node.Known()
 	if !pass.passing && x.Clock.Now < pass.next || x.Disk.Backlogged() {

@@ -61,9 +61,9 @@ func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 func stored(s *paxos.Slot, key []byte, r table.Record) register.Stored {
 	stored := register.Stored{Key: key[1:]}
 	if r.Live() {
-		then, now := r.When(), s.When(false)
+		then, now := r.When(), s.When()
 		stored.Head, stored.Parts = r.Head(), s.Registers().Parts(r)
-		stored.Age, stored.AgeExact = now.Stored-then.Stored, then.Fresh
+		stored.Age, stored.AgeExact = now.Stored-then.Stored, then.Exact
 		stored.Served = time.Duration(now.Served-then.Served) * paxos.ServedStepMillis * time.Millisecond
 	}
 	return stored
@@ -72,7 +72,8 @@ func stored(s *paxos.Slot, key []byte, r table.Record) register.Stored {
 func (x *Executor) env(s *paxos.Slot) register.Env {
 	h := s.Header()
 	return register.Env{
-		Wall: x.Clock.Wall, Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon,
+		Wall: x.Clock.Wall, MayLead: x.Clock.Wall - x.Clock.Earliest, MayLag: x.Clock.Latest - x.Clock.Wall,
+		Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon,
 		Lanes: &x.bench.lanes, ReceiptShare: x.receiptShare(), NoRoom: x.noRoom(h),
 	}
 }

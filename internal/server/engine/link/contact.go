@@ -73,6 +73,7 @@ func (s *Set) hear(l *link, f flags) {
 
 func (s *Set) regain(l *link) {
 	l.Alive, l.aliveAt = true, s.clock.Awake
+	s.vote.stale = s.vote.stale || l.neighbour
 	s.list(l)
 	s.emit(Regained, l)
 }
@@ -129,7 +130,7 @@ func (s *Set) Befriend(h *quorum.Header) {
 			continue
 		}
 		s.expect(l)
-		l.neighbour = true
+		l.neighbour, s.vote.stale = true, true
 		if !l.direct() {
 			s.dialDirect(l)
 		}

@@ -66,9 +66,9 @@ func (d *delay) write(dst []byte, clock *timing.Clock) {
 	binary.LittleEndian.PutUint32(dst[4:], echo)
 }
 
-// read takes in a frame's timestamps, and returns by how much its round trip exceeds the
-// base. A round trip counts up to longest.
-func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) (excess time.Duration) {
+// read takes in a frame's timestamps, and returns its round trip, or zero if they do not
+// tell. Toward the averages it counts up to longest.
+func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) time.Duration {
 	d.theirs, d.stamped = binary.LittleEndian.Uint32(src)-timestamp(clock), true
 	echo := binary.LittleEndian.Uint32(src[4:])
 	if echo == 0 {
@@ -85,7 +85,7 @@ func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) (ex
 	if d.base == 0 || trip < d.base {
 		d.base = trip
 	}
-	return trip - d.base
+	return trip
 }
 
 // judgePath ends a window, and tells a longer path from a queue. A queue moves, and

@@ -13,13 +13,15 @@ import (
 )
 
 // A frame is a prefix and any number of messages, each after its length; with none it is
-// a heartbeat. The prefix is a tag made of both ends' runs, a frame number, flags and timestamps.
+// a heartbeat. The prefix is a tag made of both ends' runs, a frame number, flags,
+// timestamps and the wall clock.
 const (
 	atNumber = 8
 	atFlags  = atNumber + 4
 	atStamps = atFlags + 2
+	atWall   = atStamps + stamps
 	// FramePrefix is the size of a heartbeat.
-	FramePrefix = atStamps + stamps
+	FramePrefix = atWall + wallBytes
 )
 
 // Frame is a batch of messages for one peer.
@@ -130,7 +132,10 @@ func (s *Set) openFrame(l *link, frame []byte) (Inbound, error) {
 	in := Inbound{From: l.Peer, Messages: frame[FramePrefix:], Late: l.received != 0 && int32(number-l.received) <= 0}
 	if !in.Late {
 		l.received = number
-		in.Delay = l.delay.read(frame[atStamps:], s.clock, s.limits.Delay)
+		if trip := l.delay.read(frame[atStamps:], s.clock, s.limits.Delay); trip > 0 {
+			in.Delay = trip - l.delay.base
+			s.readWall(l, frame[atWall:], trip)
+		}
 		s.hear(l, flags(binary.LittleEndian.Uint16(frame[atFlags:])))
 	}
 	return in, nil
@@ -174,6 +179,7 @@ func (s *Set) closeFrame(l *link) []byte {
 	binary.LittleEndian.PutUint32(frame[atNumber:], l.sent)
 	binary.LittleEndian.PutUint16(frame[atFlags:], uint16(s.flagsFor(l)))
 	l.delay.write(frame[atStamps:], s.clock)
+	binary.LittleEndian.PutUint64(frame[atWall:], uint64(s.clock.OwnWall))
 	return frame
 }
 

@@ -70,6 +70,7 @@ type Set struct {
 	health
 	congestion congestion
 	relaying
+	vote vote
 }
 
 // link is the state of one peer's link.
@@ -87,6 +88,7 @@ type link struct {
 	contact
 	silence silence
 	delay   delay
+	wall    wall
 	tunnel  tunnel
 	parking
 }
@@ -200,6 +202,7 @@ func (s *Set) Tick() {
 		}
 	}
 	s.surveyNeighbours()
+	s.countVotes()
 	s.listed = slices.DeleteFunc(s.listed, func(l *link) bool {
 		l.listed = l.Alive || s.needs(l) || len(l.parked) > 0
 		return !l.listed

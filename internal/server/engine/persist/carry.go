@@ -266,7 +266,7 @@ func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, fro
 	r.Describe(&c.change)
 	r.SetCommit(c.ordinal(c.number))
 	cut := c.takeParts(s, s.Registers().Parts(r), from, end-len(payload))
-	payload = s.AppendChange(payload, &c.change)
+	payload = s.AppendChange(payload, &c.change, r.When())
 	if !cut && s.Registers().Draft().For(r.Key()) {
 		payload = c.carryDraft(payload, s, table.Ballot{}, end)
 	}

@@ -46,8 +46,9 @@ type Disk struct {
 	// The mail in current awaits the commit under way, and that in next the one after it.
 	current, next heldMail
 
-	carrier carrier
-	loader  loader
+	lifetime lifetime
+	carrier  carrier
+	loader   loader
 }
 
 type heldMail struct {
@@ -106,7 +107,7 @@ func (d *Disk) NextCommit() *Commit {
 	if d.storing || len(*records) == 0 {
 		return nil
 	}
-	payload := *records
+	payload := d.lifetime.appendRecord(*records)
 	*records = d.commit.Payload[:0]
 	// A slow disk would have to grow its buffers again for each commit.
 	const largestKept = 4 << 20

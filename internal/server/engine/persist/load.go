@@ -1,9 +1,11 @@
 package persist
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -62,7 +64,7 @@ func (d *Disk) LoadHand(records []byte) error {
 			return r.Err()
 		}
 		for i := range group {
-			if err := l.node.Restore(&group[i]); err != nil {
+			if err := d.restore(&group[i]); err != nil {
 				return err
 			}
 			if group[i].Carried != 0 {
@@ -71,6 +73,14 @@ func (d *Disk) LoadHand(records []byte) error {
 		}
 	}
 	return nil
+}
+
+func (d *Disk) restore(record *paxos.Record) error {
+	if record.Note != nil {
+		return d.lifetime.read(record.Note)
+	}
+	record.MarkTimed(register.Timed)
+	return d.node.Restore(record)
 }
 
 func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
@@ -94,6 +104,7 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 // Gather takes over the slots of another Disk that has loaded all of its hand.
 func (d *Disk) Gather(other *Disk) {
 	d.node.Gather(other.node)
+	d.lifetime = cmp.Or(other.lifetime, d.lifetime)
 	if d.loader.carried == nil {
 		d.loader.carried = map[uint16]uint64{}
 	}

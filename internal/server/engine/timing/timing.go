@@ -26,8 +26,9 @@ type Clock struct {
 	// Now is the monotonic clock. Awake is the same without the node's own pauses, so that
 	// it does not blame them on its peers. Timers run on it.
 	Now, Awake time.Duration
-	// Wall is in Unix microseconds.
-	Wall int64
+	// These are in Unix microseconds. OwnWall is this machine's wall clock. The true time is
+	// between Earliest and Latest if most neighbours' clocks are right, and Wall is the best guess.
+	OwnWall, Wall, Earliest, Latest int64
 	// NextTick is when, by Awake, timers are next looked at.
 	NextTick time.Duration
 
@@ -42,7 +43,8 @@ func (c *Clock) Advance(mono time.Duration, wall time.Time) {
 	} else {
 		c.started, c.startedAt = true, mono
 	}
-	c.Now, c.Wall = mono, wall.UnixMicro()
+	c.Now, c.OwnWall = mono, wall.UnixMicro()
+	c.Wall, c.Earliest, c.Latest = c.OwnWall, c.OwnWall, c.OwnWall
 }
 
 // Uptime is the time since the first Advance, pauses included.

@@ -89,11 +89,20 @@ type Page struct {
 	Left delta.IDSpan
 }
 
-func (m *Page) Append(dst []byte) []byte { return m.Left.Append(m.State.Append(dst)) }
+func (m *Page) Append(dst []byte) []byte {
+	dst = m.Left.Append(m.State.Append(dst))
+	if m.State.Timed {
+		dst = m.State.Age.Append(dst)
+	}
+	return dst
+}
 
 func (m *Page) Read(r *wire.Reader) {
 	m.State.read(r)
 	m.Left = delta.ReadIDSpan(r)
+	if m.State.Timed {
+		m.State.Age = table.ReadAge(r)
+	}
 }
 
 // Repair is an accept of a state that a member has missed.

@@ -51,6 +51,8 @@ const (
 
 	KindRelay
 	KindRelayed
+
+	KindAges
 	kindCount
 )
 
@@ -105,7 +107,7 @@ func NewDecoder() *Decoder {
 		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
-		new(Relay), new(Relayed),
+		new(Relay), new(Relayed), new(Ages),
 	} {
 		d.bodies[body.Kind()] = body
 	}

@@ -1,0 +1,100 @@
+package link
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file compares wall clocks. Every frame has its sender's, and a node goes by the
+// time that most of its neighbours keep. docs/time.md has the rules.
+
+const wallBytes = 8
+
+// wall bounds a peer's wall clock, in microseconds, as an offset from the monotonic clock here.
+type wall struct {
+	low, high int64
+	known     bool
+}
+
+// readWall takes a reading that is at most one round trip old. It narrows the bounds, or
+// replaces them if the clock has left them.
+func (s *Set) readWall(l *link, src []byte, trip time.Duration) {
+	low := int64(binary.LittleEndian.Uint64(src)) - s.clock.Now.Microseconds()
+	high := low + trip.Microseconds()
+	if w := &l.wall; w.known && low <= w.high && w.low <= high {
+		w.low, w.high = max(w.low, low), min(w.high, high)
+		return
+	}
+	s.vote.stale = s.vote.stale || !l.wall.known
+	l.wall = wall{low, high, true}
+}
+
+// vote is the neighbours' part in the agreed time.
+type vote struct {
+	// Whatever this node's clock says, the time that a majority has reached is within
+	// reached, and the time that a majority has not passed is within unpassed.
+	reached, unpassed span
+	// held says that some neighbour has had a part.
+	held bool
+	// stale asks for a count before the next tick.
+	stale       bool
+	lows, highs []int64
+}
+
+// span is of offsets from the monotonic clock.
+type span struct{ from, to int64 }
+
+func (s span) clamp(offset int64) int64 { return min(max(offset, s.from), s.to) }
+
+// countVotes asks for all the clocks that are heard, if they are no majority. If none is,
+// the last count stands.
+func (s *Set) countVotes() {
+	v, voters := &s.vote, 1
+	v.lows, v.highs, v.stale = v.lows[:0], v.highs[:0], false
+	for _, l := range s.listed {
+		if l.neighbour && !l.Lost {
+			voters++
+			if l.Alive && l.wall.known {
+				v.lows, v.highs = append(v.lows, l.wall.low), append(v.highs, l.wall.high)
+			}
+		}
+	}
+	heard := len(v.lows)
+	if heard == 0 {
+		v.held = v.held && voters > 1
+		return
+	}
+	// With the ends added, the own clock can take any place in the order.
+	v.lows, v.highs = append(v.lows, math.MinInt64, math.MaxInt64), append(v.highs, math.MinInt64, math.MaxInt64)
+	slices.Sort(v.lows)
+	slices.Sort(v.highs)
+	needed := min(voters/2, heard) + 1
+	v.reached = span{v.lows[heard+1-needed], v.lows[heard+2-needed]}
+	v.unpassed = span{v.highs[needed-1], v.highs[needed]}
+	v.held = true
+}
+
+// AgreeOnTime must follow each advance of the clock. It sets the bounds on the time of day.
+func (s *Set) AgreeOnTime() {
+	if s.vote.stale {
+		s.countVotes()
+	}
+	if c, v := s.clock, &s.vote; v.held {
+		mono := c.Now.Microseconds()
+		c.Earliest, c.Latest = mono+v.reached.clamp(c.OwnWall-mono), mono+v.unpassed.clamp(c.OwnWall-mono)
+		c.Wall = min(max(c.OwnWall, c.Earliest), c.Latest)
+	}
+}
+
+// Past returns a time of day that has surely come, even if this node's clock is ahead.
+// A node without neighbours asks for the given peer's word as well.
+func (s *Set) Past(p *quorum.Peer) int64 {
+	if w := &s.of(p).wall; !s.vote.held && w.known {
+		return min(s.clock.Earliest, s.clock.Now.Microseconds()+w.low)
+	}
+	return s.clock.Earliest
+}

@@ -1,0 +1,70 @@
+package paxos
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file copies the dates of timed states into records and back. No rule looks at them.
+
+// date is a table.When as it is stored. An exact one names the boot in which it was
+// written, since the caller's clock loses time between boots.
+type date struct {
+	millis  int64
+	exactIn uint32
+}
+
+func (n *Node) appendDate(dst []byte, when table.When) []byte {
+	dst = binary.AppendVarint(dst, when.Stored.Milliseconds()+1) // never earlier than it was
+	if when.Exact {
+		return binary.AppendUvarint(dst, uint64(n.Boot))
+	}
+	return append(dst, 0)
+}
+
+// appendDateOf ends the record of a change.
+func (n *Node) appendDateOf(dst []byte, c *table.Change, when table.When) []byte {
+	if !c.Timed {
+		return dst
+	}
+	return n.appendDate(dst, when)
+}
+
+func readDate(r *wire.Reader) date { return date{r.Varint(), r.Uint32()} }
+
+func (n *Node) restoreDate(d date) table.When {
+	return table.When{Stored: time.Duration(d.millis) * time.Millisecond, Exact: d.exactIn != 0 && d.exactIn == n.Boot}
+}
+
+// dateOf returns the date for a state that has come from a peer.
+func (s *Slot) dateOf(c *table.Change, fresh bool) table.When {
+	if fresh {
+		return s.When()
+	}
+	return s.When().Before(c.Age)
+}
+
+// noteDate follows the storing of a state.
+func (s *Slot) noteDate(c *table.Change, when table.When) {
+	if c.Timed && !when.Exact && !s.undated {
+		s.undated = true
+		s.emit(Event{Kind: Undated})
+	}
+}
+
+// ClearUndated lets the event Undated come again.
+func (s *Slot) ClearUndated() { s.undated = false }
+
+// Backdate takes a peer's word for the age of a record that is held, and stores what that adds.
+func (s *Slot) Backdate(r table.Record, age table.Age) {
+	if r.Backdate(s.When().Before(age)) {
+		record := r.Stamp().Append(wire.AppendBytes(s.beginRecord(recordDate), r.Key()))
+		s.node.Output.Records = s.node.appendDate(record, r.When())
+	}
+}
+
+// AppendNote appends a record that is the caller's own, and belongs to no slot.
+func AppendNote(dst, note []byte) []byte { return wire.AppendBytes(append(dst, recordNote, 0), note) }
