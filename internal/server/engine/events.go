@@ -17,6 +17,9 @@ func (n *Node) settle() {
 		}
 		links.Events = links.Events[:0]
 		for i := 0; i < len(out.Events); i++ {
+			if i%groupSize == 0 && out.Events[i].Kind == paxos.Advanced {
+				n.executor.PrefetchReplies(out.Events[i:min(i+groupSize, len(out.Events))])
+			}
 			event := out.Events[i]
 			n.onEvent(&event)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -48,6 +49,13 @@ func (n *Node) Submit(r *Request) {
 func (n *Node) SubmitAll(requests []*Request) {
 	for len(requests) > 0 {
 		group := requests[:min(len(requests), groupSize)]
+		for _, next := range requests[len(group):min(len(requests), 2*groupSize)] {
+			prefetch.Value(next)
+		}
+		for _, r := range group {
+			prefetch.Slice(r.Key)
+			prefetch.Slice(r.Op)
+		}
 		for i, r := range group {
 			n.inbox.hashes[i] = table.HashOf(r.Key)
 			n.router.Prefetch(r.Slot % Slots)
@@ -82,9 +90,7 @@ func (n *Node) prefetch() {
 	if len(in.targets) > 1 {
 		n.paxos.Table.Warm(in.targets)
 		for _, s := range in.running {
-			if l := s.Leader(); l != nil {
-				l.Prefetch()
-			}
+			s.Leader().Prefetch()
 		}
 	}
 	in.targets, in.running = in.targets[:0], in.running[:0]
@@ -153,8 +159,8 @@ func (n *Node) readGroup(frame *wire.Reader) []message {
 		if key := msg.PeekKey(m.Kind, m.body); key != nil {
 			n.inbox.hashes[count] = table.HashOf(key)
 			n.expect(m.Slot, n.inbox.hashes[count], m.Kind == msg.KindForward)
-		} else if s := n.paxos.Slot(m.Slot); s != nil {
-			s.Prefetch()
+		} else {
+			n.paxos.Slot(m.Slot).Prefetch()
 		}
 	}
 	n.prefetch()

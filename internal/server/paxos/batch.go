@@ -57,7 +57,7 @@ func (q *questions) next(answer *msg.BatchAnswer) (yes question, found bool) {
 			continue
 		}
 		if len(answer.Except) > 0 {
-			if _, excepted := slices.BinarySearch(answer.Except, asked.leader.slot.id); excepted {
+			if _, excepted := slices.BinarySearch(answer.Except, asked.leader.id); excepted {
 				continue
 			}
 		}

@@ -282,7 +282,7 @@ func (s *Slot) sendResign(to *quorum.Peer, epoch uint32, successor *quorum.Peer)
 func (c *candidate) win() {
 	s := c.slot
 	s.assert(s.hard.promise == c.epoch, "a candidate holds its own promise")
-	l := &Leader{tenure: tenure{slot: s, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
+	l := &Leader{tenure: tenure{slot: s, out: &s.node.Output, id: s.id, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
 	s.leader, s.candidate = l, nil
 	s.node.Stats.OwnedSlots++
 	l.matchFollowers()

@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"unsafe"
+
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -18,6 +20,9 @@ type Leader struct {
 // tenure is the part of a Leader that every write needs.
 type tenure struct {
 	slot *Slot
+	// out and id are the slot's, so that an answer need not touch that.
+	out *Output
+	id  uint16
 	// seq is the last that was used. Up to chosen, a
 	// trusted majority has stored every state.
 	seq, chosen uint64
@@ -88,8 +93,8 @@ func (l *Leader) Settled() bool { return l.chosen == l.seq && l.confirmed == l.a
 // Rest has Busy reported again when the leader next awaits a majority.
 func (l *Leader) Rest() { l.busy = false }
 
-// Prefetch starts to load what a proposal or an answer will need.
-func (l *Leader) Prefetch() { prefetch.Value(&l.tenure) }
+// Prefetch starts to load what a proposal or an answer will need. The leader may be nil.
+func (l *Leader) Prefetch() { prefetch.Value((*tenure)(unsafe.Pointer(l))) }
 
 func (l *Leader) ballot() table.Ballot { return table.Ballot{Epoch: l.epoch, Seq: l.seq} }
 
@@ -100,7 +105,7 @@ func (l *Leader) NextID() table.Ballot {
 }
 
 func (l *Leader) emit(kind EventKind, p *quorum.Peer, why Reason) {
-	l.slot.emit(Event{Kind: kind, Peer: p, Reason: why, Epoch: l.epoch, Leader: l})
+	l.out.Events = append(l.out.Events, Event{Kind: kind, Slot: l.slot, SlotID: l.id, Peer: p, Reason: why, Epoch: l.epoch, Leader: l})
 }
 
 func (l *Leader) beBusy() {
@@ -268,7 +273,9 @@ func (l *Leader) member(f *follower) *quorum.Member {
 }
 
 func (l *Leader) choose(seq uint64) {
-	l.slot.assert(seq <= l.seq, "only what was proposed is chosen")
+	if seq > l.seq {
+		l.slot.broken("only what was proposed is chosen")
+	}
 	l.chosen = seq
 	if seq > l.askedAt {
 		l.confirmed = l.asked // That accept was sent after the last confirm, and says as much.

@@ -47,6 +47,7 @@ func (o *Output) encode(slot uint16, epoch uint32, body msg.Body) []byte {
 type Event struct {
 	Kind   EventKind
 	Reason Reason
+	SlotID uint16
 	Epoch  uint32
 	Slot   *Slot
 	Peer   *quorum.Peer

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"fmt"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -17,17 +18,15 @@ var headerKey = []byte{HeaderSpace}
 // ServedStepMillis is the unit of table.When.Served.
 const ServedStepMillis = 100
 
-// Slot is this node's share of one slot. The fields that every accept needs come first.
+// Slot is this node's share of one slot. Every accept needs the start of its first three
+// fields, each of which begins a cache line.
 type Slot struct {
-	progress
-	hard      hardState
 	registers table.Slot
+	_         [128 - unsafe.Sizeof(table.Slot{})]byte
+	progress
+	hard hardState
 
-	// header is parsed from its register. It has no members if there is none.
-	header quorum.Header
-	// At most one of leader and candidate is set.
-	leader    *Leader
-	candidate *candidate
+	roles
 	// highestPromise is the highest that any acceptor has been seen to hold.
 	highestPromise uint32
 	leeway         leeway
@@ -37,6 +36,15 @@ type Slot struct {
 	undated bool
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
+}
+
+// roles says what this node is in a slot, beside an acceptor.
+type roles struct {
+	// header is parsed from its register. It has no members if there is none.
+	header quorum.Header
+	// At most one of leader and candidate is set.
+	leader    *Leader
+	candidate *candidate
 }
 
 // progress is what an acceptor knows of a slot only in memory.
@@ -131,14 +139,16 @@ func (s *Slot) When() table.When {
 
 // Prefetch starts to load what an accept will need, so that the cache misses of many slots overlap.
 func (s *Slot) Prefetch() {
-	prefetch.Value(&s.progress)
-	prefetch.Line(&s.hard.droppedAt.Seq)
+	if s != nil { // Without this test the compiler would make its own, by a load that waits.
+		prefetch.Value((*[2 * unsafe.Sizeof(progress{})]byte)(unsafe.Pointer(&s.progress)))
+	}
 }
 
 // PrefetchRoles starts to load what an operation will need beside that.
 func (s *Slot) PrefetchRoles() {
-	prefetch.Value(&s.header)
-	prefetch.Line(&s.leader)
+	if s != nil {
+		prefetch.Value(&s.roles)
+	}
 }
 
 func (s *Slot) servedMillis() int64 {
@@ -175,7 +185,7 @@ func (s *Slot) setHeader(h quorum.Header) {
 }
 
 func (s *Slot) emit(e Event) {
-	e.Slot = s
+	e.Slot, e.SlotID = s, s.id
 	s.node.Output.Events = append(s.node.Output.Events, e)
 }
 

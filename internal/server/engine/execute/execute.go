@@ -97,7 +97,7 @@ func (x *Executor) serving(slot uint16, epoch uint32) *tenure {
 
 // Handle acts on an event of a tenure.
 func (x *Executor) Handle(e *paxos.Event) {
-	t := x.tenure(e.Slot.ID())
+	t := x.tenure(e.SlotID)
 	if e.Kind == paxos.Serving {
 		*t = tenure{leader: e.Leader, tidyAt: timing.Never}
 		x.tidyBy(t, x.Clock.Now+tidyRest)
@@ -130,6 +130,22 @@ func (x *Executor) Operations(slot uint16) uint64 { return x.tenure(slot).operat
 
 // Prefetch starts to load what an operation in the slot will need.
 func (x *Executor) Prefetch(slot uint16) { prefetch.Value(x.tenure(slot)) }
+
+// PrefetchReplies starts to load what these events' replies will need, a step at a time.
+func (x *Executor) PrefetchReplies(events []paxos.Event) {
+	for i := range events {
+		x.Prefetch(events[i].SlotID)
+		x.Router.Prefetch(events[i].SlotID)
+	}
+	for i := range events {
+		prefetch.Value(x.tenure(events[i].SlotID).first)
+	}
+	for i := range events {
+		if r := x.tenure(events[i].SlotID).first; r != nil && len(r.waiters) > 0 {
+			x.Router.PrefetchRequest(r.waiters[0].Origin)
+		}
+	}
+}
 
 // Execute runs an operation, if this node serves the epoch that it is meant for.
 func (x *Executor) Execute(o *forward.Operation) {

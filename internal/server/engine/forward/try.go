@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -60,6 +61,13 @@ func (r *Router) OnForward(in *link.Inbound, e msg.Envelope, m *msg.Forward, has
 		r.Executor.Execute(&r.operation)
 	}
 	return nil
+}
+
+// PrefetchRequest starts to load the request that a reply is for, if it is one of this node's.
+func (r *Router) PrefetchRequest(to Origin) {
+	if to.Peer == r.Links.Self() {
+		prefetch.Value(r.sent[placeOf(to.Ticket)])
+	}
 }
 
 // Awaited reports whether a reply could still reach its origin.

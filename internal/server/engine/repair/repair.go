@@ -90,7 +90,7 @@ func New(links *link.Set, clock *timing.Clock, limits *limit.Limits) *Scheduler 
 func (r *Scheduler) Handle(e *paxos.Event) {
 	l := e.Leader
 	if e.Kind == paxos.Deposed {
-		r.endJobs(e.Slot.ID(), func(j *job) bool { return j.leader == l })
+		r.endJobs(e.SlotID, func(j *job) bool { return j.leader == l })
 	}
 	if l.Ended() {
 		return
