@@ -63,6 +63,14 @@ func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
 	return append(id.append(dst), Command(encoded)...)
 }
 
+// AckingLane returns the lane of an encoded operation's id, if that has Acks.
+func AckingLane(encoded []byte) (lane uint64, acks bool) {
+	if len(encoded) < idSize || encoded[0] != acksMark {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(encoded[1:]), true
+}
+
 func appendNumber(dst []byte, field byte, n int64) []byte {
 	if n == 0 {
 		return dst

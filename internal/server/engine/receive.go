@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/prefetch"
@@ -27,10 +28,17 @@ const promptWithin = 250 * time.Millisecond
 type inbox struct {
 	decoder  *msg.Decoder
 	messages [groupSize]message
-	hashes   [groupSize]table.Hash
-	targets  []table.Target
-	// running are the slots in which an operation may be about to run.
-	running []*paxos.Slot
+	uses     [groupSize]use
+	targets  [groupSize]table.Target
+	sorted   []*Request
+}
+
+// use is what one input of a group concerns.
+type use struct {
+	hash table.Hash
+	slot uint16
+	// keyed says that it has a key, with that hash, and runs that it may be an operation to run here.
+	keyed, runs bool
 }
 
 // message is one whose envelope has been read.
@@ -47,6 +55,10 @@ func (n *Node) Submit(r *Request) {
 
 // SubmitAll is Submit for each request in turn, but faster.
 func (n *Node) SubmitAll(requests []*Request) {
+	if len(requests) > groupSize {
+		requests = n.inbox.bySlot(requests)
+		defer clear(requests)
+	}
 	for len(requests) > 0 {
 		group := requests[:min(len(requests), groupSize)]
 		for _, next := range requests[len(group):min(len(requests), 2*groupSize)] {
@@ -57,43 +69,74 @@ func (n *Node) SubmitAll(requests []*Request) {
 			prefetch.Slice(r.Op)
 		}
 		for i, r := range group {
-			n.inbox.hashes[i] = table.HashOf(r.Key)
+			n.inbox.uses[i] = use{hash: table.HashOf(r.Key), slot: r.Slot, keyed: true, runs: true}
 			n.router.Prefetch(r.Slot % Slots)
-			n.expect(r.Slot, n.inbox.hashes[i], true)
+			n.executor.PrefetchOp(r.Op)
 		}
-		n.prefetch()
+		n.prefetch(n.inbox.uses[:len(group)])
 		for i, r := range group {
-			n.router.Submit(r, n.inbox.hashes[i])
+			n.router.Submit(r, n.inbox.uses[i].hash)
 		}
 		n.settle()
 		requests = requests[len(group):]
 	}
 }
 
-// expect notes that the group concerns a register, and whether an operation on it may run here.
-func (n *Node) expect(slot uint16, hash table.Hash, runs bool) {
-	s := n.paxos.Slot(slot)
-	if s == nil {
-		return
+// bySlot sorts requests roughly by slot, and keeps each slot's in order. Their accepts and
+// answers then follow that order too, so every node walks its slots' memory from one end
+// to the other, which is far cheaper than to jump about in it.
+func (in *inbox) bySlot(requests []*Request) []*Request {
+	const slotsInRun = 16
+	var starts [Slots/slotsInRun + 1]int32
+	for i, r := range requests {
+		if ahead := i + 8; ahead < len(requests) {
+			prefetch.Line(requests[ahead])
+		}
+		starts[r.Slot%Slots/slotsInRun+1]++
 	}
-	s.Prefetch()
-	n.inbox.targets = append(n.inbox.targets, table.Target{Slot: s.Registers(), Hash: hash})
-	if runs {
-		s.PrefetchRoles()
-		n.executor.Prefetch(slot)
-		n.inbox.running = append(n.inbox.running, s)
+	for run := 1; run < len(starts); run++ {
+		starts[run] += starts[run-1]
 	}
+	in.sorted = slices.Grow(in.sorted[:0], len(requests))[:len(requests)]
+	for _, r := range requests {
+		start := &starts[r.Slot%Slots/slotsInRun]
+		in.sorted[*start] = r
+		*start++
+	}
+	return in.sorted
 }
 
-func (n *Node) prefetch() {
-	in := &n.inbox
-	if len(in.targets) > 1 {
-		n.paxos.Table.Warm(in.targets)
-		for _, s := range in.running {
-			s.Leader().Prefetch()
+// prefetch starts to load what a group will need. Each loop takes one step for all of
+// it, and its loads do not depend on each other.
+func (n *Node) prefetch(uses []use) {
+	if len(uses) < 2 {
+		return
+	}
+	var slots [groupSize]*paxos.Slot
+	for i := range uses {
+		slots[i] = n.paxos.Slot(uses[i].slot)
+	}
+	targets := n.inbox.targets[:0]
+	for i, u := range uses {
+		s := slots[i]
+		if s == nil {
+			continue
+		}
+		s.Prefetch()
+		if u.keyed {
+			targets = append(targets, table.Target{Slot: s.Registers(), Hash: u.hash})
+		}
+		if u.runs {
+			s.PrefetchRoles()
+			n.executor.Prefetch(u.slot)
 		}
 	}
-	in.targets, in.running = in.targets[:0], in.running[:0]
+	n.paxos.Table.Warm(targets)
+	for i, u := range uses {
+		if u.runs {
+			slots[i].Leader().Prefetch()
+		}
+	}
 }
 
 // Receive handles a frame from a peer, and keeps no reference to it. After an
@@ -136,7 +179,7 @@ func (n *Node) receive(in *link.Inbound) error {
 		}
 		for i := range group {
 			m := &group[i]
-			if err := n.handle(in, m, n.inbox.hashes[i]); err != nil {
+			if err := n.handle(in, m, n.inbox.uses[i].hash); err != nil {
 				return fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
 			}
 			if n.unsettled() {
@@ -156,14 +199,13 @@ func (n *Node) readGroup(frame *wire.Reader) []message {
 		if m.body.Err() != nil {
 			frame.Fail()
 		}
+		u := &n.inbox.uses[count]
+		*u = use{slot: m.Slot, runs: m.Kind == msg.KindForward}
 		if key := msg.PeekKey(m.Kind, m.body); key != nil {
-			n.inbox.hashes[count] = table.HashOf(key)
-			n.expect(m.Slot, n.inbox.hashes[count], m.Kind == msg.KindForward)
-		} else {
-			n.paxos.Slot(m.Slot).Prefetch()
+			u.hash, u.keyed = table.HashOf(key), true
 		}
 	}
-	n.prefetch()
+	n.prefetch(n.inbox.uses[:count])
 	return n.inbox.messages[:count]
 }
 

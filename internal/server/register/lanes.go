@@ -1,6 +1,11 @@
 package register
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/prefetch"
+)
 
 // Lanes holds the latest time that an owner has seen in each lane whose ids have
 // Acks. Every earlier id of that lane is acknowledged. Nothing of it is stored or
@@ -41,6 +46,13 @@ type laneEntry struct {
 func (t *Lanes) bucket(lane uint64) *laneBucket {
 	i, _ := bits.Mul64(spread(lane), uint64(len(t.buckets)))
 	return &t.buckets[i]
+}
+
+// Prefetch starts to load the entry for an encoded operation's lane, if it has one.
+func (t *Lanes) Prefetch(encoded []byte) {
+	if lane, acks := op.AckingLane(encoded); acks && len(t.buckets) > 0 {
+		prefetch.Value(t.bucket(lane))
+	}
 }
 
 // find returns nil for a lane that is not there.

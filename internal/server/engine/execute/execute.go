@@ -131,6 +131,9 @@ func (x *Executor) Operations(slot uint16) uint64 { return x.tenure(slot).operat
 // Prefetch starts to load what an operation in the slot will need.
 func (x *Executor) Prefetch(slot uint16) { prefetch.Value(x.tenure(slot)) }
 
+// PrefetchOp starts to load what an operation will need beside its register.
+func (x *Executor) PrefetchOp(encoded []byte) { x.bench.lanes.Prefetch(encoded) }
+
 // PrefetchReplies starts to load what these events' replies will need, a step at a time.
 func (x *Executor) PrefetchReplies(events []paxos.Event) {
 	for i := range events {

@@ -67,6 +67,9 @@ type Router struct {
 	vacant  []int
 	tries   uint64
 	despair map[uint16]despair
+	// troubled says that some route has more to do than to await a neighbour's answers.
+	troubled bool
+	nextTick time.Duration
 
 	// These are scratch space.
 	operation Operation
@@ -204,6 +207,7 @@ func (r *Router) complete(req *Request, status Status) {
 }
 
 func (r *Router) stir(rt *route) {
+	r.troubled = r.troubled || rt.unsent != nil || rt.first != nil && !rt.clear()
 	if !rt.stirred && (rt.unsent != nil || rt.stranded()) {
 		rt.stirred, r.stirred = true, append(r.stirred, rt)
 	}
@@ -272,7 +276,13 @@ func (r *Router) tooLargeFor(owner *quorum.Peer, req *Request) bool {
 }
 
 // Tick ends the requests whose time is up, and keeps in touch with the owners of the rest.
+// Under load thousands of routes have requests, so it looks at them only at idle ticks
+// unless one of them needs more.
 func (r *Router) Tick() {
+	if !r.troubled && r.Clock.Awake < r.nextTick {
+		return
+	}
+	r.troubled, r.nextTick = false, r.Clock.Awake+timing.IdleTick
 	r.waiting = slices.DeleteFunc(r.waiting, func(rt *route) bool {
 		if rt.first != nil {
 			r.tickRoute(rt)
@@ -289,9 +299,17 @@ func (r *Router) tickRoute(rt *route) {
 	case rt.epoch != rt.sentEpoch && r.Clock.Awake-rt.learnedAt >= r.Links.Slowed(lastAnswersWithin):
 		r.recall(rt)
 	default:
-		r.Links.NeedFor(rt.sentTo, briefInterest)
+		r.keepInTouch(rt.sentTo)
 	}
 	r.stir(rt)
+}
+
+// keepInTouch keeps the link to an owner from which answers are awaited.
+func (r *Router) keepInTouch(owner *quorum.Peer) {
+	if !r.Links.Neighbour(owner) {
+		r.Links.NeedFor(owner, briefInterest)
+		r.troubled = true
+	}
 }
 
 // expire fails the requests whose time is up, or all of them.

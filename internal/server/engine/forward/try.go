@@ -37,7 +37,7 @@ func (r *Router) send(rt *route, req *Request) {
 		r.Executor.Execute(o)
 		return
 	}
-	r.Links.NeedFor(rt.owner, briefInterest)
+	r.keepInTouch(rt.owner)
 	r.forward = msg.Forward{
 		Key: req.Key, Op: req.Op, Ticket: t.ticket, RequestKind: byte(req.Kind), ResentBy: resentBy,
 		Micros: uint32(max(t.deadline-r.Clock.Now, 0).Microseconds()),

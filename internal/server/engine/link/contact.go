@@ -149,6 +149,9 @@ func (s *Set) SetNeighbours(headers func(yield func(*quorum.Header) bool)) {
 	}
 }
 
+// Neighbour reports whether this node shares slots with a peer.
+func (s *Set) Neighbour(p *quorum.Peer) bool { return s.of(p).neighbour }
+
 // Neighbours returns the nodes with which this one shares slots.
 func (s *Set) Neighbours() (ids []quorum.NodeID) {
 	for _, l := range s.listed {

@@ -27,7 +27,10 @@ func (r *Scheduler) noteProgress(l *paxos.Leader) {
 
 func (r *Scheduler) tickTenures() {
 	kept := r.busy[:0]
-	for _, t := range r.busy {
+	for i, t := range r.busy {
+		if ahead := i + 8; ahead < len(r.busy) {
+			r.busy[ahead].leader.Prefetch()
+		}
 		if t.leader.Ended() || t.leader.Settled() {
 			t.leader.Rest()
 			continue
@@ -53,7 +56,7 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 	switch waited := r.clock.Awake - t.progressAt; {
 	case waited >= r.links.Slowed(timing.GiveUpAfter):
 		l.StepDown()
-	case waited >= recallAfter:
+	case waited >= recallAfter && len(r.timed) > 0:
 		r.recallSpared(l)
 	}
 }
