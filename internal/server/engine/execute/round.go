@@ -3,6 +3,7 @@ package execute
 import (
 	"unsafe"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -51,6 +52,7 @@ func (rs *rounds) take() *round {
 	}
 	rs.free, r.next = r.next, nil
 	rs.spareBytes -= r.capacity()
+	prefetch.Value(rs.free)
 	return r
 }
 
