@@ -32,11 +32,11 @@ func (w *world) readAll() {
 }
 
 // insist demands the outcome of an operation from a whole cluster. The first try
-// may still meet a link that is about to be reset.
+// at a node may still meet a link that is about to be reset, so the second goes to the same.
 func (w *world) insist(o *operation, resolve bool) history.Answer {
-	c := &client{world: w}
+	c, node := &client{world: w}, pick(w.rng, w.running()...)
 	for range 2 {
-		c.connect(pick(w.rng, w.running()...))
+		c.connect(node)
 		a := c.send(o, resolve)
 		if w.awaitAnswers(); o.settled {
 			return a.record.Answer
