@@ -136,6 +136,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.peers.Start()
 	parts.Go(func() error { return n.clearOld(alive) })
 	parts.Go(func() error { n.watchMemory(alive); return nil })
+	parts.Go(func() error { n.logTakeovers(alive); return nil })
 	parts.Go(func() error { return ignore(committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })

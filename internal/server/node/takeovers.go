@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+// logTakeovers says once a second which slots this node has taken over, and why. A line
+// for each would be thousands.
+func (n *Node) logTakeovers(ctx context.Context) {
+	for wait.For(ctx, time.Second) {
+		var takeovers []engine.Takeover
+		n.driver.Do(func(core *engine.Node) { takeovers = core.TakeTakeovers() })
+		for _, t := range takeovers {
+			n.config.Cluster.Log.Info("took slots over", "slots", t.Slots, "from", n.nameOf(t.Former), "why", t.Reason)
+		}
+	}
+}
+
+func (n *Node) nameOf(id engine.NodeID) string {
+	if id == 0 {
+		return "none"
+	}
+	if known := n.data.identity.Record().Map; known != nil {
+		for _, node := range known.Nodes {
+			if node.ID == id {
+				return node.Name
+			}
+		}
+	}
+	return fmt.Sprintf("%016x", uint64(id))
+}
