@@ -198,3 +198,40 @@ func TestASlotCanBeEmptiedTwice(t *testing.T) {
 		}
 	})
 }
+
+// A node trusts itself at once in a takeover without a trusted majority. If no other
+// hears of that header, the node is left with a grant above its naming in the next.
+func TestAGrantFromAFailedTakeoverDoesNotBlockTrust(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		x := w.owner().machine
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == x })
+		// The header names x's incarnation, but x never gets the grant.
+		x.powerOff()
+		w.runFor(time.Second)
+		x.boot()
+		named := func() (yes bool) {
+			w.owner().core.Report(func(r *engine.SlotReport) {
+				yes = slices.ContainsFunc(r.Members, func(m engine.MemberReport) bool { return m.Incarnation == x.process.store.Incarnation() })
+			})
+			return yes
+		}
+		w.runWhile(time.Second, func() bool { return !named() })
+		w.runFor(oneWay + oneWay/2)
+		for _, m := range others {
+			m.powerOff()
+		}
+		for _, m := range others {
+			m.boot()
+		}
+		w.runWhile(10*time.Second, func() bool { return !x.process.seen[0].trusted })
+		for _, m := range others {
+			w.block(x, m)
+			w.block(m, x)
+			m.kill(false)
+			m.boot()
+		}
+		w.runFor(time.Second)
+		others[0].orderResume()
+		w.runFor(3 * time.Second)
+	})
+}

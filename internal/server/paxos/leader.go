@@ -56,7 +56,10 @@ type follower struct {
 	granted bool
 	// rejects says that it has promised a higher epoch.
 	rejects bool
-	catchUp *catchUp
+	// outranks says that it holds a grant above its naming, from a header that was never
+	// chosen. It would refuse the lower one, so it must be named again.
+	outranks bool
+	catchUp  *catchUp
 }
 
 type leaving byte
@@ -254,6 +257,7 @@ func (l *Leader) onAccepted(f *follower, m *msg.Accepted) {
 	}
 	wasTrusted := f.trusted
 	f.stored, f.trusted, f.rejects = max(f.stored, m.Through), l.member(f).Trusts(m.Grant), false
+	f.outranks = l.member(f).Named.Less(m.Grant)
 	l.reconfiguring = l.reconfiguring || !f.trusted || l.target != nil
 	l.noteSwept(f, m.Through)
 	if f.trusted && !wasTrusted && l.confirmed < l.asked {

@@ -65,7 +65,7 @@ func (l *Leader) proposeHeader(h quorum.Header) {
 		if m.Named.Epoch == 0 && m.Incarnation != 0 {
 			m.Named = table.Ballot{Epoch: l.epoch, Seq: l.seq + 1}
 			if f := l.follower(m.Peer); f != nil {
-				f.trusted, f.granted = false, false
+				f.trusted, f.granted, f.outranks = false, false, false
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (l *Leader) grantTrust() {
 func (l *Leader) nameIncarnations() (proposed bool) {
 	var h quorum.Header
 	for i, m := range l.slot.header.Members {
-		if m.Peer.Alive && !m.Present() && l.followers[i].state >= Syncing {
+		if f := &l.followers[i]; m.Peer.Alive && (!m.Present() || f.outranks) && f.state >= Syncing {
 			if h.Members == nil {
 				h = l.slot.header.Clone()
 			}
