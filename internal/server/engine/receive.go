@@ -2,7 +2,6 @@ package engine
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/prefetch"
@@ -30,7 +29,6 @@ type inbox struct {
 	messages [groupSize]message
 	uses     [groupSize]use
 	targets  [groupSize]table.Target
-	sorted   []*Request
 }
 
 // use is what one input of a group concerns.
@@ -55,10 +53,6 @@ func (n *Node) Submit(r *Request) {
 
 // SubmitAll is Submit for each request in turn, but faster.
 func (n *Node) SubmitAll(requests []*Request) {
-	if len(requests) > groupSize {
-		requests = n.inbox.bySlot(requests)
-		defer clear(requests)
-	}
 	for len(requests) > 0 {
 		group := requests[:min(len(requests), groupSize)]
 		for _, next := range requests[len(group):min(len(requests), 2*groupSize)] {
@@ -80,30 +74,6 @@ func (n *Node) SubmitAll(requests []*Request) {
 		n.settle()
 		requests = requests[len(group):]
 	}
-}
-
-// bySlot sorts requests roughly by slot, and keeps each slot's in order. Their accepts and
-// answers then follow that order too, so every node walks its slots' memory from one end
-// to the other, which is far cheaper than to jump about in it.
-func (in *inbox) bySlot(requests []*Request) []*Request {
-	const slotsInRun = 16
-	var starts [Slots/slotsInRun + 1]int32
-	for i, r := range requests {
-		if ahead := i + 8; ahead < len(requests) {
-			prefetch.Line(requests[ahead])
-		}
-		starts[r.Slot%Slots/slotsInRun+1]++
-	}
-	for run := 1; run < len(starts); run++ {
-		starts[run] += starts[run-1]
-	}
-	in.sorted = slices.Grow(in.sorted[:0], len(requests))[:len(requests)]
-	for _, r := range requests {
-		start := &starts[r.Slot%Slots/slotsInRun]
-		in.sorted[*start] = r
-		*start++
-	}
-	return in.sorted
 }
 
 // prefetch starts to load what a group will need. Each loop takes one step for all of
