@@ -115,7 +115,7 @@ after the run, so near the cap the write is checkpointed and undone.
   on five disks. What remains is a flat profile.
 - Keeping a counter's number through a round took `Apply` from 104 to 89 ns.
 - Seven comparisons without a branch, to find a lane in its bucket, were 13% of a hot operation. One comparison of seven tags is 7%.
-- `Due` takes 6 ns for a register with no receipts or expiry, from the head's first byte, and about 40 ns otherwise.
+- `Due` takes 6 ns for a register with no receipts or expiry, from the head's first byte, and 40 to 70 ns otherwise.
 
 ## Checks
 
