@@ -47,6 +47,8 @@ type network struct {
 	stuck []*end
 	// delivered counts the frames that have arrived with more than a heartbeat.
 	delivered int
+	// tap, unless nil, lets a story see each frame that is sent, and lose it.
+	tap func(from *end, frame []byte) (lost bool)
 }
 
 func (n *network) blocked(from, to *process) bool {
@@ -135,7 +137,7 @@ func (n *network) sever(e *end, within time.Duration) {
 
 func (n *network) send(p *process, frame engine.Frame) {
 	e := p.links[frame.To]
-	if e == nil {
+	if e == nil || n.tap != nil && n.tap(e, frame.Data) {
 		return
 	}
 	n.totals.Frames++

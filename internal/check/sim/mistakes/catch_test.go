@@ -44,10 +44,11 @@ func TestMistakesAreCaught(t *testing.T) {
 
 func (m *mistake) catchInStory(t *testing.T) {
 	// The story fails if it finds the mistake.
-	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", m.story, "..").CombinedOutput()
-	if !bytes.Contains(output, []byte("unsafe: ")) {
+	output, _ := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", m.story, cmp.Or(m.in, "..")).CombinedOutput()
+	if !bytes.Contains(output, []byte(cmp.Or(m.symptom, "unsafe: "))) {
 		t.Fatalf("not caught:\n%s", output)
 	}
+	t.Logf("%s", output)
 }
 
 func (m *mistake) catchInSeed(t *testing.T, sound string) {

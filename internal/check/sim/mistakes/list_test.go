@@ -11,6 +11,9 @@ type mistake struct {
 	aim string
 	// story names a test that catches a mistake too rare for a search.
 	story string
+	// in is the story's package, if not the simulator, and symptom what the story then
+	// reports, if not a wrong answer.
+	in, symptom string
 }
 
 // keepLostElectors makes a campaign keep the promise of a peer that has gone.
@@ -68,6 +71,25 @@ var mistakes = []mistake{
 				return
 			}
 			c.ranges = c.slot.registers.Ranges()`},
+	}},
+	{name: "an accept below the effective ballot", story: "TestALateAcceptUndoesNoWrite", edits: []edit{
+		{"paxos/acceptor.go", "if !s.effective(place.Record()).Max(s.hard.droppedAt).Less(c.Ballot) {", "if false {"},
+	}},
+	// No client can see this one. The engine changes the header before it removes a
+	// register, so a slot's digest never comes back, and no late sweep fits. Consensus does not rely on that.
+	{name: "a sweep below the highest ballot", story: "TestALateSweepDoesNotLowerTheFloor", in: "../../../server/paxos", symptom: `holds k="removed"`, edits: []edit{
+		{"paxos/acceptor.go", " || ballot.Less(s.highest) ||", " ||"},
+		{"paxos/acceptor.go", "s.assert(!ballot.Less(s.hard.floor),", "s.assert(true,"},
+	}},
+	{name: "a drop below the highest ballot", story: "TestALateDropLosesNoWrite", edits: []edit{
+		{"paxos/acceptor.go", "case !ballot.Less(s.highest):", "default:"},
+	}},
+	// The slot is then left with no quorum, although only one node has failed.
+	{name: "a drop before its header is chosen", story: "TestAMoveOutlastsItsOwnerAtTheLastStep", symptom: "expected ok", edits: []edit{
+		{"paxos/reconfigure.go", " && !s.header.Has(p) && l.HeaderChosen() {", " && !s.header.Has(p) {"},
+	}},
+	{name: "a tombstone before its header is chosen", story: "TestVersionsRiseThoughTheHeaderOfARemovalIsLost", edits: []edit{
+		{"paxos/reconfigure.go", "horizon > h.Horizon || !l.HeaderChosen() {", "horizon > h.Horizon {"},
 	}},
 	{name: "a batch answer that hides a refusal", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/batch.go", "Except: slices.Compact(r.refused)", "Except: nil"},
