@@ -2,7 +2,6 @@ package paxos
 
 import (
 	"encoding/binary"
-	"time"
 
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
@@ -36,7 +35,7 @@ func (n *Node) appendDateOf(dst []byte, c *table.Change, when table.When) []byte
 func readDate(r *wire.Reader) date { return date{r.Varint(), r.Uint32()} }
 
 func (n *Node) restoreDate(d date) table.When {
-	return table.When{Stored: time.Duration(d.millis) * time.Millisecond, Exact: d.exactIn != 0 && d.exactIn == n.Boot}
+	return table.WhenAt(d.millis, d.exactIn != 0 && d.exactIn == n.Boot)
 }
 
 // dateOf returns the date for a state that has come from a peer.

@@ -43,6 +43,11 @@ func (r Record) Backdate(when When) bool {
 	return *f != before
 }
 
+// WhenAt returns a date that is given in milliseconds.
+func WhenAt(millis int64, exact bool) When {
+	return When{Stored: time.Duration(millis) * time.Millisecond, Exact: exact}
+}
+
 // Before returns the date of a state of which word has come at this one, with its age.
 func (w When) Before(age Age) When {
 	w.Stored, w.Exact = w.Stored-age.Duration, w.Exact && age.Exact

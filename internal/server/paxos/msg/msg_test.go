@@ -1,0 +1,119 @@
+package msg
+
+import (
+	"bytes"
+	"math"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+func ballot(epoch uint32, seq uint64) table.Ballot { return table.Ballot{Epoch: epoch, Seq: seq} }
+
+// samples has a body of each kind, in which no field that is sent is zero.
+func samples() []Body {
+	key, digest := []byte("ukey"), table.Digest{Hi: 1 << 63, Lo: 2}
+	change := table.Change{
+		Key: key, Ballot: ballot(9, 300), Stamp: ballot(8, 200), Head: []byte("head"), Receipts: 3, ReceiptBytes: 400, Sum: 1 << 60,
+		Add: []table.Part{{ID: ballot(8, 199), Data: []byte("part")}}, Drop: []table.Ballot{ballot(2, 5), ballot(2, 6), ballot(3, 1)},
+	}
+	age := table.Age{Duration: 3 * time.Second, Exact: true}
+	timed := change
+	timed.Timed, timed.Age = true, age
+	state := State{change, change.Append(nil)}
+	ids, span := delta.IDSpan{From: ballot(1, 2), To: ballot(3, 4)}, delta.Span{From: 5, To: table.End}
+	want := delta.Want{Key: key, Within: delta.AllIDs, Gap: ids, Held: []table.Ballot{ballot(1, 1), ballot(4, 7)}}
+	listing := delta.Listing{Span: span, Floor: ballot(4, 5), Entries: ballot(4, 6).Append(ballot(4, 7).Append(wire.AppendBytes(nil, key)))}
+	ranges := []table.Range{{To: 7, Digest: digest}, {To: table.End, Digest: digest}}
+	standing := Standing{true, true, math.MaxUint32, 1 << 63, ballot(5, 6), ballot(7, 8), []byte("header")}
+	answer, packet := BatchAnswer{1 << 40, []uint16{0, 200, keyslot.Count - 1}}, Packet{1 << 62, []byte("packet")}
+	return []Body{
+		&Accept{Previous: 198, State: state}, &Confirm{}, &EndBatch{1, 2, 3}, &BatchStored{answer}, &BatchConfirmed{answer},
+		&Accepted{math.MaxUint64, ballot(2, 3)}, &Reject{7, 6, true},
+		&Sweep{300, digest, ballot(2, 3), 1 << 63, ranges}, &Differs{delta.Marks{0, 1}, ballot(4, 5)}, &Offer{300, true, listing},
+		&Wants{span, []delta.Want{want, want}}, &Repair{Page{state, ids}},
+		&PreVote{}, &Verdict{standing}, &Prepare{6, true}, &Promise{standing}, &Survey{ranges}, &Surveyed{delta.Marks{1, 0}},
+		&List{span}, &Listed{listing}, &Fetch{want}, &Fetched{Page{State{timed, timed.Append(nil)}, ids}},
+		&Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
+		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
+		&Reply{1 << 50, Interrupted, []byte("reply")}, &Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
+		&Relay{packet}, &Relayed{packet}, &Ages{true, StateAge{key, ballot(8, 200), age}.Append(nil)},
+	}
+}
+
+func decode(d *Decoder, data []byte) (e Envelope, body Body, left int, err error) {
+	r := wire.NewReader(data)
+	e = ReadEnvelope(&r)
+	body, err = d.Body(e.Kind, &r)
+	return e, body, r.Len(), err
+}
+
+func TestEachKindIsReadAsItWasWritten(t *testing.T) {
+	d, kinds := NewDecoder(), map[Kind]bool{}
+	for _, sample := range append(samples(), samples()...) { // The second time, bodies are used again.
+		kinds[sample.Kind()] = true
+		e, body, left, err := decode(d, Append(nil, keyslot.Count-1, math.MaxUint32, sample))
+		if err != nil || left != 0 || e != (Envelope{sample.Kind(), keyslot.Count - 1, math.MaxUint32}) || !reflect.DeepEqual(body, sample) {
+			t.Errorf("%T%+v is read as %+v %+v, leaving %d bytes: %v", sample, sample, e, body, left, err)
+		}
+	}
+	if len(kinds) != int(kindCount) {
+		t.Errorf("there are samples of %d kinds out of %d", len(kinds), kindCount)
+	}
+}
+
+// A kind that ends in a list with no count may be cut between two items.
+func TestAPieceOfAMessageIsRefusedOrWhole(t *testing.T) {
+	for _, sample := range samples() {
+		data := Append(nil, 1, 2, sample)
+		for size := range data {
+			e, body, _, err := decode(NewDecoder(), data[:size])
+			if err == nil && !bytes.Equal(Append(nil, e.Slot, e.Epoch, body), data[:size]) {
+				t.Errorf("%d of the %d bytes of a %T are read as %+v", size, len(data), sample, body)
+			}
+		}
+	}
+}
+
+func TestMalformedMessagesAreRefused(t *testing.T) {
+	for name, data := range map[string][]byte{
+		"an unknown kind":      Envelope{Kind: kindCount}.Append(nil),
+		"no such slot":         Append(nil, keyslot.Count, 1, &Confirm{}),
+		"an empty key":         Append(nil, 0, 1, &Accept{}),
+		"a long key":           Append(nil, 0, 1, &Fetch{delta.Want{Key: make([]byte, table.MaxKey+1)}}),
+		"a long head":          Append(nil, 0, 1, &Accept{State: State{Change: table.Change{Key: []byte("u"), Head: make([]byte, table.MaxHead+1)}}}),
+		"unsorted exceptions":  Append(nil, 0, 0, &BatchStored{BatchAnswer{Except: []uint16{2, 1}}}),
+		"an excepted non-slot": Append(nil, 0, 0, &BatchConfirmed{BatchAnswer{Except: []uint16{keyslot.Count}}}),
+		"ranges that fall":     Append(nil, 0, 1, &Survey{[]table.Range{{To: 9}, {To: 8}}}),
+		"a range past the end": Append(nil, 0, 1, &Survey{[]table.Range{{To: table.End + 1}}}),
+		"an empty span":        Append(nil, 0, 1, &List{delta.Span{From: 3, To: 3}}),
+		"half an entry":        Append(nil, 0, 1, &Listed{delta.Listing{Span: delta.Span{To: 1}, Entries: []byte{1, 'u'}}}),
+		"an unknown outcome":   Append(nil, 0, 0, &Reply{Outcome: Interrupted + 1}),
+	} {
+		if _, body, _, err := decode(NewDecoder(), data); err == nil {
+			t.Errorf("a message with %s is read as %+v", name, body)
+		}
+	}
+}
+
+func TestPeekKeyFindsTheKeyThatIsDecoded(t *testing.T) {
+	for _, sample := range samples() {
+		var want []byte
+		switch m := sample.(type) {
+		case *Accept:
+			want = m.State.Key
+		case *Repair:
+			want = m.State.Key
+		case *Forward:
+			want = m.Key
+		}
+		if got := PeekKey(sample.Kind(), wire.NewReader(sample.Append(nil))); !bytes.Equal(got, want) {
+			t.Errorf("the key of a %T is given as %q", sample, got)
+		}
+	}
+}
