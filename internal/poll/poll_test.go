@@ -239,24 +239,24 @@ func TestIdleSocketLetsAWaitLastUntilItsTime(t *testing.T) {
 
 func TestTheGapBetweenTurnsFollowsTheLoad(t *testing.T) {
 	// One caller whose every event takes a short turn.
-	var light pool
+	light := pool{size: 1}
 	for now := time.Duration(0); now < time.Second; now += 150 * time.Microsecond {
 		ended := now + 30*time.Microsecond
 		if next := light.planTurn(now, ended, false); next > ended {
 			t.Fatalf("a rest of %v at a light load", next-ended)
 		}
 	}
-	// Four workers, and a crowd that keeps one and a half of them busy.
-	var busy pool
+	// A crowd that keeps each of four workers busy for three quarters of the time.
+	busy := pool{size: 4}
 	var began [4]time.Duration
-	var period time.Duration
+	period := 4 * longestGap
 	for turn := range 1000 {
 		at := &began[turn%len(began)]
-		ended := *at + 3*longestGap/2
+		ended := *at + max(3*period/4, longestGap/4)
 		next := max(busy.planTurn(*at, ended, false), ended)
 		period, *at = next-*at, next
 	}
-	if period != 4*longestGap {
+	if want := 4 * longestGap * 9 / 16; (period - want).Abs() > want/10 {
 		t.Errorf("under load each worker's turn comes every %v", period)
 	}
 	if ended := began[0] + time.Microsecond; busy.planTurn(began[0], ended, true) != ended {

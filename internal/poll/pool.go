@@ -16,9 +16,12 @@ const (
 
 // A turn has fixed costs, in system calls and in frames to peers, that a larger batch
 // spreads. So the pool leaves a gap between the starts of its turns, in which input gathers.
-// The gap grows with the square of the load, and is longestGap from a load of one core. At a
-// light load it is too short to sleep for, and each event is served as it comes.
-var longestGap = time.Duration(xenv("X_GAP", 250)) * time.Microsecond
+// The gap grows with the square of the part of their time for which the workers are busy, up
+// to longestGap. So spare cores go to shorter waits, and at a light load the gap is too short
+// to sleep for: each event is then served as it comes.
+var longestGap = time.Duration(xenv("X_GAP", 400)) * time.Microsecond
+
+var xstay = xenv("X_STAY", 1) == 1
 
 // loadMemory is about the time over which the load is averaged.
 const loadMemory = 10 * time.Millisecond
@@ -26,6 +29,7 @@ const loadMemory = 10 * time.Millisecond
 // pool staggers the turns of its workers.
 type pool struct {
 	*Poller
+	size int
 	step func(*Worker) (more bool)
 
 	mu sync.Mutex
@@ -42,14 +46,13 @@ type pool struct {
 //
 // A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
 func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more bool)) {
-	pool := &pool{Poller: p, step: step}
+	pool := &pool{Poller: p, size: min(max(workers, 1), MaxWorkers), step: step}
 	var running sync.WaitGroup
-	workers = min(max(workers, 1), MaxWorkers)
-	for i := range workers {
+	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)
 		w.index = i
 		running.Go(func() {
-			pin(i, workers)
+			pin(i, pool.size)
 			pool.work(w)
 		})
 	}
@@ -65,6 +68,13 @@ func (p *pool) work(w *Worker) {
 		began := w.now
 		w.Turn()
 		more := p.step(w)
+		// While step is behind, the worker that has its memory in the cache stays with it.
+		for more && p.size > 1 && !p.stopped.Load() && xstay {
+			w.serve(urgent)
+			p.rouse()
+			w.yield()
+			more = p.step(w)
+		}
 		w.serve(scheduled)
 		ended := time.Since(p.started)
 		next := p.planTurn(began.Sub(p.started), ended, more || p.queues.length.Load() > 0)
@@ -87,6 +97,7 @@ func (p *pool) planTurn(began, ended time.Duration, workWaits bool) time.Duratio
 	if workWaits {
 		return ended
 	}
-	p.lastTurn = max(p.lastTurn, began) + time.Duration(min(p.load*p.load, 1)*float64(longestGap))
+	busy := min(p.load/float64(p.size), 1)
+	p.lastTurn = max(p.lastTurn, began) + time.Duration(busy*busy*float64(longestGap))
 	return p.lastTurn
 }

@@ -63,10 +63,7 @@ func (w *Worker) WantStep() {
 // return early.
 func (w *Worker) Wait() {
 	p := w.poller
-	if w.now.Sub(w.yielded) >= yieldEvery {
-		w.yielded = w.now
-		runtime.Gosched()
-	}
+	w.yield()
 	p.watcher.gather(w, false)
 	if p.idle() {
 		p.sleepers.Add(1)
@@ -79,6 +76,13 @@ func (w *Worker) Wait() {
 	w.now = time.Now()
 	if w.now.Sub(before) >= yieldEvery {
 		w.yielded = w.now // It has been parked.
+	}
+}
+
+func (w *Worker) yield() {
+	if w.now.Sub(w.yielded) >= yieldEvery {
+		w.yielded = w.now
+		runtime.Gosched()
 	}
 }
 
