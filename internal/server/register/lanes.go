@@ -50,7 +50,13 @@ func (t *Lanes) bucket(lane uint64) *laneBucket {
 
 // Prefetch starts to load the entry for an encoded operation's lane, if it has one.
 func (t *Lanes) Prefetch(encoded []byte) {
-	if lane, acks := op.AckingLane(encoded); acks && len(t.buckets) > 0 {
+	if lane, acks := op.AckingLane(encoded); acks {
+		t.prefetch(lane)
+	}
+}
+
+func (t *Lanes) prefetch(lane uint64) {
+	if t != nil && len(t.buckets) > 0 {
 		prefetch.Value(t.bucket(lane))
 	}
 }

@@ -15,6 +15,8 @@ type Slot struct {
 	draft   *Draft
 	// partSets counts the sets in parts.
 	partSets int
+	// only holds the bucket until it is split, so that a lookup finds it in the next line.
+	only [1]bucket
 
 	// parts is referred to by place, since records hold no pointers.
 	parts       []*Parts
@@ -203,6 +205,7 @@ func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, w
 	}
 	if !b.insert(int(p.link.index), l) {
 		t.enlist(s)
+		b = &s.buckets[p.link.bucket] // It may have moved.
 		all := t.linksOf(b)
 		i, _ := slices.BinarySearch(all, linkTo(l.position(), 0))
 		b.rebuild(&t.arena, slices.Insert(all, i, l))

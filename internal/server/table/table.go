@@ -63,6 +63,7 @@ func (t *Table) enlist(s *Slot) {
 	case s.listedAt == 0:
 		t.slots = append(t.slots, s)
 		s.listedAt = len(t.slots)
+		s.buckets = append(s.only[:0], s.buckets...)
 	case t.slots[s.listedAt-1] != s:
 		panic("table: a slot was copied after its first use")
 	}

@@ -1,6 +1,10 @@
 package table
 
-import "github.com/regrid/regrid/internal/prefetch"
+import (
+	"unsafe"
+
+	"github.com/regrid/regrid/internal/prefetch"
+)
 
 // Target is a register that is about to be used.
 type Target struct {
@@ -28,11 +32,12 @@ func (t *Table) Warm(targets []Target) {
 func (t *Table) warm(targets []Target) {
 	var buckets [warmGroup]*bucket
 	for _, target := range targets {
-		prefetch.Line(target.Slot)
+		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(target.Slot)))
 	}
 	for _, target := range targets {
-		s := target.Slot
-		prefetch.Line(&s.buckets[s.likelyBucket(target.Hash.Position())])
+		if s := target.Slot; len(s.buckets) > 1 {
+			prefetch.Line(&s.buckets[s.likelyBucket(target.Hash.Position())])
+		}
 	}
 	for i, target := range targets {
 		s, at := target.Slot, target.Hash.Position()
