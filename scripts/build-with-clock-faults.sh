@@ -4,7 +4,8 @@
 # Linux has one wall clock for the whole machine, and Go reads it without libc,
 # so neither a namespace nor libfaketime can move it for one process. This build
 # lays a changed time.Now over the standard library; regrid's own code is as it
-# ships. Never deploy the result.
+# ships. It also takes CHAOS_BOOT_ID for the kernel's boot id, so that a test can
+# feign a reboot. Never deploy the result.
 set -eu
 out=${1:?usage: scripts/build-with-clock-faults.sh OUTPUT}
 repo=$(cd "$(dirname "$0")/.." && pwd)
@@ -20,6 +21,14 @@ if cmp -s "$original" "$work/time.go"; then
 	exit 1
 fi
 echo 'var WallOffset = func() int64 { return 0 }' >>"$work/time.go"
+
+files=$(go env GOROOT)/src/os/file.go
+feign='if id := Getenv("CHAOS_BOOT_ID"); id != "" \&\& name == "/proc/sys/kernel/random/boot_id" { return []byte(id), nil }'
+sed "s|^func ReadFile(name string) .*{\$|&\n$feign|" "$files" >"$work/file.go"
+if cmp -s "$files" "$work/file.go"; then
+	echo "os.ReadFile has changed in this version of Go; update $0" >&2
+	exit 1
+fi
 
 cat >"$work/clock.go" <<'GO'
 package main
@@ -54,6 +63,6 @@ func init() {
 GO
 
 cat >"$work/overlay.json" <<JSON
-{"Replace": {"$original": "$work/time.go", "$repo/cmd/regrid/clock_faults.go": "$work/clock.go"}}
+{"Replace": {"$original": "$work/time.go", "$files": "$work/file.go", "$repo/cmd/regrid/clock_faults.go": "$work/clock.go"}}
 JSON
 CGO_ENABLED=0 go build -overlay "$work/overlay.json" -o "$out" ./cmd/regrid

@@ -178,6 +178,30 @@ func TestRollingRestartShowsNoErrors(t *testing.T) {
 	load.verify(grid.Nodes[0].Addr)
 }
 
+func TestForwardedWritesWithoutIDsRideOutAKillAndAPause(t *testing.T) {
+	grid := found(t, local.Options{Nodes: 5})
+	heal(t, grid)
+	load := startLoad(t, func(int) func(string) (int64, bool) {
+		s := &session{addr: grid.Nodes[0].Addr}
+		t.Cleanup(s.close)
+		return func(key string) (int64, bool) {
+			reply, err := s.do("INCR", key)
+			if err != nil {
+				t.Errorf("INCR %s: %v", key, err)
+			}
+			return reply.Int, err == nil
+		}
+	})
+	load.awaitProgress()
+	grid.Nodes[1].Kill()
+	load.awaitProgress()
+	grid.Nodes[2].Pause()
+	load.awaitProgress()
+	grid.Nodes[2].Resume()
+	load.awaitProgress()
+	load.verify(grid.Nodes[0].Addr)
+}
+
 func TestNodeWithoutAMajorityRefusesAndIsNotReady(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3})

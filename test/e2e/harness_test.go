@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"flag"
@@ -78,7 +79,7 @@ func markerDir(t *testing.T) string {
 // layOut returns a cluster that has not started. If the test fails, it shows the logs.
 func layOut(t *testing.T, options local.Options) *local.Cluster {
 	t.Helper()
-	options.Binary, options.Dir = binary, t.TempDir()
+	options.Binary, options.Dir = cmp.Or(options.Binary, binary), t.TempDir()
 	options.Flags = append(options.Flags, "--marker-dir", markerDir(t))
 	grid, err := local.New(options)
 	must(t, err)

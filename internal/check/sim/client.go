@@ -247,6 +247,6 @@ func (o *operation) conclude(answer history.Answer) {
 // mayExpire reports whether IDEXPIRED would be a lawful reply by now.
 func (a *attempt) mayExpire() bool {
 	w := a.client.world
-	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || !w.profile.timely() ||
+	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || w.profile.outvoted() || !w.profile.timely() ||
 		float64(w.now-a.made) >= float64(w.profile.window)*(1-maxDrift)
 }

@@ -73,7 +73,7 @@ func New(cfg Config) *Node {
 		Node: n.paxos, Links: n.links, Elections: n.elections, Repair: n.repair, Clock: clock, Limits: limits, Placement: placement,
 	})
 	n.router = forward.New(forward.Parts{
-		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Placement: placement,
+		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Placement: placement, FirstLane: cfg.Run,
 	})
 	n.executor = execute.New(execute.Parts{
 		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Clock: clock, Limits: limits, Random: random,
@@ -164,6 +164,7 @@ func (n *Node) tickDisk() {
 func (n *Node) noteMemory() {
 	health, used := n.health, n.paxos.Table.Memory().Used
 	health.MemoryFull, health.AtBrim = used >= n.executor.MemoryLimit, used >= n.paxos.MemoryLimit
+	health.Tight = used >= n.executor.MemoryLimit-n.paxos.Table.ReceiptBytes
 	n.setHealth(health)
 }
 

@@ -188,6 +188,15 @@ var mistakes = []mistake{
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
 		{"store/old.go", "case changed > s.stamp.writesUntil:", "case false:"},
 	}},
+	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
+		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},
+	}},
+	{name: "a new id for each try", story: "TestForwardedWritesWithoutIDsRideOutAFailover", edits: []edit{
+		{"engine/forward/lend.go", "if !req.repeatable() &&", "if req.Kind == Write &&"},
+	}},
+	{name: "a lent write that runs behind a later one", aim: "--faults=crash,link-reset", edits: []edit{
+		{"engine/execute/execute.go", "return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)", "return false"},
+	}},
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
 		{"engine/link/wall.go", "&s.vote; v.held {", "&s.vote; false {"},
 	}},

@@ -197,7 +197,11 @@ func (x *Executor) apply(t *tenure, o *forward.Operation) {
 	}
 	r := x.openRound(t)
 	before := len(r.replies)
-	r.replies = reg.Apply(o.Op, r.replies)
+	if o.Kind < forward.Lent {
+		r.replies = reg.Apply(o.Op, r.replies)
+	} else {
+		r.replies = reg.ApplyLent(o.Op, r.replies, o.Kind == forward.LentAgain)
+	}
 	replied := len(r.replies) - before
 	x.backlog.worked += reg.TakeWork(len(o.Op) + replied)
 	if !o.Kind.Writes() && x.crowded(replied) {
@@ -232,8 +236,13 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 // overtaken reports whether a request would take effect behind a later write of
 // its stream. One that has run already is merely answered from its receipt.
 func (x *Executor) overtaken(t *tenure, o *forward.Operation) bool {
-	return o.ResentBy != 0 && o.From.Try() < x.ranAhead[stream{o.From.Peer, o.ResentBy, string(o.Key)}] &&
-		(!o.Kind.Writes() || x.open(t, o.Key, o.Hash).register.Fresh(o.Op))
+	switch {
+	case o.ResentBy == 0 || o.From.Try() >= x.ranAhead[stream{o.From.Peer, o.ResentBy, string(o.Key)}]:
+		return false
+	case o.Kind == forward.LentAgain:
+		return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)
+	}
+	return !o.Kind.Writes() || x.open(t, o.Key, o.Hash).register.Fresh(o.Op)
 }
 
 // BeginBatch must precede each change of the clock, since time stands still for an open register.

@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -20,7 +21,7 @@ type Kind uint8
 const (
 	// Read changes nothing, so it may be sent again.
 	Read Kind = iota
-	// Write has no id, so it is never sent again once it may have run.
+	// Write has no id, so once it may have run it is sent again only if it was lent one.
 	Write
 	// WriteOnce has an id, so it may be sent again.
 	WriteOnce
@@ -29,6 +30,9 @@ const (
 	Watch
 	// Scan lists one page of a slot's keys; see execute.AppendScanOp.
 	Scan
+	// Lent is a Write as an owner gets it, with an id from its forwarder. LentAgain is one that may have run.
+	Lent
+	LentAgain
 )
 
 // Status says how a request ended.
@@ -77,11 +81,11 @@ type Request struct {
 }
 
 // Writes reports whether a request of this kind may change its register.
-func (k Kind) Writes() bool { return k == Write || k == WriteOnce }
+func (k Kind) Writes() bool { return k == Write || k == WriteOnce || k >= Lent }
 
 // WellFormed reports whether a request may have this kind and key.
 func WellFormed(k Kind, key []byte) bool {
-	return k == Scan || k < Scan && len(key) > 0 && len(key) <= table.MaxKey && (key[0] == UserSpace || key[0] == SystemSpace)
+	return k == Scan || k <= LentAgain && len(key) > 0 && len(key) <= table.MaxKey && (key[0] == UserSpace || key[0] == SystemSpace)
 }
 
 // transit is the router's part of a Request.
@@ -93,6 +97,8 @@ type transit struct {
 	ticket uint64
 	// doubtful says that some try may have run.
 	doubtful bool
+	// lane is that of the id which a Write has been lent, if any.
+	lane lanes.Lane
 }
 
 // Operation is one try of a request, as its owner gets it.

@@ -25,13 +25,13 @@ func (r *Router) sortOut(rt *route) {
 			continue
 		}
 		id := stream{req.Session, string(req.Key)}
-		if req.Kind == Write && req.Session != 0 {
+		if !req.repeatable() && req.Session != 0 {
 			if blocked == nil {
 				blocked = map[stream]bool{}
 			}
 			blocked[id] = true
 		}
-		if req.Kind == Write || blocked[id] {
+		if !req.repeatable() || blocked[id] {
 			r.fail(rt, req, Overloaded)
 		}
 	}
@@ -52,8 +52,9 @@ func (r *Router) warn(rt *route) (warned bool) {
 			begun = map[stream]bool{}
 		}
 		id := stream{req.Session, string(req.Key)}
-		if begun[id] && req.Kind == WriteOnce {
-			r.sendWarning(rt, &msg.Warning{Try: try, Session: req.Session, Key: req.Key, Op: req.Op})
+		if begun[id] && req.Kind.Writes() {
+			_, encoded := r.outgoing(req)
+			r.sendWarning(rt, &msg.Warning{Try: try, Session: req.Session, Key: req.Key, Op: encoded})
 			warned = true
 		}
 		begun[id] = true

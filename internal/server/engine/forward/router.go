@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/elect"
@@ -48,6 +49,8 @@ type Parts struct {
 	Clock     *timing.Clock
 	Limits    *limit.Limits
 	Placement quorum.Placement
+	// FirstLane is random, and new in every run. The lanes of lent ids count on from it.
+	FirstLane uint64
 }
 
 // Router has the requests that a node has taken from its clients.
@@ -70,11 +73,13 @@ type Router struct {
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled bool
 	nextTick time.Duration
+	lanes    lanes.Pool
 
 	// These are scratch space.
 	operation Operation
 	forward   msg.Forward
 	reply     msg.Reply
+	withID    []byte
 }
 
 // route is a slot's queue of requests. They are sent in order, and never to a
@@ -195,6 +200,7 @@ func (r *Router) finish(rt *route, req *Request, status Status) {
 	}
 	r.pending--
 	r.pendingBytes -= len(req.Op)
+	r.reclaim(req, status)
 	r.complete(req, status)
 }
 

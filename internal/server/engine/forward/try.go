@@ -30,16 +30,18 @@ func (r *Router) send(rt *route, req *Request) {
 	if t.doubtful {
 		resentBy = req.Session
 	}
+	r.lend(req, rt.owner)
+	kind, encoded := r.outgoing(req)
 	if rt.owner == r.Links.Self() {
 		o := &r.operation
-		o.Slot, o.Epoch, o.Kind, o.Key, o.Op, o.Hash = req.Slot, rt.epoch, req.Kind, req.Key, req.Op, t.hash
+		o.Slot, o.Epoch, o.Kind, o.Key, o.Op, o.Hash = req.Slot, rt.epoch, kind, req.Key, encoded, t.hash
 		o.ResentBy, o.Deadline, o.From = resentBy, t.deadline, Origin{Peer: rt.owner, Ticket: t.ticket}
 		r.Executor.Execute(o)
 		return
 	}
 	r.keepInTouch(rt.owner)
 	r.forward = msg.Forward{
-		Key: req.Key, Op: req.Op, Ticket: t.ticket, RequestKind: byte(req.Kind), ResentBy: resentBy,
+		Key: req.Key, Op: encoded, Ticket: t.ticket, RequestKind: byte(kind), ResentBy: resentBy,
 		Micros: uint32(max(t.deadline-r.Clock.Now, 0).Microseconds()),
 	}
 	r.Links.Send(rt.owner, req.Slot, rt.epoch, &r.forward)

@@ -26,6 +26,8 @@ const (
 	flagSlow
 	// flagBrisk says that the next frame follows within briskHeartbeat.
 	flagBrisk
+	// flagShort asks for no receipts that clients have not asked for.
+	flagShort
 
 	// lastingFlags change seldom enough to move slots by.
 	lastingFlags = flagUnfit | flagStalled | flagDiskFull
@@ -37,6 +39,8 @@ type Health struct {
 	Draining, DiskFull bool
 	// MemoryFull and AtBrim say which bounds of limit.Memory it has reached.
 	MemoryFull, AtBrim bool
+	// Tight says that receipts take more memory than is still free.
+	Tight bool
 	// Stalled says that its disk takes no writes, and Slow that commits take long.
 	Stalled, Slow bool
 }
@@ -78,6 +82,7 @@ func (s *Set) flagsFor(l *link) (f flags) {
 	set(flagMemoryFull, s.own.MemoryFull)
 	set(flagCrowded, s.clock.Awake < s.congestion.crowdedUntil)
 	set(flagUnheard, s.unheard(l))
+	set(flagShort, s.own.Tight || s.AnyFull())
 	set(flagSlow, s.own.Slow)
 	set(flagBrisk, s.brisk(l) && s.gap(l) < briskHeartbeat)
 	return f
@@ -135,6 +140,9 @@ func (s *Set) DiskFull(p *quorum.Peer) bool {
 	}
 	return s.of(p).says(flagDiskFull)
 }
+
+// ShortOfRoom reports whether a peer, or one of its neighbours, has little room on disk or in memory.
+func (s *Set) ShortOfRoom(p *quorum.Peer) bool { return s.of(p).says(flagShort) }
 
 // AnyFull reports whether this node's disk, or a neighbour's disk or memory, may be full.
 func (s *Set) AnyFull() bool { return s.own.DiskFull || s.anyFull }

@@ -1,0 +1,41 @@
+package forward
+
+import (
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file lends an id to a write that has none, as it leaves for another node, so that
+// it can be sent again after a failover. Register.ApplyLent is the owner's side.
+
+func (req *Request) lent() bool { return req.transit.lane.Number != 0 }
+
+// repeatable reports whether a request may be sent again although it may have run.
+func (req *Request) repeatable() bool { return req.Kind != Write || req.lent() }
+
+// lend does without if receipts could crowd out values at the owner.
+func (r *Router) lend(req *Request, owner *quorum.Peer) {
+	if !req.repeatable() && req.Key[0] == UserSpace && owner != r.Links.Self() && !r.Links.ShortOfRoom(owner) {
+		req.transit.lane = r.lanes.Take(r.Links.Past(owner))
+	}
+}
+
+// reclaim frees the lane of a request that has ended, unless a try may yet run.
+func (r *Router) reclaim(req *Request, status Status) {
+	if req.lent() && status != Unknown {
+		r.lanes.Give(req.transit.lane)
+	}
+}
+
+// outgoing returns a request as its owner gets it. The operation lasts until the next call.
+func (r *Router) outgoing(req *Request) (Kind, []byte) {
+	if !req.lent() {
+		return req.Kind, req.Op
+	}
+	t := &req.transit
+	r.withID = op.AppendWithID(r.withID[:0], op.ID{Lane: r.FirstLane + t.lane.Number, Time: t.lane.Time, Acks: true}, req.Op)
+	if t.doubtful {
+		return LentAgain, r.withID
+	}
+	return Lent, r.withID
+}

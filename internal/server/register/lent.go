@@ -1,0 +1,54 @@
+package register
+
+import "github.com/regrid/regrid/internal/op"
+
+// A node lends an id to a write that it forwards. The client knows nothing of it, so the id
+// must cause no refusal. It needs fewer rules than a client's, too: its tries arrive in
+// order, and none follows once one has been answered.
+
+// keptReply is the longest reply that is kept for a lent id.
+const keptReply = 1 << 10
+
+// lostReply stands for a longer one. It is Unsure.
+var lostReply = op.AppendFault(nil, op.IDExpired)
+
+// ApplyLent is Apply for a write with a lent id. Again says that an earlier try may have run.
+func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
+	var o op.Op
+	switch {
+	case !o.Decode(encoded):
+		return op.AppendFault(reply, op.Malformed)
+	case !r.load():
+		return op.AppendFault(reply, op.Damaged)
+	}
+	_, novel := r.receipts.note(o.ID.Lane, o.ID.Time)
+	saved, fault := r.receipts.check(o.ID, novel)
+	switch {
+	case saved != nil:
+		return append(reply, saved.reply()...)
+	case again && fault != 0 && fault != op.NotApplied: // The fence covers only ids whose lanes have moved on.
+		return op.AppendFault(reply, fault)
+	}
+	start, version := len(reply), r.version
+	reply, _ = r.runIfRoom(&o, reply, anyReply)
+	// What has changed nothing may as well run again. So may the raising of a floor, which a receipt would hold up.
+	if r.version == version || o.Code == op.RaiseFloor {
+		return reply
+	}
+	kept := reply[start:]
+	if len(kept) > keptReply {
+		kept = lostReply
+	}
+	r.receipts.add(o.ID, 0, kept)
+	return reply
+}
+
+// RanLent reports whether a write with a lent id has a receipt.
+func (r *Register) RanLent(encoded []byte) bool {
+	var o op.Op
+	if r.damaged || !o.Decode(encoded) {
+		return false
+	}
+	saved, _ := r.receipts.check(o.ID, false)
+	return saved != nil
+}
