@@ -58,6 +58,8 @@ type Poller struct {
 	// sleepers is the number of workers that block.
 	sleepers       atomic.Int32
 	woken, stopped atomic.Bool
+	// driven says that a pool has a driver, which looks at woken before it blocks.
+	driven atomic.Bool
 
 	alarmMu sync.Mutex
 	alarm   time.Time
@@ -119,7 +121,9 @@ func (p *Poller) report(s *Socket, news events) {
 // Wake has some worker begin a turn soon. It may be called even after Close.
 func (p *Poller) Wake() {
 	p.woken.Store(true)
-	p.rouse()
+	if !p.driven.Load() {
+		p.rouse()
+	}
 }
 
 // rouse ends the wait of one worker that blocks, if there is one.

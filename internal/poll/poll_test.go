@@ -125,9 +125,19 @@ func TestStreamSurvivesAFullSocketAndAHalfClose(t *testing.T) {
 // patience only ends a test that would otherwise hang.
 const patience = 30 * time.Second
 
-func runPool(t *testing.T, p *Poller, workers int, step func(*Worker)) {
+// funcs is a Machine.
+type funcs struct{ step, finish func() }
+
+func (f funcs) Step(*Worker) bool {
+	f.step()
+	return false
+}
+
+func (f funcs) Finish(*Worker) { f.finish() }
+
+func runPool(t *testing.T, p *Poller, m Machine) {
 	var running sync.WaitGroup
-	running.Go(func() { p.Run(t.Context(), workers, func(w *Worker) bool { step(w); return false }) })
+	running.Go(func() { p.Run(t.Context(), 3, m) })
 	t.Cleanup(running.Wait)
 }
 
@@ -136,11 +146,13 @@ func TestNoWakeIsLost(t *testing.T) {
 	eachPoller(t, func(t *testing.T, p *Poller) {
 		var wanted atomic.Bool
 		seen := make(chan struct{}, 1)
-		runPool(t, p, 3, func(*Worker) {
+		steps := 0 // The race detector would see two at once.
+		runPool(t, p, funcs{func() {
+			steps++
 			if wanted.Swap(false) {
 				seen <- struct{}{}
 			}
-		})
+		}, func() {}})
 		for round := range 2000 {
 			if round%100 == 0 {
 				time.Sleep(time.Millisecond)
@@ -161,20 +173,28 @@ func TestNoWakeIsLost(t *testing.T) {
 }
 
 // Under the race detector this also shows that one worker at a time has a socket.
-func TestOthersServeWhileAWorkerIsStuck(t *testing.T) {
+func TestOthersServeAndStepWhileTheDriverIsStuck(t *testing.T) {
 	eachPoller(t, func(t *testing.T, p *Poller) {
 		var first atomic.Bool
 		stuck := make(chan struct{})
-		runPool(t, p, 3, func(*Worker) {
+		var steps atomic.Int64
+		runPool(t, p, funcs{func() { steps.Add(1) }, func() {
 			if !first.Swap(true) {
 				close(stuck)
 				<-t.Context().Done()
 			}
-		})
+		}})
 		p.Wake()
 		<-stuck
+		time.Sleep(absentAfter)
+		p.Wake()
 		var clients sync.WaitGroup
-		defer clients.Wait()
+		defer func() {
+			clients.Wait()
+			if steps.Load() < 2 {
+				t.Error("no other worker took over the steps")
+			}
+		}()
 		for seed := range byte(8) {
 			sent := make([]byte, 1<<20)
 			_, _ = rand.NewChaCha8([32]byte{seed}).Read(sent)
@@ -237,29 +257,25 @@ func TestIdleSocketLetsAWaitLastUntilItsTime(t *testing.T) {
 	})
 }
 
-func TestTheGapBetweenTurnsFollowsTheLoad(t *testing.T) {
-	// One caller whose every event takes a short turn.
-	light := pool{size: 1}
-	for now := time.Duration(0); now < time.Second; now += 150 * time.Microsecond {
+func TestRestsFollowTheLoad(t *testing.T) {
+	var workers [4]Worker
+	p := pool{Poller: new(Poller), size: len(workers), driver: &workers[0]}
+	// One caller, whose every event takes a short turn.
+	now := time.Duration(0)
+	for ; now < time.Second; now += 150 * time.Microsecond {
 		ended := now + 30*time.Microsecond
-		if next := light.planTurn(now, ended, false); next > ended {
+		if next, _, _ := p.plan(&workers[1], now, ended, false); next > ended {
 			t.Fatalf("a rest of %v at a light load", next-ended)
 		}
 	}
-	// A crowd that keeps each of four workers busy for three quarters of the time.
-	busy := pool{size: 4}
-	var began [4]time.Duration
-	period := 4 * longestGap
-	for turn := range 1000 {
-		at := &began[turn%len(began)]
-		ended := *at + max(3*period/4, longestGap/4)
-		next := max(busy.planTurn(*at, ended, false), ended)
-		period, *at = next-*at, next
+	// A crowd has kept every worker busy.
+	p.load, p.loadAt = 2*float64(len(workers)), now
+	for i, gaps := range []time.Duration{1, 1, 2, 3} {
+		if next, _, _ := p.plan(&workers[i], now, now, false); next != now+gaps*longestGap {
+			t.Errorf("worker %d rests for %v", i, next-now)
+		}
 	}
-	if want := 4 * longestGap * 9 / 16; (period - want).Abs() > want/10 {
-		t.Errorf("under load each worker's turn comes every %v", period)
-	}
-	if ended := began[0] + time.Microsecond; busy.planTurn(began[0], ended, true) != ended {
-		t.Error("a rest while work waits")
+	if next, _, slice := p.plan(&workers[0], now, now, true); next != now || slice != 0 {
+		t.Errorf("a driver that is behind rests for %v, and serves clients for %v", next-now, slice)
 	}
 }

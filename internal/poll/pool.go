@@ -12,41 +12,55 @@ const (
 	MaxWorkers = 16
 	// poolReadSize is the most that a pool's worker reads from an ordinary socket at a time.
 	poolReadSize = 64 << 10
+
+	// loadMemory is about the time over which the load is averaged.
+	loadMemory = 10 * time.Millisecond
+	// absentAfter is how long a driver may go without a step before another takes its place.
+	absentAfter = 2 * timeSlice
 )
 
 // A turn has fixed costs, in system calls and in frames to peers, that a larger batch
-// spreads. So the pool leaves a gap between the starts of its turns, in which input gathers.
-// The gap grows with the square of the part of their time for which the workers are busy, up
-// to longestGap. So spare cores go to shorter waits, and at a light load the gap is too short
+// spreads. So the pool leaves a gap between turns, in which input gathers. The gap grows
+// with the square of the part of their time for which the workers are busy, up to
+// longestGap. Spare cores thus go to shorter waits, and at a light load the gap is too short
 // to sleep for: each event is then served as it comes.
 var longestGap = time.Duration(xenv("X_GAP", 400)) * time.Microsecond
 
-var xstay = xenv("X_STAY", 1) == 1
+// Machine is a state machine that a pool drives. It takes a step after each Wake, WakeAt
+// or WantStep, on whichever worker.
+type Machine interface {
+	// Step is called by one worker at a time. It reports whether it has left input for
+	// which it had no time.
+	Step(w *Worker) (more bool)
+	// Finish follows on the same worker, for what need not hold up the next step.
+	Finish(w *Worker)
+}
 
-// loadMemory is about the time over which the load is averaged.
-const loadMemory = 10 * time.Millisecond
-
-// pool staggers the turns of its workers.
+// pool has workers serve sockets, and one of them drive the machine.
+//
+// Any worker may drive. But a step is much quicker on a CPU that has the machine in its
+// cache, so the driver stays the same until it has nothing to do, or has lost its CPU.
 type pool struct {
 	*Poller
-	size int
-	step func(*Worker) (more bool)
+	machine Machine
+	size    int
 
+	// mu guards the rest. Times are on the Poller's clock.
 	mu sync.Mutex
-	// lastTurn is the latest time for which a worker has planned its turn.
+	// driver is nil, or has the machine until absentAt.
+	driver   *Worker
+	absentAt time.Duration
+	// lastTurn is the latest time for which another worker has planned its turn.
 	lastTurn time.Duration
 	// load is the number of cores that turns have lately kept busy, as of loadAt.
 	load   float64
 	loadAt time.Duration
 }
 
-// Run serves the sockets with a pool of identical workers, until ctx ends. In each turn a
-// worker serves sockets, calls step, and serves those that step has scheduled. Several
-// may be in step at once. A worker does not rest while sockets wait, or if step has more to do.
-//
-// A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
-func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more bool)) {
-	pool := &pool{Poller: p, size: min(max(workers, 1), MaxWorkers), step: step}
+// Run serves the sockets and drives the machine with a pool of identical workers, until
+// ctx ends. A worker keeps its Go processor while it rests, so GOMAXPROCS should exceed workers.
+func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
+	pool := &pool{Poller: p, machine: machine, size: min(max(workers, 1), MaxWorkers)}
 	var running sync.WaitGroup
 	for i := range pool.size {
 		w := p.NewWorker(poolReadSize)
@@ -64,40 +78,102 @@ func (p *Poller) Run(ctx context.Context, workers int, step func(*Worker) (more 
 
 func (p *pool) work(w *Worker) {
 	defer p.rouse() // so that the next one stops too
-	for w.Wait(); !p.stopped.Load(); w.Wait() {
-		began := w.now
-		w.Turn()
-		more := p.step(w)
-		// While step is behind, the worker that has its memory in the cache stays with it.
-		for more && p.size > 1 && !p.stopped.Load() && xstay {
-			w.serve(urgent)
-			p.rouse()
-			w.yield()
-			more = p.step(w)
+	driving, slice := false, timeSlice
+	for !p.stopped.Load() {
+		w.look()
+		switch {
+		case !driving:
+			w.await()
+		case p.queues.length.Load() == 0 && !p.woken.Load():
+			p.stopDriving(w)
+			w.await()
+		default:
+			w.now = time.Now()
 		}
-		w.serve(scheduled)
-		ended := time.Since(p.started)
-		next := p.planTurn(began.Sub(p.started), ended, more || p.queues.length.Load() > 0)
-		// A sleep that is shorter than a waking is left out, and lengthens a later one.
+		began := w.now.Sub(p.started)
+		w.serve(reported, slice)
+		more := p.woken.Load() && p.step(w)
+		if more && p.size > 1 {
+			slice = 0
+		}
+		w.serve(scheduled, slice)
+
+		ended := w.now.Sub(p.started)
+		var next time.Duration
+		next, driving, slice = p.plan(w, began, ended, more)
+		// A sleep that is shorter than a waking is left out.
 		if next-ended > wakeCost {
 			sleep(next - ended)
 		}
 	}
 }
 
-// planTurn returns when a worker's next turn is to begin, given its last.
-func (p *pool) planTurn(began, ended time.Duration, workWaits bool) time.Duration {
+// step runs one, unless that is for another worker to do.
+func (p *pool) step(w *Worker) (more bool) {
+	if !p.drive(w, w.now.Sub(p.started), math.MaxInt64) {
+		return false
+	}
+	p.woken.Store(false)
+	more = p.machine.Step(w)
+	p.drive(w, 0, time.Since(p.started)+absentAfter)
+	if more {
+		w.WantStep()
+	}
+	p.machine.Finish(w)
+	return more
+}
+
+// drive makes w the driver until a given time, unless another is.
+func (p *pool) drive(w *Worker, now, until time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.driver != nil && p.driver != w && now < p.absentAt {
+		return false
+	}
+	p.driver, p.absentAt = w, until
+	p.driven.Store(true)
+	return true
+}
+
+func (p *pool) stopDriving(w *Worker) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.driver == w {
+		p.driver = nil
+		p.driven.Store(false)
+	}
+}
+
+// plan returns when a worker's next turn is to begin, given its last, and for how long it
+// may serve ordinary sockets before and after a step. The driver takes a turn in each gap, and
+// leaves to the others what does not fit. They take one in each gap between them.
+func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time.Duration, driving bool, slice time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	gap := p.gapAfter(began, ended)
+	driving, slice = p.driver == w, timeSlice
+	if driving {
+		slice = max(gap/2, wakeCost)
+	}
+	switch {
+	case more && p.size > 1:
+		return ended, driving, 0
+	case more || p.queues.length.Load() > 0:
+		return ended, driving, slice
+	case driving:
+		return began + gap, driving, slice
+	}
+	p.lastTurn = max(p.lastTurn, began) + gap
+	return p.lastTurn, driving, slice
+}
+
+// gapAfter adds a turn to the load, and returns the gap for that. The caller holds mu.
+func (p *pool) gapAfter(began, ended time.Duration) time.Duration {
 	if ended > p.loadAt {
 		p.load *= math.Exp(-float64(ended-p.loadAt) / float64(loadMemory))
 		p.loadAt = ended
 	}
 	p.load += float64(ended-began) / float64(loadMemory)
-	if workWaits {
-		return ended
-	}
 	busy := min(p.load/float64(p.size), 1)
-	p.lastTurn = max(p.lastTurn, began) + time.Duration(busy*busy*float64(longestGap))
-	return p.lastTurn
+	return time.Duration(busy * busy * float64(longestGap))
 }

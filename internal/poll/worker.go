@@ -62,9 +62,22 @@ func (w *Worker) WantStep() {
 // Wait returns when a socket needs attention, or after Wake or the time of WakeAt. It may
 // return early.
 func (w *Worker) Wait() {
+	w.look()
+	w.await()
+}
+
+// look queues the sockets that have news.
+func (w *Worker) look() {
+	if w.now.Sub(w.yielded) >= yieldEvery {
+		w.yielded = w.now
+		runtime.Gosched()
+	}
+	w.poller.watcher.gather(w, false)
+}
+
+// await blocks if there is nothing to do.
+func (w *Worker) await() {
 	p := w.poller
-	w.yield()
-	p.watcher.gather(w, false)
 	if p.idle() {
 		p.sleepers.Add(1)
 		if p.idle() { // Whoever brings work after this sees the sleeper.
@@ -79,38 +92,38 @@ func (w *Worker) Wait() {
 	}
 }
 
-func (w *Worker) yield() {
-	if w.now.Sub(w.yielded) >= yieldEvery {
-		w.yielded = w.now
-		runtime.Gosched()
-	}
-}
-
 func (p *Poller) idle() bool {
-	return p.queues.length.Load() == 0 && !p.woken.Load() && !p.stopped.Load()
+	return p.queues.length.Load() == 0 && (!p.woken.Load() || p.driven.Load()) && !p.stopped.Load()
 }
 
 // Turn serves the sockets that need attention, for a time slice at most. It never waits.
 // What Wake was called for must be looked at after it.
 func (w *Worker) Turn() {
-	w.serve(reported)
+	w.serve(reported, timeSlice)
 	w.poller.woken.Store(false)
 }
 
-// serve takes sockets of at least that priority. If they keep it for longer than it takes
-// to wake another worker, it calls one to help.
-func (w *Worker) serve(least priority) {
+// serve takes sockets of at least that priority for up to slice, and urgent ones for up to
+// timeSlice. If it leaves some, or they keep it for longer than it takes to wake another
+// worker, it calls one to help.
+func (w *Worker) serve(least priority, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
-	for began, helped := w.now, false; w.now.Sub(began) < timeSlice; w.now = time.Now() {
-		s := p.queues.pop(least)
-		if s == nil {
-			return
+	began, helped := w.now, false
+	for spent := time.Duration(0); spent < timeSlice; spent = time.Since(began) {
+		w.now = began.Add(spent)
+		if spent >= slice {
+			least = urgent
 		}
-		if !helped && w.now.Sub(began) > 2*wakeCost && p.queues.length.Load() > 0 {
+		s := p.queues.pop(least)
+		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
 		}
+		if s == nil {
+			return
+		}
 		s.serve(w)
 	}
+	w.now = time.Now()
 }

@@ -99,6 +99,11 @@ func (b *fakeBackend) release() {
 	b.holding, b.held = false, nil
 }
 
+type noMachine struct{}
+
+func (noMachine) Step(*poll.Worker) bool { return false }
+func (noMachine) Finish(*poll.Worker)    {}
+
 // rig is a running server.
 type rig struct {
 	*fakeBackend
@@ -143,7 +148,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 	working, stopWorking := context.WithCancel(context.Background())
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 4)) // the workers keep two
 	var workers sync.WaitGroup
-	workers.Go(func() { poller.Run(working, 2, func(*poll.Worker) bool { return false }) })
+	workers.Go(func() { poller.Run(working, 2, noMachine{}) })
 	t.Cleanup(func() {
 		stopWorking()
 		workers.Wait()

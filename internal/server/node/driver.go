@@ -25,9 +25,8 @@ const (
 
 var errStopped = errors.New("the node has stopped")
 
-// driver runs the engine in steps: feed it what is waiting, flush it, and queue the I/O
-// that results. Every worker ends its turn with a step. One that finds the engine taken
-// does not wait, but leaves its input for the next step and goes on with sockets.
+// driver is the engine as a poll.Machine. A step feeds it what is waiting, flushes it, and
+// queues the I/O that results. It makes no system call, and no worker waits for it.
 type driver struct {
 	core   *engine.Node
 	peers  *transport.Transport
@@ -51,19 +50,19 @@ type driver struct {
 	closed   bool
 	stored   atomic.Bool
 
-	// stepping is held while the engine runs. No system call is made under it.
-	stepping sync.Mutex
-	// taken is the requests that a step has taken, and had no time for. waiting counts
-	// them together with the arrivals.
+	stopping atomic.Bool
+	stopped  chan struct{}
+	steps    atomic.Uint64
+	// waiting counts the arrivals and the taken.
+	waiting atomic.Int64
+
+	// The rest belongs to the steps.
+	// taken is the requests that a step has taken, and had no time for.
 	taken   fifo.Queue[arrival]
 	spare   []arrival
 	chunk   []*engine.Request
-	waiting atomic.Int64
-	// missed says that a worker has found it held.
-	missed  atomic.Bool
-	steps   atomic.Uint64
+	halted  bool
 	scratch [poll.MaxWorkers]step
-	stopped chan struct{}
 }
 
 type arrival struct {
@@ -83,7 +82,7 @@ type step struct {
 	committing bool
 	done       []*engine.Request
 	dial       []engine.NodeID
-	// due is when the next step must run. It is zero if that is at once.
+	// due is when the next step must run, or zero.
 	due time.Time
 }
 
@@ -110,14 +109,18 @@ func newDriver(core *engine.Node) (*driver, error) {
 // run keeps the workers going until ctx ends.
 func (d *driver) run(ctx context.Context, workers int) {
 	d.poller.Wake()
-	d.poller.Run(ctx, workers, d.step)
+	d.poller.Run(ctx, workers, d)
 }
 
 // stop ends the steps for good, and refuses the requests that wait. The workers go on
 // serving sockets.
 func (d *driver) stop() {
-	d.stepping.Lock()
-	close(d.stopped)
+	d.stopping.Store(true)
+	d.poller.Wake()
+	<-d.stopped
+}
+
+func (d *driver) halt() {
 	d.mu.Lock()
 	d.closed = true
 	d.mu.Unlock()
@@ -127,7 +130,8 @@ func (d *driver) stop() {
 		left = append(left, d.taken.Pop().request)
 	}
 	d.refuse(left)
-	d.poller.Wake()
+	d.halted = true
+	close(d.stopped)
 }
 
 // close follows the end of run, of the committer and of the links.
@@ -136,31 +140,14 @@ func (d *driver) close() {
 	d.diskPoller.Close()
 }
 
-// step reports whether it has left input for which it had no time.
-func (d *driver) step(w *poll.Worker) (more bool) {
-	d.missed.Store(true)
-	if !d.stepping.TryLock() {
+func (d *driver) Step(w *poll.Worker) (more bool) {
+	if d.stopping.Load() {
+		if !d.halted {
+			d.halt()
+		}
 		return false
 	}
-	d.missed.Store(false)
 	s := &d.scratch[w.Index()]
-	d.runEngine(s)
-	d.stepping.Unlock()
-
-	if s.committing {
-		d.diskPoller.Wake()
-	}
-	more = s.due.IsZero()
-	if more || d.missed.Load() {
-		d.poller.Wake()
-	} else {
-		d.poller.WakeAt(s.due)
-	}
-	d.finish(s)
-	return more
-}
-
-func (d *driver) runEngine(s *step) {
 	stored := d.stored.Swap(false)
 	moreFrames := d.peers.Take()
 	s.calls = d.take()
@@ -184,10 +171,11 @@ func (d *driver) runEngine(s *step) {
 	d.steps.Add(1)
 
 	d.copyOut(ready, s)
-	s.due = wall.Add(ready.Wake)
-	if moreFrames || d.taken.Len() > 0 || ready.Wake <= 0 {
-		s.due = time.Time{}
+	more = moreFrames || d.taken.Len() > 0 || ready.Wake <= 0
+	if !more {
+		s.due = wall.Add(ready.Wake)
 	}
+	return more
 }
 
 // take moves the arrivals to taken, and returns the calls.
@@ -242,8 +230,15 @@ func (d *driver) copyOut(ready *engine.Ready, s *step) {
 // ownRequest is the Context of a request from Execute, closed when it is done.
 type ownRequest chan struct{}
 
-// finish passes on the results of a step, and empties s.
-func (d *driver) finish(s *step) {
+// Finish passes on the results of a step, the slowest I/O first.
+func (d *driver) Finish(w *poll.Worker) {
+	s := &d.scratch[w.Index()]
+	if s.committing {
+		d.diskPoller.Wake()
+	}
+	if !s.due.IsZero() {
+		d.poller.WakeAt(s.due)
+	}
 	clients := s.done[:0]
 	for _, r := range s.done {
 		if own, ok := r.Context.(ownRequest); ok {

@@ -1,9 +1,9 @@
 // Package node puts one running node together: the engine, the workers that drive it,
 // its disk, its links to peers, its clients and its cluster agent.
 //
-// A worker reads requests (package front) and frames (package transport), runs them on
-// the engine (driver.step), and writes the frames and replies that result. Commits go
-// to the committer.
+// Workers read requests (package front) and frames (package transport). One of them runs
+// those on the engine (driver.Step), and all write the frames and replies that result.
+// Commits go to the committer.
 package node
 
 import (
