@@ -176,15 +176,61 @@ func TestAnAcceptorTellsACandidateNothingWithoutItsPromise(t *testing.T) {
 	}
 }
 
+// grant sweeps a member with a grant of the test's choice.
+func (c *cluster) grant(member *node, grant table.Ballot, grantee uint64) {
+	l := c.nodes[1].leader()
+	c.tell(1, member.id, l.Epoch(), &msg.Sweep{Seq: l.Seq(), Digest: member.slot().Registers().Digest(), Grant: grant, Grantee: grantee})
+}
+
 func TestAGrantIsForOneIncarnation(t *testing.T) {
 	c := newCluster(t, 3, 3)
-	l := c.nodes[1].leader()
 	c.hold(1, 2)
-	granted := c.nodes[3].self.Incarnation
+	grant, grantee := c.nodes[3].slot().grant(), c.nodes[3].self.Incarnation
 	member := c.reboot(3, c.nodes[3].disk)
 	c.expect(member.slot().grant() == table.Ballot{} && member.slot().Witness(), "trust has outlasted a reboot")
-	c.tell(1, 3, l.Epoch(), &msg.Sweep{Seq: l.Seq(), Digest: member.slot().Registers().Digest(), Grant: l.ballot(), Grantee: granted})
-	c.expect(member.slot().grant() == table.Ballot{}, "it has taken a grant that was meant for its former self")
+	member = c.start(3, 99, member.disk, true)
+	c.grant(member, grant, grantee)
+	c.expect(!member.slot().Witness(), "it has taken a grant that was meant for its former self")
+}
+
+func TestAnEarlierGrantDoesNotReplaceALaterOne(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.grant(c.nodes[3], table.Ballot{Epoch: 1, Seq: 1}, c.nodes[3].self.Incarnation)
+	c.expect(c.nodes[3].slot().Trusted(), "the member has lost its trust")
+}
+
+func TestADifferenceIsRefusedWithoutTheStateBeforeIt(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	addPart := func(value string) {
+		l := owner.leader()
+		l.Propose(&table.Change{Key: key("k"), Head: []byte(value), Add: []table.Part{{ID: l.NextID(), Data: []byte(value)}}}, table.HashOf(key("k")))
+		c.run()
+	}
+	addPart("first")
+	c.hold(2, 1)
+	c.hold(1, 2)
+	addPart("missed")
+	c.release(1, 2)
+	addPart("third")
+	member.expectValue("k", "first")
+	c.deliver(c.release(2, 1)...)
+	member.expectValue("k", "third")
+	c.expect(member.slot().Registers().Whole(), "the member lacks a part")
+}
+
+// The seqs of two epochs have nothing to do with each other.
+func TestAnAnswerToOneEpochIsNotGivenToTheNext(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	l := c.nodes[1].leader()
+	c.hold(3, 1)
+	c.deliver(frame{route{1, 3}, [][]byte{
+		msg.Append(nil, 0, l.Epoch(), &msg.Sweep{Seq: l.Seq(), Digest: l.Slot().Registers().Digest()}),
+		msg.Append(nil, 0, l.Epoch()+1, &msg.Prepare{}),
+	}})
+	answers := c.release(3, 1)[0].messages
+	_, last := c.decode(answers[len(answers)-1])
+	c.expect(last.(*msg.Accepted).Through == 0, "it answers %+v", last)
 }
 
 func TestAPromiseToASalvageEndsTheWitness(t *testing.T) {

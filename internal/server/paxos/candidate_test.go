@@ -94,14 +94,62 @@ func TestASuspectThatIsHeardAgainIsFollowedAgain(t *testing.T) {
 	c.expect(!member.slot().Campaigning() && !member.slot().Permitted(), "something of the vacancy is left")
 }
 
-// Node 3 holds the first header, by which it and node 2 are a majority.
+// Node 3 holds the first header, by which it and node 2 are a majority. Node 2 has the joint one.
 func TestAQuorumIsCountedByTheNewestHeader(t *testing.T) {
 	c := newCluster(t, 5, 3)
+	owner, epoch := c.nodes[1], c.nodes[1].leader().Epoch()
 	c.isolate(3)
-	c.nodes[1].moveTo(1, 4, 5)
+	owner.leader().MoveTo([]quorum.NodeID{1, 4, 5})
+	c.stopWhen(func() bool { return owner.slot().Header().Joint() }, 4, 5)
 	c.isolate(1)
 	c.link(2, 3)
-	c.expect(!c.campaign(3) && c.nodes[3].count(Elected) == 0, "former members have taken the slot over")
+	c.expect(!c.campaign(3) && c.nodes[2].slot().Promise() == epoch, "the old members alone have gone beyond the pre-vote")
+}
+
+func TestAQuorumMustHoldTheHeaderThatItWasCountedBy(t *testing.T) {
+	c := newCluster(t, 5, 5)
+	c.hold(1, 3, 4, 5)
+	c.nodes[1].leader().Cover(7, 0)
+	c.run()
+	for _, n := range c.nodes[3:] {
+		n.peers.Peer(1).Suspect = true
+	}
+	c.expect(!c.campaign(3) && c.nodes[3].count(Elected) == 0, "the takeover has gone on")
+}
+
+func TestACandidateWaitsForItsOwnPromiseToBeStored(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.isolate(1)
+	c.nodes[2].stuck = true
+	c.expect(!c.campaign(2) && c.nodes[2].count(Elected) == 0, "it has won an epoch that a crash would make it forget")
+	c.unstick(2)
+	c.expect(c.nodes[2].leader().Serves(), "it never serves")
+}
+
+func TestAnAssumptionWaitsForAllWhoAreHeardAndLeaps(t *testing.T) {
+	c := foundCluster(t, 5, 5)
+	candidate := c.nodes[1]
+	candidate.slot().EndGrace()
+	c.hold(5, 1)
+	c.expect(!c.campaign(1) && candidate.slot().Promise() == 1, "it has not waited for the fifth member")
+	c.isolate(5)
+	candidate.slot().EndGrace()
+	c.expect(c.campaign(1) && candidate.leader().Epoch() > 2, "it has promised epoch %d", candidate.slot().Promise())
+}
+
+func TestASalvageIsVoidOnceTheSlotHasHadAnotherOwner(t *testing.T) {
+	for _, stale := range []bool{false, true} {
+		c := newCluster(t, 3, 3)
+		survivor := c.nodes[3]
+		permit := Permit{Kind: Salvage, Quorum: []Voter{{3, 3}}, Ballot: survivor.slot().Holding().Ballot}
+		c.isolate(1)
+		if stale {
+			c.elect(2)
+		}
+		c.isolate(2)
+		survivor.Allow(permit)
+		c.expect(c.campaign(3) != stale, "with a permit that is stale (%t), the outcome is wrong", stale)
+	}
 }
 
 func TestRebootedMembersNeedAllOrTheGraceOrAPermit(t *testing.T) {

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -133,14 +134,40 @@ func TestAnswersAreForgottenWithTheirLink(t *testing.T) {
 
 func TestARebootedMemberCountsOnlyOnceTheOthersHaveNamedIt(t *testing.T) {
 	c := newCluster(t, 3, 3)
+	old := bytes.Clone(c.nodes[3].disk)
+	c.nodes[1].mustWrite("forgotten", "v")
 	c.hold(1, 2)
-	rebooted := c.reboot(3, c.nodes[3].disk)
+	rebooted := c.reboot(3, old)
 	written, read := c.nodes[1].write("k", "v"), c.nodes[1].read()
 	rebooted.expectValue("k", "v")
 	c.expect(!written() && !read() && !rebooted.slot().Trusted(), "the rebooted member has counted")
 	c.deliver(c.release(1, 2)...)
 	c.isolate(2)
 	c.nodes[1].mustWrite("k", "w")
+}
+
+func TestAMemberIsAskedToConfirmOnlyOnceItIsTrusted(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.isolate(3)
+	c.nodes[3].stuck = true
+	c.rejoin(3)
+	c.hold(1, 2, 3)
+	passed := c.nodes[1].read()
+	c.expect(len(only(msg.KindConfirm, c.release(1, 3))) == 0, "a member was asked that has shown no grant on its link")
+	c.unstick(3)
+	c.expect(passed(), "it is not asked once it has")
+}
+
+func TestARebootedOwnerDoesNotCountItself(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner := c.reboot(1, c.nodes[1].disk)
+	owner.slot().Campaign(nil)
+	c.stopWhen(func() bool { return owner.leader().Serves() }, 2, 3)
+	c.hold(3, 1)
+	round := owner.leader().asked + 1
+	owner.read()
+	_, confirmed := owner.leader().Progress()
+	c.expect(confirmed < round, "one trusted member of three has confirmed a read")
 }
 
 // A member's answers wait for its disk, so each accept would add to a queue there.
