@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/link"
 )
 
 // longestQueue bounds the wait at the bottleneck.
@@ -165,7 +166,7 @@ func (n *network) arrive(e *end, data []byte) {
 	case data == nil:
 		n.close(e.other)
 	default:
-		if len(data) > heartbeatSize {
+		if len(data) > link.FramePrefix {
 			n.delivered++
 		}
 		e.other.owner.receive(e.other, data)

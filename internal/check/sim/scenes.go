@@ -15,9 +15,6 @@ import (
 // happen, one at a time, and the scene is often cut after a random number of
 // frames. Whoever claims to serve is asked for every key.
 
-// heartbeatSize is at least that of a frame with no messages.
-const heartbeatSize = 24
-
 func (w *world) playScenes() {
 	w.stormy = true
 	healLast := func() {}

@@ -125,7 +125,7 @@ func describe(body msg.Body) string {
 	case *msg.Promise:
 		return describeStanding(&m.Standing)
 	case *msg.Surveyed:
-		return fmt.Sprint("differs ", m.Marks)
+		return fmt.Sprintf("differs %d", m.Marks)
 	case *msg.Resign:
 		return fmt.Sprint("for ", m.Successor)
 	case *msg.Drop:
