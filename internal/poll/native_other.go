@@ -17,8 +17,6 @@ type gatherer struct{}
 
 func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }
 
-func xenv(_ string, def int) int { return def }
-
 func pin(_, _ int) {}
 
 func sleep(d time.Duration) { time.Sleep(d) }

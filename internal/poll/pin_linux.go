@@ -11,7 +11,7 @@ import (
 // other CPUs idle. With fewer workers the CPUs are others' too, and the kernel knows best.
 func pin(worker, workers int) {
 	var allowed, one unix.CPUSet
-	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() != workers || workers == 1 || xenv("X_PIN", 1) == 0 {
+	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() != workers || workers == 1 {
 		return
 	}
 	cpu := -1

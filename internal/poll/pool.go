@@ -24,7 +24,7 @@ const (
 // with the square of the part of their time for which the workers are busy, up to
 // longestGap. Spare cores thus go to shorter waits, and at a light load the gap is too short
 // to sleep for: each event is then served as it comes.
-var longestGap = time.Duration(xenv("X_GAP", 400)) * time.Microsecond
+const longestGap = 400 * time.Microsecond
 
 // Machine is a state machine that a pool drives. It takes a step after each Wake, WakeAt
 // or WantStep, on whichever worker.

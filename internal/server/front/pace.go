@@ -1,7 +1,6 @@
 package front
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,10 +126,8 @@ func (s *Server) pace(now time.Duration) {
 		inFlight: inFlight, held: held, refused: int(s.load.refused.Swap(0)),
 	})
 	p.window.Store(int64(p.pacer.window))
-	p.refusing.Store(p.pacer.refusing() && xrefuse)
+	p.refusing.Store(p.pacer.refusing())
 }
-
-var xrefuse = os.Getenv("X_HOLD") == ""
 
 // paced reports whether the window is full, and the session has its share of it.
 func (s *session) paced() bool {
