@@ -50,5 +50,9 @@ An unfamiliar prefix leaves a write in doubt. But a script may fail with any wor
 repeats `ErrUnknown` with its id would loop for ever on `SOLDOUT`. Putting `ERR` before such errors would have changed what stock
 clients see. So the client asks `REG.RESOLVE`, and takes the same words from there as the register's confirmation.
 
+For a while an id from a fast clock got a prefix of its own, `IDAHEAD`. That broke the previous client, which compares the whole text: it
+no longer set its clock by the node's, so none of its writes ran, and it took a write in doubt for "not applied". The reply is again
+the documented `ERR the operation id is dated ...`, and clients treat those words as a prefix.
+
 The client stays in the server's module. A module of its own would need the protocol and routing packages to be public, since the server shares
 them, and would break the `replace` lines of existing users. A test keeps it to the standard library instead.

@@ -3,7 +3,7 @@ package routing
 import "strings"
 
 // Refusal is what an error reply says about the attempt that got it. It follows
-// from the reply's first word alone, so that a server may reword the rest.
+// from how the reply starts, so that a server may reword the rest.
 type Refusal uint8
 
 // The kinds of Refusal.
@@ -31,8 +31,15 @@ func Prefix(line string) string {
 	return prefix
 }
 
+// idAhead starts the only ERR that is not the command's own: a repeat that meets
+// an owner with a slower clock can get it after an attempt that ran.
+const idAhead = "ERR the operation id is dated "
+
 // RefusalOf classifies an error reply.
 func RefusalOf(line string) Refusal {
+	if strings.HasPrefix(line, idAhead) {
+		return Misdated
+	}
 	switch Prefix(line) {
 	case "UNKNOWN":
 		return Unknown
@@ -40,7 +47,7 @@ func RefusalOf(line string) Refusal {
 		return Down
 	case "TRYAGAIN":
 		return Busy
-	case "IDEXPIRED", "IDAHEAD":
+	case "IDEXPIRED":
 		return Misdated
 	case "IDREUSED", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT", "OOM", "DAMAGED":
 		return Barred

@@ -25,7 +25,8 @@ func isRefusal(text string) bool { return startsWith(text, "TRYAGAIN", "CLUSTERD
 
 // isBarred reports an error that stopped this attempt, and says nothing of earlier ones.
 func isBarred(text string) bool {
-	return startsWith(text, "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED", "IDAHEAD", "IDEXPIRED")
+	return startsWith(text, "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED", "IDEXPIRED") ||
+		strings.HasPrefix(text, "ERR the operation id is dated ")
 }
 
 func unmask(text string) string {

@@ -6,7 +6,7 @@ import { errorOf, errorReply } from "./resp.js";
 /** Another attempt may do better. */
 const PASSING = /^(UNKNOWN|TRYAGAIN|CLUSTERDOWN) /;
 /** This attempt did not run, and nothing is said of earlier ones. */
-const BARRED = /^(NOSCRIPT|NOAUTH|NOPERM|OOM|DAMAGED|IDAHEAD|IDEXPIRED) /;
+const BARRED = /^(NOSCRIPT|NOAUTH|NOPERM|OOM|DAMAGED|IDEXPIRED|ERR the operation id is dated) /;
 /** No attempt with this id has run or will, so the call needs a later one. */
 const FENCED = /^NOTAPPLIED .* later than (\d+)$/;
 const LATE = "TRYAGAIN the command reached its register too late, and did not take effect";

@@ -9,7 +9,7 @@ from ._resp import Command, error_of, error_reply
 # At these bare words redis-py would send its pipeline again, and that would get new ids.
 _REFUSED = ("TRYAGAIN ", "CLUSTERDOWN ")
 # This attempt did not run, and nothing is said of earlier ones.
-_BARRED = ("NOSCRIPT ", "NOAUTH ", "NOPERM ", "OOM ", "DAMAGED ", "IDAHEAD ", "IDEXPIRED ")
+_BARRED = ("NOSCRIPT ", "NOAUTH ", "NOPERM ", "OOM ", "DAMAGED ", "IDEXPIRED ", "ERR the operation id is dated ")
 # No attempt with this id has run or will, so the call needs a later one.
 _FENCED = re.compile(r"NOTAPPLIED .* later than (\d+)")
 

@@ -11,7 +11,7 @@ import (
 // errorPrefixes are the keys of Stats.Errors. The first stands for all others too,
 // since a script can make up prefixes without end.
 var errorPrefixes = [...]string{
-	"ERR", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "IDAHEAD", "DAMAGED",
+	"ERR", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "DAMAGED",
 	"WRONGTYPE", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT", "CROSSSLOT", "EXECABORT",
 }
 

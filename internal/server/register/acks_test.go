@@ -265,7 +265,7 @@ func (c *crowd) round() {
 
 func (c *crowd) pursue(who *caller) {
 	reply := c.attempt(who)
-	switch answered := !strings.HasPrefix(reply, "-IDAHEAD") && !strings.HasPrefix(reply, "-IDEXPIRED"); {
+	switch answered := !strings.HasPrefix(reply, "-"+op.IDAhead.Error()) && !strings.HasPrefix(reply, "-IDEXPIRED"); {
 	case answered && c.random.IntN(8) > 0:
 		c.ended, who.id = append(c.ended, who.id), ""
 	case c.random.IntN(10) == 0:
@@ -291,7 +291,7 @@ func (c *crowd) attempt(who *caller) string {
 	switch reply := c.apply(words...); {
 	case strings.HasPrefix(reply, "-IDEXPIRED") && (who.ran == "" || c.served-who.since > c.env.Window):
 		return reply
-	case strings.HasPrefix(reply, "-IDAHEAD") && (who.ran == "" || who.ran == "-NOTAPPLIED"):
+	case strings.HasPrefix(reply, "-"+op.IDAhead.Error()) && (who.ran == "" || who.ran == "-NOTAPPLIED"):
 		return reply
 	case strings.HasPrefix(reply, "-"+lanes.Fenced) && who.ended && who.ran == "" && id == who.id:
 		return reply

@@ -51,7 +51,9 @@ func TestResolveClosesAnID(t *testing.T) {
 func TestIDsAhead(t *testing.T) {
 	o := newOwner(t)
 	limit := startWall + window.Microseconds()/4
-	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> -IDAHEAD`, limit+1), fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
+	// Released clients compare the whole text.
+	const ahead = "-ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks"
+	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> %s`, limit+1, ahead), fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
 	o.env.Wall -= time.Hour.Microseconds()
 	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
 }

@@ -195,7 +195,7 @@ func (e *Engine) describe(err error) string {
 // reservedErrors make clients retry, redirect or draw conclusions about an id,
 // so a script may not give them.
 var reservedErrors = []string{
-	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "IDAHEAD", "DAMAGED",
+	"CLUSTERDOWN", "TRYAGAIN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "DAMAGED",
 	"LOADING", "READONLY", "MASTERDOWN", "NOREPLICAS", "NOAUTH", "WRONGPASS",
 }
 

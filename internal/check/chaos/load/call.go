@@ -186,7 +186,7 @@ func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, boo
 	if r.spelling != nil && r.spelling.undone(string(text)) {
 		return history.NotApplied, true
 	}
-	return history.Refused, r.ID != 0 && mayBeAhead && string(prefix) == "IDAHEAD"
+	return history.Refused, r.ID != 0 && mayBeAhead && bytes.HasPrefix(text, []byte("ERR the operation id is dated "))
 }
 
 func (r *request) parseResult(reply resp.Value) (answer history.Answer, ok bool) {
