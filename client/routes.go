@@ -60,7 +60,7 @@ func (c *Client) pickMember(r *routes, slot uint16, avoid *node) *node {
 	if owner := run.Nodes[0]; r.traffic.count(owner) && r.inUse[owner] == nil {
 		wait.Signal(c.stale)
 	}
-	for i := range r.table.Choices(run, int(slot)) {
+	for i := range r.table.Choices(run) {
 		n := r.inUse[i]
 		if n == nil {
 			continue

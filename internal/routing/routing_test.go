@@ -51,11 +51,14 @@ func TestBadTableIsAnError(t *testing.T) {
 	}
 }
 
-func TestChoicesLeaveTheOwnersZoneForLast(t *testing.T) {
-	table := sample()
-	for slot, want := range map[int][]int{0: {0, 1, 3, 2}, 1: {0, 3, 1, 2}} {
-		if got := slices.Collect(table.Choices(table.Runs[0], slot)); !slices.Equal(got, want) {
-			t.Errorf("slot %d: got %v, want %v", slot, got, want)
+func TestChoicesFollowTheSuccessionAndLeaveTheOwnersZoneForLast(t *testing.T) {
+	for _, c := range []struct{ nodes, want []int }{
+		{[]int{0, 1, 2, 3}, []int{0, 1, 3, 2}},
+		{[]int{0, 3, 2, 1}, []int{0, 3, 1, 2}},
+		{[]int{1, 2, 0, 3}, []int{1, 2, 0, 3}},
+	} {
+		if got := slices.Collect(sample().Choices(Run{Nodes: c.nodes})); !slices.Equal(got, c.want) {
+			t.Errorf("members %v: got %v, want %v", c.nodes, got, c.want)
 		}
 	}
 }

@@ -25,7 +25,7 @@ type Table struct {
 type Node struct{ Addr, Zone string }
 
 // Run is a range of slots. Nodes are indexes of Table.Nodes: the owner, and then
-// the other members.
+// the other members, its heir first.
 type Run struct {
 	First, Last int
 	Nodes       []int
@@ -96,19 +96,18 @@ func (t *Table) parseRun(first int, fields []resp.Value) (Run, bool) {
 	return run, true
 }
 
-// Choices lists the nodes to try for a slot of a run, the owner first. The other
-// members already have links to whoever succeeds it, which any other node would
-// have to open. Those in the owner's zone come last, since they may have failed
-// with it, and the order turns with the slot so that they share its load.
-func (t *Table) Choices(run Run, slot int) iter.Seq[int] {
+// Choices lists the nodes to try for a run's slots: the owner, and then the other members
+// in the order in which they would succeed it, so that a call need not be forwarded after a
+// failover. Those in the owner's zone come last, since they may have failed with it.
+func (t *Table) Choices(run Run) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		if !yield(run.Nodes[0]) {
 			return
 		}
-		zone, others := t.Nodes[run.Nodes[0]].Zone, run.Nodes[1:]
+		zone := t.Nodes[run.Nodes[0]].Zone
 		for _, near := range [...]bool{false, true} {
-			for i := range others {
-				if n := others[(slot+i)%len(others)]; (t.Nodes[n].Zone == zone) == near && !yield(n) {
+			for _, n := range run.Nodes[1:] {
+				if (t.Nodes[n].Zone == zone) == near && !yield(n) {
 					return
 				}
 			}

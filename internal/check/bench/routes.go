@@ -90,13 +90,13 @@ func publish(routes *drive.Routes, addrs []string, table *routing.Table) {
 	}
 	var choices []uint32
 	for _, run := range table.Runs {
-		for slot := run.First; slot <= run.Last; slot++ {
-			choices = choices[:0]
-			for node := range table.Choices(run, slot) {
-				if index[node] > 0 {
-					choices = append(choices, index[node])
-				}
+		choices = choices[:0]
+		for node := range table.Choices(run) {
+			if index[node] > 0 {
+				choices = append(choices, index[node])
 			}
+		}
+		for slot := run.First; slot <= run.Last; slot++ {
 			routes.Set(slot, choices)
 		}
 	}
