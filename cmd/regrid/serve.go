@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/keeper"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/front"
 	"github.com/regrid/regrid/internal/server/memory"
@@ -70,6 +71,11 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	config.Workers = node.TuneRuntime()
+	if stopKeeper, err := keeper.Start(); err != nil {
+		log.Warn("if this process is killed, its peers will notice some tens of milliseconds later", "error", err)
+	} else {
+		defer stopKeeper()
+	}
 	data, err := node.Load(c.Dir, c.MarkerDir, budget, log)
 	if err != nil {
 		return err
