@@ -56,7 +56,7 @@ func (n *Node) onLinkEvent(e link.Event) {
 			n.router.LinkBroken(e.Peer)
 		}
 		n.paxos.PeerLost(e.Peer)
-		n.repair.PeerLost(e.Peer, n.paxos.Known())
+		n.repair.PeerLost(e.Peer)
 	case link.HealthChanged:
 		n.balancer.LookSoon()
 	}

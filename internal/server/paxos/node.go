@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -79,6 +80,25 @@ func (n *Node) Slot(id uint16) *Slot {
 
 // Known returns the slots that are not nil. The list only grows.
 func (n *Node) Known() []*Slot { return n.known }
+
+// walk yields the known slots, and fetches those ahead meanwhile. A peer's failure or return
+// concerns all of them, and all requests wait while they are looked at.
+func (n *Node) walk(yield func(*Slot) bool) {
+	const ahead = 8
+	for i, s := range n.known {
+		if i+2*ahead < len(n.known) {
+			n.known[i+2*ahead].Prefetch()
+			n.known[i+2*ahead].PrefetchRoles()
+			if next := n.known[i+ahead]; next.leader != nil || next.owner != nil && !next.owner.Heard() {
+				prefetch.Value(next.leader)
+				prefetch.Slice(next.header.Members)
+			}
+		}
+		if !yield(s) {
+			return
+		}
+	}
+}
 
 // open returns a slot, which it adds if need be.
 func (n *Node) open(id uint16) *Slot {
@@ -174,7 +194,7 @@ func (n *Node) EndBatch() {
 // any message of another link to that peer.
 func (n *Node) PeerLost(p *quorum.Peer) {
 	n.sent.forget(p)
-	for _, s := range n.known {
+	for s := range n.walk {
 		if s.owner == p {
 			s.vacate(nil, 0, OwnerLost)
 		}
@@ -188,7 +208,7 @@ func (n *Node) PeerLost(p *quorum.Peer) {
 
 // PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated.
 func (n *Node) PeerSuspected(p *quorum.Peer) {
-	for _, s := range n.known {
+	for s := range n.walk {
 		if s.candidate != nil {
 			s.candidate.loseElector(p)
 		} else if s.owner == p {
@@ -199,7 +219,7 @@ func (n *Node) PeerSuspected(p *quorum.Peer) {
 
 // PeerCleared follows a suspect again, now that it is heard, where it still holds the promise.
 func (n *Node) PeerCleared(p *quorum.Peer) {
-	for _, s := range n.known {
+	for s := range n.walk {
 		if s.owner != p {
 			continue
 		}
@@ -212,7 +232,7 @@ func (n *Node) PeerCleared(p *quorum.Peer) {
 
 // PeerRegained tells a peer that is alive again which of its slots are owned here.
 func (n *Node) PeerRegained(p *quorum.Peer) {
-	for _, s := range n.known {
+	for s := range n.walk {
 		if l := s.leader; l != nil && l.follower(p) != nil {
 			l.Announce(p)
 			l.leaveBehind(l.follower(p), Interrupted)

@@ -15,6 +15,17 @@ func (m *Map[T]) At(key int) *T {
 	return m.add(key)
 }
 
+// Values yields the value of every key that has been used, and perhaps some zero values.
+func (m *Map[T]) Values(yield func(*T) bool) {
+	for _, page := range m.pages {
+		for i := 0; page != nil && i < pageSize; i++ {
+			if !yield(&page[i]) {
+				return
+			}
+		}
+	}
+}
+
 func (m *Map[T]) add(key int) *T {
 	page := key / pageSize
 	for page >= len(m.pages) {

@@ -128,9 +128,13 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 	}
 }
 
-// PeerLost ends a peer's catch-ups in these slots. Any member that was spared may be needed in its place.
-func (r *Scheduler) PeerLost(p *quorum.Peer, slots []*paxos.Slot) {
-	for _, s := range slots {
+// PeerLost ends a peer's catch-ups. Any member that was spared may be needed in its place.
+func (r *Scheduler) PeerLost(p *quorum.Peer) {
+	for jobs := range r.jobs.Values {
+		if len(*jobs) == 0 {
+			continue
+		}
+		s := (*jobs)[0].leader.Slot()
 		if l := s.Leader(); l != nil {
 			r.endJobs(s.ID(), func(j *job) bool { return j.peer == p })
 			r.recallSpared(l)
