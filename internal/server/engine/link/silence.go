@@ -84,7 +84,8 @@ func (s *Set) judgeSilence(l *link) {
 		l.Suspect = true
 		s.emit(Suspected, l)
 	case l.says(flagBrisk):
-		s.clock.TickBy(s.clock.Awake + timing.BusyTick)
+		// On the dot, since a member that is later than the candidate turns it down.
+		s.clock.TickBy(s.clock.Awake + min(timing.BusyTick, s.patience(l)-silent))
 	}
 }
 
