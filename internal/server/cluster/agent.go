@@ -171,6 +171,7 @@ func (a *Agent) advise(before *identity.Record) {
 			core.SetRetryWindow(now.Map.RetryWindow)
 			core.SetAutoResume(now.Map.AutoResume)
 			core.SetPlacement(now.Map.Members)
+			core.SetTiers(now.Map.Tier)
 			core.SetRoster(roster)
 		}
 	})

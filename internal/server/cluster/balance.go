@@ -28,6 +28,8 @@ type balancer struct {
 	restUntil, heirsStayUntil time.Time
 	// uneven counts the looks in a row that have found something to move.
 	uneven int
+	// measured says that the last look has found new distances, and left them to this one.
+	measured bool
 }
 
 type slotHistory struct {
@@ -35,10 +37,16 @@ type slotHistory struct {
 	stay               time.Duration
 }
 
-// decision is new preferred owners, where zero stands for the slot's usual one, and new heirs.
-type decision struct{ owners, heirs map[uint16]engine.NodeID }
+// decision is new preferred owners, where zero stands for the slot's usual one, new heirs and new distances.
+type decision struct {
+	owners, heirs map[uint16]engine.NodeID
+	distances     map[engine.NodeID]placement.Distance
+}
 
 func (c decision) apply(d *clustermap.Draft) {
+	for id, distance := range c.distances {
+		d.SetDistance(id, distance)
+	}
 	for slot, owner := range c.owners {
 		d.Prefer(slot, owner)
 	}
@@ -56,7 +64,7 @@ func (a *Agent) balance(ctx context.Context) {
 			continue
 		}
 		c := b.decide(time.Now(), m, a.board.pulses())
-		if len(c.owners)+len(c.heirs) == 0 {
+		if len(c.owners)+len(c.heirs)+len(c.distances) == 0 {
 			continue
 		}
 		if !a.isSteward(ctx, m) {
@@ -64,11 +72,23 @@ func (a *Agent) balance(ctx context.Context) {
 			continue
 		}
 		err := a.edit(ctx, func(d *clustermap.Draft) error { c.apply(d); return nil })
+		if len(c.distances) > 0 {
+			a.config.Log.Info("recording new distances to a majority", "nodes", len(c.distances), "error", err)
+			continue
+		}
 		a.config.Log.Info("balancing hot slots", "owners", slices.Sorted(maps.Keys(c.owners)), "heirs", slices.Sorted(maps.Keys(c.heirs)), "error", err)
 	}
 }
 
 func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) decision {
+	// Nodes notice a change of the network at about the same time. To record only the
+	// first reports would make those nodes seem far, so the rest get until the next look.
+	distances := newDistances(m, pulses)
+	if len(distances) > 0 && b.measured {
+		b.measured, b.restUntil = false, now.Add(settleTime)
+		return decision{distances: distances}
+	}
+	b.measured = len(distances) > 0
 	hot := gather(m, pulses)
 	moves := placement.Balance(b.pin(now, hot))
 	if b.uneven++; len(moves) == 0 || now.Before(b.restUntil) {
@@ -116,7 +136,7 @@ func gather(m *clustermap.Map, pulses []posted) (hot []placement.HotSlot) {
 		if home := members[0]; ready[home] {
 			h.Owner = home
 		}
-		h.Takers = slices.DeleteFunc(h.Takers, func(id engine.NodeID) bool { return id == h.Owner || !slices.Contains(members, id) })
+		h.Takers = slices.DeleteFunc(h.Takers, func(id engine.NodeID) bool { return id == h.Owner || !m.Eligible(slot, id) })
 		hot = append(hot, h)
 	}
 	return hot

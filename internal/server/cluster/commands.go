@@ -27,6 +27,7 @@ const (
 	RecoverCall    control.Method[None, Recovery]           = "recover"
 	ResumeCall     control.Method[None, Recovery]           = "resume"
 	AutoResumeCall control.Method[bool, None]               = "auto-resume"
+	PreferZoneCall control.Method[string, None]             = "prefer-zone"
 )
 
 // AdminTimeout bounds any of the operator's calls.
@@ -53,6 +54,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	RecoverCall.Handle(h, a.recover)
 	ResumeCall.Handle(h, a.resume)
 	AutoResumeCall.Handle(h, a.setAutoResume)
+	PreferZoneCall.Handle(h, a.preferZone)
 	return h
 }
 

@@ -36,9 +36,13 @@ type pulse struct {
 	Hot     []placement.HotSlot `json:"hot,omitempty"`
 	// Dead lists the neighbours that have been silent for Config.RepairAfter.
 	Dead []engine.NodeID `json:"dead,omitempty"`
+	// Distance is the node's own, if the map's is wrong.
+	Distance *placement.Distance `json:"distance,omitempty"`
 }
 
-func (p pulse) empty() bool { return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead) == 0 }
+func (p pulse) empty() bool {
+	return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead) == 0 && p.Distance == nil
+}
 
 // watcher is what the scans of one node remember.
 type watcher struct {
@@ -48,6 +52,7 @@ type watcher struct {
 	tenures     map[uint16]tenure
 	silentSince map[engine.NodeID]time.Time
 	rates       []float64
+	gauge       gauge
 }
 
 type tenure struct {
@@ -61,10 +66,9 @@ func (a *Agent) watch(ctx context.Context) {
 	told := false
 	for wait.For(ctx, glanceEvery) {
 		var p pulse
-		var stats engine.Stats
-		a.node.Do(func(core *engine.Node) { stats = core.Stats() })
-		if a.Founded() && w.due(stats) {
+		if stats, distance := w.glance(a); a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
 			w.stats, p = stats, w.scan(a)
+			p.Distance = distance
 			w.eventful = !p.empty() || len(w.silentSince) > 0
 		}
 		if p.From != 0 && (told || !p.empty()) {
@@ -72,6 +76,22 @@ func (a *Agent) watch(ctx context.Context) {
 			told = !p.empty()
 		}
 	}
+}
+
+// glance returns the core's counters, and this node's distance if the map's is wrong.
+func (w *watcher) glance(a *Agent) (stats engine.Stats, distance *placement.Distance) {
+	m := a.currentMap()
+	if m == nil {
+		return stats, nil
+	}
+	group := m.Layout.Group(a.self.ID)
+	a.node.Do(func(core *engine.Node) {
+		stats = core.Stats()
+		if measured, known := measureDistance(core, group); known {
+			distance = w.gauge.observe(time.Now(), m.Distances[a.self.ID], measured)
+		}
+	})
+	return stats, distance
 }
 
 // due spares a node at rest most scans, which hold up the core.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/execute"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -31,6 +32,7 @@ type (
 	Permit     = paxos.Permit
 	PermitKind = paxos.PermitKind
 	Voter      = paxos.Voter
+	Tier       = elect.Tier
 )
 
 const (
@@ -38,6 +40,7 @@ const (
 	UserSpace, SystemSpace                = forward.UserSpace, forward.SystemSpace
 	Read, Write, WriteOnce, Watch, Scan   = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
 	OK, Unavailable, Overloaded, Unknown  = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown
+	Far, Elsewhere, LastTier              = elect.Far, elect.Elsewhere, elect.LastTier
 	MaxHold                               = forward.MaxHold
 	ScanKeys, ScanCount, ScanDumps        = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
 	Resume, Salvage, Refound, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.SalvageLeap

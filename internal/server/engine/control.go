@@ -14,6 +14,12 @@ func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.balancer.Replaced()
 }
 
+// SetTiers gives more of that advice: a node owns a slot only while none of a better tier can.
+func (n *Node) SetTiers(tier func(slot uint16, id NodeID) Tier) {
+	n.elections.Tier = tier
+	n.balancer.LookSoon()
+}
+
 // SetRoster names the cluster's nodes, those that are near each other together,
 // and keeps the slice. It is advice, on which nodes need not agree.
 func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }

@@ -33,6 +33,14 @@ func (n *Node) Hears(id NodeID) bool {
 	return p != nil && p.Alive
 }
 
+// RoundTrip returns the last that is known of the path to a node, without its queues, or zero.
+func (n *Node) RoundTrip(id NodeID) time.Duration {
+	if p := n.peers.Find(id); p != nil {
+		return n.links.RoundTrip(p)
+	}
+	return 0
+}
+
 // Neighbours returns the nodes with which this one shares slots.
 func (n *Node) Neighbours() []NodeID { return n.links.Neighbours() }
 

@@ -60,9 +60,18 @@ func (c *Client) Resume(ctx context.Context, report func(cluster.Recovery)) (stu
 
 // SetAutoResume says whether a bare majority is to resume by itself.
 func (c *Client) SetAutoResume(ctx context.Context, on bool) error {
+	return set(ctx, c, cluster.AutoResumeCall, on)
+}
+
+// PreferZone has a zone's nodes own the slots. The empty name ends that.
+func (c *Client) PreferZone(ctx context.Context, zone string) error {
+	return set(ctx, c, cluster.PreferZoneCall, zone)
+}
+
+func set[T any](ctx context.Context, c *Client, setting control.Method[T, cluster.None], value T) error {
 	addr, _, err := c.findNode(ctx)
 	if err == nil {
-		_, err = cluster.AutoResumeCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, on)
+		_, err = setting.Call(ctx, c.Target, addr, cluster.AdminTimeout, value)
 	}
 	return err
 }

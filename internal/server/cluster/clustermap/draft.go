@@ -22,7 +22,7 @@ type Draft struct {
 func (m *Map) Edit() *Draft {
 	d := &Draft{Contents: m.Contents, base: m}
 	d.Nodes, d.Removed = slices.Clone(m.Nodes), slices.Clone(m.Removed)
-	d.Owners, d.Heirs = maps.Clone(m.Owners), maps.Clone(m.Heirs)
+	d.Owners, d.Heirs, d.Distances = maps.Clone(m.Owners), maps.Clone(m.Heirs), maps.Clone(m.Distances)
 	return d
 }
 
@@ -35,12 +35,12 @@ func (d *Draft) Finish() (*Map, error) {
 	if active := d.active(); !slices.Equal(active, d.base.active()) {
 		d.Layout = placement.Plan(d.Layout, active, d.Replicas)
 	}
-	natural := placement.NewTable(d.Layout, nil, nil)
+	natural := placement.NewTable(d.Layout, d.sites(), nil, nil)
 	maps.DeleteFunc(d.Owners, func(slot uint16, owner engine.NodeID) bool {
-		return slices.Index(natural.Members(slot), owner) <= 0
+		return !natural.Eligible(slot, owner) || natural.Members(slot)[0] == owner
 	})
 	maps.DeleteFunc(d.Heirs, func(slot uint16, heir engine.NodeID) bool {
-		return !slices.Contains(natural.Members(slot), heir)
+		return !natural.Eligible(slot, heir)
 	})
 	d.Number++
 	return d.seal()
@@ -105,6 +105,7 @@ func (d *Draft) Join(n, silent Node) error {
 	if taken {
 		d.find(holder.ID).State = Replaced
 		d.Layout = d.Layout.Replace(holder.ID, n.ID)
+		d.SetDistance(n.ID, d.Distances[holder.ID])
 	}
 	d.Nodes = append(d.Nodes, n)
 	return nil
@@ -150,8 +151,21 @@ func (d *Draft) Forget(id engine.NodeID) {
 		return
 	}
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n Node) bool { return n.ID == id })
+	d.SetDistance(id, 0)
 	d.Removed = append(d.Removed, id)
 	d.Removed = d.Removed[max(0, len(d.Removed)-maxRemoved):]
+}
+
+// SetDistance records what a node has measured.
+func (d *Draft) SetDistance(id engine.NodeID, distance placement.Distance) {
+	delete(d.Distances, id)
+	if distance <= 0 || d.find(id) == nil {
+		return
+	}
+	if d.Distances == nil {
+		d.Distances = map[engine.NodeID]placement.Distance{}
+	}
+	d.Distances[id] = distance
 }
 
 // Prefer names a slot's preferred owner, unless MaxOwners slots have one. Zero

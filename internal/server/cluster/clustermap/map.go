@@ -60,6 +60,10 @@ type Contents struct {
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
+	// PreferredZone is the operator's choice of where slots are owned. Within it, or
+	// without one, that goes by the Distances which nodes have measured.
+	PreferredZone string                               `json:"preferredZone,omitempty"`
+	Distances     map[engine.NodeID]placement.Distance `json:"distances,omitempty"`
 	// Owners overrides the layout's preferred owners.
 	Owners map[uint16]engine.NodeID `json:"owners,omitempty"`
 	// Heirs overrides who takes a slot over when its preferred owner fails.
@@ -113,7 +117,7 @@ func Decode(data []byte) (*Map, error) {
 	if err := errors.Join(m.validateRoster(), m.validateLayout()); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
-	m.table = placement.NewTable(m.Layout, m.Owners, m.Heirs)
+	m.table = placement.NewTable(m.Layout, m.sites(), m.Owners, m.Heirs)
 	return m, nil
 }
 
@@ -202,6 +206,22 @@ func (m *Map) Node(id engine.NodeID) (Node, bool) {
 
 // Members returns where a slot should be, the preferred owner first and its heir second.
 func (m *Map) Members(slot uint16) []engine.NodeID { return m.table.Members(slot) }
+
+// Tier returns how well a node is placed to own a slot.
+func (m *Map) Tier(slot uint16, id engine.NodeID) engine.Tier { return m.table.Tier(slot, id) }
+
+// Eligible reports whether a node is a member of the slot, and no other is better placed to own it.
+func (m *Map) Eligible(slot uint16, id engine.NodeID) bool { return m.table.Eligible(slot, id) }
+
+func (c *Contents) sites() placement.Sites {
+	sites := placement.Sites{Distances: c.Distances, Preferred: map[engine.NodeID]bool{}}
+	for _, n := range c.Nodes {
+		if n.Zone != "" && n.Zone == c.PreferredZone {
+			sites.Preferred[n.ID] = true
+		}
+	}
+	return sites
+}
 
 // Overridden lists the slots that have been given another owner or heir.
 func (c *Contents) Overridden() []uint16 {

@@ -91,6 +91,14 @@ func (l Layout) Neighbours(id engine.NodeID) []engine.NodeID {
 	return slices.DeleteFunc(slices.Compact(ids), func(n engine.NodeID) bool { return n == id })
 }
 
+// Group returns the members of the group that id leads, id first, or nil.
+func (l Layout) Group(id engine.NodeID) []engine.NodeID {
+	if group := slices.Index(l.Ring, id); group >= 0 {
+		return l.members(group)
+	}
+	return nil
+}
+
 func (l Layout) members(group int) []engine.NodeID {
 	ids := make([]engine.NodeID, len(l.Groups[group]))
 	for i, position := range l.Groups[group] {

@@ -119,6 +119,12 @@ func (s Survey) notes(st *Status) []Problem {
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
 	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 }, "Given no slots while the disk is slow: %s.", "If this lasts, check or replace the disk.")
+	if s.Map.PreferredZone != "" {
+		p.add(1, fmt.Sprintf("Zone %s is preferred, so its nodes own the slots that they hold.", s.Map.PreferredZone), "To end that: regrid prefer --none")
+	} else {
+		p.about(st.Nodes, func(n Node) bool { return n.Far }, "Far from a majority, and given no slots while nearer members can own them: %s.",
+			"To choose for yourself: regrid prefer ZONE")
+	}
 	if s.LargeOutage() && active > s.Map.Replicas {
 		p.add(1, "No slots are rebuilt while over a fifth of the nodes are silent.", "To give a node up anyway: regrid node remove NAME")
 	}

@@ -19,12 +19,13 @@ type Status struct {
 	MapRevision uint64 `json:"mapRevision"`
 	Replicas    int    `json:"replicas"`
 	// Copies is below Replicas if there are too few nodes.
-	Copies      int       `json:"copies"`
-	AutoResume  bool      `json:"autoResume"`
-	RetryWindow string    `json:"retryWindow"`
-	Slots       Slots     `json:"slots"`
-	Nodes       []Node    `json:"nodes"`
-	Problems    []Problem `json:"problems"`
+	Copies        int       `json:"copies"`
+	AutoResume    bool      `json:"autoResume"`
+	PreferredZone string    `json:"preferredZone,omitempty"`
+	RetryWindow   string    `json:"retryWindow"`
+	Slots         Slots     `json:"slots"`
+	Nodes         []Node    `json:"nodes"`
+	Problems      []Problem `json:"problems"`
 	// Notes deserve attention, but do not make the cluster unhealthy.
 	Notes   []Problem `json:"notes"`
 	HotKeys []HotKey  `json:"hotKeys"`
@@ -74,6 +75,10 @@ type Node struct {
 	Disk        Disk    `json:"disk,omitzero"`
 	Memory      Memory  `json:"memory,omitzero"`
 	SkewSeconds float64 `json:"skewSeconds,omitempty"`
+	// DistanceMillis is the round trip to its majority, as the map has it. Far says
+	// that nearer members are therefore given its slots.
+	DistanceMillis int  `json:"distanceMillis,omitempty"`
+	Far            bool `json:"far,omitempty"`
 	// Member is what the owners of its slots say of it.
 	Member
 
@@ -109,15 +114,16 @@ func newNode(n clustermap.Node) Node {
 // Status sums the survey up.
 func (s Survey) Status() *Status {
 	st := &Status{
-		Cluster:     clustermap.FormatID(s.Map.Cluster),
-		MapRevision: s.Map.Number,
-		Replicas:    s.Map.Replicas,
-		Copies:      Copies(s.Map),
-		AutoResume:  s.Map.AutoResume,
-		RetryWindow: s.Map.RetryWindow.String(),
-		Slots:       s.slots(),
-		Nodes:       s.nodes(),
-		HotKeys:     []HotKey{},
+		Cluster:       clustermap.FormatID(s.Map.Cluster),
+		MapRevision:   s.Map.Number,
+		Replicas:      s.Map.Replicas,
+		Copies:        Copies(s.Map),
+		AutoResume:    s.Map.AutoResume,
+		PreferredZone: s.Map.PreferredZone,
+		RetryWindow:   s.Map.RetryWindow.String(),
+		Slots:         s.slots(),
+		Nodes:         s.nodes(),
+		HotKeys:       []HotKey{},
 	}
 	for _, r := range s.Reports {
 		st.HotKeys = append(st.HotKeys, r.HotKeys...)
@@ -148,9 +154,12 @@ func (s Survey) slots() Slots {
 
 func (s Survey) nodes() []Node {
 	members, shares := s.members(), map[engine.NodeID]int{}
+	preferred, far := map[engine.NodeID]bool{}, map[engine.NodeID]bool{}
 	for slot := range uint16(engine.Slots) {
+		preferred[s.Map.Members(slot)[0]] = true
 		for _, id := range s.Map.Members(slot) {
 			shares[id]++
+			far[id] = far[id] || s.Map.Tier(slot, id)&engine.Far != 0
 		}
 	}
 	var lines []Node
@@ -158,6 +167,7 @@ func (s Survey) nodes() []Node {
 		line := newNode(n)
 		line.Member, line.State = members[n.ID], cmp.Or(string(n.State), Down)
 		line.Holds = max(line.Slots, shares[n.ID])
+		line.DistanceMillis, line.Far = int(s.Map.Distances[n.ID]), far[n.ID] && !preferred[n.ID]
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.Memory, line.SkewSeconds = r.Memory, r.SkewSeconds

@@ -16,7 +16,7 @@ import (
 
 const (
 	// rankStep is the head start that each member gets over the next in rank. For a
-	// slot that no request awaits it is longer, since such slots take turns.
+	// slot that no request awaits it is longer, since such slots take turns. See headStart.
 	rankStep     = 20 * time.Millisecond
 	idleRankStep = 150 * time.Millisecond
 	// wantLasts is how long a slot counts as awaited after a node has asked for its owner.
@@ -41,6 +41,8 @@ type vacancy struct {
 	cause    Cause
 
 	since, retryAt time.Duration
+	// trip is the round trip to the nearest majority that is heard.
+	trip time.Duration
 	// wantedUntil is set while requests await an owner.
 	wantedUntil time.Duration
 	// graceEnds is when missing members are no longer waited for, or zero.
@@ -56,6 +58,9 @@ type Cause struct {
 
 // Elections are a node's timers for vacant slots.
 type Elections struct {
+	// Tier is the map's advice, beside the placement.
+	Tier func(slot uint16, id quorum.NodeID) Tier
+
 	node      *paxos.Node
 	links     *link.Set
 	clock     *timing.Clock
@@ -70,13 +75,19 @@ type Elections struct {
 	// running counts the campaigns, and heldBack says that more are due.
 	running  int
 	heldBack bool
+	// started counts those that have begun since startedAt, which is within a tick.
+	started   int
+	startedAt time.Duration
+	// filledAt is when another node last stood for a slot that had lost its owner.
+	filledAt time.Duration
 	// peersChangedAt is the time of the last RetryAll.
 	peersChangedAt time.Duration
 }
 
 // New returns elections with no vacancies.
 func New(node *paxos.Node, links *link.Set, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
-	return &Elections{node: node, links: links, clock: clock, limits: limits, random: random, placement: placement}
+	alike := func(uint16, quorum.NodeID) Tier { return 0 }
+	return &Elections{Tier: alike, node: node, links: links, clock: clock, limits: limits, random: random, placement: placement}
 }
 
 func (e *Elections) of(s *paxos.Slot) *vacancy { return e.vacancies.At(int(s.ID())) }
@@ -89,6 +100,9 @@ func (e *Elections) Handle(event *paxos.Event) {
 	case paxos.Vacated:
 		e.vacated(s, event)
 	case paxos.Followed:
+		if v.open && !v.spokenFor {
+			e.filledAt = e.clock.Awake
+		}
 		*v = vacancy{listed: v.listed, running: v.running, wantedUntil: v.wantedUntil, graceEnds: v.graceEnds}
 		if s.Served() {
 			v.graceEnds = 0
@@ -111,11 +125,12 @@ func (e *Elections) count(s *paxos.Slot) {
 	}
 	v.running = s.Campaigning()
 	if v.running {
-		e.running++
+		e.running, e.started = e.running+1, e.started+1
 		return
 	}
 	e.running--
 	if e.heldBack && e.running <= e.limits.Campaigns/2 {
+		e.started = 0
 		e.dueAt(e.clock.Awake)
 	}
 }
@@ -136,7 +151,7 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 		v.resigned = event.Epoch
 		e.campaignAt(s, e.clock.Awake)
 	default:
-		e.schedule(s, e.links.Slowed(2*rankStep))
+		e.schedule(s, e.links.Slowed(2*rankStep)+e.roundTrip(s))
 		v.spokenFor = true
 	}
 }
@@ -173,11 +188,12 @@ func (e *Elections) schedule(s *paxos.Slot, delay time.Duration) {
 	if !v.open {
 		v.open, v.since = true, now
 	}
+	v.trip = e.roundTrip(s)
 	step := idleRankStep
 	if now < v.wantedUntil {
 		step = rankStep
 	}
-	e.campaignAt(s, now+delay+time.Duration(e.rank(s))*e.links.Slowed(step))
+	e.campaignAt(s, now+delay+e.headStart(s, step))
 }
 
 func (e *Elections) campaignAt(s *paxos.Slot, at time.Duration) {
@@ -199,7 +215,7 @@ func (e *Elections) Want(s *paxos.Slot) {
 	}
 	v, now := e.of(s), e.clock.Awake
 	if now >= v.wantedUntil && s.Owner() == nil && !s.Campaigning() && v.tries == 0 && !v.spokenFor {
-		e.campaignAt(s, min(v.retryAt, now+time.Duration(e.rank(s))*e.links.Slowed(rankStep)))
+		e.campaignAt(s, min(v.retryAt, now+e.headStart(s, rankStep)))
 	}
 	v.wantedUntil = now + e.links.Slowed(wantLasts)
 }
@@ -240,41 +256,6 @@ func (e *Elections) Hopeless(s *paxos.Slot) bool {
 
 func heard(m *quorum.Member) bool { return m.Peer.Heard() }
 
-// rank counts the members that should try before this node does.
-func (e *Elections) rank(s *paxos.Slot) (rank int) {
-	h, self := s.Header(), e.links.Self()
-	if !h.Votes(self) {
-		return len(h.Members)
-	}
-	own := e.Claim(s, &h.Members[h.Index(self)])
-	for i := range h.Members {
-		if m := &h.Members[i]; m.Roles != 0 && m.Peer.Heard() && e.Claim(s, m) > own {
-			rank++
-		}
-	}
-	if s.Behind() {
-		rank += 2 // Members that are caught up go first.
-	}
-	return rank
-}
-
-// Claim orders the members as owners: those that are fit, those that have not restarted,
-// the preferred owner, its heir, and then by a hash that spreads the rest.
-func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
-	score := (uint64(m.Peer.ID) ^ uint64(s.ID())*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>32) * 0x94d049bb133111eb >> 4
-	if place := slices.Index(e.placement(s.ID()), m.Peer.ID); place == 0 || place == 1 {
-		score |= 1 << (61 - place)
-	}
-	if m.Present() {
-		score |= 1 << 62
-	}
-	if e.links.Fit(m.Peer) {
-		score |= 1 << 63
-	}
-	return score
-}
-
 // Tick starts the campaigns that are due, and ends those that have taken too long.
 func (e *Elections) Tick() {
 	if e.clock.Awake < e.next {
@@ -282,6 +263,9 @@ func (e *Elections) Tick() {
 		return
 	}
 	e.next, e.heldBack = timing.Never, false
+	if e.clock.Awake >= e.startedAt+timing.BusyTick {
+		e.started, e.startedAt = 0, e.clock.Awake
+	}
 	e.vacant = slices.DeleteFunc(e.vacant, func(s *paxos.Slot) bool {
 		v := e.of(s)
 		switch {
@@ -293,6 +277,8 @@ func (e *Elections) Tick() {
 		case e.mustTakeTurn(s):
 			e.heldBack = true
 			e.dueAt(e.clock.Awake + timing.BusyTick)
+		case e.othersAreAtWork(s):
+			e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
 		default:
 			e.campaign(s)
 			e.count(s)
@@ -301,9 +287,23 @@ func (e *Elections) Tick() {
 	})
 }
 
-func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
+// idle reports whether a slot's campaign has yet to start, and no one awaits it.
+func (e *Elections) idle(s *paxos.Slot) bool {
 	v := e.of(s)
-	return e.running >= e.limits.Campaigns && !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
+	return !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
+}
+
+// mustTakeTurn bounds the work of idle slots. Campaigns that wait for a far majority
+// cost nothing meanwhile, so one more lot may start for each tick of its round trip.
+func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
+	lots := 1 + int(e.of(s).trip/timing.BusyTick)
+	return e.idle(s) && (e.running >= lots*e.limits.Campaigns || e.started >= e.limits.Campaigns)
+}
+
+// othersAreAtWork leaves an idle slot to a member of better rank while vacancies are being
+// filled. That one is taking turns too, and two campaigns for one slot would spoil each other.
+func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
+	return e.idle(s) && e.of(s).tries == 0 && e.clock.Awake < e.filledAt+e.headStart(s, idleRankStep)
 }
 
 func (e *Elections) campaign(s *paxos.Slot) {

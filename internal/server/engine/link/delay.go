@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
 // This file measures links. Frames carry stamps, which give the round trip, and that
@@ -54,6 +55,10 @@ type delay struct {
 	// nextFrame is when a paced link may send again.
 	nextFrame time.Duration
 }
+
+// RoundTrip returns that of the path to a peer without its queues, or zero if it is not known.
+// It outlasts the link.
+func (s *Set) RoundTrip(p *quorum.Peer) time.Duration { return s.of(p).delay.base }
 
 func timestamp(clock *timing.Clock) uint32 { return uint32(clock.Now.Microseconds()) }
 

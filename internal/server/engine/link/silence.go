@@ -69,10 +69,21 @@ func (s *Set) patience(l *link) time.Duration {
 	return min(max(s.limits.Suspicion, 2*l.silence.longestPause(s.clock.Awake)), unheardAfter)
 }
 
+// allowance is the silence that the network may be to blame for. A queue must not look like
+// a failure. A long path delays all frames alike, and so leaves no gap between them, unless
+// the peer is no neighbour and has to be asked for its heartbeats first.
+func (s *Set) allowance(l *link) time.Duration {
+	path := min(l.delay.base, longestBase)
+	allowed := 4 * max(l.delay.standing-path, s.congestion.recent)
+	if !l.neighbour {
+		allowed += path
+	}
+	return allowed
+}
+
 func (s *Set) judgeSilence(l *link) {
-	// A slow network must not look like a failure.
 	total := s.clock.Awake - l.heardAt
-	silent := total - 4*max(l.delay.standing, s.congestion.recent)
+	silent := total - s.allowance(l)
 	switch {
 	case silent >= unheardAfter && (total >= loseAfter || !l.neighbour || l.via != nil):
 		s.lose(l, Silenced)

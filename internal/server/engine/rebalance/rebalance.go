@@ -219,11 +219,18 @@ func (b *Balancer) redirect(s *paxos.Slot) bool {
 		return false
 	}
 	p := b.Successor(l)
-	if p == nil || !retiring && (p.ID != wanted[0] || !b.Links.MayGiveTo(p)) {
+	if p == nil || !retiring && (!b.betterOwner(s, p) || !b.Links.MayGiveTo(p)) {
 		return false
 	}
 	l.HandOver(p)
 	return true
+}
+
+// betterOwner reports whether a slot is worth handing over. Within a tier only the
+// preferred owner is, so that a slot does not pass from one stand-in to another.
+func (b *Balancer) betterOwner(s *paxos.Slot, p *quorum.Peer) bool {
+	tier := b.Elections.Tier
+	return p.ID == b.Placement(s.ID())[0] || tier(s.ID(), p.ID) < tier(s.ID(), b.Links.Self().ID)
 }
 
 func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {

@@ -1,0 +1,79 @@
+package elect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// Tier says how well a member is placed to own a slot. Zero is best.
+type Tier uint8
+
+const (
+	// Far marks a member whose majority is much further away than most members' is.
+	Far Tier = 1 << iota
+	// Elsewhere marks one outside the zone that the operator prefers.
+	Elsewhere
+	// LastTier is the worst.
+	LastTier = Far | Elsewhere
+)
+
+// headStart is how long the members of better rank have to themselves. Beside the
+// step, each needs time for its pre-vote, and for its prepare to get here.
+func (e *Elections) headStart(s *paxos.Slot, step time.Duration) time.Duration {
+	return time.Duration(e.rank(s)) * (e.links.Slowed(step) + 2*e.of(s).trip)
+}
+
+// roundTrip returns that to the nearest majority that is heard, or zero if there is none.
+func (e *Elections) roundTrip(s *paxos.Slot) time.Duration {
+	members := s.Header().Members
+	trips := make([]time.Duration, 0, quorum.MaxMembers)
+	for _, m := range members {
+		if m.Peer.Heard() {
+			trips = append(trips, e.links.RoundTrip(m.Peer))
+		}
+	}
+	if len(trips) <= len(members)/2 {
+		return 0
+	}
+	slices.Sort(trips)
+	return trips[len(members)/2]
+}
+
+// rank counts the members that should try before this node does.
+func (e *Elections) rank(s *paxos.Slot) (rank int) {
+	h, self := s.Header(), e.links.Self()
+	if !h.Votes(self) {
+		return len(h.Members)
+	}
+	own := e.Claim(s, &h.Members[h.Index(self)])
+	for i := range h.Members {
+		if m := &h.Members[i]; m.Roles != 0 && m.Peer.Heard() && e.Claim(s, m) > own {
+			rank++
+		}
+	}
+	if s.Behind() {
+		rank += 2 // Members that are caught up go first.
+	}
+	return rank
+}
+
+// Claim orders the members as owners: those that are fit, those that have not restarted,
+// those of a better tier, the preferred owner, its heir, and then by a hash that spreads the rest.
+func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
+	score := (uint64(m.Peer.ID) ^ uint64(s.ID())*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	score = (score ^ score>>32) * 0x94d049bb133111eb >> 6
+	if place := slices.Index(e.placement(s.ID()), m.Peer.ID); place == 0 || place == 1 {
+		score |= 1 << (59 - place)
+	}
+	score |= uint64(LastTier-e.Tier(s.ID(), m.Peer.ID)) << 60
+	if m.Present() {
+		score |= 1 << 62
+	}
+	if e.links.Fit(m.Peer) {
+		score |= 1 << 63
+	}
+	return score
+}
