@@ -32,6 +32,15 @@ type membership struct {
 	lastID         engine.NodeID
 	// declared are the gone nodes that the operator has called lost.
 	declared []engine.NodeID
+	// far are the nodes that should own slots only while no other can.
+	far []engine.NodeID
+}
+
+func (m *membership) tier(_ uint16, id engine.NodeID) engine.Tier {
+	if slices.Contains(m.far, id) {
+		return engine.Far
+	}
+	return 0
 }
 
 func nodeName(id engine.NodeID) string { return fmt.Sprint("n", id) }
@@ -108,6 +117,7 @@ func (w *world) spread() {
 func (w *world) brief(p *process) {
 	p.input(func() {
 		p.core.SetPlacement(w.placement.of)
+		p.core.SetTiers(w.tier)
 		p.core.SetAutoResume(w.profile.autoResume)
 		p.core.SetRoster(slices.Clone(w.ids))
 		for _, id := range w.declared {

@@ -47,6 +47,7 @@ func (n *Node) onLinkEvent(e link.Event) {
 			n.balancer.LookSoon()
 		}
 	case link.Suspected:
+		n.rerank(e)
 		n.paxos.PeerSuspected(e.Peer)
 	case link.Cleared:
 		n.paxos.PeerCleared(e.Peer)
@@ -55,12 +56,19 @@ func (n *Node) onLinkEvent(e link.Event) {
 		if e.Kind == link.Broken {
 			n.router.LinkBroken(e.Peer)
 		}
+		n.rerank(e)
 		n.paxos.PeerLost(e.Peer)
 		n.repair.PeerLost(e.Peer)
 	case link.HealthChanged:
 		n.balancer.LookSoon()
 	}
 	n.router.StirAll()
+}
+
+func (n *Node) rerank(e link.Event) {
+	if n.links.Concerns(e.Peer) {
+		n.elections.Rerank()
+	}
 }
 
 func (n *Node) onEvent(e *paxos.Event) {

@@ -229,6 +229,16 @@ func (e *Elections) Retry(s *paxos.Slot) {
 	}
 }
 
+// Rerank is for a peer that is no longer heard. Those that stood behind it move up,
+// and the nearest majority may be another. The members of a site fail together.
+func (e *Elections) Rerank() {
+	for _, s := range e.vacant {
+		if v := e.of(s); v.tries == 0 && v.resigned == 0 && !v.spokenFor && !s.Campaigning() {
+			e.schedule(s, 0)
+		}
+	}
+}
+
 // RetryAll is for a change among the peers, which may have opened the way.
 func (e *Elections) RetryAll() {
 	e.peersChangedAt = e.clock.Awake
@@ -303,7 +313,7 @@ func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
 // othersAreAtWork leaves an idle slot to a member of better rank while vacancies are being
 // filled. That one is taking turns too, and two campaigns for one slot would spoil each other.
 func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
-	return e.idle(s) && e.of(s).tries == 0 && e.clock.Awake < e.filledAt+e.headStart(s, idleRankStep)
+	return e.idle(s) && e.of(s).tries == 0 && e.rank(s) > 0 && e.clock.Awake < e.filledAt+e.headStart(s, idleRankStep)
 }
 
 func (e *Elections) campaign(s *paxos.Slot) {

@@ -21,9 +21,11 @@ const (
 )
 
 // headStart is how long the members of better rank have to themselves. Beside the
-// step, each needs time for its pre-vote, and for its prepare to get here.
+// step, each needs time for its pre-vote, and for its prepare to get here. Even the first
+// waits a little, since a pre-vote that comes just before a far member's own suspicion wastes a round trip.
 func (e *Elections) headStart(s *paxos.Slot, step time.Duration) time.Duration {
-	return time.Duration(e.rank(s)) * (e.links.Slowed(step) + 2*e.of(s).trip)
+	trip := e.of(s).trip
+	return trip/4 + time.Duration(e.rank(s))*(e.links.Slowed(step)+2*trip)
 }
 
 // roundTrip returns that to the nearest majority that is heard, or zero if there is none.
