@@ -50,6 +50,8 @@ type elector struct {
 	agrees, witness bool
 	grant           table.Ballot
 	listing         delta.Listing
+	// arrears is nil unless its listings lack some register's latest state.
+	arrears *arrears
 }
 
 // Campaign starts a takeover of a vacant slot with a pre-vote. Beside the members it
@@ -287,8 +289,10 @@ func (c *candidate) win() {
 	s.node.Stats.OwnedSlots++
 	l.matchFollowers()
 	for _, el := range c.electors {
-		if !s.header.Has(el.peer) {
+		if f := l.follower(el.peer); f == nil {
 			l.departed = append(l.departed, el.peer)
+		} else {
+			f.arrears = el.arrears
 		}
 	}
 	if c.basis != byTrust {

@@ -55,6 +55,12 @@ type catchUp struct {
 	since     table.Ballot
 }
 
+// arrears say that a member lacks states in some spans, and probably none from before a ballot.
+type arrears struct {
+	spans delta.Spans
+	since table.Ballot
+}
+
 // leaveBehind stops sending accepts to a member that has missed some.
 func (l *Leader) leaveBehind(f *follower, why Reason) {
 	if f.peer != l.slot.node.self {
@@ -73,7 +79,14 @@ func (l *Leader) Spare(p *quorum.Peer) {
 func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 	f := l.follower(p)
 	f.state, f.catchUp = Syncing, &catchUp{mayGuess: mayGuess}
-	l.sweep(f)
+	if owed := f.arrears; owed != nil && !p.MemoryFull {
+		// A sweep would only bring word, a round trip later, that the member differs.
+		f.catchUp = &catchUp{todo: owed.spans, guessing: true, since: owed.since}
+		l.emit(PageDue, p, 0)
+	} else {
+		l.sweep(f)
+	}
+	f.arrears = nil
 	if !l.member(f).Present() {
 		l.reconfiguring = true
 		l.proceed()

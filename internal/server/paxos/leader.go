@@ -60,6 +60,8 @@ type follower struct {
 	// chosen. It would refuse the lower one, so it must be named again.
 	outranks bool
 	catchUp  *catchUp
+	// arrears is what the takeover has found it to lack, until its first catch-up.
+	arrears *arrears
 }
 
 type leaving byte

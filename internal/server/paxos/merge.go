@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/paxos/delta"
@@ -133,6 +134,7 @@ func (c *candidate) settle(key []byte, view []delta.Entry) bool {
 	if split && key[0] != HeaderSpace {
 		c.slot.node.Stats.RepairWrites++
 	}
+	c.noteArrears(view, view[latest])
 	switch stamp := view[latest].Stamp; {
 	case stamp == c.slot.registers.Get(key).Stamp():
 	case stamp.Epoch == 0:
@@ -142,6 +144,21 @@ func (c *candidate) settle(key []byte, view []delta.Entry) bool {
 		c.fetch(string(key))
 	}
 	return true
+}
+
+// noteArrears remembers which electors lack a register's latest state, and since when.
+func (c *candidate) noteArrears(view []delta.Entry, latest delta.Entry) {
+	since := cmp.Or(latest.Stamp, latest.Ballot)
+	since.Seq = max(since.Seq, 1) - 1
+	for i, e := range view {
+		switch el := &c.electors[i]; {
+		case e.Stamp == latest.Stamp:
+		case el.arrears == nil:
+			el.arrears = &arrears{c.differ.Spans(c.ranges), since}
+		case since.Less(el.arrears.since):
+			el.arrears.since = since
+		}
+	}
 }
 
 func (c *candidate) adopt(state table.Change) bool {

@@ -41,8 +41,6 @@ type vacancy struct {
 	cause    Cause
 
 	since, retryAt time.Duration
-	// trip is the round trip to the nearest majority that is heard.
-	trip time.Duration
 	// wantedUntil is set while requests await an owner.
 	wantedUntil time.Duration
 	// graceEnds is when missing members are no longer waited for, or zero.
@@ -78,6 +76,8 @@ type Elections struct {
 	// started counts those that have begun since startedAt, which is within a tick.
 	started   int
 	startedAt time.Duration
+	// trip is the round trip to the majority of the last to begin.
+	trip time.Duration
 	// filledAt is when another node last stood for a slot that had lost its owner.
 	filledAt time.Duration
 	// peersChangedAt is the time of the last RetryAll.
@@ -125,7 +125,7 @@ func (e *Elections) count(s *paxos.Slot) {
 	}
 	v.running = s.Campaigning()
 	if v.running {
-		e.running, e.started = e.running+1, e.started+1
+		e.running, e.started, e.trip = e.running+1, e.started+1, e.roundTrip(s)
 		return
 	}
 	e.running--
@@ -188,7 +188,6 @@ func (e *Elections) schedule(s *paxos.Slot, delay time.Duration) {
 	if !v.open {
 		v.open, v.since = true, now
 	}
-	v.trip = e.roundTrip(s)
 	step := idleRankStep
 	if now < v.wantedUntil {
 		step = rankStep
@@ -306,7 +305,7 @@ func (e *Elections) idle(s *paxos.Slot) bool {
 // mustTakeTurn bounds the work of idle slots. Campaigns that wait for a far majority
 // cost nothing meanwhile, so one more lot may start for each tick of its round trip.
 func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
-	lots := 1 + int(e.of(s).trip/timing.BusyTick)
+	lots := 1 + int(e.trip/timing.BusyTick)
 	return e.idle(s) && (e.running >= lots*e.limits.Campaigns || e.started >= e.limits.Campaigns)
 }
 
