@@ -219,6 +219,18 @@ func TestADifferenceIsRefusedWithoutTheStateBeforeIt(t *testing.T) {
 	c.expect(member.slot().Registers().Whole(), "the member lacks a part")
 }
 
+func TestAGarbledPartDoesNotReplaceASoundOne(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	l := c.nodes[1].leader()
+	change := table.Change{Key: key("k"), Add: []table.Part{{ID: l.NextID(), Data: []byte("sound")}}}
+	l.Propose(&change, table.HashOf(key("k")))
+	c.run()
+	change.Ballot.Seq++
+	change.Add[0].Data = []byte("wrong")
+	c.tell(1, 2, l.Epoch(), &msg.Repair{Page: msg.Page{State: msg.State{Change: change}}})
+	c.expect(c.nodes[2].slot().Registers().Whole(), "the register's parts no longer have its hash")
+}
+
 // The seqs of two epochs have nothing to do with each other.
 func TestAnAnswerToOneEpochIsNotGivenToTheNext(t *testing.T) {
 	c := newCluster(t, 3, 3)
@@ -259,4 +271,19 @@ func TestTheLastEpochIsNotFollowedByTheFirst(t *testing.T) {
 	c.tell(2, 1, math.MaxUint32, &msg.Prepare{})
 	c.tell(2, 1, math.MaxUint32, &msg.Resign{})
 	c.expect(!c.campaign(1) && !c.nodes[1].slot().Campaigning(), "the campaign has not failed")
+}
+
+// No naming could outrank a grant from the future, so the owner would write headers for ever.
+func TestBallotsThatDoNotFitTheirMessageAreMalformed(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	epoch := c.nodes[1].leader().Epoch()
+	future := table.Ballot{Epoch: epoch + 1, Seq: 1}
+	for _, body := range []msg.Body{
+		&msg.Accept{State: state("k", "v", future)},
+		&msg.Repair{Page: msg.Page{State: state("k", "v", future)}},
+		&msg.Sweep{Seq: 9, Grant: future},
+	} {
+		err := c.nodes[2].receive(frame{route{1, 2}, [][]byte{msg.Append(nil, 0, epoch, body)}})
+		c.expect(err != nil, "a %T is taken", body)
+	}
 }

@@ -140,6 +140,9 @@ func (n *Node) Step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
 		}
 		n.open(e.Slot).onRepair(from, m)
 	case *msg.Sweep:
+		if (table.Ballot{Epoch: e.Epoch, Seq: m.Seq}).Less(m.Grant) {
+			return wire.ErrMalformed
+		}
 		n.open(e.Slot).onSweep(from, e.Epoch, m)
 	case *msg.Offer:
 		n.open(e.Slot).onOffer(from, e.Epoch, m)

@@ -16,7 +16,7 @@ import (
 // cluster is some nodes of slot 0, with no timers. Frames arrive in the order in which they
 // were sent, unless a test holds them back, and catch-ups start as soon as they are due.
 type cluster struct {
-	*testing.T
+	testing.TB
 	// nodes is indexed by id, from 1.
 	nodes  []*node
 	queue  []frame
@@ -49,8 +49,8 @@ func newCluster(t *testing.T, nodes, members int) *cluster {
 	return c
 }
 
-func foundCluster(t *testing.T, nodes, members int) *cluster {
-	c := &cluster{T: t, nodes: make([]*node, 1+nodes), held: map[route][]frame{}}
+func foundCluster(t testing.TB, nodes, members int) *cluster {
+	c := &cluster{TB: t, nodes: make([]*node, 1+nodes), held: map[route][]frame{}}
 	var founders []quorum.NodeID
 	for id := quorum.NodeID(1); int(id) <= nodes; id++ {
 		c.start(id, uint64(id), nil, false)
@@ -214,6 +214,9 @@ func (n *node) receive(f frame) error {
 	return nil
 }
 
+// mostPages ends the catch-up of a member that has been lied to. A real owner would go on trying.
+const mostPages = 50
+
 func (n *node) handleEvents() {
 	for i := 0; i < len(n.Output.Events); i++ {
 		e := n.Output.Events[i]
@@ -228,7 +231,7 @@ func (n *node) handleEvents() {
 			}
 		case e.Kind == Lagging && e.Reason != Refused && e.Peer.Alive && !e.Peer.Stalled:
 			l.CatchUp(e.Peer, false)
-		case e.Kind == PageDue:
+		case e.Kind == PageDue && n.count(PageDue) < mostPages:
 			l.Offer(e.Peer)
 		case e.Kind == Leaving:
 			l.Resign(e.Peer)

@@ -137,9 +137,8 @@ func (p *Parts) sumAfter(c *Change) uint64 {
 		sum -= held.sum
 	}
 	for _, part := range c.Add {
-		if _, ok := p.find(part.ID); !ok {
-			sum += part.hash()
-		}
+		held, _ := p.find(part.ID)
+		sum += part.hash() - held.sum
 	}
 	return sum
 }
