@@ -37,8 +37,9 @@ None gave a wrong answer. Half a minute of each fuzzer (115,000 and 387,000 inpu
 | Each free round could keep 32 KiB, and there can be 65,536. | It does not watch memory. | 16 MiB for all. |
 | Each page of a takeover searched all busy tenures. | It has few slots. | A time for each slot. |
 
-Those fuzzers start from one state. `FuzzStep` mutates a real message and sends it at any point of a slot's life, and found three more within a minute:
+Those fuzzers start from one state. `FuzzStep` mutates a real message and sends it at any point of a slot's life, and found four more, each within a minute:
 
+- A header could name a member twice, which then had two votes. Such a header, or permit, is now refused.
 - A grant from a later epoch made the owner name that member again for ever. Such a sweep is now malformed.
 - A part that a member already held was left out of the hash's check and then stored anyway, so a garbled copy could replace a sound one.
 - A member that has been given a ballot above its owner's can never be swept, and the owner tries again without a rest. That stays: it takes a peer that lies, and a

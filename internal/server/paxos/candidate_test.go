@@ -192,6 +192,14 @@ func TestAPermitCountsOnlyForTheIncarnationsThatItNames(t *testing.T) {
 	c.expect(!c.campaign(1), "the permit has outlasted a reboot")
 }
 
+func TestAPermitWhoseQuorumCouldBeNoHeaderIsIgnored(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	for _, voters := range [][]Voter{nil, {{1, 1}, {0, 2}}, {{1, 1}, {2, 2}, {2, 102}}} {
+		c.nodes[1].Allow(Permit{Kind: Salvage, Quorum: voters})
+		c.expect(!c.nodes[1].slot().Permitted(), "a permit for %v is taken", voters)
+	}
+}
+
 func TestACandidateGoesNoFurtherIfAPromiseIsForgotten(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.isolate(1)

@@ -80,18 +80,20 @@ func (s *Slot) Permitted() bool { return s.leeway.permit != nil }
 
 // Allow acts on a permit, unless the slot has found an owner meanwhile.
 func (n *Node) Allow(p Permit) {
-	nameless := func(v Voter) bool { return v.ID == 0 }
-	if p.Slot >= keyslot.Count || len(p.Quorum) == 0 || len(p.Quorum) > quorum.MaxMembers || slices.ContainsFunc(p.Quorum, nameless) {
+	var members []quorum.NodeID
+	for _, v := range p.Quorum {
+		if v.ID == 0 || slices.Contains(members, v.ID) || len(members) == quorum.MaxMembers {
+			return
+		}
+		members = append(members, v.ID)
+	}
+	if p.Slot >= keyslot.Count || len(members) == 0 {
 		return
 	}
 	switch s := n.open(p.Slot); {
 	case p.Kind != Refound && s.Vacant():
 		s.leeway.permit = &p
 	case p.Kind == Refound && !s.Held() && s.hard.promise < p.Epoch:
-		var members []quorum.NodeID
-		for _, v := range p.Quorum {
-			members = append(members, v.ID)
-		}
 		n.found(p.Slot, p.Epoch, members)
 	}
 }

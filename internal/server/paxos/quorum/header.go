@@ -151,7 +151,7 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	h.Members = make([]Member, r.Below(MaxMembers+1))
 	for i := range h.Members {
 		id, incarnation, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
-		if id == 0 || roles > InBoth || r.Err() != nil {
+		if id == 0 || roles > InBoth || r.Err() != nil || h.Has(d.Peer(id)) { // A member that is named twice would vote twice.
 			return Header{}, wire.ErrMalformed
 		}
 		h.Members[i] = Member{d.Peer(id), incarnation, named, roles}

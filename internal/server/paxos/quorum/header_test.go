@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/table"
@@ -125,7 +124,8 @@ func TestAMalformedHeaderIsRefused(t *testing.T) {
 	for name, members := range map[string][]Member{
 		"no id":        {{Peer: &Peer{}}},
 		"a third role": {{Peer: d.Peer(1), Roles: InBoth + 1}},
-		"too many":     slices.Repeat([]Member{{Peer: d.Peer(1)}}, MaxMembers+1),
+		"a twin":       {{Peer: d.Peer(1)}, {Peer: d.Peer(2)}, {Peer: d.Peer(1)}},
+		"too many":     headerOf(&d, 0, 0, 1<<(MaxMembers+1)-1).Members,
 	} {
 		if _, err := d.ParseHeader((&Header{Members: members}).Append(nil)); err == nil {
 			t.Errorf("a header with %s is read", name)
