@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -51,8 +50,6 @@ type call struct {
 	script bool
 	body   []byte // the command's words, encoded
 	words  int
-	// hold is how long the node may rightly sit on the command.
-	hold time.Duration
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
 	// ctx, if set, lets the connection take over the watching of it.
@@ -129,10 +126,15 @@ func (c *call) check() error {
 	switch {
 	case c.givenID && len(c.id) == 0:
 		return fmt.Errorf("%w: an empty operation id", ErrInvalid)
-	case len(c.key) > MaxKey:
-		return fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(c.key), MaxKey)
 	case c.words+envelopeWords > resp.MaxArgs || len(c.body)+len(c.id)+envelopeBytes > resp.MaxCommand:
 		return fmt.Errorf("%w: a command of %d words and %d bytes is too large", ErrInvalid, c.words, len(c.body))
+	}
+	return checkKey(c.key)
+}
+
+func checkKey(key string) error {
+	if len(key) > MaxKey {
+		return fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(key), MaxKey)
 	}
 	return nil
 }

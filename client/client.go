@@ -36,6 +36,7 @@ type Client struct {
 	calls, waits limit
 	ids          ids
 	folders      folders
+	channels     channels
 }
 
 // Dial connects to one of the nodes in config.Addrs and learns of the others.
@@ -50,6 +51,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{config: config, seed: maphash.MakeSeed(), born: time.Now(), stale: make(chan struct{}, 1)}
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
+	c.channels.init()
 	c.ids.init(time.Now())
 	c.routes.Store(&routes{})
 	c.install(&routing.Table{})

@@ -43,8 +43,8 @@ type Config struct {
 	MaxNodes int
 	// MaxCalls bounds the calls in progress. Default 65,536.
 	MaxCalls int
-	// MaxWaits bounds the calls of Wait in progress, each of which occupies a
-	// connection. Default 256.
+	// MaxWaits bounds the keys that calls of Watch and Wait have between them.
+	// Default 65,536, which is also a node's limit.
 	MaxWaits int
 }
 
@@ -60,7 +60,7 @@ func (c Config) withDefaults() Config {
 	c.Silence = cmp.Or(c.Silence, routing.Silence)
 	c.MaxNodes = cmp.Or(c.MaxNodes, 16)
 	c.MaxCalls = cmp.Or(c.MaxCalls, 1<<16)
-	c.MaxWaits = cmp.Or(c.MaxWaits, 256)
+	c.MaxWaits = cmp.Or(c.MaxWaits, 1<<16)
 	return c
 }
 

@@ -29,9 +29,7 @@ const (
 // conn is one pipelined connection. It takes calls from the moment it is made,
 // and sends them once it is established. After a failure it is not used again.
 type conn struct {
-	node *node
-	// hold is how long the node may rightly sit on each command.
-	hold    time.Duration
+	node    *node
 	life    context.Context
 	close   context.CancelCauseFunc
 	wake    chan struct{} // there is something to write
@@ -56,8 +54,8 @@ type conn struct {
 	failure error
 }
 
-func newConn(n *node, hold time.Duration, replacement bool) *conn {
-	c := &conn{node: n, hold: hold, replacement: replacement, wake: make(chan struct{}, 1)}
+func newConn(n *node, replacement bool) *conn {
+	c := &conn{node: n, replacement: replacement, wake: make(chan struct{}, 1)}
 	c.life, c.close = context.WithCancelCause(n.life)
 	go c.run()
 	return c
@@ -172,14 +170,10 @@ func (c *conn) run() {
 }
 
 func (c *conn) serve() error {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	raw, err := dialer.DialContext(c.life, "tcp", c.node.addr)
+	socket, err := c.node.open(c.life)
 	if err != nil {
 		return err
 	}
-	// Closing beneath TLS cannot block on a frozen peer.
-	context.AfterFunc(c.life, func() { _ = raw.Close() })
-	socket := c.secure(raw)
 	reader := resp.NewReader(listener{socket, &c.heard})
 	if err := c.greet(socket, reader); err != nil {
 		return err
@@ -191,14 +185,26 @@ func (c *conn) serve() error {
 	return c.read(reader)
 }
 
-func (c *conn) secure(raw net.Conn) net.Conn {
-	config := c.node.client.config.TLS
+// open returns a connection that closes when life ends.
+func (n *node) open(life context.Context) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	raw, err := dialer.DialContext(life, "tcp", n.addr)
+	if err != nil {
+		return nil, err
+	}
+	// Closing beneath TLS cannot block on a frozen peer.
+	context.AfterFunc(life, func() { _ = raw.Close() })
+	return n.secure(raw), nil
+}
+
+func (n *node) secure(raw net.Conn) net.Conn {
+	config := n.client.config.TLS
 	if config == nil {
 		return raw
 	}
 	if config.ServerName == "" {
 		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(c.node.addr) // it was just dialled
+		config.ServerName, _, _ = net.SplitHostPort(n.addr) // it was just dialled
 	}
 	return tls.Client(raw, config)
 }

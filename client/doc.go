@@ -14,6 +14,7 @@
 //   - [Client.Update] runs a Go function and swaps its result in. Callers in one
 //     process share a swap; callers in different processes take turns.
 //   - [Client.Acquire] gives a [Lease] that renews itself and signals its loss.
+//   - [Client.Watch] follows any number of registers as they change.
 //   - [Client.Get], [Client.Set], [Client.CompareAndSwap], [Client.Patch],
 //     [Client.Delete] and [Client.Wait] are the plain operations.
 //

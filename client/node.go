@@ -14,8 +14,6 @@ import (
 const (
 	firstRedial = 20 * time.Millisecond
 	lastRedial  = time.Second
-	// idleHolders bounds the connections that a node keeps between waits.
-	idleHolders = 4
 )
 
 // errRetired closes a connection through no fault of its node.
@@ -29,11 +27,8 @@ type node struct {
 	retire context.CancelCauseFunc
 	// down is set from a failure or a silence until the node next answers.
 	down atomic.Bool
-	// shared carries every call that the node answers promptly.
+	// shared carries every call.
 	shared atomic.Pointer[conn]
-	// holders are idle connections for waits. Replies come in order, so a wait
-	// would hold up everything behind it on the shared connection.
-	holders chan *conn
 
 	mu       sync.Mutex
 	redials  int
@@ -42,7 +37,7 @@ type node struct {
 }
 
 func (c *Client) newNode(addr string) *node {
-	n := &node{client: c, addr: addr, holders: make(chan *conn, idleHolders)}
+	n := &node{client: c, addr: addr}
 	n.life, n.retire = context.WithCancelCause(c.life)
 	return n
 }
@@ -108,34 +103,10 @@ func (n *node) dial(now time.Time, replacement bool) *conn {
 	}
 	n.nextDial = now.Add(routing.Jitter(routing.Doubled(firstRedial, n.redials, lastRedial)))
 	n.redials++
-	c := newConn(n, 0, replacement)
+	c := newConn(n, replacement)
 	n.shared.Store(c)
 	return c
 }
 
 // exchange makes one attempt, and leaves its reply or failure in the call.
-func (n *node) exchange(ctx context.Context, call *call) {
-	if call.hold == 0 {
-		n.connect().exchange(ctx, call)
-		return
-	}
-	c := n.holder(call.hold)
-	c.exchange(ctx, call)
-	if call.failure == nil {
-		select {
-		case n.holders <- c:
-			return
-		default:
-		}
-	}
-	c.close(errRetired)
-}
-
-func (n *node) holder(hold time.Duration) *conn {
-	select {
-	case c := <-n.holders:
-		return c
-	default:
-		return newConn(n, hold, false)
-	}
-}
+func (n *node) exchange(ctx context.Context, call *call) { n.connect().exchange(ctx, call) }

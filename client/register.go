@@ -1,13 +1,6 @@
 package client
 
-import (
-	"context"
-	"time"
-)
-
-// waitPoll is the length of each REG.WAIT, and so the delay with which a wait
-// notices a frozen node.
-const waitPoll = time.Second
+import "context"
 
 // Get reads a register. An absent one is not an error.
 func (c *Client) Get(ctx context.Context, key string) (Value, error) {
@@ -42,20 +35,4 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (Res
 // and counts as 0. It takes Min, Max and WithID.
 func (c *Client) Add(ctx context.Context, key string, delta int64, options ...Option) (Count, error) {
 	return do(ctx, c, command(once, "REG.ADD", key).number(delta).with(options), decodeCount)
-}
-
-// Wait returns a register once its version differs from the given one, however
-// long that takes. Versions in between may be skipped.
-func (c *Client) Wait(ctx context.Context, key string, version uint64) (Value, error) {
-	if err := c.waits.enter(); err != nil {
-		return Value{}, notApplied(key, err)
-	}
-	defer c.waits.leave()
-	for {
-		call := command(plain, "REG.WAIT", key).number(int64(version)).number(waitPoll.Milliseconds())
-		call.hold = waitPoll
-		if value, err := do(ctx, c, call, decodeValue); err != nil || value.Version != version {
-			return value, err
-		}
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 )
@@ -57,43 +56,6 @@ func TestTroubleRefreshesTheRoutes(t *testing.T) {
 		must(t, err)
 		requests := f.requests()
 		return requests[len(requests)-1].node == 2
-	})
-}
-
-func TestWaitHoldsUpNoOtherCall(t *testing.T) {
-	changed, polls := make(chan struct{}), inTurn(array(integer(3), bulk("old")), array(integer(4), bulk("")))
-	f := startFakes(t, 1, func(r request) string {
-		if r.args[0] != "REG.WAIT" {
-			return added
-		}
-		<-changed
-		return polls(r)
-	})
-	c := f.dial(t, Config{MaxWaits: 1})
-	result := make(chan Value)
-	go func() { value, _ := c.Wait(t.Context(), "k", 3); result <- value }()
-	eventually(t, "the wait arrives", func() bool { return f.count("REG.WAIT") == 1 })
-	_, err := c.Add(t.Context(), "k", 1)
-	must(t, err)
-	if _, err := c.Wait(t.Context(), "k", 3); !errors.Is(err, ErrOverloaded) {
-		t.Errorf("over the limit: %v", err)
-	}
-	close(changed)
-	if value := <-result; value.Version != 4 || !value.Exists() {
-		t.Errorf("got %v", value)
-	}
-}
-
-func TestNodeThatFailedAWaitComesBackIntoUse(t *testing.T) {
-	f := startFakes(t, 2, inTurn(hangUp, array(integer(4), bulk("new"))))
-	c := f.dial(t, Config{Silence: time.Second})
-	_, err := c.Wait(t.Context(), "k", 3)
-	must(t, err)
-	eventually(t, "a call goes to the owner again", func() bool {
-		_, err := c.Get(t.Context(), "k")
-		must(t, err)
-		requests := f.requests()
-		return requests[len(requests)-1].node == 0
 	})
 }
 

@@ -25,8 +25,7 @@ var errSilent = errors.New("no answer")
 type watch struct {
 	timer   *time.Timer
 	running bool
-	// quiet is the time since conn.heard last changed from heard, less what the node may
-	// rightly hold a command for.
+	// quiet is the time since conn.heard last changed from heard.
 	heard uint64
 	quiet time.Duration
 	// replaced is set once the node's new calls go to another connection.
@@ -38,7 +37,7 @@ func (c *conn) checkInterval() time.Duration { return c.node.client.config.Silen
 // startWatch needs mu, as does all below that does not take it.
 func (c *conn) startWatch() {
 	w := &c.watch
-	w.running, w.heard, w.quiet = true, c.heard.Load(), -c.hold
+	w.running, w.heard, w.quiet = true, c.heard.Load(), 0
 	if w.timer == nil {
 		w.timer = time.AfterFunc(c.checkInterval(), c.check)
 	} else {
@@ -68,7 +67,7 @@ func (c *conn) endSilence() bool {
 	if w.quiet > 0 {
 		c.node.heardAfter(w.quiet)
 	}
-	w.heard, w.quiet = heard, -c.hold
+	w.heard, w.quiet = heard, 0
 	return true
 }
 
@@ -96,7 +95,7 @@ func (c *conn) actOnSilence() {
 	case quiet >= least+deadAfter:
 		c.close(c.node.unavailable(errSilent))
 		return
-	case quiet < limit || c.hold > 0 && quiet < withdrawAfter*least:
+	case quiet < limit:
 		return
 	case !c.watch.replaced:
 		c.node.lost()

@@ -34,7 +34,7 @@ type Code uint8
 const (
 	Get        Code = iota + 1
 	GetRange        // Min and Max, as GETRANGE counts them
-	Wait            // Version; a Get that the owner may hold back
+	Wait            // Version; a Get that the owner may hold back. Its shape is News, or else Versioned
 	Set             // Value, If, Expiry
 	Patch           // Value, Number (the offset) or AtEnd, If
 	Add             // Number, Min, Max, Expiry
@@ -59,7 +59,7 @@ const (
 // Shape says which facts the reply holds.
 type Shape uint8
 
-// Wait, GetRange, Resolve, Multi, Eval and those on bits have one reply each,
+// GetRange, Resolve, Multi, Eval and those on bits have one reply each,
 // and ignore the shape.
 const (
 	Verdict       Shape = iota // [applied, version]
@@ -82,6 +82,7 @@ const (
 	Floor       // the version from which the slot's new registers count
 	Stamp       // a number that any later change of the register exceeds
 	FloorAndIDs // [that floor, the Unix ms up to which the slot refuses ids, and beyond which it does]
+	News        // for a Wait: nil if the value is that of Op.Version, or else [stamp, value or nil]
 	shapeEnd
 )
 

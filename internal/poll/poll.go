@@ -104,10 +104,15 @@ func (p *Poller) AddUrgent(s *Socket, h Handler) error {
 
 // Schedule has the sockets' handlers called soon, even if they are closed. It wakes no
 // worker, so a caller that is not one must call Wake as well.
-func (p *Poller) Schedule(sockets ...*Socket) {
+func (p *Poller) Schedule(sockets ...*Socket) { p.reportAll(sockets, asked) }
+
+// Nudge is Schedule for new work, which takes its turn with new input.
+func (p *Poller) Nudge(sockets ...*Socket) { p.reportAll(sockets, nudged) }
+
+func (p *Poller) reportAll(sockets []*Socket, news events) {
 	batch := arrivals{queues: &p.queues}
 	for _, s := range sockets {
-		batch.add(s, asked)
+		batch.add(s, news)
 	}
 	batch.flush()
 }

@@ -19,7 +19,8 @@ const (
 	writable
 	hungUp // the other end sends no more, though some input may be unread
 	broken
-	asked // by Poller.Schedule
+	asked  // by Poller.Schedule
+	nudged // by Poller.Nudge
 )
 
 // Socket is a connection whose methods never block. Its input goes to a Handler. Once it
@@ -57,7 +58,7 @@ func (s *Socket) serve(w *Worker) {
 	if s.prefetcher != nil {
 		s.prefetcher.Prefetch()
 	}
-	s.ready |= events(s.news.And(^uint32(allEvents))&allEvents) &^ asked
+	s.ready |= events(s.news.And(^uint32(allEvents))&allEvents) &^ (asked | nudged)
 	// No one awaits the answers to what a broken connection has sent. An urgent one is read
 	// to its end, since its input may be answers itself.
 	reading := s.ready&s.wanted&readable != 0 && !s.closed && (s.urgent || s.ready&broken == 0)

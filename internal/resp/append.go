@@ -42,6 +42,9 @@ func AppendBulk[T Text](dst []byte, text T) []byte {
 	return append(dst, '\r', '\n')
 }
 
+// AppendBulkHeader starts a string of n bytes, which must follow with a CRLF.
+func AppendBulkHeader(dst []byte, n int) []byte { return appendNumber(dst, Bulk, int64(n)) }
+
 // AppendBulkInt appends a number as a string, which is how commands carry one.
 func AppendBulkInt(dst []byte, n int64) []byte {
 	var digits [maxNumberLine]byte
@@ -57,6 +60,14 @@ func AppendMap(dst []byte, n int, resp3 bool) []byte {
 		return appendNumber(dst, Map, int64(n))
 	}
 	return AppendArray(dst, 2*n)
+}
+
+// AppendPush appends the header of n elements that are not in the line of replies.
+func AppendPush(dst []byte, n int, resp3 bool) []byte {
+	if resp3 {
+		return appendNumber(dst, Push, int64(n))
+	}
+	return AppendArray(dst, n)
 }
 
 // AppendNull appends the absence of a value.

@@ -144,7 +144,7 @@ func (d *Decoder) link(buf []byte) {
 	}
 }
 
-func isAggregate(kind Kind) bool { return kind == Array || kind == Map || kind == Set }
+func isAggregate(kind Kind) bool { return kind == Array || kind == Map || kind == Set || kind == Push }
 
 // head is a value without its elements. Its size is zero if it is incomplete.
 type head struct {
@@ -161,7 +161,7 @@ func readHead(b []byte) (head, error) {
 	switch kind := Kind(b[0]); kind {
 	case Simple, Error, Double, Boolean, Null:
 		return readTextHead(kind, b)
-	case Integer, Bulk, verbatim, Array, Set, Map:
+	case Integer, Bulk, verbatim, Array, Set, Map, Push:
 		return readNumberHead(kind, b)
 	default:
 		return head{}, ProtocolError(fmt.Sprintf("a reply cannot start with %+q", b[0]))

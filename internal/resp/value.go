@@ -21,6 +21,7 @@ const (
 	Double  Kind = ','
 	Map     Kind = '%'
 	Set     Kind = '~'
+	Push    Kind = '>'
 
 	verbatim       Kind = '='
 	verbatimFormat      = "txt:"
@@ -33,7 +34,7 @@ type Value struct {
 	Int int64
 	// Bytes is the text of a Simple, Error, Bulk or Double.
 	Bytes []byte
-	// Elems are the elements of an Array or Set, or a Map's keys and values in turn.
+	// Elems are the elements of an Array, Set or Push, or a Map's keys and values in turn.
 	Elems []Value
 }
 
@@ -80,7 +81,7 @@ func (v Value) String() string {
 		return strconv.Quote(string(v.Bytes))
 	case Error:
 		return "-" + string(v.Bytes)
-	case Array, Set, Map:
+	case Array, Set, Map, Push:
 		elems := make([]string, len(v.Elems))
 		for i, elem := range v.Elems {
 			elems[i] = elem.String()

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/feed"
 )
 
 // Backend is the node behind a Server. Its methods are called from any goroutine.
@@ -117,10 +118,12 @@ type Stats struct {
 	Clients       int
 	InFlight      int   // requests that the backend holds
 	BufferedBytes int64 // partial commands, requests and unsent replies
+	Watched       feed.Stats
 
 	Accepted, Rejected   uint64 // connections
-	Evicted              uint64 // connections closed for holding memory or stalling
+	Evicted              uint64 // connections closed for holding memory, stalling, or watching a key that cannot be read
 	Commands             uint64
+	Messages             uint64 // sent to subscribers
 	BytesRead, BytesSent uint64
 	// Errors counts error replies by prefix, such as TRYAGAIN. The set of keys is
 	// fixed: any other prefix counts as ERR.

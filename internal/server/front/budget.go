@@ -15,11 +15,13 @@ const (
 	// requests get TRYAGAIN. Beyond all of it, every request does. REG.WAIT does not count,
 	// since a connection has only one at a time.
 	requestsPart = 2
-	// Partial commands, open transactions and unsent replies get the other. Beyond half of
+	// Partial commands, open transactions, subscriptions and unsent replies get the other. Beyond half of
 	// that, clients that do not read wait. Beyond all of it, those that hold most are closed.
 	heldPart = 2
 	// Once the replies that are expected come to this part, those who expect much wait.
 	expectedPart = 16
+	// The values of watched keys may take this part, beyond the limit.
+	feedsPart = 4
 
 	// requestOverhead is about what a request takes besides its operation, here and in the engine.
 	requestOverhead = 1 << 10
@@ -81,6 +83,7 @@ func (s *Server) BufferedBytes() int64 { return s.load.requestBytes.Load() + s.h
 // SetBufferLimit bounds BufferedBytes. It may be called at any time.
 func (s *Server) SetBufferLimit(bytes int64) {
 	s.bufferLimit.Store(bytes)
+	s.feeds.SetLimit(bytes / feedsPart)
 	s.enforceLimit()
 }
 

@@ -32,7 +32,7 @@ type callState uint8
 
 const (
 	submitted    callState = iota // the backend holds the request
-	awaitingJob                   // the session's job will give the reply
+	awaitingJob                   // the session's job or wait will give the reply
 	compactReply                  // request.Reply is a register's reply
 	encodedReply                  // request.Reply is RESP
 	sharedReply                   // shared is RESP that other calls use too

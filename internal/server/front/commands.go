@@ -30,34 +30,39 @@ var builtins map[string]builtin
 
 func init() {
 	builtins = map[string]builtin{
-		"hello":     {arity: -1, run: (*session).hello},
-		"auth":      {arity: -2, run: (*session).auth},
-		"quit":      {arity: -1, run: (*session).quit, inMulti: true},
-		"reset":     {arity: 1, run: (*session).reset, inMulti: true},
-		"ping":      {arity: -1, role: creds.ReadOnly, run: (*session).ping},
-		"echo":      {arity: 2, role: creds.ReadOnly, run: (*session).ping},
-		"select":    {arity: 2, role: creds.ReadOnly, run: (*session).selectDatabase},
-		"time":      {arity: 1, role: creds.ReadOnly, run: (*session).time},
-		"info":      {arity: -1, role: creds.ReadOnly, run: (*session).info},
-		"multi":     {arity: 1, role: creds.ReadOnly, run: (*session).multi, inMulti: true},
-		"exec":      {arity: 1, role: creds.ReadOnly, run: (*session).exec, inMulti: true},
-		"discard":   {arity: 1, role: creds.ReadOnly, run: (*session).discard, inMulti: true},
-		"scan":      {arity: -2, role: creds.ReadOnly, run: (*session).scan},
-		"dbsize":    {arity: 1, role: creds.ReadOnly, run: (*session).dbSize},
-		"flushall":  {arity: -1, role: creds.Admin, run: (*session).flush},
-		"flushdb":   {arity: -1, role: creds.Admin, run: (*session).flush},
-		"regrid":    {arity: -2, role: creds.ReadOnly, run: (*session).admin, native: true},
-		"client":    {arity: -2, role: creds.ReadOnly, subcommands: clientCommands},
-		"cluster":   {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands, native: true},
-		"config":    {arity: -2, role: creds.ReadOnly, subcommands: configCommands},
-		"script":    {arity: -2, role: creds.ReadOnly, subcommands: scriptCommands},
-		"command":   {arity: -1, role: creds.ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
-		"function":  {arity: -2, role: creds.ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
-		"watch":     {arity: -2, role: creds.ReadOnly, run: (*session).watchKey},
-		"unwatch":   {arity: 1, role: creds.ReadOnly, run: (*session).unwatch},
-		"asking":    nothingToDo(1),
-		"readonly":  nothingToDo(1),
-		"readwrite": nothingToDo(1),
+		"hello":        {arity: -1, run: (*session).hello},
+		"auth":         {arity: -2, run: (*session).auth},
+		"quit":         {arity: -1, run: (*session).quit, inMulti: true},
+		"reset":        {arity: 1, run: (*session).reset, inMulti: true},
+		"ping":         {arity: -1, role: creds.ReadOnly, run: (*session).ping},
+		"echo":         {arity: 2, role: creds.ReadOnly, run: (*session).ping},
+		"select":       {arity: 2, role: creds.ReadOnly, run: (*session).selectDatabase},
+		"time":         {arity: 1, role: creds.ReadOnly, run: (*session).time},
+		"info":         {arity: -1, role: creds.ReadOnly, run: (*session).info},
+		"multi":        {arity: 1, role: creds.ReadOnly, run: (*session).multi, inMulti: true},
+		"exec":         {arity: 1, role: creds.ReadOnly, run: (*session).exec, inMulti: true},
+		"discard":      {arity: 1, role: creds.ReadOnly, run: (*session).discard, inMulti: true},
+		"scan":         {arity: -2, role: creds.ReadOnly, run: (*session).scan},
+		"dbsize":       {arity: 1, role: creds.ReadOnly, run: (*session).dbSize},
+		"flushall":     {arity: -1, role: creds.Admin, run: (*session).flush},
+		"flushdb":      {arity: -1, role: creds.Admin, run: (*session).flush},
+		"regrid":       {arity: -2, role: creds.ReadOnly, run: (*session).admin, native: true},
+		"client":       {arity: -2, role: creds.ReadOnly, subcommands: clientCommands},
+		"cluster":      {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands, native: true},
+		"config":       {arity: -2, role: creds.ReadOnly, subcommands: configCommands},
+		"script":       {arity: -2, role: creds.ReadOnly, subcommands: scriptCommands},
+		"command":      {arity: -1, role: creds.ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
+		"function":     {arity: -2, role: creds.ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
+		"watch":        {arity: -2, role: creds.ReadOnly, run: (*session).watchKey},
+		"unwatch":      {arity: 1, role: creds.ReadOnly, run: (*session).unwatch},
+		"subscribe":    {arity: -2, role: creds.ReadOnly, run: subscribeTo(global)},
+		"ssubscribe":   {arity: -2, role: creds.ReadOnly, run: subscribeTo(sharded)},
+		"unsubscribe":  {arity: -1, role: creds.ReadOnly, run: unsubscribeFrom(global)},
+		"sunsubscribe": {arity: -1, role: creds.ReadOnly, run: unsubscribeFrom(sharded)},
+		"punsubscribe": {arity: -1, role: creds.ReadOnly, run: unsubscribeFrom(pattern)},
+		"asking":       nothingToDo(1),
+		"readonly":     nothingToDo(1),
+		"readwrite":    nothingToDo(1),
 	}
 }
 
@@ -80,6 +85,8 @@ func (s *session) execute(args [][]byte) {
 	spec := command.Lookup(args[0])
 	s.native = spec != nil && spec.Native()
 	switch {
+	case s.onlyListens() && !slices.Contains(listenersCommands, lower(args[0])):
+		s.replyError(errOnlyListens(args[0]))
 	case spec == nil:
 		s.runBuiltin(lower(args[0]), args)
 	case s.role == creds.NoRole:
@@ -167,7 +174,7 @@ var unsupported = []struct {
 		xadd xread xrange xreadgroup pfadd pfcount geoadd`)},
 	{"regrid is atomic for one key only", strings.Fields("rename renamenx copy move bitop lcs msetex")},
 	{"use SETBIT and GETBIT, or SETRANGE in a script (EVAL)", strings.Fields("bitfield bitfield_ro")},
-	{"there are no channels; REG.WAIT waits for a register to change", strings.Fields("publish subscribe psubscribe spublish ssubscribe")},
+	{"a channel is a key: SUBSCRIBE to it by name, and write it to publish", strings.Fields("publish spublish psubscribe pubsub")},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},
 	{"a write is on a majority of disks before it is answered", strings.Fields("wait waitaof save bgsave bgrewriteaof")},
 }

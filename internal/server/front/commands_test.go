@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -199,37 +198,6 @@ func TestTransactions(t *testing.T) {
 	if s := r.server.Stats(); s.Reads.Count != 0 || s.Writes.Count != 1 {
 		t.Errorf("%d reads and %d writes reached the backend", s.Reads.Count, s.Writes.Count)
 	}
-}
-
-func answerVersion(req *engine.Request, version int64) {
-	req.Reply = op.AppendNil(op.AppendInt(op.AppendArray(req.Reply, 2), version))
-}
-
-func TestWaitPollsUntilTheVersionChanges(t *testing.T) {
-	r := startRig(t, Config{})
-	var holds []time.Duration
-	r.answerWith(func(req *engine.Request) {
-		holds = append(holds, req.Hold)
-		answerVersion(req, 7+int64(len(holds)/3))
-	})
-	r.dial().converse("REG.WAIT k 7 3600000 -> [8 nil]\nREG.WAIT k 8 0 -> [8 nil]")
-	r.locked(func() {
-		if want := []time.Duration{engine.MaxHold, engine.MaxHold, engine.MaxHold, 0}; !slices.Equal(holds, want) {
-			t.Errorf("holds %v, want %v", holds, want)
-		}
-	})
-}
-
-func TestWaitEndsAtItsTimeoutOrWithItsClient(t *testing.T) {
-	eachVariant(t, Config{}, func(_ *testing.T, r *rig) {
-		r.answerWith(func(req *engine.Request) { answerVersion(req, 7) })
-		c := r.dial()
-		c.converse("REG.WAIT k 7 5 -> [7 nil]")
-		c.sendRaw("REG.WAIT k 7 3600000\r\nPING\r\n")
-		r.await("the wait to start", func(s Stats) bool { return s.Commands == 2 })
-		c.Close()
-		r.await("the wait to end", func(s Stats) bool { return s.Clients == 0 })
-	})
 }
 
 // scattered gives slots 0 and 1 to node 1, and deals the rest to nodes 1 and 2 and to no one.

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,10 +33,12 @@ type fakeBackend struct {
 	server   *Server
 	topology atomic.Pointer[Topology]
 
-	mu      sync.Mutex
-	answer  func(*engine.Request)
-	holding bool
-	held    []*engine.Request
+	mu     sync.Mutex
+	answer func(*engine.Request)
+	// withhold, if set, reports whether it has taken a request, to answer it later.
+	withhold func(*engine.Request) bool
+	holding  bool
+	held     []*engine.Request
 }
 
 func answerWithKey(req *engine.Request) {
@@ -53,6 +56,9 @@ func (b *fakeBackend) Submit(reqs []*engine.Request) {
 }
 
 func (b *fakeBackend) complete(reqs []*engine.Request) {
+	if b.withhold != nil {
+		reqs = slices.DeleteFunc(slices.Clone(reqs), b.withhold)
+	}
 	for _, req := range reqs {
 		req.Status, req.Reply = engine.OK, req.Reply[:0]
 		b.answer(req)

@@ -131,6 +131,7 @@ func (s *session) quit([][]byte) {
 
 func (s *session) reset([][]byte) {
 	s.resp3, s.transaction, s.guard, s.profile.name = false, nil, nil, ""
+	s.endSubscriptions()
 	if s.role != creds.NoRole { // or RESET would extend the time to log in
 		s.logOut()
 	}

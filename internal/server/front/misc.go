@@ -11,10 +11,12 @@ import (
 
 // ping serves ECHO too.
 func (s *session) ping(args [][]byte) {
-	switch len(args) {
-	case 0:
+	switch n := len(args); {
+	case n <= 1 && s.onlyListens():
+		s.pong(args)
+	case n == 0:
 		s.replySimple("PONG")
-	case 1:
+	case n == 1:
 		s.reply(resp.AppendBulk(s.scratch(), args[0]))
 	default:
 		s.replyError(errArity("ping"))

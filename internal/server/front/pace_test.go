@@ -192,18 +192,6 @@ func TestPausesAddUpExceptInABulkLoad(t *testing.T) {
 	}
 }
 
-func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
-	r := startRig(t, Config{})
-	r.answerWith(func(req *engine.Request) { answerVersion(req, 8) })
-	r.hold()
-	c := r.dial()
-	c.sendRaw("REG.WAIT k 7 3600000\r\nREG.GET k\r\n")
-	r.awaitHeld(1)
-	r.age(2 * time.Minute)
-	r.release()
-	c.expect("[8 nil]", "[8 nil]")
-}
-
 func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
 	r := startRig(t, Config{})
 	var queued time.Duration

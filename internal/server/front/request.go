@@ -41,8 +41,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	case s.transaction != nil:
 		s.queue(parsed)
 	case parsed.Wait:
-		s.startWatch(c, parsed)
-		return
+		s.startWait(parsed)
 	default:
 		s.startRequest(c, parsed)
 		return
@@ -100,8 +99,6 @@ func fill(req *engine.Request, parsed command.Parsed) {
 
 func kindOf(parsed command.Parsed) engine.Kind {
 	switch {
-	case parsed.Wait:
-		return engine.Watch
 	case !parsed.Write:
 		return engine.Read
 	case parsed.HasID:
@@ -113,10 +110,6 @@ func kindOf(parsed command.Parsed) engine.Kind {
 // completed is called when the backend hands c's request back.
 func (s *session) completed(c *call) {
 	w, req := s.worker, &c.request
-	if req.Kind == engine.Watch {
-		s.continueWatch(c)
-		return
-	}
 	if req.Status == engine.OK && op.IsFault(req.Reply, op.Indexing) && s.repeat(c) {
 		return // Each try takes the index further.
 	}

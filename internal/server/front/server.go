@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/feed"
 )
 
 // acceptPause is the wait after a failed accept, which mostly means that the
@@ -22,21 +23,23 @@ const acceptPause = 100 * time.Millisecond
 
 // Server serves clients. Its methods are safe for concurrent use.
 type Server struct {
-	config     Config
-	backend    Backend
-	poller     *poll.Poller
-	drainTime  time.Duration
-	maxWait    time.Duration
-	workers    [poll.MaxWorkers]*worker
-	sessions   sessionSet
-	started    time.Time
-	scripts    command.Scripts
-	view       atomic.Pointer[clusterView]
-	viewMu     sync.Mutex
-	jobs       chan struct{} // holds a token for each running job
-	compiler   chan struct{} // holds a token while a job compiles
-	handshakes handshakeGate
-	census     census
+	config             Config
+	backend            Backend
+	poller             *poll.Poller
+	drainTime          time.Duration
+	maxWait            time.Duration
+	subscriberPatience time.Duration
+	workers            [poll.MaxWorkers]*worker
+	sessions           sessionSet
+	started            time.Time
+	scripts            command.Scripts
+	view               atomic.Pointer[clusterView]
+	viewMu             sync.Mutex
+	jobs               chan struct{} // holds a token for each running job
+	compiler           chan struct{} // holds a token while a job compiles
+	handshakes         handshakeGate
+	census             census
+	feeds              *feed.Hub
 
 	load                   sharedLoad
 	pacing                 pacing
@@ -69,7 +72,8 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		compiler:  make(chan struct{}, 1),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
-	s.bufferLimit.Store(DefaultBufferLimit)
+	s.feeds, s.subscriberPatience = feed.New(feedHost{s}), subscriberPatience
+	s.SetBufferLimit(DefaultBufferLimit)
 	s.handshakes.free = max(config.Handshakes, 1)
 	s.pacing.pacer = newPacer()
 	s.pacing.window.Store(calmWindow)

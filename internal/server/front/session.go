@@ -57,10 +57,12 @@ type session struct {
 	lingering  bool // all replies are out, and the client has been told so
 	closed     bool
 
-	// While either of these is set, later commands wait.
-	watch *watch
-	job   *job
+	// While any of these is set, later commands wait.
+	deferred func()
+	wait     *wait
+	job      *job
 
+	subscriber  *subscriber
 	transaction *transaction
 	guard       *guard
 	timer       *time.Timer
@@ -88,16 +90,21 @@ func (s *session) stalled() bool {
 // doing: by a slow command ahead of it, or by replies that it has not read. Such a
 // wait counts toward no deadline.
 func (s *session) waitsForItself() bool {
-	return s.watch != nil || s.job != nil || s.unsent >= maxUnsentBytes ||
+	return s.deferred != nil || s.wait != nil || s.job != nil || s.unsent >= maxUnsentBytes ||
 		s.full && (s.server.heldQuota().halfSpent() || s.calls.length >= maxPipeline)
 }
 
 // settle sends the replies that are ready, runs the commands for which that makes
 // room, and decides what to wait for.
 func (s *session) settle() {
+	s.runDeferred()
+	if s.wait != nil {
+		s.continueWait()
+	}
 	for s.sendReplies(); s.hasCommand() && !s.stalled(); s.sendReplies() {
 		s.run(s.input)
 	}
+	s.sendMessages()
 	if s.job != nil {
 		s.startJob()
 	}
@@ -125,6 +132,9 @@ func (s *session) account() {
 	if s.transaction != nil {
 		held += s.transaction.bytes
 	}
+	if s.subscriber != nil {
+		held += s.subscriber.bytes
+	}
 	s.hold(held)
 }
 
@@ -144,6 +154,7 @@ func (s *session) Ended(err error) {
 // leave drops all further input, and closes once the replies so far are out.
 func (s *session) leave() {
 	s.leaving, s.input, s.transaction = true, nil, nil
+	s.endSubscriptions()
 }
 
 func (s *session) finish() {
@@ -184,6 +195,8 @@ func (s *session) close() {
 	s.leave()
 	s.stopTimer()
 	s.cancelJob()
+	s.endWait()
+	s.deferred = nil
 	for s.calls.length > 0 {
 		s.calls.pop().next = nil // or one call in flight would keep all later ones
 	}

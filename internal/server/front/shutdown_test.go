@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/regrid/regrid/internal/server/engine"
 )
 
 func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
@@ -33,19 +32,6 @@ func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 		busy.Close()
 		must(t, <-done)
 	})
-}
-
-func TestShutdownEndsAWaitAsIfItsTimeWereUp(t *testing.T) {
-	r := startRig(t, Config{})
-	r.answerWith(func(req *engine.Request) { answerVersion(req, 7) })
-	r.hold()
-	c := r.dial()
-	c.sendRaw("REG.WAIT k 7 3600000\r\nREG.GET k\r\n")
-	r.awaitHeld(1)
-	r.server.enter(closing)
-	r.release()
-	c.expect("[7 nil]", "[7 nil]")
-	c.expectEnd()
 }
 
 func TestShutdownCutsConnectionsWhenTimeIsUp(t *testing.T) {

@@ -17,7 +17,7 @@ var errorPrefixes = [...]string{
 
 // counters belong to one worker, so that counting needs no atomic operations.
 type counters struct {
-	commands             uint64
+	commands, messages   uint64
 	bytesRead, bytesSent uint64
 	errors               [len(errorPrefixes)]uint64
 	reads, writes        Histogram
@@ -62,6 +62,7 @@ func (s *Server) Stats() Stats {
 		Accepted: s.accepted.Load(),
 		Rejected: s.rejected.Load(),
 		Evicted:  s.evicted.Load(),
+		Watched:  s.feeds.Stats(),
 		Errors:   make(map[string]uint64, len(errorPrefixes)),
 	}
 	for _, w := range s.workers {
@@ -76,6 +77,7 @@ func (w *worker) addTo(stats *Stats) {
 	defer w.mu.Unlock()
 	c := &w.counters
 	stats.Commands += c.commands
+	stats.Messages += c.messages
 	stats.BytesRead += c.bytesRead
 	stats.BytesSent += c.bytesSent
 	stats.Reads.add(&c.reads)

@@ -1,48 +1,102 @@
 package front
 
 import (
-	"time"
+	"bytes"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/feed"
 )
 
-// watch is a REG.WAIT. It is a series of short requests, so that no node holds
-// one for long after its client has gone.
-type watch struct{ timeout time.Duration }
+const errTooManyWatched = "TRYAGAIN this node watches as many keys as it can"
 
-func (s *session) startWatch(c *call, parsed command.Parsed) {
-	s.prepare(c, parsed)
-	s.watch = &watch{timeout: parsed.Timeout}
-	s.poll(c)
+// feedHost is a feed.Host.
+type feedHost struct{ *Server }
+
+// Dispatch has watchers take their turn with new input, so that they cannot shut it out.
+func (h feedHost) Dispatch(sockets []*poll.Socket, requests []*engine.Request) {
+	h.backend.Submit(requests)
+	h.poller.Nudge(sockets...)
+	h.poller.Wake()
 }
 
-func (s *session) timeLeft(c *call) time.Duration {
-	return s.watch.timeout - (s.worker.now - c.started)
+// afterEarlier runs the rest of a command once the connection's earlier ones have their
+// replies, so that it sees what they did. Later ones wait until then.
+func (s *session) afterEarlier(rest func()) {
+	s.deferred = rest
+	s.runDeferred()
 }
 
-func (s *session) poll(c *call) {
-	c.request.Hold, c.request.Queued = min(max(s.timeLeft(c), 0), engine.MaxHold), 0
-	s.submit(c)
+func (s *session) runDeferred() {
+	if rest := s.deferred; rest != nil && s.inFlight == 0 {
+		s.deferred = nil
+		rest()
+	}
 }
 
-// continueWatch ends a wait on a connection that is closing as if its time were up.
-func (s *session) continueWatch(c *call) {
-	req, ending := &c.request, s.closed || s.inputEnded || s.server.phase() >= draining
-	if req.Status == engine.OK && s.timeLeft(c) > 0 && !changed(req) && !ending {
-		s.poll(c)
+// wait is a REG.WAIT.
+type wait struct {
+	watcher feed.Watcher
+	inbox   feed.Inbox
+	call    *call
+	version uint64
+	timeUp  bool
+}
+
+func (s *session) startWait(parsed command.Parsed) {
+	var asked op.Op
+	asked.Decode(parsed.Op)
+	key := bytes.Clone(parsed.Key)
+	w := &wait{version: asked.Version, timeUp: parsed.Timeout == 0}
+	w.inbox.Socket, w.watcher.Inbox = s.socket, &w.inbox
+	s.afterEarlier(func() {
+		if !s.server.feeds.Join(key, &w.watcher) {
+			s.replyError(errTooManyWatched)
+			return
+		}
+		s.wait, w.call = w, newCall()
+		s.enqueue(w.call, awaitingJob)
+		if !w.timeUp {
+			s.after(parsed.Timeout, func() { w.timeUp = true })
+		}
+	})
+}
+
+// continueWait ends a wait on a connection that is closing as if its time were up.
+func (s *session) continueWait() {
+	w := s.wait
+	for w.inbox.Next() != nil {
+	}
+	over := w.timeUp || s.inputEnded || s.server.phase() >= draining
+	switch state, failed := w.watcher.State(), w.watcher.Failure(); {
+	case state != nil && (over || state.Version() != w.version):
+		w.call.request.Reply = appendVersioned(w.call.request.Reply, state, w.call.resp3)
+		s.answer(w.call, encodedReply)
+	case failed != nil:
+		req := &w.call.request
+		req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
+		s.answerRequest(w.call)
+	default:
 		return
 	}
-	s.answerRequest(c)
-	s.watch = nil
+	s.endWait()
 }
 
-// changed reports whether a watch's reply is anything but [version, value] with the
-// version that its operation names.
-func changed(req *engine.Request) bool {
-	var asked op.Op
-	list, rest, _ := op.NextToken(req.Reply)
-	version, _, _ := op.NextToken(rest)
-	return !asked.Decode(req.Op) || list.Kind != op.Array || uint64(version.Int) != asked.Version
+func appendVersioned(b []byte, state *feed.State, resp3 bool) []byte {
+	b = resp.AppendInt(resp.AppendArray(b, 2), int64(state.Version()))
+	if !state.Present {
+		return resp.AppendNull(b, resp3)
+	}
+	return resp.AppendBulk(b, state.Value)
+}
+
+func (s *session) endWait() {
+	if s.wait != nil {
+		s.server.feeds.Leave(&s.wait.watcher)
+		s.wait = nil
+		s.stopTimer()
+	}
 }

@@ -82,7 +82,7 @@ const prefetchAhead = 8
 
 // Complete hands back finished requests, and schedules their connections. A caller that is
 // not one of the Poller's workers must then wake one. It may be called from inside
-// Submit, never waits, and does not keep the slice.
+// Submit, waits for no connection, and does not keep the slice.
 func (s *Server) Complete(done []*engine.Request) {
 	// Connections are scheduled last, so that each gets its replies in one write.
 	var room [256]*poll.Socket
@@ -95,7 +95,9 @@ func (s *Server) Complete(done []*engine.Request) {
 		}
 		c, ok := req.Context.(*call)
 		if !ok {
-			req.Context.(*sync.WaitGroup).Done()
+			if !s.feeds.Complete(req) {
+				req.Context.(*sync.WaitGroup).Done()
+			}
 			continue
 		}
 		session := c.session // Once it is pushed, c may be reused.

@@ -134,6 +134,10 @@ func (n *Node) collectClients(out metrics) {
 	counter(out, "client_received_bytes_total", s.BytesRead, "Bytes read from clients.")
 	counter(out, "client_sent_bytes_total", s.BytesSent, "Bytes sent to clients.")
 	counter(out, "commands_total", s.Commands, "Commands read from clients.")
+	counter(out, "messages_total", s.Messages, "States sent to subscribers.")
+	gauge(out, "watchers", s.Watched.Watchers, "Subscriptions and waits.")
+	gauge(out, "watched_keys", s.Watched.Keys, "Keys that this node's clients watch.")
+	gauge(out, "watched_bytes", s.Watched.Bytes, "Memory held for watched keys and their values.")
 	failures := describe("errors_total", "Error replies, by prefix.", "prefix")
 	for prefix, count := range s.Errors {
 		out <- prometheus.MustNewConstMetric(failures, prometheus.CounterValue, float64(count), prefix)

@@ -73,6 +73,15 @@ func (r *Register) appendVersioned(reply []byte) []byte {
 	return r.appendValue(op.AppendInt(op.AppendArray(reply, 2), int64(r.visibleVersion())))
 }
 
+// appendNews leaves out a value that the asker has. An absence is always reported, since
+// version 0 does not say which one the asker has seen.
+func (r *Register) appendNews(reply []byte, known uint64) []byte {
+	if r.present && r.version == known {
+		return op.AppendNil(reply)
+	}
+	return r.appendValue(op.AppendInt(op.AppendArray(reply, 2), int64(r.stamp())))
+}
+
 func (r *Register) appendValue(reply []byte) []byte {
 	if !r.present {
 		return op.AppendNil(reply)

@@ -41,6 +41,9 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 	case op.Eval:
 		return r.runScript(o, reply)
 	case op.Wait:
+		if o.Shape == op.News {
+			return r.appendNews(reply, o.Version)
+		}
 		return r.appendVersioned(reply)
 	case op.GetRange:
 		return op.AppendText(reply, op.Bulk, substring(r.value, o.Min, o.Max))

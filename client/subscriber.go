@@ -1,0 +1,155 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+// A connection that has been quiet for pingAfter is pinged. It is given up unless the
+// answer comes within pongSilences times Config.Silence.
+const (
+	pingAfter    = time.Second
+	pongSilences = 8
+)
+
+// keepSubscribed keeps one connection for all watches, to any node, for as long as there are some.
+func (c *Client) keepSubscribed() {
+	var failed *node
+	for failures := 0; ; failures++ {
+		for c.channels.empty() {
+			select {
+			case <-c.channels.wake:
+			case <-c.life.Done():
+				return
+			}
+		}
+		n, began := c.pick(rand.N[uint16](keyslot.Count), failed), time.Now()
+		err := n.unavailable(n.subscribe())
+		patience := c.config.RetryFor
+		if errors.Is(err, ErrDenied) {
+			patience = 0
+		}
+		c.channels.reset(err, patience)
+		c.used.Store(true)
+		wait.Signal(c.stale)
+		if failed = n; time.Since(began) > lastRedial {
+			failures = 0
+		}
+		if c.pause(c.life, routing.Jitter(routing.Doubled(firstRedial, failures, lastRedial))) != nil {
+			return
+		}
+	}
+}
+
+// subscriber is the connection that carries a client's watches.
+type subscriber struct {
+	channels *channels
+	socket   net.Conn
+	ping     chan struct{}
+	patience time.Duration
+}
+
+// subscribe serves the watches until the connection fails.
+func (n *node) subscribe() error {
+	life, end := context.WithCancel(n.life)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer end()
+	socket, err := n.open(life)
+	if err != nil {
+		return err
+	}
+	c := n.client
+	s := &subscriber{channels: &c.channels, socket: socket, ping: make(chan struct{}, 1), patience: pongSilences * c.config.Silence}
+	reader := resp.NewReader(s)
+	giveUp := time.AfterFunc(connectTimeout, end)
+	err = c.greet(life, socket, reader)
+	if giveUp.Stop(); err != nil {
+		return err
+	}
+	writer.Go(func() { s.write(life) })
+	for err == nil {
+		var reply resp.Value
+		if reply, err = reader.Read(); err == nil {
+			err = s.receive(reply)
+		}
+	}
+	return err
+}
+
+// write leaves a failure for the reader to find.
+func (s *subscriber) write(life context.Context) {
+	for batch := []byte(nil); ; batch = nil {
+		select {
+		case <-s.channels.wake:
+		case <-s.ping:
+			batch = resp.AppendCommand(batch, "PING")
+		case <-life.Done():
+			return
+		}
+		if batch = s.channels.appendCommands(batch); len(batch) > 0 {
+			_, _ = s.socket.Write(batch)
+		}
+	}
+}
+
+// Read fails if the node has gone silent while a key is watched.
+func (s *subscriber) Read(p []byte) (int, error) {
+	for {
+		n, err := s.readWithin(p, pingAfter)
+		if !errors.Is(err, errSilent) {
+			return n, err
+		}
+		if !s.channels.empty() {
+			wait.Signal(s.ping)
+			return s.readWithin(p, s.patience)
+		}
+	}
+}
+
+func (s *subscriber) readWithin(p []byte, limit time.Duration) (int, error) {
+	_ = s.socket.SetReadDeadline(time.Now().Add(limit)) // the read fails too
+	n, err := s.socket.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, errSilent
+	}
+	return n, err
+}
+
+func (s *subscriber) receive(reply resp.Value) error {
+	switch {
+	case reply.Kind == resp.Error:
+		return s.channels.confirm(ServerError(resp.Unmask(reply.Bytes)))
+	case len(reply.Elems) != 3: // a pong
+		return nil
+	}
+	switch string(reply.Elems[0].Bytes) {
+	case "subscribe":
+		return s.channels.confirm(nil)
+	case "message":
+		number, data, present := bytes.Cut(reply.Elems[2].Bytes, []byte(" "))
+		stamp, err := strconv.ParseUint(string(number), 10, 64)
+		if err != nil {
+			return fmt.Errorf("unexpected message %.100s", reply)
+		}
+		var value Value
+		if present {
+			value = Value{Version: stamp, Data: bytes.Clone(data)}
+		}
+		s.channels.deliver(reply.Elems[1].Bytes, stamp, value)
+	}
+	return nil
+}

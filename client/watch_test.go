@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// subscribed is the answer to a SUBSCRIBE: its confirmation, and messages.
+func subscribed(key string, messages ...string) string {
+	replies := []string{array(bulk("subscribe"), bulk(key), integer(1))}
+	for _, message := range messages {
+		replies = append(replies, array(bulk("message"), bulk(key), bulk(message)))
+	}
+	return strings.Join(replies, "\r\n")
+}
+
+// onSubscribe is a script that answers SUBSCRIBE with another.
+func onSubscribe(script func(request) string) func(request) string {
+	return func(r request) string {
+		switch r.args[0] {
+		case "SUBSCRIBE":
+			return script(r)
+		case "UNSUBSCRIBE":
+			return array(bulk("unsubscribe"), bulk(r.args[1]), integer(0))
+		}
+		return added
+	}
+}
+
+func TestWatchNeverGoesBackAfterAReconnect(t *testing.T) {
+	const garbage = "\r\n?" // ends the connection
+	answers := make(chan string, 4)
+	f := startFakes(t, 2, onSubscribe(func(request) string { return <-answers }))
+	c := f.dial(t, Config{})
+	answers <- subscribed("k", "7 a b") + garbage
+	var seen []string
+	for change, err := range c.Watch(t.Context(), "k", "k") {
+		must(t, err)
+		seen = append(seen, fmt.Sprintf("%d %t %s", change.Version, change.Exists(), change.Data))
+		if len(seen) == 1 {
+			answers <- subscribed("k", "5", "7 a b") + garbage
+			answers <- subscribed("k", "8") + garbage
+		} else if len(seen) == 2 {
+			answers <- subscribed("k", "7 a b", "20") + garbage
+			answers <- subscribed("k", "21 ")
+		} else {
+			break
+		}
+	}
+	if want := []string{"7 true a b", "0 false ", "21 true "}; !slices.Equal(seen, want) {
+		t.Errorf("saw %q, want %q", seen, want)
+	}
+}
+
+func TestNewWatchIgnoresStatesFromBeforeItBegan(t *testing.T) {
+	late := array(bulk("message"), bulk("k"), bulk("4 late"))
+	f := startFakes(t, 1, onSubscribe(inTurn(subscribed("k", "3 old"), late+"\r\n"+subscribed("k", "5 new"))))
+	c := f.dial(t, Config{})
+	for _, err := range c.Watch(t.Context(), "k") {
+		must(t, err)
+		if value, err := c.Wait(t.Context(), "k", 0); err != nil || value.Version != 5 {
+			t.Errorf("got %v, %v", value, err)
+		}
+		break
+	}
+	eventually(t, "the key is given up", func() bool { return f.count("UNSUBSCRIBE") == 1 })
+}
+
+func TestWatchesShareAConnectionAndHoldUpNoCall(t *testing.T) {
+	const waits = 1000
+	f := startFakes(t, 1, onSubscribe(func(r request) string { return subscribed(r.args[1], "3 v") }))
+	c := f.dial(t, Config{MaxWaits: waits})
+	ctx, cancel := context.WithCancel(t.Context())
+	results := make(chan error)
+	for i := range waits {
+		go func() { _, err := c.Wait(ctx, fmt.Sprint(i), 3); results <- err }()
+	}
+	eventually(t, "the waits arrive", func() bool { return f.count("SUBSCRIBE") == waits })
+	_, err := c.Add(t.Context(), "k", 1)
+	must(t, err)
+	if _, err := c.Wait(t.Context(), "k", 3); !errors.Is(err, ErrOverloaded) {
+		t.Errorf("over the limit: %v", err)
+	}
+	cancel()
+	for range waits {
+		if err := <-results; !errors.Is(err, context.Canceled) || !errors.Is(err, ErrNotApplied) {
+			t.Fatal(err)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.conns != 2 {
+		t.Errorf("%d connections", f.conns)
+	}
+}
+
+func TestWatchLeavesAFrozenNode(t *testing.T) {
+	f := startFakes(t, 2, onSubscribe(inTurn(freeze, subscribed("k", "4 new"))))
+	if value, err := f.dial(t, Config{Silence: 50 * time.Millisecond}).Wait(t.Context(), "k", 3); err != nil || value.Version != 4 {
+		t.Errorf("got %v, %v", value, err)
+	}
+}
+
+func TestWatchFails(t *testing.T) {
+	for answer, want := range map[string]error{hangUp: ErrUnavailable, "-ERR TRYAGAIN full": ErrOverloaded, "-NOAUTH": ErrDenied} {
+		c := startFakes(t, 1, onSubscribe(inTurn(answer))).dial(t, Config{RetryFor: time.Millisecond})
+		if _, err := c.Wait(t.Context(), "k", 3); !errors.Is(err, want) {
+			t.Errorf("%s: got %v", answer, err)
+		}
+		if _, err := c.Wait(t.Context(), strings.Repeat("k", MaxKey+1), 3); !errors.Is(err, ErrInvalid) {
+			t.Errorf("a long key: %v", err)
+		}
+	}
+}

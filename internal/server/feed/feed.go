@@ -1,0 +1,190 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const (
+	// retryPause follows a read that has failed.
+	retryPause = 100 * time.Millisecond
+	// noVersion is one that no register has.
+	noVersion = math.MaxUint64
+)
+
+// feed is a node's copy of one register, and those who watch it. The hub's lock guards it.
+//
+// The copy may lag, so a new watcher does not see it until a read that began after the
+// watcher joined has been answered. All who join meanwhile share the next such check.
+type feed struct {
+	hub *Hub
+	key string
+	// state is nil until the first answer.
+	state *State
+	// A watcher passes through these in turn.
+	joining, checking, current group
+
+	// check is answered at once, and watch when the register changes or after engine.MaxHold.
+	check, watch read
+	// wanted says that there has been a watcher since the last watch began. A feed thus
+	// outlasts the gap between one REG.WAIT of a client and the next.
+	wanted bool
+	paused bool
+	// failingSince is zero if the last read was answered.
+	failingSince time.Time
+}
+
+// read is a request that a feed makes again and again.
+type read struct {
+	feed    *feed
+	request engine.Request
+	out     bool
+}
+
+func newFeed(h *Hub, key []byte) *feed {
+	f := &feed{hub: h, key: string(key)}
+	request := engine.Request{Slot: keyslot.Of(key), Key: append([]byte{engine.UserSpace}, key...)}
+	f.check, f.watch = read{feed: f, request: request}, read{feed: f, request: request}
+	f.check.request.Kind, f.check.request.Context = engine.Read, &f.check
+	f.watch.request.Kind, f.watch.request.Context, f.watch.request.Hold = engine.Watch, &f.watch, engine.MaxHold
+	return f
+}
+
+func (f *feed) groups() [3]*group { return [...]*group{&f.joining, &f.checking, &f.current} }
+
+func (f *feed) watchers() int { return len(f.joining) + len(f.checking) + len(f.current) }
+
+// advance starts the reads that are due, and ends a feed that nobody needs.
+func (f *feed) advance() {
+	if f.paused {
+		return
+	}
+	if !f.check.out && len(f.joining) > 0 {
+		f.joining.moveTo(&f.checking)
+		f.start(&f.check)
+	}
+	if !f.watch.out && f.state != nil && (f.wanted || len(f.current) > 0) {
+		f.wanted = len(f.current) > 0
+		f.start(&f.watch)
+	}
+	if !f.check.out && !f.watch.out && f.watchers() == 0 {
+		f.setState(nil)
+		f.hub.remove(f)
+	}
+}
+
+// start names the version that is here already, so that its value is not sent again.
+func (f *feed) start(r *read) {
+	o := op.Op{Code: op.Wait, Shape: op.News, Version: noVersion}
+	if f.state != nil {
+		o.Version = f.state.Version()
+	}
+	r.request.Op, r.request.Queued, r.out = o.Append(r.request.Op[:0]), 0, true
+	f.hub.requests = append(f.hub.requests, &r.request)
+}
+
+// finish takes the outcome of a read.
+func (f *feed) finish(r *read) {
+	status, reply := r.request.Status, r.request.Reply
+	r.out, r.request.Reply = false, nil // a state may keep the buffer
+	switch state, ok := parseNews(reply); {
+	case status != engine.OK || !ok:
+		f.fail(r, &Failure{status, reply})
+	case !f.hasRoomFor(state):
+		f.fail(r, &Failure{Status: engine.Overloaded})
+	default:
+		f.failingSince = time.Time{}
+		f.learn(state)
+		if r == &f.check {
+			f.admit()
+		}
+	}
+	f.advance()
+}
+
+// parseNews returns no state if the reply says that there is no news.
+func parseNews(reply []byte) (state *State, ok bool) {
+	list, rest, ok := op.NextToken(reply)
+	if list.Kind != op.Array {
+		return nil, ok && list.Kind == op.Nil
+	}
+	stamp, rest, _ := op.NextToken(rest)
+	value, _, ok := op.NextToken(rest)
+	return &State{Stamp: uint64(stamp.Int), Present: value.Kind == op.Bulk, Value: value.Text}, ok
+}
+
+func (s *State) size() int64 {
+	if s == nil {
+		return 0
+	}
+	return int64(len(s.Value))
+}
+
+func (f *feed) hasRoomFor(state *State) bool {
+	growth := state.size() - f.state.size()
+	return growth <= 0 || f.hub.bytes+growth <= f.hub.maxBytes
+}
+
+func (f *feed) setState(state *State) {
+	f.hub.bytes += state.size() - f.state.size()
+	f.state = state
+}
+
+// learn ignores an older state, since a check and a watch can overtake each other.
+func (f *feed) learn(state *State) {
+	if state == nil || f.state != nil && state.Stamp <= f.state.Stamp {
+		return
+	}
+	f.setState(state)
+	for _, w := range f.current {
+		f.show(w)
+	}
+}
+
+func (f *feed) admit() {
+	for _, w := range f.checking {
+		f.show(w)
+	}
+	f.checking.moveTo(&f.current)
+}
+
+func (f *feed) show(w *Watcher) {
+	w.state.Store(f.state)
+	f.hub.tell(w)
+}
+
+// fail drops the watchers whose patience is at an end, and tries again later for the rest.
+func (f *feed) fail(r *read, failure *Failure) {
+	now := time.Now()
+	if f.failingSince.IsZero() {
+		f.failingSince = now
+	}
+	if r == &f.check {
+		f.checking.moveTo(&f.joining)
+	}
+	for _, g := range f.groups() {
+		for i := len(*g) - 1; i >= 0; i-- {
+			if w := (*g)[i]; min(now.Sub(f.failingSince), now.Sub(w.joined)) >= w.Patience {
+				w.failure.Store(failure)
+				f.hub.tell(w)
+				f.hub.drop(w)
+			}
+		}
+	}
+	f.wanted = false
+	if !f.paused && f.watchers() > 0 {
+		f.paused = true
+		time.AfterFunc(retryPause, f.resume)
+	}
+}
+
+func (f *feed) resume() {
+	f.hub.mu.Lock()
+	defer f.hub.unlock()
+	f.paused = false
+	f.advance()
+}

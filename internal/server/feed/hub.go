@@ -1,0 +1,158 @@
+// Package feed lets any number of a node's clients watch a register at the cost of one.
+// For each watched key the node keeps a feed: a copy of the register, and one read that
+// the owner holds back until the register changes. Feeds use ordinary linearizable reads,
+// so the owner keeps nothing for them that a failover could lose.
+package feed
+
+import (
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// MaxKeys bounds the keys that one node's clients watch.
+const MaxKeys = 1 << 16
+
+// overhead is about what a feed takes besides its value and its two copies of the key.
+const overhead = 1 << 10
+
+// Host is what a hub needs of its node. It is called on one goroutine at a time.
+type Host interface {
+	// Dispatch wakes connections that have news, and submits requests, each of which
+	// comes back through Hub.Complete. It keeps neither slice.
+	Dispatch(sockets []*poll.Socket, requests []*engine.Request)
+}
+
+// Stats are a hub's gauges.
+type Stats struct {
+	Keys, Watchers int
+	Bytes          int64
+}
+
+// Hub has a node's feeds. Its methods are safe for concurrent use.
+type Hub struct {
+	host Host
+
+	mu              sync.Mutex
+	feeds           map[string]*feed
+	watchers        int
+	bytes, maxBytes int64
+	// These wait for run, which is under way if running is set.
+	finished []*read
+	sockets  []*poll.Socket
+	requests []*engine.Request
+	running  bool
+}
+
+// New returns a hub that has no room until SetLimit is called.
+func New(host Host) *Hub { return &Hub{host: host, feeds: map[string]*feed{}} }
+
+// SetLimit bounds the memory of the feeds. A key whose value does not fit counts as unreadable.
+func (h *Hub) SetLimit(bytes int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.maxBytes = bytes
+}
+
+// Stats returns the gauges.
+func (h *Hub) Stats() Stats {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return Stats{Keys: len(h.feeds), Watchers: h.watchers, Bytes: h.bytes}
+}
+
+func costOf(keyLength int) int64 { return int64(overhead + 2*keyLength) }
+
+// Join starts to keep w up to date. It reports false if there is no room for another key.
+func (h *Hub) Join(key []byte, w *Watcher) bool {
+	h.mu.Lock()
+	defer h.unlock()
+	f := h.feeds[string(key)]
+	if f == nil {
+		if len(h.feeds) >= MaxKeys || h.bytes+costOf(len(key)) > h.maxBytes {
+			return false
+		}
+		f = newFeed(h, key)
+		h.feeds[f.key] = f
+		h.bytes += costOf(len(key))
+	}
+	w.joined, f.wanted = time.Now(), true
+	f.joining.add(w)
+	h.watchers++
+	f.advance()
+	return true
+}
+
+// Leave ends a watcher, which may have failed already.
+func (h *Hub) Leave(w *Watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.drop(w)
+	w.state.Store(nil) // It may stay in the inbox of a slow connection.
+}
+
+// drop leaves the feed to end by itself, when its reads have come back.
+func (h *Hub) drop(w *Watcher) {
+	if w.group != nil {
+		w.group.remove(w)
+		h.watchers--
+	}
+}
+
+func (h *Hub) remove(f *feed) {
+	delete(h.feeds, f.key)
+	h.bytes -= costOf(len(f.key))
+}
+
+func (h *Hub) tell(w *Watcher) {
+	if w.Inbox.add(w) {
+		h.sockets = append(h.sockets, w.Inbox.Socket)
+	}
+}
+
+// Complete takes back a request, and reports false if it is not the hub's. It may be
+// called from inside Dispatch.
+func (h *Hub) Complete(request *engine.Request) bool {
+	r, ok := request.Context.(*read)
+	if ok {
+		h.mu.Lock()
+		defer h.unlock()
+		h.finished = append(h.finished, r)
+	}
+	return ok
+}
+
+func (h *Hub) hasWork() bool { return len(h.finished)+len(h.sockets)+len(h.requests) > 0 }
+
+// unlock leaves any work to a goroutine, since one change may concern every connection.
+func (h *Hub) unlock() {
+	start := !h.running && h.hasWork()
+	h.running = h.running || start
+	h.mu.Unlock()
+	if start {
+		go h.run()
+	}
+}
+
+func (h *Hub) run() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for h.hasWork() {
+		for _, r := range h.finished {
+			r.feed.finish(r)
+		}
+		sockets, requests := h.sockets, h.requests
+		clear(h.finished)
+		h.finished, h.sockets, h.requests = h.finished[:0], nil, nil
+		h.mu.Unlock()
+		h.host.Dispatch(sockets, requests)
+		h.mu.Lock()
+		if h.sockets == nil {
+			clear(sockets)
+			h.sockets = sockets[:0]
+		}
+	}
+	h.running = false
+}

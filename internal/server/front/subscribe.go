@@ -1,0 +1,249 @@
+package front
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/feed"
+)
+
+// This file is SUBSCRIBE and its kin. Each key is a channel, whose messages are its states.
+
+const (
+	// maxSubscriptions bounds the channels of one connection.
+	maxSubscriptions = feed.MaxKeys
+	// subscriptionBytes is about what one takes besides its key.
+	subscriptionBytes = 256
+	// subscriberPatience outlasts any failover. A node that cannot read a key for so long
+	// closes its subscribers' connections, since they take silence to mean no change.
+	subscriberPatience = 3 * time.Second
+)
+
+// A family is the prefix of a set of commands and messages. Redis counts each one's channels apart.
+type family string
+
+const (
+	global  family = ""
+	sharded family = "s"
+	// pattern never has a channel, but clients leave it when they clean up.
+	pattern family = "p"
+)
+
+// subscriber is a connection's subscriptions. A session without any has none.
+type subscriber struct {
+	inbox    feed.Inbox
+	channels map[family]map[string]*subscription
+	count    int
+	bytes    int
+}
+
+type subscription struct {
+	watcher feed.Watcher
+	family  family
+	key     string
+	ended   bool
+	// If told is set, the others describe the last state that the client was sent.
+	told, sentPresent bool
+	sentStamp         uint64
+}
+
+func subscribeTo(f family) func(*session, [][]byte) {
+	return func(s *session, args [][]byte) {
+		keys := make([]string, len(args))
+		for i, arg := range args {
+			if len(arg) > op.MaxKey {
+				s.replyError(fmt.Sprintf("ERR a channel is a key, which has at most %d bytes", op.MaxKey))
+				return
+			}
+			keys[i] = string(arg)
+		}
+		s.afterEarlier(func() { s.subscribe(f, keys) })
+	}
+}
+
+// subscribe takes all of the keys or none. A key that the connection has already starts
+// again, so that every confirmation is followed by the present state.
+func (s *session) subscribe(f family, keys []string) {
+	sub := s.subscriber
+	if sub == nil {
+		sub = &subscriber{inbox: feed.Inbox{Socket: s.socket}, channels: map[family]map[string]*subscription{global: {}, sharded: {}}}
+	}
+	joined, refusal := s.join(sub, f, keys)
+	if refusal != "" {
+		for _, c := range joined {
+			s.endSubscription(c)
+		}
+		s.replyError(refusal)
+		return
+	}
+	s.subscriber = sub
+	out := s.scratch()
+	for _, c := range joined {
+		s.removeSubscription(f, c.key)
+		sub.channels[f][c.key] = c
+		sub.count++
+		sub.bytes += subscriptionBytes + len(c.key)
+		out = s.appendConfirmation(out, f, "subscribe", &c.key)
+	}
+	s.reply(out)
+}
+
+func (s *session) join(sub *subscriber, f family, keys []string) (joined []*subscription, refusal string) {
+	count := sub.count
+	for _, key := range keys {
+		if sub.channels[f][key] == nil {
+			count++
+		}
+		if count > maxSubscriptions {
+			return joined, fmt.Sprintf("ERR a connection can subscribe to at most %d keys", maxSubscriptions)
+		}
+		c := &subscription{family: f, key: key}
+		c.watcher.Inbox, c.watcher.Patience, c.watcher.Context = &sub.inbox, s.server.subscriberPatience, c
+		if !s.server.feeds.Join([]byte(key), &c.watcher) {
+			return joined, errTooManyWatched
+		}
+		joined = append(joined, c)
+	}
+	return joined, ""
+}
+
+func unsubscribeFrom(f family) func(*session, [][]byte) {
+	return func(s *session, args [][]byte) {
+		var keys []string
+		for _, arg := range args {
+			keys = append(keys, string(arg))
+		}
+		if len(keys) == 0 && s.subscriber != nil {
+			keys = slices.Sorted(maps.Keys(s.subscriber.channels[f]))
+		}
+		out := s.scratch()
+		for _, key := range keys {
+			s.removeSubscription(f, key)
+			out = s.appendConfirmation(out, f, "unsubscribe", &key)
+		}
+		if len(keys) == 0 {
+			out = s.appendConfirmation(out, f, "unsubscribe", nil)
+		}
+		if s.subscriber != nil && s.subscriber.count == 0 {
+			s.subscriber = nil
+		}
+		s.reply(out)
+	}
+}
+
+func (s *session) removeSubscription(f family, key string) {
+	if sub := s.subscriber; sub != nil && sub.channels[f][key] != nil {
+		s.endSubscription(sub.channels[f][key])
+		delete(sub.channels[f], key)
+		sub.count--
+		sub.bytes -= subscriptionBytes + len(key)
+	}
+}
+
+func (s *session) endSubscription(c *subscription) {
+	c.ended = true
+	s.server.feeds.Leave(&c.watcher)
+}
+
+func (s *session) endSubscriptions() {
+	if s.subscriber == nil {
+		return
+	}
+	for _, channels := range s.subscriber.channels {
+		for _, c := range channels {
+			s.endSubscription(c)
+		}
+	}
+	s.subscriber = nil
+}
+
+// appendConfirmation ends with the number of channels that are left. A nil key stands for none.
+func (s *session) appendConfirmation(b []byte, f family, verb string, key *string) []byte {
+	b = resp.AppendBulk(resp.AppendPush(b, 3, s.resp3), string(f)+verb)
+	if key == nil {
+		b = resp.AppendNull(b, s.resp3)
+	} else {
+		b = resp.AppendBulk(b, *key)
+	}
+	if f == pattern {
+		f = global
+	}
+	left := 0
+	if s.subscriber != nil {
+		left = len(s.subscriber.channels[f])
+	}
+	return resp.AppendInt(b, int64(left))
+}
+
+// onlyListens reports whether the client could not tell a reply from a message.
+func (s *session) onlyListens() bool { return s.subscriber != nil && !s.resp3 }
+
+var listenersCommands = strings.Fields("subscribe ssubscribe unsubscribe sunsubscribe punsubscribe ping quit reset")
+
+func errOnlyListens(name []byte) string {
+	return fmt.Sprintf("ERR Can't execute '%s': only (S)SUBSCRIBE / (S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", printable(name))
+}
+
+// pong is how a connection that only listens answers PING.
+func (s *session) pong(args [][]byte) {
+	s.reply(resp.AppendCommand(s.scratch(), []byte("pong"), slices.Concat(args...)))
+}
+
+// sendMessages follows sendReplies, and stops when the socket is full. What changes
+// until it has room again is sent as one state for each key.
+func (s *session) sendMessages() {
+	if s.subscriber == nil || s.calls.length > 0 && s.calls.first.answered() {
+		return // That reply may be a confirmation, which must come first.
+	}
+	inbox, out := &s.subscriber.inbox, s.scratch()
+	for !s.full && !s.closed {
+		w := inbox.Next()
+		if w == nil {
+			break
+		}
+		switch c, state := w.Context.(*subscription), w.State(); {
+		case c.ended:
+		case w.Failure() != nil:
+			s.server.evicted.Add(1)
+			s.close()
+		case c.isNews(state):
+			out = s.appendMessage(out, c, state)
+		}
+		if len(out) >= writeSize {
+			s.send(out, false)
+			out = out[:0]
+		}
+	}
+	s.send(out, false)
+	s.worker.output = out
+}
+
+func (c *subscription) isNews(state *feed.State) bool {
+	return !c.told || state.Stamp > c.sentStamp && (state.Present || c.sentPresent)
+}
+
+// appendMessage appends the stamp, and then a space and the value if there is one.
+// It sends a large value from where it is, so that slow readers share it.
+func (s *session) appendMessage(out []byte, c *subscription, state *feed.State) []byte {
+	c.told, c.sentStamp, c.sentPresent = true, state.Stamp, state.Present
+	s.worker.counters.messages++
+	var room [24]byte
+	head := strconv.AppendUint(room[:0], state.Stamp, 10)
+	if state.Present {
+		head = append(head, ' ')
+	}
+	out = resp.AppendBulk(resp.AppendBulk(resp.AppendPush(out, 3, s.resp3), string(c.family)+"message"), c.key)
+	out = append(resp.AppendBulkHeader(out, len(head)+len(state.Value)), head...)
+	if len(state.Value) >= largeReply {
+		s.send(out, false)
+		s.send(state.Value, true)
+		return append(out[:0], "\r\n"...)
+	}
+	return append(append(out, state.Value...), "\r\n"...)
+}
