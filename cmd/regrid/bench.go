@@ -8,10 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/regrid/regrid/internal/check/bench"
 	"github.com/regrid/regrid/internal/check/bench/drive"
+	"github.com/regrid/regrid/internal/check/bench/watch"
 	"github.com/regrid/regrid/internal/check/bench/work"
 )
 
@@ -26,7 +28,7 @@ func (*benchCmd) Help() string {
 		w, _ := work.Lookup(name)
 		help += fmt.Sprintf("  %-9s %s\n", name, w.About)
 	}
-	return help
+	return help + fmt.Sprintf("  %-9s %s\n", bench.WatchWorkload, bench.WatchAbout)
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
@@ -34,13 +36,30 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Workload == bench.WatchWorkload {
+		result, err := bench.RunWatch(ctx, c.Options, []string{self, "bench-watcher"}, os.Stderr)
+		if err != nil {
+			return err
+		}
+		return c.print(result, nil)
+	}
 	result, err := bench.Run(ctx, c.Options, []string{self, "bench-worker"}, os.Stderr)
-	switch {
-	case result == nil:
+	if result == nil {
 		return err
-	case c.JSON:
+	}
+	return c.print(result, err)
+}
+
+type benchResult interface {
+	WriteText(io.Writer)
+	Err() error
+}
+
+// print returns err, or else why the run does not count as passed.
+func (c *benchCmd) print(result benchResult, err error) error {
+	if c.JSON {
 		err = errors.Join(err, json.NewEncoder(os.Stdout).Encode(result))
-	default:
+	} else {
 		result.WriteText(os.Stdout)
 	}
 	return cmp.Or(err, result.Err())
@@ -49,3 +68,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 type benchWorkerCmd struct{}
 
 func (*benchWorkerCmd) Run() error { return drive.Main() }
+
+type benchWatcherCmd struct{}
+
+func (*benchWatcherCmd) Run() error { return watch.Main() }

@@ -8,4 +8,7 @@ type benchCmd struct{}
 
 func (*benchCmd) Run() error { return errors.New("regrid bench needs Linux") }
 
-type benchWorkerCmd = benchCmd
+type (
+	benchWorkerCmd  = benchCmd
+	benchWatcherCmd = benchCmd
+)

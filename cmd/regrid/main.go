@@ -28,7 +28,8 @@ type cli struct {
 	Bench   benchCmd   `cmd:"" help:"Generate load, check every answer and report the waits."`
 	Version versionCmd `cmd:"" help:"Print the version."`
 
-	BenchWorker benchWorkerCmd `cmd:"" hidden:""`
+	BenchWorker  benchWorkerCmd  `cmd:"" hidden:""`
+	BenchWatcher benchWatcherCmd `cmd:"" hidden:""`
 
 	VersionFlag kong.VersionFlag `name:"version" env:"-" hidden:""`
 }

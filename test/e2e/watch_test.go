@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -124,5 +126,22 @@ func TestSubscriberOutlastsOwnersButNotTheMajority(t *testing.T) {
 	grid.Nodes[2].Kill()
 	if message, err := nexts[0](); err == nil || strings.Contains(err.Error(), "timeout") {
 		t.Errorf("a node without a majority kept its subscriber: %q, %v", message, err)
+	}
+}
+
+func TestWatchWorkloadHearsEveryChange(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("bench needs Linux")
+	}
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 1})
+	out, err := regrid(t, nil, strings.Fields("bench watch --conns 30 --registers 20 --workers 2 --warmup 0s --duration 1s --json --addr "+grid.Nodes[0].Addr)...)
+	var result struct{ Changes struct{ Ops, Failed int } }
+	if err == nil {
+		err = json.Unmarshal([]byte(out[strings.Index(out, "{"):]), &result)
+	}
+	// A busy machine may deliver some too late to count.
+	if heard := result.Changes; err != nil || heard.Ops == 0 || heard.Ops+heard.Failed != 30*10 {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -17,9 +17,9 @@ import (
 // dialTimeout bounds connecting, and then the greeting.
 const dialTimeout = 2 * time.Second
 
-// dial returns a connection that the node has taken up and answered on. It
+// Dial returns a connection that the node has taken up and answered on. It
 // blocks, and so runs outside the event loop.
-func dial(target remote.Target, addr string) (*poll.Socket, error) {
+func Dial(target remote.Target, addr string) (*poll.Socket, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
 	tcp, err := dialer.Dial("tcp", addr)
 	if err != nil {

@@ -167,7 +167,7 @@ func (l *loop) replenish(n *node) {
 		}
 		n.dials++
 		go func() {
-			socket, err := dial(l.target, n.addr)
+			socket, err := Dial(l.target, n.addr)
 			l.dialed <- dialed{n, socket, err}
 			l.poller.Wake()
 		}()
