@@ -98,3 +98,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Slots keep changing owner. Look for a bad link or a stalling disk."
+
+      - alert: RegridCertificateExpiring
+        expr: (regrid_certificate_expiry_timestamp_seconds - time()) and regrid_certificate_expiring == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}. regrid status says which."
+
+      - alert: RegridCredentialsRefused
+        expr: regrid_credentials_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its credential files, and would not start with them."

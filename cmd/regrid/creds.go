@@ -17,7 +17,7 @@ func (c *credsCmd) Run() error {
 		if err := creds.Renew(c.Out, c.Hosts); err != nil {
 			return err
 		}
-		fmt.Printf("Replaced node.pem and node.key in %s. Copy them to each node, and restart the nodes in turn.\n", c.Out)
+		fmt.Printf("Replaced node.pem and node.key in %s. Copy them to each node, which takes them up within seconds.\n", c.Out)
 		return nil
 	}
 	if err := creds.Create(c.Out, c.Hosts); err != nil {

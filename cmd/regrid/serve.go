@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -29,7 +31,7 @@ type serveCmd struct {
 
 	Ports portFlags `embed:"" group:"Addresses"`
 
-	Creds       string `group:"Access" placeholder:"DIR" help:"Directory from 'regrid creds'. Turns on TLS and passwords for every port."`
+	Creds       string `group:"Access" placeholder:"DIR" help:"Directory from 'regrid creds'. Turns on TLS and passwords for every port. It is read again when it changes, and at SIGHUP."`
 	Insecure    bool   `group:"Access" help:"Listen beyond loopback without credentials. Whoever reaches a port then controls the cluster."`
 	RequireIDs  bool   `group:"Access" name:"require-ids" help:"Refuse writes that have no operation id."`
 	EnableFlush bool   `group:"Access" help:"Allow FLUSHALL and FLUSHDB."`
@@ -61,6 +63,10 @@ func (c *serveCmd) Validate() error {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	// A node outlives its terminal, and whatever reads its log.
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE)
 	log, budget := c.logger(), c.budget()
 	ports, err := c.Ports.resolve(c.Creds != "" || c.Insecure)
 	if err != nil {
@@ -69,6 +75,9 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	config, webConfig, err := c.configs(ports, log)
 	if err != nil {
 		return err
+	}
+	if config.Creds != nil {
+		go config.Creds.Run(ctx, hangUps)
 	}
 	config.Workers = node.TuneRuntime()
 	if stopKeeper, err := keeper.Start(); err != nil {
@@ -137,13 +146,13 @@ func (c *serveCmd) configs(ports *ports, log *slog.Logger) (node.Config, web.Con
 	if err := config.Cluster.Validate(); err != nil || c.Creds == "" {
 		return config, webConfig, err
 	}
-	bundle, err := creds.Load(c.Creds)
+	keeper, err := creds.Keep(c.Creds, log)
 	if err != nil {
 		return config, webConfig, fmt.Errorf("--creds: %w", err)
 	}
-	config.PeerTLS = bundle.PeerTLS()
-	config.Front.TLS, config.Front.Auth = bundle.ServerTLS(), bundle.Passwords
-	webConfig.TLS, webConfig.Auth = bundle.ServerTLS(), bundle.Passwords
+	config.Creds = keeper
+	config.Front.TLS, config.Front.Auth = keeper.ServerTLS(), keeper
+	webConfig.TLS, webConfig.Auth = keeper.ServerTLS(), keeper
 	return config, webConfig, nil
 }
 

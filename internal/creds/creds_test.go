@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -28,11 +29,18 @@ func create(t *testing.T, hosts ...string) (string, *Bundle) {
 }
 
 func TestPasswordSelectsRole(t *testing.T) {
-	_, bundle := create(t)
+	dir, _ := create(t)
+	must(t, os.WriteFile(filepath.Join(dir, WriterFile), []byte("\nnew one \r\n \t\r\n\ufeffold\rolder#1"), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, ReaderFile), []byte("#alone\n\n"), 0o600))
+	bundle, err := Load(dir)
+	must(t, err)
+	if first, err := ReadPassword(filepath.Join(dir, WriterFile)); first != "new one" {
+		t.Errorf("a client would use %q, %v", first, err)
+	}
 	p := bundle.Passwords
 	for password, want := range map[string]Role{
-		p.Reader: ReadOnly, p.Writer: ReadWrite, p.Admin: Admin,
-		"": NoRole, p.Admin[1:]: NoRole, p.Admin + " ": NoRole,
+		"#alone": ReadOnly, "new one": ReadWrite, "old": ReadWrite, "older#1": ReadWrite, p.Admin[0]: Admin,
+		"": NoRole, p.Admin[0][1:]: NoRole, p.Admin[0] + " ": NoRole,
 	} {
 		if got := p.Authenticate("admin", password); got != want {
 			t.Errorf("password %q has role %d, want %d", password, got, want)
@@ -64,7 +72,7 @@ func TestRenewChangesOnlyTheHosts(t *testing.T) {
 			t.Errorf("%s: %v", host, err)
 		}
 	}
-	if renewed.Passwords != old.Passwords || !renewed.authority.Equal(old.authority) {
+	if !reflect.DeepEqual(renewed.Passwords, old.Passwords) || !renewed.authority.Equal(old.authority) {
 		t.Error("the passwords or the authority changed")
 	}
 }
@@ -91,7 +99,7 @@ func TestFilesSavedOnWindows(t *testing.T) {
 			must(t, err)
 			must(t, os.WriteFile(filepath.Join(dir, file), text, 0o600))
 		}
-		if bundle, err := Load(dir); err != nil || bundle.Passwords != old.Passwords {
+		if bundle, err := Load(dir); err != nil || !reflect.DeepEqual(bundle.Passwords, old.Passwords) {
 			t.Errorf("%v: %+v, %v", encoding, bundle, err)
 		}
 	}
@@ -115,8 +123,10 @@ func TestLoadRefusesBrokenDirectories(t *testing.T) {
 	must(t, err)
 	for want, files := range map[string]map[string]string{
 		"is empty":          {AdminFile: "\n"},
-		"same password":     {AdminFile: "secret", ReaderFile: "secret\n"},
-		"several lines":     {AdminFile: "# the admin\nsecret\n"},
+		"same password":     {AdminFile: "secret", ReaderFile: "other\nsecret\n"},
+		"line 1 of":         {AdminFile: "# the admin\nsecret\n"},
+		"line 3 of":         {AdminFile: "new\r\n\r\nold # until May\r\n"},
+		"more than 64":      {AdminFile: strings.Repeat("a\n", 65)},
 		"no PEM":            {CAFile: "text"},
 		"unknown authority": {CAFile: string(otherCA)},
 	} {

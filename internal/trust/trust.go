@@ -48,7 +48,7 @@ func ReadText(file string) ([]byte, error) {
 	case bytes.HasPrefix(text, []byte{0xfe, 0xff}):
 		return fromUTF16(text[2:], binary.BigEndian), err
 	}
-	return bytes.TrimPrefix(text, []byte("\ufeff")), err
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err // files that were joined have one each
 }
 
 func fromUTF16(text []byte, order binary.ByteOrder) []byte {

@@ -36,20 +36,20 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 	as := func(password string) remote.Target { return remote.Target{TLS: anonymous.TLS, Password: password} }
 
 	t.Run("clients", func(t *testing.T) {
-		expect(t, remote.Target{Password: passwords.Admin}, node.Addr, "PING", "ERR this port needs TLS")
+		expect(t, remote.Target{Password: passwords.Admin[0]}, node.Addr, "PING", "ERR this port needs TLS")
 		expect(t, anonymous, node.Addr, "GET k", "NOAUTH")
 		expect(t, anonymous, node.Addr, "REGRID status {}", "NOAUTH")
 		expect(t, as("guess"), node.Addr, "GET k", "WRONGPASS")
-		expect(t, as(passwords.Reader), node.Addr, "SET k v", "NOPERM")
-		expect(t, as(passwords.Writer), node.Addr, "SET k v", "OK")
-		expect(t, as(passwords.Writer), node.Addr, "FLUSHALL", "NOPERM")
-		expect(t, as(passwords.Writer), node.Addr, "REG.RESTORE k 6755399441055745 v IMPORT", "NOPERM")
-		expect(t, as(passwords.Writer), node.Addr, "REGRID remove {}", "NOPERM")
+		expect(t, as(passwords.Reader[0]), node.Addr, "SET k v", "NOPERM")
+		expect(t, as(passwords.Writer[0]), node.Addr, "SET k v", "OK")
+		expect(t, as(passwords.Writer[0]), node.Addr, "FLUSHALL", "NOPERM")
+		expect(t, as(passwords.Writer[0]), node.Addr, "REG.RESTORE k 6755399441055745 v IMPORT", "NOPERM")
+		expect(t, as(passwords.Writer[0]), node.Addr, "REGRID remove {}", "NOPERM")
 		for _, addr := range grid.Addrs() {
-			expect(t, as(passwords.Reader), addr, "GET k", "v")
+			expect(t, as(passwords.Reader[0]), addr, "GET k", "v")
 		}
-		expect(t, as(passwords.Admin), node.Addr, "FLUSHALL", "OK")
-		expect(t, as(passwords.Reader), node.Addr, "GET k", "nil")
+		expect(t, as(passwords.Admin[0]), node.Addr, "FLUSHALL", "OK")
+		expect(t, as(passwords.Reader[0]), node.Addr, "GET k", "nil")
 	})
 
 	t.Run("http", func(t *testing.T) {
@@ -60,19 +60,19 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 			})
 		}
 		for path, reader := range map[string]int{"/": 200, "/metrics": 200, "/debug/pprof/heap": 403} {
-			for password, want := range map[string]int{"": 401, "guess": 401, passwords.Reader: reader, passwords.Admin: 200} {
+			for password, want := range map[string]int{"": 401, "guess": 401, passwords.Reader[0]: reader, passwords.Admin[0]: 200} {
 				if got, body := fetch(t, "https://"+node.HTTPAddr+path, anonymous.TLS, password); got != want {
 					t.Errorf("%s with %q: got %d, want %d: %.100s", path, password, got, want, body)
 				}
 			}
-			if got, _ := fetch(t, "http://"+node.HTTPAddr+path, nil, passwords.Admin); got == http.StatusOK {
+			if got, _ := fetch(t, "http://"+node.HTTPAddr+path, nil, passwords.Admin[0]); got == http.StatusOK {
 				t.Errorf("%s is served without TLS", path)
 			}
 		}
 	})
 
 	t.Run("status with a password from the environment", func(t *testing.T) {
-		env := []string{"REGRID_PASSWORD=" + passwords.Reader, "REGRID_CA=" + filepath.Join(dir, creds.CAFile), "REGRID_ADDR=" + node.Addr}
+		env := []string{"REGRID_PASSWORD=" + passwords.Reader[0], "REGRID_CA=" + filepath.Join(dir, creds.CAFile), "REGRID_ADDR=" + node.Addr}
 		if out, err := regrid(t, env, "status", "--wait", patience.String()); err != nil || !strings.Contains(out, "n3") {
 			t.Errorf("%v: %s", err, out)
 		}

@@ -261,8 +261,8 @@ func TestGoClientWithCredentials(t *testing.T) {
 	}
 	bundle, err := creds.Load(dir)
 	must(t, err)
-	must(t, add(bundle.Passwords.Writer))
-	for _, password := range []string{"", "wrong", bundle.Passwords.Reader} {
+	must(t, add(bundle.Passwords.Writer[0]))
+	for _, password := range []string{"", "wrong", bundle.Passwords.Reader[0]} {
 		if err := add(password); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("got %v", err)
 		}

@@ -29,6 +29,7 @@ func (n *Node) Collect(out chan<- prometheus.Metric) {
 	n.collectDisk(out)
 	n.collectMemory(out)
 	n.collectClients(out)
+	n.collectCredentials(out)
 }
 
 type metrics = chan<- prometheus.Metric

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -46,8 +47,8 @@ type Config struct {
 	Front   front.Config
 	// Workers comes from TuneRuntime.
 	Workers int
-	// PeerTLS is nil for plain TCP.
-	PeerTLS *tls.Config
+	// Creds is nil for plain TCP between nodes.
+	Creds *creds.Keeper
 	// Clients and Peers are plain TCP listeners, which Run closes.
 	Clients, Peers net.Listener
 }
@@ -79,9 +80,13 @@ func New(config Config, data *Data) (*Node, error) {
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
 	n.front.SetBufferLimit(data.budget.Shares().Clients)
+	var peerTLS func() *tls.Config
+	if config.Creds != nil {
+		peerTLS = config.Creds.PeerTLS
+	}
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
-		Directory: n.agent, TLS: config.PeerTLS, Poller: driver.poller, Log: config.Cluster.Log,
+		Directory: n.agent, TLS: peerTLS, Poller: driver.poller, Log: config.Cluster.Log,
 	}, config.Peers)
 	n.driver.peers, n.driver.complete = n.peers, n.front.Complete
 	return n, nil
@@ -100,6 +105,7 @@ type agentHost struct {
 }
 
 func (h agentHost) Describe(r *status.Report) {
+	r.Credentials = h.node.credentialsReport()
 	r.Protocol, r.Version, r.Disk = transport.ProtocolVersion, h.node.config.Front.Version, h.node.data.disk.report()
 	stats := h.node.coreStats()
 	r.Memory, r.SkewSeconds = h.node.memoryReport(stats), stats.Skew.Seconds()

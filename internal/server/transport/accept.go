@@ -25,7 +25,11 @@ const (
 
 // wrap puts TLS, if any, on a new connection, and starts the handshake's clock.
 func (t *Transport) wrap(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (poll.Conn, error) {
-	return poll.Wrap(conn, side, t.config.TLS), conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	var config *tls.Config
+	if t.config.TLS != nil {
+		config = t.config.TLS()
+	}
+	return poll.Wrap(conn, side, config), conn.SetDeadline(time.Now().Add(handshakeTimeout))
 }
 
 func (t *Transport) acceptAll() {

@@ -124,21 +124,21 @@ func connect(t testing.TB, from, to *end) {
 	}, from, to)
 }
 
-func newPair(t testing.TB, secure *tls.Config) (a, b *end) {
+func newPair(t testing.TB, secure func() *tls.Config) (a, b *end) {
 	d := &directory{cluster: 7}
 	return newEnd(t, Config{ID: 1, Directory: d, TLS: secure}), newEnd(t, Config{ID: 2, Directory: d, TLS: secure})
 }
 
-func peerTLS(t testing.TB) *tls.Config {
+func peerTLS(t testing.TB) func() *tls.Config {
 	dir := t.TempDir()
 	must(t, creds.Create(dir, nil))
 	bundle, err := creds.Load(dir)
 	must(t, err)
-	return bundle.PeerTLS()
+	return bundle.PeerTLS
 }
 
 func plainAndTLS(t *testing.T, test func(t *testing.T, a, b *end)) {
-	for name, secure := range map[string]*tls.Config{"plain": nil, "tls": peerTLS(t)} {
+	for name, secure := range map[string]func() *tls.Config{"plain": nil, "tls": peerTLS(t)} {
 		t.Run(name, func(t *testing.T) {
 			a, b := newPair(t, secure)
 			test(t, a, b)
@@ -148,3 +148,5 @@ func plainAndTLS(t *testing.T, test func(t *testing.T, a, b *end)) {
 
 // tryLink makes one attempt at a link, and returns why it failed.
 func (e *end) tryLink(id engine.NodeID) error { return e.open(id, &dial{}) }
+
+func always(config *tls.Config) func() *tls.Config { return func() *tls.Config { return config } }

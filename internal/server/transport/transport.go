@@ -55,8 +55,8 @@ type Config struct {
 	ID               engine.NodeID
 	Incarnation, Run uint64
 	Directory        Directory
-	// TLS serves for both dialling and accepting. Nil means plain TCP.
-	TLS *tls.Config
+	// TLS is called for each connection, dialled or accepted. Nil means plain TCP.
+	TLS func() *tls.Config
 	// Poller serves the links, and is woken when Take has something new.
 	Poller *poll.Poller
 	Log    *slog.Logger

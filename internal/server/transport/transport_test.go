@@ -186,10 +186,10 @@ func TestHandshakeRefusals(t *testing.T) {
 
 func TestPeerWithoutTheClustersCertificateIsRefused(t *testing.T) {
 	ours, d := peerTLS(t), &directory{cluster: 7}
-	anonymous, foreign := ours.Clone(), ours.Clone()
-	anonymous.Certificates, foreign.Certificates = nil, peerTLS(t).Certificates
+	anonymous, foreign := ours(), ours()
+	anonymous.Certificates, foreign.Certificates = nil, peerTLS(t)().Certificates
 	b := newEnd(t, Config{ID: 2, Directory: d, TLS: ours})
-	for name, config := range map[string]Config{"plain": {}, "anonymous": {TLS: anonymous}, "foreign": {TLS: foreign}} {
+	for name, config := range map[string]Config{"plain": {}, "anonymous": {TLS: always(anonymous)}, "foreign": {TLS: always(foreign)}} {
 		config.ID, config.Directory = 1, d
 		if err := newEnd(t, config).tryLink(2); err == nil || b.Stats().Links != 0 {
 			t.Errorf("the %s peer got a link", name)

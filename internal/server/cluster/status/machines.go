@@ -96,6 +96,7 @@ func machineNotes(st *Status) problems {
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.filling() },
 		fmt.Sprintf("The data file takes over %.0f%%%% of the room that it can get on %%s.", 100*fillingShare), "Make room, or add nodes.")
 	p.aboutMemory(st.Nodes, Memory.filling, fmt.Sprintf("The memory is over %.0f%%%% full on %%s.", 100*fillingShare))
+	p.aboutCredentials(st.Nodes)
 	p.about(st.Nodes, Node.skewed, "The wall clock is wrong on %s, and the others' time is used there.", "Check NTP.")
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
 		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")

@@ -19,10 +19,11 @@ const maxHotKeys = 10
 type Report struct {
 	Revision clustermap.Revision `json:"revision"`
 	// Protocol is the version of the peer protocol. Releases before 3 leave it out.
-	Protocol int    `json:"protocol,omitempty"`
-	Version  string `json:"version,omitempty"`
-	Disk     Disk   `json:"disk,omitzero"`
-	Memory   Memory `json:"memory,omitzero"`
+	Protocol    int         `json:"protocol,omitempty"`
+	Version     string      `json:"version,omitempty"`
+	Disk        Disk        `json:"disk,omitzero"`
+	Memory      Memory      `json:"memory,omitzero"`
+	Credentials Credentials `json:"credentials,omitzero"`
 	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.
 	SkewSeconds float64 `json:"skewSeconds,omitempty"`
 

@@ -69,12 +69,13 @@ type Node struct {
 	Owns     int    `json:"owns"`
 	// Holds counts the slots that it says it has, or if it does not answer, that it should have.
 	Holds int `json:"holds"`
-	// Protocol, Version, Disk, Memory and SkewSeconds are its own word.
-	Protocol    int     `json:"protocol,omitempty"`
-	Version     string  `json:"version,omitempty"`
-	Disk        Disk    `json:"disk,omitzero"`
-	Memory      Memory  `json:"memory,omitzero"`
-	SkewSeconds float64 `json:"skewSeconds,omitempty"`
+	// Protocol, Version, Disk, Memory, Credentials and SkewSeconds are its own word.
+	Protocol    int         `json:"protocol,omitempty"`
+	Version     string      `json:"version,omitempty"`
+	Disk        Disk        `json:"disk,omitzero"`
+	Memory      Memory      `json:"memory,omitzero"`
+	Credentials Credentials `json:"credentials,omitzero"`
+	SkewSeconds float64     `json:"skewSeconds,omitempty"`
 	// DistanceMillis is the round trip to its majority, as the map has it. Far says
 	// that nearer members are therefore given its slots.
 	DistanceMillis int  `json:"distanceMillis,omitempty"`
@@ -170,7 +171,7 @@ func (s Survey) nodes() []Node {
 		line.DistanceMillis, line.Far = int(s.Map.Distances[n.ID]), far[n.ID] && !preferred[n.ID]
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
-			line.Memory, line.SkewSeconds = r.Memory, r.SkewSeconds
+			line.Memory, line.Credentials, line.SkewSeconds = r.Memory, r.Credentials, r.SkewSeconds
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
 		} else if s.Slow[n.ID] {

@@ -1,0 +1,62 @@
+package creds
+
+import (
+	"bytes"
+	"crypto/x509"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestKeeperTakesOnlyFilesThatAreWholeAndGood(t *testing.T) {
+	dir, old := create(t)
+	var log bytes.Buffer
+	k, err := Keep(dir, slog.New(slog.NewTextHandler(&log, nil)))
+	must(t, err)
+	write := func(text string, looks int) {
+		must(t, os.WriteFile(filepath.Join(dir, WriterFile), []byte(text), 0o600))
+		for range looks {
+			k.look()
+		}
+	}
+	write("ha", 1)
+	if k.Authenticate("", "ha") != NoRole {
+		t.Error("half of a password was taken")
+	}
+	write("", 5)
+	if k.Authenticate("", old.Passwords.Writer[0]) != ReadWrite || k.Refusal() == nil || strings.Count(log.String(), "is empty") != 1 {
+		t.Errorf("after an empty file: %v\n%s", k.Refusal(), &log)
+	}
+	write("half and half", 5)
+	if k.Authenticate("", "half and half") != ReadWrite || k.Authenticate("", old.Passwords.Writer[0]) != NoRole ||
+		k.Refusal() != nil || strings.Count(log.String(), "reloaded") != 1 {
+		t.Errorf("after a good file: %v\n%s", k.Refusal(), &log)
+	}
+}
+
+func TestExpiry(t *testing.T) {
+	const day = 24 * time.Hour
+	now := time.Now()
+	lasting := func(from, to time.Duration) *x509.Certificate {
+		return &x509.Certificate{NotBefore: now.Add(from * day), NotAfter: now.Add(to * day)}
+	}
+	type chain = []*x509.Certificate
+	for name, c := range map[string]struct {
+		chains []chain
+		file   string
+		near   bool
+	}{
+		"far":                 {[]chain{{lasting(-300, 31), lasting(-300, 900)}}, nodeCertFile, false},
+		"near":                {[]chain{{lasting(-300, 29), lasting(-300, 900)}}, nodeCertFile, true},
+		"short-lived":         {[]chain{{lasting(-2, 1), lasting(-300, 900)}}, nodeCertFile, false},
+		"authority":           {[]chain{{lasting(-1, 900), lasting(-900, 5)}}, CAFile, true},
+		"authority, extended": {[]chain{{lasting(-1, 900), lasting(-1, 800)}, {lasting(-1, 900), lasting(-900, 5)}}, CAFile, false},
+	} {
+		if e := expiryOf(c.chains); e.File != c.file || e.Near() != c.near {
+			t.Errorf("%s: %+v", name, e)
+		}
+	}
+}
