@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -22,9 +21,7 @@ func tellOfSites(t *testing.T, slots int, story func(w *world, far *process)) {
 				w.net.lag[r] = farTrip / 2
 			}
 		}
-		for i := range 8 {
-			w.keys = append(w.keys, &key{name: fmt.Sprint("k", i), slot: uint16(i % slots), use: counter})
-		}
+		w.addKeys(8)
 		w.far, w.placement = []engine.NodeID{far.id}, slices.Clone(w.placement)
 		for slot, members := range w.placement {
 			near := slices.DeleteFunc(slices.Clone(members), func(id engine.NodeID) bool { return id == far.id })

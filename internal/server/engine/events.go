@@ -51,7 +51,9 @@ func (n *Node) onLinkEvent(e link.Event) {
 		n.paxos.PeerSuspected(e.Peer)
 	case link.Cleared:
 		n.paxos.PeerCleared(e.Peer)
-		n.elections.RetryAll()
+		if n.links.Concerns(e.Peer) {
+			n.elections.RetryAll()
+		}
 	case link.Silenced, link.Broken:
 		if e.Kind == link.Broken {
 			n.router.LinkBroken(e.Peer)

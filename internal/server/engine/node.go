@@ -109,7 +109,7 @@ func (n *Node) Flush() *Ready {
 	}
 	ready, out := &n.ready, &n.links.Output
 	ready.Commit = n.disk.NextCommit()
-	n.noteMemory()
+	n.noteHealth()
 	mailDue := n.links.Flush()
 	if n.router.Pending() > 0 || n.executor.Busy() || n.dater.Busy() {
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
@@ -160,9 +160,10 @@ func (n *Node) tickDisk() {
 	n.setHealth(health)
 }
 
-// noteMemory precedes every frame, so that owners stop growth before it goes far.
-func (n *Node) noteMemory() {
+// noteHealth precedes every frame, so that owners stop growth before it goes far.
+func (n *Node) noteHealth() {
 	health, used := n.health, n.paxos.Table.Memory().Used
+	health.Owner = n.paxos.Stats.OwnedSlots > 0
 	health.MemoryFull, health.AtBrim = used >= n.executor.MemoryLimit, used >= n.paxos.MemoryLimit
 	health.Tight = used >= n.executor.MemoryLimit-n.paxos.Table.ReceiptBytes
 	n.setHealth(health)

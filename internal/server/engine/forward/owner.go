@@ -115,6 +115,9 @@ func (r *Router) cutOff(id uint16) bool {
 	if s.Held() && r.Elections.Hopeless(s) {
 		return true
 	}
+	if !s.Held() && r.Links.Adrift(r.Links.Self()) {
+		return !r.keepAsking(id)
+	}
 	balance := 0
 	for p := range r.candidates(id) {
 		if r.Links.InReach(p) && !r.despairs(id, p) && (p != r.Links.Self() || s.Held()) {
@@ -162,7 +165,8 @@ func (r *Router) hopeless(rt *route) bool {
 	return rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && r.cutOff(rt.slot)
 }
 
+// despairs reports whether a member is known to have no owner to name for a slot that is not held here.
 func (r *Router) despairs(id uint16, p *quorum.Peer) bool {
 	d := r.despair[id]
-	return r.Clock.Awake < d.until && slices.Contains(d.members, p)
+	return r.Clock.Awake < d.until && slices.Contains(d.members, p) || !r.Node.Slot(id).Held() && r.Links.Adrift(p)
 }

@@ -63,6 +63,9 @@ func (s *Set) hear(l *link, f flags) {
 		return
 	}
 	l.heardAt, l.reachedAt = now, s.clock.Uptime()
+	if l.says(flagOwner) {
+		s.moor()
+	}
 	if !l.Alive {
 		s.regain(l)
 	} else if l.Suspect {

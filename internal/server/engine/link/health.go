@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -28,6 +29,8 @@ const (
 	flagBrisk
 	// flagShort asks for no receipts that clients have not asked for.
 	flagShort
+	flagOwner
+	flagAdrift
 
 	// lastingFlags change seldom enough to move slots by.
 	lastingFlags = flagUnfit | flagStalled | flagDiskFull
@@ -43,6 +46,8 @@ type Health struct {
 	Tight bool
 	// Stalled says that its disk takes no writes, and Slow that commits take long.
 	Stalled, Slow bool
+	// Owner says that it owns some slot.
+	Owner bool
 }
 
 type health struct {
@@ -50,6 +55,8 @@ type health struct {
 	// isolated says that most neighbours are not heard; anyFull, that one has no room.
 	isolated, anyFull bool
 	jams              []quorum.NodeID
+	// mooredAt is the last time that the node was certainly not adrift.
+	mooredAt time.Duration
 }
 
 // SetHealth sets what the peers are told.
@@ -83,6 +90,8 @@ func (s *Set) flagsFor(l *link) (f flags) {
 	set(flagCrowded, s.clock.Awake < s.congestion.crowdedUntil)
 	set(flagUnheard, s.unheard(l))
 	set(flagShort, s.own.Tight || s.AnyFull())
+	set(flagOwner, s.own.Owner)
+	set(flagAdrift, s.Adrift(s.self.Peer))
 	set(flagSlow, s.own.Slow)
 	set(flagBrisk, s.brisk(l) && s.gap(l) < briskHeartbeat)
 	return f

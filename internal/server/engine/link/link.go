@@ -202,6 +202,7 @@ func (s *Set) Tick() {
 		}
 	}
 	s.surveyNeighbours()
+	s.tickAdrift()
 	s.countVotes()
 	s.listed = slices.DeleteFunc(s.listed, func(l *link) bool {
 		l.listed = l.Alive || s.needs(l) || len(l.parked) > 0
@@ -219,7 +220,7 @@ func (s *Set) tickLink(l *link) {
 		return
 	case l.via != nil && s.concerns(l):
 		s.dialDirect(l)
-	case s.overdue(l) && s.congestion.recent < calmQueue:
+	case l.direct() && s.needs(l) && s.overdue(l) && s.congestion.recent < calmQueue:
 		s.reach(l)
 	}
 	if s.heartbeatDue(l) {

@@ -81,12 +81,14 @@ func (r *roster) corners(from, to quorum.NodeID) (relays [2]quorum.NodeID, count
 func (s *Set) nextBystander(l *link) *link {
 	for range s.listed {
 		l.tunnel.turn++
-		if q := s.listed[l.tunnel.turn%len(s.listed)]; q.neighbour && q.Heard() && q.direct() {
+		if q := s.listed[l.tunnel.turn%len(s.listed)]; q.couldRelay() {
 			return q
 		}
 	}
 	return nil
 }
+
+func (l *link) couldRelay() bool { return l.Heard() && l.direct() && l.neighbour }
 
 // sendDirect is send without tunnels, for the two legs of a relayed packet.
 func (s *Set) sendDirect(to *link, message []byte) {

@@ -63,7 +63,12 @@ func (q *silence) longestPause(now time.Duration) time.Duration {
 
 // patience is the silence after which the peer is suspected, on a link without delay.
 func (s *Set) patience(l *link) time.Duration {
-	if !l.says(flagBrisk) {
+	switch {
+	case !l.neighbour && s.needs(l):
+		// Requests await it, and it has been asked for a heartbeat at every tick. To suspect
+		// it only has its slot's members asked whether it has a successor.
+		return min(timing.IdleTick+s.limits.Suspicion, unheardAfter)
+	case !l.says(flagBrisk):
 		return unheardAfter
 	}
 	return min(max(s.limits.Suspicion, 2*l.silence.longestPause(s.clock.Awake)), unheardAfter)
@@ -100,13 +105,13 @@ func (s *Set) judgeSilence(l *link) {
 	}
 }
 
-// overdue reports whether a neighbour has been silent for so long that its link may be cut.
+// overdue reports whether a peer has been silent for so long that its link may be cut.
 func (s *Set) overdue(l *link) bool {
-	return l.neighbour && (!l.Alive || l.Suspect && s.clock.Awake-l.heardAt >= unheardAfter)
+	return !l.Alive || l.Suspect && s.clock.Awake-l.heardAt >= unheardAfter
 }
 
 // unheard reports whether to tell the peer that its frames do not arrive. Any frame ends
 // that, also one that says the same, so two nodes cannot keep each other waiting.
 func (s *Set) unheard(l *link) bool {
-	return s.overdue(l) && s.clock.Awake-l.usedAt >= unheardAfter
+	return s.needs(l) && s.overdue(l) && s.clock.Awake-l.usedAt >= unheardAfter
 }

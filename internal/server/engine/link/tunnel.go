@@ -18,8 +18,13 @@ const (
 	// knockEvery is the wait for a welcome, which doubles up to slowestKnock.
 	knockEvery   = 50 * time.Millisecond
 	slowestKnock = 400 * time.Millisecond
-	// headStart is how long only the preferred kind of link is tried.
+	// headStart is how long only a direct link is tried, if that is the preferred kind.
 	headStart = 500 * time.Millisecond
+	// cornersStart is that for the roster's relays. It leaves time for one knock at each.
+	cornersStart = 3 * knockEvery
+	// loudKnocks are those of a series that go through all neighbours at once, so that a way
+	// is found while requests can still wait. The rest take turns, as the peer is likely dead.
+	loudKnocks = 4
 	// calmQueue is the congestion up to which a silent link is taken for a cut one.
 	calmQueue = 4 * harmlessQueue
 	// staleAfter is the silence after which a tunnel is not trusted with a new
@@ -66,13 +71,14 @@ func (s *Set) reach(l *link) {
 		t.offer, t.knocks, t.knockAt, t.knockingSince = s.newTunnelID(), 0, s.clock.Awake, s.clock.Awake
 	}
 	corners, count := s.roster.corners(s.self.ID, l.ID)
+	direct, waited := count == 0 || s.concerns(l), s.clock.Awake-t.knockingSince
 	switch {
-	case l.up || s.clock.Awake-t.knockingSince >= headStart:
+	case l.up || waited >= headStart || !s.concerns(l) && waited >= s.Slowed(cornersStart)+2*l.delay.base:
 		s.dialDirect(l)
 		if s.clock.Awake >= t.knockAt {
-			s.knock(l, s.nextBystander(l))
+			s.knockAround(l)
 		}
-	case count == 0 || s.concerns(l):
+	case direct:
 		s.dialDirect(l)
 		t.knockAt = s.clock.Awake
 	case s.clock.Awake >= t.knockAt:
@@ -81,6 +87,16 @@ func (s *Set) reach(l *link) {
 }
 
 func (s *Set) newTunnelID() uint64 { return s.random.Uint64() | 1 }
+
+func (s *Set) knockAround(l *link) {
+	loud, first := l.tunnel.knocks < loudKnocks, s.nextBystander(l)
+	s.knock(l, first)
+	for _, q := range s.listed {
+		if loud && q != first && q.couldRelay() {
+			s.greet(l, q, knock, l.tunnel.offer)
+		}
+	}
+}
 
 func (s *Set) knock(l, via *link) {
 	t := &l.tunnel

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+)
+
+// addKeys makes a counter in each of the first slots.
+func (w *world) addKeys(count int) {
+	for slot := range uint16(count) {
+		w.keys = append(w.keys, &key{name: fmt.Sprint("s", slot), slot: slot, use: counter})
+	}
+}
+
+// setRoundTrip gives all routes the same.
+func (w *world) setRoundTrip(trip time.Duration) {
+	for r := range w.net.lag {
+		w.net.lag[r] = trip / 2
+	}
+	w.runFor(time.Second)
+}
+
+func (w *world) expectWithin(limit time.Duration, outcome history.Outcome, attempts ...*attempt) {
+	w.expect(outcome, attempts...)
+	for _, a := range attempts {
+		if took := a.record.Return - a.record.Call; took > limit {
+			w.failf("it took %v, not %v: %v", took, limit, a.record)
+		}
+	}
+}
+
+func (w *world) strangers() []*process {
+	return slices.DeleteFunc(w.running(), func(p *process) bool { return p.seen[0].held })
+}
+
+func TestAForwarderSoonFindsAFrozenOwnersSuccessor(t *testing.T) {
+	tellWith(t, 70, 1, replicas(5), func(w *world) {
+		w.setRoundTrip(2 * time.Millisecond)
+		owner, strangers := w.owner(), w.strangers()[:12]
+		w.expect(history.OK, w.readEvery(10*time.Millisecond, 100*time.Millisecond, strangers...)...)
+		owner.paused = true
+		w.expectWithin(150*time.Millisecond, history.OK, w.readEvery(10*time.Millisecond, 300*time.Millisecond, strangers...)...)
+		owner.resume()
+	})
+}
+
+// The owner loses, in silence, its links to most nodes: relays and forwarders alike.
+func TestAPartialPartitionOfALargeClusterIsRiddenOut(t *testing.T) {
+	tellWith(t, 70, 0, func(p *profile) { p.replicas, p.slots = 5, 100 }, func(w *world) {
+		w.setRoundTrip(2 * time.Millisecond)
+		w.addKeys(1)
+		owner, strangers := w.owner(), w.strangers()
+		w.askThroughAll(read)
+		for i, p := range strangers {
+			if i%3 != 0 {
+				w.block(owner.machine, p.machine)
+				w.block(p.machine, owner.machine)
+			}
+		}
+		w.expectWithin(500*time.Millisecond, history.OK, w.readEvery(100*time.Millisecond, time.Second, strangers...)...)
+	})
+}
+
+func TestNodesWithoutCopiesRefuseEverySlotAtOnce(t *testing.T) {
+	const slots = 40
+	for _, healthy := range []int{0, 1} {
+		tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+			w.addKeys(slots)
+			cutOff, rest := w.machines[:2], w.machines[2:]
+			for _, m := range cutOff[healthy:] {
+				m.wipeFile()
+			}
+			var heals []func()
+			for _, m := range cutOff {
+				heals = append(heals, w.block(m, rest...))
+			}
+			for _, m := range rest {
+				heals = append(heals, w.block(m, cutOff...))
+			}
+			for _, m := range cutOff[healthy:] {
+				m.boot()
+			}
+			empty := cutOff[1].process
+			attempts := w.readEvery(50*time.Millisecond, 1100*time.Millisecond, empty)
+			w.expect(history.Refused, attempts...)
+			w.expectWithin(time.Millisecond, history.Refused, w.askOfEach(empty, w.keys, read)...)
+			for _, heal := range heals {
+				heal()
+			}
+			w.runFor(200 * time.Millisecond)
+			w.expect(history.OK, w.askOfEach(empty, w.keys, read)...)
+		})
+	}
+}
