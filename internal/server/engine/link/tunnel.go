@@ -81,7 +81,7 @@ func (s *Set) reach(l *link) {
 	case direct:
 		s.dialDirect(l)
 		t.knockAt = s.clock.Awake
-	case s.clock.Awake >= t.knockAt:
+	case s.clock.Awake >= t.knockAt && t.knocks < len(corners):
 		s.knock(l, s.of(s.Peer(corners[(t.turn+t.knocks)%count])))
 	}
 }
