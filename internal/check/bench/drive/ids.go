@@ -64,7 +64,7 @@ func (g *ids) pass(dst []byte, l lanes.Lane, fence int64, now time.Duration) ([]
 	return l.Append(dst, g.name), l
 }
 
-// free takes back a lane whose operation has a result. Any other is never used again.
+// free takes back a lane whose operation has a result, or has only been refused. Any other is never used again.
 func (g *ids) free(l lanes.Lane) {
 	switch {
 	case l.Number == 0:

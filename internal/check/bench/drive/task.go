@@ -41,6 +41,8 @@ type task struct {
 	idBuf  [maxID]byte
 	lane   lanes.Lane
 	pauses int
+	// mayHaveRun counts the command's attempts, less those that got TRYAGAIN.
+	mayHaveRun int
 	// avoid is the node of the last failed attempt.
 	avoid   *node
 	retried bool
@@ -105,7 +107,7 @@ func (l *loop) gaveUp(t *task) bool {
 func (l *loop) send(c *conn, t *task) {
 	if !t.begun {
 		l.source.Begin(&t.op, l.now)
-		t.begun, t.id = true, nil
+		t.begun, t.id, t.mayHaveRun = true, nil, 0
 		if t.op.Writes() && !t.op.Resets() && l.cfg.IDs != IDsNone {
 			t.id, t.lane = l.ids.next(t.idBuf[:0], l.now)
 		}
@@ -113,6 +115,7 @@ func (l *loop) send(c *conn, t *task) {
 	c.out = l.source.Append(c.out, &t.op, t.id)
 	l.expect(c, attempt{task: t, round: t.round, hedge: t.flying > 0})
 	t.flying++
+	t.mayHaveRun++
 	c.uses++
 	c.needsBarrier = c.needsBarrier || l.awaitsBarrier(t)
 	if !c.dirty {
@@ -222,6 +225,7 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 	switch prefix := text[:min(len(word), len(text))]; prefix {
 	case "TRYAGAIN":
 		// Another node would only forward it to the same busy owner.
+		t.mayHaveRun--
 		t.second.countError(prefix, text, 1)
 		l.pause(t)
 	case "CLUSTERDOWN":
@@ -271,6 +275,10 @@ func (l *loop) wrong(t *task, rule, example string) {
 }
 
 func (l *loop) fail(t *task) {
+	if t.mayHaveRun == 0 {
+		l.ids.free(t.lane)
+	}
+	t.lane = lanes.Lane{}
 	t.second.Classes[t.op.Class].Failed++
 	if side := l.side(t); side != nil {
 		side.Failed++
