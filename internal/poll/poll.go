@@ -138,8 +138,8 @@ func (p *Poller) rouse() {
 	}
 }
 
-// WakeAt has some worker begin a turn at that time, or sooner. Only the earliest
-// such wish is kept, so repeat it in every turn.
+// WakeAt ends a wait at that time, or sooner. There is one alarm, so it is for one caller,
+// which repeats it before every wait. In a pool that is the driver.
 func (p *Poller) WakeAt(t time.Time) {
 	p.alarmMu.Lock()
 	defer p.alarmMu.Unlock()

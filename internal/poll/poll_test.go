@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 func must(t *testing.T, err error) {
@@ -128,9 +129,9 @@ const patience = 30 * time.Second
 // funcs is a Machine.
 type funcs struct{ step, finish func() }
 
-func (f funcs) Step(*Worker) bool {
+func (f funcs) Step(*Worker) time.Time {
 	f.step()
-	return false
+	return time.Now().Add(time.Hour)
 }
 
 func (f funcs) Finish(*Worker) { f.finish() }
@@ -139,6 +140,31 @@ func runPool(t *testing.T, p *Poller, m Machine) {
 	var running sync.WaitGroup
 	running.Go(func() { p.Run(t.Context(), 3, m) })
 	t.Cleanup(running.Wait)
+}
+
+// ticker is a Machine that wants a step every millisecond.
+type ticker chan struct{}
+
+func (c ticker) Step(*Worker) time.Time {
+	wait.Signal(c)
+	return time.Now().Add(time.Millisecond)
+}
+
+func (ticker) Finish(*Worker) {}
+
+func TestAnIdleMachineGetsTheStepsThatAreDue(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		steps := make(ticker, 1)
+		runPool(t, p, steps)
+		p.Wake()
+		for i := range 50 {
+			select {
+			case <-steps:
+			case <-time.After(patience):
+				t.Fatalf("step %d never came", i)
+			}
+		}
+	})
 }
 
 // The pauses let the workers block.
@@ -158,11 +184,7 @@ func TestNoWakeIsLost(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			wanted.Store(true)
-			if round%2 == 0 {
-				p.Wake()
-			} else {
-				p.WakeAt(time.Now())
-			}
+			p.Wake()
 			select {
 			case <-seen:
 			case <-time.After(patience):

@@ -26,12 +26,12 @@ const (
 // to sleep for: each event is then served as it comes.
 const longestGap = 400 * time.Microsecond
 
-// Machine is a state machine that a pool drives. It takes a step after each Wake, WakeAt
-// or WantStep, on whichever worker.
+// Machine is a state machine that a pool drives. It takes a step after each Wake or
+// WantStep and when one is due, on whichever worker.
 type Machine interface {
-	// Step is called by one worker at a time. It reports whether it has left input for
-	// which it had no time.
-	Step(w *Worker) (more bool)
+	// Step is called by one worker at a time. It returns when the next is due, or the zero
+	// time if it has left input for which it had no time.
+	Step(w *Worker) (due time.Time)
 	// Finish follows on the same worker, for what need not hold up the next step.
 	Finish(w *Worker)
 }
@@ -50,6 +50,9 @@ type pool struct {
 	// driver is nil, or has the machine until absentAt.
 	driver   *Worker
 	absentAt time.Duration
+	// due is when the machine needs a step. A driver looks at the clock, so only one that
+	// stops driving has to set the alarm.
+	due time.Duration
 	// lastTurn is the latest time for which another worker has planned its turn.
 	lastTurn time.Duration
 	// load is the number of cores that turns have lately kept busy, as of loadAt.
@@ -110,37 +113,43 @@ func (p *pool) work(w *Worker) {
 
 // step runs one, unless that is for another worker to do.
 func (p *pool) step(w *Worker) (more bool) {
-	if !p.drive(w, w.now.Sub(p.started), math.MaxInt64) {
+	if !p.startStep(w) {
 		return false
 	}
 	p.woken.Store(false)
-	more = p.machine.Step(w)
-	p.drive(w, 0, time.Since(p.started)+absentAfter)
-	if more {
+	due := p.machine.Step(w)
+	if due.IsZero() {
 		w.WantStep()
 	}
+	p.mu.Lock()
+	p.absentAt, p.due = time.Since(p.started)+absentAfter, due.Sub(p.started)
+	p.mu.Unlock()
 	p.machine.Finish(w)
-	return more
+	return due.IsZero()
 }
 
-// drive makes w the driver until a given time, unless another is.
-func (p *pool) drive(w *Worker, now, until time.Duration) bool {
+// startStep makes w the driver, unless another is and has not been absent.
+func (p *pool) startStep(w *Worker) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.driver != nil && p.driver != w && now < p.absentAt {
+	if p.driver != nil && p.driver != w && w.now.Sub(p.started) < p.absentAt {
 		return false
 	}
-	p.driver, p.absentAt = w, until
+	p.driver, p.absentAt = w, math.MaxInt64
 	p.driven.Store(true)
 	return true
 }
 
 func (p *pool) stopDriving(w *Worker) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.driver == w {
+	driving, due := p.driver == w, p.due
+	if driving {
 		p.driver = nil
 		p.driven.Store(false)
+	}
+	p.mu.Unlock()
+	if driving {
+		p.WakeAt(p.started.Add(max(due, 0)))
 	}
 }
 
@@ -154,6 +163,9 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	driving, slice = p.driver == w, timeSlice
 	if driving {
 		slice = max(gap/2, wakeCost)
+	}
+	if driving && ended >= p.due {
+		p.woken.Store(true)
 	}
 	switch {
 	case more && p.size > 1:

@@ -107,8 +107,8 @@ func (b *fakeBackend) release() {
 
 type noMachine struct{}
 
-func (noMachine) Step(*poll.Worker) bool { return false }
-func (noMachine) Finish(*poll.Worker)    {}
+func (noMachine) Step(*poll.Worker) time.Time { return time.Now().Add(time.Hour) }
+func (noMachine) Finish(*poll.Worker)         {}
 
 // rig is a running server.
 type rig struct {

@@ -82,8 +82,6 @@ type step struct {
 	committing bool
 	done       []*engine.Request
 	dial       []engine.NodeID
-	// due is when the next step must run, or zero.
-	due time.Time
 }
 
 func newDriver(core *engine.Node) (*driver, error) {
@@ -140,12 +138,12 @@ func (d *driver) close() {
 	d.diskPoller.Close()
 }
 
-func (d *driver) Step(w *poll.Worker) (more bool) {
+func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	if d.stopping.Load() {
 		if !d.halted {
 			d.halt()
 		}
-		return false
+		return time.Now().Add(time.Hour)
 	}
 	s := &d.scratch[w.Index()]
 	stored := d.stored.Swap(false)
@@ -171,11 +169,10 @@ func (d *driver) Step(w *poll.Worker) (more bool) {
 	d.steps.Add(1)
 
 	d.copyOut(ready, s)
-	more = moreFrames || d.taken.Len() > 0 || ready.Wake <= 0
-	if !more {
-		s.due = wall.Add(ready.Wake)
+	if moreFrames || d.taken.Len() > 0 || ready.Wake <= 0 {
+		return time.Time{}
 	}
-	return more
+	return wall.Add(ready.Wake)
 }
 
 // take moves the arrivals to taken, and returns the calls.
@@ -235,9 +232,6 @@ func (d *driver) Finish(w *poll.Worker) {
 	s := &d.scratch[w.Index()]
 	if s.committing {
 		d.diskPoller.Wake()
-	}
-	if !s.due.IsZero() {
-		d.poller.WakeAt(s.due)
 	}
 	clients := s.done[:0]
 	for _, r := range s.done {

@@ -278,7 +278,6 @@ func (l *loop) fail(t *task) {
 	if t.mayHaveRun == 0 {
 		l.ids.free(t.lane)
 	}
-	t.lane = lanes.Lane{}
 	t.second.Classes[t.op.Class].Failed++
 	if side := l.side(t); side != nil {
 		side.Failed++
