@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "The p99 of commits on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
 
+      - alert: RegridWrongClock
+        expr: abs(regrid_clock_skew_seconds) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is off by {{ $value | humanize }} s. Check NTP."
+
       - alert: RegridOwnersFlapping
         expr: sum(increase(regrid_takeovers_total[5m])) > 0
         for: 30m

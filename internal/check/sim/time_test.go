@@ -201,6 +201,9 @@ func TestAnOwnerWithAWrongClockJudgesIDsByTheOthers(t *testing.T) {
 			fast := &client{world: w, skew: time.Hour}
 			fast.connect(owner)
 			w.expect(history.Refused, fast.send(fast.newOperation(w.keys[0], increment), false))
+			w.follower().powerOff()
+			w.runFor(time.Second)
+			w.expect(history.OK, w.ask(owner, w.keys[0], increment))
 		})
 	}
 }

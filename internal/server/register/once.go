@@ -62,4 +62,4 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 }
 
 // latestID returns the latest time that an id may have now.
-func (e *Env) latestID() int64 { return min(e.Wall+e.Window.Microseconds()/4, maxIDTime) }
+func (e *Env) latestID() int64 { return min(e.Wall+e.MayLag+e.Window.Microseconds()/4, maxIDTime) }

@@ -32,7 +32,7 @@ type Config struct {
 	// RetryWindow is the cluster's.
 	RetryWindow time.Duration
 	// WrongClocks says that nodes' wall clocks may be wrong, which permits
-	// refusals of good ids and early plain expiry.
+	// refusals of good ids.
 	WrongClocks bool
 	// Export writes a backup of the cluster.
 	Export func(context.Context, remote.Target, io.Writer) error

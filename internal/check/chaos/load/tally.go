@@ -240,7 +240,7 @@ func (t *Tally) writeSegment(prefix string, segment *history.Segment) string {
 // readBack counts a register that passed its last check.
 func (l *Load) readBack(r *register) {
 	l.registers.Add(1)
-	if state := r.carry.State; state.Expiry != 0 && !l.config.WrongClocks {
+	if state := r.carry.State; state.Expiry != 0 {
 		l.Breach(fmt.Sprintf("%s should have expired soon after %v, but is there at %v: %+v", r.key, state.Expiry, l.Now(), state))
 	}
 }

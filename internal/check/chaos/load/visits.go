@@ -222,9 +222,7 @@ func (c *caller) churn(r *register) {
 
 func (c *caller) expire(r *register) {
 	write := c.lasting(c.set())
-	if write.TTL -= time.Millisecond; c.config.WrongClocks { // Expiry may be kept in whole milliseconds.
-		write.TTL = time.Nanosecond
-	}
+	write.TTL -= time.Millisecond // Expiry may be kept in whole milliseconds.
 	if c.oneIn(8) {
 		c.do(r, write, get())
 	} else {
