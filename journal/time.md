@@ -1,0 +1,61 @@
+# Time
+
+## The problem
+
+Two reproductions on three nodes. One node came back with its wall clock an hour ahead, and ten-minute `SET NX PX` locks went to a second
+holder. And a rolling restart made a 40 s lease last 74 s. Both had one cause: a state that came from the disk or a catch-up had no age. So
+a lease started afresh, and an expiry fell back on the node's own wall clock.
+
+## Where a restarted member gets the age
+
+Only the chosen design was built. The others lost on paper.
+
+| Option | Why not, or why |
+|---|---|
+| The median wall clock, for everything that has no age | Smallest. But leases would then depend on wall clocks, which they never did, and one bad time server moves most clocks at once. |
+| A clock for each slot, sent in the sweep, with deadlines on it | One number would date a whole slot. But a takeover merges states of several epochs, whose clocks differ, so consensus would have to reason about time. |
+| A map from ballots to times | Ballots rise with time, but a second's resolution over days of TTL has no bound. |
+| One cluster clock, the greatest that anyone has heard | A node that lags seals a lease and then jumps forward, which ends it early. |
+| The owner sends all ages after each catch-up | Every takeover catches every member up, so each failover would list all keys that have a TTL. |
+| **An age for each state, asked for by whoever doubts it** | An age is a lower bound whoever says it and however late. It needs no epoch, no order and no retry timer. |
+
+The first plan was to take ages from the owner. Asking all members is as simple, and also covers a rebooted node that becomes the owner before
+it has asked. A sweep with equal digests sends no states, which is why the asking is apart from the catch-up. States that a catch-up does send carry
+their age, since in a move the old members drop the slot before the new ones could ask.
+
+Within a boot nothing need be asked: timed states have their date on disk, by the kernel's monotonic clock. The date is in the state's own record and
+not the commit's, since the carry writes old states into new commits. A record in memory already had a date, so it gained only a flag, and heads did
+not change.
+
+Things that were easy to miss:
+
+- A paused member reads old accepts when it wakes, and dated them as new. The frame's delay cannot be subtracted, since it may have been on the
+  other leg. So such a state only counts as not exact, and is asked about.
+- What a member learns must go to disk. Otherwise a rolling reboot and then a restart of all loses it.
+- States of the older formats have no flag, so they get it from their heads as they load. Without that, one that was passed on in a catch-up would be
+  stored with no date, and look as old as the data file at the next start.
+- Containers can share a boot id and not a monotonic clock, so the time namespace's offsets are part of the clock's name.
+
+## The time of day
+
+It is needed for `EXAT`, for ids, and for expiries after all members have rebooted. A median is not enough: with one member away there are two
+clocks, and no telling which is wrong. So there are two bounds, and each decision takes the one that makes a key last. The deadline that is
+*written* matters as much as the clock that reads it: a slow owner used to store one that was an hour early.
+
+Leases still use no wall clock. After a reboot of all members they are late by the outage and the idle time before it. A commit each second would
+bound the second part, but would keep an idle disk busy.
+
+## What it costs and gains
+
+Both reproductions pass: 0 of 300 locks were given twice, and the 40 s lease ended after 41 s. 40 s of `regrid chaos` with clock jumps, kills and pauses
+checked 5.9 million commands with no breach, now that wrong clocks no longer excuse an early expiry. The simulator catches nine planted mistakes of time.
+
+A frame is 8 bytes longer, a commit 27, and a timed state's record up to about 10. Three nodes, 300,000 registers, a closed loop for 4 s, before and at 50cacf1:
+
+| Workload | Before | After | Steal |
+|---|---|---|---|
+| `leases`, operations a second | 274,088 and 310,080 | 313,998 and 311,340 | 0.5 to 2% |
+| `leases`, disk bytes a write | 487 and 471 | 505 and 501 | |
+| `spread`, operations a second | 184,181 and 205,036 | 202,790 and 271,022 | 7 to 21%, so this says little |
+
+The asking's pace of one page at each 5 ms tick is by design, and was not measured on millions of keys.
