@@ -37,6 +37,21 @@ func (s Surge) Report(ctx context.Context, demand float64) (float64, error) {
 	return strconv.ParseFloat(fmt.Sprint(reply), 64)
 }
 
+// Follow calls show with each zone's multiplier, and again whenever that changes, until ctx ends.
+func Follow(ctx context.Context, c *client.Client, zones []string, show func(zone string, multiplier float64)) error {
+	for change, err := range c.Watch(ctx, zones...) {
+		if err != nil {
+			return err
+		}
+		multiplier, err := Multiplier(change.Value)
+		if err != nil {
+			return fmt.Errorf("%s: %w", change.Key, err)
+		}
+		show(change.Key, multiplier)
+	}
+	return nil
+}
+
 // Multiplier reads a value of the zone's register, from Get or from a watch.
 func Multiplier(value client.Value) (float64, error) {
 	if !value.Exists() {

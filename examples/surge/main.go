@@ -21,6 +21,8 @@ const (
 	reports = 100
 	// weight is the share of one report in the average.
 	weight = 0.02
+	// lookFor is how long the rider stays after the last report.
+	lookFor = 200 * time.Millisecond
 )
 
 func average(demand float64) client.UpdateFunc {
@@ -52,14 +54,16 @@ func run(ctx context.Context, addr string) error {
 	if err != nil {
 		return err
 	}
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	followed := make(chan error, 1)
+	go func() {
+		followed <- recipes.Follow(following, c, []string{zone, "example:surge:airport"}, func(zone string, multiplier float64) {
+			fmt.Printf("a rider sees %.2f in %s\n", multiplier, zone)
+		})
+	}()
+
 	var group errgroup.Group
-	group.Go(func() error {
-		changed, err := c.Wait(ctx, zone, calm.Version)
-		if err == nil {
-			fmt.Printf("a rider sees the surge move to %s\n", changed.Data)
-		}
-		return err
-	})
 	for range reports {
 		group.Go(func() error {
 			_, err := c.Update(ctx, zone, average(3))
@@ -78,8 +82,15 @@ func run(ctx context.Context, addr string) error {
 	// A script suits a register that many processes write, since they then never conflict.
 	surge := recipes.Surge{Client: c, Key: zone, Weight: weight, Ceiling: 5, Fresh: time.Minute}
 	eased, err := surge.Report(ctx, 1)
-	if err == nil {
-		fmt.Printf("one scripted report eased it to %.4f\n", eased)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("one scripted report eased it to %.4f\n", eased)
+
+	select {
+	case err := <-followed:
+		return err
+	case <-time.After(lookFor):
+		return nil
+	}
 }

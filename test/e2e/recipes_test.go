@@ -147,10 +147,16 @@ func surgeEdges(t *testing.T, grid *local.Cluster) {
 	}
 	surge.Fresh = 50 * time.Millisecond
 	same(t, got(surge.Report(ctx, 2)), 3.0)
-	eventually(t, "the surge falls back", func() bool {
-		value, err := c.Get(ctx, surge.Key)
-		return err == nil && got(recipes.Multiplier(value)) == 1.0
+	following, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	err := recipes.Follow(following, c, []string{surge.Key}, func(_ string, multiplier float64) {
+		if multiplier == 1 {
+			stop()
+		}
 	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("the surge did not fall back: %v", err)
+	}
 }
 
 func shiftEnds(t *testing.T, grid *local.Cluster) {

@@ -1,6 +1,7 @@
 // Tests ioredis and node-redis. ../run.sh starts the clusters and runs it.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once as nextEvent } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import IORedis from "ioredis";
@@ -41,6 +42,13 @@ for (const [mode, connect] of Object.entries(ioredisModes)) {
     assert.equal(await client.eval(script, 1, key, 9), 1010);
     assert.equal(await client.call("ONCE", id, "INCR", key), 1011);
     assert.equal(await client.call("ONCE", id, "INCR", key), 1011);
+
+    const listener = connect();
+    t.after(() => listener.disconnect());
+    const [present] = await Promise.all([nextEvent(listener, "message"), listener.subscribe(key)]);
+    assert.match(present[1], /^\d+ 1011$/);
+    const [changed] = await Promise.all([nextEvent(listener, "message"), client.incr(key)]);
+    assert.match(changed[1], /^\d+ 1012$/);
   });
 }
 
@@ -63,5 +71,12 @@ for (const [mode, create] of Object.entries(nodeRedisModes)) {
     const send = () => (mode === "cluster" ? client.sendCommand(key, false, once) : client.sendCommand(once));
     assert.equal(await send(), 1011);
     assert.equal(await send(), 1011);
+
+    const listener = create();
+    await listener.connect();
+    t.after(() => listener.destroy());
+    for (const subscribe of ["subscribe", "sSubscribe"]) {
+      assert.match(await new Promise((resolve) => listener[subscribe](key, resolve)), /^\d+ 1011$/);
+    }
   });
 }

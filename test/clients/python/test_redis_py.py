@@ -45,6 +45,15 @@ class Alone(unittest.TestCase):
         pipeline = self.client.pipeline(transaction=True)
         self.assertEqual(pipeline.incr(self.key).expire(self.key, 60).execute(), [1, True])
 
+    def test_subscribe(self) -> None:
+        first = self.client.execute_command("REG.SET", self.key, "1.5")[1]
+        subscription = self.enterContext(self.client.pubsub(ignore_subscribe_messages=True))
+        subscription.subscribe(self.key)
+        messages = subscription.listen()
+        self.assertEqual(next(messages)["data"], b"%d 1.5" % first)
+        deleted = self.client.execute_command("REG.DEL", self.key)[1]
+        self.assertEqual(next(messages)["data"], b"%d" % deleted)
+
     def test_lock(self) -> None:
         first, second = (self.client.lock(self.key, timeout=60) for _ in range(2))
         with first:

@@ -1,0 +1,77 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/regrid/regrid/clients/go/regridredis"
+)
+
+func TestSubscribe(t *testing.T) {
+	eachClient(t, func(t *testing.T, c redis.UniversalClient, key string) {
+		ctx := t.Context()
+		for _, subscribe := range []func(context.Context, ...string) *redis.PubSub{c.Subscribe, c.SSubscribe} {
+			expect(t, c.Set(ctx, key, "a b", 0), "OK")
+			sub := subscribe(ctx, key)
+			for _, want := range []string{"a b", "a b c"} {
+				message, err := sub.ReceiveMessage(ctx)
+				must(t, err)
+				if _, value, _ := strings.Cut(message.Payload, " "); message.Channel != key || value != want {
+					t.Fatalf("got %v, want %s", message, want)
+				}
+				must(t, sub.Ping(ctx))
+				must(t, c.Append(ctx, key, " c").Err())
+			}
+			must(t, sub.Close())
+		}
+	})
+}
+
+// A stock cluster client subscribes again by itself, wherever it can.
+func TestSubscriberGoesOnThroughKills(t *testing.T) {
+	const keys = 20
+	r, ctx := startRig(t), t.Context()
+	listener := redis.NewClusterClient(&redis.ClusterOptions{Addrs: r.addrs})
+	defer listener.Close()
+	writer := redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{Addrs: r.addrs}))
+	defer writer.Close()
+	var names []string
+	for key := range keys {
+		names = append(names, fmt.Sprint("zone:", key))
+	}
+	sub := listener.Subscribe(ctx, names...)
+	defer sub.Close()
+	stamps := map[string]int{}
+	writeAndHear := func(want string) {
+		for _, name := range names {
+			expect(t, writer.Set(ctx, name, want, 0), "OK")
+		}
+		for heard := map[string]bool{}; len(heard) < keys; {
+			select {
+			case message := <-sub.Channel():
+				number, value, _ := strings.Cut(message.Payload, " ")
+				stamp, err := strconv.Atoi(number)
+				if err != nil || stamp < stamps[message.Channel] {
+					t.Fatalf("%v came after %d", message, stamps[message.Channel])
+				}
+				if stamps[message.Channel] = stamp; value == want {
+					heard[message.Channel] = true
+				}
+			case <-time.After(time.Minute):
+				t.Fatalf("only %d keys were heard to be %s", len(heard), want)
+			}
+		}
+	}
+	writeAndHear("first")
+	for node := range r.addrs {
+		r.cause(t, fmt.Sprint("kill ", node))
+		writeAndHear(fmt.Sprint("without ", node))
+		r.cause(t, "mend")
+	}
+}
