@@ -106,7 +106,7 @@ func (p *Poller) AddUrgent(s *Socket, h Handler) error {
 // worker, so a caller that is not one must call Wake as well.
 func (p *Poller) Schedule(sockets ...*Socket) { p.reportAll(sockets, asked) }
 
-// Nudge is Schedule for new work, which takes its turn with new input.
+// Nudge is Schedule for work that may wait for all other.
 func (p *Poller) Nudge(sockets ...*Socket) { p.reportAll(sockets, nudged) }
 
 func (p *Poller) reportAll(sockets []*Socket, news events) {

@@ -100,6 +100,7 @@ func (p *pool) work(w *Worker) {
 			slice = 0
 		}
 		w.serve(scheduled, slice)
+		w.serveBackground()
 
 		ended := w.now.Sub(p.started)
 		var next time.Duration

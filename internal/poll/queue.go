@@ -12,9 +12,10 @@ import (
 type priority int
 
 const (
-	urgent    priority = iota // sockets from AddUrgent, whatever they need
-	scheduled                 // those that their owners have scheduled
-	reported                  // those that the kernel has reported
+	urgent     priority = iota // sockets from AddUrgent, whatever they need
+	scheduled                  // those that their owners have scheduled
+	reported                   // those that the kernel has reported
+	background                 // those that have been nudged
 	priorities
 )
 
@@ -51,6 +52,8 @@ func (a *arrivals) add(s *Socket, news events) {
 		queue = urgent
 	} else if news&asked != 0 {
 		queue = scheduled
+	} else if news&nudged != 0 {
+		queue = background
 	}
 	if s.news.Or(uint32(news)|queue.flag())&queue.flag() != 0 {
 		return
@@ -77,13 +80,13 @@ func (a *arrivals) flush() {
 	a.count = 0
 }
 
-// pop returns the first socket of at least that priority, or nil.
-func (q *queues) pop(least priority) *Socket {
+// pop returns the first socket in that range of priorities, or nil.
+func (q *queues) pop(most, least priority) *Socket {
 	if q.length.Load() == 0 {
 		return nil
 	}
 	q.mu.Lock()
-	for queue := urgent; queue <= least; queue++ {
+	for queue := most; queue <= least; queue++ {
 		if line := &q.lines[queue]; line.Len() > 0 {
 			s := line.Pop()
 			if line.Len() > 0 {

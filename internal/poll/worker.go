@@ -100,6 +100,7 @@ func (p *Poller) idle() bool {
 // What Wake was called for must be looked at after it.
 func (w *Worker) Turn() {
 	w.serve(reported, timeSlice)
+	w.serveBackground()
 	w.poller.woken.Store(false)
 }
 
@@ -115,7 +116,7 @@ func (w *Worker) serve(least priority, slice time.Duration) {
 		if spent >= slice {
 			least = urgent
 		}
-		s := p.queues.pop(least)
+		s := p.queues.pop(urgent, least)
 		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
@@ -126,4 +127,20 @@ func (w *Worker) serve(least priority, slice time.Duration) {
 		s.serve(w)
 	}
 	w.now = time.Now()
+}
+
+// serveBackground gives nudged sockets a little of each turn. So thousands of them neither
+// hold up other work, nor starve behind it.
+func (w *Worker) serveBackground() {
+	p := w.poller
+	for began := w.now; w.now.Sub(began) < wakeCost; w.now = time.Now() {
+		s := p.queues.pop(background, background)
+		if s == nil {
+			return
+		}
+		s.serve(w)
+	}
+	if p.queues.length.Load() > 0 {
+		p.rouse()
+	}
 }

@@ -16,7 +16,7 @@ const errTooManyWatched = "TRYAGAIN this node watches as many keys as it can"
 // feedHost is a feed.Host.
 type feedHost struct{ *Server }
 
-// Dispatch has watchers take their turn with new input, so that they cannot shut it out.
+// Dispatch puts watchers behind commands, since one change may concern every connection.
 func (h feedHost) Dispatch(sockets []*poll.Socket, requests []*engine.Request) {
 	h.backend.Submit(requests)
 	h.poller.Nudge(sockets...)
