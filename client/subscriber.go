@@ -92,16 +92,16 @@ func (n *node) subscribe() error {
 
 // write leaves a failure for the reader to find.
 func (s *subscriber) write(life context.Context) {
-	for batch := []byte(nil); ; batch = nil {
+	for {
+		if batch := s.channels.appendCommands(nil); len(batch) > 0 {
+			_, _ = s.socket.Write(batch)
+		}
 		select {
 		case <-s.channels.wake:
 		case <-s.ping:
-			batch = resp.AppendCommand(batch, "PING")
+			_, _ = s.socket.Write(resp.AppendCommand(nil, "PING"))
 		case <-life.Done():
 			return
-		}
-		if batch = s.channels.appendCommands(batch); len(batch) > 0 {
-			_, _ = s.socket.Write(batch)
 		}
 	}
 }
