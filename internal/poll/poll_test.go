@@ -264,6 +264,35 @@ func TestWorkUnderWayComesBeforeNewWork(t *testing.T) {
 	})
 }
 
+// restless always has more to do.
+type restless struct {
+	recorder
+	poller *Poller
+}
+
+func (r *restless) End() {
+	r.recorder.End()
+	r.poller.Schedule(r.socket)
+}
+
+func TestNudgedSocketGoesLastButDoesNotStarve(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		var order []string
+		w := p.NewWorker(1)
+		quiet, _ := connect(t, nil, nil)
+		must(t, p.Add(quiet, &recorder{echo{socket: quiet}, "nudged", &order}))
+		w.Turn()
+		order = nil
+		p.Nudge(quiet)
+		busy, _ := connect(t, nil, nil)
+		must(t, p.Add(busy, &restless{recorder{echo{socket: busy}, "busy", &order}, p}))
+		w.Turn()
+		if slices.Index(order, "nudged") != len(order)-1 {
+			t.Errorf("served as number %d of %d", slices.Index(order, "nudged")+1, len(order))
+		}
+	})
+}
+
 func TestIdleSocketLetsAWaitLastUntilItsTime(t *testing.T) {
 	eachPoller(t, func(t *testing.T, p *Poller) {
 		serve(t, p, nil, []byte("hello"))

@@ -95,6 +95,25 @@ func TestReadsChangeNothingUntilExpiry(t *testing.T) {
 	}
 }
 
+func TestNewsLeavesOutAKnownValueAndOrdersAbsences(t *testing.T) {
+	o := newOwner(t)
+	expectNews := func(known uint64, want string) {
+		t.Helper()
+		o.open()
+		defer o.seal()
+		o.check("news", o.render(o.register.Apply((&op.Op{Code: op.Wait, Shape: op.News, Version: known}).Append(nil), nil)), want)
+	}
+	expectNews(0, `[0 nil]`)
+	o.expect(`SET k a PX 10 -> OK`)
+	expectNews(0, `[1 "a"]`)
+	expectNews(1, `nil`)
+	o.pass(time.Second)
+	expectNews(1, `[2 nil]`)
+	o.tidy()
+	expectNews(0, `[2 nil]`)
+	o.expect(`REG.SET k b -> [1 3]`)
+}
+
 func TestExpiryClocks(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`SET k 1 EX 100 -> OK`)
