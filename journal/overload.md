@@ -1,5 +1,7 @@
 # Overload, and the one-second deadline
 
+Shedding has since been replaced: see [early-refusal.md](early-refusal.md).
+
 ## The problem
 
 Fault runs showed two failures. Beside a flood, light clients had a p99 of about a second: a node let 65,536 requests into the

@@ -1,5 +1,7 @@
 # Where the rush's tail comes from
 
+The loops, naps and seats described here have since been replaced: see [workers.md](workers.md).
+
 ## The problem
 
 `v0.1.0` (7b7b6a5) is the baseline for all comparisons. The first full rush, shortly before it, gave right answers with a p50

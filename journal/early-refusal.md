@@ -1,0 +1,52 @@
+# Refusing early, crowds of handshakes, and a clean stop
+
+Three cases in which a node worked for clients that had gone. Each figure is one run of five nodes on a shared 32-CPU virtual machine.
+
+## Overload
+
+`regrid bench --overload 2,5` finds the peak with a closed loop, and then offers multiples of it from pipelined clients that repeat a command
+after 100 ms. The figures are answers in time, as a share of the peak.
+
+| | Twice the peak | Five times |
+|---|--:|--:|
+| cc079a9: shed what has been held for 50 ms, at most 8 for each one served. Spread writes, 3 s | 7% | |
+| The window alone, holding the rest back (`X_HOLD` in 1a8bad2). The same, on two cores a node | 7% | 0% |
+| **The window, and refuse the rest at once.** The same | 73% | 46% |
+| **The same**, on three cores for 6 s, with the generator's lanes mended | 87% | 66% |
+| **The same**, scripts on one register | 106% | 95% |
+
+The old shedding gained nothing, because a node reads only 64 KiB ahead. The queue stood in the kernel, where nothing dates it, and all that
+came out of it was stale. Refusing at once empties the kernel's buffers. A run of refusals is now a count on the call before it, is not
+parsed, and has a short text. In every run of the last two rows, only the first second after the load was not normal.
+
+The target of 90% is missed for spread writes. At five times the peak the generator is itself full (32 ms of lag) on CPUs that share cores
+with the nodes, and refusals are seven times the answers. The first 0.2 to 0.3 s are also lost, before the node is sure that it is no failover.
+
+Only regrid's own commands are refused early. From one connection a bulk load looks just like a flood, and a stock client would fail it
+rather than try again. The rule for who waits is now one: the window is full, and the connection has an even share of it.
+
+**A wrong guess.** Answers fell from 579,000 to 332,000 a second during an overload, and we suspected the window. The profile showed the
+engine walking ever more receipts. The generator gave up the lane of every write that timed out, even one that had only been refused, and
+each such lane leaves a receipt. The Go client reuses those lanes, and now the generator does too.
+
+**Not built.** Unpipelined clients queue for a worker, and refusing one costs the same two system calls as serving it. Counting that wait
+toward the deadline would turn slow answers into refusals and gain no capacity. Serving the newest first would help impatient clients, and
+starve patient ones. Only a command whose client has closed its connection after a wait is dropped there. The dating of held input
+(`front/arrivals.go`) stays as it was: the kernel can say how much it holds, but by that age a long bulk load would be refused.
+
+The front's quotas and the inbox's two bounds became parts of one limit in bytes, which the memory budget sets.
+
+## A crowd of TLS clients
+
+8,000 clients reconnect to one core, with a timeout of 1 s. At cc079a9 all handshakes shared the CPU, each outlasted its client, and under
+600 were in after 20 s. Now a handshake waits for a turn once its hello has come, and a client that leaves meanwhile costs only its accept.
+The newest goes first, since the oldest would leave just after its turn began. All were in after 5.6 and 5.1 s, against 4.6 and 4.4 s for
+patient clients. A turn ends when the handshake would wait for its client, so slow ones cannot hold the turns.
+
+## A clean stop
+
+go-redis writes a whole pipeline before it reads, and sends all of it again if the connection ends. A stop took no more input after half a
+second, so writes in a long pipeline ran twice. RESP does not mark the end of a pipeline. Closing whenever no reply is owed can hit a gap
+between two of the client's writes, and waiting for silence never ends with a client that sends pipelines back to back. So the node keeps the
+last reply: a client that is then silent for 200 ms has sent all. A connection that many callers share is never silent, so after half a second
+it is enough that all its input has run. Pipelines of 1 to 500,000 increments went through six restarts, with none too many in 29 million.
