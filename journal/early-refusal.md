@@ -9,7 +9,7 @@ after 100 ms. The figures are answers in time, as a share of the peak.
 
 | | Twice the peak | Five times |
 |---|--:|--:|
-| cc079a9: shed what has been held for 50 ms, at most 8 for each one served. Spread writes, 3 s | 7% | |
+| cc079a9: shed what has been held for 50 ms, at most 8 for each one served. Spread writes, three cores, 3 s | 7% | |
 | The window alone, holding the rest back (`X_HOLD` in 1a8bad2). The same, on two cores a node | 7% | 0% |
 | **The window, and refuse the rest at once.** The same | 73% | 46% |
 | **The same**, on three cores for 6 s, with the generator's lanes mended | 87% | 66% |

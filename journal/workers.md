@@ -24,7 +24,7 @@ Four cores a node, 200,000/s. Noise takes each server CPU for a tenth of the tim
 | | Step, µs | p50, p99 in ms | p99 under noise | CPU µs an operation | Steal |
 |---|--:|--:|--:|--:|--:|
 | cc079a9 | | 1.8, 4.2; 1.6, 5.8 | 14.8 | 61 | 4 to 9 |
-| Whichever worker gets the lock; rests of twice the last turn (bc0b92d), pinned | 101 | 2.3, 3.7 | 9.5 | 60 | 5 |
+| Whichever worker gets the lock; rests of twice the usual turn (bc0b92d), pinned | 101 | 2.3, 3.7 | 9.5 | 60 | 5 |
 | The same, not pinned | 129 | 4.8, 16.5 | 10.2 | 54 | 45 |
 | Whichever; a gap of 250 µs from a load of one core (052e8f8) | 155 | 3.9, 6.3 | 12.2 | 42 | 9 |
 | The same with 500 µs | 206 | 5.2, 8.0 | 12.3 | 37 | 4 |
