@@ -18,6 +18,8 @@ const (
 	// A slot that has been moved stays for firstStay, and twice as long after each
 	// further move, so that even a load that swings cannot make it flap.
 	firstStay = 10 * time.Second
+	// distancesStay bounds how often distances change the map, however many nodes there are.
+	distancesStay = 20 * time.Second
 	// coolAfter is when a slot that is no longer hot goes back to its usual owner.
 	coolAfter = 10 * time.Minute
 )
@@ -26,6 +28,7 @@ const (
 type balancer struct {
 	slots                     map[uint16]*slotHistory
 	restUntil, heirsStayUntil time.Time
+	distancesStayUntil        time.Time
 	// uneven counts the looks in a row that have found something to move.
 	uneven int
 	// measured says that the last look has found new distances, and left them to this one.
@@ -84,8 +87,8 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	// Nodes notice a change of the network at about the same time. To record only the
 	// first reports would make those nodes seem far, so the rest get until the next look.
 	distances := newDistances(m, pulses)
-	if len(distances) > 0 && b.measured {
-		b.measured, b.restUntil = false, now.Add(settleTime)
+	if len(distances) > 0 && b.measured && !now.Before(b.distancesStayUntil) {
+		b.measured, b.restUntil, b.distancesStayUntil = false, now.Add(settleTime), now.Add(distancesStay)
 		return decision{distances: distances}
 	}
 	b.measured = len(distances) > 0

@@ -17,7 +17,7 @@ import (
 const (
 	// A new distance must hold for shortestHold before it is reported, and twice as long after
 	// each change, so that a path that swings cannot make slots flap. Calm starts that afresh.
-	shortestHold, longestHold = 3 * glanceEvery, 10 * time.Minute
+	shortestHold, longestHold = 6 * glanceEvery, 10 * time.Minute
 	calmAfter                 = 2 * longestHold
 )
 
@@ -27,8 +27,8 @@ type gauge struct {
 	recorded   placement.Distance
 	recordedAt time.Time
 	changes    int
-	// least is the least that has been measured since the measurements left the recorded one.
-	least placement.Distance
+	// level is where the measurements have stayed since then, if that is not the recorded one.
+	level placement.Distance
 	since time.Time
 }
 
@@ -40,7 +40,8 @@ func (g *gauge) observe(now time.Time, recorded, measured placement.Distance) *p
 	if recorded != g.recorded && !g.since.IsZero() {
 		g.recordedAt, g.changes = now, g.changes+1
 	}
-	if recorded != g.recorded || measured.Beyond(recorded) != g.least.Beyond(recorded) {
+	// A path is steady. The waits of a busy machine or network are not.
+	if recorded != g.recorded || !measured.Near(g.level) {
 		g.recorded, g.since = recorded, time.Time{}
 	}
 	switch {
@@ -48,13 +49,12 @@ func (g *gauge) observe(now time.Time, recorded, measured placement.Distance) *p
 		g.since = time.Time{}
 		return nil
 	case g.since.IsZero():
-		g.least, g.since = measured, now
+		g.level, g.since = measured, now
 	}
-	g.least = min(g.least, measured)
 	if now.Sub(g.since) < min(shortestHold<<min(g.changes, 16), longestHold) {
 		return nil
 	}
-	return new(g.least)
+	return new(g.level)
 }
 
 // measureDistance counts members that are down by their last round trips, since a failure

@@ -7,7 +7,7 @@ import (
 )
 
 // A member is far if its distance is over the group's median by half of that, and by farMargin.
-const farMargin Distance = 6
+const farMargin Distance = 10
 
 // Distance is a node's round trip to the nearest majority of the group that it leads, in
 // milliseconds. Every write and read at a slot that it owns takes that long.
@@ -16,6 +16,9 @@ type Distance int
 // Beyond reports whether d exceeds other by enough to be recorded. It takes half as
 // much as to be far, so that records which are a little stale make no node far.
 func (d Distance) Beyond(other Distance) bool { return d > other+other/4+farMargin/2 }
+
+// Near reports whether two measurements may be of one path.
+func (d Distance) Near(other Distance) bool { return max(d, other)-min(d, other) <= 1+other/8 }
 
 // Sites is what is known of where nodes stand. With the zero value all are alike.
 type Sites struct {
