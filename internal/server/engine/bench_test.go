@@ -21,6 +21,7 @@ type rig struct {
 	spare      []*Request
 	batches    [5][]*Request
 	done, rate int
+	slots      uint16
 	// kept are the commits that node 0 would find on its disk, from number keptFrom.
 	kept     [][]byte
 	keptFrom uint64
@@ -33,8 +34,8 @@ const rigRegisters, rigLanes = 2_000_000, 40_000
 
 var rigEpoch = time.Unix(1<<31, 0)
 
-func newRig(b *testing.B, recorded bool) *rig {
-	g := &rig{nodes: make([]*Node, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, rate: 300, recorded: recorded}
+func newRig(b *testing.B, recorded bool, slots int) *rig {
+	g := &rig{nodes: make([]*Node, 5), random: rand.New(rand.NewPCG(1, 2)), keptFrom: 1, rate: 300, slots: uint16(slots), recorded: recorded}
 	for i := range g.nodes {
 		g.start(b, i, 1, nil)
 		g.nodes[i].Found()
@@ -76,7 +77,7 @@ func (g *rig) submit(register int, o op.Op) {
 		r.Kind, o.Shape = Read, op.Versioned
 	}
 	r.Key, r.Op = strconv.AppendInt(append(r.Key[:0], "ubench:promo:"...), int64(register), 10), o.Append(r.Op[:0])
-	r.Slot = keyslot.Of(r.Key[1:])
+	r.Slot = keyslot.Of(r.Key[1:]) % g.slots
 	g.batches[r.Slot%5] = append(g.batches[r.Slot%5], r)
 }
 
@@ -160,21 +161,29 @@ func (g *rig) rush() func() (int, bool) {
 // pastWindow is enough operations for receipts to be in steady state.
 const pastWindow = 4_000_000
 
+func (g *rig) hot() func() (int, bool) { return func() (int, bool) { return 0, true } }
+
+func (g *rig) spread() func() (int, bool) {
+	return func() (int, bool) { return g.random.IntN(rigRegisters), true }
+}
+
 func BenchmarkOperations(b *testing.B) {
-	for name, traffic := range map[string]func(*rig) func() (int, bool){
-		"rush": (*rig).rush,
-		"hot":  func(*rig) func() (int, bool) { return func() (int, bool) { return 0, true } },
-		"spread": func(g *rig) func() (int, bool) {
-			return func() (int, bool) { return g.random.IntN(rigRegisters), true }
-		},
+	for _, load := range []struct {
+		name        string
+		traffic     func(*rig) func() (int, bool)
+		rate, slots int
+	}{
+		{"rush", (*rig).rush, 300, Slots},
+		{"hot", (*rig).hot, 3000, Slots},
+		{"spread", (*rig).spread, 3000, Slots},
+		// This shows the most that could be gained if groups of slots were the unit of ballots.
+		{"grouped", (*rig).spread, 3000, 20},
 	} {
-		b.Run(name, func(b *testing.B) {
+		b.Run(load.name, func(b *testing.B) {
 			const batch = 300_000
-			g := newRig(b, false)
-			pick := traffic(g)
-			if name != "rush" {
-				g.rate = 3000
-			}
+			g := newRig(b, false, load.slots)
+			g.rate = load.rate
+			pick := load.traffic(g)
 			g.drive(b, pastWindow, pick)
 			g.done, g.diskBytes, g.peerBytes = 0, 0, 0
 			for b.Loop() {
@@ -189,7 +198,7 @@ func BenchmarkOperations(b *testing.B) {
 
 // BenchmarkFailover kills a node, and starts it again untrusted.
 func BenchmarkFailover(b *testing.B) {
-	g := newRig(b, true)
+	g := newRig(b, true, Slots)
 	g.drive(b, pastWindow, g.rush())
 	timed := func(unit string, f func()) {
 		began := time.Now()
