@@ -75,7 +75,14 @@ func (l *loop) pace(wait time.Duration) {
 	}
 	if l.fastest = min(l.fastest, wait); wait-l.fastest < bulkDelay {
 		l.window = min(l.window+1, l.widest)
-	} else if l.window > bulkStart {
+	} else {
+		l.narrow()
+	}
+}
+
+// narrow takes one operation off the window of a preload or an audit.
+func (l *loop) narrow() {
+	if l.widest > 0 && l.window > bulkStart {
 		l.window--
 	}
 }

@@ -227,6 +227,7 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 		// Another node would only forward it to the same busy owner.
 		t.mayHaveRun--
 		t.second.countError(prefix, text, 1)
+		l.narrow()
 		l.pause(t)
 	case "CLUSTERDOWN":
 		t.second.countError(prefix, text, 1)
