@@ -39,7 +39,7 @@ type channel struct {
 	blindSince time.Time
 }
 
-// interest is one watcher's in one key.
+// interest is what one watcher has seen of one key.
 type interest struct {
 	watcher *watcher
 	key     string

@@ -45,7 +45,8 @@ func (c *Client) keepSubscribed() {
 		c.channels.reset(err, patience)
 		c.used.Store(true)
 		wait.Signal(c.stale)
-		if failed = n; time.Since(began) > lastRedial {
+		failed = n
+		if time.Since(began) > lastRedial {
 			failures = 0
 		}
 		if c.pause(c.life, routing.Jitter(routing.Doubled(firstRedial, failures, lastRedial))) != nil {
@@ -77,7 +78,8 @@ func (n *node) subscribe() error {
 	reader := resp.NewReader(s)
 	giveUp := time.AfterFunc(connectTimeout, end)
 	err = c.greet(life, socket, reader)
-	if giveUp.Stop(); err != nil {
+	giveUp.Stop()
+	if err != nil {
 		return err
 	}
 	writer.Go(func() { s.write(life) })

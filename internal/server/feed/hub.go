@@ -39,11 +39,15 @@ type Hub struct {
 	feeds           map[string]*feed
 	watchers        int
 	bytes, maxBytes int64
-	// These wait for run, which is under way if running is set.
-	finished []*read
+	// These wait to be dispatched.
 	sockets  []*poll.Socket
 	requests []*engine.Request
-	running  bool
+
+	// runMu guards the rest. It is apart from mu so that Complete never waits for a fan-out.
+	runMu    sync.Mutex
+	finished []*read
+	// running says that run is under way, and due that it must go round again.
+	running, due bool
 }
 
 // New returns a hub that has no room until SetLimit is called.
@@ -117,42 +121,51 @@ func (h *Hub) tell(w *Watcher) {
 func (h *Hub) Complete(request *engine.Request) bool {
 	r, ok := request.Context.(*read)
 	if ok {
-		h.mu.Lock()
-		defer h.unlock()
-		h.finished = append(h.finished, r)
+		h.schedule(r)
 	}
 	return ok
 }
 
-func (h *Hub) hasWork() bool { return len(h.finished)+len(h.sockets)+len(h.requests) > 0 }
-
-// unlock leaves any work to a goroutine, since one change may concern every connection.
+// unlock has any new requests dispatched.
 func (h *Hub) unlock() {
-	start := !h.running && h.hasWork()
-	h.running = h.running || start
+	due := len(h.requests) > 0
 	h.mu.Unlock()
-	if start {
+	if due {
+		h.schedule()
+	}
+}
+
+// schedule leaves the work to a goroutine, since one change may concern every connection.
+func (h *Hub) schedule(finished ...*read) {
+	h.runMu.Lock()
+	defer h.runMu.Unlock()
+	h.finished, h.due = append(h.finished, finished...), true
+	if !h.running {
+		h.running = true
 		go h.run()
 	}
 }
 
+// take reports false, and so ends a run, if nothing is due.
+func (h *Hub) take() (finished []*read, due bool) {
+	h.runMu.Lock()
+	defer h.runMu.Unlock()
+	finished, h.running = h.finished, h.due
+	h.finished, h.due = nil, false
+	return finished, h.running
+}
+
 func (h *Hub) run() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for h.hasWork() {
-		for _, r := range h.finished {
+	for finished, due := h.take(); due; finished, due = h.take() {
+		for _, r := range finished {
+			h.mu.Lock()
 			r.feed.finish(r)
+			h.mu.Unlock()
 		}
+		h.mu.Lock()
 		sockets, requests := h.sockets, h.requests
-		clear(h.finished)
-		h.finished, h.sockets, h.requests = h.finished[:0], nil, nil
+		h.sockets, h.requests = nil, nil
 		h.mu.Unlock()
 		h.host.Dispatch(sockets, requests)
-		h.mu.Lock()
-		if h.sockets == nil {
-			clear(sockets)
-			h.sockets = sockets[:0]
-		}
 	}
-	h.running = false
 }

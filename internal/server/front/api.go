@@ -83,6 +83,9 @@ type Config struct {
 	Version string
 	// Log may be nil.
 	Log *slog.Logger
+
+	// subscriberPatience is for tests.
+	subscriberPatience time.Duration
 }
 
 // DefaultMaxClients lets one node hold all of a large fleet's connections.

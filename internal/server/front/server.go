@@ -23,23 +23,22 @@ const acceptPause = 100 * time.Millisecond
 
 // Server serves clients. Its methods are safe for concurrent use.
 type Server struct {
-	config             Config
-	backend            Backend
-	poller             *poll.Poller
-	drainTime          time.Duration
-	maxWait            time.Duration
-	subscriberPatience time.Duration
-	workers            [poll.MaxWorkers]*worker
-	sessions           sessionSet
-	started            time.Time
-	scripts            command.Scripts
-	view               atomic.Pointer[clusterView]
-	viewMu             sync.Mutex
-	jobs               chan struct{} // holds a token for each running job
-	compiler           chan struct{} // holds a token while a job compiles
-	handshakes         handshakeGate
-	census             census
-	feeds              *feed.Hub
+	config     Config
+	backend    Backend
+	poller     *poll.Poller
+	drainTime  time.Duration
+	maxWait    time.Duration
+	workers    [poll.MaxWorkers]*worker
+	sessions   sessionSet
+	started    time.Time
+	scripts    command.Scripts
+	view       atomic.Pointer[clusterView]
+	viewMu     sync.Mutex
+	jobs       chan struct{} // holds a token for each running job
+	compiler   chan struct{} // holds a token while a job compiles
+	handshakes handshakeGate
+	census     census
+	feeds      *feed.Hub
 
 	load                   sharedLoad
 	pacing                 pacing
@@ -72,7 +71,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		compiler:  make(chan struct{}, 1),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
-	s.feeds, s.subscriberPatience = feed.New(feedHost{s}), subscriberPatience
+	s.feeds = feed.New(feedHost{s})
 	s.SetBufferLimit(DefaultBufferLimit)
 	s.handshakes.free = max(config.Handshakes, 1)
 	s.pacing.pacer = newPacer()
@@ -86,6 +85,9 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 func (c Config) withDefaults() Config {
 	if c.MaxClients <= 0 {
 		c.MaxClients = DefaultMaxClients
+	}
+	if c.subscriberPatience == 0 {
+		c.subscriberPatience = subscriberPatience
 	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)

@@ -104,7 +104,7 @@ func (s *session) join(sub *subscriber, f family, keys []string) (joined []*subs
 			return joined, fmt.Sprintf("ERR a connection can subscribe to at most %d keys", maxSubscriptions)
 		}
 		c := &subscription{family: f, key: key}
-		c.watcher.Inbox, c.watcher.Patience, c.watcher.Context = &sub.inbox, s.server.subscriberPatience, c
+		c.watcher.Inbox, c.watcher.Patience, c.watcher.Context = &sub.inbox, s.server.config.subscriberPatience, c
 		if !s.server.feeds.Join([]byte(key), &c.watcher) {
 			return joined, errTooManyWatched
 		}

@@ -210,8 +210,7 @@ func TestSlowSubscriberCostsOneValue(t *testing.T) {
 }
 
 func TestUnreadableKeyFailsWaitsAndLaterSubscribers(t *testing.T) {
-	r := startRig(t, Config{})
-	r.server.subscriberPatience = patience
+	r := startRig(t, Config{subscriberPatience: patience})
 	w, subscriber, waiter := watch(r, 7, "v"), r.dial(), r.dial()
 	subscriber.sendRaw("SUBSCRIBE k\r\n")
 	subscriber.expect(`["subscribe" "k" 1]`, `["message" "k" "7 v"]`)
@@ -222,8 +221,7 @@ func TestUnreadableKeyFailsWaitsAndLaterSubscribers(t *testing.T) {
 	w.change(func() { w.status, w.stamp = engine.OK, 8 })
 	subscriber.expect(`["message" "k" "8 v"]`)
 
-	r = startRig(t, Config{})
-	r.server.subscriberPatience = time.Millisecond
+	r = startRig(t, Config{subscriberPatience: time.Millisecond})
 	w, subscriber = watch(r, 7, "v"), r.dial()
 	w.change(func() { w.status = engine.Unavailable })
 	subscriber.converse(`SUBSCRIBE k -> ["subscribe" "k" 1]`)

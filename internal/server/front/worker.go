@@ -82,7 +82,7 @@ const prefetchAhead = 8
 
 // Complete hands back finished requests, and schedules their connections. A caller that is
 // not one of the Poller's workers must then wake one. It may be called from inside
-// Submit, waits for no connection, and does not keep the slice.
+// Submit, never waits, and does not keep the slice.
 func (s *Server) Complete(done []*engine.Request) {
 	// Connections are scheduled last, so that each gets its replies in one write.
 	var room [256]*poll.Socket

@@ -60,7 +60,8 @@ func TestSubscriberGoesOnThroughKills(t *testing.T) {
 				if err != nil || stamp < stamps[message.Channel] {
 					t.Fatalf("%v came after %d", message, stamps[message.Channel])
 				}
-				if stamps[message.Channel] = stamp; value == want {
+				stamps[message.Channel] = stamp
+				if value == want {
 					heard[message.Channel] = true
 				}
 			case <-time.After(time.Minute):
