@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"runtime"
 	"strconv"
 	"strings"
@@ -143,5 +144,35 @@ func TestWatchWorkloadHearsEveryChange(t *testing.T) {
 	// A busy machine may deliver some too late to count.
 	if heard := result.Changes; err != nil || heard.Ops == 0 || heard.Ops+heard.Failed != 30*10 {
 		t.Errorf("%v: %s", err, out)
+	}
+}
+
+// Some of the keys belong to the frozen node, and in some turn so does the watcher's connection.
+func TestWatchThroughFreezes(t *testing.T) {
+	grid := found(t, local.Options{Nodes: 3})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	writer, keys := dialClient(t, grid), strings.Fields("a b c d e f g h i j k l")
+	next, stop := iter.Pull2(dialClient(t, grid).Watch(ctx, keys...))
+	defer stop()
+	writeAndHear := func(want string) {
+		for _, key := range keys {
+			_, err := writer.Set(ctx, key, []byte(want))
+			must(t, err)
+		}
+		for heard := 0; heard < len(keys); {
+			change, err, _ := next()
+			must(t, err)
+			if string(change.Data) == want {
+				heard++
+			}
+		}
+	}
+	writeAndHear("first")
+	for _, node := range grid.Nodes {
+		node.Pause()
+		writeAndHear("without " + node.Name)
+		node.Resume()
+		heal(t, grid)
 	}
 }
