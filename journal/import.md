@@ -18,6 +18,9 @@ by waiting for that moment and raising the horizons again. That costs up to 30 s
 later. The exact latest date would avoid the wait, but a scan does not see deleted keys. The noted date is the median over the slots, so
 that one wrong clock cannot hold up a restore.
 
+The first version dated both steps by the importing machine's clock. An hour fast, the import failed after a minute; an hour slow, it
+would have waited an hour. It now reads the cluster's clock from `REG.FLOOR`.
+
 ## Versions
 
 A writer could force the highest version that import accepts, and export then refused to write a file that could not be imported. Any one

@@ -15,7 +15,31 @@ const (
 	floorPatience = time.Minute
 )
 
-func nextMilli() int64 { return time.Now().UnixMilli() + 1 }
+// now returns the cluster's time in Unix milliseconds. Ids are judged by it, whatever
+// this machine's clock says.
+func (im *importer) now(ctx context.Context) (int64, error) {
+	slot := 0
+	for !im.covers(slot) {
+		slot++
+	}
+	f, err := floorOf(ctx, im.client, slot)
+	return f.now, err
+}
+
+// awaitTime returns once the cluster's time is past the given Unix millisecond.
+func (im *importer) awaitTime(ctx context.Context, phase string, moment int64) error {
+	for {
+		now, err := im.now(ctx)
+		if err != nil || now > moment {
+			return err
+		}
+		left := moment - now + 1
+		im.options.Progress(phase+", seconds to wait", left/1000+1, 0)
+		if err := sleep(ctx, time.Duration(min(left, 1000))*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
 
 // raiseFloors returns once every slot of the import has at least the wanted version and
 // refusedIDs. It first waits for the latter time to pass, or new ids would be refused too.
@@ -23,11 +47,8 @@ func (im *importer) raiseFloors(ctx context.Context, phase string, want floor) e
 	if want.version <= im.reached.version && want.refusedIDs <= im.reached.refusedIDs {
 		return nil
 	}
-	for left := want.refusedIDs - time.Now().UnixMilli(); left >= 0; left = want.refusedIDs - time.Now().UnixMilli() {
-		im.options.Progress(phase+", seconds to wait", left/1000+1, 0)
-		if err := sleep(ctx, time.Duration(min(left+1, 1000))*time.Millisecond); err != nil {
-			return err
-		}
+	if err := im.awaitTime(ctx, phase, want.refusedIDs); err != nil {
+		return err
 	}
 	// All slots are asked before any is awaited, since each takes a while.
 	if err := im.patiently(ctx, want, im.askFloor); err != nil {
@@ -75,7 +96,7 @@ func (im *importer) patiently(ctx context.Context, want floor, try func(context.
 				return err
 			}
 		}
-		return fmt.Errorf("slot %d did not raise its floor within %v; is this machine's clock ahead of its owner's?", slot, floorPatience)
+		return fmt.Errorf("slot %d did not raise its floor within %v; is its owner's clock behind the other nodes'?", slot, floorPatience)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 )
 
@@ -74,7 +75,15 @@ type importer struct {
 // run shuts out old ids first, since one that ran on a restored value would count twice.
 // Versions come last, since a key cannot be restored at one below its slot's floor.
 func (im *importer) run(ctx context.Context) error {
-	if err := im.raiseFloors(ctx, "refusing earlier ids", floor{refusedIDs: nextMilli()}); err != nil {
+	now, err := im.now(ctx)
+	if err != nil {
+		return err
+	}
+	// No retry window explains this, and the last step would wait for all of it.
+	if im.contents.LatestID > now+clustermap.MaxRetryWindow.Milliseconds() {
+		return errors.New(`the file's "latest_id_unix_ms" is over a day ahead of the cluster's clock; correct the clock, or remove that field`)
+	}
+	if err := im.raiseFloors(ctx, "refusing earlier ids", floor{refusedIDs: now + 1}); err != nil {
 		return err
 	}
 	if err := inParallel(ctx, writers, im.read, im.restore); err != nil {

@@ -45,11 +45,13 @@ type floor struct {
 	// Ids dated up to refusedIDs do not run, and nor do those after latestID. Both are
 	// Unix milliseconds.
 	refusedIDs, latestID int64
+	// now is the owner's clock, in Unix milliseconds.
+	now int64
 }
 
 func floorOf(ctx context.Context, c *client.Client, slot int) (f floor, _ error) {
 	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot], "IDS")
-	if err == nil && !unpack(reply, &f.version, &f.refusedIDs, &f.latestID) {
+	if err == nil && !unpack(reply, &f.version, &f.refusedIDs, &f.latestID, &f.now) {
 		err = unexpected("REG.FLOOR", reply)
 	}
 	return f, err

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -89,15 +90,53 @@ func TestLocksCountOnThroughRestarts(t *testing.T) {
 	l.expectOnTime(grid.Nodes[2].Addr)
 }
 
-func TestLocksOutlastRebootsAndAWrongClock(t *testing.T) {
+// buildWithClockFaults returns a binary whose wall clock is off by the seconds in $CHAOS_CLOCK_FILE.
+func buildWithClockFaults(t *testing.T) string {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("builds the standard library again")
 	}
-	t.Parallel()
-	faulty, clockFile := filepath.Join(t.TempDir(), "regrid"), filepath.Join(t.TempDir(), "clock")
+	faulty := filepath.Join(t.TempDir(), "regrid")
 	if out, err := exec.Command("sh", "../../scripts/build-with-clock-faults.sh", faulty).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return faulty
+}
+
+func TestImportGoesByTheClustersClock(t *testing.T) {
+	t.Parallel()
+	faulty, clockFile := buildWithClockFaults(t), filepath.Join(t.TempDir(), "clock")
+	grid := found(t, local.Options{Nodes: 1})
+	addr := grid.Nodes[0].Addr
+	restore := func(skew string, latestID time.Time) (string, error) {
+		must(t, os.WriteFile(clockFile, []byte(skew), 0o600))
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		command := exec.CommandContext(ctx, faulty, "import", "--addr", addr)
+		command.Env = append(os.Environ(), "CHAOS_CLOCK_FILE="+clockFile)
+		command.Stdin = strings.NewReader(fmt.Sprintf(`{"format":"regrid-export","format_version":1}
+			{"key":%q,"version":1,"value":"5"}
+			{"registers":1,"latest_id_unix_ms":%d}`, skew, latestID.UnixMilli()))
+		out, err := command.CombinedOutput()
+		return string(out), err
+	}
+	for _, skew := range []string{"-3600", "3600"} {
+		before := time.Now()
+		if out, err := restore(skew, before); err != nil {
+			t.Fatalf("with a clock off by %s s: %v\n%s", skew, err, out)
+		}
+		expect(t, plain, addr, fmt.Sprintf("ONCE a:%d INCR %s", before.UnixMicro(), skew), "IDEXPIRED")
+		expect(t, plain, addr, fmt.Sprintf("ONCE a:%d INCR %s", time.Now().UnixMicro(), skew), "6")
+	}
+	if out, err := restore("0", time.Now().AddDate(1, 0, 0)); err == nil || !strings.Contains(out, "over a day ahead") {
+		t.Errorf("with ids a year ahead: %v\n%s", err, out)
+	}
+	expect(t, plain, addr, "EXISTS 0", "0")
+}
+
+func TestLocksOutlastRebootsAndAWrongClock(t *testing.T) {
+	t.Parallel()
+	faulty, clockFile := buildWithClockFaults(t), filepath.Join(t.TempDir(), "clock")
 	grid := layOut(t, local.Options{Nodes: 3, Binary: faulty})
 	wrong, boots := grid.Nodes[0], 0
 	setClock := func(seconds int) { must(t, os.WriteFile(clockFile, []byte(strconv.Itoa(seconds)), 0o600)) }
