@@ -188,7 +188,8 @@ func needFounded(ctx context.Context, target remote.Target) (unfounded error) {
 	for _, addr := range target.Addrs {
 		askCtx, cancel := context.WithTimeout(ctx, patience)
 		reply, err := target.Do(askCtx, addr, "CLUSTER", "INFO")
-		switch cancel(); {
+		cancel()
+		switch {
 		case err != nil:
 		case bytes.Contains(reply.Bytes, []byte("cluster_state:ok")):
 			return nil

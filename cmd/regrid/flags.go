@@ -54,7 +54,8 @@ func (cli) AfterApply(ctx *kong.Context) error {
 // tidyList lets a list be typed as "a, b".
 func tidyList(items []string) (tidy []string) {
 	for _, item := range items {
-		if item = strings.TrimSpace(item); item != "" {
+		item = strings.TrimSpace(item)
+		if item != "" {
 			tidy = append(tidy, item)
 		}
 	}

@@ -112,7 +112,8 @@ func hostFacing(peers []string) string {
 		}
 		ip := conn.LocalAddr().(*net.UDPAddr).IP
 		conn.Close()
-		if host = ip.String(); !ip.IsLoopback() {
+		host = ip.String()
+		if !ip.IsLoopback() {
 			break
 		}
 	}

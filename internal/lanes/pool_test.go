@@ -22,13 +22,15 @@ func TestLanesKeepTheirRules(t *testing.T) {
 		var l Lane
 		switch i := random.IntN(len(open) + 8); {
 		case i >= len(open):
-			if l = p.Take(now); taken[l.Number] {
+			l = p.Take(now)
+			if taken[l.Number] {
 				t.Fatalf("lane %d has an operation with no outcome", l.Number)
 			}
 			open = append(open, l)
 		case random.IntN(10) == 0:
 			fence := open[i].Time + random.Int64N(1e6)
-			if l = p.Pass(open[i], fence, now); l.Time <= fence {
+			l = p.Pass(open[i], fence, now)
+			if l.Time <= fence {
 				t.Fatalf("%d is not past the fence %d", l.Time, fence)
 			}
 			open[i] = l
@@ -77,7 +79,8 @@ func TestSlowClockOnALongWayGetsThrough(t *testing.T) {
 		for l.Time <= wall+test.oneWay-grace {
 			fence := wall + test.oneWay - grace
 			wall += 2 * test.oneWay
-			if l = p.Pass(l, fence, wall-test.behind); l.Passes > MaxPasses {
+			l = p.Pass(l, fence, wall-test.behind)
+			if l.Passes > MaxPasses {
 				t.Fatalf("%+v: never through", test)
 			}
 		}

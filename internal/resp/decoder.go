@@ -34,7 +34,8 @@ type span struct{ start, end int }
 // have moved. The value is valid until buf changes or Decode is called again.
 func (d *Decoder) Decode(buf []byte) (v Value, size int, err error) {
 	if len(d.open) == 0 {
-		if v, size = d.decodeUsual(buf); size > 0 {
+		v, size = d.decodeUsual(buf)
+		if size > 0 {
 			return v, size, nil
 		}
 		d.begin()
@@ -120,7 +121,8 @@ func (d *Decoder) readValue(buf []byte) (ok bool, err error) {
 	}
 	run := &d.open[len(d.open)-1]
 	i := run.start
-	if run.start++; run.start == run.end {
+	run.start++
+	if run.start == run.end {
 		d.open = d.open[:len(d.open)-1]
 	}
 	where := span{d.at + head.text.start, d.at + head.text.end}

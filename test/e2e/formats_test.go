@@ -71,7 +71,8 @@ func expectFixture(t *testing.T, addr string) {
 		t.Errorf("an expiry of a century has %d s left", left)
 	}
 	renewal, err := plain.Do(t.Context(), addr, "LEASE.RENEW", "lease", say(t, plain, addr, "GET token"), "1000")
-	if must(t, err); renewal.Elems[0].Int != 1 {
+	must(t, err)
+	if renewal.Elems[0].Int != 1 {
 		t.Errorf("the lease's token was refused: %v", renewal)
 	}
 }

@@ -220,7 +220,8 @@ func waitersKeepTheirOrder(t *testing.T, grid *local.Cluster) {
 		longest, last[i] = max(longest, at-last[i]), at
 	}
 	// A waiter that gets no processor for a turn is passed, and then comes first.
-	if t.Logf("the longest wait was %d grants", longest); longest > 3*waiters || slices.Index(order, 0) > slices.Index(order, waiters-1) {
+	t.Logf("the longest wait was %d grants", longest)
+	if longest > 3*waiters || slices.Index(order, 0) > slices.Index(order, waiters-1) {
 		t.Errorf("the order was %v", order)
 	}
 	awaitLine(t, c, "driver", 0)

@@ -46,7 +46,8 @@ func TestWatchThroughKills(t *testing.T) {
 		key := i % keys
 		turns[key].Lock()
 		defer turns[key].Unlock()
-		if written[key]++; written[key]%3 == 0 {
+		written[key]++
+		if written[key]%3 == 0 {
 			_, err = writer.Delete(ctx, names[key])
 		} else {
 			_, err = writer.Set(ctx, names[key], []byte(strconv.Itoa(written[key])))

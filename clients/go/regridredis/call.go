@@ -151,7 +151,8 @@ func (c *call) judge(replies []string) {
 func (c *call) inDoubt() bool { return c.kind == write && c.unanswered > 0 }
 
 func (c *call) settle(reply string) {
-	if c.reply = reply; c.finish != nil {
+	c.reply = reply
+	if c.finish != nil {
 		c.reply = c.finish(reply)
 	}
 }

@@ -63,7 +63,8 @@ func (c *courier) deliver(batch []*call, deadline time.Time) {
 			passes++
 		}
 		keepOrder(batch)
-		if calls = stillOpen(batch); len(calls) > 0 {
+		calls = stillOpen(batch)
+		if len(calls) > 0 {
 			pause := min(5*time.Millisecond<<min(attempt, 7), 500*time.Millisecond)
 			time.Sleep(min(pause/2+rand.N(pause), time.Until(deadline)))
 		}

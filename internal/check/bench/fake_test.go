@@ -101,7 +101,8 @@ func (f *fake) serve(node int, conn io.ReadWriteCloser) {
 			f.hold(node, args)
 		}
 		reply := resp.AppendError(nil, "NOAUTH wrong or missing password")
-		if admitted = admitted || args[0] == "AUTH" && args[1] == f.password; admitted {
+		admitted = admitted || args[0] == "AUTH" && args[1] == f.password
+		if admitted {
 			reply = f.answer(node, args)
 		}
 		if _, err := out.Write(reply); err != nil || reply == nil || in.Buffered() == 0 && out.Flush() != nil {

@@ -22,7 +22,8 @@ func defaultPinning(nodes int, cpus []string) (coresPerNode int, usable []string
 	}
 	// A worker on that CPU would hold up the end of every commit.
 	interrupts, _ := os.ReadFile("/proc/interrupts") // without it, none is known
-	if busy := interruptedCPU(string(interrupts)); len(cpus)-nodes*coresPerNode > 2 {
+	if len(cpus)-nodes*coresPerNode > 2 {
+		busy := interruptedCPU(string(interrupts))
 		cpus = slices.DeleteFunc(cpus, func(cpu string) bool { return cpu == busy })
 	}
 	return coresPerNode, cpus

@@ -84,7 +84,8 @@ func lie(name string, instead behaviour) behaviour {
 	seen := 0
 	return func(f *fake, r request) []byte {
 		if r.is(name) {
-			if seen++; seen%20 == 0 {
+			seen++
+			if seen%20 == 0 {
 				return instead(f, r)
 			}
 		}
@@ -213,7 +214,8 @@ func latePreload(failure string) behaviour {
 	sets := 0
 	return func(f *fake, r request) []byte {
 		if r.is("REG.SET") {
-			switch sets++; sets {
+			sets++
+			switch sets {
 			case 1:
 				return resp.AppendError(nil, failure)
 			case 2:
@@ -428,7 +430,8 @@ func TestHostIsBlamedOnlyIfItWasBusy(t *testing.T) {
 		{hostTimes{all: 100, idle: 20}, 50, Host{Others: 0.3, TooBusy: true}},
 	} {
 		got := hostBetween(hostTimes{}, test.used, 50)
-		if got.judge(test.p99); got != test.want {
+		got.judge(test.p99)
+		if got != test.want {
 			t.Errorf("%+v: got %+v", test, got)
 		}
 	}

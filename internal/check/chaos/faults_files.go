@@ -193,7 +193,8 @@ func (f *fault) twin() error {
 		return err
 	}
 	f.logf("the twin of %s logs to %s", original.Name, filepath.Base(twin.LogFile))
-	if twin.Name, twin.tampered = original.Name, true; f.rng.IntN(2) == 0 {
+	twin.Name, twin.tampered = original.Name, true
+	if f.rng.IntN(2) == 0 {
 		twin.markers = original.markers // as on the same machine
 	}
 	defer f.load.During(&twin.endpoint.Faulty)()

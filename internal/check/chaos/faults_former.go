@@ -47,7 +47,8 @@ func (g *grid) keepFormer(m *member) error {
 			return err
 		}
 	}
-	if g.former = append(g.former, m); len(g.former) <= g.run.Replicas {
+	g.former = append(g.former, m)
+	if len(g.former) <= g.run.Replicas {
 		return nil
 	}
 	oldest := g.former[0]

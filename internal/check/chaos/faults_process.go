@@ -56,7 +56,8 @@ func (f *fault) roll() error {
 		if err == nil {
 			err = f.grid.awaitWhole(f.ctx)
 		}
-		if end(); err != nil {
+		end()
+		if err != nil {
 			return err
 		}
 	}

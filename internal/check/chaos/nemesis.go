@@ -132,7 +132,8 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 	var seen trait
 	destroyed := map[*member]bool{}
 	for _, f := range faults {
-		if seen |= f.traits; f.has(destroys) {
+		seen |= f.traits
+		if f.has(destroys) {
 			destroyed[f.victims[0]] = true
 		}
 	}

@@ -59,7 +59,8 @@ func (r *run) followNotes(ctx context.Context) error {
 	var line string
 	for lines := bufio.NewReader(file); ctx.Err() == nil && r.load.Totals().Breached == 0; {
 		more, err := lines.ReadString('\n')
-		if line += more; errors.Is(err, io.EOF) {
+		line += more
+		if errors.Is(err, io.EOF) {
 			time.Sleep(noteInterval)
 			continue
 		}
@@ -72,7 +73,8 @@ func (r *run) followNotes(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the note %q: %w", line, err)
 		}
-		if line = ""; n.End {
+		line = ""
+		if n.End {
 			break
 		}
 	}

@@ -18,7 +18,8 @@ func counterHistory(rng *rand.Rand, length, overlap, open int) []Op {
 		now := time.Second + time.Duration(i)*time.Microsecond
 		op := Op{Command: read, Call: now - stretch(), Return: now + stretch()}
 		lost := open > 0 && rng.IntN(10) == 0
-		if op.Applied = rng.IntN(2) == 0; op.Applied {
+		op.Applied = rng.IntN(2) == 0
+		if op.Applied {
 			count++
 		}
 		op.Version, op.Seen = uint64(count), count

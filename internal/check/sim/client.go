@@ -132,7 +132,8 @@ func (c *client) newOperation(k *key, command history.Command) *operation {
 	if command.Kind == history.Get {
 		return o
 	}
-	if k.doubts++; k.doubts < maxDoubts-1 && c.chance(c.profile.withoutID) {
+	k.doubts++
+	if k.doubts < maxDoubts-1 && c.chance(c.profile.withoutID) {
 		return o
 	}
 	c.operations++
@@ -224,7 +225,8 @@ func (a *attempt) end(answer history.Answer) {
 	if answer.Applied && w.stormy && len(w.owners(a.key.slot)) > 1 {
 		w.after(0, func() { w.auditKey(a.key) })
 	}
-	if w.totals.Attempts++; answer.Outcome == history.OK {
+	w.totals.Attempts++
+	if answer.Outcome == history.OK {
 		w.totals.Results++
 	}
 	if w.trace != nil {

@@ -58,7 +58,8 @@ func TestAStallInABareMajorityCostsNoFailover(t *testing.T) {
 		waiting := w.ask(w.owner(), w.keys[0], increment)
 		w.runFor(300 * time.Millisecond)
 		stalled.resume()
-		if w.expect(history.OK, waiting); w.sum(takeovers) != before {
+		w.expect(history.OK, waiting)
+		if w.sum(takeovers) != before {
 			t.Errorf("%d takeovers", w.sum(takeovers)-before)
 		}
 	})

@@ -218,7 +218,8 @@ func (m *machine) failDisk() {
 }
 
 func (m *machine) fillDisk() {
-	if file := m.file; m.process != nil {
+	if m.process != nil {
+		file := m.file
 		file.Capacity = max(file.Allocated()-extentSize, 1)
 		m.later(func() { file.Capacity = 0 })
 	}

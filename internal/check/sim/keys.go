@@ -251,7 +251,8 @@ func (o *operation) result(items []op.Reply) (answer history.Answer, err error) 
 	}
 	answer.Version = uint64(items[0].Int)
 	if len(items) > 1 {
-		if answer.Seen = items[1].Int; items[1].Kind == op.Bulk {
+		answer.Seen = items[1].Int
+		if items[1].Kind == op.Bulk {
 			answer.Seen, err = o.key.decode(items[1].Text)
 		}
 	}

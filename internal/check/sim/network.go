@@ -160,7 +160,8 @@ func (n *network) arrive(e *end, data []byte) {
 	switch {
 	case e.other.closed || e.severed && data != nil:
 	case n.blocked(e.owner, e.other.owner):
-		if e.held = append(e.held, data); len(e.held) == 1 {
+		e.held = append(e.held, data)
+		if len(e.held) == 1 {
 			n.stuck = append(n.stuck, e)
 		}
 	case data == nil:
@@ -202,7 +203,8 @@ func (n *network) cut(routes []route) (heal func()) {
 	}
 	return func() {
 		for _, r := range routes {
-			if n.cuts[r]--; n.cuts[r] == 0 {
+			n.cuts[r]--
+			if n.cuts[r] == 0 {
 				delete(n.cuts, r)
 			}
 		}

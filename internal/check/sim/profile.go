@@ -108,7 +108,8 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 		ambush:   pick(rng, 0, 0.03, 0.1, 0.3),
 		audits:   pick(rng, 0, 0.3, 1),
 	}
-	if p.nodes = max(3, p.replicas); slices.ContainsFunc(faults, func(f fault) bool { return f.name == "move" }) {
+	p.nodes = max(3, p.replicas)
+	if slices.ContainsFunc(faults, func(f fault) bool { return f.name == "move" }) {
 		p.nodes = min(p.nodes+pick(rng, 0, 1, 2, 2, 3), maxNodes)
 	}
 	p.manyWrong = p.wrongClocks && p.clients == 2

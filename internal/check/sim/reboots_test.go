@@ -157,7 +157,8 @@ func TestAWrongAssumptionUsesNoEpochTwice(t *testing.T) {
 		w.reboot()
 		y.file = snapshot
 		w.reboot(x, y)
-		if w.runFor(2 * grace); len(w.owners(0)) != 1 {
+		w.runFor(2 * grace)
+		if len(w.owners(0)) != 1 {
 			w.failf("the slot has not resumed")
 		}
 	})

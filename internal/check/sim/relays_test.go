@@ -21,14 +21,16 @@ func TestAMemberThatCannotReachItsOwnerGoesRound(t *testing.T) {
 		before := w.sum(takeovers)
 		w.runFor(1500 * time.Millisecond)
 		w.expect(history.OK, w.ask(shunned, w.keys[0], increment), w.ask(shunned, w.keys[0], read))
-		if w.runFor(time.Second); w.ailment() != nil || w.sum(takeovers) != before {
+		w.runFor(time.Second)
+		if w.ailment() != nil || w.sum(takeovers) != before {
 			t.Errorf("%d takeovers, and then: %v", w.sum(takeovers)-before, w.ailment())
 		}
 
 		heal()
 		w.runFor(time.Second)
 		before = w.sum(relayed)
-		if w.runFor(time.Second); w.sum(relayed) != before {
+		w.runFor(time.Second)
+		if w.sum(relayed) != before {
 			t.Error("the relay is still used after the healing")
 		}
 	})

@@ -159,7 +159,8 @@ func (m *machine) retire() {
 	if i < 0 {
 		return // It has had its disk replaced meanwhile.
 	}
-	if m.out = slices.Delete(m.out, i, i+1); drained && m.twins == 0 && !m.unplugged {
+	m.out = slices.Delete(m.out, i, i+1)
+	if drained && m.twins == 0 && !m.unplugged {
 		m.powerOff()
 		m.unplug()
 	} else {
@@ -221,7 +222,8 @@ func (m *machine) disaster() {
 	w.endFaults()
 	w.awaitAnswers()
 	w.runFor(time.Second)
-	if w.forgive(); len(w.impaired) > 0 || w.ailment() != nil {
+	w.forgive()
+	if len(w.impaired) > 0 || w.ailment() != nil {
 		return
 	}
 	members := pick(w.rng, w.placement...)
@@ -245,7 +247,8 @@ func (m *machine) disaster() {
 }
 
 func (m *machine) destroyData() {
-	if m.powerOff(); m.chance(0.7) {
+	m.powerOff()
+	if m.chance(0.7) {
 		m.giveNewDisk()
 	} else {
 		m.file = &fakedisk.File{}

@@ -73,7 +73,8 @@ func (w *world) setStage() (heal func()) {
 
 func (w *world) scene() {
 	for beat := 0; w.watch(); beat++ {
-		if w.audit(); beat > 0 && w.chance(0.3) {
+		w.audit()
+		if beat > 0 && w.chance(0.3) {
 			w.runFor(20 * w.profile.latency)
 			return
 		}

@@ -87,14 +87,16 @@ func TestAFarNodeOwnsOnlyWhileNoNearOneCan(t *testing.T) {
 		for _, p := range near {
 			p.input(p.core.Drain)
 		}
-		if w.runFor(3 * time.Second); owned(far) != slots {
+		w.runFor(3 * time.Second)
+		if owned(far) != slots {
 			t.Fatalf("the far node owns %d slots while all others are leaving", owned(far))
 		}
 		// This node is the preferred owner of only some of the slots.
 		back := near[0].machine
 		back.crash()
 		back.boot()
-		if w.runFor(4 * time.Second); owned(back.process) != slots {
+		w.runFor(4 * time.Second)
+		if owned(back.process) != slots {
 			t.Errorf("the one near node that is fit owns %d slots", owned(back.process))
 		}
 	})

@@ -153,7 +153,8 @@ func TestAReadStormRepairsEachSplitRegisterOnce(t *testing.T) {
 			t.Errorf("%d repair writes for %d split registers", repairs, split)
 		}
 		commits := w.totals.Commits
-		if storm(); w.totals.Commits != commits {
+		storm()
+		if w.totals.Commits != commits {
 			t.Errorf("reads led to %d commits", w.totals.Commits-commits)
 		}
 	})

@@ -157,7 +157,8 @@ func TestOneWrongClockEndsNoLockEarly(t *testing.T) {
 					wrong.clock.skew = skew
 				}
 				l := w.takeLocks()
-				if wrong.clock.skew = 0; !atFirst {
+				wrong.clock.skew = 0
+				if !atFirst {
 					wrong.clock.skew = skew
 				}
 				w.interrupt((*machine).powerOff, w.machines...)

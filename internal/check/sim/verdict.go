@@ -38,7 +38,8 @@ func (w *world) insist(o *operation, resolve bool) history.Answer {
 	for range 2 {
 		c.connect(node)
 		a := c.send(o, resolve)
-		if w.awaitAnswers(); o.settled {
+		w.awaitAnswers()
+		if o.settled {
 			return a.record.Answer
 		}
 		w.runFor(answerTime)
@@ -137,7 +138,8 @@ func (w *world) scan(slot uint16) (listed map[string]int, ok bool) {
 		request.Context = func() { w.inFlight-- }
 		w.inFlight++
 		p.submit(request)
-		if w.awaitAnswers(); request.Status != engine.OK {
+		w.awaitAnswers()
+		if request.Status != engine.OK {
 			return nil, false
 		}
 		var err error

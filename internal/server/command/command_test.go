@@ -98,7 +98,8 @@ func TestRouting(t *testing.T) {
 		"REG.WAIT k 1 250":         {Wait: true, Timeout: 250 * time.Millisecond},
 	} {
 		got, err := parse(line, new(Scripts))
-		if want.Key, want.Op = []byte("k"), got.Op; err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		want.Key, want.Op = []byte("k"), got.Op
+		if err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Errorf("%s: got %+v, %v", line, got, err)
 		}
 	}
@@ -117,7 +118,8 @@ func TestScriptsForgetTheOldest(t *testing.T) {
 	if scripts.Exists([]byte(first)) || !scripts.Exists([]byte(last)) {
 		t.Fatal("the wrong script was kept")
 	}
-	if scripts.Flush(); scripts.Exists([]byte(last)) {
+	scripts.Flush()
+	if scripts.Exists([]byte(last)) {
 		t.Fatal("a script outlived Flush")
 	}
 }

@@ -46,7 +46,8 @@ func parseIncrEx(o op.Op, args [][]byte) (op.Op, error) {
 		case Is(word, "enx"):
 			o.Flags, used = o.Flags|op.IfLasting, 1
 		default:
-			if used = expiry.take(args, "persist", op.NoExpiry); used == 0 {
+			used = expiry.take(args, "persist", op.NoExpiry)
+			if used == 0 {
 				return o, errSyntax
 			}
 		}

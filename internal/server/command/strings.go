@@ -31,7 +31,8 @@ func parseSet(o op.Op, args [][]byte) (op.Op, error) {
 		case Is(args[0], "get"):
 			o.Shape = op.OldValue
 		default:
-			if used = expiry.take(args, "keepttl", op.KeepExpiry); used > 0 {
+			used = expiry.take(args, "keepttl", op.KeepExpiry)
+			if used > 0 {
 				break
 			}
 			if err := takeComparison(&o, args); err != nil {
@@ -55,7 +56,8 @@ func parseSetEx(u unit) parser {
 
 func parseRange(o op.Op, args [][]byte) (_ op.Op, err error) {
 	o.Value = args[1]
-	if o.Number, err = parseInt(args[0]); o.Number < 0 {
+	o.Number, err = parseInt(args[0])
+	if o.Number < 0 {
 		err = errOffset
 	}
 	return o, err

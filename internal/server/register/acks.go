@@ -82,7 +82,8 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 		if atFirst {
 			c.firstPack, atFirst = part.ID, false
 		}
-		if limit--; limit < 0 {
+		limit--
+		if limit < 0 {
 			c.hand = part.ID
 			return false
 		}

@@ -140,11 +140,13 @@ func TestFenceOutlivesTheRecord(t *testing.T) {
 	o.expect(fmt.Sprintf(`ONCE slow@%d DEL k -> 1`, startWall-1), `INCR k -> 1`, `DEL k -> 1`)
 	o.expectReceipts(1)
 	o.pass(window)
-	if o.tidy(); o.env.BaseHorizon != 0 {
+	o.tidy()
+	if o.env.BaseHorizon != 0 {
 		t.Fatal("the slot's horizon has risen within the window")
 	}
 	o.pass(window)
-	if o.tidy(); o.stored().Head != nil {
+	o.tidy()
+	if o.stored().Head != nil {
 		t.Fatal("the record should be gone")
 	}
 	o.failOver()

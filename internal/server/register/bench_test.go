@@ -188,7 +188,8 @@ func coldRound(o *owner, words ...string) func() {
 	var reply []byte
 	return func() {
 		o.register.Open(stored, o.env)
-		if reply = o.register.Apply(encoded, reply[:0]); o.register.Changed() {
+		reply = o.register.Apply(encoded, reply[:0])
+		if o.register.Changed() {
 			o.register.Seal(&o.change, nextID)
 		}
 	}

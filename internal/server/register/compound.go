@@ -32,7 +32,8 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 		r.work += commandWork
 		fits = len(reply)-start <= op.MaxReply
 	}
-	if r.finish(&before, fits); !fits {
+	r.finish(&before, fits)
+	if !fits {
 		return op.AppendFault(reply[:start], op.ReplyTooLong)
 	}
 	return reply

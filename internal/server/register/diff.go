@@ -36,7 +36,8 @@ func (d *differ) diff(old, next []byte, budget int) (edits []byte, cost int, ok 
 	suffix := commonSuffix(old, next)
 	old, next = old[:len(old)-suffix], next[:len(next)-suffix]
 	if sameSize {
-		if d.inPlace, cost = appendEdits(d.inPlace[:0], old, next, 0, budget, endInPlace); cost <= budget {
+		d.inPlace, cost = appendEdits(d.inPlace[:0], old, next, 0, budget, endInPlace)
+		if cost <= budget {
 			edits, ok, budget = d.inPlace, true, cost-1
 		}
 		if cost <= cheapEdits {
@@ -44,7 +45,8 @@ func (d *differ) diff(old, next []byte, budget int) (edits []byte, cost int, ok 
 		}
 	}
 	var shiftedCost int
-	if d.shifted, shiftedCost = appendEdits(d.shifted[:0], old, next, suffix, budget, endShifted); shiftedCost <= budget {
+	d.shifted, shiftedCost = appendEdits(d.shifted[:0], old, next, suffix, budget, endShifted)
+	if shiftedCost <= budget {
 		return d.shifted, shiftedCost, true
 	}
 	return edits, cost, ok
@@ -59,7 +61,8 @@ type editEnd func(old, next []byte) (remove, insert int)
 func appendEdits(dst, old, next []byte, suffix, budget int, end editEnd) (_ []byte, cost int) {
 	for {
 		keep := commonPrefix(old, next)
-		if old, next = old[keep:], next[keep:]; len(old)+len(next) == 0 {
+		old, next = old[keep:], next[keep:]
+		if len(old)+len(next) == 0 {
 			return dst, cost
 		}
 		remove, insert := end(old, next)

@@ -104,7 +104,8 @@ func (o *owner) propose() {
 	var received table.Change
 	encoded := c.Append(nil)
 	r := wire.NewReader(encoded)
-	if received.Read(&r); r.Err() != nil || !o.follower.Applies(o.follower.Get(o.key), &received) {
+	received.Read(&r)
+	if r.Err() != nil || !o.follower.Applies(o.follower.Get(o.key), &received) {
 		o.tb.Fatalf("the follower cannot take the change %+v", c)
 	}
 	o.follower.Put(&received, o.opened)

@@ -85,7 +85,8 @@ func (t *laneTable) swap(lane uint64, pack uint32) (earlier uint32, ok bool) {
 		}
 	}
 	slot := &s.slots[s.probe(key)]
-	if earlier, ok = slot.pack, !slot.free(); !ok {
+	earlier, ok = slot.pack, !slot.free()
+	if !ok {
 		s.used++
 	}
 	*slot = laneSlot{key.high, key.low, pack}

@@ -21,8 +21,11 @@ func compareWithMap(t *testing.T, count uint64) {
 		if random.IntN(3) == 0 {
 			gotPack, gotOK = lanes.swap(lane, pack)
 			want[lane] = pack
-		} else if lanes.remove(lane, pack); wantPack == pack {
-			delete(want, lane)
+		} else {
+			lanes.remove(lane, pack)
+			if wantPack == pack {
+				delete(want, lane)
+			}
 		}
 		if gotPack != wantPack || gotOK != wantOK {
 			t.Fatalf("lane %d: got %d, %v, want %d, %v", lane, gotPack, gotOK, wantPack, wantOK)

@@ -77,7 +77,8 @@ func TestOnlyTheLastValueOfARoundTravels(t *testing.T) {
 	o.apply("SET", "k", strings.Repeat("x", largeSize))
 	o.apply("SET", "k", d.edit(1))
 	o.apply("APPEND", "k", "more")
-	if o.seal(); o.sent > 80 {
+	o.seal()
+	if o.sent > 80 {
 		t.Fatalf("the change has %d bytes", o.sent)
 	}
 }
@@ -85,7 +86,8 @@ func TestOnlyTheLastValueOfARoundTravels(t *testing.T) {
 func TestShorterValueFreesItsBase(t *testing.T) {
 	o, text := newOwner(t), newDocument(fixedLayout).edit(0)
 	o.do("SET", "k", text)
-	if o.do("SET", "k", text[:1000]); o.stored().Parts.Bytes() > 2000 {
+	o.do("SET", "k", text[:1000])
+	if o.stored().Parts.Bytes() > 2000 {
 		t.Fatalf("%d bytes are held", o.stored().Parts.Bytes())
 	}
 }

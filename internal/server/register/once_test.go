@@ -14,7 +14,8 @@ func TestRepeatGetsTheFirstReply(t *testing.T) {
 		o := newOwner(t)
 		o.env.Wall += time.Hour.Microseconds() * 24 * 365
 		write := o.encode("ONCE", id, "INCRBY", "k", "5")
-		if o.open(); !o.register.Fresh(write) {
+		o.open()
+		if !o.register.Fresh(write) {
 			t.Fatalf("%s has not run", id)
 		}
 		o.expect(`ONCE `+id+` INCRBY k 5 -> 5`, `INCR k -> 6`)
@@ -71,7 +72,8 @@ func TestWindowCountsServedTime(t *testing.T) {
 		t.Fatal("tidying should wait for a write to drop the receipt")
 	}
 	o.pass(window / 4)
-	if o.tidy(); o.stored().Head != nil {
+	o.tidy()
+	if o.stored().Head != nil {
 		t.Fatal("the record should be gone")
 	}
 	o.expect(repeat+`-IDEXPIRED`, `SET k z -> OK`, repeat+`-IDEXPIRED`)
@@ -128,7 +130,8 @@ func TestHotRegisterHoldsAboutOneReceiptALane(t *testing.T) {
 		t.Fatalf("%d receipts are held", held)
 	}
 	o.pass(2 * window)
-	if o.tidy(); o.receipts() != 0 || o.stored().Parts.Len() != 0 {
+	o.tidy()
+	if o.receipts() != 0 || o.stored().Parts.Len() != 0 {
 		t.Fatalf("%d receipts are left", o.receipts())
 	}
 }
@@ -139,7 +142,8 @@ func TestLargeRepliesOfOneLaneDoNotPileUp(t *testing.T) {
 		o.pass(time.Millisecond)
 		o.do("ONCE", o.id("a"), "GETSET", "k", value)
 	}
-	if o.check("repeat", o.do("REG.RESOLVE", "k", o.id("a")), `"`+value+`"`); o.receipts() != 1 {
+	o.check("repeat", o.do("REG.RESOLVE", "k", o.id("a")), `"`+value+`"`)
+	if o.receipts() != 1 {
 		t.Fatalf("%d receipts are held", o.receipts())
 	}
 }

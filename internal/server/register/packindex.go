@@ -99,7 +99,8 @@ func (x *packIndex) find(parts *table.Parts, id op.ID, allowance *int) (_ receip
 		return !found && id.Time <= x.reach
 	}
 	if unsure() {
-		if x.extend(parts, allowance, unsure); unsure() {
+		x.extend(parts, allowance, unsure)
+		if unsure() {
 			return nil, false
 		}
 	}
@@ -119,7 +120,8 @@ func (x *packIndex) extend(parts *table.Parts, allowance *int, more func() bool)
 		if p == nil || part.ID == x.below {
 			return true
 		}
-		if stopped = *allowance <= 0 || !more(); !stopped {
+		stopped = *allowance <= 0 || !more()
+		if !stopped {
 			x.addOldest(part)
 			*allowance -= p.count()
 		}
@@ -163,7 +165,8 @@ func (x *packIndex) cover(part table.Part, number uint32) pack {
 // supersede counts one receipt of a pack as no longer its lane's latest.
 func (x *packIndex) supersede(number uint32) {
 	ref := x.ref(number)
-	if ref.live--; ref.live == 0 {
+	ref.live--
+	if ref.live == 0 {
 		x.superseded = append(x.superseded, number)
 	}
 }

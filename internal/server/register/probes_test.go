@@ -125,7 +125,8 @@ func TestProbesAgainstValkey(t *testing.T) {
 			t.Errorf("%s\ngives  %.300s\nValkey %.300s", probe, got, want)
 		}
 	}
-	if t.Logf("%d of %d probes were ended by a limit", ended, probes); ended > probes/50 {
+	t.Logf("%d of %d probes were ended by a limit", ended, probes)
+	if ended > probes/50 {
 		t.Error("that is too many")
 	}
 }
@@ -146,8 +147,10 @@ func compareNumbers(t *testing.T, v *valkey, expression string, draw func() floa
 			t.Fatalf("%s gives %.200s, and Valkey %.200s", expression, fmt.Sprint(got), fmt.Sprint(want))
 		}
 		for i := range batch {
-			if of++; got[i] != want[i] {
-				if differed++; differed == 1 {
+			of++
+			if got[i] != want[i] {
+				differed++
+				if differed == 1 {
 					t.Logf("%s of %s gives %s, and Valkey %s", expression, words[4+i:6+i], got[i], want[i])
 				}
 			}
@@ -175,7 +178,8 @@ func TestFunctionsAgainstValkey(t *testing.T) {
 	v, random := startValkey(t), rand.New(rand.NewPCG(6, 6))
 	for _, expression := range strings.Fields("x^y x^-3 10^math.floor(x) math.exp(x-y) math.log(x) math.sin(x) math.cos(x) math.tan(x) math.atan(x) math.atan2(x,y) math.asin(x/20) math.acos(x/20)") {
 		differed, of := compareNumbers(t, v, expression, func() float64 { return 20 * random.Float64() })
-		if t.Logf("%s: %d of %d differ", expression, differed, of); differed > of/100 {
+		t.Logf("%s: %d of %d differ", expression, differed, of)
+		if differed > of/100 {
 			t.Fail()
 		}
 	}

@@ -94,7 +94,8 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 	}
 	if latest == nil && id.Time <= b.packs.latest && (!novel || id.Time <= b.cache().unnoted) {
 		var sure bool
-		if latest, sure = b.inPacks(id); !sure {
+		latest, sure = b.inPacks(id)
+		if !sure {
 			return nil, op.Indexing
 		}
 	}

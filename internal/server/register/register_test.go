@@ -74,7 +74,8 @@ func TestVersionOutlivesTheRecord(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`REG.SET k a -> [1 1]`, `REG.SET k b PX 50 -> [1 2]`)
 	o.pass(50 * time.Millisecond)
-	if o.tidy(); o.stored().Head != nil {
+	o.tidy()
+	if o.stored().Head != nil {
 		t.Fatal("the expired register still has a record")
 	}
 	o.expect(`REG.SET k c -> [1 4]`)
@@ -90,7 +91,8 @@ func TestReadsChangeNothingUntilExpiry(t *testing.T) {
 		t.Fatal("the register should be as it was, with 1 ms to live")
 	}
 	o.pass(time.Millisecond)
-	if o.open(); !o.register.Changed() || o.register.Unchanged(wait) || Present(o.stored(), o.env) {
+	o.open()
+	if !o.register.Changed() || o.register.Unchanged(wait) || Present(o.stored(), o.env) {
 		t.Fatal("the expiry should be a change")
 	}
 }
@@ -219,7 +221,8 @@ func TestIdleHeadIsSmall(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE ` + o.id("a") + ` INCRBY k 12345 -> 12345`)
 	o.pass(2 * window)
-	if o.tidy(); len(o.stored().Head) != 16 {
+	o.tidy()
+	if len(o.stored().Head) != 16 {
 		t.Fatalf("the head has %d bytes", len(o.stored().Head))
 	}
 }

@@ -32,7 +32,8 @@ func (r *Register) Costly(encoded []byte) bool {
 // TakeWork returns the work of the last Apply, whose operation and reply had size bytes.
 func (r *Register) TakeWork(size int) time.Duration {
 	work := commandWork + r.work + copyWork(size)
-	if r.work = 0; r.rewrote && len(r.value) > r.counted {
+	r.work = 0
+	if r.rewrote && len(r.value) > r.counted {
 		// Seal compares a new value with the old one, and may send and store all of it.
 		work, r.counted = work+2*copyWork(len(r.value)-r.counted), len(r.value)
 	}

@@ -142,7 +142,8 @@ func shortestBelow(digits []byte, upper, width, distance uint64, point uint) (_ 
 		if rest < width || rest == width && power >= 0 {
 			break
 		}
-		if power--; power >= 0 {
+		power--
+		if power >= 0 {
 			unit /= 10
 		} else {
 			rest, width, distance = rest*10, width*10, distance*10

@@ -77,7 +77,8 @@ func sha1Hex(t *lua.Thread) int {
 func (e *Engine) call(raises bool) int {
 	t := &e.thread
 	t.Spend(commandSteps + len(t.Args()))
-	if e.calls--; e.calls < 0 {
+	e.calls--
+	if e.calls < 0 {
 		t.Abort("script exceeded its limit of %d commands", op.MaxSteps)
 	}
 	var result lua.Value

@@ -97,7 +97,8 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 
 	marker, err := openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Path, dir.Node)
-	if d.NoMarker = err; err == nil {
+	d.NoMarker = err
+	if err == nil {
 		opts.Marker = marker
 		d.open = append(d.open, marker)
 	}

@@ -112,7 +112,8 @@ func TestAMarkerThatOthersCouldWriteIsNotUsed(t *testing.T) {
 	d, _ := openDisk(t, store.OpenDir, dir)
 	must(t, d.Close())
 	must(t, os.Chmod(filepath.Join(dir.MarkerDir, fmt.Sprint("regrid-", os.Geteuid())), 0o777))
-	if d, _ = openDisk(t, store.OpenDir, dir); d.Resumed() || d.NoMarker == nil {
+	d, _ = openDisk(t, store.OpenDir, dir)
+	if d.Resumed() || d.NoMarker == nil {
 		t.Errorf("resumed %v; marker: %v", d.Resumed(), d.NoMarker)
 	}
 }
@@ -131,7 +132,8 @@ func TestAMarkerThatCouldBeRestoredWithTheDataIsNotUsed(t *testing.T) {
 	for reason, dir := range dirs {
 		d, _ := openDisk(t, store.OpenDir, dir)
 		must(t, d.Close())
-		if d, _ = openDisk(t, store.OpenDir, dir); d.Resumed() || !strings.Contains(fmt.Sprint(d.NoMarker), reason) {
+		d, _ = openDisk(t, store.OpenDir, dir)
+		if d.Resumed() || !strings.Contains(fmt.Sprint(d.NoMarker), reason) {
 			t.Errorf("%s: resumed %v; marker: %v", reason, d.Resumed(), d.NoMarker)
 		}
 	}
@@ -146,7 +148,8 @@ func TestRealFilesShowTheirSigns(t *testing.T) {
 	expect := func(what string, dir store.Dir, want store.Sign) {
 		dir.MarkerDir = memoryDir(t) // as after a reboot
 		d, _ := openDisk(t, store.OpenDir, dir)
-		if must(t, d.Close()); d.Old() != want {
+		must(t, d.Close())
+		if d.Old() != want {
 			t.Errorf("%s: the sign is %q, not %q", what, d.Old(), want)
 		}
 	}
@@ -177,7 +180,8 @@ func TestNoDamagedFileIsEverReplaced(t *testing.T) {
 	for _, size := range sizes {
 		ruin(size)
 		before := d.Incarnation()
-		if d, _ = openDisk(t, store.ResetDir, dir); d.Last() != 0 || d.Incarnation() == before || d.Old() != store.Damaged {
+		d, _ = openDisk(t, store.ResetDir, dir)
+		if d.Last() != 0 || d.Incarnation() == before || d.Old() != store.Damaged {
 			t.Errorf("last %d, resumed %v, sign %q", d.Last(), d.Resumed(), d.Old())
 		}
 	}

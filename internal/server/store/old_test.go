@@ -45,14 +45,16 @@ func TestARestoredFileIsOldUntilCleared(t *testing.T) {
 			m.marker = &fakedisk.Marker{}
 		}
 		for _, next := range []func(){m.mustStart, func() { m.mustCommit(5, 10, 9) }, m.mustStart, m.reboot} {
-			if next(); m.Old() != c.want {
+			next()
+			if m.Old() != c.want {
 				t.Fatalf("%s: the sign is %q, not %q", name, m.Old(), c.want)
 			}
 		}
 		if err := m.ClearOld(); err != nil {
 			t.Fatal(err)
 		}
-		if m.reboot(); m.Old() != 0 {
+		m.reboot()
+		if m.Old() != 0 {
 			t.Errorf("%s: %q outlived ClearOld", name, m.Old())
 		}
 	}
@@ -69,7 +71,8 @@ func TestANodesOwnWritesAreNoSign(t *testing.T) {
 		m.file.Fault = fakedisk.FailAfter(m.rng.IntN(4), fakedisk.ErrCrashed)
 		_ = m.commit(m.randomSize(), 9) // it may be cut short
 		m.file.Fault = nil
-		if m.reboot(); m.Old() != 0 {
+		m.reboot()
+		if m.Old() != 0 {
 			t.Fatalf("round %d: %q", round, m.Old())
 		}
 	}
@@ -82,7 +85,8 @@ func TestACrashInTheFirstStartIsNoSign(t *testing.T) {
 		t.Fatal(err)
 	}
 	m.file.Fault = nil
-	if m.mustStart(); m.Old() != 0 {
+	m.mustStart()
+	if m.Old() != 0 {
 		t.Error(m.Old())
 	}
 }
@@ -91,10 +95,12 @@ func TestTheMarkerVouchesForACopyThatLacksNothing(t *testing.T) {
 	m, pass := clockedMachine(t)
 	pass(time.Hour)
 	m.file = m.file.Copy()
-	if m.mustStart(); m.Old() != 0 || !m.Resumed() {
+	m.mustStart()
+	if m.Old() != 0 || !m.Resumed() {
 		t.Errorf("sign %q, resumed %v", m.Old(), m.Resumed())
 	}
-	if m.reboot(); m.Old() != 0 {
+	m.reboot()
+	if m.Old() != 0 {
 		t.Errorf("after a reboot: %q", m.Old())
 	}
 }
@@ -107,7 +113,8 @@ func TestAFlippedBitDoesNotClearASign(t *testing.T) {
 			t.Fatal(err)
 		}
 		m.file.Flip(store.BlockSize+at, byte(store.PeersKnowMore))
-		if m.mustStart(); m.Old() == 0 {
+		m.mustStart()
+		if m.Old() == 0 {
 			t.Errorf("byte %d of the stamp", at)
 		}
 	}
@@ -135,7 +142,8 @@ func TestAReadErrorIsNotDamage(t *testing.T) {
 			t.Fatalf("at %d: %v", at, err)
 		}
 		m.disk = nil
-		if m.mustStart(); !m.Resumed() || m.Last() != 10 {
+		m.mustStart()
+		if !m.Resumed() || m.Last() != 10 {
 			t.Fatalf("after an error at %d: resumed %v, with %d commits", at, m.Resumed(), m.Last())
 		}
 	}
@@ -154,12 +162,14 @@ func TestAFullDiskHasRoomToWriteAllDataAgain(t *testing.T) {
 	m.mustCommit(live, size, 1000) // overwrites double the window
 	for range 3 {
 		m.mustCommit(live, size, 1000)
-		if m.mustCommit(1, size, uint64(live)); !m.Full() {
+		m.mustCommit(1, size, uint64(live))
+		if !m.Full() {
 			t.Fatal("a smaller window counts as room for more data")
 		}
 	}
 	m.SetLive(int64(live) * size * 3 / 4)
-	if m.Replenish(); m.Full() {
+	m.Replenish()
+	if m.Full() {
 		t.Error("still full after a quarter of the data has gone")
 	}
 }

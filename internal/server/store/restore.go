@@ -43,7 +43,8 @@ func (s *Store) readLabel(size int64, node uint64) error {
 	}
 	s.adopt(l)
 	var sound bool
-	if s.stamp, sound = decodeStamp(start[stampOffset:]); !sound {
+	s.stamp, sound = decodeStamp(start[stampOffset:])
+	if !sound {
 		s.stamp.sign = Damaged // it may have held any sign
 	}
 	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)

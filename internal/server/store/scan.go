@@ -75,7 +75,8 @@ func (s *Store) startScan(into *scanned, extent int) {
 	into.done = make(chan struct{})
 	go func() {
 		defer close(into.done)
-		if into.err = s.read(into.buffer, s.space.offset(extent)); into.err == nil {
+		into.err = s.read(into.buffer, s.space.offset(extent))
+		if into.err == nil {
 			into.fragments = s.appendFragments(into.fragments[:0], into.buffer, extent)
 		}
 	}()
@@ -96,7 +97,8 @@ func (s *Store) appendFragments(found []fragment, data []byte, extent int) []fra
 			f.intact = xxh3.Hash(f.body) == h.bodySum
 		}
 		found = append(found, f)
-		if at += BlockSize; f.intact {
+		at += BlockSize
+		if f.intact {
 			at = f.end
 		}
 	}

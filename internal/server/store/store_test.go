@@ -169,7 +169,8 @@ func TestWhatWasLoadedIsDurable(t *testing.T) {
 		m.file.Fault = nil
 		m.mustStart()
 		m.file.PowerLoss(m.rng)
-		if m.mustStart(); m.Last() != 2 {
+		m.mustStart()
+		if m.Last() != 2 {
 			t.Fatalf("commit 2 was loaded from the cache, and then lost: last is %d", m.Last())
 		}
 	}
@@ -247,7 +248,8 @@ func TestStoredBytesAreNeverTakenForACommit(t *testing.T) {
 	}
 	for want := uint64(2); want < 12; want++ {
 		m.mustCommit(1, 10, 0)
-		if m.mustStart(); m.Last() != want {
+		m.mustStart()
+		if m.Last() != want {
 			t.Fatalf("last is %d, want %d", m.Last(), want)
 		}
 	}
@@ -262,7 +264,8 @@ func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 		if second := m.Commit(nil, 0); !errors.Is(first, syscall.EIO) || !errors.Is(second, store.ErrFailed) {
 			t.Fatalf("errors: %v, then %v", first, second)
 		}
-		if m.mustStart(); m.Resumed() {
+		m.mustStart()
+		if m.Resumed() {
 			t.Fatal("the incarnation outlived an I/O error")
 		}
 	}
@@ -279,11 +282,13 @@ func TestAFullDiskRefusesGrowthAndLosesNothing(t *testing.T) {
 		t.Fatalf("a commit larger than the reserve: %v", err)
 	}
 	m.mustCommit(1, 3000, 1000)
-	if m.mustStart(); !m.Resumed() || !m.Full() {
+	m.mustStart()
+	if !m.Resumed() || !m.Full() {
 		t.Fatalf("after a restart: resumed %v, full %v", m.Resumed(), m.Full())
 	}
 	m.file.Capacity = 0
-	if m.Replenish(); m.Full() {
+	m.Replenish()
+	if m.Full() {
 		t.Fatal("still full with room to spare")
 	}
 }
@@ -295,11 +300,13 @@ func TestADiskAtItsLimitStaysFull(t *testing.T) {
 		m.mustCommit(1, 3000, 1000)
 	}
 	for kept := m.Last() - 4; m.Last() < 500; {
-		if m.mustCommit(1, 3000, kept); !m.Full() {
+		m.mustCommit(1, 3000, kept)
+		if !m.Full() {
 			t.Fatalf("commit %d found room, by freeing an extent", m.Last())
 		}
 	}
-	if m.mustCommit(2, 3000, 1); m.Full() {
+	m.mustCommit(2, 3000, 1)
+	if m.Full() {
 		t.Fatal("still full with next to nothing kept")
 	}
 }
@@ -345,7 +352,8 @@ func TestOnlyTheLatestDiskOnALiveMachineKeepsItsIncarnation(t *testing.T) {
 		m.mustCommit(3, 10, 9)
 		incarnation, run := m.Incarnation(), m.Run()
 		c.happen(m)
-		if m.mustStart(); (m.Incarnation() == incarnation) != c.keeps || m.Resumed() != c.keeps || m.Run() == run {
+		m.mustStart()
+		if (m.Incarnation() == incarnation) != c.keeps || m.Resumed() != c.keeps || m.Run() == run {
 			t.Errorf("%s: incarnation %x, then %x; run %x, then %x", name, incarnation, m.Incarnation(), run, m.Run())
 		}
 	}

@@ -133,12 +133,6 @@ func (c *Change) Read(r *wire.Reader) {
 	}
 }
 
-// PeekKey returns the key of the change that r would read next.
-func PeekKey(r wire.Reader) []byte {
-	r.Byte()
-	return r.Bytes()
-}
-
 func (c *Change) readState(r *wire.Reader, flags byte) {
 	c.Stamp, c.Timed = c.Ballot, flags&changeTimed != 0
 	if flags&changeRestamped != 0 {

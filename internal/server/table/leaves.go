@@ -49,7 +49,8 @@ func (p *Parts) insert(k, i int, e entry) {
 			cut = i
 		}
 		p.leaves = slices.Insert(p.leaves, k+1, append(p.table.newLeaf(), p.leaves[k][cut:]...))
-		if p.leaves[k] = p.leaves[k][:cut]; i >= cut {
+		p.leaves[k] = p.leaves[k][:cut]
+		if i >= cut {
 			k, i = k+1, i-cut
 		}
 	}

@@ -50,7 +50,8 @@ func (m partsModel) check(t *testing.T, parts *Parts, from Ballot) {
 	}
 	parts.DescendFrom(from, visit)
 	slices.Reverse(visited)
-	if parts.Ascend(from, visit); !slices.Equal(visited, want) || parts.Len() != len(m) {
+	parts.Ascend(from, visit)
+	if !slices.Equal(visited, want) || parts.Len() != len(m) {
 		t.Fatalf("from %v, visited %d of %d parts, want %d", from, len(visited), parts.Len(), len(want))
 	}
 }

@@ -34,7 +34,8 @@ func TestSlotMatchesMap(t *testing.T) {
 	for seq := uint64(1); seq <= 20000; seq++ {
 		ballot := Ballot{1, seq}
 		c := Change{Key: fmt.Appendf(nil, "k%d", random.IntN(300)), Ballot: ballot, Stamp: ballot}
-		if c.Removed = random.IntN(10) < int(seq/2500); c.Removed {
+		c.Removed = random.IntN(10) < int(seq/2500)
+		if c.Removed {
 			delete(model, string(c.Key))
 		} else {
 			c.Head = bytes.Repeat([]byte{byte(seq)}, 1+random.IntN(200))
@@ -60,7 +61,8 @@ func TestSlotMatchesMap(t *testing.T) {
 			t.Fatalf("digests %v and %v; %d records, want %d", a.Digest(), b.Digest(), small.Records, len(model))
 		}
 	}
-	if a.Clear(); small.Records != 0 || small.Bytes != 0 {
+	a.Clear()
+	if small.Records != 0 || small.Bytes != 0 {
 		t.Errorf("a cleared slot leaves %d records and %d bytes", small.Records, small.Bytes)
 	}
 }
@@ -87,7 +89,8 @@ func TestDifferenceAppliesOnlyToItsBase(t *testing.T) {
 	if !reflect.DeepEqual(got, []Ballot{{1, 2}, {2, 1}}) {
 		t.Errorf("parts are %v", got)
 	}
-	if behind.Put(&second, When{}); behind.Whole() || !current.Whole() {
+	behind.Put(&second, When{})
+	if behind.Whole() || !current.Whole() {
 		t.Error("only the slot that missed a part should be reported as not whole")
 	}
 }
@@ -98,12 +101,14 @@ func FuzzChange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Change
 		r := wire.NewReader(data)
-		if first.Read(&r); r.Err() != nil {
+		first.Read(&r)
+		if r.Err() != nil {
 			return
 		}
 		encoded := first.Append(nil)
 		r = wire.NewReader(encoded)
-		if second.Read(&r); r.Err() != nil || !bytes.Equal(second.Append(nil), encoded) {
+		second.Read(&r)
+		if r.Err() != nil || !bytes.Equal(second.Append(nil), encoded) {
 			t.Errorf("%+v came back as %+v (%v)", first, second, r.Err())
 		}
 	})

@@ -65,7 +65,8 @@ func quantile(h front.Histogram, q float64) string {
 	}
 	rank, seen := uint64(math.Ceil(q*float64(h.Count))), uint64(0)
 	for i, bound := range front.LatencyBounds {
-		if seen += h.Buckets[i]; seen >= rank {
+		seen += h.Buckets[i]
+		if seen >= rank {
 			return "≤ " + milliseconds(bound)
 		}
 	}

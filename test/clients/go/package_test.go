@@ -122,7 +122,8 @@ func checkCounts(t *testing.T, workers []*worker) {
 			expect(t, c.Get(t.Context(), shared+way), fmt.Sprint(want))
 		}
 		left, err := redis_rate.NewLimiter(c).AllowN(t.Context(), shared, slowRate, 0)
-		if must(t, err); left.Remaining != slowRate.Burst-want {
+		must(t, err)
+		if left.Remaining != slowRate.Burst-want {
 			t.Errorf("the rate limiter counted %d of %d", slowRate.Burst-left.Remaining, want)
 		}
 	}
@@ -229,7 +230,8 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	want := func(applied bool, changes, number int64, value string) func(regridredis.Result, error) {
 		return func(got regridredis.Result, err error) {
 			t.Helper()
-			if must(t, err); got != (regridredis.Result{Applied: applied, Version: set.Version + changes, Number: number, Value: value}) {
+			must(t, err)
+			if got != (regridredis.Result{Applied: applied, Version: set.Version + changes, Number: number, Value: value}) {
 				t.Errorf("got %+v after %+v", got, set)
 			}
 		}
@@ -242,7 +244,8 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 
 	r.cause(t, "deafen")
 	lease, err := registers.Acquire(ctx, key, "me", time.Minute)
-	if must(t, err); lease.Remaining() == 0 || lease.Remaining() > time.Minute-400*time.Millisecond {
+	must(t, err)
+	if lease.Remaining() == 0 || lease.Remaining() > time.Minute-400*time.Millisecond {
 		t.Errorf("%v remains, but the stopwatch should count from the first attempt", lease.Remaining())
 	}
 	if other, err := registers.Acquire(ctx, key, "other", time.Minute); other != nil || err != nil {

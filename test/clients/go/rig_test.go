@@ -40,7 +40,8 @@ func startRig(t *testing.T, flags ...string) *rig {
 }
 
 func (r *rig) cause(t *testing.T, fault string) {
-	if fmt.Fprintln(r.faults, fault); !r.lines.Scan() {
+	fmt.Fprintln(r.faults, fault)
+	if !r.lines.Scan() {
 		t.Fatal("the rig ended at", fault)
 	}
 }

@@ -181,7 +181,8 @@ func (l *loop) adopt(d dialed) {
 	if d.err == nil {
 		d.err = l.enlist(c)
 	}
-	if n.refused = d.err != nil; n.refused {
+	n.refused = d.err != nil
+	if n.refused {
 		l.dialError, n.nextDial = d.err.Error(), l.now+probeGap
 		return
 	}

@@ -73,7 +73,8 @@ func (l *loop) pace(wait time.Duration) {
 	if l.widest == 0 {
 		return
 	}
-	if l.fastest = min(l.fastest, wait); wait-l.fastest < bulkDelay {
+	l.fastest = min(l.fastest, wait)
+	if wait-l.fastest < bulkDelay {
 		l.window = min(l.window+1, l.widest)
 	} else {
 		l.narrow()

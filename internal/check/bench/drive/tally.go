@@ -78,7 +78,8 @@ func (t *Tally) Percentile(p float64) (time.Duration, bool) {
 	const roundingError = 1e-6
 	rank := max(int64(math.Ceil(p/100*float64(t.Answered()+t.Failed)-roundingError)), 1)
 	for i, count := range t.Buckets {
-		if rank -= count; rank <= 0 {
+		rank -= count
+		if rank <= 0 {
 			return longestIn(t.First + i), true
 		}
 	}

@@ -202,7 +202,8 @@ func (p *Plan) choose(rng *rand.Rand) *stream {
 	}
 	u := rng.Float64() * total
 	for i := range p.streams {
-		if u -= p.streams[i].share; u < 0 {
+		u -= p.streams[i].share
+		if u < 0 {
 			return &p.streams[i]
 		}
 	}

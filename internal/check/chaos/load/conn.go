@@ -164,7 +164,8 @@ func (c *conn) deliver(reply resp.Value) bool {
 	c.mu.Unlock()
 
 	answer, err := call.parse(reply, l.config.WrongClocks)
-	if call.garbled = err != nil; call.garbled {
+	call.garbled = err != nil
+	if call.garbled {
 		l.Breach(c.endpoint.addr + ": " + err.Error())
 	}
 	now := l.Now()

@@ -39,7 +39,8 @@ func (c *cuts) change(ways Ways, by int, now time.Duration) {
 		c.mutes += by
 	}
 	if ways.Deaf {
-		if c.deafs += by; c.deafs == 0 && c.mutes > 0 {
+		c.deafs += by
+		if c.deafs == 0 && c.mutes > 0 {
 			c.excusedUntil.Store(int64(c.mutedAt))
 		}
 	}

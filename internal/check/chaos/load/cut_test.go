@@ -27,7 +27,8 @@ func TestOverlappingCutsExcuseOnlyARoundThatWasPossible(t *testing.T) {
 			if !e.mustRefuse(late, tick()) {
 				t.Errorf("%+v and then %+v: a command from within the second is excused", first, second)
 			}
-			if endSecond(); e.mustRefuse(late, tick()) {
+			endSecond()
+			if e.mustRefuse(late, tick()) {
 				t.Errorf("%+v and then %+v: a result after both is a breach", first, second)
 			}
 		}

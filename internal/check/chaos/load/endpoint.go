@@ -52,14 +52,16 @@ type Spell struct {
 func (l *Load) During(s *Spell) (end func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.causes++; s.causes == 1 {
+	s.causes++
+	if s.causes == 1 {
 		s.since.Store(int64(l.Now()))
 		s.until.Store(math.MaxInt64)
 	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.causes--; s.causes == 0 {
+		s.causes--
+		if s.causes == 0 {
 			s.until.Store(int64(l.Now()))
 		}
 	}

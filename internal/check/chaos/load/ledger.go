@@ -59,7 +59,8 @@ func (l *ledger) read(value []byte) (count int64, err error) {
 	defer l.mu.Unlock()
 	for ; len(value) >= tokenSize; value = value[tokenSize:] {
 		t, ok := parseToken(value[:tokenSize])
-		if count++; !ok {
+		count++
+		if !ok {
 			return 0, errTorn
 		}
 		if err := l.learn(t, count); err != nil {

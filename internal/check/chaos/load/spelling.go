@@ -92,7 +92,8 @@ func (c *caller) spell(reg *register, r *request) {
 	for r.spelling == nil || (r.ID != 0 && r.preamble() > 0) {
 		r.spelling = &choices[c.rng.IntN(len(choices))]
 	}
-	if r.ledger = reg.ledger; r.ledger != nil && r.Kind != history.Get {
+	r.ledger = reg.ledger
+	if r.ledger != nil && r.Kind != history.Get {
 		r.token = r.ledger.newToken()
 	}
 }

@@ -149,7 +149,8 @@ func (c *caller) scanSlots(from, to int) (keys []string, err error) {
 		for _, key := range page.Elems[1].Elems {
 			keys = append(keys, string(key.Bytes))
 		}
-		if cursor = string(page.Elems[0].Bytes); cursor == "0" {
+		cursor = string(page.Elems[0].Bytes)
+		if cursor == "0" {
 			return keys, nil
 		}
 	}

@@ -63,7 +63,8 @@ func (c *caller) visit() {
 	}
 	ticket := c.rng.IntN(totalWeight)
 	for _, class := range c.classes {
-		if ticket -= class.weight; ticket < 0 {
+		ticket -= class.weight
+		if ticket < 0 {
 			c.visitOne(class)
 			return
 		}
@@ -163,7 +164,8 @@ func (c *caller) mix(r *register, most int, write func() request) {
 	var requests [maxBurst]request
 	n := 1 + c.rng.IntN(most)
 	for i := range n {
-		if requests[i] = get(); c.oneIn(2) {
+		requests[i] = get()
+		if c.oneIn(2) {
 			requests[i] = write()
 		}
 	}

@@ -57,7 +57,8 @@ func (m *mistake) catchInSeed(t *testing.T, sound string) {
 	seed, _ := strconv.ParseUint(strings.TrimSpace(string(recorded)), 10, 64)
 	seed, report := m.hunt(program, seed, 1)
 	if report == "" {
-		if seed, report = m.hunt(program, 0, *searchLimit); report == "" {
+		seed, report = m.hunt(program, 0, *searchLimit)
+		if report == "" {
 			t.Fatalf("not caught in %d seeds", *searchLimit)
 		}
 		t.Log("the recorded seed is stale; -update records this one")
@@ -66,7 +67,8 @@ func (m *mistake) catchInSeed(t *testing.T, sound string) {
 		must(t, os.WriteFile(m.seedFile(), fmt.Appendln(nil, seed), 0o600))
 	}
 	t.Log(report)
-	if _, report = m.hunt(sound, seed, 1); report != "" {
+	_, report = m.hunt(sound, seed, 1)
+	if report != "" {
 		t.Fatalf("without the mistake too: %s", report)
 	}
 }

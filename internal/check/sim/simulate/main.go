@@ -73,7 +73,8 @@ func (b *batch) next() (seed uint64, ok bool) {
 	if b.played == b.Count || b.failed >= b.Failures {
 		return 0, false
 	}
-	if b.played++; b.played%100_000 == 0 {
+	b.played++
+	if b.played%100_000 == 0 {
 		fmt.Fprintf(os.Stderr, "%d seeds so far, %d failed\n", b.played, b.failed)
 	}
 	return b.From + b.played - 1, true

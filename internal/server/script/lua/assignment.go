@@ -73,7 +73,8 @@ func (p *parser) assignment(first expression) statement {
 		return targets[0].assigned(p.evaluator(last), p.lastLine)
 	}
 	for _, to := range targets {
-		if p.cost++; to.form == formIndex {
+		p.cost++
+		if to.form == formIndex {
 			to.field.line = p.lastLine
 		}
 	}

@@ -166,7 +166,8 @@ func (p *parser) function(isMethod bool, line int) expression {
 	}
 	p.expect('(')
 	for more := p.token != ')'; more; more = !proto.vararg && p.accept(',') {
-		if proto.vararg = p.accept(tokenDots); !proto.vararg {
+		proto.vararg = p.accept(tokenDots)
+		if !proto.vararg {
 			p.declare(p.name())
 		}
 	}

@@ -86,7 +86,10 @@ func (c *constructor) build(t *Thread) Value {
 			value := e.value(t)
 			t.at(e.site)
 			*t.cell(table, e.key.finish(t, key)) = value
-		} else if t.Push(e.value(t)); t.top-base == itemsPerStore {
+			continue
+		}
+		t.Push(e.value(t))
+		if t.top-base == itemsPerStore {
 			stored = t.storeItems(table, stored, base)
 		}
 	}

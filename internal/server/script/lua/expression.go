@@ -269,7 +269,8 @@ func comparer(op token, left, right operand, at *site) evaluator {
 		if swapped {
 			a, b = b, a
 		}
-		if t.at(at); strict {
+		t.at(at)
+		if strict {
 			return Bool(t.Less(a, b))
 		}
 		return Bool(t.atMost(a, b))

@@ -105,7 +105,8 @@ func isLetter(c byte) bool  { return c|0x20-'a' < 26 || c == '_' }
 func isNewline(c byte) bool { return c == '\n' || c == '\r' }
 
 func (l *lexer) spend(steps int) {
-	if l.steps += steps; l.steps > MaxCompileSteps {
+	l.steps += steps
+	if l.steps > MaxCompileSteps {
 		l.fail("script takes too long to compile")
 	}
 }
@@ -124,7 +125,8 @@ func (l *lexer) next() {
 	case isLetter(c):
 		l.skipWord()
 		l.text = l.source[l.start:l.end]
-		if l.token = keywords[l.text]; l.token == 0 {
+		l.token = keywords[l.text]
+		if l.token == 0 {
 			l.token = tokenName
 		}
 	case isDigit(c) || c == '.' && len(l.rest()) > 1 && isDigit(l.rest()[1]):

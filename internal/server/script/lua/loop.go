@@ -114,7 +114,8 @@ func (p *parser) genericFor(names []string, line int) statement {
 			t.Return(state, control)
 			t.call(generator, base)
 			t.popInto(first, len(names), base)
-			if control = t.stack[t.base+first]; control.IsNil() {
+			control = t.stack[t.base+first]
+			if control.IsNil() {
 				return wentOn
 			}
 			if how := body(t); how != wentOn {

@@ -278,7 +278,8 @@ func (t *Thread) Len(table *Table) int {
 			return high
 		}
 		for low, high = high, high+1; !t.Get(table, Int(high)).IsNil(); low, high = high, 2*high {
-			if t.Spend(1); high > math.MaxInt32/2 {
+			t.Spend(1)
+			if high > math.MaxInt32/2 {
 				t.Abort("script took the length of a table whose keys are too sparse")
 			}
 		}
@@ -318,7 +319,8 @@ func (t *Thread) Next(table *Table, key Value) (Value, Value) {
 	if at < len(table.array) {
 		return Int(at + 1), table.array[at]
 	}
-	if at -= len(table.array); at < len(table.nodes) {
+	at -= len(table.array)
+	if at < len(table.nodes) {
 		return table.nodes[at].key, table.nodes[at].value
 	}
 	return Nil, Nil

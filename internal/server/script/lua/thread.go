@@ -87,14 +87,16 @@ type upvalue struct {
 
 // Spend takes steps from the budget.
 func (t *Thread) Spend(steps int) {
-	if t.Steps -= steps; t.Steps < 0 {
+	t.Steps -= steps
+	if t.Steps < 0 {
 		panic(OutOfSteps)
 	}
 }
 
 // Allocate takes bytes from the budget. It must come before they are allocated.
 func (t *Thread) Allocate(bytes int) {
-	if t.Bytes -= bytes; t.Bytes < 0 {
+	t.Bytes -= bytes
+	if t.Bytes < 0 {
 		panic(OutOfBytes)
 	}
 }

@@ -94,7 +94,8 @@ func xpcall(t *lua.Thread) int {
 		return results
 	}
 	base := t.Top()
-	if results, raised = protect(t, handler, raised.Value); raised != nil || handler.Kind() != lua.KindFunction {
+	results, raised = protect(t, handler, raised.Value)
+	if raised != nil || handler.Kind() != lua.KindFunction {
 		t.Abort("script failed in the error handler of xpcall")
 	}
 	if results == 1 {

@@ -176,7 +176,8 @@ func unescape(text string) (r rune, size int, problem string) {
 		return first, 6, ""
 	}
 	if first >= 0 {
-		if r = utf16.DecodeRune(first, codeUnit(text[6:])); r != utf8.RuneError {
+		r = utf16.DecodeRune(first, codeUnit(text[6:]))
+		if r != utf8.RuneError {
 			return r, 12, ""
 		}
 	}

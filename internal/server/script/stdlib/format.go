@@ -167,7 +167,8 @@ func (d *directive) formatFloat(t *lua.Thread, f float64) string {
 		precision = 6
 	}
 	t.Spend(4)
-	if _, exponent := math.Frexp(size); verb == 'f' || precision > 15 {
+	if verb == 'f' || precision > 15 {
+		_, exponent := math.Frexp(size)
 		t.Spend(precision + 2*max(exponent, -exponent))
 	}
 	if verb == 'g' {

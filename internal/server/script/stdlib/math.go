@@ -12,9 +12,10 @@ const radiansPerDegree = math.Pi / 180
 func mathLibrary() Fields {
 	fmod := func(t *lua.Thread) int {
 		y, x := t.NumberArg(2), t.NumberArg(1)
-		if _, exponent := math.Frexp(x / y); math.IsInf(x/y, 0) {
+		if math.IsInf(x/y, 0) {
 			t.Spend(1000)
 		} else {
+			_, exponent := math.Frexp(x / y)
 			t.Spend(max(exponent, 0) / 2) // it takes a round for each bit of the quotient
 		}
 		return t.Return(withNaN(math.Mod(x, y), libm.Invalid, x, y))

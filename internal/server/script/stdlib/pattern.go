@@ -183,9 +183,11 @@ func (m *matcher) balanced(at int, opener, closer byte) int {
 	}
 	for depth := 1; at+1 < len(m.text); {
 		m.Spend(1)
-		switch at++; m.text[at] {
+		at++
+		switch m.text[at] {
 		case closer:
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return at + 1
 			}
 		case opener:

@@ -55,7 +55,8 @@ type File struct {
 // FailAfter returns a Fault that lets n steps pass and fails all later ones.
 func FailAfter(n int, err error) func() error {
 	return func() error {
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			return err
 		}
 		return nil
