@@ -26,7 +26,7 @@ func (s *Slot) admit(from *quorum.Peer, epoch uint32) bool {
 	return true
 }
 
-// follow gives up any claim of this node's own, and promises the epoch to owner.
+// follow ends this node's own campaign or tenure, if any, and promises the epoch to owner.
 func (s *Slot) follow(owner *quorum.Peer, epoch uint32) {
 	s.assert(epoch >= s.hard.promise, "a promise never falls")
 	if owner != s.node.self {
@@ -44,7 +44,7 @@ func (s *Slot) follow(owner *quorum.Peer, epoch uint32) {
 		s.storeHardState()
 	}
 	s.owner = owner
-	if !owner.Alive { // The frame was a late one.
+	if !owner.Alive { // The frame was delayed, and its sender has been lost since.
 		s.vacate(nil, 0, OwnerLost)
 	}
 }
@@ -65,6 +65,8 @@ func (s *Slot) reject(to *quorum.Peer, epoch uint32) {
 }
 
 // onAccept reports whether the state is stored, with all that its owner proposed before it.
+// The owner takes a yes to cover every earlier seq, so after a gap the answer is no until a
+// sweep has shown the slot to be whole again.
 func (s *Slot) onAccept(from *quorum.Peer, m *msg.Accept) (inOrder bool) {
 	ballot := m.State.Ballot
 	if !s.admit(from, ballot.Epoch) || !s.through.Less(ballot) {
@@ -240,7 +242,7 @@ func (n *Node) onPreVote(from *quorum.Peer, id uint16) {
 	}
 	s.send(from, 0, &msg.Verdict{Standing: s.standing(s.welcomes(from))})
 	if !s.welcomes(from) {
-		s.AskOwner() // An owner resigns only to its members. Any other node would oppose for good.
+		s.AskOwner() // An owner tells only its members when it resigns. Any other node must ask, or it would oppose for good.
 	}
 	if s.leader.Serves() && from != n.self {
 		s.leader.Announce(from)
@@ -304,8 +306,8 @@ func (s *Slot) onResign(from *quorum.Peer, epoch uint32, m *msg.Resign) {
 	s.vacate(successor, epoch, Resigned)
 }
 
-// AskOwner checks that the supposed owner is one. A real owner answers a former member
-// with the drop that it has missed.
+// AskOwner checks that the node which this one follows still owns the slot. If it does, and
+// this node is no longer a member, it answers with the drop that was missed.
 func (s *Slot) AskOwner() {
 	if s.owner != nil && s.owner != s.node.self {
 		s.emit(Event{Kind: Needed, Peer: s.owner})

@@ -14,18 +14,22 @@ import (
 // counts, because the header that names it may be long out of date, and its loss
 // would then hide the header that came next.
 
-// basis is what a quorum rests on, the safest first.
+// basis is the kind of quorum that a campaign has. The real ones are in order of safety, the
+// safest first.
 type basis byte
 
 const (
 	noQuorum basis = iota
-	// afterGrace is no quorum yet, but will be byAssumption once the grace has ended.
+	// afterGrace is no quorum yet, but becomes byAssumption when the wait for missing members
+	// has ended.
 	afterGrace
 	// byTrust is a trusted majority.
 	byTrust
-	// byAll holds a majority even if any minority of the disks are old copies.
+	// byAll includes restarted members, and enough of them that it is still a majority if any
+	// minority of the disks are old copies.
 	byAll
-	// byAssumption holds one if no more than one is, or a Permit vouches for it.
+	// byAssumption is a majority only if at most one disk is an old copy, or none is and a
+	// Permit or AutoResume vouches for that.
 	byAssumption
 	// bySalvage is every copy that is left, and may lack saved writes.
 	bySalvage
@@ -39,8 +43,8 @@ const (
 	SalvageLeap = 1 << 16
 )
 
-// leeway is what lets a takeover go ahead with less than byAll. It lasts until
-// the slot has an owner.
+// leeway is what lets a takeover go ahead with a weaker quorum than byAll. It lasts until the
+// slot has an owner.
 type leeway struct {
 	graceEnded bool
 	permit     *Permit

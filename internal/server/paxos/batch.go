@@ -10,17 +10,17 @@ import (
 
 // This file lets one message answer the accepts of many slots, and another their confirms.
 //
-// It only compresses. An owner remembers what it has asked a peer in each batch, and an
-// answer to the batch stands for a yes to each of those questions, but for the slots that
-// it names. That holds because a batch lies in one frame, which arrives whole or not at
-// all, and because its number is never used again. A yes quotes no grant, so it counts
+// Batching changes no rule of Paxos. An owner remembers what it has asked a peer in each
+// batch, and an answer to the batch stands for a yes to each of those questions, but for the
+// slots that it names. That holds because a batch lies in one frame, which arrives whole or
+// not at all, and because its number is never used again. A yes quotes no grant, so it counts
 // only if the member has shown that it is trusted, on the same link.
 
 // mostQuestions bounds what is remembered for a peer that does not answer. To forget a
 // question is safe: the answer to a later accept covers it.
 const mostQuestions = 1 << 18
 
-// lookAhead is how many questions lie between the prefetching of one's leader and its use.
+// lookAhead is how many questions ahead a leader is prefetched.
 const lookAhead = 8
 
 // question is an accept up to a seq, or a confirm of a round.
@@ -123,7 +123,7 @@ func (b *sentBatches) end(self *quorum.Peer, out *Output) {
 	b.open++
 }
 
-// forget is for a peer whose next answers may come from another run.
+// forget drops a peer's open questions, because its next answers may come from another run.
 func (b *sentBatches) forget(p *quorum.Peer) {
 	if p.Index < len(b.peers) && b.peers[p.Index] != nil {
 		q := b.peers[p.Index]
@@ -145,7 +145,8 @@ func (b *sentBatches) onConfirmed(from *quorum.Peer, answer *msg.BatchAnswer) {
 	}
 }
 
-// receivedBatch is the acceptor's side: what the frame has brought since its start, or its last EndBatch.
+// receivedBatch is the acceptor's side: the questions in the frame since its start, or since
+// its last EndBatch.
 type receivedBatch struct{ accepts, confirms received }
 
 // received counts the questions of one kind, and has the slots in which one was refused.

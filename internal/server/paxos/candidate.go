@@ -211,7 +211,7 @@ func (c *candidate) tally() {
 	case found > afterGrace && c.phase == preVoting:
 		c.basis = found
 		c.prepare()
-	case found > afterGrace && found <= max(c.basis, byAll): // A weaker one needs a prepare of its own kind.
+	case found > afterGrace && found <= max(c.basis, byAll): // A weaker quorum than the pre-vote's does not count: the epoch was not leapt for it.
 		c.basis = found
 		if found == bySalvage {
 			c.salvagers = c.slot.leeway.permit.Quorum
@@ -252,7 +252,8 @@ func (c *candidate) fail(why Reason) {
 	s.emit(Event{Kind: CampaignFailed, Reason: why})
 }
 
-// abandon ends the campaign, and frees those who may have promised to it.
+// abandon ends the campaign, and tells those who may have promised to it, so that they do not
+// wait for this node.
 func (c *candidate) abandon(successor *quorum.Peer) {
 	s := c.slot
 	s.candidate = nil

@@ -55,7 +55,8 @@ type catchUp struct {
 	since     table.Ballot
 }
 
-// arrears say that a member lacks states in some spans, and probably none from before a ballot.
+// arrears is what a takeover has found a member to lack: states in some spans, and probably
+// only those after the ballot since.
 type arrears struct {
 	spans delta.Spans
 	since table.Ballot
@@ -80,7 +81,7 @@ func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 	f := l.follower(p)
 	f.state, f.catchUp = Syncing, &catchUp{mayGuess: mayGuess}
 	if owed := f.arrears; owed != nil && !p.MemoryFull {
-		// A sweep would only bring word, a round trip later, that the member differs.
+		// It is known to differ, so skip the sweep that would take a round trip to show that.
 		f.catchUp = &catchUp{todo: owed.spans, guessing: true, since: owed.since}
 		l.emit(PageDue, p, 0)
 	} else {

@@ -38,7 +38,8 @@ func (n *Node) restoreDate(d date) table.When {
 	return table.WhenAt(d.millis, d.exactIn != 0 && d.exactIn == n.Boot)
 }
 
-// dateOf returns the date for a state that has come from a peer.
+// dateOf returns the date for a state from a peer. A fresh one has just been proposed, and any
+// other comes with its age.
 func (s *Slot) dateOf(c *table.Change, fresh bool) table.When {
 	if fresh {
 		return s.When()
@@ -46,7 +47,8 @@ func (s *Slot) dateOf(c *table.Change, fresh bool) table.When {
 	return s.When().Before(c.Age)
 }
 
-// noteDate follows the storing of a state.
+// noteDate reports a timed state that was stored without an exact date, so that the caller can
+// ask for a better one.
 func (s *Slot) noteDate(c *table.Change, when table.When) {
 	if c.Timed && !when.Exact && !s.undated {
 		s.undated = true
@@ -54,7 +56,7 @@ func (s *Slot) noteDate(c *table.Change, when table.When) {
 	}
 }
 
-// ClearUndated lets the event Undated come again.
+// ClearUndated allows the event Undated to be emitted again.
 func (s *Slot) ClearUndated() { s.undated = false }
 
 // Backdate takes a peer's word for the age of a record that is held, and stores what that adds.

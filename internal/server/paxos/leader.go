@@ -95,7 +95,7 @@ func (l *Leader) Progress() (chosen, confirmed uint64) { return l.chosen, l.conf
 // Settled reports whether the leader awaits no majority.
 func (l *Leader) Settled() bool { return l.chosen == l.seq && l.confirmed == l.asked }
 
-// Rest has Busy reported again when the leader next awaits a majority.
+// Rest allows the event Busy to be emitted again, when the leader next awaits a majority.
 func (l *Leader) Rest() { l.busy = false }
 
 // Prefetch starts to load what a proposal or an answer will need. The leader may be nil.
@@ -180,7 +180,8 @@ func (l *Leader) Passed(b Barrier) bool {
 	return b.seq < l.chosen || b.seq == l.chosen && b.round <= l.confirmed
 }
 
-// askToConfirm asks only members that are trusted now. The word of one that becomes so later would be too old.
+// askToConfirm starts a round of confirms. It asks only members that are trusted now: one that
+// becomes trusted later may have answered before it knew of a higher epoch.
 func (l *Leader) askToConfirm() {
 	n := l.slot.node
 	l.asked, l.askedAt = l.asked+1, l.seq
@@ -278,13 +279,14 @@ func (l *Leader) member(f *follower) *quorum.Member {
 	return &h.Members[h.Index(f.peer)]
 }
 
+// choose records that a trusted majority has stored every state up to seq.
 func (l *Leader) choose(seq uint64) {
 	if seq > l.seq {
 		l.slot.broken("only what was proposed is chosen")
 	}
 	l.chosen = seq
 	if seq > l.askedAt {
-		l.confirmed = l.asked // That accept was sent after the last confirm, and says as much.
+		l.confirmed = l.asked // That accept was sent after the last confirm, so its majority confirms the epoch too.
 	}
 	if !l.serving {
 		l.beginServing()

@@ -57,6 +57,8 @@ func (c *candidate) onSurveyed(el *elector, m *msg.Surveyed) {
 	}
 }
 
+// mergeNext asks for the next page, or ends the merge. The quorum was counted by one header,
+// so the candidate wins only if that is the header which the merge has chosen.
 func (c *candidate) mergeNext() {
 	switch {
 	case len(c.todo) > 0:
@@ -122,7 +124,9 @@ func collate(electors []elector, end table.Position) (keys []string, views map[s
 	return keys, views
 }
 
-// settle makes the register's latest state the one held here, or asks for it.
+// settle makes the register's latest state the one held here, or asks for it. That is the
+// state with the highest ballot, as in Paxos: if any was chosen, it is that one or one derived
+// from it.
 func (c *candidate) settle(key []byte, view []delta.Entry) bool {
 	latest, split := 0, false
 	for i, e := range view {

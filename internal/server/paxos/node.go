@@ -81,8 +81,8 @@ func (n *Node) Slot(id uint16) *Slot {
 // Known returns the slots that are not nil. The list only grows.
 func (n *Node) Known() []*Slot { return n.known }
 
-// walk yields the known slots, and fetches those ahead meanwhile. A peer's failure or return
-// concerns all of them, and all requests wait while they are looked at.
+// walk yields the known slots, and prefetches the next few. A peer's failure or return
+// concerns all of them, and all requests wait until they have been looked at.
 func (n *Node) walk(yield func(*Slot) bool) {
 	const ahead = 8
 	for i, s := range n.known {

@@ -18,7 +18,7 @@ var headerKey = []byte{HeaderSpace}
 // ServedStepMillis is the unit of table.When.Served.
 const ServedStepMillis = 100
 
-// Slot is this node's share of one slot. Every accept needs the start of its first three
+// Slot is this node's share of one slot. Every accept reads the start of its first three
 // fields, each of which begins a cache line.
 type Slot struct {
 	registers table.Slot
@@ -81,7 +81,7 @@ type hardState struct {
 // ID returns the slot's number.
 func (s *Slot) ID() uint16 { return s.id }
 
-// Held reports whether the node has the slot's header, and so a part in its fate.
+// Held reports whether the node has the slot's header, and so is, or was lately, a member.
 func (s *Slot) Held() bool { return s != nil && len(s.header.Members) > 0 }
 
 // Header returns the members. It must not be changed.
@@ -139,7 +139,7 @@ func (s *Slot) When() table.When {
 
 // Prefetch starts to load what an accept will need, so that the cache misses of many slots overlap.
 func (s *Slot) Prefetch() {
-	if s != nil { // Without this test the compiler would make its own, by a load that waits.
+	if s != nil { // Without this test the compiler would check for nil by a load, which waits for memory.
 		prefetch.Value((*[2 * unsafe.Sizeof(progress{})]byte)(unsafe.Pointer(&s.progress)))
 	}
 }
