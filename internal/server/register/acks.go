@@ -20,7 +20,8 @@ const (
 	packGrace = 300 * time.Millisecond
 )
 
-// pastGrace takes an age that may be up to a tick too high.
+// pastGrace reports whether a receipt's grace has passed on both clocks. The age may be up to
+// a tick too high.
 func (b *receipts) pastGrace(idTime int64, age, grace time.Duration) bool {
 	return age > grace && idTime <= b.env.Wall-grace.Microseconds()
 }
@@ -54,7 +55,8 @@ func (b *receipts) dropAcknowledged(packs int) {
 	}
 }
 
-// markHome notes that the fresh receipts are here, if they are sure to be packed.
+// markHome notes in each lane's entry that its latest receipt is in this register's packs, if
+// the fresh receipts are sure to be packed.
 func (b *receipts) markHome() {
 	if len(b.fresh.list) <= maxTail {
 		return
@@ -67,8 +69,8 @@ func (b *receipts) markHome() {
 	}
 }
 
-// dropAcknowledgedPacks goes round the packs. Since it
-// looks at more than a change adds, those that could go stay fewer than those that cannot.
+// dropAcknowledgedPacks looks at the next few packs in a cycle. It looks at more than a change
+// adds, so packs that could be dropped never outnumber those that are still needed.
 func (b *receipts) dropAcknowledgedPacks(limit int) {
 	c, aged := b.cache(), len(b.leaving)
 	from := c.hand.Max(c.firstPack)
@@ -94,8 +96,9 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 	})
 }
 
-// dropIfAcknowledged needs neither the grace nor the fence for a pack whose lanes
-// all have a later receipt in this register.
+// dropIfAcknowledged drops a pack whose receipts are all acknowledged, and raises the fence
+// over them. A receipt whose lane has a later one in this register needs neither the grace nor
+// the fence, since that later one refuses its id.
 func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
 	mayFence, fence := b.pastGrace(p.latest(), b.age(p.stamp()), packGrace), b.fence
 	for _, r := range p.receipts().all {
@@ -123,8 +126,9 @@ func (b *receipts) cache() *cache {
 	return c
 }
 
-// adopt keeps the cache's rule when the fresh receipts are packed, along with older
-// ones that another owner may have made.
+// adopt is called when fresh receipts are packed, along with older ones that another owner may
+// have made. It keeps true that each packed id is noted in Lanes, or is no later than
+// cache.unnoted.
 func (b *receipts) adopt(older receiptList) {
 	if b.parts == nil || b.parts.Cache == nil {
 		return

@@ -2,9 +2,9 @@ package register
 
 import "github.com/regrid/regrid/internal/op"
 
-// importGap is a lead of the slot's base that comes in practice only from an
-// import raising it. A register that far behind jumps to the base at its next
-// change, and so over the versions that it had after it was exported.
+// importGap is how far the slot's base version must be above a register's for an import to be
+// taken as the cause. Such a register jumps to the base at its next change, and so skips the
+// versions that it had after it was exported.
 const importGap = 1 << 31
 
 // restore gives the register its exported version, or the next that it has
@@ -21,9 +21,9 @@ func (r *Register) restore(o *op.Op) bool {
 	return true
 }
 
-// raiseFloor makes an absent register look as if it was deleted at the given version,
-// and had dropped receipts up to the given time. Removing its record then raises the
-// slot's bases, which hold for every key. A time to come would shut out new ids.
+// raiseFloor makes an absent register look as if it was deleted at the given version, and had
+// dropped receipts up to the given time. Removing its record then raises the slot's bases,
+// which hold for every key. A time in the future is refused, since it would shut out new ids.
 func (r *Register) raiseFloor(version uint64, unixMillis int64) bool {
 	if r.present || unixMillis > r.env.Wall/1000 {
 		return false

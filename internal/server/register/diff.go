@@ -30,7 +30,8 @@ type differ struct {
 // diff returns edits for applyEdits, valid until the next call, and their cost.
 // It fails if that is over the budget.
 func (d *differ) diff(old, next []byte, budget int) (edits []byte, cost int, ok bool) {
-	// With half of the value new, a base that clears the debt is the better buy.
+	// If half of the value is new, it is cheaper to store it whole, which also clears the
+	// chain's debt.
 	budget = min(budget, len(next)/2)
 	sameSize := len(old) == len(next)
 	suffix := commonSuffix(old, next)

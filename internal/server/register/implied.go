@@ -6,9 +6,9 @@ import (
 	"github.com/regrid/regrid/internal/op"
 )
 
-// Most heads hold one receipt, whose reply repeats the head: applied, the version and
-// perhaps the number. So the tail's first receipt keeps only the first byte of such a
-// reply. That starts an array, and cannot be taken for a whole reply.
+// Most heads hold one receipt, whose reply repeats the head: applied, the version and perhaps
+// the number. So the tail's first receipt keeps only the first byte of such a reply. That byte
+// starts an array, so it cannot be taken for a whole reply.
 
 var startOfVerdict, startOfVerdictNumber = op.AppendArray(nil, 2)[0], op.AppendArray(nil, 3)[0]
 

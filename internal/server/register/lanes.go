@@ -105,9 +105,9 @@ func (t *Lanes) newHome() uint64 {
 	return t.homes
 }
 
-// note takes in an id. It returns the lane's time before, if any, and whether the id is
-// surely later than any of its lane that was noted before. Lanes that have
-// rested since before idle make room, or else the table grows if it can.
+// note records an id. It returns the lane's previous time, if any, and whether the id is
+// surely later than any of its lane that was noted before. To make room it evicts a lane that
+// has been unused since the time idle, or else grows the table if it can.
 func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 	if t == nil {
 		return 0, false

@@ -9,7 +9,8 @@ import "github.com/regrid/regrid/internal/op"
 // keptReply is the longest reply that is kept for a lent id.
 const keptReply = 1 << 10
 
-// lostReply stands for a longer one. It is Unsure.
+// lostReply is kept in place of a longer one. Unsure is true of it, so the forwarder reports
+// the outcome as unknown.
 var lostReply = op.AppendFault(nil, op.IDExpired)
 
 // ApplyLent is Apply for a write with a lent id. Again says that an earlier try may have run.
@@ -31,7 +32,8 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 	}
 	start, version := len(reply), r.version
 	reply, _ = r.runIfRoom(&o, reply, anyReply)
-	// What has changed nothing may as well run again. So may the raising of a floor, which a receipt would hold up.
+	// A write that changed nothing may as well run again. So may REG.RAISEFLOOR, which a
+	// receipt would delay.
 	if r.version == version || o.Code == op.RaiseFloor {
 		return reply
 	}

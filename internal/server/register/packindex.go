@@ -30,7 +30,7 @@ type packIndex struct {
 	// It holds them in blocks, so that growing it copies only pointers.
 	ring       []*refBlock
 	first, end uint32
-	// lastNeeded is what end was then.
+	// lastNeeded is the value of end when the index was last needed.
 	lastNeeded uint32
 	// Packs up to the ID below are not covered, and hold no id later than reach.
 	below table.Ballot

@@ -76,9 +76,9 @@ func (b *receipts) empty() bool { return b.ledger.empty() && b.fresh.count == 0 
 
 func (b *receipts) bytes() int { return b.packs.bytes + len(b.tail) + len(b.fresh.list) }
 
-// check returns an id's receipt, or why there is no telling, or neither if the id has
-// not run. A novel id is one that this owner has surely not been given with Acks before. The
-// fault NotApplied stands for the fence.
+// check returns an id's receipt; or the fault for an id that must not run; or neither, if it
+// has not run and may. The fault NotApplied means that the fence refuses it. Novel says that
+// this owner has surely never been given this id with Acks, which spares a search.
 func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 	var latest receipt
 	b.inTail = nil

@@ -21,9 +21,9 @@ const (
 	acksShare = 64 << 20
 )
 
-// Share returns Env.ReceiptShare for a node that uses so much of a limit. A register
-// may hold no more than is still free, not counting the last quarter. So the registers
-// that hold most are refused first, and that quarter is for those that hold little.
+// Share returns Env.ReceiptShare, given the memory for all receipts and how much of it is
+// used. A register may hold no more than is still free, not counting the last quarter. So the
+// registers that hold most are refused first, and that quarter is for those that hold little.
 func Share(limit, used int64) int64 { return max(limit-limit/4-used, leastShare) }
 
 // replyRoom returns the size of the longest reply for which a new id may have a receipt.
