@@ -60,9 +60,9 @@ func (sp *space) window() int { return max(len(sp.kept), 2*sp.liveExtents()) }
 
 func (sp *space) margin() int { return minMargin + sp.window()/marginShare }
 
-// reserve is the spare extents that a node lives on after its disk has filled up.
-// Nothing is freed before it has been written again, so beyond the window there
-// must be room to write all live data once more.
+// reserve is the number of spare extents that let a node go on after its disk has filled up.
+// Nothing is freed before it has been written again, so beyond the window there must be room
+// to write all live data once more.
 func (sp *space) reserve() int { return sp.window() - len(sp.kept) + sp.liveExtents() + sp.margin() }
 
 func (sp *space) synced() { sp.durable = len(sp.states) }
@@ -124,8 +124,9 @@ func (sp *space) needed() int {
 	return n
 }
 
-// promise is a number of extents below which the file will not fall for as
-// long as the next commit is the newest.
+// promise returns the number of extents that the next commit's header records, so that
+// start-up can detect truncation. The file stays at least that long while that commit is the
+// newest.
 func (sp *space) promise() int { return min(sp.durable, sp.needed()) }
 
 // shrink gives back spare extents beyond the reserve and a margin, and cuts holes off
