@@ -11,7 +11,7 @@ import (
 // and whenever it is told, so of two ages the greater is the better.
 type Age struct {
 	time.Duration
-	// Exact says that it falls short by no more than the ways between nodes.
+	// Exact says that it is too low by no more than the network's delay.
 	Exact bool
 }
 
@@ -35,7 +35,8 @@ func (r Record) Age(now time.Duration) Age {
 	return Age{now - when.Stored, when.Exact}
 }
 
-// Backdate takes whatever another date of the same state adds, and reports whether there was anything.
+// Backdate merges in another date of the same state: the earlier time, and exact if either is.
+// It reports whether that changed anything.
 func (r Record) Backdate(when When) bool {
 	f := r.fixed()
 	before := *f
@@ -48,7 +49,7 @@ func WhenAt(millis int64, exact bool) When {
 	return When{Stored: time.Duration(millis) * time.Millisecond, Exact: exact}
 }
 
-// Before returns the date of a state of which word has come at this one, with its age.
+// Before returns the date of a state that had the given age at w.
 func (w When) Before(age Age) When {
 	w.Stored, w.Exact = w.Stored-age.Duration, w.Exact && age.Exact
 	return w

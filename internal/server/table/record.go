@@ -48,7 +48,7 @@ type When struct {
 	Stored time.Duration
 	// Served is on the clock of the time for which the slot has been served.
 	Served uint32
-	// Exact says that it had only just been.
+	// Exact says that the state had only just been proposed at that time.
 	Exact bool
 	// Commit is the low bits of the number of the commit that last held the record.
 	Commit uint32

@@ -8,7 +8,7 @@ import (
 // Slot holds one slot's records. It must not be copied once it has held any, and
 // its memory is freed only by Clear.
 type Slot struct {
-	// Every accept touches these, which fill the first cache line.
+	// Every accept touches these fields, which fill the first cache line.
 	table   *Table
 	buckets []bucket // in order, covering every position
 	digest  Digest

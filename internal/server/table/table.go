@@ -57,7 +57,7 @@ func (t *Table) Memory() Memory {
 // NewSlot returns an empty slot that counts toward t's totals.
 func (t *Table) NewSlot() Slot { return Slot{table: t, buckets: []bucket{emptyBucket(0, End)}} }
 
-// enlist is for a slot that is about to get a cell.
+// enlist adds a slot to Table.slots before it gets its first cell.
 func (t *Table) enlist(s *Slot) {
 	switch {
 	case s.listedAt == 0:

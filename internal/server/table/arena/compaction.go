@@ -2,10 +2,10 @@ package arena
 
 import "slices"
 
-// A page can go back to the system only when all of its cells are free, and removals at
-// random hardly ever see to that. So when much is held and unused, a compaction marks
-// the highest spans as leaving, as far as there is free room below for their cells. The
-// arena does not know who holds a cell, so its user goes over all Refs and calls Move.
+// A page can go back to the system only when all of its cells are free, which removals at
+// random hardly ever bring about. So when much is held and unused, a compaction marks the
+// highest spans as leaving, as far as there is free room below for their cells. The arena does
+// not know who holds a cell, so its user goes over all Refs and calls Move.
 
 type compaction struct {
 	// held and spanned are as the compaction found them.

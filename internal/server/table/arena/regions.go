@@ -89,10 +89,10 @@ func (rs *regions) touch(p *page) {
 	}
 }
 
-// populating keeps that work to one thread.
+// populating keeps the work of makeReady to one thread at a time.
 var populating sync.Mutex
 
-// makeReady has the pages from the given one on faulted in by another thread.
+// makeReady has another thread fault in the next pages, from the given one on.
 func (rs *regions) makeReady(from int) {
 	for number := range min(rs.resident/8, readyPages) {
 		r, i := rs.at((from+number)/regionPages), (from+number)%regionPages
