@@ -18,8 +18,8 @@ const (
 	maxHandshakes = 1024
 	// acceptPause follows a failed accept, such as when descriptors run out.
 	acceptPause = 50 * time.Millisecond
-	// crossingTicks is how long after its own dial a node still takes the peer's
-	// for the other half of a crossing, not for news that the link is dead.
+	// crossingTicks is how long after its own dial a node assumes that a dial from the peer
+	// merely crossed it. A later one means that the peer has lost the link.
 	crossingTicks = 2
 )
 

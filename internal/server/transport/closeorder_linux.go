@@ -9,10 +9,10 @@ const (
 	favouredLinks = 64
 )
 
-// linkDescriptors is where those of links start, so that they are closed ahead of the
-// clients' if the process is killed. Linux closes a dead process's files from the
-// highest descriptor down, and links are opened early: behind 8,000 clients, the
-// peers would hear of the death 130 ms late.
+// linkDescriptors returns the lowest descriptor for links. It is high, so that links are closed
+// ahead of the clients' if the process is killed. Linux closes a dead process's files from the
+// highest descriptor down, and links are opened early: behind 8,000 clients, the peers would
+// hear of the death 130 ms late.
 func linkDescriptors() int {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {

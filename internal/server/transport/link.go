@@ -150,7 +150,8 @@ func (l *link) write() {
 		l.output.release()
 		l.sent = 0
 	}
-	// Frames that were queued while it was behind bring no call of their own.
+	// Stay behind for one more write: frames that were queued meanwhile have had their call,
+	// and get no other.
 	l.behind.Store(full || n < len(rest) || l.behind.Load() && len(rest) > 0)
 }
 
