@@ -76,9 +76,10 @@ func (p *Pool) Next(l Lane, now int64) Lane {
 
 // Pass gives an operation a later id, after a fence has refused its last one.
 //
-// A clock that is behind moves up for good, but only to a time that the owner's has
-// reached, so that clients cannot drive each other's ahead. If the way to the owner takes
-// longer than the grace that is not enough, so each further try is dated further ahead.
+// If the caller's clock is behind, the pool corrects it for good, but only up to a time that
+// the owner's clock has reached, so that clients cannot push each other's ids ever further
+// ahead. That is not enough if the trip to the owner takes longer than the grace, so each
+// further try is dated further ahead.
 func (p *Pool) Pass(l Lane, fence, now int64) Lane {
 	p.offset = max(p.offset, fence+grace-now)
 	lead := grace<<min(l.Passes, MaxPasses-1) - grace
