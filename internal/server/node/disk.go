@@ -60,13 +60,11 @@ func (d *nodeDisk) Replenish() {
 	d.Disk.Replenish()
 }
 
-func (d *nodeDisk) MarkOld(sign store.Sign) error {
+func (d *nodeDisk) ClearOld() error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	return d.Disk.MarkOld(sign)
+	return d.Disk.ClearOld()
 }
-
-func (d *nodeDisk) ClearOld() error { return d.MarkOld(0) }
 
 // report never waits for a commit.
 func (d *nodeDisk) report() status.Disk {

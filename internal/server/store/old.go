@@ -10,8 +10,7 @@ type Sign uint8
 const (
 	// MarkerKnowsMore means that this machine made commits that the file lacks.
 	MarkerKnowsMore Sign = iota + 1
-	// PeersKnowMore means that another node heard of commits that the file lacks.
-	PeersKnowMore
+	_                    // never used
 	// Copied means that the file is not the one that its stamp was written to.
 	Copied
 	// Changed means that something touched the file after its node last did.
@@ -24,7 +23,6 @@ const (
 
 var signTexts = map[Sign]string{
 	MarkerKnowsMore: "the data file lacks commits that its machine made",
-	PeersKnowMore:   "the data file lacks commits that other nodes know of",
 	Copied:          "the data file is a copy",
 	Changed:         "the data file was changed while the node was stopped",
 	Missing:         "the data file was missing",
@@ -81,24 +79,21 @@ func (s *Store) writeStamp() error {
 // through restarts, until ClearOld.
 func (s *Store) Old() Sign { return Sign(s.old.Load()) }
 
-// MarkOld durably records a sign that was found elsewhere.
-func (s *Store) MarkOld(sign Sign) error {
+// ClearOld durably removes the sign, once the node is trusted again in all of its slots.
+func (s *Store) ClearOld() error {
 	if s.failed != nil {
 		return s.failed
 	}
-	s.stamp.sign = sign
+	s.stamp.sign = 0
 	if err := s.writeStamp(); err != nil {
 		return err
 	}
 	if err := s.sync(); err != nil {
 		return err
 	}
-	s.old.Store(uint32(sign))
+	s.old.Store(0)
 	return nil
 }
-
-// ClearOld is for a node that is trusted again in all of its slots.
-func (s *Store) ClearOld() error { return s.MarkOld(0) }
 
 // BlankFileID removes from the image of a data file all that would reveal a copy of
 // it. Fault runs use that in place of a volume's snapshot.

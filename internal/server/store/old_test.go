@@ -109,10 +109,12 @@ func TestAFlippedBitDoesNotClearASign(t *testing.T) {
 	for at := range int64(64) {
 		m := newMachine(t, 1)
 		m.mustCommit(1, 10, 9)
-		if err := m.MarkOld(store.PeersKnowMore); err != nil {
-			t.Fatal(err)
+		m.file = m.file.Copy()
+		m.reboot()
+		if m.Old() != store.Copied {
+			t.Fatalf("the sign of a copy is %q", m.Old())
 		}
-		m.file.Flip(store.BlockSize+at, byte(store.PeersKnowMore))
+		m.file.Flip(store.BlockSize+at, byte(store.Copied))
 		m.mustStart()
 		if m.Old() == 0 {
 			t.Errorf("byte %d of the stamp", at)
