@@ -146,13 +146,13 @@ func (c *serveCmd) configs(ports *ports, log *slog.Logger) (node.Config, web.Con
 	if err := config.Cluster.Validate(); err != nil || c.Creds == "" {
 		return config, webConfig, err
 	}
-	keeper, err := creds.Keep(c.Creds, log)
+	reloader, err := creds.NewReloader(c.Creds, log)
 	if err != nil {
 		return config, webConfig, fmt.Errorf("--creds: %w", err)
 	}
-	config.Creds = keeper
-	config.Front.TLS, config.Front.Auth = keeper.ServerTLS(), keeper
-	webConfig.TLS, webConfig.Auth = keeper.ServerTLS(), keeper
+	config.Creds = reloader
+	config.Front.TLS, config.Front.Auth = reloader.ServerTLS(), reloader
+	webConfig.TLS, webConfig.Auth = reloader.ServerTLS(), reloader
 	return config, webConfig, nil
 }
 

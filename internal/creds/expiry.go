@@ -17,7 +17,8 @@ type Expiry struct {
 	File string
 }
 
-// expiryOf takes the chain that lasts longest, each of which ends with its first certificate to expire.
+// expiryOf returns the end of the chain that lasts longest. A chain ends when any of its
+// certificates does.
 func expiryOf(chains [][]*x509.Certificate) (latest Expiry) {
 	for _, chain := range chains {
 		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })

@@ -3,13 +3,13 @@ package node
 import "github.com/regrid/regrid/internal/server/cluster/status"
 
 func (n *Node) credentialsReport() (r status.Credentials) {
-	keeper := n.config.Creds
-	if keeper == nil {
+	reloader := n.config.Creds
+	if reloader == nil {
 		return r
 	}
-	e := keeper.Expiry()
+	e := reloader.Expiry()
 	r.Expires, r.File, r.Expiring = e.At.Unix(), e.File, e.Near()
-	if err := keeper.Refusal(); err != nil {
+	if err := reloader.Refusal(); err != nil {
 		r.Refusal = err.Error()
 	}
 	return r

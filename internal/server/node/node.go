@@ -48,7 +48,7 @@ type Config struct {
 	// Workers comes from TuneRuntime.
 	Workers int
 	// Creds is nil for plain TCP between nodes.
-	Creds *creds.Keeper
+	Creds *creds.Reloader
 	// Clients and Peers are plain TCP listeners, which Run closes.
 	Clients, Peers net.Listener
 }

@@ -11,10 +11,10 @@ import (
 	"time"
 )
 
-func TestKeeperTakesOnlyFilesThatAreWholeAndGood(t *testing.T) {
+func TestReloaderTakesOnlyFilesThatAreWholeAndGood(t *testing.T) {
 	dir, old := create(t)
 	var log bytes.Buffer
-	k, err := Keep(dir, slog.New(slog.NewTextHandler(&log, nil)))
+	k, err := NewReloader(dir, slog.New(slog.NewTextHandler(&log, nil)))
 	must(t, err)
 	write := func(text string, looks int) {
 		must(t, os.WriteFile(filepath.Join(dir, WriterFile), []byte(text), 0o600))
