@@ -47,11 +47,8 @@ func failing(call string, args ...string) spelling {
 	return s
 }
 
-const (
-	onPurpose = "on purpose"
-	// outOfTime is in the error of a script whose node was paused or starved.
-	outOfTime = "exceeded its time limit"
-)
+// onPurpose is in the error of a script that fails by design.
+const onPurpose = "on purpose"
 
 var (
 	readScript = script("EVAL_RO", "return redis.call('GET', KEYS[1])")
@@ -82,8 +79,8 @@ var (
 	}
 )
 
-// spell picks the words for a read or an add, once it is known whether it has an
-// id, which a transaction cannot carry.
+// spell picks the words for a read or an add, once it is known whether it has an id. This load
+// sends transactions without one.
 func (c *caller) spell(reg *register, r *request) {
 	choices := reg.class.dialect.writes
 	if r.Kind == history.Get {
@@ -136,7 +133,7 @@ func (r *request) fill(word string) string {
 
 // undone reports whether an error is the final word on a script that changed nothing.
 func (s *spelling) undone(text string) bool {
-	return strings.Contains(text, outOfTime) || (s.fails && strings.Contains(text, onPurpose))
+	return s.fails && strings.Contains(text, onPurpose)
 }
 
 // parseCount reads the result of a spelled command.
