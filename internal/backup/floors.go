@@ -71,8 +71,9 @@ func (im *importer) raiseFloors(ctx context.Context, phase string, want floor) e
 	return err
 }
 
-// askFloor is refused while the owner's clock has not reached the time. It is harmless to
-// repeat, and a receipt would hold the raise back for the retry window, so it has no id.
+// askFloor asks for a slot's floor to be raised, which is refused until the owner's clock has
+// reached the time. It has no id: a repeat is harmless, and a receipt would delay the raise by
+// the retry window.
 func (im *importer) askFloor(ctx context.Context, slot int, want floor) (bool, error) {
 	reply, err := im.client.Query(ctx, "REG.RAISEFLOOR", forced(want.version, slotKeys()[slot], decimal(want.version), "IDS", decimal(want.refusedIDs))...)
 	var applied, version int64

@@ -4,5 +4,6 @@ package local
 
 import "syscall"
 
-// With no Pdeathsig, a child stays in its parent's group, and ends with the terminal.
+// childAttributes leaves a child in its parent's group, so that it ends with the terminal.
+// Only Linux has Pdeathsig.
 func childAttributes() *syscall.SysProcAttr { return nil }

@@ -149,8 +149,8 @@ func (m *machine) unplug() {
 	m.machines = slices.DeleteFunc(slices.Clone(m.machines), func(other *machine) bool { return other == m })
 }
 
-// process is one run of a node: the real core and the real store, driven as the
-// node's loop drives them.
+// process is one run of a node: the real core and the real store, driven as the node's driver
+// drives them.
 type process struct {
 	*machine
 	id           engine.NodeID

@@ -73,8 +73,8 @@ func (lease) granted(s *Source, op *Op, c *cell, a answer, until time.Duration) 
 	if stampOf(a.bytes) != op.value {
 		return errHolder
 	}
-	// If a later grant is known already, nobody can have released this one for
-	// it, since nobody knew this token.
+	// If a later grant is known already, this lease must have run out: nobody else knew its
+	// token, so nobody can have released it.
 	earlierEnds := until
 	if a.version > c.written {
 		earlierEnds = c.until

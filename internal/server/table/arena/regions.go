@@ -8,9 +8,9 @@ import (
 const (
 	unitBytes = 64 << 10
 	// Memory is taken from the system and given back in huge pages. Cells are touched at
-	// random, so small pages would cost a TLB miss each time. And Linux frees a killed
-	// process's memory before it closes its sockets, which for a gigabyte of small pages
-	// delays a failover by over 100 ms.
+	// random, so small pages would cost a TLB miss each time. They are also slow to free when
+	// the process is killed, which delays a failover where there is no keeper (see that
+	// package).
 	hugePage    = 2 << 20
 	regionBytes = 32 << 20
 
