@@ -1,5 +1,7 @@
 # What the code assumes, checked against its sources
 
+The section on gopher-lua is history: [interpreter.md](interpreter.md) replaced that library.
+
 Each library was read at the version in `go.mod`. Where a reference implementation exists, both got the same input. Timings
 are single runs on two cores of a shared machine.
 

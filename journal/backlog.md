@@ -1,5 +1,7 @@
 # An owner with more work than time
 
+Scripts are now counted, not timed ([interpreter.md](interpreter.md)), and the front refuses early ([early-refusal.md](early-refusal.md)).
+
 ## The problem
 
 On separate machines, one register through 1,000 nodes collapsed in one run of three. I guessed that the owner ran forwards whose senders

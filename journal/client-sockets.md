@@ -1,5 +1,7 @@
 # Client sockets: event loops that sleep in Go's poller
 
+The client loops have since been replaced by one pool of workers: see [workers.md](workers.md).
+
 ## The problem
 
 At the rush a node has 8,000 connections that each send one request at a time, 60,000 a second in all, and four cores that it

@@ -1,5 +1,7 @@
 # The Go client and backups
 
+Silence has since been handled by [hedging](hedging.md), and [import.md](import.md) adds to the part on backups.
+
 The figures are from three nodes and the client all on two cores, with fsync on, on a machine that was heavily shared (load 100
 to 600 on 32 cores). They are floors. Where no figure is given, the choice was reasoned and not measured.
 [update.md](update.md) covers `Update`.

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+These are the checks of the builds up to cc079a9, and their open points are as of then. [docs/chaos.md](../docs/chaos.md) has the present results.
+
 The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
 written from the documented interface, apart from the server, and shares no code with it. Up to the third check, figures are from one 32-core machine
 that other builds and tests shared (load average 20 to 800), so waits are upper bounds.

@@ -1,5 +1,7 @@
 # The slow seconds of a long rush
 
+The table has since left Go's heap, and the tuning of the collector described here has gone: see [table.md](table.md) and [workers.md](workers.md).
+
 ## The problem
 
 In a rush of 270 s most seconds had a p99 of 2 to 7 ms, but about one in seven had 20 to 130. Even quiet runs of 125 s had a p99.9 of 20 to 43 ms.

@@ -1,5 +1,7 @@
 # Peer links, and who drives the core
 
+Who reads the links and drives the core has since changed: see [workers.md](workers.md). The failure detector is now that of [mechanisms.md](mechanisms.md#one-failure-detector).
+
 ## The problem
 
 A read is one round trip between nodes, and a write one round trip and one sync. On a fast network, most of a read's time is

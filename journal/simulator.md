@@ -1,5 +1,7 @@
 # The simulator: storms, then scenes
 
+Sagas came later, in [former-members.md](former-members.md), and stories that lose one chosen frame in [guards.md](guards.md).
+
 The protocol had been checked only as an abstract model, without receipts, differences, forwarding or timers. The
 simulator runs the real core and store. It uses the history checker of `regrid chaos`, which shares no code with
 the server. All runs were on a shared machine.

@@ -1,5 +1,7 @@
 # Storage: a moving window of packed commits
 
+What a commit carries has since changed in [carry.md](carry.md), and the reserve of space in [full-disk.md](full-disk.md).
+
 All figures are from one virtual machine (AMD EPYC, four cores used, virtio disk, ext4) whose disk and other
 cores were shared with other work.
 

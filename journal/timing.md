@@ -1,5 +1,7 @@
 # The promises about time
 
+The silence limits here have since become [one failure detector](mechanisms.md#one-failure-detector), and shedding [early refusal](early-refusal.md).
+
 Fault runs at 300,000 commands a second found no wrong answer, but they found late replies, slow refusals, errors in failovers, and a slow disk
 that slowed everyone. A traced build logged each long step, each request that left the core late, and each late reply at its client. All figures
 are from five nodes and their clients on 14 cores, one run each.
