@@ -32,7 +32,7 @@ type Config struct {
 	// first. Keep it well under the cluster's retry window. Default 30 s.
 	RetryFor time.Duration
 	// Silence is how long a node may owe replies and send nothing before its
-	// calls are sent to another too. Keep it above the round trip. Default 50 ms.
+	// calls are sent to another too. Keep it above the round trip. Default 30 ms.
 	// A node that has lately been slow is given longer.
 	Silence time.Duration
 

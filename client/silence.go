@@ -13,7 +13,7 @@ const (
 	silenceChecks = 8
 	// The steps that cost a new connection wait for a multiple of the silence that starts
 	// hedges, so that a node which is only riding out another's failover gets through it.
-	replaceAfter, withdrawAfter = 2, 4
+	replaceAfter, withdrawAfter = 4, 7
 	// deadAfter is the further silence after which a connection is closed. A
 	// working node answers every command within a second.
 	deadAfter = 3 * time.Second

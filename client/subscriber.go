@@ -22,7 +22,7 @@ import (
 // answer comes within pongSilences times Config.Silence.
 const (
 	pingAfter    = time.Second
-	pongSilences = 8
+	pongSilences = 12
 )
 
 // keepSubscribed keeps one connection for all watches, to any node, for as long as there are some.

@@ -17,7 +17,7 @@ const (
 	hedgeMemory = time.Second
 	// Silence is the default for how long a node may owe replies before it is passed
 	// over. Its peers take as long, so a hedge arrives as they take its slots over.
-	Silence = 50 * time.Millisecond
+	Silence = 30 * time.Millisecond
 	// LongestPatience is above the second within which a working node answers.
 	LongestPatience = 1250 * time.Millisecond
 	// gapMemory is how long a Patience remembers that its node was slow.

@@ -77,7 +77,7 @@ func Default() Limits {
 		FetchPages: 8,
 		CatchUps:   128, CatchUpBytes: 128 << 10,
 		Campaigns:     96,
-		Suspicion:     50 * time.Millisecond,
+		Suspicion:     30 * time.Millisecond,
 		Grace:         5 * time.Second,
 		Moves:         64,
 		Delay:         500 * time.Millisecond,
