@@ -110,9 +110,28 @@ func (m *fileMarker) Write(mark Mark) error {
 	}
 	_, err := m.file.WriteAt(b, 0)
 	if err == nil && m.mapped == nil {
-		m.mapped, err = unix.Mmap(int(m.file.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		m.mapped, err = mapUnlocked(m.file)
 	}
 	return err
+}
+
+// mapUnlocked maps a locked file by opening it again. A mapping keeps its open file, and so
+// the lock, until the memory is freed, which is some time after a killed process has gone.
+func mapUnlocked(locked *os.File) ([]byte, error) {
+	file, err := os.OpenFile(locked.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	want, wantErr := locked.Stat()
+	got, gotErr := file.Stat()
+	if err := errors.Join(wantErr, gotErr); err != nil {
+		return nil, err
+	}
+	if !os.SameFile(want, got) {
+		return nil, fmt.Errorf("%s has been replaced", locked.Name())
+	}
+	return unix.Mmap(int(file.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // Advance is one store, so a crash cannot leave half a number.
