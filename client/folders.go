@@ -77,7 +77,8 @@ func (f *folder) leave() {
 	fs := &f.client.folders
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if f.callers--; f.callers == 0 {
+	f.callers--
+	if f.callers == 0 {
 		f.interrupt()
 	}
 }

@@ -41,7 +41,8 @@ func (c *Client) keepRoutes() {
 			continue
 		}
 		n := c.pick(rand.N[uint16](keyslot.Count), failed)
-		if failed = nil; c.refresh(c.life, n) != nil {
+		failed = nil
+		if c.refresh(c.life, n) != nil {
 			failed = n
 		}
 		if c.pause(c.life, routing.Jitter(gap)) != nil {
@@ -96,7 +97,8 @@ func (c *Client) install(table *routing.Table) {
 	for r.busy < len(regular) && ranks[regular[r.busy]] == busyOwner {
 		r.busy++
 	}
-	if r.regular = len(regular); len(ranks) > r.regular {
+	r.regular = len(regular)
+	if len(ranks) > r.regular {
 		r.traffic = newTraffic(len(table.Nodes))
 	}
 	r.index(nodes)

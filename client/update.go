@@ -84,7 +84,8 @@ func (u *update) stage(state []byte) []byte {
 // try saves a panic for the goroutine whose function it is.
 func (u *update) try(current []byte) (next []byte, err error) {
 	defer func() {
-		if u.panicked = recover(); u.panicked != nil {
+		u.panicked = recover()
+		if u.panicked != nil {
 			err = ErrInvalid
 		}
 	}()

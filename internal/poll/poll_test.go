@@ -47,7 +47,8 @@ func (e *echo) Begin(*Worker) {}
 func (e *echo) End()          {}
 
 func (e *echo) Received(data []byte) {
-	if e.owed = append(e.owed, data...); !e.full {
+	e.owed = append(e.owed, data...)
+	if !e.full {
 		e.Writable()
 	}
 }

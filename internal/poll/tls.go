@@ -88,7 +88,8 @@ func (w *wire) flush() (err error) {
 	}
 	var n int
 	n, w.full, err = w.socket.writePlain(w.unsent)
-	if w.unsent = w.unsent[n:]; len(w.unsent) == 0 {
+	w.unsent = w.unsent[n:]
+	if len(w.unsent) == 0 {
 		w.unsent = nil
 	}
 	return err

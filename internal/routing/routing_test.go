@@ -30,7 +30,8 @@ func TestTableSurvivesTheWire(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 	changed.Runs[1].Nodes[0] = 2
-	if changed.Encode(); changed.Tag == sent.Tag {
+	changed.Encode()
+	if changed.Tag == sent.Tag {
 		t.Error("another owner kept the tag")
 	}
 }
@@ -90,7 +91,8 @@ func TestPatienceLearnsAndForgets(t *testing.T) {
 		{ms, 4000 * ms, least},
 		{time.Minute, 5000 * ms, LongestPatience},
 	} {
-		if p.Heard(step.gap, step.now); p.Limit(least, step.now) != step.want {
+		p.Heard(step.gap, step.now)
+		if p.Limit(least, step.now) != step.want {
 			t.Errorf("%+v: got %v", step, p.Limit(least, step.now))
 		}
 	}

@@ -94,7 +94,8 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	b.measured = len(distances) > 0
 	hot := gather(m, pulses)
 	moves := placement.Balance(b.pin(now, hot))
-	if b.uneven++; len(moves) == 0 || now.Before(b.restUntil) {
+	b.uneven++
+	if len(moves) == 0 || now.Before(b.restUntil) {
 		b.uneven = 0
 	}
 	switch b.uneven {
@@ -150,7 +151,8 @@ func (b *balancer) pin(now time.Time, hot []placement.HotSlot) []placement.HotSl
 	hot = slices.Clone(hot)
 	for i, h := range hot {
 		history := b.history(h.Slot, now)
-		if history.lastHot = now; now.Before(history.stayUntil) {
+		history.lastHot = now
+		if now.Before(history.stayUntil) {
 			hot[i].Takers = nil
 		}
 	}

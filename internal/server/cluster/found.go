@@ -87,7 +87,8 @@ func (a *Agent) found(ctx context.Context, cluster uint64) (None, error) {
 func (a *Agent) awaitDurable(ctx context.Context) error {
 	for {
 		durable := false
-		if a.node.Do(func(core *engine.Node) { durable = core.Durable() }); durable {
+		a.node.Do(func(core *engine.Node) { durable = core.Durable() })
+		if durable {
 			return nil
 		}
 		if !wait.For(ctx, durablePoll) {

@@ -35,7 +35,8 @@ func (a *Agent) belong(ctx context.Context) error {
 			a.config.Log.Info("not taking part in the cluster", "reason", logged)
 		}
 		wait, settled := retry, err == nil || errors.Is(err, errRemoved)
-		if retry = min(2*retry, lastRetry); settled {
+		retry = min(2*retry, lastRetry)
+		if settled {
 			wait, retry = restingPoll, firstRetry
 		} else if a.file.Record().Founding != nil && !a.Founded() {
 			wait = claimedPoll

@@ -115,7 +115,8 @@ func (s *stage) start(name, addr, dir string) *actor {
 func (s *stage) setReachable(p *actor, reachable bool, callers ...*actor) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ports[p.self.PeerAddr] = p.listener.Addr().String(); !reachable {
+	s.ports[p.self.PeerAddr] = p.listener.Addr().String()
+	if !reachable {
 		delete(s.ports, p.self.PeerAddr)
 	}
 	for _, caller := range callers {

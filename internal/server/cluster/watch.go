@@ -113,7 +113,8 @@ func (w *watcher) scan(a *Agent) pulse {
 		}
 		addSuspects(suspects, r, m.Members(r.Slot))
 		rate := float64(w.operationsSinceScan(r)) / elapsed
-		if w.rates = append(w.rates, rate); rate >= hotRate {
+		w.rates = append(w.rates, rate)
+		if rate >= hotRate {
 			p.Hot = append(p.Hot, placement.HotSlot{Slot: r.Slot, Owner: a.self.ID, PerSecond: rate, Takers: takers(r, a.self.ID)})
 		}
 	})

@@ -36,7 +36,8 @@ func (g *slotRig) expectInOrder(requests []*Request) (ran int64) {
 		for rest := r.Reply; len(rest) > 0; {
 			last, rest, _ = op.NextToken(rest)
 		}
-		if ran++; r.Status != OK || last.Int != ran {
+		ran++
+		if r.Status != OK || last.Int != ran {
 			g.Fatalf("addition %d ended with status %d and the number %d, not %d", i, r.Status, last.Int, ran)
 		}
 	}
@@ -88,7 +89,8 @@ func TestLargeOperationsWaitForAJammedLink(t *testing.T) {
 			g.expectRead(via, OK, askEvery)
 		}
 		g.nodes[ends[0]].SetJams(nil)
-		if g.until("the write ends", func() bool { return g.ended(large) }); large.Status != OK {
+		g.until("the write ends", func() bool { return g.ended(large) })
+		if large.Status != OK {
 			t.Errorf("the status is %d", large.Status)
 		}
 	}
@@ -172,7 +174,8 @@ func TestAResentReadDoesNotFollowALaterWriteThatWasPutOff(t *testing.T) {
 		g.runFor(3 * time.Millisecond)
 	}
 	g.recall(via)
-	if g.runFor(time.Second); read.Status != Overloaded || write.Status != OK {
+	g.runFor(time.Second)
+	if read.Status != Overloaded || write.Status != OK {
 		t.Errorf("the read ended with status %d, and the write with %d", read.Status, write.Status)
 	}
 }

@@ -73,7 +73,8 @@ func (g *rig) submit(register int, o op.Op) {
 	r := g.spare[len(g.spare)-1]
 	g.spare = g.spare[:len(g.spare)-1]
 	o.Shape = op.VerdictNumber
-	if r.Kind = WriteOnce; o.Code == op.Get {
+	r.Kind = WriteOnce
+	if o.Code == op.Get {
 		r.Kind, o.Shape = Read, op.Versioned
 	}
 	r.Key, r.Op = strconv.AppendInt(append(r.Key[:0], "ubench:promo:"...), int64(register), 10), o.Append(r.Op[:0])
@@ -115,7 +116,8 @@ func (g *rig) step(b *testing.B) (news bool) {
 }
 
 func (g *rig) store(i int, c *Commit) {
-	if g.diskBytes += len(c.Payload); i == 0 && g.recorded {
+	g.diskBytes += len(c.Payload)
+	if i == 0 && g.recorded {
 		g.kept = append(g.kept, bytes.Clone(c.Payload))[c.KeepFrom-g.keptFrom:]
 		g.keptFrom = c.KeepFrom
 	}

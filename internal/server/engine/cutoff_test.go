@@ -53,7 +53,8 @@ func TestAMajorityOnlyInNameRefusesAtOnce(t *testing.T) {
 		g.nodes.kill(0)
 		g.nodes.kill(1)
 		g.runFor(time.Second)
-		if g.reboots[1]++; emptied {
+		g.reboots[1]++
+		if emptied {
 			g.disks[1] = window{}
 		}
 		g.start(1)

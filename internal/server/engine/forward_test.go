@@ -22,7 +22,8 @@ func TestAWriteWithoutAnIDOutlastsAHiccup(t *testing.T) {
 	g.until("the owner is suspected", func() bool { return !g.nodes[via].Hears(NodeID(owner + 1)) })
 	g.step()
 	g.delayed[owner][via] = false
-	if g.until("the write ends", func() bool { return g.ended(r) }); r.Status != OK {
+	g.until("the write ends", func() bool { return g.ended(r) })
+	if r.Status != OK {
 		t.Errorf("the status is %d", r.Status)
 	}
 }

@@ -47,7 +47,8 @@ func stepsToMove(t *testing.T, busy, dead bool) (steps int) {
 	}
 	c.place(1, 2)
 	for moving := pacedSlots; moving > 0; steps++ {
-		if step(); steps > int(2*spreadOver/timing.BusyTick) {
+		step()
+		if steps > int(2*spreadOver/timing.BusyTick) {
 			t.Fatalf("%d slots never moved", moving)
 		}
 		moving = 0

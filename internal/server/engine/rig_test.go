@@ -119,7 +119,8 @@ func (g *slotRig) step() {
 			g.done[r] = true
 		}
 		g.deliver(i)
-		if g.held[i] = cmp.Or(g.held[i], ready.Commit); !g.stuck[i] {
+		g.held[i] = cmp.Or(g.held[i], ready.Commit)
+		if !g.stuck[i] {
 			g.store(i, g.held[i])
 			g.held[i] = nil
 		}

@@ -42,7 +42,8 @@ type stamp struct {
 
 // receive counts new input, which needs a date only if it is stale.
 func (a *arrivals) receive(size int, now time.Duration) {
-	if a.received += uint64(size); now < a.staleUntil {
+	a.received += uint64(size)
+	if now < a.staleUntil {
 		a.date(now - a.staleBy)
 	}
 }

@@ -92,7 +92,8 @@ func (q *callQueue) push(c *call) {
 
 func (q *callQueue) pop() *call {
 	c := q.first
-	if q.first = c.next; q.first == nil {
+	q.first = c.next
+	if q.first == nil {
 		q.last = nil
 	}
 	q.length--

@@ -108,7 +108,8 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 	rest := args[1:]
 	if b.subcommands != nil && len(rest) > 0 {
 		sub := lower(rest[0])
-		if b, ok = b.subcommands[sub]; !ok {
+		b, ok = b.subcommands[sub]
+		if !ok {
 			s.refuse(fmt.Sprintf("ERR unknown subcommand '%s' for '%s'", printable(rest[0]), name))
 			return
 		}

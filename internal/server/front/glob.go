@@ -47,7 +47,8 @@ func matchClass(class []byte, c byte) (rest []byte, ok bool) {
 	for len(class) > 0 && class[0] != ']' {
 		var from, to byte
 		from, class = nextLiteral(class)
-		if to = from; len(class) >= 2 && class[0] == '-' && class[1] != ']' {
+		to = from
+		if len(class) >= 2 && class[0] == '-' && class[1] != ']' {
 			to, class = nextLiteral(class[1:])
 		}
 		ok = ok || min(from, to) <= c && c <= max(from, to)

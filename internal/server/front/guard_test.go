@@ -70,7 +70,8 @@ func TestAFailedGuardGivesANullArray(t *testing.T) {
 	c := startGuardRig(t, Config{}).dial()
 	c.sendRaw("WATCH down\r\nMULTI\r\nEXEC\r\nQUIT\r\n")
 	all, err := io.ReadAll(c)
-	if must(t, err); !strings.HasSuffix(string(all), "+OK\r\n*-1\r\n+OK\r\n") {
+	must(t, err)
+	if !strings.HasSuffix(string(all), "+OK\r\n*-1\r\n+OK\r\n") {
 		t.Errorf("got %q", all)
 	}
 }

@@ -34,7 +34,8 @@ func (s *session) logIn(user, password string) bool {
 		return true
 	}
 	s.replyError("WRONGPASS invalid username-password pair or user is disabled.")
-	if s.profile.loginFailures++; s.profile.loginFailures == maxLoginFailures {
+	s.profile.loginFailures++
+	if s.profile.loginFailures == maxLoginFailures {
 		s.leave()
 	}
 	return false

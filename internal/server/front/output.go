@@ -135,7 +135,8 @@ func (s *session) write(p []byte) int {
 	}
 	n, full, err := s.socket.Write(p)
 	s.worker.counters.bytesSent += uint64(n)
-	if s.full = full; err != nil {
+	s.full = full
+	if err != nil {
 		s.close()
 	}
 	return n
@@ -146,7 +147,8 @@ func (s *session) Writable() {
 	s.write(nil)
 	for len(s.backlog) > 0 && !s.full {
 		first := &s.backlog[0]
-		if first.data = first.data[s.write(first.data):]; len(first.data) == 0 && !s.closed {
+		first.data = first.data[s.write(first.data):]
+		if len(first.data) == 0 && !s.closed {
 			s.unsent -= first.cost
 			*first, s.backlog = chunk{}, s.backlog[1:]
 		}

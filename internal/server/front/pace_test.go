@@ -220,7 +220,8 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 	r := startRig(t, Config{})
 	tries := map[string]int{}
 	r.answerWith(func(req *engine.Request) {
-		if tries[string(req.Key)]++; req.Kind == engine.Write && tries[string(req.Key)] < 3 {
+		tries[string(req.Key)]++
+		if req.Kind == engine.Write && tries[string(req.Key)] < 3 {
 			req.Reply = op.AppendFault(req.Reply, op.Indexing)
 		} else {
 			answerWithKey(req)

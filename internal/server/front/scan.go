@@ -122,7 +122,8 @@ func (sc *scan) take(pages []engine.ScanPage) {
 			}
 		}
 		sc.examined += len(page.Keys)
-		if sc.at = sc.at.after(page); page.More || len(sc.keys) >= maxScanBytes {
+		sc.at = sc.at.after(page)
+		if page.More || len(sc.keys) >= maxScanBytes {
 			return
 		}
 	}

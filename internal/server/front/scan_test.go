@@ -66,7 +66,8 @@ func (c *testClient) scanFrom(cursor, options string) (keys []string, stoppedAt 
 		for _, key := range reply.Elems[1].Elems {
 			keys = append(keys, string(key.Bytes))
 		}
-		if cursor = string(reply.Elems[0].Bytes); cursor == "0" {
+		cursor = string(reply.Elems[0].Bytes)
+		if cursor == "0" {
 			return keys, cursor
 		}
 	}
@@ -74,7 +75,8 @@ func (c *testClient) scanFrom(cursor, options string) (keys []string, stoppedAt 
 
 func expectKeys(t *testing.T, got, want []string) {
 	t.Helper()
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

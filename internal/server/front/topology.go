@@ -175,7 +175,8 @@ func (v *clusterView) renderNodes(resp3 bool) []byte {
 		}
 		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d %s", n.id, n.host, n.port, flags, v.topology.Epoch, link)
 		for _, run := range n.runs {
-			if text = strconv.AppendInt(append(text, ' '), run.first, 10); run.last > run.first {
+			text = strconv.AppendInt(append(text, ' '), run.first, 10)
+			if run.last > run.first {
 				text = strconv.AppendInt(append(text, '-'), run.last, 10)
 			}
 		}

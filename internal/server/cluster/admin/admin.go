@@ -53,7 +53,8 @@ func (c *Client) findNode(ctx context.Context) (addr string, st *status.Status, 
 			failures = append(failures, err)
 			continue
 		}
-		if addr, st = candidate, answer; st.Cluster != "" {
+		addr, st = candidate, answer
+		if st.Cluster != "" {
 			c.Target.Addrs = slices.Concat(addrs[i:], addrs[:i])
 			break
 		}

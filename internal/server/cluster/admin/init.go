@@ -188,7 +188,8 @@ func forEach(ctx context.Context, founders []*founder, f func(*founder) error) e
 		calls.Go(func() error {
 			for tries := 1; ; tries++ {
 				err := f(founder)
-				if errs[i] = err; err == nil || control.Refused(err) || ctx.Err() != nil || tries > 1 && time.Now().After(giveUp) {
+				errs[i] = err
+				if err == nil || control.Refused(err) || ctx.Err() != nil || tries > 1 && time.Now().After(giveUp) {
 					return err
 				}
 				time.Sleep(minPoll)

@@ -115,7 +115,8 @@ func TestRemovalIsForGood(t *testing.T) {
 	}
 	wantError(t, m.Edit().Join(gone, Node{}), "was removed")
 	wantError(t, m.Edit().Remove(node(3).ID, false), "--force")
-	if m = edited(t, m, func(d *Draft) error { return d.Remove(node(3).ID, true) }); len(m.Members(0)) != 4 {
+	m = edited(t, m, func(d *Draft) error { return d.Remove(node(3).ID, true) })
+	if len(m.Members(0)) != 4 {
 		t.Errorf("members %v", m.Members(0))
 	}
 }
@@ -139,10 +140,12 @@ func TestEvictionKeepsCopiesAndSpread(t *testing.T) {
 func TestPreferredOwnerGoesWithItsNode(t *testing.T) {
 	m := founded(t, 9)
 	owner := m.Members(7)[2]
-	if m = edited(t, m, func(d *Draft) error { d.Prefer(7, owner); return nil }); m.Members(7)[0] != owner {
+	m = edited(t, m, func(d *Draft) error { d.Prefer(7, owner); return nil })
+	if m.Members(7)[0] != owner {
 		t.Errorf("members %v", m.Members(7))
 	}
-	if m = edited(t, m, func(d *Draft) error { return d.Remove(owner, false) }); len(m.Owners) != 0 {
+	m = edited(t, m, func(d *Draft) error { return d.Remove(owner, false) })
+	if len(m.Owners) != 0 {
 		t.Errorf("owners %v", m.Owners)
 	}
 }
@@ -150,10 +153,12 @@ func TestPreferredOwnerGoesWithItsNode(t *testing.T) {
 func TestAnHeirGoesWithItsNode(t *testing.T) {
 	m := founded(t, 9)
 	heir := m.Members(7)[3]
-	if m = edited(t, m, func(d *Draft) error { d.Bequeath(7, heir); return nil }); m.Members(7)[1] != heir {
+	m = edited(t, m, func(d *Draft) error { d.Bequeath(7, heir); return nil })
+	if m.Members(7)[1] != heir {
 		t.Errorf("members %v", m.Members(7))
 	}
-	if m = edited(t, m, func(d *Draft) error { return d.Remove(heir, false) }); len(m.Heirs) != 0 {
+	m = edited(t, m, func(d *Draft) error { return d.Remove(heir, false) })
+	if len(m.Heirs) != 0 {
 		t.Errorf("heirs %v", m.Heirs)
 	}
 }

@@ -113,7 +113,8 @@ func (f *File) Update(change func(*Record) error) error {
 	if err != nil && !onlyMapDiffers(*f.Record(), next) {
 		return fmt.Errorf("writing the identity file: %w", err)
 	}
-	if f.current.Store(&next); err != nil {
+	f.current.Store(&next)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrOnlyInMemory, err)
 	}
 	return nil

@@ -52,7 +52,8 @@ func TestRacingStartsAgreeOnOneID(t *testing.T) {
 		})
 	}
 	starts.Wait()
-	if ids = slices.Compact(ids); len(ids) != 1 || ids[0] == 0 {
+	ids = slices.Compact(ids)
+	if len(ids) != 1 || ids[0] == 0 {
 		t.Errorf("got ids %v", ids)
 	}
 }

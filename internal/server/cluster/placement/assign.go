@@ -28,7 +28,8 @@ func assign(old, next Layout) []int {
 	oldSlots := old.slotsByGroup()
 	heirs := make([]int, len(old.Ring))
 	for g, id := range old.Ring {
-		if heirs[g] = slices.Index(next.Ring, id); heirs[g] >= 0 {
+		heirs[g] = slices.Index(next.Ring, id)
+		if heirs[g] >= 0 {
 			held[heirs[g]] = oldSlots[g]
 		}
 	}

@@ -63,7 +63,8 @@ func movement(from, to Layout) float64 {
 			gain[id]--
 		}
 		for _, id := range after.Members(slot) {
-			if gain[id]++; !slices.Contains(before.Members(slot), id) {
+			gain[id]++
+			if !slices.Contains(before.Members(slot), id) {
 				copies++
 			}
 		}
@@ -134,7 +135,8 @@ func TestLayoutStaysGoodThroughChurn(t *testing.T) {
 			idle = slices.Delete(idle, j, j+1)
 		}
 		l = Plan(l, nodes, 5)
-		if q = measure(t, l, nodes); q.perHost > 1 || q.perZone > 2 || q.peers > 16 || q.mostOwned > 1.05 || q.mostHeld > 1.5 {
+		q = measure(t, l, nodes)
+		if q.perHost > 1 || q.perZone > 2 || q.peers > 16 || q.mostOwned > 1.05 || q.mostHeld > 1.5 {
 			t.Fatalf("step %d: %+v", step, q)
 		}
 	}

@@ -32,7 +32,8 @@ func TestRoundTrip(t *testing.T) {
 		var read Set
 		err := read.UnmarshalText([]byte(Of(slots...).String()))
 		slices.Sort(slots)
-		if slots = slices.Compact(slots); err != nil || read.Len() != len(slots) || !slices.Equal(slices.Collect(read.All()), slots) {
+		slots = slices.Compact(slots)
+		if err != nil || read.Len() != len(slots) || !slices.Equal(slices.Collect(read.All()), slots) {
 			t.Errorf("%d slots came back as %d: %v", len(slots), read.Len(), err)
 		}
 	}

@@ -66,7 +66,8 @@ func (s Slots) String() string {
 func (s *Status) nodeCounts() string {
 	states, counts := []string{Up}, map[string]int{}
 	for _, n := range s.Nodes {
-		if counts[n.State]++; !slices.Contains(states, n.State) {
+		counts[n.State]++
+		if !slices.Contains(states, n.State) {
 			states = append(states, n.State)
 		}
 	}

@@ -40,7 +40,8 @@ func surveyOf(actual, heard *clustermap.Map, down ...engine.NodeID) Survey {
 		var live []engine.NodeID
 		for _, id := range actual.Members(slot) {
 			up := !slices.Contains(down, id)
-			if r.Members = append(r.Members, engine.MemberReport{ID: id, Voter: true, Reachable: up, Trusted: true, CaughtUp: up}); up {
+			r.Members = append(r.Members, engine.MemberReport{ID: id, Voter: true, Reachable: up, Trusted: true, CaughtUp: up})
+			if up {
 				live = append(live, id)
 			}
 		}
@@ -100,7 +101,8 @@ func TestASlowNodeIsNotGivenUp(t *testing.T) {
 	for id := range engine.NodeID(3) {
 		delete(s.Reports, id+1)
 	}
-	if s.Slow = s.Silent(); len(s.Slow) != 3 {
+	s.Slow = s.Silent()
+	if len(s.Slow) != 3 {
 		t.Fatalf("silent: %v", s.Slow)
 	}
 	out := expect(t, s, false, "2 up, 3 slow", "not reported", "no report in time: n1, n2, n3.")
@@ -167,7 +169,8 @@ func TestAnOutageIsNamedByItsDomains(t *testing.T) {
 	for i := 1; i <= 60; i++ {
 		n := node(i)
 		n.Host, n.Zone = fmt.Sprint("h", i%12), fmt.Sprint("z", i%3)
-		if nodes = append(nodes, n); n.Zone == "z1" || n.Host == "h2" {
+		nodes = append(nodes, n)
+		if n.Zone == "z1" || n.Host == "h2" {
 			down = append(down, n.ID)
 		}
 	}
