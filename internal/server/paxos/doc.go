@@ -10,7 +10,7 @@
 //
 //   - acceptor, always (acceptor.go; copy.go for states that it has missed);
 //   - candidate, while it takes the slot over (candidate.go, basis.go, merge.go; permit.go);
-//   - leader, while it owns the slot (leader.go; catchup.go and reconfigure.go).
+//   - leader, while it owns the slot (leader.go; catchup.go, reconfigure.go, resign.go).
 //
 // batch.go lets one message answer the accepts of many slots, and record.go is what
 // goes to disk. Package quorum has the members and majorities, msg the messages, and
