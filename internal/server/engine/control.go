@@ -11,7 +11,7 @@ import (
 // the preferred owner first and its heir second. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement = placement
-	n.balancer.Replaced()
+	n.balancer.PlacementChanged()
 }
 
 // SetTiers gives more of that advice: a node owns a slot only while none of a better tier can.

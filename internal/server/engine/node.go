@@ -67,7 +67,7 @@ func New(cfg Config) *Node {
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
 	n.disk = persist.New(n.paxos, n.links, clock, limits)
 	n.dater = dating.New(n.paxos, n.links, n.disk, limits)
-	n.elections = elect.New(n.paxos, n.links, clock, limits, random, placement)
+	n.elections = elect.New(n.links, clock, limits, random, placement)
 	n.repair = repair.New(n.links, clock, limits)
 	n.balancer = rebalance.New(rebalance.Parts{
 		Node: n.paxos, Links: n.links, Elections: n.elections, Repair: n.repair, Clock: clock, Limits: limits, Placement: placement,

@@ -59,7 +59,6 @@ type Elections struct {
 	// Tier is the map's advice, beside the placement.
 	Tier func(slot uint16, id quorum.NodeID) Tier
 
-	node      *paxos.Node
 	links     *link.Set
 	clock     *timing.Clock
 	limits    *limit.Limits
@@ -85,9 +84,9 @@ type Elections struct {
 }
 
 // New returns elections with no vacancies.
-func New(node *paxos.Node, links *link.Set, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
+func New(links *link.Set, clock *timing.Clock, limits *limit.Limits, random *rand.Rand, placement quorum.Placement) *Elections {
 	alike := func(uint16, quorum.NodeID) Tier { return 0 }
-	return &Elections{Tier: alike, node: node, links: links, clock: clock, limits: limits, random: random, placement: placement}
+	return &Elections{Tier: alike, links: links, clock: clock, limits: limits, random: random, placement: placement}
 }
 
 func (e *Elections) of(s *paxos.Slot) *vacancy { return e.vacancies.At(int(s.ID())) }
@@ -228,8 +227,9 @@ func (e *Elections) Retry(s *paxos.Slot) {
 	}
 }
 
-// Rerank is for a peer that is no longer heard. Those that stood behind it move up,
-// and the nearest majority may be another. The members of a site fail together.
+// Rerank reschedules the waiting campaigns when a peer is no longer heard. Members that ranked
+// behind it move up, and the nearest majority may be another. This matters when a site fails,
+// and so several members at once.
 func (e *Elections) Rerank() {
 	for _, s := range e.vacant {
 		if v := e.of(s); v.tries == 0 && v.resigned == 0 && !v.spokenFor && !s.Campaigning() {
@@ -238,7 +238,8 @@ func (e *Elections) Rerank() {
 	}
 }
 
-// RetryAll is for a change among the peers, which may have opened the way.
+// RetryAll starts every vacant slot's waits afresh, after a change among the peers that may
+// have made a quorum possible.
 func (e *Elections) RetryAll() {
 	e.peersChangedAt = e.clock.Awake
 	for _, s := range e.vacant {
@@ -302,15 +303,17 @@ func (e *Elections) idle(s *paxos.Slot) bool {
 	return !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
 }
 
-// mustTakeTurn bounds the work of idle slots. Campaigns that wait for a far majority
-// cost nothing meanwhile, so one more lot may start for each tick of its round trip.
+// mustTakeTurn reports whether an idle slot must wait because enough campaigns are under way.
+// Those that wait for a far majority cost nothing meanwhile, so the limit grows with the round
+// trip.
 func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
 	lots := 1 + int(e.trip/timing.BusyTick)
 	return e.idle(s) && (e.running >= lots*e.limits.Campaigns || e.started >= e.limits.Campaigns)
 }
 
-// othersAreAtWork leaves an idle slot to a member of better rank while vacancies are being
-// filled. That one is taking turns too, and two campaigns for one slot would spoil each other.
+// othersAreAtWork reports whether to leave an idle slot to a member of better rank, because
+// other vacancies are still being filled. That member is probably only waiting for the slot's
+// turn, and two campaigns for one slot would spoil each other.
 func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
 	return e.idle(s) && e.of(s).tries == 0 && e.rank(s) > 0 && e.clock.Awake < e.filledAt+e.headStart(s, idleRankStep)
 }

@@ -13,13 +13,14 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file keeps an owner's steps short when operations come faster than it can run
-// them. A long step would silence it, and its successor would meet the same load.
-// So what a batch has no time for is put off, in order for each register. Cheap
-// operations on other registers go ahead, which leaves the wait to those that cause it.
+// This file keeps an owner's steps short when operations come faster than it can run them. A
+// long step would silence it, and its successor would meet the same load. So what a batch has
+// no time for is put off, in order for each register. Cheap operations on other registers go
+// ahead, so only the clients that cause the overload wait.
 
 const (
-	// mostPassed ends a batch's search for a queue that need not wait.
+	// mostPassed is how many blocked queues a batch passes over before it stops looking for one
+	// that can run.
 	mostPassed = 64
 	// scanWork is about what a page of a scan takes.
 	scanWork = 10 * time.Microsecond

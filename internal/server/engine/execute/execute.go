@@ -215,9 +215,9 @@ func (x *Executor) apply(t *tenure, o *forward.Operation) {
 	x.heat.sample(o.Slot, o.Key, x.Random)
 }
 
-// Heed notes a write that may have run, or whose first try may be among those that are
-// put off. The requests that it concerns are in the same frame, so the note need only
-// last for the batch.
+// Heed takes a warning that a write is about to be sent again. If its first try may have run,
+// or may be among those that are put off, earlier requests of its stream must not run now; see
+// overtaken. Those are in the same frame, so the note need only last for the batch.
 func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.Warning) {
 	t := x.serving(slot, epoch)
 	if t == nil {

@@ -9,7 +9,8 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
 
-// round is the replies that one batch has made in one slot. They leave in order, once its barrier is passed.
+// round is the replies that one batch has made in one slot. They leave in order, once its
+// barrier is passed.
 type round struct {
 	barrier paxos.Barrier
 	next    *round

@@ -13,7 +13,7 @@ func (req *Request) lent() bool { return req.transit.lane.Number != 0 }
 // repeatable reports whether a request may be sent again although it may have run.
 func (req *Request) repeatable() bool { return req.Kind != Write || req.lent() }
 
-// lend does without if receipts could crowd out values at the owner.
+// lend gives a write an id, unless the owner is short of room for receipts.
 func (r *Router) lend(req *Request, owner *quorum.Peer) {
 	if !req.repeatable() && req.Key[0] == UserSpace && owner != r.Links.Self() && !r.Links.ShortOfRoom(owner) {
 		req.transit.lane = r.lanes.Take(r.Links.Past(owner))

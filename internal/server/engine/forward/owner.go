@@ -14,12 +14,12 @@ import (
 const (
 	// askEvery is how often a slot's members are asked for its owner while requests wait.
 	askEvery = 15 * time.Millisecond
-	// despairLasts is how long a member's word holds that its slot is cut off.
-	despairLasts = 2 * timing.IdleTick
+	// cutOffLasts is how long a member is believed when it says that its slot has no majority.
+	cutOffLasts = 2 * timing.IdleTick
 )
 
-// despair names the members that have lately said so of one slot.
-type despair struct {
+// cutOffReports names the members that have lately said so of one slot.
+type cutOffReports struct {
 	members []*quorum.Peer
 	until   time.Duration
 }
@@ -81,8 +81,8 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 	}
 }
 
-// LearnOwner takes word of a newer epoch from anyone, and of any epoch from its
-// owner if no other is in reach.
+// LearnOwner notes who owns a slot. A newer epoch is believed from anyone. Any other is
+// believed only from the owner itself, and only if no owner is in reach.
 func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from *quorum.Peer) {
 	if rt := r.route(slot); epoch > rt.epoch || from == owner && !rt.usable() {
 		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
@@ -120,7 +120,7 @@ func (r *Router) cutOff(id uint16) bool {
 	}
 	balance := 0
 	for p := range r.candidates(id) {
-		if r.Links.InReach(p) && !r.despairs(id, p) && (p != r.Links.Self() || s.Held()) {
+		if r.Links.InReach(p) && !r.saysCutOff(id, p) && (p != r.Links.Self() || s.Held()) {
 			balance++
 		} else {
 			balance--
@@ -134,27 +134,27 @@ func (r *Router) cutOff(id uint16) bool {
 func (r *Router) keepAsking(id uint16) (heard bool) {
 	for p := range r.candidates(id) {
 		r.Links.Need(p)
-		heard = heard || p.Alive && p != r.Links.Self() && !r.despairs(id, p)
+		heard = heard || p.Alive && p != r.Links.Self() && !r.saysCutOff(id, p)
 	}
 	return heard
 }
 
 // OnCutOff is how a node that does not hold a slot learns that it has no majority.
 func (r *Router) OnCutOff(from *quorum.Peer, slot uint16) {
-	if r.Node.Slot(slot).Held() || r.despairs(slot, from) {
+	if r.Node.Slot(slot).Held() || r.saysCutOff(slot, from) {
 		return
 	}
-	d := r.despair[slot]
+	d := r.cutOffs[slot]
 	if r.Clock.Awake >= d.until {
-		d = despair{d.members[:0], r.Clock.Awake + r.Links.Slowed(despairLasts)}
+		d = cutOffReports{d.members[:0], r.Clock.Awake + r.Links.Slowed(cutOffLasts)}
 	}
 	if len(d.members) < quorum.MaxMembers {
 		d.members = append(d.members, from)
 	}
-	if r.despair == nil {
-		r.despair = map[uint16]despair{}
+	if r.cutOffs == nil {
+		r.cutOffs = map[uint16]cutOffReports{}
 	}
-	r.despair[slot] = d
+	r.cutOffs[slot] = d
 	if rt := r.route(slot); r.hopeless(rt) {
 		r.expire(rt, true)
 	}
@@ -165,8 +165,8 @@ func (r *Router) hopeless(rt *route) bool {
 	return rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && r.cutOff(rt.slot)
 }
 
-// despairs reports whether a member is known to have no owner to name for a slot that is not held here.
-func (r *Router) despairs(id uint16, p *quorum.Peer) bool {
-	d := r.despair[id]
+// saysCutOff reports whether a member is known to have no owner to name for a slot that is not held here.
+func (r *Router) saysCutOff(id uint16, p *quorum.Peer) bool {
+	d := r.cutOffs[id]
 	return r.Clock.Awake < d.until && slices.Contains(d.members, p) || !r.Node.Slot(id).Held() && r.Links.Adrift(p)
 }

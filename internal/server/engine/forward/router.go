@@ -69,7 +69,7 @@ type Router struct {
 	sent    []*Request
 	vacant  []int
 	tries   uint64
-	despair map[uint16]despair
+	cutOffs map[uint16]cutOffReports
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled bool
 	nextTick time.Duration
@@ -174,7 +174,7 @@ func (r *Router) enqueue(rt *route, req *Request) {
 // whatever went wrong later.
 func (r *Router) fail(rt *route, req *Request, status Status) {
 	if req.transit.ticket != 0 {
-		r.land(rt, req)
+		r.endTry(rt, req)
 		req.transit.doubtful = true
 	}
 	if req.transit.doubtful && req.Kind.Writes() {
@@ -254,7 +254,7 @@ func (r *Router) pump(rt *route) {
 	case rt.inFlight > 0 && (rt.rewound || !rt.clear()):
 		return
 	}
-	warned := false // If so, all must go in this frame.
+	warned := false // Requests that follow a warning must go in the same frame.
 	if rt.inFlight == 0 {
 		r.sortOut(rt)
 		warned, rt.rewound = rt.clear() && r.warn(rt), false
@@ -318,8 +318,8 @@ func (r *Router) keepInTouch(owner *quorum.Peer) {
 	}
 }
 
-// expire fails the requests whose time is up, or all of them.
-// Those ahead of one that fails do too, or they could be sent again after it had run.
+// expire fails the requests whose time is up, or all of them. Those ahead of one that fails
+// must fail too, or they could be sent again after it had run.
 func (r *Router) expire(rt *route, all bool) {
 	last := rt.last
 	if !all {

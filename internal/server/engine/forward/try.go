@@ -12,7 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// This file is the way of one try, to the owner and back.
+// This file takes one try of a request to the owner, and its answer back.
 
 // send makes the next try of a request, at the route's owner.
 func (r *Router) send(rt *route, req *Request) {
@@ -96,7 +96,7 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 	if rt.sentTo != from {
 		return
 	}
-	r.land(rt, req)
+	r.endTry(rt, req)
 	switch {
 	case m.Outcome == msg.Answered && req.transit.doubtful && register.Unsure(m.Reply):
 		// That reply says that the attempt did not run, but an earlier try may have.
@@ -118,8 +118,8 @@ func (r *Router) OnReply(from *quorum.Peer, m *msg.Reply) {
 
 func placeOf(ticket uint64) int { return int(ticket & (1<<ticketPlaceBits - 1)) }
 
-// land ends the wait for the answer to a request's try.
-func (r *Router) land(rt *route, req *Request) {
+// endTry ends the wait for the answer to a request's try.
+func (r *Router) endTry(rt *route, req *Request) {
 	place := placeOf(req.transit.ticket)
 	r.sent[place], r.vacant = nil, append(r.vacant, place)
 	req.transit.ticket = 0
@@ -130,7 +130,7 @@ func (r *Router) land(rt *route, req *Request) {
 func (r *Router) recall(rt *route) {
 	for req := rt.first; req != nil; req = req.transit.next {
 		if req.transit.ticket != 0 {
-			r.land(rt, req)
+			r.endTry(rt, req)
 			req.transit.doubtful = true
 		}
 	}

@@ -5,19 +5,20 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// A node is adrift if it has needed peers, or been needed, for timing.CutOffAfter, and neither it
-// nor any that it hears has owned a slot in that time. It says so in its frames. That one
-// word stands for all slots, so a node without copies need not ask about each.
+// A node is adrift if it has needed peers, or been needed, for timing.CutOffAfter, and neither
+// it nor any that it hears has owned a slot in that time. It says so in its frames. That one
+// flag stands for all slots, so a node without copies need not ask about each.
 
-// newsLasts is how long a frame's word counts. A peer that is needed repeats it sooner.
+// newsLasts is how long a frame's flag is believed. A peer that is needed sends another
+// sooner.
 const newsLasts = 2 * timing.IdleTick
 
-// moor notes that an owner is in touch, or that none has been looked for.
-func (s *Set) moor() { s.mooredAt = s.clock.Awake }
+// resetAdrift notes that an owner is in touch, or that none has been looked for.
+func (s *Set) resetAdrift() { s.notAdriftAt = s.clock.Awake }
 
 func (s *Set) tickAdrift() {
 	if s.own.Owner {
-		s.moor()
+		s.resetAdrift()
 		return
 	}
 	for _, l := range s.listed {
@@ -25,13 +26,13 @@ func (s *Set) tickAdrift() {
 			return
 		}
 	}
-	s.moor()
+	s.resetAdrift()
 }
 
 // Adrift reports whether a node, which may be this one, is known to be in touch with no owner.
 func (s *Set) Adrift(p *quorum.Peer) bool {
 	if p == s.self.Peer {
-		return !s.own.Owner && s.clock.Awake-s.mooredAt >= timing.CutOffAfter
+		return !s.own.Owner && s.clock.Awake-s.notAdriftAt >= timing.CutOffAfter
 	}
 	l := s.of(p)
 	return l.says(flagAdrift) && s.clock.Awake-l.usedAt < s.Slowed(newsLasts)

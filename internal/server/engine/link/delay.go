@@ -8,17 +8,17 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file measures links. Frames carry stamps, which give the round trip, and that
-// tells how much of it is a queue.
+// This file measures links. Frames carry timestamps, which give the round trip, and that tells
+// how much of it is a queue.
 
 const (
 	// delayWindow is how long a delay must last to count. A shorter one is a hiccup.
 	delayWindow = 100 * time.Millisecond
 	// harmlessQueue is the standing queue that a busy but sound link may have.
 	harmlessQueue = 5 * time.Millisecond
-	// A link that has had at most restingFrames to send in a window adds to no queue,
-	// so any delay counts as its path. A queue that others keep full would then pass
-	// for a path too, so a path counts only up to longestBase.
+	// A link that has had at most restingFrames to send in a window adds to no queue, so its
+	// delay is taken for the path's own. That is wrong if other traffic keeps a queue full, so
+	// no more than longestBase of any delay is put down to the path.
 	restingFrames = 4
 	longestBase   = 100 * time.Millisecond
 	// A delay that has been steady for fewestSteady windows may be a longer path, and the
@@ -29,15 +29,15 @@ const (
 	provenSteady = 30
 )
 
-// stamps is the size of a frame's two stamps: the sender's clock, and the last that
-// it had from the receiver plus the time since. Both wrap around, and 0 is none.
-const stamps = 4 + 4
+// timestampBytes is the size of a frame's two timestamps: the sender's clock, and the last
+// that it had from the receiver plus the time since. Both wrap around, and 0 is none.
+const timestampBytes = 4 + 4
 
-// delay is what a link's stamps have shown.
+// delay is what a link's timestamps have shown.
 type delay struct {
-	// theirs is the peer's last stamp less the time at which it came.
-	theirs  uint32
-	stamped bool
+	// theirs is the peer's last timestamp less the time at which it came.
+	theirs    uint32
+	hasTheirs bool
 	// least is the least round trip of the window that ends at windowEnd, and
 	// standing that of the two before it, or of this one if that is less.
 	least, previous, standing time.Duration
@@ -64,7 +64,7 @@ func timestamp(clock *timing.Clock) uint32 { return uint32(clock.Now.Microsecond
 
 func (d *delay) write(dst []byte, clock *timing.Clock) {
 	var echo uint32
-	if d.stamped {
+	if d.hasTheirs {
 		echo = d.theirs + timestamp(clock)
 	}
 	binary.LittleEndian.PutUint32(dst, timestamp(clock))
@@ -74,7 +74,7 @@ func (d *delay) write(dst []byte, clock *timing.Clock) {
 // read takes in a frame's timestamps, and returns its round trip, or zero if they do not
 // tell. Toward the averages it counts up to longest.
 func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) time.Duration {
-	d.theirs, d.stamped = binary.LittleEndian.Uint32(src)-timestamp(clock), true
+	d.theirs, d.hasTheirs = binary.LittleEndian.Uint32(src)-timestamp(clock), true
 	echo := binary.LittleEndian.Uint32(src[4:])
 	if echo == 0 {
 		return 0
@@ -93,8 +93,8 @@ func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) tim
 	return trip
 }
 
-// judgePath ends a window, and tells a longer path from a queue. A queue moves, and
-// grows when it is fed, and a path does neither.
+// judgePath ends a window, and tells a longer path from a queue: the delay of a queue varies,
+// and grows when more is sent, while that of a path does neither.
 func (d *delay) judgePath() {
 	slack := d.level/8 + time.Millisecond
 	if (d.least-d.level).Abs() <= slack && d.usual <= d.level+4*slack {

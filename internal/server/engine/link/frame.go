@@ -16,10 +16,10 @@ import (
 // a heartbeat. The prefix is a tag made of both ends' runs, a frame number, flags,
 // timestamps and the wall clock.
 const (
-	atNumber = 8
-	atFlags  = atNumber + 4
-	atStamps = atFlags + 2
-	atWall   = atStamps + stamps
+	atNumber     = 8
+	atFlags      = atNumber + 4
+	atTimestamps = atFlags + 2
+	atWall       = atTimestamps + timestampBytes
 	// FramePrefix is the size of a heartbeat.
 	FramePrefix = atWall + wallBytes
 )
@@ -132,7 +132,7 @@ func (s *Set) openFrame(l *link, frame []byte) (Inbound, error) {
 	in := Inbound{From: l.Peer, Messages: frame[FramePrefix:], Late: l.received != 0 && int32(number-l.received) <= 0}
 	if !in.Late {
 		l.received = number
-		if trip := l.delay.read(frame[atStamps:], s.clock, s.limits.Delay); trip > 0 {
+		if trip := l.delay.read(frame[atTimestamps:], s.clock, s.limits.Delay); trip > 0 {
 			in.Delay = trip - l.delay.base
 			s.readWall(l, frame[atWall:], trip)
 		}
@@ -178,7 +178,7 @@ func (s *Set) closeFrame(l *link) []byte {
 	binary.LittleEndian.PutUint64(frame, frameTag(s.self, l))
 	binary.LittleEndian.PutUint32(frame[atNumber:], l.sent)
 	binary.LittleEndian.PutUint16(frame[atFlags:], uint16(s.flagsFor(l)))
-	l.delay.write(frame[atStamps:], s.clock)
+	l.delay.write(frame[atTimestamps:], s.clock)
 	binary.LittleEndian.PutUint64(frame[atWall:], uint64(s.clock.OwnWall))
 	return frame
 }

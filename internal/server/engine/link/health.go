@@ -27,7 +27,7 @@ const (
 	flagSlow
 	// flagBrisk says that the next frame follows within briskHeartbeat.
 	flagBrisk
-	// flagShort asks for no receipts that clients have not asked for.
+	// flagShort says that memory or disk is running short, so that forwarders stop lending ids.
 	flagShort
 	flagOwner
 	flagAdrift
@@ -55,8 +55,8 @@ type health struct {
 	// isolated says that most neighbours are not heard; anyFull, that one has no room.
 	isolated, anyFull bool
 	jams              []quorum.NodeID
-	// mooredAt is the last time that the node was certainly not adrift.
-	mooredAt time.Duration
+	// notAdriftAt is the last time that the node was certainly not adrift.
+	notAdriftAt time.Duration
 }
 
 // SetHealth sets what the peers are told.

@@ -38,7 +38,8 @@ func (s *Set) brisk(l *link) bool { return s.clock.Awake < l.silence.briskUntil 
 
 func (s *Set) heartbeatDue(l *link) bool {
 	idle := s.clock.Awake - l.sentAt
-	// The last frame that said brisk is followed as soon as any other.
+	// The last frame said that the next would follow soon, so it must, even if the brisk spell
+	// has ended since.
 	if l.sentAt < l.silence.briskUntil {
 		s.clock.TickBy(s.clock.Awake + timing.BusyTick)
 		return idle >= briskHeartbeat
@@ -65,8 +66,8 @@ func (q *silence) longestPause(now time.Duration) time.Duration {
 func (s *Set) patience(l *link) time.Duration {
 	switch {
 	case !l.neighbour && s.needs(l):
-		// Requests await it, and it has been asked for a heartbeat at every tick. To suspect
-		// it only has its slot's members asked whether it has a successor.
+		// Requests await it, and it is asked for a heartbeat at every tick. Suspecting it costs
+		// little: this node only asks the slot's members whether there is a new owner.
 		return min(timing.IdleTick+s.limits.Suspicion, unheardAfter)
 	case !l.says(flagBrisk):
 		return unheardAfter
@@ -100,7 +101,8 @@ func (s *Set) judgeSilence(l *link) {
 		l.Suspect = true
 		s.emit(Suspected, l)
 	case l.says(flagBrisk):
-		// On the dot, since a member that is later than the candidate turns it down.
+		// Suspect it on time: a member that suspects later than the candidate refuses its
+		// pre-vote.
 		s.clock.TickBy(s.clock.Awake + min(timing.BusyTick, s.patience(l)-silent))
 	}
 }

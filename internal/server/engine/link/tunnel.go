@@ -22,8 +22,9 @@ const (
 	headStart = 500 * time.Millisecond
 	// cornersStart is that for the roster's relays. It leaves time for one knock at each.
 	cornersStart = 3 * knockEvery
-	// loudKnocks are those of a series that go through all neighbours at once, so that a way
-	// is found while requests can still wait. The rest take turns, as the peer is likely dead.
+	// The first loudKnocks knocks go through all neighbours at once, so that a way is found
+	// while requests can still wait. Later ones go through one at a time, as the peer is likely
+	// dead.
 	loudKnocks = 4
 	// calmQueue is the congestion up to which a silent link is taken for a cut one.
 	calmQueue = 4 * harmlessQueue
@@ -59,9 +60,10 @@ type packet struct {
 	body      wire.Reader
 }
 
-// reach tries for a link to a peer. If that is only forwarded to, the roster's relays go
-// first, and otherwise a direct link does. Later any neighbour may relay, and at
-// once if there is a direct link, which must have gone silent.
+// reach tries to get a link to a peer. For a peer that is only forwarded to, it tries the
+// roster's relays first, and for any other a direct link. If that takes too long, it asks its
+// neighbours to relay. It does so at once if a direct link exists, since reach is then called
+// only because that link has gone silent.
 func (s *Set) reach(l *link) {
 	t := &l.tunnel
 	if l.Lost {
@@ -214,7 +216,8 @@ func (s *Set) openPacket(l, via *link, r *wire.Reader) Inbound {
 
 func (s *Set) admitsTunnel(l, via *link, kind step, id uint64) bool {
 	if kind == knock {
-		// If the relay is new, this node may just have come back, and a direct link is near.
+		// If the relay has only just been heard, this node has probably just come back itself,
+		// and will soon have a direct link.
 		return !via.says(flagUnheard) && (!l.neighbour || s.clock.Awake-via.aliveAt >= headStart)
 	}
 	// When knocks cross, both ends settle on that of the lower node.

@@ -50,8 +50,8 @@ type span struct{ from, to int64 }
 
 func (s span) clamp(offset int64) int64 { return min(max(offset, s.from), s.to) }
 
-// countVotes asks for all the clocks that are heard, if they are no majority. If none is,
-// the last count stands.
+// countVotes works out the bounds that a majority of the neighbours' clocks agree on. If fewer
+// than a majority are heard, all of those must agree. If none is, the last bounds stay.
 func (s *Set) countVotes() {
 	v, voters := &s.vote, 1
 	v.lows, v.highs, v.stale = v.lows[:0], v.highs[:0], false
@@ -68,7 +68,7 @@ func (s *Set) countVotes() {
 		v.held = v.held && voters > 1
 		return
 	}
-	// With the ends added, the own clock can take any place in the order.
+	// The two extremes leave room for this node's own clock at any place in the order.
 	v.lows, v.highs = append(v.lows, math.MinInt64, math.MaxInt64), append(v.highs, math.MinInt64, math.MaxInt64)
 	slices.Sort(v.lows)
 	slices.Sort(v.highs)

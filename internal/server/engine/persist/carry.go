@@ -11,10 +11,10 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// carrier keeps disk use in proportion to live data. Beside its new states each commit
-// carries some unchanged ones, taking the slots in turn. A slot's turn writes again all
-// that it has in commits before a horizon. When every slot has had a turn since, those
-// commits hold nothing that is needed, and their space is free.
+// carrier keeps disk use in proportion to live data. Beside its new states each commit carries
+// some unchanged ones, taking the slots in turn. A slot's turn writes again all that it has in
+// commits before a horizon. When every slot has had a turn since, those commits hold nothing
+// that is needed, and their space is free.
 //
 // The horizon lags behind the newest commit, so most registers that are in use have been
 // written after it anyway, and are skipped.
@@ -145,6 +145,8 @@ func (c *carrier) onDisk(payload int) int64 {
 	return int64(((payload+commitFraming)/c.limits.BlockBytes + 1) * c.limits.BlockBytes)
 }
 
+// keepFrom returns the oldest commit that any slot needs. The turns are in order of their
+// marks, so it is the first one's.
 func (c *carrier) keepFrom() uint64 { return c.turns.Nth(0).commit }
 
 func (c *carrier) keptBytes() int64 {
@@ -179,8 +181,9 @@ func (c *carrier) add(payload []byte, closing bool) []byte {
 	return payload
 }
 
-// enlist gives a new slot the mark of the last in the queue. The horizon would not do: a
-// turn that is under way may follow with an earlier one.
+// enlist puts a new slot at the end of the queue, with the mark of the slot before it. That
+// keeps the marks in order, which keepFrom relies on. The present horizon would not: a turn
+// that is under way joins the queue later, with an earlier one.
 func (c *carrier) enlist(s *paxos.Slot) {
 	last := c.horizon
 	if c.turns.Len() > 0 {
@@ -256,7 +259,8 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	return payload
 }
 
-// writtenSinceHorizon compares ages, which are small even when ordinals wrap around.
+// writtenSinceHorizon reports whether a record is in a commit that will be kept. It compares
+// distances from the present commit, which stay right when the 32-bit ordinals wrap around.
 func (c *carrier) writtenSinceHorizon(r table.Record) bool {
 	return c.underWay.commit >= c.first && uint64(c.ordinal(c.number)-r.When().Commit) <= c.number-c.underWay.commit
 }

@@ -86,7 +86,8 @@ func (d *Disk) Slow() bool { return d.clock.Awake < d.slowUntil }
 // SetFull says whether the disk is down to its reserve, so that old commits must go soon.
 func (d *Disk) SetFull(full bool) { d.carrier.full = full }
 
-// SendAfterSync sends a message once all records so far are durable, unless its link has ended by then.
+// SendAfterSync sends a message once all records so far are durable, unless its link has ended
+// by then.
 func (d *Disk) SendAfterSync(m paxos.Mail) {
 	if d.Durable() {
 		d.links.SendEncoded(m.To, m.Data)

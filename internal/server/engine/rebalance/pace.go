@@ -43,8 +43,9 @@ type pace struct {
 	since      time.Duration
 }
 
-// measure takes this node's slots for a sample of all. Its own rate would not do: that
-// falls as it gives slots away, and it is the others that feel the moves.
+// measure estimates the whole cluster's rate from that of this node's slots. The node's own
+// rate would not do: it falls as the node gives slots away, while the other nodes' clients
+// still feel the moves.
 func (p *pace) measure(operations uint64, ownedSlots int) {
 	window := p.clock.Awake - p.since
 	if window < paceWindow {

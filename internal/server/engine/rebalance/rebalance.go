@@ -69,8 +69,8 @@ func (b *Balancer) Serving(s *paxos.Slot) {
 	b.lapBy(b.Clock.Awake + lapAgainAfter)
 }
 
-// Replaced notes a new placement.
-func (b *Balancer) Replaced() {
+// PlacementChanged notes a new placement.
+func (b *Balancer) PlacementChanged() {
 	b.placedAt, b.strays.possible = b.Clock.Awake, true
 	b.LookSoon()
 }

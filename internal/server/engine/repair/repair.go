@@ -174,7 +174,8 @@ func (r *Scheduler) endJobs(slot uint16, ends func(*job) bool) {
 
 func (s state) underWay() bool { return s == running || s == paused }
 
-// become gives back what the job takes of its window, which it returns.
+// become changes a job's state, updates what it takes of its peer's window, and returns that
+// window.
 func (r *Scheduler) become(j *job, next state) *window {
 	w := r.windows.At(j.peer.Index)
 	if j.state.underWay() {

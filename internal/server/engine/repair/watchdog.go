@@ -20,7 +20,7 @@ func (r *Scheduler) watch(l *paxos.Leader) {
 	r.clock.TickBy(r.nextTick)
 }
 
-// noteProgress gives a takeover time for as long as its members take pages.
+// noteProgress keeps a takeover from timing out for as long as its members take pages.
 func (r *Scheduler) noteProgress(l *paxos.Leader) {
 	*r.pagedAt.At(int(l.Slot().ID())) = r.clock.Awake
 }
