@@ -20,8 +20,9 @@ type contact struct {
 	Age  time.Duration   `json:"age,omitempty"`
 }
 
-// contacts holds the nodes that the map lacks or has at another address. They
-// let nodes find each other when the map cannot be changed until they have.
+// contacts holds the nodes that the map lacks or has at another address. Nodes need them to
+// find each other when the map's own slot has no majority, since the map cannot then be
+// changed.
 type contacts struct {
 	mu    sync.Mutex
 	heard map[engine.NodeID]sighting

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// farPeers is how many random nodes hear news besides the neighbours. They
-	// cut its way round the ring from a length that is linear to a logarithm.
+	// farPeers is how many random nodes hear news besides the neighbours. With them, news
+	// reaches all nodes in a logarithmic number of hops, and not a linear one.
 	farPeers = 2
 	// maxSeeds bounds the --join addresses that are tried at once.
 	maxSeeds = 5

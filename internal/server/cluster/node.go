@@ -21,8 +21,8 @@ const DefaultRepairAfter = 10 * time.Minute
 
 // Node is what an Agent needs of the process that it runs in.
 type Node interface {
-	// Do runs f on the core's goroutine, and waits. Once the core has stopped it
-	// returns without running f.
+	// Do runs f with the core to itself, and waits. Once the core has stopped it returns
+	// without running f.
 	Do(f func(*engine.Node))
 	// Execute runs one request to its end. After an error the request may still
 	// belong to the core.

@@ -116,7 +116,7 @@ func (a *Agent) findOwners(m *clustermap.Map, owners *[engine.Slots]engine.NodeI
 func (a *Agent) clientNodes(m *clustermap.Map) []front.Node {
 	nodes := make([]front.Node, 0, len(m.Nodes)+1)
 	add := func(n clustermap.Node) {
-		nodes = append(nodes, front.Node{ID: n.ID, Name: n.Name, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out})
+		nodes = append(nodes, front.Node{ID: n.ID, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out})
 	}
 	for _, entry := range m.Nodes {
 		if n, _ := a.locate(entry.ID); n.ID == a.self.ID {

@@ -47,8 +47,8 @@ type Topology struct {
 
 // Node is a member of the cluster, as clients see it.
 type Node struct {
-	ID         engine.NodeID
-	Name, Zone string
+	ID   engine.NodeID
+	Zone string
 	// Addr is the host and port that clients dial.
 	Addr string
 	// Down is set if the node is known not to answer.
@@ -77,7 +77,7 @@ type Config struct {
 	MaxClients int
 	// MaxMemory is the node's budget, for CONFIG GET.
 	MaxMemory int64
-	// Handshakes is how many of TLS may compute at once. Zero means one.
+	// Handshakes is how many TLS handshakes may compute at once. Zero means one.
 	Handshakes int
 	// Version is the product's version, for INFO.
 	Version string

@@ -9,13 +9,13 @@ const (
 	// maxWait is how long a command may be held back and still run. It leaves as
 	// long again for the request, within the promised second.
 	maxWait = 400 * time.Millisecond
-	// stampStep is the precision of arrival times. It bounds the number of stamps.
-	stampStep = 5 * time.Millisecond
-	// catchUpPart of maxWait, 50 ms, is about what it takes to refuse a full socket
-	// buffer. A shorter pause in reading is not counted.
+	// dateStep is the precision of arrival times. It bounds the number of dates.
+	dateStep = 5 * time.Millisecond
+	// A pause in reading counts only if it is longer than maxWait / catchUpPart. That is 50 ms,
+	// about what it takes to refuse a full socket buffer.
 	catchUpPart = 8
-	// Pauses add up over staleBytes of input. A bulk load, which always has megabytes
-	// in the kernel, gets that far in about one round.
+	// Pauses add up until staleBytes more have been read, and the sum then starts afresh.
+	// Otherwise a bulk load, which always has megabytes in the kernel, would end up refused.
 	staleBytes = 4 * maxReadAhead
 )
 
@@ -23,19 +23,22 @@ const (
 // back counts toward its deadline. Input that runs at once leaves no trace here.
 type arrivals struct {
 	received uint64 // bytes in all
-	// The command that runs, or ran last, has size bytes, and rest more follow it.
+	// size is the length of the current command, and rest that of the input behind it.
 	size, rest int
-	stamps     []stamp
-	// pausedAt is since when nothing has been read and no request has succeeded, or
-	// zero. What the kernel has kept meanwhile may be that old. So after such pauses,
-	// all that is read until staleUntil counts as having waited staleBy already.
+	dates      []arrival
+	// The kernel does not say how long it has held input. So when reading resumes after a
+	// pause, what is read counts as having waited for the whole pause.
+	//
+	// pausedAt is when the present pause began, or zero. A pause is a time in which nothing is
+	// read and no request succeeds. Input that is read before staleUntil is dated staleBy
+	// earlier, which is the sum of the recent pauses.
 	pausedAt, staleUntil, staleBy time.Duration
-	// staleFrom is what had been received at the first of them.
+	// staleFrom is the value of received at the first of those pauses.
 	staleFrom uint64
 }
 
-// stamp says when the input up to an offset arrived.
-type stamp struct {
+// arrival says when the input up to an offset arrived.
+type arrival struct {
 	end uint64
 	at  time.Duration
 }
@@ -50,12 +53,12 @@ func (a *arrivals) receive(size int, now time.Duration) {
 
 // date dates the input that has no date yet.
 func (a *arrivals) date(at time.Duration) {
-	switch last := len(a.stamps) - 1; {
-	case last >= 0 && a.stamps[last].end == a.received:
-	case last >= 0 && at-a.stamps[last].at < stampStep:
-		a.stamps[last].end = a.received
+	switch last := len(a.dates) - 1; {
+	case last >= 0 && a.dates[last].end == a.received:
+	case last >= 0 && at-a.dates[last].at < dateStep:
+		a.dates[last].end = a.received
 	default:
-		a.stamps = append(a.stamps, stamp{a.received, at})
+		a.dates = append(a.dates, arrival{a.received, at})
 	}
 }
 
@@ -73,8 +76,8 @@ func (a *arrivals) endPause(now, catchUp time.Duration) {
 // excuse takes some time off the waits so far.
 func (a *arrivals) excuse(part, now time.Duration) {
 	a.staleBy = max(a.staleBy-part, 0)
-	for i := range a.stamps {
-		a.stamps[i].at = min(a.stamps[i].at+part, now)
+	for i := range a.dates {
+		a.dates[i].at = min(a.dates[i].at+part, now)
 	}
 }
 
@@ -90,13 +93,13 @@ func (s *session) noteServed(replySize int) {
 
 // waited returns the time since the last byte of the current command arrived.
 func (a *arrivals) waited(now time.Duration) time.Duration {
-	for len(a.stamps) > 0 && a.stamps[0].end < a.received-uint64(a.rest) {
-		a.stamps = a.stamps[:copy(a.stamps, a.stamps[1:])]
+	for len(a.dates) > 0 && a.dates[0].end < a.received-uint64(a.rest) {
+		a.dates = a.dates[:copy(a.dates, a.dates[1:])]
 	}
-	if len(a.stamps) == 0 {
+	if len(a.dates) == 0 {
 		return 0
 	}
-	return now - a.stamps[0].at
+	return now - a.dates[0].at
 }
 
 // noteWaiting records what the session holds back when its worker leaves it.
@@ -105,7 +108,7 @@ func (s *session) noteWaiting() {
 	var d demand
 	switch {
 	case s.waitsForItself():
-		a.stamps, a.pausedAt, a.staleUntil = a.stamps[:0], 0, 0
+		a.dates, a.pausedAt, a.staleUntil = a.dates[:0], 0, 0
 	case s.hasCommand():
 		a.date(now)
 		d.held = len(s.input) / max(a.size, 1)
@@ -113,7 +116,7 @@ func (s *session) noteWaiting() {
 			d.held += s.socket.Unread() / max(a.size, 1)
 		}
 	default:
-		a.stamps = a.stamps[:0]
+		a.dates = a.dates[:0]
 	}
 	switch {
 	case s.reading:

@@ -8,8 +8,8 @@ import (
 // DefaultBufferLimit is the limit on BufferedBytes until SetBufferLimit is called.
 const DefaultBufferLimit = 512 << 20
 
-// The one limit on buffered bytes is shared out in these parts. As a part fills, those who
-// use it most are held back first, which leaves room for the rest.
+// The limit on buffered bytes is shared out. Each constant here divides it, to give one part.
+// As a part fills, those who use it most are held back first, which leaves room for the rest.
 const (
 	// Requests in flight get one half. Beyond half of that, deep pipelines wait and large
 	// requests get TRYAGAIN. Beyond all of it, every request does. REG.WAIT does not count,

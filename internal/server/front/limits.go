@@ -31,8 +31,8 @@ const (
 	// Reading on is how the server notices that a waiting client has gone.
 	maxReadAhead = 64 << 10
 
-	// largeReply is the size from which each byte of a reply excuses replyByteTime of
-	// the wait behind it. A short pipeline can ask for more than a second can carry.
+	// A reply of largeReply bytes or more takes replyByteTime for each byte off the waits of
+	// the commands behind it. A short pipeline can ask for more than can be sent in a second.
 	largeReply    = 16 << 10
 	replyByteTime = 250 * time.Nanosecond
 

@@ -182,7 +182,7 @@ func TestPausesAddUpExceptInABulkLoad(t *testing.T) {
 		var a arrivals
 		now := time.Second
 		for range 5 {
-			a.stamps, a.pausedAt, now = nil, now, now+pause
+			a.dates, a.pausedAt, now = nil, now, now+pause
 			a.endPause(now, pause/2)
 			a.receive(read, now)
 		}

@@ -10,7 +10,7 @@ import (
 // RESP does not mark where one ends, but a client that has sent all of one falls quiet
 // until it has the last reply.
 const (
-	// quietTime is the silence that shows that.
+	// quietTime is the silence after which a client is taken to have sent its whole pipeline.
 	quietTime = 200 * time.Millisecond
 	// drainTime is how long a connection is served in the hope that it falls quiet.
 	drainTime = 500 * time.Millisecond

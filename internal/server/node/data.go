@@ -22,9 +22,8 @@ type Data struct {
 	budget   memory.Budget
 }
 
-// Load opens a data directory, which may be new. A damaged data file is set
-// aside, to be refilled from other nodes, unless there are no other copies.
-// markerDir is that of store.Dir.
+// Load opens a data directory, which may be new. A damaged data file is set aside, to be
+// refilled from other nodes, unless there are no other copies. For markerDir see store.Dir.
 func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data, error) {
 	began := time.Now()
 	id, err := identity.Load(path)

@@ -74,7 +74,7 @@ func New(config Config, data *Data) (*Node, error) {
 		return nil, err
 	}
 	config.Front.MaxMemory = int64(data.budget.Size)
-	config.Front.Handshakes = (config.Workers + 1) / 2 // which leaves half to the clients that are in
+	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: newCommitHistogram()}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})

@@ -118,7 +118,8 @@ func (d *Draft) Remove(id engine.NodeID, force bool) error {
 	if entry == nil || entry.State.Departing() {
 		return nil
 	}
-	if left := len(d.active()) - 1; entry.State == Active {
+	if entry.State == Active {
+		left := len(d.active()) - 1
 		if left == 0 {
 			return fmt.Errorf("%s is the last node", entry.Name)
 		}

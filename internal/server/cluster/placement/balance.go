@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// balanceMargin is by how many times a slot's rate its owner must be busier
-	// than the receiver. At 1 a move would merely swap the two nodes' roles, and
-	// noise would then move the slot back.
+	// A slot moves only if its owner is busier than the receiver by balanceMargin times the
+	// slot's rate. At 1 a move would merely swap the two nodes' roles, and noise would then
+	// move the slot back.
 	balanceMargin = 1.3
 	// A slot is worth a hand-over if it has minShare of the rate of its owner's
 	// busiest. A share of the whole load would leave many equal slots where they are.

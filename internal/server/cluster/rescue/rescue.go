@@ -53,8 +53,9 @@ type Plan struct {
 	Resumed, Salvaged, Emptied slotset.Set
 }
 
-// MayHideSlot reports whether so many silent nodes could be all that know of a newer
-// header, for a slot that should have so many copies. Most of its members know of it.
+// MayHideSlot reports whether the silent nodes could be the only ones that know of a newer
+// header, for a slot with the given number of copies. A majority of the members knows of any
+// header that was chosen.
 func MayHideSlot(silent, copies int) bool { return silent > (copies-1)/2 }
 
 // Confirm needs no operator. It lets a slot go on if most of its newest members are

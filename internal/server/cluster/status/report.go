@@ -89,7 +89,7 @@ func NewTally(m *clustermap.Map, self engine.NodeID) *Tally {
 	return &Tally{m: m, self: self, report: Report{Revision: m.Revision(), Members: map[engine.NodeID]*Member{}}}
 }
 
-// Add counts one slot. It runs on the core's goroutine, so it is quick.
+// Add counts one slot. It holds up the core, so it is quick.
 func (t *Tally) Add(r *engine.SlotReport) {
 	t.report.Held.Add(r.Slot)
 	if !r.Trusted && slices.Contains(t.m.Members(r.Slot), t.self) {

@@ -103,7 +103,8 @@ func (s Survey) Silent() (heard map[engine.NodeID]bool) {
 	heard = map[engine.NodeID]bool{}
 	members := s.members()
 	for _, n := range s.Map.Nodes {
-		if m := members[n.ID]; s.Reports[n.ID] == nil && !slices.Contains(s.Lost, n.ID) {
+		if s.Reports[n.ID] == nil && !slices.Contains(s.Lost, n.ID) {
+			m := members[n.ID]
 			heard[n.ID] = m.Unreachable < m.Slots
 		}
 	}
