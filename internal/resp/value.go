@@ -43,12 +43,6 @@ type ServerError string
 
 func (e ServerError) Error() string { return string(e) }
 
-// Prefix returns the first word, such as ERR or TRYAGAIN.
-func (e ServerError) Prefix() string {
-	prefix, _, _ := strings.Cut(string(e), " ")
-	return prefix
-}
-
 // Err returns a ServerError if v is an error reply, and otherwise nil.
 func (v Value) Err() error {
 	if v.Kind == Error {
