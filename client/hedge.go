@@ -19,8 +19,9 @@ func (op *operation) attempt(ctx context.Context, n *node) *node {
 	return op.race(ctx, first)
 }
 
-// race keeps one hedge going beside the first attempt, until that ends or a hedge is
-// answered. Each hedge waits for the word of a connection's watch, which has the budget.
+// race keeps one hedge going beside the first attempt, until that ends or a hedge is answered.
+// A hedge starts only when a connection's watch reports its attempt overdue, which it does
+// within the budget.
 func (op *operation) race(ctx context.Context, first *conn) *node {
 	hedge := op.clone()
 	defer hedge.free()

@@ -16,8 +16,8 @@ import (
 
 const (
 	ticketSize = 8
-	// turn is how long a free lease is left to the first in line. The waiter with n before
-	// it leaves a turn for each bit of n, so a thousand dead ones cost only a second.
+	// turn is how long a free lease is left to the first in line. A waiter with n before it
+	// waits about log2(n) turns, so a thousand dead waiters cost only a second.
 	turn = 100 * time.Millisecond
 	// leavePatience bounds an attempt to leave a line.
 	leavePatience = time.Second
@@ -27,7 +27,8 @@ const (
 const joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
 
-// leaveLine removes a ticket. A winner takes those before it along, as they missed their turn.
+// leaveLine removes a ticket. A winner also removes those before it, as they missed their
+// turn.
 const leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
 local from, to = line:find(ARGV[1], 1, true)
 if not from then return end

@@ -96,7 +96,7 @@ func (n *node) replace(silent *conn) bool {
 	return true
 }
 
-// dial needs mu.
+// dial opens a new shared connection. The caller holds mu.
 func (n *node) dial(now time.Time, replacement bool) *conn {
 	if now.Sub(n.nextDial) > connectTimeout+lastRedial {
 		n.redials = 0 // a new outage

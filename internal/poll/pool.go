@@ -105,7 +105,7 @@ func (p *pool) work(w *Worker) {
 		ended := w.now.Sub(p.started)
 		var next time.Duration
 		next, driving, slice = p.plan(w, began, ended, more)
-		// A sleep that is shorter than a waking is left out.
+		// A sleep that is shorter than it takes to wake up is not worth it.
 		if next-ended > wakeCost {
 			sleep(next - ended)
 		}
@@ -154,9 +154,9 @@ func (p *pool) stopDriving(w *Worker) {
 	}
 }
 
-// plan returns when a worker's next turn is to begin, given its last, and for how long it
-// may serve ordinary sockets before and after a step. The driver takes a turn in each gap, and
-// leaves to the others what does not fit. They take one in each gap between them.
+// plan returns when a worker's next turn is to begin, given its last, and for how long it may
+// serve ordinary sockets before and after a step. The driver takes one turn in each gap, and
+// leaves to the others what does not fit. All the others together take one more.
 func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time.Duration, driving bool, slice time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -86,8 +86,8 @@ func (s *Socket) serve(w *Worker) {
 	s.requeue()
 }
 
-// noteUnused makes news of what the socket is both ready and watched for, since the
-// kernel reports it only once.
+// noteUnused marks the socket for another visit if it is still ready for something that it is
+// watched for, since the kernel reports that only once.
 func (s *Socket) noteUnused() {
 	if unused := s.ready & (s.wanted | broken); unused != 0 && !s.closed {
 		s.news.Or(uint32(unused))
@@ -111,8 +111,8 @@ func (s *Socket) unlock() {
 	}
 }
 
-// Do calls f while no worker is in the socket's Handler, and then has one call that.
-// It waits, so it is not for workers.
+// Do calls f while no worker is in the socket's Handler, and then has a worker call the
+// Handler. It waits, so it is not for workers.
 func (s *Socket) Do(f func()) {
 	s.mu.Lock()
 	defer s.unlock()
