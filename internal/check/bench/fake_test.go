@@ -139,7 +139,9 @@ func (f *fake) routes() []byte {
 		t.Nodes = append(t.Nodes, routing.Node{Addr: addr})
 	}
 	for slot := range keyslot.Count {
-		t.Runs = append(t.Runs, routing.Run{Last: slot, Nodes: []int{fakeOwner(slot), (fakeOwner(slot) + 1) % fakeNodes}})
+		if owner := fakeOwner(slot); owner != fakeOwner(slot+1) {
+			t.Runs = append(t.Runs, routing.Run{Last: slot, Nodes: []int{owner, (owner + 1) % fakeNodes}})
+		}
 	}
 	return t.Encode()
 }

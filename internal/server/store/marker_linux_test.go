@@ -12,7 +12,7 @@ func TestAMappingThatIsLeftDoesNotLockTheMarker(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer os.RemoveAll(memory)
+	t.Cleanup(func() { _ = os.RemoveAll(memory) })
 	killed, err := openMarker(memory, t.TempDir(), 7)
 	if err != nil {
 		t.Fatal(err)
