@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
 // addKeys makes a counter in each of the first slots.
@@ -93,6 +94,41 @@ func TestNodesWithoutCopiesRefuseEverySlotAtOnce(t *testing.T) {
 			}
 			w.runFor(200 * time.Millisecond)
 			w.expect(history.OK, w.askOfEach(empty, w.keys, read)...)
+		})
+	}
+}
+
+// Each request has another slot taken over, which must not keep the idle ones waiting.
+func TestIdleSlotsFindOwnersUnderATrickleOfRequests(t *testing.T) {
+	const slots = 200
+	restart := func(w *world) {
+		for _, m := range w.machines {
+			m.kill(false)
+		}
+		for _, m := range w.machines {
+			m.boot()
+		}
+	}
+	rebootWithAnEmptyDisk := func(w *world) {
+		w.reboot()
+		w.machines[0].file = &fakedisk.File{}
+		w.reboot(w.machines...)
+	}
+	for requests, fault := range map[int]func(*world){10: restart, 30: rebootWithAnEmptyDisk} {
+		tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+			w.addKeys(slots)
+			fault(w)
+			vacant := func(k *key) bool {
+				return !slices.ContainsFunc(w.running(), func(p *process) bool { return p.seen[k.slot].serving })
+			}
+			for sent := 0; slices.ContainsFunc(w.keys, vacant); sent++ {
+				k := w.keys[slices.IndexFunc(w.keys, vacant)]
+				if sent == requests {
+					w.failf("slot %d has no owner after %d requests", k.slot, sent)
+				}
+				w.ask(w.machines[1].process, k, read)
+				w.runFor(100 * time.Millisecond)
+			}
 		})
 	}
 }

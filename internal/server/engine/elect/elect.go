@@ -311,11 +311,14 @@ func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
 	return e.idle(s) && (e.running >= lots*e.limits.Campaigns || e.started >= e.limits.Campaigns)
 }
 
-// othersAreAtWork reports whether to leave an idle slot to a member of better rank, because
+// othersAreAtWork reports whether to leave an idle slot to a member with a better claim, because
 // other vacancies are still being filled. That member is probably only waiting for the slot's
-// turn, and two campaigns for one slot would spoil each other.
+// turn, and two campaigns for one slot would spoil each other. But requests also fill vacancies,
+// and that member may lack the slot, so the wait is bounded.
 func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
-	return e.idle(s) && e.of(s).tries == 0 && e.rank(s) > 0 && e.clock.Awake < e.filledAt+e.headStart(s, idleRankStep)
+	v, now := e.of(s), e.clock.Awake
+	return e.idle(s) && v.tries == 0 && now < e.filledAt+e.headStart(s, idleRankStep) &&
+		now < max(v.since, e.peersChangedAt)+time.Duration(e.betterClaims(s))*longestRetry
 }
 
 func (e *Elections) campaign(s *paxos.Slot) {

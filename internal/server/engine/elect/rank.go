@@ -47,8 +47,16 @@ func (e *Elections) roundTrip(s *paxos.Slot) time.Duration {
 	return trips[len(members)/2]
 }
 
-// rank counts the members that should try before this node does.
-func (e *Elections) rank(s *paxos.Slot) (rank int) {
+// rank is this node's place in the order in which the members try.
+func (e *Elections) rank(s *paxos.Slot) int {
+	if s.Behind() && s.Header().Votes(e.links.Self()) {
+		return e.betterClaims(s) + 2 // Members that are caught up go first.
+	}
+	return e.betterClaims(s)
+}
+
+// betterClaims counts the members that are heard and have a better claim than this node.
+func (e *Elections) betterClaims(s *paxos.Slot) (count int) {
 	h, self := s.Header(), e.links.Self()
 	if !h.Votes(self) {
 		return len(h.Members)
@@ -56,13 +64,10 @@ func (e *Elections) rank(s *paxos.Slot) (rank int) {
 	own := e.Claim(s, &h.Members[h.Index(self)])
 	for i := range h.Members {
 		if m := &h.Members[i]; m.Roles != 0 && m.Peer.Heard() && e.Claim(s, m) > own {
-			rank++
+			count++
 		}
 	}
-	if s.Behind() {
-		rank += 2 // Members that are caught up go first.
-	}
-	return rank
+	return count
 }
 
 // Claim orders the members as owners: those that are fit, those that have not restarted,
