@@ -287,10 +287,10 @@ After it, the author ran one storm of 36 million commands (seed 86472295) and 60
 
 ## Open
 
+[cut-off.md](cut-off.md) has the later work on refusals, late replies and partial partitions.
+
 | Finding | Evidence |
 |---|---|
-| A cut-off node without copies refuses slowly under load. | 0.2 to 0.8 s, over 300,000 times in two mixed runs. It learns its plight slot by slot, and for 100 ms. Next: one word for all slots with the same members, which a newcomer must not give. |
-| Among 70 nodes, a partial partition is not ridden out. | 514 errors over 5 s. By the code, a forwarder tries its two corner relays for 500 ms, and then one neighbour every 400 ms. Next: knock through all neighbours at once. |
 | `regrid chaos` may fail a correct server when a `split` overlaps a `mute` or `deafen` of one of its victims. | By the code, and not seen: a `split` counts as both ways, but its victims reach each other, and one may own the slot. |
 | A node that has just started can answer late. | 418 replies of about 1.1 s on a797455, none on 45e4bad and 367 on 568e334 (seed 474618389), at the first node back from `reboot-all`. Not traced; the ports do open only after the data is loaded. |
 | An excused member that already waits its turn for a catch-up is not hurried when the majority comes to need it. So stopping a node of a healthy cluster may hold up slots with large values. | By the code: `recallSpared` takes only those that are still spared. Two kills and two rolling restarts under that overload had waits of at most 672 ms on the ordinary load (seed 2725601). |

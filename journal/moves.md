@@ -109,3 +109,18 @@ These ran on 42 nodes, on 21 hosts in three zones, unless they say otherwise.
 
 Two of three attempts to found those 1,000 nodes on the six cores failed. In one, a dial timed out while `init` claimed the nodes; the
 other's error was not recorded. `init` does not retry a claim by itself.
+
+## After the rewrite
+
+**Large rewrites do not starve moves.** Twenty callers rewrote ten values of 1 MB, about 500 a second, on five nodes. Two nodes joined in 34 s
+and two of the first five were removed in 20 s, most of which is the pacing. No operation failed, and the longest took 369 ms.
+
+**Growing from five nodes to ten and back still costs more than 1.5 times the p99.** The rush ran at 80,000 a second on 500,000 registers, with one core a node and data on a tmpfs.
+
+| Run | p99 of a typical second before | Growing | Shrinking | Steal |
+|---|--:|--:|--:|--:|
+| Clients know only the first five, so newcomers' slots are forwarded | 2.5 ms | 5 ms | 6 ms | 1.3% |
+| Clients know all ten | 7 ms | 17 ms | 37 ms | 28%, so it says little |
+
+A profile of an old node while growing shows no one large cost: 3.4% in the balancer, of which 2.4% is its lap over all slots, and 3% in reports for `status --wait`.
+So the tail probably comes from bursts, which a profile does not show. That was not traced.
