@@ -1,4 +1,4 @@
-# Fifty milliseconds after a kill
+# The wait after a kill or a freeze
 
 ## The problem
 
@@ -32,11 +32,77 @@ of it has been used before: after 64 MB of garbage, a block of 1 GB made 1,037 M
 120 tries, though a few with `GOGC=10` came out 24 MB larger, which is the size of the collector's ballast.
 Both now come from an allocation that does not clear (a41eec1).
 
-## Not done
+## The same delays on the new engine
 
-- Shorter heartbeats would not help a kill, and on a shared host 100 ms stalls are common enough to cause false failovers.
-- The probe could be skipped after a reset, saving one round trip. But one node with a bad link would then raise its own
-  promise and force the owner to prepare again.
+The table moved into an arena of huge pages, and the advice for Go's heap went. A kill then cost 39 to 102 ms again. A throwaway build noted
+the time of each link event, each step of each campaign, and each send and answer of a slow operation. All figures below are from five nodes of
+two cores on a shared machine, in the rush at 120,000 operations a second with 20,000 connections, unless they say otherwise.
+
+| Milliseconds after a kill | At first, at 150,000/s | In a quiet run now |
+|---|--:|--:|
+| Peers and clients see the sockets close | 24 | 2 |
+| The slots have been walked, and the first retry has reached the heir | 32 | 6 |
+| Pre-vote | 35 | 8 |
+| Prepare, with a sync | 39 | 11 |
+| Survey | 42 | 13 |
+| Sweep, with a sync | 51 | 17 |
+| The operation is chosen | 62 | 21 |
+| Its client has the answer | 83 | 22 |
+
+| Change | By itself |
+|---|---|
+| **A keeper holds the memory** | The sockets close after 1.9 to 3.4 ms, not 13 to 29. |
+| **Clients turn to the heir.** Their second choice had turned with the slot, while heirs go by ranges, so three retries in four were forwarded. | The longest wait was 58 ms in one run, against 65 and 79, all at 150,000/s. |
+| **Slots are prefetched in the walk** after a failure, and repair walks only its own jobs | That step takes 2 to 3 ms, not 2 to 4. This is hardly beyond the noise. |
+| **A peer is suspected on the dot**, not at the next tick of 5 ms | In quiet runs the four peers agree within 1 ms, not 3 to 4. A member that is late refuses the pre-vote, which costs 5 to 8 ms. They still differ when they remember different pauses. |
+| **Suspicion and hedges after 30 ms**, not 50 | See the next table. |
+
+With 300,000 registers, in turn: the longest wait after a kill was 48, 39 and 40 ms before, and 16, 18 and 29 ms after.
+With 2 million, it was 36, 39 and 48 ms after, while the host stole up to 2.5%; seconds with no failure in them had waits of up to 56 ms in those runs. With over 20%
+stolen it was 69 and 88 ms, against 106 before, and 91 ms for a freeze. One Go client at 80,000/s waited 17 ms for a kill, and 81 ms for a freeze with 14% stolen.
+**So the aim of 25 ms is met only on a quiet host.** Nodes of four cores at 300,000/s were not measured.
+
+### The keeper
+
+Memory is freed by the last process that uses it. So a child made with `CLONE_VM`, which has none of the sockets and sleeps on a pipe, moves
+all the freeing behind the closing. It does not depend on the heap's size or on huge pages. The price is 30 lines of assembly, for amd64 only, and a second line in `ps`.
+It does nothing for a machine that loses power, which looks like a freeze, and is no sure help where both processes are killed together, as in a container.
+
+| Other way, not built | Why not |
+|---|---|
+| A companion that is told by `PR_SET_PDEATHSIG`, and shuts the sockets down | It needs every link passed to it, and clients would still hear late. |
+| A thread with a descriptor table of its own | It needs another connection to each peer, and may itself be the last to leave. |
+| Suspect sooner | No safe suspicion is shorter than the 13 to 29 ms that it would replace. |
+
+We missed that a mapping keeps its file open, and with it the file's lock. A node that was restarted at once found its marker locked by the keeper, and lost its
+trust. An end-to-end test caught that twenty minutes later. The marker is now mapped through a second open file.
+
+### When to suspect
+
+The old detector had one step, so a wrong guess meant a catch-up of every slot, and it waited 150 ms. Now a suspect is still sent everything, and is lost only after 450 ms.
+
+| Peers suspect after | Clients hedge after | Longest wait for a frozen node, ms | Suspicions under `scripts/noise` |
+|--:|--:|---|---|
+| 150 | 50 | 197, 206 | not run |
+| 50 | 50 | 82, 93; before the other changes 93, 109 | none in 15 s |
+| 30 | 50 | 71, 88 | |
+| **30** | **30** | 51, 53, 61, 67, 85 | none in 15 s and in 40 s at 100,000/s, nor in 35 s at 2,000/s |
+| 20 | | not run | 4 in 15 s, with 8% of the CPUs lost to other programs too. No slots were taken for them. |
+
+Those runs are short: they show that false suspicions are rare, and not that there are none. So a false takeover was forced, by freezing a node for 40 ms.
+The peers took 874 slots before they heard it again, and handed them back a second later. The longest wait was 51 ms, 11 more than the pause itself,
+and the p99 of that second and the next 16 and 10 ms. A freeze of 100 ms moved all 3,276 slots, for a longest wait of 58 ms.
+
+The client's steps that cost a connection stayed near their old times. At twice 30 ms, every client behind a balancer would have opened one at each failover.
+
+### Tried, or left
+
+- Taking idle slots 16 or 32 at a time, not 96. The longest waits at 32 were 20, 22 and 49 ms, which is no better, and the last slot served after 100 ms, not 45.
+- Skipping the pre-vote after a broken link would save the 2 ms in the table. But one bad link would then make a working owner prepare again for a quarter of its slots.
+- What is left is three syncs and two more round trips, one after another, each slowed by the crowd of retries. When a survivor is short of CPU or the disk hiccups,
+  each takes 5 to 10 ms, and 25 ms is missed. Joining the survey to the promise would save one round trip, but the survey is what makes an old disk safe.
+- A node that thaws after 700 ms first reads all that was sent to it, for 60 ms. Clients whose routes still name it go back at its first reply, and in one run waited 81 ms.
+- We guessed that the takeovers' own CPU was the cost. All 3,277 take about 90 ms over four nodes, a tenth of what those have in that time.
 
 ## Rejoining
 
@@ -45,3 +111,6 @@ With 16 catch-ups at a time for each peer, a restarted node needed 1,468 steps o
 back 16 at a time. That gave 27 to 40 ms.
 
 [catch-up.md](catch-up.md) has the limits that replaced these, and loading on several cores. [heirs.md](heirs.md) has the slow seconds that were left.
+
+On the new engine, a node with 2 million registers that had been down for 2 s loaded them in 0.6 s on two cores, and was trusted in all slots between 0.83 and 0.93 s after its start,
+under the rush (one traced run; on a busier host the load alone took 0.93 s). Nothing was changed for that.

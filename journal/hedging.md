@@ -22,10 +22,10 @@ The rest of the wait is the servers'.
 
 With 50 clients behind a round-robin proxy and one of five nodes frozen for 4 s, none lost its one-second lease in three runs. The longest call took 220 ms.
 
-The wait is 50 ms because the servers suspect an owner after about as long. An earlier hedge would only be forwarded to the frozen
+The wait was 50 ms in these runs, and is [now 30](failover.md#when-to-suspect), because the servers suspect an owner after about as long. An earlier hedge would only be forwarded to the frozen
 owner, and would hold up the healthy member's connection while it waited.
 
-**Behind a balancer** the other route is another connection to the same address. It is opened after twice the silence, since a healthy
+**Behind a balancer** the other route is another connection to the same address. It is opened after four times the silence, since a healthy
 node that forwards to a frozen owner is silent for about as long as the first, and every client would shake hands at each failover. The
 first rule was "if no other node has an open connection". An older test failed under it: a slow single node got its writes twice. The
 rule is now that the address is not exactly one node's own. A first handshake is never replaced, or a crowd of TLS clients would multiply.

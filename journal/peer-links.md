@@ -95,7 +95,7 @@ three kills of each build in turn, on a shared machine:
 
 Two other ways were not built. Shorter heartbeats would cost every node CPU at rest. A second small process that holds the sockets
 and shuts them down would need every link passed to it. The price of huge pages is that memory is given back to the system less
-readily; their effect on throughput was not measured.
+readily; their effect on throughput was not measured. Today [a keeper](failover.md#the-keeper) holds the memory instead.
 
 ## Wrong guesses
 
