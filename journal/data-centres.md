@@ -45,7 +45,7 @@ Five nodes, zones of two, two and one, the rush at 100,000 a second, and a near 
 - **The first sweep was bound to fail.** The far member always lacks the last writes, and the merge has just seen which. The new owner now sends them at once. In the simulator that took the longest wait from 573 ms to 513.
 - **A quarter of a trip** of waiting keeps the first pre-vote from arriving just before the far member's own suspicion. Sparing retries that wait brought the simulator under 500 ms.
 
-These were not measured apart on real processes. A later repeat, with 19% of the CPUs' time stolen, had waits of 2.8 s.
+These were not measured apart on real processes. A repeat with suspicion at 30 ms gave 758 ms and 1.2 s. One with 19% of the CPUs' time stolen had waits of 2.8 s.
 
 **The aim of 500 ms is missed.** A hot slot needs pre-vote, prepare, survey, listing, offer, sweep and the operation: seven trips, or 420 ms, after 65 ms of suspicion and waiting.
 The rest is probably the work of 8,192 takeovers on four cores. Two trips could still go: a survey's answer could bring the listing, and operations could follow the sweep without waiting for it.

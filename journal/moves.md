@@ -121,6 +121,7 @@ and two of the first five were removed in 20 s, most of which is the pacing. No 
 |---|--:|--:|--:|--:|
 | Clients know only the first five, so newcomers' slots are forwarded | 2.5 ms | 5 ms | 6 ms | 1.3% |
 | Clients know all ten | 7 ms | 17 ms | 37 ms | 28%, so it says little |
+| The same again | 3.3 ms | 4.9 ms | 7.1 ms | 5.7% |
 
 A profile of an old node while growing shows no one large cost: 3.4% in the balancer, of which 2.4% is its lap over all slots, and 3% in reports for `status --wait`.
 So the tail probably comes from bursts, which a profile does not show. That was not traced.
