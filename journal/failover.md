@@ -58,7 +58,7 @@ two cores on a shared machine, in the rush at 120,000 operations a second with 2
 | **Suspicion and hedges after 30 ms**, not 50 | See the next table. |
 
 With 300,000 registers, in turn: the longest wait after a kill was 48, 39 and 40 ms before, and 16, 18 and 29 ms after.
-With 2 million, it was 36, 39 and 48 ms after, while the host stole up to 2.5%; seconds with no failure in them had waits of up to 56 ms in those runs. With over 20%
+With 2 million, it was 27, 36, 39 and 48 ms after, while the host stole up to 2.5%, and 33 ms with 11%; seconds with no failure in them had waits of up to 56 ms in those runs. With over 20%
 stolen it was 69 and 88 ms, against 106 before, and 91 ms for a freeze. One Go client at 80,000/s waited 17 ms for a kill, and 81 ms for a freeze with 14% stolen.
 **So the aim of 25 ms is met only on a quiet host.** Nodes of four cores at 300,000/s were not measured.
 
@@ -86,7 +86,7 @@ The old detector had one step, so a wrong guess meant a catch-up of every slot, 
 | 150 | 50 | 197, 206 | not run |
 | 50 | 50 | 82, 93; before the other changes 93, 109 | none in 15 s |
 | 30 | 50 | 71, 88 | |
-| **30** | **30** | 51, 53, 61, 67, 85 | none in 15 s and in 40 s at 100,000/s, nor in 35 s at 2,000/s |
+| **30** | **30** | 51, 53, 56, 61, 67, 85 | none in 15 s and in 40 s at 100,000/s, nor in 35 s at 2,000/s |
 | 20 | | not run | 4 in 15 s, with 8% of the CPUs lost to other programs too. No slots were taken for them. |
 
 Those runs are short: they show that false suspicions are rare, and not that there are none. So a false takeover was forced, by freezing a node for 40 ms.
