@@ -87,8 +87,8 @@ func (r *routes) anyUp() bool {
 	return slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.down.Load() })
 }
 
-// isOneNodes reports whether the cluster gives an address as that of exactly one node.
-func (r *routes) isOneNodes(addr string) bool {
+// belongsToOneNode reports whether the cluster gives an address as that of exactly one node.
+func (r *routes) belongsToOneNode(addr string) bool {
 	nodes := 0
 	for _, n := range r.table.Nodes {
 		if n.Addr == addr {

@@ -117,7 +117,7 @@ func (c *conn) actOnSilence() {
 // mayBeBalanced reports whether the address may be a load balancer's, where another
 // connection can reach another node. A first handshake that is slow is left to finish.
 func (c *conn) mayBeBalanced(r *routes) bool {
-	return (c.greeted.Load() || c.replacement) && !r.isOneNodes(c.node.addr)
+	return (c.greeted.Load() || c.replacement) && !r.belongsToOneNode(c.node.addr)
 }
 
 // hedge tells the callers that may hedge to do so, as far as the budget allows. If
