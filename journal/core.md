@@ -4,7 +4,7 @@
 
 At cc079a9 the core was one package of 7,377 lines around one object of 211 fields. About a quarter of it was Paxos, and 39 of its 44
 files called each other in a circle. An acceptor that saw a higher ballot called into the owner's code, which sealed registers, proposed,
-woke watches and edited routes before it returned. We knew that this was more than untidy when a review deleted five safety guards, one
+woke watches and edited routes before it returned. We knew that this was more than untidy when a model-written review deleted five safety guards, one
 at a time, and no test failed ([guards.md](guards.md)).
 
 ## Options

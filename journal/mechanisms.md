@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of cc079a9 counted 42 mechanisms that had each been added for one symptom, some to offset others. The plan was to measure each alone on the
+A model-written review of cc079a9 counted 42 mechanisms that had each been added for one symptom, some to offset others. The plan was to measure each alone on the
 new engine, and to put five general ones in the place of about 25.
 
 **They were not measured one by one.** Most were added for loads on separate machines or under saturation, and a comparison on a shared host
