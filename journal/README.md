@@ -1,38 +1,102 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, the choice and the wrong guesses. Figures are from
-the commit and the day of each decision, mostly on a shared machine; [docs/](../docs) describes the present.
+One file for each key decision: the problem, the options with their numbers, the choice and the wrong guesses. Figures and paths are from
+the commit and the day of each decision, and figures mostly from a shared machine; [docs/](../docs) describes the present.
 
-The baseline for comparisons is `v0.1.0` (7b7b6a5), the first complete system.
+There are two baselines for comparisons: `v0.1.0` (7b7b6a5), the first complete system, and cc079a9, the last release before the engine was rebuilt.
+For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [workers.md](workers.md).
 
-| File | Decision |
-|---|---|
-| [prior-work.md](prior-work.md) | What really limits earlier in-place Paxos |
-| [protocol.md](protocol.md) | Heads and parts, cumulative answers, catch-up and trust |
-| [storage.md](storage.md) | A moving window of packed commits, against fixed cells and bbolt |
-| [receipts.md](receipts.md) | How a register remembers operation ids |
-| [large-values.md](large-values.md) | Sending an edit and not the whole value |
-| [scripts.md](scripts.md) | Lua's interpreters and limits |
-| [resp.md](resp.md) | The Redis protocol for clients |
-| [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller |
-| [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core |
-| [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile |
-| [pauses.md](pauses.md) | Collections, and the slow seconds of a long rush |
-| [failover.md](failover.md) | The delays after a kill: memory, descriptors and campaigns |
-| [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return |
-| [overload.md](overload.md) | Pacing, shedding and the one-second deadline |
-| [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers |
-| [timing.md](timing.md) | Late replies, slow refusals and one slow disk |
-| [placement.md](placement.md) | Which nodes hold a slot |
-| [cluster-map.md](cluster-map.md) | How nodes learn the placement, with no master |
-| [scale.md](scale.md) | What broke on separate machines, and where clients retry |
-| [saturation.md](saturation.md) | Pacing frames, so that a full network does not stop the cluster |
-| [fan-in.md](fan-in.md) | Tunnels through relays, for a thousand forwarders |
-| [moves.md](moves.md) | The pace of moves, joining and full disks |
-| [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load |
-| [client.md](client.md) | The Go client's lanes and retries; export and import |
-| [update.md](update.md) | Compare-and-swap under contention |
-| [simulator.md](simulator.md) | Storms and scenes, and what they found |
-| [fault-checking.md](fault-checking.md) | Checking the promises from outside |
-| [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source |
-| [load-generator.md](load-generator.md) | Making the load, and being fair to other systems |
+## Consensus
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [prior-work.md](prior-work.md) | What really limits earlier in-place Paxos | |
+| [protocol.md](protocol.md) | Heads and parts, cumulative answers, catch-up and trust | [rounds.md](rounds.md), [former-members.md](former-members.md), [reboots.md](reboots.md) |
+| [core.md](core.md) | Splitting consensus from the engine around it | |
+| [rounds.md](rounds.md) | The unit of a round, and what a spread write costs | |
+| [former-members.md](former-members.md) | Only witnesses count in a takeover, and the whole cluster decides the rest | |
+| [reboots.md](reboots.md) | How many members must be back after a power cut | |
+| [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |
+
+## Registers and commands
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [receipts.md](receipts.md) | How a register stores and finds operation ids | [acknowledgements.md](acknowledgements.md) |
+| [acknowledgements.md](acknowledgements.md) | Receipts that do not grow with the rate | |
+| [lent-ids.md](lent-ids.md) | Ids for forwarded writes that have none | |
+| [large-values.md](large-values.md) | Sending an edit and not the whole value | |
+| [time.md](time.md) | Leases and expiries through restarts and wrong clocks | |
+| [scripts.md](scripts.md) | Scripts on gopher-lua | [interpreter.md](interpreter.md) |
+| [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
+| [watches.md](watches.md) | Watching many keys on one connection | |
+| [recipes.md](recipes.md) | A line for leases, a promo, and a shift's end | |
+
+## Memory and disk
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [table.md](table.md) | An arena and an ordered hash index | |
+| [memory.md](memory.md) | One memory budget, and who refuses when it is spent | |
+| [storage.md](storage.md) | A moving window of packed commits, against fixed cells and bbolt | [carry.md](carry.md), [full-disk.md](full-disk.md) |
+| [carry.md](carry.md) | Writing fewer unchanged states again | |
+| [full-disk.md](full-disk.md) | The room that lets deletes work on a full disk | |
+| [old-copies.md](old-copies.md) | What a disk can show of being an old copy | |
+
+## Threads, latency and overload
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [workers.md](workers.md) | A pool of workers, and which of them drives the engine | |
+| [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller | [workers.md](workers.md) |
+| [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core | [workers.md](workers.md) |
+| [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile | [workers.md](workers.md) |
+| [pauses.md](pauses.md) | Collections, and the slow seconds of a long rush | [table.md](table.md), [workers.md](workers.md) |
+| [early-refusal.md](early-refusal.md) | Refusing early, crowds of handshakes, and a clean stop | |
+| [overload.md](overload.md) | Pacing, shedding and the one-second deadline | [early-refusal.md](early-refusal.md) |
+| [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers | [interpreter.md](interpreter.md), [early-refusal.md](early-refusal.md) |
+| [mechanisms.md](mechanisms.md) | Which of 42 tuned mechanisms stayed; one failure detector | |
+
+## Failover and the network
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [failover.md](failover.md) | The wait after a kill or a freeze | |
+| [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | |
+| [timing.md](timing.md) | Late replies, slow refusals and one slow disk | [mechanisms.md](mechanisms.md), [cut-off.md](cut-off.md) |
+| [cut-off.md](cut-off.md) | Quick refusals without a majority, and partial partitions | |
+| [saturation.md](saturation.md) | Pacing frames, so that a full network does not stop the cluster | |
+| [fan-in.md](fan-in.md) | Tunnels through relays, for a thousand forwarders | |
+| [data-centres.md](data-centres.md) | Owners by the distances between sites | |
+
+## Running a cluster
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [placement.md](placement.md) | Which nodes hold a slot | |
+| [cluster-map.md](cluster-map.md) | How nodes learn the placement, with no master | |
+| [moves.md](moves.md) | The pace of moves, joining and full disks | |
+| [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
+| [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
+| [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
+| [import.md](import.md) | The ids and versions that an import must shut out | |
+
+## Clients
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [resp.md](resp.md) | The Redis protocol for clients | |
+| [client.md](client.md) | The Go client's lanes and retries; export and import | [acknowledgements.md](acknowledgements.md), [hedging.md](hedging.md) |
+| [hedging.md](hedging.md) | Hedging past a silent node | |
+| [update.md](update.md) | Compare-and-swap under contention | |
+| [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
+
+## Checking and measuring
+
+| File | Decision | Replaced, in whole or part, by |
+|---|---|---|
+| [simulator.md](simulator.md) | Storms and scenes, and what they found | |
+| [guards.md](guards.md) | Tests that notice a deleted safety rule, and faults found by reading | |
+| [fault-checking.md](fault-checking.md) | Checking the promises from outside | |
+| [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
+| [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
