@@ -43,6 +43,8 @@ type read struct {
 	feed    *feed
 	request engine.Request
 	out     bool
+	// after is the feed's state when the read began, while it is out.
+	after *State
 }
 
 func newFeed(h *Hub, key []byte) *feed {
@@ -84,13 +86,13 @@ func (f *feed) start(r *read) {
 		o.Version = f.state.Version()
 	}
 	r.request.Op, r.request.Queued, r.out = o.Append(r.request.Op[:0]), 0, true
-	f.hub.requests = append(f.hub.requests, &r.request)
+	r.after, f.hub.requests = f.state, append(f.hub.requests, &r.request)
 }
 
 // finish takes the outcome of a read.
 func (f *feed) finish(r *read) {
-	status, reply := r.request.Status, r.request.Reply
-	r.out, r.request.Reply = false, nil // a state may keep the buffer
+	status, reply, overtaken := r.request.Status, r.request.Reply, r.after != f.state
+	r.out, r.after, r.request.Reply = false, nil, nil // a state may keep the buffer
 	switch state, ok := parseNews(reply); {
 	case status != engine.OK || !ok:
 		f.fail(r, &Failure{status, reply})
@@ -98,7 +100,7 @@ func (f *feed) finish(r *read) {
 		f.fail(r, &Failure{Status: engine.Overloaded})
 	default:
 		f.failingSince = time.Time{}
-		f.learn(state)
+		f.learn(state, overtaken)
 		if r == &f.check {
 			f.admit()
 		}
@@ -134,9 +136,10 @@ func (f *feed) setState(state *State) {
 	f.state = state
 }
 
-// learn ignores an older state, since a check and a watch can overtake each other.
-func (f *feed) learn(state *State) {
-	if state == nil || f.state != nil && state.Stamp <= f.state.Stamp {
+// learn ignores an older state from a read that the other has overtaken. Any other read began
+// after the copy was made, so it is right even if it is older, as it can be after a recovery.
+func (f *feed) learn(state *State, overtaken bool) {
+	if state == nil || f.state != nil && (state.Stamp == f.state.Stamp || overtaken && state.Stamp < f.state.Stamp) {
 		return
 	}
 	f.setState(state)

@@ -281,3 +281,17 @@ func TestShutdownEndsAWaitAsIfItsTimeWereUp(t *testing.T) {
 	c.expect(`[7 "v"]`, `[7 "v"]`)
 	c.expectEnd()
 }
+
+// After regrid recover a key may have a lower version than a node has seen. Clients that
+// keep trying hold its feed open through the outage, as the first does here.
+func TestFeedFollowsARegisterThatWasRecovered(t *testing.T) {
+	r := startRig(t, Config{subscriberPatience: patience})
+	w, first, second := watch(r, 7, "lost"), r.dial(), r.dial()
+	first.sendRaw("SUBSCRIBE k\r\n")
+	first.expect(`["subscribe" "k" 1]`, `["message" "k" "7 lost"]`)
+	w.awaitWatches(1)
+	w.set(3, "recovered")
+	second.sendRaw("SUBSCRIBE k\r\n")
+	second.expect(`["subscribe" "k" 1]`, `["message" "k" "3 recovered"]`)
+	w.awaitWatches(1)
+}
