@@ -96,3 +96,17 @@ clients takes 13.7, reading 2.5, the engine 4.2, the front 2.7, the queues 1.7 a
 - Letting the committer run the step that follows its commit (`X_STEP` in 152f316): one caller waited 0.74 ms against 0.72.
 - Prefetching a connection's state while the kernel reads (6b20b72). The queues' and the front's share went from 18% to 16%, which is
   within the noise. Taking cache misses out of the queues' lock, in the same commit, halved the time in Go's scheduler.
+- A kernel time slice of 100 µs for the committer, no timer slack for the workers, and other gaps. Three runs of 5 s each on a quiet machine, in the
+  rush with 500,000 registers. The best of them gains 0.15 ms at the median and nothing at p99, so none was kept.
+
+| Cores a node | Change | p50, ms | p99, ms | µs an operation |
+|---|---|---|---|--:|
+| Four | None | 2.1, 2.1, 2.1 | 3.4, 3.0, 3.1 | 39.5 |
+| Four | Slice, no slack | 2.0, 1.9, 2.0 | 3.5, 2.7, 3.0 | 40.3 |
+| Four | The same, and a gap of 150 µs | 2.1, 2.1, 2.2 | 3.5, 8.8, 4.5 | 45.7 |
+| Two | None | 4.4, 3.3, 3.8 | 14, 8.2, 9.3 | 27.3 |
+| Two | Slice | 3.1, 4.7, 3.7 | 7.3, 18, 7.8 | 27.9 |
+| Two | Slice, no slack, a gap of 700 µs | 4.6, 3.1, 4.2 | 14, 7.2, 11 | 26.5 |
+
+A profile of the rush on two cores has the kernel at 72% of the busy time: sending replies 44%, which includes the client's half of TCP on loopback,
+receiving 8%, and the clients' delayed acknowledgements 5%. The engine's steps are 17%. So no gain in Go's code alone reaches 24 µs with room to spare.
