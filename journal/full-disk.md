@@ -33,3 +33,8 @@ Argued and not built:
 
 The file takes 3.25 times the live data instead of 2.25, and a disk is full at about half as many keys. Live data must fit in memory too, so we took that. The extra room is
 allocated and not written. "Full" now follows the live data and not the window, so it does not come and go as harder carrying shrinks the window.
+
+## Open
+
+In 2 of 12 runs on crowded CPUs, a few plain `SET`s without ids got `UNKNOWN` in the first moments after the disks had filled. In the one run with logs, that was
+within 0.3 s of all three nodes saying so, 22 ms apart. So it is no timeout. The likely cause is a change of owner, since a node that is full first hands its slots over. Deletes worked in all 12.
