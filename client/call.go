@@ -119,8 +119,7 @@ func (c *call) all(words []string) *call {
 	return c
 }
 
-// check refuses a command for which a node would close the connection, and so
-// disturb the other calls on it.
+// check refuses a command that is beyond the cluster's limits, before it is sent.
 func (c *call) check() error {
 	const envelopeWords, envelopeBytes = 2, 64
 	switch {
@@ -173,7 +172,7 @@ func (c *call) refusal() ServerError {
 	return ServerError(c.reply.Bytes)
 }
 
-// finish ends an attempt. The place of a withdrawn call is nil, and is ignored.
+// finish ends an attempt. It accepts nil, which a withdrawn call leaves in its queue.
 func (c *call) finish(failure error) {
 	if c != nil {
 		c.failure, c.pending = failure, false

@@ -48,10 +48,10 @@ type conn struct {
 	// A call that is withdrawn leaves nil in its place.
 	unsent fifo.Queue[*call]
 	// sent has a place for each reply that the node owes.
-	sent    fifo.Queue[*call]
-	watch   watch
-	context sharedContext
-	failure error
+	sent     fifo.Queue[*call]
+	watchdog watchdog
+	context  sharedContext
+	failure  error
 }
 
 func newConn(n *node, replacement bool) *conn {
@@ -106,8 +106,8 @@ func (c *conn) enqueue(call *call) (direct bool) {
 		return false
 	}
 	call.watched = call.ctx != nil && c.watches(call.ctx)
-	if !c.watch.running {
-		c.startWatch()
+	if !c.watchdog.running {
+		c.startWatchdog()
 		direct = len(call.body)+len(call.id) <= directBytes && c.greeted.Load() && c.writing.TryLock()
 	}
 	if direct {
@@ -159,7 +159,7 @@ func (c *conn) run() {
 	err := context.Cause(c.life)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !errors.Is(err, errRetired) && !c.watch.replaced {
+	if !errors.Is(err, errRetired) && !c.watchdog.replaced {
 		c.node.lost()
 	}
 	if c.context.stop != nil {
@@ -284,7 +284,7 @@ func (c *conn) deliver(reply resp.Value) bool {
 	if call := c.sent.Pop(); call != nil {
 		call.receive(reply)
 	}
-	c.stopWatchIfIdle()
+	c.stopWatchdogIfIdle()
 	return true
 }
 

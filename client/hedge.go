@@ -20,7 +20,7 @@ func (op *operation) attempt(ctx context.Context, n *node) *node {
 }
 
 // race keeps one hedge going beside the first attempt, until that ends or a hedge is answered.
-// A hedge starts only when a connection's watch reports its attempt overdue, which it does
+// A hedge starts only when a connection's watchdog reports its attempt overdue, which it does
 // within the budget.
 func (op *operation) race(ctx context.Context, first *conn) *node {
 	hedge := op.clone()
@@ -61,7 +61,7 @@ func (op *operation) race(ctx context.Context, first *conn) *node {
 	}
 }
 
-// noteUnanswered takes in an attempt whose reply is not judged.
+// noteUnanswered records that a write which was sent may have run, though its reply is not used.
 func (op *operation) noteUnanswered(attempt *call) {
 	op.doubt = op.doubt || attempt.sent && attempt.form != plain
 }

@@ -47,7 +47,7 @@ func TestUnansweredHedgeLeavesAWriteInDoubt(t *testing.T) {
 	}
 }
 
-// The watch's timer never fires here: the test makes its checks.
+// The watchdog's timer never fires here: the test makes its checks.
 func TestHedgesAreFewUntilOneIsAnswered(t *testing.T) {
 	const callers, budget = 200, 16
 	answer := make(chan struct{})
@@ -82,7 +82,7 @@ func TestHedgesAreFewUntilOneIsAnswered(t *testing.T) {
 	eventually(t, "all calls wait", func() bool { return waiting(stuck, all) == callers })
 	stuck.mu.Lock()
 	stuck.endSilence()
-	stuck.watch.quiet = time.Hour
+	stuck.watchdog.quiet = time.Hour
 	stuck.node.lost()
 	stuck.hedge(false)
 	stuck.mu.Unlock()

@@ -19,8 +19,8 @@ type operation struct {
 	// ownID is set for a write whose id the client makes, in lane.
 	ownID bool
 	lane  lanes.Lane
-	// doubt is set while some attempt may have run, or may yet. Only the
-	// register's own word ends it: the refusal of a later attempt does not.
+	// doubt is set while some attempt may have run, or may yet. Only a reply
+	// from the register clears it: the refusal of a later attempt says nothing of earlier ones.
 	doubt    bool
 	clockSet bool
 	avoid    *node

@@ -11,8 +11,8 @@ const (
 	// silenceChecks is the number of checks within Config.Silence. Counting
 	// checks, not time, keeps a pause of this process from being blamed on a node.
 	silenceChecks = 8
-	// The steps that cost a new connection wait for a multiple of the silence that starts
-	// hedges, so that a node which is only riding out another's failover gets through it.
+	// Replacing a connection and withdrawing its calls wait for these multiples of the silence
+	// that starts hedges. That spares a node which is only waiting for another's failover.
 	replaceAfter, withdrawAfter = 4, 7
 	// deadAfter is the further silence after which a connection is closed. A
 	// working node answers every command within a second.
@@ -21,8 +21,8 @@ const (
 
 var errSilent = errors.New("no answer")
 
-// watch measures a connection's silence while replies are owed. The connection's mu guards it.
-type watch struct {
+// watchdog measures a connection's silence while replies are owed. The connection's mu guards it.
+type watchdog struct {
 	timer   *time.Timer
 	running bool
 	// quiet is the time since conn.heard last changed from heard.
@@ -34,9 +34,9 @@ type watch struct {
 
 func (c *conn) checkInterval() time.Duration { return c.node.client.config.Silence / silenceChecks }
 
-// startWatch needs mu, as does all below that does not take it.
-func (c *conn) startWatch() {
-	w := &c.watch
+// startWatchdog needs mu held. So does each method below that does not lock it.
+func (c *conn) startWatchdog() {
+	w := &c.watchdog
 	w.running, w.heard, w.quiet = true, c.heard.Load(), 0
 	if w.timer == nil {
 		w.timer = time.AfterFunc(c.checkInterval(), c.check)
@@ -45,22 +45,22 @@ func (c *conn) startWatch() {
 	}
 }
 
-// stopWatchIfIdle spares a client that calls now and then a wake-up after each call.
-func (c *conn) stopWatchIfIdle() {
+// stopWatchdogIfIdle spares a client that calls now and then a wake-up after each call.
+func (c *conn) stopWatchdogIfIdle() {
 	if c.unsent.Len() > 0 || c.sent.Len() > 0 {
 		return
 	}
 	c.endSilence()
-	c.watch.running = false
-	c.watch.timer.Stop()
-	if c.watch.replaced {
+	c.watchdog.running = false
+	c.watchdog.timer.Stop()
+	if c.watchdog.replaced {
 		c.close(errRetired)
 	}
 }
 
 // endSilence reports whether bytes have arrived since it was last called.
 func (c *conn) endSilence() bool {
-	w, heard := &c.watch, c.heard.Load()
+	w, heard := &c.watchdog, c.heard.Load()
 	if heard == w.heard {
 		return false
 	}
@@ -74,13 +74,13 @@ func (c *conn) endSilence() bool {
 func (c *conn) check() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stopWatchIfIdle()
-	if !c.watch.running || c.failure != nil {
+	c.stopWatchdogIfIdle()
+	if !c.watchdog.running || c.failure != nil {
 		return
 	}
-	c.watch.timer.Reset(c.checkInterval())
+	c.watchdog.timer.Reset(c.checkInterval())
 	if !c.endSilence() {
-		c.watch.quiet += c.checkInterval()
+		c.watchdog.quiet += c.checkInterval()
 		c.actOnSilence()
 	}
 }
@@ -88,7 +88,7 @@ func (c *conn) check() {
 // actOnSilence leaves the connection open until it is surely dead. The node's next
 // reply then puts it back in use, with no storm of new connections.
 func (c *conn) actOnSilence() {
-	client, quiet := c.node.client, c.watch.quiet
+	client, quiet := c.node.client, c.watchdog.quiet
 	least := silenceChecks * c.checkInterval()
 	limit := c.node.silenceLimit(least)
 	switch {
@@ -97,15 +97,15 @@ func (c *conn) actOnSilence() {
 		return
 	case quiet < limit:
 		return
-	case !c.watch.replaced:
+	case !c.watchdog.replaced:
 		c.node.lost()
 	}
 	routes := client.routes.Load()
 	if !routes.anyUp() && quiet >= replaceAfter*limit && c.mayBeBalanced(routes) {
-		c.watch.replaced = c.watch.replaced || c.node.replace(c)
+		c.watchdog.replaced = c.watchdog.replaced || c.node.replace(c)
 	}
 	switch {
-	case !routes.anyUp() && !c.watch.replaced:
+	case !routes.anyUp() && !c.watchdog.replaced:
 		// Waiting is what lets calls finish on a slow network or an overloaded cluster.
 	case quiet >= max(least, routing.LongestPatience):
 		c.evict(c.node.unavailable(errSilent))
@@ -152,11 +152,11 @@ func (c *conn) allowHedge(call *call) {
 func (c *conn) outrun() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.endSilence() || c.watch.quiet < silenceChecks*c.checkInterval() {
+	if c.endSilence() || c.watchdog.quiet < silenceChecks*c.checkInterval() {
 		return
 	}
 	c.evict(c.node.unavailable(errSilent))
-	if c.watch.replaced {
+	if c.watchdog.replaced {
 		c.close(errRetired)
 	}
 }
@@ -164,7 +164,7 @@ func (c *conn) outrun() {
 // probe sends a ping that nobody waits for, unless an answer is due anyway.
 func (c *conn) probe() {
 	c.mu.Lock()
-	idle := !c.watch.running && c.failure == nil
+	idle := !c.watchdog.running && c.failure == nil
 	c.mu.Unlock()
 	if idle {
 		c.submit(newCall(plain, "").word("PING"))

@@ -14,7 +14,7 @@ const (
 	// An owner is busy if it gets busyRate of this client's calls a second, and
 	// busyFactor times its share. The rate bounds the clients that connect to one owner.
 	busyRate, busyFactor = 200, 4
-	// checkEvery is the number of an owner's samples between two looks at that.
+	// checkEvery is the number of an owner's samples between two checks of whether it is busy.
 	checkEvery = 32
 )
 
