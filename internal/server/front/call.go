@@ -19,7 +19,7 @@ type call struct {
 	nextFinished *call
 	state        callState
 	resp3        bool // a later HELLO must not change this reply
-	native       bool // its errors need no mask
+	native       bool // one of regrid's own commands, whose errors get no resp.Mask
 	started      time.Duration
 	expected     int // what counts toward the server's expectedBytes
 	// refusals is the number of commands right behind this one that were refused early.
@@ -56,7 +56,7 @@ func (c *call) release() {
 	spareCalls.Put(c)
 }
 
-// finishedCalls is those that the backend has handed back, and their session has yet to
+// finishedCalls holds the calls that the backend has handed back and their session has yet to
 // see. It needs no lock, so the backend never waits for a session.
 type finishedCalls struct{ latest atomic.Pointer[call] }
 

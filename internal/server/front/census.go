@@ -10,7 +10,7 @@ import (
 )
 
 // census lets all DBSIZE commands that wait share the next count, which asks
-// every slot. One that is under way will not do: it may have missed their writes.
+// every slot. A count that is under way cannot be shared: it may have missed their writes.
 type census struct {
 	begun atomic.Uint64
 

@@ -81,7 +81,7 @@ func (s *session) sendReplies() {
 	s.worker.output = out
 }
 
-// sendRefusals adds those that follow c's reply to out, and sends it whenever it is full.
+// sendRefusals adds the early refusals that follow c's reply to out, and sends it whenever it is full.
 func (s *session) sendRefusals(out []byte, c *call) []byte {
 	s.unsent -= c.refusals * len(earlyRefusal)
 	s.worker.counters.countErrors([]byte(earlyRefusal[1:]), c.refusals)

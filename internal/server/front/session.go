@@ -70,7 +70,7 @@ type session struct {
 	profile     profile
 }
 
-// open is for the first worker that serves the session.
+// open is called by the first worker that serves the session.
 func (s *session) open() {
 	s.opened, s.reading, s.replyGuess, s.profile.connected = true, true, firstReplyGuess, s.worker.now
 	s.server.sessions.add(s)

@@ -13,7 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/server/feed"
 )
 
-// This file is SUBSCRIBE and its kin. Each key is a channel, whose messages are its states.
+// This file holds SUBSCRIBE and the related commands. Each key is a channel, whose messages are its states.
 
 const (
 	// maxSubscriptions bounds the channels of one connection.
@@ -67,8 +67,8 @@ func subscribeTo(f family) func(*session, [][]byte) {
 	}
 }
 
-// subscribe takes all of the keys or none. A key that the connection has already starts
-// again, so that every confirmation is followed by the present state.
+// subscribe takes all of the keys or none. A key that is already subscribed is
+// subscribed anew, so that every confirmation is followed by the present state.
 func (s *session) subscribe(f family, keys []string) {
 	sub := s.subscriber
 	if sub == nil {
