@@ -48,7 +48,7 @@ func (b *board) post(_ context.Context, p pulse) (None, error) {
 func (b *board) pulses() []posted {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.posted, func(_ engine.NodeID, p posted) bool { return time.Since(p.at) > pulseLife })
+	maps.DeleteFunc(b.posted, func(_ engine.NodeID, p posted) bool { return time.Since(p.at) > pulseLife+2*p.Gap })
 	return slices.SortedFunc(maps.Values(b.posted), func(x, y posted) int { return x.at.Compare(y.at) })
 }
 

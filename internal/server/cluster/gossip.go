@@ -109,11 +109,11 @@ func (a *Agent) exchange(ctx context.Context, addr string) error {
 	return a.hear(theirs)
 }
 
-// exchangeAll gossips with several addresses at once, and reports whether all
-// of them answered.
-func (a *Agent) exchangeAll(ctx context.Context, addrs []string) bool {
+// exchangeAll gossips with several addresses at once, and reports whether any
+// of them answered, and whether any did not.
+func (a *Agent) exchangeAll(ctx context.Context, addrs []string) (anyAnswered, anyFailed bool) {
 	slices.Sort(addrs)
-	var failed atomic.Bool
+	var answered, failed atomic.Bool
 	var calls sync.WaitGroup
 	for _, addr := range slices.Compact(addrs) {
 		if addr == a.self.PeerAddr {
@@ -123,11 +123,13 @@ func (a *Agent) exchangeAll(ctx context.Context, addrs []string) bool {
 			if err := a.exchange(ctx, addr); err != nil {
 				a.config.Log.Debug("no gossip", "peer", addr, "error", err)
 				failed.Store(true)
+			} else {
+				answered.Store(true)
 			}
 		})
 	}
 	calls.Wait()
-	return !failed.Load()
+	return answered.Load(), failed.Load()
 }
 
 // announce passes news on as soon as there is any.

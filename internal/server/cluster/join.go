@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -66,8 +67,15 @@ func (a *Agent) search(ctx context.Context) {
 		}
 		_ = a.exchange(ctx, seed) // one at a time, as each would send the whole map
 	}
-	if a.Founded() {
-		a.exchangeAll(ctx, slices.Concat(a.seeds(), a.neighbours(), a.strangers(1)))
+	if !a.Founded() {
+		return
+	}
+	// All nodes have the same seeds, so in a large cluster only a few ask them, and those that find nobody else.
+	known := append(a.neighbours(), a.strangers(1)...)
+	if rand.N(lap(a.currentMap())) < glanceEvery {
+		a.exchangeAll(ctx, append(known, a.seeds()...))
+	} else if found, _ := a.exchangeAll(ctx, known); !found {
+		a.exchangeAll(ctx, a.seeds())
 	}
 }
 
@@ -78,7 +86,8 @@ func (a *Agent) pollSuccessor(ctx context.Context) bool {
 	ring := m.Layout.Ring
 	next := ring[(slices.Index(ring, a.self.ID)+1)%len(ring)]
 	moved, _ := a.contacts.unlisted(m)
-	return a.exchangeAll(ctx, a.addresses(next)) && a.Admits(next) && len(moved) == 0
+	_, failed := a.exchangeAll(ctx, a.addresses(next))
+	return !failed && a.Admits(next) && len(moved) == 0
 }
 
 // otherAddress returns the peer address that m has for this node's id, if that

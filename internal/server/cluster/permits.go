@@ -64,7 +64,7 @@ func (a *Agent) confirmSlots(ctx context.Context) {
 		if survey, err := a.inspect(ctx, slotset.Of(waiting...)); err == nil {
 			a.applyPermits(survey.Confirm().Permits[a.self.ID])
 		}
-		rest += restPerNode * time.Duration(len(a.currentMap().Nodes))
+		rest += lap(a.currentMap())
 	}
 }
 

@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// restPerNode spaces the steward's surveys, each of which calls every node.
-	restPerNode = 10 * time.Millisecond
-	minRest     = 500 * time.Millisecond
+	minRest = 500 * time.Millisecond
 
 	// outageRest takes the place of minRest while a repair is held back, other than by moves.
 	outageRest = 10 * time.Second
@@ -39,7 +37,7 @@ func (a *Agent) steward(ctx context.Context) {
 		} else if !hasDeparting(m) && (survey.LargeOutage() || survey.Settled()) {
 			rest = outageRest
 		}
-		rest += restPerNode * time.Duration(len(m.Nodes))
+		rest += lap(m)
 	}
 }
 

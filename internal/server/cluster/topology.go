@@ -15,7 +15,7 @@ import (
 const (
 	// topologyLife bounds the cost when thousands of clients ask at once.
 	topologyLife = 25 * time.Millisecond
-	// standInsLife bounds a node's questions to the steward.
+	// standInsLife bounds a node's questions to the steward, as a lap does in a large cluster.
 	standInsLife = 500 * time.Millisecond
 	// standInsWait is how long a client is kept waiting for the steward's answer.
 	// A later one serves the next client.
@@ -53,7 +53,7 @@ func (a *Agent) Topology() *front.Topology {
 		return c.snapshot
 	}
 	holdsAll := len(m.Layout.Ring) <= m.Replicas && slices.Contains(m.Layout.Ring, a.self.ID)
-	if !holdsAll && time.Since(c.askedAt) > standInsLife {
+	if !holdsAll && time.Since(c.askedAt) > max(standInsLife, lap(m)) {
 		c.askedAt = time.Now()
 		a.askForStandIns()
 	}
@@ -98,7 +98,7 @@ func (a *Agent) findOwners(m *clustermap.Map, owners *[engine.Slots]engine.NodeI
 		}
 	})
 	told := a.topology.standIns.Load()
-	recent := told != nil && time.Since(told.at) < pulseLife
+	recent := told != nil && time.Since(told.at) < pulseLife+lap(m)
 	for slot := range uint16(engine.Slots) {
 		members := m.Members(slot)
 		if recent && (owners[slot] == 0 || !slices.Contains(members, a.self.ID)) {

@@ -38,11 +38,16 @@ type pulse struct {
 	Dead []engine.NodeID `json:"dead,omitempty"`
 	// Distance is the node's own, if the map's is wrong.
 	Distance *placement.Distance `json:"distance,omitempty"`
+	// Gap is how much later than usual the next pulse may come.
+	Gap time.Duration `json:"gap,omitempty"`
 }
 
 func (p pulse) empty() bool {
 	return p.StandIn.IsZero() && len(p.Hot) == 0 && len(p.Dead) == 0 && p.Distance == nil
 }
+
+// urgent reports whether the steward compares the pulse with those of the same second.
+func (p pulse) urgent() bool { return len(p.Hot) > 0 || p.Distance != nil }
 
 // watcher is what the scans of one node remember.
 type watcher struct {
@@ -64,15 +69,22 @@ type tenure struct {
 func (a *Agent) watch(ctx context.Context) {
 	w := &watcher{tenures: map[uint16]tenure{}}
 	told := false
+	var turns turns
 	for wait.For(ctx, glanceEvery) {
 		var p pulse
 		if stats, distance := w.glance(a); a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
 			w.stats, p = stats, w.scan(a)
 			p.Distance = distance
-			w.eventful = !p.empty() || len(w.silentSince) > 0
+			w.eventful = told || !p.empty() || len(w.silentSince) > 0
 		}
-		if p.From != 0 && (told || !p.empty()) {
-			_, _ = callSteward(ctx, a, pulseCall, scanEvery/2, p) // the next scan repeats it
+		if p.From == 0 || !told && p.empty() {
+			continue
+		}
+		if !p.urgent() {
+			p.Gap = lap(a.currentMap())
+		}
+		if p.urgent() || turns.take(time.Now(), p.Gap) {
+			_, _ = callSteward(ctx, a, pulseCall, scanEvery/2, p) // a later scan repeats it
 			told = !p.empty()
 		}
 	}
