@@ -20,7 +20,7 @@ links. The saving comes from the owner asking for a frame only every 2 ms. That 
 two nodes that forwarded 10,000 a second each (p99 3.6 to 10 ms). It now needs eight links too.
 
 With 100 nodes on four cores of one machine and 20,000 a second through all of them, the owner went from 99 links and 166,000 frames
-to 23 and 74,000. [docs/scale.md](../docs/scale.md) has the figures from separate machines.
+to 23 and 74,000. [scale.md](scale.md#one-register-through-all-nodes) has the figures from separate machines.
 
 ## What it costs
 

@@ -39,7 +39,7 @@ traffic is forwarded. The builds ran alternately. No attempt failed.
 
 So moves now stay within twice the p99 of the grown cluster, but not of the small one, and shrinking's worst second is no better.
 Five to ten on the real disk, two nodes to a core, one run each: growing went from 15 / 44 to 12 / 63, and shrinking from 26 / 68 to
-13 / 41, from about 3 before. [docs/scale.md](../docs/scale.md#growing-and-shrinking) has separate machines.
+13 / 41, from about 3 before. [scale.md](scale.md#growing-and-shrinking) has separate machines.
 
 **A slower pace did not help.** With 3 million registers I stretched the 20 s by a second for each 12 MiB in the cluster. One run each:
 

@@ -1,7 +1,67 @@
 # Scale
 
-The results and the machines are in [docs/scale.md](../docs/scale.md). Each number here is one run. [saturation.md](saturation.md) and
-[fan-in.md](fan-in.md) have the nodes' half of the story, and this page the clients'.
+The current results and their machines are in [docs/scale.md](../docs/scale.md). Each number here is one run. [saturation.md](saturation.md) and
+[fan-in.md](fan-in.md) have the nodes' half of the first runs, on up to 100 machines. This page has the later fleet, then the clients' half, and last the first runs' figures.
+
+## A lost zone swamped the steward and the seeds
+
+With 1,818 nodes on 909 one-core machines, a zone was lost during the rush. About 110 operations a second then failed for as long as it was away,
+which is the traffic of some 20 slots. `status` named slots 2, 4 and 8 among those with no owner, and slow commits on two nodes. Both were at the
+start of the ring, where the steward's candidates are, and both were `--join` addresses. With a zone away a slot has three or four members, so one stalled
+machine can be the loss of its majority. The code showed three calls whose total rate grows with the cluster. I did not count them on the machines.
+
+| Call | In that outage | Since 5a16da7 |
+|---|---|---|
+| A node that stands in for an owner tells the steward | Up to 1,200 nodes, each second | Once a *lap* of 10 ms for each node, at a random phase. The steward keeps it for two laps. |
+| A node whose successor is dead gossips with all seeds | 606 nodes, every 3 s | About 50 nodes draw that right each time. Any other asks them only if nobody else answers. |
+| A node that is asked for routes asks the steward | Twice a second for each such node | Once a lap |
+
+| A zone is lost | Failed | Longest wait |
+|---|---|---|
+| f1791c5 | 3,878 | over 10 s |
+| All three changes | none | 1.3 s |
+
+They were measured together. The first run also polled `status`, though only from 18 s after its failures began. The price is that routes in a large cluster
+are up to two laps old, which costs a hop. Clusters of up to 50 nodes behave as before. Reports of hot slots and distances are not delayed, because the steward compares those of
+one second. Passing reports up a tree would keep routes fresh, but needs a second structure to repair in the very outage that it serves; I did not build it.
+
+## The hot registers did not recover from a power cut under load
+
+All machines lost power while the rush went on, and 99% returned over 20 s. For the remaining 90 s the hot generator got about 35,000 answers a second of 200,000,
+and the others lost 5 to 18% of their operations to `CLUSTERDOWN`. 3.6% of the registers could not be read back, which is about the share of the slots that
+the members of ten hot slots hold. The fullest machines were at 100% and neighbours on the ring. Two minutes after the load had ended no slot waited for anyone.
+
+My first guess was that a tenth of the machines had not been started; all but the nine answered `PING`. The likely cause is the backlog: the generator keeps each operation
+for 10 s, so 2 million were waiting for ten slots, and it ran 11 to 30 s behind itself. Its retries and hedges go to all members, which on one core then miss
+heartbeats. I have no profile of it. At a tenth of the load, with the change above, the same cut was over in 9 s.
+
+## Measuring a fleet
+
+- **One generator for the hot registers, and twenty for the rest** gives the rush exactly ten hot registers with every check on. `--shared` would turn some off.
+- **A power cut takes seconds to reach 900 machines**, so the victims froze themselves at an agreed time first. Their kernels still acknowledge packets until the cut.
+- **`status` disturbs what it measures**, so recovery was timed from the generators' answers.
+
+## Ten times the rush on 20 machines
+
+| Nodes a machine | Offered a second | Seconds | p50, p99 in ms | Failed |
+|---|---|---|---|---|
+| 1 | 1 million | 8 | 23 to 28, 98 to 140 | |
+| 1 | 2 and 3 million | 8 | Waits of seconds | Some, all at three machines with 58 to 161% of a core stolen |
+| 2, with those three replaced | 1 million | 8 | 20 to 31, 79 to 163 | |
+| 2 | 3 million | 8 | 36 to 66, 240 to 7,600 | 0.02% |
+| 2 | 3 million | 150 | 74 to 4,750, over 10,000 | 9% |
+| 2 | 1.5 million | 150 | 25 to 50, 138 to 383 | None |
+
+A profile of one node at 150,000 a second had 44% in the engine's steps, 30% in system calls, 17% in the front and 7% in commits. In the long run at
+3 million a node grew to 1.3 GB, against 0.45 at half the rate. That was probably receipts for the lanes of the generators' backlog.
+
+## Open in the fleet
+
+- **The backlog above.** Next: profile a hot slot's members under it on one core each.
+- **A zone's loss costs 1.3 s, against a target of 500 ms.** Waits as long occur with no fault, so these machines cannot show the protocol's share.
+- **`init` took over 40 s.** After 80 s, four nodes still gave no report in time. The network delays the first packet between two machines, by seconds if many start at once; I did not separate that from our part.
+- **`status` has one node call 1,817 others**, which takes its core for seconds and costs it its slots.
+- **Seven packets an operation.** A busy node sends each neighbour a frame every 10 ms, which would be 1,600 of a machine's 2,100 a second.
 
 ## One lost machine stopped the cluster
 
@@ -72,7 +132,7 @@ served as forwarders, and replies come in order. They no longer do, which has no
 - **A closed loop** showed 70% of linear on 20 machines, because its callers pile up at whichever node is slowest. The open loop showed 102%.
 - **Scraping `/metrics`** from 30 nodes a machine every 2 s seems to have doubled their CPU. Later runs scraped only at each end.
 
-## Open
+## Left open by the runs on 100 machines
 
 - **An overloaded owner wastes its work on forwards that are too old.** With one register through 1,000 nodes it ran 141,000 writes a second, of
   which 11,000 were answered in time. Profiles of two runs that held were flat, with receipts the largest part: each write that queues
@@ -80,3 +140,128 @@ served as forwarders, and replies come in order. They no longer do, which has no
 - **p99 at ten times the rush.** On 33 machines it was 11 ms at 200,000 a second, 24 at 1.4 million and 43 at 2.8. More machines do not
   bring it down here, because each generator's packets grow with the number of nodes. Next: a network that is not tunnelled.
 - **Stalls of 200 to 400 ms** hit single nodes on full machines, with no fault. I did not find out whether the machine or the node causes them.
+
+## The figures of the runs on 100 machines
+
+These are from earlier builds, on up to 100 machines of three cores for nodes, and ten or eleven for load.
+
+### How they were measured
+
+The machines stood in three zones, without TLS or added delay. Each load machine ran one `regrid bench` on keys of its own, in an open
+loop, with one pipelined connection to each node. Waits include `--gather`, which was 1 to 4 ms. "71 to 97" gives the p99 of the
+median generator and of the worst. Each figure is one run of 4 to 20 s unless stated. Of 1.4 billion answers checked, none was wrong.
+
+There were two sets of machines. Set A ran c043fb1 or a build shortly before it, and set B 36f2c64. B was slower with either build, and
+single machines differed too. The network was a tunnel in software, which uses the machines' own cores and is full at 25,000 to
+45,000 packets a second, in and out together. Packets were the limit in most runs.
+
+| The floor, on idle machines | Set | p50, p99 in ms |
+|---|---|---|
+| A TCP round trip | A | 1.1, 3.4 |
+| | B | 2.0, 4.9 |
+| A write, which is two round trips and a sync, with 1,000 nodes | A | 4.0, 9.1 to 9.7 |
+
+### A thousand nodes
+
+| | 50 nodes, 5 machines, A | 1,000 nodes, 100 machines, A | The same, B |
+|---|---|---|---|
+| From starting the processes to a healthy `status` | 2.4 s | 3.2 s | 3.2 to 3.9 s |
+| One `status` | under 0.1 s | 0.1 to 0.3 s | 0.1 to 0.2 s |
+| CPU of a node at rest, in % of a core: mean, worst | 1.7, 2.0 | 1.7, 3.5 | 1.8, 3.7 |
+| A machine's packets a second, for each node | 310 | 360 | 370 to 450 |
+| Links to peers | 8 | 8 | 8 |
+| Resident memory in MB: mean, worst | 39, 50 | 36, 165 | 37, 55 |
+| The rush: p50, p99 in ms | | 14, 71 to 97 | 25, 113 to 147 |
+
+A was measured at once, and B after 35 s. The 165 MB were those of a node that had just answered `init` and `status` for all the others.
+Since that build, an idle node gives memory back.
+
+The rush was 300,000 operations a second on 2 million registers. None failed, and the longest wait was 0.9 s. The machines were then
+nearly full, and three to nine slots a second were taken over from a node that had stalled. At 50,000 a second p99 was 15 to 35 ms in most seconds.
+
+### Spread writes
+
+| Machines of set A, with one node each | 5 | 20 | 80 |
+|---|---|---|---|
+| p99 in ms at 30,000 writes a second for each machine | 24 to 25 | 32 to 34 | 36 to 42 |
+| At 40,000 | 56 to 58 | 207 to 223 | 85 to 184 |
+| Answered a second when offered 50,000 for each | 234,000 | 959,000 | 3,710,000 |
+| Share of linear | | 102% | 99% |
+
+The last runs were overloaded, with waits of seconds. Offered 60,000 for each, 5 machines answered 219,000 and 20 answered 1,040,000.
+
+### Ten times the rush
+
+This is 2.8 million operations a second on 20 million registers, two thirds of them on 90 or 100 hot counters, and 200,000 more on one register.
+
+| Machines, with one node each | Seconds | p50, p99 in ms | The one register |
+|---|---|---|---|
+| 45, A | 20 | 13, 41 to 91 | 13, 55 |
+| 59, A | 8 | 17, 34 to 63 | 7, 22 |
+| 60, B | 10 | 20, 71 to 946 | 45, 819 |
+| 60, B | 140, which outlasts the retry window | 20, 55 to 322 | 40, 1,155 |
+| 100, B | 10 | 28, 138 to 1,270 | 13, 45 |
+
+The load was held, but **p99 was never within 10 ms of the floor**. The generators' tunnels were full, and the one register's owner also
+carried its share of the rest. In a further run on 60 machines of set B, with the older build, that owner kept up with only 157,000 a second.
+
+### One register through all nodes
+
+The clients did not route, so each of 1,000 nodes forwarded its share to the owner. The generators shared the register (`--shared`).
+
+| Adds a second | Without relays or pacing (2102099), A | With them, A: p50, p99 in ms | B |
+|---|---|---|---|
+| 10,000 | 6,000 answered | 7, 17 to 18 | 21, 37 to 40 |
+| 50,000 | 3,400 answered | 11, 22 to 26 | 36, 75 to 78 |
+| 200,000 | 1,600 answered | 27, 75 to 80 | 44, 204 to 223; then 69, 664 to 696; **once, 11,000 answered** |
+| The owner's links | 1,007 | 67 | 68 |
+
+The older build ran 1,008 nodes on 84 machines, where the newer had a p99 of 27, 61 and 800 ms.
+
+In the run that collapsed, the owner shared a full machine with nine other nodes, and ran the writes after their forwarders had answered
+`UNKNOWN`. This build had no [bound on a batch's work](../docs/protocol.md#overload), and the run has not been repeated with one. Sent straight to an owner with a machine of its own,
+200,000 a second had a p99 of 14 ms and 300,000 of 20, and of 450,000 it answered 420,000 (set B).
+
+### Losing a machine or a zone
+
+1,000 nodes ran the rush on 100 machines. *Affected* registers are those that the victims owned (`--apart`). No operation failed.
+For a power loss the victims were cut off first, so that it was silent. That took up to half a second to reach every machine, so zones were
+also frozen, which happens at one instant.
+
+| Operations a second | Lost | Set | Affected: longest wait | The rest: worst second's p99, before and after |
+|---|---|---|---|---|
+| 300,000 | One machine's power, 10 nodes | A | 379 ms | 367, 373 ms |
+| | | B | 512 ms | 295, 98 ms |
+| | One zone's power, 330 nodes | A | 737 ms | 367, 369 ms |
+| | One zone, frozen | B | 979 ms | 393, 672 ms |
+| 50,000 | One zone's power | A | 508 ms | 117, 334 ms |
+| | One zone, frozen | B | 442 ms | 121, 80 ms |
+
+So **the target of 500 ms is missed on full machines**, and only about met on others. On full ones, waits of 600 ms also occurred with no fault.
+In the first and third rows some generators were still preloading. After those two, the cluster was healthy within 20 s of the victims' return.
+
+The [Go client](../docs/go-client.md) keeps to 16 connections, so in this cluster most of its calls are forwarded, and wait behind each other. With
+eleven of them on set B, a frozen zone cost up to 1.3 s at 20,000 calls a second, and 3.0 s at 100,000. No call failed.
+
+### Growing and shrinking
+
+Five machines of set B became ten, and then five again, during the rush on 2 million registers. No attempt failed, and each direction took
+25 to 28 s. The table gives the median and the worst of each second's p99, in ms, at the worst of three generators.
+
+| Operations a second | Before (8 s) | Growing | Shrinking | After |
+|---|---|---|---|---|
+| 100,000 | 10, 19 | 18, 30 | 17, 27 | 11, 15 |
+| 300,000 | 29, 47 | 25, 63 | 32, 70 | 23, 169 |
+
+So p99 stayed within double. It did not on set A, where the generators did not connect to the new nodes: from 12 to 18 ms before, it was 40 to
+90 in most seconds of the shrinking, and 418 in one of the growing. [moves.md](moves.md) has misses on one machine too.
+
+### Sizing then
+
+These rules come from the runs above, with five replicas and one node on each three-core machine.
+
+| Load | Plan for each machine | Its limit | Example |
+|---|---|---|---|
+| Writes spread over many registers | 30,000 a second | 45,000 | 1 million a second: 34 machines |
+| A mix like the rush | 50,000 a second | above 85,000 | 300,000 a second: 6 machines; 3 million: 60 |
+| One register | 200,000 a second, on an owner with little else to do | 420,000 | More machines do not help |
