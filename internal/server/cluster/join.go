@@ -70,7 +70,8 @@ func (a *Agent) search(ctx context.Context) {
 	if !a.Founded() {
 		return
 	}
-	// All nodes have the same seeds, so in a large cluster only a few ask them, and those that find nobody else.
+	// All nodes have the same seeds, so in a large cluster only a random few ask them.
+	// The others do so only if no other node answers.
 	known := append(a.neighbours(), a.strangers(1)...)
 	if rand.N(lap(a.currentMap())) < glanceEvery {
 		a.exchangeAll(ctx, append(known, a.seeds()...))

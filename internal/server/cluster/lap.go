@@ -10,8 +10,8 @@ import (
 // lapPerNode keeps the calls between one node and all the others to 100 a second.
 const lapPerNode = 10 * time.Millisecond
 
-// lap is the time that one call to or from every node may take up. An outage gives many
-// nodes the same thing to say at once. If each repeated it at a fixed rate, they would swamp
+// lap is the period over which one call from each node, or to each, is spread. In an outage many
+// nodes have the same report at once. If each repeated it at a fixed rate, they would swamp
 // the steward and the seeds of a large cluster, which also have slots to serve.
 func lap(m *clustermap.Map) time.Duration { return lapPerNode * time.Duration(len(m.Nodes)) }
 
