@@ -59,3 +59,15 @@ A frame is 8 bytes longer, a commit 27, and a timed state's record up to about 1
 | `spread`, operations a second | 184,181 and 205,036 | 202,790 and 271,022 | 7 to 21%, so this says little |
 
 The asking's pace of one page at each 5 ms tick is by design, and was not measured on millions of keys.
+
+## What a million seeds found
+
+Four seeds of about a million at f1791c5 ended a plain expiry early, by 0.15 to 11 ms. The checker reported two of them as refused attempts that had run,
+which was only the first explanation that fitted. There were two causes. No lease was affected.
+
+- **Clocks that are right still differ** (30048830, 30471301). After all machines had lost power, the deadline that one clock had set was judged by another, a few
+  milliseconds ahead. We had allowed for a clock that is an hour wrong, and not for this. A deadline now counts as passed half a second late. It is only the fallback,
+  so nothing else ends later.
+- **The owner's monotonic clock ran 0.4% fast** (30203748, 30580584), as the simulator lets it. The key had lasted its full time by that clock. Here we changed the check and
+  not the system: it now allows a plain expiry to be short by that rate, and no more. A lease's margin of 1% would make a day's quota a quarter of an hour late. A
+  capped margin would show in `PTTL`. NTP keeps real clocks within 0.05%.

@@ -26,6 +26,9 @@ const (
 	// may run slower than a node's. NTP slews a clock by at most 0.05%.
 	leaseMicrosPerMilli = 1010
 	leaseSlackMicros    = 1000
+	// A deadline counts as passed only this much later. It may have been set by one clock and
+	// be judged by another, and even clocks that are right differ. Status notes any that differ by more.
+	deadlineSlackMillis = 500
 )
 
 func clampMillis(millis int64) int64 { return max(-maxMillis, min(millis, maxMillis)) }
@@ -49,8 +52,7 @@ func leaseExpiry(token uint64, millis int64) expiry {
 func (e *expiry) age(s *Stored, env *Env) {
 	e.left -= s.Age.Microseconds()
 	if !s.AgeExact && e.token == 0 {
-		// The deadline was rounded down to a millisecond.
-		e.left = min(e.left, (clampMillis(e.deadline)+1)*1000-(env.Wall-env.MayLead))
+		e.left = min(e.left, (clampMillis(e.deadline)+deadlineSlackMillis)*1000-(env.Wall-env.MayLead))
 	}
 }
 

@@ -125,7 +125,18 @@ func TestExpiryClocks(t *testing.T) {
 	o.env.Wall -= time.Hour.Microseconds()
 	o.passUnserved(30 * time.Second)
 	o.restart()
-	o.expect(`TTL k -> 60`, `REG.SET k 3 KEEPTTL -> [1 3]`, `TTL k -> 60`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
+	o.expect(`PTTL k -> 60500`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60500`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
+}
+
+func TestAnExpiryOutlastsARebootOntoAClockThatIsALittleAhead(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`SET k 1 PX 1000 -> OK`)
+	o.passUnserved(999 * time.Millisecond)
+	o.restart()
+	o.env.Wall += (400 * time.Millisecond).Microseconds()
+	o.expect(`GET k -> "1"`)
+	o.pass(200 * time.Millisecond)
+	o.expect(`GET k -> nil`)
 }
 
 func TestLease(t *testing.T) {
