@@ -11,6 +11,7 @@ import (
 // the preferred owner first and its heir second. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement = placement
+	n.links.ResetAdrift() // The owners may be where it has not looked.
 	n.balancer.PlacementChanged()
 }
 

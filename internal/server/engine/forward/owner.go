@@ -82,9 +82,10 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 }
 
 // LearnOwner notes who owns a slot. A newer epoch is believed from anyone. Any other is
-// believed only from the owner itself, and only if no owner is in reach.
+// believed only from the owner itself, and only if no owner is in reach. This node's own
+// word always counts: a slot that recover has founded anew may repeat an epoch, or go back.
 func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from *quorum.Peer) {
-	if rt := r.route(slot); epoch > rt.epoch || from == owner && !rt.usable() {
+	if rt := r.route(slot); epoch > rt.epoch || from == owner && (owner == r.Links.Self() || !rt.usable()) {
 		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
 		r.stir(rt)
 	}

@@ -13,12 +13,12 @@ import (
 // sooner.
 const newsLasts = 2 * timing.IdleTick
 
-// resetAdrift notes that an owner is in touch, or that none has been looked for.
-func (s *Set) resetAdrift() { s.notAdriftAt = s.clock.Awake }
+// ResetAdrift notes that an owner is in touch, or that none has been looked for.
+func (s *Set) ResetAdrift() { s.notAdriftAt = s.clock.Awake }
 
 func (s *Set) tickAdrift() {
 	if s.own.Owner {
-		s.resetAdrift()
+		s.ResetAdrift()
 		return
 	}
 	for _, l := range s.listed {
@@ -26,7 +26,7 @@ func (s *Set) tickAdrift() {
 			return
 		}
 	}
-	s.resetAdrift()
+	s.ResetAdrift()
 }
 
 // Adrift reports whether a node, which may be this one, is known to be in touch with no owner.

@@ -64,7 +64,7 @@ func (s *Set) hear(l *link, f flags) {
 	}
 	l.heardAt, l.reachedAt = now, s.clock.Uptime()
 	if l.says(flagOwner) {
-		s.resetAdrift()
+		s.ResetAdrift()
 	}
 	if !l.Alive {
 		s.regain(l)

@@ -38,6 +38,9 @@ type delay struct {
 	// theirs is the peer's last timestamp less the time at which it came.
 	theirs    uint32
 	hasTheirs bool
+	// lateness bounds how much longer than usual the last frame took, if hasLateness.
+	lateness    time.Duration
+	hasLateness bool
 	// least is the least round trip of the window that ends at windowEnd, and
 	// standing that of the two before it, or of this one if that is less.
 	least, previous, standing time.Duration
@@ -74,7 +77,9 @@ func (d *delay) write(dst []byte, clock *timing.Clock) {
 // read takes in a frame's timestamps, and returns its round trip, or zero if they do not
 // tell. Toward the averages it counts up to longest.
 func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) time.Duration {
-	d.theirs, d.hasTheirs = binary.LittleEndian.Uint32(src)-timestamp(clock), true
+	theirs := binary.LittleEndian.Uint32(src) - timestamp(clock)
+	d.lateness += time.Duration(int32(d.theirs-theirs)) * time.Microsecond
+	d.theirs, d.hasTheirs = theirs, true
 	echo := binary.LittleEndian.Uint32(src[4:])
 	if echo == 0 {
 		return 0
@@ -90,7 +95,18 @@ func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) tim
 	if d.base == 0 || trip < d.base {
 		d.base = trip
 	}
+	d.boundLateness(trip - d.base)
 	return trip
+}
+
+// boundLateness takes the lesser of two bounds: the excess of the round trip, and the last frame's
+// lateness plus how much longer this one took. The first alone would blame a frame for the wait
+// of the one that it echoes, which on an idle link may be long past.
+func (d *delay) boundLateness(excess time.Duration) {
+	if d.hasLateness {
+		excess = min(excess, max(d.lateness, 0))
+	}
+	d.lateness, d.hasLateness = excess, true
 }
 
 // judgePath ends a window, and tells a longer path from a queue: the delay of a queue varies,
