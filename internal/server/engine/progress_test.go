@@ -75,3 +75,22 @@ func TestANodeAdriftTriesTheMembersOfANewPlacement(t *testing.T) {
 		t.Error("a request is refused before the new member has been tried")
 	}
 }
+
+func TestACatchUpWaitsForADiskThatTakesLessThanAPage(t *testing.T) {
+	g := newSlotRig(t)
+	owner, away := g.owner(), (g.owner()+1)%3
+	g.nodes.kill(away)
+	g.fill("uhot", 200)
+	g.limits.PageBytes, g.limits.UnstoredBytes = 1<<20, testPage/2
+	g.start(away)
+	g.stuck[away] = true
+	g.runFor(timing.IdleTick)
+	before := g.sent
+	g.runFor(timing.IdleTick)
+	if sent := g.sent - before; sent > testPage {
+		t.Errorf("%d bytes were sent while the member could accept nothing", sent)
+	}
+	g.stuck[away] = false
+	g.until("the member is caught up", g.whole)
+	g.expectAlike(g.nodes[owner], g.nodes[away])
+}

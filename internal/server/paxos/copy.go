@@ -80,9 +80,10 @@ func (s *Slot) supply(w delta.Want, page *msg.Page) {
 }
 
 // askForMore sends a message that will bring more to store. If a page already awaits
-// the disk it waits too, so that the disk sets the pace and commits stay small.
+// the disk it waits too, so that the disk sets the pace and commits stay small. It also waits at
+// the RecordLimit: the next page would be refused, and so might the same one in every pass.
 func (s *Slot) askForMore(to *quorum.Peer, epoch uint32, body msg.Body) {
-	if len(s.node.Output.Records) >= s.node.limits.Page.Bytes {
+	if len(s.node.Output.Records) >= min(s.node.limits.Page.Bytes, s.node.RecordLimit) {
 		s.sendAfterSync(to, epoch, body)
 	} else {
 		s.send(to, epoch, body)
