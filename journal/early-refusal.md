@@ -29,6 +29,18 @@ rather than try again. The rule for who waits is now one: the window is full, an
 engine walking ever more receipts. The generator gave up the lane of every write that timed out, even one that had only been refused, and
 each such lane leaves a receipt. The Go client reuses those lanes, and now the generator does too.
 
+**It still collapsed.** The final measurements, on a quiet machine, got 2% and 3% of the peak at five times. The runs above had probably been saved by a generator that
+was too slow. Before refusing starts, a queue builds in the kernel, and clients then repeat all that is in it. The node ran whatever fitted its window, which was
+the *oldest* commands, and that took the time that it needed to empty the queue. So all its answers came too late, for as long as the load lasted.
+
+Now a node that is refusing also refuses each command of a read that left more in the kernel. It catches up first, and runs the newest. Three nodes on crowded CPUs,
+one run of 3 s each, with the generator up to a second behind:
+
+| Share of the peak, at twice; five times | Before | After |
+|---|--:|--:|
+| Scripts, two cores a node | 84%; 11% | 71%; 43% |
+| Spread writes, one core a node | 20%; 9% | 51%; 40% |
+
 **Not built.** Unpipelined clients queue for a worker, and refusing one costs the same two system calls as serving it. Counting that wait
 toward the deadline would turn slow answers into refusals and gain no capacity. Serving the newest first would help impatient clients, and
 starve patient ones. Only a command whose client has closed its connection after a wait is dropped there. The dating of held input

@@ -186,6 +186,9 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 // HungUp reports whether the other end is known to send no more, even if some input is unread.
 func (s *Socket) HungUp() bool { return s.ready&hungUp != 0 }
 
+// Behind reports whether the last read may have left input in the kernel.
+func (s *Socket) Behind() bool { return s.ready&readable != 0 }
+
 // Unread asks the kernel how much input it holds.
 func (s *Socket) Unread() int {
 	if s.closed {

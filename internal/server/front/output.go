@@ -39,12 +39,16 @@ func (s *session) reply(encoded []byte) {
 // earlyRefusal is short, because a node may send millions a second.
 const earlyRefusal = "-TRYAGAIN overloaded; not run\r\n"
 
-// refuseEarly refuses the current command, which must have others ahead of it. That takes
-// no place in the line of replies, so it is cheap and does not fill the pipeline.
+// refuseEarly refuses the current command. If others are ahead of it, that takes no
+// place in the line of replies, so it is cheap and does not fill the pipeline.
 func (s *session) refuseEarly() {
+	s.worker.change.refused++
+	if s.calls.length == 0 {
+		s.reply([]byte(earlyRefusal))
+		return
+	}
 	s.calls.last.refusals++
 	s.unsent += len(earlyRefusal)
-	s.worker.change.refused++
 }
 
 // scratch returns an empty buffer in which to build the argument of reply.

@@ -237,7 +237,7 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 }
 
 func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
-	const window, commands = 40, 2 * maxPipeline
+	const window, commands = 40, maxPipeline + 1000 // one read takes them all
 	r := startRig(t, Config{})
 	flood, bulk, light := r.dialWarm(), r.dialWarm(), r.dialWarm()
 	pacing := &r.server.pacing
@@ -270,6 +270,25 @@ func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
 	if s := r.server.Stats(); s.Errors["TRYAGAIN"] != commands-window {
 		t.Errorf("the errors were counted as %v", s.Errors)
 	}
+}
+
+func TestOverloadRunsTheNewestCommandsOfAQueue(t *testing.T) {
+	r := startRig(t, Config{})
+	c := r.dialWarm()
+	r.server.pacing.sampledAt.Store(int64(time.Hour))
+	r.server.pacing.refusing.Store(true)
+	stale := "REG.GET " + strings.Repeat("k", 1014) + "\r\n"
+	queue := strings.Repeat(stale, readSize/len(stale)) + "REG.GET new\r\n"
+	r.server.eachSession(func(s *session) {
+		c.sendRaw(queue)
+		for deadline := time.Now().Add(patience); s.socket.Unread() < len(queue) && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	for range readSize / len(stale) {
+		c.expect("-TRYAGAIN ...")
+	}
+	c.expect(`"new"`)
 }
 
 func TestCommandsOfAClientThatGaveUpDoNotRun(t *testing.T) {

@@ -23,7 +23,9 @@ const (
 
 // runRegisterCommand parses the operation straight into its request's buffer.
 func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
-	if s.transaction == nil && s.refusesEarly() && s.paced() {
+	// A command with a queue behind it is stale, and its sender may have given up. To refuse
+	// those too gives all the time to emptying the queue, after which the newest commands run.
+	if s.transaction == nil && s.refusesEarly() && (s.socket.Behind() || s.paced()) {
 		s.refuseEarly() // unparsed, since this may be most of the node's work
 		return
 	}
