@@ -64,6 +64,13 @@ On the new rules, the first 3,000 sagas found two faults of the fix itself:
 - An owner resigns only to its members. A former member that believed in it opposed every campaign for good, and a salvage needs all
   holders. A node that opposes a pre-vote now checks its supposed owner.
 
+A run of a million seeds found that comparing the newest header is too little (seeds 30241389 and 30551944). A member that was being
+refilled answered just before its grant, and another just after it had then lost its data. A grant need not change the header's ballot,
+so `recover` saw one witness of three where there had always been two. The salvage would have merged both intact copies, but the operator
+was told that writes might be lost, and was pointed to a backup. Now each node's account of the slot, and each voter's incarnation, must be
+the same in both surveys. That is the double collect of snapshot algorithms: the answers then all held at one moment between the two. A slot
+that is skipped stays without an owner or finds one by itself, and in the first case the command fails and can be run again.
+
 ## What is left
 
 A snapshot from a time when a slot had one member, as just after a salvage by a lone survivor, is a majority by itself.

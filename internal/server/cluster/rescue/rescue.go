@@ -97,14 +97,18 @@ func (s Survey) Recover() Plan {
 	})
 }
 
-// Steady leaves out the slots whose newest header has changed since an earlier survey.
-// Nodes answer at different times, so a slot that moves meanwhile may seem to have lost
-// its copies. Resume and Recover must be given a steady survey.
+// Steady leaves out the slots of which an earlier survey, ended before this one began, gave
+// another account. Nodes answer at different times, so one survey may add up losses that never
+// overlapped, or miss the copies of a slot that moves. What every node says twice was all true
+// at once, between the two. Resume and Recover must be given a steady survey.
 func (s Survey) Steady(earlier Survey) Survey {
 	before, now := earlier.bySlot(), s.bySlot()
+	// An empty member gives no account, so only this shows that it may have had a copy meanwhile.
+	restarted := func(id engine.NodeID) bool { return earlier.Answers[id].Incarnation != s.Answers[id].Incarnation }
 	var changed slotset.Set
 	for slot := range s.Slots.All() {
-		if copiesOf(slot, before).newest.Ballot != copiesOf(slot, now).newest.Ballot {
+		was, is := copiesOf(slot, before), copiesOf(slot, now)
+		if !slices.EqualFunc(was.all, is.all, sameCopy) || slices.ContainsFunc(slices.Concat(is.newest.Voters...), restarted) {
 			changed.Add(slot)
 		}
 	}
@@ -177,6 +181,11 @@ func isHeld(r replica) bool    { return r.Held }
 func isWhole(r replica) bool   { return r.Whole }
 func isWitness(r replica) bool { return r.Witness }
 func isServing(r replica) bool { return r.Serving }
+
+// sameCopy ignores the promise, which campaigns raise without changing what a node holds.
+func sameCopy(a, b replica) bool {
+	return a.Voter == b.Voter && a.Ballot == b.Ballot && a.Held == b.Held && a.Whole == b.Whole && a.Witness == b.Witness
+}
 
 func newestFirst(a, b replica) int {
 	return cmp.Or(cmp.Compare(b.Ballot.Epoch, a.Ballot.Epoch), cmp.Compare(b.Ballot.Seq, a.Ballot.Seq))

@@ -105,3 +105,39 @@ func TestASlotThatMovesDuringTheSurveyIsLeftAlone(t *testing.T) {
 		t.Errorf("a steady slot: got %s", describe(got))
 	}
 }
+
+// In each case two members are witnesses at every moment, though no survey shows it. Member 1
+// answers just before it is trusted again, and member 3 just after it has then lost its data.
+func TestLossesThatDidNotOverlapAreNotAddedUp(t *testing.T) {
+	members := ids{1, 2, 3}
+	sound, refilling := witness(2, members), copied(2, members)
+	// with adds member 3 under the given incarnation.
+	with := func(incarnation uint64, held ...engine.Holding) Survey {
+		s := surveyOf(holdings{1: refilling, 2: sound})
+		s.Answers[3] = Answer{Incarnation: incarnation, Holdings: held}
+		return s
+	}
+	for name, c := range map[string]struct{ first, second Survey }{
+		"it is wiped":                   {with(30, sound), with(31)},
+		"it is shown to be old":         {with(30, sound), with(31, copied(1, members))},
+		"it is wiped for a second time": {with(30), with(31)},
+		"it was silent":                 {surveyOf(holdings{1: refilling, 2: sound}, 3), with(31)},
+		"it has given up its grant":     {surveyOf(holdings{1: refilling, 2: sound, 3: sound}), surveyOf(holdings{1: refilling, 2: sound, 3: refilling})},
+	} {
+		steady := c.second.Steady(c.first)
+		if resume, recovery := describe(steady.Resume()), describe(steady.Recover()); resume != "-" || recovery != "-" {
+			t.Errorf("%s: resume plans %s, and recover %s", name, resume, recovery)
+		}
+		if got := c.second.Steady(c.second).Recover(); !got.Salvaged.Has(0) {
+			t.Errorf("%s, and stays so: got %s", name, describe(got))
+		}
+	}
+}
+
+func TestTheRestartOfAStrangerHoldsNoSlotUp(t *testing.T) {
+	first, second := surveyOf(holdings{1: witness(2, ids{1, 2, 3})}), surveyOf(holdings{1: witness(2, ids{1, 2, 3})})
+	first.Answers[4], second.Answers[4] = Answer{Incarnation: 40}, Answer{Incarnation: 41}
+	if got := second.Steady(first).Recover(); !got.Salvaged.Has(0) {
+		t.Errorf("got %s", describe(got))
+	}
+}
