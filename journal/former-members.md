@@ -71,6 +71,11 @@ was told that writes might be lost, and was pointed to a backup. Now each node's
 the same in both surveys. That is the double collect of snapshot algorithms: the answers then all held at one moment between the two. A slot
 that is skipped stays without an owner or finds one by itself, and in the first case the command fails and can be run again.
 
+The same run left a former member holding its slot for good (seed 30078895). Its fellows were lost or empty, so only the placement's nodes
+could dismiss it. A campaign asks only nodes that are heard, and kept links to the others for a second. Their coming up restarted the slot's
+waits, so the next campaign to ask them came just after they had lapsed, again and again. No answer was wrong, but the copy was never freed.
+A failed campaign now keeps its links until the next is due, however late that is.
+
 ## What is left
 
 A snapshot from a time when a slot had one member, as just after a salvage by a lone survivor, is a majority by itself.

@@ -87,3 +87,27 @@ func TestRecoveryPrefersTheSurvivorToAFormerMember(t *testing.T) {
 		})
 	}
 }
+
+// A member returns after its slot has moved on, and its fellows have forgotten where to. Only the
+// placement's nodes can tell it, and it must still be in touch with them when its turn comes to ask.
+// Hasty suspicion keeps putting that turn off.
+func TestAFormerMemberAmongEmptyFellowsDropsItsSlot(t *testing.T) {
+	for _, lag := range []time.Duration{50 * time.Microsecond, 60 * time.Millisecond} {
+		tellWith(t, 10, 1, func(p *profile) { p.replicas, p.limits.Suspicion = 5, 5*time.Millisecond }, func(w *world) {
+			first, second := w.holders()
+			first[0].powerOff()
+			w.moveTo(second...)
+			for _, m := range first[1:] {
+				m.powerOff()
+				m.file = &fakedisk.File{}
+			}
+			for _, r := range w.routesWhere(func(route) bool { return true }) {
+				w.net.lag[r] = lag
+			}
+			for _, m := range first {
+				m.boot()
+			}
+			w.awaitHealth()
+		})
+	}
+}

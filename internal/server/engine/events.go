@@ -89,6 +89,7 @@ func (n *Node) onEvent(e *paxos.Event) {
 		n.dater.Doubt(s)
 	case paxos.Needed:
 		n.links.Need(e.Peer)
+		n.elections.Handle(e)
 	case paxos.HeaderChanged:
 		n.links.Befriend(s.Header())
 		n.balancer.HeaderChanged()

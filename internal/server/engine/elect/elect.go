@@ -39,6 +39,8 @@ type vacancy struct {
 	resigned uint32
 	tries    int
 	cause    Cause
+	// strangers are the nodes outside the header that its campaigns have wanted to ask.
+	strangers []*quorum.Peer
 
 	since, retryAt time.Duration
 	// wantedUntil is set while requests await an owner.
@@ -110,6 +112,10 @@ func (e *Elections) Handle(event *paxos.Event) {
 		*v = vacancy{listed: v.listed, running: v.running}
 	case paxos.CampaignAdvanced:
 		e.campaignAt(s, e.clock.Awake+e.links.Slowed(timing.GiveUpAfter))
+	case paxos.Needed:
+		if s.Vacant() && !slices.Contains(v.strangers, event.Peer) {
+			v.strangers = append(v.strangers, event.Peer)
+		}
 	case paxos.CampaignFailed:
 		e.failed(s, event.Reason)
 	}
@@ -173,6 +179,10 @@ func (e *Elections) failed(s *paxos.Slot, why paxos.Reason) {
 		wait = max(v.graceEnds-now, 0)
 	}
 	e.schedule(s, wait)
+	// A campaign asks only those that are heard, so its links must last until the next one.
+	for _, p := range v.strangers {
+		e.links.NeedFor(p, v.retryAt-now+link.InterestLasts)
+	}
 }
 
 // schedule sets the time of a campaign, by this node's rank.
