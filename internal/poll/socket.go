@@ -47,6 +47,7 @@ type Socket struct {
 	mu            sync.Mutex
 	wanted, ready events
 	closed        bool
+	behind        bool
 }
 
 // serve gives the handler one read and one chance to write. If it could use more,
@@ -135,6 +136,7 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 	}
 	w.inputAt = time.Duration(s.inputAt.Swap(0))
 	n, errno := receive(s.fd, buf)
+	s.behind = n == len(buf)
 	// A short read has taken all that there is, except for the end of the stream.
 	if n == 0 || n < len(buf) && s.ready&hungUp == 0 {
 		s.over(readable)
@@ -186,8 +188,8 @@ func (s *Socket) writePlain(p []byte) (n int, full bool, err error) {
 // HungUp reports whether the other end is known to send no more, even if some input is unread.
 func (s *Socket) HungUp() bool { return s.ready&hungUp != 0 }
 
-// Behind reports whether the last read may have left input in the kernel.
-func (s *Socket) Behind() bool { return s.ready&readable != 0 }
+// Behind reports whether the last read filled its buffer, and so may have left input in the kernel.
+func (s *Socket) Behind() bool { return s.behind }
 
 // Unread asks the kernel how much input it holds.
 func (s *Socket) Unread() int {

@@ -281,6 +281,7 @@ func TestOverloadRunsTheNewestCommandsOfAQueue(t *testing.T) {
 	queue := strings.Repeat(stale, readSize/len(stale)) + "REG.GET new\r\n"
 	r.server.eachSession(func(s *session) {
 		c.sendRaw(queue)
+		must(t, c.Conn.(*net.TCPConn).CloseWrite()) // the end of the input is no queue
 		for deadline := time.Now().Add(patience); s.socket.Unread() < len(queue) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
