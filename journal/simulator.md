@@ -100,3 +100,33 @@ It took a restart before that commit was replaced, so only one seed in 70,000 sh
 written. With moves and partitions, that found the same bug in 2 of 20,000 seeds.
 
 On the core with that fix (36f2c64), seeds 3,000,000 to 3,999,999 then passed: 276 million attempts and 24 million faults.
+
+## Stalls in a million seeds
+
+The seeds are those of b8dcb22. Each cause has a test in `engine/progress_test.go` that failed before its fix, since a seed may pass only
+because a change has sent it another way.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 30147596 | `recover` emptied a slot twice, which repeated an epoch. The new owner remembered another node for it, and named that node to all who asked. | cb7b4b3: a node always believes that it serves |
+| 30215184, 30229638 | An owner charged a forward with the whole excess of its round trip. Two seconds of that belonged to the frame that it echoed, so a fresh request was refused as overdue. | cb7b4b3: a frame is at most as late as the one before, plus the growth of the one-way time |
+| 30632135 | A node that was adrift went on refusing at once after a new placement, whose members it had never tried. | cb7b4b3: a placement starts the count again |
+| 30281881, 30719391 | With a record limit below a page, a member asked for pages that it then refused, the same ones in every pass. The default limits are far from that. | a7f7801: it first waits for its disk |
+
+30315352, 30341593, 30410238, 30425986, 30498168 and 30822832 also got no result, and pass since cb7b4b3. They were not traced.
+
+## Open
+
+All are of b8dcb22, and none gave a wrong answer. The first three still fail at a7f7801.
+
+- **30446455, a slot is not served.** A wall clock jumps, and power fails 80 ms later. The store then takes its file for one that was changed while
+  the node was stopped, probably because the jump fell between the renewal of the write lease and a write. The node stops being a witness, and
+  it is the slot's only member, so the slot waits for an operator.
+- **30658325, a slot is not served.** Of five members one is trusted, three have restarted and one is no witness after an old disk. That is a quorum only
+  after the grace, which this seed sets to an hour. Either the faults exceed what the simulator may inject, or a campaign that all members have
+  answered should not wait.
+- **30800639, no result in two tries.** A node without a copy answers `UNKNOWN` twice, a second apart. The second try goes into an idle tunnel that its far
+  end has forgotten, and is sent again. Probably its id has expired by then, so that the owner cannot speak for the first sending.
+- **30006260, no result in two tries.** It passes now, but by chance. When congestion ends, the fake network still holds up to two seconds of frames,
+  and the check of health does not wait for `busyUntil`. No node can answer through that queue in a second.
+- **30176327 passes, but took 89 s** on a busy machine. With 200 slots, a latency of 30 µs and 3% of frames mishandled, some slots reach epoch 90 in 0.6 s.
