@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-These are the checks of the builds up to cc079a9, and their open points are as of then. [docs/chaos.md](../docs/chaos.md) has the present results.
+These are the checks of the builds up to cc079a9, whose open points are as of then, and [that of the rebuilt core](#the-check-of-the-rebuilt-core). [docs/chaos.md](../docs/chaos.md) has the present results.
 
 The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
 written from the documented interface, apart from the server, and shares no code with it. Up to the third check, figures are from one 32-core machine
@@ -116,7 +116,7 @@ At 5,000 a second (seed 426335767), three rolling restarts gave no error, and th
 ## A third check, on separate machines
 
 Another reader again, while relays, paged copies, pacing and a new socket layer went in. The results on the last commit are in
-[docs/chaos.md](../docs/chaos.md#results).
+[the figures below](#the-figures-up-to-cc079a9).
 
 | Gap in the checker | Choice | Instead of |
 |---|---|---|
@@ -230,7 +230,7 @@ only the catch-ups that wait took about 80 s for the `replace`, and no move was 
 ## A fourth check, on separate machines
 
 On d057db5, after the work on [timing](timing.md): no wrong answer in 347 million commands. The figures are in
-[docs/chaos.md](../docs/chaos.md#on-separate-machines). The machines were 2 ms apart where the last were 4, so waits do not compare exactly.
+[the tables below](#the-figures-up-to-cc079a9), as they were repeated later. The machines were 2 ms apart where the last were 4, so waits do not compare exactly.
 Single failovers are now ridden out, but for ids from slow clocks; flapping links gave 1 unridden error against 1,090. The mixed run noted all its
 cuts and pauses this time.
 
@@ -285,7 +285,7 @@ and two on separate machines, with 126 million, had no wrong answer.
 And its review found that the newcomer of a move could then make a third node refuse a slot that had a majority, so it was reverted (2e0aa0b). The revert restores those lines as they were checked at 45e4bad.
 After it, the author ran one storm of 36 million commands (seed 86472295) and 60,000 simulator seeds, all without a breach.
 
-## Open
+## Open at cc079a9
 
 [cut-off.md](cut-off.md) has the later work on refusals, late replies and partial partitions.
 
@@ -302,3 +302,183 @@ After it, the author ran one storm of 36 million commands (seed 86472295) and 60
 | The unridden column counts nodes that have no majority unless they are victims, so it says nothing in storms or `false-majority`. | 174 in two such faults (seed 138313873) |
 | `--own-disks` does not notice that a remount returned the same, shut-down file system, and blames the node. | Seed 647553020; `unshare -m` avoids it |
 | `regrid chaos` starts at most 20 nodes, and leaves out `import` and all of the Go client that `export` does not use. | Only throwaway recorders and runs on separate machines have checked more under faults. |
+
+## The figures up to cc079a9
+
+With fsync on and five replicas unless stated. **No run had a wrong answer or lost a write.** The promises
+about time were not always kept: see the late replies and the errors below.
+
+### On separate machines
+
+On commit 45e4bad unless marked. Five virtual machines ran a node each, and three more the load. Each had 8 AMD EPYC cores, and a round
+trip between them took 1 to 3 ms, through tunnels. Their speed varies: with no fault, one build had a p99 of 22 ms on one set of machines
+and 62 ms on this one, whose hosts at times took a third of a machine's CPU. Together the clients aimed for 300,000 commands a second, and
+reached that between faults. On each of the three:
+
+```sh
+sysctl net.ipv4.tcp_max_tw_buckets=4000   # or the load runs short of ports in a long outage
+regrid chaos --addr ... --fault-notes notes --rate 100000 --callers 3072 --cold 1340000
+```
+
+| Faults | Seeds | Commands checked | Registers read back |
+|---|---|--:|--:|
+| One at a time, as below; 7 min | 8105-8107 | 116,835,824 | 2,230,705 |
+| Mixed; 6 min. 10 power cuts (4 of all machines), 24 partitions or spells of loss and slow disk, 47 kills or pauses, 13 damaged disks | 9205-9207 | 68,270,647 | 2,119,620 |
+| Mixed; 6 min. Another schedule, with 10 (4), 25, 51 and 13 of those | 12205-12207 | 62,841,971 | 2,098,814 |
+| On commit 568e334: that schedule again | 12205-12207 | 63,176,300 | 2,093,402 |
+| On commit 568e334: a third, with 10 (4), 22, 49 and 13 | 13205-13207 | 62,813,246 | 2,112,112 |
+| On commit a797455: 70 nodes, 14 a machine. 3 power cuts (1 of all machines), 3 partitions; 2 min, `--rate 20000 --callers 1024 --cold 200000` | 11605-11607 | 8,086,641 | 320,409 |
+| On commit d057db5, without `O_DIRECT`: 5 power cuts of all machines; 2 min, `--cold 200000` | 9405-9407 | 29,505,486 | 369,913 |
+
+No answer was wrong, no write was lost, and no node crashed. In the first three runs, nodes without a majority were sent 30 million
+commands, and gave no result.
+
+A power cut ended the processes without closing their connections and dropped unsynced writes, and the marker was deleted. It kept
+direct writes and had no drive cache to lose, so the last run used a build without `O_DIRECT`. With its `fdatasync` removed too,
+one cut left all five data files unreadable. No physical machine was unplugged.
+
+Single faults, at nodes that were not victims. A row lasts until the next fault, and is the worst or the sum of the three clients.
+In brackets are the unridden errors whose id a slow clock had dated before the retry window.
+
+| Fault | p99, ms | Longest, ms | Errors | Unridden | Late |
+|---|--:|--:|--:|--:|--:|
+| None | 52 | 156 | 0 | 0 | 0 |
+| One machine loses power | 79 | 489 | 897 | 3 (3) | 0 |
+| One is cut off | 65 | 469 | 864 | 0 | 0 |
+| Two are cut off | 113 | 590 | 1,196 | 3 (3) | 0 |
+| One cannot send | 68 | 379 | 259 | 1 (1) | 0 |
+| One cannot receive | 75 | 594 | 678 | 3 (3) | 0 |
+| Two cannot reach two others; the fifth reaches all | 132 | 332 | 4,027 | 6 (6) | 0 |
+| No side has a majority | 129 | 737 | 1,797,766 | | 0 |
+| One is paused | 202 | 504 | 876 | 2 (2) | 0 |
+| Three are cut off, then lose power | 305 | 840 | 849,367 | | 0 |
+| All lose power | 189 | 795 | 12,340 | | 0 |
+| One vanishes without a reset | 121 | 524 | 707 | 4 (4) | 0 |
+| Two are cut off; a third returns on an old disk and sees only them | 291 | 860 | 4,797,918 | | 0 |
+| One returns on an empty disk | 79 | 422 | 206 | 1 (1) | 0 |
+| One disk does 50 operations a second | 76 | 395 | 0 | 0 | 0 |
+| All lose 3% of their packets, and repeat or reorder 7% | 247 | 909 | 725 | 0 | 0 |
+| One node's links flap four times in 3 s | 138 | 514 | 1,032 | 3 (3) | 0 |
+
+The node with the slow disk gave 71% of its slots away in 4 s. It kept the rest, as its commits then took under a second, and had
+all back 3 s after the disk recovered.
+
+Where the promises about time were not kept:
+
+| Run | Count | Circumstance |
+|---|---|---|
+| Single | 6,243 slow refusals | All but 25 at a process that had just started. |
+| Mixed | 924 late, 22,802 slow refusals | While packets were lost, on the way to clients too, or just after. Five commands had no reply after 2 s. |
+| Mixed | 5 late | By 10 ms, at a node that was being refilled. |
+| Mixed | 98,833 slow refusals | At processes that had just started. |
+| Mixed | 207,305 slow refusals | Nearly all at a cut-off node whose data file had been set aside. Most took 0.2 to 0.5 s. |
+| Mixed | 125,188 slow refusals | At two such nodes that reached only each other. Only a node with a copy of a slot tells others that it is cut off, so commands waited up to 0.8 s. |
+| Mixed | 45,414 slow refusals | At a node whose host took a third of its CPU. They took under 0.5 s. |
+| Mixed | 4,057 slow refusals | All but one at one node, in the first seconds in which no side had a majority. They took 0.2 to 0.3 s, but under 131 ms by the node's own measure. |
+| Mixed, 568e334 | 1,663 late, 545,523 slow refusals | Much as above. 318 of the late ones came at one client with no fault in force, and probably from a stall of its own. |
+| 70 nodes, a797455 | 514 unridden (11) | Two machines could not reach two others. Some slots gave errors after 800 ms for about 5 s. |
+| 70 nodes, a797455 | 728 slow refusals, 1 unridden | Other partitions. Most refusals took under 0.5 s. |
+
+### On one machine
+
+The first four runs are of commit 568e334, and the rest of 45e4bad unless marked, on a 32-core AMD EPYC virtual machine that ran two to four of these at a time. Nodes and clients shared
+15 cores in the first five runs, and 7 or 8 in the rest.
+
+```sh
+regrid chaos --mode mixed --callers 4096 --rate 300000 --cold 200000 --duration 5m --seed 299906655
+```
+
+| Run | Seed | Commands checked | Faults | Late | Longest, ms | Slow refusals (just started) |
+|---|---|--:|--:|--:|--:|--:|
+| As above | 299906655 | 63,852,334 | 256 | 0 | 938 | 0 |
+| The same, 3 min | 140123980 | 48,884,761 | 156 | 0 | 950 | 8,683 (7,456) |
+| That load without `replace*`, 3 min | 474618389 | 26,030,936 | 288 | 367 | 831 | 4,226 (3,361) |
+| The same, 5 min | 66824829 | 50,023,502 | 448 | 0 | 827 | 5,621 (5,616) |
+| All faults, 4 min | 525003867 | 46,997,386 | 254 | 0 | 844 | 142 (142) |
+| `--mode mixed --faults deafen,mute --callers 256 --rate 30000`, 100 s | 1 | 2,613,378 | 320 | 0 | 807 | 739 (0) |
+| `--own-disks --callers 1024 --rate 50000`, 4 min | 569825258 | 9,825,552 | 196 | 0 | 819 | 120 (25) |
+| `--nodes 13 --replicas 3 --rate 30000`, 4 min | 308134348 | 6,384,909 | 291 | 0 | 811 | 346 (204) |
+| `--tls --callers 1024 --rate 50000`, 4 min, at d057db5 | 322108281 | 10,494,379 | 294 | 0 | 815 | 1,376 (1,376) |
+| `--wrong-clocks --callers 1024 --rate 50000`, 4 min, at d057db5 | 264259965 | 11,382,173 | 292 | 0 | 823 | 118 (21) |
+
+The late replies took about 1.1 s, at the first node back after all had been rebooted; *longest* leaves such victims out.
+A storm lasts until its `replace` is done, so leave that kind out for more faults a minute.
+
+While 2,000 further connections overloaded the nodes with values of 20 and 200 KB, two storm runs of 568e334 passed (seeds 641179748 and 653807355).
+Replacing a node then took 25 to 74 s, and about one of those commands in 1,200 waited over a second, all in pipelines and for up to 2.9 s.
+
+Each fault twice, at a797455, with `--mode alone --rate 30000 --callers 256` and about 20,000 registers: seed 406885351, and for the last three rows
+998536257 with `--own-disks` and only the faults that need it. No reply was late and no refusal slow. The faults in this table
+had no unridden error, except for one in the recovery from `isolate`.
+
+| Fault | Longest wait at other nodes, ms | Whole again after, ms |
+|---|--:|--:|
+| `kill` | 28 | 351 |
+| `reboot` | 84 | 423 |
+| `empty-disk` | 55 | 3,295 |
+| `pause` | 182 | 213 |
+| `isolate` | 174 | 197 |
+| `mute` | 177 | 309 |
+| `deafen` | 241 | 204 |
+| `flap` | 180 | 80 |
+| `slow-node` | 766, with no errors | 192 |
+| `kill-all`, `reboot-all` | | 996, 1,041 |
+| `rolling-restart` | 25, with no errors | |
+| `overload` | 231 (p99 98) | |
+| `power-cut` | 60 | 507 |
+| `disk-stall` | 38, with no errors | 349 |
+| `disk-full` | 71, with no errors | 4,153 |
+
+A failure of one node costs about 6,555 takeovers: its 3,277 slots leave once and come back once.
+
+## The check of the rebuilt core
+
+By a model that wrote none of the code, on 0d89f1e to e02674a. [docs/chaos.md](../docs/chaos.md#results) has the last build's runs of `regrid chaos`.
+Before those, eight runs with 62 million commands under 945 faults had no wrong answer.
+
+### A second checker
+
+A throwaway recorder and fault driver, which share nothing with `internal/check`, covered what its load leaves out.
+
+| Promise | Check |
+|---|---|
+| Ids of all three forms run once; reads are fresh; bounds hold | Every increment is repeated or resolved until it is settled, so a counter's replies must be 1 to n, each above all that were seen before it was sent. |
+| Lent ids, refusals and a connection's order | Pipelines of appends without ids, half of them conditional and so often without a receipt. The final text must have each token where its reply said, and none that was refused. |
+| Leases and expiring locks never end early | Grants that are never released, against the holders' stopwatches |
+| `WATCH` | No two transactions read the same number, though the client ignores a failed `WATCH`. |
+| Watchers never go back | Subscribers hop between nodes while a key is set and deleted. |
+| The packages in `clients/` | One writer a key, with an exact model of its pipelines and transactions: redis-py, ioredis, node-redis and go-redis, plain and cluster |
+
+The faults were kills, pauses from 40 ms, reboots, emptied and vanished files, two old disks that outvote the only current one (copied, renamed or
+written in place), clocks wrong by up to a day, former members that return alone, and memory filled until `OOM` and then restarted.
+There was no breach in 40 million commands before e02674a, or on it in 15 million on one machine and 4.8 million on separate ones, or in 1.8 million through the packages.
+A server whose lent ids keep no receipt was caught within two faults.
+
+Two more builds looked for what the simulator cannot see. One overwrote each cell of the arena when it was freed, and moved all cells at every sixteenth
+chance: 1,620 seeds and a storm of 125 faults passed. One had `-race`, and reported nothing in seven faults.
+
+### What it found
+
+| Finding | How | Fix |
+|---|---|---|
+| After a restart of all processes, 9,577 slots had no owner after 90 s. They served when asked, but the cluster was never healthy. | The second checker's light load. A member left idle slots to those of better rank while any vacancy was being filled. All had restarted and so counted as behind, none was first, and a trickle of requests kept filling vacancies. The load of `regrid chaos` soon asks for most slots. | A member yields only to better claims, and for 2 s each. The same seed was then whole in 1.8 s. |
+| After `regrid recover`, a node could show new watchers the lost value, and poll the owner without rest. | By reading, and then a test. A feed ignored lower versions, and retrying clients can keep one open through an outage. | Only a read that another has overtaken is ignored. |
+
+The reading missed that the marker's mapping, which the keeper shares, held its lock after a kill; its author found that. Afterwards, 31 restarts at once all kept
+their trust, one of them beside a stopped keeper. Such a keeper holds the memory until it is continued or killed, but no port or lock.
+
+**Missed: four of five serving within 10 s.** With 13,000 registers on one machine it takes about 6 s, or 11 to 13 s at a load average over 70. With 1.3 million on separate machines it took 13 s
+with no load: 3 to load, 5 of grace, and 4.5 for the takeovers. Under load each node took over 500 to 1,000 slots a second. The cause was not traced. The first thing to try is more than 96 campaigns at a time while no slot serves.
+
+### Two changes to tests
+
+| Change | As strict as before? |
+|---|---|
+| 04ead60: the simulator's last question is repeated at the same node | Yes. A node that never answers could be missed before, if the second try went elsewhere. With one try, 13 of 1,500 seeds fail, all within 1.2 s of the healing; with the second, none does. Both forms excuse one failure in a cluster that counts as whole, which says nothing of nodes that hold no slot. |
+| 4ba3d57: `regrid bench` reuses the lane of a write that was only refused | Safe: every attempt, hedges too, must have got `TRYAGAIN`, so none can run later. Fair: the Go client does so after `CLUSTERDOWN` as well, and the write still counts as failed. It spares the server receipts, so memory in overload does not compare with runs before it. |
+
+### Mistakes in the harness
+
+- The recorder dialled ports that its nodes had yet to open, met another program there, and crashed. It then got a loopback address of its own.
+- A driver that was thought to be stopped shared its directories with the next one, which emptied them. The recorder rightly reported lost writes.
+- On separate machines, those without power or paused were not noted as frozen, so the count of late replies says little.
