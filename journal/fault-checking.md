@@ -452,6 +452,7 @@ A throwaway recorder and fault driver, which share nothing with `internal/check`
 The faults were kills, pauses from 40 ms, reboots, emptied and vanished files, two old disks that outvote the only current one (copied, renamed or
 written in place), clocks wrong by up to a day, former members that return alone, and memory filled until `OOM` and then restarted.
 There was no breach in 40 million commands before e02674a, or on it in 15 million on one machine and 4.8 million on separate ones, or in 1.8 million through the packages.
+On the later e05d274, 4.3 million more had none, nor had a storm of `regrid chaos` with wrong clocks (seed 472578796; 6.4 million commands, 122 faults).
 A server whose lent ids keep no receipt was caught within two faults.
 
 Two more builds looked for what the simulator cannot see. One overwrote each cell of the arena when it was freed, and moved all cells at every sixteenth
@@ -468,7 +469,16 @@ The reading missed that the marker's mapping, which the keeper shares, held its 
 their trust, one of them beside a stopped keeper. Such a keeper holds the memory until it is continued or killed, but no port or lock.
 
 **Missed: four of five serving within 10 s.** With 13,000 registers on one machine it takes about 6 s, or 11 to 13 s at a load average over 70. With 1.3 million on separate machines it took 13 s
-with no load: 3 to load, 5 of grace, and 4.5 for the takeovers. Under load each node took over 500 to 1,000 slots a second. The cause was not traced. The first thing to try is more than 96 campaigns at a time while no slot serves.
+with no load: 3 to load, 5 of grace, and 4.5 for the takeovers. Under load each node took over 500 to 1,000 slots a second.
+The limit of 96 campaigns at a time is much of that. Two builds ran side by side on five shared cores each, with 600,000 registers, and swapped cores after two faults:
+
+| `Limits.Campaigns` | From the fourth node's return until every slot served, s |
+|---|---|
+| 96 | 9.6, 9.7, 15.8, 10.5 |
+| 768 | 6.1, 6.1, 11.0, 6.4 |
+
+The higher limit was not kept. The low one is what lets awaited slots go first in an ordinary [failover](failover.md), and neither that nor small machines were measured with it.
+The next step is to raise it only while most slots have no owner.
 
 ### Two changes to tests
 
