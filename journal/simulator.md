@@ -115,6 +115,18 @@ because a change has sent it another way.
 
 30315352, 30341593, 30410238, 30425986, 30498168 and 30822832 also got no result, and pass since cb7b4b3. They were not traced.
 
+## The second million
+
+At d0b39c8, after those fixes, seeds 40,000,000 to 40,999,999 had seven failures. Two were reported as unsafe.
+
+- **40364651: `IDEXPIRED` 15 ms before the end of a window of 1 s.** Each member counts served time in steps of 100 ms, and rounded the stamp of an accepted state down.
+  So each change of owner could add up to a step to a receipt's age, and the margin covered only one. Members now round up. The reply meant "unknown", so nothing ran twice.
+- **40501922 was the simulator's own fault.** A node sent a delete, which ran, and sent it again after a cut. Meanwhile the client had got the outcome from another node and
+  reused the lane. The first attempt then met the fence, which says nothing of an acknowledged id. The simulator recorded that as "this attempt did not run". It now records "unknown".
+
+The other five made no progress, and are not diagnosed: 40050613, 40211661, 40267202 and 40615723 ("no result" in two tries), and 40546200 ("a slot is not served").
+At that commit 30749225 and 30957594 also end with a former member that has not dropped its copy.
+
 ## Open
 
 All are of b8dcb22, and none gave a wrong answer. The first three still fail at a7f7801.

@@ -225,7 +225,9 @@ func (o *operation) answer(r *engine.Request) (history.Answer, error) {
 	}
 	if _, fenced := op.Fenced(r.Reply); fenced {
 		if o.lane.latest != o {
-			return history.Answer{Outcome: history.Expired}, nil // It says nothing of an id that was acknowledged.
+			// It says nothing of an id that was acknowledged, not even of this attempt, which its
+			// node may have sent to the owner twice.
+			return history.Answer{Outcome: history.Unknown}, nil
 		}
 		if o.lane.ended {
 			return history.Answer{Outcome: history.Refused}, nil // The other spelling may yet run.

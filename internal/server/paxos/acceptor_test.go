@@ -287,3 +287,15 @@ func TestBallotsThatDoNotFitTheirMessageAreMalformed(t *testing.T) {
 		c.expect(err != nil, "a %T is taken", body)
 	}
 }
+
+// Each member counts served time in steps, from a start of its own. A state that it took just
+// before a step must not seem a whole step old just after.
+func TestAMemberNeverOverstatesHowLongAStateWasServed(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	owner, member := c.nodes[1], c.nodes[2]
+	member.AwakeMillis += ServedStepMillis - 1
+	owner.mustWrite("k", "v")
+	member.AwakeMillis += 2
+	then, now := member.slot().Registers().Get(key("k")).When(), member.slot().When()
+	c.expect(now.Served <= then.Served, "2 ms count as %d steps", now.Served-then.Served)
+}

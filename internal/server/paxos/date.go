@@ -41,10 +41,13 @@ func (n *Node) restoreDate(d date) table.When {
 // dateOf returns the date for a state from a peer. A fresh one has just been proposed, and any
 // other comes with its age.
 func (s *Slot) dateOf(c *table.Change, fresh bool) table.When {
+	when := s.When()
+	// Round up. Otherwise each change of owner could count a step of served time that had not passed.
+	when.Served++
 	if fresh {
-		return s.When()
+		return when
 	}
-	return s.When().Before(c.Age)
+	return when.Before(c.Age)
 }
 
 // noteDate reports a timed state that was stored without an exact date, so that the caller can

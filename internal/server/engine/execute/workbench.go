@@ -64,7 +64,7 @@ func stored(s *paxos.Slot, key []byte, r table.Record) register.Stored {
 		then, now := r.When(), s.When()
 		stored.Head, stored.Parts = r.Head(), s.Registers().Parts(r)
 		stored.Age, stored.AgeExact = now.Stored-then.Stored, then.Exact
-		stored.Served = time.Duration(now.Served-then.Served) * paxos.ServedStepMillis * time.Millisecond
+		stored.Served = time.Duration(max(int32(now.Served-then.Served), 0)) * paxos.ServedStepMillis * time.Millisecond
 	}
 	return stored
 }
