@@ -100,3 +100,4 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [fault-checking.md](fault-checking.md) | Checking the promises from outside | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
+| [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |

@@ -122,10 +122,21 @@ At d0b39c8, after those fixes, seeds 40,000,000 to 40,999,999 had seven failures
 - **40364651: `IDEXPIRED` 15 ms before the end of a window of 1 s.** Each member counts served time in steps of 100 ms, and rounded the stamp of an accepted state down.
   So each change of owner could add up to a step to a receipt's age, and the margin covered only one. Members now round up. The reply meant "unknown", so nothing ran twice.
 - **40501922 was the simulator's own fault.** A node sent a delete, which ran, and sent it again after a cut. Meanwhile the client had got the outcome from another node and
-  reused the lane. The first attempt then met the fence, which says nothing of an acknowledged id. The simulator recorded that as "this attempt did not run". It now records "unknown".
+  reused the lane. The first attempt then met the fence, which says nothing of an acknowledged id. The simulator recorded that as "this attempt did not run". It now records "unknown",
+  unless the outcome was known before the attempt was sent.
 
 The other five made no progress, and are not diagnosed: 40050613, 40211661, 40267202 and 40615723 ("no result" in two tries), and 40546200 ("a slot is not served").
 At that commit 30749225 and 30957594 also end with a former member that has not dropped its copy.
+
+## The third million
+
+At 823255a, seeds 50,000,000 to 50,999,999 had five failures. One was unsafe.
+
+- **50831771: fresh ids got `IDEXPIRED`.** A node with no copies and a fast clock forwarded a write in its first frame to the owner. It had heard no other clock, and lent an id
+  from the future. When that receipt went, the register's horizon went past everyone's ids. The refusals were true, but with a clock an hour fast they would have lasted an hour. A node
+  now lends no id until a second clock has been heard. Two scripted stories failed to reproduce it, so the test is of the clock alone. No further million was run after this fix.
+
+The other four made no progress, and are not diagnosed: 50108504 and 50378622 ("no result"), 50340689 ("a slot is not served") and 50910594 (a former member keeps its copy).
 
 ## Open
 

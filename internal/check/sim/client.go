@@ -70,6 +70,8 @@ type attempt struct {
 	record  history.Op
 	// setAside marks a read that is checked apart from the key's history.
 	setAside bool
+	// sentSettled says that the operation's outcome was known before this attempt.
+	sentSettled bool
 }
 
 // work sends a few commands now and then, for as long as the storm lasts.
@@ -171,7 +173,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	o.pending++
 	o.key.inFlight++
 	c.inFlight++
-	a := &attempt{operation: o, client: c, conn: conn}
+	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled}
 	a.record = history.Op{Command: o.Command, Call: c.now, ID: o.number, Seq: conn.sent, Node: uint16(conn.to.id), Resolve: resolve}
 	a.request = o.request(c.world, resolve)
 	// Order is promised only over links that keep their contract, and a real
@@ -193,7 +195,7 @@ func (a *attempt) finish() {
 	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.request.Hold && w.profile.timely() {
 		w.failf("%v took %v to answer %v", a.conn.to, wait, a.record)
 	}
-	answer, err := a.answer(&a.request)
+	answer, err := a.answer(&a.request, a.sentSettled)
 	if err != nil {
 		w.failf("%s: %v: %v", a.key.name, a.record, err)
 	}

@@ -215,8 +215,8 @@ var faultOutcomes = map[error]history.Outcome{
 	op.DiskFull:     history.Refused,
 }
 
-// answer reads a finished request.
-func (o *operation) answer(r *engine.Request) (history.Answer, error) {
+// answer reads a finished request. sentSettled says that the outcome was known before it was sent.
+func (o *operation) answer(r *engine.Request, sentSettled bool) (history.Answer, error) {
 	switch r.Status {
 	case engine.Unavailable, engine.Overloaded:
 		return history.Answer{Outcome: history.Refused}, nil
@@ -224,10 +224,12 @@ func (o *operation) answer(r *engine.Request) (history.Answer, error) {
 		return history.Answer{Outcome: history.Unknown}, nil
 	}
 	if _, fenced := op.Fenced(r.Reply); fenced {
-		if o.lane.latest != o {
-			// It says nothing of an id that was acknowledged, not even of this attempt, which its
-			// node may have sent to the owner twice.
+		if o.lane.latest != o && !sentSettled {
+			// This very attempt may have run, if its node sent it to the owner twice.
 			return history.Answer{Outcome: history.Unknown}, nil
+		}
+		if o.lane.latest != o {
+			return history.Answer{Outcome: history.Expired}, nil // It says nothing of an id that was acknowledged.
 		}
 		if o.lane.ended {
 			return history.Answer{Outcome: history.Refused}, nil // The other spelling may yet run.

@@ -192,7 +192,7 @@ var mistakes = []mistake{
 		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},
 	}},
 	{name: "a new id for each try", story: "TestForwardedWritesWithoutIDsRideOutAFailover", edits: []edit{
-		{"engine/forward/lend.go", "if !req.repeatable() &&", "if req.Kind == Write &&"},
+		{"engine/forward/lend.go", "if req.repeatable() ||", "if req.Kind != Write ||"},
 	}},
 	{name: "a lent write that runs behind a later one", aim: "--faults=crash,link-reset", edits: []edit{
 		{"engine/execute/execute.go", "return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)", "return false"},

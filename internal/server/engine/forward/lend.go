@@ -13,10 +13,14 @@ func (req *Request) lent() bool { return req.transit.lane.Number != 0 }
 // repeatable reports whether a request may be sent again although it may have run.
 func (req *Request) repeatable() bool { return req.Kind != Write || req.lent() }
 
-// lend gives a write an id, unless the owner is short of room for receipts.
+// lend gives a write an id, unless the owner is short of room for receipts. It also needs
+// a second clock's word: an id from the future would make the register refuse everyone else's.
 func (r *Router) lend(req *Request, owner *quorum.Peer) {
-	if !req.repeatable() && req.Key[0] == UserSpace && owner != r.Links.Self() && !r.Links.ShortOfRoom(owner) {
-		req.transit.lane = r.lanes.Take(r.Links.Past(owner))
+	if req.repeatable() || req.Key[0] != UserSpace || owner == r.Links.Self() || r.Links.ShortOfRoom(owner) {
+		return
+	}
+	if past, known := r.Links.Past(owner); known {
+		req.transit.lane = r.lanes.Take(past)
 	}
 }
 

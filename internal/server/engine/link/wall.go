@@ -91,10 +91,11 @@ func (s *Set) AgreeOnTime() {
 }
 
 // Past returns a time of day that has surely come, even if this node's clock is ahead.
-// A node without neighbours asks for the given peer's word as well.
-func (s *Set) Past(p *quorum.Peer) int64 {
-	if w := &s.of(p).wall; !s.vote.held && w.known {
-		return min(s.clock.Earliest, s.clock.Now.Microseconds()+w.low)
+// A node without neighbours needs the given peer's word as well, and knows none until it has that.
+func (s *Set) Past(p *quorum.Peer) (micros int64, known bool) {
+	if s.vote.held {
+		return s.clock.Earliest, true
 	}
-	return s.clock.Earliest
+	w := &s.of(p).wall
+	return min(s.clock.Earliest, s.clock.Now.Microseconds()+w.low), w.known
 }
