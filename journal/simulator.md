@@ -134,9 +134,16 @@ At 823255a, seeds 50,000,000 to 50,999,999 had five failures. One was unsafe.
 
 - **50831771: fresh ids got `IDEXPIRED`.** A node with no copies and a fast clock forwarded a write in its first frame to the owner. It had heard no other clock, and lent an id
   from the future. When that receipt went, the register's horizon went past everyone's ids. The refusals were true, but with a clock an hour fast they would have lasted an hour. A node
-  now lends no id until a second clock has been heard. Two scripted stories failed to reproduce it, so the test is of the clock alone. No further million was run after this fix.
+  now lends no id until a second clock has been heard. Two scripted stories failed to reproduce it, so the test is of the clock alone.
 
 The other four made no progress, and are not diagnosed: 50108504 and 50378622 ("no result"), 50340689 ("a slot is not served") and 50910594 (a former member keeps its copy).
+
+## The fourth million
+
+At f477575, 80 ranges of 12,500 seeds from 60,000,000 had no unsafe seed. Two ranges were cut short, so between 975,000 and a million were played. Eight made no progress, and are
+not diagnosed: 60184690, 60211854, 60214940, 60380547, 60409174 and 60729860 ("no result"), and 60525834 and 60731844 ("a slot is not served").
+
+Each of the first three millions found a fault that the one before had not. So one clean million is weak evidence, and 1,200 seeds in the tests are none.
 
 ## Open
 
