@@ -41,6 +41,9 @@ one run of 3 s each, with the generator up to a second behind:
 | Scripts, two cores a node | 84%; 11% | 71%; 43% |
 | Spread writes, one core a node | 20%; 9% | 51%; 40% |
 
+It probably has a price for patient clients. With 16,384 callers on nodes of one core, fa66911 made 541,000, 558,000 and 744,000 writes a second, in turn with 607,000,
+656,000 and 764,000 at 0d89f1e, and its longest waits were about twice as long. Other commits lie between the two, so this one was not timed alone.
+
 **Not built.** Unpipelined clients queue for a worker, and refusing one costs the same two system calls as serving it. Counting that wait
 toward the deadline would turn slow answers into refusals and gain no capacity. Serving the newest first would help impatient clients, and
 starve patient ones. Only a command whose client has closed its connection after a wait is dropped there. The dating of held input

@@ -268,3 +268,12 @@ second and a plain compare-and-swap loop 716.
 
 `DBSIZE` asks every slot. With three nodes on two cores a call takes 45-90 ms when they are empty and 260 ms with 2 million
 registers. Calls that wait share a count: 500 at once on the empty cluster took 170 ms.
+
+## The build or the machine?
+
+The rush's tail was worse at e02674a than at 0d89f1e, on another machine. So the two ends ran in turn, on four cores a node for 6 s. The tail follows steal, and no loss shows in the later build.
+
+| | p99 in ms (steal in %), three runs |
+|---|---|
+| 0d89f1e | 12.0 (11.9), 11.9 (10.6), 4.9 (0.4) |
+| fa66911 | 6.1 (3.2), 6.0 (2.2), 3.6 (0.1) |
