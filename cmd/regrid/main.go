@@ -20,6 +20,7 @@ type cli struct {
 	Init    initCmd    `cmd:"" help:"Found a cluster from waiting nodes."`
 	Status  statusCmd  `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
 	Node    nodeCmd    `cmd:"" help:"Change the membership."`
+	Upgrade upgradeCmd `cmd:"" help:"End an upgrade that was made one node at a time."`
 	Prefer  preferCmd  `cmd:"" help:"Have one zone's nodes own the slots."`
 	Resume  resumeCmd  `cmd:"" help:"Let a bare majority serve after reboots, if no volume was put back to an earlier state."`
 	Recover recoverCmd `cmd:"" help:"Go on after a majority of disks is gone for good. May lose data."`

@@ -28,7 +28,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	st.AllowForOlderRelease()
+	st.NoteOlderRelease()
 	if err := c.print(st); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -45,7 +46,7 @@ func TestReleasedFormatsOpenWhole(t *testing.T) {
 			expect(t, plain, node.Addr, "INCR runs", fmt.Sprint(run+1))
 			stop()
 		}
-		if got := formatOf(readData(t, node)); got != store.FormatVersion {
+		if got := formatOf(readData(t, node)); got != uint32(release.Previous) {
 			t.Errorf("format %d became %d", format, got)
 		}
 	}
@@ -101,7 +102,7 @@ func TestANodeThatIsUpgradedAloneLeavesItsFileAlone(t *testing.T) {
 	}
 	heal(t, grid)
 	expectPlanted(t, grid.Nodes[0])
-	if got := formatOf(readData(t, grid.Nodes[0])); got != store.FormatVersion {
+	if got := formatOf(readData(t, grid.Nodes[0])); got != uint32(release.Current) {
 		t.Errorf("in an upgraded cluster it has format %d", got)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -105,6 +106,9 @@ func (a *Agent) ClusterID() uint64 {
 	return a.file.Record().Cluster
 }
 
+// Version is what the cluster runs at, as far as this node has heard.
+func (a *Agent) Version() release.Version { return a.file.Record().Version() }
+
 // Founded reports whether the node has a cluster map.
 func (a *Agent) Founded() bool { return a.currentMap() != nil }
 
@@ -163,6 +167,7 @@ func (a *Agent) advise(before *identity.Record) {
 	if now.Map != before.Map {
 		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
 	}
+	a.node.SetVersion(now.Version())
 	a.node.Do(func(core *engine.Node) {
 		for _, id := range now.Lost[len(before.Lost):] {
 			core.DeclareLost(id)

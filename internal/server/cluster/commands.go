@@ -18,16 +18,17 @@ import (
 
 // The operator's calls, which arrive on the client port as REGRID verb json.
 const (
-	HelloCall      control.Method[None, Hello]              = "hello"
-	ClaimCall      control.Method[*clustermap.Map, None]    = "claim"
-	ClaimedCall    control.Method[None, *clustermap.Map]    = "claimed"
-	FoundCall      control.Method[uint64, None]             = "found"
-	StatusCall     control.Method[None, *status.Status]     = "status"
-	RemoveCall     control.Method[Removal, []engine.NodeID] = "remove"
-	RecoverCall    control.Method[None, Recovery]           = "recover"
-	ResumeCall     control.Method[None, Recovery]           = "resume"
-	AutoResumeCall control.Method[bool, None]               = "auto-resume"
-	PreferZoneCall control.Method[string, None]             = "prefer-zone"
+	HelloCall         control.Method[None, Hello]              = "hello"
+	ClaimCall         control.Method[*clustermap.Map, None]    = "claim"
+	ClaimedCall       control.Method[None, *clustermap.Map]    = "claimed"
+	FoundCall         control.Method[uint64, None]             = "found"
+	StatusCall        control.Method[None, *status.Status]     = "status"
+	RemoveCall        control.Method[Removal, []engine.NodeID] = "remove"
+	RecoverCall       control.Method[None, Recovery]           = "recover"
+	ResumeCall        control.Method[None, Recovery]           = "resume"
+	AutoResumeCall    control.Method[bool, None]               = "auto-resume"
+	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
+	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
 
 // AdminTimeout bounds any of the operator's calls.
@@ -55,6 +56,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	ResumeCall.Handle(h, a.resume)
 	AutoResumeCall.Handle(h, a.setAutoResume)
 	PreferZoneCall.Handle(h, a.preferZone)
+	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h
 }
 

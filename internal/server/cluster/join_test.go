@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // stage runs agents that answer calls and write the map, and otherwise take only
@@ -86,6 +87,8 @@ func (s *stage) DialControl(ctx context.Context, addr string) (net.Conn, error) 
 }
 
 func (*actor) Describe(*status.Report) {}
+
+func (*actor) SetVersion(release.Version) {}
 
 func (p *actor) ControlListener() net.Listener { return p.listener }
 

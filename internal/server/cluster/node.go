@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // DefaultRepairAfter outlasts a reboot or an upgrade, which need no repair.
@@ -27,6 +28,8 @@ type Node interface {
 	// Execute runs one request to its end. After an error the request may still
 	// belong to the core.
 	Execute(ctx context.Context, req *engine.Request) error
+	// SetVersion lets the disk and the core use a version.
+	SetVersion(release.Version)
 	// Describe adds what the process knows of itself and its machine.
 	Describe(*status.Report)
 	// ControlListener yields the connections that peers make with DialControl.

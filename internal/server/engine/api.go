@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -74,6 +75,8 @@ type Config struct {
 	// Old says that the disk is known to be an old copy, or to have lost data. The node
 	// then counts in no takeover of a slot until it has been trusted in it again.
 	Old bool
+	// Version says what the node may send and store, until SetVersion. Zero means release.Current.
+	Version release.Version
 	// RetryWindow is the served time for which receipts are kept.
 	RetryWindow time.Duration
 	// Limits may be left zero, which means DefaultLimits.

@@ -3,6 +3,8 @@ package engine
 import (
 	"math"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // This file is what the rest of the node, and through it an operator, may tell the engine.
@@ -24,6 +26,10 @@ func (n *Node) SetTiers(tier func(slot uint16, id NodeID) Tier) {
 // SetRoster names the cluster's nodes, those that are near each other together,
 // and keeps the slice. It is advice, on which nodes need not agree.
 func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
+
+// SetVersion tells the node that every member understands a version, so that it may send and
+// store what is new in it. The version never falls.
+func (n *Node) SetVersion(version release.Version) { n.cfg.Version = max(n.cfg.Version, version) }
 
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }

@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Node is one node's engine. It is not safe for concurrent use.
@@ -52,7 +53,7 @@ func New(cfg Config) *Node {
 	if cfg.Limits == (Limits{}) {
 		cfg.Limits = DefaultLimits()
 	}
-	cfg.Boot = cmp.Or(cfg.Boot, cfg.Run)
+	cfg.Boot, cfg.Version = cmp.Or(cfg.Boot, cfg.Run), cmp.Or(cfg.Version, release.Current)
 	n := &Node{cfg: cfg, placement: func(uint16) []NodeID { return nil }, inbox: inbox{decoder: msg.NewDecoder()}}
 	clock, limits := &n.clock, &n.cfg.Limits
 	random := rand.New(rand.NewPCG(cfg.Run, uint64(cfg.ID)))

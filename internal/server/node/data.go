@@ -72,11 +72,13 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if disk.Old() == store.MarkerKnowsMore && d.onlyReplica() {
 		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
 	}
-	shares := d.budget.Shares()
+	shares, version := d.budget.Shares(), d.identity.Record().Version()
+	disk.SetFormat(version)
 	core := engine.New(engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
-		Old: disk.Old() != 0 && !d.onlyReplica(), // An only copy has nobody to catch up from.
+		Version: version,
+		Old:     disk.Old() != 0 && !d.onlyReplica(), // An only copy has nobody to catch up from.
 	})
 	core.SetMemory(engine.Memory{Full: shares.Full, Brim: shares.Brim, Cache: shares.Cache})
 	if err := loadCore(disk, core); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/status"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -37,8 +38,8 @@ type commitTime struct {
 	took  time.Duration
 }
 
-// Commit leaves a file of an older format alone until this node is part of a
-// cluster that runs the new one, so that an upgrade of one node can be taken back.
+// Commit leaves a file of format 1 or 2 alone until this node is part of a cluster that
+// runs a later one, so that an upgrade of one node can be taken back.
 func (d *nodeDisk) Commit(payload []byte, keepFrom uint64) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
@@ -91,7 +92,7 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	n.config.Cluster.Log.Info("raising the data file's format: older releases will refuse it", "format", store.FormatVersion)
+	n.config.Cluster.Log.Info("raising the data file's format: older releases will refuse it", "format", release.Previous)
 	return nil
 }
 

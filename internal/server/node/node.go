@@ -24,6 +24,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
@@ -106,9 +107,16 @@ type agentHost struct {
 
 func (h agentHost) Describe(r *status.Report) {
 	r.Credentials = h.node.credentialsReport()
-	r.Protocol, r.Version, r.Disk = transport.ProtocolVersion, h.node.config.Front.Version, h.node.data.disk.report()
+	r.Protocol, r.NewestProtocol = int(h.node.agent.Version()), int(release.Current)
+	r.Version, r.Disk = h.node.config.Front.Version, h.node.data.disk.report()
 	stats := h.node.coreStats()
 	r.Memory, r.SkewSeconds = h.node.memoryReport(stats), stats.Skew.Seconds()
+}
+
+// SetVersion tells the disk first, so that no new kind of record is stored under an old label.
+func (h agentHost) SetVersion(version release.Version) {
+	h.node.data.disk.SetFormat(version)
+	h.Do(func(core *engine.Node) { core.SetVersion(version) })
 }
 
 func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }

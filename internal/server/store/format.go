@@ -6,12 +6,13 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
-	// FormatVersion is the version of the data file that this build writes.
-	FormatVersion = 3
-	// oldestFormat is the oldest that it reads. Later ones only add kinds of record.
+	// oldestFormat is the oldest version of the data file that this build reads. Later ones,
+	// up to release.Current, only add to it.
 	oldestFormat = 1
 )
 
@@ -81,8 +82,8 @@ func decodeLabel(b []byte) (label, error) {
 		return label{}, damaged("the file's label is unreadable")
 	}
 	l := label{version: le.Uint32(b[8:]), extentSize: int(le.Uint32(b[12:])), node: le.Uint64(b[16:]), salt: [16]byte(b[24:])}
-	if l.version < oldestFormat || l.version > FormatVersion {
-		return label{}, fmt.Errorf("%w: it has version %d, and this build reads %d to %d", ErrFormat, l.version, oldestFormat, FormatVersion)
+	if l.version < oldestFormat || l.version > uint32(release.Current) {
+		return label{}, fmt.Errorf("%w: it has version %d, and this build reads %d to %d", ErrFormat, l.version, oldestFormat, release.Current)
 	}
 	if !validExtentSize(l.extentSize) {
 		return label{}, damaged("the label names an extent size of %d", l.extentSize)

@@ -3,12 +3,14 @@ package store
 import (
 	"errors"
 	"testing"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 func TestANewerFormatIsRefusedAndIsNotDamage(t *testing.T) {
 	b := make([]byte, labelSize)
-	(&label{version: FormatVersion, extentSize: DefaultExtentSize}).encode(b)
-	le.PutUint32(b[8:], FormatVersion+1)
+	(&label{version: uint32(release.Current), extentSize: DefaultExtentSize}).encode(b)
+	le.PutUint32(b[8:], uint32(release.Current)+1)
 	if _, err := decodeLabel(b); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a changed version under the old checksum: %v", err)
 	}

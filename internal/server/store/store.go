@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 var (
@@ -85,7 +87,7 @@ type Stats struct {
 	WrittenBytes, Commits uint64
 }
 
-// Store is an open data file. Full, Old, SetLive and Stats may be called from any
+// Store is an open data file. Full, Old, SetLive, SetFormat and Stats may be called from any
 // goroutine, and the other methods from one at a time.
 type Store struct {
 	file   File
@@ -106,7 +108,7 @@ type Store struct {
 	failed error
 
 	full             atomic.Bool
-	old              atomic.Uint32
+	old, format      atomic.Uint32
 	allocated, used  atomic.Int64
 	written, commits atomic.Uint64
 }
@@ -175,7 +177,7 @@ func (s *Store) distrust(err error) error {
 }
 
 func (s *Store) create(opts Options) error {
-	l := label{version: FormatVersion, extentSize: opts.ExtentSize, node: opts.Node}
+	l := label{version: uint32(release.Previous), extentSize: opts.ExtentSize, node: opts.Node}
 	if l.extentSize == 0 {
 		l.extentSize = DefaultExtentSize
 	}
@@ -191,25 +193,6 @@ func (s *Store) create(opts Options) error {
 	start := alignedBuffer(extentOffset)
 	l.encode(start)
 	return s.write(start, 0)
-}
-
-// Outdated reports that the file still has an older format, which the build that
-// wrote it can open. The next commit ends that.
-func (s *Store) Outdated() bool { return s.label.version < FormatVersion }
-
-// upgradeLabel makes an older build refuse the file, where it would otherwise take
-// new kinds of record for damage. The label lies in one sector, so it cannot tear.
-func (s *Store) upgradeLabel() error {
-	if !s.Outdated() {
-		return nil
-	}
-	s.label.version = FormatVersion
-	block := alignedBuffer(BlockSize)
-	s.label.encode(block)
-	if err := s.write(block, 0); err != nil {
-		return err
-	}
-	return s.sync()
 }
 
 func (s *Store) adopt(l label) {

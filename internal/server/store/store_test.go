@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
@@ -112,7 +113,7 @@ func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
 	binary.LittleEndian.PutUint64(label[56:], xxh3.HashSeed(label[:56], 0))
 	check(m.file.WriteAt(label, 0))
 
-	for commits, want := range []uint32{1, store.FormatVersion} {
+	for commits, want := range []uint32{1, uint32(release.Previous)} {
 		m.mustStart()
 		m.mustCommit(commits, 100, 5)
 		m.file.PowerLoss(m.rng)

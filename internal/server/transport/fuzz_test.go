@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 	"testing"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // FuzzFraming checks that the frames delivered are together the start of the stream,
@@ -45,9 +47,9 @@ func FuzzFraming(f *testing.F) {
 
 // FuzzHandshake checks that only a valid hello gets a link, whatever follows it.
 func FuzzHandshake(f *testing.F) {
-	valid := hello{version: ProtocolVersion, cluster: 7, id: 1, to: 2, incarnation: 1, run: 1}
+	valid := hello{version: release.Current, cluster: 7, id: 1, to: 2, incarnation: 1, run: 1}
 	f.Add(append(valid.append(preamble(purposeLink)), "\x00\x00\x00\x02hi\xff\xff\xff\xff"...))
-	f.Add(hello{version: ProtocolVersion + 1}.append(preamble(purposeLink)))
+	f.Add(hello{version: release.Current + 1}.append(preamble(purposeLink)))
 	f.Add(preamble(purposeControl))
 	f.Add([]byte("*1\r\n$4\r\nPING\r\n"))
 	e := newEnd(f, Config{ID: 2, Directory: &directory{cluster: 7}})
@@ -71,7 +73,7 @@ func FuzzHandshake(f *testing.F) {
 
 		rest, isLink := bytes.CutPrefix(opening, preamble(purposeLink))
 		h, err := readHello(bytes.NewReader(rest))
-		want := isLink && err == nil && h.version == ProtocolVersion && h.cluster == 7 &&
+		want := isLink && err == nil && h.version == release.Current && h.cluster == 7 &&
 			h.to == 2 && h.id != 0 && h.id != 2 && h.incarnation != 0 && h.run != 0
 		if linked := e.downs == 1; linked != want {
 			t.Fatalf("linked: %v, want %v", linked, want)

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Every connection opens with magic and its purpose. For a link, the dialler
@@ -16,22 +17,20 @@ const (
 	purposeLink    = 'L'
 	purposeControl = 'C'
 
-	// ProtocolVersion covers the handshake, the framing and the core's messages.
-	ProtocolVersion = 3
-	helloSize       = 2 + 5*8
+	helloSize = 2 + 5*8
 )
 
 var errNotPeer = errors.New("the other end does not speak regrid's peer protocol, or only one end uses TLS")
 
 type hello struct {
-	version          uint16
+	version          release.Version
 	cluster          uint64
 	id, to           engine.NodeID
 	incarnation, run uint64
 }
 
 func (h hello) append(dst []byte) []byte {
-	dst = binary.BigEndian.AppendUint16(dst, h.version)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(h.version))
 	for _, field := range []uint64{h.cluster, uint64(h.id), uint64(h.to), h.incarnation, h.run} {
 		dst = binary.BigEndian.AppendUint64(dst, field)
 	}
@@ -45,7 +44,7 @@ func readHello(r io.Reader) (hello, error) {
 	}
 	field := func(i int) uint64 { return binary.BigEndian.Uint64(buf[2+8*i:]) }
 	return hello{
-		version: binary.BigEndian.Uint16(buf[:]), cluster: field(0),
+		version: release.Version(binary.BigEndian.Uint16(buf[:])), cluster: field(0),
 		id: engine.NodeID(field(1)), to: engine.NodeID(field(2)), incarnation: field(3), run: field(4),
 	}, nil
 }
@@ -97,7 +96,7 @@ func (v verdict) Error() string {
 
 func (t *Transport) helloTo(peer engine.NodeID) hello {
 	return hello{
-		version: ProtocolVersion, cluster: t.config.Directory.ClusterID(),
+		version: t.config.Directory.Version(), cluster: t.config.Directory.ClusterID(),
 		id: t.config.ID, to: peer, incarnation: t.config.Incarnation, run: t.config.Run,
 	}
 }
@@ -106,7 +105,7 @@ func (t *Transport) helloTo(peer engine.NodeID) hello {
 func (t *Transport) judge(peer hello) verdict {
 	cluster := t.config.Directory.ClusterID()
 	switch {
-	case peer.version != ProtocolVersion:
+	case peer.version != t.config.Directory.Version():
 		return otherVersion
 	case cluster == 0:
 		return unclaimed

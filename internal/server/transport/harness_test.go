@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // patience is how long a test waits for what should take milliseconds.
@@ -31,6 +32,7 @@ type directory struct {
 	addrs   sync.Map
 }
 
+func (d *directory) Version() release.Version     { return release.Current }
 func (d *directory) ClusterID() uint64            { return d.cluster }
 func (d *directory) Admits(id engine.NodeID) bool { return id != d.banned }
 

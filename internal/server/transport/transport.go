@@ -23,6 +23,7 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
@@ -46,6 +47,8 @@ var (
 type Directory interface {
 	// ClusterID is zero while this node has no place in a cluster, and so no links.
 	ClusterID() uint64
+	// Version must be the same at both ends of a new link. A link outlasts a change of it.
+	Version() release.Version
 	PeerAddr(engine.NodeID) (string, bool)
 	Admits(engine.NodeID) bool
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
@@ -31,8 +32,6 @@ const (
 	maxRemoved = 2048
 	// MinRetryWindow and MaxRetryWindow bound the time for which receipts last.
 	MinRetryWindow, MaxRetryWindow = time.Second, 24 * time.Hour
-
-	format = 1
 )
 
 // Revision orders maps. Numbers alone do so unless the map's own slot has lost
@@ -49,6 +48,7 @@ func (r Revision) After(other Revision) bool {
 
 // Contents is what a map says.
 type Contents struct {
+	// Format says which Version the cluster runs at. A release refuses one that it does not know.
 	Format      int           `json:"format"`
 	Cluster     uint64        `json:"cluster"`
 	Number      uint64        `json:"number"`
@@ -85,7 +85,7 @@ func Found(nodes []Node, replicas int, retryWindow time.Duration) (*Map, error) 
 	if len(nodes) < max(replicas, 1) {
 		return nil, fmt.Errorf("%d replicas need at least %[1]d nodes, not %d", replicas, len(nodes))
 	}
-	c := Contents{Format: format, Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes)}
+	c := Contents{Format: formats[release.Current], Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes)}
 	slices.SortFunc(c.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
 	seed := fmt.Append(nil, replicas, retryWindow)
 	for i, n := range c.Nodes {
@@ -131,7 +131,7 @@ func (c *Contents) seal() (*Map, error) {
 
 func (c *Contents) validateRoster() error {
 	switch {
-	case c.Format != format:
+	case c.Version() == 0:
 		return fmt.Errorf("format %d is not known to this release", c.Format)
 	case c.Cluster == 0:
 		return errors.New("no cluster id")

@@ -3,6 +3,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/regrid/regrid/internal/dirsync"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // FileName is the file's name in the data directory. It holds a line with the
@@ -27,7 +29,9 @@ import (
 const FileName = "identity"
 
 const (
-	format       = 1
+	// The file has the format of its map, so that an older release does not take that for damage.
+	firstFormat, lastFormat = 1, 2
+
 	magic        = "regrid identity "
 	headerLayout = "%d %x"
 )
@@ -51,6 +55,15 @@ type Record struct {
 	Map *clustermap.Map `json:"map,omitempty"`
 	// Lost lists the disks that the operator has declared gone for good.
 	Lost []engine.NodeID `json:"lost,omitempty"`
+}
+
+// Version is what the node's cluster runs at. A node without one keeps to release.Previous, since
+// it may be about to join a cluster that is being upgraded.
+func (r *Record) Version() release.Version {
+	if m := cmp.Or(r.Map, r.Founding); m != nil {
+		return m.Version()
+	}
+	return release.Previous
 }
 
 // File is a Record on disk. It is safe for concurrent use.
@@ -137,6 +150,10 @@ func (f *File) write(record *Record, suffix string, install func(from, to string
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
+	format := firstFormat
+	if record.Version() >= release.Current {
+		format = lastFormat
+	}
 	_, err = file.Write(bytes.Repeat(frame(format, body), 2))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -170,8 +187,8 @@ func decodeCopy(framed []byte) (*Record, error) {
 	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.HashSeed(body, uint64(version)) {
 		return nil, fmt.Errorf("%w: empty the directory and start the node again, and it will be refilled from the others", ErrDamaged)
 	}
-	if version != format {
-		return nil, fmt.Errorf("the file has format %d, and this release reads only format %d", version, format)
+	if version < firstFormat || version > lastFormat {
+		return nil, fmt.Errorf("the file has format %d, and this release reads %d to %d", version, firstFormat, lastFormat)
 	}
 	record := new(Record)
 	if err := json.Unmarshal(body, record); err != nil {

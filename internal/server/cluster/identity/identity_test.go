@@ -81,8 +81,8 @@ func TestDamageIsSurvivedOrReported(t *testing.T) {
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {
-	_, err := decode(frame(format+1, []byte(`{"node":1}`)))
-	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 2") {
+	_, err := decode(frame(lastFormat+1, []byte(`{"node":1}`)))
+	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -67,7 +67,7 @@ func (s Survey) causes(st *Status) problems {
 		}
 		p.about(st.Nodes, func(n Node) bool { return s.Reports[n.id] != nil && n.Protocol < newest },
 			fmt.Sprintf("Mismatch of versions: peer protocol %d on %s, and an older one on %%s. They cannot link.", newest, list(newer)),
-			"Run one release on every node. An upgraded node that has never been part of an upgraded majority can go back to the old one.")
+			"If this lasts, run the newer release on every node.")
 	}
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.Full }, "The disk is full on %s.",
 		"Make room, delete keys or add nodes. Writes that add data are refused where no majority has room.")
@@ -101,19 +101,4 @@ func machineNotes(st *Status) problems {
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
 		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")
 	return p
-}
-
-// AllowForOlderRelease completes a status that came from a release before peer
-// protocol 3, which takes a mismatch of versions for a bad network.
-func (s *Status) AllowForOlderRelease() {
-	if s.Cluster == "" || s.Copies > 0 {
-		return
-	}
-	for i := range s.Nodes {
-		s.Nodes[i].Holds = s.Nodes[i].Slots
-	}
-	s.Notes = append(s.Notes, Problem{
-		"The node that answered runs an older release than this command, and cannot link with nodes of this version.",
-		"If any has been upgraded, ask that one.",
-	})
 }

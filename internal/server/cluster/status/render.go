@@ -84,10 +84,11 @@ func (s *Status) renderNodes(out io.Writer, all bool) {
 		shown = shown[:min(len(shown), maxLines)]
 	}
 	if len(shown) > 0 {
-		fmt.Fprintln(out, "NAME\tSTATE\tADDRESS\tHOST\tZONE\tMEMORY\tOWNS\tHOLDS")
+		fmt.Fprintln(out, "NAME\tSTATE\tADDRESS\tHOST\tZONE\tMEMORY\tOWNS\tHOLDS"+s.releaseCell("RELEASE"))
 	}
 	for _, n := range shown {
-		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%v\t%d\t%d%s\n", n.Name, n.State, n.Addr, cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"), n.Memory, n.Owns, n.Holds, n.trouble())
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%v\t%d\t%d%s%s\n", n.Name, n.State, n.Addr, cmp.Or(n.Host, "-"), cmp.Or(n.Zone, "-"),
+			n.Memory, n.Owns, n.Holds, s.releaseCell(n.release()), n.trouble())
 	}
 	if hidden := len(s.Nodes) - len(shown); hidden > 0 {
 		fmt.Fprintf(out, "(%d nodes are not listed; --all lists them.)\n", hidden)

@@ -18,12 +18,14 @@ const maxHotKeys = 10
 // not its slots.
 type Report struct {
 	Revision clustermap.Revision `json:"revision"`
-	// Protocol is the version of the peer protocol. Releases before 3 leave it out.
-	Protocol    int         `json:"protocol,omitempty"`
-	Version     string      `json:"version,omitempty"`
-	Disk        Disk        `json:"disk,omitzero"`
-	Memory      Memory      `json:"memory,omitzero"`
-	Credentials Credentials `json:"credentials,omitzero"`
+	// Protocol is the version that the node runs at, and NewestProtocol the newest that it could.
+	// Releases before 3 leave out the first, and those before 4 the second.
+	Protocol       int         `json:"protocol,omitempty"`
+	NewestProtocol int         `json:"newestProtocol,omitempty"`
+	Version        string      `json:"version,omitempty"`
+	Disk           Disk        `json:"disk,omitzero"`
+	Memory         Memory      `json:"memory,omitzero"`
+	Credentials    Credentials `json:"credentials,omitzero"`
 	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.
 	SkewSeconds float64 `json:"skewSeconds,omitempty"`
 

@@ -17,7 +17,9 @@ type Status struct {
 	// Cluster is empty if the node that was asked has none yet.
 	Cluster     string `json:"cluster"`
 	MapRevision uint64 `json:"mapRevision"`
-	Replicas    int    `json:"replicas"`
+	// Protocol is the version that the cluster runs at. The previous release leaves it out.
+	Protocol int `json:"protocol,omitempty"`
+	Replicas int `json:"replicas"`
 	// Copies is below Replicas if there are too few nodes.
 	Copies        int       `json:"copies"`
 	AutoResume    bool      `json:"autoResume"`
@@ -69,13 +71,14 @@ type Node struct {
 	Owns     int    `json:"owns"`
 	// Holds counts the slots that it says it has, or if it does not answer, that it should have.
 	Holds int `json:"holds"`
-	// Protocol, Version, Disk, Memory, Credentials and SkewSeconds are its own word.
-	Protocol    int         `json:"protocol,omitempty"`
-	Version     string      `json:"version,omitempty"`
-	Disk        Disk        `json:"disk,omitzero"`
-	Memory      Memory      `json:"memory,omitzero"`
-	Credentials Credentials `json:"credentials,omitzero"`
-	SkewSeconds float64     `json:"skewSeconds,omitempty"`
+	// The fields from Protocol to SkewSeconds are its own word.
+	Protocol       int         `json:"protocol,omitempty"`
+	NewestProtocol int         `json:"newestProtocol,omitempty"`
+	Version        string      `json:"version,omitempty"`
+	Disk           Disk        `json:"disk,omitzero"`
+	Memory         Memory      `json:"memory,omitzero"`
+	Credentials    Credentials `json:"credentials,omitzero"`
+	SkewSeconds    float64     `json:"skewSeconds,omitempty"`
 	// DistanceMillis is the round trip to its majority, as the map has it. Far says
 	// that nearer members are therefore given its slots.
 	DistanceMillis int  `json:"distanceMillis,omitempty"`
@@ -117,6 +120,7 @@ func (s Survey) Status() *Status {
 	st := &Status{
 		Cluster:       clustermap.FormatID(s.Map.Cluster),
 		MapRevision:   s.Map.Number,
+		Protocol:      int(s.Map.Version()),
 		Replicas:      s.Map.Replicas,
 		Copies:        Copies(s.Map),
 		AutoResume:    s.Map.AutoResume,
@@ -130,7 +134,7 @@ func (s Survey) Status() *Status {
 		st.HotKeys = append(st.HotKeys, r.HotKeys...)
 	}
 	st.HotKeys = hottest(st.HotKeys)
-	st.Problems, st.Notes = s.problems(st), s.notes(st)
+	st.Problems, st.Notes = s.problems(st), append(s.notes(st), st.upgradeNotes()...)
 	st.Healthy = len(st.Problems) == 0
 	return st
 }
@@ -171,6 +175,7 @@ func (s Survey) nodes() []Node {
 		line.DistanceMillis, line.Far = int(s.Map.Distances[n.ID]), far[n.ID] && !preferred[n.ID]
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
+			line.NewestProtocol = r.NewestProtocol
 			line.Memory, line.Credentials, line.SkewSeconds = r.Memory, r.Credentials, r.SkewSeconds
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+type upgradeCmd struct {
+	Finish upgradeFinishCmd `cmd:"" help:"Once every node runs the new release, move to its protocol and format. No node can go back afterwards."`
+}
+
+type upgradeFinishCmd struct {
+	remote.Flags
+}
+
+func (c *upgradeFinishCmd) Run(ctx context.Context) error {
+	client, err := adminClient(&c.Flags)
+	if err != nil {
+		return err
+	}
+	if err := client.FinishUpgrade(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("the cluster runs at protocol and format %d, and the previous release cannot join it\n", release.Current)
+	return nil
+}

@@ -1,0 +1,77 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+const upgradeSteps = "Upgrade one node at a time, and wait in between: regrid status --wait 1m"
+
+// upgrading reports whether nodes of the previous release can still be in the cluster.
+func (s *Status) upgrading() bool { return s.Cluster != "" && s.Protocol < int(release.Current) }
+
+// NotUpgraded names the nodes that run the previous release, and those that cannot be asked.
+// An upgrade may be finished once there are none of either.
+func (s *Status) NotUpgraded() (old, silent []string) {
+	for _, n := range s.Nodes {
+		switch {
+		case n.State == Lost || n.State == Joining:
+		case !n.Answers:
+			silent = append(silent, n.Name)
+		case n.NewestProtocol < int(release.Current):
+			old = append(old, n.Name)
+		}
+	}
+	return old, silent
+}
+
+// NextUpgradeStep says where an unfinished upgrade stands, and whether it may now be finished.
+func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
+	old, silent := s.NotUpgraded()
+	switch {
+	case len(old) > 0:
+		return Problem{fmt.Sprintf("The previous release still runs on %s.", list(old)), upgradeSteps}, false
+	case len(silent) > 0:
+		return Problem{
+			fmt.Sprintf("The upgrade is not finished, and the release of %s is not known.", list(silent)),
+			"Start each on the new release, or give it up: regrid node remove NAME",
+		}, false
+	}
+	return Problem{
+		"Every node runs the new release, and any can still go back.",
+		"To move to the new protocol and format, for good: regrid upgrade finish",
+	}, true
+}
+
+func (s *Status) upgradeNotes() []Problem {
+	if !s.upgrading() {
+		return nil
+	}
+	step, _ := s.NextUpgradeStep()
+	return []Problem{step}
+}
+
+// FromOlderRelease reports whether the node that gave this status runs the previous
+// release, which knows nothing of the upgrade.
+func (s *Status) FromOlderRelease() bool { return s.Cluster != "" && s.Protocol == 0 }
+
+// NoteOlderRelease adds the step that such a node cannot name.
+func (s *Status) NoteOlderRelease() {
+	if s.FromOlderRelease() {
+		s.Notes = append(s.Notes, Problem{"The node that answered runs an older release than this command.", upgradeSteps})
+	}
+}
+
+// releaseCell is a cell of the nodes' table, which has the column only while it is of interest.
+func (s *Status) releaseCell(text string) string {
+	differs := func(n Node) bool { return n.Version != "" && n.Version != s.Nodes[0].Version }
+	if !s.upgrading() && !slices.ContainsFunc(s.Nodes, differs) {
+		return ""
+	}
+	return "\t" + text
+}
+
+func (n Node) release() string { return cmp.Or(n.Version, "-") }

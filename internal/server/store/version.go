@@ -1,0 +1,27 @@
+package store
+
+import "github.com/regrid/regrid/internal/server/release"
+
+// SetFormat says which format later commits may have. Without it, that is release.Previous.
+// The file's label is raised to it before the next commit, and never falls.
+func (s *Store) SetFormat(version release.Version) { s.format.Store(uint32(version)) }
+
+// Outdated reports that the file still has a format from before release.Previous, so
+// that the build that wrote it can open it. The next commit ends that.
+func (s *Store) Outdated() bool { return s.label.version < uint32(release.Previous) }
+
+// upgradeLabel makes an older build refuse the file, where it would otherwise take
+// new kinds of record for damage. The label lies in one sector, so it cannot tear.
+func (s *Store) upgradeLabel() error {
+	version := max(s.format.Load(), uint32(release.Previous))
+	if s.label.version >= version {
+		return nil
+	}
+	s.label.version = version
+	block := alignedBuffer(BlockSize)
+	s.label.encode(block)
+	if err := s.write(block, 0); err != nil {
+		return err
+	}
+	return s.sync()
+}
