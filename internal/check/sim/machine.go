@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
@@ -80,7 +81,7 @@ func (m *machine) open() (*process, error) {
 		m.boots++
 		m.bootID, m.mono, m.stepped = m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
 	}
-	core := engine.New(engine.Config{
+	core := shard.New(engine.Config{
 		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID,
 		Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
 	})
@@ -97,7 +98,7 @@ func (m *machine) open() (*process, error) {
 }
 
 // load is done in shares on every other machine, as by a node with several processors.
-func (m *machine) load(s *store.Store, core *engine.Node) error {
+func (m *machine) load(s *store.Store, core *shard.Set) error {
 	if m.id%2 == 0 {
 		return s.Load(core.Load)
 	}
@@ -154,7 +155,7 @@ func (m *machine) unplug() {
 type process struct {
 	*machine
 	id           engine.NodeID
-	core         *engine.Node
+	core         *shard.Set
 	store        *store.Store
 	dead, paused bool
 	// resumed is when the latest pause ended.

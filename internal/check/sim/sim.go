@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // Totals count what runs did.
@@ -95,7 +96,7 @@ type world struct {
 	tenures map[tenure]*process
 
 	// proofreader decodes commits, and keeps nothing of them.
-	proofreader *engine.Node
+	proofreader *shard.Set
 
 	// changes counts those of any node's standing in any slot.
 	changes int
@@ -115,7 +116,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
 		harms:    harms{impaired: map[engine.NodeID]harm{}},
-		tenures:  map[tenure]*process{}, proofreader: engine.New(engine.Config{}),
+		tenures:  map[tenure]*process{}, proofreader: shard.New(engine.Config{}),
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}
 	return w

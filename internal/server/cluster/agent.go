@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -168,7 +169,7 @@ func (a *Agent) advise(before *identity.Record) {
 		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
 	}
 	a.node.SetVersion(now.Version())
-	a.node.Do(func(core *engine.Node) {
+	a.node.Do(func(core *shard.Set) {
 		for _, id := range now.Lost[len(before.Lost):] {
 			core.DeclareLost(id)
 		}
@@ -202,9 +203,9 @@ func (a *Agent) adopt(m *clustermap.Map) error {
 
 // doGently runs one step of a long job on the core. While clients are waiting, such
 // steps are gentleStep apart, which leaves them most of the processor.
-func (a *Agent) doGently(step func(*engine.Node)) {
+func (a *Agent) doGently(step func(*shard.Set)) {
 	began, pending := time.Now(), 0
-	a.node.Do(func(core *engine.Node) {
+	a.node.Do(func(core *shard.Set) {
 		step(core)
 		pending = core.Stats().Pending
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // The operator's calls, which arrive on the client port as REGRID verb json.
@@ -139,8 +140,8 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	tally := status.NewTally(m, a.self.ID)
 	var hot []engine.HotKey
 	err := errStopping
-	engine.ReportInSteps(a.doGently, tally.Add)
-	a.node.Do(func(core *engine.Node) { hot, err = slices.Clone(core.HotKeys()), nil })
+	shard.ReportInSteps(a.doGently, tally.Add)
+	a.node.Do(func(core *shard.Set) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
 	a.node.Describe(report)
 	_, report.Joining = a.contacts.unlisted(m)

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // This file keeps the map's distances true. Each node measures its own, and tells the
@@ -59,7 +60,7 @@ func (g *gauge) observe(now time.Time, recorded, measured placement.Distance) *p
 
 // measureDistance counts members that are down by their last round trips, since a failure
 // is no reason to move the slots of others. It reports false if one has never been heard.
-func measureDistance(core *engine.Node, group []engine.NodeID) (placement.Distance, bool) {
+func measureDistance(core *shard.Set, group []engine.NodeID) (placement.Distance, bool) {
 	if len(group) == 0 {
 		return 0, false
 	}

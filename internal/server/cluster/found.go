@@ -8,7 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
-	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -75,7 +75,7 @@ func (a *Agent) found(ctx context.Context, cluster uint64) (None, error) {
 		}
 		founding := r.Founding
 		r.Founding = nil
-		a.node.Do(func(core *engine.Node) {
+		a.node.Do(func(core *shard.Set) {
 			core.SetPlacement(founding.Members)
 			core.Found()
 			core.SetPlacement(r.Map.Members)
@@ -87,7 +87,7 @@ func (a *Agent) found(ctx context.Context, cluster uint64) (None, error) {
 func (a *Agent) awaitDurable(ctx context.Context) error {
 	for {
 		durable := false
-		a.node.Do(func(core *engine.Node) { durable = core.Durable() })
+		a.node.Do(func(core *shard.Set) { durable = core.Durable() })
 		if durable {
 			return nil
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -180,7 +181,7 @@ func (a *Agent) neighbours() []string {
 		return nil
 	}
 	var ids []engine.NodeID
-	a.node.Do(func(core *engine.Node) { ids = slices.Clone(core.Neighbours()) })
+	a.node.Do(func(core *shard.Set) { ids = slices.Clone(core.Neighbours()) })
 	return a.addresses(append(ids, m.Layout.Neighbours(a.self.ID)...)...)
 }
 

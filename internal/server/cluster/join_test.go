@@ -17,6 +17,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // stage runs agents that answer calls and write the map, and otherwise take only
@@ -26,7 +27,7 @@ type stage struct {
 	steward *actor
 
 	mu    sync.Mutex
-	core  *engine.Node
+	core  *shard.Set
 	now   time.Duration
 	ports map[string]string // of the peer addresses that can be reached
 }
@@ -47,7 +48,7 @@ func must(t *testing.T, err error) {
 }
 
 func newStage(t *testing.T) *stage {
-	s := &stage{t: t, core: engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
+	s := &stage{t: t, core: shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
 	must(t, s.core.Start(0, 1))
 	s.core.SetPlacement(func(slot uint16) []engine.NodeID { return map[uint16][]engine.NodeID{mapSlot: {1}}[slot] })
 	s.core.Found()
@@ -58,7 +59,7 @@ func newStage(t *testing.T) *stage {
 	return s
 }
 
-func (s *stage) Do(func(*engine.Node)) {}
+func (s *stage) Do(func(*shard.Set)) {}
 
 func (s *stage) Execute(_ context.Context, req *engine.Request) error {
 	s.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // DefaultRepairAfter outlasts a reboot or an upgrade, which need no repair.
@@ -24,7 +25,7 @@ const DefaultRepairAfter = 10 * time.Minute
 type Node interface {
 	// Do runs f with the core to itself, and waits. Once the core has stopped it returns
 	// without running f.
-	Do(f func(*engine.Node))
+	Do(f func(*shard.Set))
 	// Execute runs one request to its end. After an error the request may still
 	// belong to the core.
 	Execute(ctx context.Context, req *engine.Request) error

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -57,7 +58,7 @@ func (a *Agent) confirmSlots(ctx context.Context) {
 	for rest := minRest; wait.For(ctx, rest); {
 		rest = minRest
 		var waiting []uint16
-		a.node.Do(func(core *engine.Node) { waiting = core.AwaitingPermit() })
+		a.node.Do(func(core *shard.Set) { waiting = core.AwaitingPermit() })
 		if len(waiting) == 0 || !a.Founded() {
 			continue
 		}
@@ -170,7 +171,7 @@ func (a *Agent) answerInspection(_ context.Context, slots slotset.Set) (answer i
 	answer.Revision = a.currentMap().Revision()
 	for step := range slices.Chunk(slices.Collect(slots.All()), slotsInStep) {
 		ran := false
-		a.doGently(func(core *engine.Node) {
+		a.doGently(func(core *shard.Set) {
 			answer.Add(core, step)
 			ran = true
 		})
@@ -206,7 +207,7 @@ func (a *Agent) allow(_ context.Context, in allowance) (None, error) {
 
 func (a *Agent) applyPermits(permits []engine.Permit) {
 	for step := range slices.Chunk(permits, slotsInStep) {
-		a.doGently(func(core *engine.Node) {
+		a.doGently(func(core *shard.Set) {
 			for _, p := range step {
 				core.Allow(p)
 			}

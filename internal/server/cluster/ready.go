@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // neighbourTimeout leaves a probe time for its read, within the second that probes commonly allow.
@@ -68,7 +69,7 @@ func (a *Agent) HearsMajority() bool {
 		return true
 	}
 	heard := map[engine.NodeID]bool{a.self.ID: true}
-	a.node.Do(func(core *engine.Node) {
+	a.node.Do(func(core *shard.Set) {
 		for _, n := range m.Nodes {
 			heard[n.ID] = heard[n.ID] || core.Hears(n.ID)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -92,7 +93,7 @@ func (a *Agent) askForStandIns() {
 // their owners. About other slots the core knows only what forwarding last
 // showed it, so the steward's recent word comes first.
 func (a *Agent) findOwners(m *clustermap.Map, owners *[engine.Slots]engine.NodeID) {
-	a.node.Do(func(core *engine.Node) {
+	a.node.Do(func(core *shard.Set) {
 		for slot := range uint16(engine.Slots) {
 			owners[slot] = core.Owner(slot)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -97,7 +98,7 @@ func (w *watcher) glance(a *Agent) (stats engine.Stats, distance *placement.Dist
 		return stats, nil
 	}
 	group := m.Layout.Group(a.self.ID)
-	a.node.Do(func(core *engine.Node) {
+	a.node.Do(func(core *shard.Set) {
 		stats = core.Stats()
 		if measured, known := measureDistance(core, group); known {
 			distance = w.gauge.observe(time.Now(), m.Distances[a.self.ID], measured)
@@ -119,7 +120,7 @@ func (w *watcher) scan(a *Agent) pulse {
 	p, silent := pulse{From: a.self.ID}, map[engine.NodeID]time.Time{}
 	suspects := map[engine.NodeID]bool{}
 	w.scanned, w.rates = now, w.rates[:0]
-	engine.ReportServingInSteps(a.doGently, func(r *engine.SlotReport) {
+	shard.ReportServingInSteps(a.doGently, func(r *engine.SlotReport) {
 		if m.Members(r.Slot)[0] != a.self.ID {
 			p.StandIn.Add(r.Slot)
 		}
@@ -130,7 +131,7 @@ func (w *watcher) scan(a *Agent) pulse {
 			p.Hot = append(p.Hot, placement.HotSlot{Slot: r.Slot, Owner: a.self.ID, PerSecond: rate, Takers: takers(r, a.self.ID)})
 		}
 	})
-	a.node.Do(func(core *engine.Node) {
+	a.node.Do(func(core *shard.Set) {
 		for id := range suspects {
 			if !core.Hears(id) {
 				silent[id] = cmp.Or(w.silentSince[id], now)

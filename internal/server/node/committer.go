@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -96,7 +97,7 @@ func (c *committer) setFull(full bool) {
 		return
 	}
 	c.full = full
-	c.driver.post(func(core *engine.Node) { core.SetDiskFull(full) })
+	c.driver.post(func(core *shard.Set) { core.SetDiskFull(full) })
 	if full {
 		c.log.Error("the disk is full: handing slots over, and refusing growth where no majority has room")
 	} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -18,7 +19,7 @@ import (
 type Data struct {
 	identity *identity.File
 	disk     *nodeDisk
-	core     *engine.Node
+	core     *shard.Set
 	budget   memory.Budget
 }
 
@@ -74,7 +75,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	}
 	shares, version := d.budget.Shares(), d.identity.Record().Version()
 	disk.SetFormat(version)
-	core := engine.New(engine.Config{
+	core := shard.New(engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
 		Version: version,

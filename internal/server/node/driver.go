@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
@@ -28,7 +29,7 @@ var errStopped = errors.New("the node has stopped")
 // driver is the engine as a poll.Machine. A step feeds it what is waiting, flushes it, and
 // queues the I/O that results. It makes no system call, and no worker waits for it.
 type driver struct {
-	core   *engine.Node
+	core   *shard.Set
 	peers  *transport.Transport
 	poller *poll.Poller
 	// complete takes clients' finished requests.
@@ -72,7 +73,7 @@ type arrival struct {
 
 // call is a function that needs the engine. done, unless it is nil, is closed afterwards.
 type call struct {
-	f    func(*engine.Node)
+	f    func(*shard.Set)
 	done chan struct{}
 }
 
@@ -84,7 +85,7 @@ type step struct {
 	dial       []engine.NodeID
 }
 
-func newDriver(core *engine.Node) (*driver, error) {
+func newDriver(core *shard.Set) (*driver, error) {
 	poller, err := poll.New()
 	if err != nil {
 		return nil, err
@@ -278,7 +279,7 @@ func (d *driver) refuse(requests []*engine.Request) {
 }
 
 // post has f run in the next step.
-func (d *driver) post(f func(*engine.Node)) { d.add(call{f: f}) }
+func (d *driver) post(f func(*shard.Set)) { d.add(call{f: f}) }
 
 func (d *driver) add(c call) {
 	d.mu.Lock()
@@ -289,7 +290,7 @@ func (d *driver) add(c call) {
 
 // Do runs f with the engine to itself, and waits. Once the driver has stopped it
 // returns without running f. It is not for workers.
-func (d *driver) Do(f func(*engine.Node)) {
+func (d *driver) Do(f func(*shard.Set)) {
 	done := make(chan struct{})
 	d.add(call{f, done})
 	select {
@@ -306,7 +307,7 @@ func (d *driver) Execute(ctx context.Context, r *engine.Request) error {
 		Slot: r.Slot, Kind: r.Kind, Key: slices.Clone(r.Key), Op: slices.Clone(r.Op),
 		Session: r.Session, Hold: r.Hold, Context: done,
 	}
-	d.post(func(core *engine.Node) { core.Submit(own) })
+	d.post(func(core *shard.Set) { core.Submit(own) })
 	select {
 	case <-done:
 		r.Status, r.Reply = own.Status, own.Reply

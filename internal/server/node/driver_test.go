@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/transport"
 )
@@ -45,7 +46,7 @@ func startSolo(t *testing.T) *solo { return startSoloOn(t, nil) }
 
 // startSoloOn uses the scripted disk if it is given no other.
 func startSoloOn(t *testing.T, other disk) *solo {
-	core := engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1})
+	core := shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1})
 	if err := core.Start(0, 1); err != nil {
 		t.Fatal(err)
 	}
@@ -76,10 +77,10 @@ func startSoloOn(t *testing.T, other disk) *solo {
 	c := &committer{disk: cmp.Or[disk](other, &s.disk), driver: s.driver, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
 	running.Go(func() { s.diskError <- c.run(ctx) })
 	running.Go(func() { s.run(ctx, 3) })
-	s.Do((*engine.Node).Found)
+	s.Do((*shard.Set).Found)
 	// Idle slots are taken in turns. A test's first commit must be its own.
 	for settled := false; !settled; time.Sleep(time.Millisecond) {
-		s.Do(func(core *engine.Node) { settled = core.Stats().Takeovers == engine.Slots && core.Durable() })
+		s.Do(func(core *shard.Set) { settled = core.Stats().Takeovers == engine.Slots && core.Durable() })
 	}
 	s.awaitWrite(t)
 	return s
@@ -113,7 +114,7 @@ func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 	const callers, rounds = 8, 300
 	calls := 0
 	var before, after uint64
-	s.Do(func(core *engine.Node) { before = core.Stats().Operations })
+	s.Do(func(core *shard.Set) { before = core.Stats().Operations })
 	var group sync.WaitGroup
 	for range callers {
 		group.Go(func() {
@@ -124,12 +125,12 @@ func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 					t.Errorf("Execute: %v, %d; Submit: %d", err, own.Status, status)
 				}
 				s.poller.Wake()
-				s.Do(func(*engine.Node) { calls++ })
+				s.Do(func(*shard.Set) { calls++ })
 			}
 		})
 	}
 	group.Wait()
-	s.Do(func(core *engine.Node) { after = core.Stats().Operations })
+	s.Do(func(core *shard.Set) { after = core.Stats().Operations })
 	if calls != callers*rounds || after-before != 2*callers*rounds {
 		t.Errorf("%d calls and %d operations", calls, after-before)
 	}
@@ -159,7 +160,7 @@ func TestFullDiskIsWaitedOut(t *testing.T) {
 func TestStoppedDriverKeepsNoCallerWaiting(t *testing.T) {
 	s := startSolo(t)
 	s.stop()
-	s.Do(func(*engine.Node) { t.Error("a call ran") })
+	s.Do(func(*shard.Set) { t.Error("a call ran") })
 	if err := s.Execute(t.Context(), increment("k")); !errors.Is(err, errStopped) {
 		t.Errorf("Execute: %v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -25,7 +26,7 @@ type loader struct {
 }
 
 // loadCore reads the kept commits into the core, on all processors.
-func loadCore(disk *store.Disk, core *engine.Node) error {
+func loadCore(disk *store.Disk, core *shard.Set) error {
 	count := min(runtime.NumCPU(), runtime.GOMAXPROCS(0), maxLoaders)
 	if count == 1 {
 		return disk.Load(core.Load)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 func newCommitHistogram() prometheus.Histogram {
@@ -80,7 +81,7 @@ func (n *Node) collectCore(out metrics) {
 
 func (n *Node) collectSlots(out metrics) {
 	var ownerless, untrusted, degraded, moving int
-	engine.ReportInSteps(n.driver.Do, func(slot *engine.SlotReport) {
+	shard.ReportInSteps(n.driver.Do, func(slot *engine.SlotReport) {
 		ownerless += oneIf(slot.Owner == 0)
 		untrusted += oneIf(!slot.Trusted)
 		degraded += oneIf(slot.Serving && !allSound(slot.Members))

@@ -25,6 +25,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
@@ -116,7 +117,7 @@ func (h agentHost) Describe(r *status.Report) {
 // SetVersion tells the disk first, so that no new kind of record is stored under an old label.
 func (h agentHost) SetVersion(version release.Version) {
 	h.node.data.disk.SetFormat(version)
-	h.Do(func(core *engine.Node) { core.SetVersion(version) })
+	h.Do(func(core *shard.Set) { core.SetVersion(version) })
 }
 
 func (h agentHost) ControlListener() net.Listener { return h.node.peers.ControlListener() }
@@ -184,7 +185,7 @@ func ignore(err error, expected ...error) error {
 // handOver gives this node's slots to other members. Clients are served meanwhile.
 func (n *Node) handOver(ctx context.Context) {
 	began := time.Now()
-	n.driver.Do((*engine.Node).Drain)
+	n.driver.Do((*shard.Set).Drain)
 	owned, progressed := n.coreStats().OwnedSlots, began
 	for owned > 0 && time.Since(progressed) < handoverStall && time.Since(began) < handoverLimit && ctx.Err() == nil {
 		time.Sleep(handoverPoll)
@@ -197,6 +198,6 @@ func (n *Node) handOver(ctx context.Context) {
 }
 
 func (n *Node) coreStats() (stats engine.Stats) {
-	n.driver.Do(func(core *engine.Node) { stats = core.Stats() })
+	n.driver.Do(func(core *shard.Set) { stats = core.Stats() })
 	return stats
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -14,7 +15,7 @@ import (
 func (n *Node) logTakeovers(ctx context.Context) {
 	for wait.For(ctx, time.Second) {
 		var takeovers []engine.Takeover
-		n.driver.Do(func(core *engine.Node) { takeovers = core.TakeTakeovers() })
+		n.driver.Do(func(core *shard.Set) { takeovers = core.TakeTakeovers() })
 		for _, t := range takeovers {
 			n.config.Cluster.Log.Info("took slots over", "slots", t.Slots, "from", n.nameOf(t.Former), "why", t.Reason)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -26,7 +27,7 @@ type Answer struct {
 }
 
 // Add notes what a core knows of some more slots.
-func (a *Answer) Add(core *engine.Node, slots []uint16) {
+func (a *Answer) Add(core *shard.Set, slots []uint16) {
 	a.Incarnation = core.Incarnation()
 	for _, slot := range slots {
 		if h, known := core.Holding(slot); known {
