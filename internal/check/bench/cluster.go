@@ -47,7 +47,10 @@ func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) 
 	// The markers stay in memory, as they normally are, but go when the run ends.
 	markers := filepath.Join(store.DefaultMarkerDir, filepath.Base(dir))
 	flags := append([]string{"--marker-dir", markers}, o.ServeFlag...)
-	nodes, err := local.New(local.Options{Dir: dir, Nodes: o.Nodes, Port: o.Port, Creds: o.Creds, Flags: flags})
+	nodes, err := local.New(local.Options{Binary: o.Binary, Dir: dir, Nodes: o.Nodes, Port: o.Port, Creds: o.Creds, Flags: flags})
+	if err == nil {
+		err = os.Mkdir(markers, 0o700)
+	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}

@@ -73,6 +73,7 @@ type Options struct {
 	NoPin        bool          `group:"Local cluster" help:"Let the nodes and the generator share all cores."`
 	Dir          string        `group:"Local cluster" help:"Where to make the temporary directory. It should be on a real disk." placeholder:"DIR"`
 	Port         int           `group:"Local cluster" help:"First client port. Default: free ones."`
+	Binary       string        `group:"Local cluster" type:"existingfile" help:"Run the nodes from this build of regrid, to compare builds. Default: this one." placeholder:"FILE"`
 	ServeFlag    []string      `group:"Local cluster" sep:"none" help:"A flag for 'regrid serve'. May be repeated." placeholder:"FLAG"`
 	KillAt       time.Duration `group:"Local cluster" help:"Kill the busiest node this long after the warm-up starts." placeholder:"TIME"`
 	FreezeAt     time.Duration `group:"Local cluster" help:"Freeze it instead." placeholder:"TIME"`
@@ -127,8 +128,8 @@ func (o *Options) checkShape() error {
 
 func (o *Options) checkCluster() error {
 	switch {
-	case !o.local() && (o.faultAt() > 0 || o.CoresPerNode > 0 || o.Replicas > 0 || len(o.ServeFlag) > 0):
-		return errors.New("--kill-at, --freeze-at, --cores-per-node, --replicas and --serve-flag are for a local cluster, not for --addr")
+	case !o.local() && (o.faultAt() > 0 || o.CoresPerNode > 0 || o.Replicas > 0 || len(o.ServeFlag) > 0 || o.Binary != ""):
+		return errors.New("--kill-at, --freeze-at, --cores-per-node, --replicas, --binary and --serve-flag are for a local cluster, not for --addr")
 	case len(o.Apart) > 0 && (o.Route != "owner" || o.System != "regrid"):
 		return errors.New("--apart needs --route owner, and regrid")
 	case o.local() && o.System != "regrid":

@@ -3,6 +3,8 @@
 package bench
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -27,6 +29,15 @@ func defaultPinning(nodes int, cpus []string) (coresPerNode int, usable []string
 		cpus = slices.DeleteFunc(cpus, func(cpu string) bool { return cpu == busy })
 	}
 	return coresPerNode, cpus
+}
+
+// pinSelf keeps all of this process's threads on some CPUs.
+func pinSelf(ctx context.Context, cpus []string) error {
+	out, err := exec.CommandContext(ctx, "taskset", "-a", "-p", "-c", strings.Join(cpus, ","), strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, out)
+	}
+	return nil
 }
 
 // interruptedCPU returns the CPU, if any, that has taken most of the devices' interrupts.

@@ -48,6 +48,12 @@ func Run(ctx context.Context, o Options, worker []string, progress io.Writer) (*
 		defer r.cluster.remove()
 		r.config.Remote.Addr = r.cluster.Addrs()
 	}
+	if len(m.workerCPUs) > 0 {
+		// The coordinator would otherwise interrupt the nodes.
+		if err := pinSelf(ctx, m.workerCPUs); err != nil {
+			return nil, err
+		}
+	}
 	err = r.runWith(ctx, func(i int) []string { return m.pinned(worker, i, r.config.Workers, max(r.config.Threads, 1)) })
 	if r.cluster != nil {
 		err = errors.Join(err, r.cluster.crashes())

@@ -110,7 +110,7 @@ func (l *loop) flush() {
 }
 
 // Begin implements poll.Handler, as do the next four.
-func (c *conn) Begin(*poll.Worker) {}
+func (c *conn) Begin(w *poll.Worker) { c.loop.unread = c.loop.away + w.Waited() }
 
 func (c *conn) Received(data []byte) {
 	l := c.loop

@@ -20,14 +20,15 @@ const tick = time.Millisecond
 
 // loop is a worker's whole state. One goroutine uses it.
 type loop struct {
-	cfg     Config
-	target  remote.Target
-	worker  int
-	plan    *work.Plan
-	source  *work.Source
-	routes  *Routes
-	ids     *ids
-	reports chan<- Report
+	cfg      Config
+	target   remote.Target
+	worker   int
+	plan     *work.Plan
+	source   *work.Source
+	routes   *Routes
+	ids      *ids
+	arrivals arrivals
+	reports  chan<- Report
 
 	poller  *poll.Poller
 	sockets *poll.Worker
@@ -51,7 +52,10 @@ type loop struct {
 	goClients *goClients
 	// turnBegan is when the loop last stopped waiting.
 	turnBegan time.Duration
-	idle      []*task
+	// away is for how long before that it had not looked at its sockets, and unread for how
+	// long the reply that it is handling may have waited for it.
+	away, unread time.Duration
+	idle         []*task
 	// open counts the tasks that have not ended.
 	open int
 	schedule
@@ -71,7 +75,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 		ids: newIDs(cfg.IDs, cfg.share(worker, cfg.Lanes)), reports: reports,
 		poller: poller, sockets: poller.NewWorker(readSize), dialed: make(chan dialed, maxDials*len(target.Addrs)),
 	}
-	l.depth, l.arrivals = cfg.Pipeline, rand.New(rand.NewPCG(^plan.Seed, uint64(worker)))
+	l.depth, l.arrivals = cfg.Pipeline, arrivals{shared.nextDue, rand.New(rand.NewPCG(^plan.Seed, uint64(worker)))}
 	conns, nodes := cfg.share(worker, cfg.Conns), len(target.Addrs)
 	for i, addr := range target.Addrs {
 		// Workers give their odd connections to different nodes.
@@ -136,9 +140,11 @@ func (l *loop) poll() {
 	} else {
 		l.poller.WakeAt(clockZero.Add(next))
 	}
+	l.away = Now() - l.turnBegan
 	l.sockets.Wait()
 	l.turnBegan = Now()
 	l.sockets.Turn()
+	l.unread = 0
 }
 
 // sleep is finer than Go's timers. It gives up its processor only if callers need it.

@@ -4,7 +4,6 @@ package drive
 
 import (
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
@@ -28,9 +27,8 @@ const (
 
 // schedule is the progress of the current phase.
 type schedule struct {
-	phase    Phase
-	active   bool
-	arrivals *rand.Rand
+	phase  Phase
+	active bool
 	// depth is the most operations in flight on a connection.
 	depth int
 	// window is the operations that a closed loop keeps going, or 0 in an open one.
@@ -38,9 +36,6 @@ type schedule struct {
 	// A preload or an audit moves its window up to widest; fastest is its shortest wait.
 	widest  int
 	fastest time.Duration
-	// next is when an open loop's next operation is due, in fractional nanoseconds
-	// from the start.
-	next float64
 	// register is the next one for this worker to preload or audit.
 	register int
 	// seconds are those not yet reported, and reported counts the others.
@@ -49,15 +44,13 @@ type schedule struct {
 }
 
 func (l *loop) begin(p Phase) {
-	l.schedule = schedule{phase: p, active: true, arrivals: l.arrivals, depth: l.cfg.Pipeline, register: l.worker}
+	l.schedule = schedule{phase: p, active: true, depth: l.cfg.Pipeline, register: l.worker}
 	switch {
 	case p.Stage == Preload || p.Stage == Audit:
 		l.depth = max(l.depth, bulkDepth)
 		l.widest = max(min(bulkOps, bulkBytes/l.plan.LargestValue)/l.cfg.Workers, 1)
 		l.window, l.fastest = min(bulkStart, l.widest), never
-	case p.Rate > 0:
-		l.advance()
-	default:
+	case p.Rate == 0:
 		l.window = l.cfg.share(l.worker, p.Callers)
 	}
 	for _, c := range l.conns {
@@ -88,17 +81,11 @@ func (l *loop) narrow() {
 	}
 }
 
-// advance draws the next arrival of a Poisson process.
-func (l *loop) advance() {
-	rate := l.phase.Rate * l.phase.Burst.factorAt(time.Duration(l.next))
-	l.next += l.arrivals.ExpFloat64() * float64(time.Second) * float64(l.cfg.Workers) / rate
-}
-
 // frontier is the earliest time at which an operation may yet be due, or never.
 func (l *loop) frontier() time.Duration {
 	due := max(l.now, l.phase.Start)
 	if l.phase.Rate > 0 {
-		due = l.phase.Start + time.Duration(min(l.next, float64(l.phase.Length)))
+		due = l.arrivals.frontier(&l.phase)
 	}
 	switch stage := l.phase.Stage; {
 	case !l.active, stage == Connect, l.register >= l.plan.Total && stage != Load:
@@ -120,12 +107,12 @@ func (l *loop) nextWork() time.Duration {
 // generate starts the operations that are due, a few at a time so that their cache misses overlap.
 func (l *loop) generate() {
 	var batch [lookAhead]*task
+	var times [lookAhead]time.Duration
 	for range maxBurst / lookAhead {
-		n, tries := 0, 0
-		for ; tries < lookAhead && l.nextWork() <= l.now; tries++ {
-			due, t := l.frontier(), l.newTask()
-			if l.fill(t) {
-				l.admit(t, due)
+		n, due := 0, times[:l.takeDue(times[:])]
+		for _, at := range due {
+			if t := l.newTask(); l.fill(t) {
+				l.admit(t, at)
 				batch[n] = t
 				n++
 			} else {
@@ -135,22 +122,37 @@ func (l *loop) generate() {
 		for _, t := range batch[:n] {
 			l.start(t)
 		}
-		if tries < lookAhead {
+		if len(due) < lookAhead {
 			return
 		}
 	}
 }
 
+// takeDue fills times with those of the operations to start now, and returns how many there are.
+func (l *loop) takeDue(times []time.Duration) int {
+	switch {
+	case l.nextWork() > l.now:
+		return 0
+	case l.phase.Rate > 0:
+		return l.arrivals.take(&l.phase, l.now, times)
+	}
+	times = times[:min(len(times), l.window-l.open)]
+	for i := range times {
+		times[i] = l.now
+	}
+	return len(times)
+}
+
 // fill gives a task the phase's next operation, unless that is skipped.
 func (l *loop) fill(t *task) bool {
 	if l.phase.Stage == Load {
-		if l.phase.Rate > 0 {
-			l.advance()
-		}
 		l.source.Next(&t.op, l.now)
 		return true
 	}
 	n := l.register
+	if n >= l.plan.Total {
+		return false
+	}
 	l.register += l.cfg.Workers
 	if l.phase.Stage == Preload {
 		return l.source.Preload(&t.op, n)
@@ -162,9 +164,7 @@ func (l *loop) admit(t *task, due time.Duration) {
 	t.due, t.second = due, l.second(int((due-l.phase.Start)/time.Second))
 	t.second.open++
 	l.open++
-	if l.phase.Rate > 0 {
-		t.second.Lag.Record(l.now - due)
-	}
+	t.lag = l.now - due
 }
 
 func (l *loop) start(t *task) {

@@ -39,13 +39,22 @@ func (r *Routes) Set(slot int, choices []uint32) {
 
 // Shared is the memory that all processes of a run have mapped.
 type Shared struct {
-	Routes *Routes
-	ledger work.Ledger
-	file   *os.File
-	memory []byte
+	Routes  *Routes
+	nextDue *atomic.Int64
+	ledger  work.Ledger
+	file    *os.File
+	memory  []byte
 }
 
-const routesSize = int(unsafe.Sizeof(Routes{}))
+// header is the part before the ledger.
+type header struct {
+	routes Routes
+	// nextDue has its cache lines to itself, since all workers write it.
+	nextDue atomic.Int64
+	_       [120]byte
+}
+
+const headerSize = int(unsafe.Sizeof(header{}))
 
 // NewShared makes the shared memory for a plan.
 func NewShared(plan *work.Plan) (*Shared, error) {
@@ -54,7 +63,7 @@ func NewShared(plan *work.Plan) (*Shared, error) {
 		return nil, fmt.Errorf("making shared memory: %w", err)
 	}
 	file := os.NewFile(uintptr(fd), "shared memory")
-	if err := file.Truncate(int64(routesSize + plan.LedgerSize())); err != nil {
+	if err := file.Truncate(int64(headerSize + plan.LedgerSize())); err != nil {
 		_ = file.Close()
 		return nil, err
 	}
@@ -63,13 +72,13 @@ func NewShared(plan *work.Plan) (*Shared, error) {
 
 func mapShared(file *os.File, plan *work.Plan) (*Shared, error) {
 	// Populating it now keeps page faults out of the measured time.
-	memory, err := unix.Mmap(int(file.Fd()), 0, routesSize+plan.LedgerSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	memory, err := unix.Mmap(int(file.Fd()), 0, headerSize+plan.LedgerSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
 	if err != nil {
 		_ = file.Close()
 		return nil, fmt.Errorf("mapping shared memory: %w", err)
 	}
-	routes := (*Routes)(unsafe.Pointer(&memory[0]))
-	return &Shared{Routes: routes, ledger: plan.NewLedger(memory[routesSize:]), file: file, memory: memory}, nil
+	h := (*header)(unsafe.Pointer(&memory[0]))
+	return &Shared{Routes: &h.routes, nextDue: &h.nextDue, ledger: plan.NewLedger(memory[headerSize:]), file: file, memory: memory}, nil
 }
 
 // Close unmaps the memory, after which Routes must not be used.

@@ -94,7 +94,8 @@ type Second struct {
 	// Completed counts the operations that succeeded during the second, whenever
 	// they were due. Only this shows the rate of a server that is falling behind.
 	Completed int64
-	// Lag is how late the generator itself was in taking each operation up.
+	// Lag is the most that the generator itself added to each wait, by starting the operation
+	// late and by leaving its reply unread.
 	Lag Tally
 	// With Config.Impatience, these time the replies that came during the second from when
 	// their commands were sent: errors, and results that were no longer awaited.

@@ -35,6 +35,8 @@ type task struct {
 	op     work.Op
 	due    time.Duration
 	second *Second
+	// lag is how long after that the loop took it up.
+	lag time.Duration
 	// begun says that the current command is fixed, along with its id.
 	begun  bool
 	id     []byte
@@ -310,6 +312,9 @@ func (l *loop) newTask() *task {
 }
 
 func (l *loop) retire(t *task) {
+	if l.phase.Rate > 0 {
+		t.second.Lag.Record(t.lag + l.unread)
+	}
 	t.second.open--
 	l.open--
 	t.begun, t.retried, t.pauses, t.avoid, t.lane, t.second = false, false, 0, nil, lanes.Lane{}, nil
