@@ -77,7 +77,11 @@ func (l *ledger) untilTidy(env *Env) time.Duration {
 		return keep - l.age(l.packs.oldest)
 	}
 	age, _, _ := l.tail.first()
-	return keep - (age + l.waited).duration()
+	wait := keep - (age + l.waited).duration()
+	for _, r, rest := l.tail.first(); r != nil && wait <= 0; _, r, rest = rest.first() {
+		wait = env.untilWindowEnds(r.time())
+	}
+	return wait
 }
 
 func (l *ledger) flags() (flags byte) {

@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,7 +21,7 @@ func Unsure(reply []byte) bool {
 // Whatever a first run answers is saved, refusals too: otherwise a late duplicate
 // could succeed after the client was told no.
 func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
-	// Dropping the receipt of an id that is far ahead would lift the horizon over everyone's.
+	// The receipt of an id that is far ahead would have to be kept for as long.
 	ahead := o.ID.Time > r.env.latestID()
 	var before int64
 	var novel bool
@@ -63,3 +64,11 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 
 // latestID returns the latest time that an id may have now.
 func (e *Env) latestID() int64 { return min(e.Wall+e.MayLag+e.Window.Microseconds()/4, maxIDTime) }
+
+// untilWindowEnds returns how long it is until an id's time is a window ago. Its receipt stays
+// until then, or an id from a fast clock would lift the horizon over others that are still in
+// their window. It goes by the latest time, so that a slow clock cannot make receipts pile up.
+func (e *Env) untilWindowEnds(idTime int64) time.Duration {
+	ahead := min(idTime-(e.Wall+e.MayLag), Never.Microseconds()/2)
+	return e.Window + time.Duration(ahead)*time.Microsecond
+}

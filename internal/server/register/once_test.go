@@ -79,6 +79,30 @@ func TestWindowCountsServedTime(t *testing.T) {
 	o.expect(repeat+`-IDEXPIRED`, `SET k z -> OK`, repeat+`-IDEXPIRED`)
 }
 
+func TestAnIDFromAFastClockShortensNoOtherWindow(t *testing.T) {
+	for name, others := range map[string]int{"in the tail": 0, "in a pack": 10} {
+		for _, tidied := range []bool{false, true} {
+			o, ahead := newOwner(t), window/4
+			fast := fmt.Sprintf("ONCE fast:%d SET k 1 -> ", o.env.Wall+ahead.Microseconds())
+			o.expect(fast + "OK")
+			o.hammer(others, 1, counting(others))
+			o.pass(ahead - time.Second)
+			lost := o.id("lost")
+			o.pass(window - time.Second)
+			if tidied {
+				o.env.NoRoom = op.MemoryFull // which does not wait for a write
+				o.tidy()
+				o.env.NoRoom = 0
+			}
+			o.expect(`SET k y -> OK`)
+			o.check(name, o.do("REG.RESOLVE", "k", lost), "-NOTAPPLIED")
+			o.pass(2 * window)
+			o.tidy()
+			o.expect(fast + "-IDEXPIRED")
+		}
+	}
+}
+
 func TestSlotHorizonRefusesIDsWithNoReceipt(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a:5 INCR k -> 1`)

@@ -65,7 +65,7 @@ func (p pack) receipts() receiptList {
 // not look at one.
 type packSummary struct {
 	count, receipts, bytes int
-	// oldest is no later than any pack's stamp.
+	// oldest is a stamp whose window ends no later than the first pack can go.
 	oldest ticks
 	// latest is no earlier than any id in a pack.
 	latest int64

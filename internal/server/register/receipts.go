@@ -120,8 +120,8 @@ func (b *receipts) add(id op.ID, hash uint32, reply []byte) {
 	b.fresh.add(id, hash, reply)
 }
 
-// dropOld drops the receipts that are past the window, and raises the horizon
-// over them.
+// dropOld drops the receipts that are past the window, by their age and by their ids' time,
+// and raises the horizon over them.
 func (b *receipts) dropOld(maxPacks int) {
 	keep := b.env.Window + windowMargin
 	if b.packs.count > 0 && !b.aged && b.age(b.packs.oldest) >= keep {
@@ -129,8 +129,12 @@ func (b *receipts) dropOld(maxPacks int) {
 		b.dropOldPacks(maxPacks)
 	}
 	// The oldest are last.
-	for last := len(b.held) - 1; last >= 0 && b.held[last].age.duration() >= keep; last-- {
-		b.horizon, b.held = max(b.horizon, b.held[last].time()), b.held[:last]
+	for len(b.held) > 0 {
+		last := &b.held[len(b.held)-1]
+		if last.age.duration() < keep || b.env.untilWindowEnds(last.time()) > 0 {
+			break
+		}
+		b.horizon, b.held = max(b.horizon, last.time()), b.held[:len(b.held)-1]
 	}
 	if len(b.held) == 0 {
 		b.tail = nil
@@ -154,6 +158,10 @@ func (b *receipts) dropOldPacks(limit int) {
 		}
 		b.packs.oldest = p.stamp()
 		if len(b.leaving) == limit || b.age(p.stamp()) < b.env.Window+windowMargin {
+			return false
+		}
+		if wait := b.env.untilWindowEnds(p.latest()); wait > 0 {
+			b.packs.oldest = b.clock - ticks(max(b.env.Window+windowMargin-wait, 0)/tick)
 			return false
 		}
 		b.horizon = max(b.horizon, p.latest())

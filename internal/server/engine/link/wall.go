@@ -84,17 +84,21 @@ func (s *Set) AgreeOnTime() {
 		s.countVotes()
 	}
 	if c, v := s.clock, &s.vote; v.held {
-		mono := c.Now.Microseconds()
-		c.Earliest, c.Latest = mono+v.reached.clamp(c.OwnWall-mono), mono+v.unpassed.clamp(c.OwnWall-mono)
+		c.Earliest, c.Latest = s.ownWallWithin(v.reached), s.ownWallWithin(v.unpassed)
 		c.Wall = min(max(c.OwnWall, c.Earliest), c.Latest)
 	}
+}
+
+func (s *Set) ownWallWithin(bounds span) int64 {
+	mono := s.clock.Now.Microseconds()
+	return mono + bounds.clamp(s.clock.OwnWall-mono)
 }
 
 // Past returns a time of day that has surely come, even if this node's clock is ahead.
 // A node without neighbours needs the given peer's word as well, and knows none until it has that.
 func (s *Set) Past(p *quorum.Peer) (micros int64, known bool) {
 	if s.vote.held {
-		return s.clock.Earliest, true
+		return s.ownWallWithin(s.vote.reached), true // The clock's bounds may be from before the first count.
 	}
 	w := &s.of(p).wall
 	return min(s.clock.Earliest, s.clock.Now.Microseconds()+w.low), w.known
