@@ -202,3 +202,26 @@ var portableScripts = []string{
 	`local v = cjson.decode('{"a": [1, null, "\\u00e9"], "b": false}') return {v.a[1], v.a[2] == cjson.null, v.a[3], v.b == false}`,
 	`return {math.floor(-1.5), math.max(1, 9), tostring(math.huge), select("#", 1, 2), 7 % -3, (pcall(error, "x"))}`,
 }
+
+// A script must not find anything missing that Valkey has, and then go another way.
+func TestEveryGlobalOfValkeyIsThereOrEndsTheScript(t *testing.T) {
+	v, o := startValkey(t), newOwner(t)
+	const list = `local paths = {}
+for name, value in pairs(_G) do
+  paths[#paths + 1] = ("rawget(_G, '%s')"):format(name)
+  if type(value) == 'table' and name ~= '_G' then
+    for field in pairs(value) do paths[#paths + 1] = ("rawget(%s, '%s')"):format(name, field) end
+  end
+end
+return table.concat(paths, '|')`
+	paths := strings.Split(strings.Trim(v.do("EVAL", list, "0"), `"`), "|")
+	if len(paths) < 150 {
+		t.Fatalf("Valkey lists only %q", paths)
+	}
+	for _, path := range paths {
+		words := []string{"EVAL", "local v = " + path + " return {type(v), type(v) == 'string' and v, type(v) == 'number' and tostring(v)}", "0"}
+		if got, want := o.do(words...), v.do(words...); got != want && !strings.HasPrefix(got, "-ERR script uses") {
+			t.Errorf("%s gives %s, and Valkey %s", path, got, want)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/regrid/regrid/internal/op"
@@ -12,6 +13,8 @@ var keyErr, keyOK, keyDouble = lua.Key("err"), lua.Key("ok"), lua.Key("double")
 
 // keyCounted has no use here, but Valkey adds it to a command's error.
 var keyCounted = lua.Key("ignore_error_stats_update")
+
+var logLevels = []string{"LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"}
 
 // commandSteps is the cost of a command besides its bytes.
 const commandSteps = 16
@@ -25,16 +28,37 @@ func (e *Engine) redisLibrary() stdlib.Fields {
 		"sha1hex":      sha1Hex,
 		// Only a script's effects are ever replicated.
 		"replicate_commands": func(t *lua.Thread) int { return t.Return(lua.Bool(true)) },
-		// A script has no way out of its sandbox, the node's log included.
-		"log": func(*lua.Thread) int { return 0 },
+		"log":                e.log,
 	}.Fields("redis.", "setresp set_repl acl_check_cmd debug breakpoint")
-	for level, name := range []string{"LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"} {
+	for level, name := range logLevels {
 		library[name] = lua.Int(level)
 	}
 	for name, targets := range map[string]int{"REPL_NONE": 0, "REPL_AOF": 1, "REPL_SLAVE": 2, "REPL_REPLICA": 2, "REPL_ALL": 3} {
 		library[name] = lua.Int(targets)
 	}
+	// Scripts read these to learn how they will be run, which is as this Valkey would.
+	maps.Copy(library, stdlib.Fields{
+		"REDIS_VERSION": lua.String("7.2.4"), "REDIS_VERSION_NUM": lua.Int(0x07_02_04),
+		"VALKEY_VERSION": lua.String("9.1.0"), "VALKEY_VERSION_NUM": lua.Int(0x09_01_00), "SERVER_NAME": lua.String("valkey"),
+	})
 	return library
+}
+
+// log only checks its arguments. A script has no way out of its sandbox, the node's log included.
+func (e *Engine) log(t *lua.Thread) int {
+	var problem string
+	switch level, isNumber := t.ToNumber(t.Arg(1)); {
+	case len(t.Args()) < 2:
+		problem = "ERR server.log() requires two arguments or more."
+	case !isNumber:
+		problem = "ERR First argument must be a number (log level)."
+	case !(level > -1 && level < float64(len(logLevels))):
+		problem = "ERR Invalid log level."
+	default:
+		return 0
+	}
+	t.Raise(e.replyTable(keyErr, problem))
+	return 0
 }
 
 // replyTable is how Lua holds a status or an error.

@@ -34,6 +34,9 @@ type expression struct {
 	// slot is that of a local or an upvalue.
 	slot  int
 	field *field
+	// last is the constant that ends a series of "and" and "or". It is pooled only once
+	// the series is used for more than its truth.
+	last *Value
 }
 
 // field is an indexed table. A global variable is one too.
@@ -80,10 +83,17 @@ func constant(v Value) expression { return expression{form: formConstant, consta
 
 func (e *expression) isNumeral() bool { return e.form == formConstant && e.constant.kind == KindNumber }
 
+// evaluator returns the code of an expression whose value is used.
 func (p *parser) evaluator(e expression) evaluator {
+	p.pool(&e)
+	return e.tested()
+}
+
+// tested returns the code of an expression of which only the truth counts.
+func (e *expression) tested() evaluator {
 	switch e.form {
 	case formConstant:
-		v := p.pooled(e.constant)
+		v := e.constant
 		return func(*Thread) Value { return v }
 	case formLocal:
 		slot := e.slot
@@ -92,14 +102,19 @@ func (p *parser) evaluator(e expression) evaluator {
 	return e.eval
 }
 
-func (p *parser) pooled(v Value) Value {
-	if v.kind != KindNumber || v.Float() != 0 {
-		return v
+// pool replaces a constant zero, if the expression ends in one, by the function's first.
+func (p *parser) pool(e *expression) {
+	v := e.last
+	if e.form == formConstant {
+		v = &e.constant
+	}
+	if v == nil || v.kind != KindNumber || v.Float() != 0 {
+		return
 	}
 	if p.zero.IsNil() {
-		p.zero = v
+		p.zero = *v
 	}
-	return p.zero
+	*v = p.zero
 }
 
 // derived returns the expression of an operator, which takes that many steps.
@@ -138,8 +153,8 @@ func (p *parser) bindingAbove(limit int) expression {
 	}
 	for op := p.token; priorities[op][0] > limit; op = p.token {
 		p.next()
-		if e.form == formConstant && arithmetics[op] == nil && op != tokenAnd {
-			e.constant = p.pooled(e.constant)
+		if mayFold := arithmetics[op] != nil && e.isNumeral(); !mayFold && op != tokenAnd {
+			p.pool(&e)
 		}
 		e = p.binary(op, e, p.bindingAbove(priorities[op][1]))
 	}
@@ -193,12 +208,12 @@ func (p *parser) unary(op token, e expression) expression {
 		return constant(Number(-e.constant.Float()))
 	case op == tokenNot && e.form == formConstant:
 		return constant(Bool(!e.constant.Truthy()))
+	case op == tokenNot:
+		eval := e.tested()
+		return p.derived(e.depth, 1, func(t *Thread) Value { return Bool(!eval(t).Truthy()) })
 	}
 	eval, at := p.evaluator(e), &site{line: p.lastLine, left: e.name}
-	switch op {
-	case tokenNot:
-		return p.derived(e.depth, 1, func(t *Thread) Value { return Bool(!eval(t).Truthy()) })
-	case '#':
+	if op == '#' {
 		return p.derived(e.depth, 1, func(t *Thread) Value { return t.length(eval(t), at) })
 	}
 	return p.derived(e.depth, 1, func(t *Thread) Value {
@@ -237,13 +252,19 @@ func (p *parser) logical(isAnd bool, left, right expression) expression {
 	if left.form == formConstant && left.constant.Truthy() == isAnd {
 		return single(right)
 	}
-	a, b := p.evaluator(left), p.evaluator(right)
-	return p.derived(max(left.depth, right.depth), 1, func(t *Thread) Value {
+	a, b, last := left.tested(), right.tested(), right.last
+	if right.form == formConstant {
+		last = new(right.constant)
+		b = func(*Thread) Value { return *last }
+	}
+	e := p.derived(max(left.depth, right.depth), 1, func(t *Thread) Value {
 		if v := a(t); v.Truthy() != isAnd {
 			return v
 		}
 		return b(t)
 	})
+	e.last = last
+	return e
 }
 
 func calculator(op *arithmetic, left, right operand, at *site) evaluator {

@@ -92,7 +92,17 @@ func (t *Thread) ToNumber(v Value) (float64, bool) {
 	}
 	number, steps, ok := ParseNumber(v.Text())
 	t.Spend(steps)
+	if !ok && isNaNWithPayload(v.Text()) {
+		t.Abort("script converts a NaN that has a payload")
+	}
 	return number, ok
+}
+
+// isNaNWithPayload reports whether a text starts as "nan(1)" does, which C takes for a number.
+func isNaNWithPayload(text string) bool {
+	const start = "nan("
+	text = strings.TrimLeft(text, Spaces+"+-")
+	return strings.EqualFold(text[:min(len(text), len(start))], start)
 }
 
 // ToText converts a string or a number.

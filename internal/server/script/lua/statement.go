@@ -108,8 +108,8 @@ func (p *parser) statement() statement {
 func (p *parser) condition() func(*Thread) bool {
 	outerCost := p.cost
 	p.cost = 1
-	eval := p.evaluator(p.expression())
-	steps := p.cost
+	e := p.expression()
+	eval, steps := e.tested(), p.cost
 	p.cost = outerCost
 	return func(t *Thread) bool {
 		t.Spend(steps)

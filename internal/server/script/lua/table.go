@@ -109,9 +109,9 @@ func listIndex(key Value) int {
 	return 0
 }
 
-// findNode returns the index of a hashed key's node, or -1.
+// findNode returns the index of a hashed key's node, or -1. Nil is no key, though unused nodes hold it.
 func (t *Thread) findNode(table *Table, key Value) int32 {
-	if len(table.nodes) == 0 {
+	if len(table.nodes) == 0 || key.IsNil() {
 		return -1
 	}
 	at := table.home(key)

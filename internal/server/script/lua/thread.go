@@ -8,8 +8,9 @@ import (
 const (
 	// MaxDepth bounds the calls in progress.
 	MaxDepth = 200
-	// MaxStack bounds their variables, arguments and results.
-	MaxStack = 8192
+	// MaxStack bounds their variables, arguments and results. The reference interpreter lets a
+	// library function have no more, so none succeeds here that would fail there.
+	MaxStack = 8000
 	// cleanStack is the part of the stack that every run is taken to use.
 	cleanStack = 32
 

@@ -25,7 +25,7 @@ func baseLibrary() Fields {
 		"pairs":    func(t *lua.Thread) int { return t.Return(eachKey, t.TableArg(1).Value(), lua.Nil) },
 		"ipairs":   func(t *lua.Thread) int { return t.Return(eachItem, t.TableArg(1).Value(), lua.Int(0)) },
 		"rawequal": func(t *lua.Thread) int { return t.Return(lua.Bool(t.RawEqual(t.AnyArg(1), t.AnyArg(2)))) },
-		"rawget":   func(t *lua.Thread) int { return t.Return(t.Get(t.TableArg(1), t.AnyArg(2))) },
+		"rawget":   rawGet,
 		"rawset": func(t *lua.Thread) int {
 			t.Set(t.TableArg(1), t.AnyArg(2), t.AnyArg(3))
 			return t.Return(t.Arg(1))
@@ -102,6 +102,14 @@ func xpcall(t *lua.Thread) int {
 		return t.Return(lua.Bool(false), lua.Nil)
 	}
 	return t.Return(lua.Bool(false), t.At(base+1))
+}
+
+func rawGet(t *lua.Thread) int {
+	table, key := t.TableArg(1), t.AnyArg(2)
+	if table == t.Globals {
+		refuseIfMissing(t, key.Text())
+	}
+	return t.Return(t.Get(table, key))
 }
 
 func next(t *lua.Thread) int {

@@ -117,7 +117,7 @@ func (d *decoder) next() {
 	}
 }
 
-var numeral = regexp.MustCompile(`^(?i)[-+]?(inf(inity)?|nan|0x([0-9a-f]+\.?[0-9a-f]*|\.[0-9a-f]+)(p[-+]?\d+)?|(\d+\.?\d*|\.\d+)(e[-+]?\d+)?)`)
+var numeral = regexp.MustCompile(`^(?i)[-+]?(inf(inity)?|nan(\(\w*\))?|0x([0-9a-f]+\.?[0-9a-f]*|\.[0-9a-f]+)(p[-+]?\d+)?|(\d+\.?\d*|\.\d+)(e[-+]?\d+)?)`)
 
 func (d *decoder) readNumber(rest string) {
 	text := rest[:strings.IndexAny(rest, ",]} \t\n\r\x00")]

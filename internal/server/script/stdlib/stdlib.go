@@ -60,13 +60,18 @@ func Open(t *lua.Thread, more Fields) {
 	t.Replace(t.Globals, lua.Key("_G"), t.Globals.Value())
 }
 
-var missingLibraries = []string{"coroutine", "os", "struct", "cmsgpack"}
+// missingGlobals are those that only Valkey has.
+var missingGlobals = []string{"coroutine", "os", "struct", "cmsgpack", "__redis__err__handler", "__server__err__handler"}
+
+func refuseIfMissing(t *lua.Thread, global string) {
+	if slices.Contains(missingGlobals, global) {
+		Unsupported(t, global)
+	}
+}
 
 func missingGlobal(t *lua.Thread) int {
 	name := t.TextArg(2)
-	if slices.Contains(missingLibraries, name) {
-		return Unsupported(t, name)
-	}
+	refuseIfMissing(t, name)
 	t.Errorf("Script attempted to access nonexistent global variable '%s'", name)
 	return 0
 }
