@@ -146,24 +146,3 @@ func (c *candidate) leap() uint32 {
 	}
 	return 0
 }
-
-// refoundedHeader returns the header that a takeover with no trusted majority must
-// write: one that names afresh each member that is not trusted. After a salvage its
-// members are the nodes that had a copy.
-func (c *candidate) refoundedHeader() quorum.Header {
-	h := c.slot.header.Clone()
-	if c.basis == bySalvage {
-		h.Members = nil
-		for _, v := range c.salvagers {
-			h.Members = append(h.Members, quorum.Member{Peer: c.slot.node.peers.Peer(v.ID), Incarnation: v.Incarnation, Roles: quorum.InBoth})
-		}
-		return h
-	}
-	for i := range h.Members {
-		m := &h.Members[i]
-		if el := c.elector(m.Peer); el != nil && !m.Trusts(el.grant) {
-			*m = quorum.Member{Peer: m.Peer, Incarnation: m.Peer.Incarnation, Roles: m.Roles}
-		}
-	}
-	return h
-}

@@ -29,6 +29,8 @@ type candidate struct {
 	basis basis
 	// salvagers are the new members, if that is bySalvage.
 	salvagers []Voter
+	// departed are the members that a salvage has left out.
+	departed []*quorum.Peer
 	merge
 }
 
@@ -41,6 +43,8 @@ const (
 	surveying
 	// merging finds the latest state of each register on which they differ.
 	merging
+	// naming stores a header that names the untrusted electors, if they are needed.
+	naming
 )
 
 type elector struct {
@@ -165,6 +169,8 @@ func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
 	case *msg.Promise:
 		if due(preparing) {
 			return c.onStanding(el, &m.Standing)
+		} else if due(naming) {
+			c.onNamed(el, &m.Standing)
 		}
 	case *msg.Surveyed:
 		if due(surveying) {
@@ -211,7 +217,8 @@ func (c *candidate) tally() {
 	case found > afterGrace && c.phase == preVoting:
 		c.basis = found
 		c.prepare()
-	case found > afterGrace && found <= max(c.basis, byAll): // A weaker quorum than the pre-vote's does not count: the epoch was not leapt for it.
+	// A weaker quorum than the pre-vote's needs a random jump of the epoch, which this prepare lacks.
+	case found > afterGrace && found <= max(c.basis, byAll):
 		c.basis = found
 		if found == bySalvage {
 			c.salvagers = c.slot.leeway.permit.Quorum
@@ -286,6 +293,10 @@ func (c *candidate) win() {
 	s := c.slot
 	s.assert(s.hard.promise == c.epoch, "a candidate holds its own promise")
 	l := &Leader{tenure: tenure{slot: s, out: &s.node.Output, id: s.id, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
+	if c.phase == naming {
+		l.seq, l.proposed = namingSeq, namingSeq
+		l.membership = membership{headerSeq: namingSeq, electorsNamed: c.namingBallot(), departed: c.departed}
+	}
 	s.leader, s.candidate = l, nil
 	s.node.Stats.OwnedSlots++
 	l.matchFollowers()
@@ -295,10 +306,6 @@ func (c *candidate) win() {
 		} else {
 			f.arrears = el.arrears
 		}
-	}
-	if c.basis != byTrust {
-		l.founding = table.Ballot{Epoch: l.epoch, Seq: l.seq + 1}
-		l.proposeHeader(c.refoundedHeader())
 	}
 	if own := l.follower(s.node.self); own != nil {
 		l.sweep(own)

@@ -7,7 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// This file copies the dates of timed states into records and back. No rule looks at them.
+// This file copies the dates of timed states into records and back. No rule of consensus looks at them.
 
 // date is a table.When as it is stored. An exact one names the boot in which it was
 // written, since the caller's clock loses time between boots.

@@ -63,10 +63,12 @@ func (c *candidate) mergeNext() {
 	switch {
 	case len(c.todo) > 0:
 		c.askElectors(&msg.List{Span: c.todo[0]})
-	case c.basis == bySalvage || bytes.Equal(c.slot.registers.Get(headerKey).Head(), c.headerData):
+	case c.basis != bySalvage && !bytes.Equal(c.slot.registers.Get(headerKey).Head(), c.headerData):
+		c.fail(Interrupted) // The quorum was counted by a header that none of it holds.
+	case c.basis == byTrust:
 		c.win()
 	default:
-		c.fail(Interrupted) // The quorum was counted by a header that none of it holds.
+		c.nameElectors()
 	}
 }
 

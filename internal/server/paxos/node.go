@@ -32,8 +32,9 @@ type Stats struct {
 
 // Node is what a node's slots share. It is not safe for concurrent use.
 type Node struct {
-	// The caller keeps these up to date. Date is noted with each state that is
-	// stored, and AwakeMillis goes into the served time beside it. Nothing is decided by either.
+	// The caller keeps these up to date. Date is noted with each state that is stored, and
+	// AwakeMillis goes into the served time beside it. No rule of consensus reads them, but the
+	// caller ends leases by the one and drops receipts by the other, so neither may overstate an age.
 	Date        table.When
 	AwakeMillis int64
 	// Boot, which is not zero, tells the dates that have stayed exact on disk. Set it before Restore.

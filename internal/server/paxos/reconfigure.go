@@ -15,9 +15,9 @@ import (
 type membership struct {
 	// headerSeq is the last write of the header.
 	headerSeq uint64
-	// founding is the ballot of the header that a takeover with no trusted majority wrote.
-	// The incarnations named there may be trusted at once.
-	founding table.Ballot
+	// electorsNamed is the ballot of the header that a takeover with no trusted majority has
+	// stored at all its electors. The incarnations named there may be trusted at once.
+	electorsNamed table.Ballot
 	// target is the members to which the slot is being moved, or nil.
 	target []quorum.NodeID
 	// departed are former members, to be told so once the header is chosen.
@@ -97,7 +97,7 @@ func (l *Leader) reconfigure() {
 // was still current after the member's restart, whatever promise the member has forgotten.
 func (l *Leader) mayTrust(m *quorum.Member) bool {
 	chosen := l.chosen > 0 && !(table.Ballot{Epoch: l.epoch, Seq: l.chosen}).Less(m.Named)
-	return m.Named.Epoch != 0 && m.Present() && (chosen || m.Named == l.founding)
+	return m.Named.Epoch != 0 && m.Present() && (chosen || m.Named == l.electorsNamed)
 }
 
 // grantTrust sweeps, with a grant, each member whose naming has been chosen.

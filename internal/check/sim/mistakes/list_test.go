@@ -123,7 +123,7 @@ var mistakes = []mistake{
 		{"store/marker.go", "s.resumed = mark.Run != 0", "s.resumed = false && mark.Run != 0"},
 	}},
 	{name: "a grant before the header that names it is chosen", aim: "--scenes --faults=old-disk", edits: []edit{
-		{"paxos/reconfigure.go", "(chosen || m.Named == l.founding)", "(chosen || true)"},
+		{"paxos/reconfigure.go", "(chosen || m.Named == l.electorsNamed)", "(chosen || true)"},
 		{"paxos/reconfigure.go", "\treturn h.Members != nil", "l.grantTrust(); return h.Members != nil"},
 	}},
 	{name: "a move without the joint phase", aim: "--scenes --faults=move", edits: []edit{
