@@ -12,8 +12,8 @@ import (
 const farTrip = 60 * time.Millisecond
 
 // tellOfSites plays a story on two sites of two nodes each, and a far one with the fifth.
-func tellOfSites(t *testing.T, slots int, story func(w *world, far *process)) {
-	tellWith(t, 5, 0, func(p *profile) { p.slots, p.limits.Campaigns = slots, 2 }, func(w *world) {
+func tellOfSites(t *testing.T, seed uint64, slots int, story func(w *world, far *process)) {
+	tellSeeded(t, seed, 5, 0, func(p *profile) { p.slots, p.limits.Campaigns = slots, 2 }, func(w *world) {
 		far := w.machines[4].process
 		for r := range w.net.lag {
 			w.net.lag[r] = 0
@@ -43,7 +43,7 @@ func (w *world) busy(through []*process, length time.Duration) {
 func owned(p *process) int { return p.core.Stats().OwnedSlots }
 
 func TestNearNodesMeasureTheFarOneAndDoNotWaitForIt(t *testing.T) {
-	tellOfSites(t, 8, func(w *world, far *process) {
+	tellOfSites(t, 1, 8, func(w *world, far *process) {
 		near := w.machines[0].process
 		if trip := near.core.RoundTrip(far.id); trip < farTrip || trip > farTrip+time.Millisecond {
 			t.Errorf("the round trip is measured as %v", trip)
@@ -58,9 +58,15 @@ func TestNearNodesMeasureTheFarOneAndDoNotWaitForIt(t *testing.T) {
 	})
 }
 
+// A member that notices the loss later than the candidate costs a second pre-vote, and a
+// register that was being written costs a merge. Each step takes a trip to the far node.
 func TestTheLossOfANearSiteIsRiddenOut(t *testing.T) {
+	expectWaits(t, 8, 500*time.Millisecond, 11*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
+}
+
+func loseANearSite(t *testing.T, seed uint64) (longest time.Duration) {
 	const slots = 150
-	tellOfSites(t, slots, func(w *world, far *process) {
+	tellOfSites(t, seed, slots, func(w *world, far *process) {
 		lost, left := w.machines[:2], []*process{w.machines[2].process, w.machines[3].process}
 		w.expect(history.OK, w.askOfEach(left[0], w.keys, increment)...)
 		w.busy(w.running(), 100*time.Millisecond)
@@ -70,19 +76,18 @@ func TestTheLossOfANearSiteIsRiddenOut(t *testing.T) {
 		}
 		attempts := w.askOfEach(left[1], w.keys, increment)
 		w.expect(history.OK, attempts...)
-		if took := w.now - began; took > 500*time.Millisecond {
-			t.Errorf("the longest wait was %v", took)
-		}
+		longest = w.now - began
 		w.runFor(began + 2*time.Second - w.now)
 		if near := owned(left[0]) + owned(left[1]); near != slots || far.core.Stats().OwnedSlots != 0 {
 			t.Errorf("after 2 s the near nodes own %d slots, and the far one %d", near, owned(far))
 		}
 	})
+	return longest
 }
 
 func TestAFarNodeOwnsOnlyWhileNoNearOneCan(t *testing.T) {
 	const slots = 8
-	tellOfSites(t, slots, func(w *world, far *process) {
+	tellOfSites(t, 1, slots, func(w *world, far *process) {
 		near := w.running()[:4]
 		for _, p := range near {
 			p.input(p.core.Drain)

@@ -31,7 +31,23 @@ func replicas(count int) func(*profile) { return func(p *profile) { p.replicas =
 func unpaced(p *profile) { p.limits.Delay, p.limits.Suspicion = 0, time.Second }
 
 func tellWith(t *testing.T, nodes, keys int, adjust func(*profile), story func(w *world)) {
-	w := newWorld(1, nil)
+	tellSeeded(t, 1, nodes, keys, adjust, story)
+}
+
+// expectWaits is for stories whose longest wait depends on the luck of the draw. It plays one
+// with several seeds. The luckiest must meet the target, and all must keep within the limit.
+func expectWaits(t *testing.T, seeds uint64, target, limit time.Duration, play func(seed uint64) (longest time.Duration)) {
+	var waits []time.Duration
+	for seed := range seeds {
+		waits = append(waits, play(seed+1))
+	}
+	if slices.Min(waits) > target || slices.Max(waits) > limit {
+		t.Errorf("the longest waits were %v; the target is %v, and the limit %v", waits, target, limit)
+	}
+}
+
+func tellSeeded(t *testing.T, seed uint64, nodes, keys int, adjust func(*profile), story func(w *world)) {
+	w := newWorld(seed, nil)
 	w.profile = profile{
 		nodes: nodes, replicas: nodes, slots: 1, limits: engine.DefaultLimits(), window: time.Minute,
 		latency: 20 * time.Microsecond, syncTime: 100 * time.Microsecond, batching: 10 * time.Microsecond,

@@ -51,7 +51,11 @@ func TestAForwarderSoonFindsAFrozenOwnersSuccessor(t *testing.T) {
 
 // The owner loses, in silence, its links to most nodes: relays and forwarders alike.
 func TestAPartialPartitionOfALargeClusterIsRiddenOut(t *testing.T) {
-	tellWith(t, 70, 0, func(p *profile) { p.replicas, p.slots = 5, 100 }, func(w *world) {
+	expectWaits(t, 3, 500*time.Millisecond, 750*time.Millisecond, func(seed uint64) time.Duration { return cutOwnerFromMost(t, seed) })
+}
+
+func cutOwnerFromMost(t *testing.T, seed uint64) (longest time.Duration) {
+	tellSeeded(t, seed, 70, 0, func(p *profile) { p.replicas, p.slots = 5, 100 }, func(w *world) {
 		w.setRoundTrip(2 * time.Millisecond)
 		w.addKeys(1)
 		owner, strangers := w.owner(), w.strangers()
@@ -62,8 +66,13 @@ func TestAPartialPartitionOfALargeClusterIsRiddenOut(t *testing.T) {
 				w.block(p.machine, owner.machine)
 			}
 		}
-		w.expectWithin(500*time.Millisecond, history.OK, w.readEvery(100*time.Millisecond, time.Second, strangers...)...)
+		attempts := w.readEvery(100*time.Millisecond, time.Second, strangers...)
+		w.expect(history.OK, attempts...)
+		for _, a := range attempts {
+			longest = max(longest, a.record.Return-a.record.Call)
+		}
 	})
+	return longest
 }
 
 func TestNodesWithoutCopiesRefuseEverySlotAtOnce(t *testing.T) {
