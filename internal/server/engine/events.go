@@ -59,7 +59,7 @@ func (n *Node) onLinkEvent(e link.Event) {
 			n.router.LinkBroken(e.Peer)
 		}
 		n.rerank(e)
-		n.paxos.PeerLost(e.Peer)
+		n.paxos.PeerDisconnected(e.Peer)
 		n.repair.PeerLost(e.Peer)
 	case link.HealthChanged:
 		n.balancer.LookSoon()

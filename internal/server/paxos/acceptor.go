@@ -215,7 +215,7 @@ func (s *Slot) clear() {
 
 // standing describes this acceptor to a candidate.
 func (s *Slot) standing(agrees bool) msg.Standing {
-	m := msg.Standing{Agrees: agrees, Witness: s.Witness(), Promise: s.hard.promise, Grant: s.grant()}
+	m := msg.Standing{Agrees: agrees, OnceTrusted: s.OnceTrusted(), Promise: s.hard.promise, Grant: s.grant()}
 	if owner := s.Owner(); owner != nil {
 		m.Owner = owner.ID
 	}
@@ -260,7 +260,7 @@ func (s *Slot) onPrepare(from *quorum.Peer, epoch uint32, m *msg.Prepare) {
 }
 
 // promiseTo follows a candidate. A salvage changes the members without a joint phase, so
-// each who promises to it stops being a witness: no earlier header can then find a quorum.
+// each who promises to it erases its grant: no earlier header can then find a quorum.
 func (s *Slot) promiseTo(candidate *quorum.Peer, epoch uint32, salvage bool) {
 	if salvage {
 		s.hard.grant = table.Ballot{}

@@ -187,10 +187,10 @@ func TestAGrantIsForOneIncarnation(t *testing.T) {
 	c.hold(1, 2)
 	grant, grantee := c.nodes[3].slot().grant(), c.nodes[3].self.Incarnation
 	member := c.reboot(3, c.nodes[3].disk)
-	c.expect(member.slot().grant() == table.Ballot{} && member.slot().Witness(), "trust has outlasted a reboot")
+	c.expect(member.slot().grant() == table.Ballot{} && member.slot().OnceTrusted(), "trust has outlasted a reboot")
 	member = c.start(3, 99, member.disk, true)
 	c.grant(member, grant, grantee)
-	c.expect(!member.slot().Witness(), "it has taken a grant that was meant for its former self")
+	c.expect(!member.slot().OnceTrusted(), "it has taken a grant that was meant for its former self")
 }
 
 func TestAnEarlierGrantDoesNotReplaceALaterOne(t *testing.T) {
@@ -245,16 +245,16 @@ func TestAnAnswerToOneEpochIsNotGivenToTheNext(t *testing.T) {
 	c.expect(last.(*msg.Accepted).Through == 0, "it answers %+v", last)
 }
 
-func TestAPromiseToASalvageEndsTheWitness(t *testing.T) {
+func TestAPromiseToASalvageErasesTheGrant(t *testing.T) {
 	c := foundCluster(t, 3, 3)
 	c.tell(1, 3, SalvageLeap, &msg.Prepare{Salvage: true})
-	c.expect(!c.reboot(3, c.nodes[3].disk).slot().Witness(), "it is still a witness")
+	c.expect(!c.reboot(3, c.nodes[3].disk).slot().OnceTrusted(), "it still counts")
 }
 
-func TestADiskThatIsKnownToBeOldIsNoWitness(t *testing.T) {
+func TestADiskThatIsKnownToBeOldLosesItsGrant(t *testing.T) {
 	c := foundCluster(t, 3, 3)
 	old := c.start(3, 99, c.nodes[3].disk, true)
-	c.expect(!old.slot().Witness() && !c.reboot(3, old.disk).slot().Witness(), "it is still a witness")
+	c.expect(!old.slot().OnceTrusted() && !c.reboot(3, old.disk).slot().OnceTrusted(), "it still counts")
 }
 
 func TestOnlyTheHeadersKeyTakesAHeader(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 // This file decides whether the answers to a pre-vote or a prepare are a quorum.
 //
-// Only witnesses count: members that hold the slot and have once been trusted in
-// it. A trusted witness has forgotten nothing. Any other has restarted, and its
+// Only once-trusted members count: those that hold the slot and have had a grant in
+// it. One that is still trusted has forgotten nothing. Any other has restarted, and its
 // disk may be an old copy. A member that is lost, empty or shown to be old never
 // counts, because the header that names it may be long out of date, and its loss
 // would then hide the header that came next.
@@ -89,7 +89,7 @@ func (n *Node) oldDisksAssumed() int {
 	return 1
 }
 
-// survives reports whether the witnesses that agree hold a majority of both member
+// survives reports whether the once-trusted members that agree hold a majority of both
 // sets even if up to oldDisks of the restarted ones, and at most a minority of the
 // set, are old copies. Without withRestarted, only the trusted count.
 func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
@@ -102,7 +102,7 @@ func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
 			}
 			size++
 			switch el := c.elector(m.Peer); {
-			case el == nil || !el.agrees || !el.witness:
+			case el == nil || !el.agrees || !el.onceTrusted:
 			case m.Trusts(el.grant):
 				trusted++
 			case withRestarted:
@@ -131,7 +131,7 @@ func (c *candidate) includes(voters []Voter) bool {
 	})
 }
 
-// accounted reports whether most members are witnesses, and the rest are empty or lost.
+// accounted reports whether most members were once trusted, and the rest are empty or lost.
 func (c *candidate) accounted() bool {
 	return c.survives(0, true) && c.header.Everyone(func(m *quorum.Member) bool { return c.elector(m.Peer) != nil })
 }

@@ -51,9 +51,9 @@ type elector struct {
 	peer     *quorum.Peer
 	answered bool
 	// These are from its msg.Standing.
-	agrees, witness bool
-	grant           table.Ballot
-	listing         delta.Listing
+	agrees, onceTrusted bool
+	grant               table.Ballot
+	listing             delta.Listing
 	// arrears is nil unless its listings lack some register's latest state.
 	arrears *arrears
 }
@@ -190,7 +190,7 @@ func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
 
 func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	s := c.slot
-	el.answered, el.agrees, el.witness, el.grant = true, m.Agrees, m.Witness, m.Grant
+	el.answered, el.agrees, el.onceTrusted, el.grant = true, m.Agrees, m.OnceTrusted, m.Grant
 	s.highestPromise = max(s.highestPromise, m.Promise)
 	if len(m.Header) > 0 && c.headerBallot.Less(m.HeaderBallot) {
 		c.headerBallot = m.HeaderBallot

@@ -228,7 +228,7 @@ func survivesByTrial(set, trusted, restarted uint, oldDisks int) bool {
 	return size > 0
 }
 
-func TestAQuorumOfWitnessesSurvivesItsOldDisks(t *testing.T) {
+func TestAQuorumOfOnceTrustedMembersSurvivesItsOldDisks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	named, outcomes := table.Ballot{Epoch: 2, Seq: 2}, map[bool]int{}
 	for range 20_000 {
@@ -237,12 +237,12 @@ func TestAQuorumOfWitnessesSurvivesItsOldDisks(t *testing.T) {
 		for i := range 1 + random.IntN(7) {
 			p := &quorum.Peer{ID: quorum.NodeID(i + 1), Incarnation: 1}
 			m := quorum.Member{Peer: p, Incarnation: 1, Named: named, Roles: quorum.Roles(min(random.IntN(8), 3))}
-			el := elector{peer: p, agrees: true, witness: true}
+			el := elector{peer: p, agrees: true, onceTrusted: true}
 			switch random.IntN(10) {
 			case 0:
 				el.agrees, el.grant = false, named
 			case 1:
-				el.witness = false
+				el.onceTrusted = false
 			case 2:
 				el.peer = nil
 			case 3:

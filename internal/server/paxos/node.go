@@ -43,8 +43,8 @@ type Node struct {
 	RecordLimit int
 	// MemoryLimit is the table's size from which it takes growth only in states that have just been proposed.
 	MemoryLimit int64
-	// AutoResume lets a bare majority of witnesses serve after the grace, on the operator's
-	// standing word that no disk is ever put back to an old copy.
+	// AutoResume lets a bare majority of once-trusted members serve after the grace, on the
+	// operator's standing word that no disk is ever put back to an old copy.
 	AutoResume bool
 
 	Output Output
@@ -194,9 +194,9 @@ func (n *Node) EndBatch() {
 	n.sent.end(n.self, &n.Output)
 }
 
-// PeerLost acts on a peer whose link has ended or gone silent. It must be called before
+// PeerDisconnected acts on a peer whose link has ended or gone silent. It must be called before
 // any message of another link to that peer.
-func (n *Node) PeerLost(p *quorum.Peer) {
+func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	n.sent.forget(p)
 	for s := range n.walk {
 		if s.owner == p {

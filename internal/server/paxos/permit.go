@@ -21,9 +21,10 @@ type Holding struct {
 	Ballot table.Ballot
 	Voters [][]quorum.NodeID
 	// Held says that the node has some of the slot, Whole that it has once had all of
-	// it, and Witness that it counts in a takeover.
-	Held, Whole, Witness bool
-	Serving              bool `json:",omitempty"`
+	// it, and OnceTrusted that it counts in a takeover.
+	Held, Whole bool
+	OnceTrusted bool `json:"Witness"` // as the previous release calls it
+	Serving     bool `json:",omitempty"`
 }
 
 // Voter is one incarnation of a node.
@@ -63,7 +64,7 @@ func (s *Slot) Holding() Holding {
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Voters: [][]quorum.NodeID{h.Voters(quorum.InOld)},
-		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, Witness: s.Witness(), Serving: s.leader.Serves(),
+		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
 	if h.Joint() {
 		holding.Voters = append(holding.Voters, h.Voters(quorum.InNew))
@@ -72,7 +73,7 @@ func (s *Slot) Holding() Holding {
 }
 
 // AwaitsPermit reports whether the slot lacks only the assurance that its header is
-// the newest: most members are witnesses, and the rest are empty or declared lost.
+// the newest: most members were once trusted, and the rest are empty or declared lost.
 func (s *Slot) AwaitsPermit() bool { return s.Vacant() && s.leeway.accounted }
 
 // Permitted reports whether a permit applies to the slot's campaigns.
@@ -117,7 +118,7 @@ func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID) {
 	s, first := n.open(id), table.Ballot{Epoch: epoch, Seq: 1}
 	if s.acceptAs(table.Change{Key: headerKey, Head: h.Append(nil), Stamp: first}, first) {
 		s.hard.promise, s.hard.floor = max(s.hard.promise, epoch), first
-		s.hard.grant, s.hard.grantee = first, 0 // A founder is a witness, under no incarnation.
+		s.hard.grant, s.hard.grantee = first, 0 // A founder is a onceTrusted, under no incarnation.
 		s.storeHardState()
 		s.vacate(nil, 0, Interrupted)
 	}

@@ -182,7 +182,7 @@ func (n *Node) Gather(other *Node) {
 
 var errMissingParts = errors.New("a register lacks parts of its state")
 
-// Start ends the loading. A disk that is known to be old is a witness in no slot until it
+// Start ends the loading. A disk that is known to be old counts in no slot until it
 // is trusted there again. An error means that the disk is damaged.
 func (n *Node) Start(old bool) error {
 	n.Output.Events = n.Output.Events[:0]
@@ -191,7 +191,7 @@ func (n *Node) Start(old bool) error {
 		if !s.registers.Whole() {
 			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
 		}
-		if old && s.Witness() && s.hard.grantee != n.self.Incarnation {
+		if old && s.OnceTrusted() && s.hard.grantee != n.self.Incarnation {
 			s.hard.grant = table.Ballot{}
 			s.storeHardState()
 		}

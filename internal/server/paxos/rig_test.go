@@ -113,7 +113,7 @@ func (c *cluster) isolate(id quorum.NodeID) {
 		n.unsynced = slices.DeleteFunc(n.unsynced, func(m Mail) bool { return m.To.ID == other.id })
 		if p := n.peers.Peer(other.id); p.Alive {
 			p.Alive = false
-			n.PeerLost(p)
+			n.PeerDisconnected(p)
 		}
 	})
 	c.run()

@@ -124,8 +124,8 @@ func (s *Slot) Trusted() bool {
 	return i >= 0 && s.header.Members[i].Trusts(s.grant())
 }
 
-// Witness reports whether the slot here has ever been trusted, under any incarnation.
-func (s *Slot) Witness() bool { return s.hard.grant.Epoch != 0 }
+// OnceTrusted reports whether the slot here has ever been trusted, under any incarnation.
+func (s *Slot) OnceTrusted() bool { return s.hard.grant.Epoch != 0 }
 
 // Behind reports whether this node is trusted, but may have missed accepts.
 func (s *Slot) Behind() bool { return s.grant().Epoch != 0 && s.through.Epoch == 0 }

@@ -150,13 +150,16 @@ var mistakes = []mistake{
 	}},
 
 	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"paxos/basis.go", "case el == nil || !el.agrees || !el.witness:", `
+		{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted:", `
 			case m.Peer.Lost && withRestarted:
 				restarted++
-			case el == nil || !el.agrees || !el.witness:`},
+			case el == nil || !el.agrees || !el.onceTrusted:`},
 	}},
 	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"paxos/basis.go", " || !el.agrees || !el.witness:", " || !el.agrees:"},
+		{"paxos/basis.go", " || !el.agrees || !el.onceTrusted:", " || !el.agrees:"},
+	}},
+	{name: "a naming that only the named have stored", story: "TestACopyAndItsOriginalNeverBothCount", edits: []edit{
+		{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},

@@ -59,23 +59,23 @@ type Plan struct {
 // header that was chosen.
 func MayHideSlot(silent, copies int) bool { return silent > (copies-1)/2 }
 
-// Confirm needs no operator. It lets a slot go on if most of its newest members are
-// witnesses and the rest are empty or lost: only a majority of bad disks can then
+// Confirm needs no operator. It lets a slot go on if most of its newest members were
+// once trusted and the rest are empty or lost: only a majority of bad disks can then
 // lose a write.
 func (s Survey) Confirm() Plan {
 	return s.plan(func(p *Plan, c *copies) {
-		if c.most(isWitness) && !c.awaits(s.Silent) && !MayHideSlot(len(s.Silent), len(s.Placement(c.slot))) {
+		if c.most(isOnceTrusted) && !c.awaits(s.Silent) && !MayHideSlot(len(s.Silent), len(s.Placement(c.slot))) {
 			p.resume(c)
 		}
 	})
 }
 
 // Resume takes the operator's word that no disk is an old copy, so any majority of
-// witnesses will do. Disks that were copied whole are no witnesses. They are taken
-// too, but only once every node has answered.
+// once-trusted members will do. Disks that were copied whole have lost their grants. They are
+// taken too, but only once every node has answered.
 func (s Survey) Resume() Plan {
 	return s.plan(func(p *Plan, c *copies) {
-		if c.most(isWitness) {
+		if c.most(isOnceTrusted) {
 			p.resume(c)
 		} else if len(s.Silent) == 0 && c.most(isWhole) {
 			p.salvage(c)
@@ -88,7 +88,7 @@ func (s Survey) Recover() Plan {
 	return s.plan(func(p *Plan, c *copies) {
 		switch {
 		case len(s.Silent) > 0:
-		case c.most(isWitness):
+		case c.most(isOnceTrusted):
 			p.resume(c)
 		case len(c.those(isHeld)) > 0:
 			p.salvage(c)
@@ -140,7 +140,7 @@ func (s Survey) bySlot() map[uint16][]replica {
 }
 
 func (p *Plan) resume(c *copies) {
-	quorum := c.those(func(r replica) bool { return r.Witness && c.votes(r.ID) })
+	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
 	p.Resumed.Add(c.slot)
 	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum})
 }
@@ -178,14 +178,14 @@ type replica struct {
 	engine.Holding
 }
 
-func isHeld(r replica) bool    { return r.Held }
-func isWhole(r replica) bool   { return r.Whole }
-func isWitness(r replica) bool { return r.Witness }
-func isServing(r replica) bool { return r.Serving }
+func isHeld(r replica) bool        { return r.Held }
+func isWhole(r replica) bool       { return r.Whole }
+func isOnceTrusted(r replica) bool { return r.OnceTrusted }
+func isServing(r replica) bool     { return r.Serving }
 
 // sameCopy ignores the promise, which campaigns raise without changing what a node holds.
 func sameCopy(a, b replica) bool {
-	return a.Voter == b.Voter && a.Ballot == b.Ballot && a.Held == b.Held && a.Whole == b.Whole && a.Witness == b.Witness
+	return a.Voter == b.Voter && a.Ballot == b.Ballot && a.Held == b.Held && a.Whole == b.Whole && a.OnceTrusted == b.OnceTrusted
 }
 
 func newestFirst(a, b replica) int {

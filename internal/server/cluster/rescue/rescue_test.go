@@ -25,9 +25,9 @@ func copied(epoch uint32, voters ...ids) engine.Holding {
 	return h
 }
 
-func witness(epoch uint32, voters ...ids) engine.Holding {
+func onceTrusted(epoch uint32, voters ...ids) engine.Holding {
 	h := copied(epoch, voters...)
-	h.Witness = true
+	h.OnceTrusted = true
 	return h
 }
 
@@ -58,24 +58,24 @@ func describe(p Plan) string {
 
 func TestEachCommandGoesByTheNewestHeader(t *testing.T) {
 	first, next := ids{1, 2, 3}, ids{3, 4, 5}
-	serving := witness(2, first)
+	serving := onceTrusted(2, first)
 	serving.Serving = true
 	const both = "resume[1 2] [1 2]"
 	for name, c := range map[string]struct {
 		survey                   Survey
 		confirm, resume, recover string
 	}{
-		"one member is lost":      {surveyOf(holdings{1: witness(2, first), 2: witness(2, first)}), both, both, both},
-		"one member is silent":    {surveyOf(holdings{1: witness(2, first), 2: witness(2, first)}, 3), "-", both, "-"},
-		"one other is silent":     {surveyOf(holdings{1: witness(2, first), 2: witness(2, first)}, 4), both, both, "-"},
-		"two others are silent":   {surveyOf(holdings{1: witness(2, first), 2: witness(2, first)}, 4, 5), "-", both, "-"},
+		"one member is lost":      {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}), both, both, both},
+		"one member is silent":    {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 3), "-", both, "-"},
+		"one other is silent":     {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 4), both, both, "-"},
+		"two others are silent":   {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 4, 5), "-", both, "-"},
 		"it is served":            {surveyOf(holdings{1: serving}), "-", "-", "-"},
-		"a former member is back": {surveyOf(holdings{1: witness(2, first), 5: witness(3, next)}), "-", "-", "salvage[5 1] [5]"},
+		"a former member is back": {surveyOf(holdings{1: onceTrusted(2, first), 5: onceTrusted(3, next)}), "-", "-", "salvage[5 1] [5]"},
 		"only former members are left": {
-			surveyOf(holdings{1: witness(2, first), 2: dropped(3, next)}), "-", "-", "salvage[1] [1]",
+			surveyOf(holdings{1: onceTrusted(2, first), 2: dropped(3, next)}), "-", "-", "salvage[1] [1]",
 		},
 		"a move has lost its new members": {
-			surveyOf(holdings{1: witness(2, first, next), 2: witness(2, first, next)}), "-", "-", "salvage[1 2] [1]",
+			surveyOf(holdings{1: onceTrusted(2, first, next), 2: onceTrusted(2, first, next)}), "-", "-", "salvage[1 2] [1]",
 		},
 		"the disks were copied": {
 			surveyOf(holdings{1: copied(2, first), 2: copied(3, first)}), "-", "salvage[2 1] [2]", "salvage[2 1] [2]",
@@ -97,7 +97,7 @@ func TestASlotIsRefoundedAboveEveryPromise(t *testing.T) {
 }
 
 func TestASlotThatMovesDuringTheSurveyIsLeftAlone(t *testing.T) {
-	before, midway := surveyOf(holdings{1: witness(2, ids{1})}), surveyOf(holdings{1: dropped(3, ids{2})})
+	before, midway := surveyOf(holdings{1: onceTrusted(2, ids{1})}), surveyOf(holdings{1: dropped(3, ids{2})})
 	if got := describe(midway.Steady(before).Recover()); got != "-" {
 		t.Errorf("got %s", got)
 	}
@@ -106,11 +106,11 @@ func TestASlotThatMovesDuringTheSurveyIsLeftAlone(t *testing.T) {
 	}
 }
 
-// In each case two members are witnesses at every moment, though no survey shows it. Member 1
+// In each case two members count at every moment, though no survey shows it. Member 1
 // answers just before it is trusted again, and member 3 just after it has then lost its data.
 func TestLossesThatDidNotOverlapAreNotAddedUp(t *testing.T) {
 	members := ids{1, 2, 3}
-	sound, refilling := witness(2, members), copied(2, members)
+	sound, refilling := onceTrusted(2, members), copied(2, members)
 	// with adds member 3 under the given incarnation.
 	with := func(incarnation uint64, held ...engine.Holding) Survey {
 		s := surveyOf(holdings{1: refilling, 2: sound})
@@ -135,7 +135,7 @@ func TestLossesThatDidNotOverlapAreNotAddedUp(t *testing.T) {
 }
 
 func TestTheRestartOfAStrangerHoldsNoSlotUp(t *testing.T) {
-	first, second := surveyOf(holdings{1: witness(2, ids{1, 2, 3})}), surveyOf(holdings{1: witness(2, ids{1, 2, 3})})
+	first, second := surveyOf(holdings{1: onceTrusted(2, ids{1, 2, 3})}), surveyOf(holdings{1: onceTrusted(2, ids{1, 2, 3})})
 	first.Answers[4], second.Answers[4] = Answer{Incarnation: 40}, Answer{Incarnation: 41}
 	if got := second.Steady(first).Recover(); !got.Salvaged.Has(0) {
 		t.Errorf("got %s", describe(got))

@@ -35,9 +35,9 @@ func (m *Prepare) Read(r *wire.Reader) { *m = Prepare{r.Uint32(), r.Bool()} }
 // Standing is what an acceptor tells a candidate of itself.
 type Standing struct {
 	Agrees bool
-	// Witness says that it has once been trusted in the slot.
-	Witness bool
-	Promise uint32
+	// OnceTrusted says that it has had a grant in the slot, under any incarnation.
+	OnceTrusted bool
+	Promise     uint32
 	// Owner is the owner that the acceptor hears, if any.
 	Owner quorum.NodeID
 	Grant table.Ballot
@@ -47,14 +47,14 @@ type Standing struct {
 }
 
 func (m *Standing) Append(dst []byte) []byte {
-	dst = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(dst, m.Agrees), m.Witness), uint64(m.Promise))
+	dst = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(dst, m.Agrees), m.OnceTrusted), uint64(m.Promise))
 	dst = m.Grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
 	return wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
 }
 
 func (m *Standing) Read(r *wire.Reader) {
 	*m = Standing{
-		Agrees: r.Bool(), Witness: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
+		Agrees: r.Bool(), OnceTrusted: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
 		Grant: table.ReadBallot(r), HeaderBallot: table.ReadBallot(r), Header: r.Bytes(),
 	}
 }
