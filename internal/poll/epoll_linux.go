@@ -211,6 +211,8 @@ func (e *epoller) wake() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(e.waker), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one)) // fails only once closed
 }
 
+func (e *epoller) wakeDescriptor() int { return e.waker }
+
 func (e *epoller) setAlarm(after time.Duration) {
 	e.mu.RLock()
 	defer e.mu.RUnlock()

@@ -8,6 +8,7 @@
 package poll
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,6 +130,14 @@ func (p *Poller) Wake() {
 	if !p.driven.Load() {
 		p.rouse()
 	}
+}
+
+// WakeDescriptor returns an eventfd that does what Wake does, for the kernel to signal. It lasts until Close.
+func (p *Poller) WakeDescriptor() (int, error) {
+	if w, ok := p.watcher.(interface{ wakeDescriptor() int }); ok {
+		return w.wakeDescriptor(), nil
+	}
+	return 0, errors.ErrUnsupported
 }
 
 // rouse ends the wait of one worker that blocks, if there is one.

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/poll"
-	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -24,30 +23,101 @@ type disk interface {
 	Replenish()
 }
 
-// committer stores the core's commits, one at a time.
+// asyncDisk is a disk that can make some commits with no thread waiting. It wakes the workers when one ends.
+type asyncDisk interface {
+	// begin reports false if the commit must go to Commit.
+	begin(payload []byte, keepFrom uint64) bool
+	// end reports once that the commit has ended, how long it took, and whether it failed.
+	end() (ended bool, took time.Duration, err error)
+}
+
+// committer stores commits, one at a time. The worker that has one starts it itself if the disk
+// allows that, and otherwise hands it to the goroutine that is in run.
 type committer struct {
-	disk   disk
-	driver *driver
-	log    *slog.Logger
-	// observe is told how long each commit took.
+	disk    disk
+	async   asyncDisk // or nil
+	workers *poll.Poller
+	log     *slog.Logger
+	// observe is told how long each commit took, and onFull when the disk fills or has room again.
 	observe func(time.Duration)
-	// full is what the core was last told.
+	onFull  func(full bool)
+
+	// run sleeps in sleeper, which has no sockets, but wakes it sooner than a channel.
+	sleeper *poll.Poller
+	commits chan commit
+	failure chan error
+	// stored is set from when run has stored a commit until ended has reported it.
+	stored atomic.Bool
+	// full is what onFull was last told.
 	full bool
+}
+
+type commit struct {
+	payload  []byte
+	keepFrom uint64
+}
+
+func newCommitter(d disk, workers *poll.Poller, log *slog.Logger, observe func(time.Duration), onFull func(bool)) (*committer, error) {
+	sleeper, err := poll.New()
+	if err != nil {
+		return nil, err
+	}
+	async, _ := d.(asyncDisk)
+	return &committer{
+		disk: d, async: async, workers: workers, log: log, observe: observe, onFull: onFull,
+		sleeper: sleeper, commits: make(chan commit, 1), failure: make(chan error, 1),
+	}, nil
+}
+
+// close follows the end of run.
+func (c *committer) close() { c.sleeper.Close() }
+
+// start begins a commit, whose payload must stay as it is until ended has reported it. live is the size
+// of all states. It makes a system call, so it is not for a step.
+func (c *committer) start(payload []byte, keepFrom uint64, live int64) {
+	c.disk.SetLive(live)
+	if c.async == nil || !c.async.begin(payload, keepFrom) {
+		c.commits <- commit{payload, keepFrom}
+		c.sleeper.Wake()
+	}
+}
+
+// ended reports once that the last commit is durable. The workers are woken when it would. It
+// makes no system call unless the disk has failed, and any number of goroutines may call it.
+func (c *committer) ended() bool {
+	if c.stored.Swap(false) {
+		return true
+	}
+	if c.async == nil {
+		return false
+	}
+	ended, took, err := c.async.end()
+	if err != nil {
+		c.failure <- err
+		c.sleeper.Wake()
+		return false
+	}
+	if ended {
+		c.observe(took)
+	}
+	return ended
 }
 
 // run returns nil when ctx ends. After an error the node must stop: what a file
 // holds after a failed write or sync is unknown, and trying again would hide that.
-func (c *committer) run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, c.driver.diskPoller.Wake)()
+func (c *committer) run(ctx context.Context) (err error) {
+	defer context.AfterFunc(ctx, c.sleeper.Wake)()
 	c.setFull(c.disk.Full())
-	for sleeper := c.driver.diskPoller.NewWorker(0); ctx.Err() == nil; {
+	for sleeper := c.sleeper.NewWorker(0); ctx.Err() == nil; {
 		select {
-		case commit := <-c.driver.commits:
-			if err := c.store(ctx, commit); err != nil {
-				return fmt.Errorf("commit %d: %w", commit.Number, err)
-			}
+		case commit := <-c.commits:
+			err = c.store(ctx, commit)
+		case err = <-c.failure:
 		default:
 			c.rest(sleeper)
+		}
+		if err != nil {
+			return fmt.Errorf("cannot commit: %w", err)
 		}
 	}
 	return nil
@@ -57,7 +127,7 @@ func (c *committer) run(ctx context.Context) error {
 func (c *committer) rest(sleeper *poll.Worker) {
 	due := time.Now().Add(fullDiskPoll)
 	if c.full {
-		c.driver.diskPoller.WakeAt(due)
+		c.sleeper.WakeAt(due)
 	}
 	sleeper.Wait()
 	sleeper.Turn()
@@ -68,16 +138,15 @@ func (c *committer) rest(sleeper *poll.Worker) {
 }
 
 // store waits for room if it must, since ErrFull means that nothing was written.
-func (c *committer) store(ctx context.Context, commit engine.Commit) error {
-	c.disk.SetLive(c.driver.live.Load())
+func (c *committer) store(ctx context.Context, commit commit) error {
 	for {
 		began := time.Now()
-		err := c.disk.Commit(commit.Payload, commit.KeepFrom)
+		err := c.disk.Commit(commit.payload, commit.keepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
 			c.setFull(c.disk.Full())
-			c.driver.stored.Store(true)
-			c.driver.poller.Wake()
+			c.stored.Store(true)
+			c.workers.Wake()
 			return nil
 		}
 		if !errors.Is(err, store.ErrFull) {
@@ -97,7 +166,7 @@ func (c *committer) setFull(full bool) {
 		return
 	}
 	c.full = full
-	c.driver.post(func(core *shard.Set) { core.SetDiskFull(full) })
+	c.onFull(full)
 	if full {
 		c.log.Error("the disk is full: handing slots over, and refusing growth where no majority has room")
 	} else {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
@@ -28,12 +28,14 @@ type nodeDisk struct {
 	// awaitCluster returns once the file's format may be raised.
 	awaitCluster func() error
 
-	changing sync.Mutex
-	latest   atomic.Pointer[commitTime]
-}
+	// writer is nil if the system has none. It wakes workers.
+	writer  store.AsyncWriter
+	workers *poll.Poller
 
-// commitTime has no duration while its commit is under way.
-type commitTime struct {
+	changing sync.Mutex
+
+	// mu guards when the latest commit began, and how long it took, which is zero while it is under way.
+	mu    sync.Mutex
 	began time.Time
 	took  time.Duration
 }
@@ -42,28 +44,77 @@ type commitTime struct {
 // runs a later one, so that an upgrade of one node can be taken back.
 func (d *nodeDisk) Commit(payload []byte, keepFrom uint64) error {
 	d.changing.Lock()
-	defer d.changing.Unlock()
+	defer d.unlock()
 	if d.Outdated() {
 		if err := d.awaitCluster(); err != nil {
 			return err
 		}
 	}
-	began := time.Now()
-	d.latest.Store(&commitTime{began: began})
-	err := d.Disk.Commit(payload, keepFrom)
-	d.latest.Store(&commitTime{began, max(time.Since(began), 1)})
+	d.startTiming()
+	defer d.stopTiming()
+	return d.Disk.Commit(payload, keepFrom)
+}
+
+// enableAsync lets the workers make commits themselves, if the system can do that.
+func (d *nodeDisk) enableAsync(workers *poll.Poller) error {
+	eventfd, err := workers.WakeDescriptor()
+	if err == nil {
+		d.writer, err = d.NewAsyncWriter(eventfd)
+	}
+	d.workers = workers
 	return err
+}
+
+func (d *nodeDisk) begin(payload []byte, keepFrom uint64) bool {
+	if d.writer == nil || !d.changing.TryLock() {
+		return false
+	}
+	defer d.unlock()
+	d.startTiming()
+	return d.Begin(d.writer, payload, keepFrom)
+}
+
+func (d *nodeDisk) end() (ended bool, took time.Duration, err error) {
+	if d.writer == nil || !d.writer.Done() || !d.changing.TryLock() {
+		return false, 0, nil
+	}
+	defer d.unlock()
+	if !d.writer.Done() { // Another worker was quicker.
+		return false, 0, nil
+	}
+	return true, d.stopTiming(), d.End(d.writer)
+}
+
+// unlock wakes the workers again if end may have found the disk locked.
+func (d *nodeDisk) unlock() {
+	d.changing.Unlock()
+	if d.writer != nil && d.writer.Done() {
+		d.workers.Wake()
+	}
+}
+
+func (d *nodeDisk) startTiming() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.began, d.took = time.Now(), 0
+}
+
+func (d *nodeDisk) stopTiming() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.took = max(time.Since(d.began), 1)
+	return d.took
 }
 
 func (d *nodeDisk) Replenish() {
 	d.changing.Lock()
-	defer d.changing.Unlock()
+	defer d.unlock()
 	d.Disk.Replenish()
 }
 
 func (d *nodeDisk) ClearOld() error {
 	d.changing.Lock()
-	defer d.changing.Unlock()
+	defer d.unlock()
 	return d.Disk.ClearOld()
 }
 
@@ -74,12 +125,14 @@ func (d *nodeDisk) report() status.Disk {
 		Full: d.Full(), Bytes: d.Stats().AllocatedBytes, FreeBytes: free,
 		Old: d.Old().String(), SetAside: len(d.SetAside()),
 	}
-	switch last := d.latest.Load(); {
-	case last == nil:
-	case last.took == 0:
-		r.CommitSeconds = time.Since(last.began).Seconds()
-	case time.Since(last.began) < last.took+commitMemory:
-		r.CommitSeconds = last.took.Seconds()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.began.IsZero():
+	case d.took == 0:
+		r.CommitSeconds = time.Since(d.began).Seconds()
+	case time.Since(d.began) < d.took+commitMemory:
+		r.CommitSeconds = d.took.Seconds()
 	}
 	return r
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,12 +37,7 @@ type driver struct {
 	complete func([]*engine.Request)
 	started  time.Time
 
-	// commits has room for the one commit that the engine may have out. The committer
-	// sleeps in diskPoller, which has no sockets, but wakes it sooner than a channel.
-	commits    chan engine.Commit
-	diskPoller *poll.Poller
-	// live is the size of the engine's states as of that commit.
-	live atomic.Int64
+	committer *committer
 
 	// mu guards the input that waits for a step. The front's budget bounds requests.
 	// Those who add calls wait for them, or add few.
@@ -49,7 +45,6 @@ type driver struct {
 	arrivals []arrival
 	calls    []call
 	closed   bool
-	stored   atomic.Bool
 
 	stopping atomic.Bool
 	stopped  chan struct{}
@@ -79,30 +74,27 @@ type call struct {
 
 // step is what is left to do after a step, once the engine is free again.
 type step struct {
-	calls      []call
+	calls []call
+	// commit is to be started if committing is set. live is the size of the states as of it.
 	committing bool
+	commit     engine.Commit
+	live       int64
 	done       []*engine.Request
 	dial       []engine.NodeID
 }
 
-func newDriver(core *shard.Set) (*driver, error) {
+func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.Duration)) (*driver, error) {
 	poller, err := poll.New()
 	if err != nil {
 		return nil, err
 	}
-	diskPoller, err := poll.New()
-	if err != nil {
+	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{})}
+	onFull := func(full bool) { d.post(func(core *shard.Set) { core.SetDiskFull(full) }) }
+	if d.committer, err = newCommitter(disk, poller, log, observe, onFull); err != nil {
 		poller.Close()
 		return nil, err
 	}
-	return &driver{
-		core:       core,
-		poller:     poller,
-		commits:    make(chan engine.Commit, 1),
-		diskPoller: diskPoller,
-		started:    time.Now(),
-		stopped:    make(chan struct{}),
-	}, nil
+	return d, nil
 }
 
 // run keeps the workers going until ctx ends.
@@ -136,7 +128,7 @@ func (d *driver) halt() {
 // close follows the end of run, of the committer and of the links.
 func (d *driver) close() {
 	d.poller.Close()
-	d.diskPoller.Close()
+	d.committer.close()
 }
 
 func (d *driver) Step(w *poll.Worker) (due time.Time) {
@@ -147,7 +139,7 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 		return time.Now().Add(time.Hour)
 	}
 	s := &d.scratch[w.Index()]
-	stored := d.stored.Swap(false)
+	stored := d.committer.ended()
 	moreFrames := d.peers.Take()
 	s.calls = d.take()
 
@@ -213,8 +205,7 @@ func (d *driver) submit(now time.Duration) {
 func (d *driver) copyOut(ready *engine.Ready, s *step) {
 	s.committing = ready.Commit != nil
 	if s.committing {
-		d.live.Store(d.core.Stats().LiveBytes)
-		d.commits <- *ready.Commit
+		s.commit, s.live = *ready.Commit, d.core.Stats().LiveBytes
 	}
 	for _, frame := range ready.Frames {
 		d.peers.Send(frame.To, frame.Data)
@@ -228,12 +219,9 @@ func (d *driver) copyOut(ready *engine.Ready, s *step) {
 // ownRequest is the Context of a request from Execute, closed when it is done.
 type ownRequest chan struct{}
 
-// Finish passes on the results of a step, the slowest I/O first.
+// Finish passes on the results of a step.
 func (d *driver) Finish(w *poll.Worker) {
 	s := &d.scratch[w.Index()]
-	if s.committing {
-		d.diskPoller.Wake()
-	}
 	clients := s.done[:0]
 	for _, r := range s.done {
 		if own, ok := r.Context.(ownRequest); ok {
@@ -243,6 +231,9 @@ func (d *driver) Finish(w *poll.Worker) {
 		}
 	}
 	d.complete(clients)
+	if s.committing {
+		d.committer.start(s.commit.Payload, s.commit.KeepFrom, s.live)
+	}
 	for _, c := range s.calls {
 		if c.done != nil {
 			close(c.done)

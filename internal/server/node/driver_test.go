@@ -56,12 +56,13 @@ func startSoloOn(t *testing.T, other disk) *solo {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := newDriver(core)
+	s := &solo{diskError: make(chan error, 1)}
+	l, err := newDriver(core, cmp.Or[disk](other, &s.disk), slog.New(slog.DiscardHandler), func(time.Duration) {})
 	if err != nil {
 		t.Fatal(err)
 	}
 	ctx := t.Context()
-	s := &solo{driver: l, diskError: make(chan error, 1)}
+	s.driver = l
 	s.peers = transport.New(transport.Config{Poller: l.poller}, listener)
 	var running sync.WaitGroup
 	t.Cleanup(func() {
@@ -74,8 +75,7 @@ func startSoloOn(t *testing.T, other disk) *solo {
 			r.Context.(chan engine.Status) <- r.Status
 		}
 	}
-	c := &committer{disk: cmp.Or[disk](other, &s.disk), driver: s.driver, log: slog.New(slog.DiscardHandler), observe: func(time.Duration) {}}
-	running.Go(func() { s.diskError <- c.run(ctx) })
+	running.Go(func() { s.diskError <- s.committer.run(ctx) })
 	running.Go(func() { s.run(ctx, 3) })
 	s.Do((*shard.Set).Found)
 	// Idle slots are taken in turns. A test's first commit must be its own.

@@ -71,14 +71,18 @@ type Node struct {
 
 // New joins the parts, and starts nothing.
 func New(config Config, data *Data) (*Node, error) {
-	driver, err := newDriver(data.core)
+	commitSeconds := newCommitHistogram()
+	driver, err := newDriver(data.core, data.disk, config.Cluster.Log, func(d time.Duration) { commitSeconds.Observe(d.Seconds()) })
 	if err != nil {
 		return nil, err
+	}
+	if err := data.disk.enableAsync(driver.poller); err != nil {
+		config.Cluster.Log.Info("no asynchronous writes: commits will take a little longer", "reason", err)
 	}
 	config.Front.MaxMemory = int64(data.budget.Size)
 	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
-	n := &Node{config: config, data: data, driver: driver, commitSeconds: newCommitHistogram()}
+	n := &Node{config: config, data: data, driver: driver, commitSeconds: commitSeconds}
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
 	n.front.SetBufferLimit(data.budget.Shares().Clients)
@@ -134,10 +138,6 @@ func (n *Node) Run(ctx context.Context) error {
 	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	parts, alive := errgroup.WithContext(alive)
-	committer := &committer{
-		disk: n.data.disk, driver: n.driver, log: n.config.Cluster.Log,
-		observe: func(d time.Duration) { n.commitSeconds.Observe(d.Seconds()) },
-	}
 	n.data.disk.awaitCluster = func() error { return n.awaitCluster(alive) }
 	// The workers outlive the parts, because they close the clients' connections.
 	working, stopWorking := context.WithCancel(context.WithoutCancel(ctx))
@@ -152,7 +152,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts.Go(func() error { return n.clearOld(alive) })
 	parts.Go(func() error { n.watchMemory(alive); return nil })
 	parts.Go(func() error { n.logTakeovers(alive); return nil })
-	parts.Go(func() error { return ignore(committer.run(alive), context.Canceled) })
+	parts.Go(func() error { return ignore(n.driver.committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
 	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
 	parts.Go(func() error {

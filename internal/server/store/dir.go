@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -47,6 +48,7 @@ type Disk struct {
 	// safe, but starts untrusted now and next time.
 	NoMarker error
 	path     string
+	data     osFile
 	open     []io.Closer
 }
 
@@ -71,11 +73,11 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	if err := dirsync.Make(dir.Path); err != nil {
 		return err
 	}
-	lock, err := openLocked(filepath.Join(dir.Path, lockFile))
+	held, err := openLocked(filepath.Join(dir.Path, lockFile))
 	if err != nil {
 		return err
 	}
-	d.open = append(d.open, lock)
+	d.open = append(d.open, held)
 
 	opts := Options{Node: dir.Node}
 	if dir.Used {
@@ -91,7 +93,10 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	if err != nil {
 		return err
 	}
-	d.open = append(d.open, file)
+	d.data, d.open = file, append(d.open, file)
+	if err := awaitLock(file.File); err != nil {
+		return err
+	}
 	if err := dirsync.Sync(dir.Path); err != nil {
 		return err
 	}
@@ -159,11 +164,29 @@ func openLocked(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(&fs.PathError{Op: "lock", Path: path, Err: err}, file.Close())
+	if err := lock(file); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+func lock(file *os.File) error {
+	switch err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		return &fs.PathError{Op: "lock", Path: file.Name(), Err: ErrLocked}
+	case err != nil:
+		return &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
+	}
+	return nil
+}
+
+// awaitLock locks the data file. An asynchronous write can outlive a killed process, and must not land
+// on this run's commits. It keeps the file open, and so locked, until it ends.
+func awaitLock(file *os.File) error {
+	const longestWrite, poll = 30 * time.Second, time.Millisecond
+	for began := time.Now(); ; time.Sleep(poll) {
+		if err := lock(file); !errors.Is(err, ErrLocked) || time.Since(began) > longestWrite {
+			return err
+		}
+	}
 }

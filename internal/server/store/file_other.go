@@ -28,3 +28,6 @@ func inMemory(string) (bool, error) { return false, errors.ErrUnsupported }
 
 // BootID is known only on Linux.
 func BootID() (uint64, error) { return 0, errors.New("markers are kept only on Linux") }
+
+// NewAsyncWriter works only on Linux.
+func (d *Disk) NewAsyncWriter(int) (AsyncWriter, error) { return nil, errors.ErrUnsupported }

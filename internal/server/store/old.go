@@ -61,10 +61,15 @@ func (s *Store) findSign(id FileID, changed int64) Sign {
 
 // renewLease precedes every change to the file, so that its change time stays within the lease.
 func (s *Store) renewLease() error {
-	if left := time.Duration(s.stamp.writesUntil - s.file.Now()); left >= WriteLease/2 && left <= WriteLease {
+	if s.leaseHolds() {
 		return nil
 	}
 	return s.writeStamp()
+}
+
+func (s *Store) leaseHolds() bool {
+	left := time.Duration(s.stamp.writesUntil - s.file.Now())
+	return left >= WriteLease/2 && left <= WriteLease
 }
 
 func (s *Store) writeStamp() error {

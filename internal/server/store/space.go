@@ -141,13 +141,25 @@ func (sp *space) shrink(promised int) {
 		}
 	}
 	// A spare extent at the end is swapped for a hole further forward.
-	if n := sp.needed(); n > len(sp.kept)+sp.spare && sp.states[n-1].spare() && sp.provide(sp.spare+1) == nil {
+	if n := sp.needed(); sp.endsInSpareAfterHole() && sp.provide(sp.spare+1) == nil {
 		sp.release(n - 1)
 	}
 	if n := max(promised, sp.needed()); n < len(sp.states) {
 		_ = sp.file.Truncate(sp.offset(n))
 		sp.states, sp.durable = sp.states[:n], n
 	}
+}
+
+func (sp *space) endsInSpareAfterHole() bool {
+	n := sp.needed()
+	return n > len(sp.kept)+sp.spare && sp.states[n-1].spare()
+}
+
+// steady reports that a commit into the newest extent would leave no extent to free, take or give back.
+func (sp *space) steady(keepFrom uint64) bool {
+	excess := sp.spare - sp.reserve()
+	return (len(sp.kept) == 1 || sp.kept[0].newest >= keepFrom) && excess >= 0 && excess <= sp.margin() &&
+		sp.needed() == len(sp.states) && sp.durable == len(sp.states) && !sp.endsInSpareAfterHole()
 }
 
 func (sp *space) release(index int) {

@@ -106,6 +106,9 @@ type Store struct {
 	filled int
 	buffer []byte
 	failed error
+	// unsynced says that something has been written since the last sync.
+	unsynced bool
+	begun    begun
 
 	full             atomic.Bool
 	old, format      atomic.Uint32
@@ -219,13 +222,7 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 	if err := s.upgradeLabel(); err != nil {
 		return err
 	}
-	h := header{
-		number:        s.last + 1,
-		keepFrom:      min(max(keepFrom, s.keptFrom), s.last+1),
-		priorKeepFrom: s.keptFrom,
-		total:         uint64(len(payload)),
-		extents:       uint32(s.space.promise()),
-	}
+	h := s.nextHeader(payload, keepFrom)
 	for more := true; more; more = h.start < h.total {
 		if err := s.writeFragment(&h, payload[h.start:]); err != nil {
 			return err
@@ -235,13 +232,28 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 	if err := s.sync(); err != nil {
 		return err
 	}
-	s.last, s.keptFrom = h.number, h.keepFrom
-	s.marker.Advance(s.last)
-	s.commits.Add(1)
+	s.committed(&h)
 	s.space.freeBelow(s.keptFrom)
 	s.space.shrink(int(h.extents))
 	s.Replenish()
 	return s.failed
+}
+
+func (s *Store) nextHeader(payload []byte, keepFrom uint64) header {
+	return header{
+		number:        s.last + 1,
+		keepFrom:      min(max(keepFrom, s.keptFrom), s.last+1),
+		priorKeepFrom: s.keptFrom,
+		total:         uint64(len(payload)),
+		extents:       uint32(s.space.promise()),
+	}
+}
+
+// committed notes that a commit is durable.
+func (s *Store) committed(h *header) {
+	s.last, s.keptFrom = h.number, h.keepFrom
+	s.marker.Advance(s.last)
+	s.commits.Add(1)
 }
 
 // extentsFor is how many free extents a payload needs beyond the newest one.
@@ -262,26 +274,31 @@ func (s *Store) writeFragment(h *header, rest []byte) error {
 		s.filled = 0
 	}
 	body := rest[:min(len(rest), s.label.extentSize-s.filled-headerSize)]
-	offset := s.space.extend(h.number) + int64(s.filled)
-	s.filled += Footprint(len(body))
-
 	out := s.buffer[:Footprint(len(body))]
 	if unwritten {
 		// The first write to allocated space changes the file's metadata, which
 		// slows the sync. Pay for that once for the whole extent.
 		out = s.buffer
 	}
+	return s.write(out, s.layOut(out, h, body))
+}
+
+// layOut fills out with the next fragment of the newest extent, and returns where it goes.
+func (s *Store) layOut(out []byte, h *header, body []byte) (offset int64) {
+	offset = s.space.extend(h.number) + int64(s.filled)
+	s.filled += Footprint(len(body))
 	h.size, h.chain, h.bodySum = uint32(len(body)), s.chain, xxh3.Hash(body)
 	h.encode(out, &s.label, offset)
 	s.chain = h.sum
 	clear(out[headerSize+copy(out[headerSize:], body):])
-	return s.write(out, offset)
+	return offset
 }
 
 func (s *Store) write(b []byte, offset int64) error {
 	if _, err := s.file.WriteAt(b, offset); err != nil {
 		return s.fail(err)
 	}
+	s.unsynced = true
 	s.written.Add(uint64(len(b)))
 	return nil
 }
@@ -290,6 +307,7 @@ func (s *Store) sync() error {
 	if err := s.file.Sync(); err != nil {
 		return s.fail(err)
 	}
+	s.unsynced = false
 	s.space.synced()
 	return nil
 }

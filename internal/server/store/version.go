@@ -10,14 +10,17 @@ func (s *Store) SetFormat(version release.Version) { s.format.Store(uint32(versi
 // that the build that wrote it can open it. The next commit ends that.
 func (s *Store) Outdated() bool { return s.label.version < uint32(release.Previous) }
 
+func (s *Store) wantedFormat() uint32 { return max(s.format.Load(), uint32(release.Previous)) }
+
+func (s *Store) labelIsCurrent() bool { return s.label.version >= s.wantedFormat() }
+
 // upgradeLabel makes an older build refuse the file, where it would otherwise take
 // new kinds of record for damage. The label lies in one sector, so it cannot tear.
 func (s *Store) upgradeLabel() error {
-	version := max(s.format.Load(), uint32(release.Previous))
-	if s.label.version >= version {
+	if s.labelIsCurrent() {
 		return nil
 	}
-	s.label.version = version
+	s.label.version = s.wantedFormat()
 	block := alignedBuffer(BlockSize)
 	s.label.encode(block)
 	if err := s.write(block, 0); err != nil {
