@@ -50,6 +50,8 @@ type network struct {
 	delivered int
 	// tap, unless nil, lets a story see each frame that is sent, and lose it.
 	tap func(from *end, frame []byte) (lost bool)
+	// onDial, unless nil, is told of each attempt at a link.
+	onDial func(from *process, to engine.NodeID)
 }
 
 func (n *network) blocked(from, to *process) bool {
@@ -78,6 +80,9 @@ func (n *network) dial(p *process, id engine.NodeID) {
 		return
 	}
 	p.dialling[id] = true
+	if n.onDial != nil {
+		n.onDial(p, id)
+	}
 	n.after(n.about(4*n.profile.latency+2*time.Millisecond), func() {
 		delete(p.dialling, id)
 		candidates := slices.DeleteFunc(n.running(), func(q *process) bool {

@@ -14,6 +14,7 @@ import (
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement = placement
 	n.links.ResetAdrift() // The owners may be where it has not looked.
+	n.router.SearchAfresh()
 	n.balancer.PlacementChanged()
 }
 

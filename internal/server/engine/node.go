@@ -74,7 +74,8 @@ func New(cfg Config) *Node {
 		Node: n.paxos, Links: n.links, Elections: n.elections, Repair: n.repair, Clock: clock, Limits: limits, Placement: placement,
 	})
 	n.router = forward.New(forward.Parts{
-		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Placement: placement, FirstLane: cfg.Run,
+		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Random: random, Placement: placement,
+		FirstLane: cfg.Run,
 	})
 	n.executor = execute.New(execute.Parts{
 		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Clock: clock, Limits: limits, Random: random,

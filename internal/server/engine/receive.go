@@ -209,15 +209,11 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 		n.links.OnRelayed(in.From, body)
 	case *msg.Who:
 		n.router.OnWho(in.From, m.Slot)
-	case *msg.CutOff:
-		if !in.Late {
-			n.router.OnCutOff(in.From, m.Slot)
-		}
 	case *msg.Owns:
 		if in.Late || body.Owner == 0 || body.Owner == n.cfg.ID {
 			return nil
 		}
-		n.router.LearnOwner(m.Slot, n.peers.Peer(body.Owner), m.Epoch, in.From)
+		n.router.OnOwns(in.From, m.Slot, m.Epoch, n.peers.Peer(body.Owner))
 	case *msg.Resign:
 		// The sender may be a candidate that lost this very epoch to another.
 		if n.router.Owner(m.Slot) == in.From {

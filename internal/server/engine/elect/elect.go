@@ -20,7 +20,7 @@ const (
 	rankStep     = 20 * time.Millisecond
 	idleRankStep = 150 * time.Millisecond
 	// wantLasts is how long a slot counts as awaited after a node has asked for its owner.
-	wantLasts = 50 * time.Millisecond
+	wantLasts = 2 * timing.IdleTick
 	// A failed campaign is tried again after a wait that doubles between these.
 	shortestRetry = 4 * time.Millisecond
 	longestRetry  = 2 * time.Second

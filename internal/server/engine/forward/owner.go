@@ -1,27 +1,25 @@
 package forward
 
 import (
-	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file finds a slot's owner, and decides when requests stop waiting for one and fail at once.
+// This file keeps track of who owns each slot, and tells those who ask.
 
 const (
-	// askEvery is how often a slot's members are asked for its owner while requests wait.
-	askEvery = 15 * time.Millisecond
-	// cutOffLasts is how long a member is believed when it says that its slot has no majority.
-	cutOffLasts = 2 * timing.IdleTick
+	// questionLasts is how long a node that has asked for a slot's owner is told of a new one.
+	questionLasts = 2 * askAtLeastEvery
+	// mostQuestions bounds those that a slot keeps. A node that is left out asks again.
+	mostQuestions = 4096
 )
 
-// cutOffReports names the members that have lately said so of one slot.
-type cutOffReports struct {
-	members []*quorum.Peer
-	until   time.Duration
+// question is one that could not be answered when it came.
+type question struct {
+	from  *quorum.Peer
+	until time.Duration
 }
 
 // candidates yields the nodes that should know a slot's owner.
@@ -43,41 +41,27 @@ func (r *Router) candidates(id uint16) func(yield func(*quorum.Peer) bool) {
 	}
 }
 
-// askForOwner asks around, which also tells the members that the slot is wanted.
-// A node that has never heard of an owner first tries one member alone,
-// which saves links in a large cluster.
-func (r *Router) askForOwner(rt *route) {
-	if rt.owner != nil {
-		r.Links.NeedFor(rt.owner, briefInterest)
-	}
-	if rt.usable() || r.Clock.Awake < rt.askAt {
-		return
-	}
-	r.Elections.Want(r.Node.Slot(rt.slot))
-	all := rt.epoch != 0 || r.Clock.Now-rt.first.transit.submitted >= askEvery
-	for p := range r.candidates(rt.slot) {
-		if p == r.Links.Self() {
-			continue
-		}
-		r.Links.NeedFor(p, briefInterest+askEvery)
-		if p.Alive {
-			r.Links.Send(p, rt.slot, 0, &msg.Who{})
-			rt.askAt = r.Clock.Awake + r.Links.Slowed(askEvery)
-		}
-		if !all && r.Links.InReach(p) {
-			return
-		}
-	}
-}
-
-// OnWho answers a node that asks for a slot's owner.
+// OnWho answers a node that asks for a slot's owner, now or as soon as there is one.
 func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 	s, rt := r.Node.Slot(slot), r.route(slot)
 	r.Elections.Want(s)
 	if rt.usable() {
 		r.Links.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
-	} else if s.Held() && s.Vacant() && r.cutOff(slot) {
-		r.Links.Send(from, slot, 0, &msg.CutOff{})
+	} else if s.Held() {
+		open := r.questions[slot]
+		for len(open) > 0 && (open[0].until <= r.Clock.Awake || len(open) >= mostQuestions) {
+			open = open[1:]
+		}
+		r.questions[slot] = append(open, question{from, r.Clock.Awake + questionLasts})
+	}
+}
+
+// OnOwns takes a node's word for a slot's owner, which that node hears.
+func (r *Router) OnOwns(from *quorum.Peer, slot uint16, epoch uint32, owner *quorum.Peer) {
+	r.Links.Introduce(owner, from)
+	r.LearnOwner(slot, owner, epoch, from)
+	if rt := r.route(slot); rt.owner == owner && rt.search != nil {
+		rt.search.answered(r.Clock.Awake)
 	}
 }
 
@@ -88,7 +72,20 @@ func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from 
 	if rt := r.route(slot); epoch > rt.epoch || from == owner && (owner == r.Links.Self() || !rt.usable()) {
 		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
 		r.stir(rt)
+		r.answerQuestions(slot, rt)
 	}
+}
+
+func (r *Router) answerQuestions(slot uint16, rt *route) {
+	if !rt.usable() {
+		return
+	}
+	for _, q := range r.questions[slot] {
+		if r.Clock.Awake < q.until {
+			r.Links.Send(q.from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
+		}
+	}
+	delete(r.questions, slot)
 }
 
 // ForgetOwner notes that an epoch has ended.
@@ -104,70 +101,4 @@ func (r *Router) Owner(slot uint16) *quorum.Peer {
 		return p
 	}
 	return nil
-}
-
-// cutOff reports whether the slot has been without a majority for so long that
-// requests should not wait for one.
-func (r *Router) cutOff(id uint16) bool {
-	if r.Clock.Uptime() < timing.CutOffAfter {
-		return false
-	}
-	s := r.Node.Slot(id)
-	if s.Held() && r.Elections.Hopeless(s) {
-		return true
-	}
-	if !s.Held() && r.Links.Adrift(r.Links.Self()) {
-		return !r.keepAsking(id)
-	}
-	balance := 0
-	for p := range r.candidates(id) {
-		if r.Links.InReach(p) && !r.saysCutOff(id, p) && (p != r.Links.Self() || s.Held()) {
-			balance++
-		} else {
-			balance--
-		}
-	}
-	return balance <= 0 && (s.Held() || !r.keepAsking(id))
-}
-
-// keepAsking keeps up the attempts to reach the members of a slot whose requests
-// fail at once, and reports whether any is heard that may yet name an owner.
-func (r *Router) keepAsking(id uint16) (heard bool) {
-	for p := range r.candidates(id) {
-		r.Links.Need(p)
-		heard = heard || p.Alive && p != r.Links.Self() && !r.saysCutOff(id, p)
-	}
-	return heard
-}
-
-// OnCutOff is how a node that does not hold a slot learns that it has no majority.
-func (r *Router) OnCutOff(from *quorum.Peer, slot uint16) {
-	if r.Node.Slot(slot).Held() || r.saysCutOff(slot, from) {
-		return
-	}
-	d := r.cutOffs[slot]
-	if r.Clock.Awake >= d.until {
-		d = cutOffReports{d.members[:0], r.Clock.Awake + r.Links.Slowed(cutOffLasts)}
-	}
-	if len(d.members) < quorum.MaxMembers {
-		d.members = append(d.members, from)
-	}
-	if r.cutOffs == nil {
-		r.cutOffs = map[uint16]cutOffReports{}
-	}
-	r.cutOffs[slot] = d
-	if rt := r.route(slot); r.hopeless(rt) {
-		r.expire(rt, true)
-	}
-}
-
-// hopeless reports whether a route has requests, all of which should fail now.
-func (r *Router) hopeless(rt *route) bool {
-	return rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && r.cutOff(rt.slot)
-}
-
-// saysCutOff reports whether a member is known to have no owner to name for a slot that is not held here.
-func (r *Router) saysCutOff(id uint16, p *quorum.Peer) bool {
-	d := r.cutOffs[id]
-	return r.Clock.Awake < d.until && slices.Contains(d.members, p) || !r.Node.Slot(id).Held() && r.Links.Adrift(p)
 }

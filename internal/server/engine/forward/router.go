@@ -3,6 +3,7 @@
 package forward
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ type Parts struct {
 	Executor  Executor
 	Clock     *timing.Clock
 	Limits    *limit.Limits
+	Random    *rand.Rand
 	Placement quorum.Placement
 	// FirstLane is random, and new in every run. The lanes of lent ids count on from it.
 	FirstLane uint64
@@ -62,14 +64,15 @@ type Router struct {
 	Forwards uint64
 
 	routes dense.Map[route]
-	// waiting are the routes with requests, and stirred those to look at in this batch.
+	// waiting are the routes with requests or a search, and stirred those to look at in this batch.
 	waiting, stirred      []*route
 	pending, pendingBytes int
 	// sent has the requests that await an answer, by ticket; vacant, its free places.
-	sent    []*Request
-	vacant  []int
-	tries   uint64
-	cutOffs map[uint16]cutOffReports
+	sent   []*Request
+	vacant []int
+	tries  uint64
+	// questions await the owners of slots that are held here.
+	questions map[uint16][]question
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled bool
 	nextTick time.Duration
@@ -96,11 +99,13 @@ type route struct {
 	inFlight                 int32
 	slot                     uint16
 	rewound, listed, stirred bool
-	askAt, learnedAt         time.Duration
+	learnedAt                time.Duration
+	// search is nil until the members have been asked for the owner.
+	search *search
 }
 
 // New returns a router that knows no owners.
-func New(parts Parts) *Router { return &Router{Parts: parts} }
+func New(parts Parts) *Router { return &Router{Parts: parts, questions: map[uint16][]question{}} }
 
 func (r *Router) route(slot uint16) *route { return r.routes.At(int(slot)) }
 
@@ -139,7 +144,8 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	}
 	rt := r.route(req.Slot)
 	rt.slot = req.Slot
-	if !rt.usable() && r.cutOff(req.Slot) {
+	if !rt.usable() && r.cutOff(rt) {
+		r.askForOwner(rt)
 		r.complete(req, Unavailable)
 		return
 	}
@@ -165,6 +171,10 @@ func (r *Router) enqueue(rt *route, req *Request) {
 	rt.last = req
 	r.pending++
 	r.pendingBytes += len(req.Op)
+	r.list(rt)
+}
+
+func (r *Router) list(rt *route) {
 	if !rt.listed {
 		rt.listed, r.waiting = true, append(r.waiting, rt)
 	}
@@ -293,7 +303,11 @@ func (r *Router) Tick() {
 		if rt.first != nil {
 			r.tickRoute(rt)
 		}
-		rt.listed = rt.first != nil
+		asking := r.inRound(rt)
+		if asking {
+			r.askMembers(rt)
+		}
+		rt.listed = rt.first != nil || asking
 		return !rt.listed
 	})
 }

@@ -22,7 +22,7 @@ func (s *Set) tickAdrift() {
 		return
 	}
 	for _, l := range s.listed {
-		if s.needs(l) || s.clock.Awake < l.listensUntil {
+		if s.needs(l) || s.clock.Awake-l.usedAt < listeningLasts {
 			return
 		}
 	}

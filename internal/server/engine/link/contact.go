@@ -105,7 +105,7 @@ func (s *Set) NeedFor(p *quorum.Peer, d time.Duration) {
 	idle := !s.needs(l)
 	if idle && !l.Alive && l.via != nil && s.clock.Awake-l.usedAt >= staleAfter {
 		s.sendHangUp(l)
-		l.forget()
+		s.forget(l)
 	}
 	s.expect(l)
 	l.neededUntil = max(l.neededUntil, s.clock.Awake+d)

@@ -147,9 +147,11 @@ func frameTag(from, to *link) uint64 { return from.run*3 + to.run }
 // Flush puts one frame in the output for each link that has mail, and returns how
 // soon any that it has kept back is due. A frame lasts until more is sent to its peer.
 func (s *Set) Flush() (due time.Duration) {
-	for _, l := range s.mailed { // Their relays join the list.
-		if l.up && l.via != nil {
-			s.sendThroughTunnel(l, s.closeFrame(l))
+	for _, nested := range [...]bool{true, false} {
+		for _, l := range s.mailed { // Their relays join the list.
+			if l.via != nil && l.tunnel.nested == nested {
+				s.sendThroughTunnel(l, s.closeFrame(l))
+			}
 		}
 	}
 	due = timing.Never

@@ -169,14 +169,15 @@ func (s *Set) directLink(id quorum.NodeID) *link {
 
 func (s *Set) unlink(l *link) {
 	if l.up {
-		l.forget()
+		s.forget(l)
 		s.lose(l, Broken)
 	}
 }
 
-func (l *link) forget() {
-	l.up, l.via, l.out = false, nil, emptyFrame(nil)
+func (s *Set) forget(l *link) {
+	l.up, l.via, l.tunnel.nested, l.out = false, nil, false, emptyFrame(nil)
 	l.session++
+	s.endInnerTunnels(l)
 }
 
 // DeclareLost stops listening to a node for good, and reports whether that is news.
@@ -218,7 +219,7 @@ func (s *Set) tickLink(l *link) {
 	case !l.up:
 		s.reach(l)
 		return
-	case l.via != nil && s.concerns(l):
+	case l.via != nil && s.needs(l) && s.mayDial(l):
 		s.dialDirect(l)
 	case l.direct() && s.needs(l) && s.overdue(l) && s.congestion.recent < calmQueue:
 		s.reach(l)

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -21,7 +20,7 @@ const (
 )
 
 type relaying struct {
-	roster roster
+	grid grid
 	// packets have come through relays, and await the end of the frame that they were in.
 	packets []packet
 	opened  int
@@ -38,44 +37,19 @@ type parking struct {
 	relayingUntil time.Duration
 }
 
-// roster lays a large cluster's nodes out in a square. A node reaches any other
-// through one in its own row and the other's column, or the other way round. So it
-// needs links only along its row and column: about 60 in a cluster of 1,000.
-type roster struct {
-	ids   []quorum.NodeID
-	place map[quorum.NodeID]int
-	width int
-}
-
 // SetRoster names the cluster's nodes, those that are near each other together,
 // and keeps the slice. It is advice, on which nodes need not agree.
 func (s *Set) SetRoster(ids []quorum.NodeID) {
-	s.roster = roster{}
-	if len(ids) <= s.limits.Mesh {
-		return
-	}
-	s.roster = roster{ids, make(map[quorum.NodeID]int, len(ids)), int(math.Ceil(math.Sqrt(float64(len(ids)))))}
-	for i, id := range ids {
-		s.roster.place[id] = i
+	s.grid = grid{}
+	if len(ids) > s.limits.Mesh {
+		s.grid = newGrid(ids)
 	}
 }
 
-// corners returns the relays between two nodes, best first, or none if the two
-// are to have a link of their own.
-func (r *roster) corners(from, to quorum.NodeID) (relays [2]quorum.NodeID, count int) {
-	a, listed := r.place[from]
-	b, alsoListed := r.place[to]
-	if !listed || !alsoListed || a/r.width == b/r.width || a%r.width == b%r.width {
-		return relays, 0
-	}
-	for _, corner := range [...]int{a - a%r.width + b%r.width, b - b%r.width + a%r.width} {
-		if corner < len(r.ids) { // the last row may be short
-			relays[count] = r.ids[corner]
-			count++
-		}
-	}
-	return relays, count
-}
+// Crowd returns the number of nodes in a cluster that is too large for a full mesh, and otherwise zero.
+func (s *Set) Crowd() int { return len(s.grid.ids) }
+
+func (s *Set) mayDial(l *link) bool { return s.concerns(l) || s.grid.inLine(s.self.ID, l.ID) }
 
 // nextBystander takes turns among the neighbours that could relay to a peer.
 func (s *Set) nextBystander(l *link) *link {
@@ -90,7 +64,10 @@ func (s *Set) nextBystander(l *link) *link {
 
 func (l *link) couldRelay() bool { return l.Heard() && l.direct() && l.neighbour }
 
-// sendDirect is send without tunnels, for the two legs of a relayed packet.
+// canCarry reports whether the link can take a relayed packet. Tunnels nest only once.
+func (l *link) canCarry() bool { return l.up && !l.tunnel.nested }
+
+// sendDirect is send for a relayed packet that is worth a dial.
 func (s *Set) sendDirect(to *link, message []byte) {
 	if to.direct() {
 		s.send(to, message)
@@ -117,14 +94,26 @@ func (s *Set) tickParked(l *link) {
 	}
 }
 
-// OnRelay passes a packet on.
+// OnRelay passes a packet on. A stranger with a direct link has chosen this node as a corner, and
+// is taken at its word, since its roster may be newer. No one else makes it dial out of line.
 func (s *Set) OnRelay(from *quorum.Peer, m *msg.Relay) {
-	if l := s.of(from); m.Far != 0 && l.direct() {
-		next := s.of(s.Peer(m.Far))
-		s.sendDirect(next, s.encodeRelayed(l, m.Data))
-		l.relayingUntil, next.relayingUntil = s.clock.Awake+onItsWayFor, s.clock.Awake+onItsWayFor
-		s.Stats.Relayed++
+	l := s.of(from)
+	if m.Far == 0 || !l.canCarry() {
+		return
 	}
+	switch next := s.of(s.Peer(m.Far)); {
+	case next.direct() || l.direct() && !l.neighbour || s.mayDial(next):
+		s.sendDirect(next, s.encodeRelayed(l, m.Data))
+		s.noteRelayed(l, next)
+	case next.canCarry():
+		s.send(next, s.encodeRelayed(l, m.Data))
+		s.noteRelayed(l, next)
+	}
+}
+
+func (s *Set) noteRelayed(from, to *link) {
+	from.relayingUntil, to.relayingUntil = s.clock.Awake+onItsWayFor, s.clock.Awake+onItsWayFor
+	s.Stats.Relayed++
 }
 
 func (s *Set) encodeRelayed(from *link, data []byte) []byte {
@@ -139,7 +128,7 @@ func (s *Set) reportBreak(l *link) {
 		return
 	}
 	for _, other := range s.listed {
-		if other.direct() && s.clock.Awake < other.relayingUntil {
+		if other.canCarry() && s.clock.Awake < other.relayingUntil {
 			s.send(other, s.encodeRelayed(l, s.beginPacket(broken, 0)))
 		}
 	}

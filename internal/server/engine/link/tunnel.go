@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -13,15 +14,18 @@ import (
 // and keeps the same contract by numbering them and ending at the first gap. Nodes
 // of a large cluster forward through tunnels, and any two nodes use one while they
 // cannot reach each other. A direct link always replaces it.
+//
+// A forwarder that neither corner can take to an owner goes through another member of the slot.
+// That tunnel is nested in the forwarder's tunnel to the member, so it adds no link anywhere.
 
 const (
 	// knockEvery is the wait for a welcome, which doubles up to slowestKnock.
 	knockEvery   = 50 * time.Millisecond
 	slowestKnock = 400 * time.Millisecond
-	// headStart is how long only a direct link is tried, if that is the preferred kind.
+	// headStart is how long only a direct link to a neighbour is tried.
 	headStart = 500 * time.Millisecond
-	// cornersStart is that for the roster's relays. It leaves time for one knock at each.
-	cornersStart = 3 * knockEvery
+	// forwardHeadStart is that for a peer which is only forwarded to, so that requests can wait for a tunnel.
+	forwardHeadStart = 3 * knockEvery
 	// The first loudKnocks knocks go through all neighbours at once, so that a way is found
 	// while requests can still wait. Later ones go through one at a time, as the peer is likely
 	// dead.
@@ -47,6 +51,12 @@ const (
 type tunnel struct {
 	id             uint64
 	sent, received uint64
+	// nested says that the link to its relay is a tunnel too.
+	nested bool
+	// inner are the links that have been nested in this tunnel.
+	inner []*link
+	// guide is the last node to have said that it hears the peer.
+	guide *link
 
 	// offer is the id in this node's knocks, which it has sent since knockingSince.
 	offer                  uint64
@@ -60,10 +70,9 @@ type packet struct {
 	body      wire.Reader
 }
 
-// reach tries to get a link to a peer. For a peer that is only forwarded to, it tries the
-// roster's relays first, and for any other a direct link. If that takes too long, it asks its
-// neighbours to relay. It does so at once if a direct link exists, since reach is then called
-// only because that link has gone silent.
+// reach tries to get a link to a peer. If the peer may be dialled, tunnels are tried only once
+// that has taken too long. They are tried at once if a direct link exists, since reach is then
+// called only because that link has gone silent.
 func (s *Set) reach(l *link) {
 	t := &l.tunnel
 	if l.Lost {
@@ -72,19 +81,43 @@ func (s *Set) reach(l *link) {
 	if t.offer == 0 || s.clock.Awake-t.knockAt >= slowestKnock {
 		t.offer, t.knocks, t.knockAt, t.knockingSince = s.newTunnelID(), 0, s.clock.Awake, s.clock.Awake
 	}
-	corners, count := s.roster.corners(s.self.ID, l.ID)
-	direct, waited := count == 0 || s.concerns(l), s.clock.Awake-t.knockingSince
-	switch {
-	case l.up || waited >= headStart || !s.concerns(l) && waited >= s.Slowed(cornersStart)+2*l.delay.base:
-		s.dialDirect(l)
+	if !s.mayDial(l) {
 		if s.clock.Awake >= t.knockAt {
-			s.knockAround(l)
+			s.knockThroughGrid(l)
 		}
-	case direct:
-		s.dialDirect(l)
+		return
+	}
+	s.dialDirect(l)
+	patience := headStart
+	if !s.concerns(l) {
+		patience = min(patience, s.Slowed(forwardHeadStart)+2*l.delay.base)
+	}
+	if !l.up && s.clock.Awake-t.knockingSince < patience {
 		t.knockAt = s.clock.Awake
-	case s.clock.Awake >= t.knockAt && t.knocks < len(corners):
-		s.knock(l, s.of(s.Peer(corners[(t.turn+t.knocks)%count])))
+	} else if s.clock.Awake >= t.knockAt {
+		s.knockAround(l)
+	}
+}
+
+// Introduce notes that one node has said that it hears another, and so could relay to it.
+func (s *Set) Introduce(p, by *quorum.Peer) {
+	if p != by {
+		s.of(p).tunnel.guide = s.of(by)
+	}
+}
+
+// knockThroughGrid tries one corner, then the other, and from then on the guide as well.
+func (s *Set) knockThroughGrid(l *link) {
+	t := &l.tunnel
+	s.knock(l, s.of(s.Peer(s.grid.corner(s.self.ID, l.ID, t.turn+t.knocks))))
+	if s.clock.Awake-t.knockingSince >= forwardHeadStart {
+		s.knockThroughGuide(l)
+	}
+}
+
+func (s *Set) knockThroughGuide(l *link) {
+	if guide := l.tunnel.guide; guide != nil && guide.Heard() && guide.canCarry() {
+		s.sendPacket(l, guide, !guide.direct(), s.greeting(knock, l.tunnel.offer))
 	}
 }
 
@@ -95,9 +128,10 @@ func (s *Set) knockAround(l *link) {
 	s.knock(l, first)
 	for _, q := range s.listed {
 		if loud && q != first && q.couldRelay() {
-			s.greet(l, q, knock, l.tunnel.offer)
+			s.sendPacket(l, q, false, s.greeting(knock, l.tunnel.offer))
 		}
 	}
+	s.knockThroughGuide(l)
 }
 
 func (s *Set) knock(l, via *link) {
@@ -108,7 +142,7 @@ func (s *Set) knock(l, via *link) {
 	t.knockAt = s.clock.Awake + min(knockEvery<<t.knocks, slowestKnock)
 	t.knocks = (t.knocks + 1) % 8
 	if via != nil {
-		s.greet(l, via, knock, t.offer)
+		s.sendPacket(l, via, false, s.greeting(knock, t.offer))
 	}
 }
 
@@ -117,21 +151,26 @@ func (s *Set) beginPacket(kind step, id uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append(trimmed(s.body), byte(kind)), id)
 }
 
-func (s *Set) sendPacket(to, via *link, body []byte) {
+// sendPacket gives a packet to a relay, on a direct link unless it is nested.
+func (s *Set) sendPacket(to, via *link, nested bool, body []byte) {
 	s.body = body
 	s.message = (&msg.Packet{Far: to.ID, Data: body}).Append(msg.Envelope{Kind: msg.KindRelay}.Append(trimmed(s.message)))
-	s.sendDirect(via, s.message)
+	if !nested {
+		s.sendDirect(via, s.message)
+	} else if via.canCarry() {
+		s.send(via, s.message)
+	}
 }
 
-func (s *Set) greet(l, via *link, kind step, id uint64) {
+func (s *Set) greeting(kind step, id uint64) []byte {
 	body := binary.LittleEndian.AppendUint64(s.beginPacket(kind, id), s.self.Incarnation)
-	s.sendPacket(l, via, binary.LittleEndian.AppendUint64(body, s.self.run))
+	return binary.LittleEndian.AppendUint64(body, s.self.run)
 }
 
 func (s *Set) sendThroughTunnel(l *link, frame []byte) {
 	t := &l.tunnel
 	t.sent++
-	s.sendPacket(l, l.via, wire.AppendBytes(binary.AppendUvarint(s.beginPacket(carry, t.id), t.sent), frame))
+	s.sendPacket(l, l.via, t.nested, wire.AppendBytes(binary.AppendUvarint(s.beginPacket(carry, t.id), t.sent), frame))
 }
 
 func (s *Set) closeTunnel(l *link) {
@@ -148,8 +187,8 @@ func (s *Set) CloseTunnel(p *quorum.Peer) {
 
 // sendHangUp spares the far end the wait for silence.
 func (s *Set) sendHangUp(l *link) {
-	if l.via.direct() {
-		s.sendPacket(l, l.via, s.beginPacket(hangUp, l.tunnel.id))
+	if l.via.direct() || l.tunnel.nested {
+		s.sendPacket(l, l.via, l.tunnel.nested, s.beginPacket(hangUp, l.tunnel.id))
 	}
 }
 
@@ -168,9 +207,19 @@ func (s *Set) failTunnelsThrough(relay *link) {
 	}
 }
 
+// endInnerTunnels follows the end of a tunnel. Unlike a direct link, no packet opens it again.
+func (s *Set) endInnerTunnels(outer *link) {
+	for _, l := range outer.tunnel.inner {
+		if l.via == outer && l.tunnel.nested {
+			s.unlink(l)
+		}
+	}
+	outer.tunnel.inner = nil
+}
+
 // OnRelayed keeps a packet for OpenPacket.
 func (s *Set) OnRelayed(from *quorum.Peer, m *msg.Relayed) {
-	if via := s.of(from); m.Far != 0 && m.Far != s.self.ID && via.direct() {
+	if via := s.of(from); m.Far != 0 && m.Far != s.self.ID && via.canCarry() {
 		s.packets = append(s.packets, packet{s.of(s.Peer(m.Far)), via, wire.NewReader(m.Data)})
 	}
 }
@@ -186,7 +235,7 @@ func (s *Set) OpenPacket() (in Inbound, found bool) {
 	k := &s.packets[s.opened]
 	s.opened++
 	// A tunnel is not wanted while a direct link works, as far as this end knows.
-	if k.from.Lost || k.from == k.via || k.from.direct() && !s.overdue(k.from) {
+	if k.from.Lost || k.from == k.via || !k.via.canCarry() || k.via.via == k.from || k.from.direct() && !s.overdue(k.from) {
 		return Inbound{}, true
 	}
 	return s.openPacket(k.from, k.via, &k.body), true
@@ -209,7 +258,7 @@ func (s *Set) openPacket(l, via *link, r *wire.Reader) Inbound {
 	case kind == carry && current && l.via == via:
 		return s.receiveThroughTunnel(l, r)
 	case kind == carry:
-		s.sendPacket(l, via, s.beginPacket(hangUp, id))
+		s.sendPacket(l, via, !via.direct(), s.beginPacket(hangUp, id))
 	}
 	return Inbound{}
 }
@@ -231,12 +280,15 @@ func (s *Set) openTunnel(l, via *link, kind step, id, incarnation, run uint64) {
 	}
 	s.unlink(l)
 	if kind == knock {
-		s.greet(l, via, welcome, id)
+		s.sendPacket(l, via, !via.direct(), s.greeting(welcome, id))
 	} else {
 		t.offer = 0
 	}
 	t.id, t.sent, t.received = id, 0, 0
-	l.via = via
+	l.via, t.nested = via, !via.direct()
+	if t.nested && !slices.Contains(via.tunnel.inner, l) {
+		via.tunnel.inner = append(via.tunnel.inner, l)
+	}
 	s.connect(l, incarnation, run)
 }
 

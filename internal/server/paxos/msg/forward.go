@@ -85,7 +85,7 @@ type Who struct{ empty }
 
 func (*Who) Kind() Kind { return KindWho }
 
-// CutOff answers Who for a slot that has long had no majority.
+// CutOff is how the previous release answers Who for a slot that has no majority. It is ignored.
 type CutOff struct{ empty }
 
 func (*CutOff) Kind() Kind { return KindCutOff }

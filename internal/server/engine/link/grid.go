@@ -1,0 +1,43 @@
+package link
+
+import (
+	"math"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// grid lays a large cluster's nodes out in a square. A node reaches any other through a corner:
+// the node in its own row and the other's column, or the other way round. It dials only along its
+// row and column, and the nodes with which it shares slots. So whatever the others believe of a
+// node, about 60 in a cluster of 1,000 ever dial it. The zero value has every pair in line.
+type grid struct {
+	ids   []quorum.NodeID
+	place map[quorum.NodeID]int
+	width int
+}
+
+func newGrid(ids []quorum.NodeID) grid {
+	g := grid{ids, make(map[quorum.NodeID]int, len(ids)), int(math.Ceil(math.Sqrt(float64(len(ids)))))}
+	for i, id := range ids {
+		g.place[id] = i
+	}
+	return g
+}
+
+// inLine reports whether two nodes are to have a link of their own.
+func (g *grid) inLine(from, to quorum.NodeID) bool {
+	a, listed := g.place[from]
+	b, alsoListed := g.place[to]
+	return !listed || !alsoListed || a/g.width == b/g.width || a%g.width == b%g.width
+}
+
+// corner returns a relay between two nodes that are not in line. Even and odd turns give
+// different ones, unless one would be beyond the end of the last row.
+func (g *grid) corner(from, to quorum.NodeID, turn int) quorum.NodeID {
+	a, b := g.place[from], g.place[to]
+	corners := [2]int{a - a%g.width + b%g.width, b - b%g.width + a%g.width}
+	if corners[turn%2] >= len(g.ids) {
+		turn++
+	}
+	return g.ids[corners[turn%2]]
+}
