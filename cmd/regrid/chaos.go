@@ -31,16 +31,17 @@ type chaosCmd struct {
 	RetryWindow time.Duration `default:"20s" help:"The cluster's retry window. With --addr, at most the real one."`
 	WrongClocks bool          `help:"Nodes' wall clocks may be wrong. Allows the clock-jump fault, given a --binary that supports it."`
 
-	Nodes    int    `default:"5" help:"Number of nodes."`
-	Replicas int    `default:"5" help:"Members of each slot: 3 or 5."`
-	Binary   string `type:"existingfile" help:"The regrid executable for the nodes. Default: this one."`
-	Port     int    `help:"First of 100 loopback ports. Default: free ones."`
-	NodeCPUs string `name:"node-cpus" placeholder:"LIST" help:"Pin the nodes to these CPUs, such as 0-15."`
-	OwnDisks bool   `help:"Give each node its own ext4 file system on a loop device, for the disk faults. Needs root."`
-	TLS      bool   `name:"tls" help:"Give the nodes credentials, so that clients and peers use TLS."`
-	Dir      string `type:"existingdir" help:"Where to make the run's directory, which is kept if the run fails. Default: the temporary directory."`
-	Keep     bool   `help:"Keep the run's directory even if it passes."`
-	JSON     bool   `help:"Print the report as JSON."`
+	Nodes          int    `default:"5" help:"Number of nodes."`
+	Replicas       int    `default:"5" help:"Members of each slot: 3 or 5."`
+	Binary         string `type:"existingfile" help:"The regrid executable for the nodes. Default: this one."`
+	PreviousBinary string `type:"existingfile" help:"The previous release. It founds the cluster, nodes then restart on either release, and halfway the upgrade is finished."`
+	Port           int    `help:"First of 100 loopback ports. Default: free ones."`
+	NodeCPUs       string `name:"node-cpus" placeholder:"LIST" help:"Pin the nodes to these CPUs, such as 0-15."`
+	OwnDisks       bool   `help:"Give each node its own ext4 file system on a loop device, for the disk faults. Needs root."`
+	TLS            bool   `name:"tls" help:"Give the nodes credentials, so that clients and peers use TLS."`
+	Dir            string `type:"existingdir" help:"Where to make the run's directory, which is kept if the run fails. Default: the temporary directory."`
+	Keep           bool   `help:"Keep the run's directory even if it passes."`
+	JSON           bool   `help:"Print the report as JSON."`
 
 	Addr       []string `env:"-" placeholder:"ADDR" help:"Only load and check the cluster at these client addresses; start and disturb nothing."`
 	FaultNotes string   `type:"existingfile" placeholder:"FILE" help:"With --addr: the file to which a line is appended for each fault from outside."`
@@ -81,7 +82,7 @@ func (c *chaosCmd) config() (config chaos.Config, err error) {
 			RetryWindow: c.RetryWindow, WrongClocks: c.WrongClocks,
 		},
 		Duration: c.Duration, Operations: c.Operations, FaultCount: c.FaultCount, Faults: c.Faults, Mode: c.Mode,
-		Binary: c.Binary, Nodes: c.Nodes, Replicas: c.Replicas, Port: c.Port, CPUs: c.NodeCPUs, OwnDisks: c.OwnDisks,
+		Binary: c.Binary, PreviousBinary: c.PreviousBinary, Nodes: c.Nodes, Replicas: c.Replicas, Port: c.Port, CPUs: c.NodeCPUs, OwnDisks: c.OwnDisks,
 		TLS: c.TLS, FaultNotes: c.FaultNotes, Progress: os.Stderr,
 	}
 	if c.Seed == 0 {

@@ -30,7 +30,7 @@ func formatOf(data []byte) uint32 { return encoding.LittleEndian.Uint32(data[8:]
 // The directories were written by the released builds; see testdata/make-format.sh.
 func TestReleasedFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format := uint32(1); format <= 2; format++ {
+	for format := uint32(1); format <= 3; format++ {
 		grid := layOut(t, local.Options{Nodes: 1})
 		node := grid.Nodes[0]
 		node.PeerAdvertise = "n1.invalid:1" // as it was, so that the node does not look for an original
@@ -39,15 +39,20 @@ func TestReleasedFormatsOpenWhole(t *testing.T) {
 		if got := formatOf(readData(t, node)); got != format {
 			t.Fatalf("the fixture of format %d has format %d", format, got)
 		}
-		// The later starts read a file with commits of both formats.
+		// The later starts read a file with commits of several formats.
 		for run, stop := range []func(){grid.Kill, func() { powerCut(t, grid) }, grid.Kill} {
 			heal(t, grid)
 			expectFixture(t, node.Addr)
+			if run == 1 {
+				_, err := grid.Run(t.Context(), "upgrade", "finish")
+				must(t, err)
+			}
 			expect(t, plain, node.Addr, "INCR runs", fmt.Sprint(run+1))
 			stop()
-		}
-		if got := formatOf(readData(t, node)); got != uint32(release.Previous) {
-			t.Errorf("format %d became %d", format, got)
+			want := []release.Version{release.Previous, release.Current, release.Current}[run]
+			if got := formatOf(readData(t, node)); got != uint32(want) {
+				t.Errorf("after run %d, format %d has become %d, not %d", run+1, format, got, want)
+			}
 		}
 	}
 }

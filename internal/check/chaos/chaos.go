@@ -47,7 +47,9 @@ type Config struct {
 	// of each fault.
 	FaultNotes string
 	// Binary is the regrid executable for the nodes. Empty means the running one.
-	Binary          string
+	Binary string
+	// PreviousBinary, if set, is the previous release, from which the run upgrades its cluster.
+	PreviousBinary  string
 	Nodes, Replicas int
 	// Port is the first of 100 ports. Zero picks free ones.
 	Port int
@@ -129,7 +131,7 @@ func (c *Config) validate() error {
 		return errors.New("callers must be at least 1, and the rate and the cold registers at least 0")
 	case c.Load.RetryWindow < 5*time.Second:
 		return errors.New("the retry window must be at least 5s, to outlast the faults")
-	case len(c.Load.Target.Addrs) > 0 && (c.FaultCount > 0 || (c.Faults != nil && !c.faultless())):
+	case len(c.Load.Target.Addrs) > 0 && (c.FaultCount > 0 || c.PreviousBinary != "" || (c.Faults != nil && !c.faultless())):
 		return errors.New("faults are only injected into a cluster that the run starts itself")
 	case len(c.Load.Target.Addrs) > 0 && c.faultless() == (c.FaultNotes != ""):
 		return errors.New("--addr needs either --fault-notes, or --faults none")
@@ -173,9 +175,13 @@ func (r *run) exercise(ctx context.Context, disturb func(context.Context) error)
 
 // over reports whether the run has done enough, or has found what it looks for.
 func (r *run) over(ctx context.Context) bool {
-	totals := r.load.Totals()
-	return ctx.Err() != nil || totals.Breached > 0 ||
-		(r.load.Now() >= r.Duration && totals.Checked >= r.Operations && r.faults.Load() >= r.FaultCount)
+	return ctx.Err() != nil || r.load.Totals().Breached > 0 || r.reached(1)
+}
+
+// reached reports whether the run has done one of so many equal parts of what was asked.
+func (r *run) reached(parts int64) bool {
+	return r.load.Now() >= r.Duration/time.Duration(parts) &&
+		r.load.Totals().Checked >= r.Operations/parts && r.faults.Load() >= r.FaultCount/parts
 }
 
 // count notes that a fault was injected.

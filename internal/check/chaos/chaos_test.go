@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/chaos/load"
+	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/store"
 )
@@ -51,6 +52,15 @@ func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 	config := testConfig(t)
 	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"come-back"}, 400
 	mustPass(t, config)
+}
+
+func TestMixedReleasesKeepEveryPromise(t *testing.T) {
+	config := testConfig(t)
+	config.PreviousBinary, config.FaultCount = previous.Binary(t), stormSize/2
+	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}
+	if report := mustPass(t, config); report.Episodes[finishUpgrade.name] == nil {
+		t.Error("the upgrade was not finished")
+	}
 }
 
 func mustPass(t *testing.T, config Config) *Report {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,8 @@ type grid struct {
 	network proxy.Network
 	// markers holds a directory for each node's marker.
 	markers string
+	// upgrade is nil if the run has one release.
+	upgrade *upgrade
 
 	mu      sync.Mutex
 	cluster *local.Cluster
@@ -56,6 +59,10 @@ func (g *grid) found(ctx context.Context) error {
 	if g.cluster, err = local.New(local.Options{Binary: g.run.Binary, Dir: g.run.Dir, Nodes: g.run.Nodes, Creds: g.run.credsDir()}); err != nil {
 		return err
 	}
+	if g.run.PreviousBinary != "" {
+		g.upgrade = &upgrade{previous: g.run.PreviousBinary, next: g.cluster.Nodes[0].Binary, rng: rand.New(rand.NewPCG(g.run.Load.Seed, 1))}
+		defer g.upgrade.enter(mixedReleases)
+	}
 	for _, node := range g.cluster.Nodes {
 		m, err := g.adopt(node)
 		if err != nil {
@@ -68,7 +75,8 @@ func (g *grid) found(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, healLimit)
 	defer cancel()
-	if err := g.command(ctx, "init", "--replicas", strconv.Itoa(g.run.Replicas), "--retry-window", g.run.Load.RetryWindow.String()); err != nil {
+	founders := g.cluster.With(g.members[0].Binary)
+	if err := founders.Init(ctx, "--replicas", strconv.Itoa(g.run.Replicas), "--retry-window", g.run.Load.RetryWindow.String()); err != nil {
 		return err
 	}
 	return g.awaitHealth(ctx)

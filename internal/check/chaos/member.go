@@ -53,6 +53,10 @@ func (m *member) start(ctx context.Context) error {
 	if m.grid.run.TLS {
 		m.Flags = append(m.Flags, "--creds", m.grid.run.credsDir())
 	}
+	if m.grid.upgrade != nil {
+		m.Binary = m.grid.upgrade.binary()
+		m.grid.run.logf("%s starts on %s", m.Name, filepath.Base(m.Binary))
+	}
 	if err := m.Start(); err != nil {
 		return err
 	}

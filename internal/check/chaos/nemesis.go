@@ -61,6 +61,10 @@ func (n *nemesis) disturb(ctx context.Context) error {
 			f := n.alone(ctx)
 			err = n.episode(ctx, f.name, []*fault{f})
 		}
+		if err == nil && n.upgradeDue() {
+			members := n.grid.current()
+			err = n.episode(ctx, finishUpgrade.name, []*fault{n.plan(ctx, finishUpgrade, members, members)})
+		}
 	}
 	if err == nil {
 		n.load.Enter("last healing")

@@ -140,6 +140,13 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return nil
 }
 
+// With returns the same nodes, for running the commands of another binary against them.
+func (c *Cluster) With(binary string) *Cluster {
+	view := *c
+	view.options.Binary = binary
+	return &view
+}
+
 // Init founds the cluster with `regrid init`, to which it passes flags.
 func (c *Cluster) Init(ctx context.Context, flags ...string) error {
 	_, err := c.Run(ctx, append([]string{"init"}, flags...)...)

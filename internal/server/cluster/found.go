@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -20,6 +21,8 @@ type Hello struct {
 	// Uptime tells which of two processes was started first.
 	Uptime  time.Duration `json:"uptime"`
 	Cluster uint64        `json:"cluster,omitempty"`
+	// NewestProtocol is the newest version that the node can run at. The previous release leaves it out.
+	NewestProtocol release.Version `json:"newestProtocol,omitempty"`
 	// Claimed is set between the two steps of init.
 	Claimed bool `json:"claimed,omitempty"`
 	// Founded is set once the node has a map, and so init has claimed every node.
@@ -28,7 +31,10 @@ type Hello struct {
 
 func (a *Agent) hello(context.Context, None) (Hello, error) {
 	r := a.file.Record()
-	return Hello{Node: a.self, Uptime: time.Since(a.started), Cluster: r.Cluster, Claimed: r.Founding != nil, Founded: r.Map != nil}, nil
+	return Hello{
+		Node: a.self, Uptime: time.Since(a.started), Cluster: r.Cluster, NewestProtocol: release.Current,
+		Claimed: r.Founding != nil, Founded: r.Map != nil,
+	}, nil
 }
 
 // claim ties this node to the cluster whose first map is given, for good.

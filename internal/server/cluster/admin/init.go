@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // DefaultRetryWindow is how long a cluster keeps receipts unless told otherwise.
@@ -109,6 +110,9 @@ func (c *Client) firstMap(ctx context.Context, founders []*founder, options Init
 	if len(taken) == 0 {
 		nodes := make([]clustermap.Node, len(founders))
 		for i, f := range founders {
+			if f.NewestProtocol < release.Current {
+				return nil, fmt.Errorf("%s runs an older release than this command: upgrade it, or found the cluster with its own binary", f.addr)
+			}
 			nodes[i] = f.Node
 		}
 		return clustermap.Found(nodes, cmp.Or(options.Replicas, defaultReplicas(len(nodes))), cmp.Or(options.RetryWindow, DefaultRetryWindow))

@@ -1,0 +1,32 @@
+// Package previous gives tests the real binary of the previous release.
+package previous
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// noHistory is the exit status of the script in a tree without the previous release's commit.
+const noHistory = 3
+
+// Binary builds the previous release, or skips the test if the history that holds it is not there.
+func Binary(t testing.TB) string {
+	t.Helper()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	binary := filepath.Join(t.TempDir(), "regrid-previous")
+	script := filepath.Join(strings.TrimSpace(string(root)), "scripts", "build-previous-release.sh")
+	out, err := exec.Command(script, binary).CombinedOutput()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == noHistory {
+		t.Skipf("%s", out)
+	}
+	if err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return binary
+}
