@@ -82,7 +82,7 @@ func (m *machine) open() (*process, error) {
 		m.bootID, m.mono, m.stepped = m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
 	}
 	core := shard.New(engine.Config{
-		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID,
+		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
 		Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
 	})
 	if err := m.load(s, core); err != nil {
@@ -224,6 +224,9 @@ func (p *process) step() {
 	if p.store.Full() {
 		p.store.Replenish()
 	}
+	version := p.upgrade.versionAt(p.now, p.id)
+	p.store.SetFormat(version)
+	p.core.SetVersion(version)
 	p.core.SetDiskFull(p.store.Full())
 	p.core.SetMemory(p.memory)
 	p.core.SetJams(p.drawJams())

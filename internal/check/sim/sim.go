@@ -63,7 +63,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 	if w.faults, err = chooseFaults(w.rng, opts.Faults); err != nil {
 		return Totals{}, err
 	}
-	w.profile = drawProfile(&w.timeline, w.faults, opts)
+	w.profile, w.upgrade = drawProfile(&w.timeline, w.faults, opts), upgradeOf(seed)
 	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {
@@ -82,6 +82,7 @@ type world struct {
 	membership
 	harms
 	profile profile
+	upgrade upgrade
 	faults  []fault
 	net     network
 	// machines are those at hand, and away those that a saga keeps off for long.
