@@ -21,7 +21,11 @@ var lockNames = []string{"lease", "expiry", "deadline"}
 
 // do runs an operation that is in no history, and returns the reply.
 func (w *world) do(to *process, name string, kind engine.Kind, o op.Op) op.Reply {
-	request := &engine.Request{Kind: kind, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil)}
+	return w.doIn(0, to, name, kind, o)
+}
+
+func (w *world) doIn(slot uint16, to *process, name string, kind engine.Kind, o op.Op) op.Reply {
+	request := &engine.Request{Slot: slot, Kind: kind, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil)}
 	request.Context = func() { w.inFlight-- }
 	w.inFlight++
 	to.submit(request)
@@ -130,6 +134,47 @@ func TestLocksEndOnTimeThoughTheyWereTakenDuringAPause(t *testing.T) {
 		w.awaitHealth()
 		w.promote(paused.machine)
 		l.expectOnTime()
+	})
+}
+
+// The four that serve have no age for the locks, and their wall clocks say that all have ended.
+func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
+	tell(t, 5, 0, func(w *world) {
+		l, away := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		away.paused = true
+		for _, m := range w.machines {
+			m.clock.skew = time.Hour
+			if m != away.machine {
+				m.powerOff()
+				w.after(2*time.Second, m.boot)
+			}
+		}
+		l.expectAt(-term/2, true, true, true)
+		away.resume()
+		l.expectOnTime()
+	})
+}
+
+// A write fixes the time that is left. It must not come before the question that would have shortened it.
+func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
+	const last = manySlots - 1
+	slowly := func(p *profile) { p.slots, p.limits.PageRecords = manySlots, 2 }
+	tellWith(t, 3, 0, slowly, func(w *world) {
+		end := w.now + 15*time.Second
+		for slot := range uint16(manySlots) {
+			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Value: []byte("1"), Expiry: op.ExpireAt, Millis: epoch.Add(end).UnixMilli()})
+		}
+		for _, m := range w.machines {
+			m.powerOff()
+			w.after(3*time.Second, m.boot)
+		}
+		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
+		w.doIn(last, w.owners(last)[0], "quota", engine.Write, op.Op{Code: op.Add, Number: 1})
+		w.runFor(end + time.Second - w.now)
+		if reply := w.doIn(last, w.running()[0], "quota", engine.Read, op.Op{Code: op.Get, Shape: op.Versioned}); reply.Items[0].Int != 0 {
+			w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
+		}
 	})
 }
 

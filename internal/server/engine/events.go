@@ -93,8 +93,10 @@ func (n *Node) onEvent(e *paxos.Event) {
 	case paxos.HeaderChanged:
 		n.links.Befriend(s.Header())
 		n.balancer.HeaderChanged()
+		n.dater.HeaderChanged(s)
 		n.membersChanged = true
 	case paxos.Elected:
+		n.dater.Elected(s)
 		n.elections.Handle(e)
 		n.repair.Handle(e)
 	case paxos.Serving:

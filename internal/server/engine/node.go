@@ -78,7 +78,8 @@ func New(cfg Config) *Node {
 		FirstLane: cfg.Run,
 	})
 	n.executor = execute.New(execute.Parts{
-		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Clock: clock, Limits: limits, Random: random,
+		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
+		Clock: clock, Limits: limits, Random: random,
 	})
 	n.router.Executor, n.executor.RetryWindow = n.executor, cfg.RetryWindow
 	n.SetMemory(Memory{})

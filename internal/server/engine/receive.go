@@ -199,10 +199,8 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 		}
 		n.executor.Heed(in.From, m.Slot, m.Epoch, body)
 	case *msg.Ages:
-		if s := n.paxos.Slot(m.Slot); s != nil {
-			n.executor.TidySoon(m.Slot)
-			return n.dater.OnAges(in.From, s, body)
-		}
+		n.executor.TidySoon(m.Slot)
+		return n.dater.OnAges(in, m.Envelope, body)
 	case *msg.Relay:
 		n.links.OnRelay(in.From, body)
 	case *msg.Relayed:

@@ -51,7 +51,7 @@ func leaseExpiry(token uint64, millis int64) expiry {
 
 func (e *expiry) age(s *Stored, env *Env) {
 	e.left -= s.Age.Microseconds()
-	if !s.AgeExact && e.token == 0 {
+	if s.AgeLost && e.token == 0 {
 		e.left = min(e.left, (clampMillis(e.deadline)+deadlineSlackMillis)*1000-(env.Wall-env.MayLead))
 	}
 }

@@ -68,7 +68,7 @@ func (o *owner) stored() Stored {
 	if record := o.slot.Get(o.key); record.Live() {
 		then := record.When()
 		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
-		s.Age, s.AgeExact = o.mono-then.Stored, then.Exact
+		s.Age, s.AgeLost = o.mono-then.Stored, !then.Exact
 		s.Served = time.Duration(o.when().Served-then.Served) * tick
 	}
 	return s

@@ -52,8 +52,8 @@ type Stored struct {
 	Parts *table.Parts
 	// Age is a lower bound on the time since the head was sealed, by monotonic clocks.
 	Age time.Duration
-	// AgeExact is false if the head may be far older, as after every member has rebooted.
-	AgeExact bool
+	// AgeLost says that the head may be far older, and that no member can tell, as after all have rebooted.
+	AgeLost bool
 	// Served is the part of Age for which the slot was served, in steps of
 	// 100 ms. It ages receipts.
 	Served time.Duration

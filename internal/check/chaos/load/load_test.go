@@ -110,7 +110,7 @@ func (f *fake) apply(parsed regcommand.Parsed, err error) []byte {
 		f.surveyKeys[key] = true
 	}
 	now, record := time.Since(f.start), f.slot.Get(parsed.Key)
-	stored := reg.Stored{Key: parsed.Key, Head: record.Head(), AgeExact: true}
+	stored := reg.Stored{Key: parsed.Key, Head: record.Head()}
 	if record.Live() {
 		stored.Parts, stored.Age = f.slot.Parts(record), now-record.When().Stored
 	}

@@ -221,6 +221,12 @@ var mistakes = []mistake{
 	{name: "a rebooted member that asks for no ages", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
+	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
+		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
+	}},
+	{name: "a takeover that leaves its questions for later", story: "TestTheFirstWriteAfterAPowerCut", edits: []edit{
+		{"engine/events.go", "n.dater.Elected(s)", ""},
+	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},
 	}},

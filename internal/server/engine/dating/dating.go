@@ -1,7 +1,8 @@
 // Package dating finds out how old a node's leases and expiries are, where it cannot
 // tell by itself: after a reboot, or when their states were slow to arrive. It asks the
 // other members. Any of them may answer at any time, since an age is a lower bound.
-// docs/time.md has the rules.
+//
+// It also knows when all have answered. Only then may an expiry go by the time of day.
 package dating
 
 import (
@@ -17,105 +18,166 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// Dater looks through one slot after another, a page at each tick. It awaits no answers:
-// they are lost only with their link, and the peer's return starts another look.
+// Dater looks through one slot after another, a page at each tick. It repeats no question:
+// an answer is lost only with its link, and the peer's return starts another look.
 type Dater struct {
 	node   *paxos.Node
 	links  *link.Set
 	disk   *persist.Disk
 	limits *limit.Limits
 
-	slots dense.Map[standing]
-	queue fifo.Queue[*paxos.Slot]
-	// current is the slot that has been seen up to position; found says that it had a state to ask about.
-	current  *paxos.Slot
-	position table.Position
-	found    bool
-	states   []byte
+	slots  dense.Map[standing]
+	queue  fifo.Queue[*paxos.Slot]
+	states []byte
 }
 
-// standing is a slot's. It is doubtful until a look finds every age exact.
-type standing struct{ queued, doubtful bool }
+// standing is a slot's.
+type standing struct {
+	// doubtful says that some member may know more about an age than is known here.
+	doubtful bool
+	// due says that a new look is wanted, and queued that the slot is in the queue.
+	due, queued bool
+	look        look
+}
+
+// look is one pass through a slot.
+type look struct {
+	// number goes with each question in place of an epoch, and comes back with its answer.
+	number   uint32
+	underWay bool
+	position table.Position
+	// unanswered counts a question for each page and other member, whether it could be sent or not.
+	unanswered int
+	// members is the fingerprint of the header's members when the look began.
+	members quorum.NodeID
+}
+
+// budget is what is left of a page.
+type budget struct{ records, bytes int }
 
 // New returns a dater with no doubts.
 func New(node *paxos.Node, links *link.Set, disk *persist.Disk, limits *limit.Limits) *Dater {
 	return &Dater{node: node, links: links, disk: disk, limits: limits}
 }
 
+func (d *Dater) standing(s *paxos.Slot) *standing { return d.slots.At(int(s.ID())) }
+
+// Doubtful reports whether another member might yet tell the age of one of the slot's states.
+func (d *Dater) Doubtful(s *paxos.Slot) bool { return d.standing(s).doubtful }
+
 // Doubt has a slot looked through.
 func (d *Dater) Doubt(s *paxos.Slot) {
-	standing := d.slots.At(int(s.ID()))
-	if !standing.queued {
+	st := d.standing(s)
+	if !st.queued {
 		d.queue.Push(s)
 	}
-	standing.queued, standing.doubtful = true, true
+	st.doubtful, st.due, st.queued = true, true, true
 }
 
 // PeerRegained asks again wherever the peer may know more.
 func (d *Dater) PeerRegained(p *quorum.Peer) {
 	for _, s := range d.node.Known() {
-		if d.slots.At(int(s.ID())).doubtful && s.Header().Has(p) {
+		if d.Doubtful(s) && s.Header().Has(p) {
 			d.Doubt(s)
 		}
 	}
 }
 
+// HeaderChanged asks again if the slot may be waiting for a node that is no longer a member.
+func (d *Dater) HeaderChanged(s *paxos.Slot) {
+	if st := d.standing(s); st.doubtful && st.look.members != fingerprint(s.Header()) {
+		d.Doubt(s)
+	}
+}
+
+func fingerprint(h *quorum.Header) (sum quorum.NodeID) {
+	for _, m := range h.Members {
+		sum += m.Peer.ID
+	}
+	return sum
+}
+
+// Elected asks about a slot out of turn, so that the answers are in when it is first served.
+// A write fixes the time that its register has left, by the age that is known then.
+func (d *Dater) Elected(s *paxos.Slot) { d.ask(s, d.page()) }
+
+func (d *Dater) page() *budget { return &budget{d.limits.PageRecords, d.limits.PageBytes} }
+
 // Busy reports whether Tick has work.
-func (d *Dater) Busy() bool { return d.current != nil || d.queue.Len() > 0 }
+func (d *Dater) Busy() bool { return d.queue.Len() > 0 }
 
 // Tick asks about one page of records.
 func (d *Dater) Tick() {
-	if d.disk.Backlogged() {
-		return
-	}
-	for records, bytes := d.limits.PageRecords, d.limits.PageBytes; records > 0 && bytes > 0 && d.Busy(); records-- {
-		if d.current == nil {
-			d.current, d.position, d.found = d.queue.Pop(), 0, false
-			d.current.ClearUndated()
-			d.slots.At(int(d.current.ID())).queued = false
-		}
-		s := d.current
-		peers, jammed := d.reachable(s)
-		if jammed {
+	for left := d.page(); left.records > 0 && left.bytes > 0 && d.Busy(); left.records-- {
+		s := *d.queue.Nth(0)
+		if !d.ask(s, left) {
 			return
 		}
-		if len(peers) == 0 {
-			d.current = nil
-			continue
-		}
-		records -= d.list(s, records, bytes)
-		bytes -= len(d.states)
-		for i := 0; i < len(peers) && len(d.states) > 0; i++ {
-			d.links.Send(peers[i], s.ID(), 0, &msg.Ages{States: d.states})
-		}
-		if d.position == table.End {
-			standing := d.slots.At(int(s.ID()))
-			d.current, standing.doubtful = nil, d.found || standing.queued
+		d.queue.Pop()
+		st := d.standing(s)
+		if st.queued = st.due; st.queued {
+			d.queue.Push(s)
 		}
 	}
 }
 
-// reachable returns the other members that can be asked, and whether all of them should wait.
-func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, jammed bool) {
+// ask goes on with a slot's look, or begins one that is due, and reports whether it has ended.
+func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
+	st := d.standing(s)
+	if !st.look.underWay && !st.due {
+		return true
+	}
+	peers, others, jammed := d.reachable(s)
+	if jammed || d.disk.Backlogged() {
+		return false
+	}
+	if !st.look.underWay {
+		st.due, st.look = false, look{number: st.look.number + 1, underWay: true, members: fingerprint(s.Header())}
+		s.ClearUndated()
+	}
+	if len(peers) == 0 {
+		st.look.position, st.look.unanswered = table.End, st.look.unanswered+others
+	} else if d.list(s, &st.look, left); len(d.states) > 0 {
+		st.look.unanswered += others
+		for _, p := range peers {
+			d.links.Send(p, s.ID(), st.look.number, &msg.Ages{States: d.states})
+		}
+	}
+	st.look.underWay = st.look.position != table.End
+	st.conclude()
+	return !st.look.underWay
+}
+
+func (st *standing) conclude() {
+	st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0
+}
+
+// reachable returns the other members that can be asked, how many there are in all, and
+// whether the asking should wait.
+func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jammed bool) {
 	for _, m := range s.Header().Members {
-		if m.Peer.Alive && m.Peer != d.links.Self() {
+		if m.Peer == d.links.Self() || m.Peer.Lost {
+			continue
+		}
+		others++
+		if m.Peer.Alive {
 			peers, jammed = append(peers, m.Peer), jammed || d.links.Jammed(m.Peer)
 		}
 	}
-	return peers, jammed
+	return peers, others, jammed
 }
 
-// list puts the slot's next inexact ages in d.states, and returns how many records it has seen.
-func (d *Dater) list(s *paxos.Slot, records, bytes int) (seen int) {
+// list puts the slot's next inexact ages in d.states.
+func (d *Dater) list(s *paxos.Slot, l *look, left *budget) {
 	d.states = d.states[:0]
-	d.position = s.Registers().Walk(d.position, table.End, func(r table.Record) bool {
+	l.position = s.Registers().Walk(l.position, table.End, func(r table.Record) bool {
 		if r.Timed() && !r.When().Exact {
-			d.states, d.found = d.ageOf(r).Append(d.states), true
+			d.states = d.ageOf(r).Append(d.states)
 		}
-		seen++
-		return seen < records && len(d.states) < bytes
+		left.records--
+		return left.records > 0 && len(d.states) < left.bytes
 	})
-	return seen
+	left.bytes -= len(d.states)
 }
 
 func (d *Dater) ageOf(r table.Record) msg.StateAge {
@@ -123,9 +185,11 @@ func (d *Dater) ageOf(r table.Record) msg.StateAge {
 }
 
 // OnAges learns from an answer, and answers a question with the ages that are better known here.
-func (d *Dater) OnAges(from *quorum.Peer, s *paxos.Slot, m *msg.Ages) error {
+// Nodes of release.Previous do not return the look's number, so a slot with one stays doubtful.
+func (d *Dater) OnAges(in *link.Inbound, e msg.Envelope, m *msg.Ages) error {
 	d.states = d.states[:0]
-	for r := wire.NewReader(m.States); r.Len() > 0; {
+	s := d.node.Slot(e.Slot)
+	for r := wire.NewReader(m.States); s != nil && r.Len() > 0; {
 		theirs := msg.ReadStateAge(&r)
 		if r.Err() != nil {
 			return r.Err()
@@ -140,8 +204,11 @@ func (d *Dater) OnAges(from *quorum.Peer, s *paxos.Slot, m *msg.Ages) error {
 			d.states = ours.Append(d.states)
 		}
 	}
-	if len(d.states) > 0 {
-		d.links.Send(from, s.ID(), 0, &msg.Ages{Answer: true, States: d.states})
+	if !m.Answer {
+		d.links.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states})
+	} else if st := d.slots.At(int(e.Slot)); e.Epoch == st.look.number && !in.Late {
+		st.look.unanswered--
+		st.conclude()
 	}
 	return nil
 }

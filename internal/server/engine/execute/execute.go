@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/prefetch"
+	"github.com/regrid/regrid/internal/server/engine/dating"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -28,6 +29,7 @@ type Parts struct {
 	Router *forward.Router
 	Repair *repair.Scheduler
 	Disk   *persist.Disk
+	Dater  *dating.Dater
 	Clock  *timing.Clock
 	Limits *limit.Limits
 	Random *rand.Rand

@@ -58,13 +58,13 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	var keys, dump []byte
 	env, seen, count := x.env(s), 0, 0
 	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
-		if key := r.Key(); key[0] == forward.UserSpace && r.Live() && register.Present(stored(s, key, r), env) {
+		if key := r.Key(); key[0] == forward.UserSpace && r.Live() && register.Present(x.stored(s, key, r), env) {
 			count++
 			if detail != ScanCount {
 				keys = wire.AppendBytes(keys, key[1:])
 			}
 			if detail == ScanDumps {
-				dump = register.AppendSmallDump(dump[:0], stored(s, key, r), env)
+				dump = register.AppendSmallDump(dump[:0], x.stored(s, key, r), env)
 				keys = wire.AppendBytes(keys, dump)
 			}
 		}

@@ -85,7 +85,7 @@ func (x *Executor) tidy(t *tenure, allowed int) (work int) {
 		if !r.Live() {
 			t.unswept = true
 		} else if key := r.Key(); key[0] != paxos.HeaderSpace {
-			wait := register.Due(stored(s, key, r), env)
+			wait := register.Due(x.stored(s, key, r), env)
 			soonest = min(soonest, wait)
 			if wait <= 0 {
 				due, work = append(due, bytes.Clone(key)), work+tidyChange

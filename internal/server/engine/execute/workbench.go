@@ -54,16 +54,16 @@ func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 	}
 	s := t.leader.Slot()
 	o.leader, o.tenure, o.hash, o.key = t.leader, t, hash, append(o.key[:0], key...)
-	o.register.Open(stored(s, o.key, s.Registers().Find(key, hash).Record()), x.env(s))
+	o.register.Open(x.stored(s, o.key, s.Registers().Find(key, hash).Record()), x.env(s))
 	return o
 }
 
-func stored(s *paxos.Slot, key []byte, r table.Record) register.Stored {
+func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.Stored {
 	stored := register.Stored{Key: key[1:]}
 	if r.Live() {
 		then, now := r.When(), s.When()
 		stored.Head, stored.Parts = r.Head(), s.Registers().Parts(r)
-		stored.Age, stored.AgeExact = now.Stored-then.Stored, then.Exact
+		stored.Age, stored.AgeLost = now.Stored-then.Stored, !then.Exact && r.Timed() && !x.Dater.Doubtful(s)
 		stored.Served = time.Duration(max(int32(now.Served-then.Served), 0)) * paxos.ServedStepMillis * time.Millisecond
 	}
 	return stored
