@@ -111,11 +111,11 @@ func (b *sentBatches) noteConfirm(to *quorum.Peer, l *Leader) {
 func (b *sentBatches) end(self *quorum.Peer, out *Output) {
 	for _, q := range b.asked {
 		if q.peer == self {
-			answer := msg.BatchStored{BatchAnswer: msg.BatchAnswer{Number: b.open}}
-			out.AfterSync = append(out.AfterSync, Mail{self, out.encode(0, 0, &answer)})
+			out.stored.BatchAnswer = msg.BatchAnswer{Number: b.open}
+			out.AfterSync = append(out.AfterSync, Mail{self, out.encode(0, 0, &out.stored)})
 		} else {
-			end := msg.EndBatch{Number: b.open, Accepts: q.accepts.fresh, Confirms: q.confirms.fresh}
-			out.Send = append(out.Send, Mail{q.peer, out.encode(0, 0, &end)})
+			out.endBatch = msg.EndBatch{Number: b.open, Accepts: q.accepts.fresh, Confirms: q.confirms.fresh}
+			out.Send = append(out.Send, Mail{q.peer, out.encode(0, 0, &out.endBatch)})
 		}
 		q.accepts.fresh, q.confirms.fresh, q.listed = 0, 0, false
 	}
@@ -181,10 +181,12 @@ func (b *receivedBatch) reset() {
 // only that nothing higher had been promised when it came.
 func (b *receivedBatch) answer(to *quorum.Peer, end *msg.EndBatch, out *Output) {
 	if b.accepts.has(end.Accepts) {
-		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &msg.BatchStored{BatchAnswer: b.accepts.answer(end.Number)})})
+		out.stored.BatchAnswer = b.accepts.answer(end.Number)
+		out.AfterSync = append(out.AfterSync, Mail{to, out.encode(0, 0, &out.stored)})
 	}
 	if b.confirms.has(end.Confirms) {
-		out.Send = append(out.Send, Mail{to, out.encode(0, 0, &msg.BatchConfirmed{BatchAnswer: b.confirms.answer(end.Number)})})
+		out.confirmed.BatchAnswer = b.confirms.answer(end.Number)
+		out.Send = append(out.Send, Mail{to, out.encode(0, 0, &out.confirmed)})
 	}
 	b.reset()
 }

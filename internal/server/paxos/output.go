@@ -19,6 +19,10 @@ type Output struct {
 
 	// data holds the bytes of the mail.
 	data []byte
+	// Encoding a message makes it escape to the heap, so those of every batch are built here.
+	endBatch  msg.EndBatch
+	stored    msg.BatchStored
+	confirmed msg.BatchConfirmed
 }
 
 // Mail is one encoded message. A node sends itself the same ones as others.
