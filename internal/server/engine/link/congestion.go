@@ -79,7 +79,7 @@ func (s *Set) gap(l *link) time.Duration {
 	gap := max(l.delay.queue(), s.congestion.queue) - harmlessQueue
 	// Queues that come and go leave no standing one. Pacing for them may cost only
 	// in proportion to the path's length, so a short path is left alone.
-	if d := &l.delay; d.base >= shortPath && !d.onTrial() {
+	if d := &l.delay; d.shortest >= shortPath && !d.onTrial() {
 		gap = max(gap, min(2*(d.usual-d.base), 5*d.base))
 	}
 	if l.says(flagCrowded) && !l.neighbour {

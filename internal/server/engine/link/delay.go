@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -49,6 +50,9 @@ type delay struct {
 	usual time.Duration
 	// base is the round trip without a queue, or 0 until one is known.
 	base time.Duration
+	// shortest is the least round trip that the link has ever had. On a busy one base is more,
+	// since every frame waits for a step at each end.
+	shortest time.Duration
 	// level is where the least round trip has stayed for steady windows. extraSteady is
 	// what failed trials have added to the wait for the next.
 	level               time.Duration
@@ -95,6 +99,7 @@ func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) tim
 	if d.base == 0 || trip < d.base {
 		d.base = trip
 	}
+	d.shortest = min(cmp.Or(d.shortest, trip), trip)
 	d.boundLateness(trip - d.base)
 	return trip
 }
