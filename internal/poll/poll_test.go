@@ -265,6 +265,34 @@ func TestWorkUnderWayComesBeforeNewWork(t *testing.T) {
 	})
 }
 
+func TestAPoolReadsFirstUnlessRepliesPileUp(t *testing.T) {
+	p, err := New()
+	must(t, err)
+	t.Cleanup(p.Close)
+	var order []string
+	add := func(name string) *Socket {
+		socket, _ := connect(t, nil, nil)
+		must(t, p.Add(socket, &recorder{echo{socket: socket}, name, &order}))
+		return socket
+	}
+	w, replies := p.NewWorker(1), make([]*Socket, mostDeferred+1)
+	for i := range replies {
+		replies[i] = add("reply")
+	}
+	for waiting, want := range map[int]string{mostDeferred: "input", mostDeferred + 1: "reply"} {
+		for p.queues.length.Load() > 0 {
+			w.Turn()
+		}
+		p.Schedule(replies[:waiting]...)
+		add("input")
+		order = nil
+		w.serveInput(timeSlice)
+		if order[0] != want {
+			t.Errorf("with %d replies waiting, the first served was %s", waiting, order[0])
+		}
+	}
+}
+
 // restless always has more to do.
 type restless struct {
 	recorder

@@ -94,12 +94,12 @@ func (p *pool) work(w *Worker) {
 			w.now = time.Now()
 		}
 		began := w.now.Sub(p.started)
-		w.serve(reported, slice)
+		w.serveInput(slice)
 		more := p.woken.Load() && p.step(w)
 		if more && p.size > 1 {
 			slice = 0
 		}
-		w.serve(scheduled, slice)
+		w.serve(outputs, slice)
 		w.serveBackground()
 
 		ended := w.now.Sub(p.started)

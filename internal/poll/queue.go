@@ -8,7 +8,8 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 )
 
-// A priority is one of a Poller's queues. Work that is under way comes before new work.
+// A priority is one of a Poller's queues. Work that is under way comes before new work,
+// except in Worker.serveInput.
 type priority int
 
 const (
@@ -17,6 +18,16 @@ const (
 	reported                   // those that the kernel has reported
 	background                 // those that have been nudged
 	priorities
+)
+
+// prioritySet is some of the queues.
+type prioritySet uint8
+
+const (
+	links      prioritySet = 1 << urgent
+	inputs                 = links | 1<<reported
+	outputs                = links | 1<<scheduled
+	foreground             = inputs | outputs
 )
 
 // flag is the bit of Socket.news that says that the socket waits in this queue.
@@ -80,14 +91,20 @@ func (a *arrivals) flush() {
 	a.count = 0
 }
 
-// pop returns the first socket in that range of priorities, or nil.
-func (q *queues) pop(most, least priority) *Socket {
+func (q *queues) lengthOf(queue priority) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lines[queue].Len()
+}
+
+// pop returns the first socket of those queues, or nil.
+func (q *queues) pop(from prioritySet) *Socket {
 	if q.length.Load() == 0 {
 		return nil
 	}
 	q.mu.Lock()
-	for queue := most; queue <= least; queue++ {
-		if line := &q.lines[queue]; line.Len() > 0 {
+	for queue := range priorities {
+		if line := &q.lines[queue]; from&(1<<queue) != 0 && line.Len() > 0 {
 			s := line.Pop()
 			if line.Len() > 0 {
 				prefetch.Value(*line.Nth(0))

@@ -13,6 +13,8 @@ const (
 	// Go preempts a goroutine that has run for 10 ms, wherever it is. A worker yields a
 	// little sooner, between turns, when it holds no lock.
 	yieldEvery = 7 * time.Millisecond
+	// mostDeferred bounds the replies that new input may pass. Writing them takes a few milliseconds.
+	mostDeferred = 256
 )
 
 // Worker serves a Poller's sockets on one goroutine. Poller.Run keeps a pool of them. A
@@ -99,24 +101,35 @@ func (p *Poller) idle() bool {
 // Turn serves the sockets that need attention, for a time slice at most. It never waits.
 // What Wake was called for must be looked at after it.
 func (w *Worker) Turn() {
-	w.serve(reported, timeSlice)
+	w.serve(foreground, timeSlice)
 	w.serveBackground()
 	w.poller.woken.Store(false)
 }
 
-// serve takes sockets of at least that priority for up to slice, and urgent ones for up to
+// serveInput is the part of a pool's turn before its step. A read is cheap and starts a long wait,
+// in which the replies can be written, so it comes first. But once replies pile up they do, or an
+// overloaded node would go on taking requests whose replies come too late.
+func (w *Worker) serveInput(slice time.Duration) {
+	if slice == 0 || w.poller.queues.lengthOf(scheduled) > mostDeferred {
+		w.serve(foreground, slice)
+	} else {
+		w.serve(inputs, timeSlice)
+	}
+}
+
+// serve takes sockets from those queues for up to slice, and urgent ones for up to
 // timeSlice. If it leaves some, or they keep it for longer than it takes to wake another
 // worker, it calls one to help.
-func (w *Worker) serve(least priority, slice time.Duration) {
+func (w *Worker) serve(from prioritySet, slice time.Duration) {
 	p := w.poller
 	w.now = time.Now()
 	began, helped := w.now, false
 	for spent := time.Duration(0); spent < timeSlice; spent = time.Since(began) {
 		w.now = began.Add(spent)
 		if spent >= slice {
-			least = urgent
+			from = links
 		}
-		s := p.queues.pop(urgent, least)
+		s := p.queues.pop(from)
 		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
@@ -134,7 +147,7 @@ func (w *Worker) serve(least priority, slice time.Duration) {
 func (w *Worker) serveBackground() {
 	p := w.poller
 	for began := w.now; w.now.Sub(began) < wakeCost; w.now = time.Now() {
-		s := p.queues.pop(background, background)
+		s := p.queues.pop(1 << background)
 		if s == nil {
 			return
 		}
