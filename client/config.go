@@ -22,7 +22,7 @@ type Config struct {
 
 	// TLS, if set, secures every connection.
 	TLS *tls.Config
-	// Username may be empty, since a password alone identifies a role.
+	// Username is a name in the cluster's users.acl. A role's password needs none.
 	Username, Password string
 	// PasswordFunc, if set, gives the password for each new connection, so that it
 	// can change while the client runs. It must be safe for concurrent use.

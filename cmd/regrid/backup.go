@@ -170,7 +170,7 @@ func dialCluster(ctx context.Context, flags *remote.Flags) (*client.Client, erro
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Username: target.User, Password: target.Password})
 	if err != nil {
 		return nil, cmp.Or(errors.Unwrap(err), err) // without the client's own "regrid:"
 	}

@@ -151,8 +151,8 @@ func (c *serveCmd) configs(ports *ports, log *slog.Logger) (node.Config, web.Con
 		return config, webConfig, fmt.Errorf("--creds: %w", err)
 	}
 	config.Creds = reloader
-	config.Front.TLS, config.Front.Auth = reloader.ServerTLS(), reloader
-	webConfig.TLS, webConfig.Auth = reloader.ServerTLS(), reloader
+	config.Front.TLS, config.Front.Users = reloader.ServerTLS(), reloader.Users()
+	webConfig.TLS, webConfig.Users = reloader.ServerTLS(), reloader.Users()
 	return config, webConfig, nil
 }
 

@@ -46,8 +46,8 @@ func Create(dir string, hosts []string) error {
 	if err := dirsync.Make(dir); err != nil {
 		return err
 	}
-	for _, file := range []string{ReaderFile, WriterFile, AdminFile} {
-		if err := writeFile(filepath.Join(dir, file), []byte(rand.Text()+"\n"), 0o600); err != nil {
+	for _, file := range roleFiles {
+		if err := writeFile(filepath.Join(dir, file.name), []byte(rand.Text()+"\n"), 0o600); err != nil {
 			return err
 		}
 	}

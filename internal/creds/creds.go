@@ -1,5 +1,5 @@
 // Package creds makes and loads a cluster's credentials: a private certificate
-// authority, one certificate that all nodes share, and passwords for each role.
+// authority, one certificate that all nodes share, passwords for each role, and users.
 //
 // Holding the node key is what makes a process a member of the cluster. Clients
 // get only the authority's certificate and a password.
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/trust"
 )
 
@@ -24,12 +25,14 @@ const (
 	ReaderFile   = "reader.password"
 	WriterFile   = "writer.password"
 	AdminFile    = "admin.password"
+	MetricsFile  = "metrics.password"
+	UsersFile    = "users.acl"
 )
 
 // Bundle is what a node needs in order to listen beyond loopback.
 type Bundle struct {
-	Passwords Passwords
-	Expiry    Expiry
+	Users  *acl.Users
+	Expiry Expiry
 
 	authority *x509.CertPool
 	node      tls.Certificate
@@ -45,18 +48,38 @@ func Load(dir string) (*Bundle, error) {
 	if err != nil {
 		return nil, fmt.Errorf("node certificate in %s: %w", dir, err)
 	}
-	var chains [][]*x509.Certificate
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} { // a node is both
-		chains, err = node.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: trust.NodeName, KeyUsages: []x509.ExtKeyUsage{usage}})
-		if err != nil {
-			return nil, fmt.Errorf("node certificate in %s: %w", dir, err)
-		}
+	chains, err := verifyNode(node, authority)
+	if err != nil {
+		return nil, fmt.Errorf("node certificate in %s: %w", dir, err)
 	}
-	passwords, err := loadPasswords(dir)
+	users, err := loadUsers(dir)
 	if err != nil {
 		return nil, err
 	}
-	return &Bundle{Passwords: passwords, Expiry: expiryOf(chains), authority: authority, node: node}, nil
+	return &Bundle{Users: users, Expiry: expiryOf(chains), authority: authority, node: node}, nil
+}
+
+// verifyNode checks a node's own certificate as its peers will, at both ends of a connection.
+// Those of intermediate authorities follow it in its file.
+func verifyNode(node tls.Certificate, authority *x509.CertPool) (chains [][]*x509.Certificate, err error) {
+	intermediates := x509.NewCertPool()
+	for _, der := range node.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, err
+		}
+		intermediates.AddCert(intermediate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
+		chains, err = node.Leaf.Verify(x509.VerifyOptions{
+			Roots: authority, Intermediates: intermediates, DNSName: trust.NodeName, KeyUsages: []x509.ExtKeyUsage{usage},
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%w (it needs the DNS name %s, the uses serverAuth and clientAuth, and any intermediates after it in %s)",
+				err, trust.NodeName, nodeCertFile)
+		}
+	}
+	return chains, nil
 }
 
 // ServerTLS is for the client and HTTP ports, where a password says who calls.
@@ -75,7 +98,14 @@ func (b *Bundle) PeerTLS() *tls.Config {
 		MinVersion:                  tls.VersionTLS13,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+		VerifyConnection:            requireNode,
 	}
+}
+
+// requireNode makes the end that accepts check the name too. By itself it would take any
+// certificate of the authority, and a company's authority signs those of every service.
+func requireNode(state tls.ConnectionState) error {
+	return state.PeerCertificates[0].VerifyHostname(trust.NodeName) // both ends have demanded one by now
 }
 
 func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {

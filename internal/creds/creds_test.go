@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/regrid/regrid/internal/acl"
 )
 
 func must(t *testing.T, err error) {
@@ -37,20 +39,33 @@ func TestPasswordSelectsRole(t *testing.T) {
 	if first, err := ReadPassword(filepath.Join(dir, WriterFile)); first != "new one" {
 		t.Errorf("a client would use %q, %v", first, err)
 	}
-	p := bundle.Passwords
-	for password, want := range map[string]Role{
-		"#alone": ReadOnly, "new one": ReadWrite, "old": ReadWrite, "older#1": ReadWrite, p.Admin[0]: Admin,
-		"": NoRole, p.Admin[0][1:]: NoRole, p.Admin[0] + " ": NoRole,
+	admin := passwordIn(t, dir, AdminFile)
+	for password, want := range map[string]*acl.User{
+		"#alone": acl.ReaderRole, "new one": acl.WriterRole, "old": acl.WriterRole, "older#1": acl.WriterRole, admin: acl.AdminRole,
+		passwordIn(t, dir, MetricsFile): acl.MetricsRole, "": nil, admin[1:]: nil, admin + " ": nil,
 	} {
-		if got := p.Authenticate("admin", password); got != want {
-			t.Errorf("password %q has role %d, want %d", password, got, want)
+		if got := bundle.Users.Authenticate("admin", acl.HashOf(password)); got != want {
+			t.Errorf("password %q gives %v, want %v", password, got, want)
 		}
 	}
 }
 
+func passwordIn(t *testing.T, dir, file string) string {
+	password, err := ReadPassword(filepath.Join(dir, file))
+	must(t, err)
+	return password
+}
+
+func TestDirectoryOfTheLastReleaseLoads(t *testing.T) {
+	dir, _ := create(t)
+	must(t, os.Remove(filepath.Join(dir, MetricsFile)))
+	_, err := Load(dir)
+	must(t, err)
+}
+
 func TestSecretsArePrivateAndNeverOverwritten(t *testing.T) {
 	dir, _ := create(t)
-	for _, file := range []string{caKeyFile, nodeKeyFile, ReaderFile, WriterFile, AdminFile} {
+	for _, file := range []string{caKeyFile, nodeKeyFile, ReaderFile, WriterFile, AdminFile, MetricsFile} {
 		info, err := os.Stat(filepath.Join(dir, file))
 		must(t, err)
 		if info.Mode().Perm()&0o077 != 0 {
@@ -72,7 +87,7 @@ func TestRenewChangesOnlyTheHosts(t *testing.T) {
 			t.Errorf("%s: %v", host, err)
 		}
 	}
-	if !reflect.DeepEqual(renewed.Passwords, old.Passwords) || !renewed.authority.Equal(old.authority) {
+	if !reflect.DeepEqual(renewed.Users, old.Users) || !renewed.authority.Equal(old.authority) {
 		t.Error("the passwords or the authority changed")
 	}
 }
@@ -91,15 +106,18 @@ func TestRenewKeepsTheHostsUnlessToldOthers(t *testing.T) {
 
 func TestFilesSavedOnWindows(t *testing.T) {
 	for _, encoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
-		dir, old := create(t)
-		for _, file := range []string{CAFile, nodeCertFile, nodeKeyFile, AdminFile} {
+		dir, _ := create(t)
+		must(t, os.WriteFile(filepath.Join(dir, UsersFile), []byte("user a on >é ~a:* +@all\nuser b on >b +get\n"), 0o600))
+		old, err := Load(dir)
+		must(t, err)
+		for _, file := range []string{CAFile, nodeCertFile, nodeKeyFile, AdminFile, UsersFile} {
 			text, err := os.ReadFile(filepath.Join(dir, file))
 			must(t, err)
 			text, err = encoding.NewEncoder().Bytes(bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n")))
 			must(t, err)
 			must(t, os.WriteFile(filepath.Join(dir, file), text, 0o600))
 		}
-		if bundle, err := Load(dir); err != nil || !reflect.DeepEqual(bundle.Passwords, old.Passwords) {
+		if bundle, err := Load(dir); err != nil || !reflect.DeepEqual(bundle.Users, old.Users) {
 			t.Errorf("%v: %+v, %v", encoding, bundle, err)
 		}
 	}
@@ -122,13 +140,18 @@ func TestLoadRefusesBrokenDirectories(t *testing.T) {
 	otherCA, err := os.ReadFile(filepath.Join(otherDir, CAFile))
 	must(t, err)
 	for want, files := range map[string]map[string]string{
-		"is empty":          {AdminFile: "\n"},
-		"same password":     {AdminFile: "secret", ReaderFile: "other\nsecret\n"},
-		"line 1 of":         {AdminFile: "# the admin\nsecret\n"},
-		"line 3 of":         {AdminFile: "new\r\n\r\nold # until May\r\n"},
-		"more than 64":      {AdminFile: strings.Repeat("a\n", 65)},
-		"no PEM":            {CAFile: "text"},
-		"unknown authority": {CAFile: string(otherCA)},
+		"is empty":                     {AdminFile: "\n"},
+		"same password":                {AdminFile: "secret", ReaderFile: "other\nsecret\n"},
+		"line 1 of":                    {AdminFile: "# the admin\nsecret\n"},
+		"line 3 of":                    {AdminFile: "new\r\n\r\nold # until May\r\n"},
+		"more than 64":                 {AdminFile: strings.Repeat("a\n", 65)},
+		"U+200B":                       {WriterFile: "secret\u200b"},
+		"U+0000":                       {WriterFile: "s\x00e\x00"},
+		"U+FFFD":                       {UsersFile: "user a on >caf\xe9"},
+		"users.acl: line 2":            {UsersFile: "\nuser a on secret"},
+		"has a password of role:admin": {AdminFile: "secret", UsersFile: "user a on >secret"},
+		"no PEM":                       {CAFile: "text"},
+		"unknown authority":            {CAFile: string(otherCA)},
 	} {
 		dir, _ := create(t)
 		for file, text := range files {

@@ -24,7 +24,7 @@ func expiryOf(chains [][]*x509.Certificate) (latest Expiry) {
 		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 		e := Expiry{At: first.NotAfter, File: CAFile}
 		e.WarnFrom = e.At.Add(-min(notice, e.At.Sub(first.NotBefore)/4))
-		if first == chain[0] {
+		if first != chain[len(chain)-1] || len(chain) == 1 { // intermediates are in the node's file
 			e.File = nodeCertFile
 		}
 		if e.At.After(latest.At) {

@@ -1,37 +1,58 @@
 package creds
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/trust"
 )
 
-// maxPasswords bounds those of one role.
-const maxPasswords = 64
-
-// Passwords holds those of each role. A role has several while its password is being changed.
-type Passwords struct {
-	Reader, Writer, Admin []string
+// roleFiles says which role the passwords in each file give.
+var roleFiles = []struct {
+	name string
+	role *acl.User
+	// optional is set for a file that the credentials of earlier releases lack.
+	optional bool
+}{
+	{MetricsFile, acl.MetricsRole, true},
+	{ReaderFile, acl.ReaderRole, false},
+	{WriterFile, acl.WriterRole, false},
+	{AdminFile, acl.AdminRole, false},
 }
 
-// Authenticate returns the role whose password was given. The user name plays no
-// part, because many Redis clients cannot send one.
-func (p Passwords) Authenticate(_, password string) Role {
-	matches := func(secret string) bool { return subtle.ConstantTimeCompare([]byte(password), []byte(secret)) == 1 }
-	switch {
-	case slices.ContainsFunc(p.Admin, matches):
-		return Admin
-	case slices.ContainsFunc(p.Writer, matches):
-		return ReadWrite
-	case slices.ContainsFunc(p.Reader, matches):
-		return ReadOnly
+// loadUsers reads the password files, and the users file if there is one.
+func loadUsers(dir string) (*acl.Users, error) {
+	roles := map[acl.Hash]*acl.User{}
+	for _, file := range roleFiles {
+		passwords, err := readPasswords(filepath.Join(dir, file.name))
+		if err != nil && (!file.optional || !errors.Is(err, fs.ErrNotExist)) {
+			return nil, err
+		}
+		for _, password := range passwords {
+			// The password alone selects the role, so a shared one would grant too much.
+			hash := acl.HashOf(password)
+			if other := roles[hash]; other != nil && other != file.role {
+				return nil, fmt.Errorf("two roles in %s have the same password", dir)
+			}
+			roles[hash] = file.role
+		}
 	}
-	return NoRole
+	file := filepath.Join(dir, UsersFile)
+	lines, err := readLines(file)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	listed, err := acl.Parse(lines)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return acl.NewUsers(listed, roles)
 }
 
 // ReadPassword returns the first password in a file, which is the one for a client to use.
@@ -45,12 +66,12 @@ func ReadPassword(file string) (string, error) {
 
 // readPasswords returns the lines that are not blank, without the white space around them.
 func readPasswords(file string) (passwords []string, err error) {
-	text, err := trust.ReadText(file)
+	lines, err := readLines(file)
 	if err != nil {
 		return nil, err
 	}
 	commentLine := 0
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
+	for i, line := range lines {
 		words := strings.Fields(line)
 		if len(words) > 0 {
 			passwords = append(passwords, strings.TrimSpace(line))
@@ -62,8 +83,8 @@ func readPasswords(file string) (passwords []string, err error) {
 	switch {
 	case len(passwords) == 0:
 		return nil, fmt.Errorf("%s is empty", file)
-	case len(passwords) > maxPasswords:
-		return nil, fmt.Errorf("%s has more than %d passwords", file, maxPasswords)
+	case len(passwords) > acl.MaxPasswords:
+		return nil, fmt.Errorf("%s has more than %d passwords", file, acl.MaxPasswords)
 	case len(passwords) > 1 && commentLine > 0:
 		// Taking it for a password would let in whoever guesses it, and skipping it could lock clients out.
 		return nil, fmt.Errorf("line %d of %s looks like a comment, but each line is a password: remove it", commentLine, file)
@@ -71,20 +92,20 @@ func readPasswords(file string) (passwords []string, err error) {
 	return passwords, nil
 }
 
-func loadPasswords(dir string) (Passwords, error) {
-	reader, readerErr := readPasswords(filepath.Join(dir, ReaderFile))
-	writer, writerErr := readPasswords(filepath.Join(dir, WriterFile))
-	admin, adminErr := readPasswords(filepath.Join(dir, AdminFile))
-	if err := errors.Join(readerErr, writerErr, adminErr); err != nil {
-		return Passwords{}, err
+// readLines refuses a character that an editor would not show. As part of a password
+// or a pattern, it would lock clients out with no hint of why.
+func readLines(file string) ([]string, error) {
+	text, err := trust.ReadText(file)
+	if err != nil {
+		return nil, err
 	}
-	// The password alone selects the role, so a shared one would grant too much.
-	if overlap(reader, writer) || overlap(writer, admin) || overlap(reader, admin) {
-		return Passwords{}, fmt.Errorf("two roles in %s have the same password", dir)
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n")
+	for i, line := range lines {
+		for _, c := range line {
+			if c == unicode.ReplacementChar || !unicode.IsGraphic(c) && !unicode.IsSpace(c) {
+				return nil, fmt.Errorf("line %d of %s has the invisible or invalid character %U: save it as plain UTF-8", i+1, file, c)
+			}
+		}
 	}
-	return Passwords{Reader: reader, Writer: writer, Admin: admin}, nil
-}
-
-func overlap(a, b []string) bool {
-	return slices.ContainsFunc(a, func(password string) bool { return slices.Contains(b, password) })
+	return lines, nil
 }

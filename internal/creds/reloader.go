@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"github.com/regrid/regrid/internal/acl"
 )
 
 const (
@@ -18,11 +20,12 @@ const (
 )
 
 // Reloader holds a running node's credentials, and replaces them when their files change.
-// Connections that are open go on as they are. It is safe for concurrent use.
+// Open connections keep their certificates. It is safe for concurrent use.
 type Reloader struct {
 	dir   string
 	log   *slog.Logger
 	state atomic.Pointer[loaded]
+	users *acl.Directory
 
 	// These belong to Run. seen is the files as of the last look, and tried as of the last load.
 	seen, tried fingerprint
@@ -45,12 +48,13 @@ func NewReloader(dir string, log *slog.Logger) (*Reloader, error) {
 		return nil, err
 	}
 	r.state.Store(&loaded{Bundle: bundle})
+	r.users = acl.NewDirectory(bundle.Users)
 	return r, nil
 }
 
 func fingerprintOf(dir string) fingerprint {
 	hash := sha256.New()
-	for _, file := range []string{CAFile, nodeCertFile, nodeKeyFile, ReaderFile, WriterFile, AdminFile} {
+	for _, file := range []string{CAFile, nodeCertFile, nodeKeyFile, ReaderFile, WriterFile, AdminFile, MetricsFile, UsersFile} {
 		text, err := os.ReadFile(filepath.Join(dir, file))
 		fmt.Fprintf(hash, "%q %v\n", text, err)
 	}
@@ -96,9 +100,8 @@ func (r *Reloader) reload(cause string, logRefusal bool) {
 	}
 	r.state.Store(&loaded{Bundle: bundle})
 	r.warnedAt = time.Time{}
-	p := bundle.Passwords
-	r.log.Info("reloaded the credentials", "cause", cause, "expires", bundle.Expiry.At,
-		"reader_passwords", len(p.Reader), "writer_passwords", len(p.Writer), "admin_passwords", len(p.Admin))
+	r.users.Replace(bundle.Users)
+	r.log.Info("reloaded the credentials", "cause", cause, "expires", bundle.Expiry.At, "users", len(bundle.Users.Listed()))
 }
 
 func (r *Reloader) warn() {
@@ -114,10 +117,8 @@ func (r *Reloader) Expiry() Expiry { return r.state.Load().Expiry }
 // Refusal returns why the files on disk are not the credentials in use, or nil.
 func (r *Reloader) Refusal() error { return r.state.Load().refusal }
 
-// Authenticate goes by the latest passwords.
-func (r *Reloader) Authenticate(user, password string) Role {
-	return r.state.Load().Passwords.Authenticate(user, password)
-}
+// Users always holds the latest users and passwords.
+func (r *Reloader) Users() *acl.Directory { return r.users }
 
 // ServerTLS is that of a Bundle, but always shows the latest certificate.
 func (r *Reloader) ServerTLS() *tls.Config {

@@ -9,10 +9,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/acl"
 )
 
 func TestReloaderTakesOnlyFilesThatAreWholeAndGood(t *testing.T) {
-	dir, old := create(t)
+	dir, _ := create(t)
+	old := passwordIn(t, dir, WriterFile)
 	var log bytes.Buffer
 	k, err := NewReloader(dir, slog.New(slog.NewTextHandler(&log, nil)))
 	must(t, err)
@@ -22,16 +25,17 @@ func TestReloaderTakesOnlyFilesThatAreWholeAndGood(t *testing.T) {
 			k.look()
 		}
 	}
+	roleOf := func(password string) *acl.User { return k.Users().Users().Authenticate("", acl.HashOf(password)) }
 	write("ha", 1)
-	if k.Authenticate("", "ha") != NoRole {
+	if roleOf("ha") != nil {
 		t.Error("half of a password was taken")
 	}
 	write("", 5)
-	if k.Authenticate("", old.Passwords.Writer[0]) != ReadWrite || k.Refusal() == nil || strings.Count(log.String(), "is empty") != 1 {
+	if roleOf(old) != acl.WriterRole || k.Refusal() == nil || strings.Count(log.String(), "is empty") != 1 {
 		t.Errorf("after an empty file: %v\n%s", k.Refusal(), &log)
 	}
 	write("half and half", 5)
-	if k.Authenticate("", "half and half") != ReadWrite || k.Authenticate("", old.Passwords.Writer[0]) != NoRole ||
+	if roleOf("half and half") != acl.WriterRole || roleOf(old) != nil ||
 		k.Refusal() != nil || strings.Count(log.String(), "reloaded") != 1 {
 		t.Errorf("after a good file: %v\n%s", k.Refusal(), &log)
 	}

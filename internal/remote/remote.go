@@ -31,7 +31,8 @@ type Flags struct {
 type Access struct {
 	Creds    string `help:"Directory from 'regrid creds'. Stands for --ca and the admin's --password." placeholder:"DIR"`
 	CA       string `name:"ca" help:"The cluster's ca.pem. Turns TLS on." placeholder:"FILE"`
-	Password string `help:"Password of a role. Prefer the environment variable, which ps does not show."`
+	User     string `help:"A name in users.acl. A role's password needs none." placeholder:"NAME"`
+	Password string `help:"Password of that user, or of a role. Prefer the environment variable, which ps does not show."`
 }
 
 // Target is Flags with its files read.
@@ -39,17 +40,28 @@ type Target struct {
 	Addrs []string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Password is empty if none is to be sent.
-	Password string
+	// Password is empty if none is to be sent, and User if it is a role's.
+	User, Password string
+}
+
+// Login is the command with which to log in, if there is a password.
+func (t Target) Login() []string {
+	if t.User == "" {
+		return []string{"AUTH", t.Password}
+	}
+	return []string{"AUTH", t.User, t.Password}
 }
 
 // Target reads the files that the flags name.
 func (f *Flags) Target() (Target, error) {
-	target, ca := Target{Addrs: f.Addr, Password: f.Password}, f.CA
+	target, ca := Target{Addrs: f.Addr, User: f.User, Password: f.Password}, f.CA
 	for _, addr := range f.Addr {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return Target{}, fmt.Errorf("--addr %s: give a host and a port, such as 10.0.0.1:7400", addr)
 		}
+	}
+	if f.User != "" && f.Password == "" {
+		return Target{}, errors.New("--user needs that user's password, in REGRID_PASSWORD or --password")
 	}
 	var err error
 	if f.Creds != "" {
@@ -96,7 +108,7 @@ func (t Target) do(ctx context.Context, addr string, args []string) (resp.Value,
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	replies := resp.NewReader(conn)
 	if t.Password != "" {
-		if _, err := exchange(conn, replies, "AUTH", t.Password); err != nil {
+		if _, err := exchange(conn, replies, t.Login()...); err != nil {
 			return resp.Value{}, err
 		}
 	}

@@ -15,17 +15,19 @@ import (
 	"github.com/regrid/regrid/internal/trust"
 )
 
-func makeCreds(t *testing.T) (dir string, passwords creds.Passwords, anonymous remote.Target) {
+type rolePasswords struct{ metrics, reader, writer, admin string }
+
+func makeCreds(t *testing.T) (dir string, passwords rolePasswords, anonymous remote.Target) {
 	dir = filepath.Join(t.TempDir(), "creds")
 	if out, err := regrid(t, nil, "creds", "--out", dir); err != nil {
 		t.Fatal(out)
 	}
 	must(t, os.Remove(filepath.Join(dir, "ca.key"))) // nodes must not need it
-	bundle, err := creds.Load(dir)
+	secure, err := trust.ClientTLS(filepath.Join(dir, creds.CAFile))
 	must(t, err)
-	anonymous.TLS, err = trust.ClientTLS(filepath.Join(dir, creds.CAFile))
-	must(t, err)
-	return dir, bundle.Passwords, anonymous
+	read := func(file string) string { return strings.TrimSpace(readFile(t, dir, file)) }
+	passwords = rolePasswords{read(creds.MetricsFile), read(creds.ReaderFile), read(creds.WriterFile), read(creds.AdminFile)}
+	return dir, passwords, remote.Target{TLS: secure}
 }
 
 func TestCredentialsGuardEveryPort(t *testing.T) {
@@ -36,20 +38,21 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 	as := func(password string) remote.Target { return remote.Target{TLS: anonymous.TLS, Password: password} }
 
 	t.Run("clients", func(t *testing.T) {
-		expect(t, remote.Target{Password: passwords.Admin[0]}, node.Addr, "PING", "ERR this port needs TLS")
+		expect(t, remote.Target{Password: passwords.admin}, node.Addr, "PING", "ERR this port needs TLS")
 		expect(t, anonymous, node.Addr, "GET k", "NOAUTH")
 		expect(t, anonymous, node.Addr, "REGRID status {}", "NOAUTH")
 		expect(t, as("guess"), node.Addr, "GET k", "WRONGPASS")
-		expect(t, as(passwords.Reader[0]), node.Addr, "SET k v", "NOPERM")
-		expect(t, as(passwords.Writer[0]), node.Addr, "SET k v", "OK")
-		expect(t, as(passwords.Writer[0]), node.Addr, "FLUSHALL", "NOPERM")
-		expect(t, as(passwords.Writer[0]), node.Addr, "REG.RESTORE k 6755399441055745 v IMPORT", "NOPERM")
-		expect(t, as(passwords.Writer[0]), node.Addr, "REGRID remove {}", "NOPERM")
+		expect(t, as(passwords.metrics), node.Addr, "SCAN 0 WITH DUMPS", "NOPERM")
+		expect(t, as(passwords.reader), node.Addr, "SET k v", "NOPERM")
+		expect(t, as(passwords.writer), node.Addr, "SET k v", "OK")
+		expect(t, as(passwords.writer), node.Addr, "FLUSHALL", "NOPERM")
+		expect(t, as(passwords.writer), node.Addr, "REG.RESTORE k 6755399441055745 v IMPORT", "NOPERM")
+		expect(t, as(passwords.writer), node.Addr, "REGRID remove {}", "NOPERM")
 		for _, addr := range grid.Addrs() {
-			expect(t, as(passwords.Reader[0]), addr, "GET k", "v")
+			expect(t, as(passwords.reader), addr, "GET k", "v")
 		}
-		expect(t, as(passwords.Admin[0]), node.Addr, "FLUSHALL", "OK")
-		expect(t, as(passwords.Reader[0]), node.Addr, "GET k", "nil")
+		expect(t, as(passwords.admin), node.Addr, "FLUSHALL", "OK")
+		expect(t, as(passwords.reader), node.Addr, "GET k", "nil")
 	})
 
 	t.Run("http", func(t *testing.T) {
@@ -60,19 +63,20 @@ func TestCredentialsGuardEveryPort(t *testing.T) {
 			})
 		}
 		for path, reader := range map[string]int{"/": 200, "/metrics": 200, "/debug/pprof/heap": 403} {
-			for password, want := range map[string]int{"": 401, "guess": 401, passwords.Reader[0]: reader, passwords.Admin[0]: 200} {
+			scraper := map[bool]int{true: 200, false: 403}[path == "/metrics"]
+			for password, want := range map[string]int{"": 401, "guess": 401, passwords.metrics: scraper, passwords.reader: reader, passwords.admin: 200} {
 				if got, body := fetch(t, "https://"+node.HTTPAddr+path, anonymous.TLS, password); got != want {
 					t.Errorf("%s with %q: got %d, want %d: %.100s", path, password, got, want, body)
 				}
 			}
-			if got, _ := fetch(t, "http://"+node.HTTPAddr+path, nil, passwords.Admin[0]); got == http.StatusOK {
+			if got, _ := fetch(t, "http://"+node.HTTPAddr+path, nil, passwords.admin); got == http.StatusOK {
 				t.Errorf("%s is served without TLS", path)
 			}
 		}
 	})
 
 	t.Run("status with a password from the environment", func(t *testing.T) {
-		env := []string{"REGRID_PASSWORD=" + passwords.Reader[0], "REGRID_CA=" + filepath.Join(dir, creds.CAFile), "REGRID_ADDR=" + node.Addr}
+		env := []string{"REGRID_PASSWORD=" + passwords.reader, "REGRID_CA=" + filepath.Join(dir, creds.CAFile), "REGRID_ADDR=" + node.Addr}
 		if out, err := regrid(t, env, "status", "--wait", patience.String()); err != nil || !strings.Contains(out, "n3") {
 			t.Errorf("%v: %s", err, out)
 		}

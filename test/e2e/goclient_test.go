@@ -246,8 +246,7 @@ func TestGoClientCountsExactlyThroughFaults(t *testing.T) {
 
 func TestGoClientWithCredentials(t *testing.T) {
 	t.Parallel()
-	dir := filepath.Join(t.TempDir(), "creds")
-	must(t, creds.Create(dir, nil))
+	dir, passwords, _ := makeCreds(t)
 	grid := found(t, local.Options{Nodes: 1, Creds: dir})
 	secure, err := client.LoadTLS(filepath.Join(dir, creds.CAFile))
 	must(t, err)
@@ -259,10 +258,8 @@ func TestGoClientWithCredentials(t *testing.T) {
 		}
 		return err
 	}
-	bundle, err := creds.Load(dir)
-	must(t, err)
-	must(t, add(bundle.Passwords.Writer[0]))
-	for _, password := range []string{"", "wrong", bundle.Passwords.Reader[0]} {
+	must(t, add(passwords.writer))
+	for _, password := range []string{"", "wrong", passwords.reader} {
 		if err := add(password); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("got %v", err)
 		}

@@ -51,7 +51,7 @@ func TestCredentialsChangeWithoutARestart(t *testing.T) {
 			expect(t, remote.Target{TLS: secure, Password: password}, addr, "PING", want)
 		}
 	}
-	old := passwords.Writer[0]
+	old := passwords.writer
 	writeFile(t, dir, creds.WriterFile, "\ufeffnew\r\n\r\n"+old+"\r\n")
 	hangUp(t, grid)
 	everywhere(anonymous.TLS, "new", "PONG")

@@ -315,7 +315,11 @@ func TestTLSAndPassword(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := (&fake{behave: honest, password: bundle.Passwords.Admin[0]}).start(t, bundle.ServerTLS())
+	password, err := creds.ReadPassword(filepath.Join(dir, creds.AdminFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := (&fake{behave: honest, password: password}).start(t, bundle.ServerTLS())
 	pass(t, f, "rewrite --registers 5 --writes 0.5 --rate 200 --pipeline 8 --value-size 200000 --creds "+dir)
 	if _, err := try(t, f, "hot --route fixed --password guess --creds "+dir); err == nil || !strings.Contains(err.Error(), "NOAUTH") {
 		t.Errorf("a wrong password gave %v", err)

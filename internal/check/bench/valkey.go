@@ -32,7 +32,7 @@ func promptReplicas(ctx context.Context, target remote.Target, primary string) {
 	wait, replies := resp.AppendCommand(nil, "WAIT", "1000", "1"), resp.NewReader(conn)
 	command := wait
 	if target.Password != "" {
-		command = resp.AppendCommand(nil, "AUTH", target.Password)
+		command = resp.AppendCommand(nil, target.Login()...)
 	}
 	for ; ; command = wait {
 		if _, err := conn.Write(command); err != nil {

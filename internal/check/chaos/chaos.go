@@ -216,7 +216,7 @@ func makeCreds(dir string) (remote.Target, error) {
 
 // export is what `regrid export` does.
 func export(ctx context.Context, target remote.Target, w io.Writer) error {
-	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Password: target.Password})
+	c, err := client.Dial(ctx, client.Config{Addrs: target.Addrs, TLS: target.TLS, Username: target.User, Password: target.Password})
 	if err != nil {
 		return err
 	}

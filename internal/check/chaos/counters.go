@@ -56,7 +56,7 @@ func peakMemory(pid int) (bytes int64) {
 func scrape(target remote.Target, addr string) (counts, error) {
 	page := url.URL{Scheme: "http", Host: addr, Path: "/metrics"}
 	if target.TLS != nil {
-		page.Scheme, page.User = "https", url.UserPassword("chaos", target.Password)
+		page.Scheme, page.User = "https", url.UserPassword(target.User, target.Password)
 	}
 	transport := &http.Transport{TLSClientConfig: target.TLS, DisableKeepAlives: true}
 	response, err := (&http.Client{Timeout: 2 * time.Second, Transport: transport}).Get(page.String())

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/script"
@@ -90,12 +91,12 @@ func TestSpellingsOfOneCommandAreOneOperation(t *testing.T) {
 
 func TestRouting(t *testing.T) {
 	for line, want := range map[string]Parsed{
-		"GET k":                    {},
-		"SET k v":                  {Write: true},
-		"ONCE a:1 EVAL return 1 k": {Write: true, HasID: true},
-		"EVAL_RO return 1 k":       {},
-		"REG.RESOLVE k a:1":        {Write: true, HasID: true},
-		"REG.WAIT k 1 250":         {Wait: true, Timeout: 250 * time.Millisecond},
+		"GET k":                    {Right: acl.Named("get"), Access: acl.Read},
+		"SET k v":                  {Write: true, Right: acl.Named("set"), Access: acl.Write},
+		"ONCE a:1 EVAL return 1 k": {Write: true, HasID: true, Right: acl.Named("eval"), Access: acl.ReadWrite},
+		"EVAL_RO return 1 k":       {Right: acl.Named("eval_ro"), Access: acl.Read},
+		"REG.RESOLVE k a:1":        {Write: true, HasID: true, Right: acl.Named("reg.resolve"), Access: acl.ReadWrite},
+		"REG.WAIT k 1 250":         {Wait: true, Timeout: 250 * time.Millisecond, Right: acl.Named("reg.wait"), Access: acl.Read},
 	} {
 		got, err := parse(line, new(Scripts))
 		want.Key, want.Op = []byte("k"), got.Op

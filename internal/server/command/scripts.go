@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/wire"
@@ -136,7 +137,7 @@ func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
 // parseEval gives EVAL and EVALSHA of one script the same operation, so that a
 // retry with an id may use either.
 func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
-	o, p := s.base, Parsed{Write: s.Write, HasID: id != op.ID{}}
+	o, p := s.base, Parsed{Write: s.Write, HasID: id != op.ID{}, Right: s.right}
 	keys, err := parseInt(args[2])
 	switch {
 	case err != nil:
@@ -151,6 +152,12 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 		p.Key = args[3]
 	default:
 		o.Flags, p.Write = o.Flags|op.NoKey, p.HasID
+	}
+	// A script without a key needs no access, unless it leaves a receipt in the empty key.
+	if p.Write {
+		p.Access = acl.ReadWrite
+	} else if keys == 1 {
+		p.Access = acl.Read
 	}
 	if o.Value, err = scripts.resolve(s.form, args[1]); err != nil {
 		return Parsed{}, err
@@ -177,7 +184,7 @@ func ParseCall(args [][]byte, buf, key []byte) (Parsed, error) {
 		return Parsed{}, Unsupported{fmt.Errorf("ERR Unknown command called from script: '%s'", printable(args[0]))}
 	case !s.takes(len(args)):
 		return Parsed{}, errCallArity
-	case s.form != formPlain || s.base.Code == op.Resolve:
+	case !s.right.IsCallable():
 		return Parsed{}, errCallNotAllowed
 	case !bytes.Equal(args[1], key):
 		return Parsed{}, ErrOtherKey

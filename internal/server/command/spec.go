@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 )
 
@@ -24,7 +25,8 @@ type Spec struct {
 	Flags                      []string
 	FirstKey, LastKey, KeyStep int
 
-	form form
+	form  form
+	right acl.Command
 	// base is the operation before parse has filled in the arguments.
 	base  op.Op
 	parse parser
@@ -53,6 +55,9 @@ type Parsed struct {
 	Write, HasID bool
 	// Repeatable marks a write that needs no id, since a second run changes nothing.
 	Repeatable bool
+	// Right is the command that a user must be allowed, and Access what it needs of Key.
+	Right  acl.Command
+	Access acl.Access
 	// NeedsAdmin marks a restore of a version that a writer may not ask for.
 	NeedsAdmin bool
 	// Wait marks REG.WAIT, which polls for as long as Timeout.
@@ -68,6 +73,9 @@ func indexSpecs() map[string]*Spec {
 	index := make(map[string]*Spec, len(specs))
 	for _, s := range specs {
 		index[s.Name] = s
+		if s.form != formOnce {
+			s.right = acl.Named(s.Name)
+		}
 	}
 	return index
 }
@@ -146,12 +154,32 @@ func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
 		return Parsed{}, op.TooLong
 	}
 	p := Parsed{Key: args[1], Write: s.Write, HasID: o.ID != op.ID{}, Repeatable: o.Code == op.RaiseFloor}
+	p.Right, p.Access = s.right, s.accessOf(&o)
 	p.NeedsAdmin = (o.Code == op.Restore || o.Code == op.RaiseFloor) && o.Version > op.MaxForcedVersion
 	if o.Code == op.Wait {
 		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
 	}
 	p.Op = o.Append(buf)
 	return p, nil
+}
+
+// accessOf says what an operation needs of its key. A write needs the right to read as
+// well if its reply shows the value, or tells whether a guess at it was right.
+func (s *Spec) accessOf(o *op.Op) acl.Access {
+	switch {
+	case o.Shape == op.Floor || o.Shape == op.FloorAndIDs:
+		return 0 // the key only stands for its slot
+	case !s.Write:
+		return acl.Read
+	case o.Code == op.SetBit || o.Code == op.Resolve || o.If == op.IfEqual || o.If == op.IfNotEqual:
+		return acl.ReadWrite
+	}
+	switch o.Shape {
+	case op.Verdict, op.Applied, op.OKOrNil, op.Length:
+		return acl.Write
+	default:
+		return acl.ReadWrite
+	}
 }
 
 func (s *Spec) checkOneKey(args [][]byte) error {

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -43,18 +44,24 @@ func (t *Transaction) AddOnce(args [][]byte) (err error) {
 // Empty reports whether there is nothing to ask of a register.
 func (t *Transaction) Empty() bool { return len(t.Steps)+len(t.Guards) == 0 }
 
-// Join makes one operation of a transaction that is not empty.
+var execRight = acl.Named("exec")
+
+// Join makes one operation of a transaction that is not empty. Its Access is what the
+// id and the guards need, besides that of each step.
 func (t *Transaction) Join() (Parsed, error) {
 	if t.Empty() || len(t.Steps) > op.MaxSteps {
 		return Parsed{}, errMultiLength
 	}
 	o := op.Op{Code: op.Multi, ID: t.ID}
-	joined := Parsed{Key: t.key(), HasID: t.ID != op.ID{}}
-	joined.Write = joined.HasID
+	joined := Parsed{Key: t.key(), HasID: t.ID != op.ID{}, Right: execRight}
+	if joined.HasID {
+		joined.Write, joined.Access = true, acl.Write
+	}
 	for _, guard := range t.Guards {
 		if !bytes.Equal(guard.Key, joined.Key) {
 			return Parsed{}, ErrSeveralKeys
 		}
+		joined.Access |= acl.Read
 		if o.If == op.Always || guard.Stamp < o.Version {
 			o.If, o.Version = op.IfUnchanged, guard.Stamp
 		}

@@ -7,7 +7,8 @@ package front
 import "testing"
 
 func TestRequestAllocatesNothing(t *testing.T) {
-	c := startRig(t, Config{}).dial()
+	c := startRig(t, withUsers(t, "user u on >p ~a* ~[b] +@all")).dial()
+	c.converse("AUTH u p -> OK")
 	commands := []byte(encode("GET a") + encode("ONCE lane:1799152840123456 REG.ADD b 1 MAX 10"))
 	allocs := testing.AllocsPerRun(200, func() {
 		_, err := c.Write(commands)

@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/feed"
@@ -55,20 +55,12 @@ type Node struct {
 	Down bool
 }
 
-// Authenticator checks passwords. It must be safe for concurrent use, and quick,
-// because other clients wait while it runs.
-type Authenticator interface {
-	// Authenticate returns NoRole for a wrong password. The user is "default" if
-	// the client named none.
-	Authenticate(user, password string) creds.Role
-}
-
 // Config sets up a Server. The zero value serves plain text to anyone.
 type Config struct {
 	// TLS, if set, is demanded of every client. Give Serve a plain listener.
 	TLS *tls.Config
-	// Auth, if nil, makes every client an Admin.
-	Auth Authenticator
+	// Users, if nil, lets every client do everything.
+	Users *acl.Directory
 	// RequireIDs refuses writes that are not wrapped in ONCE.
 	RequireIDs bool
 	// AllowFlush enables FLUSHALL and FLUSHDB.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 )
@@ -14,10 +13,10 @@ import (
 // COMMAND is how cluster-aware clients learn where a command's key is. COMMAND DOCS
 // is left out, so that redis-cli falls back on its own help.
 var commandCommands = map[string]builtin{
-	"info":    {arity: -2, role: creds.ReadOnly, run: (*session).commandInfo},
-	"count":   {arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyInt(int64(len(catalog()))) }},
-	"list":    {arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.reply(resp.AppendCommand(s.scratch(), commandNames()...)) }},
-	"getkeys": {arity: -3, role: creds.ReadOnly, run: (*session).commandKeys},
+	"info":    {arity: -2, run: (*session).commandInfo},
+	"count":   {arity: 2, run: func(s *session, _ [][]byte) { s.replyInt(int64(len(catalog()))) }},
+	"list":    {arity: 2, run: func(s *session, _ [][]byte) { s.reply(resp.AppendCommand(s.scratch(), commandNames()...)) }},
+	"getkeys": {arity: -3, run: (*session).commandKeys},
 }
 
 // catalog holds each command's entry in the reply to COMMAND.

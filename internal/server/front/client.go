@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -19,15 +18,15 @@ type profile struct {
 }
 
 var clientCommands = map[string]builtin{
-	"id":       {arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyInt(int64(s.id)) }},
-	"getname":  {arity: 2, role: creds.ReadOnly, run: (*session).getName},
-	"setname":  {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) { s.setLabel(&s.profile.name, args[0]) }},
-	"setinfo":  {arity: 4, role: creds.ReadOnly, run: (*session).setInfo},
-	"info":     {arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyText(s.describe()) }},
-	"tracking": {arity: -3, role: creds.ReadOnly, run: (*session).tracking},
-	"caching":  {arity: -3, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyError(errNoCaching) }},
-	"list":     {arity: 2, role: creds.Admin, run: (*session).listClients},
-	"kill":     {arity: 4, role: creds.Admin, run: (*session).killClient},
+	"id":       {arity: 2, run: func(s *session, _ [][]byte) { s.replyInt(int64(s.id)) }},
+	"getname":  {arity: 2, run: (*session).getName},
+	"setname":  {arity: 3, run: func(s *session, args [][]byte) { s.setLabel(&s.profile.name, args[0]) }},
+	"setinfo":  {arity: 4, run: (*session).setInfo},
+	"info":     {arity: 2, run: func(s *session, _ [][]byte) { s.replyText(s.describe()) }},
+	"tracking": {arity: -3, run: (*session).tracking},
+	"caching":  {arity: -3, run: func(s *session, _ [][]byte) { s.replyError(errNoCaching) }},
+	"list":     {arity: 2, run: (*session).listClients},
+	"kill":     {arity: 4, run: (*session).killClient},
 }
 
 const errNoCaching = "ERR client-side caching is not supported, because a cached read could be stale: turn it off in the client"
@@ -81,9 +80,9 @@ func (s *session) replyText(text string) { s.reply(resp.AppendVerbatim(s.scratch
 
 func (s *session) describe() string {
 	p := &s.profile
-	return fmt.Sprintf("id=%d addr=%s name=%s age=%d db=0 qbuf=%d oll=%d omem=%d tot-mem=%d resp=%d lib-name=%s lib-ver=%s\n",
+	return fmt.Sprintf("id=%d addr=%s name=%s age=%d db=0 qbuf=%d oll=%d omem=%d tot-mem=%d user=%s resp=%d lib-name=%s lib-ver=%s\n",
 		s.id, s.addr, p.name, (s.server.clock(time.Now())-p.connected)/time.Second, len(s.input), s.calls.length, s.unsent, s.held.Load(),
-		s.protocol(), p.library, p.libraryVersion)
+		s.userName(), s.protocol(), p.library, p.libraryVersion)
 }
 
 func (s *session) listClients([][]byte) {
@@ -101,7 +100,7 @@ func (s *session) killClient(args [][]byte) {
 		s.replyError("ERR syntax error: use CLIENT KILL ID id, or CLIENT KILL ADDR host:port")
 		return
 	}
-	s.replyLater(server.limited(func(context.Context) ([]byte, error) {
+	s.replyLater(server.limited(s.logged(fmt.Sprintf("CLIENT KILL %s %s", filter, printable(args[1])), func(context.Context) ([]byte, error) {
 		var killed int64
 		server.eachSession(func(other *session) {
 			if filter == "id" && fmt.Sprint(other.id) == wanted || filter == "addr" && other.addr.String() == wanted {
@@ -110,5 +109,5 @@ func (s *session) killClient(args [][]byte) {
 			}
 		})
 		return resp.AppendInt(nil, killed), nil
-	}))
+	})))
 }

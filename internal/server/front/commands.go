@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/command"
 )
 
@@ -14,7 +14,8 @@ import (
 type builtin struct {
 	// arity counts the command's own words too. A negative one is a minimum.
 	arity int
-	role  creds.Role
+	// right is filled in from the command's name.
+	right acl.Command
 	// run gets the arguments that follow those words.
 	run func(s *session, args [][]byte)
 	// subcommands are chosen by the second word, if there is one.
@@ -34,42 +35,54 @@ func init() {
 		"auth":         {arity: -2, run: (*session).auth},
 		"quit":         {arity: -1, run: (*session).quit, inMulti: true},
 		"reset":        {arity: 1, run: (*session).reset, inMulti: true},
-		"ping":         {arity: -1, role: creds.ReadOnly, run: (*session).ping},
-		"echo":         {arity: 2, role: creds.ReadOnly, run: (*session).ping},
-		"select":       {arity: 2, role: creds.ReadOnly, run: (*session).selectDatabase},
-		"time":         {arity: 1, role: creds.ReadOnly, run: (*session).time},
-		"info":         {arity: -1, role: creds.ReadOnly, run: (*session).info},
-		"multi":        {arity: 1, role: creds.ReadOnly, run: (*session).multi, inMulti: true},
-		"exec":         {arity: 1, role: creds.ReadOnly, run: (*session).exec, inMulti: true},
-		"discard":      {arity: 1, role: creds.ReadOnly, run: (*session).discard, inMulti: true},
-		"scan":         {arity: -2, role: creds.ReadOnly, run: (*session).scan},
-		"dbsize":       {arity: 1, role: creds.ReadOnly, run: (*session).dbSize},
-		"flushall":     {arity: -1, role: creds.Admin, run: (*session).flush},
-		"flushdb":      {arity: -1, role: creds.Admin, run: (*session).flush},
-		"regrid":       {arity: -2, role: creds.ReadOnly, run: (*session).admin, native: true},
-		"client":       {arity: -2, role: creds.ReadOnly, subcommands: clientCommands},
-		"cluster":      {arity: -2, role: creds.ReadOnly, subcommands: clusterCommands, native: true},
-		"config":       {arity: -2, role: creds.ReadOnly, subcommands: configCommands},
-		"script":       {arity: -2, role: creds.ReadOnly, subcommands: scriptCommands},
-		"command":      {arity: -1, role: creds.ReadOnly, subcommands: commandCommands, run: (*session).commandInfo},
-		"function":     {arity: -2, role: creds.ReadOnly, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
-		"watch":        {arity: -2, role: creds.ReadOnly, run: (*session).watchKey},
-		"unwatch":      {arity: 1, role: creds.ReadOnly, run: (*session).unwatch},
-		"subscribe":    {arity: -2, role: creds.ReadOnly, run: subscribeTo(global)},
-		"ssubscribe":   {arity: -2, role: creds.ReadOnly, run: subscribeTo(sharded)},
-		"unsubscribe":  {arity: -1, role: creds.ReadOnly, run: unsubscribeFrom(global)},
-		"sunsubscribe": {arity: -1, role: creds.ReadOnly, run: unsubscribeFrom(sharded)},
-		"punsubscribe": {arity: -1, role: creds.ReadOnly, run: unsubscribeFrom(pattern)},
+		"ping":         {arity: -1, run: (*session).ping},
+		"echo":         {arity: 2, run: (*session).ping},
+		"select":       {arity: 2, run: (*session).selectDatabase},
+		"time":         {arity: 1, run: (*session).time},
+		"info":         {arity: -1, run: (*session).info},
+		"multi":        {arity: 1, run: (*session).multi, inMulti: true},
+		"exec":         {arity: 1, run: (*session).exec, inMulti: true},
+		"discard":      {arity: 1, run: (*session).discard, inMulti: true},
+		"scan":         {arity: -2, run: (*session).scan},
+		"dbsize":       {arity: 1, run: (*session).dbSize},
+		"flushall":     {arity: -1, run: (*session).flush},
+		"flushdb":      {arity: -1, run: (*session).flush},
+		"regrid":       {arity: -2, right: acl.Status, run: (*session).admin, native: true},
+		"client":       {arity: -2, subcommands: clientCommands},
+		"cluster":      {arity: -2, subcommands: clusterCommands, native: true},
+		"config":       {arity: -2, subcommands: configCommands},
+		"script":       {arity: -2, subcommands: scriptCommands},
+		"command":      {arity: -1, subcommands: commandCommands, run: (*session).commandInfo},
+		"acl":          {arity: -2, subcommands: aclCommands},
+		"function":     {arity: -2, subcommands: map[string]builtin{"flush": nothingToDo(-2)}},
+		"watch":        {arity: -2, run: (*session).watchKey},
+		"unwatch":      {arity: 1, run: (*session).unwatch},
+		"subscribe":    {arity: -2, run: subscribeTo(global)},
+		"ssubscribe":   {arity: -2, run: subscribeTo(sharded)},
+		"unsubscribe":  {arity: -1, run: unsubscribeFrom(global)},
+		"sunsubscribe": {arity: -1, run: unsubscribeFrom(sharded)},
+		"punsubscribe": {arity: -1, run: unsubscribeFrom(pattern)},
 		"asking":       nothingToDo(1),
 		"readonly":     nothingToDo(1),
 		"readwrite":    nothingToDo(1),
+	}
+	nameRights("", builtins)
+}
+
+func nameRights(prefix string, commands map[string]builtin) {
+	for name, b := range commands {
+		if b.run != nil && b.right == 0 {
+			b.right = acl.Named(prefix + name)
+			commands[name] = b
+		}
+		nameRights(name+"|", b.subcommands)
 	}
 }
 
 // nothingToDo is a command that asks for what is always so here: any node serves
 // any key, and no function is loaded.
 func nothingToDo(arity int) builtin {
-	return builtin{arity: arity, role: creds.ReadOnly, run: func(s *session, _ [][]byte) { s.replyOK() }}
+	return builtin{arity: arity, run: func(s *session, _ [][]byte) { s.replyOK() }}
 }
 
 const (
@@ -89,8 +102,10 @@ func (s *session) execute(args [][]byte) {
 		s.replyError(errOnlyListens(args[0]))
 	case spec == nil:
 		s.runBuiltin(lower(args[0]), args)
-	case s.role == creds.NoRole:
+	case s.user == nil:
 		s.refuse(errNoAuth)
+	case s.native && command.IsOnceExec(args) && !s.user.MayRun(execRight):
+		s.refuse(s.denial(execRight))
 	case s.native && command.IsOnceExec(args):
 		s.finishTransaction(args)
 	default:
@@ -122,8 +137,10 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 	switch {
 	case len(args) != b.arity && (b.arity > 0 || len(args) < -b.arity):
 		refuse(errArity(name))
-	case s.role < b.role:
-		refuse(s.denial(name, b.role))
+	case s.user == nil && !b.right.IsOpen():
+		refuse(errNoAuth)
+	case s.user != nil && !s.user.MayRun(b.right):
+		refuse(s.denial(b.right))
 	case s.transaction != nil && !b.inMulti:
 		refuse(errNotInMulti(name))
 	default:
@@ -133,13 +150,6 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 
 func errArity(name string) string {
 	return fmt.Sprintf("ERR wrong number of arguments for '%s' command", name)
-}
-
-func (s *session) denial(name string, needed creds.Role) string {
-	if s.role == creds.NoRole {
-		return errNoAuth
-	}
-	return fmt.Sprintf("NOPERM '%s' needs the %s password", name, needed)
 }
 
 func isUnknown(name []byte) bool {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
@@ -108,58 +107,6 @@ func TestHelloAffectsOnlyLaterReplies(t *testing.T) {
 	}
 }
 
-type passwords map[string]creds.Role
-
-func (p passwords) Authenticate(_, password string) creds.Role { return p[password] }
-
-var withPasswords = Config{Auth: passwords{"r": creds.ReadOnly, "w": creds.ReadWrite, "a": creds.Admin}}
-
-func TestRoles(t *testing.T) {
-	startRig(t, withPasswords).dial().converse(`
-		GET k                  -> -NOAUTH ...
-		HELLO 3                -> -NOAUTH ...
-		AUTH x                 -> -WRONGPASS ...
-		HELLO 3 AUTH default r -> ["server" ...
-		GET k                  -> "k"
-		SET k 1                -> -NOPERM ...
-		EVAL return 1 k        -> -NOPERM ...
-		REG.RESOLVE k a:1799152840123456 -> -NOPERM ...
-		MULTI                  -> OK
-		DEL k                  -> -NOPERM ...
-		EXEC                   -> -EXECABORT ...
-		REGRID status          -> "status "
-		AUTH w                 -> OK
-		SET k 1                -> "k"
-		REGRID init {}         -> -NOPERM 'regrid init' needs the admin password
-		CLIENT LIST            -> -NOPERM ...
-		FLUSHALL               -> -NOPERM ...
-		AUTH someone a         -> OK
-		REGRID init {}         -> "init {}"
-		RESET                  -> RESET
-		GET k                  -> -NOAUTH ...`)
-}
-
-func TestGuestsCanOnlyLogIn(t *testing.T) {
-	open := []string{"auth", "hello", "quit", "reset"}
-	for name, b := range builtins {
-		if b.role == creds.NoRole != slices.Contains(open, name) {
-			t.Errorf("%s needs the role %q", name, b.role)
-		}
-		for sub, b := range b.subcommands {
-			if b.role == creds.NoRole {
-				t.Errorf("%s %s needs no role", name, sub)
-			}
-		}
-	}
-	r := startRig(t, withPasswords)
-	guesser, hog := r.dial(), r.dial()
-	guesser.converse(strings.Repeat("AUTH x -> -WRONGPASS ...\n", maxLoginFailures))
-	guesser.expectEnd()
-	hog.sendRaw("*1\r\n$100000\r\n")
-	hog.expect("-ERR Protocol error: unauthenticated...")
-	hog.expectEnd()
-}
-
 func TestRequireIDs(t *testing.T) {
 	startRig(t, Config{RequireIDs: true}).dial().converse(`
 		GET k   -> "k"
@@ -243,20 +190,5 @@ func TestCommandListsEveryCommand(t *testing.T) {
 	entries := c.do("COMMAND").Elems
 	if int64(len(entries)) != count || !slices.ContainsFunc(entries, func(v resp.Value) bool { return string(v.Elems[0].Bytes) == "reg.add" }) {
 		t.Errorf("COMMAND COUNT is %d, and COMMAND gives %v", count, entries)
-	}
-}
-
-func TestGlob(t *testing.T) {
-	for _, c := range []struct {
-		pattern, text string
-		want          bool
-	}{
-		{"*", "", true}, {"a*c", "a/b/c", true}, {"a*c", "acb", false}, {"?", "", false}, {"*a?", "aaab", true},
-		{"[a-c]x", "bx", true}, {"[^a-c]", "b", false}, {`\*`, "a", false}, {`\*`, "*", true}, {"[ab", "b", true},
-		{`[\]]`, "]", true}, {strings.Repeat("a*", 500) + "b", strings.Repeat("a", 1000), false},
-	} {
-		if got := matchGlob([]byte(c.pattern), []byte(c.text)); got != c.want {
-			t.Errorf("matchGlob(%.20q, %.20q) = %v", c.pattern, c.text, got)
-		}
 	}
 }

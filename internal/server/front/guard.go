@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
@@ -42,6 +43,8 @@ func (s *session) watchKey(keys [][]byte) {
 	switch {
 	case err != nil:
 		s.refuseWatch(err.Error())
+	case !s.user.MayUse(parsed.Key, acl.Read):
+		s.refuseWatch(errNoKeyRight)
 	case earlier != nil:
 		s.replyOK() // the first WATCH decides
 	default:

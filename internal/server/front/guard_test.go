@@ -62,7 +62,7 @@ func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
 	}
 	c.converse("MULTI -> OK\nWATCH k -> -ERR 'watch' cannot...\nEXEC -> -EXECABORT ...")
 
-	guest := startGuardRig(t, withPasswords).dial()
+	guest := startGuardRig(t, withUsers(t)).dial()
 	guest.converse("WATCH k -> -NOAUTH ...\nAUTH w -> OK" + transactionOnK + "-EXECABORT ...")
 }
 
@@ -84,7 +84,7 @@ func TestTransactionWithAnID(t *testing.T) {
 		` + open + `ONCE a:5 EXEC k -> -ERR syntax error
 		` + open + `ONCE a:5 EXEC other 1 -> -ERR regrid is atomic...
 		` + open + `ONCE a EXEC -> -ERR invalid operation id...`)
-	startGuardRig(t, withPasswords).dial().converse("AUTH r -> OK\nMULTI -> OK\nGET k -> QUEUED\nONCE a:5 EXEC -> -NOPERM ...")
+	startGuardRig(t, withUsers(t)).dial().converse("AUTH r -> OK\nMULTI -> OK\nGET k -> QUEUED\nONCE a:5 EXEC -> -NOPERM ...")
 }
 
 func TestOnlyNativeCommandsGetErrorsThatClientsRetry(t *testing.T) {

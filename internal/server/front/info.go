@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -83,8 +83,8 @@ func (s *session) info(args [][]byte) {
 }
 
 var configCommands = map[string]builtin{
-	"get": {arity: -3, role: creds.ReadOnly, run: (*session).getConfig},
-	"set": {arity: -2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) {
+	"get": {arity: -3, run: (*session).getConfig},
+	"set": {arity: -2, run: func(s *session, _ [][]byte) {
 		s.replyError("ERR CONFIG SET is not supported: a node's settings are the flags of regrid serve")
 	}},
 }
@@ -113,7 +113,7 @@ func (s *session) getConfig(args [][]byte) {
 	}
 	settings := slices.DeleteFunc(s.server.settings(), func(setting [2]string) bool {
 		name := []byte(setting[0])
-		return !slices.ContainsFunc(patterns, func(pattern []byte) bool { return matchGlob(pattern, name) })
+		return !slices.ContainsFunc(patterns, func(pattern []byte) bool { return glob.Match(pattern, name) })
 	})
 	b := resp.AppendMap(s.scratch(), len(settings), s.resp3)
 	for _, setting := range settings {

@@ -3,7 +3,6 @@ package front
 import (
 	"slices"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -57,7 +56,7 @@ func (s *session) run(input []byte) {
 		switch {
 		case err != nil:
 			input = s.refuseInput(input, "ERR "+err.Error())
-		case s.role == creds.NoRole && size > maxGuestBytes:
+		case s.isStranger() && size > maxGuestBytes:
 			s.fail("ERR Protocol error: unauthenticated command is too long")
 		case size > len(input):
 			s.need = size
@@ -72,13 +71,16 @@ func (s *session) run(input []byte) {
 	s.keep(input)
 }
 
+// isStranger is false for a client that was logged out in the middle of a pipeline of writes.
+func (s *session) isStranger() bool { return s.user == nil && !s.unrepeatable }
+
 // refuseInput answers a command that cannot be parsed, and returns what follows its
 // header. The connection goes on if the command is merely too large.
 func (s *session) refuseInput(input []byte, text string) []byte {
 	s.worker.counters.commands++
 	header := s.skipper.Start(input)
 	switch {
-	case header == 0 || s.role == creds.NoRole:
+	case header == 0 || s.isStranger():
 		s.fail(text)
 	case resp.MayBeNamed(input[header:], "watch"):
 		s.refuseWatch(text)

@@ -1,7 +1,9 @@
 package front
 
 import (
-	"github.com/regrid/regrid/internal/creds"
+	"time"
+
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -11,34 +13,92 @@ const redisVersion = "7.2.0"
 
 const defaultUser = "default"
 
+// login is what a client logged in with.
+type login struct {
+	name     string
+	password acl.Hash
+}
+
 // logOut gives the session the standing of a new connection.
 func (s *session) logOut() {
-	if s.server.config.Auth == nil {
-		s.role = creds.Admin
+	if s.server.config.Users == nil {
+		s.user = acl.Anyone
 		return
 	}
-	s.role = creds.NoRole
+	s.user, s.checkedUsers = nil, nil
 	s.closeAfter(loginTimeout)
 }
 
 // logIn replies only if it fails.
-func (s *session) logIn(user, password string) bool {
-	auth := s.server.config.Auth
-	if auth == nil {
+func (s *session) logIn(name, password string) bool {
+	if s.server.config.Users == nil {
 		s.replyError("ERR AUTH <password> called without any password configured for the default user: this node was started without credentials")
 		return false
 	}
-	if role := auth.Authenticate(user, password); role != creds.NoRole {
-		s.role = role
+	users, given := s.server.config.Users.Users(), login{name, acl.HashOf(password)}
+	switch user := users.Authenticate(given.name, given.password); {
+	case user == nil:
+		s.refuseLogin(name)
+		return false
+	case s.subscriber != nil && !user.Keeps(s.user):
+		s.replyError("ERR unsubscribe before logging in as a user with fewer rights")
+		return false
+	default:
+		given.name = name[:min(len(name), maxNameBytes)] // longer than any user's, so it is a role's
+		s.user, s.checkedUsers, s.login = user, users, given
 		s.stopTimer()
 		return true
 	}
+}
+
+func (s *session) refuseLogin(name string) {
+	s.server.logins.Refused(name, s.addr.String())
 	s.replyError("WRONGPASS invalid username-password pair or user is disabled.")
 	s.profile.loginFailures++
 	if s.profile.loginFailures == maxLoginFailures {
 		s.leave()
 	}
-	return false
+}
+
+// checkLoginAgain is called once the users have been replaced. New rights apply at once.
+func (s *session) checkLoginAgain() {
+	s.checkedUsers = s.server.config.Users.Users()
+	if user := s.checkedUsers.Authenticate(s.login.name, s.login.password); user != nil && user.Keeps(s.user) {
+		s.user = user
+		return
+	}
+	s.server.logins.Withdrawn(s.user.Name(), s.addr.String())
+	s.withdraw()
+}
+
+// withdraw ends a connection that has lost its password or a right. What has started
+// is answered, and nothing more runs.
+func (s *session) withdraw() {
+	if s.deferred != nil {
+		s.deferred = nil
+		s.replyError(errNoAuth)
+	}
+	if s.wait != nil {
+		s.wait.timeUp = true
+	}
+	s.user, s.checkedUsers = nil, nil
+	if !s.unrepeatable {
+		s.leave()
+		return
+	}
+	// Cut in the middle of a pipeline, this client would send writes again that took
+	// effect. So for a while it is refused instead.
+	if s.transaction != nil {
+		*s.transaction = transaction{doomed: true}
+	}
+	s.endSubscriptions()
+	time.AfterFunc(s.server.drainTime, func() {
+		s.socket.Do(func() {
+			if s.user == nil {
+				s.leave()
+			}
+		})
+	})
 }
 
 func (s *session) auth(args [][]byte) {
@@ -95,7 +155,7 @@ func (s *session) hello(args [][]byte) {
 	if g.credentials != nil && !s.logIn(string(g.credentials[0]), string(g.credentials[1])) {
 		return
 	}
-	if s.role == creds.NoRole {
+	if s.user == nil {
 		s.replyError("NOAUTH this node needs a password: send AUTH first, or HELLO 3 AUTH default <password>")
 		return
 	}
@@ -133,7 +193,7 @@ func (s *session) quit([][]byte) {
 func (s *session) reset([][]byte) {
 	s.resp3, s.transaction, s.guard, s.profile.name = false, nil, nil, ""
 	s.endSubscriptions()
-	if s.role != creds.NoRole { // or RESET would extend the time to log in
+	if s.user != nil { // or RESET would extend the time to log in
 		s.logOut()
 	}
 	s.replySimple("RESET")

@@ -1,11 +1,8 @@
 package front
 
 import (
-	"bytes"
-	"context"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 )
 
@@ -35,24 +32,4 @@ func (s *session) time([][]byte) {
 	now := time.Now()
 	b := resp.AppendBulkInt(resp.AppendArray(s.scratch(), 2), now.Unix())
 	s.reply(resp.AppendBulkInt(b, int64(now.Nanosecond()/1000)))
-}
-
-// admin serves REGRID verb [body].
-func (s *session) admin(args [][]byte) {
-	server, verb := s.server, lower(args[0])
-	switch {
-	case len(args) > 2:
-		s.replyError(errArity("regrid"))
-	case verb != "status" && s.role < creds.Admin:
-		s.replyError(s.denial("regrid "+string(printable(args[0])), creds.Admin))
-	default:
-		body := bytes.Join(args[1:], nil)
-		s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) {
-			reply, err := server.backend.Admin(ctx, verb, body)
-			if err != nil {
-				return nil, refusal("ERR " + err.Error())
-			}
-			return resp.AppendBulk(nil, reply), nil
-		}))
-	}
 }

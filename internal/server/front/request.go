@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
@@ -17,7 +17,6 @@ const (
 	errOverloaded  = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
 	errUnknown     = "UNKNOWN the write may or may not have taken effect; read the key, or send writes as ONCE id command ... so that they can be repeated"
 	errUnknownOnce = "UNKNOWN the write may or may not have taken effect; repeat it with the same id to find out"
-	errNoWrite     = "NOPERM this password is read-only"
 	errNeedsID     = "ERR this node requires an id on every write: use one of the packages in clients/, or send ONCE id command ..."
 )
 
@@ -36,10 +35,12 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuseUnknown(lower(args[2]), args[2])
 	case err != nil:
 		s.refuse(err.Error())
-	case parsed.Write && s.role < creds.ReadWrite:
-		s.refuse(errNoWrite)
-	case parsed.NeedsAdmin && s.role < creds.Admin:
-		s.refuse("NOPERM only the admin's password can restore so high a version")
+	case !s.user.MayRun(parsed.Right):
+		s.refuse(s.denial(parsed.Right))
+	case !s.user.MayUse(parsed.Key, parsed.Access):
+		s.refuse(errNoKeyRight)
+	case parsed.NeedsAdmin && !s.user.MayRun(acl.Admin):
+		s.refuse("NOPERM only an admin can restore so high a version")
 	case s.transaction != nil:
 		s.queue(parsed)
 	case parsed.Wait:

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/glob"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
@@ -33,7 +35,9 @@ type scan struct {
 	noMatch bool
 	detail  engine.ScanDetail
 	resp3   bool
+	user    *acl.User
 
+	// examined leaves out the keys that the user may not read, or the cursor would show where they are.
 	examined, matched int
 	keys              []byte // those that matched, encoded
 }
@@ -44,8 +48,12 @@ func (s *session) scan(args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
+	if sc.detail == engine.ScanDumps && !s.user.MayRun(dumpRight) {
+		s.replyError(s.denial(dumpRight))
+		return
+	}
 	server := s.server
-	sc.resp3 = s.resp3
+	sc.resp3, sc.user = s.resp3, s.user
 	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) { return sc.run(ctx, server) }))
 }
 
@@ -113,7 +121,11 @@ func (sc *scan) run(ctx context.Context, server *Server) ([]byte, error) {
 func (sc *scan) take(pages []engine.ScanPage) {
 	for _, page := range pages {
 		for i, key := range page.Keys {
-			if sc.noMatch || !matchGlob(sc.pattern, key) {
+			if !sc.user.MayUse(key, acl.Read) {
+				continue
+			}
+			sc.examined++
+			if sc.noMatch || !glob.Match(sc.pattern, key) {
 				continue
 			}
 			sc.keys, sc.matched = resp.AppendBulk(sc.keys, key), sc.matched+1
@@ -121,7 +133,6 @@ func (sc *scan) take(pages []engine.ScanPage) {
 				sc.keys, sc.matched = command.AppendRESP(sc.keys, page.Dumps[i], sc.resp3), sc.matched+1
 			}
 		}
-		sc.examined += len(page.Keys)
 		sc.at = sc.at.after(page)
 		if page.More || len(sc.keys) >= maxScanBytes {
 			return

@@ -5,15 +5,14 @@ import (
 	"context"
 	"slices"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/script"
 )
 
 var scriptCommands = map[string]builtin{
-	"load":   {arity: 3, role: creds.ReadOnly, run: (*session).loadScript},
-	"exists": {arity: -3, role: creds.ReadOnly, run: (*session).scriptsExist},
-	"flush":  {arity: -2, role: creds.ReadWrite, run: (*session).flushScripts},
+	"load":   {arity: 3, run: (*session).loadScript},
+	"exists": {arity: -3, run: (*session).scriptsExist},
+	"flush":  {arity: -2, run: (*session).flushScripts},
 }
 
 func (s *session) loadScript(args [][]byte) {

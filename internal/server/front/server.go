@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
@@ -39,6 +40,7 @@ type Server struct {
 	handshakes handshakeGate
 	census     census
 	feeds      *feed.Hub
+	logins     *acl.LoginLog
 
 	load                   sharedLoad
 	pacing                 pacing
@@ -72,6 +74,10 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
 	s.feeds = feed.New(feedHost{s})
+	s.logins = acl.NewLoginLog(s.config.Log)
+	if config.Users != nil {
+		config.Users.OnReplace(s.wakeSessions)
+	}
 	s.SetBufferLimit(DefaultBufferLimit)
 	s.handshakes.free = max(config.Handshakes, 1)
 	s.pacing.pacer = newPacer()
@@ -195,6 +201,14 @@ func (s *Server) eachSession(f func(*session)) {
 	for _, session := range s.sessions.list() {
 		session.socket.Do(func() { f(session) })
 	}
+}
+
+// wakeSessions has a worker serve every connection, which then sees what has changed.
+func (s *Server) wakeSessions() {
+	for _, session := range s.sessions.list() {
+		s.poller.Schedule(session.socket)
+	}
+	s.poller.Wake()
 }
 
 // sessionSet is the open connections. It is safe for concurrent use.

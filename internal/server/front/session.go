@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -38,8 +38,11 @@ type session struct {
 	unsent     int     // bytes of the answered calls and of the backlog
 	backlog    []chunk // encoded replies that the socket has not taken
 
-	role  creds.Role
-	resp3 bool
+	// user is nil until the client has logged in.
+	user *acl.User
+	// checkedUsers is the Users by which login was last found good.
+	checkedUsers *acl.Users
+	resp3        bool
 	// native is set while one of regrid's own commands runs.
 	native bool
 	opened bool
@@ -68,6 +71,7 @@ type session struct {
 	timer       *time.Timer
 	addr        net.Addr
 	profile     profile
+	login       login
 }
 
 // open is called by the first worker that serves the session.

@@ -57,10 +57,7 @@ func (s *Server) enter(next phase) {
 	for now := s.phase(); now < next; now = s.phase() {
 		s.reached.CompareAndSwap(int32(now), int32(next))
 	}
-	for _, session := range s.sessions.list() {
-		s.poller.Schedule(session.socket)
-	}
-	s.poller.Wake()
+	s.wakeSessions()
 }
 
 // takesInput reports whether new commands are still run.

@@ -61,6 +61,10 @@ func subscribeTo(f family) func(*session, [][]byte) {
 				s.replyError(fmt.Sprintf("ERR a channel is a key, which has at most %d bytes", op.MaxKey))
 				return
 			}
+			if !s.user.MaySubscribe(arg) {
+				s.replyError(errNoChannelRight)
+				return
+			}
 			keys[i] = string(arg)
 		}
 		s.afterEarlier(func() { s.subscribe(f, keys) })

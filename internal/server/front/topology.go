@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -22,16 +21,16 @@ var clusterCommands = map[string]builtin{
 	"shards": fromView(func(v *clusterView, resp3 bool) []byte { return v.shards.in(resp3) }),
 	"myid":   fromAnyView(func(v *clusterView) string { return redisID(v.topology.Self) }),
 	"id":     fromAnyView(func(v *clusterView) string { return fmt.Sprintf("%016x", v.topology.Cluster) }),
-	"routes": {arity: -2, role: creds.ReadOnly, run: (*session).clusterRoutes},
-	"info":   {arity: 2, role: creds.ReadOnly, run: (*session).clusterInfo},
-	"keyslot": {arity: 3, role: creds.ReadOnly, run: func(s *session, args [][]byte) {
+	"routes": {arity: -2, run: (*session).clusterRoutes},
+	"info":   {arity: 2, run: (*session).clusterInfo},
+	"keyslot": {arity: 3, run: func(s *session, args [][]byte) {
 		s.replyInt(int64(keyslot.Of(args[0])))
 	}},
 }
 
 // fromView is a command that a job answers, since a view takes milliseconds to make and render.
 func fromView(render func(v *clusterView, resp3 bool) []byte) builtin {
-	return builtin{arity: 2, role: creds.ReadOnly, run: func(s *session, _ [][]byte) {
+	return builtin{arity: 2, run: func(s *session, _ [][]byte) {
 		server, resp3 := s.server, s.resp3
 		s.replyShared(func(context.Context) ([]byte, error) {
 			view := server.currentView()
@@ -46,7 +45,7 @@ func fromView(render func(v *clusterView, resp3 bool) []byte) builtin {
 // fromAnyView is a command that asks for what never changes, so that the last view will do.
 func fromAnyView(text func(*clusterView) string) builtin {
 	first := fromView(func(v *clusterView, _ bool) []byte { return resp.AppendBulk(nil, text(v)) })
-	return builtin{arity: 2, role: creds.ReadOnly, run: func(s *session, args [][]byte) {
+	return builtin{arity: 2, run: func(s *session, args [][]byte) {
 		if view := s.server.view.Load(); view != nil {
 			s.replyBulk(text(view))
 		} else {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
@@ -101,8 +100,8 @@ func (s *session) startTransaction(t *command.Transaction, once [][]byte) {
 	switch parsed, err := t.Join(); {
 	case err != nil:
 		s.replyError(err.Error())
-	case parsed.Write && s.role < creds.ReadWrite:
-		s.replyError(errNoWrite)
+	case !s.user.MayUse(parsed.Key, parsed.Access):
+		s.replyError(errNoKeyRight)
 	default:
 		s.startRequest(newCall(), parsed)
 	}

@@ -39,6 +39,9 @@ func (s *session) Begin(pool *poll.Worker) {
 	if !s.opened {
 		s.open()
 	}
+	if s.checkedUsers != nil && s.checkedUsers != s.server.config.Users.Users() {
+		s.checkLoginAgain()
+	}
 	for c := s.finished.takeAll(); c != nil; {
 		next := c.nextFinished
 		s.completed(c)

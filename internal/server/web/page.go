@@ -55,7 +55,11 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", pagePolicy)
 	w.Header().Set("Cache-Control", "no-store")
-	if err := pageTemplate.Execute(w, p.view(r.Context())); err != nil {
+	v := p.view(r.Context())
+	if v.Status != nil {
+		v.Status = v.Status.SeenBy(userOf(r))
+	}
+	if err := pageTemplate.Execute(w, v); err != nil {
 		p.log.Debug("the status page was cut short", "error", err)
 	}
 }

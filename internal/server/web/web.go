@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/front"
 )
@@ -48,8 +48,8 @@ type Node interface {
 type Config struct {
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// Auth checks the password of HTTP basic authentication. Nil admits anyone.
-	Auth front.Authenticator
+	// Users log in with HTTP basic authentication. Nil admits anyone.
+	Users *acl.Directory
 	// LoopbackOnly refuses requests for any other host name. Without it, a web
 	// page could read an open port by pointing its own name at 127.0.0.1.
 	LoopbackOnly bool
@@ -81,17 +81,18 @@ func Handler(config Config, node Node) http.Handler {
 	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
+	gate := gate{users: config.Users, log: config.Log, logins: acl.NewLoginLog(config.Log)}
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", &page{node: node, version: config.Version, log: config.Log, window: windowFrom(time.Now())})
-	mux.Handle("GET /metrics", metricsHandler(node))
-	mux.Handle("GET /debug/pprof/", config.require(creds.Admin, profiles))
+	mux.Handle("GET /{$}", gate.require(acl.Status, &page{node: node, version: config.Version, log: config.Log, window: windowFrom(time.Now())}))
+	mux.Handle("GET /metrics", gate.require(acl.Metrics, metricsHandler(node)))
+	mux.Handle("GET /debug/pprof/", gate.require(acl.Admin, profiles))
 
 	// Probes need no password: a kubelet or a load balancer has no safe place for one.
 	open := http.NewServeMux()
 	open.Handle("GET /healthz", check(func(context.Context) error { return nil }))
 	open.Handle("GET /readyz", check(node.Ready))
 	open.Handle("GET /servingz", check(node.Serving))
-	open.Handle("/", config.require(creds.ReadOnly, mux))
+	open.Handle("/", mux)
 	return config.checkHost(open)
 }
 
@@ -123,28 +124,6 @@ func (c check) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ok")
-}
-
-func (c Config) require(need creds.Role, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch role := c.role(r); {
-		case role == creds.NoRole:
-			w.Header().Set("WWW-Authenticate", `Basic realm="regrid"`)
-			http.Error(w, "give any user name, and the password of a role", http.StatusUnauthorized)
-		case role < need:
-			http.Error(w, "this needs the admin's password", http.StatusForbidden)
-		default:
-			next.ServeHTTP(w, r)
-		}
-	})
-}
-
-func (c Config) role(r *http.Request) creds.Role {
-	if c.Auth == nil {
-		return creds.Admin
-	}
-	user, password, _ := r.BasicAuth()
-	return c.Auth.Authenticate(user, password)
 }
 
 func isLoopback(hostPort string) bool {

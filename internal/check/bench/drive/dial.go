@@ -31,16 +31,16 @@ func Dial(target remote.Target, addr string) (*poll.Socket, error) {
 	if err := errors.Join(tcp.(*net.TCPConn).SetLinger(0), tcp.SetDeadline(time.Now().Add(dialTimeout))); err != nil {
 		return nil, err
 	}
-	if err := greet(stream, target.Password); err != nil {
+	if err := greet(stream, target); err != nil {
 		return nil, fmt.Errorf("%s: %w", addr, err)
 	}
 	return stream.Detach(0)
 }
 
-func greet(stream net.Conn, password string) error {
+func greet(stream net.Conn, target remote.Target) error {
 	greeting := []string{"PING"}
-	if password != "" {
-		greeting = []string{"AUTH", password}
+	if target.Password != "" {
+		greeting = target.Login()
 	}
 	if _, err := stream.Write(resp.AppendCommand(nil, greeting...)); err != nil {
 		return err

@@ -24,7 +24,7 @@ type writer struct {
 func (w *writer) prepare(*Report) (err error) {
 	const together = 256
 	ctx := context.Background()
-	w.client, err = client.Dial(ctx, client.Config{Addrs: w.target.Addrs, TLS: w.target.TLS, Password: w.target.Password})
+	w.client, err = client.Dial(ctx, client.Config{Addrs: w.target.Addrs, TLS: w.target.TLS, Username: w.target.User, Password: w.target.Password})
 	if err != nil {
 		return err
 	}

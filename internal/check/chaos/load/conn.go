@@ -56,18 +56,18 @@ func (e *Endpoint) open(ctx context.Context) (net.Conn, *resp.Reader, error) {
 	}
 	replies := resp.NewReader(socket)
 	if target.Password != "" {
-		if err := logIn(socket, replies, target.Password); err != nil {
+		if err := logIn(socket, replies, target.Login()); err != nil {
 			return nil, nil, errors.Join(err, socket.Close())
 		}
 	}
 	return socket, replies, nil
 }
 
-func logIn(socket net.Conn, replies *resp.Reader, password string) error {
+func logIn(socket net.Conn, replies *resp.Reader, login []string) error {
 	if err := socket.SetReadDeadline(time.Now().Add(patience)); err != nil {
 		return err
 	}
-	if _, err := socket.Write(resp.AppendCommand(nil, "AUTH", password)); err != nil {
+	if _, err := socket.Write(resp.AppendCommand(nil, login...)); err != nil {
 		return err
 	}
 	reply, err := replies.Read()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -137,6 +138,13 @@ func (s Survey) Status() *Status {
 	st.Problems, st.Notes = s.problems(st), append(s.notes(st), st.upgradeNotes()...)
 	st.Healthy = len(st.Problems) == 0
 	return st
+}
+
+// SeenBy returns a copy without the hot keys that a user may not read.
+func (s *Status) SeenBy(user *acl.User) *Status {
+	seen := *s
+	seen.HotKeys = slices.DeleteFunc(slices.Clone(s.HotKeys), func(h HotKey) bool { return !user.MayUse([]byte(h.Key), acl.Read) })
+	return &seen
 }
 
 // Copies is how many members the map gives each slot.

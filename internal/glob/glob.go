@@ -1,9 +1,10 @@
-package front
+// Package glob matches keys with the patterns of Redis.
+package glob
 
-// matchGlob matches text as Redis does: * and ? match any bytes, slashes included,
+// Match matches text as Redis does: * and ? match any bytes, slashes included,
 // [a-c] and [^a-c] are classes, and \ escapes. It goes back only to the last star,
 // so its time is at worst the product of the two lengths.
-func matchGlob(pattern, text []byte) bool {
+func Match(pattern, text []byte) bool {
 	var afterStar, starText []byte
 	starred := false
 	for len(text) > 0 {

@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/creds"
+	"github.com/regrid/regrid/internal/remote"
+)
+
+func TestServicesShareACluster(t *testing.T) {
+	t.Parallel()
+	dir, passwords, anonymous := makeCreds(t)
+	setPromos := func(rules string) {
+		writeFile(t, dir, creds.UsersFile, "user dispatch on >d ~lease:* +@all\nuser promo on "+rules+" +@all -@dangerous\n")
+	}
+	setPromos(">old >new ~promo:*")
+	grid := found(t, local.Options{Nodes: 3, Creds: dir})
+	addr := grid.Nodes[0].Addr
+	expect(t, remote.Target{TLS: anonymous.TLS, User: "dispatch", Password: "d"}, addr, "SET lease:1 north", "OK")
+	run := func(user, password string, args ...string) string {
+		out, err := regrid(t, []string{"REGRID_USER=" + user, "REGRID_PASSWORD=" + password, "REGRID_CA=" + filepath.Join(dir, creds.CAFile), "REGRID_ADDR=" + addr}, args...)
+		if err != nil {
+			return out + err.Error()
+		}
+		return out
+	}
+
+	var password atomic.Value
+	password.Store("old")
+	promo, err := client.Dial(t.Context(), client.Config{
+		Addrs: grid.Addrs(), TLS: anonymous.TLS, Username: "promo",
+		PasswordFunc: func(context.Context) (string, error) { return password.Load().(string), nil },
+	})
+	must(t, err)
+	defer promo.Close()
+	if _, err := promo.Add(t.Context(), "lease:1", 1); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a write of another service's key: %v", err)
+	}
+	var adds atomic.Int64
+	var callers sync.WaitGroup
+	working, stop := context.WithCancel(t.Context())
+	defer callers.Wait()
+	defer stop()
+	for range 16 {
+		callers.Go(func() {
+			for working.Err() == nil {
+				if _, err := promo.Add(t.Context(), "promo:hot", 1); err != nil {
+					t.Errorf("an add failed: %v", err)
+					return
+				}
+				adds.Add(1)
+			}
+		})
+	}
+
+	eventually(t, "its own user sees the hot key", func() bool {
+		others := run("dispatch", "d", "status", "--json")
+		_, page := fetch(t, "https://dispatch:d@"+grid.Nodes[0].HTTPAddr+"/", anonymous.TLS, "")
+		if !strings.Contains(others, `"n3"`) || !strings.Contains(page, "n3") || strings.Contains(others+page, "promo:hot") {
+			t.Fatalf("another user's status:\n%s\n%s", others, page)
+		}
+		_, page = fetch(t, "https://promo:old@"+grid.Nodes[0].HTTPAddr+"/", anonymous.TLS, "")
+		return strings.Contains(run("promo", "old", "status"), "promo:hot") && strings.Contains(page, "promo:hot")
+	})
+	if out := run("dispatch", "d", "export"); !strings.Contains(out, `"lease:1"`) || !strings.Contains(out, `"registers":1,`) || strings.Contains(out, "promo") {
+		t.Errorf("a user's export:\n%s", out)
+	}
+	if out := run("dispatch", "d", "node", "remove", "n3"); !strings.Contains(out, "NOPERM") {
+		t.Errorf("a user's removal of a node: %s", out)
+	}
+
+	// The client's connections have the old password. They end, and no call may fail or count twice.
+	password.Store("new")
+	setPromos(">new ~promo:*")
+	hangUp(t, grid)
+	before := adds.Load()
+	eventually(t, "the adds go on", func() bool { return adds.Load() > before+100 || t.Failed() })
+	stop()
+	callers.Wait()
+	expect(t, remote.Target{TLS: anonymous.TLS, Password: passwords.reader}, addr, "GET promo:hot", strconv.FormatInt(adds.Load(), 10))
+	var logs string
+	for _, node := range grid.Nodes {
+		logs += readFile(t, "", node.LogFile)
+	}
+	if !strings.Contains(logs, "password or rights were withdrawn") {
+		t.Error("no connection was ended")
+	}
+}
