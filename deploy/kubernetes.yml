@@ -1,4 +1,4 @@
-# Five nodes over three zones. docs/containers.md has the steps, and the reasons.
+# Five nodes over three zones. docs/operations.md has the steps.
 apiVersion: v1
 kind: Service
 metadata:

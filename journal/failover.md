@@ -14,7 +14,7 @@ on each node, the longest wait after `kill -9` was 260 to 310 ms: the peers were
 | All 3,277 slots of the dead node campaigned at once, in step, so each waited for the work of all. | 100 to 140 ms of CPU over the four survivors | Slots that a request awaits go at once; the rest take turns, 96 at a time. |
 
 With the first two fixed, the longest wait in the full rush was 141 ms, and the p99 of that second 68 ms. With the third it
-was 71 ms and 18 ms (one run each). [docs/performance.md](../docs/performance.md) has the current figures.
+was 71 ms and 18 ms (one run each). [docs/performance.md](figures-8df9e75.md) has the current figures.
 
 A node that lacks an owner for a request now asks the members for one at once. That question is what marks a slot as wanted.
 Idle slots wait 150 ms for each rank, not 40, or the second in rank would duel with a first that is only taking turns.

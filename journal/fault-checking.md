@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-These are the checks of the builds up to cc079a9, whose open points are as of then, and [that of the rebuilt core](#the-check-of-the-rebuilt-core). [docs/chaos.md](../docs/chaos.md) has the present results.
+These are the checks of the builds up to cc079a9, whose open points are as of then, and [that of the rebuilt core](#the-check-of-the-rebuilt-core). [docs/chaos.md](figures-8df9e75.md) has the present results.
 
 The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
 written from the documented interface, apart from the server, and shares no code with it. Up to the third check, figures are from one 32-core machine
@@ -433,7 +433,7 @@ A failure of one node costs about 6,555 takeovers: its 3,277 slots leave once an
 
 ## The check of the rebuilt core
 
-By a model that wrote none of the code, on 0d89f1e to e02674a. [docs/chaos.md](../docs/chaos.md#results) has the last build's runs of `regrid chaos`.
+By a model that wrote none of the code, on 0d89f1e to e02674a. [docs/chaos.md](figures-8df9e75.md) has the last build's runs of `regrid chaos`.
 Before those, eight runs with 62 million commands under 945 faults had no wrong answer.
 
 ### A second checker

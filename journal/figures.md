@@ -6,7 +6,7 @@ The release before published rates from runs of 3 s beside one unsharded Valkey.
 more cores would shard Valkey. Its pages also mixed ten builds, so that no reader could tell what one build does.
 
 Now a published rate is held for 150 s, beside the strongest set-up that we found for the peer, and a latency has its median and worst run, with steal and the generator's lag.
-[Performance](../docs/performance.md) has the results. The price is time: each held rate is one run, and etcd and 7b7b6a5 were not measured again.
+[Performance](figures-8df9e75.md) has the results. The price is time: each held rate is one run, and etcd and 7b7b6a5 were not measured again.
 
 ## Choosing each system's set-up
 
@@ -107,7 +107,7 @@ A freeze holds up about 1% of a run this short, so the run's p99 swings, and is 
 
 `scripts/compare.sh` runs the three in turn, with five nodes of two cores each. Valkey 9.1.0 has one primary, `appendfsync always`
 and a `WAITAOF 1 2` after each batch; it has no operation ids, and is not linearizable across a failover. etcd 3.7.4 adds by a read
-and a compare, through a bridge that costs it one more loopback hop. [Bench](../docs/bench.md) has the details. The figures are operations
+and a compare, through a bridge that costs it one more loopback hop. [Bench](figures-8df9e75.md) has the details. The figures are operations
 a second in three runs of 3 s, as median (worst). So receipts were not in steady state. The build was a797455, and other work ran on the spare cores.
 
 | Workload | regrid | Valkey | etcd | Ratio | Target |
@@ -148,7 +148,7 @@ Two cores a node, three runs of 4 s at e8be712, with no steal. This was another 
 
 ## The figures of cc079a9: other workloads
 
-**Method.** Five nodes and the [generator](../docs/bench.md) shared nine cores of one machine, whose disk and other cores ran other
+**Method.** Five nodes and the [generator](figures-8df9e75.md) shared nine cores of one machine, whose disk and other cores ran other
 work (load average 18 to 68). Five replicas, fsync on, commit 2638603 with the change in 11dcffc. Runs lasted 2 to 21 s, which is less
 than the retry window. A range covers two runs, and a single figure one, unless a count is given. The cores were often saturated,
 so rates are lower bounds, and waits are for comparing rows. Bytes between nodes are the kernel's `TCP_INFO` counts on the peer
@@ -223,7 +223,7 @@ A client of a node that cannot reach the owner waits for the link, or tries anot
 | 5 ms added to each fsync, in a changed build | One caller: p50 6.8 ms. `hot`: 83,000/s. `spread`: 263,000/s. Rush of 100,000/s: p99 18 ms |
 
 A single-use id takes about 40 bytes on every member for the retry window, and more in the owner's index.
-Give very hot registers [ids of the form `lane@micros`](../docs/receipts.md), which leave a few receipts for each client.
+Give very hot registers [ids of the form `lane@micros`](timers-8df9e75.md), which leave a few receipts for each client.
 
 ### Restart
 

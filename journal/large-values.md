@@ -31,7 +31,7 @@ splices and has been used; other members keep only the parts.
 
 ## Who gets a rewrite
 
-Three builds took 500 rewrites a second of 64 KB, two runs each, by the method in [workloads](../docs/workloads.md). They differ
+Three builds took 500 rewrites a second of 64 KB, two runs each, by the method in [workloads](figures-8df9e75.md). They differ
 only in `Limits.LargeChange` (1 GiB for the first) and `spareFor` (1 ms for the second).
 
 | Option | Copies before the reply | 1,000 values: between nodes, disk | Ten values: between nodes, disk | p50, ms |

@@ -23,7 +23,7 @@ ids stop well short of filling it. Replies over 1 KiB are not kept, or `GETSET` 
 A write that changes nothing keeps no receipt, so a contended `SET NX` or a read-only script still costs no disk write. A client's id cannot do that,
 since a late duplicate could succeed. A forwarder's tries arrive in order, and none follows an answer.
 
-The id is dated by the [earliest time](../docs/time.md#the-time-of-day) that most clocks have reached. The owner's own clock was the first thought, but a fast
+The id is dated by the [earliest time](timers-8df9e75.md) that most clocks have reached. The owner's own clock was the first thought, but a fast
 owner would then lift its own horizons by an hour.
 
 ## What it costs and gains

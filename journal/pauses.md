@@ -50,7 +50,7 @@ and on two busy cores those last marks took 75 to 140 ms.
 
 ## The result
 
-The full rush of [performance](../docs/performance.md) for 125 s, in turn on a fresh machine. New is 4aff9b6. Old is the same without
+The full rush of [performance](figures-8df9e75.md) for 125 s, in turn on a fresh machine. New is 4aff9b6. Old is the same without
 the changes to the node, so both have the better generator. The host favoured the new build; the closest in steal are the rows with 11 and 4 s.
 
 | Build | Steal, s | p50 ms | p99 | p99.9 | Longest | Seconds with a p99 over 20 ms | One node's memory, MB |

@@ -2,7 +2,7 @@
 
 Later changes: [rounds.md](rounds.md) for the answers to accepts, [former-members.md](former-members.md) and [reboots.md](reboots.md) for trust, and [core.md](core.md) for the packages.
 
-[docs/protocol.md](../docs/protocol.md) describes the result. The starting design was CASPaxos for each register with a
+[docs/protocol.md](timers-8df9e75.md) describes the result. The starting design was CASPaxos for each register with a
 promise, floor and digest for each slot. This page has the places where we had to choose, or departed from it. The options
 here were weighed by argument unless a figure is given; [the simulator](simulator.md) checks the outcome.
 

@@ -61,6 +61,6 @@ has one cell for a register and nothing for a slot.
 The engine runs under one lock, so a node tops out at about 1.4 cores, and cores beyond two add little to pipelined writes.
 
 **Shards were not built.** Each would need its own links or a demultiplexer, its own commits or a shared one, and a shared failure
-detector. Several nodes on a machine give the same parallelism today, at the price of more packets and syncs; [performance](../docs/performance.md)
+detector. Several nodes on a machine give the same parallelism today, at the price of more packets and syncs; [performance](figures-8df9e75.md)
 has that figure. Shards that share links and a file are the next thing to build: they would also shorten the time that a step holds the
 node, which sets the p99 on a busy host.

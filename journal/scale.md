@@ -1,6 +1,6 @@
 # Scale
 
-The current results and their machines are in [docs/scale.md](../docs/scale.md). Each number here is one run. [saturation.md](saturation.md) and
+The current results and their machines are in [docs/scale.md](figures-8df9e75.md). Each number here is one run. [saturation.md](saturation.md) and
 [fan-in.md](fan-in.md) have the nodes' half of the first runs, on up to 100 machines. This page has the later fleet, then the clients' half, and last the first runs' figures.
 
 ## A lost zone swamped the steward and the seeds
@@ -219,7 +219,7 @@ The clients did not route, so each of 1,000 nodes forwarded its share to the own
 The older build ran 1,008 nodes on 84 machines, where the newer had a p99 of 27, 61 and 800 ms.
 
 In the run that collapsed, the owner shared a full machine with nine other nodes, and ran the writes after their forwarders had answered
-`UNKNOWN`. This build had no [bound on a batch's work](../docs/protocol.md#overload), and the run has not been repeated with one. Sent straight to an owner with a machine of its own,
+`UNKNOWN`. This build had no [bound on a batch's work](timers-8df9e75.md), and the run has not been repeated with one. Sent straight to an owner with a machine of its own,
 200,000 a second had a p99 of 14 ms and 300,000 of 20, and of 450,000 it answered 420,000 (set B).
 
 ### Losing a machine or a zone
@@ -240,7 +240,7 @@ also frozen, which happens at one instant.
 So **the target of 500 ms is missed on full machines**, and only about met on others. On full ones, waits of 600 ms also occurred with no fault.
 In the first and third rows some generators were still preloading. After those two, the cluster was healthy within 20 s of the victims' return.
 
-The [Go client](../docs/go-client.md) keeps to 16 connections, so in this cluster most of its calls are forwarded, and wait behind each other. With
+The [Go client](../docs/clients.md) keeps to 16 connections, so in this cluster most of its calls are forwarded, and wait behind each other. With
 eleven of them on set B, a frozen zone cost up to 1.3 s at 20,000 calls a second, and 3.0 s at 100,000. No call failed.
 
 ### Growing and shrinking

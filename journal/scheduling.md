@@ -130,7 +130,7 @@ Without pinning, the rush's p99 was 151 to 206 ms. Each node started eight clien
 gave 31 to 44 ms, and turning the collector off gave nothing.
 
 So a node has at most four client loops, local clusters tell each node its share, and `regrid bench` pins by default. Its default run
-then had a p99 of 15, 5.3 and 13 ms, with 8, 5 and 26 s of steal. [Performance](../docs/performance.md) has what is left without pinning.
+then had a p99 of 15, 5.3 and 13 ms, with 8, 5 and 26 s of steal. [Performance](figures-8df9e75.md) has what is left without pinning.
 Seats for unpinned workers (d4e16c5) made that 65 to 247 ms, and were removed.
 
 ## Cache misses

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs regrid, Valkey and etcd through the same workloads, one at a time, each on
-# a fresh cluster of five durable replicas. docs/bench.md describes the set-up.
+# a fresh cluster of five durable replicas. docs/testing.md describes the set-up.
 set -euo pipefail
 
 usage() {

@@ -7,17 +7,41 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 var (
-	code = regexp.MustCompile("(?s)```.*?```|`[^`\n]*`")
-	// link captures the file of a link that has no scheme.
-	link = regexp.MustCompile(`\]\(([^):#\s]+)(?:#[^)]*)?\)`)
+	block = regexp.MustCompile("(?s)```.*?```")
+	code  = regexp.MustCompile("`[^`\n]*`")
+	// link captures the file and the anchor of a link that has no scheme.
+	link        = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)]*))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-func TestLinksLeadToFiles(t *testing.T) {
+func anchors(text []byte) (names []string) {
+	for _, match := range heading.FindAllSubmatch(block.ReplaceAll(text, nil), -1) {
+		name := strings.ToLower(punctuation.ReplaceAllString(string(match[1]), ""))
+		names = append(names, strings.ReplaceAll(name, " ", "-"))
+	}
+	return names
+}
+
+func checkLink(t *testing.T, tree fs.FS, page, file, anchor string) {
+	target := page
+	if file != "" {
+		target = path.Join(path.Dir(page), file)
+	}
+	if _, err := fs.Stat(tree, target); err != nil {
+		t.Errorf("%s links to %s, which is not there", page, file)
+	} else if text, _ := fs.ReadFile(tree, target); anchor != "" && !slices.Contains(anchors(text), anchor) {
+		t.Errorf("%s links to %s#%s, which has no such heading", page, file, anchor)
+	}
+}
+
+func TestLinksLeadToFilesAndHeadings(t *testing.T) {
 	tree, links := os.DirFS("../.."), 0
 	err := fs.WalkDir(tree, ".", func(page string, entry fs.DirEntry, err error) error {
 		switch {
@@ -29,11 +53,9 @@ func TestLinksLeadToFiles(t *testing.T) {
 			return nil
 		}
 		text, err := fs.ReadFile(tree, page)
-		for _, match := range link.FindAllSubmatch(code.ReplaceAll(text, nil), -1) {
+		for _, match := range link.FindAllSubmatch(code.ReplaceAll(block.ReplaceAll(text, nil), nil), -1) {
 			links++
-			if _, err := fs.Stat(tree, path.Join(path.Dir(page), string(match[1]))); err != nil {
-				t.Errorf("%s links to %s, which is not there", page, match[1])
-			}
+			checkLink(t, tree, page, string(match[1]), string(match[2]))
 		}
 		return err
 	})

@@ -43,7 +43,7 @@ type window struct {
 
 const testPage = 4 << 10
 
-// These are the timers of the engine's parts, as docs/protocol.md gives them.
+// These are the timers of the engine's parts.
 const (
 	askEvery, suspectAfter      = 15 * time.Millisecond, 200 * time.Millisecond
 	recallSparedAfter, spareFor = 20 * time.Millisecond, 500 * time.Millisecond

@@ -1,6 +1,5 @@
 // Package link keeps a node in touch with its peers. It packs messages into frames, paces
 // them, finds a way round a broken link, and is the node's one failure detector.
-// docs/links.md has the rules.
 //
 // A link delivers a prefix of what was sent, in order. Speed depends on that, and no answer does.
 package link

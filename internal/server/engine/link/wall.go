@@ -10,7 +10,7 @@ import (
 )
 
 // This file compares wall clocks. Every frame has its sender's, and a node goes by the
-// time that most of its neighbours keep. docs/time.md has the rules.
+// time that most of its neighbours keep. docs/safety.md has the rules.
 
 const wallBytes = 8
 
