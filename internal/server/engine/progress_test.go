@@ -76,6 +76,24 @@ func TestANodeAdriftTriesTheMembersOfANewPlacement(t *testing.T) {
 	}
 }
 
+// The former member is still needed for a second, in which no owner is heard.
+func TestANodeThatHasNotLookedForAnOwnerDoesNotRefuseAtOnce(t *testing.T) {
+	n := New(Config{ID: 1, Incarnation: 1, Run: 1})
+	if err := n.Start(0, 1); err != nil {
+		t.Fatal(err)
+	}
+	n.SetPlacement(func(uint16) []NodeID { return []NodeID{3} })
+	n.links.Need(n.peers.Peer(2))
+	for now := time.Duration(0); !n.links.Adrift(n.links.Self()); now += timing.BusyTick {
+		n.Advance(now, testEpoch.Add(now))
+		n.Flush()
+	}
+	n.Submit(&Request{Kind: Read, Key: []byte("uk")})
+	if len(n.router.Done) > 0 {
+		t.Error("a request is refused before its slot's member has been tried")
+	}
+}
+
 func TestACatchUpWaitsForADiskThatTakesLessThanAPage(t *testing.T) {
 	g := newSlotRig(t)
 	owner, away := g.owner(), (g.owner()+1)%3

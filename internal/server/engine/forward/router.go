@@ -73,6 +73,7 @@ type Router struct {
 	tries  uint64
 	// questions await the owners of slots that are held here.
 	questions map[uint16][]question
+	searching spell
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled bool
 	nextTick time.Duration

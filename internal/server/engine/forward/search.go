@@ -50,6 +50,24 @@ func (r *Router) SearchAfresh() {
 	for rt := range r.routes.Values {
 		rt.search = nil
 	}
+	r.searching = spell{}
+}
+
+// spell is a run of searches, in any slots, with no gap as long as link.InterestLasts.
+type spell struct{ since, until time.Duration }
+
+func (s *spell) extend(now time.Duration) {
+	if now >= s.until {
+		s.since = now
+	}
+	s.until = now + link.InterestLasts
+}
+
+// searchedInVain reports whether this node has looked for owners for so long, and heard none, that
+// it need not try each slot. A node that has not looked may be adrift beside a healthy cluster.
+func (r *Router) searchedInVain() bool {
+	now := r.Clock.Awake
+	return r.Links.Adrift(r.Links.Self()) && now < r.searching.until && now-r.searching.since >= timing.CutOffAfter
 }
 
 // askForOwner is for a request that has no owner to go to.
@@ -99,6 +117,7 @@ func (r *Router) askMembers(rt *route) {
 	if r.Clock.Awake < s.askAt {
 		return
 	}
+	r.searching.extend(r.Clock.Awake)
 	r.Elections.Want(r.Node.Slot(rt.slot))
 	searched := r.Clock.Awake - s.since
 	wait := r.Links.Slowed(min(max(searched/2, askEvery), askAtLeastEvery))
@@ -157,7 +176,7 @@ func (r *Router) searchFails(rt *route) bool {
 		}
 	}
 	promising := func(p *quorum.Peer) bool { return p != r.Links.Self() && r.Links.InReach(p) && !r.Links.Adrift(p) }
-	if !r.Links.Adrift(r.Links.Self()) && r.majority(rt, promising) {
+	if !r.searchedInVain() && r.majority(rt, promising) {
 		return false
 	}
 	for p := range r.candidates(rt.slot) {
