@@ -24,7 +24,7 @@ func TestADistanceIsRecordedWithoutFlapping(t *testing.T) {
 		least, most int
 	}{
 		"noise nearby":    {func(time.Duration) placement.Distance { return placement.Distance(random.IntN(4)) }, 0, 0},
-		"noise afar":      {func(time.Duration) placement.Distance { return placement.Distance(58 + random.IntN(6)) }, 1, 1},
+		"noise afar":      {func(time.Duration) placement.Distance { return placement.Distance(55 + random.IntN(15)) }, 1, 1},
 		"a busy machine":  {func(time.Duration) placement.Distance { return placement.Distance(10 + random.IntN(100)) }, 0, 1},
 		"hiccups":         {during(time.Second, 5*time.Second), 0, 0},
 		"a detour":        {during(time.Minute, time.Hour), 2, 2},
