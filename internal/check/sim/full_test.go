@@ -13,7 +13,7 @@ func TestAFullOwnerRefusesGrowthOnlyIfNoMajorityHasRoom(t *testing.T) {
 		tell(t, nodes, 1, func(w *world) {
 			owner := w.owner()
 			// This holds for the step in which the write arrives, before any hand-over.
-			owner.input(func() { owner.core.SetDiskFull(true) })
+			owner.input(func() { owner.core.SetDiskLimit(1 << 20) })
 			w.expect(outcome, w.ask(owner, w.keys[0], increment))
 		})
 	}

@@ -227,7 +227,7 @@ func (p *process) step() {
 	version := p.upgrade.versionAt(p.now, p.id)
 	p.store.SetFormat(version)
 	p.core.SetVersion(version)
-	p.core.SetDiskFull(p.store.Full())
+	p.core.SetDiskLimit(p.store.LiveLimit())
 	p.core.SetMemory(p.memory)
 	p.core.SetJams(p.drawJams())
 	for _, call := range p.inputs {

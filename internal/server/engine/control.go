@@ -39,13 +39,15 @@ func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = w
 // on the operator's standing word that no disk is ever put back to an old copy.
 func (n *Node) SetAutoResume(on bool) { n.paxos.AutoResume = on }
 
-// SetDiskFull tells the node that its disk is down to its reserve. It then gives
-// its slots to members with room, and refuses growth where no majority has room.
-func (n *Node) SetDiskFull(full bool) {
+// SetDiskLimit tells the node that its disk is down to its reserve, and for how much live data
+// it has room; or, with zero, that it has room again. A full node gives its slots to members with
+// room, and refuses growth where no majority has room.
+func (n *Node) SetDiskLimit(live int64) {
+	n.executor.DiskLimit = live
 	health := n.health
-	health.DiskFull = full
+	health.Disk = n.executor.DiskLevel()
 	n.setHealth(health)
-	n.disk.SetFull(full)
+	n.disk.SetFull(live != 0)
 }
 
 // SetMemory sets the bounds. Loading knows none, so a node starts on whatever it has stored.

@@ -167,7 +167,7 @@ func (n *Node) tickDisk() {
 func (n *Node) noteHealth() {
 	health, used := n.health, n.paxos.Table.Memory().Used
 	health.Owner = n.paxos.Stats.OwnedSlots > 0
-	health.MemoryFull, health.AtBrim = used >= n.executor.MemoryLimit, used >= n.paxos.MemoryLimit
+	health.Disk, health.Memory, health.AtBrim = n.executor.DiskLevel(), n.executor.MemoryLevel(), used >= n.paxos.MemoryLimit
 	health.Tight = used >= n.executor.MemoryLimit-n.paxos.Table.ReceiptBytes
 	n.setHealth(health)
 }

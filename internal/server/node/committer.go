@@ -19,7 +19,7 @@ const fullDiskPoll = time.Second
 type disk interface {
 	Commit(payload []byte, keepFrom uint64) error
 	SetLive(bytes int64)
-	Full() bool
+	LiveLimit() int64
 	Replenish()
 }
 
@@ -38,9 +38,9 @@ type committer struct {
 	async   asyncDisk // or nil
 	workers *poll.Poller
 	log     *slog.Logger
-	// observe is told how long each commit took, and onFull when the disk fills or has room again.
+	// observe is told how long each commit took, and onLimit the disk's LiveLimit when that changes.
 	observe func(time.Duration)
-	onFull  func(full bool)
+	onLimit func(live int64)
 
 	// run sleeps in sleeper, which has no sockets, but wakes it sooner than a channel.
 	sleeper *poll.Poller
@@ -48,8 +48,8 @@ type committer struct {
 	failure chan error
 	// stored is set from when run has stored a commit until ended has reported it.
 	stored atomic.Bool
-	// full is what onFull was last told.
-	full bool
+	// limit is what onLimit was last told.
+	limit int64
 }
 
 type commit struct {
@@ -57,14 +57,14 @@ type commit struct {
 	keepFrom uint64
 }
 
-func newCommitter(d disk, workers *poll.Poller, log *slog.Logger, observe func(time.Duration), onFull func(bool)) (*committer, error) {
+func newCommitter(d disk, workers *poll.Poller, log *slog.Logger, observe func(time.Duration), onLimit func(int64)) (*committer, error) {
 	sleeper, err := poll.New()
 	if err != nil {
 		return nil, err
 	}
 	async, _ := d.(asyncDisk)
 	return &committer{
-		disk: d, async: async, workers: workers, log: log, observe: observe, onFull: onFull,
+		disk: d, async: async, workers: workers, log: log, observe: observe, onLimit: onLimit,
 		sleeper: sleeper, commits: make(chan commit, 1), failure: make(chan error, 1),
 	}, nil
 }
@@ -107,7 +107,7 @@ func (c *committer) ended() bool {
 // holds after a failed write or sync is unknown, and trying again would hide that.
 func (c *committer) run(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, c.sleeper.Wake)()
-	c.setFull(c.disk.Full())
+	c.noteLimit()
 	for sleeper := c.sleeper.NewWorker(0); ctx.Err() == nil; {
 		select {
 		case commit := <-c.commits:
@@ -126,14 +126,14 @@ func (c *committer) run(ctx context.Context) (err error) {
 // rest sleeps until there may be a commit, or until a full disk has been asked for room.
 func (c *committer) rest(sleeper *poll.Worker) {
 	due := time.Now().Add(fullDiskPoll)
-	if c.full {
+	if c.limit != 0 {
 		c.sleeper.WakeAt(due)
 	}
 	sleeper.Wait()
 	sleeper.Turn()
-	if c.full && !time.Now().Before(due) {
+	if c.limit != 0 && !time.Now().Before(due) {
 		c.disk.Replenish()
-		c.setFull(c.disk.Full())
+		c.noteLimit()
 	}
 }
 
@@ -144,7 +144,7 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 		err := c.disk.Commit(commit.payload, commit.keepFrom)
 		if err == nil {
 			c.observe(time.Since(began))
-			c.setFull(c.disk.Full())
+			c.noteLimit()
 			c.stored.Store(true)
 			c.workers.Wake()
 			return nil
@@ -152,7 +152,7 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 		if !errors.Is(err, store.ErrFull) {
 			return err
 		}
-		c.setFull(true)
+		c.noteLimit()
 		select {
 		case <-ctx.Done():
 			return nil
@@ -161,15 +161,16 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 	}
 }
 
-func (c *committer) setFull(full bool) {
-	if full == c.full {
+func (c *committer) noteLimit() {
+	before := c.limit
+	c.limit = c.disk.LiveLimit()
+	if c.limit == before {
 		return
 	}
-	c.full = full
-	c.onFull(full)
-	if full {
+	c.onLimit(c.limit)
+	if before == 0 {
 		c.log.Error("the disk is full: handing slots over, and refusing growth where no majority has room")
-	} else {
+	} else if c.limit == 0 {
 		c.log.Info("the disk has room again")
 	}
 }

@@ -89,8 +89,8 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 		return nil, err
 	}
 	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{})}
-	onFull := func(full bool) { d.post(func(core *shard.Set) { core.SetDiskFull(full) }) }
-	if d.committer, err = newCommitter(disk, poller, log, observe, onFull); err != nil {
+	onLimit := func(live int64) { d.post(func(core *shard.Set) { core.SetDiskLimit(live) }) }
+	if d.committer, err = newCommitter(disk, poller, log, observe, onLimit); err != nil {
 		poller.Close()
 		return nil, err
 	}

@@ -31,7 +31,13 @@ func (d *scriptedDisk) Commit([]byte, uint64) error {
 	return nil
 }
 
-func (d *scriptedDisk) Full() bool    { return false }
+func (d *scriptedDisk) LiveLimit() int64 {
+	if d.failure.Load() == &store.ErrFull {
+		return 1
+	}
+	return 0
+}
+
 func (d *scriptedDisk) Replenish()    {}
 func (d *scriptedDisk) SetLive(int64) {}
 

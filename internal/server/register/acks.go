@@ -26,8 +26,9 @@ func (b *receipts) pastGrace(idTime int64, age, grace time.Duration) bool {
 	return age > grace && idTime <= b.env.Wall-grace.Microseconds()
 }
 
-func (b *receipts) acknowledged(r receipt) bool {
-	return b.successor(r) != nil
+// mayDrop reports whether a receipt in the tail has been acknowledged, and has had its grace.
+func (b *receipts) mayDrop(r *heldReceipt) bool {
+	return !r.dropped && b.pastGrace(r.time(), r.age.duration(), tailGrace) && b.successor(r.receipt) != nil
 }
 
 // successor returns the later id that acknowledges a receipt, or nil.
@@ -44,7 +45,7 @@ func (b *receipts) successor(r receipt) *laneEntry {
 // dropAcknowledged looks at the tail, and at the next few packs.
 func (b *receipts) dropAcknowledged(packs int) {
 	for i := range b.held {
-		if r := &b.held[i]; !r.dropped && b.pastGrace(r.time(), r.age.duration(), tailGrace) && b.acknowledged(r.receipt) {
+		if r := &b.held[i]; b.mayDrop(r) {
 			b.fence = max(b.fence, r.time())
 			r.dropped = true
 		}

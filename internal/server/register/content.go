@@ -57,10 +57,12 @@ func (r *Register) clear() {
 type checkpoint struct {
 	content
 	undoAt int
+	// horizon is the one part of the ledger that an operation can change.
+	horizon int64
 }
 
 func (r *Register) checkpoint() checkpoint {
-	c := checkpoint{r.content, len(r.undo)}
+	c := checkpoint{r.content, len(r.undo), r.receipts.horizon}
 	if r.owned {
 		r.undo = append(r.undo, r.value...)
 		r.work += scanWork(len(r.value))
@@ -71,7 +73,7 @@ func (r *Register) checkpoint() checkpoint {
 // finish keeps or undoes the changes since a checkpoint.
 func (r *Register) finish(c *checkpoint, keep bool) {
 	if !keep {
-		r.content = c.content
+		r.content, r.receipts.horizon = c.content, c.horizon
 		if c.owned {
 			r.buffer = append(r.buffer[:0], r.undo[c.undoAt:]...)
 			r.value = r.buffer

@@ -102,9 +102,9 @@ func (r *Register) load() bool {
 }
 
 // sealValue stores the round's last value as a splice if that is cheap, and
-// otherwise whole. Splices can double a value's memory, so a full one gets none.
+// otherwise whole. Splices can double a value's size, so a full node gets none.
 func (r *Register) sealValue(c *table.Change, nextID func() table.Ballot) {
-	if len(r.value) > maxInline && r.sealedValue != nil && r.env.NoRoom != op.MemoryFull && r.sealSplice(c, nextID) {
+	if len(r.value) > maxInline && r.sealedValue != nil && r.env.NoRoom == 0 && r.sealSplice(c, nextID) {
 		return
 	}
 	if r.chain.size > 0 {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -130,7 +131,8 @@ func (l *ledger) read(h *head, served time.Duration) bool {
 		return r.Err() == nil
 	}
 	if h.flags&hasPacks != 0 {
-		l.packs = packSummary{count: int(r.Uint32()), receipts: int(r.Uint32()), bytes: int(r.Uint32()), oldest: ticks(r.Uint32())}
+		// Earlier releases could write more than maxReceiptBytes.
+		l.packs = packSummary{count: int(r.Uint32()), receipts: int(r.Uint32()), bytes: int(r.Below(table.Capacity)), oldest: ticks(r.Uint32())}
 		l.clock, l.packs.latest = ticks(r.Uint32())+l.waited, int64(r.Uint64())
 	}
 	var toHorizon, toFence int64

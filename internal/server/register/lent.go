@@ -31,7 +31,7 @@ func (r *Register) ApplyLent(encoded, reply []byte, again bool) []byte {
 		return op.AppendFault(reply, fault)
 	}
 	start, version := len(reply), r.version
-	reply, _ = r.runIfRoom(&o, reply, anyReply)
+	reply, _ = r.runIfRoom(&o, reply, lentClaim)
 	// A write that changed nothing may as well run again. So may REG.RAISEFLOOR, which a
 	// receipt would delay.
 	if r.version == version || o.Code == op.RaiseFloor {

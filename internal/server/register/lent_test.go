@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 )
 
 // lend runs one try of a command under a lent id, and checks how its reply starts.
@@ -25,7 +26,7 @@ func TestALentIDCausesNoRefusalAndRunsOnce(t *testing.T) {
 	for name, harass := range map[string]func(*owner, *op.ID){
 		"below the horizon": func(o *owner, id *op.ID) { o.env.BaseHorizon = id.Time },
 		"far ahead":         func(_ *owner, id *op.ID) { id.Time += time.Hour.Microseconds() },
-		"with no room":      func(o *owner, _ *op.ID) { o.env.NoRoom = op.MemoryFull },
+		"with no room":      func(o *owner, _ *op.ID) { o.fill(ceiling.Full) },
 		"with no share":     func(o *owner, _ *op.ID) { o.env.ReceiptShare = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -45,16 +45,11 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	case ahead:
 		return op.AppendFault(reply, op.IDAhead)
 	}
-	room := r.replyRoom(o, before != 0 && before < o.ID.Time)
-	if room < len(closedReply) {
-		return op.AppendFault(reply, r.shortage())
+	start, c := len(reply), plainClaim
+	if before != 0 && before < o.ID.Time {
+		c = followingClaim
 	}
-	start, ran := len(reply), true
-	if o.Code == op.Resolve {
-		reply = append(reply, closedReply...)
-	} else {
-		reply, ran = r.runIfRoom(o, reply, room)
-	}
+	reply, ran := r.runIfRoom(o, reply, c)
 	if ran {
 		r.receipts.add(o.ID, hash, reply[start:])
 		r.changed = true

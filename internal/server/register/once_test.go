@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 )
 
 func TestRepeatGetsTheFirstReply(t *testing.T) {
@@ -90,9 +90,9 @@ func TestAnIDFromAFastClockShortensNoOtherWindow(t *testing.T) {
 			lost := o.id("lost")
 			o.pass(window - time.Second)
 			if tidied {
-				o.env.NoRoom = op.MemoryFull // which does not wait for a write
+				o.fill(ceiling.Full) // which does not wait for a write
 				o.tidy()
-				o.env.NoRoom = 0
+				o.fill(ceiling.Roomy)
 			}
 			o.expect(`SET k y -> OK`)
 			o.check(name, o.do("REG.RESOLVE", "k", lost), "-NOTAPPLIED")
@@ -113,13 +113,13 @@ func TestSlotHorizonRefusesIDsWithNoReceipt(t *testing.T) {
 func TestFullMemoryTakesNoNewReceipts(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`ONCE a:1 INCR k -> 1`)
-	o.env.NoRoom = op.MemoryFull
+	o.fill(ceiling.Full)
 	o.expect(
 		`ONCE b:1 INCR k -> -OOM`, `REG.RESOLVE k b:1 -> -OOM`,
 		`ONCE a:1 INCR k -> 1`, `ONCE a:2 INCR k -> 2`, `INCR k -> 3`,
 		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> -OOM`,
 	)
-	o.env.NoRoom = 0
+	o.fill(ceiling.Roomy)
 	o.expect(`ONCE b:1 INCR k -> 1`)
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -39,8 +40,10 @@ type Env struct {
 	Lanes *Lanes
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
 	ReceiptShare int64
-	// NoRoom, unless zero, is op.DiskFull or op.MemoryFull, with which growth is refused.
-	NoRoom op.Fault
+	// Fullness is that of the slot's members. Unless it is Roomy, NoRoom is op.DiskFull or
+	// op.MemoryFull, with which operations are refused.
+	Fullness ceiling.Level
+	NoRoom   op.Fault
 }
 
 // Stored is a register as a node holds it.
@@ -74,6 +77,8 @@ type Register struct {
 	sealedValue []byte
 	// loaded is set once content.value is valid.
 	loaded, damaged bool
+	// recorded says that the table has a record of the register.
+	recorded bool
 
 	buffer   []byte // holds the value when content.owned
 	undo     []byte // values of the open checkpoints
@@ -112,7 +117,7 @@ func (r *Register) Open(s Stored, env Env) {
 	if r.damaged {
 		h, r.receipts.ledger = head{}, ledger{}
 	}
-	r.env, r.key, r.parts, r.counted = env, s.Key, s.Parts, 0
+	r.env, r.key, r.parts, r.counted, r.recorded = env, s.Key, s.Parts, 0, len(s.Head) > 0
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
 	r.chain, r.loaded = h.chain, h.chain.size == 0
@@ -134,7 +139,7 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 	case o.ID.Time != 0:
 		return r.runOnce(&o, op.Command(encoded), reply)
 	}
-	reply, _ = r.runIfRoom(&o, reply, anyReply)
+	reply, _ = r.runIfRoom(&o, reply, noClaim)
 	return reply
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 )
 
 func TestVersionsAndConditions(t *testing.T) {
@@ -208,7 +209,7 @@ func TestDumpAndRestore(t *testing.T) {
 func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`SET k abc -> OK`)
-	o.env.NoRoom = op.DiskFull
+	o.env.Fullness, o.env.NoRoom = ceiling.Full, op.DiskFull
 	o.expect(
 		`APPEND k d -> -TRYAGAIN`,
 		`REG.GET k -> [1 "abc"]`,

@@ -16,30 +16,14 @@ type outcome struct {
 	floatSum, floatStep []byte
 }
 
-// runIfRoom runs an operation, unless it would grow a register that has no room, or
-// its reply would be longer than there is room to keep.
-func (r *Register) runIfRoom(o *op.Op, reply []byte, replyRoom int) (_ []byte, ran bool) {
-	defer r.returnHost()
-	if r.env.NoRoom == 0 && replyRoom >= anyReply {
-		return r.run(o, reply), true
-	}
-	start, before := len(reply), r.checkpoint()
-	reply = r.run(o, reply)
-	grew := len(r.value) > len(before.value) || (r.present && !before.present)
-	fits := len(reply)-start <= replyRoom && (!grew || r.env.NoRoom == 0)
-	r.finish(&before, fits)
-	if !fits {
-		return op.AppendFault(reply[:start], r.shortage()), false
-	}
-	return reply, true
-}
-
 func (r *Register) run(o *op.Op, reply []byte) []byte {
 	switch o.Code {
 	case op.Multi:
 		return r.runMulti(o, reply)
 	case op.Eval:
 		return r.runScript(o, reply)
+	case op.Resolve:
+		return append(reply, closedReply...)
 	case op.Wait:
 		if o.Shape == op.News {
 			return r.appendNews(reply, o.Version)

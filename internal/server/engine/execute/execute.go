@@ -45,7 +45,9 @@ type Executor struct {
 	RetryWindow time.Duration
 	// MemoryLimit is the table's size from which growth is refused.
 	MemoryLimit int64
-	Stats       Stats
+	// DiskLimit, unless zero, says that the disk is full, and for how much live data it has room.
+	DiskLimit int64
+	Stats     Stats
 
 	tenures dense.Map[tenure]
 	// touched are the tenures with an open round.

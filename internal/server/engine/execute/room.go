@@ -1,38 +1,65 @@
 package execute
 
 import (
-	"slices"
-
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
 )
 
-// This file is about running out of room, on disk or in memory. A node says so in every
-// frame, and owners then refuse the operations that would add to what it holds. So an
+// This file is about running out of room, on disk or in memory. A node says in every frame
+// how full it is, and owners then refuse the operations that would add to what it holds. So an
 // accept that has just been proposed is never refused, and deletes always get through.
+
+func (x *Executor) memoryUse() ceiling.Use {
+	return ceiling.Use{Total: x.Node.Table.Memory().Used, Receipts: x.Node.Table.ReceiptBytes}
+}
+
+func (x *Executor) diskUse() ceiling.Use {
+	return ceiling.Use{Total: x.Node.Table.Bytes, Receipts: x.Node.Table.ReceiptBytes}
+}
+
+// MemoryLevel returns how full this node's memory is.
+func (x *Executor) MemoryLevel() ceiling.Level { return x.memoryUse().Level(x.MemoryLimit) }
+
+// DiskLevel returns how full this node's disk is.
+func (x *Executor) DiskLevel() ceiling.Level {
+	if x.DiskLimit == 0 {
+		return ceiling.Roomy
+	}
+	return max(x.diskUse().Level(x.DiskLimit), ceiling.Full)
+}
 
 // receiptShare lets receipts have the memory that values leave.
 func (x *Executor) receiptShare() int64 {
-	t := &x.Node.Table
-	values := max(t.Memory().Used-t.ReceiptBytes, 0)
-	return register.Share(x.MemoryLimit-values, t.ReceiptBytes)
+	use := x.memoryUse()
+	return register.Share(x.MemoryLimit-max(use.Total-use.Receipts, 0), use.Receipts)
 }
 
-// noRoom returns the reason, if there is one, for which a slot must not grow.
+// fullness returns how full a slot's members are and, unless they are roomy, with what to refuse.
 //
 // A disk can be filled by something else, so only a majority need have room there. The
 // owner's own is not special: it is about to hand the slot over, and would store the same
 // growth as a member. Memory is filled by data alone, and a member that fell ever further
 // behind would be a copy lost for good, so every member that is alive must have room.
-func (x *Executor) noRoom(h *quorum.Header) op.Fault {
-	hasDisk := func(m *quorum.Member) bool { return m.Peer.Alive && !x.Links.DiskFull(m.Peer) }
-	lacksMemory := func(m quorum.Member) bool { return m.Peer.Alive && m.Peer.MemoryFull }
-	switch anyFull := x.Links.AnyFull(); {
-	case anyFull && !h.Majority(hasDisk):
-		return op.DiskFull
-	case x.Node.Table.Memory().Used >= x.MemoryLimit || anyFull && slices.ContainsFunc(h.Members, lacksMemory):
-		return op.MemoryFull
+func (x *Executor) fullness(h *quorum.Header) (ceiling.Level, op.Fault) {
+	memory, disk := x.MemoryLevel(), ceiling.Roomy
+	if x.Links.AnyFull() {
+		for _, m := range h.Members {
+			if m.Peer.Alive {
+				memory = max(memory, x.Links.MemoryLevel(m.Peer))
+			}
+		}
+		noFuller := func(m *quorum.Member) bool { return m.Peer.Alive && x.Links.DiskLevel(m.Peer) <= disk }
+		for disk < ceiling.Reached && !h.Majority(noFuller) {
+			disk++
+		}
 	}
-	return 0
+	switch {
+	case memory > disk:
+		return memory, op.MemoryFull
+	case disk > ceiling.Roomy:
+		return disk, op.DiskFull
+	}
+	return ceiling.Roomy, 0
 }

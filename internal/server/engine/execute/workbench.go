@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -54,7 +56,11 @@ func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 	}
 	s := t.leader.Slot()
 	o.leader, o.tenure, o.hash, o.key = t.leader, t, hash, append(o.key[:0], key...)
-	o.register.Open(x.stored(s, o.key, s.Registers().Find(key, hash).Record()), x.env(s))
+	env := x.env(s)
+	if key[0] == forward.SystemSpace { // The cluster map must be able to grow, since that is how nodes are added.
+		env.Fullness, env.NoRoom, env.ReceiptShare = ceiling.Roomy, 0, 0
+	}
+	o.register.Open(x.stored(s, o.key, s.Registers().Find(key, hash).Record()), env)
 	return o
 }
 
@@ -71,10 +77,11 @@ func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.St
 
 func (x *Executor) env(s *paxos.Slot) register.Env {
 	h := s.Header()
+	fullness, noRoom := x.fullness(h)
 	return register.Env{
 		Wall: x.Clock.Wall, MayLead: x.Clock.Wall - x.Clock.Earliest, MayLag: x.Clock.Latest - x.Clock.Wall,
 		Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon,
-		Lanes: &x.bench.lanes, ReceiptShare: x.receiptShare(), NoRoom: x.noRoom(h),
+		Lanes: &x.bench.lanes, ReceiptShare: x.receiptShare(), Fullness: fullness, NoRoom: noRoom,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
@@ -31,6 +32,9 @@ const (
 	flagShort
 	flagOwner
 	flagAdrift
+	// flagScarce and flagAtCeiling say how full the fuller of memory and disk is.
+	flagScarce
+	flagAtCeiling
 
 	// lastingFlags change seldom enough to move slots by.
 	lastingFlags = flagUnfit | flagStalled | flagDiskFull
@@ -38,10 +42,11 @@ const (
 
 // Health is a node's own condition.
 type Health struct {
-	// Draining says that it is about to stop, and DiskFull that its disk is down to its reserve.
-	Draining, DiskFull bool
-	// MemoryFull and AtBrim say which bounds of limit.Memory it has reached.
-	MemoryFull, AtBrim bool
+	// Draining says that it is about to stop.
+	Draining bool
+	// Disk and Memory say how full those are, and AtBrim that it has reached limit.Memory.Brim.
+	Disk, Memory ceiling.Level
+	AtBrim       bool
 	// Tight says that receipts take more memory than is still free.
 	Tight bool
 	// Stalled says that its disk takes no writes, and Slow that commits take long.
@@ -85,8 +90,10 @@ func (s *Set) flagsFor(l *link) (f flags) {
 	set(flagListening, s.listensTo(l))
 	set(flagUnfit, !s.Fit(s.self.Peer) || s.isolated)
 	set(flagStalled, s.own.Stalled)
-	set(flagDiskFull, s.own.DiskFull)
-	set(flagMemoryFull, s.own.MemoryFull)
+	set(flagDiskFull, s.own.Disk >= ceiling.Full)
+	set(flagMemoryFull, s.own.Memory >= ceiling.Full)
+	set(flagScarce, max(s.own.Disk, s.own.Memory) >= ceiling.Scarce)
+	set(flagAtCeiling, max(s.own.Disk, s.own.Memory) >= ceiling.Reached)
 	set(flagCrowded, s.clock.Awake < s.congestion.crowdedUntil)
 	set(flagUnheard, s.unheard(l))
 	set(flagShort, s.own.Tight || s.AnyFull())
@@ -114,7 +121,7 @@ func (s *Set) surveyNeighbours() {
 }
 
 // Retiring reports whether this node should own nothing.
-func (s *Set) Retiring() bool { return s.own.Draining || s.own.Stalled || s.own.DiskFull }
+func (s *Set) Retiring() bool { return s.own.Draining || s.own.Stalled || s.own.Disk >= ceiling.Full }
 
 // Fit reports whether a node could take a slot over.
 func (s *Set) Fit(p *quorum.Peer) bool {
@@ -142,16 +149,32 @@ func (s *Set) MayGiveTo(p *quorum.Peer) bool {
 	return s.Fit(p) && s.clock.Awake-l.aliveAt >= l.probation && !s.Slower(p)
 }
 
-// DiskFull reports whether a node's disk is down to its reserve.
-func (s *Set) DiskFull(p *quorum.Peer) bool {
+// DiskLevel returns how full a node's disk is.
+func (s *Set) DiskLevel(p *quorum.Peer) ceiling.Level {
 	if p == s.self.Peer {
-		return s.own.DiskFull
+		return s.own.Disk
 	}
-	return s.of(p).says(flagDiskFull)
+	return s.of(p).level(flagDiskFull)
+}
+
+// MemoryLevel returns how full a peer's memory is.
+func (s *Set) MemoryLevel(p *quorum.Peer) ceiling.Level { return s.of(p).level(flagMemoryFull) }
+
+// level returns how full that is of which the flag speaks.
+func (l *link) level(full flags) ceiling.Level {
+	switch {
+	case !l.says(full):
+		return ceiling.Roomy
+	case l.says(flagAtCeiling):
+		return ceiling.Reached
+	case l.says(flagScarce):
+		return ceiling.Scarce
+	}
+	return ceiling.Full
 }
 
 // ShortOfRoom reports whether a peer, or one of its neighbours, has little room on disk or in memory.
 func (s *Set) ShortOfRoom(p *quorum.Peer) bool { return s.of(p).says(flagShort) }
 
 // AnyFull reports whether this node's disk, or a neighbour's disk or memory, may be full.
-func (s *Set) AnyFull() bool { return s.own.DiskFull || s.anyFull }
+func (s *Set) AnyFull() bool { return s.own.Disk >= ceiling.Full || s.anyFull }

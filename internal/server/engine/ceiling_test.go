@@ -1,0 +1,277 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/command"
+)
+
+// In these commands, $key is drawn from small values, large ones, leases and keys that are absent.
+// Scripts have _ for a space, and a ; parts the commands of a transaction.
+var (
+	keepingCommands = []string{
+		"REG.SET $key 5", "REG.ADD $key 1", "REG.PATCH $key 0 7", "REG.RESOLVE $key $id", "LEASE.ACQUIRE $key me 600000",
+		"LEASE.RENEW $key $token 600000", "REG.RESTORE $key 4000000000 5", "REG.RAISEFLOOR $key 4000000000",
+		"SET $key 5", "SET $key 5 EX 600", "SET $key $long", "SET $key 5 GET", "SETNX $key 5", "SETEX $key 600 5", "PSETEX $key 600000 5",
+		"GETSET $key 5", "MSET $key 5", "MSETNX $key 5", "APPEND $key x", "SETRANGE $key 0 7", "SETRANGE $key 200 $serial", "SETBIT $key 7 1",
+		"INCR $key", "DECR $key", "INCRBY $key 0", "DECRBY $key 1", "INCRBYFLOAT $key 0", "INCREX $key",
+		"EXPIRE $key 600", "PEXPIRE $key 600000", "EXPIREAT $key 4000000000", "PEXPIREAT $key 4000000000000", "PERSIST $key", "GETEX $key EX 600",
+		"EVAL return_ARGV[1] 1 $key $long", "EVALSHA $sha 1 $key", "GET $key ; GET $key",
+		"DEL $absent", "SET $absent 5 PXAT 1", "SET $absent 5 ; DEL $absent",
+	}
+	deletingCommands = []string{
+		"REG.DEL $key", "LEASE.RELEASE $key $token", "DEL $key", "UNLINK $key", "GETDEL $key", "DELIFEQ $key 5", "DELEX $key",
+		"EVAL redis.call('DEL',KEYS[1])_return_ARGV[1] 1 $key $long", "EXPIRE $key -1",
+	}
+	// idForms are in the words of the manual. A write without an id gets a lent one if it is forwarded.
+	idForms = []string{"none", "lent", "new lane@", "same lane@", "new lane:", "same lane:", "uuid"}
+)
+
+const (
+	floodLimit  = 100 << 10
+	floodWindow = 2 * time.Second
+	floodBatch  = 4
+)
+
+// flood fills three nodes, of which the memory of one or all the disks are small.
+type flood struct {
+	*slotRig
+	ofDisk bool
+	// small is the node with little memory.
+	small   int
+	scripts command.Scripts
+	sha     string
+	keys    int
+	tokens  map[string]int64
+	serial  int64
+}
+
+func newFlood(t *testing.T, seed uint64) *flood {
+	f := &flood{slotRig: newSlotRig(t), ofDisk: seed%2 == 0, small: int(seed % 3), tokens: map[string]int64{}}
+	f.random = rand.New(rand.NewPCG(seed, 25))
+	f.sha, _ = f.scripts.Load([]byte("return redis.call('SETRANGE', KEYS[1], 0, 1)"))
+	f.setLimits()
+	for ; ; f.keys++ {
+		key := fmt.Sprint("k", f.keys)
+		line := "SET " + key + " 5"
+		switch f.keys % 16 {
+		case 0:
+			line = "SET " + key + " $long"
+		case 1, 2, 3, 4:
+			line = "LEASE.ACQUIRE " + key + " me 600000"
+		}
+		reply := f.run(f.submit(line, "none"))[0]
+		if lacksRoom(reply) {
+			return f
+		}
+		if granted, _ := op.ParseReply(reply); granted.Kind == op.Array {
+			f.tokens[key] = granted.Items[1].Int
+		}
+	}
+}
+
+func lacksRoom(reply []byte) bool { return op.IsFault(reply, op.MemoryFull, op.DiskFull) }
+
+func (f *flood) setLimits() {
+	for i, n := range f.nodes {
+		n.SetRetryWindow(floodWindow)
+		if !f.ofDisk && i == f.small {
+			n.SetMemory(Memory{Full: floodLimit, Brim: floodLimit / 7 * 8})
+		}
+	}
+}
+
+// run waits for the requests, and checks at each step that no node reaches its brim.
+func (f *flood) run(requests ...*Request) (replies [][]byte) {
+	f.until("the requests end", func() bool {
+		for i, n := range f.nodes {
+			used := n.Stats().Memory.Used
+			if f.ofDisk {
+				used = n.Stats().LiveBytes
+				if used >= floodLimit {
+					n.SetDiskLimit(floodLimit)
+				}
+			}
+			if (f.ofDisk || i == f.small) && used >= floodLimit/7*8 {
+				f.Fatalf("node %d uses %d bytes, with a limit of %d", i, used, floodLimit)
+			}
+		}
+		return !slices.ContainsFunc(requests, func(r *Request) bool { return !f.done[r] })
+	})
+	for _, r := range requests {
+		delete(f.done, r)
+		replies = append(replies, r.Reply)
+	}
+	return replies
+}
+
+func (f *flood) id(form string) string {
+	f.serial++
+	now := testEpoch.Add(f.now)
+	micros := now.UnixMicro() + f.serial%1000/floodBatch
+	switch {
+	case form == "uuid":
+		return fmt.Sprintf("%012x70008000%012x", now.UnixMilli(), f.serial)
+	case strings.HasPrefix(form, "new"):
+		return fmt.Sprint("lane", f.serial, form[len(form)-1:], micros)
+	case strings.HasPrefix(form, "same"):
+		return fmt.Sprint("same", f.serial%floodBatch, form[len(form)-1:], micros)
+	}
+	return ""
+}
+
+func (f *flood) submit(line, form string) *Request {
+	key, absent := fmt.Sprint("k", f.random.IntN(f.keys+f.keys/8+1)), fmt.Sprint("absent", f.serial)
+	line = os.Expand(line, func(name string) string {
+		switch name {
+		case "key":
+			return key
+		case "absent":
+			return absent
+		case "token":
+			return fmt.Sprint(max(f.tokens[key], 1))
+		case "long":
+			return strings.Repeat("x", 300)
+		case "id":
+			return f.id("uuid")
+		case "sha":
+			return f.sha
+		}
+		return fmt.Sprint(f.serial)
+	})
+	var whole command.Transaction
+	for words := range strings.SplitSeq(line, " ; ") {
+		args := bytes.Fields([]byte(words))
+		args[1] = bytes.ReplaceAll(args[1], []byte("_"), []byte(" "))
+		step, err := command.Lookup(args[0]).Parse(args, nil, &f.scripts)
+		if err != nil {
+			f.Fatalf("%s: %v", line, err)
+		}
+		whole.Steps = append(whole.Steps, step)
+	}
+	parsed := whole.Steps[0]
+	if len(whole.Steps) > 1 {
+		parsed, _ = whole.Join()
+	}
+	r := &Request{Kind: Write, Key: append([]byte{UserSpace}, parsed.Key...), Op: parsed.Op}
+	if text := f.id(form); parsed.HasID {
+		r.Kind = WriteOnce
+	} else if text != "" {
+		id, err := op.ParseID([]byte(text))
+		if err != nil {
+			f.Fatal(err)
+		}
+		r.Kind, r.Op = WriteOnce, op.AppendWithID(nil, id, r.Op)
+	}
+	via := max(f.owner(), 0)
+	if form == "lent" {
+		via = (via + 1) % len(f.nodes)
+	}
+	f.nodes[via].Submit(r)
+	return r
+}
+
+type floodWrite struct{ line, form string }
+
+func (f *flood) send(writes []floodWrite, each int) {
+	for range each * len(writes) / floodBatch {
+		var batch []*Request
+		for range floodBatch {
+			a := writes[f.random.IntN(len(writes))]
+			batch = append(batch, f.submit(a.line, a.form))
+		}
+		f.run(batch...)
+	}
+}
+
+func (f *flood) restart() {
+	for i := range f.nodes {
+		f.queued[i], f.held[i] = [3][][]byte{}, nil
+		f.start(i)
+	}
+	f.setLimits()
+	f.until("the slot is whole again", f.whole)
+}
+
+// remove reports whether a key is absent after a delete.
+func (f *flood) remove(key int, form string) bool {
+	replies := f.run(f.submit(fmt.Sprint("DEL k", key), form))
+	exists := f.run(f.submit(fmt.Sprint("EXISTS k", key), "none"))[0]
+	if !lacksRoom(replies[0]) && !bytes.Equal(exists, op.AppendInt(nil, 0)) {
+		f.Fatalf("DEL k%d gives %q, and EXISTS then %q", key, replies[0], exists)
+	}
+	return bytes.Equal(exists, op.AppendInt(nil, 0))
+}
+
+// deleteSome deletes keys with each form of id. If the flood has used up the room for deletes' receipts, those with
+// ids may have to wait for a window.
+func (f *flood) deleteSome(mayWait bool) {
+	for key := range 8 * len(idForms) {
+		form := idForms[key%len(idForms)]
+		if f.remove(key, form) {
+			continue
+		}
+		if form == "none" || !mayWait {
+			f.Fatalf("k%d cannot be deleted with the id %q", key, form)
+		}
+		f.runFor(floodWindow + 4*time.Second)
+		if !f.remove(key, form) {
+			f.Fatalf("k%d cannot be deleted with the id %q, even after a window", key, form)
+		}
+	}
+}
+
+// floods deals every pair of a command and a form of id to some flood.
+func floods(commands []string) [][]floodWrite {
+	var all []floodWrite
+	for _, line := range commands {
+		for _, form := range idForms {
+			all = append(all, floodWrite{line, form})
+		}
+	}
+	rand.New(rand.NewPCG(26, 26)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return slices.Collect(slices.Chunk(all, 8))
+}
+
+func TestNoCommandPassesTheCeiling(t *testing.T) {
+	keeping := floods(keepingCommands)
+	for i, writes := range slices.Concat(keeping, floods(deletingCommands)) {
+		for _, seed := range []int{2 * i, 2*i + 1} {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				t.Log(writes)
+				f := newFlood(t, uint64(seed))
+				f.send(writes, 300)
+				f.restart()
+				f.send(writes, 100)
+				f.deleteSome(i >= len(keeping))
+			})
+		}
+	}
+}
+
+func TestTheFloodsHaveEveryWrite(t *testing.T) {
+	for _, spec := range command.Specs() {
+		uses := func(line string) bool { return strings.HasPrefix(line, strings.ToUpper(spec.Name)+" ") }
+		if spec.Write && spec.Name != "once" && !slices.ContainsFunc(slices.Concat(keepingCommands, deletingCommands), uses) {
+			t.Errorf("no flood has %s", spec.Name)
+		}
+	}
+}
+
+func TestTheClusterMapGrowsOnAFullNode(t *testing.T) {
+	f := newFlood(t, 1)
+	r := &Request{Kind: Write, Key: []byte{SystemSpace}, Op: (&op.Op{Code: op.Set, Shape: op.Applied, Value: []byte("map")}).Append(nil)}
+	f.nodes[0].Submit(r)
+	if reply := f.run(r)[0]; !bytes.Equal(reply, op.AppendInt(nil, 1)) {
+		t.Errorf("the reply is %q", reply)
+	}
+}

@@ -1,0 +1,127 @@
+package register
+
+import (
+	"cmp"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
+)
+
+// This file decides whether there is room for an operation. It judges by what the operation
+// has done, and undoes that if there is none, so no command or script can slip past.
+
+const (
+	// anyReceipt is room for the longest reply, and smallReceipt for a verdict, a version
+	// and a number or a short name.
+	anyReceipt   = 2 * op.MaxReply
+	smallReceipt = receiptFixed + 96
+	// packCost is the most that a table takes for a register's first pack, beside the receipts.
+	packCost = 256
+
+	// leastShare is what any register may hold until the memory is full.
+	leastShare = 1 << 10
+	// exemptShare is what a register may hold, whatever its share, for renewals and for lanes
+	// that acknowledge one receipt as they ask for the next.
+	exemptShare = 64 << 20
+	// largestShare is what a register may hold however much memory there is. Deletes may take it
+	// to maxReceiptBytes, which a stored state counts in 32 bits.
+	largestShare    = 1 << 30
+	maxReceiptBytes = 2 * largestShare
+)
+
+// Share returns Env.ReceiptShare, given the memory for all receipts and how much of it is
+// used. A register may hold no more than is still free, not counting the last quarter. So the
+// registers that hold most are refused first, and that quarter is for those that hold little.
+func Share(limit, used int64) int64 { return max(limit-limit/4-used, leastShare) }
+
+// claim says on what grounds an operation asks for a receipt.
+type claim uint8
+
+const (
+	noClaim claim = iota
+	plainClaim
+	// followingClaim is that of an id that acknowledges an earlier one.
+	followingClaim
+	// lentClaim is that of an id of which the client knows nothing.
+	lentClaim
+)
+
+// runIfRoom runs an operation, unless there is no room for what it leaves.
+func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran bool) {
+	defer r.returnHost()
+	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) {
+		return r.run(o, reply), true
+	}
+	start, before := len(reply), r.checkpoint()
+	r.changed = false
+	reply = r.run(o, reply)
+	ran = r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
+	r.changed = r.changed || before.changed
+	r.finish(&before, ran)
+	if !ran {
+		reply = op.AppendFault(reply[:start], cmp.Or(r.env.NoRoom, op.ReceiptsFull))
+	}
+	return reply, ran
+}
+
+func (r *Register) withinShare(receipt int) bool {
+	return int64(r.receipts.bytes()+receipt) <= min(cmp.Or(r.env.ReceiptShare, largestShare), largestShare)
+}
+
+// receiptSize returns zero for an operation that has just run and leaves no receipt.
+func (r *Register) receiptSize(c claim, reply int) int {
+	switch {
+	case c == noClaim || c == lentClaim && !r.changed:
+		return 0
+	case c == lentClaim && reply > keptReply:
+		return receiptFixed + len(lostReply)
+	}
+	return receiptFixed + reply
+}
+
+// hasRoom judges an operation that has just led from before to the present content.
+func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool {
+	level, deleted := r.env.Fullness, before.present && !r.present
+	grew := !r.recorded || len(r.value) > len(before.value) || r.present && !before.present
+	switch {
+	case !r.changed && receipt == 0:
+		return true
+	case level == ceiling.Reached:
+		return deleted && (receipt == 0 || receipt+packCost <= len(before.value))
+	case level >= ceiling.Full && grew, level >= ceiling.Scarce && r.expiry.set && !before.expiry.set:
+		return false
+	case receipt == 0:
+		return true
+	case deleted && receipt <= smallReceipt+len(before.value):
+		return r.receipts.bytes()+receipt <= maxReceiptBytes
+	}
+	return r.hasRoomForReceipt(o, c, receipt)
+}
+
+func (r *Register) hasRoomForReceipt(o *op.Op, c claim, receipt int) bool {
+	level, held, replaced := r.env.Fullness, r.receipts.bytes(), r.receipts.replacedBy(o.ID)
+	switch {
+	case level == ceiling.Roomy && r.withinShare(receipt), receipt <= replaced:
+		return true
+	case level >= ceiling.Scarce:
+		return false
+	case c == lentClaim: // Forwarders stop lending long before this.
+		return held < largestShare
+	}
+	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed
+	return exempt && receipt <= smallReceipt && held < exemptShare
+}
+
+// replacedBy returns the size of a receipt in the tail that Seal is sure to drop if the
+// id that was checked last gets one, or zero.
+func (b *receipts) replacedBy(id op.ID) int {
+	if b.inTail != nil {
+		return len(b.inTail.receipt)
+	}
+	for i := range b.held {
+		if r := &b.held[i]; id.Acks && b.fresh.count == 0 && b.mayDrop(r) {
+			return len(r.receipt)
+		}
+	}
+	return 0
+}

@@ -1,0 +1,126 @@
+package register
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
+)
+
+// A node's registers take receipts with large replies until they are refused.
+func TestLargeRepliesLeaveRoomForOthers(t *testing.T) {
+	const limit = 4 << 20
+	for _, keys := range []int{1, 10, 200} {
+		o, refused := newOwner(t), 0
+		o.alone = true
+		once := func(key string, words ...string) string {
+			o.key, o.env.ReceiptShare = []byte("u"+key), Share(limit, o.table.ReceiptBytes)
+			o.pass(time.Microsecond)
+			return o.do(append([]string{"ONCE", o.id(o.env.Wall)}, words...)...)
+		}
+		for i := range 400 {
+			key := fmt.Sprint(i % keys)
+			once(key, "SETRANGE", "k", "65535", "x")
+			before := o.do("REG.GET", "k")
+			if strings.HasPrefix(once(key, "GETSET", "k", "y"), "-TRYAGAIN") {
+				o.check("a refused write", o.do("REG.GET", "k"), before)
+				refused++
+			}
+		}
+		if used := o.table.ReceiptBytes; refused == 0 || used < limit/4 || used > limit*4/5 {
+			t.Errorf("%d keys hold %d bytes of receipts, after %d refusals", keys, used, refused)
+		}
+		o.check("another key", once("other", "INCR", "k"), "1")
+	}
+}
+
+func TestWhatGoesOnWhenMemoryIsFull(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`ONCE a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`)
+	o.fill(ceiling.Full)
+	o.expect(
+		`ONCE a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`,
+		`ONCE b:1 LEASE.RENEW k 7 5000 -> -OOM`,
+		`ONCE b:1 LEASE.RENEW k 1 5000 -> [1 2]`,
+		`ONCE c:1 LEASE.RELEASE k 1 -> [1 3]`,
+	)
+	o.fill(ceiling.Roomy)
+	o.expect(`SET k 0 -> OK`)
+	o.fill(ceiling.Full)
+	o.expect(
+		`ONCE new@1 INCR k -> -OOM`,
+		`ONCE new@2 INCR k -> 1`, // It lets a receipt go, wherever that is.
+	)
+	o.fill(ceiling.Roomy)
+	o.do("SET", "k", strings.Repeat("x", 200))
+	o.fill(ceiling.Full)
+	o.expect(`ONCE new@3 GETSET k y -> -OOM`, `STRLEN k -> 200`)
+}
+
+// fill sets how full the memory is.
+func (o *owner) fill(level ceiling.Level) {
+	o.env.Fullness, o.env.NoRoom = level, op.MemoryFull
+	if level == ceiling.Roomy {
+		o.env.NoRoom = 0
+	}
+}
+
+func TestEachLevelAllowsLess(t *testing.T) {
+	large := strings.Repeat("x", 400)
+	// Each command runs on a key that holds the value, and last works at the level.
+	for _, c := range []struct {
+		value, command string
+		last           ceiling.Level
+	}{
+		{"", "ONCE a@1 DEL k", ceiling.Roomy},
+		{"", "SET k 1 PXAT 1", ceiling.Roomy},
+		{"", "REG.RAISEFLOOR k 9", ceiling.Roomy},
+		{"1", "ONCE a:1 INCR k", ceiling.Roomy},
+		{"1", "EXPIRE k 9", ceiling.Full},
+		{"1", "INCR k", ceiling.Scarce},
+		{"1", "ONCE a:1 DEL k", ceiling.Scarce},
+		{large, "ONCE a:1 GETDEL k", ceiling.Scarce},
+		{large, "ONCE a:1 DEL k", ceiling.Reached},
+		{"1", "DEL k", ceiling.Reached},
+		{"1", "SETNX k 2", ceiling.Reached},
+	} {
+		for level := ceiling.Roomy; level <= ceiling.Reached; level++ {
+			o := newOwner(t)
+			if c.value != "" {
+				o.do("SET", "k", c.value)
+			}
+			o.fill(level)
+			before, reply := string(o.stored().Head), o.do(strings.Fields(c.command)...)
+			refused := strings.HasPrefix(reply, "-OOM")
+			if refused != (level > c.last) || refused && string(o.stored().Head) != before {
+				t.Errorf("at level %d, %s gives %.40s", level, c.command, reply)
+			}
+		}
+	}
+}
+
+// The head alone says how much a register holds, so this needs no gigabytes.
+func TestReceiptsStayCountableHoweverMuchMemoryThereIs(t *testing.T) {
+	for _, c := range []struct {
+		held          int
+		write, delete string
+	}{
+		{largestShare - 100, "2", "1"},
+		{largestShare, "-TRYAGAIN", "1"},
+		{maxReceiptBytes, "-TRYAGAIN", "-TRYAGAIN"},
+		{5 << 30, "-TRYAGAIN", "-TRYAGAIN"}, // as an earlier release could store
+	} {
+		o := newOwner(t)
+		state := head{version: 1, present: true, inline: []byte("1")}
+		stored := Stored{Head: state.append(nil, &ledger{packs: packSummary{count: 1, receipts: 1, bytes: c.held}})}
+		o.env.ReceiptShare = 1 << 40
+		o.register.Open(stored, o.env)
+		o.check("a read", o.apply("STRLEN", "k"), "1")
+		o.check("a write", o.apply("ONCE", o.id("a"), "INCR", "k"), c.write)
+		o.check("a delete", o.apply("ONCE", o.id("b"), "DEL", "k"), c.delete)
+		o.check("a write without an id", o.apply("SET", "k", "1"), "OK")
+	}
+}
