@@ -16,7 +16,9 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 )
 
-// parkAfter is how long a worker with nothing to do keeps its thread and its Go processor.
+// parkAfter is how long a worker with nothing to do keeps its thread and its Go processor. One
+// whose waits are mostly longer does not keep them at all: while any processor is held, the
+// runtime's monitor thread wakes every 20 µs.
 const parkAfter = 2 * time.Millisecond
 
 const (
@@ -28,6 +30,10 @@ const (
 type gatherer struct {
 	events eventBuffer
 	park   func()
+	// usualWait is a moving average of the times for which the worker has blocked.
+	usualWait time.Duration
+	// unwatched says that the worker has come from Go's poller, which no thread may be watching now.
+	unwatched bool
 }
 
 type eventBuffer [256]unix.EpollEvent
@@ -130,19 +136,29 @@ func (e *epoller) remove(s *Socket) {
 	_ = unix.Close(s.fd)
 }
 
-// gather waits in the kernel first, so that an event wakes just the thread that will serve it.
+// gather has a busy worker wait in the kernel, so that an event wakes just the thread that will serve it.
 func (e *epoller) gather(w *Worker, block bool) {
-	switch {
-	case !block:
+	if !block {
 		e.take(w, 0)
-	case !e.take(w, parkAfter):
+		return
+	}
+	began := time.Now()
+	if w.usualWait >= parkAfter || !e.linger(w) {
 		if w.park == nil {
 			w.park = e.parking.waiter(func() bool { return e.take(w, 0) })
 		}
 		w.park()
-		// This thread was the one that waited in Go's poller. Yielding has another take that over.
-		runtime.Gosched()
+		w.unwatched = true
 	}
+	w.usualWait += (min(time.Since(began), 8*parkAfter) - w.usualWait) / 8
+}
+
+func (e *epoller) linger(w *Worker) (found bool) {
+	if w.unwatched {
+		w.unwatched = false
+		runtime.Gosched() // Another thread then takes Go's poller over.
+	}
+	return e.take(w, parkAfter)
 }
 
 // take queues all that the kernel has, so that no urgent socket waits there behind others.

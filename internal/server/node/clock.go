@@ -15,7 +15,7 @@ import (
 // within one process, and leases must count on through a restart.
 func kernelClock() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+	if err := readMonotonic(&now); err != nil {
 		panic(fmt.Sprintf("node: no monotonic clock: %v", err))
 	}
 	return time.Duration(now.Nano())
