@@ -51,7 +51,7 @@ func TestAForwarderSoonFindsAFrozenOwnersSuccessor(t *testing.T) {
 
 // The owner loses, in silence, its links to most nodes: relays and forwarders alike.
 func TestAPartialPartitionOfALargeClusterIsRiddenOut(t *testing.T) {
-	expectWaits(t, 3, 500*time.Millisecond, 750*time.Millisecond, func(seed uint64) time.Duration { return cutOwnerFromMost(t, seed) })
+	expectWaits(t, 3, 500*time.Millisecond, 500*time.Millisecond, func(seed uint64) time.Duration { return cutOwnerFromMost(t, seed) })
 }
 
 func cutOwnerFromMost(t *testing.T, seed uint64) (longest time.Duration) {

@@ -136,7 +136,7 @@ func handOut[T any](ready, gathered *[]T) {
 
 // tick lets each part look at its timers, and act on what the parts before it have done.
 func (n *Node) tick() {
-	n.clock.NextTick = n.clock.Awake + timing.IdleTick
+	n.clock.PlanIdleTick()
 	n.tickDisk()
 	n.tickNeighbours()
 	n.links.Tick()

@@ -52,3 +52,13 @@ func (c *Clock) Uptime() time.Duration { return c.Now - c.startedAt }
 
 // TickBy has the timers looked at no later than the given time, by Awake.
 func (c *Clock) TickBy(at time.Duration) { c.NextTick = min(c.NextTick, at) }
+
+// PlanIdleTick sets the next tick for the next multiple of IdleTick on the wall clock. Nodes at
+// rest thus send their heartbeats together, and one waking serves several.
+func (c *Clock) PlanIdleTick() {
+	wait := IdleTick - (time.Duration(c.OwnWall%IdleTick.Microseconds()) * time.Microsecond).Abs()
+	if wait < BusyTick {
+		wait += IdleTick
+	}
+	c.NextTick = c.Awake + wait
+}
