@@ -47,7 +47,10 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 	r.Elections.Want(s)
 	if rt.usable() {
 		r.Links.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
-	} else if s.Held() {
+		return
+	}
+	r.Links.Awaits(from)
+	if s.Held() {
 		open := r.questions[slot]
 		for len(open) > 0 && (open[0].until <= r.Clock.Awake || len(open) >= mostQuestions) {
 			open = open[1:]

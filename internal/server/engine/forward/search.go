@@ -180,6 +180,7 @@ func (r *Router) searchFails(rt *route) bool {
 		return false
 	}
 	for p := range r.candidates(rt.slot) {
+		r.Links.NeedFor(p, briefInterest) // An idle link then counts as alive.
 		if p.Alive && promising(p) && searched < r.Links.Slowed(answersWithin)+2*r.Links.RoundTrip(p) {
 			return false
 		}

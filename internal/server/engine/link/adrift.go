@@ -16,13 +16,16 @@ const newsLasts = 2 * timing.IdleTick
 // ResetAdrift notes that an owner is in touch, or that none has been looked for.
 func (s *Set) ResetAdrift() { s.notAdriftAt = s.clock.Awake }
 
+// Awaits notes that a peer waits for word from this node, as if it had asked for heartbeats.
+func (s *Set) Awaits(p *quorum.Peer) { s.of(p).listensUntil = s.clock.Awake + listeningLasts }
+
 func (s *Set) tickAdrift() {
 	if s.own.Owner {
 		s.ResetAdrift()
 		return
 	}
 	for _, l := range s.listed {
-		if s.needs(l) || s.clock.Awake-l.usedAt < listeningLasts {
+		if s.needs(l) || s.clock.Awake < l.listensUntil {
 			return
 		}
 	}

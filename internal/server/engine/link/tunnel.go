@@ -58,10 +58,10 @@ type tunnel struct {
 	// guide is the last node to have said that it hears the peer.
 	guide *link
 
-	// offer is the id in this node's knocks, which it has sent since knockingSince.
-	offer                  uint64
-	knocks, turn           int
-	knockAt, knockingSince time.Duration
+	// offer is the id in this node's knocks, and welcomed that in the last which it has answered.
+	offer, welcomed uint64
+	knocks, turn    int
+	knockAt         time.Duration
 }
 
 // packet is a relayed message that awaits the end of the frame that it came in.
@@ -79,7 +79,7 @@ func (s *Set) reach(l *link) {
 		return
 	}
 	if t.offer == 0 || s.clock.Awake-t.knockAt >= slowestKnock {
-		t.offer, t.knocks, t.knockAt, t.knockingSince = s.newTunnelID(), 0, s.clock.Awake, s.clock.Awake
+		t.offer, t.knocks, t.knockAt = s.newTunnelID(), 0, s.clock.Awake
 	}
 	if !s.mayDial(l) {
 		if s.clock.Awake >= t.knockAt {
@@ -92,7 +92,7 @@ func (s *Set) reach(l *link) {
 	if !s.concerns(l) {
 		patience = min(patience, s.Slowed(forwardHeadStart)+2*l.delay.base)
 	}
-	if !l.up && s.clock.Awake-t.knockingSince < patience {
+	if !l.up && s.clock.Awake-l.heardAt < patience {
 		t.knockAt = s.clock.Awake
 	} else if s.clock.Awake >= t.knockAt {
 		s.knockAround(l)
@@ -106,11 +106,12 @@ func (s *Set) Introduce(p, by *quorum.Peer) {
 	}
 }
 
-// knockThroughGrid tries one corner, then the other, and from then on the guide as well.
+// knockThroughGrid takes turns between the corners. The guide is a hop longer, so it is tried
+// as well only once they have had their chance.
 func (s *Set) knockThroughGrid(l *link) {
 	t := &l.tunnel
 	s.knock(l, s.of(s.Peer(s.grid.corner(s.self.ID, l.ID, t.turn+t.knocks))))
-	if s.clock.Awake-t.knockingSince >= forwardHeadStart {
+	if t.knocks != 1 && s.clock.Awake-l.heardAt >= forwardHeadStart {
 		s.knockThroughGuide(l)
 	}
 }
@@ -264,6 +265,9 @@ func (s *Set) openPacket(l, via *link, r *wire.Reader) Inbound {
 }
 
 func (s *Set) admitsTunnel(l, via *link, kind step, id uint64) bool {
+	if kind == knock && l.via != nil && id == l.tunnel.welcomed {
+		return false // It is a copy that took a longer way, and the two may have settled on another tunnel since.
+	}
 	if kind == knock {
 		// If the relay has only just been heard, this node has probably just come back itself,
 		// and will soon have a direct link.
@@ -280,6 +284,7 @@ func (s *Set) openTunnel(l, via *link, kind step, id, incarnation, run uint64) {
 	}
 	s.unlink(l)
 	if kind == knock {
+		t.welcomed = id
 		s.sendPacket(l, via, !via.direct(), s.greeting(welcome, id))
 	} else {
 		t.offer = 0
