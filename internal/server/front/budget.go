@@ -87,13 +87,21 @@ func (s *Server) SetBufferLimit(bytes int64) {
 	s.enforceLimit()
 }
 
-// hold sets the session's part of the server's held bytes.
+// hold sets the session's part of the server's held bytes, or closes the session.
+//
+// Many connections can take memory faster than evictions free it. So at half as much again as
+// the limit, one that takes more than an equal share is closed at once.
 func (s *session) hold(bytes int) {
-	if before := s.held.Load(); before != int64(bytes) {
-		s.held.Store(int64(bytes))
-		s.server.heldBytes.Add(int64(bytes) - before)
-		s.server.enforceLimit()
+	before, now := s.held.Load(), int64(bytes)
+	if before == now {
+		return
 	}
+	s.held.Store(now)
+	s.server.heldBytes.Add(now - before)
+	if q := s.server.heldQuota(); now > before && q.used >= q.limit+q.limit/2 && now*s.server.clients.Load() > q.limit {
+		s.evict()
+	}
+	s.server.enforceLimit()
 }
 
 // enforceLimit leaves evictions to a goroutine, since they look at every connection.
@@ -124,9 +132,15 @@ func (s *Server) evictLargest() bool {
 	if largest == nil {
 		return false
 	}
-	s.config.Log.Warn("closing the client that holds the most memory, in half-sent commands or unread replies",
-		"client", largest.addr, "bytes", most)
-	largest.socket.Do(largest.close)
-	s.evicted.Add(1)
+	largest.socket.Do(largest.evict)
 	return true
+}
+
+func (s *session) evict() {
+	if !s.closed {
+		s.server.config.Log.Warn("closing a client that holds much memory, in half-sent commands or unread replies",
+			"client", s.addr, "bytes", s.held.Load())
+		s.server.evicted.Add(1)
+		s.close()
+	}
 }

@@ -154,6 +154,23 @@ func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {
 	})
 }
 
+func TestHeldMemoryIsBoundedHoweverSlowEvictionsAre(t *testing.T) {
+	const limit, senders = 1 << 20, 20
+	r := startRig(t, Config{})
+	r.server.SetBufferLimit(limit * heldPart)
+	r.server.evicting.Store(true) // as if one were under way, for good
+	for range senders {
+		_, _ = io.WriteString(r.dial(), "*1\r\n$3000000\r\n"+megabyte) // it may be cut off already
+	}
+	r.await("the evictions", func(s Stats) bool { return s.Evicted >= senders-2 })
+	if held := r.server.BufferedBytes(); held > 3*limit {
+		t.Errorf("%d bytes are held", held)
+	}
+	c := r.dial()
+	c.sendRaw(encode("GET a"))
+	c.expect(`"a"`)
+}
+
 func TestClaimedLengthReservesNothing(t *testing.T) {
 	r := startRig(t, Config{})
 	r.dial().sendRaw("*1\r\n$4000000\r\nabc")

@@ -122,11 +122,13 @@ func (s *session) settle() {
 	if s.server.phase() == stopped {
 		s.close()
 	}
+	if !s.closed {
+		s.account()
+	}
 	if s.closed {
 		s.setDemand(demand{})
 		return
 	}
-	s.account()
 	s.updateWatch()
 	s.noteWaiting()
 }
