@@ -75,3 +75,20 @@ between 1,090 and 1,237 ms in three runs. Late commands were 510 before, and 103
 for the way in and out. A traced fourth run (304 late) showed single steps of the core taking up to 271 ms while all slots changed
 owner, with 0.6 of a core for each node, and an overdue request waits for the step to end. [Takeovers now take turns](failover.md); these
 figures are from before that. Three nodes on the same cores had none late, before or after.
+
+## Bulk loads
+
+Plain commands are never refused early, but the deadline refused them anyway. A node reads 64 KiB ahead, which is 3,000 small writes. Once several loaders share the
+window, that takes each of them longer than 400 ms. `redis-cli --pipe` does not try again. Five nodes on three busy CPUs, a million writes, one run each:
+
+| Refused, with | 20 loaders | 50 | 200 |
+|---|--:|--:|--:|
+| A wait counts from arrival | 34% | 79% | 93% |
+| **A plain command's wait counts from its connection's last success** | 0 | 0 | 0 |
+
+Reading less ahead only moves the number of loaders at which it starts. Stamping a deadline on reading, with no dates for what the kernel holds, would give each 64 KiB a fresh
+second in an outage. So the dates stay, but the sums of pauses and their two constants are gone: when reading resumes without a success, the kernel is asked how much it holds, and
+exactly that is dated. The price is that a plain command deep in a pipeline that moves can take over a second. Its connection never waits that long for a reply.
+
+The same kind, found by trying large values: one loader of 100 KB values put 128 MB in flight, since the window counted requests. 59% of its writes were refused or ended as `UNKNOWN`.
+The window now goes by bytes, at 1 KiB and the operation for each request. Two runs then lost 0 and 0.4%, the latter on a disk that others were filling.

@@ -14,7 +14,7 @@ func (s *session) Received(data []byte) {
 		return
 	}
 	s.heardAt = s.worker.now
-	s.arrivals.receive(len(data), s.worker.now)
+	s.arrivals.received += uint64(len(data))
 	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:
 		s.run(data)

@@ -129,13 +129,14 @@ func (s *Server) pace(now time.Duration) {
 	p.refusing.Store(p.pacer.refusing())
 }
 
-// paced reports whether the window is full, and the session has its share of it.
+// paced reports whether the window is full, and the session has its share of it. It goes by
+// bytes, so that a large request takes the room of many small ones.
 func (s *session) paced() bool {
 	if s.inFlight == 0 {
 		return false
 	}
-	load, window := &s.server.load, int(s.server.pacing.window.Load())
-	return int(load.inFlight.Load())+s.worker.change.inFlight >= window && s.inFlight*int(max(load.active.Load(), 1)) >= window
+	load, window := &s.server.load, int(s.server.pacing.window.Load())*requestOverhead
+	return int(load.requestBytes.Load())+s.worker.change.requestBytes >= window && s.requestBytes*int(max(load.active.Load(), 1)) >= window
 }
 
 // refusesEarly reports whether a command that is paced is refused rather than held back,

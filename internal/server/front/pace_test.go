@@ -92,6 +92,27 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 	}
 }
 
+func TestLargeWritesFillTheWindowSooner(t *testing.T) {
+	const fit = calmWindow * requestOverhead / op.MaxValue
+	r := startRig(t, Config{})
+	c := r.dialWarm()
+	r.hold()
+	var writer sync.WaitGroup
+	writer.Go(func() { c.sendRaw(strings.Repeat(encode("SET a "+megabyte), 2*fit)) })
+	r.await("reading to stop", func(Stats) (stopped bool) {
+		r.server.eachSession(func(s *session) { stopped = !s.reading })
+		return stopped
+	})
+	if n := r.heldCount(); n != fit {
+		t.Errorf("%d writes of a megabyte are in flight", n)
+	}
+	r.release()
+	for range 2 * fit {
+		c.expect(`"a"`)
+	}
+	writer.Wait()
+}
+
 // age makes all that the server has seen older, and lets commands wait for a minute.
 func (r *rig) age(by time.Duration) {
 	for _, w := range r.server.workers {
@@ -99,6 +120,15 @@ func (r *rig) age(by time.Duration) {
 		defer w.mu.Unlock()
 	}
 	r.server.started, r.server.maxWait = r.server.started.Add(-by), time.Minute
+}
+
+// awaitArrival waits until the only connection has stopped reading, and it or the kernel has so many bytes.
+func (r *rig) awaitArrival(bytes int) {
+	r.t.Helper()
+	r.await("the input to arrive", func(Stats) (arrived bool) {
+		r.server.eachSession(func(s *session) { arrived = !s.reading && int(s.arrivals.received)+s.socket.Unread() == bytes })
+		return arrived
+	})
 }
 
 func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
@@ -110,17 +140,17 @@ func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
 	})
 	r.hold()
 	c := r.dial() // a new connection lets 16 requests out
-	c.sendRaw(strings.Repeat("GET a\r\n", 16) + "GET old\r\n")
+	c.sendRaw(strings.Repeat("GET a\r\n", 16) + "REG.GET old\r\n")
 	r.awaitHeld(16)
 	r.age(40 * time.Second)
-	c.sendRaw("GET newer\r\n")
-	r.await("the input", func(s Stats) bool { return s.BytesRead == 16*7+9+11 })
+	c.sendRaw("REG.GET newer\r\n")
+	r.await("the input", func(s Stats) bool { return s.BytesRead == 16*7+13+15 })
 	r.age(21 * time.Second)
 	r.release()
 	for range 16 {
 		c.expect(`"a"`)
 	}
-	c.expect("-ERR "+errOverloaded, `"newer"`)
+	c.expect("-"+errOverloaded, `"newer"`)
 	c.converse(`GET fresh -> "fresh"`)
 	r.locked(func() {
 		if len(queued) != 18 || queued[16] < 21*time.Second || queued[17] != 0 {
@@ -137,7 +167,7 @@ func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
 	c := r.dial()
 	var writer sync.WaitGroup
 	writer.Go(func() { c.sendRaw(strings.Repeat("GET "+strings.Repeat("k", 1018)+"\r\n", commands)) })
-	r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+	r.awaitArrival(commands * 1024)
 	r.age(2 * time.Minute)
 	r.release()
 	for range 16 {
@@ -149,12 +179,12 @@ func TestCommandsThatTheKernelKeptThroughAnOutageAreRefused(t *testing.T) {
 	writer.Wait()
 }
 
-func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
+func TestAPauseInReadingDuringAnOutageCountsTowardTheDeadline(t *testing.T) {
 	const pause, commands = 20 * time.Second, 16 + 2*maxReadAhead/1024 + 1
 	r := startRig(t, Config{})
 	var last time.Duration
 	r.answerWith(func(req *engine.Request) {
-		last, req.Reply = req.Queued, op.AppendText(req.Reply, op.Bulk, []byte("v"))
+		last, req.Status = req.Queued, engine.Unavailable
 	})
 	r.hold()
 	c := r.dial()
@@ -163,10 +193,11 @@ func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
 	r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
 	var writer sync.WaitGroup
 	writer.Go(func() { c.sendRaw(strings.Repeat(command, commands-16-maxReadAhead/1024)) })
+	r.awaitArrival(commands * len(command))
 	r.age(pause)
 	r.release()
 	for range commands {
-		c.expect(`"v"`)
+		c.expect("-ERR " + errClusterDown)
 	}
 	writer.Wait()
 	r.locked(func() {
@@ -176,19 +207,29 @@ func TestAPauseInReadingCountsTowardTheDeadline(t *testing.T) {
 	})
 }
 
-func TestPausesAddUpExceptInABulkLoad(t *testing.T) {
-	const pause = 100 * time.Millisecond
-	for read, want := range map[int]time.Duration{maxReadAhead / 2: 5 * pause, staleBytes: pause} {
-		var a arrivals
-		now := time.Second
-		for range 5 {
-			a.dates, a.pausedAt, now = nil, now, now+pause
-			a.endPause(now, pause/2)
-			a.receive(read, now)
+func TestABulkLoadThatMovesIsNeverRefused(t *testing.T) {
+	const commands = 16 + 4*maxReadAhead/1024
+	for name, want := range map[string]string{"GET": `"v"`, "REG.GET": "-TRYAGAIN ..."} {
+		r := startRig(t, Config{})
+		r.answerWith(func(req *engine.Request) { req.Reply = op.AppendText(req.Reply, op.Bulk, []byte("v")) })
+		r.hold()
+		c := r.dial()
+		var writer sync.WaitGroup
+		writer.Go(func() { c.sendRaw(strings.Repeat(name+" "+strings.Repeat("k", 1014)+"\r\n", commands)) })
+		r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+		r.age(2 * time.Minute)
+		r.release()
+		for range 16 {
+			c.expect(`"v"`)
 		}
-		if got := a.waited(now); got != want {
-			t.Errorf("with %d bytes between pauses the last had waited %v, not %v", read, got, want)
+		c.expect(want) // The sender of one of regrid's own commands tries again.
+		for range commands - 17 {
+			if reply := c.read(); name == "GET" && reply.Err() != nil {
+				t.Fatal(reply)
+			}
 		}
+		writer.Wait()
+		c.converse(name + ` k -> "v"`)
 	}
 }
 
@@ -201,7 +242,7 @@ func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {
 	})
 	r.hold()
 	c := r.dial()
-	c.sendRaw(strings.Repeat("GET big\r\n", 16) + "GET last\r\n")
+	c.sendRaw(strings.Repeat("GET big\r\n", 16) + "REG.GET last\r\n")
 	r.awaitHeld(16)
 	r.age(20 * time.Second)
 	r.release()

@@ -53,7 +53,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
-	waited := s.arrivals.waited(s.worker.now)
+	waited := s.arrivals.waited(s.worker.now, s.native)
 	if refusal := s.admit(parsed, waited); refusal != "" {
 		c.release()
 		s.replyError(refusal)
@@ -72,7 +72,9 @@ func (s *session) count(c *call, sign int) {
 	change := &s.worker.change
 	s.inFlight += sign
 	change.inFlight += sign
-	change.requestBytes += sign * (len(c.request.Op) + requestOverhead)
+	bytes := sign * (len(c.request.Op) + requestOverhead)
+	s.requestBytes += bytes
+	change.requestBytes += bytes
 	change.expectedBytes += sign * c.expected
 }
 
@@ -146,7 +148,7 @@ func (s *session) answerRequest(c *call) {
 	} else {
 		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
 		s.answer(c, compactReply)
-		s.noteServed(len(req.Reply))
+		s.arrivals.served(len(req.Reply), s.worker.now)
 	}
 }
 

@@ -32,11 +32,12 @@ type session struct {
 	arrivals arrivals
 	demand   demand // what counts toward the server's load
 
-	calls      callQueue
-	inFlight   int
-	replyGuess int     // the likely size of the next reply from the backend
-	unsent     int     // bytes of the answered calls and of the backlog
-	backlog    []chunk // encoded replies that the socket has not taken
+	calls        callQueue
+	inFlight     int
+	requestBytes int     // of those in flight
+	replyGuess   int     // the likely size of the next reply from the backend
+	unsent       int     // bytes of the answered calls and of the backlog
+	backlog      []chunk // encoded replies that the socket has not taken
 
 	// user is nil until the client has logged in.
 	user *acl.User
