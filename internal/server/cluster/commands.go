@@ -88,6 +88,11 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	defer cancel()
 	_, _ = a.readMap(readCtx)
 	survey := a.survey(ctx)
+	// The reports came before the wait for the silent nodes. If they still count on one of
+	// those, it may have stopped just then, and taken with it slots that they say are served.
+	if slices.Contains(slices.Collect(maps.Values(survey.Silent())), true) {
+		survey = a.survey(ctx)
+	}
 	survey.Slow = a.findSlow(ctx, survey)
 	return survey.Status(), ctx.Err()
 }

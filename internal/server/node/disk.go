@@ -38,6 +38,8 @@ type nodeDisk struct {
 	mu    sync.Mutex
 	began time.Time
 	took  time.Duration
+	// before is how long the one before it took, if that was recent.
+	before time.Duration
 }
 
 // Commit leaves a file of format 1 or 2 alone until this node is part of a cluster that
@@ -96,6 +98,7 @@ func (d *nodeDisk) unlock() {
 func (d *nodeDisk) startTiming() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.before = d.recentCommit()
 	d.began, d.took = time.Now(), 0
 }
 
@@ -127,14 +130,19 @@ func (d *nodeDisk) report() status.Disk {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch {
-	case d.began.IsZero():
-	case d.took == 0:
-		r.CommitSeconds = time.Since(d.began).Seconds()
-	case time.Since(d.began) < d.took+commitMemory:
-		r.CommitSeconds = d.took.Seconds()
+	r.CommitSeconds = d.recentCommit().Seconds()
+	if !d.began.IsZero() && d.took == 0 {
+		r.CommitSeconds = max(time.Since(d.began), d.before).Seconds()
 	}
 	return r
+}
+
+// recentCommit is how long the latest commit took, or zero if it is under way or long past.
+func (d *nodeDisk) recentCommit() time.Duration {
+	if time.Since(d.began) >= d.took+commitMemory {
+		return 0
+	}
+	return d.took
 }
 
 // awaitCluster returns once this node has links to a majority of some slot. Nodes

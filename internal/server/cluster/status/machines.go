@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 const (
@@ -38,8 +41,45 @@ func (d Disk) filling() bool {
 
 // slowDisk reports whether a node's disk is slow enough to be what holds it back.
 func (n Node) slowDisk() bool {
-	lags := n.Unreachable+n.Untrusted+n.Behind > 0
+	lags := n.Unreachable+n.Untrusted+n.Behind > 0 || n.holdsUpSlots
 	return !n.Disk.Full && (n.Disk.CommitSeconds >= stalledCommit || n.Disk.CommitSeconds >= slowCommit && lags)
+}
+
+// slowMajority reports whether the commits of most of a slot's members take that long.
+func (s Survey) slowMajority(slot uint16, seconds float64) bool {
+	members, slow := s.Map.Members(slot), 0
+	for _, id := range members {
+		if r := s.Reports[id]; r != nil && r.Disk.CommitSeconds >= seconds {
+			slow++
+		}
+	}
+	return 2*slow > len(members)
+}
+
+// stalled returns the slots that have an owner, but cannot save a write before its deadline.
+// A write waits for the commit that is under way, and then for its own.
+func (s Survey) stalled() (slots slotset.Set) {
+	for slot := range s.serving().All() {
+		if s.slowMajority(slot, stalledCommit/2) {
+			slots.Add(slot)
+		}
+	}
+	return slots
+}
+
+// slowTogether returns the members of the slots that are in trouble and have mostly slow disks.
+// None of them lags, since the others are as slow.
+func (s Survey) slowTogether() map[engine.NodeID]bool {
+	members, troubled := map[engine.NodeID]bool{}, s.Unserved()
+	troubled.AddAll(s.stalled())
+	for slot := range troubled.All() {
+		if s.slowMajority(slot, slowCommit) {
+			for _, id := range s.Map.Members(slot) {
+				members[id] = true
+			}
+		}
+	}
+	return members
 }
 
 func (n Node) skewed() bool { return math.Abs(n.SkewSeconds) >= wrongClock }
@@ -73,6 +113,8 @@ func (s Survey) causes(st *Status) problems {
 		"Make room, delete keys or add nodes. Writes that add data are refused where no majority has room.")
 	p.aboutMemory(st.Nodes, Memory.Full, "The memory is full on %s. Writes that add data to their slots are refused.")
 	p.about(st.Nodes, Node.slowDisk, "The disk is slow or stalled on %s.", "If this lasts, check or replace the disk.")
+	p.add(st.Slots.Stalled, count(st.Slots.Stalled, "slot has", "slots have")+" too few disks that can save a write in time.",
+		"Look for what those disks share, such as a storage network or a quota.")
 	return p
 }
 

@@ -34,6 +34,25 @@ func TestTheNetworkIsBlamedOnlyWhenNothingElseExplains(t *testing.T) {
 	}
 }
 
+func TestDisksThatAreAllSlowAreBlamed(t *testing.T) {
+	m := founded(t, 5)
+	withCommits := func(seconds ...float64) Survey {
+		s := surveyOf(m, m)
+		for i, took := range seconds {
+			s.Reports[engine.NodeID(i+1)].Disk.CommitSeconds = took
+		}
+		return s
+	}
+	expect(t, withCommits(0.3, 0.3, 0.3, 0.3, 0.3), true)
+	expect(t, withCommits(0.8, 0.8), true)
+	expect(t, withCommits(0.8, 0.8, 0.8), false, "16384 too slow for writes", "slow or stalled on n1, n2, n3.", "16384 slots have too few disks")
+	s := withCommits(0.3, 0.3, 0.3, 0.3, 0.3)
+	s.Reports[1].Serving = slotset.Set{}
+	if out := expect(t, s, false, "slow or stalled on n1, n2, n3, n4, n5.", "no owner"); strings.Contains(out, "network") {
+		t.Errorf("the network is blamed in:\n%s", out)
+	}
+}
+
 func TestADiskIsNotedBeforeItHurts(t *testing.T) {
 	m := founded(t, 5)
 	s := surveyOf(m, m)

@@ -57,6 +57,9 @@ func (s *Status) ShortOfCopies() bool { return 0 < s.Copies && s.Copies < s.Repl
 
 func (s Slots) String() string {
 	text := fmt.Sprintf("%d of %d serving, %d degraded, %d moving", s.Serving, s.Total, s.Degraded, s.Moving)
+	if s.Stalled > 0 {
+		text += fmt.Sprintf(", %d too slow for writes", s.Stalled)
+	}
 	if s.Unreported > 0 {
 		text += fmt.Sprintf(", %d not reported", s.Unreported)
 	}

@@ -38,6 +38,8 @@ type Status struct {
 type Slots struct {
 	Total   int `json:"total"`
 	Serving int `json:"serving"`
+	// Stalled slots serve reads, but most of their members' disks are too slow for writes.
+	Stalled int `json:"stalled,omitempty"`
 	// Degraded slots serve, with a member that is down, untrusted or behind.
 	Degraded int `json:"degraded"`
 	// Moving slots do not have the members that the map wants yet.
@@ -88,6 +90,8 @@ type Node struct {
 	Member
 
 	id engine.NodeID
+	// holdsUpSlots is set if it is one of a majority of slow disks, in a slot that suffers from them.
+	holdsUpSlots bool
 }
 
 // Problem is something wrong, and what to do about it.
@@ -157,6 +161,7 @@ func (s Survey) slots() Slots {
 	return Slots{
 		Total:       engine.Slots,
 		Serving:     serving.Len(),
+		Stalled:     s.stalled().Len(),
 		Degraded:    degraded.Len(),
 		Moving:      moving.Len(),
 		HandingOver: standIn.Without(degraded).Without(moving).Len(),
@@ -176,10 +181,11 @@ func (s Survey) nodes() []Node {
 		}
 	}
 	var lines []Node
+	slowTogether := s.slowTogether()
 	for _, n := range s.Map.Nodes {
 		line := newNode(n)
 		line.Member, line.State = members[n.ID], cmp.Or(string(n.State), Down)
-		line.Holds = max(line.Slots, shares[n.ID])
+		line.Holds, line.holdsUpSlots = max(line.Slots, shares[n.ID]), slowTogether[n.ID]
 		line.DistanceMillis, line.Far = int(s.Map.Distances[n.ID]), far[n.ID] && !preferred[n.ID]
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
