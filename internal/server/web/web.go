@@ -65,6 +65,7 @@ func Serve(listener net.Listener, config Config, node Node) *http.Server {
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
+		ConnState:      new(connections).note,
 		ErrorLog:       slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
 	if config.TLS != nil {
@@ -88,12 +89,13 @@ func Handler(config Config, node Node) http.Handler {
 	mux.Handle("GET /debug/pprof/", gate.require(acl.Admin, profiles))
 
 	// Probes need no password: a kubelet or a load balancer has no safe place for one.
+	// They take any method and host name too. HAProxy sends OPTIONS, and no name.
 	open := http.NewServeMux()
-	open.Handle("GET /healthz", check(func(context.Context) error { return nil }))
-	open.Handle("GET /readyz", check(node.Ready))
-	open.Handle("GET /servingz", check(node.Serving))
-	open.Handle("/", mux)
-	return config.checkHost(open)
+	open.Handle("/healthz", check(func(context.Context) error { return nil }))
+	open.Handle("/readyz", check(node.Ready))
+	open.Handle("/servingz", check(node.Serving))
+	open.Handle("/", config.checkHost(mux))
+	return open
 }
 
 func (c Config) checkHost(next http.Handler) http.Handler {
@@ -126,7 +128,8 @@ func (c check) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintln(w, "ok")
 }
 
+// isLoopback passes a request without a name, which no browser sends.
 func isLoopback(hostPort string) bool {
 	host := (&url.URL{Host: hostPort}).Hostname()
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
+	return host == "" || host == "localhost" || net.ParseIP(host).IsLoopback()
 }
