@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	formatName    = "regrid-export"
-	formatVersion = 1
+	formatName = "regrid-export"
+	// formatVersion rises with each new field, since a reader refuses one that it does not know.
+	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too.
+	formatVersion = 2
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the

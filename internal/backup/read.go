@@ -172,8 +172,8 @@ func (c *checker) visitHeader(number int, l *line) error {
 	switch {
 	case c.header != 0:
 		return fmt.Errorf("a second header, after the one on line %d; import one export at a time", c.header)
-	case l.Format != formatName || l.FormatVersion != formatVersion:
-		return fmt.Errorf("the format is %.40q version %d, but this regrid reads %q version %d",
+	case l.Format != formatName || l.FormatVersion < 1 || l.FormatVersion > formatVersion:
+		return fmt.Errorf("the format is %.40q version %d, but this regrid reads %q versions 1 to %d",
 			l.Format, l.FormatVersion, formatName, formatVersion)
 	}
 	c.header = number

@@ -102,8 +102,8 @@ func TestBadLineIsNamed(t *testing.T) {
 }
 
 func TestLaterFormatIsNamed(t *testing.T) {
-	_, err := check(t, `{"format":"regrid-export","format_version":2,"new":1}`, false)
-	if err == nil || !strings.Contains(err.Error(), "version 2") {
+	_, err := check(t, `{"format":"regrid-export","format_version":3,"new":1}`, false)
+	if err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,22 @@
+package backup
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+)
+
+func TestANewFieldRaisesTheFormatVersion(t *testing.T) {
+	fieldsOf := map[int]string{
+		2: "format format_version started key key_base64 version value value_base64 expires_unix_ms lease_token lease_ttl_ms " +
+			"registers highest_version latest_id_unix_ms",
+	}
+	var fields []string
+	for field := range reflect.TypeFor[line]().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		fields = append(fields, name)
+	}
+	if got := strings.Join(fields, " "); got != fieldsOf[formatVersion] {
+		t.Errorf("version %d has the fields %q, not %q", formatVersion, fieldsOf[formatVersion], got)
+	}
+}
