@@ -47,6 +47,9 @@ func (cmd *exportCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	fmt.Fprintf(os.Stderr, "exported %v in %.1f s\n", contents, time.Since(start).Seconds())
+	if cmd.User != "" {
+		fmt.Fprintf(os.Stderr, "it holds only the keys that the user %s may read\n", cmd.User)
+	}
 	return nil
 }
 
@@ -90,6 +93,9 @@ func (l *slotList) UnmarshalText(text []byte) error {
 		return errors.New("the list of slots is empty")
 	}
 	for _, one := range ranges {
+		if len(one) > 2 && one[0] == '0' && one[1] != '-' {
+			return fmt.Errorf("%q starts with a zero: a comma parts slots, so write thousands without one", one)
+		}
 		var slots slotset.Set
 		if err := slots.UnmarshalText([]byte(one)); err != nil {
 			return fmt.Errorf("%w: slots run from 0 to %d, as in 0-99,512", err, keyslot.Count-1)

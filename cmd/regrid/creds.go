@@ -46,6 +46,6 @@ func (c *credsCmd) check() error {
 	for _, user := range bundle.Users.Listed() {
 		fmt.Println(user)
 	}
-	fmt.Printf("A node can use %s until %s.\n", c.Out, bundle.Expiry.At.UTC().Format(time.DateOnly))
+	fmt.Printf("A node can use %s until %s (%v).\n", c.Out, bundle.Expiry.At.UTC().Format(time.DateOnly), bundle.Users)
 	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -70,6 +72,26 @@ func checkValue(value *kong.Value) error {
 		return fmt.Errorf("%s must not be empty", value.ShortSummary())
 	case target.CanInt() && target.Int() < 0 && target.Type() != reflect.TypeFor[slog.Level]():
 		return fmt.Errorf("%s must not be negative", value.ShortSummary())
+	case target.Kind() == reflect.String && value.Name != "password" && shellSyntax.MatchString(target.String()):
+		return fmt.Errorf("%s is %s, but no shell has read that: leave out quotes, comments and ~", value.ShortSummary(), target.String())
 	}
+	return nil
+}
+
+// shellSyntax is what Docker or systemd leave in a variable from a file. As --dir it would
+// name a new directory, and the node would start without its data.
+var shellSyntax = regexp.MustCompile(`^".*"$|^'.*'$|\s#|^~/`)
+
+// decimal reads a whole number. kong would take 0100 for octal.
+func decimal(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("number", &text); err != nil {
+		return err
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil {
+		return fmt.Errorf("expected a whole number in plain digits, but got %q", text)
+	}
+	target.SetInt(int64(n))
 	return nil
 }

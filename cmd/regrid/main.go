@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -53,6 +54,7 @@ func parserOptions() []kong.Option {
 		kong.Description("Linearizable registers on in-place Paxos, spoken to as Redis."),
 		kong.DefaultEnvars("REGRID"),
 		kong.Vars{"version": versionLine()},
+		kong.TypeMapper(reflect.TypeFor[int](), kong.MapperFunc(decimal)),
 		serveDefaults,
 	}
 }

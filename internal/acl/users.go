@@ -67,6 +67,16 @@ func (us *Users) Authenticate(name string, password Hash) *User {
 	return us.roles[password]
 }
 
+// String counts the users, and the passwords of each role.
+func (us *Users) String() string {
+	count := map[*User]int{}
+	for _, role := range us.roles {
+		count[role]++
+	}
+	return fmt.Sprintf("users: %d; passwords of roles: %d metrics, %d reader, %d writer, %d admin",
+		len(us.listed), count[MetricsRole], count[ReaderRole], count[WriterRole], count[AdminRole])
+}
+
 // Listed returns the users of the file, in its order. The caller must not change the slice.
 func (us *Users) Listed() []*User { return us.listed }
 

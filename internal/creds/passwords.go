@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -70,27 +71,32 @@ func readPasswords(file string) (passwords []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	commentLine := 0
-	for i, line := range lines {
-		words := strings.Fields(line)
-		if len(words) > 0 {
-			passwords = append(passwords, strings.TrimSpace(line))
+	for _, line := range lines {
+		if password := strings.TrimSpace(line); password != "" {
+			passwords = append(passwords, password)
 		}
-		if slices.ContainsFunc(words, func(word string) bool { return word[0] == '#' }) {
-			commentLine = i + 1
-		}
+	}
+	remark := slices.IndexFunc(lines, surelyRemark.MatchString)
+	if remark < 0 && len(passwords) > 1 {
+		remark = slices.IndexFunc(lines, likelyRemark.MatchString)
 	}
 	switch {
 	case len(passwords) == 0:
 		return nil, fmt.Errorf("%s is empty", file)
 	case len(passwords) > acl.MaxPasswords:
 		return nil, fmt.Errorf("%s has more than %d passwords", file, acl.MaxPasswords)
-	case len(passwords) > 1 && commentLine > 0:
-		// Taking it for a password would let in whoever guesses it, and skipping it could lock clients out.
-		return nil, fmt.Errorf("line %d of %s looks like a comment, but each line is a password: remove it", commentLine, file)
+	case remark >= 0:
+		return nil, fmt.Errorf("line %d of %s looks like a comment or a heading, but each line is a password: remove it", remark+1, file)
 	}
 	return passwords, nil
 }
+
+// To take a remark for a password would let in whoever guesses it, and to skip it could lock clients
+// out. A file's only line gets the benefit of the doubt, since a random password may start with #.
+var (
+	surelyRemark = regexp.MustCompile(`(^|\s)(#|;|//|--)(\s|$)`)
+	likelyRemark = regexp.MustCompile(`(^|\s)(#|;|//|---|===|` + "```" + `)|^\s*\[.*\]\s*$|:\s*$`)
+)
 
 // readLines refuses a character that an editor would not show. As part of a password
 // or a pattern, it would lock clients out with no hint of why.

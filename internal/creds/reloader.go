@@ -101,7 +101,7 @@ func (r *Reloader) reload(cause string, logRefusal bool) {
 	r.state.Store(&loaded{Bundle: bundle})
 	r.warnedAt = time.Time{}
 	r.users.Replace(bundle.Users)
-	r.log.Info("reloaded the credentials", "cause", cause, "expires", bundle.Expiry.At, "users", len(bundle.Users.Listed()))
+	r.log.Info("reloaded the credentials", "cause", cause, "expires", bundle.Expiry.At, "logins", bundle.Users.String())
 }
 
 func (r *Reloader) warn() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime/debug"
+	"slices"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -20,6 +21,8 @@ const Least Size = 128 << 20
 func (s *Size) UnmarshalText(text []byte) error {
 	bytes, err := humanize.ParseBytes(string(text))
 	switch {
+	case slices.Contains(text, ','): // which the library would drop, and so read 1,5GiB as 15 GiB
+		return fmt.Errorf("%q has a comma, which could mean two things: write a size such as 1.5GiB or 1536MiB", text)
 	case err != nil || bytes > math.MaxInt64:
 		return fmt.Errorf("%q is not a size such as 512MiB or 8GB", text)
 	case Size(bytes) < Least:

@@ -10,7 +10,7 @@ import (
 func TestSizesAreReadOrRefused(t *testing.T) {
 	for text, want := range map[string]Size{
 		"512MiB": 512 << 20, "8GB": 8e9, "1.5 gib": 3 << 29, "2Gi": 2 << 30, "200000000": 2e8,
-		"": 0, "0": 0, "512": 0, "127MiB": 0, "-1GiB": 0, "50%": 0, "lots": 0, "15EiB": 0,
+		"": 0, "0": 0, "512": 0, "127MiB": 0, "-1GiB": 0, "50%": 0, "lots": 0, "15EiB": 0, "1,5GiB": 0, "1,500GB": 0,
 	} {
 		var got Size
 		if err := got.UnmarshalText([]byte(text)); got != want || (err != nil) != (want == 0) {
