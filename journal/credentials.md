@@ -9,8 +9,8 @@ None of these choices needed a measurement.
 |---|---|---|
 | When to reload | At SIGHUP, and when the six files have changed and then stayed the same for one look, 2 s later | Only at the signal: the image has no shell to send one, and tools that renew certificates just replace files. inotify: the kubelet turns a link above the files, and network mounts report nothing. At the first sight of a change: half a password would be valid for a moment, and a new key would meet the old certificate. |
 | What a bad file does | All old credentials stay, and the log, the status and a metric say why | Taking the files that are good: a certificate, its key and its authority are right only together, and so are three roles' passwords, which must differ. |
-| A line that starts with `#` | An error, in a file of several lines | As a password, `#old-password` would let in whoever knows the revoked one. Skipped as a comment, a real password that starts so would stop working when a second line is added. A file of one line is read as it always was. |
-| Open connections | Stay logged in | Closing those whose password has gone makes the last step of a change cut pipelines, which stock clients send again. The cost is that a leak needs a rolling restart. |
+| A line that starts with `#` | An error, in a file of several lines | As a password, `#old-password` would let in whoever knows the revoked one. Skipped as a comment, a real password that starts so would stop working when a second line is added. In a file of one line, only a `#` that stands alone is an error. |
+| Open connections | At first they stayed logged in; they now [end](users.md#ending-connections) | Closing those whose password has gone cuts pipelines, which stock clients send again. But then a leak needed a rolling restart. |
 | The peers' authority | The transport asks for a new `tls.Config` for each connection | `crypto/tls` has callbacks for certificates, but a dialler has none for its roots. One would have to turn verification off and do it by hand. |
 | When to warn | 30 days ahead, or for the last quarter of a short life | A fixed 30 days would warn all the time of a certificate that lasts a week. |
 
