@@ -52,6 +52,8 @@ type call struct {
 	words  int
 	// mayHedge is set if the caller wants to hear that an attempt is overdue.
 	mayHedge bool
+	// toOwner is set if the attempt goes straight to the slot's owner.
+	toOwner bool
 	// ctx, if set, lets the connection take over the watching of it.
 	ctx context.Context
 

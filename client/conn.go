@@ -48,10 +48,11 @@ type conn struct {
 	// A call that is withdrawn leaves nil in its place.
 	unsent fifo.Queue[*call]
 	// sent has a place for each reply that the node owes.
-	sent     fifo.Queue[*call]
-	watchdog watchdog
-	context  sharedContext
-	failure  error
+	sent      fifo.Queue[*call]
+	watchdog  watchdog
+	stopwatch stopwatch
+	context   sharedContext
+	failure   error
 }
 
 func newConn(n *node, replacement bool) *conn {
@@ -247,6 +248,7 @@ func (c *conn) fillBatch() {
 // addToBatch needs both locks.
 func (c *conn) addToBatch(call *call) {
 	c.batch = call.appendTo(c.batch)
+	c.timeCall(call)
 	call.sent, call.place = true, c.sent.Push(call)
 }
 
@@ -281,6 +283,7 @@ func (c *conn) deliver(reply resp.Value) bool {
 	if c.sent.Len() == 0 {
 		return false
 	}
+	c.timeReply()
 	if call := c.sent.Pop(); call != nil {
 		call.receive(reply)
 	}

@@ -10,6 +10,9 @@ import (
 // attempt sends the call to n, and to another node as well if n goes silent. It leaves
 // the reply or the failure in the call, and returns the node that gave it.
 func (op *operation) attempt(ctx context.Context, n *node) *node {
+	if op.toOwner = false; op.avoid == nil {
+		n = op.client.goRound(op.call, n)
+	}
 	first := n.connect()
 	op.mayHedge, op.ctx = true, ctx
 	first.submit(op.call)

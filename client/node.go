@@ -29,6 +29,7 @@ type node struct {
 	down atomic.Bool
 	// shared carries every call.
 	shared atomic.Pointer[conn]
+	detour routing.Detour
 
 	mu       sync.Mutex
 	redials  int
@@ -61,6 +62,12 @@ func (n *node) heardAfter(gap time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.patience.Heard(gap, time.Since(n.client.born))
+}
+
+func (n *node) waited(wait, now time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.patience.Waited(wait, now)
 }
 
 func (n *node) silenceLimit(least time.Duration) time.Duration {

@@ -22,6 +22,8 @@ const (
 	LongestPatience = 1250 * time.Millisecond
 	// gapMemory is how long a Patience remembers that its node was slow.
 	gapMemory = 3 * time.Second
+	// It lasts for patientWaits times the node's mean wait, over about waitMemory.
+	patientWaits, waitMemory = 4, 500 * time.Millisecond
 )
 
 // Jitter returns between half and one and a half times d, so that thousands of
@@ -86,7 +88,18 @@ func (b *bucket) spend(cost, size int64, gap, now time.Duration) bool {
 // Patience is how long one node may owe replies and send nothing. It grows when
 // the node proves to be slow rather than dead, because moving a slow node's work
 // only doubles it.
-type Patience struct{ gap, until time.Duration }
+type Patience struct {
+	gap, until time.Duration
+	// meanWait is as of waitedAt.
+	meanWait, waitedAt time.Duration
+}
+
+// Waited notes how long a reply took. Each counts for the time since the last, so some replies are enough.
+func (p *Patience) Waited(wait, now time.Duration) {
+	since := float64(max(now-p.waitedAt, 0))
+	p.meanWait += time.Duration(float64(wait-p.meanWait) * since / (since + float64(waitMemory)))
+	p.waitedAt = now
+}
 
 // Heard notes that the node answered after a gap.
 func (p *Patience) Heard(gap, now time.Duration) {
@@ -97,8 +110,12 @@ func (p *Patience) Heard(gap, now time.Duration) {
 
 // Limit returns the silence to put up with, which is never under least.
 func (p *Patience) Limit(least, now time.Duration) time.Duration {
-	if now >= p.until {
-		return least
+	var learned time.Duration
+	if now < p.until {
+		learned = 2 * p.gap
 	}
-	return max(least, min(2*p.gap, LongestPatience))
+	if now < p.waitedAt+gapMemory {
+		learned = max(learned, patientWaits*p.meanWait)
+	}
+	return max(least, min(learned, LongestPatience))
 }

@@ -57,7 +57,7 @@ type Options struct {
 	System    string         `group:"Connections" default:"regrid" enum:"regrid,valkey,etcd" help:"What answers at --addr: ${enum}."`
 	Conns     int            `group:"Connections" help:"Connections in all, divided evenly among the nodes."`
 	Pipeline  int            `group:"Connections" help:"Most operations in flight on a connection."`
-	Route     string         `group:"Connections" default:"owner" enum:"owner,fixed" help:"Send to each key's owner, or from clients fixed to one node each: ${enum}."`
+	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that is behind, as the Go client does. direct: never round it. fixed: each client keeps to one node."`
 	IDs       string         `group:"Connections" name:"ids" default:"acks" enum:"acks,lane,uuid,none" help:"Ids of writes: ${enum}."`
 	Gather    *time.Duration `group:"Connections" help:"Least time between a worker's turns in an open loop. Default: 100us, or 250us if pipelined." placeholder:"TIME"`
 	Silence   time.Duration  `group:"Connections" help:"Hedge once a node has been silent for this long. Default: as the Go client." placeholder:"TIME"`
@@ -130,8 +130,8 @@ func (o *Options) checkCluster() error {
 	switch {
 	case !o.local() && (o.faultAt() > 0 || o.CoresPerNode > 0 || o.Replicas > 0 || len(o.ServeFlag) > 0 || o.Binary != ""):
 		return errors.New("--kill-at, --freeze-at, --cores-per-node, --replicas, --binary and --serve-flag are for a local cluster, not for --addr")
-	case len(o.Apart) > 0 && (o.Route != "owner" || o.System != "regrid"):
-		return errors.New("--apart needs --route owner, and regrid")
+	case len(o.Apart) > 0 && (o.Route == "fixed" || o.System != "regrid"):
+		return errors.New("--apart needs --route owner or direct, and regrid")
 	case o.local() && o.System != "regrid":
 		return errors.New("--system " + o.System + " needs --addr")
 	case o.NoPin && o.CoresPerNode > 0:

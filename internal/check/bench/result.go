@@ -55,6 +55,8 @@ type Step struct {
 	Rate    float64 `json:"rate"`
 	All     Waits   `json:"all"`
 	Classes []Waits `json:"classes"`
+	// Detours counts the operations that went round an owner that was behind.
+	Detours int64 `json:"detours,omitempty"`
 	// Sides are the slots of --apart, and the rest.
 	Sides []Waits `json:"sides,omitempty"`
 	// Small is all classes but those of large values, if there are both.
@@ -185,6 +187,7 @@ func newPoint(s *drive.Second) Point {
 func (s *Step) summarise(classes []string, measured *drive.Second) {
 	s.All, s.Sides, s.Lag = newWaits("all", measured.All()), newSides(measured), newWaits("", &measured.Lag)
 	s.Rate, s.Errors, s.ErrorTexts = round(float64(measured.Completed)/float64(s.Seconds)), measured.Errors, measured.Texts
+	s.Detours = measured.Detours
 	s.Refusals, s.Unwanted = newWaits("", &measured.Refusals), newWaits("", &measured.Unwanted)
 	var small drive.Tally
 	for i, name := range classes {

@@ -90,6 +90,9 @@ func (s *Step) writeText(w io.Writer) {
 	if len(s.Errors) > 0 {
 		fmt.Fprintln(w, "failed attempts:", describeErrors(s.Errors, s.ErrorTexts))
 	}
+	if s.Detours > 0 {
+		fmt.Fprintf(w, "%d operations went round an owner that was behind\n", s.Detours)
+	}
 	s.writeOverload(w)
 	s.writeGenerator(w)
 	s.Host.writeText(w)

@@ -32,6 +32,8 @@ type Config struct {
 	Remote remote.Flags
 	// ToOwner sends each operation to its key's owner, and not to any node.
 	ToOwner bool
+	// NoDetours does so even if the owner is behind the others.
+	NoDetours bool
 	// Conns are divided evenly among the nodes. Each carries up to Pipeline
 	// operations at once, and is closed after ConnUses commands unless that is 0.
 	Conns, Pipeline, ConnUses int

@@ -116,6 +116,7 @@ func (c *conn) Received(data []byte) {
 	l := c.loop
 	l.now = Now()
 	l.hear(c.node)
+	l.noteWait(c)
 	switch err := l.consume(c, data); {
 	case err != nil:
 		l.broken(c, err)

@@ -41,7 +41,7 @@ type caller struct {
 func dialGoClients(cfg *Config, target remote.Target, count int, source *work.Source) (*goClients, error) {
 	g := &goClients{clients: make([]*client.Client, count), source: source}
 	config := client.Config{
-		Addrs: target.Addrs, NoDiscovery: !cfg.ToOwner, TLS: target.TLS, Username: target.User, Password: target.Password,
+		Addrs: target.Addrs, NoDiscovery: !cfg.ToOwner, NoDetours: cfg.NoDetours, TLS: target.TLS, Username: target.User, Password: target.Password,
 		RetryFor: cfg.Timeout, Silence: cfg.Silence,
 	}
 	dials, ctx := errgroup.WithContext(context.Background())

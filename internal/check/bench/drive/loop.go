@@ -40,14 +40,18 @@ type loop struct {
 	turn      int
 	dialed    chan dialed
 	dialError string
+	// standIns are the first nodes that are up, from firstStandIn on.
+	standIns     []*node
+	firstStandIn int
 
 	// now is read again after anything that takes time.
 	now      time.Duration
 	nextTick time.Duration
 	// born is the zero of the clocks of paused and budget.
-	born   time.Duration
-	paused paused
-	budget routing.Budget
+	born       time.Duration
+	paused     paused
+	budget     routing.Budget
+	medianWait routing.Median
 	// goClients is nil unless they carry the load.
 	goClients *goClients
 	// turnBegan is when the loop last stopped waiting.
@@ -77,6 +81,7 @@ func newLoop(cfg Config, worker int, plan *work.Plan, shared *Shared, reports ch
 	}
 	l.depth, l.arrivals = cfg.Pipeline, arrivals{shared.nextDue, rand.New(rand.NewPCG(^plan.Seed, uint64(worker)))}
 	conns, nodes := cfg.share(worker, cfg.Conns), len(target.Addrs)
+	l.firstStandIn = rand.N(nodes)
 	for i, addr := range target.Addrs {
 		// Workers give their odd connections to different nodes.
 		l.nodes = append(l.nodes, &node{addr: addr, want: max((conns+(i+worker)%nodes)/nodes, 1)})
@@ -114,6 +119,7 @@ func (l *loop) chores(phases <-chan Phase) {
 		l.watch(n)
 		l.replenish(n)
 	}
+	l.listStandIns()
 	l.losePatience()
 	if l.active {
 		l.report()

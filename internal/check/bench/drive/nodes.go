@@ -17,6 +17,8 @@ const (
 	// redialRate bounds the connections a second that all workers together open
 	// to a node under load, so that one which returns is not stampeded.
 	redialRate = 4000
+	// mostStandIns bounds the nodes that stand in for members that cannot be reached.
+	mostStandIns = 4
 	// probeGap is the wait between attempts to reach a node that is down.
 	probeGap = 100 * time.Millisecond
 )
@@ -43,6 +45,7 @@ type node struct {
 	owed     int
 	heard    time.Duration
 	patience routing.Patience
+	detour   routing.Detour
 
 	want, open, dials int
 	nextDial          time.Duration
@@ -79,14 +82,56 @@ func (l *loop) choose(t *task) *node {
 	if reached || l.cfg.Sharded {
 		return busy
 	}
-	return l.chooseAny(t)
+	if l.cfg.ToOwner {
+		return l.chooseAny(t, l.standIns)
+	}
+	return l.chooseAny(t, l.nodes)
+}
+
+// goRound returns another member in place of an owner that is behind, as the Go client does.
+func (l *loop) goRound(t *task, n *node) *node {
+	if l.cfg.NoDetours || l.phase.Stage != Load || t.retried || !n.detour.Taken() || !l.owns(n, t) || !l.sendsAlone(n) {
+		return n
+	}
+	const others = len(l.routes) - 1
+	l.turn++
+	for i := range others {
+		if choice := l.routes[1+(l.turn+i)%others][t.op.Slot].Load(); choice != 0 {
+			if other := l.nodes[choice-1]; other.health == up && !other.detour.Behind() && l.sendsAlone(other) {
+				t.second.Detours++
+				return other
+			}
+		}
+	}
+	return n
+}
+
+func (l *loop) owns(n *node, t *task) bool {
+	choice := l.routes[0][t.op.Slot].Load()
+	return choice != 0 && l.nodes[choice-1] == n
+}
+
+// sendsAlone reports whether a task would get a connection to itself.
+func (l *loop) sendsAlone(n *node) bool {
+	c := l.connFor(n)
+	return c != nil && l.depth == 1
+}
+
+// listStandIns keeps to a few, so that neither a choice nor the calls on a slot's members grow with the cluster.
+func (l *loop) listStandIns() {
+	l.standIns = l.standIns[:0]
+	for i := 0; i < len(l.nodes) && len(l.standIns) < mostStandIns; i++ {
+		if n := l.nodes[(l.firstStandIn+i)%len(l.nodes)]; n.health == up {
+			l.standIns = append(l.standIns, n)
+		}
+	}
 }
 
 // chooseAny lets the nodes take turns, and returns nil if none is up.
-func (l *loop) chooseAny(t *task) (busy *node) {
-	for range l.nodes {
-		l.turn = (l.turn + 1) % len(l.nodes)
-		n := l.nodes[l.turn]
+func (l *loop) chooseAny(t *task, nodes []*node) (busy *node) {
+	for range nodes {
+		l.turn = (l.turn + 1) % len(nodes)
+		n := nodes[l.turn]
 		if n.health == up && n != t.avoid && l.connFor(n) != nil {
 			return n
 		}
@@ -121,6 +166,18 @@ func (l *loop) hear(n *node) {
 	n.heard = l.now
 	if n.health == silent {
 		n.health = up
+	}
+}
+
+// noteWait learns from the oldest attempt on a connection, whose reply has come.
+func (l *loop) noteWait(c *conn) {
+	if c.owed.Len() == 0 {
+		return
+	}
+	a, n := c.owed.Nth(0), c.node
+	n.patience.Waited(l.now-a.sent, l.now)
+	if l.phase.Stage == Load && a.awaited() && l.owns(n, a.task) {
+		n.detour.Observe(l.now-a.sent, &l.medianWait)
 	}
 }
 

@@ -94,6 +94,8 @@ type Second struct {
 	// Completed counts the operations that succeeded during the second, whenever
 	// they were due. Only this shows the rate of a server that is falling behind.
 	Completed int64
+	// Detours counts those that went round an owner that was behind.
+	Detours int64
 	// Lag is the most that the generator itself added to each wait, by starting the operation
 	// late and by leaving its reply unread.
 	Lag Tally
@@ -126,6 +128,7 @@ func (s *Second) Merge(other *Second) {
 		s.Classes[i].Merge(&other.Classes[i])
 	}
 	s.Completed += other.Completed
+	s.Detours += other.Detours
 	s.Lag.Merge(&other.Lag)
 	s.Refusals.Merge(&other.Refusals)
 	s.Unwanted.Merge(&other.Unwanted)

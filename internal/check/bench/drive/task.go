@@ -71,7 +71,10 @@ func (l *loop) route(t *task) {
 	n := l.choose(t)
 	if n == nil {
 		l.pause(t)
-	} else if c := l.connFor(n); c != nil && n.backlog.Len() == 0 {
+		return
+	}
+	n = l.goRound(t, n)
+	if c := l.connFor(n); c != nil && n.backlog.Len() == 0 {
 		l.send(c, t)
 	} else {
 		n.backlog.Push(t)
