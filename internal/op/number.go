@@ -35,13 +35,15 @@ const (
 	floatPrecision = 64
 	maxFloatExp    = 16384
 	minFloatExp    = -16444
-	maxFloatText   = 5 << 10
 	floatDecimals  = 17
 )
 
+// MaxFloatText is the length from which a text is no float.
+const MaxFloatText = 5 << 10
+
 // ParseFloat reads a number as INCRBYFLOAT does. It may be infinite.
 func ParseFloat(text []byte) (*big.Float, bool) {
-	if len(text) >= maxFloatText || bytes.IndexByte(text, '_') >= 0 {
+	if len(text) >= MaxFloatText || bytes.IndexByte(text, '_') >= 0 {
 		return nil, false
 	}
 	text = bytes.Replace(bytes.ToLower(text), []byte("infinity"), []byte("inf"), 1)

@@ -2,8 +2,10 @@ package register
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/command"
@@ -24,19 +26,34 @@ func (r *Register) runMulti(o *op.Op, reply []byte) []byte {
 			return op.AppendFault(reply, op.Malformed)
 		}
 	}
-	start, before, fits := len(reply), r.checkpoint(), true
+	r.borrowHost()
+	start, before, fits, inBudget := len(reply), r.checkpoint(), true, true
 	reply = op.AppendArray(reply, steps)
-	for items := wire.NewReader(o.Items); items.Len() > 0 && fits; {
+	for items := wire.NewReader(o.Items); items.Len() > 0 && fits && inBudget; {
 		step.Decode(items.Bytes())
-		reply = r.run(&step, reply)
-		r.work += commandWork
-		fits = len(reply)-start <= op.MaxReply
+		var work time.Duration
+		reply, work = r.runCounted(&step, reply)
+		fits, inBudget = len(reply)-start <= op.MaxReply, r.host.engine.Spend(commandWork+work)
 	}
-	r.finish(&before, fits)
-	if !fits {
+	r.finish(&before, fits && inBudget)
+	switch {
+	case !fits:
 		return op.AppendFault(reply[:start], op.ReplyTooLong)
+	case !inBudget:
+		return op.AppendText(reply[:start], op.Error, longTransaction)
 	}
 	return reply
+}
+
+var longTransaction = fmt.Sprintf("ERR the transaction exceeded its time limit of %d steps, so nothing was changed", script.MaxSteps)
+
+// runCounted runs one command of a transaction or a script, and returns its work for the
+// caller to take from the budget.
+func (r *Register) runCounted(o *op.Op, reply []byte) (_ []byte, work time.Duration) {
+	earlier := r.work
+	reply = r.run(o, reply)
+	work, r.work = r.work-earlier, earlier
+	return reply, work
 }
 
 // host lets scripts run commands on a register.
@@ -50,8 +67,8 @@ type host struct {
 // hosts shares a few interpreters, which are large, among all working copies.
 var hosts = sync.Pool{New: func() any { return &host{engine: script.NewEngine()} }}
 
-// borrowHost keeps one host to the end of the operation, so that the scripts of
-// a transaction share a budget.
+// borrowHost keeps one host to the end of the operation, so that the scripts and
+// commands of a transaction share a budget.
 func (r *Register) borrowHost() {
 	if r.host == nil {
 		r.host, _ = hosts.Get().(*host)
@@ -85,7 +102,7 @@ func (r *Register) runScript(o *op.Op, reply []byte) []byte {
 }
 
 // Call implements script.Host.
-func (h *host) Call(args [][]byte) (reply []byte, work int, err error) {
+func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error) {
 	r := h.register
 	if len(args) == 1 && command.Is(args[0], "time") {
 		var digits [20]byte
@@ -101,23 +118,12 @@ func (h *host) Call(args [][]byte) (reply []byte, work int, err error) {
 		h.reply = op.AppendText(h.reply[:0], op.Error, err.Error())
 		return h.reply, 0, nil
 	}
-	size := len(r.value)
-	h.reply = r.run(&o, h.reply[:0])
+	h.reply, work = r.runCounted(&o, h.reply[:0])
 	if op.IsFault(h.reply, op.TooLong) { // Redis's limit is higher
 		return nil, 0, op.TooLong
 	}
-	work = max(len(r.value)-size, 0)
-	switch o.Code {
-	case op.AddFloat:
-		work = floatCost * (size + len(r.value) + len(o.Value))
-	case op.CountBits, op.FindBit:
-		work = size
-	}
 	return h.reply, work, nil
 }
-
-// floatCost is how many times longer it takes to convert a digit than to copy it.
-const floatCost = 256
 
 func (h *host) parse(args [][]byte, o *op.Op) error {
 	p, err := command.ParseCall(args, h.op[:0], h.register.key)

@@ -77,6 +77,7 @@ func (r *Register) finish(c *checkpoint, keep bool) {
 		if c.owned {
 			r.buffer = append(r.buffer[:0], r.undo[c.undoAt:]...)
 			r.value = r.buffer
+			r.work += scanWork(len(r.value))
 		}
 	}
 	r.undo = r.undo[:c.undoAt]

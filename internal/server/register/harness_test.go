@@ -197,16 +197,20 @@ func (o *owner) do(words ...string) string {
 	return o.apply(words...)
 }
 
-func (o *owner) multi(commands ...[]string) string {
+func (o *owner) join(commands ...[]string) (command.Parsed, error) {
 	var steps []command.Parsed
 	for _, words := range commands {
 		p, err := o.parse(words...)
 		if err != nil {
-			return "-" + err.Error()
+			return p, err
 		}
 		steps = append(steps, p)
 	}
-	p, err := (&command.Transaction{Steps: steps}).Join()
+	return (&command.Transaction{Steps: steps}).Join()
+}
+
+func (o *owner) multi(commands ...[]string) string {
+	p, err := o.join(commands...)
 	if err != nil {
 		return "-" + err.Error()
 	}

@@ -45,6 +45,7 @@ func (r *Register) run(o *op.Op, reply []byte) []byte {
 	var out outcome
 	r.perform(o, &out)
 	if out.fault != 0 {
+		r.work += scanWork(len(reply) - start)
 		return op.AppendFault(reply[:start], out.fault)
 	}
 	return r.appendAfter(reply, o, &out)
@@ -68,8 +69,9 @@ func (r *Register) perform(o *op.Op, out *outcome) {
 	case op.Add:
 		r.add(o, out)
 	case op.AddFloat:
+		texts := min(len(r.value), op.MaxFloatText) + len(o.Value) + len(o.FloatMin) + len(o.FloatMax)
 		r.addFloat(o, out)
-		r.work += floatWork
+		r.work += floatWork(texts + len(out.floatSum) + len(out.floatStep))
 	case op.Delete:
 		out.applied = r.deleteIf(r.present)
 	case op.Expire:
@@ -137,8 +139,10 @@ func (r *Register) patch(o *op.Op) (bool, op.Fault) {
 	r.touch()
 	if !r.owned {
 		r.setValue(r.value)
+		r.work += scanWork(len(r.value))
 	}
 	padding := max(int(offset)+len(o.Value)-len(r.value), 0)
+	r.work += scanWork(padding)
 	if len(r.value)+padding > ownedBytes {
 		r.borrow()
 	}

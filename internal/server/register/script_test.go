@@ -97,3 +97,69 @@ return n`
 		b.Fatalf("%d runs gave %v", b.N, last)
 	}
 }
+
+// longTransactions each repeat some commands, which are slow on the value that the first one sets.
+var longTransactions = map[string][]string{
+	"counting bits":   {"SETRANGE k 1048575 x", "BITCOUNT k"},
+	"finding a bit":   {"SETRANGE k 1048575 x", "BITPOS k 1"},
+	"padding":         {"SET k x", "DEL k", "SETRANGE k 1048575 x"},
+	"checkpoints":     {"SETRANGE k 1048575 x", "EVAL return(1) 1 k"},
+	"undoing":         {"SETRANGE k 1048575 x", "EVAL redis.call('SETBIT',KEYS[1],0,1)error() 1 k"},
+	"dropped replies": {"LEASE.ACQUIRE k " + strings.Repeat("x", 1<<20) + " 9000", "GETSET k x"},
+	"long floats":     {"SET k 1e4900", "INCRBYFLOAT k 1"},
+	"scripts":         {"SET k x", "EVAL for/i=1,9000/do/end 1 k"},
+}
+
+// repeated sets the value, and returns a transaction that is as long as any may be.
+func (o *owner) repeated(lines []string) (commands [][]string) {
+	o.do(strings.Fields(lines[0])...)
+	commands = [][]string{{"SETBIT", "k", "0", "0"}}
+	for i := 1; i < op.MaxSteps; i++ {
+		words := strings.Fields(lines[1+i%len(lines[1:])])
+		words[1] = strings.ReplaceAll(words[1], "/", " ")
+		commands = append(commands, words)
+	}
+	return commands
+}
+
+func TestALongTransactionIsStoppedAndUndone(t *testing.T) {
+	for name, lines := range longTransactions {
+		o := newOwner(t)
+		commands := o.repeated(lines)
+		before := o.do("REG.GET", "k")
+		o.check(name, o.multi(commands...), "-ERR the transaction exceeded its time limit")
+		o.check(name, o.do("REG.GET", "k"), before)
+	}
+}
+
+func TestTheBudgetSufficesForAThousandUsualCommands(t *testing.T) {
+	for _, line := range []string{"INCRBYFLOAT k 0.25", "APPEND k " + strings.Repeat("x", 1000), "SETBIT k 8000000 1"} {
+		o := newOwner(t)
+		if got := o.multi(o.repeated([]string{"SET k 1.5", line})...); strings.Contains(got, "ERR") {
+			t.Errorf("%.20s in a transaction: %.100s", line, got)
+		}
+		o.do("DEL", "k")
+		words := append([]string{"EVAL", "for i = 1, 1000 do redis.call(unpack(ARGV)) end return 1", "1", "k"}, strings.Fields(line)...)
+		o.check(line, o.do(words...), "1")
+	}
+}
+
+// BenchmarkLongTransaction sets the time for which a transaction can hold its node beside what is counted.
+func BenchmarkLongTransaction(b *testing.B) {
+	for name, lines := range longTransactions {
+		b.Run(name, func(b *testing.B) {
+			o := newOwner(b)
+			joined, err := o.join(o.repeated(lines)...)
+			if err != nil {
+				b.Fatal(err)
+			}
+			var counted time.Duration
+			for b.Loop() {
+				o.open()
+				o.register.Apply(joined.Op, nil)
+				counted = o.register.TakeWork(0)
+			}
+			b.ReportMetric(float64(counted), "ns-counted")
+		})
+	}
+}

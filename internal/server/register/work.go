@@ -7,11 +7,11 @@ import (
 )
 
 // This file estimates the processor time of operations, so that an owner can keep its
-// steps short. The figures need only be of the right order. Scripts count their own.
+// steps short, and so that a transaction or a script can be stopped. The figures need only be
+// of the right order.
 
 const (
 	commandWork = 250 * time.Nanosecond
-	floatWork   = 4 * time.Microsecond
 	// costlyBytes is the size from which an operation or a value takes some microseconds.
 	costlyBytes = 8 << 10
 )
@@ -20,6 +20,9 @@ func copyWork(bytes int) time.Duration { return time.Duration(bytes / 2) }
 
 // scanWork is for a pass over bytes that are in memory already.
 func scanWork(bytes int) time.Duration { return time.Duration(bytes / 16) }
+
+// floatWork is for an addition of floats that reads and writes so many digits.
+func floatWork(digits int) time.Duration { return time.Duration(3000 + 32*digits) }
 
 // Costly reports whether the operation may take many times as long as most do.
 func (r *Register) Costly(encoded []byte) bool {

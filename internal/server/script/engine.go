@@ -18,9 +18,9 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// The limits of one operation, shared by all the scripts in a transaction.
+// The limits of one operation, shared by all the scripts and commands in a transaction.
 const (
-	// MaxSteps counts operators, calls, and like work in library functions.
+	// MaxSteps counts operators, calls, and like work in library functions and commands.
 	MaxSteps = 300_000
 	// MaxMemory counts the bytes of all the strings that a script makes or gets.
 	MaxMemory = 8 << 20
@@ -36,9 +36,9 @@ const (
 // Host runs a script's commands.
 type Host interface {
 	// Call runs a command and returns its compact reply, which is valid until the
-	// next call, and a measure in bytes of the work beyond reading the arguments
+	// next call, and the work that it took beyond reading the arguments
 	// and writing the reply. An error ends the script, which cannot catch it.
-	Call(args [][]byte) (reply []byte, work int, err error)
+	Call(args [][]byte) (reply []byte, work time.Duration, err error)
 }
 
 // Job is one run of a script.
@@ -99,7 +99,14 @@ func (e *Engine) Refuel() {
 	e.calls, e.inOperation, e.compileSteps, e.newSteps = op.MaxSteps, Recent{}, 0, 0
 }
 
-// Work estimates the processor time that the operation's scripts have taken.
+// Spend takes work that was done outside any script from the budget, and reports whether
+// the operation is still within that.
+func (e *Engine) Spend(work time.Duration) bool {
+	e.thread.Steps -= int(work / stepTime)
+	return e.thread.Steps >= 0
+}
+
+// Work estimates the processor time that the operation has taken from the budget.
 func (e *Engine) Work() time.Duration {
 	steps, bytes := MaxSteps-max(e.thread.Steps, 0), MaxMemory-max(e.thread.Bytes, 0)
 	return time.Duration(steps+e.newSteps)*stepTime + time.Duration(bytes/bytesPerNanosecond)

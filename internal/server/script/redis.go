@@ -114,7 +114,8 @@ func (e *Engine) call(raises bool) int {
 		if err != nil {
 			t.Abort("%v", err)
 		}
-		t.Allocate(len(reply) + work)
+		t.Allocate(len(reply))
+		t.Spend(int(work / stepTime))
 		first, _, _ := op.NextToken(reply)
 		failed = first.Kind == op.Error
 		result, _ = e.readValue(reply)

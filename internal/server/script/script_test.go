@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/wire"
@@ -14,7 +15,7 @@ import (
 // echo answers a command with its words.
 type echo struct{}
 
-func (echo) Call(args [][]byte) ([]byte, int, error) {
+func (echo) Call(args [][]byte) ([]byte, time.Duration, error) {
 	return op.AppendText(nil, op.Bulk, bytes.Join(args, []byte(" "))), 0, nil
 }
 
@@ -137,6 +138,10 @@ func TestScriptsLeaveNothingBehind(t *testing.T) {
 
 const megabyte = `local s = ("x"):rep(2^20) `
 
+func nested(before, inner, after string) string {
+	return strings.Repeat(before, 190) + inner + strings.Repeat(after, 190)
+}
+
 var runaways = map[string]string{
 	"loop":          `while true do end`,
 	"caught loop":   `while true do pcall(function() while true do end end) end`,
@@ -180,6 +185,18 @@ var runaways = map[string]string{
 	"long sha1":     megabyte + `while true do redis.sha1hex(s) end`,
 	"long stack":    `while true do local t = {} t[60000] = 1 t[60000] = nil for i = 1, 100 do table.insert(t, 1) end end`,
 	"unpack":        `while true do pcall(unpack, {}, 1, 1e9) end`,
+	"quick find":    `local a, b = ("x"):rep(1e6), ("x"):rep(1e6) while a:find(b, 1, true) do end`,
+	"periodic find": `local unit = "xx" .. ("y"):rep(30) return unit:rep(1e5):find(unit:rep(5e4) .. "z", 1, true)`,
+	"format flags":  `local f = "%" .. ("0"):rep(2e5) while true do pcall(string.format, f, 1) end`,
+	"nested calls":  `local function f(n) if n == 0 then error() end return ` + nested("f(", "n - 1", ")") + ` end while true do pcall(f, 190) end`,
+	"nested error":  `local function f() return ` + nested("type(", "error()", ")") + ` end while true do pcall(f) end`,
+	"nested sums":   `local function f() return error()` + nested("", "", " + 1") + ` end while true do pcall(f) end`,
+	"nested blocks": `local function f() ` + nested("while 1 do ", "error()", " end") + ` end while true do pcall(f) end`,
+	"nested tables": `local function f() return ` + nested("{", "error()", "}") + ` end while true do pcall(f) end`,
+	"deep pattern":  `local s = ("x"):rep(500) local p = s .. "%" while true do pcall(s.find, s, p) end`,
+	"deep decode":   `local s = ("["):rep(2000) while true do pcall(cjson.decode, s) end`,
+	"deep encode":   `local t = {} t.t = t while true do pcall(cjson.encode, t) end`,
+	"deep level":    `local function f(n) if n > 0 then f(n - 1) end while true do pcall(error, "", 150) end end f(150)`,
 }
 
 func TestRunawayScriptsAreStopped(t *testing.T) {
@@ -191,20 +208,6 @@ func TestRunawayScriptsAreStopped(t *testing.T) {
 		if got := run(t, e, `return 1`); got != "1" {
 			t.Errorf("after %s: %s", name, got)
 		}
-	}
-}
-
-// BenchmarkRunaway measures how long a script can hold its node.
-func BenchmarkRunaway(b *testing.B) {
-	e := NewEngine()
-	for name, source := range runaways {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				run(b, e, source)
-			}
-			b.ReportMetric(float64(e.Work()), "ns-counted")
-		})
 	}
 }
 

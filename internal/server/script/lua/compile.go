@@ -21,7 +21,9 @@ type prototype struct {
 	// slots is the most variables that are live at once.
 	params, slots             int
 	vararg, usesArg, usesDots bool
-	captures                  []capture
+	// nesting is how deep its blocks and operators go. Each level is a few calls in Go.
+	nesting  int
+	captures []capture
 }
 
 // capture says where a new closure finds an upvalue: among its maker's variables, or
@@ -37,6 +39,8 @@ type scope struct {
 	outer  *scope
 	locals []local
 	loops  int
+	// base is the parser's depth at the function's start.
+	base int
 	// cost is the steps that the statement being compiled takes so far.
 	cost int
 	// zero is the function's first constant zero. It stands for both 0 and -0, as the
@@ -52,7 +56,7 @@ type local struct {
 type parser struct {
 	lexer
 	*scope
-	nesting int
+	depth int
 }
 
 // Compile also returns the steps that it took, whether or not it fails.
@@ -103,11 +107,15 @@ func (p *parser) name() string {
 }
 
 func (p *parser) descend() {
-	p.nesting++
-	p.checkDepth(p.nesting)
+	p.depth++
+	p.checkDepth(p.depth)
+	p.noteNesting(0)
 }
 
-func (p *parser) ascend() { p.nesting-- }
+func (p *parser) ascend() { p.depth-- }
+
+// noteNesting is for code that goes so much deeper than the parser is.
+func (p *parser) noteNesting(below int) { p.nesting = max(p.nesting, p.depth-p.base+below) }
 
 func (p *parser) checkDepth(depth int) {
 	if depth > MaxNesting {
@@ -160,7 +168,7 @@ func (p *parser) resolve(s *scope, name string) (found capture, ok bool) {
 // function compiles what follows a function's name.
 func (p *parser) function(isMethod bool, line int) expression {
 	proto := &prototype{}
-	p.scope = &scope{prototype: proto, outer: p.scope}
+	p.scope = &scope{prototype: proto, outer: p.scope, base: p.depth}
 	if isMethod {
 		p.declare("self")
 	}

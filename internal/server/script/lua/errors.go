@@ -20,10 +20,15 @@ type site struct {
 
 // Raise raises an error that scripts can catch.
 func (t *Thread) Raise(v Value) {
-	t.Spend(50 + 2*t.depth)
+	t.Spend(50)
+	t.Unwind(t.frames[t.depth].nesting - t.frames[t.protected].nesting)
 	t.raising = true
 	panic(&Error{v})
 }
+
+// Unwind pays for the levels of nesting that an error leaves. A Native that calls itself must
+// pay for its own.
+func (t *Thread) Unwind(levels int) { t.Spend(nestingSteps * levels) }
 
 // Where returns the position of a running function as a prefix for an error. Level 0
 // is the innermost. A Native has none, and nor has a function that a tail call replaced.
@@ -32,6 +37,7 @@ func (t *Thread) Where(level int) string {
 	for ; level > 0 && depth > 0; depth-- {
 		level -= 1 + t.frames[depth].tails
 	}
+	t.Spend((t.depth - depth) / 8)
 	if at := t.frames[depth].site; level == 0 && at != nil {
 		return ChunkName + ":" + strconv.Itoa(at.line) + ": "
 	}

@@ -120,6 +120,7 @@ func (p *parser) pool(e *expression) {
 // derived returns the expression of an operator, which takes that many steps.
 func (p *parser) derived(operandDepth, steps int, eval evaluator) expression {
 	p.checkDepth(operandDepth + 1)
+	p.noteNesting(operandDepth + 1)
 	p.cost += steps
 	return expression{depth: operandDepth + 1, eval: eval}
 }

@@ -203,7 +203,7 @@ func (t *Thread) Less(a, b Value) bool {
 	case a.kind == KindNumber:
 		return a.Float() < b.Float()
 	case a.kind == KindString:
-		t.Spend(int(min(a.bits, b.bits)) / comparedPerStep)
+		t.Spend(int(min(a.bits, b.bits)) / ComparedPerStep)
 		return a.Text() < b.Text()
 	default:
 		if result, ok := t.compareBy(eventLess, a, b); ok {

@@ -13,10 +13,14 @@ const (
 	MaxStack = 8000
 	// cleanStack is the part of the stack that every run is taken to use.
 	cleanStack = 32
+	// freeNesting is the nesting for which a run need not pay.
+	freeNesting = 64
 
-	// The bytes of a string that can be handled for one step.
-	comparedPerStep = 256
+	// ComparedPerStep and hashedPerStep are the bytes of a string that can be handled for one step.
+	ComparedPerStep = 256
 	hashedPerStep   = 32
+	// nestingSteps is the cost of unwinding one level of nesting after an error.
+	nestingSteps = 12
 )
 
 // Budget is what a thread may still use.
@@ -57,6 +61,8 @@ type Thread struct {
 	base, top, touched int
 	frames             [MaxDepth + 1]frame
 	depth              int
+	// protected is the depth of the innermost Protect, and paidNesting the most that this run has reached.
+	protected, paidNesting int
 	// open has the captured variables that are still on the stack, by rising index.
 	open []*upvalue
 	// results is where a return statement has put its values, or the arguments for tail.
@@ -77,6 +83,8 @@ type frame struct {
 	tails int
 	// args is a Native's number of arguments.
 	args int
+	// nesting is the most that this function and its callers can have between them.
+	nesting int
 }
 
 type upvalue struct {
@@ -114,7 +122,7 @@ func internalFault(raised any) Abort {
 // run behind. The error is an Abort, or an *Error whose value lasts until another
 // run makes a table or a string.
 func (t *Thread) Run(body func()) (err error) {
-	t.objects, t.touched = 0, cleanStack
+	t.objects, t.touched, t.protected, t.paidNesting = 0, cleanStack, 0, freeNesting
 	t.scratch.renew()
 	defer func() {
 		switch raised := recover().(type) {
@@ -209,9 +217,11 @@ func (t *Thread) CallFrom(function Value, base int) Value {
 // Protect replaces the arguments from base on by the function's results. If it raises
 // an error, they are removed.
 func (t *Thread) Protect(function Value, base int) (raised *Error) {
-	depth, callerBase := t.depth, t.base
+	depth, callerBase, outer := t.depth, t.base, t.protected
 	t.Spend(2)
+	t.protected = depth
 	defer func() {
+		t.protected = outer
 		// An Abort is left to go on: to recover and raise it again would take quadratic time.
 		if t.raising {
 			raised, t.raising = recover().(*Error), false
@@ -237,7 +247,7 @@ func (t *Thread) call(callee Value, base int) {
 	var from int
 	if f.native != nil {
 		t.Spend(1)
-		t.base, fr.args = base, t.top-base
+		t.base, fr.args, fr.nesting = base, t.top-base, t.frames[t.depth-1].nesting+1
 		count := f.native(t)
 		from = t.top - count
 	} else {
@@ -295,7 +305,12 @@ func (t *Thread) interpret(f *Function, fr *frame, base int) int {
 func (t *Thread) enter(f *Function, fr *frame, base int) {
 	p := f.proto
 	t.Spend(1 + p.params/8)
-	fr.function = f
+	fr.function, fr.nesting = f, t.frames[t.depth-1].nesting+p.nesting
+	if fr.nesting > t.paidNesting {
+		// Go's stack has to grow, and to be unwound if the run is aborted.
+		t.Spend(2 * nestingSteps * (fr.nesting - t.paidNesting))
+		t.paidNesting = fr.nesting
+	}
 	if p.vararg {
 		t.setTop(max(t.top, base+p.params))
 		params := t.stack[base : base+p.params]

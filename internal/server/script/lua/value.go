@@ -154,6 +154,6 @@ func (t *Thread) RawEqual(a, b Value) bool {
 	case a.ref == b.ref:
 		return true
 	}
-	t.Spend(int(a.bits) / comparedPerStep)
+	t.Spend(int(a.bits) / ComparedPerStep)
 	return a.Text() == b.Text()
 }

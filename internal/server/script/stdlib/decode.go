@@ -20,6 +20,14 @@ type decoder struct {
 	// token is cjson's name for it, or for what is wrong with it.
 	token string
 	value lua.Value
+	// depth counts the lists and objects that are open.
+	depth int
+}
+
+// Errorf pays for leaving what is open.
+func (d *decoder) Errorf(format string, args ...any) {
+	d.Unwind(d.depth)
+	d.Thread.Errorf(format, args...)
 }
 
 const (
@@ -45,7 +53,7 @@ func decodeJSON(t *lua.Thread) int {
 	t.Spend(len(text) / 16)
 	d := decoder{Thread: t, text: text + "\x00"}
 	d.next()
-	v := d.readValue(1)
+	v := d.readValue()
 	d.next()
 	d.expect(tokenEnd, "the end")
 	return t.Return(v)
@@ -57,15 +65,16 @@ func (d *decoder) expect(token, wanted string) {
 	}
 }
 
-func (d *decoder) readValue(depth int) lua.Value {
+func (d *decoder) readValue() lua.Value {
 	if d.token != objectBegin && d.token != listBegin {
 		if d.value.IsNil() {
 			d.expect("", "value")
 		}
 		return d.value
 	}
-	if depth > maxJSONDepth {
-		d.Errorf("Found too many nested data structures (%d) at character %d", depth, d.end)
+	d.depth++
+	if d.depth > maxJSONDepth {
+		d.Errorf("Found too many nested data structures (%d) at character %d", d.depth, d.end)
 	}
 	table, closing, wanted := d.NewTable(0, 0), listEnd, "comma or array end"
 	if d.token == objectBegin {
@@ -77,7 +86,7 @@ func (d *decoder) readValue(depth int) lua.Value {
 		if closing == objectEnd {
 			key = d.readKey()
 		}
-		d.Set(table, key, d.readValue(depth+1))
+		d.Set(table, key, d.readValue())
 		d.next()
 		if d.token == closing {
 			break
@@ -85,6 +94,7 @@ func (d *decoder) readValue(depth int) lua.Value {
 		d.expect(comma, wanted)
 		d.next()
 	}
+	d.depth--
 	return table.Value()
 }
 

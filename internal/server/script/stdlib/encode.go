@@ -28,11 +28,15 @@ func onlyArg(t *lua.Thread) lua.Value {
 	return t.Arg(1)
 }
 
-type encoder struct{ builder }
+type encoder struct {
+	builder
+	// depth counts the tables that are open.
+	depth int
+}
 
 func encodeJSON(t *lua.Thread) int {
-	e := encoder{builder{thread: t}}
-	e.write(onlyArg(t), 0)
+	e := encoder{builder: builder{thread: t}}
+	e.write(onlyArg(t))
 	return t.Return(e.value())
 }
 
@@ -45,11 +49,17 @@ var jsonEscaper = func() *strings.Replacer {
 	return strings.NewReplacer(pairs...)
 }()
 
-func (e *encoder) refuse(v lua.Value, reason string) {
-	e.thread.Errorf("Cannot serialise %s: %s", v.Kind(), reason)
+// fail pays for leaving what is open.
+func (e *encoder) fail(format string, args ...any) {
+	e.thread.Unwind(2 * e.depth)
+	e.thread.Errorf(format, args...)
 }
 
-func (e *encoder) write(v lua.Value, depth int) {
+func (e *encoder) refuse(v lua.Value, reason string) {
+	e.fail("Cannot serialise %s: %s", v.Kind(), reason)
+}
+
+func (e *encoder) write(v lua.Value) {
 	switch v.Kind() {
 	case lua.KindNil, lua.KindUserdata:
 		e.add("null")
@@ -65,24 +75,26 @@ func (e *encoder) write(v lua.Value, depth int) {
 		text, _ := e.thread.ToText(v)
 		e.add(text)
 	case lua.KindTable:
-		e.writeTable(v.Table(), depth+1)
+		e.depth++
+		e.writeTable(v.Table())
+		e.depth--
 	default:
 		e.refuse(v, "type not supported")
 	}
 }
 
-func (e *encoder) writeTable(table *lua.Table, depth int) {
-	if depth > maxJSONDepth {
-		e.thread.Errorf("Cannot serialise, excessive nesting (%d)", depth)
+func (e *encoder) writeTable(table *lua.Table) {
+	if e.depth > maxJSONDepth {
+		e.fail("Cannot serialise, excessive nesting (%d)", e.depth)
 	}
 	length := e.listLength(table)
 	if length == 0 {
-		e.writeObject(table, depth)
+		e.writeObject(table)
 		return
 	}
 	for i, before := 1, "["; i <= length; i, before = i+1, "," {
 		e.add(before)
-		e.write(e.thread.Get(table, lua.Int(i)), depth)
+		e.write(e.thread.Get(table, lua.Int(i)))
 	}
 	e.add("]")
 }
@@ -105,23 +117,23 @@ func (e *encoder) listLength(table *lua.Table) int {
 	return int(length)
 }
 
-func (e *encoder) writeObject(table *lua.Table, depth int) {
+func (e *encoder) writeObject(table *lua.Table) {
 	t, before := e.thread, ""
 	e.add("{")
 	for key, value := t.Next(table, lua.Nil); !key.IsNil(); key, value = t.Next(table, key) {
 		e.add(before)
 		switch key.Kind() {
 		case lua.KindString:
-			e.write(key, depth)
+			e.write(key)
 		case lua.KindNumber:
 			e.add(`"`)
-			e.write(key, depth)
+			e.write(key)
 			e.add(`"`)
 		default:
 			e.refuse(key, "table key must be a number or string")
 		}
 		e.add(":")
-		e.write(value, depth)
+		e.write(value)
 		before = ","
 	}
 	e.add("}")

@@ -42,9 +42,11 @@ func stringFormat(t *lua.Thread) int {
 }
 
 func (d *directive) read(t *lua.Thread, text string) (rest string) {
-	rest = strings.TrimLeft(text, "-+ #0")
-	d.flags, d.precision = text[:len(text)-len(rest)], -1
-	if len(d.flags) > 5 {
+	const flags = "-+ #0"
+	start := text[:min(len(text), len(flags)+1)]
+	d.flags, d.precision = start[:len(start)-len(strings.TrimLeft(start, flags))], -1
+	rest = text[len(d.flags):]
+	if len(d.flags) > len(flags) {
 		t.Errorf("invalid format (repeated flags)")
 	}
 	d.width, rest = readDigits(t, rest)

@@ -35,6 +35,12 @@ func newMatcher(t *lua.Thread) *matcher {
 	return &matcher{Thread: t, text: t.TextArg(1), pattern: t.TextArg(2)}
 }
 
+// Errorf pays for leaving a match, which goes a level deeper for each item of the pattern.
+func (m *matcher) Errorf(format string, args ...any) {
+	m.Unwind(len(m.pattern))
+	m.Thread.Errorf(format, args...)
+}
+
 func (m *matcher) anchored() bool { return strings.HasPrefix(m.pattern, "^") }
 
 // resume returns where to look for the match after this one.

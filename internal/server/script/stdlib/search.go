@@ -21,13 +21,11 @@ func stringFind(t *lua.Thread) int {
 	m := newMatcher(t)
 	from := searchStart(t, m.text)
 	if t.Arg(4).Truthy() || !m.hasAny("^$*+?.([%-") {
-		at := strings.Index(m.text[from:], m.pattern)
-		if at < 0 {
-			t.Spend((len(m.text) - from) / scannedPerStep)
+		at := m.findPlain(from)
+		if at == noMatch {
 			return t.Return(lua.Nil)
 		}
-		t.Spend(at / scannedPerStep)
-		return t.Return(lua.Int(from+at+1), lua.Int(from+at+len(m.pattern)))
+		return t.Return(lua.Int(at+1), lua.Int(at+len(m.pattern)))
 	}
 	if !m.search(from) {
 		return t.Return(lua.Nil)
@@ -37,6 +35,26 @@ func stringFind(t *lua.Thread) int {
 		count += m.pushCaptures()
 	}
 	return count
+}
+
+// findPlain returns where the pattern's bytes first occur. It gives the library only their
+// start to look for, since a search for many can take quadratic time.
+func (m *matcher) findPlain(from int) int {
+	const startBytes = 32
+	start := m.pattern[:min(len(m.pattern), startBytes)]
+	for ; from+len(m.pattern) <= len(m.text); from++ {
+		passed := strings.Index(m.text[from:], start)
+		if passed < 0 {
+			m.Spend((len(m.text) - from) / scannedPerStep)
+			break
+		}
+		from += passed
+		m.Spend(1 + passed/scannedPerStep + len(m.pattern)/lua.ComparedPerStep)
+		if strings.HasPrefix(m.text[from:], m.pattern) {
+			return from
+		}
+	}
+	return noMatch
 }
 
 func stringMatch(t *lua.Thread) int {
