@@ -137,8 +137,9 @@ func TestProbesAgainstValkey(t *testing.T) {
 	}
 }
 
-// compareNumbers runs a script on many numbers, and counts those for which Valkey differs.
-func compareNumbers(t *testing.T, v *valkey, expression string, draw func() float64) (differed, of int) {
+// compareNumbers runs a script on many numbers, and counts those for which Valkey differs by
+// more than so many units of the last place.
+func compareNumbers(t *testing.T, v *valkey, expression string, units int64, draw func() float64) (differed, of int) {
 	const batch = 200
 	o := newOwner(t)
 	source := `local out = {} for i = 1, #ARGV - 1 do local x, y = tonumber(ARGV[i]), tonumber(ARGV[i + 1])
@@ -154,7 +155,7 @@ func compareNumbers(t *testing.T, v *valkey, expression string, draw func() floa
 		}
 		for i := range batch {
 			of++
-			if got[i] != want[i] {
+			if got[i] != want[i] && (units == 0 || unitsApart(got[i], want[i]) > units) {
 				differed++
 				if differed == 1 {
 					t.Logf("%s of %s gives %s, and Valkey %s", expression, words[4+i:6+i], got[i], want[i])
@@ -165,6 +166,13 @@ func compareNumbers(t *testing.T, v *valkey, expression string, draw func() floa
 	return differed, of
 }
 
+func unitsApart(a, b string) int64 {
+	x, _ := strconv.ParseFloat(a, 64)
+	y, _ := strconv.ParseFloat(b, 64)
+	units := int64(math.Float64bits(x) - math.Float64bits(y))
+	return max(units, -units)
+}
+
 func TestStoredNumbersAgainstValkey(t *testing.T) {
 	v, random := startValkey(t), rand.New(rand.NewPCG(5, 5))
 	for _, draw := range []func() float64{
@@ -173,7 +181,7 @@ func TestStoredNumbersAgainstValkey(t *testing.T) {
 		func() float64 { return float64(random.IntN(100_000)) * math.Pow10(random.IntN(40)-15) },
 		func() float64 { return math.Ldexp(1, random.IntN(2098)-1074) },
 	} {
-		if differed, of := compareNumbers(t, v, "x", draw); differed > 0 {
+		if differed, of := compareNumbers(t, v, "x", 0, draw); differed > 0 {
 			t.Errorf("%d of %d numbers are spelled otherwise", differed, of)
 		}
 	}
@@ -182,11 +190,16 @@ func TestStoredNumbersAgainstValkey(t *testing.T) {
 // C's own results are not always the nearest, so a few must differ in the last place.
 func TestFunctionsAgainstValkey(t *testing.T) {
 	v, random := startValkey(t), rand.New(rand.NewPCG(6, 6))
-	for _, expression := range strings.Fields("x^y x^-3 10^math.floor(x) math.exp(x-y) math.log(x) math.sin(x) math.cos(x) math.tan(x) math.atan(x) math.atan2(x,y) math.asin(x/20) math.acos(x/20)") {
-		differed, of := compareNumbers(t, v, expression, func() float64 { return 20 * random.Float64() })
-		t.Logf("%s: %d of %d differ", expression, differed, of)
-		if differed > of/100 {
-			t.Fail()
+	draw := func() float64 { return 20 * random.Float64() }
+	for expression := range strings.FieldsSeq("x^y x^-3 10^math.floor(x) math.exp(x-y) math.log(x)") {
+		if differed, of := compareNumbers(t, v, expression, 0, draw); differed > of/100 {
+			t.Errorf("%s: %d of %d differ", expression, differed, of)
+		}
+	}
+	for expression := range strings.FieldsSeq(`math.sin(x) math.cos(x) math.tan(x) math.atan(x) math.atan2(x,y)
+		math.asin(x/20) math.acos(x/20) math.acos(1-x/1e9)`) {
+		if differed, of := compareNumbers(t, v, expression, 3, draw); differed > 0 {
+			t.Errorf("%s: %d of %d differ by more than the last digit", expression, differed, of)
 		}
 	}
 }

@@ -42,6 +42,8 @@ func wideLog(x float64) wide {
 
 func positiveFinite(x float64) bool { return x > 0 && x <= math.MaxFloat64 }
 
+func isOdd(x float64) bool { return x == math.Floor(x) && x/2 != math.Floor(x/2) }
+
 // Exp returns e^x.
 func Exp(x float64) float64 { return wide{high: x}.roundedExp() }
 
@@ -66,7 +68,7 @@ func Pow(x, y float64) float64 {
 	switch {
 	case y == 2:
 		return x * x
-	case math.IsNaN(x) && y != 0 && math.Abs(math.Mod(y, 2)) == 1:
+	case math.IsNaN(x) && isOdd(y):
 		return math.Abs(x)
 	case math.IsNaN(x) && y != 0:
 		return x
@@ -82,7 +84,7 @@ func Pow(x, y float64) float64 {
 	if math.Abs(exponent.high) < 750 {
 		exponent = log.times(wide{high: y})
 	}
-	if x < 0 && y/2 != math.Floor(y/2) {
+	if x < 0 && isOdd(y) {
 		return -exponent.roundedExp()
 	}
 	return exponent.roundedExp()

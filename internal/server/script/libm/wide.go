@@ -1,6 +1,6 @@
-// Package libm has elementary functions that nearly always give the nearest number, as
-// those of C's library do. Go's are off in the last place for about a third of all
-// arguments, and a script stores every digit. These work with twice the precision and round once.
+// Package libm has powers and logarithms that nearly always give the nearest number, as those
+// of C's library do. Go's miss whole results that scripts then round down, such as 8^(1/3) and
+// log10(1e15), and lose three digits of 1.01^2000. These work with twice the precision and round once.
 package libm
 
 import "math"
@@ -25,19 +25,4 @@ func (a wide) plus(b wide) wide {
 func (a wide) times(b wide) wide {
 	product := float64(a.high * b.high)
 	return exactSum(product, math.FMA(a.high, b.high, -product)+float64(a.high*b.low)+float64(a.low*b.high))
-}
-
-func (a wide) negated() wide { return wide{-a.high, -a.low} }
-
-func (a wide) over(b wide) wide {
-	quotient := a.high / b.high
-	return exactSum(quotient, a.plus(b.times(wide{high: -quotient})).high/b.high)
-}
-
-func (a wide) root() wide {
-	root := math.Sqrt(a.high)
-	if root == 0 {
-		return wide{}
-	}
-	return exactSum(root, (math.FMA(-root, root, a.high)+a.low)/(2*root))
 }

@@ -30,19 +30,19 @@ func mathLibrary() Fields {
 		"exp":   unary(libm.Exp, lua.FunctionSteps, libm.Invalid),
 		"log":   unary(libm.Log, lua.FunctionSteps, math.Abs(libm.Invalid)),
 		"log10": unary(libm.Log10, lua.FunctionSteps, math.Abs(libm.Invalid)),
-		"sin":   unary(libm.Sin, lua.FunctionSteps, libm.Invalid),
-		"cos":   unary(libm.Cos, lua.FunctionSteps, libm.Invalid),
-		"tan":   unary(libm.Tan, lua.FunctionSteps, libm.Invalid),
-		"asin":  unary(libm.Asin, lua.FunctionSteps, math.Abs(libm.Invalid)),
-		"acos":  unary(libm.Acos, lua.FunctionSteps, math.Abs(libm.Invalid)),
-		"atan":  unary(libm.Atan, lua.FunctionSteps, libm.Invalid),
+		"sin":   unary(math.Sin, 2, libm.Invalid),
+		"cos":   unary(math.Cos, 2, libm.Invalid),
+		"tan":   unary(math.Tan, 2, libm.Invalid),
+		"asin":  unary(func(x float64) float64 { return math.Atan2(x, otherSide(x)) }, 2, math.Abs(libm.Invalid)),
+		"acos":  unary(func(x float64) float64 { return math.Atan2(otherSide(x), x) }, 2, math.Abs(libm.Invalid)),
+		"atan":  unary(math.Atan, 2, libm.Invalid),
 		"sinh":  unary(math.Sinh, 2, libm.Invalid),
 		"cosh":  unary(math.Cosh, 2, libm.Invalid),
 		"tanh":  unary(math.Tanh, 2, libm.Invalid),
 		"atan2": func(t *lua.Thread) int {
-			t.Spend(lua.FunctionSteps)
+			t.Spend(2)
 			x, y := t.NumberArg(2), t.NumberArg(1)
-			return t.Return(withNaN(libm.Atan2(y, x), libm.Invalid, x, y))
+			return t.Return(withNaN(math.Atan2(y, x), libm.Invalid, x, y))
 		},
 		"pow": func(t *lua.Thread) int {
 			t.Spend(lua.FunctionSteps)
@@ -60,6 +60,9 @@ func mathLibrary() Fields {
 	fields["pi"], fields["huge"] = lua.Number(math.Pi), lua.Number(math.Inf(1))
 	return fields
 }
+
+// otherSide returns the root of 1 - x^2. Go's Asin and Acos square x first, which near 1 costs them four digits.
+func otherSide(x float64) float64 { return math.Sqrt((1 - x) * (1 + x)) }
 
 // unary wraps a function that gives invalid for an argument outside its domain.
 func unary(f func(float64) float64, steps int, invalid float64) lua.Native {
