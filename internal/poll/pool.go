@@ -82,7 +82,12 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 func (p *pool) work(w *Worker) {
 	defer p.rouse() // so that the next one stops too
 	driving, slice := false, timeSlice
+	wide, _ := p.machine.(WideMachine)
 	for !p.stopped.Load() {
+		if wide != nil && p.size > 1 && wide.Wide() {
+			p.workWide(w, wide)
+			driving, slice = false, timeSlice
+		}
 		w.look()
 		switch {
 		case !driving:

@@ -81,10 +81,10 @@ func (m *machine) open() (*process, error) {
 		m.boots++
 		m.bootID, m.mono, m.stepped = m.boots<<1, time.Duration(m.boots%3)*time.Hour, m.now
 	}
-	core := shard.New(engine.Config{
+	core := shard.New(shard.Config{Layout: m.layout(), Spread: m.spreads(m.id), Engine: engine.Config{
 		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
 		Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
-	})
+	}})
 	if err := m.load(s, core); err != nil {
 		return nil, err
 	}
@@ -97,21 +97,15 @@ func (m *machine) open() (*process, error) {
 	}, nil
 }
 
-// load is done in shares on every other machine, as by a node with several processors.
 func (m *machine) load(s *store.Store, core *shard.Set) error {
-	if m.id%2 == 0 {
-		return s.Load(core.Load)
-	}
-	hands := make([][]byte, 2)
-	if err := s.Load(func(payload []byte) error { return core.Deal(payload, hands) }); err != nil {
+	parts := make([][]byte, core.InUse())
+	if err := s.Load(func(payload []byte) error { return core.Divide(payload, parts) }); err != nil {
 		return err
 	}
-	for _, hand := range hands {
-		share := core.NewShare()
-		if err := share.Load(hand); err != nil {
+	for i, part := range parts {
+		if err := core.Load(i, part); err != nil {
 			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 		}
-		core.Gather(share)
 	}
 	return nil
 }
@@ -161,13 +155,7 @@ type process struct {
 	// resumed is when the latest pause ended.
 	resumed time.Duration
 
-	inputs []func()
-	// requests are those of the next batch, which the core gets in one call.
-	requests []*engine.Request
-	// stepping is set while a step for the inputs is on its way, and alarm is when
-	// the timer will go off.
-	stepping bool
-	alarm    time.Duration
+	stepper
 	// commit is with the disk.
 	commit   *engine.Commit
 	links    map[engine.NodeID]*end
@@ -175,68 +163,6 @@ type process struct {
 	attempts []*attempt
 	// seen is the latest report of each slot.
 	seen []slotView
-}
-
-// input queues a call of the core for the next batch.
-func (p *process) input(call func()) {
-	p.inputs = append(p.inputs, call)
-	if !p.stepping {
-		p.stepping = true
-		p.after(p.about(p.profile.batching), func() {
-			p.stepping = false
-			p.step()
-		})
-	}
-}
-
-func (p *process) submit(request *engine.Request) {
-	p.requests = append(p.requests, request)
-	if len(p.requests) == 1 {
-		p.input(func() {
-			p.core.SubmitAll(p.requests)
-			p.requests = nil
-		})
-	}
-}
-
-func (p *process) receive(e *end, frame []byte) {
-	p.input(func() {
-		if p.trace != nil {
-			p.logf("%v <- %v: %.64x", p, e.other.owner, frame)
-		}
-		if err := p.core.Receive(e.peer(), frame); err != nil {
-			p.failf("%v refuses a frame from %v: %v", p, e.other.owner, err)
-		}
-		clear(frame) // The core may keep no reference.
-	})
-}
-
-func (p *process) step() {
-	if p.dead || p.paused {
-		return
-	}
-	p.totals.Steps++
-	if !p.clock.frozen {
-		p.mono += p.clock.measure(p.now - p.stepped)
-	}
-	p.stepped = p.now
-	p.core.Advance(p.mono, p.clock.wall(p.now))
-	if p.store.Full() {
-		p.store.Replenish()
-	}
-	version := p.upgrade.versionAt(p.now, p.id)
-	p.store.SetFormat(version)
-	p.core.SetVersion(version)
-	p.core.SetDiskLimit(p.store.LiveLimit())
-	p.core.SetMemory(p.memory)
-	p.core.SetJams(p.drawJams())
-	for _, call := range p.inputs {
-		call()
-	}
-	p.inputs = p.inputs[:0]
-	p.perform(p.core.Flush())
-	p.observe(p)
-	p.clearSign()
 }
 
 // clearSign forgets that the disk was old once the node is trusted in all its slots.
@@ -254,55 +180,6 @@ func (p *process) clearSign() {
 	}
 }
 
-func (p *process) perform(ready *engine.Ready) {
-	if ready.Commit != nil {
-		commit := *ready.Commit
-		p.commit = &commit
-		p.after(p.about(p.profile.syncTime), p.finishCommit)
-	}
-	for _, frame := range ready.Frames {
-		p.net.send(p, frame)
-	}
-	for _, request := range ready.Done {
-		request.Context.(func())()
-	}
-	for _, id := range ready.HangUp {
-		if e := p.links[id]; e != nil {
-			p.net.close(e)
-		}
-	}
-	for _, id := range ready.Dial {
-		p.net.dial(p, id)
-	}
-	if p.clock.frozen {
-		p.setAlarm(100 * time.Millisecond)
-	} else {
-		p.setAlarm(max(ready.Wake, p.profile.batching))
-	}
-}
-
-func (p *process) drawJams() (jams []engine.NodeID) {
-	for _, m := range p.machines {
-		if p.stormy && m.id != p.id && p.profile.jams > 0 && p.chance(p.profile.jams) {
-			jams = append(jams, m.id)
-		}
-	}
-	return jams
-}
-
-func (p *process) setAlarm(wait time.Duration) {
-	at := p.now + wait
-	if p.now < p.alarm && p.alarm <= at {
-		return
-	}
-	p.alarm = at
-	p.after(wait, func() {
-		if p.alarm == at {
-			p.step()
-		}
-	})
-}
-
 func (p *process) finishCommit() {
 	if p.dead {
 		return
@@ -315,7 +192,7 @@ func (p *process) finishCommit() {
 		p.failf("%v offers commit %d, where %d is next", p, p.commit.Number, want)
 	}
 	// Most commits are replaced before any start reads them.
-	if err := p.proofreader.Deal(p.commit.Payload, [][]byte{nil}); err != nil {
+	if err := engine.Divide(p.commit.Payload, [][]byte{nil}, func(uint16) int { return 0 }); err != nil {
 		p.failf("%w: %v writes commit %d, which it could not read: %w", ErrUnsafe, p, p.commit.Number, err)
 	}
 	err := p.store.Commit(p.commit.Payload, p.commit.KeepFrom)
@@ -333,7 +210,7 @@ func (p *process) finishCommit() {
 	}
 	p.totals.Commits++
 	p.changed = p.now
-	p.input(p.core.Stored)
+	p.noteStored()
 }
 
 // resume ends a pause.

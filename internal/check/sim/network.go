@@ -23,7 +23,13 @@ type end struct {
 	// lastArrival keeps the frames from this end in order.
 	lastArrival time.Duration
 	// held are frames from this end that wait behind a partition.
-	held [][]byte
+	held []packet
+}
+
+// packet is a frame on one of a link's channels. One without a frame is the end of the stream.
+type packet struct {
+	channel int
+	frame   []byte
 }
 
 func (e *end) peer() engine.NodeID { return e.other.owner.id }
@@ -104,7 +110,7 @@ func (n *network) connect(p, q *process) {
 		}
 		e.owner.links[e.peer()] = e
 		peer := e.other.owner
-		e.owner.input(func() { e.owner.core.PeerUp(peer.id, peer.store.Incarnation(), peer.store.Run()) })
+		e.owner.inputForEach(func(i int) { e.owner.core.PeerUp(i, peer.id, peer.store.Incarnation(), peer.store.Run()) })
 	}
 }
 
@@ -117,13 +123,13 @@ func (n *network) close(e *end) {
 	delete(e.owner.links, e.peer())
 	if !e.owner.dead {
 		n.logf("%v loses its link to %v", e.owner, e.other.owner)
-		e.owner.input(func() { e.owner.core.PeerDown(e.peer()) })
+		e.owner.inputForEach(func(i int) { e.owner.core.PeerDown(i, e.peer()) })
 	}
 	if !e.severed {
-		n.transmit(e, nil)
+		n.transmit(e, packet{})
 		return
 	}
-	n.after(n.between(time.Millisecond, time.Second), func() { n.arrive(e, nil) })
+	n.after(n.between(time.Millisecond, time.Second), func() { n.arrive(e, packet{}) })
 }
 
 // abort loses what is on its way in both directions, and closes one end.
@@ -141,13 +147,13 @@ func (n *network) sever(e *end, within time.Duration) {
 	}
 }
 
-func (n *network) send(p *process, frame engine.Frame) {
+func (n *network) send(p *process, channel int, frame engine.Frame) {
 	e := p.links[frame.To]
 	if e == nil || n.tap != nil && n.tap(e, frame.Data) {
 		return
 	}
 	n.totals.Frames++
-	data := append([]byte{}, frame.Data...)
+	data := packet{channel, append([]byte{}, frame.Data...)}
 	if n.stormy && n.chance(n.profile.unruly) {
 		n.mishandle(e, data)
 	} else {
@@ -155,41 +161,40 @@ func (n *network) send(p *process, frame engine.Frame) {
 	}
 }
 
-// transmit sends a frame, or with nil the end of the stream.
-func (n *network) transmit(e *end, data []byte) {
+func (n *network) transmit(e *end, data packet) {
 	e.lastArrival = max(e.lastArrival, n.now+n.delay(e.owner, e.other.owner))
 	n.after(e.lastArrival-n.now, func() { n.arrive(e, data) })
 }
 
-func (n *network) arrive(e *end, data []byte) {
+func (n *network) arrive(e *end, data packet) {
 	switch {
-	case e.other.closed || e.severed && data != nil:
+	case e.other.closed || e.severed && data.frame != nil:
 	case n.blocked(e.owner, e.other.owner):
 		e.held = append(e.held, data)
 		if len(e.held) == 1 {
 			n.stuck = append(n.stuck, e)
 		}
-	case data == nil:
+	case data.frame == nil:
 		n.close(e.other)
 	default:
-		if len(data) > link.FramePrefix {
+		if len(data.frame) > link.FramePrefix {
 			n.delivered++
 		}
-		e.other.owner.receive(e.other, data)
+		e.other.owner.receiveOn(e.other, data)
 	}
 }
 
 // mishandle breaks the link contract, on which no answer may depend: it loses,
 // repeats or reorders a frame, even into a later link, and resets the link only
 // some time afterwards.
-func (n *network) mishandle(e *end, data []byte) {
+func (n *network) mishandle(e *end, data packet) {
 	n.logf("a frame from %v to %v is mishandled", e.owner, e.other.owner)
 	late := n.between(n.profile.latency, 600*time.Millisecond)
 	if n.chance(0.3) {
-		n.transmit(e, bytes.Clone(data))
+		n.transmit(e, packet{data.channel, bytes.Clone(data.frame)})
 	}
 	if n.chance(0.6) {
-		n.after(late, func() { e.other.owner.receive(e.other, data) })
+		n.after(late, func() { e.other.owner.receiveOn(e.other, data) })
 	}
 	n.after(late+n.between(time.Millisecond, 300*time.Millisecond), func() {
 		if current := e.other.owner.links[e.owner.id]; current != nil {

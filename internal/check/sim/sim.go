@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // Totals count what runs did.
@@ -64,6 +63,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 		return Totals{}, err
 	}
 	w.profile, w.upgrade = drawProfile(&w.timeline, w.faults, opts), upgradeOf(seed)
+	w.sharding = shardingOf(seed)
 	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {
@@ -81,10 +81,11 @@ type world struct {
 	timeline
 	membership
 	harms
-	profile profile
-	upgrade upgrade
-	faults  []fault
-	net     network
+	profile  profile
+	upgrade  upgrade
+	sharding sharding
+	faults   []fault
+	net      network
 	// machines are those at hand, and away those that a saga keeps off for long.
 	machines, away []*machine
 	// stormy is set while clients work and faults happen.
@@ -95,9 +96,6 @@ type world struct {
 	overwhelmed bool
 	// tenures says which run served under each epoch of each slot.
 	tenures map[tenure]*process
-
-	// proofreader decodes commits, and keeps nothing of them.
-	proofreader *shard.Set
 
 	// changes counts those of any node's standing in any slot.
 	changes int
@@ -117,7 +115,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
 		harms:    harms{impaired: map[engine.NodeID]harm{}},
-		tenures:  map[tenure]*process{}, proofreader: shard.New(engine.Config{}),
+		tenures:  map[tenure]*process{},
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}
 	return w

@@ -92,7 +92,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.shardWhenFit} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -172,6 +172,9 @@ func (a *Agent) advise(before *identity.Record) {
 	a.node.Do(func(core *shard.Set) {
 		for _, id := range now.Lost[len(before.Lost):] {
 			core.DeclareLost(id)
+		}
+		if now.Sharded() {
+			core.Spread()
 		}
 		if now.Map != before.Map {
 			core.SetRetryWindow(now.Map.RetryWindow)

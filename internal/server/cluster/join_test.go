@@ -27,7 +27,7 @@ type stage struct {
 	steward *actor
 
 	mu    sync.Mutex
-	core  *shard.Set
+	core  *engine.Node
 	now   time.Duration
 	ports map[string]string // of the peer addresses that can be reached
 }
@@ -48,7 +48,7 @@ func must(t *testing.T, err error) {
 }
 
 func newStage(t *testing.T) *stage {
-	s := &stage{t: t, core: shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
+	s := &stage{t: t, core: engine.New(engine.Config{ID: 1, Incarnation: 1, Run: 1}), ports: map[string]string{}}
 	must(t, s.core.Start(0, 1))
 	s.core.SetPlacement(func(slot uint16) []engine.NodeID { return map[uint16][]engine.NodeID{mapSlot: {1}}[slot] })
 	s.core.Found()
@@ -68,8 +68,8 @@ func (s *stage) Execute(_ context.Context, req *engine.Request) error {
 		s.core.Advance(s.now, time.Now())
 		ready := s.core.Flush()
 		done := len(ready.Done) > 0
-		if ready.Commit != nil {
-			s.core.Stored()
+		if _, due := s.core.File().NextCommit(); due {
+			s.core.File().Stored()
 		}
 		if done {
 			return nil

@@ -26,6 +26,8 @@ type (
 	Status     = forward.Status
 	Frame      = link.Frame
 	Commit     = persist.Commit
+	File       = persist.File
+	Use        = execute.Use
 	HotKey     = execute.HotKey
 	ScanPage   = execute.ScanPage
 	ScanDetail = execute.ScanDetail
@@ -42,6 +44,7 @@ const (
 	Read, Write, WriteOnce, Watch, Scan   = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
 	OK, Unavailable, Overloaded, Unknown  = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown
 	Far, Elsewhere, LastTier              = elect.Far, elect.Elsewhere, elect.LastTier
+	MostHotKeys                           = execute.MostHotKeys
 	MaxHold                               = forward.MaxHold
 	ScanKeys, ScanCount, ScanDumps        = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
 	Resume, Salvage, Refound, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.SalvageLeap
@@ -49,6 +52,9 @@ const (
 
 // DefaultLimits returns the limits of a Config that names none.
 func DefaultLimits() Limits { return limit.Default() }
+
+// NewFile returns a file for one or more engines, with no commits.
+func NewFile(limits Limits) *File { return persist.NewFile(limits) }
 
 // AppendScanOp encodes the operation of a Scan. A slot starts at cursor 0.
 func AppendScanOp(dst []byte, cursor uint32, detail ScanDetail) []byte {
@@ -81,17 +87,25 @@ type Config struct {
 	RetryWindow time.Duration
 	// Limits may be left zero, which means DefaultLimits.
 	Limits Limits
+
+	// File takes the engine's records, and makes the commits. Nil means a new one.
+	File *File
+	// Shard tells the engines of one node apart, and Has says which slots are this one's. It
+	// answers no peer for another slot. Nil means all.
+	Shard int
+	Has   func(slot uint16) bool
 }
 
 // Ready is the I/O that a batch of inputs has led to. All of it may be done at
 // once and in any order: an answer that vouches for a stored state stays inside
-// the engine until Node.Stored reports the commit that holds that state. It is
+// the engine until the File has stored the commit that holds that state. It is
 // valid until the next call of the Node.
 type Ready struct {
 	Frames []Frame
-	// Commit is nil while an earlier one awaits Node.Stored.
-	Commit *Commit
-	Done   []*Request
+	// Storing says that the engine has given the File records which are not durable yet, and
+	// needs a step after each commit until they are.
+	Storing bool
+	Done    []*Request
 	// HangUp names peers whose links are to be closed. The engine has let go of them.
 	HangUp []NodeID
 	// Dial names peers to which a link is wanted. The engine repeats the wish
@@ -121,6 +135,21 @@ type Stats struct {
 	// Skew is how far the wall clock is ahead of the time that most neighbours keep.
 	Skew                           time.Duration
 	HeldSlots, OwnedSlots, Pending int
+}
+
+// Add adds those of another engine of the same node.
+func (s *Stats) Add(t Stats) {
+	s.Accepts, s.RepairWrites, s.CatchUps = s.Accepts+t.Accepts, s.RepairWrites+t.RepairWrites, s.CatchUps+t.CatchUps
+	s.Takeovers, s.Handovers = s.Takeovers+t.Takeovers, s.Handovers+t.Handovers
+	s.Rounds, s.Operations, s.Forwards = s.Rounds+t.Rounds, s.Operations+t.Operations, s.Forwards+t.Forwards
+	s.Deferred, s.Paced, s.Relayed = s.Deferred+t.Deferred, s.Paced+t.Paced, s.Relayed+t.Relayed
+	s.Records, s.LiveBytes = s.Records+t.Records, s.LiveBytes+t.LiveBytes
+	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
+	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped
+	s.HeldSlots, s.OwnedSlots, s.Pending = s.HeldSlots+t.HeldSlots, s.OwnedSlots+t.OwnedSlots, s.Pending+t.Pending
+	if t.Skew.Abs() > s.Skew.Abs() { // An engine without neighbours sees none.
+		s.Skew = t.Skew
+	}
 }
 
 // SlotReport is what one node knows of a slot that it holds. It is valid only

@@ -56,7 +56,7 @@ func (g *rig) start(b *testing.B, i int, run uint64, commits [][]byte) {
 	ring := []NodeID{1, 2, 3, 4, 5, 1, 2, 3, 4}
 	n.SetPlacement(func(slot uint16) []NodeID { return ring[slot%5:][:5] })
 	for _, payload := range commits {
-		if err := n.Load(payload); err != nil {
+		if err := n.loadCommit(payload); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -105,10 +105,10 @@ func (g *rig) step(b *testing.B) (news bool) {
 			}
 		}
 		g.spare, g.done = append(g.spare, ready.Done...), g.done+len(ready.Done)
-		if c := ready.Commit; c != nil {
+		if c := n.nextCommit(); c != nil {
 			g.store(i, c)
 			news = true
-			n.Stored()
+			n.File().Stored()
 		}
 		n.Advance(g.now, rigEpoch.Add(g.now))
 	}

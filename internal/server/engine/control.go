@@ -47,7 +47,7 @@ func (n *Node) SetDiskLimit(live int64) {
 	health := n.health
 	health.Disk = n.executor.DiskLevel()
 	n.setHealth(health)
-	n.disk.SetFull(live != 0)
+	n.cfg.File.SetFull(live != 0)
 }
 
 // SetMemory sets the bounds. Loading knows none, so a node starts on whatever it has stored.
@@ -55,7 +55,8 @@ func (n *Node) SetMemory(m Memory) {
 	if m == (Memory{}) {
 		m = Memory{Full: math.MaxInt64, Brim: math.MaxInt64, Cache: math.MaxInt64}
 	}
-	n.executor.MemoryLimit, n.paxos.MemoryLimit, n.paxos.Table.CacheBytes = m.Full, m.Brim, m.Cache
+	n.memory = m
+	n.shareMemory()
 }
 
 // Drain hands every owned slot over, and takes no more while another member can.
@@ -69,8 +70,10 @@ func (n *Node) Drain() {
 // of which anything is known are left alone.
 func (n *Node) Found() {
 	for id := range uint16(Slots) {
-		n.paxos.Found(id, n.placement(id))
-		n.settle()
+		if n.cfg.Has(id) {
+			n.paxos.Found(id, n.placement(id))
+			n.settle()
+		}
 	}
 }
 

@@ -246,7 +246,8 @@ func TestEveryCommitOfACopyLoadsAsWhatWasHeld(t *testing.T) {
 				installs++
 			}
 		default:
-			g.store(0, n.disk.NextCommit())
+			n.disk.Flush()
+			g.store(0, n.nextCommit())
 			g.expectAlike(n, g.load(0))
 		}
 	}

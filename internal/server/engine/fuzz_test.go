@@ -76,11 +76,11 @@ func (c *trio) step(tb testing.TB) {
 				tb.Fatalf("node %d sent a frame that node %d cannot read: %v", id, frame.To, err)
 			}
 		}
-		if ready.Commit != nil {
+		if commit := n.nextCommit(); commit != nil {
 			if id == 1 {
-				c.onCommit(ready.Commit.Payload)
+				c.onCommit(commit.Payload)
 			}
-			n.Stored()
+			n.File().Stored()
 		}
 	}
 }
@@ -123,7 +123,7 @@ func FuzzLoad(f *testing.F) {
 	newTrio(f, ignore, func(payload []byte) { f.Add(append([]byte(nil), payload...)) })
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		n := newTrioNode(1)
-		if n.Load(payload) != nil || n.Start(1, 1) != nil {
+		if n.loadCommit(payload) != nil || n.Start(1, 1) != nil {
 			return
 		}
 		for i := range time.Duration(8) {

@@ -1,27 +1,17 @@
 package engine
 
+import "github.com/regrid/regrid/internal/server/engine/persist"
+
 // This file reads the disk at start-up. Every error means that it is damaged.
 
-// Load takes in the payload of a commit that is kept on disk. Call it, or else Deal,
-// for each, oldest first.
-func (n *Node) Load(payload []byte) error { return n.disk.Load(payload) }
+// Divide appends each record of a commit's payload to the part of the engine that has its slot.
+func Divide(payload []byte, parts [][]byte, engineOf func(slot uint16) int) error {
+	return persist.Divide(payload, parts, engineOf)
+}
 
-// Deal is Load for a caller with several processors. It appends each record to one
-// of the hands, always the same for a slot. Each hand is for a Share of its own.
-func (n *Node) Deal(payload []byte, hands [][]byte) error { return n.disk.Deal(payload, hands) }
-
-// Share loads some of a node's slots. It may be used at the same time as the node
-// and its other shares.
-type Share struct{ node *Node }
-
-// NewShare returns an empty share, for Gather to take back before Start.
-func (n *Node) NewShare() Share { return Share{New(n.cfg)} }
-
-// Load takes in what has been dealt to the share's hand since the last call.
-func (sh Share) Load(hand []byte) error { return sh.node.disk.LoadHand(hand) }
-
-// Gather takes over the slots of a share that has loaded all of its hand.
-func (n *Node) Gather(sh Share) { n.disk.Gather(sh.node.disk) }
+// Load takes in the engine's records of the commits that are kept on disk, oldest first.
+// The File must Count those commits.
+func (n *Node) Load(records []byte) error { return n.disk.Load(records) }
 
 // Start ends the loading of the commits keptFrom to lastCommit.
 func (n *Node) Start(lastCommit, keptFrom uint64) error {

@@ -21,3 +21,17 @@ func (m mesh) kill(i int) {
 		}
 	}
 }
+
+// nextCommit returns nil if none is due.
+func (n *Node) nextCommit() *Commit {
+	if commit, due := n.File().NextCommit(); due {
+		return &commit
+	}
+	return nil
+}
+
+// loadCommit is how a node with one engine loads.
+func (n *Node) loadCommit(payload []byte) error {
+	n.File().Count(payload)
+	return n.Load(payload)
+}

@@ -21,7 +21,10 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
-// Node is one node's engine. It is not safe for concurrent use.
+// laneBits keeps the lanes that a node's engines lend apart.
+const laneBits = 40
+
+// Node is one engine of a node. It is not safe for concurrent use.
 type Node struct {
 	cfg       Config
 	clock     timing.Clock
@@ -37,6 +40,11 @@ type Node struct {
 	repair    *repair.Scheduler
 	balancer  *rebalance.Balancer
 	dater     *dating.Dater
+
+	// nodeLimits and memory bound all of the node's engines together, of which there are so many.
+	nodeLimits Limits
+	memory     Memory
+	engines    int
 
 	health link.Health
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
@@ -54,9 +62,15 @@ func New(cfg Config) *Node {
 		cfg.Limits = DefaultLimits()
 	}
 	cfg.Boot, cfg.Version = cmp.Or(cfg.Boot, cfg.Run), cmp.Or(cfg.Version, release.Current)
-	n := &Node{cfg: cfg, placement: func(uint16) []NodeID { return nil }, inbox: inbox{decoder: msg.NewDecoder()}}
+	if cfg.File == nil {
+		cfg.File = NewFile(cfg.Limits)
+	}
+	if cfg.Has == nil {
+		cfg.Has = func(uint16) bool { return true }
+	}
+	n := &Node{cfg: cfg, nodeLimits: cfg.Limits, engines: 1, placement: func(uint16) []NodeID { return nil }, inbox: inbox{decoder: msg.NewDecoder()}}
 	clock, limits := &n.clock, &n.cfg.Limits
-	random := rand.New(rand.NewPCG(cfg.Run, uint64(cfg.ID)))
+	random := rand.New(rand.NewPCG(cfg.Run, uint64(cfg.ID)+uint64(cfg.Shard)))
 	placement := func(slot uint16) []NodeID { return n.placement(slot) }
 	self := n.peers.Peer(cfg.ID)
 	self.Incarnation = cfg.Incarnation
@@ -66,7 +80,7 @@ func New(cfg Config) *Node {
 	n.paxos.Table.BucketRecords = limits.BucketRecords
 	n.paxos.Boot = uint32(cfg.Boot) | 1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
-	n.disk = persist.New(n.paxos, n.links, clock, limits)
+	n.disk = persist.New(cfg.File, n.paxos, n.links, clock, limits)
 	n.dater = dating.New(n.paxos, n.links, n.disk, limits)
 	n.elections = elect.New(n.links, clock, limits, random, placement)
 	n.repair = repair.New(n.links, clock, limits)
@@ -75,7 +89,7 @@ func New(cfg Config) *Node {
 	})
 	n.router = forward.New(forward.Parts{
 		Node: n.paxos, Links: n.links, Elections: n.elections, Clock: clock, Limits: limits, Random: random, Placement: placement,
-		FirstLane: cfg.Run,
+		FirstLane: cfg.Run + uint64(cfg.Shard)<<laneBits,
 	})
 	n.executor = execute.New(execute.Parts{
 		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
@@ -86,19 +100,28 @@ func New(cfg Config) *Node {
 	return n
 }
 
-// Advance sets the clocks. Read them after taking the inputs that follow from
+// Advance begins a batch. It learns which commits are durable, and sets the clocks. Read them after taking the inputs that follow from
 // their queues: a lease must not start before its request arrived.
 func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.executor.BeginBatch()
 	n.settle()
 	n.clock.Advance(mono, wall)
 	n.links.AgreeOnTime()
-	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.disk.Date(n.cfg.Boot, mono), n.clock.Awake.Milliseconds()
+	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.disk.Advance(n.cfg.Boot), n.clock.Awake.Milliseconds()
+	if n.health.Stalled && !n.disk.Stalled() {
+		n.tickDisk()
+	}
 }
+
+// TickDue reports whether the batch's Flush will look at the timers.
+func (n *Node) TickDue() bool { return n.clock.Awake >= n.clock.NextTick }
+
+// TickNow makes it do so, which does no harm if none is due.
+func (n *Node) TickNow() { n.clock.TickBy(n.clock.Awake) }
 
 // Flush ends a batch of inputs, and returns the I/O that they call for.
 func (n *Node) Flush() *Ready {
-	if n.clock.Awake >= n.clock.NextTick {
+	if n.TickDue() {
 		n.tick()
 	}
 	unfinished := n.executor.RunDeferred()
@@ -111,7 +134,8 @@ func (n *Node) Flush() *Ready {
 		n.settle()
 	}
 	ready, out := &n.ready, &n.links.Output
-	ready.Commit = n.disk.NextCommit()
+	unfinished = n.disk.Flush() || unfinished
+	ready.Storing = n.disk.Waiting()
 	n.noteHealth()
 	mailDue := n.links.Flush()
 	if n.router.Pending() > 0 || n.executor.Busy() || n.dater.Busy() {
@@ -168,7 +192,7 @@ func (n *Node) noteHealth() {
 	health, used := n.health, n.paxos.Table.Memory().Used
 	health.Owner = n.paxos.Stats.OwnedSlots > 0
 	health.Disk, health.Memory, health.AtBrim = n.executor.DiskLevel(), n.executor.MemoryLevel(), used >= n.paxos.MemoryLimit
-	health.Tight = used >= n.executor.MemoryLimit-n.paxos.Table.ReceiptBytes
+	health.Tight = n.executor.Tight()
 	n.setHealth(health)
 }
 
@@ -197,14 +221,8 @@ func (n *Node) tickNeighbours() {
 	})
 }
 
-// Stored reports that the last commit is durable. The answers that waited for
-// it leave with the next Flush.
-func (n *Node) Stored() {
-	n.disk.Stored()
-	if n.health.Stalled {
-		n.tickDisk()
-	}
-}
+// File returns the one that takes the engine's records. Ask it for a commit after each Flush.
+func (n *Node) File() *File { return n.cfg.File }
 
 // Durable reports whether all that the node holds is on disk.
 func (n *Node) Durable() bool { return n.disk.Durable() }

@@ -222,5 +222,9 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 			return nil
 		}
 	}
+	if s := n.paxos.Slot(m.Slot); (s == nil || s.Gone()) && !paxos.OfBatch(m.Kind) && !n.cfg.Has(m.Slot) {
+		n.paxos.Decline(m.Slot, body)
+		return nil
+	}
 	return n.paxos.Step(in.From, m.Envelope, body) // It ignores the kinds that are not its own.
 }

@@ -60,38 +60,24 @@ func (n *Node) Holding(id uint16) (Holding, bool) {
 	return Holding{}, false
 }
 
-// Report describes each slot that this node holds. With all 16,384 that takes
-// milliseconds, so a node that serves clients should use ReportInSteps.
-func (n *Node) Report(visit func(*SlotReport)) {
-	ReportInSteps(func(f func(*Node)) { f(n) }, visit)
-}
+// Empty reports whether the engine knows of no slot.
+func (n *Node) Empty() bool { return len(n.paxos.Known()) == 0 }
 
-// ReportInSteps is Report in short steps, each of which it has do run on the engine.
-func ReportInSteps(do func(func(*Node)), visit func(*SlotReport)) {
-	reportInSteps(do, (*paxos.Slot).Held, visit)
-}
+// Report describes each slot that this engine holds.
+func (n *Node) Report(visit func(*SlotReport)) { n.ReportSome(0, Slots, false, visit) }
 
-// ReportServingInSteps leaves out the slots that others own, and so most of the work.
-func ReportServingInSteps(do func(func(*Node)), visit func(*SlotReport)) {
-	reportInSteps(do, func(s *paxos.Slot) bool { return s.Leader().Serves() }, visit)
-}
-
-func reportInSteps(do func(func(*Node)), wanted func(*paxos.Slot) bool, visit func(*SlotReport)) {
-	const slotsInStep = 512
+// ReportSome is Report for some places in the list of known slots, which only grows. It reports
+// whether there are more. Leaving out the slots that others own saves most of the work.
+func (n *Node) ReportSome(from, count int, onlyServing bool, visit func(*SlotReport)) (more bool) {
 	var report SlotReport
-	for next, more := 0, true; more; next += slotsInStep {
-		more = false // as it stays if the engine has stopped
-		do(func(n *Node) {
-			known := n.paxos.Known()
-			more = next+slotsInStep < len(known)
-			for _, s := range known[next:min(next+slotsInStep, len(known))] {
-				if wanted(s) {
-					n.describe(s, &report)
-					visit(&report)
-				}
-			}
-		})
+	known := n.paxos.Known()
+	for _, s := range known[from:min(from+count, len(known))] {
+		if s.Held() && (!onlyServing || s.Leader().Serves()) {
+			n.describe(s, &report)
+			visit(&report)
+		}
 	}
+	return from+count < len(known)
 }
 
 func (n *Node) describe(s *paxos.Slot, report *SlotReport) {

@@ -88,7 +88,7 @@ func (g *slotRig) load(i int) *Node {
 	n.SetPlacement(func(uint16) []NodeID { return trioIDs })
 	disk := &g.disks[i]
 	for _, payload := range disk.commits {
-		if err := n.Load(payload); err != nil {
+		if err := n.loadCommit(payload); err != nil {
 			g.Fatalf("node %d cannot load commit %d: %v", i, disk.last, err)
 		}
 	}
@@ -119,7 +119,7 @@ func (g *slotRig) step() {
 			g.done[r] = true
 		}
 		g.deliver(i)
-		g.held[i] = cmp.Or(g.held[i], ready.Commit)
+		g.held[i] = cmp.Or(g.held[i], n.nextCommit())
 		if !g.stuck[i] {
 			g.store(i, g.held[i])
 			g.held[i] = nil
@@ -147,7 +147,7 @@ func (g *slotRig) store(i int, c *Commit) {
 		disk.commits, disk.last = append(disk.commits, bytes.Clone(c.Payload)), c.Number
 		disk.commits = disk.commits[len(disk.commits)-int(c.Number+1-c.KeepFrom):]
 		g.largest = max(g.largest, len(c.Payload))
-		g.nodes[i].Stored()
+		g.nodes[i].File().Stored()
 	}
 }
 

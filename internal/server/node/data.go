@@ -75,12 +75,12 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	}
 	shares, version := d.budget.Shares(), d.identity.Record().Version()
 	disk.SetFormat(version)
-	core := shard.New(engine.Config{
+	core := shard.New(shard.Config{Spread: d.identity.Record().Sharded(), Engine: engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
 		Version: version,
 		Old:     disk.Old() != 0 && !d.onlyReplica(), // An only copy has nobody to catch up from.
-	})
+	}})
 	core.SetMemory(engine.Memory{Full: shares.Full, Brim: shares.Brim, Cache: shares.Cache})
 	if err := loadCore(disk, core); err != nil {
 		return errors.Join(err, disk.Close())

@@ -9,26 +9,19 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
-// A step feeds the engine requests, a chunk at a time, for requestTime at most. So heartbeats,
-// frames and finished commits never wait long behind clients, here or at the peers that
-// get the accepts.
-const (
-	requestTime   = 500 * time.Microsecond
-	chunkRequests = 128
-	chunkBytes    = 1 << 20
-)
+// neglectedAfter is how long a shard may need a step, while the driver is wide, before any worker takes it.
+const neglectedAfter = 2 * time.Millisecond
 
 var errStopped = errors.New("the node has stopped")
 
-// driver is the engine as a poll.Machine. A step feeds it what is waiting, flushes it, and
-// queues the I/O that results. It makes no system call, and no worker waits for it.
+// driver is the core as a poll.WideMachine. A step feeds shards what is waiting, flushes them,
+// and queues the I/O that results. It makes no system call.
 type driver struct {
 	core   *shard.Set
 	peers  *transport.Transport
@@ -38,49 +31,32 @@ type driver struct {
 	started  time.Time
 
 	committer *committer
+	// ended counts the commits that have.
+	ended atomic.Uint64
 
-	// mu guards the input that waits for a step. The front's budget bounds requests.
-	// Those who add calls wait for them, or add few.
-	mu       sync.Mutex
-	arrivals []arrival
-	calls    []call
-	closed   bool
+	inbox   inbox
+	runners []*runner
+	width   width
+	// calling is held by the one worker that waits for all runners while the driver is wide.
+	calling sync.Mutex
+	// spread is set once each shard gets its own requests. Until then the driver is never wide.
+	spread atomic.Bool
 
 	stopping atomic.Bool
 	stopped  chan struct{}
 	steps    atomic.Uint64
-	// waiting counts the arrivals and the taken.
-	waiting atomic.Int64
-
-	// The rest belongs to the steps.
-	// taken is the requests that a step has taken, and had no time for.
-	taken   fifo.Queue[arrival]
-	spare   []arrival
-	chunk   []*engine.Request
+	// halted is set, with every runner locked, once there are no more steps.
 	halted  bool
-	scratch [poll.MaxWorkers]step
+	results [poll.MaxWorkers]results
 }
 
-type arrival struct {
-	request *engine.Request
-	at      time.Duration
-}
-
-// call is a function that needs the engine. done, unless it is nil, is closed afterwards.
-type call struct {
-	f    func(*shard.Set)
-	done chan struct{}
-}
-
-// step is what is left to do after a step, once the engine is free again.
-type step struct {
+// results is what a worker has left to do after its steps, once the shards are free again.
+type results struct {
 	calls []call
-	// commit is to be started if committing is set. live is the size of the states as of it.
-	committing bool
-	commit     engine.Commit
-	live       int64
-	done       []*engine.Request
-	dial       []engine.NodeID
+	done  []*engine.Request
+	dial  []engine.NodeID
+
+	_ [64]byte // Each is used on another core.
 }
 
 func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.Duration)) (*driver, error) {
@@ -89,12 +65,24 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 		return nil, err
 	}
 	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{})}
+	d.inbox.layout = shard.Layout{Shards: 1}
+	for i := range core.Len() {
+		d.runners = append(d.runners, &runner{driver: d, shard: i})
+	}
 	onLimit := func(live int64) { d.post(func(core *shard.Set) { core.SetDiskLimit(live) }) }
 	if d.committer, err = newCommitter(disk, poller, log, observe, onLimit); err != nil {
 		poller.Close()
 		return nil, err
 	}
 	return d, nil
+}
+
+// connect must precede run.
+func (d *driver) connect(peers *transport.Transport, complete func([]*engine.Request)) {
+	d.peers, d.complete = peers, complete
+	for _, r := range d.runners {
+		r.port = peers.Port(r.shard)
+	}
 }
 
 // run keeps the workers going until ctx ends.
@@ -112,13 +100,13 @@ func (d *driver) stop() {
 }
 
 func (d *driver) halt() {
-	d.mu.Lock()
-	d.closed = true
-	d.mu.Unlock()
-	d.take()
+	d.inbox.close()
 	var left []*engine.Request
-	for d.taken.Len() > 0 {
-		left = append(left, d.taken.Pop().request)
+	for _, r := range d.runners {
+		r.take()
+		for r.taken.Len() > 0 {
+			left = append(left, r.taken.Pop().request)
+		}
 	}
 	d.refuse(left)
 	d.halted = true
@@ -131,97 +119,145 @@ func (d *driver) close() {
 	d.committer.close()
 }
 
+func (d *driver) lockAll() {
+	for _, r := range d.runners {
+		r.stepping.Lock()
+	}
+}
+
+func (d *driver) unlockAll() {
+	for _, r := range d.runners {
+		r.stepping.Unlock()
+	}
+}
+
+// Step steps the shards that need it, one after another.
 func (d *driver) Step(w *poll.Worker) (due time.Time) {
+	d.lockAll()
+	defer d.unlockAll()
 	if d.stopping.Load() {
 		if !d.halted {
 			d.halt()
 		}
 		return time.Now().Add(time.Hour)
 	}
-	s := &d.scratch[w.Index()]
-	stored := d.committer.ended()
-	moreFrames := d.peers.Take()
-	s.calls = d.take()
-
-	// The clocks are read after the inputs are taken, so that none seems to have
-	// arrived earlier than it did. A lease counts on that.
-	wall := time.Now()
-	d.core.Advance(kernelClock(), wall)
-
-	// Work that is under way comes before new work.
-	if stored {
-		d.core.Stored()
+	out := &d.results[w.Index()]
+	d.noteCommit()
+	d.runCalls(out)
+	var wanted shard.Mask
+	// The first shard takes last, so that it has each notice that precedes a frame of another.
+	for _, r := range slices.Backward(d.runners) {
+		if r.needsStep(w.Now()) {
+			wanted[r.shard] = true
+			r.take()
+		}
 	}
-	d.core.SetJams(d.peers.Jams())
-	d.peers.Deliver(d.core)
-	for _, c := range s.calls {
-		c.f(d.core)
+	now := time.Now()
+	steps, began := d.core.AdvanceTogether(wanted, kernelClock(), now), now
+	for _, r := range d.runners {
+		if steps[r.shard] {
+			r.step(now, out)
+			began = d.noteStep(r, began)
+		}
 	}
-	d.submit(wall.Sub(d.started))
-	ready := d.core.Flush()
 	d.steps.Add(1)
-
-	d.copyOut(ready, s)
-	if moreFrames || d.taken.Len() > 0 || ready.Wake <= 0 {
+	due = d.runners[0].due
+	for _, r := range d.runners {
+		r.port.Post()
+		if r.due.Before(due) {
+			due = r.due
+		}
+	}
+	if d.core.IsSpread() && !d.spread.Swap(true) {
+		d.inbox.spread(d.core.Layout(), &d.runners[0].taken)
+		d.stirAll()
 		return time.Time{}
 	}
-	return wall.Add(ready.Wake)
+	return due
 }
 
-// take moves the arrivals to taken, and returns the calls.
-func (d *driver) take() (calls []call) {
-	d.mu.Lock()
-	d.arrivals, d.spare = d.spare, d.arrivals
-	calls, d.calls = d.calls, nil
-	d.mu.Unlock()
-	for _, a := range d.spare {
-		d.taken.Push(a)
+// Wide reports whether the shards have more work than one worker can do.
+func (d *driver) Wide() bool { return d.width.wide.Load() && d.spread.Load() && !d.stopping.Load() }
+
+// StepParts steps a worker's own shards, and any whose worker has lost its CPU.
+func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
+	out := &d.results[w.Index()]
+	d.noteCommit()
+	if d.inbox.hasCalls.Load() && d.calling.TryLock() {
+		d.lockAll()
+		d.runCalls(out)
+		d.unlockAll()
+		d.calling.Unlock()
 	}
-	clear(d.spare)
-	d.spare = d.spare[:0]
-	return calls
-}
-
-// submit feeds the engine as many requests as it has time for. now is the engine's clock.
-func (d *driver) submit(now time.Duration) {
-	for began := time.Now(); d.taken.Len() > 0; {
-		for size := 0; d.taken.Len() > 0 && len(d.chunk) < chunkRequests && size < chunkBytes; {
-			a := d.taken.Pop()
-			a.request.Queued += now - a.at
-			d.chunk = append(d.chunk, a.request)
-			size += len(a.request.Op)
-		}
-		d.core.SubmitAll(d.chunk)
-		d.waiting.Add(-int64(len(d.chunk)))
-		clear(d.chunk)
-		d.chunk = d.chunk[:0]
-		if time.Since(began) >= requestTime {
-			return
+	for _, r := range d.runners {
+		own := r.shard%workers == w.Index()
+		if own || w.Now().Sub(d.started)-time.Duration(r.lookedAt.Load()) >= neglectedAfter {
+			more = d.stepAlone(r, out) && own || more
 		}
 	}
+	return more
 }
 
-// copyOut takes all from ready, which lasts only until the next step.
-func (d *driver) copyOut(ready *engine.Ready, s *step) {
-	s.committing = ready.Commit != nil
-	if s.committing {
-		s.commit, s.live = *ready.Commit, d.core.Stats().LiveBytes
+func (d *driver) stepAlone(r *runner, out *results) (more bool) {
+	if !r.stepping.TryLock() {
+		return false
 	}
-	for _, frame := range ready.Frames {
-		d.peers.Send(frame.To, frame.Data)
+	defer r.stepping.Unlock()
+	now := time.Now()
+	r.lookedAt.Store(int64(now.Sub(d.started)))
+	if d.halted || !r.needsStep(now) {
+		return false
 	}
-	for _, id := range ready.HangUp {
-		d.peers.HangUp(id)
+	r.take()
+	now = time.Now()
+	d.core.Advance(r.shard, kernelClock(), now)
+	r.step(now, out)
+	r.port.Post()
+	d.noteStep(r, now)
+	d.steps.Add(1)
+	return r.due.IsZero()
+}
+
+// noteStep counts a step's time toward the width, and returns when it ended.
+func (d *driver) noteStep(r *runner, began time.Time) (ended time.Time) {
+	took := time.Since(began)
+	d.width.note(r.shard, took, began.Sub(d.started)+took)
+	return began.Add(took)
+}
+
+func (d *driver) noteCommit() {
+	if d.committer.ended() {
+		d.core.File.Stored()
+		d.ended.Add(1)
 	}
-	s.done, s.dial = append(s.done, ready.Done...), append(s.dial, ready.Dial...)
+}
+
+// runCalls needs every runner locked.
+func (d *driver) runCalls(out *results) {
+	if d.halted || !d.inbox.hasCalls.Load() {
+		return
+	}
+	out.calls = d.inbox.takeCalls()
+	d.core.AdvanceTogether(shard.All, kernelClock(), time.Now())
+	for _, c := range out.calls {
+		c.f(d.core)
+	}
+	d.stirAll()
+}
+
+// stirAll has every shard take a step soon.
+func (d *driver) stirAll() {
+	for _, r := range d.runners {
+		r.due = time.Time{}
+	}
 }
 
 // ownRequest is the Context of a request from Execute, closed when it is done.
 type ownRequest chan struct{}
 
-// Finish passes on the results of a step.
+// Finish passes on the results of a worker's steps.
 func (d *driver) Finish(w *poll.Worker) {
-	s := &d.scratch[w.Index()]
+	s := &d.results[w.Index()]
 	clients := s.done[:0]
 	for _, r := range s.done {
 		if own, ok := r.Context.(ownRequest); ok {
@@ -231,8 +267,8 @@ func (d *driver) Finish(w *poll.Worker) {
 		}
 	}
 	d.complete(clients)
-	if s.committing {
-		d.committer.start(s.commit.Payload, s.commit.KeepFrom, s.live)
+	if c, due := d.core.File.NextCommit(); due {
+		d.committer.start(c.Payload, c.KeepFrom, c.LiveBytes)
 	}
 	for _, c := range s.calls {
 		if c.done != nil {
@@ -243,23 +279,14 @@ func (d *driver) Finish(w *poll.Worker) {
 		d.peers.Dial(id)
 	}
 	clear(s.done)
-	*s = step{done: s.done[:0], dial: s.dial[:0]}
+	*s = results{done: s.done[:0], dial: s.dial[:0]}
 }
 
 // Submit leaves clients' requests for the next step.
 func (d *driver) Submit(requests []*engine.Request) {
-	now := time.Since(d.started)
-	d.mu.Lock()
-	if d.closed {
-		d.mu.Unlock()
+	if !d.inbox.add(requests, time.Since(d.started)) {
 		d.refuse(requests)
-		return
 	}
-	for _, r := range requests {
-		d.arrivals = append(d.arrivals, arrival{r, now})
-	}
-	d.waiting.Add(int64(len(requests)))
-	d.mu.Unlock()
 }
 
 func (d *driver) refuse(requests []*engine.Request) {
@@ -273,9 +300,7 @@ func (d *driver) refuse(requests []*engine.Request) {
 func (d *driver) post(f func(*shard.Set)) { d.add(call{f: f}) }
 
 func (d *driver) add(c call) {
-	d.mu.Lock()
-	d.calls = append(d.calls, c)
-	d.mu.Unlock()
+	d.inbox.addCall(c)
 	d.poller.Wake()
 }
 
@@ -298,7 +323,7 @@ func (d *driver) Execute(ctx context.Context, r *engine.Request) error {
 		Slot: r.Slot, Kind: r.Kind, Key: slices.Clone(r.Key), Op: slices.Clone(r.Op),
 		Session: r.Session, Hold: r.Hold, Context: done,
 	}
-	d.post(func(core *shard.Set) { core.Submit(own) })
+	d.post(func(core *shard.Set) { core.SubmitOne(own) })
 	select {
 	case <-done:
 		r.Status, r.Reply = own.Status, own.Reply

@@ -52,7 +52,7 @@ func startSolo(t *testing.T) *solo { return startSoloOn(t, nil) }
 
 // startSoloOn uses the scripted disk if it is given no other.
 func startSoloOn(t *testing.T, other disk) *solo {
-	core := shard.New(engine.Config{ID: 1, Incarnation: 1, Run: 1})
+	core := shard.New(shard.Config{Spread: true, Engine: engine.Config{ID: 1, Incarnation: 1, Run: 1}})
 	if err := core.Start(0, 1); err != nil {
 		t.Fatal(err)
 	}
@@ -69,18 +69,17 @@ func startSoloOn(t *testing.T, other disk) *solo {
 	}
 	ctx := t.Context()
 	s.driver = l
-	s.peers = transport.New(transport.Config{Poller: l.poller}, listener)
+	s.connect(transport.New(transport.Config{Poller: l.poller}, listener), func(done []*engine.Request) {
+		for _, r := range done {
+			r.Context.(chan engine.Status) <- r.Status
+		}
+	})
 	var running sync.WaitGroup
 	t.Cleanup(func() {
 		running.Wait()
 		s.peers.Close()
 		s.close()
 	})
-	s.complete = func(done []*engine.Request) {
-		for _, r := range done {
-			r.Context.(chan engine.Status) <- r.Status
-		}
-	}
 	running.Go(func() { s.diskError <- s.committer.run(ctx) })
 	running.Go(func() { s.run(ctx, 3) })
 	s.Do((*shard.Set).Found)

@@ -76,7 +76,7 @@ func (n *Node) collectCore(out metrics) {
 	gauge(out, "slots_owned", s.OwnedSlots, "Slots that this node owns.")
 	gauge(out, "clock_skew_seconds", s.Skew.Seconds(), "How far the wall clock is ahead of the time that most neighbours keep.")
 	gauge(out, "requests_pending", s.Pending, "Requests inside the core.")
-	gauge(out, "requests_queued", n.driver.waiting.Load(), "Requests that wait for the core.")
+	gauge(out, "requests_queued", n.driver.inbox.waiting.Load(), "Requests that wait for the core.")
 }
 
 func (n *Node) collectSlots(out metrics) {

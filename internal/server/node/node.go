@@ -79,6 +79,7 @@ func New(config Config, data *Data) (*Node, error) {
 	if err := data.disk.enableAsync(driver.poller); err != nil {
 		config.Cluster.Log.Info("no asynchronous writes: commits will take a little longer", "reason", err)
 	}
+	config.Cluster.Cores = config.Workers
 	config.Front.MaxMemory = int64(data.budget.Size)
 	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
@@ -94,7 +95,7 @@ func New(config Config, data *Data) (*Node, error) {
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
 		Directory: n.agent, TLS: peerTLS, Poller: driver.poller, Log: config.Cluster.Log,
 	}, config.Peers)
-	n.driver.peers, n.driver.complete = n.peers, n.front.Complete
+	n.driver.connect(n.peers, n.front.Complete)
 	return n, nil
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
-	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -163,23 +162,6 @@ func (n *Node) Restore(d *Record) error {
 	return nil
 }
 
-// Gather takes over the slots that another node has restored, so that several
-// processors can load one disk. The other must not be used again.
-func (n *Node) Gather(other *Node) {
-	var registers []*table.Slot
-	for _, s := range other.known {
-		n.add(s)
-		registers = append(registers, &s.registers)
-		h := s.header
-		for i := range h.Members {
-			h.Members[i].Peer = n.peers.Peer(h.Members[i].Peer.ID)
-		}
-		s.header = quorum.Header{}
-		s.setHeader(h)
-	}
-	n.Table.Merge(&other.Table, registers)
-}
-
 var errMissingParts = errors.New("a register lacks parts of its state")
 
 // Start ends the loading. A disk that is known to be old counts in no slot until it
@@ -187,22 +169,35 @@ var errMissingParts = errors.New("a register lacks parts of its state")
 func (n *Node) Start(old bool) error {
 	n.Output.Events = n.Output.Events[:0]
 	for _, s := range n.known {
-		s.dropDraft()
-		if !s.registers.Whole() {
-			return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
+		if err := s.start(old); err != nil {
+			return err
 		}
-		if old && s.OnceTrusted() && s.hard.grantee != n.self.Incarnation {
-			s.hard.grant = table.Ballot{}
-			s.storeHardState()
-		}
-		if s.undated {
-			s.emit(Event{Kind: Undated})
-		}
-		if s.Held() {
-			s.wasThrough = s.highest
-			s.emit(Event{Kind: HeaderChanged})
-			s.vacate(nil, 0, Interrupted)
-		}
+	}
+	return nil
+}
+
+// StartSlot is Start for one slot that has been restored while the node runs.
+func (n *Node) StartSlot(id uint16) error {
+	n.Output.Events = n.Output.Events[:0]
+	return n.Slot(id).start(false)
+}
+
+func (s *Slot) start(old bool) error {
+	s.dropDraft()
+	if !s.registers.Whole() {
+		return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
+	}
+	if old && s.OnceTrusted() && s.hard.grantee != s.node.self.Incarnation {
+		s.hard.grant = table.Ballot{}
+		s.storeHardState()
+	}
+	if s.undated {
+		s.emit(Event{Kind: Undated})
+	}
+	if s.Held() {
+		s.wasThrough = s.highest
+		s.emit(Event{Kind: HeaderChanged})
+		s.vacate(nil, 0, Interrupted)
 	}
 	return nil
 }

@@ -62,6 +62,8 @@ type progress struct {
 	served            int64
 	id                uint16
 	isServed, unacked bool
+	// gone says that the slot has been yielded.
+	gone bool
 }
 
 // hardState is what an acceptor stores for a slot beside its registers.

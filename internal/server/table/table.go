@@ -77,51 +77,6 @@ func (t *Table) delist(s *Slot) {
 	}
 }
 
-// Merge takes over all the slots of another table, which must not be used again.
-// No record is copied.
-func (t *Table) Merge(other *Table, slots []*Slot) {
-	t.Records, t.Bytes = t.Records+other.Records, t.Bytes+other.Bytes
-	t.Receipts, t.ReceiptBytes = t.Receipts+other.Receipts, t.ReceiptBytes+other.ReceiptBytes
-	t.partsOverhead += other.partsOverhead
-	shift := t.arena.Merge(&other.arena)
-	for _, s := range slots {
-		s.table = t
-	}
-	for _, s := range other.slots {
-		s.table, s.listedAt = t, 0
-		t.enlist(s)
-		for k := range s.buckets {
-			s.buckets[k].shift(shift)
-		}
-		for _, p := range s.parts {
-			p.shift(t, shift)
-		}
-	}
-}
-
-func (b *bucket) shift(by arena.Ref) {
-	if b.count == 0 {
-		return
-	}
-	b.ref += by
-	links := b.links()
-	for i, l := range links {
-		links[i] = l + link(by)*link(l.before(gap))
-	}
-}
-
-func (p *Parts) shift(to *Table, by arena.Ref) {
-	if p == nil {
-		return
-	}
-	p.table = to
-	for _, l := range p.leaves {
-		for i := range l {
-			l[i].cell += by
-		}
-	}
-}
-
 func (t *Table) record(l link) Record { return t.arena.Cell(l.ref()) }
 
 // linksOf returns the links of some neighbouring buckets, until the next call.

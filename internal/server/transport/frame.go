@@ -3,29 +3,36 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
+// A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length.
+// The previous release knows only channel 0.
 const (
-	// MaxFrame bounds one frame. Most are tiny; a batch of large values can be huge.
-	MaxFrame = 512 << 20
-	// headerSize is a frame's length, big-endian.
 	headerSize = 4
+	lengthBits = 29
+	// MaxFrame bounds one frame. Most are tiny; a batch of large values can be huge.
+	MaxFrame = 1<<lengthBits - 1
 )
 
-var errFrameSize = errors.New("frame is too large")
+var (
+	errFrameSize = errors.New("frame is too large")
+	errChannel   = errors.New("frame has an unknown channel")
+)
 
 // cutFrames passes the whole frames at the start of data to use, and returns the rest.
-func cutFrames(data []byte, use func(frame []byte) error) (rest []byte, err error) {
+func cutFrames(data []byte, use func(channel int, frame []byte) error) (rest []byte, err error) {
 	for len(data) >= headerSize {
-		size := binary.BigEndian.Uint32(data)
-		if size > MaxFrame {
-			return data, errFrameSize
+		header := binary.BigEndian.Uint32(data)
+		channel, end := int(header>>lengthBits), headerSize+int(header&MaxFrame)
+		if channel >= shard.Channels {
+			return data, errChannel
 		}
-		end := headerSize + int(size)
 		if end > len(data) {
 			break
 		}
-		if err := use(data[headerSize:end:end]); err != nil {
+		if err := use(channel, data[headerSize:end:end]); err != nil {
 			return nil, err
 		}
 		data = data[end:]
@@ -33,14 +40,20 @@ func cutFrames(data []byte, use func(frame []byte) error) (rest []byte, err erro
 	return data, nil
 }
 
-// wholeFrames returns the size of the whole frames at the start of data.
-func wholeFrames(data []byte) (int, error) {
-	rest, err := cutFrames(data, func([]byte) error { return nil })
-	return len(data) - len(rest), err
+// shares is how many bytes of some frames are for each shard, with their headers.
+type shares [shard.Most]int
+
+// wholeFrames returns the size of the whole frames at the start of data, and whose they are.
+func wholeFrames(data []byte) (size int, of shares, err error) {
+	rest, err := cutFrames(data, func(channel int, frame []byte) error {
+		of[shard.Reader(channel)] += headerSize + len(frame)
+		return nil
+	})
+	return len(data) - len(rest), of, err
 }
 
-func (b *buffer) appendFrame(frame []byte) {
+func (b *buffer) appendFrame(channel int, frame []byte) {
 	var header [headerSize]byte
-	binary.BigEndian.PutUint32(header[:], uint32(len(frame)))
+	binary.BigEndian.PutUint32(header[:], uint32(channel<<lengthBits|len(frame)))
 	b.append(header[:], frame)
 }

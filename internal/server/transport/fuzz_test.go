@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // FuzzFraming checks that the frames delivered are together the start of the stream,
@@ -16,15 +17,16 @@ import (
 func FuzzFraming(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x02hi\x00\x00\x00\x00\x00\x00\x00\x09part"), true)
 	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame), false)
-	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame+1), false)
+	f.Add(binary.BigEndian.AppendUint32(nil, shard.Channels<<lengthBits), false)
+	f.Add(binary.BigEndian.AppendUint32(nil, 3<<lengthBits), false)
 	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
 		l, size := &link{transport: &Transport{}}, max(len(stream), 1)
 		if trickle {
 			size = 1
 		}
 		var rebuilt []byte
-		rebuild := func(frame []byte) error {
-			rebuilt = append(binary.BigEndian.AppendUint32(rebuilt, uint32(len(frame))), frame...)
+		rebuild := func(channel int, frame []byte) error {
+			rebuilt = append(binary.BigEndian.AppendUint32(rebuilt, uint32(channel<<lengthBits|len(frame))), frame...)
 			return nil
 		}
 		for piece := range slices.Chunk(stream, size) {
@@ -32,17 +34,25 @@ func FuzzFraming(f *testing.F) {
 			if room := cap(l.input.bytes); room > minBuffer+2*len(stream) {
 				t.Fatalf("a buffer of %d bytes for a stream of %d", room, len(stream))
 			}
-			whole, err := wholeFrames(l.input.bytes)
+			whole, _, err := wholeFrames(l.input.bytes)
 			_, _ = cutFrames(l.input.cut(whole).bytes, rebuild)
 			if err != nil {
 				break
 			}
 		}
 		rest, isStart := bytes.CutPrefix(stream, rebuilt)
-		if !isStart || len(rest) >= headerSize && uint64(binary.BigEndian.Uint32(rest)) <= uint64(len(rest)-headerSize) {
+		if !isStart || startsWithFrame(rest) {
 			t.Fatalf("read %x from %x", rebuilt, stream)
 		}
 	})
+}
+
+func startsWithFrame(data []byte) bool {
+	if len(data) < headerSize {
+		return false
+	}
+	header := binary.BigEndian.Uint32(data)
+	return header>>lengthBits < shard.Channels && int(header&MaxFrame) <= len(data)-headerSize
 }
 
 // FuzzHandshake checks that only a valid hello gets a link, whatever follows it.

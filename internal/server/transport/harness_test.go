@@ -46,6 +46,8 @@ func (d *directory) PeerAddr(id engine.NodeID) (string, bool) {
 // is its driver, and counts silence for it too, so that no clock ends a link.
 type end struct {
 	*Transport
+	// Port is the first shard's.
+	*Port
 	t        testing.TB
 	worker   *poll.Worker
 	runs     map[engine.NodeID]uint64
@@ -62,22 +64,28 @@ func newEnd(t testing.TB, config Config) *end {
 	must(t, err)
 	t.Cleanup(config.Poller.Close)
 	e := &end{Transport: New(config, listener), t: t, worker: config.Poller.NewWorker(64 << 10), runs: map[engine.NodeID]uint64{}}
+	e.Port = e.Transport.Port(0)
 	config.Directory.(*directory).addrs.Store(config.ID, e.addr())
 	e.workers.Go(e.acceptAll)
 	t.Cleanup(e.Close)
 	return e
 }
 
+func (e *end) Send(to engine.NodeID, frame []byte) {
+	e.Port.Send(to, 0, frame)
+	e.Post()
+}
+
 func (e *end) addr() string { return e.listener.Addr().String() }
 
-func (e *end) PeerUp(id engine.NodeID, _, run uint64) {
+func (e *end) PeerUp(_ int, id engine.NodeID, _, run uint64) {
 	if e.runs[id] != 0 {
 		e.t.Errorf("PeerUp(%d) without PeerDown", id)
 	}
 	e.runs[id] = run
 }
 
-func (e *end) PeerDown(id engine.NodeID) {
+func (e *end) PeerDown(_ int, id engine.NodeID) {
 	if e.runs[id] == 0 {
 		e.t.Errorf("PeerDown(%d) without PeerUp", id)
 	}
@@ -85,7 +93,7 @@ func (e *end) PeerDown(id engine.NodeID) {
 	e.downs++
 }
 
-func (e *end) Receive(from engine.NodeID, frame []byte) error {
+func (e *end) Receive(_ int, from engine.NodeID, frame []byte) error {
 	if e.runs[from] == 0 {
 		e.t.Errorf("a frame from %d outside a session", from)
 	}

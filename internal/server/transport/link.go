@@ -24,7 +24,7 @@ const (
 var errBacklog = errors.New("the peer does not read what it is sent")
 
 // link is one connection whose handshake is done, and its poll.Handler. Workers read and
-// write it, and the driver of the engine only takes and leaves buffers.
+// write it, and the shards only take and leave buffers.
 type link struct {
 	transport *Transport
 	peer      hello
@@ -41,13 +41,13 @@ type link struct {
 	// behind is set while a write has left something over.
 	behind atomic.Bool
 
-	mu sync.Mutex
-	// queued is the frames that no worker has taken yet.
-	queued buffer
+	// rejected is set after a frame that its shard could not read.
+	rejected atomic.Bool
 
-	// These belong to the driver. largest is the largest frame since there was no backlog.
-	largest  int
-	rejected bool
+	mu sync.Mutex
+	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
+	queued  buffer
+	largest int
 
 	// The socket's lock guards the rest.
 	worker *poll.Worker
@@ -66,10 +66,12 @@ func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err
 }
 
 // send leaves a copy of frame for a worker to write.
-func (l *link) send(frame []byte) error {
+func (l *link) send(channel int, frame []byte) error {
 	if len(frame) > MaxFrame {
 		return errFrameSize
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	backlog := int(l.backlog.Load())
 	if backlog == 0 {
 		l.largest = 0
@@ -80,10 +82,7 @@ func (l *link) send(frame []byte) error {
 	}
 	l.silence.spoke.Store(true)
 	l.backlog.Add(int64(headerSize + len(frame)))
-	l.mu.Lock()
-	l.queued.appendFrame(frame)
-	l.mu.Unlock()
-	l.transport.config.Poller.Schedule(l.socket)
+	l.queued.appendFrame(channel, frame)
 	return nil
 }
 
@@ -121,12 +120,12 @@ func (l *link) End() {
 
 // passFrames hands the whole frames of the input to the driver.
 func (l *link) passFrames() {
-	size, err := wholeFrames(l.input.bytes)
+	size, of, err := wholeFrames(l.input.bytes)
 	if err != nil {
 		l.fail(err)
 	} else if size > 0 {
 		l.undelivered.Add(int64(size))
-		l.transport.received(l, l.input.cut(size))
+		l.transport.received(l, l.input.cut(size), of)
 		l.worker.WantStep()
 	}
 }

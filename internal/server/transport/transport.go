@@ -5,9 +5,8 @@
 // frame may have been lost the link ends: the Handler sees PeerDown before the
 // next PeerUp, and no frame of the old link after it.
 //
-// Take, Deliver, Send, Jams and HangUp belong to whoever drives the engine, one goroutine
-// at a time. They only move buffers: the Poller's workers read and write the sockets.
-// Everything else is safe for concurrent use.
+// Each shard of the node has a Port, which one goroutine uses at a time. Everything else is
+// safe for concurrent use.
 package transport
 
 import (
@@ -16,7 +15,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +22,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -87,21 +86,13 @@ type Transport struct {
 	mu    sync.Mutex
 	links map[engine.NodeID]*link
 	dials map[engine.NodeID]*dial
-	news  []event
-
-	// These belong to the driver of the core. sessions lags links: it is what the
-	// Handler has been told, so that a frame meant for an old link never enters a
-	// new one.
-	taken    []event
-	sessions map[engine.NodeID]*link
-	// jams are those of the backlogged peers whose output a worker has tried to write.
-	backlogged, jams []engine.NodeID
+	ports [shard.Most]Port
 }
 
 // New makes a transport that owns listener. It accepts nothing until Start.
 func New(config Config, listener net.Listener) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Transport{
+	t := &Transport{
 		config:   config,
 		listener: listener,
 		control:  newControlListener(ctx, listener.Addr()),
@@ -110,8 +101,12 @@ func New(config Config, listener net.Listener) *Transport {
 		cancel:   cancel,
 		links:    map[engine.NodeID]*link{},
 		dials:    map[engine.NodeID]*dial{},
-		sessions: map[engine.NodeID]*link{},
 	}
+	for i := range t.ports {
+		p := &t.ports[i]
+		p.transport, p.shard, p.sessions = t, i, map[engine.NodeID]*link{}
+	}
+	return t
 }
 
 // Start begins to accept connections.
@@ -146,38 +141,6 @@ func (t *Transport) Stats() Stats {
 	}
 }
 
-// Send sends a frame on the link that the Handler knows, or drops it if there is
-// none. It keeps no reference to frame.
-func (t *Transport) Send(to engine.NodeID, frame []byte) {
-	l := t.sessions[to]
-	if l == nil {
-		return
-	}
-	if err := l.send(frame); err != nil {
-		t.end(l, err)
-		return
-	}
-	if l.backlog.Load() >= jamBacklog && !slices.Contains(t.backlogged, to) {
-		t.backlogged = append(t.backlogged, to)
-	}
-	t.sentFrames.Add(1)
-	t.sentBytes.Add(uint64(headerSize + len(frame)))
-}
-
-// Jams returns the peers for which much output awaits the kernel. Only the driver may call it.
-func (t *Transport) Jams() []engine.NodeID {
-	t.backlogged = slices.DeleteFunc(t.backlogged, func(id engine.NodeID) bool {
-		return t.sessions[id] == nil || t.sessions[id].backlog.Load() < jamBacklog
-	})
-	t.jams = t.jams[:0]
-	for _, id := range t.backlogged {
-		if t.sessions[id].jammed() {
-			t.jams = append(t.jams, id)
-		}
-	}
-	return t.jams
-}
-
 // install makes l the link to its peer, and hands it to the driver. The caller holds mu.
 func (t *Transport) install(l *link) {
 	if old := t.links[l.peer.id]; old != nil {
@@ -190,12 +153,19 @@ func (t *Transport) install(l *link) {
 	}
 }
 
-// received queues frames for Take, unless their link has ended.
-func (t *Transport) received(l *link, frames buffer) {
-	t.mu.Lock()
+var spareReads = sync.Pool{New: func() any { return new(read) }}
+
+// received queues frames for the ports that have a share in them, unless their link has ended.
+func (t *Transport) received(l *link, frames buffer, of shares) {
+	r := spareReads.Get().(*read)
+	r.frames = frames
+	t.mu.Lock() // No port takes the frames before all have been counted.
 	defer t.mu.Unlock()
-	if t.links[l.peer.id] == l {
-		t.news = append(t.news, event{linkData, l, frames})
+	for i, size := range of {
+		if size > 0 && t.links[l.peer.id] == l {
+			r.readers.Add(1)
+			t.ports[i].tell(event{linkData, l, r, size})
+		}
 	}
 }
 
@@ -228,7 +198,9 @@ func (t *Transport) closeLink(l *link, cause error) {
 }
 
 func (t *Transport) report(kind eventKind, l *link) {
-	t.news = append(t.news, event{kind: kind, link: l})
+	for i := range t.ports {
+		t.ports[i].tell(event{kind: kind, link: l})
+	}
 	t.config.Poller.Wake()
 }
 

@@ -57,6 +57,8 @@ type Contents struct {
 	Nodes       []Node        `json:"nodes"`
 	// AutoResume is the operator's standing word that no disk is put back to an old copy.
 	AutoResume bool `json:"autoResume,omitempty"`
+	// Sharded says that each node spreads its slots over several engines. It is never cleared.
+	Sharded bool `json:"sharded,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
@@ -99,6 +101,13 @@ func Found(nodes []Node, replicas int, retryWindow time.Duration) (*Map, error) 
 		return nil, err
 	}
 	c.Layout = placement.Plan(placement.Layout{}, c.active(), replicas)
+	return c.seal()
+}
+
+// WithShards returns a first map whose cluster is sharded from the start.
+func (m *Map) WithShards() (*Map, error) {
+	c := m.Contents
+	c.Sharded = true
 	return c.seal()
 }
 

@@ -66,6 +66,12 @@ func (r *Record) Version() release.Version {
 	return release.Previous
 }
 
+// Sharded reports whether the node's cluster runs several shards on each node.
+func (r *Record) Sharded() bool {
+	m := cmp.Or(r.Map, r.Founding)
+	return m != nil && m.Sharded
+}
+
 // File is a Record on disk. It is safe for concurrent use.
 type File struct {
 	dir     string

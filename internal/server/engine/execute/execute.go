@@ -47,7 +47,9 @@ type Executor struct {
 	MemoryLimit int64
 	// DiskLimit, unless zero, says that the disk is full, and for how much live data it has room.
 	DiskLimit int64
-	Stats     Stats
+	// Others is what the node's other engines use of those limits.
+	Others Use
+	Stats  Stats
 
 	tenures dense.Map[tenure]
 	// touched are the tenures with an open round.

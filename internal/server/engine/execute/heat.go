@@ -19,9 +19,10 @@ type HotKey struct {
 const (
 	// One operation in sampleEvery, on average, is counted toward its key.
 	sampleEvery = 64
-	// sampledKeys bounds the keys counted in one period, and hotKeys those reported.
+	// sampledKeys bounds the keys counted in one period.
 	sampledKeys = 4096
-	hotKeys     = 16
+	// MostHotKeys bounds those reported.
+	MostHotKeys = 16
 	heatPeriod  = time.Second
 )
 
@@ -64,7 +65,7 @@ func (h *heat) tick(now time.Duration) {
 	slices.SortFunc(h.last, func(a, b HotKey) int {
 		return cmp.Or(cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(a.Key, b.Key))
 	})
-	h.last, h.since = h.last[:min(len(h.last), hotKeys)], now
+	h.last, h.since = h.last[:min(len(h.last), MostHotKeys)], now
 	clear(h.counts)
 }
 

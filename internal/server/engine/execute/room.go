@@ -12,15 +12,21 @@ import (
 // accept that has just been proposed is never refused, and deletes always get through.
 
 func (x *Executor) memoryUse() ceiling.Use {
-	return ceiling.Use{Total: x.Node.Table.Memory().Used, Receipts: x.Node.Table.ReceiptBytes}
+	return ceiling.Use{Total: x.Node.Table.Memory().Used + x.Others.Memory, Receipts: x.Node.Table.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
 func (x *Executor) diskUse() ceiling.Use {
-	return ceiling.Use{Total: x.Node.Table.Bytes, Receipts: x.Node.Table.ReceiptBytes}
+	return ceiling.Use{Total: x.Node.Table.Bytes + x.Others.LiveBytes, Receipts: x.Node.Table.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
 // MemoryLevel returns how full this node's memory is.
 func (x *Executor) MemoryLevel() ceiling.Level { return x.memoryUse().Level(x.MemoryLimit) }
+
+// Tight reports whether receipts take more memory than is still free.
+func (x *Executor) Tight() bool {
+	use := x.memoryUse()
+	return use.Total >= x.MemoryLimit-use.Receipts
+}
 
 // DiskLevel returns how full this node's disk is.
 func (x *Executor) DiskLevel() ceiling.Level {

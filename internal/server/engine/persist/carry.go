@@ -3,6 +3,7 @@ package persist
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/regrid/regrid/internal/fifo"
@@ -18,20 +19,17 @@ import (
 //
 // The horizon lags behind the newest commit, so most registers that are in use have been
 // written after it anyway, and are skipped.
+//
+// The file says how much is to be carried, and each engine does the part that its own slots are of
+// all. So an engine at rest does not keep the oldest commits while another fills the file.
 type carrier struct {
 	node   *paxos.Node
 	limits *limit.Limits
-	full   bool
+	file   *view
 
-	// number is that of the next commit, and first that of this run's first.
-	number, first uint64
-	// written is the size of all commits so far.
-	written int64
-	// horizon never falls. marks are some later commits, which it becomes in turn.
-	horizon mark
-	marks   fifo.Queue[mark]
-
-	// turns has each slot, in the order of their horizons. enlisted counts them.
+	// first is the number of this run's first commit.
+	first uint64
+	// turns has each slot, in the order of their horizons. enlisted is how many of those known have joined.
 	turns    fifo.Queue[turn]
 	enlisted int
 	// underWay is the horizon of the first slot's turn, once that has begun.
@@ -40,17 +38,11 @@ type carrier struct {
 
 	// credit is the bytes that may be carried; a large part overdraws it.
 	credit int
-	// matched is how much of the next commit has had its share.
-	matched int
+	// counted is how much of the file's earnings has gone into that.
+	counted int64
 	// shrinking asks for a commit even without new states.
 	shrinking bool
 	change    table.Change
-}
-
-// mark is a commit, and the size of all before it.
-type mark struct {
-	commit uint64
-	offset int64
 }
 
 // turn says that a slot needs no commit before the mark.
@@ -71,144 +63,116 @@ type cursor struct {
 }
 
 const (
-	// commitFraming is about what the store adds to a payload. commitOverhead also
-	// leaves room in a block for the last record carried.
-	commitFraming  = 88
-	commitOverhead = commitFraming + 300
 	// shrinkStep is what a commit carries when live data has shrunk.
 	shrinkStep = 256 << 10
-	// lagPerRecord sets how far the horizon lags: about one and a half small records for each that is held.
-	lagPerRecord = 96
 	// skipCost is the credit that it takes to skip a record. It is about twice a small
 	// record's size, since looking at one costs the processor as much as storing it.
 	skipCost = 128
-	// fullShare is how many times its new bytes a commit carries while the disk is full.
-	// That shrinks what is kept to little more than what is live.
-	fullShare = 8
+	// hardStateBytes bounds what a slot stores beside its registers.
+	hardStateBytes = 256
 )
 
+// size bounds what it takes to write all of it again.
+func (h holdings) size() int64 { return h.bytes + h.slots*hardStateBytes }
+
 // start takes up the turns where the last run left them, so that frequent restarts do not
-// keep the disk full. Offsets are those of the kept commits, which end with last.
-func (c *carrier) start(last, keptFrom uint64, offsets []int64, carried map[uint16]uint64) {
-	c.number, c.first = last+1, last+1
-	at := func(commit uint64) mark {
-		m := mark{commit: min(max(commit, keptFrom), max(last, 1))}
-		if back := int(last + 1 - m.commit); back > 0 && back <= len(offsets) {
-			m.offset = offsets[len(offsets)-back]
-		}
-		return m
-	}
+// keep the disk full. Carried has the commit from which each slot's last turn needs the file.
+func (c *carrier) start(f *File, carried map[uint16]uint64) {
 	var turns []turn
 	for _, s := range c.node.Known() {
-		turns = append(turns, turn{s, at(carried[s.ID()])})
+		turns = append(turns, turn{s, f.loaded(carried[s.ID()])})
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.commit, b.commit) })
-	c.horizon = at(0)
 	for _, t := range turns {
 		c.turns.Push(t)
-		c.horizon = t.mark
 	}
-	c.enlisted = len(turns)
-	c.begin()
+	c.first, c.enlisted = f.number, len(turns)
 }
 
-// begin prepares for the records of the next commit.
-func (c *carrier) begin() {
-	c.matched = 0
-	c.node.Date.Commit = c.ordinal(c.number)
-	// An eighth of the lag is fine enough, and keeps the marks few.
-	if c.marks.Len() == 0 || c.written-c.marks.Nth(c.marks.Len()-1).offset >= c.lag()/8 {
-		c.marks.Push(mark{c.number, c.written})
-	}
-	for c.marks.Len() > 0 && c.written-c.marks.Nth(0).offset >= c.lag() {
-		c.horizon = c.marks.Pop()
-	}
-}
-
-// ordinal counts this run's commits from 1. Records that were loaded have 0.
+// ordinal counts this run's commits from 1. Records that were loaded have 0. A record has that
+// of the commit which was open as its step began, and may have gone into a later one.
 func (c *carrier) ordinal(commit uint64) uint32 { return uint32(commit + 1 - c.first) }
 
-func (c *carrier) lag() int64 {
-	if c.full {
-		return 0
+// part says what the engine needs of the file. The turns are in order of their marks, so the
+// first has the oldest commit.
+func (c *carrier) part() part {
+	p := part{holdings{int64(c.turns.Len()), c.node.Table.Records, c.node.Table.Bytes}, needsNothing}
+	if c.turns.Len() > 0 {
+		p.keepFrom = c.turns.Nth(0).commit
 	}
-	return c.node.Table.Records * lagPerRecord
+	return p
 }
 
-func (c *carrier) committed(payload int) {
-	c.written += c.onDisk(payload)
-	c.number++
-	c.begin()
+// newest returns the mark of the last turn, or else the given one.
+func (c *carrier) newest(otherwise mark) mark {
+	if c.turns.Len() == 0 {
+		return otherwise
+	}
+	return c.turns.Nth(c.turns.Len() - 1).mark
 }
-
-func (c *carrier) onDisk(payload int) int64 {
-	return int64(((payload+commitFraming)/c.limits.BlockBytes + 1) * c.limits.BlockBytes)
-}
-
-// keepFrom returns the oldest commit that any slot needs. The turns are in order of their
-// marks, so it is the first one's.
-func (c *carrier) keepFrom() uint64 { return c.turns.Nth(0).commit }
 
 func (c *carrier) keptBytes() int64 {
 	if c.turns.Len() == 0 {
 		return 0
 	}
-	return c.written - c.turns.Nth(0).offset
+	return c.file.written - c.turns.Nth(0).offset
 }
 
 // tick notices if deletions have left the disk far larger than what is live, which new
 // writes alone might never mend.
 func (c *carrier) tick() {
-	const hardStateBytes = 256 // with a pointer, at most
-	t := &c.node.Table
-	expected := 3*(t.Bytes+int64(c.enlisted)*hardStateBytes) + 2*c.lag() + t.Records*skipCost
+	total := c.file.total
+	expected := 3*total.size() + 2*lag(total, c.file.full) + total.records*skipCost
 	c.shrinking = c.keptBytes() > expected+4*c.limits.KeptBytes+2*shrinkStep
 }
 
-// add gives the new records at the payload's end their share of unchanged states. What
-// piles up behind a slow commit gets its share in pieces, or one step would be long.
-func (c *carrier) add(payload []byte, closing bool) []byte {
-	for _, s := range c.node.Known()[c.enlisted:] {
-		c.enlist(s)
+// add appends the engine's share of unchanged states to a step's new records. It reports
+// whether it has left some of that share for the next step.
+func (c *carrier) add(payload []byte) (_ []byte, more bool) {
+	c.enlist()
+	own := earnings(len(payload), c.file.full)
+	c.earn(c.file.earned + own)
+	if c.keptBytes() <= c.limits.KeptBytes || !c.behind() {
+		c.credit = min(c.credit, 0)
+		return payload, false
 	}
-	fresh := len(payload) - c.matched
-	if fresh >= c.limits.CarryBytes || closing && (fresh > 0 || c.shrinking) {
-		if c.keptBytes() > c.limits.KeptBytes {
-			payload = c.carry(payload, fresh)
-		}
-		c.matched = len(payload)
-	}
-	return payload
-}
-
-// enlist puts a new slot at the end of the queue, with the mark of the slot before it. That
-// keeps the marks in order, which keepFrom relies on. The present horizon would not: a turn
-// that is under way joins the queue later, with an earlier one.
-func (c *carrier) enlist(s *paxos.Slot) {
-	last := c.horizon
-	if c.turns.Len() > 0 {
-		last = c.turns.Nth(c.turns.Len() - 1).mark
-	}
-	c.turns.Push(turn{s, last})
-	c.enlisted++
-}
-
-func (c *carrier) carry(payload []byte, fresh int) []byte {
-	// A small commit fills the rest of its block, which costs the disk nothing.
-	share := max(fresh, c.limits.BlockBytes-commitOverhead-len(payload))
-	if c.full {
-		share = fullShare * max(fresh, c.limits.BlockBytes)
-	}
-	if c.shrinking {
-		share, c.shrinking = share+shrinkStep, false
-	}
-	c.credit = min(c.credit, 0) + share
-	for c.credit > 0 && c.turns.Nth(0).commit < c.horizon.commit {
+	later := max(c.credit-max(int(own), c.limits.CarryBytes), 0)
+	c.credit -= later
+	for c.credit > 0 && c.behind() {
 		before := len(payload)
 		payload = c.goOn(payload, c.turns.Nth(0).slot)
 		c.credit -= len(payload) - before
 	}
-	return payload
+	c.credit += later
+	return payload, later > 0
+}
+
+// enlist puts each new slot at the end of the queue, with the mark of the slot before it. That
+// keeps the marks in order. The present horizon would not: a turn that is under way joins the
+// queue later, with an earlier one.
+func (c *carrier) enlist() {
+	for _, s := range c.node.Known()[c.enlisted:] {
+		c.turns.Push(turn{s, c.newest(c.file.horizon)})
+		c.enlisted++
+	}
+}
+
+// earn adds the engine's share of what the file has earned since the last step.
+func (c *carrier) earn(earned int64) {
+	gain := max(earned-c.counted, 0)
+	c.counted += gain
+	if c.shrinking {
+		gain, c.shrinking = gain+shrinkStep, false
+	}
+	if own := c.part().size(); gain > 0 && own > 0 {
+		share := float64(own) / float64(max(c.file.total.size(), own))
+		c.credit += int(math.Ceil(float64(gain) * share))
+	}
+}
+
+// behind reports whether some slot needs a commit before the horizon.
+func (c *carrier) behind() bool {
+	return c.turns.Len() > 0 && c.turns.Nth(0).commit < c.file.horizon.commit
 }
 
 // goOn takes the next step of a slot's turn.
@@ -220,7 +184,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	end := len(payload) + c.credit
 	switch {
 	case c.underWay.commit == 0:
-		c.underWay, c.cursor = c.horizon, cursor{draftsEnded: s.DraftsEnded()}
+		c.underWay, c.cursor = c.file.horizon, cursor{draftsEnded: s.DraftsEnded()}
 		if draft := registers.Draft(); draft != nil {
 			c.cursor.key, c.cursor.draft = draft.Key, true
 		}
@@ -249,7 +213,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 		c.cursor.position = position
 		return payload
 	}
-	if c.underWay.commit < c.turns.Nth(c.turns.Len()-1).commit {
+	if c.underWay.commit < c.newest(mark{}).commit {
 		panic("persist: the turns are out of order, so a commit that is needed could be freed")
 	}
 	c.turns.Pop()
@@ -262,13 +226,13 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 // writtenSinceHorizon reports whether a record is in a commit that will be kept. It compares
 // distances from the present commit, which stay right when the 32-bit ordinals wrap around.
 func (c *carrier) writtenSinceHorizon(r table.Record) bool {
-	return c.underWay.commit >= c.first && uint64(c.ordinal(c.number)-r.When().Commit) <= c.number-c.underWay.commit
+	return c.underWay.commit >= c.first && uint64(c.ordinal(c.file.open)-r.When().Commit) <= c.file.open-c.underWay.commit
 }
 
 // carryRecord appends a record with its parts from the given one on.
 func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, from table.Ballot, end int) []byte {
 	r.Describe(&c.change)
-	r.SetCommit(c.ordinal(c.number))
+	r.SetCommit(c.ordinal(c.file.open))
 	cut := c.takeParts(s, s.Registers().Parts(r), from, end-len(payload))
 	payload = s.AppendChange(payload, &c.change, r.When())
 	if !cut && s.Registers().Draft().For(r.Key()) {
@@ -303,4 +267,16 @@ func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from table.Ballot
 		return !cut
 	})
 	return cut
+}
+
+// forget drops the turns of the slots that have gone to another engine, which has written them anew.
+func (c *carrier) forget() {
+	if c.turns.Len() > 0 && c.turns.Nth(0).slot.Gone() {
+		c.underWay = mark{}
+	}
+	for range c.turns.Len() {
+		if t := c.turns.Pop(); !t.slot.Gone() {
+			c.turns.Push(t)
+		}
+	}
 }

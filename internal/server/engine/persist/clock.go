@@ -16,13 +16,19 @@ type lifetime struct {
 	boot uint64
 	// now is the latest reading, at which the monotonic clock read mono.
 	now, mono time.Duration
+	// running says that this process has taken it.
+	running bool
 }
 
-func (l *lifetime) advance(boot uint64, mono time.Duration) time.Duration {
+// dateAt takes a reading. One engine's may be a little behind the latest, which is another's.
+func (l *lifetime) dateAt(boot uint64, mono time.Duration) time.Duration {
+	if l.running && mono < l.mono {
+		return l.now - (l.mono - mono)
+	}
 	if boot == l.boot {
 		l.now += max(mono-l.mono, 0)
 	}
-	l.boot, l.mono = boot, mono
+	l.boot, l.mono, l.running = boot, mono, true
 	return l.now
 }
 
@@ -36,11 +42,6 @@ func (l *lifetime) appendRecord(dst []byte) []byte {
 
 func (l *lifetime) read(note []byte) error {
 	r := wire.NewReader(note)
-	*l = lifetime{r.Uint64(), time.Duration(r.Uint64()), time.Duration(r.Uint64())}
+	*l = lifetime{boot: r.Uint64(), now: time.Duration(r.Uint64()), mono: time.Duration(r.Uint64())}
 	return r.Err()
-}
-
-// Date returns the date of the present, given the boot, which is never zero, and its monotonic clock.
-func (d *Disk) Date(boot uint64, mono time.Duration) time.Duration {
-	return d.lifetime.advance(boot, mono)
 }

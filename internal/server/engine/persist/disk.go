@@ -1,9 +1,10 @@
-// Package persist takes consensus's records to the disk and back. It gathers them into
-// commits, holds back the answers that vouch for them, and keeps disk use in proportion
+// Package persist takes consensus's records to the disk and back. It joins those of a node's
+// engines into commits, holds back the answers that vouch for them, and keeps disk use in proportion
 // to live data. docs/storage.md has the format.
 package persist
 
 import (
+	"math"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -20,35 +21,29 @@ const (
 	slowCommit, slowLasts = 40 * time.Millisecond, time.Second
 )
 
-// Commit is a batch of records for the disk.
-type Commit struct {
-	Number uint64
-	// Payload stays valid until it has been reported as stored.
-	Payload []byte
-	// KeepFrom is the oldest commit that holds the only copy of anything, once
-	// this one is durable.
-	KeepFrom uint64
-}
-
-// Disk has one commit under way at a time. The next takes all that has gathered meanwhile.
+// Disk is one engine's use of the File.
 type Disk struct {
 	node   *paxos.Node
 	links  *link.Set
 	clock  *timing.Clock
 	limits *limit.Limits
 
-	commit Commit
-	// storing says that commit has been handed out, at storingAt.
+	file  *File
+	index int
+	view  view
+	// needed is the last commit with new records of this engine.
+	needed uint64
+	// held is the mail that awaits commits, oldest first.
+	held heldMail
+
+	// storing says that a commit has been under way since storingAt, or is about to be.
 	storing   bool
 	storingAt time.Duration
 	stalled   bool
 	slowUntil time.Duration
-	// The mail in current awaits the commit under way, and that in next the one after it.
-	current, next heldMail
 
-	lifetime lifetime
-	carrier  carrier
-	loader   loader
+	carrier carrier
+	loader  loader
 }
 
 type heldMail struct {
@@ -56,26 +51,35 @@ type heldMail struct {
 	data    []byte
 }
 
-// letter is a message that ends at end in heldMail.data.
+// letter is a message of the given size in heldMail.data.
 type letter struct {
 	to      *quorum.Peer
 	session uint32
-	end     int
+	size    int
+	// after is the commit that it awaits, or unjoined while some of its records are in none.
+	after uint64
 }
 
-// New returns a disk with no commits.
-func New(node *paxos.Node, links *link.Set, clock *timing.Clock, limits *limit.Limits) *Disk {
+const unjoined = math.MaxUint64
+
+// New joins an engine to a file, before either is in use.
+func New(file *File, node *paxos.Node, links *link.Set, clock *timing.Clock, limits *limit.Limits) *Disk {
 	node.RecordLimit = limits.UnstoredBytes
-	return &Disk{node: node, links: links, clock: clock, limits: limits, carrier: carrier{node: node, limits: limits}, loader: loader{node: node}}
+	d := &Disk{node: node, links: links, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
+	d.carrier = carrier{node: node, limits: limits, file: &d.view}
+	return d
 }
 
-func (d *Disk) unstored() int { return len(d.node.Output.Records) }
+func (d *Disk) unjoined() int { return len(d.node.Output.Records) }
 
-// Durable reports whether all that the node holds is on disk.
-func (d *Disk) Durable() bool { return !d.storing && d.unstored() == 0 }
+// Durable reports whether all that the engine holds is on disk.
+func (d *Disk) Durable() bool { return d.unjoined() == 0 && !d.Waiting() }
+
+// Waiting reports whether the engine has added new records to a commit that it does not know to be durable.
+func (d *Disk) Waiting() bool { return d.needed > d.view.stored }
 
 // Backlogged reports whether so much awaits the disk that writes should be refused.
-func (d *Disk) Backlogged() bool { return d.unstored() > d.limits.UnstoredBytes }
+func (d *Disk) Backlogged() bool { return d.view.openBytes+d.unjoined() > d.limits.UnstoredBytes }
 
 // Stalled reports whether the commit under way has taken far too long.
 func (d *Disk) Stalled() bool { return d.stalled }
@@ -83,8 +87,36 @@ func (d *Disk) Stalled() bool { return d.stalled }
 // Slow reports whether a commit has lately taken long.
 func (d *Disk) Slow() bool { return d.clock.Awake < d.slowUntil }
 
-// SetFull says whether the disk is down to its reserve, so that old commits must go soon.
-func (d *Disk) SetFull(full bool) { d.carrier.full = full }
+// Advance starts a step. It sends the mail whose commits have become durable, and returns the
+// date of the present, given the boot, which is never zero.
+func (d *Disk) Advance(boot uint64) (date time.Duration) {
+	stored := d.view.stored
+	d.view, date = d.file.look(boot, d.clock.Now)
+	if d.view.stored > stored {
+		d.storing, d.stalled = false, false
+		d.release()
+	}
+	d.noteStoring(d.view.stored+1 < d.view.open || d.Waiting())
+	d.node.Date.Commit = d.carrier.ordinal(d.view.open)
+	d.limitRecords()
+	return date
+}
+
+func (d *Disk) noteStoring(storing bool) {
+	if storing && !d.storing {
+		d.storing, d.storingAt = true, d.clock.Awake
+	}
+}
+
+func (d *Disk) limitRecords() {
+	limit := d.limits.UnstoredBytes
+	if d.stalled {
+		// Leave the rest to the catch-up, which is paced. One commit of all that had
+		// piled up would hold up the node when the disk came back.
+		limit /= 32
+	}
+	d.node.RecordLimit = limit - d.view.openBytes
+}
 
 // SendAfterSync sends a message once all records so far are durable, unless its link has ended
 // by then.
@@ -93,46 +125,43 @@ func (d *Disk) SendAfterSync(m paxos.Mail) {
 		d.links.SendEncoded(m.To, m.Data)
 		return
 	}
-	held := &d.current
-	if d.unstored() > 0 {
-		held = &d.next
+	after := d.needed
+	if d.unjoined() > 0 {
+		after = unjoined
 	}
-	held.data = append(held.data, m.Data...)
-	held.letters = append(held.letters, letter{m.To, d.links.Session(m.To), len(held.data)})
+	d.held.data = append(d.held.data, m.Data...)
+	d.held.letters = append(d.held.letters, letter{m.To, d.links.Session(m.To), len(m.Data), after})
 }
 
-// NextCommit returns what has gathered, or nil if that is nothing or a commit is under way.
-func (d *Disk) NextCommit() *Commit {
-	records := &d.node.Output.Records
-	*records = d.carrier.add(*records, !d.storing)
-	if d.storing || len(*records) == 0 {
-		return nil
-	}
-	payload := d.lifetime.appendRecord(*records)
-	*records = d.commit.Payload[:0]
-	// A slow disk would have to grow its buffers again for each commit.
-	const largestKept = 4 << 20
-	if cap(*records) > largestKept && !d.Slow() {
-		*records = nil
-	}
-	d.commit = Commit{Number: d.carrier.number, Payload: payload, KeepFrom: d.carrier.keepFrom()}
-	d.carrier.committed(len(payload))
-	d.storing, d.storingAt = true, d.clock.Awake
-	d.current, d.next = d.next, d.current
-	return &d.commit
-}
-
-// Stored reports that the last commit is durable, and sends the mail that waited for it.
-func (d *Disk) Stored() {
-	d.storing, d.stalled, d.node.RecordLimit = false, false, d.limits.UnstoredBytes
-	start := 0
-	for _, l := range d.current.letters {
+func (d *Disk) release() {
+	letters, data := d.held.letters, d.held.data
+	for len(letters) > 0 && letters[0].after <= d.view.stored {
+		l := letters[0]
 		if d.links.Session(l.to) == l.session {
-			d.links.SendEncoded(l.to, d.current.data[start:l.end])
+			d.links.SendEncoded(l.to, data[:l.size])
 		}
-		start = l.end
+		letters, data = letters[1:], data[l.size:]
 	}
-	d.current = heldMail{d.current.letters[:0], d.current.data[:0]}
+	d.held = heldMail{append(d.held.letters[:0], letters...), append(d.held.data[:0], data...)}
+}
+
+// Flush adds the engine's records to the open commit, with its share of the carry. It reports
+// whether more of that share is left than one step should take.
+func (d *Disk) Flush() (more bool) {
+	records := &d.node.Output.Records
+	p := piece{fresh: len(*records), urgent: d.carrier.shrinking}
+	p.records, more = d.carrier.add(*records)
+	p.part = d.carrier.part()
+	var commit uint64
+	commit, *records = d.file.add(d.index, p)
+	if p.fresh > 0 {
+		d.needed = commit
+		d.noteStoring(true)
+		for i := len(d.held.letters) - 1; i >= 0 && d.held.letters[i].after == unjoined; i-- {
+			d.held.letters[i].after = commit
+		}
+	}
+	return more
 }
 
 // Tick judges the commit under way.
@@ -140,10 +169,6 @@ func (d *Disk) Tick() {
 	if waited := d.clock.Awake - d.storingAt; d.storing && waited >= slowCommit {
 		d.slowUntil, d.stalled = d.clock.Awake+slowLasts, waited >= stalledAfter
 	}
-	if d.stalled {
-		// Leave the rest to the catch-up, which is paced. One commit of all that had
-		// piled up would hold up the node when the disk came back.
-		d.node.RecordLimit = d.limits.UnstoredBytes / 32
-	}
+	d.limitRecords()
 	d.carrier.tick()
 }

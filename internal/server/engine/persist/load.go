@@ -1,9 +1,6 @@
 package persist
 
 import (
-	"cmp"
-	"maps"
-
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -17,43 +14,31 @@ const groupSize = 32
 
 type loader struct {
 	node *paxos.Node
-	// offsets has the size of the commits before each that was loaded, and carried each
-	// slot's last turn.
-	offsets []int64
+	// carried has each slot's last turn.
 	carried map[uint16]uint64
 	group   []paxos.Record
 	targets []table.Target
 }
 
-// Load takes in the payload of a commit that is kept on disk. Call it, or else Deal,
-// for each, oldest first.
-func (d *Disk) Load(payload []byte) error {
-	d.count(payload)
-	return d.LoadHand(payload)
-}
-
-func (d *Disk) count(payload []byte) {
-	d.loader.offsets = append(d.loader.offsets, d.carrier.written)
-	d.carrier.written += d.carrier.onDisk(len(payload))
-}
-
-// Deal is Load for a caller with several processors. It appends each record to one of
-// the hands, always the same for a slot. Each hand is for LoadHand of another Disk.
-func (d *Disk) Deal(payload []byte, hands [][]byte) error {
-	d.count(payload)
+// Divide appends each record of a payload to the part of the engine that has its slot. The first
+// engine gets the notes.
+func Divide(payload []byte, parts [][]byte, engineOf func(slot uint16) int) error {
 	var record paxos.Record
 	r := wire.NewReader(payload)
 	for r.Len() > 0 {
 		rest := r.Rest()
 		record.Read(&r)
-		hand := &hands[int(record.Slot)%len(hands)]
-		*hand = append(*hand, rest[:len(rest)-r.Len()]...)
+		part := &parts[0]
+		if record.Note == nil {
+			part = &parts[engineOf(record.Slot)]
+		}
+		*part = append(*part, rest[:len(rest)-r.Len()]...)
 	}
 	return r.Err()
 }
 
-// LoadHand takes in records that have been dealt.
-func (d *Disk) LoadHand(records []byte) error {
+// Load takes in the engine's records, oldest first. Several engines may load at once.
+func (d *Disk) Load(records []byte) error {
 	l := &d.loader
 	if l.group == nil {
 		l.group, l.carried = make([]paxos.Record, groupSize), map[uint16]uint64{}
@@ -77,7 +62,7 @@ func (d *Disk) LoadHand(records []byte) error {
 
 func (d *Disk) restore(record *paxos.Record) error {
 	if record.Note != nil {
-		return d.lifetime.read(record.Note)
+		return d.file.lifetime.read(record.Note)
 	}
 	record.MarkTimed(register.Timed)
 	return d.node.Restore(record)
@@ -101,18 +86,30 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 	return l.group[:count]
 }
 
-// Gather takes over the slots of another Disk that has loaded all of its hand.
-func (d *Disk) Gather(other *Disk) {
-	d.node.Gather(other.node)
-	d.lifetime = cmp.Or(other.lifetime, d.lifetime)
-	if d.loader.carried == nil {
-		d.loader.carried = map[uint16]uint64{}
+// Start ends the loading of the commits keptFrom to lastCommit. The engines start one after another.
+func (d *Disk) Start(lastCommit, keptFrom uint64) {
+	f := d.file
+	f.number, f.last = lastCommit+1, Commit{Number: lastCommit, KeepFrom: max(keptFrom, 1)}
+	d.carrier.start(f, d.loader.carried)
+	f.parts[d.index] = d.carrier.part()
+	if newest := d.carrier.newest(f.loaded(0)); newest.commit > f.horizon.commit {
+		f.horizon = newest
 	}
-	maps.Copy(d.loader.carried, other.loader.carried)
+	d.view = view{open: f.number, stored: lastCommit, written: f.written, horizon: f.horizon}
+	d.node.Date.Commit = d.carrier.ordinal(f.number)
+	d.loader = loader{node: d.node}
 }
 
-// Start ends the loading of the commits keptFrom to lastCommit.
-func (d *Disk) Start(lastCommit, keptFrom uint64) {
-	d.carrier.start(lastCommit, max(keptFrom, 1), d.loader.offsets, d.loader.carried)
-	d.loader = loader{}
+// Adopt takes in the records of slots that another engine has given up, and stores them anew.
+// That engine's own records must be in the file already, or they could replace these.
+func (d *Disk) Adopt(records []byte) error {
+	d.node.Output.Records = append(d.node.Output.Records, records...)
+	return d.Load(records)
+}
+
+// Forget stops keeping commits for the slots that this engine has given up. Their new
+// engine must have flushed.
+func (d *Disk) Forget() {
+	d.carrier.enlist()
+	d.carrier.forget()
 }

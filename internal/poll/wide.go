@@ -1,0 +1,38 @@
+package poll
+
+import "time"
+
+// WideMachine is a Machine in parts, which can have more work than one driver could do.
+type WideMachine interface {
+	Machine
+	// Wide reports whether every worker should step some parts, in place of one driver. Only
+	// steps change that.
+	Wide() bool
+	// StepParts steps those that fall to one of so many workers, and reports whether they have
+	// left input. All workers call it at once, and often, whether there is input or not. Finish follows.
+	StepParts(w *Worker, workers int) (more bool)
+}
+
+// workWide takes turns for as long as the machine is wide. No worker blocks meanwhile, so there
+// is no alarm to set, and none to wake but those that blocked before.
+func (p *pool) workWide(w *Worker, m WideMachine) {
+	p.stopDriving(w)
+	for slice := timeSlice; m.Wide() && !p.stopped.Load(); {
+		p.rouse()
+		w.look()
+		began := time.Now()
+		w.serveInput(slice)
+		more := m.StepParts(w, p.size)
+		m.Finish(w)
+		slice = timeSlice
+		if more { // The others may have time for the sockets.
+			slice = 2 * wakeCost
+		}
+		w.serve(outputs, slice)
+		w.serveBackground()
+		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {
+			sleep(rest)
+		}
+	}
+	p.Wake() // There is no driver now.
+}

@@ -1,0 +1,249 @@
+package persist
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/internal/fifo"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+)
+
+const (
+	// commitFraming is about what the store adds to a payload.
+	commitFraming = 88
+	// lagPerRecord sets how far the horizon lags: about one and a half small records for each that is held.
+	lagPerRecord = 96
+	// fullShare is how many times its new bytes a commit carries while the disk is full.
+	// That shrinks what is kept to little more than what is live.
+	fullShare = 8
+	// largestKept is the largest buffer that is kept while little of it is used.
+	largestKept = 4 << 20
+)
+
+// Commit is a batch of records for the disk.
+type Commit struct {
+	Number uint64
+	// Payload stays valid until it has been reported as stored.
+	Payload []byte
+	// KeepFrom is the oldest commit that holds the only copy of anything, once
+	// this one is durable.
+	KeepFrom uint64
+	// LiveBytes is the size of all states.
+	LiveBytes int64
+}
+
+// File joins the records of a node's engines into commits. One commit is under way at a time, and
+// the next, which is open, takes the pieces that the engines add meanwhile. It is the only state
+// that the engines share, and it is safe for concurrent use.
+type File struct {
+	blockBytes, carryBytes int
+
+	mu sync.Mutex
+	// parts has the last word of each engine.
+	parts []part
+	full  bool
+
+	// open is the payload of commit number, and fresh how much of it is not carried.
+	open   []byte
+	number uint64
+	fresh  int
+	// due says that someone waits for the open commit.
+	due bool
+	// last is the commit before it, which is durable unless storing is set.
+	last    Commit
+	storing bool
+
+	// written is the size of all commits before the open one. While the file is loaded, offsets
+	// has that size as of each commit.
+	written int64
+	offsets []int64
+	// earned is how many bytes the engines should have carried so far, all together.
+	earned int64
+	// horizon never falls. marks are some later commits, which it becomes in turn.
+	horizon mark
+	marks   fifo.Queue[mark]
+
+	lifetime lifetime
+}
+
+// mark is a commit, and the size of all before it.
+type mark struct {
+	commit uint64
+	offset int64
+}
+
+// holdings is what an engine holds, or all of them.
+type holdings struct{ slots, records, bytes int64 }
+
+// part is an engine's interest in the file.
+type part struct {
+	holdings
+	// keepFrom is the oldest commit that it needs, once its pieces so far are durable.
+	keepFrom uint64
+}
+
+// needsNothing is the keepFrom of an engine without slots.
+const needsNothing = math.MaxUint64
+
+// piece is the records of one step of an engine.
+type piece struct {
+	part
+	records []byte
+	// fresh is how much of them is not carried.
+	fresh int
+	// urgent asks for a commit even if they are all carried.
+	urgent bool
+}
+
+// view is the file as of the start of an engine's step.
+type view struct {
+	// open is the number of the open commit, and stored that of the last durable one.
+	open, stored uint64
+	openBytes    int
+	full         bool
+
+	written, earned int64
+	horizon         mark
+	total           holdings
+}
+
+// NewFile returns a file with no commits and no engines.
+func NewFile(limits limit.Limits) *File {
+	return &File{blockBytes: limits.BlockBytes, carryBytes: limits.CarryBytes, number: 1}
+}
+
+// join returns the index of a new engine.
+func (f *File) join() int {
+	f.parts = append(f.parts, part{keepFrom: needsNothing})
+	return len(f.parts) - 1
+}
+
+// Count notes the size of a commit that is being loaded. Call it for each, oldest first.
+func (f *File) Count(payload []byte) {
+	f.offsets = append(f.offsets, f.written)
+	f.written += f.onDisk(len(payload))
+}
+
+func (f *File) onDisk(payload int) int64 {
+	return int64(((payload+commitFraming)/f.blockBytes + 1) * f.blockBytes)
+}
+
+// loaded returns the mark of the kept commit that is nearest to the given one.
+func (f *File) loaded(commit uint64) mark {
+	m := mark{commit: min(max(commit, f.last.KeepFrom), max(f.last.Number, 1))}
+	if back := int(f.number - m.commit); back > 0 && back <= len(f.offsets) {
+		m.offset = f.offsets[len(f.offsets)-back]
+	}
+	return m
+}
+
+// SetFull says whether the disk is down to its reserve, so that old commits must go soon.
+func (f *File) SetFull(full bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.full = full
+}
+
+// look returns the file's state, and the date at which the boot's monotonic clock read mono.
+func (f *File) look(boot uint64, mono time.Duration) (view, time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	v := view{
+		open: f.number, stored: f.number - 1, openBytes: len(f.open), full: f.full,
+		written: f.written, earned: f.earned, horizon: f.horizon, total: f.total(),
+	}
+	if f.storing {
+		v.stored--
+	}
+	return v, f.lifetime.dateAt(boot, mono)
+}
+
+func (f *File) total() (sum holdings) {
+	for _, p := range f.parts {
+		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes}
+	}
+	return sum
+}
+
+// add puts an engine's piece into the open commit. It returns that commit's number, and a buffer
+// for the engine's next records.
+func (f *File) add(engine int, p piece) (commit uint64, buffer []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.open) == 0 && len(p.records) > cap(f.open) {
+		f.open, buffer = p.records, f.open
+	} else {
+		f.open, buffer = append(f.open, p.records...), emptied(p.records)
+	}
+	f.parts[engine] = p.part
+	f.fresh += p.fresh
+	f.earned += earnings(p.fresh, f.full)
+	// Carried records wait for company. Otherwise each commit would earn the next.
+	f.due = f.due || p.fresh > 0 || p.urgent && len(f.open) > 0 || len(f.open) >= f.carryBytes
+	return f.number, buffer
+}
+
+// earnings is how much is to be carried for some new bytes.
+func earnings(fresh int, full bool) int64 {
+	if full {
+		return fullShare * int64(fresh)
+	}
+	return int64(fresh)
+}
+
+// emptied lets go of a buffer that a burst has left far too large.
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > max(largestKept, 4*len(buffer)) {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// NextCommit closes the open commit, unless nothing waits for it or another is under way.
+func (f *File) NextCommit() (commit Commit, due bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.storing || !f.due {
+		return Commit{}, false
+	}
+	keepFrom := f.number
+	for _, p := range f.parts {
+		keepFrom = min(keepFrom, p.keepFrom)
+	}
+	total, spare := f.total(), emptied(f.last.Payload)
+	f.last = Commit{f.number, f.lifetime.appendRecord(f.open), max(keepFrom, f.last.KeepFrom), total.bytes}
+	if f.fresh > 0 {
+		// A small commit takes a whole block, so the next may carry half a block at no cost to the disk.
+		f.earned += earnings(max(f.blockBytes/2-f.fresh, 0), f.full)
+	}
+	f.written += f.onDisk(len(f.last.Payload))
+	f.open, f.number, f.fresh, f.due, f.storing, f.offsets = spare, f.number+1, 0, false, true, nil
+	f.moveHorizon(lag(total, f.full))
+	return f.last, true
+}
+
+// lag is how far the horizon stays behind the end of the file.
+func lag(total holdings, full bool) int64 {
+	if full {
+		return 0
+	}
+	return total.records * lagPerRecord
+}
+
+func (f *File) moveHorizon(lag int64) {
+	// An eighth of the lag is fine enough, and keeps the marks few.
+	if f.marks.Len() == 0 || f.written-f.marks.Nth(f.marks.Len()-1).offset >= lag/8 {
+		f.marks.Push(mark{f.number, f.written})
+	}
+	for f.marks.Len() > 0 && f.written-f.marks.Nth(0).offset >= lag {
+		f.horizon = f.marks.Pop()
+	}
+}
+
+// Stored reports that the commit under way is durable. Each engine hears of it with its next Advance.
+func (f *File) Stored() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.storing = false
+}

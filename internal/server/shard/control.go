@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// This file passes on what the rest of the node tells its engines. Each method is described
+// at that of engine.Node.
+
+func (s *Set) each(f func(*engine.Node)) {
+	for _, e := range s.engines {
+		f(e)
+	}
+}
+
+func (s *Set) engineOf(slot uint16) *engine.Node { return s.engines[s.Of(slot)] }
+
+// SetPlacement gives the cluster map's advice on members.
+func (s *Set) SetPlacement(placement func(slot uint16) []engine.NodeID) {
+	s.each(func(e *engine.Node) { e.SetPlacement(placement) })
+}
+
+// SetTiers gives its advice on owners.
+func (s *Set) SetTiers(tier func(slot uint16, id engine.NodeID) engine.Tier) {
+	s.each(func(e *engine.Node) { e.SetTiers(tier) })
+}
+
+// SetRoster names the cluster's nodes.
+func (s *Set) SetRoster(ids []engine.NodeID) { s.each(func(e *engine.Node) { e.SetRoster(ids) }) }
+
+// SetVersion raises the version of what is sent and stored.
+func (s *Set) SetVersion(v release.Version) { s.each(func(e *engine.Node) { e.SetVersion(v) }) }
+
+// SetRetryWindow sets the served time for which receipts are kept.
+func (s *Set) SetRetryWindow(window time.Duration) {
+	s.each(func(e *engine.Node) { e.SetRetryWindow(window) })
+}
+
+// SetAutoResume says whether a bare majority may serve after the grace.
+func (s *Set) SetAutoResume(on bool) { s.each(func(e *engine.Node) { e.SetAutoResume(on) }) }
+
+// SetDiskLimit says whether the disk is down to its reserve.
+func (s *Set) SetDiskLimit(live int64) { s.each(func(e *engine.Node) { e.SetDiskLimit(live) }) }
+
+// SetMemory sets the bounds of all shards together.
+func (s *Set) SetMemory(m engine.Memory) { s.each(func(e *engine.Node) { e.SetMemory(m) }) }
+
+// Drain hands every owned slot over.
+func (s *Set) Drain() { s.each((*engine.Node).Drain) }
+
+// Found writes the first header of each slot that the placement gives this node.
+func (s *Set) Found() { s.each((*engine.Node).Found) }
+
+// DeclareLost records that a node's disk will never come back.
+func (s *Set) DeclareLost(id engine.NodeID) { s.each(func(e *engine.Node) { e.DeclareLost(id) }) }
+
+// Allow acts on a permit.
+func (s *Set) Allow(p engine.Permit) { s.engineOf(p.Slot).Allow(p) }

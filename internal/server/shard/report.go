@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// This file adds up what the engines know. Each method is described at that of engine.Node.
+
+func (s *Set) inUse() []*engine.Node { return s.engines[:s.InUse()] }
+
+// Stats returns the counters and gauges of the whole node.
+func (s *Set) Stats() (sum engine.Stats) {
+	for _, e := range s.inUse() {
+		sum.Add(e.Stats())
+	}
+	sum.Pending += len(s.held)
+	return sum
+}
+
+// Durable reports whether all that the node holds is on disk.
+func (s *Set) Durable() bool {
+	return !slices.ContainsFunc(s.inUse(), func(e *engine.Node) bool { return !e.Durable() })
+}
+
+// HotKeys returns the busiest registers of the last second, the busiest first.
+func (s *Set) HotKeys() (hot []engine.HotKey) {
+	for _, e := range s.inUse() {
+		hot = append(hot, e.HotKeys()...)
+	}
+	slices.SortStableFunc(hot, func(a, b engine.HotKey) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
+	return hot[:min(len(hot), engine.MostHotKeys)]
+}
+
+// Incarnation is the one that a Permit must name for this node.
+func (s *Set) Incarnation() uint64 { return s.engines[0].Incarnation() }
+
+// Hears reports whether any shard finds a node alive.
+func (s *Set) Hears(id engine.NodeID) bool {
+	return slices.ContainsFunc(s.inUse(), func(e *engine.Node) bool { return e.Hears(id) })
+}
+
+// RoundTrip returns the shortest that a shard knows of the path to a node, or zero.
+func (s *Set) RoundTrip(id engine.NodeID) (shortest time.Duration) {
+	for _, e := range s.inUse() {
+		if trip := e.RoundTrip(id); trip > 0 {
+			shortest = min(cmp.Or(shortest, trip), trip)
+		}
+	}
+	return shortest
+}
+
+// Neighbours returns the nodes with which this one shares slots.
+func (s *Set) Neighbours() (ids []engine.NodeID) {
+	for _, e := range s.inUse() {
+		ids = append(ids, e.Neighbours()...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Owner returns the node that serves a slot as far as this one knows, or zero.
+func (s *Set) Owner(slot uint16) engine.NodeID { return s.engineOf(slot).Owner(slot) }
+
+// Holding reports false if the node knows nothing of the slot.
+func (s *Set) Holding(slot uint16) (engine.Holding, bool) { return s.engineOf(slot).Holding(slot) }
+
+// AwaitingPermit returns the slots that lack only a permit.
+func (s *Set) AwaitingPermit() (slots []uint16) {
+	for _, e := range s.inUse() {
+		slots = append(slots, e.AwaitingPermit()...)
+	}
+	return slots
+}
+
+// TakeTakeovers returns the takeovers since the last call, by their reasons.
+func (s *Set) TakeTakeovers() (list []engine.Takeover) {
+	for _, e := range s.inUse() {
+		for _, t := range e.TakeTakeovers() {
+			i := slices.IndexFunc(list, func(u engine.Takeover) bool { return u.Former == t.Former && u.Reason == t.Reason })
+			if i < 0 {
+				list = append(list, t)
+			} else {
+				list[i].Slots += t.Slots
+			}
+		}
+	}
+	return list
+}
+
+// Report describes each slot that this node holds. With all 16,384 that takes
+// milliseconds, so a node that serves clients should use ReportInSteps.
+func (s *Set) Report(visit func(*engine.SlotReport)) {
+	for _, e := range s.inUse() {
+		e.Report(visit)
+	}
+}
+
+// ReportInSteps is Report in short steps, each of which it has do run on the set.
+func ReportInSteps(do func(func(*Set)), visit func(*engine.SlotReport)) {
+	reportInSteps(do, false, visit)
+}
+
+// ReportServingInSteps leaves out the slots that others own, and so most of the work.
+func ReportServingInSteps(do func(func(*Set)), visit func(*engine.SlotReport)) {
+	reportInSteps(do, true, visit)
+}
+
+func reportInSteps(do func(func(*Set)), onlyServing bool, visit func(*engine.SlotReport)) {
+	const slotsInStep = 512
+	var seen [engine.Slots]bool // A slot may move to another shard between two steps.
+	once := func(r *engine.SlotReport) {
+		if !seen[r.Slot] {
+			seen[r.Slot] = true
+			visit(r)
+		}
+	}
+	for shard, next, more := 0, 0, true; more; {
+		more = false // as it stays if the node has stopped
+		do(func(s *Set) {
+			if s.engines[shard].ReportSome(next, slotsInStep, onlyServing, once) {
+				next += slotsInStep
+			} else {
+				shard, next = shard+1, 0
+			}
+			more = shard < s.InUse()
+		})
+	}
+}

@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// This file spreads a running node's slots from the first shard over all, in the order of their numbers.
+//
+// For a slot that moves it is as if the node had restarted: see paxos.Slot.Yield. So no answer
+// depends on when nodes move it. But members that have it in different shards cannot hear each
+// other. So each node tells its peers how far it has come, ahead of the frames that follow from
+// that, and they keep up with the furthest. The slot then waits for one takeover.
+
+const (
+	// Channels is the number of channels that a link must keep apart: one for each shard, and one for notices.
+	Channels      = Most + 1
+	noticeChannel = Most
+
+	// A move takes the slots of one stripe, until it has copied moveBytes. A node that is behind
+	// its peers makes up to hurriedMoves in one step.
+	moveBytes    = 256 << 10
+	hurriedMoves = 8
+	// The next move waits for moveGap, and for as long as the last would take at copyRate bytes a second.
+	moveGap  = 10 * time.Millisecond
+	copyRate = 32 << 20
+)
+
+var (
+	errChannel = errors.New("the frame is for a shard that does not exist")
+	errNotice  = errors.New("malformed notice")
+)
+
+// Reader returns the shard in whose steps the frames of a channel are received.
+func Reader(channel int) int {
+	if channel == noticeChannel {
+		return 0
+	}
+	return channel
+}
+
+// Notice is a frame of the set's own.
+type Notice struct {
+	engine.Frame
+	Channel int
+}
+
+// spreading is how far the slots are spread. Only steps of the first shard change it.
+type spreading struct {
+	// The slots below spread are in their own shards. wanted is where that is going, and
+	// furthest the most that a peer has named.
+	spread, wanted, furthest int
+	moveAt                   time.Duration
+	// held are the requests for the slots that move next. They wait, so that the move interrupts none.
+	held []heldRequest
+
+	// linked has the peers with links, and untold those that are due a notice.
+	linked map[engine.NodeID]bool
+	untold []engine.NodeID
+	// These are the clocks of AdvanceTogether.
+	mono time.Duration
+	wall time.Time
+}
+
+type heldRequest struct {
+	*engine.Request
+	since time.Duration
+}
+
+// Spread starts to give every shard its slots. It must wait until no node of the previous release is left.
+func (s *Set) Spread() {
+	if s.wanted == 0 {
+		s.wanted, s.moveAt = engine.Slots, s.mono+moveGap
+	}
+}
+
+// Spreading reports whether slots are about to move.
+func (s *Set) Spreading() bool { return s.spread < s.wanted }
+
+// IsSpread reports whether every slot is in its own shard, for good.
+func (s *Set) IsSpread() bool { return s.spread == engine.Slots }
+
+func (s *Set) noteLink(id engine.NodeID) {
+	s.linked[id] = true
+	if s.spread > 0 {
+		s.untold = append(s.untold, id)
+	}
+}
+
+func (s *Set) onNotice(frame []byte) error {
+	if len(frame) != 2 || binary.LittleEndian.Uint16(frame) > engine.Slots {
+		return errNotice
+	}
+	s.furthest = max(s.furthest, int(binary.LittleEndian.Uint16(frame)))
+	if s.wanted == 0 { // The peer has heard what this node's cluster agent soon will.
+		s.Spread()
+		for i := 1; i < len(s.engines); i++ {
+			s.Advance(i, s.mono, s.wall)
+		}
+	}
+	return nil
+}
+
+func (s *Set) untilNextMove() time.Duration {
+	if s.furthest > s.spread || s.engines[0].Empty() {
+		return 0
+	}
+	return max(s.moveAt-s.mono, 0)
+}
+
+// dispatch gives each request to the shard that has its slot now.
+func (s *Set) dispatch(requests []*engine.Request) {
+	for _, r := range requests {
+		if slot := int(r.Slot); slot >= s.spread && slot < s.layout.stripeEnd(s.spread) {
+			s.held = append(s.held, heldRequest{r, s.mono})
+		} else {
+			s.engines[s.Of(r.Slot)].Submit(r)
+		}
+	}
+}
+
+// spreadMore moves the slots that are due, and returns the notices that are.
+func (s *Set) spreadMore() (notices []Notice) {
+	if s.Spreading() && s.untilNextMove() == 0 {
+		s.move()
+		s.untold = slices.Sorted(maps.Keys(s.linked))
+		for _, h := range s.held {
+			h.Queued += s.mono - h.since
+			s.engines[s.Of(h.Slot)].Submit(h.Request)
+		}
+		s.held = nil
+	}
+	for _, id := range s.untold {
+		frame := engine.Frame{To: id, Data: binary.LittleEndian.AppendUint16(nil, uint16(s.spread))}
+		notices = append(notices, Notice{frame, noticeChannel})
+	}
+	s.untold = nil
+	return notices
+}
+
+func (s *Set) move() {
+	end, budget := s.layout.stripeEnd(s.spread), moveBytes
+	switch {
+	case s.engines[0].Empty():
+		end = engine.Slots
+	case s.furthest > s.spread:
+		end, budget = s.furthest, hurriedMoves*moveBytes
+	}
+	copied := 0
+	for s.spread < end && copied < budget {
+		slot := uint16(s.spread)
+		s.spread++
+		if to := s.layout.Of(slot); to != 0 && int(slot) < s.layout.Slots {
+			copied += s.engines[0].Yield(slot, s.engines[to])
+		}
+	}
+	s.moveAt = s.mono + moveGap + time.Duration(copied)*time.Second/copyRate
+}
