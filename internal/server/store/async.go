@@ -18,7 +18,7 @@ type AsyncWriter interface {
 	Result() error
 }
 
-// begun is a commit between Begin and End. It has a buffer of its own, so ClearOld may come between them.
+// begun is a commit between Begin and End. It has a buffer of its own, so ClearOld and Tend may come between them.
 type begun struct {
 	header header
 	buffer []byte
@@ -34,7 +34,7 @@ func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 	if s.begun.buffer == nil {
 		s.begun.buffer = alignedBuffer(maxAsync)
 	}
-	out, filled, chain := s.begun.buffer[:Footprint(len(payload))], s.filled, s.chain
+	out, filled, chain := s.begun.buffer[:s.layout.footprint(len(payload))], s.filled, s.chain
 	if !w.Start(out, s.layOut(out, &h, payload)) {
 		s.filled, s.chain = filled, chain
 		return false
@@ -48,7 +48,7 @@ func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 func (s *Store) needsOneWrite(h *header) bool {
 	size := int(h.total)
 	return s.failed == nil && !s.unsynced && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
-		Footprint(size) <= maxAsync && s.extentsFor(size) == 0 && s.space.steady(h.keepFrom)
+		s.layout.footprint(size) <= maxAsync && s.extentsFor(size) == 0 && s.space.steady(h.keepFrom)
 }
 
 // End finishes the commit that Begin started, with the outcome that Commit would have had.
@@ -57,7 +57,7 @@ func (s *Store) End(w AsyncWriter) error {
 		return s.fail(err)
 	}
 	if s.failed == nil {
-		s.written.Add(uint64(Footprint(int(s.begun.header.total))))
+		s.written.Add(uint64(s.layout.footprint(int(s.begun.header.total))))
 		s.committed(&s.begun.header)
 	}
 	return s.failed

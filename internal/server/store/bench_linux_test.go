@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -27,6 +28,7 @@ func BenchmarkCommit(b *testing.B) {
 
 func timeCommits(b *testing.B, size, warmUp int, keepFrom func(*store.Disk) uint64) {
 	d, _ := openDisk(b, store.OpenDir, newDir(b))
+	d.SetFormat(release.Current)
 	payload := make([]byte, size)
 	for range warmUp {
 		must(b, d.Commit(payload, keepFrom(d)))

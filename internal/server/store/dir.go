@@ -49,7 +49,9 @@ type Disk struct {
 	NoMarker error
 	path     string
 	data     osFile
-	open     []io.Closer
+	// openMarker makes the marker, if this run has one.
+	openMarker func() (*fileMarker, error)
+	open       []io.Closer
 }
 
 // OpenDir locks a directory, making it if need be, and opens its data file as
@@ -101,7 +103,10 @@ func (d *Disk) start(dir Dir, reset bool) error {
 		return err
 	}
 
-	marker, err := openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Path, dir.Node)
+	d.openMarker = func() (*fileMarker, error) {
+		return openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Path, dir.Node)
+	}
+	marker, err := d.openMarker()
 	d.NoMarker = err
 	if err == nil {
 		opts.Marker = marker
@@ -109,6 +114,26 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 	d.Store, err = Open(file, opts)
 	return err
+}
+
+// RenewMarker writes the marker again if something has deleted it, as a cleaner of /dev/shm may.
+// An error means only that a restart would count as a reboot.
+func (d *Disk) RenewMarker() (renewed bool, err error) {
+	lost, ok := d.marker.(*fileMarker)
+	if !ok || d.failed != nil || !lost.gone() {
+		return false, nil
+	}
+	marker, err := d.openMarker()
+	if err != nil {
+		return false, err
+	}
+	if err := marker.Write(d.mark()); err != nil {
+		marker.Delete()
+		return false, errors.Join(err, marker.Close())
+	}
+	d.marker, d.open[slices.Index(d.open, io.Closer(lost))] = marker, marker
+	lost.blank()
+	return true, lost.Close()
 }
 
 // SetAside lists the damaged files that the directory holds.

@@ -199,3 +199,23 @@ func TestNoDamagedFileIsEverReplaced(t *testing.T) {
 		t.Errorf("the files set aside have sizes %v, not %v", kept, sizes)
 	}
 }
+
+func TestARunningNodeWritesADeletedMarkerAgain(t *testing.T) {
+	dir := newDir(t)
+	d, _ := openDisk(t, store.OpenDir, dir)
+	for _, deleted := range []bool{false, true, false, true} {
+		if deleted {
+			own, err := filepath.Glob(filepath.Join(dir.MarkerDir, "*"))
+			must(t, err)
+			must(t, os.RemoveAll(own[0]))
+		}
+		if renewed, err := d.RenewMarker(); renewed != deleted || err != nil {
+			t.Fatalf("deleted: %t, renewed: %t, error: %v", deleted, renewed, err)
+		}
+		must(t, d.Commit([]byte("x"), 1))
+	}
+	must(t, d.Close())
+	if again, _ := openDisk(t, store.OpenDir, dir); !again.Resumed() {
+		t.Error("the restart counts as a reboot")
+	}
+}

@@ -19,6 +19,13 @@ func (osFile) Now() int64 {
 	return now.Nano()
 }
 
+func (f osFile) Touch() error {
+	if err := unix.Futimes(int(f.Fd()), nil); err != nil {
+		return os.NewSyscallError("futimes", err)
+	}
+	return f.File.Sync()
+}
+
 // writeZeros secures room where the file system has no call for it.
 func (f osFile) writeZeros(offset, length int64) error {
 	_, err := f.WriteAt(alignedBuffer(int(length)), offset)

@@ -35,16 +35,14 @@ const (
 	labelSize     = 64
 	stampSize     = 24
 	stampRestSize = 40
+	stampLastSize = 32
 	headerSize    = 88
+
+	// checkedFlag is set in the size of a fragment whose layout is checked.
+	checkedFlag = 1 << 31
 )
 
 var le = binary.LittleEndian
-
-// Footprint is the space that a commit with a payload of that size takes. One
-// that crosses into another extent may take a block more.
-func Footprint(payload int) int {
-	return (headerSize + payload + BlockSize - 1) / BlockSize * BlockSize
-}
 
 // seal writes a checksum of the rest of a record into its last 8 bytes. It
 // covers the record's place in the file, so a misplaced copy does not count.
@@ -105,6 +103,11 @@ type stamp struct {
 	// writesUntil is a time after which the run did not change the file, in Unix nanoseconds.
 	writesUntil int64
 	sign        Sign
+	// The last part is sealed apart too. Builds before format 4 leave zeros there.
+	// synced is a commit that was durable when the stamp was written.
+	synced uint64
+	// generation and held make up the file's position; see notes.go.
+	generation, held uint64
 }
 
 func (s stamp) encode(b []byte) {
@@ -117,13 +120,22 @@ func (s stamp) encode(b []byte) {
 	le.PutUint64(rest[16:], uint64(s.writesUntil))
 	le.PutUint64(rest[24:], uint64(s.sign))
 	seal(rest, stampOffset+stampSize)
+	last := b[stampSize+stampRestSize:][:stampLastSize]
+	le.PutUint64(last, s.synced)
+	le.PutUint64(last[8:], s.generation)
+	le.PutUint64(last[16:], s.held)
+	seal(last, stampOffset+stampSize+stampRestSize)
+}
+
+func sealedOrBlank(record []byte, offset int64) bool {
+	return sealed(record, offset) || bytes.Count(record, []byte{0}) == len(record)
 }
 
 // decodeStamp gives the zero stamp, which matches no marker, for one that is not sound.
 func decodeStamp(b []byte) (_ stamp, sound bool) {
-	rest := b[stampSize:][:stampRestSize]
-	blank := [stampRestSize]byte(rest) == [stampRestSize]byte{}
-	if !sealed(b[:stampSize], stampOffset) || !blank && !sealed(rest, stampOffset+stampSize) {
+	rest, last := b[stampSize:][:stampRestSize], b[stampSize+stampRestSize:][:stampLastSize]
+	if !sealed(b[:stampSize], stampOffset) || !sealedOrBlank(rest, stampOffset+stampSize) ||
+		!sealedOrBlank(last, stampOffset+stampSize+stampRestSize) {
 		return stamp{}, false
 	}
 	return stamp{
@@ -132,6 +144,9 @@ func decodeStamp(b []byte) (_ stamp, sound bool) {
 		file:        FileID{Inode: le.Uint64(rest), Born: int64(le.Uint64(rest[8:]))},
 		writesUntil: int64(le.Uint64(rest[16:])),
 		sign:        Sign(le.Uint64(rest[24:])),
+		synced:      le.Uint64(last),
+		generation:  le.Uint64(last[8:]),
+		held:        le.Uint64(last[16:]),
 	}, true
 }
 
@@ -147,6 +162,7 @@ type header struct {
 	// The fragment holds size bytes, from position start, of a payload of total.
 	total, start uint64
 	size         uint32
+	layout       layout
 	// extents is how many the file is known to have, which reveals truncation.
 	extents uint32
 	bodySum uint64
@@ -164,7 +180,7 @@ func (h *header) encode(b []byte, l *label, offset int64) {
 	le.PutUint64(b[40:], h.chain)
 	le.PutUint64(b[48:], h.total)
 	le.PutUint64(b[56:], h.start)
-	le.PutUint32(b[64:], h.size)
+	le.PutUint32(b[64:], h.size|uint32(h.layout)*checkedFlag)
 	le.PutUint32(b[68:], h.extents)
 	le.PutUint64(b[72:], h.bodySum)
 	seal(b[:headerSize], offset)
@@ -182,7 +198,8 @@ func decodeHeader(b []byte, l *label, offset int64) (header, bool) {
 		chain:         le.Uint64(b[40:]),
 		total:         le.Uint64(b[48:]),
 		start:         le.Uint64(b[56:]),
-		size:          le.Uint32(b[64:]),
+		size:          le.Uint32(b[64:]) &^ checkedFlag,
+		layout:        layout(le.Uint32(b[64:]) / checkedFlag),
 		extents:       le.Uint32(b[68:]),
 		bodySum:       le.Uint64(b[72:]),
 		sum:           le.Uint64(b[80:]),

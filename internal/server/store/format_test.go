@@ -30,7 +30,9 @@ func FuzzFragments(f *testing.F) {
 		data := make([]byte, 2*BlockSize)
 		copy(data[16:], fields)
 		seal(data[:headerSize], extentOffset)
-		for _, found := range s.appendFragments(nil, data, 0) {
+		sc := scanned{buffer: data, bodies: make([]byte, len(data))}
+		s.findFragments(&sc)
+		for _, found := range sc.fragments {
 			if found.intact && (found.end > len(data) || uint64(len(found.body)) > found.total) {
 				t.Fatalf("accepted %+v", found.header)
 			}

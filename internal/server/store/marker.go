@@ -41,17 +41,16 @@ func (s *Store) chooseRun(random func() uint64) {
 // after a crash of the process may have been only in a cache. The marker comes
 // last, so that it never vouches for a stamp that is not on disk.
 func (s *Store) recordRun() error {
-	if err := s.writeStamp(); err != nil {
+	if err := s.syncStamp(); err != nil {
 		return err
 	}
-	if err := s.sync(); err != nil {
-		return err
-	}
-	if err := s.marker.Write(Mark{Node: s.label.node, Run: s.stamp.run, Commit: s.last}); err != nil {
+	if err := s.marker.Write(s.mark()); err != nil {
 		return s.fail(err)
 	}
 	return nil
 }
+
+func (s *Store) mark() Mark { return Mark{Node: s.label.node, Run: s.stamp.run, Commit: s.last} }
 
 func nonZero(random func() uint64) uint64 { return max(random(), 1) }
 

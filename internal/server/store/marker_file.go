@@ -141,11 +141,21 @@ func (m *fileMarker) Advance(commit uint64) {
 	atomic.StoreUint64((*uint64)(unsafe.Pointer(&m.mapped[0])), binary.NativeEndian.Uint64(b[:]))
 }
 
+// gone reports that the file is no longer at its path.
+func (m *fileMarker) gone() bool {
+	own, ownErr := m.file.Stat()
+	there, thereErr := os.Lstat(m.file.Name())
+	return ownErr != nil || thereErr != nil || !os.SameFile(own, there)
+}
+
 // Delete also blanks the file, for a process that has it open already.
 func (m *fileMarker) Delete() {
-	_, _ = m.file.WriteAt(make([]byte, markerSize), 0)
+	m.blank()
 	_ = os.Remove(m.file.Name())
 }
+
+// blank keeps a marker that has only been moved from vouching for an old copy, if it is moved back.
+func (m *fileMarker) blank() { _, _ = m.file.WriteAt(make([]byte, markerSize), 0) }
 
 func (m *fileMarker) Close() error {
 	var err error

@@ -10,19 +10,21 @@ type Sign uint8
 const (
 	// MarkerKnowsMore means that this machine made commits that the file lacks.
 	MarkerKnowsMore Sign = iota + 1
-	_                    // never used
+	// PeersKnowMore means that another node has noted commits that the file lacks.
+	PeersKnowMore
 	// Copied means that the file is not the one that its stamp was written to.
 	Copied
 	// Changed means that something touched the file after its node last did.
 	Changed
 	// Missing means that the file replaces one that had vanished.
 	Missing
-	// Damaged means that the file replaces a damaged one, or that its stamp is unreadable.
+	// Damaged means that the file replaces a damaged one, or that its stamp or its end is damaged.
 	Damaged
 )
 
 var signTexts = map[Sign]string{
 	MarkerKnowsMore: "the data file lacks commits that its machine made",
+	PeersKnowMore:   "the data file lacks commits that other nodes know of",
 	Copied:          "the data file is a copy",
 	Changed:         "the data file was changed while the node was stopped",
 	Missing:         "the data file was missing",
@@ -49,6 +51,8 @@ func (s *Store) findSign(id FileID, changed int64) Sign {
 		return s.stamp.sign
 	case mark.Node == s.label.node && mark.Commit > s.last:
 		return MarkerKnowsMore
+	case s.damagedEnd:
+		return Damaged
 	case s.stamp.writesUntil == 0: // formats 1 and 2 do not describe their file
 		return 0
 	case s.stamp.file != id:
@@ -73,31 +77,59 @@ func (s *Store) leaseHolds() bool {
 }
 
 func (s *Store) writeStamp() error {
-	s.stamp.writesUntil = s.file.Now() + int64(WriteLease)
+	until := s.file.Now() + int64(WriteLease)
+	// After a step back of the clock, a power cut must not find the new lease beside an old change time.
+	if until < s.stamp.writesUntil {
+		if err := s.file.Touch(); err != nil {
+			return s.fail(err)
+		}
+	}
+	s.stamp.writesUntil = until
+	if s.failed == nil { // Before that, the last commit may be only in a cache.
+		s.stamp.synced = s.last
+	}
 	block := s.buffer[:BlockSize]
 	clear(block)
 	s.stamp.encode(block)
+	s.notes.encode(block)
 	return s.write(block, stampOffset)
+}
+
+func (s *Store) syncStamp() error {
+	if err := s.writeStamp(); err != nil {
+		return err
+	}
+	return s.sync()
 }
 
 // Old says why the file is known to be an old copy, if it is. A sign lasts,
 // through restarts, until ClearOld.
-func (s *Store) Old() Sign { return Sign(s.old.Load()) }
+func (s *Store) Old() Sign { return s.notes.sign() }
 
-// ClearOld durably removes the sign, once the node is trusted again in all of its slots.
-func (s *Store) ClearOld() error {
+// DamagedEnd reports that the newest commit may have been lost to damage, and not to a power cut.
+func (s *Store) DamagedEnd() bool { return s.damagedEnd && !s.resumed }
+
+// Tend keeps the stamp up to date, where commits do not. Call it a few times a second.
+func (s *Store) Tend() error {
 	if s.failed != nil {
 		return s.failed
 	}
-	s.stamp.sign = 0
-	if err := s.writeStamp(); err != nil {
-		return err
+	_, changed, err := s.file.Stat()
+	idle := s.last == s.tended
+	s.tended = s.last
+	switch {
+	case s.stamp.held == 0 && s.notes.contradicted():
+		return s.raiseGeneration()
+	case s.Old() != s.stamp.sign:
+		s.stamp.sign = s.Old()
+	case err == nil && changed > s.stamp.writesUntil:
+		// Something else has touched the file, as a relabelling does. Had it written an
+		// old copy there, the stamp's last commit would reveal that.
+	case idle && (s.stamp.synced != s.last || s.notes.unsaved()):
+	default:
+		return nil
 	}
-	if err := s.sync(); err != nil {
-		return err
-	}
-	s.old.Store(0)
-	return nil
+	return s.syncStamp()
 }
 
 // BlankFileID removes from the image of a data file all that would reveal a copy of

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
@@ -78,6 +79,63 @@ func TestANodesOwnWritesAreNoSign(t *testing.T) {
 	}
 }
 
+func (m *machine) mustTend() {
+	m.t.Helper()
+	for range 2 { // The first may find that there have been commits.
+		if err := m.Tend(); err != nil {
+			m.t.Fatal(err)
+		}
+	}
+}
+
+func TestAPowerCutAfterAStepBackOfTheClockIsNoSign(t *testing.T) {
+	for steps := range 40 {
+		m, pass := clockedMachine(t)
+		m.rng.Shuffle(steps, func(int, int) {}) // so that the power cuts differ
+		pass(-time.Hour)
+		m.file.Fault = fakedisk.FailAfter(steps%4, fakedisk.ErrCrashed)
+		_ = m.commit(10, 9) // it may be cut short
+		m.file.Fault = nil
+		m.reboot()
+		if m.Old() != 0 {
+			t.Fatalf("after %d steps: %q", steps%4, m.Old())
+		}
+	}
+}
+
+func TestARunningNodeOutlastsARelabellingButNotAnOldCopy(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		m, pass := clockedMachine(t)
+		size, _ := m.file.Size()
+		image := make([]byte, size)
+		_, _ = m.file.ReadAt(image, 0)
+		m.mustCommit(1, 10, 9)
+		m.mustTend()
+		pass(time.Hour)
+		if restored {
+			_, _ = m.file.WriteAt(image, 0)
+		}
+		_ = m.file.Touch()
+		m.mustTend()
+		m.reboot()
+		if (m.Old() != 0) != restored {
+			t.Errorf("restored: %t; the sign is %q", restored, m.Old())
+		}
+	}
+}
+
+// Without checksums in its sectors, only the stamp can tell.
+func TestAnIdleFileOfFormat3ShowsDamageToItsLastCommit(t *testing.T) {
+	m := newMachineAt(t, 1, release.Previous)
+	m.mustCommit(1, 1000, 9)
+	m.mustTend()
+	m.file.Flip(2*store.BlockSize+900, 1)
+	m.reboot()
+	if m.Old() != store.Damaged || !m.DamagedEnd() {
+		t.Errorf("the sign is %q", m.Old())
+	}
+}
+
 func TestACrashInTheFirstStartIsNoSign(t *testing.T) {
 	m := newMachine(t, 1)
 	m.file, m.marker = &fakedisk.File{Fault: fakedisk.FailAfter(2, fakedisk.ErrCrashed)}, &fakedisk.Marker{}
@@ -106,7 +164,7 @@ func TestTheMarkerVouchesForACopyThatLacksNothing(t *testing.T) {
 }
 
 func TestAFlippedBitDoesNotClearASign(t *testing.T) {
-	for at := range int64(64) {
+	for at := range int64(96) {
 		m := newMachine(t, 1)
 		m.mustCommit(1, 10, 9)
 		m.file = m.file.Copy()
@@ -153,7 +211,7 @@ func TestAReadErrorIsNotDamage(t *testing.T) {
 
 // All data is in one slot, so nothing is freed until all of it has been written again.
 func TestAFullDiskHasRoomToWriteAllDataAgain(t *testing.T) {
-	const size = extentSize - 88
+	const size = extentSize/512*508 - 88
 	m := newMachine(t, 1)
 	m.file.Capacity = 400 * extentSize
 	live := 0

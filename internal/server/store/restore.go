@@ -23,6 +23,9 @@ func (s *Store) survey(size int64, node uint64) error {
 	if err := s.findLast(); err != nil {
 		return err
 	}
+	if s.stamp.synced > s.last {
+		s.damagedEnd, s.stamp.synced = true, s.last
+	}
 	return s.checkHeadless()
 }
 
@@ -47,6 +50,7 @@ func (s *Store) readLabel(size int64, node uint64) error {
 	if !sound {
 		s.stamp.sign = Damaged // it may have held any sign
 	}
+	s.notes.decode(start[stampOffset:])
 	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)
 	if len(s.space.states) == 0 {
 		return damaged("it was cut to %d bytes", size)
@@ -63,6 +67,7 @@ func (s *Store) readHeads() error {
 		s.heads = append(s.heads, head{f.header, f.extent})
 		s.space.states[f.extent] = free
 		s.space.spare++
+		s.space.unchecked[f.extent] = f.layout == plain
 	}
 	slices.SortFunc(s.heads, func(a, b head) int {
 		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.start, b.start))
@@ -95,8 +100,8 @@ func (s *Store) span(first, last uint64) []int {
 	return extents
 }
 
-// findLast sets last and keptFrom from the newest commit, or from the one
-// before it if the newest is torn.
+// findLast sets last and keptFrom from the newest commit, or from the one before it if the
+// newest is not whole. It also looks for damage wherever a commit after the last would lie.
 func (s *Store) findLast() error {
 	if len(s.heads) == 0 {
 		return nil
@@ -111,32 +116,44 @@ func (s *Store) findLast() error {
 			newest = f.header
 		}
 	}
-	var whole bool
+	// A missing piece of a commit would follow the piece before it, or else be an extent's head.
+	var whole, damagedInside, damagedBehind bool
 	next := cursor{number: newest.number}
 	for f, err := range s.scan(s.span(newest.number, newest.number), s.label.extentSize) {
 		if err != nil {
 			return err
 		}
 		if next.advance(f) && f.final() {
-			whole = true
+			whole, damagedBehind = true, f.damagedNext
+		}
+		if f.number == newest.number && f.damaged || f.number == newest.number-1 && f.final() && f.damagedNext {
+			damagedInside = true
+			s.space.unchecked[f.extent] = true
 		}
 	}
 	if whole {
-		s.last, s.keptFrom = newest.number, newest.keepFrom
+		s.last, s.keptFrom, s.damagedEnd = newest.number, newest.keepFrom, damagedBehind
 	} else {
-		s.last, s.keptFrom = newest.number-1, newest.priorKeepFrom
+		s.last, s.keptFrom, s.damagedEnd = newest.number-1, newest.priorKeepFrom, damagedInside
 	}
 	return nil
 }
 
-// checkHeadless looks for commits that a damaged head would hide.
+// checkHeadless looks for commits that a damaged head would hide. In every format, an extent
+// starts with a header or a blank sector.
 func (s *Store) checkHeadless() error {
-	for f, err := range s.scan(s.holes(), s.label.extentSize) {
-		if err != nil {
-			return err
+	for sc := range s.scanExtents(s.holes(), s.label.extentSize) {
+		if sc.err != nil {
+			return sc.err
 		}
-		if f.number > s.last {
-			return damaged("commit %d lies in an extent whose first block is unreadable", f.number)
+		for _, f := range sc.fragments {
+			if f.number > s.last {
+				return damaged("commit %d lies in an extent whose first block is unreadable", f.number)
+			}
+		}
+		s.space.unchecked[sc.extent] = !soundSectors(sc.buffer, s.space.offset(sc.extent))
+		if !blankSector(sc.buffer) {
+			s.damagedEnd, s.badHeads = true, append(s.badHeads, sc.extent)
 		}
 	}
 	return nil
@@ -198,26 +215,40 @@ func (s *Store) keep(f *fragment) {
 		s.space.use(f.extent)
 	}
 	s.space.extend(f.number)
-	s.filled, s.chain = f.end, f.sum
+	s.filled, s.chain, s.layout = f.end, f.sum, f.layout
 }
 
 // eraseTorn wipes every block in which a torn commit can have left a header.
 // The next commit has the same number, and must not meet them.
 func (s *Store) eraseTorn() error {
-	var offsets []int64
-	if s.filled < s.label.extentSize {
-		offsets = append(offsets, s.space.extend(s.last)+int64(s.filled))
+	rest := min(s.label.extentSize-s.filled, BlockSize)
+	if s.damagedEnd {
+		// The sign must be on disk before its cause is gone.
+		if err := s.syncStamp(); err != nil {
+			return err
+		}
+		rest = s.label.extentSize - s.filled
 	}
-	for _, h := range s.heads {
-		if h.number > s.last {
-			offsets = append(offsets, s.space.offset(h.extent))
+	if rest > 0 {
+		if err := s.blank(s.space.extend(s.last)+int64(s.filled), rest); err != nil {
+			return err
 		}
 	}
-	zeros := alignedBuffer(BlockSize)
-	for _, offset := range offsets {
-		if err := s.write(zeros, offset); err != nil {
+	extents := s.badHeads
+	for _, h := range s.heads {
+		if h.number > s.last {
+			extents = append(extents, h.extent)
+		}
+	}
+	for _, extent := range extents {
+		if err := s.blank(s.space.offset(extent), BlockSize); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) blank(offset int64, length int) error {
+	clear(s.buffer[:length])
+	return s.write(s.buffer[:length], offset)
 }

@@ -20,24 +20,39 @@ type fragment struct {
 	body []byte
 	// intact is set if the body matches its checksum.
 	intact bool
+	// damaged says that it is not intact, and has a sector that no write leaves. damagedNext
+	// says that such a sector follows it. Neither is known of a plain fragment.
+	damaged, damagedNext bool
 }
 
 // scanned is what was found in the start of one extent, or in all of it.
 type scanned struct {
-	buffer    []byte
-	fragments []fragment
-	err       error
-	done      chan struct{}
+	// bodies is as long as buffer, and holds those that are not in one piece there.
+	buffer, bodies []byte
+	extent         int
+	fragments      []fragment
+	err            error
+	done           chan struct{}
 }
 
 // scan yields, in order, the fragments in the first length bytes of each listed
-// extent. Later extents are read and checked while the caller works. A body is
-// valid until the next fragment is asked for.
+// extent. A body is valid until the next fragment is asked for.
 func (s *Store) scan(extents []int, length int) iter.Seq2[*fragment, error] {
 	return func(yield func(*fragment, error) bool) {
+		for sc := range s.scanExtents(extents, length) {
+			if !sc.yieldAll(yield) {
+				return
+			}
+		}
+	}
+}
+
+// scanExtents reads and checks later extents while the caller works.
+func (s *Store) scanExtents(extents []int, length int) iter.Seq[*scanned] {
+	return func(yield func(*scanned) bool) {
 		window := make([]scanned, min(readAhead, len(extents)))
 		for i := range window {
-			window[i].buffer = alignedBuffer(length)
+			window[i].buffer, window[i].bodies = alignedBuffer(length), make([]byte, length)
 			s.startScan(&window[i], extents[i])
 		}
 		defer func() {
@@ -47,7 +62,8 @@ func (s *Store) scan(extents []int, length int) iter.Seq2[*fragment, error] {
 		}()
 		for i := range extents {
 			next := &window[i%len(window)]
-			if !next.yieldAll(yield) {
+			<-next.done
+			if !yield(next) {
 				return
 			}
 			if ahead := i + len(window); ahead < len(extents) {
@@ -58,7 +74,6 @@ func (s *Store) scan(extents []int, length int) iter.Seq2[*fragment, error] {
 }
 
 func (sc *scanned) yieldAll(yield func(*fragment, error) bool) bool {
-	<-sc.done
 	if sc.err != nil {
 		yield(nil, sc.err)
 		return false
@@ -72,37 +87,41 @@ func (sc *scanned) yieldAll(yield func(*fragment, error) bool) bool {
 }
 
 func (s *Store) startScan(into *scanned, extent int) {
-	into.done = make(chan struct{})
+	into.extent, into.done = extent, make(chan struct{})
 	go func() {
 		defer close(into.done)
 		into.err = s.read(into.buffer, s.space.offset(extent))
 		if into.err == nil {
-			into.fragments = s.appendFragments(into.fragments[:0], into.buffer, extent)
+			s.findFragments(into)
 		}
 	}()
 }
 
-// appendFragments tries every block that is not inside an intact fragment, so
+// findFragments tries every block that is not inside an intact fragment, so
 // that damage to one commit does not hide the later ones.
-func (s *Store) appendFragments(found []fragment, data []byte, extent int) []fragment {
+func (s *Store) findFragments(sc *scanned) {
+	data, offset := sc.buffer, s.space.offset(sc.extent)
+	sound := func(from, to int) bool { return soundSectors(data[from:min(to, len(data))], offset+int64(from)) }
+	sc.fragments = sc.fragments[:0]
 	for at := 0; at < len(data); {
-		h, ok := decodeHeader(data[at:], &s.label, s.space.offset(extent)+int64(at))
+		h, ok := decodeHeader(data[at:], &s.label, offset+int64(at))
 		if !ok {
 			at += BlockSize
 			continue
 		}
-		f := fragment{header: h, extent: extent, end: at + Footprint(int(h.size))}
+		f := fragment{header: h, extent: sc.extent, end: at + h.layout.footprint(int(h.size))}
 		if f.end <= len(data) {
-			f.body = data[at+headerSize:][:h.size]
+			f.body = h.layout.body(data[at:], sc.bodies[at:], int(h.size))
 			f.intact = xxh3.Hash(f.body) == h.bodySum
+			f.damaged = h.layout == checked && !f.intact && !sound(at, f.end)
+			f.damagedNext = h.layout == checked && !sound(f.end, f.end+sectorSize)
 		}
-		found = append(found, f)
+		sc.fragments = append(sc.fragments, f)
 		at += BlockSize
 		if f.intact {
 			at = f.end
 		}
 	}
-	return found
 }
 
 func (s *Store) read(b []byte, offset int64) error {

@@ -44,6 +44,8 @@ type space struct {
 	kept []keptExtent
 	// spare counts the extents that are free or unwritten.
 	spare int
+	// unchecked is true of the extents that may have sectors which are not sound.
+	unchecked map[int]bool
 	// durable is how many extents the file has even after a power cut.
 	durable int
 	// live is the size of the states that the kept commits hold.
@@ -86,11 +88,11 @@ func (sp *space) provide(n int) error {
 }
 
 // take makes a spare extent the newest in use, and reports if it is unwritten.
-func (sp *space) take() bool {
-	index := slices.IndexFunc(sp.states, extentState.spare)
+func (sp *space) take() (index int, isUnwritten bool) {
+	index = slices.IndexFunc(sp.states, extentState.spare)
 	was := sp.states[index]
 	sp.use(index)
-	return was == unwritten
+	return index, was == unwritten
 }
 
 func (sp *space) use(index int) {

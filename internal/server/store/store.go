@@ -57,6 +57,8 @@ type File interface {
 	// Release gives the room of a range back. Its contents become unspecified.
 	Release(offset, length int64) error
 	Truncate(size int64) error
+	// Touch sets the time of the last change to the present, durably, which Sync need not do.
+	Touch() error
 	// Stat returns the file's identity, and when anything last changed it.
 	Stat() (id FileID, changed int64, err error)
 	// Now reads the clock by which changes are dated, in Unix nanoseconds.
@@ -87,7 +89,7 @@ type Stats struct {
 	WrittenBytes, Commits uint64
 }
 
-// Store is an open data file. Full, Old, SetLive, SetFormat and Stats may be called from any
+// Store is an open data file. Full, Old, MayBeOld, Notes, SetLive, SetFormat and Stats may be called from any
 // goroutine, and the other methods from one at a time.
 type Store struct {
 	file   File
@@ -96,14 +98,21 @@ type Store struct {
 	stamp  stamp
 	// resumed is set if the incarnation is that of the previous run.
 	resumed bool
-	// heads is what Open leaves for Load.
-	heads []head
+	// damagedEnd says that Open found damage where a commit after the last may have been.
+	damagedEnd bool
+	// heads, and the extents whose first sector is damaged, are what Open leaves for Load.
+	heads    []head
+	badHeads []int
+	notes    Notes
+	// tended is the last commit as of the last Tend.
+	tended uint64
 
 	last, keptFrom uint64
 	chain          uint64
 	space          space
 	// filled is how much of the newest extent is taken.
 	filled int
+	layout layout
 	buffer []byte
 	failed error
 	// unsynced says that something has been written since the last sync.
@@ -111,7 +120,7 @@ type Store struct {
 	begun    begun
 
 	full             atomic.Bool
-	old, format      atomic.Uint32
+	format           atomic.Uint32
 	allocated, used  atomic.Int64
 	written, commits atomic.Uint64
 }
@@ -134,6 +143,7 @@ func Open(file File, opts Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{file: file, marker: opts.Marker, keptFrom: 1, failed: errNotLoaded}
+	s.notes.peers = map[uint64]note{}
 	if size == 0 {
 		err = s.create(opts)
 	} else {
@@ -148,7 +158,10 @@ func Open(file File, opts Options) (*Store, error) {
 	s.chooseRun(opts.Random)
 	s.stamp.sign = s.findSign(id, changed)
 	s.stamp.file = id
-	s.old.Store(uint32(s.stamp.sign))
+	if !s.resumed && s.stamp.held == 0 {
+		s.stamp.held = s.position()
+	}
+	s.notes.publish(&s.stamp)
 	return s, nil
 }
 
@@ -166,7 +179,9 @@ func (s *Store) Load(load func(payload []byte) error) error {
 	if err := s.recordRun(); err != nil {
 		return err
 	}
-	s.failed, s.heads = nil, nil
+	s.failed, s.heads, s.badHeads = nil, nil, nil
+	s.notes.own.Store(s.position())
+	s.raiseLayout()
 	s.Replenish()
 	return nil
 }
@@ -202,7 +217,7 @@ func (s *Store) adopt(l label) {
 	s.label = l
 	s.buffer = alignedBuffer(l.extentSize)
 	s.filled = l.extentSize
-	s.space = space{file: s.file, extentSize: int64(l.extentSize)}
+	s.space = space{file: s.file, extentSize: int64(l.extentSize), unchecked: map[int]bool{}}
 }
 
 // Commit stores a payload as commit Last()+1. On return it is durable, the
@@ -215,12 +230,12 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 	if err := s.renewLease(); err != nil {
 		return err
 	}
+	if err := s.upgradeLabel(); err != nil {
+		return err
+	}
 	if err := s.space.provide(s.extentsFor(len(payload))); err != nil {
 		s.publish(true)
 		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	if err := s.upgradeLabel(); err != nil {
-		return err
 	}
 	h := s.nextHeader(payload, keepFrom)
 	for more := true; more; more = h.start < h.total {
@@ -253,28 +268,36 @@ func (s *Store) nextHeader(payload []byte, keepFrom uint64) header {
 func (s *Store) committed(h *header) {
 	s.last, s.keptFrom = h.number, h.keepFrom
 	s.marker.Advance(s.last)
+	s.notes.own.Store(s.position())
 	s.commits.Add(1)
 }
 
 // extentsFor is how many free extents a payload needs beyond the newest one.
 func (s *Store) extentsFor(payload int) int {
-	room := s.label.extentSize - s.filled - headerSize
+	room := s.room()
 	if payload <= room {
 		return 0
 	}
-	each := s.label.extentSize - headerSize
+	each := s.layout.holds(s.label.extentSize) - headerSize
 	return max(1, (payload-max(room, 0)+each-1)/each)
 }
+
+// room is the payload that fits into the rest of the newest extent. It is negative if that is full.
+func (s *Store) room() int { return s.layout.holds(s.label.extentSize-s.filled) - headerSize }
 
 // writeFragment writes as much of rest as fits into one extent, and sets h.size.
 func (s *Store) writeFragment(h *header, rest []byte) error {
 	unwritten := false
 	if s.filled == s.label.extentSize {
-		unwritten = s.space.take()
+		var extent int
+		extent, unwritten = s.space.take()
 		s.filled = 0
+		if err := s.prepareSectors(extent); err != nil {
+			return err
+		}
 	}
-	body := rest[:min(len(rest), s.label.extentSize-s.filled-headerSize)]
-	out := s.buffer[:Footprint(len(body))]
+	body := rest[:min(len(rest), s.room())]
+	out := s.buffer[:s.layout.footprint(len(body))]
 	if unwritten {
 		// The first write to allocated space changes the file's metadata, which
 		// slows the sync. Pay for that once for the whole extent.
@@ -286,11 +309,11 @@ func (s *Store) writeFragment(h *header, rest []byte) error {
 // layOut fills out with the next fragment of the newest extent, and returns where it goes.
 func (s *Store) layOut(out []byte, h *header, body []byte) (offset int64) {
 	offset = s.space.extend(h.number) + int64(s.filled)
-	s.filled += Footprint(len(body))
-	h.size, h.chain, h.bodySum = uint32(len(body)), s.chain, xxh3.Hash(body)
+	s.filled += s.layout.footprint(len(body))
+	h.size, h.layout, h.chain, h.bodySum = uint32(len(body)), s.layout, s.chain, xxh3.Hash(body)
 	h.encode(out, &s.label, offset)
 	s.chain = h.sum
-	clear(out[headerSize+copy(out[headerSize:], body):])
+	s.layout.fill(out, body, offset)
 	return offset
 }
 

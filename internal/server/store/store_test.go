@@ -28,13 +28,16 @@ type machine struct {
 	// disk, if set, stands between the store and file.
 	disk   store.File
 	marker *fakedisk.Marker
+	format release.Version
 	// tried holds the latest payload that was offered under each number.
 	tried map[uint64][]byte
 }
 
-func newMachine(t testing.TB, seed uint64) *machine {
+func newMachine(t testing.TB, seed uint64) *machine { return newMachineAt(t, seed, release.Current) }
+
+func newMachineAt(t testing.TB, seed uint64, format release.Version) *machine {
 	m := &machine{
-		t: t, rng: rand.New(rand.NewPCG(seed, 0)),
+		t: t, format: format, rng: rand.New(rand.NewPCG(seed, 0)),
 		file: &fakedisk.File{}, marker: &fakedisk.Marker{}, tried: map[uint64][]byte{},
 	}
 	m.mustStart()
@@ -47,6 +50,7 @@ func (m *machine) start() error {
 	if err != nil {
 		return err
 	}
+	s.SetFormat(m.format)
 	next := s.KeptFrom()
 	err = s.Load(func(payload []byte) error {
 		if want, ok := m.tried[next]; !ok || !bytes.Equal(payload, want) {
@@ -94,13 +98,13 @@ func (m *machine) mustCommit(count, size int, older uint64) {
 
 func (m *machine) randomSize() int {
 	if m.rng.IntN(4) == 0 {
-		return max(0, m.rng.IntN(9)*store.BlockSize-88*m.rng.IntN(3)+m.rng.IntN(3)-1)
+		return max(0, m.rng.IntN(9)*(store.BlockSize-32*m.rng.IntN(2))-88*m.rng.IntN(3)+m.rng.IntN(3)-1)
 	}
 	return m.rng.IntN(100 << m.rng.IntN(11))
 }
 
 func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
-	m := newMachine(t, 1)
+	m := newMachineAt(t, 1, release.Previous)
 	m.mustCommit(5, 100, 5)
 	label := make([]byte, store.BlockSize)
 	check := func(_ int, err error) {
@@ -127,8 +131,12 @@ func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
 
 func TestCommitsSurviveACrashAtAnyStep(t *testing.T) {
 	for seed := range uint64(150) {
-		m := newMachine(t, seed)
-		for range 25 {
+		m := newMachineAt(t, seed, release.Previous)
+		for round := range uint64(25) {
+			if round == seed%30 {
+				m.format = release.Current
+				m.SetFormat(m.format)
+			}
 			m.crashAndRestart()
 		}
 	}
@@ -144,6 +152,7 @@ func (m *machine) crashAndRestart() {
 	for {
 		if m.rng.IntN(2) == 0 {
 			m.file.PowerLoss(m.rng)
+			m.marker = &fakedisk.Marker{}
 		}
 		m.file.Fault = fakedisk.FailAfter(m.rng.IntN(8), fakedisk.ErrCrashed)
 		err := m.start()
@@ -156,6 +165,9 @@ func (m *machine) crashAndRestart() {
 	}
 	if m.Last() < acknowledged || m.Last() > acknowledged+1 || m.Last() == acknowledged && m.KeptFrom() != keptFrom {
 		m.t.Fatalf("had commits %d to %d, and now %d to %d", keptFrom, acknowledged, m.KeptFrom(), m.Last())
+	}
+	if m.Old() != 0 {
+		m.t.Fatalf("a crash has left the sign %q", m.Old())
 	}
 }
 
@@ -177,8 +189,8 @@ func TestWhatWasLoadedIsDurable(t *testing.T) {
 	}
 }
 
-// A flipped bit is damage, or harmless, or in the newest commit, where it looks
-// like a torn write and costs the incarnation.
+// A flipped bit is damage, or harmless, or leaves a sign. It never passes for a torn commit,
+// whether or not the machine has rebooted.
 func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
 	outcomes := map[string]int{}
 	for seed := range uint64(12) {
@@ -189,8 +201,8 @@ func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
 		sound, mark, last := m.file, *m.marker, m.Last()
 		size, _ := sound.Size()
 		for block := int64(0); block < size; block += store.BlockSize {
-			for _, at := range []int64{0, 9, 17, 25, 65, 90, 3000} {
-				m.file, *m.marker = sound.Clone(), mark
+			for _, at := range []int64{0, 9, 17, 25, 65, 90, 510, 3000} {
+				m.file, *m.marker = sound.Clone(), []fakedisk.Marker{mark, {}}[m.rng.IntN(2)]
 				m.file.Flip(block+at, 1<<m.rng.IntN(8))
 				outcomes[m.outcome(last)]++
 			}
@@ -208,11 +220,68 @@ func (m *machine) outcome(last uint64) string {
 		return "damaged"
 	case err == nil && m.Last() == last:
 		return "harmless"
-	case err == nil && m.Last() == last-1 && !m.Resumed():
-		return "torn"
+	case err == nil && m.Old() != 0 && !m.Resumed():
+		return "revealed"
 	}
 	m.t.Fatalf("error %v, last %d of %d, resumed %v", err, m.Last(), last, m.Resumed())
 	return ""
+}
+
+// Each try damages up to twenty places in the last commits: by a bit, or by a sector of noise.
+// The start that finds it may itself be cut short.
+func TestDamageToTheLastCommitsNeverPassesForATear(t *testing.T) {
+	outcomes := map[string]int{}
+	for seed := range uint64(600) {
+		m := newMachine(t, seed)
+		for range 12 {
+			m.mustCommit(1, m.randomSize()/4, 3)
+		}
+		before := m.file.Clone()
+		m.mustCommit(1+m.rng.IntN(2), m.randomSize(), 3)
+		last, written := m.Last(), changedSectors(before, m.file)
+		for range 1 + m.rng.IntN(20)>>m.rng.IntN(6) {
+			sector, length := written[m.rng.IntN(len(written))], []int64{1, 1, 512}[seed%3]
+			for at := range length {
+				m.file.Flip(sector+(at+m.rng.Int64N(512))%512, 1<<m.rng.IntN(8))
+			}
+		}
+		m.marker, m.file.Fault = &fakedisk.Marker{}, fakedisk.FailAfter(m.rng.IntN(6), fakedisk.ErrCrashed)
+		_ = m.start() // only what it leaves counts
+		m.file.PowerLoss(m.rng)
+		m.marker, m.file.Fault = &fakedisk.Marker{}, nil
+		outcome := m.outcome(last)
+		if outcomes[outcome]++; outcome == "revealed" {
+			m.recoverFromSign()
+		}
+	}
+	if outcomes["revealed"] < 100 {
+		t.Fatalf("outcomes: %v", outcomes)
+	}
+}
+
+// recoverFromSign checks that damage which has been made good is not found again.
+func (m *machine) recoverFromSign() {
+	if err := m.ClearOld(); err != nil {
+		m.t.Fatal(err)
+	}
+	m.reboot()
+	if m.Old() != 0 {
+		m.t.Fatalf("the sign %q has come back", m.Old())
+	}
+}
+
+// changedSectors returns the offsets of those in the extents that differ.
+func changedSectors(before, after *fakedisk.File) (offsets []int64) {
+	size, _ := after.Size()
+	old, fresh := make([]byte, size), make([]byte, size)
+	_, _ = before.ReadAt(old, 0) // it may be shorter
+	_, _ = after.ReadAt(fresh, 0)
+	for at := int64(2 * store.BlockSize); at < size; at += 512 {
+		if !bytes.Equal(old[at:at+512], fresh[at:at+512]) {
+			offsets = append(offsets, at)
+		}
+	}
+	return offsets
 }
 
 func TestTruncationIsDamage(t *testing.T) {
@@ -236,13 +305,13 @@ func TestTruncationIsDamage(t *testing.T) {
 // A client stores blocks of another data file, with higher commit numbers, so
 // that they land on block boundaries at the offsets that they came from.
 func TestStoredBytesAreNeverTakenForACommit(t *testing.T) {
-	other := newMachine(t, 1)
+	other := newMachineAt(t, 1, release.Previous)
 	other.mustCommit(50, 10, 0)
 	image := make([]byte, extentSize)
 	if _, err := other.file.ReadAt(image, 2*store.BlockSize); err != nil {
 		t.Fatal(err)
 	}
-	m := newMachine(t, 2)
+	m := newMachineAt(t, 2, release.Previous)
 	m.tried[1] = image[88:]
 	if err := m.Commit(m.tried[1], 1); err != nil {
 		t.Fatal(err)

@@ -26,5 +26,27 @@ func (s *Store) upgradeLabel() error {
 	if err := s.write(block, 0); err != nil {
 		return err
 	}
+	s.raiseLayout()
+	return s.sync()
+}
+
+// raiseLayout has later commits checked, in an extent of their own, if the label allows that.
+func (s *Store) raiseLayout() {
+	if s.layout == plain && s.label.version >= uint32(release.Current) {
+		s.layout, s.filled = checked, s.label.extentSize
+	}
+}
+
+// prepareSectors precedes the first commit into an extent. What a torn one leaves of the
+// extent's past must be sound, or it would pass for damage.
+func (s *Store) prepareSectors(extent int) error {
+	if s.layout == plain || !s.space.unchecked[extent] {
+		s.space.unchecked[extent] = s.layout == plain
+		return nil
+	}
+	s.space.unchecked[extent] = false
+	if err := s.blank(s.space.offset(extent), s.label.extentSize); err != nil {
+		return err
+	}
 	return s.sync()
 }

@@ -102,6 +102,12 @@ func (f *File) Sync() error {
 	return nil
 }
 
+// Touch changes nothing but the change time, and syncs.
+func (f *File) Touch() error {
+	f.changed = f.Now()
+	return f.Sync()
+}
+
 // Size returns the length of the file.
 func (f *File) Size() (int64, error) { return int64(len(f.blocks)) * store.BlockSize, nil }
 
