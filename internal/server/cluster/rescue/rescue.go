@@ -54,17 +54,13 @@ type Plan struct {
 	Resumed, Salvaged, Emptied slotset.Set
 }
 
-// MayHideSlot reports whether the silent nodes could be the only ones that know of a newer
-// header, for a slot with the given number of copies. A majority of the members knows of any
-// header that was chosen.
-func MayHideSlot(silent, copies int) bool { return silent > (copies-1)/2 }
-
-// Confirm needs no operator. It lets a slot go on if most of its newest members were
-// once trusted and the rest are empty or lost: only a majority of bad disks can then
-// lose a write.
+// Confirm needs no operator. It lets a slot go on if most of its newest members were once
+// trusted and the rest are empty or lost: only a majority of bad disks can then lose a write.
+// Every node must have answered. Of the members that chose a newer header, all but a silent
+// one may be old disks.
 func (s Survey) Confirm() Plan {
 	return s.plan(func(p *Plan, c *copies) {
-		if c.most(isOnceTrusted) && !c.awaits(s.Silent) && !MayHideSlot(len(s.Silent), len(s.Placement(c.slot))) {
+		if len(s.Silent) == 0 && c.most(isOnceTrusted) {
 			p.resume(c)
 		}
 	})
@@ -230,5 +226,3 @@ func (c *copies) most(match func(replica) bool) bool {
 func (c *copies) votes(id engine.NodeID) bool {
 	return slices.ContainsFunc(c.newest.Voters, func(set []engine.NodeID) bool { return slices.Contains(set, id) })
 }
-
-func (c *copies) awaits(silent []engine.NodeID) bool { return slices.ContainsFunc(silent, c.votes) }

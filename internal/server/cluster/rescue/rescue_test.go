@@ -67,7 +67,7 @@ func TestEachCommandGoesByTheNewestHeader(t *testing.T) {
 	}{
 		"one member is lost":      {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}), both, both, both},
 		"one member is silent":    {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 3), "-", both, "-"},
-		"one other is silent":     {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 4), both, both, "-"},
+		"one other is silent":     {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 4), "-", both, "-"},
 		"two others are silent":   {surveyOf(holdings{1: onceTrusted(2, first), 2: onceTrusted(2, first)}, 4, 5), "-", both, "-"},
 		"it is served":            {surveyOf(holdings{1: serving}), "-", "-", "-"},
 		"a former member is back": {surveyOf(holdings{1: onceTrusted(2, first), 5: onceTrusted(3, next)}), "-", "-", "salvage[5 1] [5]"},

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -107,7 +106,7 @@ func (s Survey) diagnose(slot uint16, voters []engine.NodeID, unheld bool, silen
 	case most(witnesses) && !stuck: // It is an ordinary failover.
 		return choosing, nil
 	case most(witnesses) && !most(len(r.trusted)):
-		return s.diagnoseReboots(r, most(witnesses-1), rescue.MayHideSlot(silentNodes, Copies(s.Map)))
+		return s.diagnoseReboots(r, most(witnesses-1), silentNodes > 0)
 	case len(r.silent) > 0:
 		return awaited, r.silent
 	case !most(len(members) - len(r.lost)):
