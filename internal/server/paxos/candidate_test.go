@@ -192,6 +192,20 @@ func TestAPermitCountsOnlyForTheIncarnationsThatItNames(t *testing.T) {
 	c.expect(!c.campaign(1), "the permit has outlasted a reboot")
 }
 
+// The permit is from before the move, and node 2 has dropped the slot since.
+func TestAPermitVouchesForNoMemberThatItDoesNotName(t *testing.T) {
+	c := newCluster(t, 4, 3)
+	snapshot := c.nodes[1].disk
+	c.nodes[1].moveTo(1, 3, 4)
+	c.isolate(3)
+	c.nodes[1].mustWrite("k", "v")
+	c.reboot(1, snapshot)
+	c.isolate(4)
+	c.nodes[3].Allow(Permit{Quorum: []Voter{{2, 2}, {3, 3}}})
+	c.link(2, 3)
+	c.expect(!c.campaign(3), "an old disk has counted")
+}
+
 func TestAPermitWhoseQuorumCouldBeNoHeaderIsIgnored(t *testing.T) {
 	c := foundCluster(t, 3, 3)
 	for _, voters := range [][]Voter{nil, {{1, 1}, {0, 2}}, {{1, 1}, {2, 2}, {2, 102}}} {
