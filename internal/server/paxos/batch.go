@@ -109,6 +109,9 @@ func (b *sentBatches) noteConfirm(to *quorum.Peer, l *Leader) {
 
 // end closes the open batch. The owner has stored its own accepts already, and so answers them itself.
 func (b *sentBatches) end(self *quorum.Peer, out *Output) {
+	if len(b.asked) == 0 {
+		return
+	}
 	for _, q := range b.asked {
 		if q.peer == self {
 			out.stored.BatchAnswer = msg.BatchAnswer{Number: b.open}

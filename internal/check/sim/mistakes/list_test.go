@@ -19,6 +19,23 @@ type mistake struct {
 // keepLostElectors makes a campaign keep the promise of a peer that has gone.
 var keepLostElectors = edit{"paxos/candidate.go", "case el == nil:", "case el == nil || el.agrees:"}
 
+// explorer is the package of the exhaustive search.
+const explorer = "../../explore"
+
+// Both the simulator and the search must catch these.
+var (
+	countLost = edit{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted:", `
+			case m.Peer.Lost && withRestarted:
+				restarted++
+			case el == nil || !el.agrees || !el.onceTrusted:`}
+	countEmpty   = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted:", " || !el.agrees:"}
+	nameAlone    = edit{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"}
+	recoverAlone = edit{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
+			for i := range quorum {
+				p.give(quorum[i:i+1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum[i:i+1], Ballot: c.newest.Ballot})
+			}`}
+)
+
 var mistakes = []mistake{
 	{name: "a read without a confirm", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/leader.go", "if l.seq == since {", "if false {"},
@@ -149,33 +166,30 @@ var mistakes = []mistake{
 		{"register/acks.go", "b.env.Lanes, b.sealedLatest", "b.env.Lanes, 0"},
 	}},
 
-	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted:", `
-			case m.Peer.Lost && withRestarted:
-				restarted++
-			case el == nil || !el.agrees || !el.onceTrusted:`},
+	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{countLost}},
+	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{countEmpty}},
+	{name: "a naming that only the named have stored", story: "TestACopyAndItsOriginalNeverBothCount", edits: []edit{nameAlone}},
+	{name: "a naming that only the named have stored, by search", story: "TestSmallWorlds/a_copy", in: explorer, edits: []edit{nameAlone}},
+	{name: "a lost member that counts as present, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{countLost}},
+	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{countEmpty}},
+	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
+	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{
+		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
-	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"paxos/basis.go", " || !el.agrees || !el.onceTrusted:", " || !el.agrees:"},
-	}},
-	{name: "a naming that only the named have stored", story: "TestACopyAndItsOriginalNeverBothCount", edits: []edit{
-		{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"},
+	{name: "a permit that vouches for those it does not name", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{
+		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
 	}},
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"cluster/rescue/rescue.go", "return silent > (copies-1)/2", "return false"},
+		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: []edit{
 		{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
+		{"paxos/basis.go", "slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})", "true"},
 	}},
-	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{
-		{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
-			for i := range quorum {
-				p.give(quorum[i:i+1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum[i:i+1], Ballot: c.newest.Ballot})
-			}`},
-	}},
+	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{recoverAlone}},
 	{name: "an assumption without a leap", story: "TestAWrongAssumptionUsesNoEpochTwice", edits: []edit{
 		{"paxos/basis.go", "return 1 + random.Uint32N(assumptionLeap)", "return 0"},
 	}},

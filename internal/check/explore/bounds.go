@@ -1,0 +1,89 @@
+package explore
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Bounds say how large the world is, and how often each thing may happen on one path through it.
+// The search starts with the slot founded, and served by node 1.
+type Bounds struct {
+	Members int `default:"3" help:"The slot's members."`
+	Spares  int `help:"Further nodes, to which it can move."`
+
+	AnyOrder    bool `help:"Try every order of events."`
+	Preemptions int  `default:"1" help:"Otherwise, how many events may come out of turn."`
+	SlowDisks   bool `help:"Make each sync an event, so that a crash can lose what was not synced."`
+	Assume      int  `default:"1" help:"The hidden old disks that a takeover allows for: 0 as with automatic resuming, 1 as after the grace, 2 as before it."`
+
+	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
+	Campaigns     int `default:"2" help:"Takeovers that get beyond their pre-vote."`
+	HandOvers     int `help:"Resignations in favour of another member."`
+	Reconnections int `help:"Links that an owner regains. Campaigns and moves make their own."`
+	Moves         int `help:"Changes of the members."`
+	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
+
+	Cuts       int `help:"Links that break."`
+	Crashes    int `help:"Processes that restart and keep their incarnation."`
+	Reboots    int `help:"Machines that restart."`
+	EmptyDisks int `help:"Nodes that restart with no data."`
+	LostNodes  int `help:"Nodes that are gone for good, and declared lost."`
+	OldDisks   int `help:"Nodes that restart on a snapshot, revealed or not."`
+	Copies     int `help:"Copies of a disk that start beside the original, revealed or not."`
+	Faults     int `help:"A bound on the sum of those faults, unless zero."`
+}
+
+// maxMachines bounds the nodes and their copies together.
+const maxMachines = 7
+
+// Validate reports bounds that describe no world.
+func (b *Bounds) Validate() error {
+	if b.Members < 1 || b.Spares < 0 || b.Copies < 0 || b.nodes()+b.Copies > maxMachines {
+		return fmt.Errorf("there must be a member, and at most %d members, spares and copies", maxMachines)
+	}
+	for _, limit := range b.limits() {
+		if limit < 0 || limit > 9 {
+			return errors.New("each bound must be from 0 to 9")
+		}
+	}
+	return nil
+}
+
+func (b *Bounds) nodes() int { return b.Members + b.Spares }
+
+// minority is how many members' disks may be bad.
+func (b *Bounds) minority() int { return (b.Members - 1) / 2 }
+
+// budget is something that is bounded.
+type budget byte
+
+const (
+	// free events need no bound. Each can happen only so often between two others.
+	free budget = iota
+	preemptions
+	reconnections
+	writes
+	campaigns
+	handOvers
+	moves
+	rescues
+	snapshots
+	// The rest are faults.
+	cuts
+	crashes
+	reboots
+	emptyDisks
+	lostNodes
+	oldDisks
+	copies
+	budgets
+)
+
+func (b *Bounds) limits() [budgets]int {
+	return [budgets]int{
+		preemptions: b.Preemptions, reconnections: b.Reconnections,
+		writes: b.Writes, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
+		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
+		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,
+	}
+}

@@ -1,0 +1,51 @@
+package explore
+
+import (
+	"context"
+	"errors"
+	"testing"
+)
+
+// These worlds take a few seconds each. Package mistakes shows that they notice a broken rule.
+var smallWorlds = map[string]Bounds{
+	"any order":       {AnyOrder: true, SlowDisks: true, Writes: 1, Campaigns: 1, Crashes: 1},
+	"a copy":          {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
+	"a former member": {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
+	"a permit":        {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
+	"a recovery":      {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
+}
+
+func TestSmallWorlds(t *testing.T) {
+	for name, b := range smallWorlds {
+		t.Run(name, func(t *testing.T) {
+			b.Members, b.Assume = 3, 1
+			totals, err := Search(t.Context(), b)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("%+v", totals)
+			if totals.Takeovers < 1000 {
+				t.Error("the search shows little")
+			}
+		})
+	}
+}
+
+// If a fingerprint missed something that matters, what follows a state would depend on the
+// path that reached it first, and so on the workers' timing.
+func TestTheStatesAreTheSameEachTime(t *testing.T) {
+	b := Bounds{Members: 3, Assume: 1, Preemptions: 1, Writes: 1, Campaigns: 2}
+	first, err := Search(t.Context(), b)
+	second, again := Search(t.Context(), b)
+	if first != second || err != nil || again != nil {
+		t.Errorf("one search gives %+v, %v, and the next %+v, %v", first, err, second, again)
+	}
+}
+
+func TestASearchThatIsCutShortSaysSo(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Search(ctx, Bounds{Members: 5, AnyOrder: true, Campaigns: 9}); !errors.Is(err, context.Canceled) {
+		t.Errorf("it ends with %v", err)
+	}
+}

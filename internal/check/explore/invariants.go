@@ -1,0 +1,142 @@
+package explore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file checks the invariants of docs/safety.md, and keeps the faults within the promise.
+
+// history is what the invariants need to know of the past.
+type history struct {
+	// elected are the epochs that have had an owner, in rising order.
+	elected []uint32
+	// saved is the latest value that was chosen, in the latest epoch that has served.
+	saved choice
+}
+
+func (h *history) encode(dst []byte) []byte {
+	dst = append(dst, byte(len(h.elected)))
+	for _, epoch := range h.elected {
+		dst = binary.AppendUvarint(dst, uint64(epoch))
+	}
+	return append(binary.AppendUvarint(dst, uint64(h.saved.epoch)), h.saved.value...)
+}
+
+// checkStep is for what one process can show alone. The assertions of consensus add to it.
+func checkStep(before, after *view) error {
+	switch was, is := &before.holding, &after.holding; {
+	case is.Promise < was.Promise:
+		return fmt.Errorf("the promise of node %d falls from %d to %d", after.id, was.Promise, is.Promise)
+	case was.Held && is.Ballot.Less(was.Ballot):
+		return fmt.Errorf("the header of node %d falls from ballot %v to %v", after.id, was.Ballot, is.Ballot)
+	}
+	return nil
+}
+
+// check takes note of a step that has just been taken.
+func (w *world) check(s *step) error {
+	if s.broken != nil {
+		return s.broken
+	}
+	for _, epoch := range s.elected {
+		i, found := slices.BinarySearch(w.elected, epoch)
+		if found {
+			return fmt.Errorf("epoch %d has a second owner", epoch)
+		}
+		w.elected = slices.Insert(slices.Clip(w.elected), i, epoch)
+	}
+	for _, c := range s.chosen {
+		if err := w.choose(c); err != nil {
+			return err
+		}
+	}
+	if s.staleRead {
+		return fmt.Errorf("node %d answers a read that began after epoch %d had served", s.to.id, w.saved.epoch)
+	}
+	return w.checkStamps(s.to)
+}
+
+// choose checks that the chosen values form one chain. An owner may learn of one after its successor has served.
+func (h *history) choose(c choice) error {
+	earlier, later := h.saved, c
+	if c.epoch < h.saved.epoch {
+		earlier, later = c, h.saved
+	}
+	if !strings.HasPrefix(later.value, earlier.value) {
+		return fmt.Errorf("%q is chosen in epoch %d, and %q in epoch %d", earlier.value, earlier.epoch, later.value, later.epoch)
+	}
+	h.saved = later
+	return nil
+}
+
+func (w *world) checkStamps(changed *local) error {
+	for _, other := range w.machines {
+		if other == nil {
+			continue
+		}
+		for i, s := range changed.states {
+			if s.stamp == other.states[i].stamp && s.head != other.states[i].head {
+				return fmt.Errorf("nodes %d and %d hold different states with stamp %v", changed.id, other.id, s.stamp)
+			}
+		}
+	}
+	return nil
+}
+
+// decided reports whether no value can be lost or read stale any more: no campaign is under way or
+// to come, and the only owner, if any, is the latest and has all that was saved.
+func (w *world) decided() bool {
+	if int(w.used[campaigns]) < w.lib.bounds.Campaigns {
+		return false
+	}
+	owners := 0
+	for _, l := range w.machines {
+		if l == nil || !l.active() {
+			continue
+		}
+		if owners++; owners > 1 || l.campaigning || l.epoch < w.saved.epoch || !strings.HasPrefix(l.value(), w.saved.value) {
+			return false
+		}
+	}
+	return true
+}
+
+// harms are the nodes whose disks have lost something. None is ever struck off.
+type harms struct {
+	// hidden have had an old disk that nothing revealed, or a copy beside them.
+	hidden, evident nodeSet
+}
+
+// bad counts the nodes that have been harmed.
+func (h harms) bad() int { return (h.hidden | h.evident).size() }
+
+// harm notes a loss. The path is futile if nothing is promised after it: any number of evident
+// losses may only stop the slot, but with a hidden one, the bad disks must be a minority.
+func (w *world) harm(m machine, hidden bool) {
+	l, b := w.machines[m], w.lib.bounds
+	switch {
+	case hidden:
+		w.hidden.add(l.id)
+	case l.holding.Held || l.holding.Voters == nil || w.placement.has(l.id): // A former member's disk is not the slot's.
+		w.evident.add(l.id)
+	}
+	if w.hidden != 0 && (w.hidden.size() > b.Assume || w.bad() > b.minority()) {
+		w.futile = true
+	}
+}
+
+// forgive lowers what is saved to the most of it that some nodes still have, as a salvage may.
+func (w *world) forgive(holders map[quorum.NodeID]*local) {
+	kept := 0
+	for _, l := range holders {
+		for kept < len(w.saved.value) && strings.HasPrefix(l.value(), w.saved.value[:kept+1]) {
+			kept++
+		}
+	}
+	w.saved.value = w.saved.value[:kept]
+}

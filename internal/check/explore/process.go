@@ -1,0 +1,383 @@
+package explore
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/delta"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+var (
+	registerKey = []byte("uk")
+	headerKey   = []byte{paxos.HeaderSpace}
+)
+
+// input is one thing that is done to a process.
+type input struct {
+	kind inputKind
+	peer quorum.NodeID
+	// number is an incarnation, a set of nodes or a write's letter.
+	number uint64
+	frame  *frame
+	permit *paxos.Permit
+}
+
+type inputKind byte
+
+const (
+	inFound inputKind = iota
+	inFrame
+	inSync
+	inConnect
+	inDisconnect
+	// inWelcome is the timers by which a node stops standing in a candidate's way.
+	inWelcome
+	inCampaign
+	inAllow
+	inAskOwner
+	inWrite
+	inRead
+	inMove
+	inHandOver
+)
+
+// process is one run of a node: the real consensus, and the least that drives it.
+type process struct {
+	bounds *Bounds
+	node   *paxos.Node
+	self   *quorum.Peer
+	peers  []*quorum.Peer
+	driver
+	// disk has the records that are synced.
+	disk []byte
+	// own are the frames that it has sent itself. sent and observed gather for the caller.
+	own      [][]byte
+	sent     []letter
+	observed observations
+}
+
+// driver is what a process remembers beside consensus.
+type driver struct {
+	// unsynced waits for the next sync.
+	unsynced []letter
+	// resigned is the epoch whose owner has named this node as its successor.
+	resigned uint32
+	// preVoting says that the campaign has changed nothing yet.
+	preVoting bool
+	// values are the register's, in this tenure, from the last that was chosen.
+	values []proposal
+	// read is one that began after a later owner had served.
+	read *paxos.Barrier
+}
+
+type proposal struct {
+	seq   uint64
+	value string
+}
+
+// letter is a frame: messages, each after its length.
+type letter struct {
+	to   quorum.NodeID
+	data []byte
+}
+
+// observations are what a step has shown, for the invariants.
+type observations struct {
+	elected []uint32
+	chosen  []choice
+	// staleRead says that driver.read has been answered.
+	staleRead bool
+	// futile says that a campaign has ended in its pre-vote.
+	futile bool
+}
+
+// choice is a value of the register, which has a letter for each write that led to it.
+type choice struct {
+	epoch uint32
+	value string
+}
+
+// sameJump makes every random jump of an epoch the least. No promise may rest on luck.
+type sameJump struct{}
+
+func (sameJump) Uint64() uint64 { return 0 }
+
+// start loads a disk. Old says that the node knows it for an old copy.
+func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old bool) *process {
+	p, directory := &process{bounds: b, disk: disk}, new(quorum.Directory)
+	p.peers = directory.Peers(allNodes(b).ids())
+	p.self = directory.Peer(id)
+	p.self.Incarnation, p.self.Alive = incarnation, true
+	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
+	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
+	p.node.Table.BucketRecords, p.node.AutoResume = 16, b.Assume == 0
+	for r := wire.NewReader(disk); r.Len() > 0; {
+		var record paxos.Record
+		record.Read(&r)
+		record.Hash = table.HashOf(record.Key())
+		must(r.Err())
+		must(p.node.Restore(&record))
+	}
+	must(p.node.Start(old))
+	p.flush()
+	p.sync()
+	return p
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (p *process) slot() *paxos.Slot { return p.node.Slot(0) }
+
+func (p *process) peer(id quorum.NodeID) *quorum.Peer { return p.peers[id-1] }
+
+func (p *process) value() string { return string(p.slot().Registers().Get(registerKey).Head()) }
+
+// step takes an input, and all that the node then sends itself.
+func (p *process) step(in input) {
+	p.take(in)
+	for p.flush(); len(p.own) > 0; p.flush() {
+		data := p.own[0]
+		p.own = p.own[1:]
+		p.receive(p.self, data)
+	}
+	if p.preVoting && p.slot().Owner() == p.self {
+		p.preVoting = false
+	}
+}
+
+func (p *process) take(in input) {
+	switch l := p.slot().Leader(); in.kind {
+	case inFound:
+		p.node.Found(0, nodeSet(in.number).ids())
+	case inFrame:
+		p.receive(p.peer(in.peer), in.frame.data)
+	case inSync:
+		p.sync()
+	case inConnect:
+		peer := p.peer(in.peer)
+		peer.Alive, peer.Incarnation = true, in.number
+		p.node.PeerRegained(peer)
+	case inDisconnect:
+		p.disconnect(p.peer(in.peer))
+	case inWelcome:
+		p.welcome(p.peer(in.peer))
+	case inCampaign:
+		p.campaign(nodeSet(in.number))
+	case inAllow:
+		p.node.Allow(*in.permit)
+	case inAskOwner:
+		p.slot().AskOwner()
+	case inWrite:
+		value := p.value() + string(rune(in.number))
+		l.Propose(&table.Change{Key: registerKey, Head: []byte(value)}, table.HashOf(registerKey))
+		p.values = append(p.values, proposal{l.Seq(), value})
+	case inRead:
+		p.read = new(l.Barrier(l.Seq()))
+	case inMove:
+		l.MoveTo(nodeSet(in.number).ids())
+	case inHandOver:
+		l.HandOver(p.peer(in.peer))
+	}
+}
+
+func (p *process) disconnect(peer *quorum.Peer) {
+	var kept []letter
+	for _, l := range p.unsynced {
+		if l.to != peer.ID {
+			kept = append(kept, l)
+		}
+	}
+	p.unsynced, peer.Alive, peer.Suspect = kept, false, false
+	p.node.PeerDisconnected(peer)
+}
+
+func (p *process) welcome(candidate *quorum.Peer) {
+	switch s := p.slot(); {
+	case s == nil:
+	case s.Leader() != nil:
+		s.Leader().StepDown()
+	case s.Campaigning() && (candidate == p.self || !p.preVoting):
+		s.GiveUp()
+	case s.Owner() != nil && s.Owner() != candidate:
+		owner := s.Owner()
+		owner.Suspect = true
+		p.node.PeerSuspected(owner)
+	}
+}
+
+func (p *process) campaign(lost nodeSet) {
+	for _, id := range lost.ids() {
+		p.peer(id).Lost = true
+	}
+	s, resigned := p.slot(), p.resigned
+	if p.bounds.Assume <= 1 {
+		s.EndGrace()
+	}
+	p.resigned = 0
+	if resigned != 0 && s.Header().Votes(p.self) {
+		s.Succeed(resigned)
+	} else {
+		p.preVoting = true
+		s.Campaign(nil)
+	}
+}
+
+func (p *process) receive(from *quorum.Peer, frame []byte) {
+	if from.Suspect {
+		from.Suspect = false
+		p.node.PeerCleared(from)
+	}
+	for e, body := range messages(frame) {
+		must(p.node.Step(from, e, body))
+		p.handleEvents()
+	}
+	p.node.BeginFrame()
+}
+
+var decoders = sync.Pool{New: func() any { return msg.NewDecoder() }}
+
+// messages decodes a frame.
+func messages(frame []byte) func(yield func(msg.Envelope, msg.Body) bool) {
+	return func(yield func(msg.Envelope, msg.Body) bool) {
+		decoder := decoders.Get().(*msg.Decoder)
+		defer decoders.Put(decoder)
+		for r := wire.NewReader(frame); r.Len() > 0; {
+			message := wire.NewReader(r.Bytes())
+			e := msg.ReadEnvelope(&message)
+			body, err := decoder.Body(e.Kind, &message)
+			must(err)
+			if accept, ok := body.(*msg.Accept); ok {
+				accept.Hash = table.HashOf(accept.State.Key)
+			}
+			if !yield(e, body) {
+				return
+			}
+		}
+	}
+}
+
+func (p *process) handleEvents() {
+	out := &p.node.Output
+	for i := 0; i < len(out.Events); i++ {
+		if e := out.Events[i]; e.Leader == nil {
+			p.onSlotEvent(e)
+		} else {
+			p.observeTenure(e)
+			p.driveTenure(e)
+		}
+	}
+	out.Events = out.Events[:0]
+}
+
+func (p *process) onSlotEvent(e paxos.Event) {
+	switch e.Kind {
+	case paxos.Vacated:
+		if e.Peer == p.self {
+			p.resigned = e.Epoch
+		}
+	case paxos.Followed:
+		p.resigned, p.preVoting = 0, false
+	case paxos.CampaignFailed:
+		p.observed.futile, p.preVoting = p.observed.futile || p.preVoting, false
+	}
+}
+
+func (p *process) observeTenure(e paxos.Event) {
+	switch l := e.Leader; e.Kind {
+	case paxos.Elected:
+		p.observed.elected = append(p.observed.elected, e.Epoch)
+		p.values, p.preVoting = []proposal{{0, p.value()}}, false
+	case paxos.Advanced:
+		chosen, _ := l.Progress()
+		for len(p.values) > 1 && p.values[1].seq <= chosen {
+			p.values = p.values[1:]
+		}
+		p.observed.chosen = append(p.observed.chosen, choice{e.Epoch, p.values[0].value})
+		p.observed.staleRead = p.observed.staleRead || p.read != nil && l.Passed(*p.read)
+	case paxos.Deposed:
+		p.values, p.read = nil, nil
+	}
+}
+
+func (p *process) driveTenure(e paxos.Event) {
+	switch l := e.Leader; {
+	case l.Ended():
+	case e.Kind == paxos.Elected:
+		for _, m := range e.Slot.Header().Members {
+			if m.Peer != p.self && m.Peer.Alive {
+				l.CatchUp(m.Peer, false)
+			}
+		}
+	case e.Kind == paxos.Lagging && e.Reason != paxos.Refused && e.Peer.Alive && e.Slot.Header().Has(e.Peer):
+		l.CatchUp(e.Peer, l.Serves())
+	case e.Kind == paxos.PageDue:
+		l.Offer(e.Peer)
+	case e.Kind == paxos.Leaving:
+		l.Resign(e.Peer)
+	}
+}
+
+// flush ends a batch. What vouches for the disk goes in frames of its own.
+func (p *process) flush() {
+	out := &p.node.Output
+	p.handleEvents()
+	p.node.EndBatch()
+	p.post(p.pack(out.Send))
+	p.unsynced = append(p.unsynced, p.pack(out.AfterSync)...)
+	out.ClearMail()
+	if !p.bounds.SlowDisks || len(out.Records) == 0 {
+		p.sync()
+	}
+}
+
+func (p *process) sync() {
+	out := &p.node.Output
+	if len(out.Records) > 0 {
+		p.disk, out.Records = append(p.disk[:len(p.disk):len(p.disk)], out.Records...), nil
+	}
+	p.post(p.unsynced)
+	p.unsynced = nil
+}
+
+// pack makes one frame for each peer that has a link.
+func (p *process) pack(mail []paxos.Mail) (letters []letter) {
+	for _, peer := range p.peers {
+		var data []byte
+		for _, m := range mail {
+			if m.To == peer && peer.Alive {
+				data = wire.AppendBytes(data, m.Data)
+			}
+		}
+		if data != nil {
+			letters = append(letters, letter{peer.ID, data})
+		}
+	}
+	return letters
+}
+
+func (p *process) post(letters []letter) {
+	for _, l := range letters {
+		if l.to == p.self.ID {
+			p.own = append(p.own, l.data)
+		} else {
+			p.sent = append(p.sent, l)
+		}
+	}
+}
+
+func describeFrame(data []byte) (text string) {
+	for e, body := range messages(data) {
+		text += fmt.Sprintf(" %T@%d", body, e.Epoch)
+	}
+	return text
+}
