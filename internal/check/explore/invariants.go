@@ -131,12 +131,15 @@ func (w *world) harm(m machine, hidden bool) {
 }
 
 // forgive lowers what is saved to the most of it that some nodes still have, as a salvage may.
+// Epochs of which no node knows any more may be used again.
 func (w *world) forgive(holders map[quorum.NodeID]*local) {
-	kept := 0
+	kept, known := 0, uint32(0)
 	for _, l := range holders {
+		known = max(known, l.holding.Promise)
 		for kept < len(w.saved.value) && strings.HasPrefix(l.value(), w.saved.value[:kept+1]) {
 			kept++
 		}
 	}
-	w.saved.value = w.saved.value[:kept]
+	count, _ := slices.BinarySearch(w.elected, known+1)
+	w.elected, w.saved = w.elected[:count], choice{min(w.saved.epoch, known), w.saved.value[:kept]}
 }

@@ -72,7 +72,7 @@ func (c *candidate) judge() basis {
 		return byAll
 	case !c.unopposed():
 		return noQuorum
-	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit.Quorum):
+	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit):
 		return byAssumption
 	case !c.survives(s.node.oldDisksAssumed(), true):
 		return noQuorum
@@ -131,13 +131,11 @@ func (c *candidate) includes(voters []Voter) bool {
 	})
 }
 
-// vouchedFor reports whether the voters of a permit and the trusted are a majority. The
-// permit may be old, and any other member may have been put back to an old disk since.
-func (c *candidate) vouchedFor(voters []Voter) bool {
+// vouchedFor reports whether the trusted, and those for whom a permit vouches, are a majority.
+func (c *candidate) vouchedFor(permit *Permit) bool {
 	return c.header.Majority(func(m *quorum.Member) bool {
 		el := c.elector(m.Peer)
-		named := slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})
-		return el != nil && el.agrees && el.onceTrusted && (named || m.Trusts(el.grant))
+		return el != nil && el.agrees && el.onceTrusted && (m.Trusts(el.grant) || permit.vouchesFor(m))
 	})
 }
 

@@ -206,6 +206,20 @@ func TestAPermitVouchesForNoMemberThatItDoesNotName(t *testing.T) {
 	c.expect(!c.campaign(3), "an old disk has counted")
 }
 
+func TestAPermitVouchesForNoOriginalWhoseCopyHasTakenItsPlace(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	original := c.nodes[2]
+	permit := Permit{Quorum: []Voter{{2, 2}, {3, 3}}, Ballot: original.slot().Holding().Ballot}
+	c.reboot(2, original.disk)
+	c.isolate(3)
+	c.nodes[1].mustWrite("k", "v")
+	c.isolate(2)
+	c.nodes[2] = original
+	c.link(2, 3)
+	c.nodes[3].Allow(permit)
+	c.expect(!c.campaign(3), "the original has counted")
+}
+
 func TestAPermitWhoseQuorumCouldBeNoHeaderIsIgnored(t *testing.T) {
 	c := foundCluster(t, 3, 3)
 	for _, voters := range [][]Voter{nil, {{1, 1}, {0, 2}}, {{1, 1}, {2, 2}, {2, 102}}} {

@@ -52,10 +52,19 @@ type Permit struct {
 	Kind   PermitKind
 	Quorum []Voter
 	// Ballot is the highest that any node had for the header. A higher one shows
-	// that the slot has had an owner since, and voids a Salvage.
+	// that the slot has had an owner since, and voids a Salvage. The previous release
+	// leaves it out of a Resume.
 	Ballot table.Ballot
 	// Epoch is the first of a slot that is refounded.
 	Epoch uint32 `json:",omitempty"`
+}
+
+// vouchesFor reports whether a Resume covers a member as it runs now. It may have been long on
+// its way. One that it does not name may have been put back to an old disk since, and one whose
+// copy has been named since is an old disk itself.
+func (p *Permit) vouchesFor(m *quorum.Member) bool {
+	displaced := p.Ballot.Epoch != 0 && p.Ballot.Less(m.Named) && m.Incarnation != m.Peer.Incarnation
+	return !displaced && slices.Contains(p.Quorum, Voter{m.Peer.ID, m.Peer.Incarnation})
 }
 
 // Holding describes the slot here.

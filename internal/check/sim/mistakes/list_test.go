@@ -177,7 +177,10 @@ var mistakes = []mistake{
 		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit that vouches for those it does not name", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{
-		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
+		{"paxos/basis.go", "c.vouchedFor(permit):", "c.survives(0, true):"},
+	}},
+	{name: "a permit that vouches for a displaced original", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
+		{"paxos/permit.go", "return !displaced &&", "return (displaced || true) &&"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
@@ -187,7 +190,7 @@ var mistakes = []mistake{
 	}},
 	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: []edit{
 		{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
-		{"paxos/basis.go", "slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})", "true"},
+		{"paxos/basis.go", "permit.vouchesFor(m)", "true"},
 	}},
 	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{recoverAlone}},
 	{name: "an assumption without a leap", story: "TestAWrongAssumptionUsesNoEpochTwice", edits: []edit{
@@ -227,7 +230,7 @@ var mistakes = []mistake{
 		{"engine/persist/clock.go", "if boot == l.boot {", "if l.boot != 0 {"},
 	}},
 	{name: "a monotonic clock that ends with its process", story: "TestLocksEndOnTimeAfterAllProcessesRestart", edits: []edit{
-		{"engine/node.go", "cfg.Boot = cmp.Or(cfg.Boot, cfg.Run)", "cfg.Boot = cmp.Or(cfg.Run)"},
+		{"engine/node.go", "cmp.Or(cfg.Boot, cfg.Run)", "cmp.Or(cfg.Run)"},
 	}},
 	{name: "a carried state without its date", aim: "--faults=wide-crash", edits: []edit{
 		{"engine/persist/carry.go", "&c.change, r.When())", "&c.change, table.When{})"},

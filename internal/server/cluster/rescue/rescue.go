@@ -138,7 +138,7 @@ func (s Survey) bySlot() map[uint16][]replica {
 func (p *Plan) resume(c *copies) {
 	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
 	p.Resumed.Add(c.slot)
-	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum})
+	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot})
 }
 
 // salvage merges every copy, so that the newest state of each register wins. Only
