@@ -10,7 +10,7 @@ func TestRequestAllocatesNothing(t *testing.T) {
 	c := startRig(t, withUsers(t, "user u on >p ~a* ~[b] +@all")).dial()
 	c.converse("AUTH u p -> OK")
 	commands := []byte(encode("GET a") + encode("ONCE lane:1799152840123456 REG.ADD b 1 MAX 10"))
-	allocs := testing.AllocsPerRun(200, func() {
+	allocs := testing.AllocsPerRun(2000, func() {
 		_, err := c.Write(commands)
 		must(t, err)
 		must(t, c.read().Err())

@@ -136,7 +136,16 @@ func (s *session) paced() bool {
 		return false
 	}
 	load, window := &s.server.load, int(s.server.pacing.window.Load())*requestOverhead
-	return int(load.requestBytes.Load())+s.worker.change.requestBytes >= window && s.requestBytes*int(max(load.active.Load(), 1)) >= window
+	switch used := int(load.requestBytes.Load()) + s.worker.change.requestBytes; {
+	case used < window:
+		return false
+	case used >= window+window/4 && s.inFlight >= busyPipeline:
+		// Those who came first hold more than their share until it is answered. If each
+		// newcomer took a whole share on top of that, there would be no bound.
+		return true
+	default:
+		return s.requestBytes*int(max(load.active.Load(), 1)) >= window
+	}
 }
 
 // refusesEarly reports whether a command that is paced is refused rather than held back,

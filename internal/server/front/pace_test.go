@@ -80,7 +80,7 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 	}
 	light.sendRaw("GET b\r\n")
 	r.await("all input", func(s Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
-	if n := r.heldCount(); n > 2*calmWindow {
+	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline+maxBatch {
 		t.Errorf("%d requests are in flight", n)
 	}
 	r.release()
@@ -278,7 +278,7 @@ func TestACommandIsRepeatedWhileItsOwnerIndexes(t *testing.T) {
 }
 
 func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
-	const window, commands = 40, maxPipeline + 1000 // one read takes them all
+	const window, commands = 40, 2 * maxPipeline
 	r := startRig(t, Config{})
 	flood, bulk, light := r.dialWarm(), r.dialWarm(), r.dialWarm()
 	pacing := &r.server.pacing
@@ -289,13 +289,15 @@ func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
 	pacing.mu.Unlock()
 	r.hold()
 	before := r.server.Stats().Commands
-	flood.sendRaw(strings.Repeat("REG.GET a\r\n", commands))
-	r.await("the whole flood to be read", func(s Stats) bool { return s.Commands == before+commands })
+	for _, sent := range []uint64{commands / 2, commands} { // a read that fills its buffer is refused whole
+		flood.sendRaw(strings.Repeat("REG.GET a\r\n", commands/2))
+		r.await("the flood to be read", func(s Stats) bool { return s.Commands == before+sent })
+	}
 	r.awaitHeld(window)
 	light.sendRaw(strings.Repeat("REG.GET b\r\n", 3))
 	r.awaitHeld(window + 3)
 	bulk.sendRaw(strings.Repeat("GET c\r\n", 1000))
-	r.awaitHeld(window + 3 + window/2)
+	r.awaitHeld(window + 3 + busyPipeline)
 	r.release()
 	for i := range commands {
 		if i < window {
