@@ -131,7 +131,7 @@ func (b *receipts) cache() *cache {
 // have made. It keeps true that each packed id is noted in Lanes, or is no later than
 // cache.unnoted.
 func (b *receipts) adopt(older receiptList) {
-	if b.parts == nil || b.parts.Cache == nil {
+	if b.parts == nil || b.parts.Cache() == nil {
 		return
 	}
 	c := b.cache()

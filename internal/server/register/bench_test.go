@@ -238,7 +238,7 @@ func BenchmarkTakeover(b *testing.B) {
 		b.Run(age.String(), func(b *testing.B) {
 			encoded := l.encode("ONCE", fmt.Sprintf("a:%d", l.env.Wall-age.Microseconds()), "INCR", "k")
 			for b.Loop() {
-				l.stored().Parts.Cache = nil
+				l.stored().Parts.SetCache(nil)
 				l.open()
 				l.register.Apply(encoded, nil)
 			}

@@ -17,10 +17,10 @@ type cache struct {
 }
 
 func cacheOf(parts *table.Parts) *cache {
-	c, ok := parts.Cache.(*cache)
+	c, ok := parts.Cache().(*cache)
 	if !ok {
 		c = new(cache)
-		parts.Cache = c
+		parts.SetCache(c)
 	}
 	return c
 }

@@ -54,7 +54,7 @@ type refBlock [refsInBlock]packRef
 // when it is needed, and lasts while that is cheaper than making it again.
 func (b *receipts) index(needed bool) *packIndex {
 	wanted := needed && b.packs.bytes >= indexedBytes
-	if b.parts == nil || (b.parts.Cache == nil && !wanted) {
+	if b.parts == nil || (b.parts.Cache() == nil && !wanted) {
 		return nil
 	}
 	c := cacheOf(b.parts)

@@ -272,7 +272,8 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, head []byte) {
 		var r Register
 		s := o.stored()
-		s.Head, s.Parts.Cache = head, nil
+		s.Head = head
+		s.Parts.SetCache(nil)
 		s.Parts.SetAssembled(nil)
 		Due(s, o.env)
 		r.Open(s, o.env)

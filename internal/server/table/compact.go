@@ -1,13 +1,15 @@
 package table
 
-// pass says how far a compaction has come: in which of Table.slots, and there first
-// at which position, then at which leaf of which set of parts. Slots change between
-// its steps, so it may miss a few cells, which then wait for the next.
+// pass says how far a compaction has come: first at which position of which of Table.slots,
+// then at which leaf of which annex. Both change between its steps, so it may miss a few
+// cells, which then wait for the next.
 type pass struct {
-	underWay  bool
-	slot      int
-	position  Position
-	set, leaf int
+	underWay    bool
+	slot        int
+	position    Position
+	annex, leaf int
+	// looked and moved are the work of the present step.
+	looked, moved int
 }
 
 // The work of a step is counted in bytes copied.
@@ -20,33 +22,22 @@ const (
 
 // Compact takes a short step toward giving back the memory that removals have left
 // unused, and reports whether it should be called again soon. It costs next to nothing
-// while little is unused. It moves records and parts' data, so no Record, Place or
-// data of a part is valid after it.
+// while little is unused. It moves records, sets of parts and their data, so no Record,
+// Place, Parts or data of a part is valid after it.
 func (t *Table) Compact() (more bool) {
 	p := &t.pass
 	if !p.underWay && !t.arena.BeginCompaction() {
 		return false
 	}
-	p.underWay = true
-	for work := 0; p.slot < len(t.slots); work += missWork {
-		if work >= stepWork {
+	p.underWay, p.looked, p.moved = true, 0, 0
+	for ; p.slot < len(t.slots) || p.annex < len(t.annexes); p.looked += missWork {
+		switch {
+		case p.looked+p.moved >= stepWork:
 			return true
-		}
-		switch s := t.slots[p.slot]; {
-		case p.position < End:
-			b := &s.buckets[s.bucketAt(p.position)]
-			work += t.moveBucket(b)
-			p.position = b.end()
-		case p.set >= len(s.parts):
-			*p = pass{underWay: true, slot: p.slot + 1}
-		case s.parts[p.set] == nil || p.leaf >= len(s.parts[p.set].leaves):
-			p.set, p.leaf = p.set+1, 0
+		case p.slot < len(t.slots):
+			t.compactSlot(t.slots[p.slot])
 		default:
-			moved, done := s.parts[p.set].moveLeaf(p.leaf, stepWork-work)
-			work += moved
-			if done {
-				p.leaf++
-			}
+			t.compactAnnex(t.annexes[p.annex])
 		}
 	}
 	if t.arena.EndCompaction() {
@@ -55,9 +46,31 @@ func (t *Table) Compact() (more bool) {
 	return true
 }
 
-func (t *Table) moveBucket(b *bucket) (work int) {
+// compactSlot takes the slot's next bucket, or last its draft.
+func (t *Table) compactSlot(s *Slot) {
+	p := &t.pass
+	if p.position < End {
+		b := &s.buckets[s.bucketAt(p.position)]
+		t.moveBucket(b)
+		if s.partSets == 0 || t.moveSets(b) {
+			p.position = b.end()
+		}
+	} else if s.draft == nil || t.moveSet(&s.draft.place) {
+		p.slot, p.position = p.slot+1, 0
+	}
+}
+
+func (t *Table) compactAnnex(a *annex) {
+	if p := &t.pass; a == nil || p.leaf >= len(a.tree) {
+		p.annex, p.leaf = p.annex+1, 0
+	} else if t.moveLeaf(a.tree[p.leaf], a) {
+		p.leaf++
+	}
+}
+
+func (t *Table) moveBucket(b *bucket) {
 	if b.count == 0 {
-		return 0
+		return
 	}
 	a := &t.arena
 	if a.Leaving(b.ref) {
@@ -71,30 +84,60 @@ func (t *Table) moveBucket(b *bucket) (work int) {
 	}
 	for i, l := range links {
 		if l != gap && a.Leaving(l.ref()) {
-			work += missWork + len(t.record(l))
+			t.pass.moved += missWork + len(t.record(l))
 			links[i] = linkTo(l.position(), a.Move(l.ref()))
 		}
 	}
-	return work + len(links)*lookWork
+	t.pass.looked += len(links) * lookWork
 }
 
-// moveLeaf stops early once it has done the allowed work.
-func (p *Parts) moveLeaf(k, allowed int) (work int, done bool) {
-	a := &p.table.arena
-	for i := range p.leaves[k] {
-		e := &p.leaves[k][i]
-		if !a.Leaving(e.cell) {
+// moveSets moves the sets of a bucket's records. Like moveSet and moveLeaf it reports
+// false if the step has moved enough, and must then be called again.
+func (t *Table) moveSets(b *bucket) (done bool) {
+	links := t.linksOf(b)
+	t.fetch(links)
+	t.fetchSets(links)
+	for _, l := range links {
+		t.pass.looked += missWork
+		if r := t.record(l); r.hasParts() {
+			place := r.partsPlace()
+			done := t.moveSet(&place)
+			r.setPartsPlace(place)
+			if !done {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (t *Table) moveSet(place *uint32) (done bool) {
+	if p := t.partsAt(*place); t.arena.Leaving(refOf(*place)) {
+		moved := t.placeParts(*p, p.own(), int(p.room))
+		t.pass.moved += missWork + int(p.count)*entryBytes
+		t.arena.Free(refOf(*place))
+		*place = moved
+	}
+	return t.moveLeaf(t.partsAt(*place).own(), nil)
+}
+
+// moveLeaf moves parts' data. The annex is that of a tree's leaf, and otherwise nil.
+func (t *Table) moveLeaf(l leaf, of *annex) (done bool) {
+	for i := range l {
+		e := &l[i]
+		if !t.arena.Leaving(e.cell) {
 			continue
 		}
-		if work > allowed {
-			return work, false
+		if t.pass.moved >= stepWork {
+			return false
 		}
-		shared := p.twin.sharing(*e)
-		e.cell = a.Move(e.cell)
+		shared := of.sharing(*e)
+		e.cell = t.arena.Move(e.cell)
 		if shared != nil {
 			shared.cell = e.cell
 		}
-		work += missWork + int(e.size)
+		t.pass.moved += missWork + int(e.size)
 	}
-	return work + len(p.leaves[k])*lookWork, true
+	t.pass.looked += len(l) * lookWork
+	return true
 }

@@ -22,7 +22,7 @@ func (s *Slot) DraftParts() *Parts { return s.partsAt(s.draft.place) }
 // BeginDraft replaces the slot's draft with an empty one.
 func (s *Slot) BeginDraft(key []byte) {
 	s.DropDraft()
-	s.draft = &Draft{bytes.Clone(key), s.allotParts()}
+	s.draft = &Draft{bytes.Clone(key), s.allotParts(0)}
 }
 
 // ForkDraft replaces the slot's draft with one that has the register's parts. The two
@@ -37,7 +37,7 @@ func (s *Slot) ForkDraft(key []byte) {
 // AmendDraft applies c's difference to the draft, and reports whether that now has
 // just the parts of c's state.
 func (s *Slot) AmendDraft(c *Change) (complete bool) {
-	s.changeParts(s.draft.place, c, true)
+	s.draft.place = s.changeParts(s.draft.place, c, true)
 	return s.DraftParts().sum == c.Sum
 }
 

@@ -15,65 +15,86 @@ type entry struct {
 	size uint32
 }
 
-// leaf is a run of entries in order of ID. None is empty, and any two neighbours
-// hold more than half a leaf.
+// leaf is a run of entries in order of ID.
 type leaf []entry
+
+// tree is leaves in order. None is empty, and any two neighbours hold more than half a leaf.
+type tree []leaf
 
 const (
 	leafEntries = 128
 	spareLeaves = 32
 )
 
-// seek returns where an ID is, or would go: entry i of leaf k.
-func (p *Parts) seek(id Ballot) (k, i int, found bool) {
-	if p == nil || len(p.leaves) == 0 {
-		return 0, 0, false
+// seek returns where an ID is, or would go.
+func (l leaf) seek(id Ballot) (i int, found bool) {
+	if len(l) == 0 || l[len(l)-1].id.Less(id) {
+		return len(l), false // as for nearly every new part
 	}
-	k = len(p.leaves) - 1
-	if last := p.leaves[k]; last[len(last)-1].id.Less(id) {
-		return k, len(last), false // as for nearly every new part
+	if !l[0].id.Less(id) {
+		return 0, l[0].id == id // as for nearly every part that goes
 	}
-	k = sort.Search(k, func(k int) bool { return id.Less(p.leaves[k+1][0].id) })
-	l := p.leaves[k]
 	i = sort.Search(len(l), func(i int) bool { return !l[i].id.Less(id) })
-	return k, i, i < len(l) && l[i].id == id
+	return i, l[i].id == id
 }
 
-func (p *Parts) insert(k, i int, e entry) {
+// seek returns where an ID is, or would go: entry i of leaf k.
+func (leaves tree) seek(id Ballot) (k, i int, found bool) {
+	if len(leaves) == 0 {
+		return 0, 0, false
+	}
+	k = len(leaves) - 1
+	if id.Less(leaves[k][0].id) {
+		k = sort.Search(k, func(k int) bool { return id.Less(leaves[k+1][0].id) })
+	}
+	i, found = leaves[k].seek(id)
+	return k, i, found
+}
+
+// find returns nil for an ID that is not there.
+func (leaves tree) find(id Ballot) *entry {
+	if k, i, found := leaves.seek(id); found {
+		return &leaves[k][i]
+	}
+	return nil
+}
+
+func (leaves tree) insert(t *Table, k, i int, e entry) tree {
 	switch {
-	case len(p.leaves) == 0:
-		p.leaves = append(p.leaves, p.only[:0])
-	case len(p.leaves[k]) == leafEntries:
+	case len(leaves) == 0:
+		leaves = append(leaves, nil)
+	case len(leaves[k]) == leafEntries:
 		cut := leafEntries / 2
-		if k == len(p.leaves)-1 && i == leafEntries {
+		if k == len(leaves)-1 && i == leafEntries {
 			cut = i
 		}
-		p.leaves = slices.Insert(p.leaves, k+1, append(p.table.newLeaf(), p.leaves[k][cut:]...))
-		p.leaves[k] = p.leaves[k][:cut]
+		leaves = slices.Insert(leaves, k+1, append(t.newLeaf(), leaves[k][cut:]...))
+		leaves[k] = leaves[k][:cut]
 		if i >= cut {
 			k, i = k+1, i-cut
 		}
 	}
-	p.leaves[k] = slices.Insert(p.leaves[k], i, e)
+	leaves[k] = slices.Insert(leaves[k], i, e)
+	return leaves
 }
 
-func (p *Parts) remove(k, i int) {
-	p.leaves[k] = slices.Delete(p.leaves[k], i, i+1)
+func (leaves tree) remove(t *Table, k, i int) tree {
+	leaves[k] = slices.Delete(leaves[k], i, i+1)
 	fitsWithNext := func(k int) bool {
-		return k >= 0 && k+1 < len(p.leaves) && len(p.leaves[k])+len(p.leaves[k+1]) <= leafEntries/2
+		return k >= 0 && k+1 < len(leaves) && len(leaves[k])+len(leaves[k+1]) <= leafEntries/2
 	}
 	switch {
-	case len(p.leaves[k]) == 0:
+	case len(leaves[k]) == 0:
 	case fitsWithNext(k - 1):
-		p.leaves[k-1] = append(p.leaves[k-1], p.leaves[k]...)
+		leaves[k-1] = append(leaves[k-1], leaves[k]...)
 	case fitsWithNext(k):
-		p.leaves[k] = append(p.leaves[k], p.leaves[k+1]...)
+		leaves[k] = append(leaves[k], leaves[k+1]...)
 		k++
 	default:
-		return
+		return leaves
 	}
-	p.table.spareLeaf(p.leaves[k])
-	p.leaves = slices.Delete(p.leaves, k, k+1)
+	t.spareLeaf(leaves[k])
+	return slices.Delete(leaves, k, k+1)
 }
 
 func (t *Table) newLeaf() leaf {

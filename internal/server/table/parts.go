@@ -1,12 +1,12 @@
 package table
 
 import (
-	"container/list"
 	"math"
 	"slices"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // Part is an immutable piece of a register's state, such as a pack of receipts
@@ -20,44 +20,26 @@ func (p Part) hash() uint64 {
 	return xxh3.HashSeed(p.Data, p.ID.Seq^uint64(p.ID.Epoch)<<40)
 }
 
-// Parts is a register's set of parts, ordered by ID. Nil is the empty set. The data
-// that it hands out is valid until that part is dropped or the table is compacted.
+// Parts is a register's set of parts, ordered by ID. Nil is the empty set. The set is
+// valid until it next changes, and the data that it hands out until that part is
+// dropped. Neither outlasts a compaction.
+//
+// It lies in a cell of the arena, and its entries follow it there; see set.go.
 type Parts struct {
-	// Cache is for the owner's use. It must depend on the parts alone and share no
-	// memory with them. It is cleared when anyone else changes them.
-	Cache any
-
+	// table owns the arena, so it does not matter that the garbage collector cannot see this pointer.
 	table *Table
-	// twin is the set with which this one shares cells: a register's and its draft's.
-	twin   *Parts
-	leaves []leaf
-	// assembled is its place in the table's cache.
-	assembled *list.Element
-	// first and only are room for one leaf and one entry, which is all that most sets need.
-	first [1]leaf
-	only  [1]entry
 	sum   uint64
 	bytes int
-}
-
-// What a set and an entry take in Go's heap. A leaf is about two thirds full.
-const (
-	setOverhead   = int64(unsafe.Sizeof(Parts{})) + 16 - entryOverhead
-	entryOverhead = int64(unsafe.Sizeof(entry{})) * 3 / 2
-)
-
-func newParts(t *Table) *Parts {
-	p := &Parts{table: t}
-	p.leaves = p.first[:0]
-	return p
+	// annex is one more than a place in Table.annexes, or zero.
+	annex uint32
+	// The cell holds count entries, and has room for so many.
+	count, room uint16
 }
 
 // Len returns the number of parts.
 func (p *Parts) Len() (count int) {
-	if p != nil {
-		for _, l := range p.leaves {
-			count += len(l)
-		}
+	for _, l := range p.leaves(new([1]leaf)) {
+		count += len(l)
 	}
 	return count
 }
@@ -79,19 +61,23 @@ func (p *Parts) Get(id Ballot) ([]byte, bool) {
 }
 
 func (p *Parts) find(id Ballot) (entry, bool) {
-	if k, i, found := p.seek(id); found {
-		return p.leaves[k][i], true
+	if e := p.leaves(new([1]leaf)).find(id); e != nil {
+		return *e, true
 	}
 	return entry{}, false
 }
 
 func (p *Parts) part(e entry) Part { return Part{e.id, p.table.arena.Cell(e.cell)[:e.size:e.size]} }
 
-// Ascend visits the parts from the given ID upward, while visit returns true.
+// Ascend visits the parts from the given ID upward, while visit returns true. It fetches each
+// part's data, for a visitor that gathers them first and reads them later.
 func (p *Parts) Ascend(from Ballot, visit func(Part) bool) {
-	for k, i, _ := p.seek(from); p != nil && k < len(p.leaves); k, i = k+1, 0 {
-		for _, e := range p.leaves[k][i:] {
-			if !visit(p.part(e)) {
+	leaves := p.leaves(new([1]leaf))
+	for k, i, _ := leaves.seek(from); k < len(leaves); k, i = k+1, 0 {
+		for _, e := range leaves[k][i:] {
+			part := p.part(e)
+			prefetch.Slice(part.Data[:min(len(part.Data), fetchedBytes)])
+			if !visit(part) {
 				return
 			}
 		}
@@ -105,16 +91,17 @@ func (p *Parts) Descend(visit func(Part) bool) {
 
 // DescendFrom visits the parts from the given ID downward, while visit returns true.
 func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
-	if p == nil || len(p.leaves) == 0 {
+	leaves := p.leaves(new([1]leaf))
+	if len(leaves) == 0 {
 		return
 	}
-	k, end, found := p.seek(from)
+	k, end, found := leaves.seek(from)
 	if found {
 		end++
 	}
 	for ; k >= 0; k, end = k-1, leafEntries {
-		for i := min(end, len(p.leaves[k])) - 1; i >= 0; i-- {
-			if !visit(p.part(p.leaves[k][i])) {
+		for i := min(end, len(leaves[k])) - 1; i >= 0; i-- {
+			if !visit(p.part(leaves[k][i])) {
 				return
 			}
 		}
@@ -143,98 +130,98 @@ func (p *Parts) sumAfter(c *Change) uint64 {
 	return sum
 }
 
+// add needs room in the cell, unless the set has a tree.
 func (p *Parts) add(part Part) {
 	t := p.table
 	e := entry{part.ID, part.hash(), t.arena.Alloc(len(part.Data)), uint32(len(part.Data))}
 	copy(t.arena.Cell(e.cell), part.Data)
-	p.count(e, 1)
-	if k, i, found := p.seek(part.ID); found {
-		p.release(p.leaves[k][i])
-		p.leaves[k][i] = e
-	} else {
-		p.insert(k, i, e)
+	p.tally(e, 1)
+	leaves := p.leaves(new([1]leaf))
+	switch k, i, found := leaves.seek(part.ID); {
+	case found:
+		p.release(leaves[k][i])
+		leaves[k][i] = e
+	case p.large() != nil:
+		p.large().tree = p.large().tree.insert(t, k, i, e)
+	default:
+		p.count++
+		own := p.own()
+		copy(own[i+1:], own[i:])
+		own[i] = e
 	}
 }
 
 func (p *Parts) drop(id Ballot) {
-	if k, i, found := p.seek(id); found {
-		p.release(p.leaves[k][i])
-		p.remove(k, i)
+	leaves := p.leaves(new([1]leaf))
+	k, i, found := leaves.seek(id)
+	if !found {
+		return
+	}
+	p.release(leaves[k][i])
+	if a := p.large(); a != nil {
+		a.tree = a.tree.remove(p.table, k, i)
+	} else {
+		p.count = uint16(len(slices.Delete(p.own(), i, i+1)))
 	}
 }
 
-// count adds an entry to the totals, or with sign -1 takes it out.
-func (p *Parts) count(e entry, sign int) {
+// tally adds an entry to the totals, or with sign -1 takes it out.
+func (p *Parts) tally(e entry, sign int) {
 	p.sum += uint64(sign) * e.sum
 	p.bytes += sign * int(e.size)
 	p.table.Bytes += int64(sign) * int64(e.size)
-	p.table.partsOverhead += int64(sign) * entryOverhead
+	if p.large() != nil {
+		p.table.onHeap += int64(sign) * treeEntryBytes
+	}
 }
 
 func (p *Parts) release(e entry) {
-	p.count(e, -1)
-	if p.twin.sharing(e) == nil {
+	p.tally(e, -1)
+	if p.large().sharing(e) == nil {
 		p.table.arena.Free(e.cell)
 	}
 }
 
-// sharing returns the set's entry for the same cell, if it has one.
-func (p *Parts) sharing(e entry) *entry {
-	if k, i, found := p.seek(e.id); found && p.leaves[k][i].cell == e.cell {
-		return &p.leaves[k][i]
-	}
-	return nil
-}
-
 // fork fills an empty set with the parts of another that has no twin. It copies no data.
 func (p *Parts) fork(from *Parts) {
-	p.twin, from.twin = from, p
-	for _, l := range from.leaves {
-		p.leaves = append(p.leaves, slices.Clone(l))
+	ours, theirs := p.enlarge(), from.enlarge()
+	ours.twin, theirs.twin = theirs, ours
+	for _, l := range theirs.tree {
+		ours.tree = append(ours.tree, slices.Clone(l))
 		for _, e := range l {
-			p.count(e, 1)
+			p.tally(e, 1)
 		}
 	}
 }
 
-func (s *Slot) partsAt(place uint32) *Parts {
-	if place == 0 {
-		return nil
-	}
-	return s.parts[place-1]
-}
-
 // changeParts applies c's difference to the set at a place, or to a new one, and
-// returns its place. A change that is foreign came from another node or the disk.
+// returns its new place. A change that is foreign came from another node or the disk.
 func (s *Slot) changeParts(place uint32, c *Change, foreign bool) uint32 {
 	if place == 0 {
-		place = s.allotParts()
+		place = s.allotParts(len(c.Add))
 	}
 	parts := s.partsAt(place)
 	for _, id := range c.Drop {
 		parts.drop(id)
 	}
+	if foreign {
+		parts.SetCache(nil)
+		parts.SetAssembled(nil)
+	}
+	place = s.table.fit(place, len(c.Add))
+	parts = s.partsAt(place)
 	for _, part := range c.Add {
 		parts.add(part)
-	}
-	if foreign {
-		parts.Cache = nil
-		parts.SetAssembled(nil)
 	}
 	return place
 }
 
-func (s *Slot) allotParts() (place uint32) {
+func (s *Slot) partsAt(place uint32) *Parts { return s.table.partsAt(place) }
+
+func (s *Slot) allotParts(entries int) (place uint32) {
 	s.table.enlist(s)
-	s.table.partsOverhead += setOverhead
 	s.partSets++
-	if last := len(s.vacantParts) - 1; last >= 0 {
-		place, s.vacantParts = s.vacantParts[last], s.vacantParts[:last]
-		s.parts[place-1] = newParts(s.table)
-		return place
-	}
-	s.parts = append(s.parts, newParts(s.table))
-	return uint32(len(s.parts))
+	return s.table.placeParts(Parts{table: s.table}, nil, min(entries, leafEntries))
 }
 
 func (s *Slot) freeParts(place uint32) {
@@ -242,20 +229,13 @@ func (s *Slot) freeParts(place uint32) {
 	if parts == nil {
 		return
 	}
-	for _, l := range parts.leaves {
+	for _, l := range parts.leaves(new([1]leaf)) {
 		for _, e := range l {
 			parts.release(e)
 		}
 	}
-	if parts.twin != nil {
-		parts.twin.twin = nil
-	}
-	parts.leaves = nil
 	parts.SetAssembled(nil)
-	s.parts[place-1], s.vacantParts = nil, append(s.vacantParts, place)
-	s.table.partsOverhead -= setOverhead
+	parts.dropAnnex()
+	s.table.arena.Free(refOf(place))
 	s.partSets--
-	if s.partSets == 0 {
-		s.parts, s.vacantParts = nil, nil
-	}
 }

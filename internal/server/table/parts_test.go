@@ -2,8 +2,10 @@ package table
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 )
@@ -104,5 +106,47 @@ func TestReplacingPartsMakesNoGarbage(t *testing.T) {
 	replaceAll()
 	if allocs := testing.AllocsPerRun(5, replaceAll); allocs > 0 || s.Parts(s.Get(key)).Len() != held {
 		t.Errorf("%v allocations, and %d parts are held", allocs, s.Parts(s.Get(key)).Len())
+	}
+}
+
+func TestManySmallSetsAreOutOfTheCollectorsSightAndCompact(t *testing.T) {
+	const registers, each = 20_000, 6
+	s, c := (&Table{BucketRecords: 512}).NewSlot(), Change{}
+	data := func(register int, seq uint64) []byte { return fmt.Appendf(nil, "%0100d", register*each+int(seq)) }
+	objects := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapObjects)
+	}
+	before := objects()
+	for seq := range uint64(each) {
+		for register := range registers {
+			c.Reset()
+			c.Key, c.Add = fmt.Append(nil, register), append(c.Add, Part{Ballot{1, seq}, data(register, seq)})
+			s.Propose(&c, When{})
+		}
+	}
+	if added := objects() - before; added > registers/10 {
+		t.Errorf("%d sets take %d objects of Go's heap", registers, added)
+	}
+	for register := range registers {
+		if register%8 != 0 {
+			s.Propose(&Change{Key: fmt.Append(nil, register), Removed: true}, When{})
+		}
+	}
+	full := s.table.Memory().Held
+	for s.table.Compact() {
+		continue
+	}
+	if held := s.table.Memory().Held; held > full/2 {
+		t.Errorf("%d of %d bytes are still held", held, full)
+	}
+	for register := 0; register < registers; register += 8 {
+		model := partsModel{}
+		for seq := range uint64(each) {
+			model[Ballot{1, seq}] = data(register, seq)
+		}
+		model.check(t, s.Parts(s.Get(fmt.Append(nil, register))), Ballot{})
 	}
 }

@@ -153,13 +153,15 @@ func (r Record) sum() uint64 {
 	return le.Uint64(r[r.shape().atParts():])
 }
 
-// partsPlace is one more than the place in Slot.parts, or zero for a record without parts.
+// partsPlace is the place of the record's set of parts, or zero for a record without parts.
 func (r Record) partsPlace() uint32 {
 	if !r.hasParts() {
 		return 0
 	}
 	return le.Uint32(r[r.shape().atParts()+8:])
 }
+
+func (r Record) setPartsPlace(place uint32) { le.PutUint32(r[r.shape().atParts()+8:], place) }
 
 // Describe sets c to the record's state, with no parts added or dropped.
 func (r Record) Describe(c *Change) {

@@ -13,14 +13,11 @@ type Slot struct {
 	buckets []bucket // in order, covering every position
 	digest  Digest
 	draft   *Draft
-	// partSets counts the sets in parts.
+	// partSets counts its sets of parts.
 	partSets int
 	// only holds the bucket until it is split, so that a lookup finds it in the next line.
 	only [1]bucket
 
-	// parts is referred to by place, since records hold no pointers.
-	parts       []*Parts
-	vacantParts []uint32
 	// listedAt is one more than the slot's place in Table.slots, or zero.
 	listedAt int
 }

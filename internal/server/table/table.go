@@ -3,7 +3,7 @@
 // immutable parts, whose meaning is the owner's business. The package knows
 // nothing of promises or quorums, and is not safe for concurrent use.
 //
-// Records, parts' data and the index lie in an arena, outside the garbage collector's
+// Records, their parts and the index lie in an arena, outside the garbage collector's
 // sight. So bytes that the package hands out must be copied if they are to be kept.
 package table
 
@@ -26,8 +26,10 @@ type Table struct {
 	Records, Bytes, Receipts, ReceiptBytes int64
 
 	arena arena.Arena
-	// partsOverhead is about what the sets of parts take in Go's heap.
-	partsOverhead int64
+	// annexes are referred to by place, since cells hold no pointers. onHeap is about what they take.
+	annexes       []*annex
+	vacantAnnexes []uint32
+	onHeap        int64
 	// slots are those that have cells.
 	slots []*Slot
 	pass  pass
@@ -36,7 +38,7 @@ type Table struct {
 	// leaves are empty ones, of full size. The rest is scratch space.
 	leaves    []leaf
 	links     []link
-	withParts []warming
+	withParts []Record
 }
 
 // Memory is what a table takes.
@@ -51,7 +53,7 @@ type Memory struct {
 
 // Memory returns what the table takes now.
 func (t *Table) Memory() Memory {
-	return Memory{t.arena.Used() + t.partsOverhead, t.arena.Held() + t.partsOverhead, t.arena.Mapped()}
+	return Memory{t.arena.Used() + t.onHeap, t.arena.Held() + t.onHeap, t.arena.Mapped()}
 }
 
 // NewSlot returns an empty slot that counts toward t's totals.

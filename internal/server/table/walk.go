@@ -23,6 +23,9 @@ func (s *Slot) Walk(from, to Position, visit func(Record) bool) Position {
 			ready, stride := fetched, min(len(rest), walkStride)
 			fetched, rest = squeeze(room[turn%2][:], rest[:stride]), rest[stride:]
 			t.fetch(fetched)
+			if s.partSets > 0 {
+				t.fetchSets(ready)
+			}
 			for _, l := range ready {
 				at := l.position()
 				if at >= to || !more && at != last {
@@ -46,6 +49,20 @@ func (t *Table) fetch(links []link) {
 }
 
 func (r Record) fetch() { prefetch.Slice(r[:min(len(r), fetchedBytes)]) }
+
+// fetchSets should come some time after fetch.
+func (t *Table) fetchSets(links []link) {
+	for _, l := range links {
+		t.fetchSet(t.record(l))
+	}
+}
+
+func (t *Table) fetchSet(r Record) {
+	if place := r.partsPlace(); place != 0 {
+		cell := t.arena.Cell(refOf(place))
+		prefetch.Slice(cell[:min(len(cell), 2*fetchedBytes)])
+	}
+}
 
 // Range is the digest of the live records from the end of the previous range
 // up to To.

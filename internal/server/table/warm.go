@@ -52,37 +52,24 @@ func (t *Table) warm(targets []Target) {
 			r := t.record(l)
 			r.fetch()
 			if target.Slot.partSets > 0 {
-				withParts = append(withParts, warming{target.Slot, r})
+				withParts = append(withParts, r)
 			}
 		}
 	}
-	warmParts(withParts)
+	t.warmParts(withParts)
 	t.withParts = withParts
 }
 
-// warming is a record that may have parts.
-type warming struct {
-	slot   *Slot
-	record Record
-}
-
-func warmParts(list []warming) {
-	for _, w := range list {
-		if place := w.record.partsPlace(); place != 0 {
-			prefetch.Line(&w.slot.parts[place-1])
-		}
+func (t *Table) warmParts(records []Record) {
+	for _, r := range records {
+		t.fetchSet(r)
 	}
-	for _, w := range list {
-		if parts := w.slot.Parts(w.record); parts != nil {
-			prefetch.Value(parts)
-		}
-	}
-	for _, w := range list {
-		// A lone part is mostly a value, which is about to be read or replaced.
-		if parts := w.slot.Parts(w.record); parts != nil && len(parts.leaves) == 1 && len(parts.leaves[0]) == 1 {
-			data := parts.part(parts.leaves[0][0]).Data
+	for _, r := range records {
+		// The first part is a value, which is about to be read or replaced, or else the pack that goes next.
+		if parts := t.partsAt(r.partsPlace()); parts != nil && parts.count > 0 {
+			data := parts.part(parts.own()[0]).Data
 			prefetch.Slice(data[:min(len(data), fetchedBytes)])
 		}
 	}
-	clear(list)
+	clear(records)
 }
