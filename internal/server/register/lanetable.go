@@ -12,6 +12,8 @@ type laneTable struct {
 	// zero is for lane 0, whose key would be that of a free slot.
 	zero    laneShard
 	scratch []laneSlot
+	// slots counts those of all shards.
+	slots int
 }
 
 const (
@@ -79,7 +81,7 @@ func (t *laneTable) swap(lane uint64, pack uint32) (earlier uint32, ok bool) {
 	s, key := t.locate(lane)
 	for ; 3*s.used >= 2*len(s.slots); s, _ = t.locate(lane) {
 		if len(s.slots) < maxShardSlots || s.depth == maxShardDepth {
-			s.grow()
+			t.slots += s.grow()
 		} else {
 			t.split(s, key)
 		}
@@ -93,7 +95,7 @@ func (t *laneTable) swap(lane uint64, pack uint32) (earlier uint32, ok bool) {
 	return earlier, ok
 }
 
-func (s *laneShard) grow() {
+func (s *laneShard) grow() (added int) {
 	old := s.slots
 	s.slots = make([]laneSlot, max(2*len(old), 8))
 	for _, slot := range old {
@@ -101,6 +103,7 @@ func (s *laneShard) grow() {
 			s.slots[s.probe(slot)] = slot
 		}
 	}
+	return len(s.slots) - len(old)
 }
 
 // split gives the upper half of the keys of a shard, in which key belongs, to a new one.
@@ -116,6 +119,7 @@ func (t *laneTable) split(s *laneShard, key laneSlot) {
 	clear(s.slots)
 	s.used, s.depth = 0, s.depth+1
 	upper := &laneShard{slots: slices.Clone(s.slots), depth: s.depth}
+	t.slots += len(upper.slots)
 	width := uint64(1) << (t.depth - s.depth)
 	first := (key.hash()>>(64-s.depth) | 1) * width
 	for i := range width {

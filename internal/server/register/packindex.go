@@ -3,6 +3,7 @@ package register
 import (
 	"math"
 	"sort"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
@@ -69,7 +70,16 @@ func (b *receipts) index(needed bool) *packIndex {
 	if c.index != nil && needed {
 		c.index.lastNeeded = c.index.end
 	}
+	b.parts.SetCacheBytes(c.index.bytes())
 	return c.index
+}
+
+// bytes is about what the index takes, which can be as much as the receipts themselves.
+func (x *packIndex) bytes() int64 {
+	if x == nil {
+		return 0
+	}
+	return int64(x.lanes.slots+cap(x.lanes.scratch))*int64(unsafe.Sizeof(laneSlot{})) + int64(len(x.ring))*int64(unsafe.Sizeof(refBlock{}))
 }
 
 // stale reports whether the register's packs have turned over since the index was

@@ -271,6 +271,7 @@ func (b *receipts) dropSuperseded(c *table.Change, index *packIndex, limit int) 
 	}
 	if b.packs.count == 0 {
 		cacheOf(b.parts).index = nil
+		b.parts.SetCacheBytes(0)
 		b.foldFence()
 	}
 }

@@ -124,3 +124,15 @@ func TestReceiptsStayCountableHoweverMuchMemoryThereIs(t *testing.T) {
 		o.check("a write without an id", o.apply("SET", "k", "1"), "OK")
 	}
 }
+
+func TestTheIndexOfReceiptsCountsTowardTheMemory(t *testing.T) {
+	l := newLoad(t, traffic{perSecond: 20_000})
+	for l.served < 2*time.Second {
+		l.round()
+	}
+	indexed := l.table.Memory().Used
+	l.stored().Parts.SetCache(nil)
+	if index := indexed - l.table.Memory().Used; index < 12*int64(l.receipts()) || index > 60*int64(l.receipts()) {
+		t.Errorf("the index of %d receipts counts as %d bytes", l.receipts(), index)
+	}
+}

@@ -22,6 +22,8 @@ type annex struct {
 	twin *annex
 
 	cache any
+	// cacheBytes is what the owner has said that the cache takes.
+	cacheBytes int64
 	// assembled is its place in the table's cache.
 	assembled *list.Element
 }
@@ -29,7 +31,7 @@ type annex struct {
 const (
 	setBytes   = int(unsafe.Sizeof(Parts{}))
 	entryBytes = int(unsafe.Sizeof(entry{}))
-	// annexBytes allows for the owner's cache, and treeEntryBytes for leaves that are two thirds full.
+	// annexBytes allows for a small cache, and treeEntryBytes for leaves that are two thirds full.
 	annexBytes     = int64(unsafe.Sizeof(annex{})) + 96
 	treeEntryBytes = int64(entryBytes) * 3 / 2
 )
@@ -144,7 +146,7 @@ func (p *Parts) dropAnnex() {
 		a.twin.twin = nil
 	}
 	t.annexes[p.annex-1], t.vacantAnnexes = nil, append(t.vacantAnnexes, p.annex)
-	t.onHeap -= annexBytes
+	t.onHeap -= annexBytes + a.cacheBytes
 	p.annex = 0
 	if len(t.vacantAnnexes) == len(t.annexes) {
 		t.annexes, t.vacantAnnexes = nil, nil
@@ -186,5 +188,13 @@ func (p *Parts) Cache() any {
 func (p *Parts) SetCache(cache any) {
 	if cache != nil || p.annex != 0 {
 		p.needAnnex().cache = cache
+		p.SetCacheBytes(0)
 	}
+}
+
+// SetCacheBytes counts a cache that has grown large toward the table's memory.
+func (p *Parts) SetCacheBytes(bytes int64) {
+	a := p.annexed()
+	p.table.onHeap += bytes - a.cacheBytes
+	a.cacheBytes = bytes
 }
