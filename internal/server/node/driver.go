@@ -153,13 +153,17 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 		}
 	}
 	now := time.Now()
-	steps, began := d.core.AdvanceTogether(wanted, kernelClock(), now), now
+	steps := d.core.AdvanceTogether(wanted, kernelClock(), now)
+	var took stepTimes
+	var spent time.Duration
 	for _, r := range d.runners {
 		if steps[r.shard] {
 			r.step(now, out)
-			began = d.noteStep(r, began)
+			took[r.shard] = time.Since(now) - spent
+			spent += took[r.shard]
 		}
 	}
+	d.width.noteRound(&took, now.Sub(d.started)+spent)
 	d.steps.Add(1)
 	due = d.runners[0].due
 	for _, r := range d.runners {
@@ -213,16 +217,10 @@ func (d *driver) stepAlone(r *runner, out *results) (more bool) {
 	d.core.Advance(r.shard, kernelClock(), now)
 	r.step(now, out)
 	r.port.Post()
-	d.noteStep(r, now)
+	took := time.Since(now)
+	d.width.noteStep(r.shard, took, now.Sub(d.started)+took)
 	d.steps.Add(1)
 	return r.due.IsZero()
-}
-
-// noteStep counts a step's time toward the width, and returns when it ended.
-func (d *driver) noteStep(r *runner, began time.Time) (ended time.Time) {
-	took := time.Since(began)
-	d.width.note(r.shard, took, began.Sub(d.started)+took)
-	return began.Add(took)
 }
 
 func (d *driver) noteCommit() {
@@ -287,6 +285,14 @@ func (d *driver) Submit(requests []*engine.Request) {
 	if !d.inbox.add(requests, time.Since(d.started)) {
 		d.refuse(requests)
 	}
+}
+
+// queued returns the number of requests that wait for a step.
+func (d *driver) queued() (count int64) {
+	for _, r := range d.runners {
+		count -= r.submitted.Load()
+	}
+	return count + d.inbox.count()
 }
 
 func (d *driver) refuse(requests []*engine.Request) {

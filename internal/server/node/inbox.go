@@ -14,17 +14,17 @@ import (
 // Those who add calls wait for them, or add few.
 type inbox struct {
 	mu sync.Mutex
+	// added counts the requests so far.
+	added  int64
+	closed bool
+	// These say what is not empty, without the lock.
+	hasRequests [shard.Most]atomic.Bool
+	hasCalls    atomic.Bool
+
 	// layout says which shard gets a request. Until the slots are spread the first gets them all.
 	layout   shard.Layout
 	requests [shard.Most][]arrival
 	calls    []call
-	closed   bool
-
-	// These say what is not empty, without the lock.
-	hasRequests [shard.Most]atomic.Bool
-	hasCalls    atomic.Bool
-	// waiting counts the requests that no engine has yet, taken or not.
-	waiting atomic.Int64
 }
 
 type arrival struct {
@@ -48,7 +48,7 @@ func (in *inbox) add(requests []*engine.Request, now time.Duration) bool {
 	for _, r := range requests {
 		in.sort(arrival{r, now})
 	}
-	in.waiting.Add(int64(len(requests)))
+	in.added += int64(len(requests))
 	return true
 }
 
@@ -99,6 +99,12 @@ func (in *inbox) takeCalls() (calls []call) {
 	calls, in.calls = in.calls, nil
 	in.hasCalls.Store(false)
 	return calls
+}
+
+func (in *inbox) count() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.added
 }
 
 func (in *inbox) close() {

@@ -68,6 +68,9 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "paced_total", s.Paced, "Times that a frame was held back for a congested network or a crowded peer.")
 	counter(out, "forwards_total", s.Forwards, "Requests sent on to another node.")
 	counter(out, "batches_total", n.driver.steps.Load(), "Batches of input that the core took.")
+	out <- prometheus.MustNewConstMetric(describe("wide_seconds_total", "Time for which several cores ran the core's shards."),
+		prometheus.CounterValue, time.Duration(n.driver.width.wideFor.Load()).Seconds())
+	gauge(out, "shards", s.Shards, "Engines over which this node's slots are spread.")
 	gauge(out, "records", s.Records, "Registers held, slot headers included.")
 	gauge(out, "live_bytes", s.LiveBytes, "Size of the states held.")
 	gauge(out, "receipts", s.Receipts, "Receipts held.")
@@ -76,7 +79,7 @@ func (n *Node) collectCore(out metrics) {
 	gauge(out, "slots_owned", s.OwnedSlots, "Slots that this node owns.")
 	gauge(out, "clock_skew_seconds", s.Skew.Seconds(), "How far the wall clock is ahead of the time that most neighbours keep.")
 	gauge(out, "requests_pending", s.Pending, "Requests inside the core.")
-	gauge(out, "requests_queued", n.driver.inbox.waiting.Load(), "Requests that wait for the core.")
+	gauge(out, "requests_queued", n.driver.queued(), "Requests that wait for the core.")
 }
 
 func (n *Node) collectSlots(out metrics) {

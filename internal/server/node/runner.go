@@ -25,6 +25,8 @@ type runner struct {
 	shard int
 	// lookedAt is when, on the driver's clock, a worker last saw to the shard while the driver was wide.
 	lookedAt atomic.Int64
+	// submitted counts the requests that the shard has been given.
+	submitted atomic.Int64
 
 	// stepping guards the shard's engine and the rest.
 	stepping sync.Mutex
@@ -99,7 +101,7 @@ func (r *runner) submit(now time.Duration) {
 			size += len(a.request.Op)
 		}
 		r.core.Submit(r.shard, r.chunk)
-		r.inbox.waiting.Add(-int64(len(r.chunk)))
+		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)
 		r.chunk = r.chunk[:0]
 		if r.taken.Len() == 0 || time.Since(began) >= requestTime {

@@ -8,49 +8,69 @@ import (
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
-// One worker steps all shards for as long as it can. Their frames then share packets, their
-// records share commits, and the other workers may rest. Only when that worker cannot keep up
-// does each take shards of its own. journal/shards.md has the measurements.
+// One worker steps all shards for as long as it keeps up. Their frames then share packets, their
+// records share commits, and the other workers may rest. Only when it falls behind does each
+// worker take shards of its own: the driver is then wide.
+//
+// What counts is the time of all shards but the busiest, which is what other workers could take
+// over. How busy one worker is says little: it takes more and smaller steps when it has time.
+// journal/shards.md has the measurements.
 const (
+	// The driver goes wide after longRounds in a row, in each of which the other shards took longRound.
+	longRound  = 400 * time.Microsecond
+	longRounds = 8
+	// It is narrow again after a widthWindow in which they took less than narrowAt of one core.
 	widthWindow = 20 * time.Millisecond
-	// The driver goes wide when steps take widenAt of one core, and narrow again below narrowAt.
-	widenAt, narrowAt = 0.8, 0.6
-	// It stays narrow if one shard takes over lopsided of that time: its worker had better do nothing else.
-	lopsided = 0.75
+	narrowAt    = 0.7
 )
 
-// width decides how many workers step shards. It is safe for concurrent use.
+// stepTimes is how long each shard has taken.
+type stepTimes [shard.Most]time.Duration
+
+func (t *stepTimes) besideLongest() time.Duration {
+	var all, longest time.Duration
+	for _, took := range t {
+		all, longest = all+took, max(longest, took)
+	}
+	return all - longest
+}
+
+// width decides how many workers step shards. It is safe for concurrent use. Times are on the driver's clock.
 type width struct {
 	wide atomic.Bool
-	// busy is each shard's time in steps since judgedAt, on the driver's clock.
-	busy     [shard.Most]atomic.Int64
-	judgedAt atomic.Int64
-	judging  sync.Mutex
+	// wideFor is the time for which it has been wide, in all.
+	wideFor atomic.Int64
+
+	mu sync.Mutex
+	// long counts the long rounds in a row.
+	long int
+	// busy is the time in steps since windowAt, while it is wide.
+	busy     stepTimes
+	windowAt time.Duration
 }
 
-// note adds a step, which ended at the given time.
-func (w *width) note(shard int, took, now time.Duration) {
-	w.busy[shard].Add(int64(took))
-	if now-time.Duration(w.judgedAt.Load()) >= widthWindow && w.judging.TryLock() {
-		defer w.judging.Unlock()
-		w.judge(now)
+// noteRound takes the steps that one worker has just taken in turn.
+func (w *width) noteRound(took *stepTimes, now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.long++
+	if took.besideLongest() < longRound {
+		w.long = 0
+	}
+	if w.long == longRounds {
+		w.long, w.busy, w.windowAt = 0, stepTimes{}, now
+		w.wide.Store(true)
 	}
 }
 
-func (w *width) judge(now time.Duration) {
-	window := int64(now) - w.judgedAt.Load()
-	if window < int64(widthWindow) {
-		return
+// noteStep takes a step that has just ended beside others.
+func (w *width) noteStep(shard int, took, now time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.busy[shard] += took
+	if window := now - w.windowAt; window >= widthWindow && w.wide.Load() {
+		w.wide.Store(float64(w.busy.besideLongest()) >= narrowAt*float64(window))
+		w.wideFor.Add(int64(window))
+		w.busy, w.windowAt = stepTimes{}, now
 	}
-	w.judgedAt.Store(int64(now))
-	var all, most int64
-	for i := range w.busy {
-		busy := w.busy[i].Swap(0)
-		all, most = all+busy, max(most, busy)
-	}
-	threshold := widenAt
-	if w.wide.Load() {
-		threshold = narrowAt
-	}
-	w.wide.Store(float64(all) >= threshold*float64(window) && float64(most) < lopsided*float64(all))
 }
