@@ -37,7 +37,9 @@ type Commit struct {
 // the next, which is open, takes the pieces that the engines add meanwhile. It is the only state
 // that the engines share, and it is safe for concurrent use.
 type File struct {
-	blockBytes, carryBytes int
+	blockBytes int
+	// carryBytes of carried records make a commit by themselves. They leave room for new ones until then.
+	carryBytes int
 
 	mu sync.Mutex
 	// parts has the last word of each engine.
@@ -110,7 +112,7 @@ type view struct {
 
 // NewFile returns a file with no commits and no engines.
 func NewFile(limits limit.Limits) *File {
-	return &File{blockBytes: limits.BlockBytes, carryBytes: limits.CarryBytes, number: 1}
+	return &File{blockBytes: limits.BlockBytes, carryBytes: min(limits.CarryBytes, limits.UnstoredBytes/2), number: 1}
 }
 
 // join returns the index of a new engine.
