@@ -44,7 +44,10 @@ func surveyMachine(o *Options) (machine, error) {
 	}
 	// Under a CPU quota the cores are others' too, so it is better to be free to move.
 	if o.local() && o.CoresPerNode == 0 && !o.NoPin && m.cores == len(cpus) {
-		o.CoresPerNode, cpus = defaultPinning(o.Nodes, cpus)
+		o.CoresPerNode = defaultPinning(o.Nodes, len(cpus))
+	}
+	if o.CoresPerNode > 0 && len(cpus)-o.Nodes*o.CoresPerNode > 2 {
+		cpus = withoutInterrupted(cpus)
 	}
 	m.cpus = cpus
 	if o.CoresPerNode == 0 {

@@ -14,21 +14,21 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 )
 
-// defaultPinning returns the cores for each node, or 0 if there are too few to divide,
-// and the CPUs to use. Left to the kernel, nodes keep interrupting the generator,
-// whose queues then make most of the wait that it reports.
-func defaultPinning(nodes int, cpus []string) (coresPerNode int, usable []string) {
-	coresPerNode = local.Share(len(cpus), nodes)
+// defaultPinning returns the cores for each node, or 0 if there are too few to divide. Left to the
+// kernel, nodes keep interrupting the generator, whose queues then make most of the wait that it reports.
+func defaultPinning(nodes, cpus int) (coresPerNode int) {
+	coresPerNode = local.Share(cpus, nodes)
 	if _, err := exec.LookPath("taskset"); err != nil || coresPerNode < 2 {
-		return 0, cpus
+		return 0
 	}
-	// A worker on that CPU would hold up the end of every commit.
+	return coresPerNode
+}
+
+// withoutInterrupted leaves out a CPU on which a worker would hold up the end of every commit.
+func withoutInterrupted(cpus []string) []string {
 	interrupts, _ := os.ReadFile("/proc/interrupts") // without it, none is known
-	if len(cpus)-nodes*coresPerNode > 2 {
-		busy := interruptedCPU(string(interrupts))
-		cpus = slices.DeleteFunc(cpus, func(cpu string) bool { return cpu == busy })
-	}
-	return coresPerNode, cpus
+	busy := interruptedCPU(string(interrupts))
+	return slices.DeleteFunc(cpus, func(cpu string) bool { return cpu == busy })
 }
 
 // pinSelf keeps all of this process's threads on some CPUs.
