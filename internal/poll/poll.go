@@ -62,6 +62,9 @@ type Poller struct {
 	// driven says that a pool has a driver, which looks at woken before it blocks.
 	driven atomic.Bool
 
+	// busy is the length of all of a pool's turns.
+	busy atomic.Int64
+
 	alarmMu sync.Mutex
 	alarm   time.Time
 }
@@ -158,6 +161,9 @@ func (p *Poller) WakeAt(t time.Time) {
 		p.watcher.setAlarm(max(t.Sub(now), 1))
 	}
 }
+
+// Busy is the time that the workers of a pool have spent in turns, all together.
+func (p *Poller) Busy() time.Duration { return time.Duration(p.busy.Load()) }
 
 // Close must follow the last call of a Worker.
 func (p *Poller) Close() { p.watcher.close() }

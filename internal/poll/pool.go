@@ -108,6 +108,7 @@ func (p *pool) work(w *Worker) {
 		w.serveBackground()
 
 		ended := w.now.Sub(p.started)
+		p.busy.Add(int64(ended - began))
 		var next time.Duration
 		next, driving, slice = p.plan(w, began, ended, more)
 		// A sleep that is shorter than it takes to wake up is not worth it.

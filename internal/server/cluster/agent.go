@@ -45,6 +45,7 @@ type Agent struct {
 
 	contacts contacts
 	board    board
+	meter    loadMeter
 	stewards stewards
 	topology topologyCache
 

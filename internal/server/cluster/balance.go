@@ -18,6 +18,10 @@ const (
 	// A slot that has been moved stays for firstStay, and twice as long after each
 	// further move, so that even a load that swings cannot make it flap.
 	firstStay = 10 * time.Second
+	// The steward looks when the pulses of each second have come, lookAfter its beat. It may
+	// ask mostAsked other nodes for their loads, which then have as long again to answer.
+	lookAfter = scanEvery / 4
+	mostAsked = 64
 	// distancesStay bounds how often distances change the map, however many nodes there are.
 	distancesStay = 20 * time.Second
 	// coolAfter is when a slot that is no longer hot goes back to its usual owner.
@@ -33,6 +37,8 @@ type balancer struct {
 	uneven int
 	// measured says that the last look has found new distances, and left them to this one.
 	measured bool
+	// asked has the loads of the nodes that were asked for this look, and have answered.
+	asked map[engine.NodeID]placement.Load
 }
 
 type slotHistory struct {
@@ -61,12 +67,14 @@ func (c decision) apply(d *clustermap.Draft) {
 // balance runs on every node, but only the steward's board gives it work.
 func (a *Agent) balance(ctx context.Context) {
 	b := &balancer{slots: map[uint16]*slotHistory{}}
-	for wait.For(ctx, scanEvery) {
+	for wait.For(ctx, untilBeat(scanEvery, lookAfter)) {
 		m := a.currentMap()
 		if m == nil {
 			continue
 		}
-		c := b.decide(time.Now(), m, a.board.pulses())
+		pulses := a.board.pulses()
+		b.asked = loadCall.multicast(ctx, a, b.unknownTakers(time.Now(), m, pulses), lookAfter, None{})
+		c := b.decide(time.Now(), m, pulses)
 		if len(c.owners)+len(c.heirs)+len(c.distances) == 0 {
 			continue
 		}
@@ -93,15 +101,15 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	}
 	b.measured = len(distances) > 0
 	hot := gather(m, pulses)
-	moves := placement.Balance(b.pin(now, hot))
+	moves, urgent := b.plan(b.pin(now, hot), pulses)
 	b.uneven++
 	if len(moves) == 0 || now.Before(b.restUntil) {
 		b.uneven = 0
 	}
-	switch b.uneven {
-	case 0:
+	switch {
+	case b.uneven == 0:
 		return decision{owners: b.cooled(now, m), heirs: b.bequeath(now, m, hot)}
-	case 1: // one look may have caught a burst, or half of the pulses
+	case b.uneven == 1 && !urgent: // one look may have caught a burst, or half of the pulses
 		return decision{}
 	}
 	for slot := range moves {
@@ -118,6 +126,50 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 		c.heirs = placement.Heirs(gather(moved, pulses), moved.Members)
 	}
 	return c
+}
+
+// plan returns the slots to move, and whether one of them leaves a strained node. Nodes
+// of release.Previous tell only rates.
+func (b *balancer) plan(hot []placement.HotSlot, pulses []posted) (moves map[uint16]engine.NodeID, urgent bool) {
+	loads := pulsedLoads(pulses)
+	if len(loads) == 0 {
+		return placement.Balance(hot), false
+	}
+	maps.Copy(loads, b.asked)
+	moves = placement.BalanceLoads(hot, loads)
+	return moves, slices.ContainsFunc(hot, func(h placement.HotSlot) bool { return moves[h.Slot] != 0 && loads[h.Owner].Strained() })
+}
+
+func pulsedLoads(pulses []posted) map[engine.NodeID]placement.Load {
+	loads := map[engine.NodeID]placement.Load{}
+	for _, p := range pulses {
+		if p.Load != nil {
+			loads[p.From] = *p.Load
+		}
+	}
+	return loads
+}
+
+// unknownTakers lists the nodes to which a slot might move, but whose loads are not known. A node
+// without hot slots sends no pulse, and neither does one that is too busy to.
+func (b *balancer) unknownTakers(now time.Time, m *clustermap.Map, pulses []posted) (ids []engine.NodeID) {
+	loads := pulsedLoads(pulses)
+	if len(loads) == 0 || now.Before(b.restUntil) {
+		return nil
+	}
+	hot := b.pin(now, gather(m, pulses))
+	byRate := placement.Balance(hot)
+	for _, h := range hot {
+		if byRate[h.Slot] == 0 && !loads[h.Owner].Strained() {
+			continue
+		}
+		for _, id := range h.Takers {
+			if _, known := loads[id]; !known && !slices.Contains(ids, id) && len(ids) < mostAsked {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }
 
 // gather lists the hot slots, each once, by its latest pulse.

@@ -151,3 +151,41 @@ func TestANoisyLoadChangesHeirsSeldom(t *testing.T) {
 		t.Errorf("%d revisions of the map for %d moves", m.Number, moves)
 	}
 }
+
+// Node 1 has every slot, and only its pulse has come.
+func TestOnlyAStrainedNodeIsRelievedAtTheFirstLook(t *testing.T) {
+	m := testMap(t, 5)
+	owner := m.Members(0)[0]
+	for busy, atOnce := range map[float64]bool{0.5: false, 1: true} {
+		p := posted{pulse: pulse{From: owner, Load: &placement.Load{Busy: busy, PerSecond: 200_000}}}
+		for slot := range uint16(10) {
+			p.Hot = append(p.Hot, placement.HotSlot{Slot: slot, Owner: owner, PerSecond: 20000, Takers: m.Members(slot)[1:]})
+		}
+		b, pulses := &balancer{slots: map[uint16]*slotHistory{}}, []posted{p}
+		ask := b.unknownTakers(time.Unix(0, 0), m, pulses)
+		if len(ask) != 4 {
+			t.Fatalf("it would ask %v", ask)
+		}
+		b.asked = map[engine.NodeID]placement.Load{ask[0]: {}}
+		c := b.decide(time.Unix(0, 0), m, pulses)
+		if len(c.owners) > 0 != atOnce {
+			t.Errorf("at %v busy, the first look moves %v", busy, c.owners)
+		}
+		for slot, to := range c.owners {
+			if to != ask[0] {
+				t.Errorf("slot %d goes to node %d, which has not answered", slot, to)
+			}
+		}
+	}
+}
+
+func TestARefusingNodeIsFullyBusy(t *testing.T) {
+	var m loadMeter
+	m.read(time.Unix(0, 0), Effort{}, 0)
+	m.read(time.Unix(2, 0), Effort{Busy: time.Second, Refused: 5}, 1000)
+	first := m.latest()
+	m.read(time.Unix(4, 0), Effort{Busy: 2 * time.Second, Refused: 105}, 2000)
+	if second := m.latest(); first != (placement.Load{Busy: 0.5, PerSecond: 500}) || second.Busy != 1 {
+		t.Errorf("%+v, and then %+v", first, second)
+	}
+}

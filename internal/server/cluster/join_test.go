@@ -89,6 +89,8 @@ func (s *stage) DialControl(ctx context.Context, addr string) (net.Conn, error) 
 
 func (*actor) Describe(*status.Report) {}
 
+func (*actor) Effort() Effort { return Effort{} }
+
 func (*actor) SetVersion(release.Version) {}
 
 func (p *actor) ControlListener() net.Listener { return p.listener }

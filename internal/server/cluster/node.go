@@ -33,6 +33,7 @@ type Node interface {
 	SetVersion(release.Version)
 	// Describe adds what the process knows of itself and its machine.
 	Describe(*status.Report)
+	Effort() Effort
 	// ControlListener yields the connections that peers make with DialControl.
 	ControlListener() net.Listener
 	DialControl(ctx context.Context, peerAddr string) (net.Conn, error)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -35,6 +36,7 @@ const (
 	joinCall     peerMethod[clustermap.Node, *clustermap.Map]    = "join"
 	reportCall   peerMethod[None, *status.Report]                = "report"
 	pulseCall    peerMethod[pulse, None]                         = "pulse"
+	loadCall     peerMethod[None, placement.Load]                = "load"
 	standInsCall peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
 	lostCall     peerMethod[[]engine.NodeID, None]               = "lost"
 	inspectCall  peerMethod[slotset.Set, inspection]             = "inspect"
@@ -52,6 +54,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	joinCall.handle(a, h, a.admit)
 	reportCall.handle(a, h, a.report)
 	pulseCall.handle(a, h, a.board.post)
+	loadCall.handle(a, h, a.meter.answer)
 	standInsCall.handle(a, h, a.board.standIns)
 	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) { return None{}, a.learnLost(ids) })
 	inspectCall.handle(a, h, a.answerInspection)

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -35,6 +36,8 @@ type pulse struct {
 	// StandIn holds the slots that the node owns though the map prefers another.
 	StandIn slotset.Set         `json:"standIn,omitzero"`
 	Hot     []placement.HotSlot `json:"hot,omitempty"`
+	// Load comes with Hot, once the cluster's version is release.Current.
+	Load *placement.Load `json:"load,omitempty"`
 	// Dead lists the neighbours that have been silent for Config.RepairAfter.
 	Dead []engine.NodeID `json:"dead,omitempty"`
 	// Distance is the node's own, if the map's is wrong.
@@ -52,7 +55,11 @@ func (p pulse) urgent() bool { return len(p.Hot) > 0 || p.Distance != nil }
 
 // watcher is what the scans of one node remember.
 type watcher struct {
-	scanned     time.Time
+	scanned time.Time
+	// quiet is the last time at which hardly anything had run since the scan, and before what
+	// had. Rates count from then, so that a sudden load shows at once.
+	quiet       time.Time
+	before      uint64
 	stats       engine.Stats
 	eventful    bool // the last scan found something to keep an eye on
 	tenures     map[uint16]tenure
@@ -71,11 +78,14 @@ func (a *Agent) watch(ctx context.Context) {
 	w := &watcher{tenures: map[uint16]tenure{}}
 	told := false
 	var turns turns
-	for wait.For(ctx, glanceEvery) {
+	for wait.For(ctx, untilBeat(glanceEvery, 0)) {
 		var p pulse
 		if stats, distance := w.glance(a); a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
 			w.stats, p = stats, w.scan(a)
 			p.Distance = distance
+			if len(p.Hot) > 0 && a.Version() >= release.Current {
+				p.Load = new(a.meter.latest())
+			}
 			w.eventful = told || !p.empty() || len(w.silentSince) > 0
 		}
 		if p.From == 0 || !told && p.empty() {
@@ -104,28 +114,34 @@ func (w *watcher) glance(a *Agent) (stats engine.Stats, distance *placement.Dist
 			distance = w.gauge.observe(time.Now(), m.Distances[a.self.ID], measured)
 		}
 	})
+	a.meter.read(time.Now(), a.node.Effort(), stats.Operations)
 	return stats, distance
 }
 
 // due spares a node at rest most scans, which hold up the core.
 func (w *watcher) due(stats engine.Stats) bool {
-	since := time.Since(w.scanned)
-	busy := stats.Operations-w.stats.Operations >= hotRate
-	return stats.OwnedSlots != w.stats.OwnedSlots || since >= idleScanEvery || since >= scanEvery && (busy || w.eventful)
+	now := time.Now()
+	since, busy := now.Sub(w.scanned), stats.Operations-w.stats.Operations >= hotRate
+	onBeat := now.Round(glanceEvery).Equal(now.Round(glanceEvery).Truncate(scanEvery)) || since > scanEvery+glanceEvery/2
+	due := stats.OwnedSlots != w.stats.OwnedSlots || since >= idleScanEvery || onBeat && (busy || w.eventful)
+	if !due && !busy {
+		w.quiet, w.before = now, stats.Operations-w.stats.Operations
+	}
+	return due
 }
 
 func (w *watcher) scan(a *Agent) pulse {
 	now, m := time.Now(), a.currentMap()
-	elapsed := now.Sub(w.scanned).Seconds()
+	elapsed, before := now.Sub(w.quiet).Seconds(), float64(w.before)
 	p, silent := pulse{From: a.self.ID}, map[engine.NodeID]time.Time{}
 	suspects := map[engine.NodeID]bool{}
-	w.scanned, w.rates = now, w.rates[:0]
+	w.scanned, w.quiet, w.before, w.rates = now, now, 0, w.rates[:0]
 	shard.ReportServingInSteps(a.doGently, func(r *engine.SlotReport) {
 		if m.Members(r.Slot)[0] != a.self.ID {
 			p.StandIn.Add(r.Slot)
 		}
 		addSuspects(suspects, r, m.Members(r.Slot))
-		rate := float64(w.operationsSinceScan(r)) / elapsed
+		rate := max(float64(w.operationsSinceScan(r))-before, 0) / elapsed
 		w.rates = append(w.rates, rate)
 		if rate >= hotRate {
 			p.Hot = append(p.Hot, placement.HotSlot{Slot: r.Slot, Owner: a.self.ID, PerSecond: rate, Takers: takers(r, a.self.ID)})

@@ -119,6 +119,10 @@ func (h agentHost) Describe(r *status.Report) {
 	r.Memory, r.SkewSeconds = h.node.memoryReport(stats), stats.Skew.Seconds()
 }
 
+func (h agentHost) Effort() cluster.Effort {
+	return cluster.Effort{Busy: h.poller.Busy() / time.Duration(h.node.config.Workers), Refused: h.node.front.Stats().Errors["TRYAGAIN"]}
+}
+
 // SetVersion tells the disk first, so that no new kind of record is stored under an old label.
 func (h agentHost) SetVersion(version release.Version) {
 	h.node.data.disk.SetFormat(version)
