@@ -93,6 +93,9 @@ func applyEdits(value, edits []byte) []byte {
 // load makes a large value available, and reports whether the state is whole.
 func (r *Register) load() bool {
 	if !r.loaded {
+		if c := &r.chain; c.splices > 0 && r.parts != nil && r.parts.Assembled() == nil {
+			r.work += scanWork(min(c.debt*movedPerDebt, c.splices*c.size)) // the most that its edits move
+		}
 		r.sealedValue = r.chain.value(r.parts)
 		r.value, r.owned, r.loaded = r.sealedValue, false, true
 		r.damaged = len(r.value) != r.chain.size
