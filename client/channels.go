@@ -21,6 +21,7 @@ type channels struct {
 	mu    sync.Mutex
 	byKey map[string]*channel
 	// changed are those that may need a command, and unconfirmed those that await its reply.
+	// Among those, nil stands for a probe.
 	changed     map[*channel]struct{}
 	unconfirmed fifo.Queue[*channel]
 }
@@ -115,7 +116,19 @@ func (cs *channels) appendCommands(b []byte) []byte {
 	return b
 }
 
-// confirm takes the reply to the oldest SUBSCRIBE: its error, or nil.
+// appendProbe appends a read of any watched key.
+func (cs *channels) appendProbe(b []byte) []byte {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	var key string
+	for key = range cs.byKey {
+		break
+	}
+	cs.unconfirmed.Push(nil)
+	return resp.AppendCommand(b, "EXISTS", key)
+}
+
+// confirm takes the reply to the oldest SUBSCRIBE or probe: its error, or nil. It fails if the node is of no more use.
 func (cs *channels) confirm(refusal error) error {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -123,6 +136,12 @@ func (cs *channels) confirm(refusal error) error {
 		return errors.Join(errors.New("a reply to no command"), refusal)
 	}
 	ch := cs.unconfirmed.Pop()
+	switch {
+	case ch == nil && errors.Is(refusal, ErrOverloaded):
+		return nil // the node is in touch
+	case ch == nil:
+		return refusal
+	}
 	ch.confirmed++
 	if refusal != nil {
 		ch.asking = false

@@ -13,6 +13,7 @@ import (
 // before the answer, so calls that were queued for a node that is frozen, refuses
 // us or belongs to another cluster are known not to have run.
 func (c *Client) greet(ctx context.Context, socket io.Writer, replies *resp.Reader) error {
+	c.ids.rename()
 	login, err := c.config.login(ctx)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/lanes"
@@ -13,7 +14,7 @@ const nameLength = 13
 
 // ids makes operation ids of the form client.lane@micros.
 type ids struct {
-	name string
+	name atomic.Pointer[string]
 	// Ids go by the monotonic time since origin, so that a jump of this machine's
 	// wall clock changes nothing.
 	origin time.Time
@@ -22,7 +23,14 @@ type ids struct {
 	pool lanes.Pool
 }
 
-func (s *ids) init(now time.Time) { s.name, s.origin = rand.Text()[:nameLength]+".", now }
+func (s *ids) init(now time.Time) {
+	s.origin = now
+	s.rename()
+}
+
+// rename makes every lane a new one from its next id on. It goes with each new connection, since
+// copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
+func (s *ids) rename() { s.name.Store(new(rand.Text()[:nameLength] + ".")) }
 
 // lock returns the time.
 func (s *ids) lock() int64 {

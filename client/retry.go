@@ -197,28 +197,23 @@ func (op *operation) renewID(refusal ServerError) bool {
 }
 
 func (op *operation) useID(l lanes.Lane) {
-	op.lane, op.id, op.form = l, l.Append(op.id[:0], op.client.ids.name), once
+	op.lane, op.id, op.form = l, l.Append(op.id[:0], *op.client.ids.name.Load()), once
 }
 
-// followClock dates ids by the clock of a node that found one too old or too
-// new. It is tried once for an operation.
+// followClock dates ids by the time that the register judges them by, after it found one too
+// old or too new. Most nodes agree on that, unlike on TIME. It is tried once for an operation.
 func (op *operation) followClock(ctx context.Context, n *node) bool {
 	if !op.ownID || op.clockSet {
 		return false
 	}
 	op.clockSet = true
-	ask := newCall(plain, "").word("TIME")
+	ask := command(plain, "REG.FLOOR", op.key).word("IDS")
 	defer ask.free()
 	n.exchange(ctx, ask)
-	if ask.failure != nil || len(ask.reply.Elems) != 2 {
+	if ask.failure != nil || !shaped(ask.reply, 4, 4) {
 		return false
 	}
-	seconds, okSeconds := resp.ParseInt(ask.reply.Elems[0].Bytes)
-	micros, okMicros := resp.ParseInt(ask.reply.Elems[1].Bytes)
-	if !okSeconds || !okMicros {
-		return false
-	}
-	op.client.ids.setClock(seconds*1e6 + micros)
+	op.client.ids.setClock(ask.reply.Elems[3].Int * 1000)
 	op.useID(op.client.ids.next(op.lane))
 	return true
 }

@@ -22,7 +22,7 @@ func story(requests []request) string {
 	for _, r := range requests {
 		mark := ""
 		switch r.args[0] {
-		case "TIME":
+		case "REG.FLOOR":
 			told = append(told, "t")
 			continue
 		case "REG.RESOLVE":
@@ -38,7 +38,7 @@ func story(requests []request) string {
 }
 
 func TestOutcomeOfAWrite(t *testing.T) {
-	ahead, clock := "-"+op.IDAhead.Error(), array(bulk("1700000000"), bulk("0"))
+	ahead, clock := "-"+op.IDAhead.Error(), integers(0, 0, 0, 1700000000000)
 	fenced := "-" + lanes.Fenced + "1700000000000000"
 	for name, test := range map[string]struct {
 		answers []string
@@ -65,6 +65,8 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"expired in doubt":             {[]string{"-UNKNOWN x", "-IDEXPIRED x"}, "A A", ErrUnknown},
 		"ahead in doubt":               {[]string{hangUp, ahead}, "A A", ErrUnknown},
 		"clock ahead":                  {[]string{ahead, clock, added}, "A t B", nil},
+		"clock ahead, in other words":  {[]string{"-ERR x (IDAHEAD)", clock, added}, "A t B", nil},
+		"clock ahead, without a code":  {[]string{"-ERR the operation id is dated x", clock, added}, "A t B", nil},
 		"clock behind":                 {[]string{"-IDEXPIRED x", clock, added}, "A t B", nil},
 		"fenced":                       {[]string{fenced, fenced, added}, "A B C", nil},
 		"fenced in doubt":              {[]string{hangUp, fenced, added}, "A A B", nil},

@@ -18,11 +18,11 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// A connection that has been quiet for pingAfter is pinged. It is given up unless the
-// answer comes within pongSilences times Config.Silence.
+// A connection that has been quiet for probeAfter must read a watched key, which a node that is cut off
+// cannot, though it answers PING. A working node does so within probePatience, besides the trip.
 const (
-	pingAfter    = time.Second
-	pongSilences = 12
+	probeAfter    = 750 * time.Millisecond
+	probePatience = time.Second
 )
 
 // keepSubscribed keeps one connection for all watches, to any node, for as long as there are some.
@@ -59,7 +59,7 @@ func (c *Client) keepSubscribed() {
 type subscriber struct {
 	channels *channels
 	socket   net.Conn
-	ping     chan struct{}
+	probe    chan struct{}
 	patience time.Duration
 }
 
@@ -74,7 +74,7 @@ func (n *node) subscribe() error {
 		return err
 	}
 	c := n.client
-	s := &subscriber{channels: &c.channels, socket: socket, ping: make(chan struct{}, 1), patience: pongSilences * c.config.Silence}
+	s := &subscriber{channels: &c.channels, socket: socket, probe: make(chan struct{}, 1), patience: probePatience + c.config.Silence}
 	reader := resp.NewReader(s)
 	giveUp := time.AfterFunc(connectTimeout, end)
 	err = c.greet(life, socket, reader)
@@ -94,14 +94,15 @@ func (n *node) subscribe() error {
 
 // write leaves a failure for the reader to find.
 func (s *subscriber) write(life context.Context) {
+	_, _ = s.socket.Write(resp.AppendCommand(nil, "HELLO", "3")) // RESP2 lets a subscriber read no key
 	for {
 		if batch := s.channels.appendCommands(nil); len(batch) > 0 {
 			_, _ = s.socket.Write(batch)
 		}
 		select {
 		case <-s.channels.wake:
-		case <-s.ping:
-			_, _ = s.socket.Write(resp.AppendCommand(nil, "PING"))
+		case <-s.probe:
+			_, _ = s.socket.Write(s.channels.appendProbe(nil))
 		case <-life.Done():
 			return
 		}
@@ -111,12 +112,12 @@ func (s *subscriber) write(life context.Context) {
 // Read fails if the node has gone silent while a key is watched.
 func (s *subscriber) Read(p []byte) (int, error) {
 	for {
-		n, err := s.readWithin(p, pingAfter)
+		n, err := s.readWithin(p, probeAfter)
 		if !errors.Is(err, errSilent) {
 			return n, err
 		}
 		if !s.channels.empty() {
-			wait.Signal(s.ping)
+			wait.Signal(s.probe)
 			return s.readWithin(p, s.patience)
 		}
 	}
@@ -135,7 +136,9 @@ func (s *subscriber) receive(reply resp.Value) error {
 	switch {
 	case reply.Kind == resp.Error:
 		return s.channels.confirm(ServerError(resp.Unmask(reply.Bytes)))
-	case len(reply.Elems) != 3: // a pong
+	case reply.Kind == resp.Integer: // a probe's
+		return s.channels.confirm(nil)
+	case len(reply.Elems) != 3: // HELLO's
 		return nil
 	}
 	switch string(reply.Elems[0].Bytes) {

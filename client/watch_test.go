@@ -25,6 +25,10 @@ func onSubscribe(script func(request) string) func(request) string {
 		switch r.args[0] {
 		case "SUBSCRIBE":
 			return script(r)
+		case "HELLO":
+			return "%0"
+		case "EXISTS":
+			return integer(1)
 		case "UNSUBSCRIBE":
 			return array(bulk("unsubscribe"), bulk(r.args[1]), integer(0))
 		}

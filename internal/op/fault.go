@@ -28,8 +28,8 @@ const (
 	faultEnd
 )
 
-// The Go client of stored format 2 knows IDAhead by its whole text, and sets its
-// clock by the node's at it. So that text must not change.
+// Clients act on an error's code, as clients/SPEC.md says. Those of the previous release
+// know IDAhead by its first six words, so its code comes last.
 var faultTexts = [faultEnd][]byte{
 	NotInteger:   []byte("ERR value is not an integer or out of range"),
 	NotFloat:     []byte("ERR value is not a valid float"),
@@ -42,7 +42,7 @@ var faultTexts = [faultEnd][]byte{
 	IDExpired:    []byte("IDEXPIRED the register has dropped receipts as recent as this id"),
 	LaneMovedOn:  []byte("IDEXPIRED the id's lane has moved on to a later operation"),
 	IDReused:     []byte("IDREUSED the id was used on this key for a different command"),
-	IDAhead:      []byte("ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks"),
+	IDAhead:      []byte("ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks (IDAHEAD)"),
 	ReceiptsFull: []byte("TRYAGAIN the memory for receipts is full"),
 	DiskFull:     []byte("TRYAGAIN the disk is full"),
 	MemoryFull:   []byte("OOM a node that holds this key has reached its --max-memory; delete keys, or add memory or nodes"),

@@ -3,7 +3,7 @@ package routing
 import "strings"
 
 // Refusal is what an error reply says about the attempt that got it. It follows
-// from how the reply starts, so that a server may reword the rest.
+// from the reply's code, so that a server may reword the rest.
 type Refusal uint8
 
 // The kinds of Refusal.
@@ -31,23 +31,26 @@ func Prefix(line string) string {
 	return prefix
 }
 
-// idAhead starts the only ERR that is not the command's own: a repeat that meets
-// an owner with a slower clock can get it after an attempt that ran.
-const idAhead = "ERR the operation id is dated "
+// codeOf returns an error's first word, with one exception: an ERR that is not the command's own.
+// A repeat that meets an owner with a slower clock can get that after an attempt that may yet run.
+func codeOf(line string) string {
+	// Nodes of the previous release give only the sentence.
+	if strings.HasSuffix(line, " (IDAHEAD)") || strings.HasPrefix(line, "ERR the operation id is dated ") {
+		return "IDAHEAD"
+	}
+	return Prefix(line)
+}
 
 // RefusalOf classifies an error reply.
 func RefusalOf(line string) Refusal {
-	if strings.HasPrefix(line, idAhead) {
-		return Misdated
-	}
-	switch Prefix(line) {
+	switch codeOf(line) {
 	case "UNKNOWN":
 		return Unknown
 	case "CLUSTERDOWN":
 		return Down
 	case "TRYAGAIN":
 		return Busy
-	case "IDEXPIRED":
+	case "IDEXPIRED", "IDAHEAD":
 		return Misdated
 	case "IDREUSED", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT", "OOM", "DAMAGED":
 		return Barred

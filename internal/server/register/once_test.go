@@ -53,7 +53,7 @@ func TestIDsAhead(t *testing.T) {
 	o := newOwner(t)
 	limit := startWall + window.Microseconds()/4
 	// Released clients compare the whole text.
-	const ahead = "-ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks"
+	const ahead = "-ERR the operation id is dated more than a quarter of the retry window ahead; check the clocks (IDAHEAD)"
 	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> %s`, limit+1, ahead), fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
 	o.env.Wall -= time.Hour.Microseconds()
 	o.expect(fmt.Sprintf(`ONCE a:%d INCR k -> 1`, limit))
