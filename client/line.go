@@ -53,8 +53,9 @@ func lineOf(key string) string {
 // TryAcquire does not stand in line.
 func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
 	w := &waiter{client: c, lease: key, line: lineOf(key)}
+	// A key near the limit has no room for a line, and a user may have no right to it.
 	line, err := c.Get(ctx, w.line)
-	if err != nil && !errors.Is(err, ErrInvalid) { // a key near the limit has no room for a line
+	if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrDenied) {
 		return nil, notApplied(key, causeOf(err))
 	}
 	if !line.Exists() || ttl < MinLease {

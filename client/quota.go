@@ -35,13 +35,21 @@ func (c *Client) Quota(key string, limit int64, period time.Duration) Quota {
 
 // QuotaUntil returns a quota that is reset at a given moment, such as a shift's end. From
 // then on, by the cluster's clock, its calls change nothing, so that a late one cannot
-// touch the next shift. The end of the first Take after a reset is the one that counts.
+// touch the next shift. Until then, a call with another end fails: to book a later shift ahead,
+// give it a key of its own.
 func (c *Client) QuotaUntil(key string, limit int64, end time.Time) Quota {
 	return Quota{client: c, key: key, limit: limit, end: end, ends: true}
 }
 
-const changeUntil = `local now = redis.call('TIME')
-if now[1] * 1000 + now[2] / 1000 >= tonumber(ARGV[1]) then return {0, 0, 1} end
+// changeUntil deletes a count that has outlasted its end, as an expiry may by a moment.
+const changeUntil = `local ends, units, time = tonumber(ARGV[1]), tonumber(ARGV[2]), redis.call('TIME')
+local now, counted = time[1] * 1000 + time[2] / 1000, redis.call('PEXPIRETIME', KEYS[1])
+if not (units >= 0 and ARGV[3] == 'UBOUND' or units < 0 and ARGV[3] == 'LBOUND' and ARGV[4] == '0') then
+  return redis.error_reply('ERR take units with UBOUND, and give them back with LBOUND 0')
+end
+if now >= ends then return {0, 0, 1} end
+if counted > now and counted ~= ends then return redis.error_reply('ERR the key counts a shift with another end') end
+if counted >= 0 and counted <= now then redis.call('DEL', KEYS[1]) end
 return redis.call('INCREX', KEYS[1], 'BYINT', ARGV[2], ARGV[3], ARGV[4], 'PXAT', ARGV[1], 'ENX')`
 
 // Take takes n units, or none if fewer are left. It takes WithID.

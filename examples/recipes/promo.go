@@ -24,7 +24,8 @@ const MaxRider = 8*(client.MaxValue-10) - 1
 
 // RedeemScript keeps a promo in one register: ten digits that count the riders admitted,
 // and then a bit for each rider.
-const RedeemScript = `local mark, supply = 80 + ARGV[1], tonumber(ARGV[2])
+const RedeemScript = `if not (ARGV[1]:match('^%d+$') and ARGV[2]:match('^%d+$')) then return redis.error_reply('ERR rider and supply are numbers from 0') end
+local mark, supply = 80 + ARGV[1], tonumber(ARGV[2])
 if redis.call('GETBIT', KEYS[1], mark) == 1 then return 'already admitted' end
 local count = tonumber(redis.call('GETRANGE', KEYS[1], 0, 9)) or 0
 if count >= supply then return 'sold out' end

@@ -12,6 +12,7 @@ import (
 // ReportScript moves a multiplier toward a report, and keeps it from 1 to a ceiling.
 const ReportScript = `local demand, weight, ceiling = tonumber(ARGV[1]), tonumber(ARGV[2]), tonumber(ARGV[3])
 if not (demand and demand >= 0 and demand < math.huge) then return redis.error_reply('ERR demand is not a number from 0') end
+if not (weight >= 0 and weight <= 1 and ceiling >= 1) then return redis.error_reply('ERR weight is from 0 to 1, and ceiling from 1') end
 local surge = tonumber(redis.call('GET', KEYS[1]) or 1)
 surge = math.max(1, math.min(surge + weight * (demand - surge), ceiling))
 redis.call('SET', KEYS[1], surge, 'PX', ARGV[4])

@@ -110,7 +110,7 @@ func TestRecipes(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 1, Flags: []string{"--require-ids"}})
 	for name, test := range map[string]func(*testing.T, *local.Cluster){
-		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "order": waitersKeepTheirOrder,
+		"promo": promoEdges, "surge": surgeEdges, "shift": shiftEnds, "quota script": quotaScriptKeepsItsLimit, "order": waitersKeepTheirOrder,
 		"dead waiters": deadWaitersArePassed, "fence": lateDispatcherIsFenced,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, grid) })
@@ -129,6 +129,11 @@ func promoEdges(t *testing.T, grid *local.Cluster) {
 			t.Errorf("rider %d was taken", rider)
 		}
 	}
+	for _, args := range [][]string{{"-80", "2"}, {"-1", "2"}, {"1.5", "2"}, {"1", "nan"}} { // as another client may send
+		if reply, err := promo.Client.Eval(ctx, recipes.RedeemScript, promo.Key, args); !errors.Is(err, client.ErrNotApplied) {
+			t.Errorf("%q got %v, %v", args, reply, err)
+		}
+	}
 	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.Admitted)
 	same(t, got(promo.Redeem(ctx, 7)), recipes.SoldOut)
 	same(t, got(promo.Redeem(ctx, recipes.MaxRider)), recipes.AlreadyAdmitted)
@@ -143,6 +148,12 @@ func surgeEdges(t *testing.T, grid *local.Cluster) {
 	for _, demand := range []float64{math.NaN(), math.Inf(1), -1} {
 		if _, err := surge.Report(ctx, demand); !errors.Is(err, client.ErrNotApplied) {
 			t.Errorf("a demand of %v: %v", demand, err)
+		}
+	}
+	for _, bad := range []recipes.Surge{{Weight: 0.5, Ceiling: math.NaN()}, {Weight: 0.5, Ceiling: 0.5}, {Weight: 2, Ceiling: 4}} {
+		bad.Client, bad.Key, bad.Fresh = c, surge.Key, time.Hour
+		if _, err := bad.Report(ctx, 9); !errors.Is(err, client.ErrNotApplied) {
+			t.Errorf("a weight of %v and a ceiling of %v: %v", bad.Weight, bad.Ceiling, err)
 		}
 	}
 	surge.Fresh = 50 * time.Millisecond
@@ -166,6 +177,9 @@ func shiftEnds(t *testing.T, grid *local.Cluster) {
 	same(t, got(early.Take(ctx, 8)), client.Usage{Applied: true, Used: 8, Left: 2})
 	same(t, got(early.Take(ctx, 3)), client.Usage{Used: 8, Left: 2})
 	same(t, got(early.GiveBack(ctx, 1)), client.Usage{Applied: true, Used: 7, Left: 3})
+	if usage, err := late.Take(ctx, 3); !errors.Is(err, client.ErrNotApplied) {
+		t.Errorf("the next shift was booked in this one's count: %v, %v", usage, err)
+	}
 	eventually(t, "the count is reset", func() bool { return got(late.Used(ctx)) == int64(0) })
 	if left := time.Until(end); left > time.Millisecond {
 		t.Errorf("it was reset %v early", left)
@@ -174,6 +188,20 @@ func shiftEnds(t *testing.T, grid *local.Cluster) {
 	same(t, got(late.Take(ctx, 10)), client.Usage{Applied: true, Used: 10})
 	same(t, got(early.GiveBack(ctx, 7)), client.Usage{Ended: true})
 	same(t, got(late.Used(ctx)), int64(10))
+}
+
+// The script is the manual's, as a client in another language would send it.
+func quotaScriptKeepsItsLimit(t *testing.T, grid *local.Cluster) {
+	page, err := os.ReadFile("../../docs/recipes.md")
+	must(t, err)
+	_, section, _ := strings.Cut(string(page), "## A quota")
+	_, script, _ := strings.Cut(section, "```lua\n")
+	script, _, _ = strings.Cut(script, "```")
+	c, end := dialClient(t, grid), fmt.Sprint(time.Now().Add(time.Hour).UnixMilli())
+	for _, args := range []string{"8 UBOUND 10", "-50 UBOUND 10", "50 LBOUND 0", "-50 LBOUND -99", "3 UBOUND 10", "-1 LBOUND 0"} {
+		_, _ = c.Eval(t.Context(), script, "script", strings.Fields(end+" "+args)) // the count shows which were applied
+	}
+	same(t, got(c.Number(t.Context(), "script")), int64(7))
 }
 
 func awaitLine(t *testing.T, c *client.Client, key string, waiters int) {
