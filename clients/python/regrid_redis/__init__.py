@@ -1,6 +1,8 @@
 """Exactly-once writes and fast failover on regrid, for redis-py. For asyncio, see regrid_redis.asyncio."""
 
 from ._blocking import exactly_once
-from ._registers import Lease, Register, Registers, Sum, Verdict
+from ._errors import unknown_id
+from ._leases import LeaseLost
+from ._registers import Lease, Outcome, Register, Registers, Sum, Verdict
 
-__all__ = ["Lease", "Register", "Registers", "Sum", "Verdict", "exactly_once"]
+__all__ = ["Lease", "LeaseLost", "Outcome", "Register", "Registers", "Sum", "Verdict", "exactly_once", "unknown_id"]

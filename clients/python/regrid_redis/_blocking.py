@@ -1,32 +1,35 @@
-"""Puts a courier in the place of each socket of a blocking client."""
+"""Puts a channel in the place of each socket of a blocking client."""
 
 import errno
 import io
+import math
 import socket
+import threading
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, TypeVar
 
 import redis
 
-from ._courier import Courier
-from ._nodes import Address, Nodes
+from ._channel import Channel
+from ._link import run_blocking
+from ._nodes import Address, Nodes, timeout_of
 
-_T = TypeVar("_T")
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
 
-def exactly_once(client: _Client, *, timeout: float = 5.0, nodes: Iterable[str] = ()) -> _Client:
+def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterable[str] = (), discover: bool = True) -> _Client:
     """Change a client so that every write runs once, through any node's failure, and return it.
 
-    After timeout seconds a command gets no further attempt; this takes the place of socket_timeout. nodes are more
-    addresses, as host:port, for when the client's own is down from the start. Call it before other threads use the client.
+    After timeout seconds a command gets no further attempt. The default is the client's socket_timeout, or else 5. nodes are
+    more addresses, as host:port, for when the client's own is down from the start. Without discover, no address is learned from
+    the cluster. Call it before other threads use the client.
     """
-    known = Nodes(timeout, nodes)
     if isinstance(client, redis.Redis):
-        _divert(client, known)
+        _divert(client, Nodes(timeout_of(timeout, client.connection_pool.connection_kwargs), nodes, discover, None))
     elif isinstance(client, redis.RedisCluster):
         manager: Any = client.nodes_manager
+        known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover, manager.address_remap)
         create = manager.create_redis_node
         manager.create_redis_node = lambda *args, **kwargs: _divert(create(*args, **kwargs), known)
         for node in [*manager.startup_nodes.values(), *manager.nodes_cache.values()]:
@@ -51,9 +54,19 @@ def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:
 
 class _Diverted(redis.Connection):
     nodes: Nodes
+    _channel: Channel | None = None
 
     def _connect(self) -> "_GridSocket":
-        return _GridSocket((self.host, self.port), self.nodes, _Wire(self._dial))
+        self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
+        provider = self._credentials if self.credential_provider else None
+        channel = Channel((self.host, self.port), self.nodes, provider, lambda: _Wire(self._dial))
+        run_blocking(channel.connect(self.socket_connect_timeout))
+        self._channel = channel
+        return _GridSocket((self.host, self.port), channel)
+
+    async def _credentials(self) -> Sequence[str]:
+        provider: Any = self.credential_provider
+        return tuple(provider.get_credentials())
 
     def _dial(self, address: Address, patience: float) -> socket.socket:
         """Connect as the client's own class does, TLS included."""
@@ -62,8 +75,24 @@ class _Diverted(redis.Connection):
         try:
             connected: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
             return connected
+        except redis.RedisError as error:  # from a check of the certificate
+            raise ConnectionError(error) from error
         finally:
             self.host, self.port, self.socket_connect_timeout, self.socket_timeout = own
+
+    def read_response(self, *args: Any, **options: Any) -> Any:
+        channel = self._channel
+        try:
+            return super().read_response(*args, **options)  # type: ignore[no-untyped-call]
+        finally:
+            if channel and channel is self._channel and channel.note_read():
+                self.disconnect()
+
+    def disconnect(self, *args: Any, **options: Any) -> None:
+        """While another thread is owed replies, leave the closing to it."""
+        if self._channel is None or self._channel.may_close(threading.get_ident()):
+            self._channel = None
+            super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
 
 
 class _Wire:
@@ -71,76 +100,58 @@ class _Wire:
         self._dial = dial
         self._socket: socket.socket | None = None
 
-    def socket(self, patience: float | None) -> socket.socket:
-        if self._socket is None:
+    def _within(self, patience: float) -> socket.socket:
+        if (connected := self._socket) is None:
             raise ConnectionError("the connection was closed")
-        self._socket.settimeout(patience)
-        return self._socket
+        connected.settimeout(patience)
+        return connected
 
     async def open(self, address: Address, patience: float) -> None:
         self._socket = self._dial(address, patience)
 
-    async def write(self, data: bytes, patience: float | None) -> None:
-        self.socket(patience).sendall(data)
+    async def write(self, data: bytes, patience: float) -> None:
+        self._within(patience).sendall(data)
 
-    async def read(self, patience: float | None) -> bytes:
-        return self.socket(patience).recv(1 << 16)
+    async def read(self, patience: float) -> bytes:
+        return self._within(patience).recv(1 << 16)
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251 - this wire blocks
 
     def close(self) -> None:
-        if self._socket is not None:
-            self._socket.close()
-        self._socket = None
-
-
-def _run(work: Coroutine[Any, Any, _T]) -> _T:
-    try:
-        work.send(None)
-    except StopIteration as done:
-        result: _T = done.value
-        return result
-    raise AssertionError("a blocking wire never suspends")
+        connected, self._socket = self._socket, None
+        if connected is not None:
+            connected.close()
 
 
 class _GridSocket:
-    """What redis-py takes for its socket.
+    """What redis-py takes for its socket. The work is done in recv, when a reply is wanted."""
 
-    It answers every command and does not break while one is under way, so redis-py never has cause to send one again.
-    After a SUBSCRIBE it is the node's own socket, and redis-py subscribes again when that breaks.
-    """
-
-    def __init__(self, home: Address, nodes: Nodes, wire: _Wire) -> None:
-        self._home, self._wire = home, wire
-        self._courier = Courier(home, nodes, wire)
+    def __init__(self, home: Address, channel: Channel) -> None:
+        self._home, self._channel = home, channel
         self._replies = io.BytesIO()
         self._timeout: float | None = None
-        self._subscription: socket.socket | None = None
-        _run(self._courier.connect())
 
     def settimeout(self, timeout: float | None) -> None:
         self._timeout = timeout
 
     def sendall(self, data: bytes) -> None:
-        if self._subscription is not None:
-            return self._subscription.sendall(data)
-        self._courier.accept(data)
-        if subscription := self._courier.session.take_subscription():
-            _run(self._courier.connect())
-            self._subscription = self._wire.socket(None)
-            self._subscription.sendall(subscription)
+        self._channel.accept(data, threading.get_ident())
 
     def recv(self, size: int) -> bytes:
-        if self._subscription is not None:
-            self._subscription.settimeout(self._timeout)
-            return self._subscription.recv(size)
-        if data := self._replies.read(size):
-            return data
-        self._replies = io.BytesIO(_run(self._courier.next_replies()))
-        if (data := self._replies.read(size)) or self._courier.session.over:
-            return data
-        raise BlockingIOError(errno.EWOULDBLOCK, "no reply is owed")
+        channel = self._channel
+        channel.reader = threading.get_ident()
+        deadline = time.monotonic() + (math.inf if self._timeout is None else self._timeout)
+        while not (data := self._replies.read(size)):
+            if not channel.has_commands and channel.over:
+                break
+            if not channel.has_commands and not channel.listens:
+                raise BlockingIOError(errno.EWOULDBLOCK, "no reply is owed")
+            replies = run_blocking(channel.next_replies(max(deadline - time.monotonic(), 0.001)))
+            if not replies and time.monotonic() >= deadline:
+                raise TimeoutError("no message came")
+            self._replies = io.BytesIO(replies)
+        return data
 
     def recv_into(self, buffer: bytearray) -> int:
         data = self.recv(len(buffer))
@@ -153,7 +164,7 @@ class _GridSocket:
     getsockname = getpeername
 
     def shutdown(self, how: int) -> None:
-        self._wire.socket(None).shutdown(how)
+        """Do nothing, since close follows."""
 
     def close(self) -> None:
-        self._courier.close()
+        self._channel.close()

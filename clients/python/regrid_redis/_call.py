@@ -1,24 +1,13 @@
 """One command or transaction, through all its attempts."""
 
-import re
+import time
 from collections.abc import Callable
 
 from ._commands import Kind, hold_of, key_of, kind_of, name_of, word
+from ._errors import BARRED, FAILED, MISDATED, REFUSED, code_of, fence_of, masked, unknown
 from ._resp import Command, error_of, error_reply
 
-# At these bare words redis-py would send its pipeline again, and that would get new ids.
-_REFUSED = ("TRYAGAIN ", "CLUSTERDOWN ")
-# This attempt did not run, and nothing is said of earlier ones.
-_BARRED = ("NOSCRIPT ", "NOAUTH ", "NOPERM ", "OOM ", "DAMAGED ", "IDEXPIRED ", "ERR the operation id is dated ")
-# No attempt with this id has run or will, so the call needs a later one.
-_FENCED = re.compile(r"NOTAPPLIED .* later than (\d+)")
-
 _LATE = "TRYAGAIN the command reached its register too late, and did not take effect"
-_OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect"
-
-
-def is_refusal(reply: bytes) -> bool:
-    return error_of(reply).removeprefix("ERR ").startswith(_REFUSED)
 
 
 class Call:
@@ -36,14 +25,16 @@ class Call:
             self.kind = Kind.WRITE if writes else Kind.READ
 
         self.reply = b""  # what the client gets, once that is settled
-        self.served = False  # whether the reply is the command's own
-        self.trouble = ""  # why the last attempt failed
-        self.fence = 0  # what its id had to be later than, if that is why
-        self.ends_batch = False  # whether the commands behind this one depend on its reply
         self.finish: Callable[[bytes], bytes] = lambda reply: reply  # sees the reply before the client does
-        self._lane = b""
-        self._unanswered = 0  # the attempts that may have run
-        self._resolving = False
+        self.sets_up = False  # whether it may come before the login
+        self.served = False  # whether the register has run it
+        self.doubt = False  # whether an attempt with its present id may have run, or may yet
+        self.stopped = ""  # if set, it may only be resolved, and gets this error unless it ran
+        self.trouble = _LATE  # why the last attempt failed
+        self.fence = 0  # what its id had to be later than, if that is why
+        self.misdated = False  # whether it needs an id from the cluster's clock
+        self._lane: int | None = None
+        self._doubt_before = self._resolving = self._redated = False
 
     @classmethod
     def answered(cls, line: bytes) -> "Call":
@@ -52,84 +43,113 @@ class Call:
         call.reply = line + b"\r\n"
         return call
 
-    def identify(self, lane: bytes) -> None:
+    @property
+    def ordered(self) -> bool:
+        """Whether it runs under an id, and so has a fixed place among its key's commands."""
+        return bool(self.id) or self._lane is not None
+
+    @property
+    def waiting(self) -> bool:
+        """Whether it is open though all is well."""
+        return not self.reply and not self.trouble
+
+    def identify(self, lane: int) -> None:
         """Give the call a lane for its ids. A read takes one by becoming a transaction."""
         self._lane = lane
         if self.kind is Kind.READ and self._steps is None:
             self._steps, self._command = [self._command], [b"EXEC"]
             self.finish = lambda reply: reply.removeprefix(b"*1\r\n")
 
-    def attempt(self, micros: int) -> list[Command]:
-        """Return the commands of one more attempt. A new id is dated micros."""
-        self._unanswered += 1
-        self.fence = 0
-        if self._lane and not self.id:
-            self.id = b"%b@%d" % (self._lane, micros)
-        if self._resolving:
+    def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
+        """Return the commands of one more attempt. A new id has that name and time."""
+        if self._lane is not None and not self.id:
+            self.id = b"%b.%d@%d" % (name, self._lane, micros)
+        self._resolving, self._doubt_before, self.doubt = resolving, self.doubt, bool(self.id)
+        if resolving:
             return [[b"REG.RESOLVE", self.key, self.id]]
         last = [b"ONCE", self.id, *self._command] if self.id else self._command
         return [last] if self._steps is None else [[b"MULTI"], *self._steps, last]
 
     def judge(self, replies: list[bytes]) -> None:
         """Take the replies to those commands."""
-        refused_step = next(filter(error_of, replies[:-1]), None)
-        reply = refused_step or replies[-1]
+        reply = next(filter(error_of, replies), replies[-1])
         error = error_of(reply)
-        if (refused_step or not self.id) and is_refusal(reply):
-            error = error.removeprefix("ERR ")
-        if not error.startswith("UNKNOWN "):
-            self._unanswered -= 1
-        fenced = _FENCED.fullmatch(error)
-        if error.startswith(("UNKNOWN ", *_REFUSED)):
+        code = code_of(error)
+        if code != "UNKNOWN":
+            self.doubt = self._doubt_before
+        if code == "UNKNOWN" or code in REFUSED:
             self.trouble = error
-        elif self._resolving and error.startswith("NOTAPPLIED "):
-            self._unanswered = 0
-            if not self.trouble.startswith(_BARRED):
-                self.trouble = _OVERTAKEN
-            self.give_up()
-        elif self._lane and fenced:
-            self.id, self._unanswered, self.trouble, self.fence = b"", 0, _LATE, int(fenced[1])
-        elif self._in_doubt and error.startswith(_BARRED):
-            self.trouble = error
-            if self._resolving:
-                self.give_up()
-            self._resolving = True
+        elif not error or not self.id:
+            self._serve(reply)
+        elif code == "NOTAPPLIED":
+            self._renew(error)
         else:
-            self.reply, self.served = self.finish(reply), True
+            self._judge_failure(reply, error, code)
 
-    def stop_running(self) -> None:
-        """Leave only the question whether an earlier attempt ran."""
-        if self._in_doubt:
-            self._resolving = True
+    def _renew(self, error: str) -> None:
+        """The id is closed: no attempt with it has run, or will."""
+        self.doubt = False
+        if self.stopped or self._lane is None:
+            self.give_up(self.stopped or error)
         else:
-            self.give_up()
+            self.id, self.trouble, self.fence = b"", _LATE, fence_of(error)
+
+    def _judge_failure(self, reply: bytes, error: str, code: str) -> None:
+        if self._resolving and code in BARRED:
+            self.give_up(error)
+        elif self._resolving or (code in FAILED and not self.doubt):
+            self._serve(reply)
+        elif self.doubt or code not in BARRED:
+            # Only the register can tell an error that it has saved from one of this attempt alone.
+            self.doubt = True
+            self.stopped = self.trouble = error
+        elif code in MISDATED and self._lane is not None and not self._redated:
+            self.id, self.trouble, self.misdated, self._redated = b"", error, True, True
+        else:
+            self.give_up(error)
+
+    def _serve(self, reply: bytes) -> None:
+        self.reply, self.served, self.doubt = self.finish(reply), True, False
+
+    def stop(self, error: str) -> None:
+        """Leave only the question whether an earlier attempt ran."""
+        if self.doubt:
+            self.stopped = self.stopped or error
+        else:
+            self.give_up(error)
 
     def reopen(self) -> None:
         """Forget the reply of a read."""
         self.reply, self.served, self.trouble = b"", False, "TRYAGAIN an earlier command on the key was held up"
 
-    def give_up(self) -> None:
-        error = "ERR " + self.trouble if self.trouble.startswith(_REFUSED) else self.trouble
-        if self._in_doubt:
-            error = f"UNKNOWN the write may or may not have taken effect; its last attempt got: {self.trouble}"
-        self.reply = self.finish(error_reply(error))
+    def give_up(self, error: str) -> None:
+        if self.doubt and self.kind is Kind.WRITE:
+            # No fence refuses an id in this spelling.
+            error = unknown(self.id if self._lane is None else self.id.replace(b"@", b":"))
+        elif name_of(self._command) == b"reg.resolve":
+            error = unknown(word(self._command, 2))
+        elif code_of(error) == "UNKNOWN" and self.kind is Kind.READ:
+            error = "CLUSTERDOWN the read got no answer"
+        self.reply = self.finish(error_reply(masked(error)))
 
-    @property
-    def _in_doubt(self) -> bool:
-        return self.kind is Kind.WRITE and self._unanswered > 0
 
+class Wait(Call):
+    """A REG.WAIT, in steps that are short enough to tell a frozen node from a key that does not change."""
 
-def keep_order(batch: list[Call]) -> None:
-    """Stop a call that must be sent again from running after a later write of its key, and ask a later read again."""
-    keyed = [call for call in batch if call.kind is not Kind.REPEATABLE]
-    fixed, waiting = set(), set()
-    for call in reversed(keyed):
-        if call.served and call.id:
-            fixed.add(call.key)
-        elif not call.reply and call.key in fixed:
-            call.stop_running()
-    for call in keyed:
-        if not call.reply:
-            waiting.add(call.key)
-        elif call.served and not call.id and not call.ends_batch and call.key in waiting:
-            call.reopen()
+    _STEP_MILLIS = 750
+
+    def __init__(self, command: Command) -> None:
+        super().__init__(command)
+        self.hold = self._STEP_MILLIS / 1000
+        self._until = time.monotonic() + int(command[3]) / 1000
+        self._unchanged = b"*2\r\n:%d\r\n" % int(command[2])
+
+    def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
+        millis = min(max(int((self._until - time.monotonic()) * 1000) + 1, 0), self._STEP_MILLIS)
+        return [[*self._command[:3], b"%d" % millis]]
+
+    def judge(self, replies: list[bytes]) -> None:
+        if replies[0].startswith(self._unchanged) and time.monotonic() < self._until:
+            self.trouble = ""
+        else:
+            super().judge(replies)

@@ -11,7 +11,8 @@ _READS = frozenset(
 )
 _REPEATABLE = frozenset(
     b"""hello auth quit reset ping echo select time info exec discard scan dbsize flushall flushdb regrid client cluster
-    config script command function asking readonly readwrite pubsub reg.wait reg.resolve reg.raisefloor""".split()
+    config script command function asking readonly readwrite pubsub psubscribe reg.wait reg.resolve
+    reg.raisefloor""".split()
 )
 _WALK_SECONDS = 60.0  # how long the commands that visit every slot may take
 _MAX_SCRIPTS = 1024
@@ -46,10 +47,24 @@ def key_of(command: Command) -> bytes:
 
 def hold_of(command: Command) -> float:
     """Return the seconds for which a healthy node may hold the reply back."""
+    return _WALK_SECONDS if name_of(command) in (b"dbsize", b"flushall", b"flushdb", b"regrid") else 0
+
+
+def sets_up(command: Command) -> bool:
+    """Tell whether a command changes the state of its connection."""
     name = name_of(command)
-    if name == b"reg.wait" and word(command, 3).isdigit():
-        return min(float(command[3]) / 1000, 1e6)
-    return _WALK_SECONDS if name in (b"dbsize", b"flushall", b"flushdb", b"regrid") else 0
+    if name == b"client":
+        return name_of(command, 1) in (b"setname", b"setinfo")
+    return name in (b"auth", b"reset") or (name == b"hello" and len(command) > 1)
+
+
+def is_subscription(command: Command) -> bool:
+    return name_of(command) in (b"subscribe", b"ssubscribe", b"unsubscribe", b"sunsubscribe", b"punsubscribe")
+
+
+def stands_alone(command: Command) -> bool:
+    """Tell whether a command needs a batch of its own, since later ones depend on it or it takes long."""
+    return sets_up(command) or is_subscription(command) or name_of(command) in (b"watch", b"reg.wait")
 
 
 class Scripts:

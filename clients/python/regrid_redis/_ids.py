@@ -1,20 +1,35 @@
-"""Dates one connection's ids. A register refuses an id that later ones have overtaken, and names its fence."""
+"""Makes one connection's ids, of the form lane@micros."""
 
+import secrets
 import time
 
-_GRACE = 100_000  # how far a fence stays behind its owner's clock, in microseconds
+_GRACE = 100_000  # how far a register's fence stays behind the cluster's time, in microseconds
 
 
-class Clock:
+def _monotonic() -> int:
+    return time.monotonic_ns() // 1000
+
+
+class Ids:
+    """It reads the wall clock once, so a later step of that changes nothing."""
+
     def __init__(self) -> None:
-        self._last = self._offset = 0
+        self.set_clock(time.time_ns() // 1000)
 
-    def next(self, passes: int) -> int:
-        """Date the ids of a batch further ahead for each time that a fence has refused it."""
-        lead = (_GRACE << min(max(passes - 1, 0), 5)) - _GRACE
-        self._last = max(self._last + 1, time.time_ns() // 1000 + self._offset + lead)
-        return self._last
+    def rename(self) -> None:
+        """Start new lanes."""
+        self.name, self._last = secrets.token_hex(8).encode(), 0
+
+    def set_clock(self, micros: int) -> None:
+        self._offset = micros - _monotonic()
+        self.rename()  # since a lane's ids must rise
 
     def move_past(self, fence: int) -> None:
-        """Move a clock that is behind up to a time that the owner's has reached."""
-        self._offset = max(self._offset, fence + _GRACE - time.time_ns() // 1000)
+        """Move a clock that is behind up to a time that the cluster has reached."""
+        self._offset = max(self._offset, fence + _GRACE - _monotonic())
+
+    def date(self, passes: int) -> int:
+        """Date the ids of a batch further ahead for each time that a fence has refused it."""
+        lead = (_GRACE << min(max(passes - 1, 0), 5)) - _GRACE
+        self._last = max(self._last + 1, _monotonic() + self._offset + lead)
+        return self._last

@@ -4,14 +4,20 @@ import math
 import random
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
 
 from ._commands import Scripts
 
 Address = tuple[str, int]
+Remap = Callable[[Address], Address]
 
 _AVOID_SECONDS = 5  # how long a node that failed is left alone
 _LIST_SECONDS = 60  # how often the list of nodes is read
+
+
+def timeout_of(given: float | None, client_options: Mapping[str, Any]) -> float:
+    return given if given is not None else client_options.get("socket_timeout") or 5.0
 
 
 def _parse(address: str) -> Address:
@@ -24,14 +30,16 @@ def _parse(address: str) -> Address:
 class Nodes:
     """Threads share it without a lock, which a fork could leave held. A race costs an attempt at most."""
 
-    def __init__(self, timeout: float, seeds: Iterable[str]) -> None:
+    def __init__(self, timeout: float, seeds: Iterable[str], discover: bool, remap: Remap | None) -> None:
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
         self.timeout = timeout
         self.scripts = Scripts()
         self.seeds = {_parse(seed) for seed in seeds}
+        self._discover, self._remap = discover, remap
         self._listed: set[Address] = set()
         self._listed_at = -math.inf
+        self._reached: set[Address] = set()
         self._avoid_until: dict[Address, float] = {}
         self._cluster = b""
 
@@ -59,6 +67,11 @@ class Nodes:
 
     def answered(self, address: Address) -> None:
         self._avoid_until.pop(address, None)
+        self._reached.add(address)
+
+    def is_reachable(self, address: Address) -> bool:
+        """The cluster's own addresses may lie behind a balancer, until one has answered."""
+        return address in self.seeds or address in self._reached
 
     def is_ours(self, cluster: bytes) -> bool:
         """Tell whether an id is that of the cluster that was reached first."""
@@ -67,9 +80,10 @@ class Nodes:
 
     @property
     def stale(self) -> bool:
-        return time.monotonic() - self._listed_at > _LIST_SECONDS
+        return self._discover and time.monotonic() - self._listed_at > _LIST_SECONDS
 
     def learn(self, reply: bytes) -> None:
         """Take the reply to CLUSTER NODES."""
-        self._listed = {_parse(address) for address in re.findall(r" (\S+:\d+)@", reply.decode())}
+        listed = {_parse(address) for address in re.findall(r" (\S+:\d+)@", reply.decode())}
+        self._listed = set(map(self._remap, listed)) if self._remap else listed
         self._listed_at = time.monotonic()

@@ -1,34 +1,45 @@
-"""Puts a courier in the place of each stream of an asyncio client."""
+"""Puts a channel in the place of each stream of an asyncio client."""
 
 import asyncio
-from collections.abc import Iterable, Mapping
+import copy
+import time
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
 import redis.asyncio
+from redis.asyncio.cluster import ClusterNode, NodesManager
 
-from ._courier import Courier
-from ._nodes import Address, Nodes
+from ._channel import Channel
+from ._link import pause_after
+from ._nodes import Address, Nodes, timeout_of
 
 _Client = TypeVar("_Client", bound=redis.asyncio.Redis | redis.asyncio.RedisCluster)
+_Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+# A subscriber that has this many bytes unread stops listening, so that it gets the newest states and builds no queue.
+_MAX_UNREAD = 64 << 10
 
 
-def exactly_once(client: _Client, *, timeout: float = 5.0, nodes: Iterable[str] = ()) -> _Client:
+def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterable[str] = (), discover: bool = True) -> _Client:
     """Change a client that has not connected yet so that every write runs once, and return it.
 
     The arguments are those of regrid_redis.exactly_once.
     """
-    known = Nodes(timeout, nodes)
     if isinstance(client, redis.asyncio.Redis):
         pool: Any = client.connection_pool
         _require_unused(pool._available_connections or pool._in_use_connections)
+        known = Nodes(timeout_of(timeout, pool.connection_kwargs), nodes, discover, None)
         pool.connection_class = _diverted(pool.connection_class, known)
     elif isinstance(client, redis.asyncio.RedisCluster):
-        _require_unused(client.nodes_manager.nodes_cache)
+        manager = client.nodes_manager
+        _require_unused(manager.nodes_cache)
+        known = Nodes(timeout_of(timeout, client.connection_kwargs), nodes, discover, manager.address_remap)
         diverted = _diverted(client.connection_kwargs["connection_class"], known)
         client.connection_kwargs["connection_class"] = diverted
-        for node in client.nodes_manager.startup_nodes.values():
+        manager.__class__ = _Manager
+        for node in manager.startup_nodes.values():
             known.seeds.add((node.host, int(node.port)))
-            node.connection_class = diverted
+            node.__class__, node.connection_class = _Node, diverted
     else:
         raise TypeError(f"expected redis.asyncio.Redis or redis.asyncio.RedisCluster, not {type(client)}")
     return client
@@ -43,39 +54,93 @@ def _diverted(own: type, nodes: Nodes) -> type:
     return own if issubclass(own, _Diverted) else type("RegridConnection", (_Diverted, own), {"nodes": nodes})
 
 
+class _Manager(NodesManager):
+    __slots__ = ()
+
+    def set_nodes(self, old: dict[str, ClusterNode], new: dict[str, ClusterNode], remove_old: bool = False) -> None:
+        for node in new.values():
+            node.__class__ = _Node
+        super().set_nodes(old, new, remove_old)
+
+
+class _Node(ClusterNode):
+    __slots__ = ()
+
+    async def execute_pipeline(self, commands: list[Any]) -> bool:
+        """If one node's share of a pipeline found no connection, redis-py would send the other nodes' shares again."""
+        diverted: Any = self.connection_class
+        deadline, attempt = time.monotonic() + diverted.nodes.timeout, 0
+        while True:
+            try:
+                return await super().execute_pipeline(commands)
+            except (redis.ConnectionError, redis.TimeoutError) as error:  # which come only before anything is sent
+                if time.monotonic() >= deadline or not isinstance(error, redis.MaxConnectionsError):
+                    for command in commands:
+                        command.result = redis.ResponseError(f"TRYAGAIN the command found no connection: {error!r}")
+                    return True
+            await asyncio.sleep(pause_after(attempt))
+            attempt += 1
+
+
 class _Diverted(redis.asyncio.Connection):
     nodes: Nodes
-
-    def __init__(self, **options: Any) -> None:
-        super().__init__(**options)
-        self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
+    _channel: Channel | None = None
 
     async def _connect(self) -> None:
-        wire = _Wire(self._connection_arguments())
-        courier = Courier((self.host, self.port), self.nodes, wire)
-        await courier.connect()
-        stream: Any = _GridStream(courier, wire)
-        self._reader = self._writer = stream
+        self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
+        provider = self.credential_provider.get_credentials_async if self.credential_provider else None
+        channel = Channel((self.host, int(self.port)), self.nodes, provider, lambda: _Wire(self._dial))
+        await channel.connect(self.socket_connect_timeout)
+        stream: Any = _GridStream(channel)
+        self._channel, self._reader, self._writer = channel, stream, stream
+
+    async def _dial(self, address: Address) -> _Streams:
+        """Connect as the client's own class does, TLS included."""
+        twin: Any = copy.copy(self)
+        twin.host, twin.port, twin._reader, twin._writer = *address, None, None
+        await super(_Diverted, twin)._connect()  # type: ignore[no-untyped-call]
+        streams, twin._reader, twin._writer = (twin._reader, twin._writer), None, None
+        return streams
+
+    async def can_read_destructive(self) -> Any:
+        """The pool calls this for the task that takes the connection."""
+        if self._channel:
+            self._channel.reader = asyncio.current_task()
+        return await super().can_read_destructive()  # type: ignore[no-untyped-call]
+
+    async def read_response(self, *args: Any, **options: Any) -> Any:
+        if channel := self._channel:
+            channel.reader = asyncio.current_task()
+        try:
+            return await super().read_response(*args, **options)
+        finally:
+            if channel and channel is self._channel and channel.note_read():
+                await self.disconnect(nowait=True)
+
+    async def disconnect(self, *args: Any, **options: Any) -> None:
+        """While another task is owed replies, leave the closing to it."""
+        if self._channel is None or self._channel.may_close(asyncio.current_task()):
+            self._channel = None
+            await super().disconnect(*args, **options)
 
 
 class _Wire:
-    def __init__(self, options: Mapping[str, Any]) -> None:
-        self._options = options
+    def __init__(self, dial: Callable[[Address], Awaitable[_Streams]]) -> None:
+        self._dial = dial
         self._writer: asyncio.StreamWriter | None = None
 
     async def open(self, address: Address, patience: float) -> None:
-        options: dict[str, Any] = {**self._options, "host": address[0], "port": address[1]}
         async with asyncio.timeout(patience):
-            self._reader, self._writer = await asyncio.open_connection(**options)
+            self._reader, self._writer = await self._dial(address)
 
-    async def write(self, data: bytes, patience: float | None) -> None:
+    async def write(self, data: bytes, patience: float) -> None:
         if self._writer is None:
             raise ConnectionError("the connection was closed")
         self._writer.write(data)
         async with asyncio.timeout(patience):
             await self._writer.drain()
 
-    async def read(self, patience: float | None) -> bytes:
+    async def read(self, patience: float) -> bytes:
         async with asyncio.timeout(patience):
             return await self._reader.read(1 << 16)
 
@@ -89,14 +154,16 @@ class _Wire:
 
 
 class _GridStream(asyncio.StreamReader):
-    """What redis-py takes for its reader and its writer. It behaves as the socket of a blocking client does."""
+    """What redis-py takes for its reader and its writer."""
 
-    def __init__(self, courier: Courier, wire: _Wire) -> None:
+    _buffer: bytearray
+
+    def __init__(self, channel: Channel) -> None:
         super().__init__()
-        self._courier, self._wire = courier, wire
+        self._channel = channel
         self._written = bytearray()
         self._worker: asyncio.Task[None] | None = None
-        self._subscribed = self._ended = False
+        self._ended = False
 
     def writelines(self, chunks: Iterable[bytes]) -> None:
         self._written += b"".join(chunks)
@@ -105,30 +172,28 @@ class _GridStream(asyncio.StreamReader):
         data, self._written = bytes(self._written), bytearray()
         if self._ended:
             raise ConnectionError("the connection was closed")
-        if self._subscribed:
-            return await self._wire.write(data, None)
-        self._courier.accept(data)
-        if subscription := self._courier.session.take_subscription():
-            await self._courier.connect()
-            await self._wire.write(subscription, None)
-            self._subscribed = True
+        self._channel.accept(data, asyncio.current_task())
         if self._worker is None or self._worker.done():
             self._worker = asyncio.create_task(self._work())
 
     async def _work(self) -> None:
+        channel = self._channel
         try:
-            while data := await (self._wire.read(None) if self._subscribed else self._courier.next_replies()):
-                self.feed_data(data)
+            while channel.has_commands or (channel.listens and not channel.over):
+                if not channel.has_commands and len(self._buffer) > _MAX_UNREAD:
+                    await asyncio.sleep(0.05)
+                else:
+                    self.feed_data(await channel.next_replies())
         except Exception as error:  # noqa: BLE001 - the reader of the stream gets it
             self.set_exception(error)
-        if self._subscribed or self._courier.session.over:
+        if channel.over:
             self.close()
 
     def close(self) -> None:
         if self._worker is not None:
             self._worker.cancel()
         self._ended = True
-        self._courier.close()
+        self._channel.close()
         self.feed_eof()
 
     async def wait_closed(self) -> None:

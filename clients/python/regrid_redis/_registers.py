@@ -1,13 +1,17 @@
 """regrid's own commands. Times are in seconds, and an absent register has version 0."""
 
-import math
-import time
+import asyncio
+import contextlib
+import threading
+from collections.abc import AsyncIterator, Iterator
 from typing import Any, NamedTuple
 
 import redis
 import redis.asyncio
 
-Text = str | bytes
+from ._errors import code_of, unknown_id
+from ._leases import Hold, LeaseLost, Send, Text, millis, take_in_turn, try_acquire
+from ._link import run_blocking
 
 
 class Register(NamedTuple):
@@ -26,72 +30,75 @@ class Sum(NamedTuple):
     number: int
 
 
+class Outcome(NamedTuple):
+    ran: bool
+    reply: Any  # as the node gave it, if the write ran
+
+
 def _verdict(reply: list[Any]) -> Verdict:
     return Verdict(reply[0] == 1, reply[1])
 
 
-def _millis(seconds: float) -> int:
-    return math.ceil(seconds * 1000)
-
-
 def _options(ttl: float | None = None, **numbers: int | None) -> list[str | int]:
-    numbers["PX"] = None if ttl is None else _millis(ttl)
+    numbers["PX"] = None if ttl is None else millis(ttl)
     return [word for name, number in numbers.items() if number is not None for word in (name, number)]
 
 
-class _Stopwatch:
-    """Starts before each request, so it runs out before the cluster's does."""
+async def _resolve(send: Send, key: Text, unknown: BaseException | str) -> Outcome:
+    operation = unknown if isinstance(unknown, str) else unknown_id(unknown)
+    if operation is None:
+        raise ValueError(f"the error names no write with an unknown outcome: {unknown!r}")
+    try:
+        return Outcome(True, await send("REG.RESOLVE", key, operation))
+    except redis.ResponseError as error:
+        if code_of(str(error)) == "NOTAPPLIED":
+            return Outcome(False, None)
+        raise
 
-    def __init__(self, client: Any, key: Text, token: int, until: float) -> None:
-        self.token = token  # the fencing token, to pass to whatever the lease protects
-        self._client, self._key, self._until = client, key, until
-        self._ended = False
+
+class _Granted:
+    def __init__(self, hold: Hold) -> None:
+        self.token = hold.token  # the fencing token, to pass to whatever the lease protects
+        self._hold = hold
 
     def remaining(self) -> float:
         """Return the seconds for which the lease is surely still held, unless someone deletes its key."""
-        return 0 if self._ended else max(self._until - time.monotonic(), 0)
-
-    def _renewed(self, until: float, reply: list[Any]) -> bool:
-        applied = _verdict(reply).applied
-        self._until, self._ended = max(self._until, until), self._ended or not applied
-        return applied
+        return self._hold.remaining()
 
 
-class Lease(_Stopwatch):
+class Lease(_Granted):
     """A granted lease. Its methods return False if it was already lost."""
 
     def renew(self, ttl: float) -> bool:
-        until = time.monotonic() + ttl
-        return self._renewed(until, self._client.execute_command("LEASE.RENEW", self._key, self.token, _millis(ttl)))
+        return run_blocking(self._hold.renew(ttl))
 
     def release(self) -> bool:
-        self._ended = True
-        return _verdict(self._client.execute_command("LEASE.RELEASE", self._key, self.token)).applied
+        return run_blocking(self._hold.release())
 
 
-class AsyncLease(_Stopwatch):
+class AsyncLease(_Granted):
     """A granted lease. Its methods return False if it was already lost."""
 
     async def renew(self, ttl: float) -> bool:
-        until = time.monotonic() + ttl
-        return self._renewed(until, await self._client.execute_command("LEASE.RENEW", self._key, self.token, _millis(ttl)))
+        return await self._hold.renew(ttl)
 
     async def release(self) -> bool:
-        self._ended = True
-        return _verdict(await self._client.execute_command("LEASE.RELEASE", self._key, self.token)).applied
+        return await self._hold.release()
 
 
 class Registers:
     def __init__(self, client: redis.Redis | redis.RedisCluster) -> None:
-        self._client = client
         self._send: Any = client.execute_command
+
+    async def _send_blocking(self, *words: Any) -> Any:
+        return self._send(*words)
 
     def get(self, key: Text) -> Register:
         return Register(*self._send("REG.GET", key))
 
     def wait(self, key: Text, version: int, timeout: float) -> Register:
         """Read once the version is another or the time is up."""
-        return Register(*self._send("REG.WAIT", key, version, _millis(timeout)))
+        return Register(*self._send("REG.WAIT", key, version, millis(timeout)))
 
     def set(self, key: Text, value: Text, *, if_version: int | None = None, ttl: float | None = None) -> Verdict:
         return _verdict(self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version)))
@@ -107,25 +114,52 @@ class Registers:
     def delete(self, key: Text, *, if_version: int | None = None) -> Verdict:
         return _verdict(self._send("REG.DEL", key, *_options(IFVER=if_version)))
 
+    def resolve(self, key: Text, unknown: BaseException | str) -> Outcome:
+        """Settle a write, given its UNKNOWN error or its id. If it has not run, it never will.
+
+        This raises UNKNOWN again while the cluster is out of reach, IDEXPIRED after the retry window,
+        and the write's own error if it had one.
+        """
+        return run_blocking(_resolve(self._send_blocking, key, unknown))
+
     def acquire(self, key: Text, holder: Text, ttl: float) -> Lease | None:
-        """Return the lease, or None if it is held."""
-        until = time.monotonic() + ttl
-        applied, token = _verdict(self._send("LEASE.ACQUIRE", key, holder, _millis(ttl)))
-        return Lease(self._client, key, token, until) if applied else None
+        """Return the lease, or None if it is held. It is the caller's to renew and release."""
+        hold = run_blocking(try_acquire(self._send_blocking, key, holder, ttl))
+        return Lease(hold) if hold else None
+
+    @contextlib.contextmanager
+    def lease(self, key: Text, holder: Text, ttl: float, *, wait: float | None = None) -> Iterator[Lease]:
+        """Wait in line for a lease, renew it from a thread during the block, and release it.
+
+        This raises TimeoutError if the lease is still held after wait seconds, and LeaseLost if it ended before the block.
+        """
+        hold = run_blocking(take_in_turn(self._send_blocking, key, holder, ttl, wait))
+        done = threading.Event()
+
+        async def pause(seconds: float) -> bool:
+            return done.wait(seconds)
+
+        threading.Thread(target=lambda: run_blocking(hold.keep(ttl, pause)), daemon=True).start()
+        try:
+            yield Lease(hold)
+        finally:
+            done.set()
+            held = run_blocking(hold.end())
+        if not held:
+            raise LeaseLost(f"the lease {key!r} ended before its block")
 
 
 class AsyncRegisters:
     """The methods of regrid_redis.Registers, as coroutines."""
 
     def __init__(self, client: redis.asyncio.Redis | redis.asyncio.RedisCluster) -> None:
-        self._client = client
         self._send: Any = client.execute_command
 
     async def get(self, key: Text) -> Register:
         return Register(*await self._send("REG.GET", key))
 
     async def wait(self, key: Text, version: int, timeout: float) -> Register:
-        return Register(*await self._send("REG.WAIT", key, version, _millis(timeout)))
+        return Register(*await self._send("REG.WAIT", key, version, millis(timeout)))
 
     async def set(self, key: Text, value: Text, *, if_version: int | None = None, ttl: float | None = None) -> Verdict:
         return _verdict(await self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version)))
@@ -140,7 +174,21 @@ class AsyncRegisters:
     async def delete(self, key: Text, *, if_version: int | None = None) -> Verdict:
         return _verdict(await self._send("REG.DEL", key, *_options(IFVER=if_version)))
 
+    async def resolve(self, key: Text, unknown: BaseException | str) -> Outcome:
+        return await _resolve(self._send, key, unknown)
+
     async def acquire(self, key: Text, holder: Text, ttl: float) -> AsyncLease | None:
-        until = time.monotonic() + ttl
-        applied, token = _verdict(await self._send("LEASE.ACQUIRE", key, holder, _millis(ttl)))
-        return AsyncLease(self._client, key, token, until) if applied else None
+        hold = await try_acquire(self._send, key, holder, ttl)
+        return AsyncLease(hold) if hold else None
+
+    @contextlib.asynccontextmanager
+    async def lease(self, key: Text, holder: Text, ttl: float, *, wait: float | None = None) -> AsyncIterator[AsyncLease]:
+        hold = await take_in_turn(self._send, key, holder, ttl, wait)
+        keeper = asyncio.create_task(hold.keep(ttl, asyncio.sleep))
+        try:
+            yield AsyncLease(hold)
+        finally:
+            keeper.cancel()
+            held = await hold.end()
+        if not held:
+            raise LeaseLost(f"the lease {key!r} ended before its block")

@@ -5,11 +5,15 @@ from collections.abc import Iterable
 Command = list[bytes]
 
 
+def bulk(word: bytes) -> bytes:
+    return b"$%d\r\n%b\r\n" % (len(word), word)
+
+
 def encode(commands: Iterable[Command]) -> bytes:
     parts = []
     for command in commands:
         parts.append(b"*%d\r\n" % len(command))
-        parts.extend(b"$%d\r\n%b\r\n" % (len(word), word) for word in command)
+        parts.extend(map(bulk, command))
     return b"".join(parts)
 
 
@@ -47,7 +51,7 @@ class Splitter:
             if line_end < 0:
                 return b""
             kind = held[at : at + 1]
-            count = int(held[at + 1 : line_end]) if kind in b"$=*~%" else -1
+            count = int(held[at + 1 : line_end]) if kind in b"$=*~%>" else -1
             at, left = line_end + 1, left - 1
             if count >= 0 and kind in b"$=":
                 at += count + 2

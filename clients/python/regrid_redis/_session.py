@@ -1,10 +1,11 @@
 """Turns one connection's commands into calls that any node can run, and keeps the state that a node would."""
 
-import secrets
-from collections.abc import Callable
+from collections import deque
 
-from ._call import Call, is_refusal
-from ._commands import Kind, Scripts, name_of
+from ._call import Call, Wait
+from ._commands import Kind, Scripts, is_subscription, name_of, sets_up, stands_alone
+from ._errors import REFUSED, code_of
+from ._greeting import Greeting
 from ._resp import Command, Splitter, error_of, words_of
 
 # A batch is written whole before its replies are read, so it must fit in the socket's buffers.
@@ -12,38 +13,41 @@ _MAX_BATCH, _MAX_BATCH_BYTES = 1024, 64 << 10
 
 
 class Session:
-    def __init__(self, scripts: Scripts) -> None:
-        self.greeting: dict[bytes, Command] = {}  # the commands that set a new connection up like this one
+    """One thread may add input while another takes it, as with a PubSub that runs in a thread."""
+
+    def __init__(self, scripts: Scripts, greeting: Greeting) -> None:
         self.over = False  # whether the connection should close once it owes no reply
-        self._scripts = scripts
+        self.commands: deque[Command] = deque()
+        self._scripts, self._greeting = scripts, greeting
         self._input = Splitter()
-        self._head = b""
         self._transaction: list[Command] | None = None
         self._guards: Command = []  # the keys and stamps of WATCH
         self._watch_refused = False
-        self._lane_prefix = secrets.token_urlsafe(9).encode()
 
-    def add(self, data: bytes) -> None:
+    def add(self, data: bytes) -> int:
+        """Return the number of commands that are now whole."""
         self._input.held += data
-        self._head = self._head or self._input.next()
+        commands = [words_of(value) for value in iter(self._input.next, b"")]
+        self.commands.extend(commands)
+        return len(commands)
 
-    def take_subscription(self) -> bytes:
-        """Take all the input, if it starts a subscription, whose replies come unasked."""
-        if not self._head or name_of(words_of(self._head)) not in (b"subscribe", b"ssubscribe", b"psubscribe"):
-            return b""
-        data, self._head, self._input = self._head + self._input.held, b"", Splitter()
-        return data
+    def take_for_subscriber(self, subscribed: bool) -> Command | None:
+        head = self.commands[0]
+        wanted = is_subscription(head) or (subscribed and name_of(head) == b"ping")
+        return self.commands.popleft() if wanted and self._transaction is None else None
 
     def next_batch(self) -> list[Call]:
         """Return the calls to send together. The last batch must be settled, since this one uses its lanes again."""
         batch: list[Call] = []
         size = 0
-        while self._head and len(batch) < _MAX_BATCH:
-            size += len(self._head)
-            if batch and (size > _MAX_BATCH_BYTES or batch[-1].ends_batch):
+        while self.commands and len(batch) < _MAX_BATCH:
+            size += sum(map(len, self.commands[0]))
+            alone = stands_alone(self.commands[0])
+            if batch and (size > _MAX_BATCH_BYTES or alone):
                 break
-            batch.append(self._translate(self._scripts.spell_out(words_of(self._head))))
-            self._head = self._input.next()
+            batch.append(self._translate(self._scripts.spell_out(self.commands.popleft())))
+            if alone:
+                break
         self._identify(batch)
         return batch
 
@@ -54,7 +58,7 @@ class Session:
             if call.kind is Kind.WRITE:
                 written.add(call.key)
             if call.kind is not Kind.REPEATABLE and call.key in written and not call.id:
-                call.identify(b"%b%d" % (self._lane_prefix, lane))
+                call.identify(lane)
                 lane += 1
 
     def _translate(self, command: Command) -> Call:
@@ -64,7 +68,6 @@ class Session:
             return Call.answered(b"+OK")
         if name == b"reset":
             self._end_transaction()
-            return self._set_up(command, self.greeting.clear)
         if self._transaction is not None:
             return self._queue(command, self._transaction)
         if name == b"multi":
@@ -75,21 +78,21 @@ class Session:
             return Call.answered(b"+OK")
         if name == b"watch":
             return self._watch(command)
-        if name == b"auth" or (name == b"hello" and len(command) > 1):
-            return self._set_up(command, lambda: self.greeting.update({name: command}))
-        if name == b"client" and name_of(command, 1) in (b"setname", b"setinfo"):
-            return self._set_up(command, lambda: self.greeting.update({b" ".join(command[1:-1]): command}))
-        return Call(command)
+        if name == b"reg.wait" and len(command) == 4 and all(word.isdigit() and len(word) < 19 for word in command[2:]):
+            return Wait(command)
+        return self._set_up(command) if sets_up(command) else Call(command)
 
-    def _set_up(self, command: Command, remember: Callable[[], None]) -> Call:
+    def _set_up(self, command: Command) -> Call:
+        undo = self._greeting.note(command)
+
         def finish(reply: bytes) -> bytes:
-            if not error_of(reply):
-                remember()
-            self.over = self.over or is_refusal(reply)
+            if error_of(reply):
+                undo()
+            self.over = self.over or code_of(error_of(reply)) in REFUSED
             return reply
 
         call = Call(command)
-        call.ends_batch, call.finish = True, finish
+        call.sets_up, call.finish = True, finish
         return call
 
     def _watch(self, command: Command) -> Call:
@@ -103,7 +106,7 @@ class Session:
             return b"+OK\r\n"
 
         call = Call([b"REG.STAMP", *command[1:]])
-        call.ends_batch, call.finish = True, finish
+        call.finish = finish
         return call
 
     def _queue(self, command: Command, steps: list[Command]) -> Call:

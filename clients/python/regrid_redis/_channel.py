@@ -1,0 +1,90 @@
+"""What stands behind one of the client's connections, in place of a node.
+
+It answers every command and does not break while one is under way, so redis-py never has cause to send one again.
+"""
+
+import time
+from collections.abc import Callable
+
+from ._courier import Courier
+from ._greeting import Credentials, Greeting
+from ._link import Link, Wire, patience_for
+from ._nodes import Address, Nodes
+from ._session import Session
+from ._subscriber import Subscriber
+
+# How long a subscriber listens before it looks for commands, which another thread or task may have added.
+_LISTEN_SECONDS = 0.05
+_CONNECT_SECONDS = 5.0
+
+
+class Channel:
+    def __init__(self, home: Address, nodes: Nodes, provider: Credentials | None, new_wire: Callable[[], Wire]) -> None:
+        greeting = Greeting(provider)
+        self._nodes = nodes
+        self._session = Session(nodes.scripts, greeting)
+        self._link, self._listening_link = (Link(home, nodes, greeting, new_wire()) for _ in range(2))
+        self._courier = Courier(self._link, nodes.timeout)
+        self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout)
+        self.listens = False  # whether it has ever subscribed, after which replies come unasked
+        self._waiting_since = 0.0  # since when commands have waited with no batch being answered in time
+
+        self.reader: object = None  # the thread or task that is to read the replies
+        self._owed = 0
+        self._closing = False
+
+    async def connect(self, seconds: float | None) -> None:
+        """Give each known node a try, and fail as the last one did."""
+        deadline = time.monotonic() + (seconds or _CONNECT_SECONDS)
+        tries = 2 * len(self._nodes.all)
+        for attempt in range(tries):
+            try:
+                return await self._link.ready(max(min(patience_for(attempt), deadline - time.monotonic()), 0.001), check=False)
+            except OSError:
+                self._link.leave()
+                if attempt == tries - 1 or time.monotonic() >= deadline:
+                    raise
+
+    @property
+    def over(self) -> bool:
+        """Whether the client should connect anew, which may also give it a newer password."""
+        return self._session.over or self._link.closed or self._link.login_refused or self._listening_link.login_refused
+
+    @property
+    def has_commands(self) -> bool:
+        return bool(self._session.commands)
+
+    def accept(self, data: bytes, reader: object) -> None:
+        idle = self._owed == 0
+        # This counts before it looks, and may_close marks before it looks, so one of the two sees the other.
+        self._owed += self._session.add(data)
+        self.reader, self._waiting_since = reader, time.monotonic()
+        if idle and self._closing:
+            raise ConnectionError("the connection was closed")
+
+    async def next_replies(self, seconds: float = _LISTEN_SECONDS) -> bytes:
+        """Return the replies to the next batch of commands. If there is none, listen for up to so long."""
+        if not self.has_commands:
+            return await self._subscriber.listen(min(seconds, _LISTEN_SECONDS))
+        if command := self._session.take_for_subscriber(self._subscriber.active):
+            self.listens = True
+            self._link.drop()
+            return await self._subscriber.run(command)
+        batch = self._session.next_batch()
+        if await self._courier.deliver(batch, self._waiting_since):
+            self._waiting_since = time.monotonic()
+        return b"".join(call.reply for call in batch)
+
+    def may_close(self, closer: object) -> bool:
+        """Tell whether the connection may close now. A reader that lost its replies would send its commands again."""
+        self._closing = True
+        return self._owed == 0 or self.listens or closer == self.reader
+
+    def note_read(self) -> bool:
+        """Count a reply that the client has read, and tell whether a close has waited for it."""
+        self._owed = max(self._owed - 1, 0)
+        return self._closing and self._owed == 0
+
+    def close(self) -> None:
+        self._link.close()
+        self._listening_link.close()

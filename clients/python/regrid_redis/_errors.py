@@ -1,0 +1,44 @@
+"""What an error says about the attempt that got it. Only its code counts: see clients/SPEC.md."""
+
+import re
+
+# This attempt did not run. At these bare words redis-py would send its pipeline again, and that would get new ids.
+REFUSED = ("TRYAGAIN", "CLUSTERDOWN")
+# The register's clock does not fit the id.
+MISDATED = ("IDEXPIRED", "IDAHEAD")
+# This attempt did not run, and nothing is said of earlier ones.
+BARRED = (*MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED")
+# The command's own failure, which changed nothing.
+FAILED = ("ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT")
+
+# It quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand.
+_UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id="
+
+
+def code_of(error: str) -> str:
+    # Nodes of the previous release give only the sentence.
+    if error.endswith(" (IDAHEAD)") or error.startswith("ERR the operation id is dated "):
+        return "IDAHEAD"
+    first, second, *_ = *error.split(" ", 2), ""
+    return second if first == "ERR" and second in REFUSED else first
+
+
+def fence_of(error: str) -> int:
+    """Return the time that ends a NOTAPPLIED, or 0."""
+    last = error.rpartition(" ")[2]
+    return int(last) if last.isdecimal() else 0
+
+
+def masked(error: str) -> str:
+    return "ERR " + error if error.partition(" ")[0] in REFUSED else error
+
+
+def unknown(operation: bytes) -> str:
+    return _UNKNOWN + operation.decode(errors="replace")
+
+
+def unknown_id(error: BaseException) -> str | None:
+    """Return the id of the write if an error says that its outcome is unknown. After any other error it is known."""
+    # A pipeline puts its own words around the error.
+    found = re.findall(re.escape(_UNKNOWN) + r"""([^\s'"]+)""", str(error))
+    return found[-1] if found else None

@@ -1,0 +1,154 @@
+"""Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change."""
+
+import time
+
+from ._commands import name_of
+from ._errors import code_of, masked
+from ._greeting import Greeting
+from ._link import Link, pause_after
+from ._resp import Command, bulk, error_of, error_reply
+
+# After so long without a message the node must read a key, which one that is cut off cannot, though it answers PING.
+_PROBE_AFTER = 0.75
+_PATIENCE = 1.0
+_KEYS_PER_COMMAND = 1000
+_MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
+
+
+class Subscriber:
+    """Its link speaks RESP3, where a subscriber may read. The client's confirmations are made here."""
+
+    def __init__(self, link: Link, greeting: Greeting, timeout: float) -> None:
+        self._link, self._greeting, self._timeout = link, greeting, timeout
+        self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}}  # by the prefix of their commands
+        self._news: list[bytes] = []
+        self._due = 0.0  # when to probe, or to connect again
+        self._failures = 0
+        self._blind_since = 0.0  # since when it has failed
+
+    @property
+    def active(self) -> bool:
+        return any(self._keys.values())
+
+    async def run(self, command: Command) -> bytes:
+        """Return the replies to a command that subscribes or unsubscribes, or to a PING."""
+        name = name_of(command)
+        if name == b"ping":
+            return self._pong(command[1:])
+        if name.endswith(b"unsubscribe"):
+            return await self._unsubscribe(name, command[1:])
+        held, earlier = self._keys[name.removesuffix(b"subscribe")], self._take_news()
+        if refusal := await self._try(command):
+            return earlier + self._take_news() + error_reply(masked(refusal))
+        confirmations = []
+        for key in command[1:]:
+            held[key] = None
+            confirmations.append(self._confirmation(name, key, len(held)))
+        return earlier + b"".join(confirmations) + self._take_news()
+
+    async def _unsubscribe(self, name: bytes, keys: Command) -> bytes:
+        family = name.removesuffix(b"unsubscribe")
+        held = self._keys.get(family, {})  # there are no patterns
+        if held and self._link.address:
+            await self._try([name, *keys])
+        confirmations = []
+        counted = self._keys.get(family, self._keys[b""])
+        for key in keys or list(held):
+            held.pop(key, None)
+            confirmations.append(self._confirmation(name, key, len(counted)))
+        confirmations = confirmations or [self._confirmation(name, None, len(counted))]
+        if not self.active:
+            self._link.drop()
+            self._failures = 0
+        return self._take_news() + b"".join(confirmations)
+
+    def _confirmation(self, name: bytes, key: bytes | None, count: int) -> bytes:
+        start, null = (b">", b"_\r\n") if self._greeting.resp3 else (b"*", b"$-1\r\n")
+        return b"%b3\r\n%b%b:%d\r\n" % (start, bulk(name), null if key is None else bulk(key), count)
+
+    def _pong(self, arguments: Command) -> bytes:
+        if self._greeting.resp3:
+            return bulk(arguments[0]) if arguments else b"+PONG\r\n"
+        return b"*2\r\n" + bulk(b"pong") + bulk(b"".join(arguments))
+
+    def _take_news(self) -> bytes:
+        news, self._news = self._news, []
+        return b"".join(news)
+
+    async def listen(self, seconds: float) -> bytes:
+        """Return the messages that come in that time, or an error if no node has served for the whole timeout."""
+        if not self.active or (not self._link.address and time.monotonic() < self._due):
+            await self._link.wire.sleep(seconds)
+            return b""
+        try:
+            if not self._link.address:
+                await self._connect()
+            elif not await self._hear(seconds) and time.monotonic() >= self._due:
+                await self._probe()
+        except OSError as error:
+            trouble = self._fail(error)
+            if time.monotonic() - self._blind_since >= self._timeout:
+                self._blind_since = time.monotonic()
+                self._news.append(error_reply(masked(trouble)))
+        return self._take_news()
+
+    async def _hear(self, seconds: float) -> bool:
+        try:
+            self._note(await self._link.receive(seconds))
+        except TimeoutError:
+            return False
+        return True
+
+    def _note(self, push: bytes) -> None:
+        if push.startswith(_MESSAGES):
+            self._news.append(push if self._greeting.resp3 else b"*" + push[1:])
+            self._succeed()
+
+    def _succeed(self) -> None:
+        self._link.worked()
+        self._due, self._failures = time.monotonic() + _PROBE_AFTER, 0
+
+    def _fail(self, error: OSError) -> str:
+        if self._failures == 0:
+            self._blind_since = time.monotonic()
+        self._due = time.monotonic() + pause_after(self._failures)
+        self._failures += 1
+        return self._link.broke(error)
+
+    async def _try(self, command: Command) -> str:
+        """Return a node's refusal. If none answers, the next one will be asked for whatever is subscribed by then."""
+        try:
+            if not self._link.address:
+                await self._connect()
+            return await self._ask(command)
+        except OSError as error:
+            self._fail(error)
+            return ""
+
+    async def _connect(self) -> None:
+        await self._link.ready(_PATIENCE)
+        await self._link.ask([[b"HELLO", b"3"]], _PATIENCE)
+        self._due = time.monotonic() + _PROBE_AFTER
+        for family, held in self._keys.items():
+            keys = list(held)
+            for at in range(0, len(keys), _KEYS_PER_COMMAND):
+                if refusal := await self._ask([family + b"subscribe", *keys[at : at + _KEYS_PER_COMMAND]]):
+                    raise ConnectionError(refusal)
+
+    async def _probe(self) -> None:
+        refusal = await self._ask([b"EXISTS", next(key for held in self._keys.values() for key in held)])
+        if refusal and code_of(refusal) != "TRYAGAIN":
+            raise TimeoutError(refusal)  # as with silence, the node is to blame
+        self._succeed()
+
+    async def _ask(self, command: Command) -> str:
+        """Return the command's error, if any. The PING marks the end of its replies."""
+        await self._link.send([command, [b"PING"]], _PATIENCE)
+        refusal = ""
+        while (reply := await self._link.receive(_PATIENCE)) != b"+PONG\r\n":
+            refusal = refusal or error_of(reply)
+            if code_of(refusal) == "NOAUTH":  # which the PING gets too
+                self._link.drop()
+                break
+            self._note(reply)
+        return refusal
