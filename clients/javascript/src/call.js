@@ -1,45 +1,40 @@
 import { holdOf, keyOf, kindOf, nameOf } from "./commands.js";
+import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown } from "./errors.js";
 import { errorOf, errorReply } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 
-/** Another attempt may do better. */
-const PASSING = /^(UNKNOWN|TRYAGAIN|CLUSTERDOWN) /;
-/** This attempt did not run, and nothing is said of earlier ones. */
-const BARRED = /^(NOSCRIPT|NOAUTH|NOPERM|OOM|DAMAGED|IDEXPIRED|ERR the operation id is dated) /;
-/** No attempt with this id has run or will, so the call needs a later one. */
-const FENCED = /^NOTAPPLIED .* later than (\d+)$/;
 const LATE = "TRYAGAIN the command reached its register too late, and did not take effect";
-const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
-
-/** @param {string} error */
-const unmask = (error) => error.replace(/^ERR (?=(TRYAGAIN|CLUSTERDOWN) )/, "");
-/** At the bare words a client would send its pipeline again, and that would get new ids. @param {string} error */
-const mask = (error) => error.replace(/^(?=(TRYAGAIN|CLUSTERDOWN) )/, "ERR ");
 
 /** One command or transaction, through all its attempts. */
 export class Call {
   /** What the client gets, once that is settled. @type {Buffer | undefined} */
   reply;
-  /** Whether the reply is the command's own. */
-  served = false;
-  /** Why the last attempt failed. */
-  trouble = "";
-  /** Whether the commands behind this one depend on its reply. */
-  endsBatch = false;
-  /** Set if the call gets its id from the package. */
-  lane = "";
-  id = "";
-  /** What the last attempt's id had to be later than, if that is why it failed. */
-  fence = 0;
   /** Sees the reply before the client does. @type {(reply: Buffer) => Buffer} */
   finish = (reply) => reply;
+  /** Whether it may come before the login. */
+  setsUp = false;
+  /** Whether the register has run it. */
+  served = false;
+  /** Whether an attempt with its present id may have run, or may yet. */
+  doubt = false;
+  /** If set, it may only be resolved, and gets this error unless it ran. */
+  stopped = "";
+  /** Why the last attempt failed. */
+  trouble = LATE;
+  /** What its id had to be later than, if that is why. */
+  fence = 0;
+  /** Whether it needs an id from the cluster's clock. */
+  misdated = false;
+  id = "";
 
   #command;
   #steps;
-  /** The attempts that may have run. */
-  #unanswered = 0;
+  /** Set if the call gets its id from the package. @type {number | undefined} */
+  #lane;
+  #doubtBefore = false;
   #resolving = false;
+  #redated = false;
 
   /**
    * @param {Command} command
@@ -47,7 +42,7 @@ export class Call {
    */
   constructor(command, steps) {
     const hasID = nameOf(command) === "once";
-    this.id = hasID ? command[1] : "";
+    this.id = hasID ? (command[1] ?? "") : "";
     this.#command = hasID ? command.slice(2) : command;
     this.#steps = steps;
     this.hold = holdOf(command);
@@ -63,54 +58,81 @@ export class Call {
     return call;
   }
 
-  /** A read takes an id by becoming a transaction. @param {string} lane */
+  /** Whether it runs under an id, and so has a fixed place among its key's commands. */
+  get ordered() {
+    return this.id !== "" || this.#lane !== undefined;
+  }
+
+  /** Whether it is open though all is well. */
+  get waiting() {
+    return !this.reply && !this.trouble;
+  }
+
+  /** A read takes an id by becoming a transaction. @param {number} lane */
   identify(lane) {
-    this.lane = lane;
+    this.#lane = lane;
     if (this.kind === "read" && this.#steps === undefined) {
-      const finish = this.finish;
       [this.#steps, this.#command] = [[this.#command], ["EXEC"]];
-      this.finish = (reply) => finish(errorOf(reply) ? reply : reply.subarray("*1\r\n".length));
+      this.finish = (reply) => (errorOf(reply) ? reply : reply.subarray("*1\r\n".length));
     }
   }
 
-  /** Gives the commands of one more attempt. @param {number} micros dates a new id. @returns {Command[]} */
-  attempt(micros) {
-    this.#unanswered++;
-    this.fence = 0;
-    if (this.lane) this.id ||= `${this.lane}@${micros}`;
-    if (this.#resolving) return [["REG.RESOLVE", this.key, this.id]];
+  /**
+   * Gives the commands of one more attempt. A new id has that name and time.
+   * @param {boolean} resolving @param {string} name @param {number} micros @returns {Command[]}
+   */
+  attempt(resolving, name, micros) {
+    if (this.#lane !== undefined) this.id ||= `${name}.${this.#lane}@${micros}`;
+    [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== ""];
+    if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const last = this.id ? ["ONCE", this.id, ...this.#command] : this.#command;
     return this.#steps ? [["MULTI"], ...this.#steps, last] : [last];
   }
 
   /** Takes the replies to those commands. @param {Buffer[]} replies */
   judge(replies) {
-    const refusedStep = replies.slice(0, -1).find(errorOf);
-    const reply = refusedStep ?? replies[replies.length - 1];
-    const error = refusedStep || !this.id ? unmask(errorOf(reply)) : errorOf(reply);
-    if (!error.startsWith("UNKNOWN ")) this.#unanswered--;
-    if (PASSING.test(error)) {
-      this.trouble = error;
-    } else if (this.#resolving && error.startsWith("NOTAPPLIED ")) {
-      this.#unanswered = 0;
-      if (!BARRED.test(this.trouble)) this.trouble = OVERTAKEN;
-      this.giveUp();
-    } else if (this.lane && FENCED.test(error)) {
-      this.fence = Number(error.replace(FENCED, "$1"));
-      [this.id, this.#unanswered, this.trouble] = ["", 0, LATE];
-    } else if (this.#inDoubt && BARRED.test(error)) {
-      this.trouble = error;
-      if (this.#resolving) this.giveUp();
-      else this.stopRunning();
+    const reply = replies.find(errorOf) ?? replies[replies.length - 1];
+    const error = errorOf(reply);
+    const code = codeOf(error);
+    if (code !== "UNKNOWN") this.doubt = this.#doubtBefore;
+    if (code === "UNKNOWN" || REFUSED.includes(code)) this.trouble = error;
+    else if (!error || !this.id) this.#serve(reply);
+    else if (code === "NOTAPPLIED") this.#renew(error);
+    else this.#judgeFailure(reply, error, code);
+  }
+
+  /** The id is closed: no attempt with it has run, or will. @param {string} error */
+  #renew(error) {
+    this.doubt = false;
+    if (this.stopped || this.#lane === undefined) this.giveUp(this.stopped || error);
+    else [this.id, this.trouble, this.fence] = ["", LATE, fenceOf(error)];
+  }
+
+  /** @param {Buffer} reply @param {string} error @param {string} code */
+  #judgeFailure(reply, error, code) {
+    if (this.#resolving && BARRED.includes(code)) {
+      this.giveUp(error);
+    } else if (this.#resolving || (FAILED.includes(code) && !this.doubt)) {
+      this.#serve(reply);
+    } else if (this.doubt || !BARRED.includes(code)) {
+      // Only the register can tell an error that it has saved from one of this attempt alone.
+      [this.doubt, this.stopped, this.trouble] = [true, error, error];
+    } else if (MISDATED.includes(code) && this.#lane !== undefined && !this.#redated) {
+      [this.id, this.trouble, this.misdated, this.#redated] = ["", error, true, true];
     } else {
-      [this.reply, this.served] = [this.finish(reply), true];
+      this.giveUp(error);
     }
   }
 
-  /** Leaves only the question whether an earlier attempt ran. */
-  stopRunning() {
-    if (this.#inDoubt) this.#resolving = true;
-    else this.giveUp();
+  /** @param {Buffer} reply */
+  #serve(reply) {
+    [this.reply, this.served, this.doubt] = [this.finish(reply), true, false];
+  }
+
+  /** Leaves only the question whether an earlier attempt ran. @param {string} error */
+  stop(error) {
+    if (this.doubt) this.stopped ||= error;
+    else this.giveUp(error);
   }
 
   /** Forgets the reply of a read. */
@@ -118,12 +140,46 @@ export class Call {
     [this.reply, this.served, this.trouble] = [undefined, false, "TRYAGAIN an earlier command on the key was held up"];
   }
 
-  giveUp() {
-    const unknown = `UNKNOWN the write may or may not have taken effect; its last attempt got: ${this.trouble}`;
-    this.reply = this.finish(errorReply(this.#inDoubt ? unknown : mask(this.trouble)));
+  /** @param {string} error */
+  giveUp(error) {
+    if (this.doubt && this.kind === "write") {
+      // No fence refuses an id in this spelling.
+      error = unknown(this.#lane === undefined ? this.id : this.id.replace("@", ":"));
+    } else if (nameOf(this.#command) === "reg.resolve") {
+      error = unknown(this.#command[2] ?? "");
+    } else if (codeOf(error) === "UNKNOWN" && this.kind === "read") {
+      error = "CLUSTERDOWN the read got no answer";
+    }
+    this.reply = this.finish(errorReply(masked(error)));
+  }
+}
+
+const WAIT_STEP_MS = 750;
+
+/** A REG.WAIT, in steps that are short enough to tell a frozen node from a key that does not change. */
+export class Wait extends Call {
+  #start;
+  #until;
+  #unchanged;
+
+  /** @param {Command} command */
+  constructor(command) {
+    super(command);
+    this.hold = WAIT_STEP_MS;
+    this.#start = command.slice(0, 3);
+    this.#until = performance.now() + Number(command[3]);
+    this.#unchanged = `*2\r\n:${BigInt(command[2])}\r\n`;
   }
 
-  get #inDoubt() {
-    return this.kind === "write" && this.#unanswered > 0;
+  attempt() {
+    const left = Math.max(Math.ceil(this.#until - performance.now()), 0);
+    return [[...this.#start, String(Math.min(left, WAIT_STEP_MS))]];
+  }
+
+  /** @param {Buffer[]} replies */
+  judge(replies) {
+    const unchanged = replies[0].toString("latin1", 0, this.#unchanged.length) === this.#unchanged;
+    if (unchanged && performance.now() < this.#until) this.trouble = "";
+    else super.judge(replies);
   }
 }

@@ -10,8 +10,7 @@ const READS = new Set(
 
 const REPEATABLE = new Set(
   `hello auth quit reset ping echo select time info exec discard scan dbsize flushall flushdb regrid client cluster config
-  script command function asking readonly readwrite pubsub reg.wait reg.resolve reg.raisefloor
-  subscribe ssubscribe psubscribe unsubscribe sunsubscribe punsubscribe`.split(/\s+/),
+  script command function asking readonly readwrite pubsub psubscribe reg.wait reg.resolve reg.raisefloor`.split(/\s+/),
 );
 
 /** How long the commands that visit every slot may take. */
@@ -35,11 +34,20 @@ export function keyOf(command) {
 }
 
 /** Gives the milliseconds for which a healthy node may hold the reply back. @param {Command} command */
-export function holdOf(command) {
+export const holdOf = (command) => (["dbsize", "flushall", "flushdb", "regrid"].includes(nameOf(command)) ? WALK_MS : 0);
+
+/** Tells whether a command changes the state of its connection. @param {Command} command */
+export function setsUp(command) {
   const name = nameOf(command);
-  if (name === "reg.wait") return Math.min(Math.max(Number(command[3]) || 0, 0), 2 ** 30);
-  return ["dbsize", "flushall", "flushdb", "regrid"].includes(name) ? WALK_MS : 0;
+  if (name === "client") return ["setname", "setinfo"].includes(nameOf(command, 1));
+  return name === "auth" || name === "reset" || (name === "hello" && command.length > 1);
 }
+
+/** @param {Command} command */
+export const isSubscription = (command) => /^(s?|[sp]?un)subscribe$/.test(nameOf(command));
+
+/** Tells whether a command needs a batch of its own, since later ones depend on it or it takes long. @param {Command} command */
+export const standsAlone = (command) => setsUp(command) || isSubscription(command) || ["watch", "reg.wait"].includes(nameOf(command));
 
 /** Remembers scripts, since the node that takes over from another may never have seen them. */
 export class Scripts {

@@ -1,150 +1,92 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { Clock } from "./clock.js";
-import { Link } from "./link.js";
-import { errorOf } from "./resp.js";
+import { codeOf } from "./errors.js";
+import { Ids } from "./ids.js";
+import { patienceFor, pauseAfter } from "./link.js";
+import { keepOrder, plan } from "./order.js";
 
-/** @import { Socket } from "node:net" */
 /** @import { Call } from "./call.js" */
-/** @import { Nodes } from "./nodes.js" */
-/** @import { Session } from "./session.js" */
-/** @typedef {(host: string, port: number) => Socket} Dial */
-
-/** A healthy node answers within a second, and nearly always within half of that. @param {number} attempt */
-const patienceFor = (attempt) => 500 << Math.min(attempt >> 1, 2);
-/** @param {number} attempt */
-const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.random());
+/** @import { Link } from "./link.js" */
 
 /** Gets one connection's calls answered, by whichever node can. */
 export class Courier {
-  /** @type {Link | undefined} */
-  link;
-  #closed = false;
-  #clock = new Clock();
-  #home;
-  #nodes;
-  #session;
-  #dial;
+  #ids = new Ids();
+  /** The opening of the link for which the lanes were named. */
+  #namedFor = 0;
+  /** How often a fence has refused the present batch. */
+  #passes = 0;
+  #link;
+  #timeout;
 
-  /** @param {string} home @param {Nodes} nodes @param {Session} session @param {Dial} dial */
-  constructor(home, nodes, session, dial) {
-    this.#home = home;
-    this.#nodes = nodes;
-    this.#session = session;
-    this.#dial = dial;
-    nodes.seeds.add(home);
+  /** @param {Link} link @param {number} timeout */
+  constructor(link, timeout) {
+    this.#link = link;
+    this.#timeout = timeout;
   }
 
-  /** Gives each known node a try, and fails as the last one did. */
-  async connect() {
-    for (let attempt = 0; ; attempt++) {
-      try {
-        return await this.#ready(patienceFor(attempt));
-      } catch (error) {
-        this.#leave();
-        if (attempt >= this.#nodes.all.length + 1 || this.#closed) throw error;
-      }
-    }
-  }
-
-  close() {
-    this.#closed = true;
-    this.link?.socket.destroy();
-  }
-
-  /** Settles every call, and tells whether that was in time. @param {Call[]} batch @param {number} deadline */
-  async deliver(batch, deadline) {
+  /** Settles every call, and tells whether that was within the timeout since that moment. @param {Call[]} batch @param {number} since */
+  async deliver(batch, since) {
+    const allowed = this.#timeout + Math.max(...batch.map((call) => call.hold));
+    let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
-    deadline += Math.max(...open.map((call) => call.hold));
-    for (let attempt = 0, passes = 0; open.length > 0; attempt++) {
-      if (attempt > 0) await sleep(pauseAfter(attempt - 1));
-      await this.#attempt(open, patienceFor(attempt), passes);
-      const fence = Math.max(...open.map((call) => call.fence));
-      if (fence > 0) {
-        this.#clock.pass(fence);
-        passes++;
-      }
+    this.#passes = 0;
+    for (let attempt = 0; open.length > 0; attempt++) {
+      if (open.every((call) => call.waiting)) [attempt, deadline] = [0, performance.now() + allowed];
+      if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
+      const left = attempt > 0 ? deadline - performance.now() : this.#timeout;
+      if (left <= 0 || (attempt > 0 && this.#link.closed)) break;
+      await this.#attempt(open, Math.min(patienceFor(attempt), left));
       keepOrder(batch);
       open = batch.filter((call) => !call.reply);
-      if (open.length > 0 && (performance.now() >= deadline || this.#closed)) {
-        open.forEach((call) => call.giveUp());
-        return false;
-      }
     }
-    return true;
+    for (const call of open) call.giveUp(call.trouble);
+    if (batch.some((call) => call.doubt)) this.#ids.rename(); // a lane's next id would erase the only record of the outcome
+    return open.length === 0;
   }
 
-  /** @param {Call[]} calls @param {number} patience @param {number} passes */
-  async #attempt(calls, patience, passes) {
+  /** @param {Call[]} calls @param {number} patience */
+  async #attempt(calls, patience) {
     try {
-      const link = await this.#ready(patience);
-      // A client that has sent only its first command may not have logged in yet.
-      if (this.#session.greeting.size > 0 || !calls[0].endsBatch) await this.#check(link, patience);
-      const micros = this.#clock.next(passes);
-      const attempts = calls.map((call) => call.attempt(micros));
-      link.send(attempts.flat());
-      for (const [i, call] of calls.entries()) call.judge(await link.receive(attempts[i].length, patience + call.hold));
-      if (calls.some((call) => !call.reply && /^(CLUSTERDOWN|UNKNOWN) /.test(call.trouble))) this.#leave();
-      else this.#nodes.answered(link.address);
+      const sent = await this.#exchange(calls, patience);
+      if (sent.some((call) => !call.reply && ["CLUSTERDOWN", "UNKNOWN"].includes(codeOf(call.trouble)))) this.#link.leave();
+      else this.#link.worked();
     } catch (error) {
-      this.#leave();
-      for (const call of calls) call.trouble = `CLUSTERDOWN no node answered: ${error}`;
+      const trouble = this.#link.broke(error);
+      for (const call of calls) call.trouble = trouble;
     }
   }
 
-  /** Gives a link to the best node, set up as the client set up its connection. @param {number} patience */
-  async #ready(patience) {
-    if (this.#closed) throw new Error("the connection was closed");
-    const address = this.#nodes.choose(this.#home, this.link?.address);
-    if (this.link && this.link.address === address && !this.link.broken) return this.link;
-    this.link?.socket.destroy();
-    const colon = address.lastIndexOf(":");
-    const link = new Link(address, this.#dial(address.slice(0, colon).replace(/^\[|\]$/g, ""), Number(address.slice(colon + 1))));
-    this.link = link;
-    await link.connected(patience);
-    const greeting = [...this.#session.greeting.values()];
-    link.send(greeting);
-    const refusal = (await link.receive(greeting.length, patience)).find(errorOf);
-    if (refusal) {
-      this.#session.over = true; // on a new connection the client may have a newer password
-      throw new Error(`${address} refused the login: ${errorOf(refusal)}`);
+  /** @param {Call[]} calls @param {number} patience */
+  async #exchange(calls, patience) {
+    const link = this.#link;
+    await link.ready(patience, !calls[0].setsUp);
+    if (this.#namedFor !== link.openings) {
+      // Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
+      this.#namedFor = link.openings;
+      this.#ids.rename();
     }
-    return link;
+    await this.#correctClock(calls, patience);
+    const micros = this.#ids.date(this.#passes);
+    const attempts = plan(calls).map(({ call, resolving }) => ({ call, commands: call.attempt(resolving, this.#ids.name, micros) }));
+    link.send(attempts.flatMap(({ commands }) => commands));
+    for (const { call, commands } of attempts) call.judge(await link.receive(commands.length, patience + call.hold));
+    return attempts.map(({ call }) => call);
   }
 
-  /** @param {Link} link @param {number} patience */
-  async #check(link, patience) {
-    const stale = this.#nodes.stale;
-    if (link.checked && !stale) return;
-    link.send(stale ? [["CLUSTER", "ID"], ["CLUSTER", "NODES"]] : [["CLUSTER", "ID"]]);
-    const [id, list] = await link.receive(stale ? 2 : 1, patience);
-    if (errorOf(id).startsWith("NOAUTH ")) return; // the node will tell the client so
-    if (errorOf(id)) throw new Error(`${link.address} answered ${errorOf(id)}`);
-    if (!this.#nodes.isOurs(String(id))) throw new Error(`${link.address} is a node of another cluster`);
-    link.checked = true;
-    if (list) this.#nodes.learn(String(list));
-  }
-
-  #leave() {
-    if (this.link && !this.#closed) this.#nodes.failed(this.link.address);
-    this.link?.socket.destroy();
-    this.link = undefined;
-  }
-}
-
-/**
- * Keeps each key's calls in order when one must be sent again: it may not run after a later write, and a later read is
- * asked again.
- * @param {Call[]} batch
- */
-function keepOrder(batch) {
-  const keyed = batch.filter((call) => call.kind !== "repeatable");
-  const [fixed, open] = [new Set(), new Set()];
-  for (const call of keyed.toReversed()) {
-    if (call.served && call.id) fixed.add(call.key);
-    else if (!call.reply && fixed.has(call.key)) call.stopRunning();
-  }
-  for (const call of keyed) {
-    if (!call.reply) open.add(call.key);
-    else if (call.served && !call.id && !call.endsBatch && open.has(call.key)) call.reopen();
+  /** @param {Call[]} calls @param {number} patience */
+  async #correctClock(calls, patience) {
+    const misdated = calls.find((call) => call.misdated);
+    if (misdated) {
+      // This gives the time that ids are judged by. Most nodes agree on that, unlike on TIME.
+      const [reply] = await this.#link.ask([["REG.FLOOR", misdated.key, "IDS"]], patience);
+      const millis = /^\*4\r\n.*:(\d+)\r\n$/s.exec(String(reply));
+      if (!millis) throw new Error(`the node did not give the time: ${reply}`);
+      this.#ids.setClock(Number(millis[1]) * 1000);
+    }
+    const fence = Math.max(...calls.map((call) => call.fence));
+    if (fence > 0) {
+      this.#ids.movePast(fence);
+      this.#passes++;
+    }
+    for (const call of calls) [call.fence, call.misdated] = [0, false];
   }
 }

@@ -1,73 +1,132 @@
-import { encode, errorOf, Splitter } from "./resp.js";
+import { codeOf, messageOf } from "./errors.js";
+import { errorOf } from "./resp.js";
+import { Silence, Wire } from "./wire.js";
 
 /** @import { Socket } from "node:net" */
+/** @import { Greeting } from "./greeting.js" */
+/** @import { Nodes } from "./nodes.js" */
 /** @import { Command } from "./resp.js" */
+/** @typedef {(host: string, port: number) => Socket} Dial */
 
-/** A real connection to one node. */
+/** A healthy node answers within a second, and nearly always within half of that. @param {number} attempt */
+export const patienceFor = (attempt) => 500 << Math.min(attempt >> 1, 2);
+/** @param {number} attempt */
+export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.random());
+
+/** A real connection that moves from node to node. */
 export class Link {
+  /** @type {Wire | undefined} */
+  wire;
+  openings = 0;
+  closed = false;
+  loginRefused = false;
+  /** Where the wire leads. @type {string | undefined} */
+  #address;
   /** Whether the node is known to be of the right cluster. */
-  checked = false;
-  #input = new Splitter();
-  /** @type {Error | undefined} */
-  #failure;
-  #wake = () => {};
-  #connected = false;
+  #checked = false;
+  /** Whether this socket has done its work before. */
+  #proven = false;
+  /** Whether the last address may be out of this client's reach. */
+  #astray = false;
+  #home;
+  #nodes;
+  #greeting;
+  #dial;
 
-  /** @param {string} address @param {Socket} socket */
-  constructor(address, socket) {
-    this.address = address;
-    this.socket = socket.setNoDelay(true);
-    socket.once("encrypted" in socket ? "secureConnect" : "connect", () => {
-      this.#connected = true;
-      this.#wake();
-    });
-    socket.on("data", (/** @type {Buffer} */ chunk) => {
-      this.#input.add(chunk);
-      this.#wake();
-    });
-    socket.on("error", (error) => (this.#failure ??= error));
-    socket.on("close", () => {
-      this.#failure ??= new Error(`${address} closed the connection`);
-      this.#wake();
-    });
+  /** @param {string} home @param {Nodes} nodes @param {Greeting} greeting @param {Dial} dial */
+  constructor(home, nodes, greeting, dial) {
+    this.#home = home;
+    this.#nodes = nodes;
+    this.#greeting = greeting;
+    this.#dial = dial;
+    nodes.seeds.add(home);
   }
 
-  get broken() {
-    return this.#failure !== undefined;
+  /** Leads the wire to the best node, and sets it up as the client set up its connection. @param {number} patience */
+  async ready(patience, check = true) {
+    if (this.closed) throw new Error("the connection was closed");
+    const address = this.#astray ? this.#home : this.#nodes.choose(this.#home, this.#address);
+    if (address !== this.#address || this.wire?.broken) await this.#open(address, patience);
+    if (check && (!this.#checked || this.#nodes.stale)) await this.#check(patience);
+  }
+
+  /** @param {string} address @param {number} patience */
+  async #open(address, patience) {
+    this.drop();
+    [this.#address, this.#astray] = [address, !this.#nodes.isReachable(address)];
+    this.openings++;
+    const colon = address.lastIndexOf(":");
+    this.wire = new Wire(this.#dial(address.slice(0, colon).replace(/^\[|\]$/g, ""), Number(address.slice(colon + 1))));
+    await this.wire.connected(patience);
+    const error = (await this.ask(await this.#greeting.commands(), patience)).map(errorOf).find(Boolean);
+    if (error) {
+      this.loginRefused ||= codeOf(error) === "WRONGPASS";
+      throw new Error(`the login was refused: ${error}`);
+    }
   }
 
   /** @param {number} patience */
-  async connected(patience) {
-    while (!this.#connected) await this.#event(patience);
+  async #check(patience) {
+    const questions = this.#nodes.stale ? ["ID", "NODES"] : ["ID"];
+    const [id, list] = await this.ask(questions.map((question) => ["CLUSTER", question]), patience);
+    if (codeOf(errorOf(id)) === "NOAUTH") return; // the node will tell the client so
+    if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
+    this.#checked = true;
+    if (list && !errorOf(list)) this.#nodes.learn(String(list));
   }
 
   /** @param {Command[]} commands */
   send(commands) {
-    if (commands.length > 0) this.socket.write(encode(commands));
+    this.wire?.send(commands);
   }
 
-  /** @param {number} count @param {number} patience the longest silence to put up with */
+  /** @param {number} count @param {number} patience */
   async receive(count, patience) {
     const replies = [];
     while (replies.length < count) {
-      const reply = this.#input.next();
-      if (reply === undefined) await this.#event(patience);
-      else if (errorOf(reply).startsWith("ERR max number of clients")) throw new Error(`${this.address} has too many clients`);
-      else replies.push(reply);
+      if (!this.wire) throw new Error("the connection was closed");
+      const reply = await this.wire.receive(patience);
+      this.#astray = false;
+      if (this.#greeting.login.length > 0 && errorOf(reply).startsWith("NOAUTH ")) throw new Error("the node has withdrawn the login");
+      replies.push(reply);
     }
     return replies;
   }
 
-  /** @param {number} patience */
-  async #event(patience) {
-    if (this.#failure) throw this.#failure;
-    let timer;
-    const heard = await new Promise((resolve) => {
-      this.#wake = () => resolve(true);
-      // After a stall of this process, timers run before the input that is waiting.
-      timer = setTimeout(() => setImmediate(resolve, false), patience);
-    });
-    clearTimeout(timer);
-    if (!heard) throw new Error(`${this.address} was silent for ${patience} ms`);
+  /** @param {Command[]} commands @param {number} patience */
+  ask(commands, patience) {
+    this.send(commands);
+    return this.receive(commands.length, patience);
+  }
+
+  worked() {
+    if (this.#address) this.#nodes.answered(this.#address);
+    this.#proven = true;
+  }
+
+  /**
+   * Gives the trouble. A socket that merely closes after good work is no sign of a bad address: balancers do that.
+   * @param {unknown} error
+   */
+  broke(error) {
+    const trouble = `CLUSTERDOWN no node answered: ${messageOf(error)}, at ${this.#address}`;
+    if (this.#proven && !(error instanceof Silence)) this.drop();
+    else this.leave();
+    return trouble;
+  }
+
+  leave() {
+    if (this.#address && !this.closed) this.#nodes.failed(this.#address);
+    this.drop();
+  }
+
+  drop() {
+    this.wire?.socket.destroy();
+    [this.wire, this.#address, this.#checked, this.#proven] = [undefined, undefined, false, false];
+  }
+
+  close() {
+    this.closed = true;
+    this.wire?.socket.destroy();
   }
 }

@@ -1,31 +1,20 @@
-import net from "node:net";
-import tls from "node:tls";
+import { GRID, gridOf, wrapMethod } from "./divert.js";
 import { Nodes } from "./nodes.js";
 import { Registers } from "./registers.js";
-import { GridSocket } from "./socket.js";
 
-/** @import { Settings } from "./nodes.js" */
-/** @typedef {net.TcpNetConnectOpts & tls.ConnectionOptions & { [NODES]?: Nodes }} SocketOptions */
+export { unknownId } from "./errors.js";
+export { LeaseLost } from "./leases.js";
 
-const NODES = Symbol("regrid nodes");
+/** @import { Credentials } from "./greeting.js" */
+/** @import { AddressMap, Settings } from "./nodes.js" */
+/**
+ * @typedef {object} ClientOptions
+ * @property {{ socketTimeout?: number }} [socket]
+ * @property {{ credentials?: () => Promise<Credentials> }} [credentialsProvider]
+ */
 
-// node-redis has no option for a socket of one's own, but passes its socket options on to these two functions.
-// Calls whose options lack the symbol above, which only exactlyOnce sets, go through untouched.
-net.createConnection = divert(net.createConnection);
-tls.connect = divert(tls.connect);
-
-/** @template {Function} Connect @param {Connect} connect @returns {Connect} */
-function divert(connect) {
-  return new Proxy(connect, {
-    apply(_target, self, args) {
-      const nodes = /** @type {SocketOptions | undefined} */ (args[0])?.[NODES];
-      if (!nodes) return Reflect.apply(connect, self, args);
-      const options = /** @type {SocketOptions} */ (args[0]);
-      const dial = (/** @type {string} */ host, /** @type {number} */ port) => connect({ ...options, host, port, [NODES]: undefined });
-      return new GridSocket(options.host ?? "localhost", options.port, nodes, dial);
-    },
-  });
-}
+/** RESP's type of a string, for node-redis's typeMapping. */
+const BLOB_STRING = "$".charCodeAt(0);
 
 /**
  * Gives options for `createClient` or `createCluster` with which every write runs once, through any node's failure.
@@ -35,12 +24,33 @@ function divert(connect) {
  * @returns {Options}
  */
 export function exactlyOnce(options, settings = {}) {
-  const ours = { [NODES]: new Nodes(settings) };
-  const { socket, defaults } = /** @type {{ socket?: object, defaults?: { socket?: object } }} */ (options ?? {});
+  const own = /** @type {ClientOptions & { defaults?: ClientOptions, nodeAddressMap?: AddressMap }} */ (options ?? {});
+  const nodes = new Nodes(settings, (own.defaults ?? own).socket?.socketTimeout, own.nodeAddressMap);
+  reachIntoDuplicates();
   return Object.assign({}, options, {
-    socket: { ...socket, ...ours },
-    defaults: { ...defaults, socket: { ...defaults?.socket, ...ours } },
+    socket: socketFor(own, nodes),
+    defaults: { ...own.defaults, socket: socketFor(own.defaults ?? {}, nodes) },
   });
+}
+
+/** A duplicate's socket or defaults would replace ours. */
+function reachIntoDuplicates() {
+  wrapMethod(/\/@redis\/client\/dist\/lib\/client\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
+    const grid = gridOf(original.options?.socket);
+    return duplicate(grid ? { ...overrides, socket: socketFor({ ...original.options, ...overrides }, grid.nodes) } : overrides);
+  });
+  wrapMethod(/\/@redis\/client\/dist\/lib\/cluster\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
+    const grid = overrides?.defaults && gridOf(original._options?.defaults?.socket);
+    return duplicate(grid ? { ...overrides, defaults: { ...overrides.defaults, socket: socketFor(overrides.defaults, grid.nodes) } } : overrides);
+  });
+}
+
+/**
+ * node-redis has no option for a socket of one's own, but passes these on. A streaming provider sends its own AUTH.
+ * @param {ClientOptions} options @param {Nodes} nodes
+ */
+function socketFor({ socket, credentialsProvider }, nodes) {
+  return { ...socket, [GRID]: { nodes, provider: () => credentialsProvider?.credentials?.() } };
 }
 
 /**
@@ -48,9 +58,8 @@ export function exactlyOnce(options, settings = {}) {
  * @param {{ sendCommand: Function, _keyPrefix?: string | Buffer }} client
  */
 export function registers(client) {
-  return new Registers((key, name, ...args) => {
-    const fullKey = `${client._keyPrefix ?? ""}${key}`;
-    const command = [name, fullKey, ...args.map((arg) => (Buffer.isBuffer(arg) ? arg : String(arg)))];
-    return "masters" in client ? client.sendCommand(fullKey, false, command) : client.sendCommand(command);
-  });
+  const options = { typeMapping: { [BLOB_STRING]: Buffer } };
+  return new Registers(String(client._keyPrefix ?? ""), (key, command) =>
+    "masters" in client ? client.sendCommand(key, false, command, options) : client.sendCommand(command, options),
+  );
 }

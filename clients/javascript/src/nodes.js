@@ -5,9 +5,13 @@ const [AVOID_MS, LIST_MS] = [5000, 60_000];
 
 /**
  * @typedef {object} Settings
- * @property {number} [timeout] Milliseconds after which a command gets no further attempt. The default is 5,000.
+ * @property {number} [timeout] Milliseconds after which a command gets no further attempt. The default is the client's own, or 5,000.
  * @property {string[]} [nodes] More addresses, as host:port, for when the client's own is down from the start.
+ * @property {boolean} [discover] If false, no address is learned from the cluster.
  */
+
+/** @typedef {{ host: string, port: number } | null | undefined} Mapped */
+/** @typedef {Record<string, Mapped> | ((address: string) => Mapped)} AddressMap */
 
 /** What all the connections of one client know about the cluster. */
 export class Nodes {
@@ -17,15 +21,22 @@ export class Nodes {
   #listedAt = -Infinity;
   /** @type {Map<string, number>} */
   #avoidUntil = new Map();
+  /** @type {Set<string>} */
+  #reached = new Set();
   #cluster = "";
+  #discover;
+  #map;
 
-  /** @param {Settings} settings */
-  constructor({ timeout = 5000, nodes = [] }) {
+  /** @param {Settings} settings @param {number} [clientTimeout] @param {AddressMap} [map] */
+  constructor({ timeout, nodes = [], discover = true }, clientTimeout, map) {
+    timeout ??= clientTimeout || 5000;
     if (!(timeout > 0 && timeout < 2 ** 30)) throw new RangeError(`timeout must be a positive number of milliseconds, not ${timeout}`);
     const bad = nodes.find((address) => !/^.+:\d{1,5}$/.test(address));
     if (bad !== undefined) throw new TypeError(`a node's address must be host:port, not "${bad}"`);
     this.timeout = timeout;
     this.seeds = new Set(nodes);
+    this.#discover = discover;
+    this.#map = map;
   }
 
   get all() {
@@ -58,6 +69,12 @@ export class Nodes {
   /** @param {string} address */
   answered(address) {
     this.#avoidUntil.delete(address);
+    this.#reached.add(address);
+  }
+
+  /** The cluster's own addresses may lie behind a balancer, until one has answered. @param {string} address */
+  isReachable(address) {
+    return this.seeds.has(address) || this.#reached.has(address);
   }
 
   /** Tells whether an id is that of the cluster that was reached first. @param {string} id */
@@ -67,12 +84,15 @@ export class Nodes {
   }
 
   get stale() {
-    return performance.now() - this.#listedAt > LIST_MS;
+    return this.#discover && performance.now() - this.#listedAt > LIST_MS;
   }
 
   /** @param {string} reply to CLUSTER NODES */
   learn(reply) {
-    this.#listed = [...reply.matchAll(/ (\S+:\d+)@/g)].map((match) => match[1]);
+    this.#listed = [...reply.matchAll(/ (\S+:\d+)@/g)].map(([, address]) => {
+      const mapped = typeof this.#map === "function" ? this.#map(address) : this.#map?.[address];
+      return mapped ? `${mapped.host}:${mapped.port}` : address;
+    });
     this.#listedAt = performance.now();
   }
 }

@@ -1,28 +1,53 @@
+import { isUtf8 } from "node:buffer";
+import { codeOf, messageOf, unknownId } from "./errors.js";
+import { takeInTurn, tryAcquire } from "./leases.js";
+
+/** @import { Lease } from "./leases.js" */
 /** @typedef {string | Buffer} Bytes */
-/** @typedef {(key: string, name: string, ...args: (Bytes | number | bigint)[]) => Promise<unknown[]>} Send */
+/** @typedef {Bytes | number | bigint} Word */
+/** @typedef {(key: string, command: Word[]) => Promise<any>} Send Keys have their prefix, and strings come back as Buffers. */
 /** @typedef {{ applied: boolean, version: number }} Verdict */
 
 /** @param {unknown[]} reply @returns {Verdict} */
 const verdict = ([applied, version]) => ({ applied: Number(applied) === 1, version: Number(version) });
 
-/** @param {unknown[]} reply */
-const register = ([version, value]) => ({ version: Number(version), value: value === null ? null : String(value) });
+/** @param {[unknown, Buffer | null]} reply */
+const register = ([version, value]) => ({ version: Number(version), value });
+
+/** @param {ReturnType<typeof register>} state */
+function asText({ version, value }) {
+  if (value && !isUtf8(value)) throw new TypeError("the value is not UTF-8: read it with getBuffer or waitBuffer");
+  return { version, value: value && String(value) };
+}
 
 /** @param {string} word @param {number | bigint | undefined} value */
 const option = (word, value) => (value === undefined ? [] : [word, value]);
 
 /** regrid's own commands. Times are in milliseconds, and an absent register has version 0. */
 export class Registers {
+  #prefix;
+  /** @type {Send} */
   #send;
 
-  /** @param {Send} send */
-  constructor(send) {
-    this.#send = send;
+  /** @param {string} prefix @param {(key: string, command: Bytes[]) => Promise<unknown>} send */
+  constructor(prefix, send) {
+    this.#prefix = prefix;
+    this.#send = (key, command) => send(key, command.map((word) => (Buffer.isBuffer(word) ? word : String(word))));
+  }
+
+  /** @param {string} name @param {string} key @param {Word[]} words */
+  #call(name, key, ...words) {
+    return this.#send(this.#prefix + key, [name, this.#prefix + key, ...words]);
+  }
+
+  /** Refuses a value that is not text. @param {string} key */
+  async get(key) {
+    return asText(await this.getBuffer(key));
   }
 
   /** @param {string} key */
-  async get(key) {
-    return register(await this.#send(key, "REG.GET"));
+  async getBuffer(key) {
+    return register(await this.#call("REG.GET", key));
   }
 
   /**
@@ -30,12 +55,17 @@ export class Registers {
    * @param {string} key @param {number} version @param {number} timeout
    */
   async wait(key, version, timeout) {
-    return register(await this.#send(key, "REG.WAIT", version, timeout));
+    return asText(await this.waitBuffer(key, version, timeout));
+  }
+
+  /** @param {string} key @param {number} version @param {number} timeout */
+  async waitBuffer(key, version, timeout) {
+    return register(await this.#call("REG.WAIT", key, version, timeout));
   }
 
   /** @param {string} key @param {Bytes} value @param {{ ifVersion?: number, ttl?: number }} [options] */
   async set(key, value, { ifVersion, ttl } = {}) {
-    return verdict(await this.#send(key, "REG.SET", value, ...option("IFVER", ifVersion), ...option("PX", ttl)));
+    return verdict(await this.#call("REG.SET", key, value, ...option("IFVER", ifVersion), ...option("PX", ttl)));
   }
 
   /**
@@ -43,61 +73,54 @@ export class Registers {
    * @param {string} key @param {number} delta @param {{ min?: number, max?: number }} [bounds]
    */
   async add(key, delta, { min, max } = {}) {
-    const reply = await this.#send(key, "REG.ADD", delta, ...option("MIN", min), ...option("MAX", max));
+    const reply = await this.#call("REG.ADD", key, delta, ...option("MIN", min), ...option("MAX", max));
     return { ...verdict(reply), number: Number(reply[2]) };
   }
 
   /** @param {string} key @param {number} offset @param {Bytes} bytes @param {{ ifVersion?: number }} [options] */
   async patch(key, offset, bytes, { ifVersion } = {}) {
-    return verdict(await this.#send(key, "REG.PATCH", offset, bytes, ...option("IFVER", ifVersion)));
+    return verdict(await this.#call("REG.PATCH", key, offset, bytes, ...option("IFVER", ifVersion)));
   }
 
   /** @param {string} key @param {{ ifVersion?: number }} [options] */
   async delete(key, { ifVersion } = {}) {
-    return verdict(await this.#send(key, "REG.DEL", ...option("IFVER", ifVersion)));
+    return verdict(await this.#call("REG.DEL", key, ...option("IFVER", ifVersion)));
   }
 
-  /** Gives the lease, or null if it is held. @param {string} key @param {string} holder @param {number} ttl */
-  async acquire(key, holder, ttl) {
-    const asked = performance.now();
-    const { applied, version } = verdict(await this.#send(key, "LEASE.ACQUIRE", holder, ttl));
-    return applied ? new Lease(this.#send, key, version, asked + ttl) : null;
-  }
-}
-
-/** A granted lease. Its stopwatch starts before each request, so it runs out before the cluster's does. */
-export class Lease {
-  #send;
-  #key;
-  #until;
-  #ended = false;
-
-  /** @param {Send} send @param {string} key @param {number} token @param {number} until */
-  constructor(send, key, token, until) {
-    this.#send = send;
-    this.#key = key;
-    this.#until = until;
-    /** The fencing token, to pass to whatever the lease protects. */
-    this.token = token;
+  /**
+   * Settles a write, given its UNKNOWN error or its id. If it has not run, it never will. This throws UNKNOWN again
+   * while the cluster is out of reach, IDEXPIRED after the retry window, and the write's own error if it had one.
+   * @param {string} key @param {unknown} unknown
+   * @returns {Promise<{ ran: boolean, reply: unknown }>} the reply as the node gave it, with strings as Buffers
+   */
+  async resolve(key, unknown) {
+    const id = typeof unknown === "string" ? unknown : unknownId(unknown);
+    if (!id) throw new TypeError(`the error names no write with an unknown outcome: ${unknown}`);
+    try {
+      return { ran: true, reply: await this.#call("REG.RESOLVE", key, id) };
+    } catch (error) {
+      if (codeOf(messageOf(error)) === "NOTAPPLIED") return { ran: false, reply: null };
+      throw error;
+    }
   }
 
-  /** The milliseconds for which the lease is surely still held, unless someone deletes its key. */
-  remaining() {
-    return this.#ended ? 0 : Math.max(this.#until - performance.now(), 0);
+  /**
+   * Gives the lease, or null if it is held. It is the caller's to renew and release.
+   * @param {string} key @param {string} holder @param {number} ttl
+   */
+  acquire(key, holder, ttl) {
+    return tryAcquire(this.#send, this.#prefix + key, holder, ttl);
   }
 
-  /** Gives false if the lease is lost. @param {number} ttl */
-  async renew(ttl) {
-    const asked = performance.now();
-    const { applied } = verdict(await this.#send(this.#key, "LEASE.RENEW", this.token, ttl));
-    if (applied) this.#until = Math.max(this.#until, asked + ttl);
-    else this.#ended = true;
-    return applied;
-  }
-
-  /** Gives false if the lease was already lost. */
-  async release() {
-    this.#ended = true;
-    return verdict(await this.#send(this.#key, "LEASE.RELEASE", this.token)).applied;
+  /**
+   * Waits in line for a lease, renews it during the work, and releases it. It throws LeaseLost if the lease ended before the work.
+   * @template T
+   * @param {string} key @param {string} holder @param {number} ttl
+   * @param {(lease: Lease) => Promise<T>} work
+   * @param {{ signal?: AbortSignal }} [options] The signal ends the waiting.
+   */
+  async withLease(key, holder, ttl, work, { signal } = {}) {
+    const lease = await takeInTurn(this.#send, this.#prefix + key, holder, ttl, signal);
+    return lease.keepDuring(ttl, work);
   }
 }

@@ -2,12 +2,18 @@
 
 /** @typedef {string[]} Command Its words have one character for each byte. */
 
+/** @param {string} text */
+export const wordOf = (text) => Buffer.from(text).toString("latin1");
+
+/** @param {string} word */
+export const bulk = (word) => `$${word.length}\r\n${word}\r\n`;
+
 /** @param {Command[]} commands */
 export function encode(commands) {
   let encoded = "";
   for (const command of commands) {
     encoded += `*${command.length}\r\n`;
-    for (const word of command) encoded += `$${word.length}\r\n${word}\r\n`;
+    for (const word of command) encoded += bulk(word);
   }
   return Buffer.from(encoded, "latin1");
 }
@@ -44,7 +50,7 @@ function valueEnd(bytes) {
     const lineEnd = bytes.indexOf(0x0a, at);
     if (lineEnd < 0) return 0;
     const kind = String.fromCharCode(bytes[at]);
-    const count = "$=*~%".includes(kind) ? Number(bytes.toString("latin1", at + 1, lineEnd - 1)) : -1;
+    const count = "$=*~%>".includes(kind) ? Number(bytes.toString("latin1", at + 1, lineEnd - 1)) : -1;
     at = lineEnd + 1;
     if (count < 0) continue;
     if (kind === "$" || kind === "=") at += count + 2;

@@ -1,24 +1,22 @@
-import { randomBytes } from "node:crypto";
-import { Call } from "./call.js";
-import { kindOf, nameOf } from "./commands.js";
-import { encode, errorOf, Splitter, wordsOf } from "./resp.js";
+import { Call, Wait } from "./call.js";
+import { nameOf, setsUp, standsAlone } from "./commands.js";
+import { codeOf, REFUSED } from "./errors.js";
+import { errorOf, Splitter, wordsOf } from "./resp.js";
 
 /** @import { Scripts } from "./commands.js" */
+/** @import { Greeting } from "./greeting.js" */
 /** @import { Command } from "./resp.js" */
 
 /** A batch is written whole before its replies are read, so it must fit in the socket's buffers. */
 const [MAX_BATCH, MAX_BATCH_BYTES] = [1024, 64 << 10];
 
-const NO_WRITES = ["EVAL_RO", "return {err = 'ERR a connection that has subscribed cannot write: use a second client'}", "0"];
-
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
 export class Session {
-  /** The commands that set a new connection up like this one. @type {Map<string, Command>} */
-  greeting = new Map();
   /** Whether the connection should close once it owes no reply. */
   over = false;
 
   #scripts;
+  #greeting;
   #input = new Splitter();
   /** The next command. @type {Command | undefined} */
   #head;
@@ -27,11 +25,11 @@ export class Session {
   /** The keys and stamps of WATCH. @type {Command} */
   #guards = [];
   #watchRefused = false;
-  #lanePrefix = randomBytes(9).toString("base64url");
 
-  /** @param {Scripts} scripts */
-  constructor(scripts) {
+  /** @param {Scripts} scripts @param {Greeting} greeting */
+  constructor(scripts, greeting) {
     this.#scripts = scripts;
+    this.#greeting = greeting;
   }
 
   /** @param {Buffer} bytes */
@@ -39,25 +37,19 @@ export class Session {
     this.#input.add(bytes);
   }
 
-  /** Whether the next command starts a subscription, whose replies come unasked. */
-  get subscribing() {
-    return !this.#transaction && /^[sp]?subscribe$/i.test(this.#peek()?.[0] ?? "");
+  get inTransaction() {
+    return this.#transaction !== undefined;
   }
 
-  #peek() {
+  /** Gives the next command, until skip. */
+  peek() {
     const bytes = this.#head ? undefined : this.#input.next();
     if (bytes) this.#head = wordsOf(bytes);
     return this.#head;
   }
 
-  /** Gives the commands so far for a connection that has subscribed, where nothing could keep an id. */
-  passThrough() {
-    const commands = [];
-    for (let command = this.#peek(); command; command = this.#peek()) {
-      commands.push(kindOf(command) === "write" ? NO_WRITES : command);
-      this.#head = undefined;
-    }
-    return encode(commands);
+  skip() {
+    this.#head = undefined;
   }
 
   /** Gives the calls to send together. The last batch must be settled, since this one uses its lanes again. */
@@ -65,11 +57,13 @@ export class Session {
     /** @type {Call[]} */
     const batch = [];
     let size = 0;
-    for (let command = this.#peek(); command && !this.subscribing && batch.length < MAX_BATCH; command = this.#peek()) {
+    for (let command = this.peek(); command && batch.length < MAX_BATCH; command = this.peek()) {
       size += command.reduce((sum, word) => sum + word.length, 0);
-      if (batch.length > 0 && (size > MAX_BATCH_BYTES || batch[batch.length - 1].endsBatch)) break;
+      const alone = standsAlone(command);
+      if (batch.length > 0 && (size > MAX_BATCH_BYTES || alone)) break;
       batch.push(this.#translate(this.#scripts.spellOut(command)));
-      this.#head = undefined;
+      this.skip();
+      if (alone) break;
     }
     this.#identify(batch);
     return batch;
@@ -81,9 +75,7 @@ export class Session {
     let lane = 0;
     for (const call of batch.toReversed()) {
       if (call.kind === "write") written.add(call.key);
-      if (call.kind !== "repeatable" && written.has(call.key) && !call.id) {
-        call.identify(`${this.#lanePrefix}${lane++}`);
-      }
+      if (call.kind !== "repeatable" && written.has(call.key) && !call.id) call.identify(lane++);
     }
   }
 
@@ -94,10 +86,7 @@ export class Session {
       this.over = true;
       return Call.answered("+OK");
     }
-    if (name === "reset") {
-      this.#endTransaction();
-      return this.#setUp(command, () => this.greeting.clear());
-    }
+    if (name === "reset") this.#endTransaction();
     if (this.#transaction) return this.#queue(command, this.#transaction);
     if (name === "multi") {
       this.#transaction = [];
@@ -108,22 +97,18 @@ export class Session {
       return Call.answered("+OK");
     }
     if (name === "watch") return this.#watch(command);
-    if (name === "auth" || (name === "hello" && command.length > 1)) {
-      return this.#setUp(command, () => this.greeting.set(name, command));
-    }
-    if (name === "client" && ["setname", "setinfo"].includes(nameOf(command, 1))) {
-      return this.#setUp(command, () => this.greeting.set(command.slice(1, -1).join(), command));
-    }
-    return new Call(command);
+    if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command);
+    return setsUp(command) ? this.#setUp(command) : new Call(command);
   }
 
-  /** @param {Command} command @param {() => void} remember */
-  #setUp(command, remember) {
+  /** @param {Command} command */
+  #setUp(command) {
+    const undo = this.#greeting.note(command);
     const call = new Call(command);
-    call.endsBatch = true;
+    call.setsUp = true;
     call.finish = (reply) => {
-      if (!errorOf(reply)) remember();
-      this.over ||= /^ERR (CLUSTERDOWN|TRYAGAIN) /.test(errorOf(reply));
+      if (errorOf(reply)) undo();
+      this.over ||= REFUSED.includes(codeOf(errorOf(reply)));
       return reply;
     };
     return call;
@@ -132,7 +117,6 @@ export class Session {
   /** A stamp, unlike a WATCH, outlives the connection. @param {Command} command */
   #watch(command) {
     const call = new Call(["REG.STAMP", ...command.slice(1)]);
-    call.endsBatch = true;
     call.finish = (reply) => {
       this.#watchRefused ||= errorOf(reply) !== "";
       if (errorOf(reply)) return reply;

@@ -1,9 +1,13 @@
 import { Duplex } from "node:stream";
+import { isSubscription, nameOf } from "./commands.js";
 import { Courier } from "./courier.js";
+import { Greeting } from "./greeting.js";
+import { Link, patienceFor } from "./link.js";
 import { Session } from "./session.js";
+import { Subscriber } from "./subscriber.js";
 
-/** @import { Socket } from "node:net" */
-/** @import { Dial } from "./courier.js" */
+/** @import { Provider } from "./greeting.js" */
+/** @import { Dial } from "./link.js" */
 /** @import { Nodes } from "./nodes.js" */
 
 /**
@@ -13,34 +17,55 @@ import { Session } from "./session.js";
 export class GridSocket extends Duplex {
   connecting = true;
   #session;
+  #link;
+  #listeningLink;
   #courier;
-  #timeout;
+  #subscriber;
   #busy = true;
   #referenced = true;
   /** Since when commands have waited with no batch being answered in time. */
   #waitingSince = 0;
   /** When the first bytes came that the present batch does not hold. @type {number | undefined} */
   #arrived;
-  /** @type {Socket | undefined} */
-  #subscription;
+  /** Why the subscriptions cannot be kept. @type {Error | undefined} */
+  #blindness;
 
-  /** @param {string} host @param {number} port @param {Nodes} nodes @param {Dial} dial */
-  constructor(host, port, nodes, dial) {
+  /**
+   * @param {string} host @param {number} port @param {Nodes} nodes @param {Dial} dial
+   * @param {{ provider?: Provider, connectTimeout?: number }} options
+   */
+  constructor(host, port, nodes, dial, { provider, connectTimeout }) {
     super({ allowHalfOpen: false });
     this.remoteAddress = host;
     this.remotePort = port;
-    this.#timeout = nodes.timeout;
-    this.#session = new Session(nodes.scripts);
-    this.#courier = new Courier(`${host}:${port}`, nodes, this.#session, (...address) => {
-      const socket = dial(...address);
-      return this.#referenced ? socket : socket.unref();
+    const greeting = new Greeting(provider);
+    /** @type {Dial} */
+    const dialLikeThis = (...address) => (this.#referenced ? dial(...address) : dial(...address).unref());
+    this.#session = new Session(nodes.scripts, greeting);
+    this.#link = new Link(`${host}:${port}`, nodes, greeting, dialLikeThis);
+    this.#listeningLink = new Link(`${host}:${port}`, nodes, greeting, dialLikeThis);
+    this.#courier = new Courier(this.#link, nodes.timeout);
+    this.#subscriber = new Subscriber(this.#listeningLink, greeting, nodes.timeout, {
+      tell: (replies) => this.#tell(replies),
+      fail: (error) => {
+        this.#blindness = error;
+        this.#schedule();
+      },
     });
-    this.#open().catch((error) => this.destroy(error));
+    this.#open(2 * nodes.all.length, performance.now() + (connectTimeout || 5000)).catch((error) => this.destroy(error));
   }
 
-  async #open() {
-    await this.#courier.connect();
-    this.connecting = false;
+  /** Gives each known node a try, and fails as the last one did. @param {number} tries @param {number} deadline */
+  async #open(tries, deadline) {
+    for (let attempt = 0; this.connecting; attempt++) {
+      try {
+        await this.#link.ready(Math.max(Math.min(patienceFor(attempt), deadline - performance.now()), 1), false);
+        this.connecting = false;
+      } catch (error) {
+        this.#link.leave();
+        if (attempt + 1 >= tries || performance.now() >= deadline || this.destroyed) throw error;
+      }
+    }
     this.emit("connect");
     this.emit("secureConnect");
     await this.#work();
@@ -57,7 +82,6 @@ export class GridSocket extends Duplex {
   /** @param {() => void} done */
   _final(done) {
     this.#session.over = true;
-    this.#subscription?.destroy();
     this.#schedule();
     done();
   }
@@ -66,8 +90,14 @@ export class GridSocket extends Duplex {
 
   /** @param {Error | null} error @param {(error: Error | null) => void} done */
   _destroy(error, done) {
-    this.#courier.close();
+    this.#link.close();
+    this.#listeningLink.close();
     done(error);
+  }
+
+  /** @param {Buffer} replies */
+  #tell(replies) {
+    if (!this.#listeningLink.closed) this.push(replies);
   }
 
   #schedule() {
@@ -77,41 +107,48 @@ export class GridSocket extends Duplex {
   }
 
   async #work() {
-    while (!this.#subscription && !this.destroyed) {
-      const batch = this.#session.nextBatch();
-      if (batch.length === 0) break;
-      this.#waitingSince = Math.max(this.#waitingSince, this.#arrived ?? 0);
-      this.#arrived = undefined;
-      if (await this.#courier.deliver(batch, this.#waitingSince + this.#timeout)) this.#waitingSince = performance.now();
-      this.push(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
+    for (let head; !this.destroyed && (head = this.#session.peek()); ) {
+      const name = nameOf(head);
+      if (name === "reset") await this.#subscriber.reset();
+      if (!this.#session.inTransaction && (isSubscription(head) || (name === "ping" && this.#subscriber.active))) {
+        this.#session.skip();
+        await this.#subscriber.run(head);
+        if (this.#subscriber.active) this.#link.drop();
+      } else {
+        await this.#deliver();
+      }
     }
-    if (!this.#subscription && this.#session.subscribing) await this.#subscribe();
-    this.#subscription?.write(this.#session.passThrough());
-    if (this.#session.over) this.push(null);
-    else this.#busy = false;
+    if (this.#blindness) {
+      this.destroy(this.#blindness); // the client reports that, connects anew and subscribes again
+    } else if (this.#session.over || this.#link.loginRefused) {
+      this.#listeningLink.close();
+      this.push(null); // on a new connection the client may have a newer password
+    } else {
+      this.#busy = false;
+    }
   }
 
-  /** From here on the socket is the node's own, and the client subscribes again when it breaks. */
-  async #subscribe() {
-    const { socket } = await this.#courier.connect();
-    socket.removeAllListeners("data").on("data", (chunk) => this.push(chunk));
-    socket.once("close", () => this.destroy());
-    this.#subscription = socket;
+  async #deliver() {
+    const batch = this.#session.nextBatch();
+    this.#waitingSince = Math.max(this.#waitingSince, this.#arrived ?? 0);
+    this.#arrived = undefined;
+    if (await this.#courier.deliver(batch, this.#waitingSince)) this.#waitingSince = performance.now();
+    this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 
   ref() {
     this.#referenced = true;
-    this.#courier.link?.socket.ref();
+    for (const link of [this.#link, this.#listeningLink]) link.wire?.socket.ref();
     return this;
   }
 
   unref() {
     this.#referenced = false;
-    this.#courier.link?.socket.unref();
+    for (const link of [this.#link, this.#listeningLink]) link.wire?.socket.unref();
     return this;
   }
 
-  // The courier sees to these.
+  // The links see to these.
   setTimeout = () => this;
   setNoDelay = () => this;
   setKeepAlive = () => this;

@@ -1,0 +1,39 @@
+// Keeps a batch's calls on each key in order, through retries.
+
+/** @import { Call } from "./call.js" */
+
+const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
+
+/**
+ * Gives the open calls to send now, and whether each is only to be resolved.
+ *
+ * A call in doubt may have run, or may yet run from a connection that was given up. So none of its key's
+ * other calls is sent until it is resolved. The last goes first, which leaves the earlier ones their chance.
+ * @param {Call[]} calls
+ */
+export function plan(calls) {
+  /** @type {Map<string, number>} */
+  const ordered = new Map();
+  for (const call of calls) if (call.ordered) ordered.set(call.key, (ordered.get(call.key) ?? 0) + 1);
+  const doubted = calls.filter((call) => call.doubt && (call.stopped || ordered.get(call.key) !== 1)).reverse();
+  const held = new Set(doubted.map((call) => call.key));
+  const free = calls.filter((call) => !held.has(call.key));
+  return [...doubted.map((call) => ({ call, resolving: true })), ...free.map((call) => ({ call, resolving: false }))];
+}
+
+/**
+ * Stops a call that must be sent again from running after a later one of its key, and asks a later read again.
+ * @param {Call[]} batch
+ */
+export function keepOrder(batch) {
+  const keyed = batch.filter((call) => call.kind !== "repeatable");
+  const [fixed, unsettled] = [new Set(), new Set()];
+  for (const call of keyed.toReversed()) {
+    if (!call.reply && fixed.has(call.key)) call.stop(OVERTAKEN);
+    else if (call.reply && call.ordered && (call.served || call.doubt)) fixed.add(call.key);
+  }
+  for (const call of keyed) {
+    if (!call.reply) unsettled.add(call.key);
+    else if (call.served && !call.ordered && unsettled.has(call.key)) call.reopen();
+  }
+}
