@@ -1,6 +1,8 @@
 package regridredis
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,54 +10,39 @@ import (
 )
 
 const (
-	// fenced, followed by a time, says that no attempt with this id has run or will.
-	fenced    = "NOTAPPLIED the id came too late and is closed; use one later than "
-	late      = "TRYAGAIN the command reached its register too late, and did not take effect"
-	overtaken = "TRYAGAIN a later command on the key went first, so this one did not take effect"
+	late = "TRYAGAIN the command reached its register too late, and did not take effect"
+	// waitStep cuts a REG.WAIT short enough to tell a frozen node from a key that does not change.
+	waitStep = 750 * time.Millisecond
 )
-
-func startsWith(text string, words ...string) bool {
-	first, _, _ := strings.Cut(text, " ")
-	return slices.Contains(words, first)
-}
-
-// isRefusal reports an error at which go-redis would send its pipeline again, which
-// would then get new ids.
-func isRefusal(text string) bool { return startsWith(text, "TRYAGAIN", "CLUSTERDOWN") }
-
-// isBarred reports an error that stopped this attempt, and says nothing of earlier ones.
-func isBarred(text string) bool {
-	return startsWith(text, "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED", "IDEXPIRED") ||
-		strings.HasPrefix(text, "ERR the operation id is dated ")
-}
-
-func unmask(text string) string {
-	if inner := strings.TrimPrefix(text, "ERR "); isRefusal(inner) {
-		return inner
-	}
-	return text
-}
 
 // call is one command or transaction, through all its attempts.
 type call struct {
 	command command
 	// opening is nil, or MULTI and the steps. The command is then EXEC, with any guards.
-	opening  []command
-	kind     kind
-	key      string
-	hold     time.Duration
-	lane, id string
-	// endsBatch is set if the commands behind this one depend on its reply.
-	endsBatch bool
+	opening []command
+	kind    kind
+	key     string
+	hold    time.Duration
+	id      string
+	// lane counts from 1 if the call gets its id from the package.
+	lane int
+	// setsUp is set if it may come before the login.
+	setsUp bool
 	// finish, if set, sees the reply before the client does.
 	finish func(reply string) string
+	// A REG.WAIT goes on until waitUntil while its reply starts with unchanged.
+	waitUntil time.Time
+	unchanged string
 
-	reply      string // what the client gets, once that is settled
-	served     bool   // whether the reply is the command's own
-	trouble    string // why the last attempt failed
-	fence      int64  // what its id had to be later than, if that is why
-	unanswered int    // the attempts that may have run
-	resolving  bool
+	reply    string // what the client gets, once that is settled
+	served   bool   // whether the register has run it
+	doubt    bool   // whether an attempt with its present id may have run, or may yet
+	stopped  string // if set, it may only be resolved, and gets this error unless it ran
+	trouble  string // why the last attempt failed
+	fence    int64  // what its id had to be later than, if that is why
+	misdated bool   // whether it needs an id from the cluster's clock
+
+	doubtBefore, resolving, redated bool
 }
 
 func newCall(c command) *call {
@@ -79,13 +66,31 @@ func newTransaction(opening []command, exec command) *call {
 	return c
 }
 
+// newWait leaves a malformed REG.WAIT as it is, for the node to refuse.
+func newWait(c command) *call {
+	wait := newCall(c)
+	version, badVersion := strconv.ParseUint(c.word(2), 10, 63)
+	millis, badMillis := strconv.ParseUint(c.word(3), 10, 63)
+	if len(c) == 4 && badVersion == nil && badMillis == nil {
+		wait.hold, wait.unchanged = waitStep, fmt.Sprintf("*2\r\n:%d\r\n", version)
+		wait.waitUntil = time.Now().Add(time.Duration(min(millis, 1<<40)) * time.Millisecond)
+	}
+	return wait
+}
+
 // answered makes a call that needs no node.
 func answered(line string) *call { return &call{kind: repeatable, reply: line + "\r\n"} }
 
 func (c *call) open() bool { return c.reply == "" }
 
+// ordered reports whether it runs under an id, and so has a fixed place among its key's commands.
+func (c *call) ordered() bool { return c.id != "" || c.lane != 0 }
+
+// waiting reports whether it is open though all is well.
+func (c *call) waiting() bool { return c.open() && c.trouble == "" }
+
 // identify gives the call a lane for its ids. A read takes one by becoming a transaction.
-func (c *call) identify(lane string) {
+func (c *call) identify(lane int) {
 	c.lane = lane
 	if c.kind == read && c.opening == nil {
 		c.opening, c.command = []command{{"MULTI"}, c.command}, command{"EXEC"}
@@ -93,62 +98,78 @@ func (c *call) identify(lane string) {
 	}
 }
 
-// attempt returns the commands of one more attempt. A new id is dated micros.
-func (c *call) attempt(micros int64) []command {
-	c.unanswered++
-	c.fence = 0
-	if c.lane != "" && c.id == "" {
-		c.id = c.lane + "@" + strconv.FormatInt(micros, 10)
+// attempt returns the commands of one more attempt. A new id has that name and time.
+func (c *call) attempt(resolving bool, name string, micros int64) []command {
+	if c.lane != 0 && c.id == "" {
+		c.id = name + "." + strconv.Itoa(c.lane) + "@" + strconv.FormatInt(micros, 10)
 	}
+	c.resolving, c.doubtBefore, c.doubt = resolving, c.doubt, c.id != ""
 	last := c.command
 	switch {
-	case c.resolving:
+	case resolving:
 		return []command{{"REG.RESOLVE", c.key, c.id}}
 	case c.id != "":
 		last = slices.Concat(command{"ONCE", c.id}, last)
+	case c.unchanged != "":
+		last[3] = strconv.FormatInt(millis(min(max(time.Until(c.waitUntil), 0), waitStep)), 10)
 	}
 	return append(slices.Clip(c.opening), last)
 }
 
 // judge takes the replies to those commands.
 func (c *call) judge(replies []string) {
-	first := slices.IndexFunc(replies, func(reply string) bool { return errorOf(reply) != "" })
 	reply := replies[len(replies)-1]
-	if first >= 0 {
+	if first := slices.IndexFunc(replies, func(reply string) bool { return errorOf(reply) != "" }); first >= 0 {
 		reply = replies[first]
 	}
 	text := errorOf(reply)
-	if first < len(replies)-1 || c.id == "" {
-		text = unmask(text)
-	}
-	if !startsWith(text, "UNKNOWN") {
-		c.unanswered--
+	if !hasCode(text, "UNKNOWN") {
+		c.doubt = c.doubtBefore
 	}
 	switch {
-	case isRefusal(text) || startsWith(text, "UNKNOWN"):
+	case hasCode(text, "UNKNOWN") || hasCode(text, refused...):
 		c.trouble = text
-	case c.resolving && startsWith(text, "NOTAPPLIED"):
-		c.unanswered = 0
-		if !isBarred(c.trouble) {
-			c.trouble = overtaken
-		}
-		c.giveUp()
-	case c.lane != "" && strings.HasPrefix(text, fenced):
-		c.fence, _ = strconv.ParseInt(text[len(fenced):], 10, 64)
-		c.id, c.unanswered, c.trouble = "", 0, late
-	case c.inDoubt() && isBarred(text):
-		c.trouble = text
-		if c.resolving {
-			c.giveUp()
-		}
-		c.resolving = true
+	case c.unchanged != "" && strings.HasPrefix(reply, c.unchanged) && time.Now().Before(c.waitUntil):
+		c.trouble = ""
+	case text == "" || c.id == "":
+		c.serve(reply)
+	case hasCode(text, "NOTAPPLIED"):
+		c.renew(text)
 	default:
-		c.served = true
-		c.settle(reply)
+		c.judgeFailure(reply, text)
 	}
 }
 
-func (c *call) inDoubt() bool { return c.kind == write && c.unanswered > 0 }
+// renew follows the news that no attempt with the id has run, or will.
+func (c *call) renew(text string) {
+	c.doubt = false
+	if c.stopped != "" || c.lane == 0 {
+		c.giveUp(cmp.Or(c.stopped, text))
+	} else {
+		c.id, c.trouble, c.fence = "", late, fenceOf(text)
+	}
+}
+
+func (c *call) judgeFailure(reply, text string) {
+	switch {
+	case c.resolving && hasCode(text, barred...):
+		c.giveUp(text)
+	case c.resolving || hasCode(text, failed...) && !c.doubt:
+		c.serve(reply)
+	case c.doubt || !hasCode(text, barred...):
+		// Only the register can tell an error that it has saved from one of this attempt alone.
+		c.doubt, c.stopped, c.trouble = true, text, text
+	case hasCode(text, misdated...) && c.lane != 0 && !c.redated:
+		c.id, c.trouble, c.misdated, c.redated = "", text, true, true
+	default:
+		c.giveUp(text)
+	}
+}
+
+func (c *call) serve(reply string) {
+	c.served, c.doubt = true, false
+	c.settle(reply)
+}
 
 func (c *call) settle(reply string) {
 	c.reply = reply
@@ -157,39 +178,25 @@ func (c *call) settle(reply string) {
 	}
 }
 
-func (c *call) giveUp() {
-	switch {
-	case c.inDoubt():
-		c.settle(errorReply("UNKNOWN the write may or may not have taken effect; its last attempt got: " + c.trouble))
-	case isRefusal(c.trouble):
-		c.settle(errorReply("ERR " + c.trouble))
-	default:
-		c.settle(errorReply(c.trouble))
+// stop leaves only the question whether an earlier attempt ran.
+func (c *call) stop(text string) {
+	if c.doubt {
+		c.stopped = cmp.Or(c.stopped, text)
+	} else {
+		c.giveUp(text)
 	}
 }
 
-// keepOrder stops a call that must be sent again from running after a later write of
-// its key, and has a later read asked again.
-func keepOrder(batch []*call) {
-	fixed, waiting := map[string]bool{}, map[string]bool{}
-	for _, c := range slices.Backward(batch) {
-		switch {
-		case c.kind == repeatable:
-		case c.served && c.id != "":
-			fixed[c.key] = true
-		case c.open() && fixed[c.key] && c.inDoubt():
-			c.resolving = true
-		case c.open() && fixed[c.key]:
-			c.giveUp()
-		}
+func (c *call) giveUp(text string) {
+	switch {
+	case c.doubt && c.kind == write && c.lane != 0:
+		text = unknown + strings.Replace(c.id, "@", ":", 1) // no fence refuses an id in this spelling
+	case c.doubt && c.kind == write:
+		text = unknown + c.id
+	case c.command.lower(0) == "reg.resolve":
+		text = unknown + c.command.word(2)
+	case hasCode(text, "UNKNOWN") && c.kind == read:
+		text = "CLUSTERDOWN the read got no answer"
 	}
-	for _, c := range batch {
-		switch {
-		case c.kind == repeatable:
-		case c.open():
-			waiting[c.key] = true
-		case c.served && c.id == "" && !c.endsBatch && waiting[c.key]:
-			c.reply, c.served, c.trouble = "", false, "TRYAGAIN an earlier command on the key was held up"
-		}
-	}
+	c.settle(errorReply(masked(cmp.Or(text, late))))
 }

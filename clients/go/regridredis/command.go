@@ -3,7 +3,7 @@ package regridredis
 import (
 	"crypto/sha1"
 	"encoding/hex"
-	"strconv"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,7 +28,7 @@ var kinds = func() map[string]kind {
 	}
 	for name := range strings.FieldsSeq(`hello auth quit reset ping echo select time info exec discard scan dbsize
 		flushall flushdb regrid client cluster config script command function asking readonly readwrite pubsub
-		reg.wait reg.resolve reg.raisefloor`) {
+		psubscribe reg.wait reg.resolve reg.raisefloor`) {
 		byName[name] = repeatable
 	}
 	return byName
@@ -76,13 +76,28 @@ func (c command) key() string {
 // hold returns how long a healthy node may hold the reply back.
 func (c command) hold() time.Duration {
 	switch c.lower(0) {
-	case "reg.wait":
-		millis, _ := strconv.ParseUint(c.word(3), 10, 31)
-		return time.Duration(millis) * time.Millisecond
 	case "dbsize", "flushall", "flushdb", "regrid":
 		return walkTime
 	}
 	return 0
+}
+
+// setsUp reports whether a command changes the state of its connection.
+func (c command) setsUp() bool {
+	name := c.lower(0)
+	if name == "client" {
+		return c.lower(1) == "setname" || c.lower(1) == "setinfo"
+	}
+	return name == "auth" || name == "reset" || name == "hello" && len(c) > 1
+}
+
+func (c command) isSubscription() bool {
+	return slices.Contains([]string{"subscribe", "ssubscribe", "unsubscribe", "sunsubscribe", "punsubscribe"}, c.lower(0))
+}
+
+// standsAlone reports whether a command needs a batch of its own, since later ones depend on it or it takes long.
+func (c command) standsAlone() bool {
+	return c.setsUp() || c.isSubscription() || c.lower(0) == "watch" || c.lower(0) == "reg.wait"
 }
 
 // scripts remembers scripts, since the node that takes over from another may never have seen them.

@@ -2,11 +2,10 @@ package regridredis
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -15,62 +14,34 @@ const defaultTimeout = 5 * time.Second
 
 // courier gets one connection's calls answered, by whichever node can.
 type courier struct {
-	life    context.Context // ends when the client closes the connection
-	home    string
-	nodes   *nodes
-	session *session
-	dial    dialer
-	clock   clock
-
-	addr string // the node in use, if any
-	link *link
+	link     *link
+	ids      *ids
+	namedFor int // the opening of the link for which the lanes were named
+	passes   int // how often a fence has refused the present batch
 }
 
-// connect gives each known node a try, and fails as the last one did.
-func (c *courier) connect() (err error) {
-	deadline := time.Now().Add(defaultTimeout)
-	for attempt := range c.nodes.addSeed(c.home) + 1 {
-		if err = c.ready(patienceFor(attempt, deadline)); err == nil {
-			return nil
-		}
-		c.leave()
-		if c.expired(deadline) {
-			break
-		}
-	}
-	return err
-}
-
-func (c *courier) expired(deadline time.Time) bool {
-	return c.life.Err() != nil || !time.Now().Before(deadline)
-}
-
-// deliver settles every call by the deadline, which may be zero.
-func (c *courier) deliver(batch []*call, deadline time.Time) {
-	if deadline.IsZero() {
-		longest := slices.MaxFunc(batch, func(a, b *call) int { return cmp.Compare(a.hold, b.hold) })
-		deadline = time.Now().Add(defaultTimeout + longest.hold)
-	}
-	calls := stillOpen(batch)
-	for attempt, passes := 0, 0; len(calls) > 0 && !c.expired(deadline); attempt++ {
-		c.attempt(calls, patienceFor(attempt, deadline), passes)
-		var fence int64
-		for _, call := range calls {
-			fence = max(fence, call.fence)
-		}
-		if fence > 0 {
-			c.clock.pass(fence)
-			passes++
-		}
+// deliver settles every call by the client's deadline, which may be zero.
+func (c *courier) deliver(batch []*call, given time.Time) {
+	longest := slices.MaxFunc(batch, func(a, b *call) int { return cmp.Compare(a.hold, b.hold) })
+	deadlineFromNow := func() time.Time { return cmp.Or(given, time.Now().Add(defaultTimeout+longest.hold)) }
+	calls, deadline := stillOpen(batch), deadlineFromNow()
+	c.passes = 0
+	for attempt := 0; len(calls) > 0 && c.link.life.Err() == nil && time.Now().Before(deadline); attempt++ {
+		c.attempt(calls, patienceFor(attempt, deadline))
 		keepOrder(batch)
-		calls = stillOpen(batch)
-		if len(calls) > 0 {
-			pause := min(5*time.Millisecond<<min(attempt, 7), 500*time.Millisecond)
-			time.Sleep(min(pause/2+rand.N(pause), time.Until(deadline)))
+		switch calls = stillOpen(batch); {
+		case len(calls) == 0:
+		case calls[0].waiting():
+			attempt, deadline = -1, deadlineFromNow()
+		default:
+			time.Sleep(min(pauseAfter(attempt), time.Until(deadline)))
 		}
 	}
 	for _, call := range calls {
-		call.giveUp()
+		call.giveUp(call.trouble)
+	}
+	if slices.ContainsFunc(batch, func(c *call) bool { return c.doubt }) {
+		c.ids.rename() // a lane's next id would erase the only record of the outcome
 	}
 }
 
@@ -78,99 +49,86 @@ func stillOpen(batch []*call) []*call {
 	return slices.DeleteFunc(slices.Clone(batch), func(c *call) bool { return !c.open() })
 }
 
-func (c *courier) attempt(calls []*call, p patience, passes int) {
-	if err := c.exchange(calls, p, passes); err != nil {
+func (c *courier) attempt(calls []*call, p patience) {
+	switch sent, err := c.exchange(calls, p); {
+	case err != nil:
+		trouble := c.link.broke(err)
 		for _, call := range calls {
-			call.trouble = fmt.Sprintf("CLUSTERDOWN no node answered: %v, at %s", err, c.addr)
+			call.trouble = trouble
 		}
-	}
-	if slices.ContainsFunc(calls, func(c *call) bool { return c.open() && startsWith(c.trouble, "CLUSTERDOWN", "UNKNOWN") }) {
-		c.leave()
-	} else {
-		c.nodes.answered(c.addr)
+	case slices.ContainsFunc(sent, func(c *call) bool { return c.open() && hasCode(c.trouble, "CLUSTERDOWN", "UNKNOWN") }):
+		c.link.leave()
+	default:
+		c.link.worked()
 	}
 }
 
-func (c *courier) exchange(calls []*call, p patience, passes int) error {
-	err := c.ready(p)
-	// A client that has sent only its first command may not have logged in yet.
-	if err == nil && (len(c.session.greeting) > 0 || !calls[0].endsBatch) {
-		err = c.check(p)
+func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) {
+	if err := c.prepare(calls, p); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return err
+	resolve, run := plan(calls)
+	sent = slices.Concat(resolve, run)
+	micros, attempts := c.ids.date(c.passes), make([][]command, len(sent))
+	for i, call := range sent {
+		attempts[i] = call.attempt(i < len(resolve), c.ids.name, micros)
 	}
-	micros, attempts := c.clock.next(passes), make([][]command, len(calls))
-	for i, call := range calls {
-		attempts[i] = call.attempt(micros)
+	if err := c.link.wire.send(slices.Concat(attempts...), p); err != nil {
+		return nil, err
 	}
-	if err := c.link.send(slices.Concat(attempts...), p); err != nil {
-		return err
-	}
-	for i, call := range calls {
+	for i, call := range sent {
 		replies, err := c.link.receive(len(attempts[i]), call.hold, p)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		call.judge(replies)
 	}
-	return nil
+	return sent, nil
 }
 
-// ready links to the best node, and sets that up as the client set up its connection.
-func (c *courier) ready(p patience) (err error) {
-	addr := c.nodes.choose(c.home, c.addr)
-	if addr == c.addr {
-		return nil
+// prepare readies the link and the ids.
+func (c *courier) prepare(calls []*call, p patience) error {
+	ready := c.link.ready
+	if calls[0].setsUp {
+		ready = c.link.connect
 	}
-	c.unlink()
-	c.addr = addr
-	if c.link, err = openLink(c.life, c.dial, addr, p); err != nil {
+	if err := ready(p); err != nil {
 		return err
 	}
-	replies, err := c.link.ask(c.session.greeting, p)
-	for _, reply := range replies {
-		if errorOf(reply) != "" {
-			c.session.over = true // on a new connection the client may have a newer password
-			return errors.New("the login was refused: " + errorOf(reply))
+	if c.namedFor != c.link.openings {
+		// Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.
+		c.namedFor = c.link.openings
+		c.ids.rename()
+	}
+	if i := slices.IndexFunc(calls, func(c *call) bool { return c.misdated }); i >= 0 {
+		if err := c.followClock(calls[i].key, p); err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func (c *courier) check(p patience) error {
-	questions := []command{{"CLUSTER", "ID"}}
-	if c.nodes.stale() {
-		questions = append(questions, command{"CLUSTER", "NODES"})
-	} else if c.link.checked {
-		return nil
+	var fence int64
+	for _, call := range calls {
+		fence, call.fence, call.misdated = max(fence, call.fence), 0, false
 	}
-	switch replies, err := c.link.ask(questions, p); {
-	case err != nil:
-		return err
-	case startsWith(errorOf(replies[0]), "NOAUTH"):
-		return nil // the node will tell the client so
-	case errorOf(replies[0]) != "":
-		return errors.New(errorOf(replies[0]))
-	case !c.nodes.isOurs(replies[0]):
-		return errors.New("the node is of another cluster")
-	case len(replies) > 1:
-		c.nodes.learn(replies[1])
+	if fence > 0 {
+		c.ids.movePast(fence)
+		c.passes++
 	}
-	c.link.checked = true
 	return nil
 }
 
-func (c *courier) leave() {
-	if c.life.Err() == nil {
-		c.nodes.failed(c.addr)
-	}
-	c.unlink()
-}
+var lastOfFour = regexp.MustCompile(`(?s)^\*4\r\n.*:(\d{1,15})\r\n$`)
 
-func (c *courier) unlink() {
-	if c.link != nil {
-		c.link.close()
+// followClock asks for the time that ids are judged by. Most nodes agree on that, unlike on TIME.
+func (c *courier) followClock(key string, p patience) error {
+	replies, err := c.link.ask([]command{{"REG.FLOOR", key, "IDS"}}, p)
+	if err != nil {
+		return err
 	}
-	c.addr, c.link = "", nil
+	match := lastOfFour.FindStringSubmatch(replies[0])
+	if match == nil {
+		return fmt.Errorf("the node did not give the time: %q", replies[0])
+	}
+	unixMillis, _ := strconv.ParseInt(match[1], 10, 64) // the pattern has checked it
+	c.ids.setClock(unixMillis * 1000)
+	return nil
 }

@@ -17,17 +17,19 @@ const (
 
 // nodes is what all the connections of one client know about the cluster.
 type nodes struct {
-	scripts scripts
+	scripts  scripts
+	discover bool
 
 	mu            sync.Mutex
 	seeds, listed []string
 	listedAt      time.Time
 	avoidUntil    map[string]time.Time
+	reached       map[string]bool
 	cluster       string
 }
 
-func newNodes(seeds []string) *nodes {
-	return &nodes{seeds: slices.Clone(seeds), avoidUntil: map[string]time.Time{}}
+func newNodes(seeds []string, discover bool) *nodes {
+	return &nodes{discover: discover, seeds: slices.Clone(seeds), reached: map[string]bool{}, avoidUntil: map[string]time.Time{}}
 }
 
 // addSeed returns how many addresses are known.
@@ -76,6 +78,14 @@ func (n *nodes) answered(addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	delete(n.avoidUntil, addr)
+	n.reached[addr] = true
+}
+
+// isReachable allows for the cluster's own addresses lying behind a balancer, until one has answered.
+func (n *nodes) isReachable(addr string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.reached[addr] || slices.Contains(n.seeds, addr)
 }
 
 // isOurs reports whether an id is that of the cluster that was reached first.
@@ -91,7 +101,7 @@ func (n *nodes) isOurs(cluster string) bool {
 func (n *nodes) stale() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return time.Since(n.listedAt) > listTime
+	return n.discover && time.Since(n.listedAt) > listTime
 }
 
 var listedAddr = regexp.MustCompile(` (\S+):(\d+)@`)

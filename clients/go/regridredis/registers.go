@@ -2,8 +2,8 @@ package regridredis
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -59,14 +59,19 @@ func (r Registers) Delete(ctx context.Context, key string, options ...any) (Resu
 	return r.write(ctx, append([]any{"REG.DEL", key}, options...)...)
 }
 
-// Acquire returns nil, and no error, if the lease is held.
-func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	until := time.Now().Add(ttl)
-	result, err := r.write(ctx, "LEASE.ACQUIRE", key, holder, millis(ttl))
-	if !result.Applied {
-		return nil, err
+// Resolve settles a write by the id that UnknownID gave. If it has not run, it never will. The error is
+// UNKNOWN again while the cluster is out of reach, IDEXPIRED after the retry window, and the write's own if it had one.
+func (r Registers) Resolve(ctx context.Context, key, id string) (reply any, ran bool, err error) {
+	cmd := redis.NewCmd(ctx, "REG.RESOLVE", key, id)
+	cmd.SetFirstKeyPos(1)
+	switch err := r.Client.Process(ctx, cmd); {
+	case err == nil || errors.Is(err, redis.Nil):
+		return cmd.Val(), true, nil
+	case hasCode(err.Error(), "NOTAPPLIED"):
+		return nil, false, nil
+	default:
+		return nil, false, err
 	}
-	return &Lease{Token: result.Version, registers: r, key: key, until: until}, nil
 }
 
 func millis(d time.Duration) int64 { return (d + time.Millisecond - 1).Milliseconds() }
@@ -102,52 +107,4 @@ func (r Registers) write(ctx context.Context, args ...any) (result Result, err e
 		result.Number, _ = reply[2].(int64)
 	}
 	return result, err
-}
-
-// Lease is a granted lease. Its stopwatch starts before each request, so it runs out
-// before the cluster's does. It is safe for concurrent use.
-type Lease struct {
-	// Token is the fencing token, to pass to whatever the lease protects.
-	Token     int64
-	registers Registers
-	key       string
-
-	mu    sync.Mutex
-	until time.Time
-	ended bool
-}
-
-// Remaining returns how long the lease is surely still held, unless someone deletes its key.
-func (l *Lease) Remaining() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.ended {
-		return 0
-	}
-	return max(time.Until(l.until), 0)
-}
-
-// Renew reports false if the lease is lost.
-func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
-	until := time.Now().Add(ttl)
-	result, err := l.registers.write(ctx, "LEASE.RENEW", l.key, l.Token, millis(ttl))
-	if err != nil {
-		return false, err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ended = l.ended || !result.Applied
-	if until.After(l.until) {
-		l.until = until
-	}
-	return result.Applied, nil
-}
-
-// Release reports false if the lease was already lost.
-func (l *Lease) Release(ctx context.Context) (bool, error) {
-	l.mu.Lock()
-	l.ended = true
-	l.mu.Unlock()
-	result, err := l.registers.write(ctx, "LEASE.RELEASE", l.key, l.Token)
-	return result.Applied, err
 }

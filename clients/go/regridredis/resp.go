@@ -22,6 +22,8 @@ func appendHeader(dst []byte, kind byte, count int) []byte {
 	return append(strconv.AppendInt(append(dst, kind), int64(count), 10), "\r\n"...)
 }
 
+func bulk(word string) string { return "$" + strconv.Itoa(len(word)) + "\r\n" + word + "\r\n" }
+
 var oneLine = strings.NewReplacer("\r", " ", "\n", " ")
 
 func errorReply(text string) string { return "-" + oneLine.Replace(text) + "\r\n" }
@@ -44,7 +46,7 @@ func nextValue(b *bytes.Buffer) string {
 		}
 		kind := held[at]
 		at += len(line) + 2
-		if strings.IndexByte("$=*~%", kind) < 0 {
+		if strings.IndexByte("$=*~%>", kind) < 0 {
 			continue
 		}
 		count, err := strconv.ParseInt(string(line[1:]), 10, 32)
@@ -52,7 +54,7 @@ func nextValue(b *bytes.Buffer) string {
 		case err != nil || count < 0:
 		case kind == '%':
 			left += 2 * int(count)
-		case kind == '*' || kind == '~':
+		case kind == '*' || kind == '~' || kind == '>':
 			left += int(count)
 		default:
 			at += int(count) + 2

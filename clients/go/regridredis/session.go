@@ -1,10 +1,7 @@
 package regridredis
 
 import (
-	"bytes"
-	"crypto/rand"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -14,51 +11,34 @@ const maxBatch, maxBatchBytes = 1024, 64 << 10
 // session turns one connection's commands into calls that any node can run, and keeps
 // the state that a node would.
 type session struct {
-	// greeting sets a new connection up like this one. Each command has one of topics.
-	greeting []command
-	topics   []string
+	inbox    *inbox
+	scripts  *scripts
+	greeting *greeting
 	// over is set if the connection should close once it owes no reply.
 	over bool
 
-	scripts      *scripts
-	input        bytes.Buffer
-	head         string    // the next whole command
 	transaction  []command // MULTI and the steps so far
 	guards       command   // the keys and stamps of WATCH
 	watchRefused bool
-	lanePrefix   string
-}
-
-func newSession(scripts *scripts) *session {
-	return &session{scripts: scripts, lanePrefix: rand.Text()[:15]}
-}
-
-func (s *session) add(p []byte) {
-	s.input.Write(p)
-	if s.head == "" {
-		s.head = nextValue(&s.input)
-	}
-}
-
-func (s *session) idle() bool { return s.head == "" && s.input.Len() == 0 }
-
-// subscribing reports whether the next command starts a subscription, whose replies come unasked.
-func (s *session) subscribing() bool {
-	name := wordsOf(s.head).lower(0)
-	return name == "subscribe" || name == "ssubscribe" || name == "psubscribe"
 }
 
 // nextBatch returns the calls to send together. The last batch must be settled, since
 // this one uses its lanes again.
 func (s *session) nextBatch() (batch []*call) {
-	for size := 0; s.head != "" && len(batch) < maxBatch; s.head = nextValue(&s.input) {
-		size += len(s.head)
-		if len(batch) > 0 && (size > maxBatchBytes || batch[len(batch)-1].endsBatch) {
+	size := 0
+	for c := s.inbox.peek(); c != nil && len(batch) < maxBatch; c = s.inbox.peek() {
+		for _, word := range c {
+			size += len(word)
+		}
+		alone := c.standsAlone()
+		if len(batch) > 0 && (size > maxBatchBytes || alone) {
 			break
 		}
-		c := wordsOf(s.head)
 		s.scripts.spellOut(c)
-		batch = append(batch, s.translate(c))
+		batch = append(batch, s.translate(s.inbox.take()))
+		if alone {
+			break
+		}
 	}
 	s.identify(batch)
 	return batch
@@ -73,8 +53,8 @@ func (s *session) identify(batch []*call) {
 			written[c.key] = true
 		}
 		if c.kind != repeatable && written[c.key] && c.id == "" {
-			c.identify(s.lanePrefix + strconv.Itoa(lane))
 			lane++
+			c.identify(lane)
 		}
 	}
 }
@@ -85,7 +65,7 @@ func (s *session) translate(c command) *call {
 		s.over = true
 	case name == "reset":
 		s.endTransaction()
-		return s.setUp(c, func() { s.greeting, s.topics = nil, nil })
+		return s.setUp(c)
 	case s.transaction != nil:
 		return s.queue(c)
 	case name == "multi":
@@ -94,32 +74,24 @@ func (s *session) translate(c command) *call {
 		s.endTransaction()
 	case name == "watch":
 		return s.watch(c)
-	case name == "auth" || name == "hello" && len(c) > 1:
-		return s.setUp(c, func() { s.remember(name, c) })
-	case name == "client" && (c.lower(1) == "setname" || c.lower(1) == "setinfo"):
-		return s.setUp(c, func() { s.remember(strings.Join(c[1:len(c)-1], " "), c) })
+	case name == "reg.wait":
+		return newWait(c)
+	case c.setsUp():
+		return s.setUp(c)
 	default:
 		return newCall(c)
 	}
 	return answered("+OK")
 }
 
-func (s *session) remember(topic string, c command) {
-	if i := slices.Index(s.topics, topic); i >= 0 {
-		s.greeting[i] = c
-	} else {
-		s.topics, s.greeting = append(s.topics, topic), append(s.greeting, c)
-	}
-}
-
-func (s *session) setUp(c command, remember func()) *call {
-	setting := newCall(c)
-	setting.endsBatch = true
+func (s *session) setUp(c command) *call {
+	setting, undo := newCall(c), s.greeting.note(c)
+	setting.setsUp = true
 	setting.finish = func(reply string) string {
-		if errorOf(reply) == "" {
-			remember()
+		if errorOf(reply) != "" {
+			undo()
 		}
-		s.over = s.over || isRefusal(unmask(errorOf(reply)))
+		s.over = s.over || hasCode(errorOf(reply), refused...)
 		return reply
 	}
 	return setting
@@ -128,7 +100,6 @@ func (s *session) setUp(c command, remember func()) *call {
 // watch asks for a stamp, which unlike a WATCH outlives the connection.
 func (s *session) watch(c command) *call {
 	stamp := newCall(slices.Concat(command{"REG.STAMP"}, c[1:]))
-	stamp.endsBatch = true
 	stamp.finish = func(reply string) string {
 		if errorOf(reply) != "" {
 			s.watchRefused = true

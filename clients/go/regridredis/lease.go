@@ -1,0 +1,104 @@
+package regridredis
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// ErrLeaseLost means that a lease ended before the work that it guarded.
+var ErrLeaseLost = errors.New("regridredis: the lease ended before its work")
+
+// Acquire returns nil, and no error, if the lease is held. It is the caller's to renew and release.
+func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
+	until := time.Now().Add(ttl)
+	result, err := r.write(ctx, "LEASE.ACQUIRE", key, holder, millis(ttl))
+	if !result.Applied {
+		return nil, err
+	}
+	return &Lease{Token: result.Version, registers: r, key: key, until: until}, nil
+}
+
+// WithLease waits in line for a lease, renews it during the work, and releases it. The work's
+// context ends before anyone else can have the lease, and the error is then ErrLeaseLost.
+func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.Duration, work func(context.Context, *Lease) error) (err error) {
+	lease, err := r.takeInTurn(ctx, key, holder, ttl)
+	if err != nil {
+		return err
+	}
+	guarded, end := context.WithCancelCause(ctx)
+	go lease.keep(guarded, ttl, end)
+	defer func() {
+		end(nil)
+		held := lease.Remaining() > 0 && !errors.Is(context.Cause(guarded), ErrLeaseLost)
+		// After an error it expires by itself.
+		if released, failure := lease.Release(context.WithoutCancel(ctx)); !held || !released && failure == nil {
+			err = errors.Join(ErrLeaseLost, err)
+		}
+	}()
+	return work(guarded, lease)
+}
+
+// keep renews three times within the ttl. It gives up a tenth early, since timers fire late.
+func (l *Lease) keep(ctx context.Context, ttl time.Duration, end context.CancelCauseFunc) {
+	alarm := time.AfterFunc(l.Remaining()-ttl/10, func() { end(ErrLeaseLost) })
+	defer alarm.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(max(l.Remaining()-ttl*2/3, 10*time.Millisecond)):
+		}
+		_, _ = l.Renew(ctx, ttl) // the stopwatch says when it is too late
+		alarm.Reset(l.Remaining() - ttl/10)
+	}
+}
+
+// Lease is a granted lease. Its stopwatch starts before each request, so it runs out
+// before the cluster's does. It is safe for concurrent use.
+type Lease struct {
+	// Token is the fencing token, to pass to whatever the lease protects.
+	Token     int64
+	registers Registers
+	key       string
+
+	mu    sync.Mutex
+	until time.Time
+	ended bool
+}
+
+// Remaining returns how long the lease is surely still held, unless someone deletes its key.
+func (l *Lease) Remaining() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ended {
+		return 0
+	}
+	return max(time.Until(l.until), 0)
+}
+
+// Renew reports false if the lease is lost.
+func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
+	until := time.Now().Add(ttl)
+	result, err := l.registers.write(ctx, "LEASE.RENEW", l.key, l.Token, millis(ttl))
+	if err != nil {
+		return false, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = l.ended || !result.Applied
+	if until.After(l.until) {
+		l.until = until
+	}
+	return result.Applied, nil
+}
+
+// Release reports false if the lease was already lost.
+func (l *Lease) Release(ctx context.Context) (bool, error) {
+	l.mu.Lock()
+	l.ended = true
+	l.mu.Unlock()
+	result, err := l.registers.write(ctx, "LEASE.RELEASE", l.key, l.Token)
+	return result.Applied, err
+}

@@ -1,0 +1,238 @@
+package regridredis
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// After probeAfter without a message the node must read a key, which one that is cut
+	// off cannot, though it answers PING.
+	probeAfter     = 750 * time.Millisecond
+	probePatience  = time.Second
+	keysPerCommand = 1000
+)
+
+// subscriber keeps one connection's subscriptions on a node that can read their keys, so that
+// silence means no change. Its link speaks RESP3, where a subscriber may read. The client's
+// confirmations are made here.
+type subscriber struct {
+	link    *link
+	timeout time.Duration
+	keys    map[string]map[string]bool // by the prefix of their commands
+	news    strings.Builder
+
+	due        time.Time // when to probe, or to connect again
+	failures   int
+	blindSince time.Time
+}
+
+func newSubscriber(l *link, timeout time.Duration) *subscriber {
+	return &subscriber{link: l, timeout: timeout, keys: map[string]map[string]bool{"": {}, "s": {}}}
+}
+
+func (s *subscriber) active() bool { return len(s.keys[""])+len(s.keys["s"]) > 0 }
+
+func (s *subscriber) patience() patience { return patience{silence: probePatience} }
+
+// run returns the replies to a command that subscribes or unsubscribes, or to a PING.
+func (s *subscriber) run(c command) string {
+	name := c.lower(0)
+	if name == "ping" {
+		return s.pong(c)
+	}
+	if family, leaving := strings.CutSuffix(name, "unsubscribe"); leaving {
+		return s.unsubscribe(c, family)
+	}
+	if refusal := s.try(c); refusal != "" {
+		return s.takeNews() + errorReply(masked(refusal))
+	}
+	var replies strings.Builder
+	held := s.keys[strings.TrimSuffix(name, "subscribe")]
+	for _, key := range c[1:] {
+		held[key] = true
+		replies.WriteString(s.confirmation(name, bulk(key), len(held)))
+	}
+	return replies.String() + s.takeNews()
+}
+
+func (s *subscriber) unsubscribe(c command, family string) string {
+	held, counted, keys := s.keys[family], s.keys[strings.TrimPrefix(family, "p")], c[1:] // there are no patterns
+	if len(held) > 0 && s.link.wire != nil {
+		s.try(c)
+	}
+	if len(keys) == 0 {
+		keys = slices.Sorted(maps.Keys(held))
+	}
+	for _, key := range keys {
+		delete(held, key)
+		s.news.WriteString(s.confirmation(c.lower(0), bulk(key), len(counted)))
+	}
+	if len(keys) == 0 {
+		s.news.WriteString(s.confirmation(c.lower(0), "", len(counted)))
+	}
+	if !s.active() {
+		s.link.drop()
+		s.failures = 0
+	}
+	return s.takeNews()
+}
+
+// confirmation takes an encoded key, or "" for none.
+func (s *subscriber) confirmation(name, key string, count int) string {
+	start, null := "*", "$-1\r\n"
+	if s.link.greeting.resp3() {
+		start, null = ">", "_\r\n"
+	}
+	return fmt.Sprintf("%s3\r\n%s%s:%d\r\n", start, bulk(name), cmp.Or(key, null), count)
+}
+
+func (s *subscriber) pong(c command) string {
+	switch {
+	case !s.link.greeting.resp3():
+		return "*2\r\n" + bulk("pong") + bulk(c.word(1))
+	case len(c) > 1:
+		return bulk(c[1])
+	}
+	return "+PONG\r\n"
+}
+
+func (s *subscriber) takeNews() string {
+	defer s.news.Reset()
+	return s.news.String()
+}
+
+// listen returns the messages that come in that time, or an error if no node has served for the whole timeout.
+func (s *subscriber) listen(span time.Duration) string {
+	var err error
+	switch {
+	case s.link.wire != nil:
+		err = s.hear(span)
+	case time.Now().Before(s.due):
+		time.Sleep(span)
+	default:
+		err = s.connect()
+	}
+	if err != nil {
+		if trouble := s.fail(err); time.Since(s.blindSince) >= s.timeout {
+			s.blindSince = time.Now()
+			s.news.WriteString(errorReply(masked(trouble)))
+		}
+	}
+	return s.takeNews()
+}
+
+func (s *subscriber) hear(span time.Duration) error {
+	switch replies, err := s.link.receive(1, 0, patience{silence: span}); {
+	case err == nil:
+		s.note(replies[0])
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		return err
+	case time.Now().After(s.due):
+		return s.probe()
+	}
+	return nil
+}
+
+func (s *subscriber) note(push string) {
+	if !strings.HasPrefix(push, ">3\r\n$7\r\nmessage\r\n") && !strings.HasPrefix(push, ">3\r\n$8\r\nsmessage\r\n") {
+		return
+	}
+	if !s.link.greeting.resp3() {
+		push = "*" + push[1:]
+	}
+	s.news.WriteString(push)
+	s.succeed()
+}
+
+func (s *subscriber) succeed() {
+	s.link.worked()
+	s.due, s.failures = time.Now().Add(probeAfter), 0
+}
+
+func (s *subscriber) fail(err error) (trouble string) {
+	if s.failures == 0 {
+		s.blindSince = time.Now()
+	}
+	s.due = time.Now().Add(pauseAfter(s.failures))
+	s.failures++
+	return s.link.broke(err)
+}
+
+// try returns a node's refusal. If none answers, the next one will be asked for whatever is subscribed by then.
+func (s *subscriber) try(c command) (refusal string) {
+	var err error
+	if s.link.wire == nil {
+		err = s.connect()
+	}
+	if err == nil {
+		refusal, err = s.ask(c)
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	return refusal
+}
+
+func (s *subscriber) connect() error {
+	if err := s.link.ready(s.patience()); err != nil {
+		return err
+	}
+	if _, err := s.link.ask([]command{{"HELLO", "3"}}, s.patience()); err != nil {
+		return err
+	}
+	s.due = time.Now().Add(probeAfter)
+	for family, held := range s.keys {
+		for keys := range slices.Chunk(slices.Collect(maps.Keys(held)), keysPerCommand) {
+			if refusal, err := s.ask(append(command{family + "subscribe"}, keys...)); err != nil || refusal != "" {
+				return cmp.Or(err, errors.New(refusal))
+			}
+		}
+	}
+	return nil
+}
+
+func (s *subscriber) probe() error {
+	var key string
+	for _, held := range s.keys {
+		for key = range held {
+			break
+		}
+	}
+	switch refusal, err := s.ask(command{"EXISTS", key}); {
+	case err != nil:
+		return err
+	case refusal != "" && !hasCode(refusal, "TRYAGAIN"):
+		s.link.proven = false // the node is to blame
+		return errors.New(refusal)
+	}
+	s.succeed()
+	return nil
+}
+
+// ask returns the command's error, if any. The PING marks the end of its replies.
+func (s *subscriber) ask(c command) (refusal string, err error) {
+	if err := s.link.wire.send([]command{c, {"PING"}}, s.patience()); err != nil {
+		return "", err
+	}
+	for {
+		replies, err := s.link.receive(1, 0, s.patience())
+		if err != nil {
+			return "", err
+		}
+		refusal = cmp.Or(refusal, errorOf(replies[0]))
+		if hasCode(refusal, "NOAUTH") { // which the PING gets too
+			s.link.drop()
+		}
+		if s.link.wire == nil || replies[0] == "+PONG\r\n" {
+			return refusal, nil
+		}
+		s.note(replies[0])
+	}
+}
