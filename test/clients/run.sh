@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Tests stock Redis clients, with their default settings, against two clusters of
-# three nodes: one open, and one with TLS and passwords. Then it installs the packages
-# of clients/ as a user would, and tests them through the faults that rig/ causes.
+# Tests each language side by side. First its stock Redis clients, with their default settings, against
+# an open cluster and one with TLS and passwords. Then its package of clients/, installed as a user would:
+# through the kills and freezes of rig/, and through the cases of clients/SPEC.md, which suite/ holds.
 #
 #   test/clients/run.sh [tools] [go] [node] [python]      (default: all)
 #
@@ -13,68 +13,97 @@ source environment.sh
 
 work=$(mktemp -d)
 markers=$(mktemp -d -p /dev/shm)
-clusters=()
-
-finish() {
-	local status=$?
-	[ ${#clusters[@]} = 0 ] || kill "${clusters[@]}" || true
-	wait
-	[ $status = 0 ] || find "$work" -name "*.log" -exec tail -n 10 {} +
-	rm -rf "$work" "$markers"
-}
-trap finish EXIT
+trap 'rm -rf "$work" "$markers"' EXIT
 
 start_cluster() {
 	local name=$1
 	shift
-	"$work/regrid" dev --nodes 3 --port 0 --dir "$work/$name" "$@" >"$work/$name.log" 2>&1 &
+	"$work/regrid" dev --nodes 3 --port 0 --dir "$own/$name" "$@" >"$own/$name.log" 2>&1 &
 	clusters+=($!)
-	until grep -qs '^ready' "$work/$name.log"; do
+	until grep -qs '^ready' "$own/$name.log"; do
 		kill -0 $! # fails if it has given up
 		sleep 0.1
 	done
 }
 
 # port_of NAME N prints the client port of a cluster's node number N.
-port_of() { grep '^ready' "$work/$1.log" | cut -d, -f"$2" | cut -d: -f2; }
+port_of() { grep '^ready' "$own/$1.log" | cut -d, -f"$2" | cut -d: -f2; }
 
-test_tools() { install_tools && PATH=$tools/bin:$PATH ./tools.sh; }
-test_go() { (cd go && retry go mod download && go vet ./... && go test -count=1 ./...); }
+# with_clusters runs a command while both clusters are up.
+with_clusters() (
+	own=$(mktemp -d -p "$work") clusters=()
+	trap 'status=$?; kill "${clusters[@]}"; wait; [ $status = 0 ] || find "$own" -name "*.log" -exec tail -n 10 {} +' EXIT
+	start_cluster open -- --enable-flush --marker-dir "$markers"
+	start_cluster secure --creds "$work/creds" -- --marker-dir "$markers"
+	OPEN_PORT=$(port_of open 1) SECOND_PORT=$(port_of open 2) SECURE_PORT=$(port_of secure 1)
+	export OPEN_PORT SECOND_PORT SECURE_PORT
+	"$@"
+)
 
-test_node() (
-	cd ../../clients/javascript
-	retry npm ci --silent
-	npm pack --silent --pack-destination "$work"
-	cd ../../test/clients/node
-	retry npm ci --silent
-	npm install --silent --no-save --offline "$work"/regrid-redis-*.tgz
+# The cases mostly wait, so many run at once.
+cases() { "$work/suite" -test.run ^TestCases -test.parallel 8 -server "$work/regrid" -marker-dir "$markers" "$@"; }
+
+test_tools() { PATH=$tools/bin:$PATH with_clusters ./tools.sh; }
+
+test_go() {
+	cd go
+	retry go mod download
+	go vet ./...
+	go build -o "$work/driver" ./driver
+	with_clusters go test -count=1 .
+	cases
+	cases -driver "$work/driver" -clients go-redis,go-redis-cluster
+}
+
+check_node() {
 	node --test --test-reporter=spec --test-concurrency=1 ./*.test.js
 	cp ../../../examples/javascript/quota.js "$work/quota.mjs"
 	ln -s "$PWD/node_modules" "$work"
 	node "$work/quota.mjs" "127.0.0.1:$OPEN_PORT" | grep -x '90 minutes: refused, 540 used'
-)
-
-test_python() {
-	install_tools
-	"$tools/bin/python" -m pip install -q --root-user-action ignore --no-index --no-deps --no-build-isolation \
-		--target "$work/python" ../../clients/python
-	PYTHONPATH=$work/python "$tools/bin/python" -B -m unittest discover python
-	PYTHONPATH=$work/python "$tools/bin/python" ../../examples/python/promo.py "127.0.0.1:$OPEN_PORT" | grep -x 'rider 4: sold out, count 3'
 }
 
-(cd ../.. && go build -o "$work/" ./cmd/regrid ./test/clients/rig)
-"$work/regrid" creds --out "$work/creds" >/dev/null
-start_cluster open -- --enable-flush --marker-dir "$markers"
-start_cluster secure --creds "$work/creds" -- --marker-dir "$markers"
+test_node() {
+	(cd ../../clients/javascript && retry npm ci --silent && npm pack --silent --pack-destination "$work")
+	cd node
+	retry npm ci --silent
+	npm install --silent --no-save --offline "$work"/regrid-redis-*.tgz
+	with_clusters check_node
+	cases -driver "node driver.js" -clients ioredis,ioredis-cluster,node-redis,node-redis-cluster
+}
 
-OPEN_PORT=$(port_of open 1) SECOND_PORT=$(port_of open 2) SECURE_PORT=$(port_of secure 1)
-SECURE_CA=$work/creds/ca.pem SECURE_PASSWORD=$(cat "$work/creds/writer.password")
-export RIG=$work/rig RIG_MARKERS=$markers SECURE_CREDS=$work/creds
-export OPEN_PORT SECOND_PORT SECURE_PORT SECURE_CA SECURE_PASSWORD
+check_python() {
+	"$tools/bin/python" -B -m unittest discover python
+	"$tools/bin/python" ../../examples/python/promo.py "127.0.0.1:$OPEN_PORT" | grep -x 'rider 4: sold out, count 3'
+}
+
+test_python() {
+	"$tools/bin/python" -m pip install -q --root-user-action ignore --no-index --no-deps --no-build-isolation \
+		--target "$work/python" ../../clients/python
+	export PYTHONPATH=$work/python
+	with_clusters check_python
+	cases -driver "$tools/bin/python -B python/driver.py" -clients redis-py,redis-py-cluster,asyncio,asyncio-cluster
+}
 
 [ $# -gt 0 ] || set -- tools go node python
-for suite in "$@"; do
-	echo "-- $suite"
-	"test_$suite"
+[[ $* != *tools* && $* != *python* ]] || install_tools
+(cd ../.. && go build -o "$work/" ./cmd/regrid ./test/clients/rig && go test -c -o "$work/suite" ./test/clients/suite)
+"$work/regrid" creds --out "$work/creds" >/dev/null
+SECURE_PASSWORD=$(cat "$work/creds/writer.password")
+export RIG=$work/rig RIG_MARKERS=$markers SECURE_CREDS=$work/creds SECURE_CA=$work/creds/ca.pem SECURE_PASSWORD
+
+declare -A running
+for part in "$@"; do
+	"test_$part" >"$work/$part.out" 2>&1 &
+	running[$part]=$!
 done
-echo "-- all stock clients passed"
+failed=()
+for part in "$@"; do
+	wait "${running[$part]}" || failed+=("$part")
+	echo "-- $part"
+	cat "$work/$part.out"
+done
+if [ ${#failed[@]} -gt 0 ]; then
+	echo "-- failed: ${failed[*]}"
+	exit 1
+fi
+echo "-- all clients passed, in $SECONDS s"

@@ -129,8 +129,8 @@ func checkCounts(t *testing.T, workers []*worker) {
 	}
 }
 
-func connect(t *testing.T, options redis.Options, nodes ...string) *redis.Client {
-	c := redis.NewClient(regridredis.ExactlyOnce(&options, nodes...))
+func connect(t *testing.T, options redis.Options) *redis.Client {
+	c := redis.NewClient(regridredis.ExactlyOnce(&options))
 	t.Cleanup(func() { c.Close() })
 	must(t, c.Ping(t.Context()).Err())
 	return c
@@ -140,7 +140,7 @@ func TestEachFaultOnItsOwn(t *testing.T) {
 	r := startRig(t)
 	for name, test := range map[string]func(*testing.T, *rig, *redis.Client, string){
 		"lost replies": lostReplies, "lost script": lostScript, "watch": watchOutlivesItsNode,
-		"order": refusedWriteKeepsItsPlace, "outage": outage, "registers": registersAndLeases, "large": largePipeline,
+		"registers": registersAndLeases, "large": largePipeline,
 		"subscription": subscription,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -192,37 +192,6 @@ func watchOutlivesItsNode(t *testing.T, r *rig, c *redis.Client, key string) {
 	expect(t, c.Get(ctx, key), "2")
 }
 
-func refusedWriteKeepsItsPlace(t *testing.T, r *rig, c *redis.Client, key string) {
-	ctx, p := t.Context(), c.Pipeline()
-	for i, refusal := range []string{"TRYAGAIN busy", "NOTAPPLIED the id came too late and is closed; use one later than 5"} {
-		r.cause(t, "refuse "+refusal)
-		sum, after := p.Incr(ctx, key), p.Get(ctx, key)
-		_, err := p.Exec(ctx)
-		must(t, err)
-		expect(t, sum, fmt.Sprint(i+1))
-		expect(t, after, fmt.Sprint(i+1))
-	}
-	for _, refusal := range []string{"TRYAGAIN busy", "UNKNOWN perhaps"} {
-		r.cause(t, "refuse "+refusal)
-		first, second := p.Set(ctx, key, "first", 0), p.Set(ctx, key, "second", 0)
-		_, _ = p.Exec(ctx) // each command has its own error
-		expect(t, first, "ERR TRYAGAIN ")
-		expect(t, second, "OK")
-		expect(t, c.Get(ctx, key), "second")
-	}
-}
-
-// outage wants true errors, and no write to another cluster.
-func outage(t *testing.T, r *rig, _ *redis.Client, key string) {
-	c := connect(t, redis.Options{Addr: r.proxy}, addr("OPEN_PORT")).WithTimeout(300 * time.Millisecond)
-	r.cause(t, "deafen")
-	expect(t, c.Incr(t.Context(), key), "UNKNOWN ")
-	for node := range 3 {
-		r.cause(t, fmt.Sprint("kill ", node))
-	}
-	expect(t, c.Incr(t.Context(), key), "ERR CLUSTERDOWN ")
-}
-
 func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	ctx, registers := t.Context(), regridredis.Registers{Client: c}
 	set, err := registers.Set(ctx, key, 10, "IFVER", 0)
@@ -259,15 +228,18 @@ func registersAndLeases(t *testing.T, r *rig, c *redis.Client, key string) {
 	}
 }
 
-func subscription(t *testing.T, _ *rig, c *redis.Client, key string) {
-	sub := c.Subscribe(t.Context())
-	defer sub.Close()
-	messages := sub.Channel()
-	for _, channel := range []string{key, key + "2"} {
-		must(t, sub.Subscribe(t.Context(), channel))
-		if message := <-messages; message.Channel != channel || message.Payload != "news" {
-			t.Errorf("got %v", message)
+func subscription(t *testing.T, r *rig, _ *redis.Client, key string) {
+	for _, protocol := range []int{2, 3} {
+		sub := connect(t, redis.Options{Addr: r.addrs[0], Protocol: protocol}).Subscribe(t.Context())
+		messages := sub.Channel()
+		for _, channel := range []string{key, key + "2"} {
+			must(t, sub.Subscribe(t.Context(), channel))
+			must(t, sub.Ping(t.Context()))
+			if message := <-messages; message.Channel != channel {
+				t.Errorf("got %v", message)
+			}
 		}
+		must(t, sub.Close())
 	}
 }
 

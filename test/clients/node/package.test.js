@@ -111,9 +111,9 @@ test("counts are exact through kills and freezes", async (t) => {
 test("each fault on its own", async (t) => {
   const rig = await startRig(t);
   const direct = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce({ socket: { host, port: rig.ports[2] } })));
-  const check = (name, body, settings) =>
+  const check = (name, body) =>
     t.test(name, async (t) => {
-      const grid = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce({ socket: { host, port: rig.proxy } }, settings)));
+      const grid = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce({ socket: { host, port: rig.proxy } })));
       await grid.client.ping();
       await body(grid, randomUUID(), t);
       await rig.cause("mend");
@@ -146,31 +146,6 @@ test("each fault on its own", async (t) => {
     assert.equal(await grid.client.get(key), "2");
   });
 
-  await check("a refused write keeps its place", async (grid, key) => {
-    for (const [i, refusal] of ["TRYAGAIN busy", "NOTAPPLIED the id came too late and is closed; use one later than 5"].entries()) {
-      await rig.cause(`refuse ${refusal}`);
-      assert.deepEqual(await Promise.all([grid.client.incr(key), grid.client.get(key)]), [i + 1, String(i + 1)]);
-    }
-    for (const refusal of ["TRYAGAIN busy", "UNKNOWN perhaps"]) {
-      await rig.cause(`refuse ${refusal}`);
-      const [first, second] = await Promise.allSettled([grid.client.set(key, "first"), grid.client.set(key, "second")]);
-      assert.match(first.reason.message, /^ERR TRYAGAIN /);
-      assert.deepEqual([second.value, await grid.client.get(key)], ["OK", "second"]);
-    }
-  });
-
-  const otherCluster = { timeout: 100, nodes: [`${host}:${process.env.OPEN_PORT}`] };
-  await check(
-    "an outage gives true errors, and no write to another cluster",
-    async (grid, key) => {
-      await rig.cause("deafen");
-      await assert.rejects(grid.client.incr(key), /UNKNOWN /);
-      for (const node of [0, 1, 2]) await rig.cause(`kill ${node}`);
-      for (let i = 0; i < 3; i++) await assert.rejects(grid.client.incr(key), /ERR CLUSTERDOWN /);
-    },
-    otherCluster,
-  );
-
   await check("registers and leases", async ({ registers }, key) => {
     const { version } = await registers.set(key, "10", { ifVersion: 0, ttl: 600_000 });
     assert.deepEqual(await registers.add(key, 5, { max: 12 }), { applied: false, version, number: 10 });
@@ -189,14 +164,49 @@ test("each fault on its own", async (t) => {
     assert.deepEqual([await lease.renew(600_000), lease.remaining(), await lease.release()], [false, 0, false]);
   });
 
-  await check("subscriptions pass through, and bar writes", async ({ client }, key, t) => {
-    for (const channel of [key, "second"]) {
-      assert.equal(await new Promise((resolve) => client.subscribe(channel, resolve)), "news");
+  await check("a connection that has subscribed still writes once", async ({ client }, key, t) => {
+    const heard = new Promise((resolve) => client.subscribe(key, (message) => message.endsWith(" 1") && resolve()));
+    await rig.cause("deafen");
+    assert.equal(await client.incr(key), 1);
+    await heard;
+    await assert.rejects(client.subscribe("k".repeat(2000), assert.fail), /at most 1024 bytes/);
+    await client.unsubscribe();
+
+    const other = onIORedis(t, new IORedis(rig.ports[1], host, forIORedis.exactlyOnce({ protocol: 2 }))).client;
+    const [[channel], count] = await Promise.all([once(other, "message"), other.subscribe(key, `${key}2`)]);
+    assert.deepEqual([channel.slice(0, key.length), count, await other.ping()], [key, 2, ["pong", ""]]);
+    assert.equal(await other.unsubscribe(), 0);
+    assert.equal(await other.incr(key), 2);
+  });
+
+  await check("binary values come back whole, or not at all", async (grid, key, t) => {
+    const bytes = Buffer.from("ff00c8", "hex");
+    for (const { registers } of [grid, onIORedis(t, new IORedis(rig.ports[1], host, forIORedis.exactlyOnce()))]) {
+      await registers.set(key, bytes);
+      assert.deepEqual((await registers.getBuffer(key)).value, bytes);
+      await assert.rejects(registers.get(key), /getBuffer/);
     }
-    await assert.rejects(client.incr(key), /cannot write/);
-    const other = onIORedis(t, new IORedis(rig.proxy, host, forIORedis.exactlyOnce())).client;
-    const [message] = await Promise.all([once(other, "message"), other.subscribe(key)]);
-    assert.deepEqual(message, [key, "news"]);
+  });
+
+  await check("duplicates give their writes ids too", async ({ client }, key, t) => {
+    const socket = { host, port: rig.ports[1] };
+    const cluster = createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ socket }] }));
+    const ioCluster = new IORedis.Cluster([socket], forIORedis.exactlyOnce({ lazyConnect: true }));
+    const copies = [
+      await onNodeRedis(t, client.duplicate({ socket })),
+      await onNodeRedis(t, cluster.duplicate({ defaults: { socket: { connectTimeout: 9000 } } })),
+      onIORedis(t, ioCluster.duplicate([], { redisOptions: { connectTimeout: 9000 } })),
+    ];
+    for (const [i, copy] of copies.entries()) assert.equal(await copy.client.incr(key), i + 1);
+  });
+
+  await check("a lease's line is shared with clients that have no keyPrefix", async ({ client, registers }, key, t) => {
+    const prefixed = onIORedis(t, new IORedis(rig.ports[1], host, forIORedis.exactlyOnce({ keyPrefix }))).registers;
+    const first = await registers.acquire(keyPrefix + key, "first", 600_000);
+    const second = prefixed.withLease(key, "second", 600_000, async (lease) => lease.token);
+    while (!(await client.exists(`regrid-line:{${keyPrefix}${key}}`))) await Promise.race([second, sleep(10)]);
+    await first.release();
+    assert.ok((await second) > first.token);
   });
 
   await t.test("connections end as usual", async (t) => {

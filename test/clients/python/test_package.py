@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 import unittest
+import unittest.mock
 import uuid
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -164,27 +165,6 @@ class EachFault(unittest.TestCase):
         self.assertRaises(redis.exceptions.ExecAbortError, pipeline.incr(self.key).execute)
         self.assertEqual(self.client.get(self.key), b"2")
 
-    def test_a_refused_write_keeps_its_place(self) -> None:
-        key, pipeline = self.key, self.client.pipeline(transaction=False)
-        for count, refusal in enumerate(
-            ["TRYAGAIN busy", "NOTAPPLIED the id came too late and is closed; use one later than 5"], 1
-        ):
-            self.rig.cause(f"refuse {refusal}")
-            self.assertEqual(pipeline.incr(key).get(key).execute(), [count, b"%d" % count])
-        for refusal in "TRYAGAIN busy", "UNKNOWN perhaps":
-            self.rig.cause(f"refuse {refusal}")
-            first, second = pipeline.set(key, "first").set(key, "second").execute(raise_on_error=False)
-            self.assertEqual((str(first)[:9], second, self.client.get(key)), ("TRYAGAIN ", True, b"second"))
-
-    def test_an_outage_gives_true_errors_and_no_write_to_another_cluster(self) -> None:
-        client = self.connect(self.rig.proxy, timeout=0.1, nodes=[f"{HOST}:{os.environ['OPEN_PORT']}"])
-        self.rig.cause("deafen")
-        self.assertRaisesRegex(redis.ResponseError, "^UNKNOWN ", client.incr, self.key)
-        for node in range(3):
-            self.rig.cause(f"kill {node}")
-        for _ in range(3):
-            self.assertRaisesRegex(redis.ResponseError, "^CLUSTERDOWN ", client.incr, self.key)
-
     def test_registers_and_leases(self) -> None:
         key, registers = self.key, regrid_redis.Registers(self.client)
         version = registers.set(key, "10", if_version=0, ttl=600).version
@@ -203,21 +183,47 @@ class EachFault(unittest.TestCase):
         registers.delete(key)
         self.assertEqual((lease.renew(600), lease.remaining(), lease.release()), (False, 0, False))
 
-    def test_subscriptions_pass_through(self) -> None:
-        subscription = self.enterContext(self.client.pubsub(ignore_subscribe_messages=True))
-        for channel in self.key, "second":
-            subscription.subscribe(channel)
-            self.assertEqual(next(subscription.listen())["channel"], channel.encode())
-        self.assertIsNone(subscription.get_message(timeout=0.01))
+    def test_subscriptions_keep_their_replies(self) -> None:
+        for protocol in 2, 3:
+            client = self.enterContext(regrid_redis.exactly_once(redis.Redis(HOST, self.rig.ports[0], protocol=protocol)))
+            subscription = self.enterContext(client.pubsub())
 
-        async def listen() -> None:
-            client = regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=self.rig.proxy))
-            async with client, client.pubsub(ignore_subscribe_messages=True) as subscription:
-                for channel in self.key, "second":
-                    await subscription.subscribe(channel)
-                    self.assertEqual((await anext(subscription.listen()))["channel"], channel.encode())
+            def heard(subscription: redis.client.PubSub = subscription) -> tuple:
+                message = subscription.get_message(timeout=60)
+                return message["type"], message["data"]
 
-        asyncio.run(listen())
+            for count, channel in enumerate([self.key, self.key + "2"], 1):
+                subscription.subscribe(channel)
+                self.assertEqual([heard(), heard()[0]], [("subscribe", count), "message"])
+            subscription.subscribe("k" * 2000)
+            self.assertRaisesRegex(redis.ResponseError, "at most 1024 bytes", heard)
+            subscription.ping("echo")
+            self.assertEqual(heard(), ("pong", b"echo"))
+            self.assertIsNone(subscription.get_message(timeout=0.01))
+            subscription.unsubscribe()
+            self.assertEqual([heard(), heard()], [("unsubscribe", 1), ("unsubscribe", 0)])
+
+    def test_a_pipeline_that_lacks_one_nodes_connection_runs_once(self) -> None:
+        async def run() -> list:
+            client = redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0], max_connections=1)
+            async with regrid_redis.asyncio.exactly_once(client):
+                keys = [f"{self.key}{i}" for i in range(30)]
+                busy = asyncio.create_task(regrid_redis.asyncio.Registers(client).wait(keys[0], 0, 0.4))
+                await asyncio.sleep(0.1)
+                pipeline = client.pipeline()
+                for key in keys:
+                    pipeline.setbit(key, 0, 1)  # redis-py would take its reply of 0 for none
+                replies = await pipeline.execute()
+                await busy
+                return replies
+
+        self.assertEqual(asyncio.run(run()), [0] * 30)
+
+    def test_a_step_of_the_wall_clock_changes_nothing(self) -> None:
+        with unittest.mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
+            self.assertEqual(self.client.incr(self.key), 1)
+            self.assertEqual(self.connect(self.rig.ports[0]).incr(self.key), 2)
+        self.assertEqual(self.client.incr(self.key), 3)
 
     def test_a_client_that_was_in_use_and_large_pipelines(self) -> None:
         client = self.enterContext(redis.Redis(HOST, self.rig.ports[0], single_connection_client=True))

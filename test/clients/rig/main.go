@@ -6,7 +6,6 @@
 //	thaw N             a frozen node goes on
 //	mend               all nodes run and are healthy, and the proxy is honest
 //	deafen             the proxy loses a connection's replies, from its next write on
-//	refuse TEXT        the proxy answers the next write with this error
 package main
 
 import (
@@ -19,9 +18,11 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/test/clients/proxy"
 )
 
 func main() {
@@ -37,19 +38,22 @@ func main() {
 
 type rig struct {
 	*local.Cluster
-	proxy *proxy
+	deaf *atomic.Bool
 }
 
 func run(options local.Options, work string) (err error) {
 	if options.Dir, err = os.MkdirTemp(work, "rig"); err != nil {
 		return err
 	}
-	var r rig
+	r := rig{deaf: new(atomic.Bool)}
 	if r.Cluster, err = local.New(options); err != nil {
 		return err
 	}
 	defer r.Kill()
-	if r.proxy, err = startProxy(r.Nodes[0].Addr); err != nil {
+	front, err := proxy.Start(r.Nodes[0].Addr, func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		return proxy.Action{Deafen: command.Is("ONCE") && r.deaf.Load()}
+	})
+	if err != nil {
 		return err
 	}
 	if err := r.Start(context.Background()); err != nil {
@@ -61,7 +65,7 @@ func run(options local.Options, work string) (err error) {
 	if err := r.mend(); err != nil {
 		return err
 	}
-	fmt.Println(strings.Join(r.Addrs(), " "), r.proxy.listener.Addr())
+	fmt.Println(strings.Join(r.Addrs(), " "), front.Addr)
 	lines := bufio.NewScanner(os.Stdin)
 	for lines.Scan() {
 		if err := r.cause(lines.Text()); err != nil {
@@ -86,9 +90,7 @@ func (r rig) cause(line string) error {
 	case fault == "mend":
 		return r.mend()
 	case fault == "deafen":
-		r.proxy.deaf.Store(true)
-	case fault == "refuse":
-		r.proxy.refusal.Store(&rest)
+		r.deaf.Store(true)
 	default:
 		return fmt.Errorf("no such fault: %q", line)
 	}
@@ -96,7 +98,7 @@ func (r rig) cause(line string) error {
 }
 
 func (r rig) mend() error {
-	r.proxy.deaf.Store(false)
+	r.deaf.Store(false)
 	for _, node := range r.Nodes {
 		node.Resume()
 	}

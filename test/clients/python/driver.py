@@ -1,0 +1,144 @@
+"""Makes a client's calls for ../suite, whose driver_test.go describes the lines that it reads and writes."""
+
+import asyncio
+import contextlib
+import inspect
+import json
+import os
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import redis
+import redis.asyncio
+import regrid_redis
+import regrid_redis.asyncio
+
+Request = dict[str, Any]
+Tell = Callable[..., None]
+
+KINDS = {
+    "redis-py": redis.Redis,
+    "redis-py-cluster": redis.RedisCluster,
+    "asyncio": redis.asyncio.Redis,
+    "asyncio-cluster": redis.asyncio.RedisCluster,
+}
+
+
+def split(address: str) -> tuple[str, int]:
+    host, port = address.split(":")
+    return host, int(port)
+
+
+class Driven(redis.CredentialProvider):
+    """A client of either sort. Each call of a blocking one runs in a thread."""
+
+    async def call(self, function: Callable[..., Any], *args: Any, **options: Any) -> Any:
+        if self.blocking:
+            return await asyncio.to_thread(function, *args, **options)
+        result = function(*args, **options)
+        return await result if inspect.isawaitable(result) else result
+
+    def get_credentials(self) -> tuple[str]:
+        return (self.secret,)
+
+    async def get_credentials_async(self) -> tuple[str]:
+        return self.get_credentials()
+
+    async def open(self, request: Request, _: Tell) -> None:
+        self.blocking, self.secret = request["kind"].startswith("redis-py"), request.get("password")
+        self.cluster, self.left, self.closed = request["kind"].endswith("cluster"), asyncio.Event(), False
+        host, port = split(request["addr"])
+        options = {"host": host, "port": port, "decode_responses": True, "socket_timeout": request["timeout"] / 1000}
+        if self.secret:
+            options["credential_provider"] = self
+        if mapping := {split(hidden): split(shown) for hidden, shown in request.get("map", {}).items()}:
+            options["address_remap"] = lambda address: mapping.get(address, address)
+        package = regrid_redis if self.blocking else regrid_redis.asyncio
+        stock = await asyncio.to_thread(KINDS[request["kind"]], **options) if self.blocking else KINDS[request["kind"]](**options)
+        self.client = package.exactly_once(stock, discover=not request.get("noDiscovery"))
+        self.registers = package.Registers(self.client)
+
+    async def password(self, request: Request, _: Tell) -> None:
+        self.secret = request["password"]
+
+    async def send(self, request: Request, tell: Tell) -> Any:
+        commands = request["commands"]
+        if len(commands) == 1:
+            return await self.call(self.client.execute_command, *commands[0])
+        pipeline = self.client.pipeline(transaction=False)
+        for command in commands:
+            pipeline.execute_command(*command)
+        tell(*await self.call(pipeline.execute, raise_on_error=False))
+
+    async def resolve(self, request: Request, _: Tell) -> Any:
+        ran, reply = await self.call(self.registers.resolve, request["key"], request["id"])
+        return ran and reply
+
+    async def wait(self, request: Request, _: Tell) -> str:
+        return (await self.call(self.registers.wait, request["key"], request["version"], 3600)).value
+
+    async def subscribe(self, request: Request, tell: Tell) -> None:
+        subscription = self.client.pubsub(ignore_subscribe_messages=True)
+        await self.call(subscription.subscribe, request["key"])
+        while not self.closed:
+            if message := await self.call(subscription.get_message, timeout=0.5):
+                tell(message["data"].partition(" ")[2])
+
+    async def lease(self, request: Request, tell: Tell) -> None:
+        block = self.registers.lease(request["key"], request["client"], request["ttl"] / 1000)
+        tell((await self.call(block.__enter__ if self.blocking else block.__aenter__)).token)
+        await self.left.wait()
+        await self.call(block.__exit__ if self.blocking else block.__aexit__, None, None, None)
+
+    async def leave(self, *_: object) -> None:
+        self.left.set()
+
+    async def disconnect(self, *_: object) -> None:
+        if not self.cluster:
+            close = self.client.connection_pool.disconnect
+        else:
+            close = self.client.disconnect_connection_pools if self.blocking else self.client.aclose
+        if self.blocking:  # in a thread that no call has used
+            thread = threading.Thread(target=close)
+            thread.start()
+            await asyncio.to_thread(thread.join)
+        else:
+            await close()
+
+    async def close(self, *_: object) -> None:
+        self.closed = True
+        with contextlib.suppress(redis.RedisError):
+            await self.call(self.client.close if self.blocking else self.client.aclose)
+
+
+def result_of(value: object) -> dict[str, Any]:
+    if isinstance(value, Exception):
+        return {"error": f"{type(value).__name__}: {value}", "id": regrid_redis.unknown_id(value) or ""}
+    return {"value": value}
+
+
+async def serve(client: Driven, request: Request) -> None:
+    def tell(*values: object) -> None:
+        print(json.dumps({"n": request["n"], "results": [result_of(value) for value in values]}), flush=True)
+
+    try:
+        tell(await getattr(client, request["op"])(request, tell))
+    except Exception as error:  # noqa: BLE001 - the case judges it
+        tell(error)
+
+
+async def main() -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(256))
+    clients: dict[str, Driven] = {}
+    async with asyncio.TaskGroup() as tasks:
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            request = json.loads(line)
+            tasks.create_task(serve(clients.setdefault(request["client"], Driven()), request))
+        os._exit(0)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

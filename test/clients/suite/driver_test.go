@@ -1,0 +1,110 @@
+package suite
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// request is a line of a driver's input. The driver serves each at once, beside the others.
+type request struct {
+	N      int    `json:"n"`
+	Client string `json:"client"`
+	// Op is one of these, and gets one answer unless it says otherwise.
+	//
+	//	open        makes a client of Kind, with Addr, Timeout, Password, Map and NoDiscovery
+	//	password    changes what the client's provider gives
+	//	send        sends Commands, as a pipeline if there are several
+	//	resolve     settles ID on Key
+	//	wait        waits until Key has another Version, and gives the value
+	//	subscribe   answers with each value of Key, and each error
+	//	lease       answers with the token once it holds Key for TTL, and again, perhaps with an error, after leave
+	//	leave       ends that block
+	//	disconnect  has the library close its connections
+	//	close       ends the client
+	Op string `json:"op"`
+
+	Kind        string            `json:"kind,omitempty"`
+	Addr        string            `json:"addr,omitempty"`
+	Timeout     int64             `json:"timeout,omitempty"` // in milliseconds, as is TTL
+	Password    string            `json:"password,omitempty"`
+	Map         map[string]string `json:"map,omitempty"`
+	NoDiscovery bool              `json:"noDiscovery,omitempty"`
+	Commands    [][]string        `json:"commands,omitempty"`
+	Key         string            `json:"key,omitempty"`
+	ID          string            `json:"id,omitempty"`
+	Version     uint64            `json:"version,omitempty"`
+	TTL         int64             `json:"ttl,omitempty"`
+}
+
+// answer is a line of a driver's output.
+type answer struct {
+	N       int
+	Results []result
+}
+
+// result is a reply or an error.
+type result struct {
+	// Value has numbers, strings, nulls and arrays. It is false for a resolved write that did not run.
+	Value any
+	Error string
+	// ID is set if the client says that the outcome is unknown.
+	ID string
+}
+
+// maxAnswers is more than any case leaves unread.
+const maxAnswers = 1000
+
+type driver struct {
+	serve func(request)
+
+	mu      sync.Mutex
+	answers []chan []result // by request
+}
+
+func startDriver(t *testing.T) *driver {
+	if *driverCommand == "" {
+		return newGoDriver()
+	}
+	d := new(driver)
+	words := strings.Fields(*driverCommand)
+	cmd := exec.Command(words[0], words[1:]...)
+	cmd.Stderr = os.Stderr
+	in, err := cmd.StdinPipe()
+	must(t, err)
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	t.Cleanup(func() {
+		in.Close()
+		must(t, cmd.Wait())
+	})
+	d.serve = func(r request) { _ = json.NewEncoder(in).Encode(r) } // the case then misses its answer
+	go func() {
+		for lines, a := json.NewDecoder(out), (answer{}); lines.Decode(&a) == nil; a = (answer{}) {
+			d.deliver(a)
+		}
+	}()
+	return d
+}
+
+func (d *driver) start(r request) <-chan []result {
+	answers := make(chan []result, maxAnswers)
+	d.mu.Lock()
+	r.N, d.answers = len(d.answers), append(d.answers, answers)
+	d.mu.Unlock()
+	d.serve(r)
+	return answers
+}
+
+func (d *driver) deliver(a answer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	select {
+	case d.answers[a.N] <- a.Results:
+	default:
+	}
+}

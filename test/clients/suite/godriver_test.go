@@ -1,0 +1,107 @@
+package suite
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrid/regrid/client"
+)
+
+// goDriver drives the Go client, in this process.
+type goDriver struct {
+	answer  func(answer)
+	clients sync.Map
+}
+
+func newGoDriver() *driver {
+	d := new(driver)
+	own := &goDriver{answer: d.deliver}
+	d.serve = func(r request) { go own.serve(r) }
+	return d
+}
+
+type driven struct {
+	*client.Client
+	password atomic.Value
+	leave    chan struct{}
+}
+
+func (d *goDriver) serve(r request) {
+	tell := func(results ...result) { d.answer(answer{r.N, results}) }
+	stored, _ := d.clients.LoadOrStore(r.Client, &driven{leave: make(chan struct{})})
+	c, ctx := stored.(*driven), context.Background()
+	switch r.Op {
+	case "open":
+		tell(resultOf(nil, c.open(ctx, r)))
+	case "password":
+		c.password.Store(r.Password)
+		tell(result{})
+	case "send":
+		var results []result
+		for _, command := range r.Commands {
+			results = append(results, resultOf(c.send(ctx, command)))
+		}
+		tell(results...)
+	case "resolve":
+		if reply, err := c.Resolve(ctx, r.Key, r.ID); errors.Is(err, client.ErrNotApplied) {
+			tell(result{Value: false})
+		} else {
+			tell(resultOf(reply, err))
+		}
+	case "wait":
+		value, err := c.Wait(ctx, r.Key, r.Version)
+		tell(resultOf(string(value.Data), err))
+	case "subscribe":
+		for change, err := range c.Watch(ctx, r.Key) {
+			tell(resultOf(string(change.Data), err))
+		}
+	case "lease":
+		tell(resultOf(nil, c.hold(ctx, r, tell)))
+	case "leave":
+		close(c.leave)
+		tell(result{})
+	case "close":
+		c.Close()
+		tell(result{})
+	}
+}
+
+func resultOf(value any, err error) result {
+	if err == nil {
+		return result{Value: value}
+	}
+	failure, _ := errors.AsType[*client.Error](err)
+	if errors.Is(err, client.ErrUnknown) {
+		return result{Error: "UNKNOWN", ID: failure.ID}
+	}
+	return result{Error: err.Error()}
+}
+
+func (c *driven) open(ctx context.Context, r request) (err error) {
+	c.password.Store(r.Password)
+	c.Client, err = client.Dial(ctx, client.Config{
+		Addrs: []string{r.Addr}, NoDiscovery: r.NoDiscovery, RetryFor: time.Duration(r.Timeout) * time.Millisecond,
+		PasswordFunc: func(context.Context) (string, error) { return c.password.Load().(string), nil },
+	})
+	return err
+}
+
+func (c *driven) send(ctx context.Context, command []string) (any, error) {
+	if command[0] == "REG.GET" {
+		return c.Query(ctx, command[0], command[1])
+	}
+	return c.Exec(ctx, command[0], command[1], command[2:]...)
+}
+
+func (c *driven) hold(ctx context.Context, r request, tell func(...result)) error {
+	lease, err := c.Acquire(ctx, r.Key, r.Client, time.Duration(r.TTL)*time.Millisecond)
+	if err != nil {
+		return err
+	}
+	tell(result{Value: lease.Token()})
+	<-c.leave
+	return errors.Join(lease.Err(), lease.Release(ctx))
+}

@@ -1,0 +1,132 @@
+package suite
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/test/clients/proxy"
+)
+
+// This file has the cases on discovery, credentials and the cluster's identity.
+
+// hide has the cluster advertise addresses that never answer. It returns how many commands they have got.
+func (s *scene) hide() (strayed func() int) {
+	count := 0
+	for i, node := range s.nodes {
+		s.advertised[i] = s.startProxy(node, func(*proxy.Conn, proxy.Command) proxy.Action {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			count++
+			return proxy.Action{Hold: s.ended, CutBefore: true}
+		}).Addr
+	}
+	return func() int { return locked(s, func() int { return count }) }
+}
+
+func balancer(s *scene) {
+	s.hide()
+	s.open(request{})
+	s.want(s.send(s.add()), "ok")
+	s.cutAll()
+	s.want(s.send(s.add()), "ok")
+	s.inTurn(pass, deafen)
+	s.want(s.send(s.add()), "ok")
+}
+
+func noDiscovery(s *scene) {
+	strayed := s.hide()
+	s.open(request{NoDiscovery: true})
+	s.inTurn(pass, deafen, proxy.Refuse(down))
+	s.want(s.send(s.add()), "ok")
+	if strayed() > 0 {
+		s.Error("the client dialled an address that it was not given")
+	}
+}
+
+func addressMap(s *scene) {
+	strayed, mapping := s.hide(), map[string]string{}
+	for i, hidden := range s.advertised {
+		mapping[hidden] = s.proxies[i].Addr
+	}
+	s.open(request{Map: mapping})
+	s.freezeAt(s.isWrite)
+	s.want(s.send(s.add()), "ok")
+	if strayed() > 0 {
+		s.Error("the client dialled an address without mapping it")
+	}
+}
+
+// freezeAt freezes the first node that gets such a command.
+func (s *scene) freezeAt(matches func(proxy.Command) bool) (isFrozen func() bool) {
+	var frozen *proxy.Proxy
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if frozen == nil && matches(command) {
+			frozen = c.Proxy
+		}
+		if c.Proxy == frozen {
+			return s.frozen(command)
+		}
+		return pass
+	})
+	return func() bool { return locked(s, func() bool { return frozen != nil }) }
+}
+
+// requirePassword plays a cluster that has one.
+func (s *scene) requirePassword(password string) {
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		given, action := "", proxy.Action{Answer: "+OK\r\n"}
+		switch {
+		case command.Is("AUTH"):
+			given = command[len(command)-1]
+		case command.Is("HELLO") && len(command) >= 5 && command[2:].Is("AUTH"):
+			given, action = command[4], proxy.Action{Send: slices.Concat(command[:2], command[5:])}
+		case c.LoggedIn:
+			return pass
+		default:
+			return proxy.Refuse("NOAUTH Authentication required.")
+		}
+		if c.LoggedIn = given == password; !c.LoggedIn {
+			return proxy.Refuse("WRONGPASS invalid username-password pair or user is disabled.")
+		}
+		return action
+	})
+}
+
+func newPassword(s *scene) {
+	s.requirePassword("old")
+	s.open(request{Password: "old"})
+	s.want(s.send(s.add()), "ok")
+	s.do(request{Op: "password", Password: "new"})
+	s.requirePassword("new")
+	s.cutAll()
+	s.want(s.send(s.add()), "ok")
+}
+
+func otherCluster(s *scene) {
+	s.open(request{})
+	var taken *proxy.Proxy
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) {
+			taken = c.Proxy
+		}
+		return pass
+	})
+	s.want(s.send(s.add()), "ok")
+	var strayed []proxy.Command
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		switch {
+		case c.Proxy == taken && command.Is("CLUSTER", "ID"):
+			return proxy.Action{Answer: "$6\r\nothers\r\n"}
+		case c.Proxy == taken && s.concernsKey(command):
+			strayed = append(strayed, command)
+		}
+		return pass
+	})
+	locked(s, func() *proxy.Proxy { return taken }).CutAll()
+	s.want(s.send(s.add()), "ok")
+	if s.kind != "asyncio-cluster" {
+		s.awaitValue(s.start(request{Op: "subscribe"}), "2")
+	}
+	if got := locked(s, func() []proxy.Command { return strayed }); len(got) > 0 {
+		s.Errorf("another cluster got %v", got)
+	}
+}

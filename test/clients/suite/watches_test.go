@@ -1,0 +1,144 @@
+package suite
+
+import (
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/test/clients/proxy"
+)
+
+// This file has the cases on subscriptions and leases.
+
+func (s *scene) write(value string) (version uint64) {
+	result, err := s.direct.Set(s.Context(), s.key, []byte(value))
+	must(s.T, err)
+	return result.Version
+}
+
+// awaitValue allows for repeats of earlier values, but for no error.
+func (s *scene) awaitValue(answers <-chan []result, value string) {
+	s.Helper()
+	for {
+		results := s.next(answers)
+		if s.want(results, "ok"); results[0].Value == value {
+			return
+		}
+	}
+}
+
+// followsAfter wants a change to come through, though the subscriber's node now does that to each command.
+func (s *scene) followsAfter(fault func(proxy.Command) proxy.Action) {
+	s.open(request{})
+	s.write("old")
+	var latest *proxy.Proxy
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("SUBSCRIBE") {
+			latest = c.Proxy
+		}
+		return pass
+	})
+	answers := s.start(request{Op: "subscribe"})
+	s.awaitValue(answers, "old")
+	node := locked(s, func() *proxy.Proxy { return latest })
+	node.Muted.Store(true)
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if c.Proxy == node {
+			return fault(command)
+		}
+		return pass
+	})
+	began := time.Now()
+	s.write("new")
+	s.awaitValue(answers, "new")
+	s.Logf("the change came %v after the fault", time.Since(began).Round(time.Millisecond))
+}
+
+func (s *scene) frozen(proxy.Command) proxy.Action {
+	return proxy.Action{Hold: s.ended, CutBefore: true}
+}
+
+// cutOff answers PING and confirms subscriptions, as such a node does.
+func cutOff(command proxy.Command) proxy.Action {
+	if command.Is("EXISTS") {
+		return proxy.Refuse("ERR " + down)
+	}
+	return pass
+}
+
+func frozenSubscriber(s *scene) { s.followsAfter(s.frozen) }
+func cutOffSubscriber(s *scene) { s.followsAfter(cutOff) }
+
+func frozenWait(s *scene) {
+	s.open(request{})
+	isFrozen := s.freezeAt(func(command proxy.Command) bool { return command.Is("SUBSCRIBE") || command.Is("REG.WAIT") })
+	answers := s.start(request{Op: "wait", Version: s.write("old")})
+	s.eventually("the key is watched", isFrozen)
+	s.write("new")
+	s.awaitValue(answers, "new")
+}
+
+func blindSubscriber(s *scene) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	s.write("old")
+	answers := s.start(request{Op: "subscribe"})
+	s.awaitValue(answers, "old")
+	for _, p := range s.proxies {
+		p.Muted.Store(true)
+	}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action { return cutOff(command) })
+	s.eventually("the caller gets an error", func() bool { return s.next(answers)[0].Error != "" })
+}
+
+const leaseTime = 3 * time.Second
+
+func leaseRenews(s *scene) {
+	s.open(request{})
+	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
+	s.want(s.next(answers), "ok")
+	s.inTurn(pass, cutAfter)
+	time.Sleep(leaseTime + leaseTime/3)
+	s.wantValue(s.key)
+	s.do(request{Op: "leave"})
+	s.want(s.next(answers), "ok")
+	s.wantValue("")
+}
+
+// In leaseWaitsInLine seven stand before the client, and never take their turn.
+func leaseWaitsInLine(s *scene) {
+	const ticket, turns = "ticket--", 300 * time.Millisecond
+	ctx, line := s.Context(), "regrid-line:{"+s.key+"}"
+	readLine := func() string {
+		value, err := s.direct.Get(ctx, line)
+		must(s.T, err)
+		return string(value.Data)
+	}
+	first, err := s.direct.TryAcquire(ctx, s.key, "first", time.Hour)
+	must(s.T, err)
+	_, err = s.direct.Set(ctx, line, []byte(strings.Repeat(ticket, 7)))
+	must(s.T, err)
+	s.open(request{})
+	answers := s.start(request{Op: "lease", TTL: time.Minute.Milliseconds()})
+	s.eventually("it joins the line", func() bool { return len(readLine()) == 8*len(ticket) })
+	_, err = s.direct.Exec(ctx, "APPEND", line, "behind--")
+	must(s.T, err)
+
+	released := time.Now()
+	must(s.T, first.Release(ctx))
+	s.want(s.next(answers), "ok")
+	if waited := time.Since(released); waited < turns {
+		s.Errorf("it left those before it only %v", waited)
+	}
+	s.eventually("only the one behind it is left", func() bool { return readLine() == "behind--" })
+	s.do(request{Op: "leave"})
+	s.want(s.next(answers), "ok")
+}
+
+func leaseLost(s *scene) {
+	s.open(request{})
+	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
+	s.want(s.next(answers), "ok")
+	_, err := s.direct.Delete(s.Context(), s.key)
+	must(s.T, err)
+	s.do(request{Op: "leave"})
+	s.want(s.next(answers), "refused")
+}

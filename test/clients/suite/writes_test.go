@@ -1,0 +1,258 @@
+package suite
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/regrid/regrid/test/clients/proxy"
+)
+
+// This file has the cases on ids, doubt, order, refusals and time.
+
+var (
+	pass      = proxy.Action{}
+	cutBefore = proxy.Action{CutBefore: true}
+	cutAfter  = proxy.Action{CutAfter: true}
+	deafen    = proxy.Action{Deafen: true}
+)
+
+func lostReply(s *scene) {
+	s.open(request{})
+	for _, fault := range []proxy.Action{cutBefore, cutAfter, deafen} {
+		s.inTurn(pass, fault)
+		s.want(s.send(s.add()), "ok")
+	}
+	s.wantValue("3")
+}
+
+func refusals(s *scene) {
+	s.open(request{})
+	ranUnknown := proxy.Action{Edit: func(string) string { return "-UNKNOWN in other words\r\n" }}
+	s.inTurn(pass, proxy.Refuse("TRYAGAIN busy"), proxy.Refuse(down), ranUnknown, proxy.Refuse(down))
+	s.want(s.send(s.add()), "ok")
+	s.wantValue("1")
+}
+
+func fence(s *scene) {
+	s.open(request{})
+	later := time.Now().Add(5 * time.Second).UnixMicro()
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && timeOf(command[1]) <= later {
+			return proxy.Refuse(fmt.Sprint("NOTAPPLIED in other words ", later))
+		}
+		return pass
+	})
+	s.want(s.send(s.add()), "ok")
+	times := locked(s, func() []string { return slices.Clone(s.ids) })
+	if times = slices.Compact(times); len(times) > 2 {
+		s.Errorf("the second id did not pass the fence: %v", times)
+	}
+}
+
+func timeOf(id string) int64 { return number(id[strings.LastIndexAny(id, "@:")+1:]) }
+
+func laneOf(id string) string { return id[:strings.LastIndexAny(id, "@:")] }
+
+func ownError(s *scene) {
+	s.open(request{})
+	_, err := s.direct.Set(s.Context(), s.key, []byte("text"))
+	must(s.T, err)
+	for _, fault := range []proxy.Action{pass, cutAfter} {
+		s.inTurn(pass, fault)
+		results := s.next(s.start(request{Op: "send", Commands: [][]string{s.add()}}))
+		if s.want(results, "refused"); !strings.Contains(results[0].Error, "not an integer") {
+			s.Errorf("got %+v", results)
+		}
+	}
+}
+
+func barredInDoubt(s *scene) {
+	s.open(request{})
+	for i, refusal := range []string{"NOSCRIPT no", "OOM no", "ERR in other words (IDAHEAD)", "ERR the operation id is dated ahead"} {
+		s.inTurn(proxy.Refuse(refusal), cutAfter)
+		results := s.send(s.add())
+		// A hedge may have got the refusal while the first attempt was still on its way.
+		if s.want(results, "unknown|ok"); strings.Contains(results[0].Error, "NOSCRIPT") {
+			s.Errorf("libraries would send the script again after %+v", results)
+		}
+		s.eventually("it has run once", func() bool {
+			count, _ := s.direct.Number(s.Context(), s.key)
+			return count == int64(i+1)
+		})
+	}
+}
+
+func unfamiliarError(s *scene) {
+	s.open(request{})
+	s.inTurn(pass, proxy.Action{Edit: func(string) string { return "-NOVEL words\r\n" }})
+	s.want(s.send(s.add()), "ok|unknown")
+	s.wantValue("1")
+}
+
+func outage(s *scene) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	s.inTurn(proxy.Refuse(down))
+	// If a refusal comes too late, the client cannot know that it was one.
+	s.eventually("a write is refused", func() bool { return s.send(s.add())[0].class() == "refused" })
+	s.wantValue("")
+}
+
+// unknownAfter has a write end in an outage that follows the fault.
+func (s *scene) unknownAfter(fault proxy.Action) (id string) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	s.inTurn(proxy.Refuse(down), fault)
+	results := s.send(s.add())
+	s.want(results, "unknown")
+	s.want(s.resolve(results[0].ID), "unknown")
+	s.play(nil)
+	return results[0].ID
+}
+
+func unknownRan(s *scene) {
+	id := s.unknownAfter(proxy.Action{Edit: func(string) string { return "-UNKNOWN perhaps\r\n" }})
+	for range 3 {
+		s.send(s.add())
+	}
+	s.want(s.settle(id), "ok")
+}
+
+func unknownNeverRuns(s *scene) {
+	release, reply := make(chan struct{}), make(chan string, 1)
+	id := s.unknownAfter(proxy.Action{Hold: release, Edit: func(r string) string { reply <- r; return r }})
+	s.want(s.settle(id), "not-run")
+	close(release)
+	<-reply
+	s.wantValue("")
+}
+
+func newLanes(s *scene) {
+	s.open(request{})
+	lastLane := func() string {
+		s.want(s.send(s.add()), "ok")
+		return locked(s, func() string { return laneOf(s.ids[len(s.ids)-1]) })
+	}
+	first := lastLane()
+	s.cutAll()
+	s.want(s.send(s.get()), "ok")
+	if lastLane() == first {
+		s.Errorf("the lane %s outlived its connection", first)
+	}
+}
+
+func (s *scene) cutAll() {
+	for _, p := range s.proxies {
+		p.CutAll()
+	}
+}
+
+func overtaken(s *scene) {
+	s.open(request{})
+	busy := proxy.Refuse("TRYAGAIN busy")
+	lostRefusal := busy
+	lostRefusal.Deafen = true
+	for i, faults := range [][]proxy.Action{{busy, pass}, {lostRefusal, cutAfter}} {
+		s.inTurn(pass, faults...)
+		s.want(s.send(s.set(10*i+1), s.set(10*i+2)), "refused|ok", "ok")
+		s.wantValue(fmt.Sprint(10*i + 2))
+	}
+}
+
+// In lateAttempt both writes wait in a frozen node. Elsewhere the first is refused, and that node
+// wakes once the second has run.
+func lateAttempt(s *scene) {
+	s.open(request{})
+	release, arrived := make(chan struct{}), make(chan struct{})
+	wake := func(reply string) string {
+		close(release)
+		<-arrived
+		return reply
+	}
+	late := proxy.Action{Hold: release, Edit: func(reply string) string { close(arrived); return reply }}
+	s.inTurn(pass, late, proxy.Refuse("TRYAGAIN busy"), proxy.Action{Edit: wake})
+	s.want(s.send(s.set(1), s.set(2)), "refused|ok", "ok")
+	s.wantValue("2")
+}
+
+func readsInPlace(s *scene) {
+	s.open(request{})
+	for _, faults := range [][]proxy.Action{{deafen}, {pass, cutAfter}, {cutBefore}} {
+		s.inTurn(pass, faults...)
+		s.want(s.send(s.get(), s.add(), s.get()), "ok", "ok", "ok")
+	}
+	s.inTurn(pass, proxy.Refuse("TRYAGAIN busy"))
+	s.want(s.send(s.add(), s.get()), "ok", "ok")
+}
+
+func closedUnderWay(s *scene) {
+	s.open(request{})
+	closed := make(chan struct{})
+	s.inTurn(pass, proxy.Action{Edit: func(reply string) string {
+		defer close(closed)
+		<-s.start(request{Op: "disconnect"})
+		return reply
+	}})
+	s.want(s.send(s.add(), s.add()), "ok", "ok")
+	<-closed
+	s.want(s.send(s.add()), "ok")
+	s.wantValue("3")
+}
+
+func storm(s *scene) {
+	const callers, rounds = 3, 12
+	s.open(request{})
+	random := rand.New(rand.NewPCG(1, 2))
+	faults := []proxy.Action{
+		cutBefore, cutAfter, proxy.Refuse("TRYAGAIN busy"), proxy.Refuse(down),
+		{Edit: func(reply string) string { time.Sleep(150 * time.Millisecond); return reply }},
+	}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if i := random.IntN(8 * len(faults)); i < len(faults) && (s.isWrite(command) || command.Is("REG.RESOLVE")) {
+			return faults[i]
+		}
+		return pass
+	})
+	var group sync.WaitGroup
+	for caller := range callers {
+		group.Go(func() {
+			for round := range rounds {
+				s.send(s.get(), s.set(1000*(1+caller*rounds+round)), s.add(), s.get())
+				s.want(s.send(s.add()), "ok|refused")
+			}
+		})
+	}
+	group.Wait()
+}
+
+var lastNumber = regexp.MustCompile(`\d+\r\n$`)
+
+// wrongClock moves the cluster's time as the client sees it, and leaves it no node's own to go by.
+func wrongClock(s *scene) {
+	s.open(request{})
+	s.want(s.send(s.add()), "ok")
+	for _, ahead := range []time.Duration{time.Hour, 0} {
+		s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+			switch {
+			case command.Is("TIME"):
+				return proxy.Refuse("ERR this node's clock is wrong")
+			case command.Is("REG.FLOOR"):
+				a.Edit = func(reply string) string {
+					millis := number(strings.TrimSpace(lastNumber.FindString(reply)))
+					return lastNumber.ReplaceAllString(reply, fmt.Sprint(millis-ahead.Milliseconds(), "\r\n"))
+				}
+			case s.isWrite(command) && timeOf(command[1])+ahead.Microseconds() < time.Now().Add(-time.Minute).UnixMicro():
+				return proxy.Refuse("IDEXPIRED too old")
+			case s.isWrite(command):
+				a.Send = slices.Clone(command)
+				a.Send[1] = fmt.Sprint(laneOf(command[1]), ahead, "@", timeOf(command[1])+ahead.Microseconds())
+			}
+			return a
+		})
+		s.want(s.send(s.add()), "ok")
+		s.want(s.send(s.add()), "ok")
+	}
+}
