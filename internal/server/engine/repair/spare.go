@@ -19,9 +19,6 @@ const (
 	excuseFor = 5 * time.Second
 	// recallAfter is the wait for a bare majority after which all are asked.
 	recallAfter = 20 * time.Millisecond
-	// manyReceiptBytes is about 100,000 receipts, which only ids that are used once
-	// or tens of thousands of lanes bring to one register.
-	manyReceiptBytes = 4 << 20
 )
 
 // BeforeProposal spares the members that a change of this size can do without.
@@ -46,11 +43,10 @@ func droppedBytes(l *paxos.Leader, c *table.Change) (bytes int) {
 	return bytes
 }
 
-// worthSkipping reports whether later changes may soon replace a large one. Receipts
-// that pile up are not replaced, so a member left out would get them all in one lump.
+// worthSkipping reports whether a change is large for its value, which later ones may replace.
+// A busy register's receipts are many small parts, and catching up on those costs more than it saves.
 func (r *Scheduler) worthSkipping(c *table.Change) bool {
-	large := func(part table.Part) bool { return len(part.Data) >= r.limits.LargeChange }
-	return c.ReceiptBytes < manyReceiptBytes || slices.ContainsFunc(c.Add, large)
+	return slices.ContainsFunc(c.Add, func(part table.Part) bool { return len(part.Data) >= r.limits.LargeChange })
 }
 
 // spareMinority leaves out first the members that are furthest behind. If it can, it
