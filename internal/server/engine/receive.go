@@ -62,19 +62,14 @@ func (n *Node) SubmitAll(requests []*Request) {
 			prefetch.Slice(r.Key)
 			prefetch.Slice(r.Op)
 		}
-		var hashes [groupSize]table.Hash
-		uses := n.inbox.uses[:0]
 		for i, r := range group {
-			hashes[i] = table.HashOf(r.Key)
+			n.inbox.uses[i] = use{hash: table.HashOf(r.Key), slot: r.Slot, keyed: true, runs: true}
+			n.router.Prefetch(r.Slot % Slots)
 			n.executor.PrefetchOp(r.Op)
-			if !n.executor.IsOpen(hashes[i]) {
-				uses = append(uses, use{hash: hashes[i], slot: r.Slot, keyed: true, runs: true})
-				n.router.Prefetch(r.Slot % Slots)
-			}
 		}
-		n.prefetch(uses)
+		n.prefetch(n.inbox.uses[:len(group)])
 		for i, r := range group {
-			n.router.Submit(r, hashes[i])
+			n.router.Submit(r, n.inbox.uses[i].hash)
 		}
 		n.settle()
 		requests = requests[len(group):]

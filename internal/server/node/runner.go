@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
-	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/transport"
 )
@@ -96,9 +95,6 @@ func (r *runner) submit(now time.Duration) {
 	}
 	for began := time.Now(); ; {
 		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
-			if r.taken.Len() > requestsAhead {
-				prefetch.Value(r.taken.Nth(requestsAhead).request)
-			}
 			a := r.taken.Pop()
 			a.request.Queued += now - a.at
 			r.chunk = append(r.chunk, a.request)
@@ -113,6 +109,3 @@ func (r *runner) submit(now time.Duration) {
 		}
 	}
 }
-
-// requestsAhead is how far ahead requests are prefetched. Other cores have just written them.
-const requestsAhead = 12

@@ -110,18 +110,12 @@ func (x *Executor) closeRound(t *tenure) {
 	x.release(t)
 }
 
-// waitersAhead is how far ahead the requests of a busy register are prefetched.
-const waitersAhead = 8
-
 // release sends the replies whose barriers have been passed.
 func (x *Executor) release(t *tenure) {
 	for r := t.first; r != nil && t.leader.Passed(r.barrier); r = t.first {
 		t.first = r.next
 		start := 0
-		for i, w := range r.waiters {
-			if i+waitersAhead < len(r.waiters) {
-				x.Router.PrefetchRequest(r.waiters[i+waitersAhead].Origin)
-			}
+		for _, w := range r.waiters {
 			x.Router.Reply(w.Origin, msg.Answered, r.replies[start:w.replyEnd])
 			start = w.replyEnd
 		}

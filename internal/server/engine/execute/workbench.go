@@ -19,8 +19,6 @@ const workbenchSize = 64
 // one of them fold into a single new state, which is proposed when it is sealed.
 type workbench struct {
 	places [workbenchSize]*opened
-	// hashes are those of the places' last registers.
-	hashes [workbenchSize]table.Hash
 	used   []*opened
 	lanes  register.Lanes
 	change table.Change
@@ -37,11 +35,6 @@ type opened struct {
 	key      []byte
 	listed   bool
 	register register.Register
-}
-
-// IsOpen reports whether a register with this hash is on the workbench, and so in the cache.
-func (x *Executor) IsOpen(hash table.Hash) bool {
-	return x.bench.hashes[hash%workbenchSize] == hash
 }
 
 func (x *Executor) openKey(t *tenure, key []byte) *opened { return x.open(t, key, table.HashOf(key)) }
@@ -62,7 +55,6 @@ func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 		o.listed, w.used = true, append(w.used, o)
 	}
 	s := t.leader.Slot()
-	w.hashes[hash%workbenchSize] = hash
 	o.leader, o.tenure, o.hash, o.key = t.leader, t, hash, append(o.key[:0], key...)
 	env := x.env(s)
 	if key[0] == forward.SystemSpace { // The cluster map must be able to grow, since that is how nodes are added.
