@@ -64,3 +64,23 @@ The engine runs under one lock, so a node tops out at about 1.4 cores, and cores
 detector. Several nodes on a machine give the same parallelism today, at the price of more packets and syncs; [performance](figures-8df9e75.md)
 has that figure. Shards that share links and a file are the next thing to build: they would also shorten the time that a step holds the
 node, which sets the p99 on a busy host.
+
+## Small savings in the engine, after 8df9e75
+
+A profile of one busy register blamed the moving of requests between cores, and a study had seen `lane@micros` ids cause fifteen times the catch-ups of other ids.
+Two changes were timed with 8,192 callers on one register and four cores a node, in turn, four runs of 3 s each on a quiet machine. Each row is a series of its own.
+
+| Thousands of adds a second | Before | After |
+|---|--:|--:|
+| Both changes | 692 (670 to 704) | 776 (748 to 796) |
+| The second alone, on top of the first | 882 (811 to 903) | 875 (863 to 894) |
+
+1. **Spare no member a change that is only receipts.** A round of a thousand adds has over 16 KiB of receipts, so it went to a bare majority, and the next round that grew
+   recalled the others. This is all of the 12%, and it deleted a threshold. With 1,024 callers the rate was the same, and the CPU for an add rose from 5.7 to 6.1 µs.
+2. **Prefetch a round's later requests, and do not prefetch an open register again** (df7279a, removed). It had taken 10 to 25% off the engine's time among stub peers. With real ones it gained nothing.
+
+On the shared machine the same three builds ranged from 616,000 to 1,200,000 with no steal, and the first change looked like a loss. Nothing under a factor of two could be seen there.
+
+**Not built: noting a batch's accepts once for all members.** Among stubs it saved 7 to 10% of a node's CPU for spread writes. In the five-engine benchmark the whole of what it
+touches, counting answers and copying accepts to links, is 7% of the engines' time. It would add about 190 lines that hold back and drop answers, to the package that is searched exhaustively.
+A third of that profile is waiting inside prefetch instructions, for the slot, its index and the record on each of five nodes, which no bookkeeping removes.
