@@ -172,10 +172,13 @@ func (m *machine) giveNewDisk() {
 // startTwin runs a snapshot of the disk on another machine, until one of them is
 // taken away.
 func (m *machine) startTwin() {
-	if m.twins > 0 || !m.mayImpair(m, hidden) {
-		return
+	if m.twins == 0 && m.mayImpair(m, hidden) {
+		m.startTwinOn(pick(m.rng, m.file, pick(m.rng, m.backups...).file).Clone())
 	}
-	twin := m.addMachine(m.id, pick(m.rng, m.file, pick(m.rng, m.backups...).file).Clone())
+}
+
+func (m *machine) startTwinOn(file *fakedisk.File) {
+	twin := m.addMachine(m.id, file)
 	twin.name = m.name + "'"
 	twin.boot()
 	m.twins++

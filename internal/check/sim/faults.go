@@ -87,10 +87,12 @@ func (w *world) strike(m *machine) {
 }
 
 // later schedules the end of a fault, which comes with the healing at the latest.
-func (w *world) later(repair func()) {
+// The function that it returns ends the fault early.
+func (w *world) later(repair func()) func() {
 	repair = sync.OnceFunc(repair)
 	w.repairs = append(w.repairs, repair)
 	w.after(w.between(w.profile.outage/100, w.profile.outage), repair)
+	return repair
 }
 
 func (w *world) endFaults() {

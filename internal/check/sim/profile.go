@@ -15,6 +15,8 @@ const (
 	// manySlots is for the few runs in which campaigns, catch-ups and moves must take turns.
 	manySlots = 200
 	maxNodes  = 7
+	// One seed in raidEvery plays raids.
+	raidEvery = 7
 )
 
 // profile is the character of one run. Each seed leaves most kinds of fault out
@@ -60,6 +62,8 @@ type profile struct {
 	cuts   float64
 	// chapters, unless zero, is the length of a saga that is played in place of a storm.
 	chapters int
+	// raids, unless zero, is how many are played in place of a storm.
+	raids int
 
 	// hiddenHarms is how many old disks that nothing reveals the cluster should survive
 	// at a time. It follows from the grace and from autoResume.
@@ -115,6 +119,8 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 	p.manyWrong = p.wrongClocks && p.clients == 2
 	p.drawAssumption(t)
 	switch {
+	case opts.Raids:
+		p.arm(t)
 	case opts.Sagas || !opts.Scenes && t.chance(0.1):
 		p.lengthen(t)
 	case opts.Scenes || t.chance(0.5):
@@ -152,6 +158,13 @@ func (p *profile) lengthen(t *timeline) {
 		p.widen(t)
 		p.chapters /= 2
 	}
+}
+
+// arm makes the run one of raids on one slot. Their faults last until each raid ends.
+func (p *profile) arm(t *timeline) {
+	p.raids, p.replicas, p.slots, p.keys = 3+t.rng.IntN(5), max(p.replicas, 3), 1, 1+t.rng.IntN(3)
+	p.nodes = p.replicas + pick(t.rng, 0, 0, 1, 2)
+	p.latency, p.syncTime, p.ambush, p.outage = p.latency/4, p.syncTime/4, 0, time.Hour
 }
 
 // widen gives the run hundreds of slots.

@@ -4,7 +4,7 @@
 //
 //	go run ./internal/check/sim/simulate --from SEED --count 1 --trace
 //
-// A run founds a cluster and works it through a storm, scenes or a saga. Then it heals
+// A run founds a cluster and works it through a storm, scenes, a saga or raids. Then it heals
 // the faults and demands progress and full trust, and has package history check
 // all that the clients saw.
 package sim
@@ -51,13 +51,15 @@ type Options struct {
 	Trace io.Writer
 	// Faults names the kinds to inject. With none, the seed picks a few.
 	Faults []string
-	// Scenes and Sagas each rule out the other kinds of run.
-	Scenes, Sagas bool
+	// Scenes, Sagas and Raids each rule out the other kinds of run.
+	Scenes, Sagas, Raids bool
 }
 
 // Run plays one seed.
 func Run(seed uint64, opts Options) (Totals, error) {
 	w := newWorld(seed, opts.Trace)
+	// This draws no random number, so it changes no other run.
+	opts.Raids = opts.Raids || seed%raidEvery == raidEvery-1 && !opts.Scenes && !opts.Sagas && len(opts.Faults) == 0
 	var err error
 	if w.faults, err = chooseFaults(w.rng, opts.Faults); err != nil {
 		return Totals{}, err
@@ -92,6 +94,8 @@ type world struct {
 	stormy bool
 	// repairs end the faults that are in force.
 	repairs []func()
+	// isolations end the cuts that a raid lifts when it splits the cluster.
+	isolations []func()
 	// overwhelmed is set from the loss of a majority until it has been recovered from.
 	overwhelmed bool
 	// tenures says which run served under each epoch of each slot.
@@ -150,6 +154,8 @@ func (w *world) play() {
 		w.playScenes()
 	case w.profile.chapters > 0:
 		w.playSaga()
+	case w.profile.raids > 0:
+		w.playRaids()
 	default:
 		w.storm()
 	}

@@ -169,6 +169,7 @@ var mistakes = []mistake{
 	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{countLost}},
 	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{countEmpty}},
 	{name: "a naming that only the named have stored", story: "TestACopyAndItsOriginalNeverBothCount", edits: []edit{nameAlone}},
+	{name: "a naming that only the named have stored, by raids", aim: "--raids", edits: []edit{nameAlone}},
 	{name: "a naming that only the named have stored, by search", story: "TestSmallWorlds/a_copy", in: explorer, edits: []edit{nameAlone}},
 	{name: "a lost member that counts as present, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{countLost}},
 	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{countEmpty}},

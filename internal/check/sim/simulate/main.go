@@ -25,6 +25,7 @@ type batch struct {
 	Faults   []string `help:"The kinds of fault to inject. By default each seed picks a few."`
 	Scenes   bool     `help:"Play only scenes."`
 	Sagas    bool     `help:"Play only sagas."`
+	Raids    bool     `help:"Play only raids."`
 	Unsafe   bool     `help:"Count only wrong answers as failures, and not a lack of progress."`
 
 	mu     sync.Mutex
@@ -63,7 +64,7 @@ func (b *batch) Run() error {
 
 func (b *batch) work(trace io.Writer) {
 	for seed, ok := b.next(); ok; seed, ok = b.next() {
-		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas}))
+		b.report(sim.Run(seed, sim.Options{Trace: trace, Faults: b.Faults, Scenes: b.Scenes, Sagas: b.Sagas, Raids: b.Raids}))
 	}
 }
 
