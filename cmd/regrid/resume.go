@@ -10,7 +10,7 @@ import (
 
 type resumeCmd struct {
 	remote.Flags
-	Automatic *string `env:"-" enum:"on,off" placeholder:"on|off" help:"Only change the cluster's setting: whether a bare majority resumes by itself. It starts off."`
+	Automatic *string `env:"-" enum:"on,off,strict" placeholder:"on|off|strict" help:"Only change the cluster's setting of who serves unasked after reboots: a bare majority (on), four of five (off, as it starts), or only all (strict)."`
 }
 
 func (c *resumeCmd) Run(ctx context.Context) error {
@@ -21,7 +21,12 @@ func (c *resumeCmd) Run(ctx context.Context) error {
 	if c.Automatic == nil {
 		return failIfStuck(client.Resume(ctx, printResumption))
 	}
-	if err := client.SetAutoResume(ctx, *c.Automatic == "on"); err != nil {
+	if *c.Automatic == "strict" {
+		err = client.SetStrict(ctx)
+	} else {
+		err = client.SetAutoResume(ctx, *c.Automatic == "on")
+	}
+	if err != nil {
 		return err
 	}
 	fmt.Printf("automatic resuming is %s\n", *c.Automatic)

@@ -12,13 +12,15 @@ import (
 
 // snapshot stops a node, and returns what puts its data file back to how it is now, as
 // a volume's snapshot would: with no sign on the file. The node is left stopped both times.
-func snapshot(t *testing.T, node *local.Node) (revert func()) {
+func snapshot(t *testing.T, node *local.Node, disguises ...func(image []byte)) (revert func()) {
 	t.Helper()
 	node.Kill()
 	path := filepath.Join(node.Dir, store.DataFile)
 	image, err := os.ReadFile(path)
 	must(t, err)
-	store.BlankFileID(image)
+	for _, disguise := range append(disguises, store.BlankFileID) {
+		disguise(image)
+	}
 	return func() {
 		node.Kill()
 		must(t, os.WriteFile(path, image, 0o600))
@@ -28,7 +30,7 @@ func snapshot(t *testing.T, node *local.Node) (revert func()) {
 func TestFourOfFiveServeAfterAPowerCutThoughOneIsOld(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
-	revert := snapshot(t, grid.Nodes[0])
+	revert := snapshot(t, grid.Nodes[0], store.HideFromNotes)
 	heal(t, grid)
 	grid.Nodes[1].Kill() // With these two away, the writes reach a bare majority.
 	grid.Nodes[2].Kill()
@@ -57,9 +59,11 @@ func TestABareMajorityResumesOnTheOperatorsWord(t *testing.T) {
 	heal(t, grid) // The third disk is not barred.
 
 	expectRefusal(t, grid, "--automatic", "resume", "--automatic", "yes")
-	operate(t, grid, "resume", "--automatic", "on")
-	if !awaitNodes(t, grid, 3).AutoResume {
-		t.Error("status does not show the setting")
+	for _, setting := range []string{"strict", "on"} {
+		operate(t, grid, "resume", "--automatic", setting)
+		if st := awaitNodes(t, grid, 3); st.Strict != (setting == "strict") || st.AutoResume != (setting == "on") {
+			t.Errorf("status does not show the setting %s", setting)
+		}
 	}
 	powerCut(t, grid)
 	start(t, grid.Nodes[1:]...)

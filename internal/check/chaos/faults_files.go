@@ -87,6 +87,14 @@ func (m *member) restoreInPlace() error {
 // takes root, so instead the copy loses the notes by which it could be told.
 func (m *member) restoreSnapshot() error { return m.overwrite(store.BlankFileID) }
 
+// restoreUnnoticed is restoreSnapshot where the peers' notes do not reveal it either.
+func (m *member) restoreUnnoticed() error {
+	return m.overwrite(func(image []byte) {
+		store.HideFromNotes(image)
+		store.BlankFileID(image)
+	})
+}
+
 func (m *member) overwrite(editData func([]byte)) error {
 	for _, name := range []string{identity.FileName, store.DataFile} {
 		content, err := os.ReadFile(filepath.Join(m.oldCopy(), name))

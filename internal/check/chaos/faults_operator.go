@@ -17,6 +17,9 @@ import (
 const (
 	// commandLimit cuts an operator's command short, as Ctrl-C would.
 	commandLimit = 3 * time.Second
+	// notesStoredWithin allows a second for a node that has just rebooted to give its position
+	// again, one for its peers to store that, and one to spare.
+	notesStoredWithin = 3 * time.Second
 	// attendInterval is how often an attentive operator looks at the status.
 	attendInterval = 500 * time.Millisecond
 )
@@ -69,7 +72,8 @@ func (g *grid) attend(ctx context.Context) (stop func() error) {
 }
 
 // rebootAllButOne reboots every machine, and one stays down. The rest must serve by
-// themselves, although one of them is back on a snapshot that lacks recent writes.
+// themselves, although one of them is back on a snapshot that lacks recent writes,
+// and that nothing reveals.
 // It comes up first, with only the nodes that missed those writes.
 func (f *fault) rebootAllButOne() error {
 	nodes := shuffled(f.rng, f.members)
@@ -78,7 +82,7 @@ func (f *fault) rebootAllButOne() error {
 		return err
 	}
 	reverted.hasOldCopy, reverted.tampered = true, true
-	if err := errors.Join(f.rebootAfterMissing(behind), reverted.restoreSnapshot()); err != nil {
+	if err := errors.Join(f.rebootAfterMissing(behind), reverted.restoreUnnoticed()); err != nil {
 		return err
 	}
 	if err := f.startAll(append([]*member{reverted}, behind...)); err != nil {
@@ -89,6 +93,29 @@ func (f *fault) rebootAllButOne() error {
 		return err
 	}
 	return f.serveWithout(rest[:1])
+}
+
+// rebootOnTwoSnapshots reboots every machine. Two are back on snapshots that show no sign, two
+// have missed the latest writes, and the one that has those comes late. Only the peers' notes
+// keep the four from serving without it.
+func (f *fault) rebootOnTwoSnapshots() error {
+	nodes := shuffled(f.rng, f.members)
+	reverted, behind, late := nodes[:2], nodes[2:4], nodes[4:]
+	for _, m := range reverted {
+		if err := f.copyDisk(m, m.oldCopy()); err != nil {
+			return err
+		}
+		m.hasOldCopy, m.tampered = true, true
+	}
+	f.sleep(notesStoredWithin)
+	if err := errors.Join(f.rebootAfterMissing(behind), reverted[0].restoreSnapshot(), reverted[1].restoreSnapshot()); err != nil {
+		return err
+	}
+	if err := f.startAll(nodes[:4]); err != nil {
+		return err
+	}
+	f.sleep(outlastGrace)
+	return f.startAll(late)
 }
 
 // rebootBareMajority reboots every machine, and a minority stays down. The rest must

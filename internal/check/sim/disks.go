@@ -33,6 +33,8 @@ const (
 // harms is the account of the disks that may have lost data and have not been made good.
 type harms struct {
 	impaired map[engine.NodeID]harm
+	// everImpaired also has those that have been made good.
+	everImpaired map[engine.NodeID]bool
 	// vouchedUntil is set while the operator's word is out that no disk is an old copy.
 	vouchedUntil time.Duration
 	// twins counts the copies that run beside their originals.
@@ -74,7 +76,7 @@ func (w *world) mayImpair(m *machine, h harm) bool {
 	if h == hidden && (w.now < w.vouchedUntil || w.hiddenHarms(m.id) >= w.profile.hiddenHarms) {
 		return false
 	}
-	w.impaired[m.id] = before || h
+	w.impaired[m.id], w.everImpaired[m.id] = before || h, true
 	return true
 }
 

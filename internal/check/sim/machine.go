@@ -69,6 +69,7 @@ func (m *machine) boot() {
 	m.brief(p)
 	m.observe(p)
 	p.after(confirmEvery, p.confirmSlots)
+	p.after(tendEvery, p.tend)
 }
 
 func (m *machine) open() (*process, error) {
@@ -83,7 +84,7 @@ func (m *machine) open() (*process, error) {
 	}
 	core := shard.New(shard.Config{Layout: m.layout(), Spread: m.spreads(m.id), Engine: engine.Config{
 		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
-		Old: s.Old() != 0, RetryWindow: m.profile.window, Limits: m.profile.limits,
+		Old: s.Old() != 0, Notes: m.notesOf(s), RetryWindow: m.profile.window, Limits: m.profile.limits,
 	}})
 	if err := m.load(s, core); err != nil {
 		return nil, err
@@ -163,21 +164,6 @@ type process struct {
 	attempts []*attempt
 	// seen is the latest report of each slot.
 	seen []slotView
-}
-
-// clearSign forgets that the disk was old once the node is trusted in all its slots.
-func (p *process) clearSign() {
-	if p.dead || p.store.Old() == 0 || !p.core.Durable() || p.stalls > 0 {
-		return
-	}
-	for slot, members := range p.placement {
-		if slices.Contains(members, p.id) && !p.seen[slot].trusted {
-			return
-		}
-	}
-	if p.store.ClearOld() != nil {
-		p.crash()
-	}
 }
 
 func (p *process) finishCommit() {

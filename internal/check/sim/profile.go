@@ -66,9 +66,11 @@ type profile struct {
 	raids int
 
 	// hiddenHarms is how many old disks that nothing reveals the cluster should survive
-	// at a time. It follows from the grace and from autoResume.
-	hiddenHarms int
-	autoResume  bool
+	// at a time. It follows from the two settings.
+	hiddenHarms        int
+	autoResume, strict bool
+	// notes lets peers reveal old disks. Without them, only the assumption protects.
+	notes bool
 }
 
 // timely reports whether monotonic clocks keep time.
@@ -117,6 +119,7 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 		p.nodes = min(p.nodes+pick(rng, 0, 1, 2, 2, 3), maxNodes)
 	}
 	p.manyWrong = p.wrongClocks && p.clients == 2
+	p.notes = p.replicas > 1 && p.keys > 4
 	p.drawAssumption(t)
 	switch {
 	case opts.Raids:
@@ -145,7 +148,7 @@ func (p *profile) drawAssumption(t *timeline) {
 	case 0:
 		p.autoResume, p.hiddenHarms = true, 0
 	case 1, 2, 3:
-		p.limits.Grace, p.hiddenHarms = time.Hour, p.replicas/2
+		p.strict, p.hiddenHarms = true, p.replicas/2
 	}
 }
 

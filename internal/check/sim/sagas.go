@@ -251,7 +251,7 @@ func (m *machine) destroyData() {
 	if m.chance(0.7) {
 		m.giveNewDisk()
 	} else {
-		m.file = &fakedisk.File{}
+		m.file, m.everImpaired[m.id] = &fakedisk.File{}, true
 	}
 }
 

@@ -118,7 +118,7 @@ type world struct {
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		timeline: timeline{rng: rand.New(rand.NewPCG(seed, 0x5eed)), trace: trace},
-		harms:    harms{impaired: map[engine.NodeID]harm{}},
+		harms:    harms{impaired: map[engine.NodeID]harm{}, everImpaired: map[engine.NodeID]bool{}},
 		tenures:  map[tenure]*process{},
 	}
 	w.net = network{world: w, cuts: map[route]int{}, lag: map[route]time.Duration{}}

@@ -180,6 +180,7 @@ func (a *Agent) advise(before *identity.Record) {
 		if now.Map != before.Map {
 			core.SetRetryWindow(now.Map.RetryWindow)
 			core.SetAutoResume(now.Map.AutoResume)
+			core.SetStrict(now.Map.Strict)
 			core.SetPlacement(now.Map.Members)
 			core.SetTiers(now.Map.Tier)
 			core.SetRoster(roster)

@@ -28,6 +28,7 @@ const (
 	RecoverCall       control.Method[None, Recovery]           = "recover"
 	ResumeCall        control.Method[None, Recovery]           = "resume"
 	AutoResumeCall    control.Method[bool, None]               = "auto-resume"
+	StrictCall        control.Method[None, None]               = "strict"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
@@ -56,6 +57,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	RecoverCall.Handle(h, a.recover)
 	ResumeCall.Handle(h, a.resume)
 	AutoResumeCall.Handle(h, a.setAutoResume)
+	StrictCall.Handle(h, a.setStrict)
 	PreferZoneCall.Handle(h, a.preferZone)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h

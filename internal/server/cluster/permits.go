@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -88,7 +90,20 @@ func (a *Agent) setAutoResume(ctx context.Context, on bool) (None, error) {
 		return None{}, errNotFounded
 	}
 	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
-		d.AutoResume = on
+		d.AutoResume, d.Strict = on, false
+		return nil
+	})
+}
+
+func (a *Agent) setStrict(ctx context.Context, _ None) (None, error) {
+	if !a.Founded() {
+		return None{}, errNotFounded
+	}
+	if a.Version() < release.Current {
+		return None{}, errors.New("the previous release does not know this setting: run regrid upgrade finish first")
+	}
+	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+		d.AutoResume, d.Strict = false, true
 		return nil
 	})
 }

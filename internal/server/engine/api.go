@@ -81,6 +81,8 @@ type Config struct {
 	// Old says that the disk is known to be an old copy, or to have lost data. The node
 	// then counts in no takeover of a slot until it has been trusted in it again.
 	Old bool
+	// Notes may be nil, and then no peer can reveal that.
+	Notes Notes
 	// Version says what the node may send and store, until SetVersion. Zero means release.Current.
 	Version release.Version
 	// RetryWindow is the served time for which receipts are kept.

@@ -39,6 +39,9 @@ func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = w
 // on the operator's standing word that no disk is ever put back to an old copy.
 func (n *Node) SetAutoResume(on bool) { n.paxos.AutoResume = on }
 
+// SetStrict says whether takeovers allow for a whole minority of old disks after the grace too.
+func (n *Node) SetStrict(on bool) { n.paxos.Strict = on }
+
 // SetDiskLimit tells the node that its disk is down to its reserve, and for how much live data
 // it has room; or, with zero, that it has room again. A full node gives its slots to members with
 // room, and refuses growth where no majority has room.

@@ -47,6 +47,7 @@ type Node struct {
 	engines    int
 
 	health link.Health
+	noting noting
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
 	membersChanged bool
 	neighboursAt   time.Duration
@@ -162,6 +163,7 @@ func handOut[T any](ready, gathered *[]T) {
 func (n *Node) tick() {
 	n.clock.PlanIdleTick()
 	n.tickDisk()
+	n.tickNotes()
 	n.tickNeighbours()
 	n.links.Tick()
 	n.settle()

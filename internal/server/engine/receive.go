@@ -201,6 +201,8 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 	case *msg.Ages:
 		n.executor.TidySoon(m.Slot)
 		return n.dater.OnAges(in, m.Envelope, body)
+	case *msg.Note:
+		n.onNote(in.From, body)
 	case *msg.Relay:
 		n.links.OnRelay(in.From, body)
 	case *msg.Relayed:

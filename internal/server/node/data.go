@@ -54,7 +54,7 @@ func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data
 	case sign == store.Missing:
 		log.Error("the data file is missing: starting empty and untrusted, to be refilled by other nodes", "file", filepath.Join(path, store.DataFile))
 	default:
-		log.Warn("the data file is out of date: this node has no vote until it has caught up", "sign", sign.String())
+		log.Warn(outOfDate, "sign", sign.String())
 	}
 	if d.disk.NoMarker != nil {
 		log.Warn("no marker: after any restart this node must be trusted anew", "error", d.disk.NoMarker)
@@ -73,13 +73,19 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	if disk.Old() == store.MarkerKnowsMore && d.onlyReplica() {
 		return errors.Join(fmt.Errorf("%w: it lacks commits that this machine made (to accept an older copy, delete the node's marker in --marker-dir)", store.ErrDamaged), disk.Close())
 	}
+	if disk.DamagedEnd() && d.onlyReplica() {
+		return errors.Join(fmt.Errorf("%w: its last commit is unreadable", store.ErrDamaged), disk.Close())
+	}
+	var notes engine.Notes // An only copy has nobody to catch up from, so nothing is to take its vote.
+	if !d.onlyReplica() {
+		notes = disk.Notes()
+	}
 	shares, version := d.budget.Shares(), d.identity.Record().Version()
 	disk.SetFormat(version)
 	core := shard.New(shard.Config{Spread: d.identity.Record().Sharded(), Engine: engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
-		Version: version,
-		Old:     disk.Old() != 0 && !d.onlyReplica(), // An only copy has nobody to catch up from.
+		Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 	}})
 	core.SetMemory(engine.Memory{Full: shares.Full, Brim: shares.Brim, Cache: shares.Cache})
 	if err := loadCore(disk, core); err != nil {

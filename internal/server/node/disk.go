@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -16,8 +15,6 @@ import (
 const (
 	// joinPoll is how often a commit that would raise the file's format looks for its cluster.
 	joinPoll = 10 * time.Millisecond
-	// trustPoll is how often a node with an old disk asks whether it has caught up.
-	trustPoll = 100 * time.Millisecond
 	// commitMemory is how long the status goes by the time that the last commit took.
 	commitMemory = 10 * time.Second
 )
@@ -115,10 +112,11 @@ func (d *nodeDisk) Replenish() {
 	d.Disk.Replenish()
 }
 
-func (d *nodeDisk) ClearOld() error {
+// change makes one that is no commit.
+func (d *nodeDisk) change(do func() error) error {
 	d.changing.Lock()
 	defer d.unlock()
-	return d.Disk.ClearOld()
+	return do()
 }
 
 // report never waits for a commit.
@@ -154,19 +152,5 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 		}
 	}
 	n.config.Cluster.Log.Info("raising the data file's format: older releases will refuse it", "format", release.Previous)
-	return nil
-}
-
-// clearOld takes the sign off an old disk whenever the node has caught up.
-func (n *Node) clearOld(ctx context.Context) error {
-	for disk := n.data.disk; wait.For(ctx, trustPoll); {
-		if disk.Old() == 0 || n.agent.CaughtUp(ctx) != nil {
-			continue
-		}
-		if err := disk.ClearOld(); err != nil {
-			return errors.Join(errors.New("cannot note that the data file is up to date"), err)
-		}
-		n.config.Cluster.Log.Info("the data file is up to date again")
-	}
 	return nil
 }

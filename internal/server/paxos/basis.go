@@ -83,7 +83,10 @@ func (c *candidate) judge() basis {
 }
 
 func (n *Node) oldDisksAssumed() int {
-	if n.AutoResume {
+	switch {
+	case n.Strict:
+		return quorum.MaxMembers
+	case n.AutoResume:
 		return 0
 	}
 	return 1

@@ -46,6 +46,8 @@ type Node struct {
 	// AutoResume lets a bare majority of once-trusted members serve after the grace, on the
 	// operator's standing word that no disk is ever put back to an old copy.
 	AutoResume bool
+	// Strict allows for a whole minority of old disks after the grace too. It overrules AutoResume.
+	Strict bool
 
 	Output Output
 	Stats  Stats

@@ -187,9 +187,8 @@ func (s *Slot) start(old bool) error {
 	if !s.registers.Whole() {
 		return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
 	}
-	if old && s.OnceTrusted() && s.hard.grantee != s.node.self.Incarnation {
-		s.hard.grant = table.Ballot{}
-		s.storeHardState()
+	if old {
+		s.disownEarlierGrant()
 	}
 	if s.undated {
 		s.emit(Event{Kind: Undated})
@@ -200,4 +199,19 @@ func (s *Slot) start(old bool) error {
 		s.vacate(nil, 0, Interrupted)
 	}
 	return nil
+}
+
+// DisownEarlierGrants is for a disk that turns out to be old only after Start. It then counts in
+// no slot until it is trusted there again.
+func (n *Node) DisownEarlierGrants() {
+	for _, s := range n.known {
+		s.disownEarlierGrant()
+	}
+}
+
+func (s *Slot) disownEarlierGrant() {
+	if s.OnceTrusted() && s.hard.grantee != s.node.self.Incarnation {
+		s.hard.grant = table.Ballot{}
+		s.storeHardState()
+	}
 }

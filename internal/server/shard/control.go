@@ -42,6 +42,9 @@ func (s *Set) SetRetryWindow(window time.Duration) {
 // SetAutoResume says whether a bare majority may serve after the grace.
 func (s *Set) SetAutoResume(on bool) { s.each(func(e *engine.Node) { e.SetAutoResume(on) }) }
 
+// SetStrict is that of each engine.
+func (s *Set) SetStrict(on bool) { s.each(func(e *engine.Node) { e.SetStrict(on) }) }
+
 // SetDiskLimit says whether the disk is down to its reserve.
 func (s *Set) SetDiskLimit(live int64) { s.each(func(e *engine.Node) { e.SetDiskLimit(live) }) }
 

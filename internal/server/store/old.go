@@ -139,3 +139,15 @@ func BlankFileID(image []byte) {
 		clear(image[stampOffset+stampSize:][:stampRestSize])
 	}
 }
+
+// HideFromNotes puts the image of a data file above all that peers have noted of it. With
+// BlankFileID, it stands for a snapshot that nothing reveals.
+func HideFromNotes(image []byte) {
+	if len(image) < extentOffset {
+		return
+	}
+	if s, sound := decodeStamp(image[stampOffset:]); sound {
+		s.generation, s.held = s.generation+1<<10, 0
+		s.encode(image[stampOffset:])
+	}
+}

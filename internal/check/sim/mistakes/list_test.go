@@ -245,6 +245,21 @@ var mistakes = []mistake{
 	{name: "a takeover that leaves its questions for later", story: "TestTheFirstWriteAfterAPowerCut", edits: []edit{
 		{"engine/events.go", "n.dater.Elected(s)", ""},
 	}},
+	{name: "a damaged commit that passes for torn", story: "TestDamageToTheLastCommitOfTwoDisks", edits: []edit{
+		{"store/old.go", "case s.damagedEnd:", "case false:"},
+	}},
+	{name: "a position that rises before the node is trusted", story: "TestPeersRevealTwoOldDisks", edits: []edit{
+		{"store/notes.go", "return s.stamp.held", "_ = s.stamp.held"},
+	}},
+	{name: "notes that are not stored", story: "TestPeersRevealTwoOldDisks", edits: []edit{
+		{"store/old.go", "s.notes.encode(block)", ""},
+	}},
+	{name: "a revealed disk that keeps its grants", story: "TestPeersRevealTwoOldDisks", edits: []edit{
+		{"engine/notes.go", "n.paxos.DisownEarlierGrants()", ""},
+	}},
+	{name: "a strict rule that ends with the grace", story: "TestTheStrictRuleSurvivesTwoHiddenOldDisks", edits: []edit{
+		{"paxos/basis.go", "case n.Strict:", "case false:"},
+	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},
 	}},

@@ -63,6 +63,11 @@ func (c *Client) SetAutoResume(ctx context.Context, on bool) error {
 	return set(ctx, c, cluster.AutoResumeCall, on)
 }
 
+// SetStrict has slots wait for all of their members after reboots, until SetAutoResume.
+func (c *Client) SetStrict(ctx context.Context) error {
+	return set(ctx, c, cluster.StrictCall, cluster.None{})
+}
+
 // PreferZone has a zone's nodes own the slots. The empty name ends that.
 func (c *Client) PreferZone(ctx context.Context, zone string) error {
 	return set(ctx, c, cluster.PreferZoneCall, zone)

@@ -24,6 +24,7 @@ type Status struct {
 	// Copies is below Replicas if there are too few nodes.
 	Copies        int       `json:"copies"`
 	AutoResume    bool      `json:"autoResume"`
+	Strict        bool      `json:"strict"`
 	PreferredZone string    `json:"preferredZone,omitempty"`
 	RetryWindow   string    `json:"retryWindow"`
 	Slots         Slots     `json:"slots"`
@@ -129,6 +130,7 @@ func (s Survey) Status() *Status {
 		Replicas:      s.Map.Replicas,
 		Copies:        Copies(s.Map),
 		AutoResume:    s.Map.AutoResume,
+		Strict:        s.Map.Strict,
 		PreferredZone: s.Map.PreferredZone,
 		RetryWindow:   s.Map.RetryWindow.String(),
 		Slots:         s.slots(),

@@ -46,6 +46,8 @@ type framing struct {
 	out            []byte
 	mailed         bool
 	sent, received uint32
+	// hadPostscript is the number of the last that this link has carried.
+	hadPostscript uint64
 	// former has the last frame numbers of the peer's other runs.
 	former []formerRun
 }
@@ -73,6 +75,7 @@ type outbox struct {
 	mailed []*link
 	// message is scratch space, and spare the buffer of the last messages to self.
 	message, spare []byte
+	postscript     postscript
 }
 
 // Send queues a message for the peer's next frame. Without a link it is lost.
@@ -173,11 +176,12 @@ func (s *Set) Flush() (due time.Duration) {
 func (s *Set) closeFrame(l *link) []byte {
 	frame := l.out
 	l.sent++
-	l.sentAt, l.out = s.clock.Awake, emptyFrame(frame)
 	if len(frame) > FramePrefix && l.neighbour {
 		l.silence.briskUntil = s.clock.Awake + briskLasts
 		s.clock.TickBy(s.clock.Awake + briskHeartbeat)
 	}
+	frame = s.appendPostscript(l, frame)
+	l.sentAt, l.out = s.clock.Awake, emptyFrame(frame)
 	binary.LittleEndian.PutUint64(frame, frameTag(s.self, l))
 	binary.LittleEndian.PutUint32(frame[atNumber:], l.sent)
 	binary.LittleEndian.PutUint16(frame[atFlags:], uint16(s.flagsFor(l)))

@@ -145,7 +145,7 @@ func (s *Set) connect(l *link, incarnation, run uint64) {
 		l.switchRun(l.run, run)
 	}
 	l.Incarnation, l.run, l.up = incarnation, run, true
-	l.delay = delay{base: l.delay.base}
+	l.delay, l.hadPostscript = delay{base: l.delay.base}, 0
 	s.touch(l)
 	s.hear(l, 0)
 }

@@ -53,6 +53,7 @@ const (
 	KindRelayed
 
 	KindAges
+	KindNote
 	kindCount
 )
 
@@ -107,7 +108,7 @@ func NewDecoder() *Decoder {
 		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
-		new(Relay), new(Relayed), new(Ages),
+		new(Relay), new(Relayed), new(Ages), new(Note),
 	} {
 		d.bodies[body.Kind()] = body
 	}

@@ -43,9 +43,10 @@ type File struct {
 	// Clock, unless nil, dates changes, in nanoseconds.
 	Clock func() int64
 
-	id      store.FileID
-	changed int64
-	blocks  []block
+	id          store.FileID
+	changed     int64
+	blocks      []block
+	lastWritten int64
 	// unsynced and syncedLength lead back to what is surely on the disk.
 	unsynced      []undo
 	syncedLength  int
@@ -81,6 +82,9 @@ func (f *File) WriteAt(b []byte, offset int64) (int, error) {
 	first, end := blockRange(offset, int64(len(b)))
 	if err := f.admit(first, end); err != nil {
 		return 0, err
+	}
+	if first >= 2 {
+		f.lastWritten = offset
 	}
 	for index := first; index < end; index++ {
 		data := block(b[(index-first)*store.BlockSize:])
@@ -213,6 +217,9 @@ func tear(old, fresh block, lossRate float64, rng *rand.Rand) block {
 	}
 	return &mixed
 }
+
+// LastWritten returns the offset of the latest write behind the label and the stamp.
+func (f *File) LastWritten() int64 { return f.lastWritten }
 
 // Flip inverts the given bits of one byte, as a failing disk would.
 func (f *File) Flip(offset int64, bits byte) {

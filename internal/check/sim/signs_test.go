@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/store"
+)
+
+// loseTwoOfThreeCopies has a write reach only three disks of five, and cuts the power. Two of those
+// are then spoiled, and the third stays away. The other four must not serve without the write.
+func (w *world) loseTwoOfThreeCopies(quiet time.Duration, spoil func(*machine)) {
+	spoiled, missed, away := w.machines[:2], w.machines[2:4], w.machines[4]
+	for _, m := range spoiled {
+		m.backUp()
+		w.everImpaired[m.id] = true
+	}
+	w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+	w.runFor(time.Second)
+	for _, m := range missed {
+		m.powerOff()
+	}
+	w.runFor(time.Second)
+	w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+	w.runFor(quiet)
+	w.reboot()
+	for _, m := range spoiled {
+		spoil(m)
+	}
+	w.reboot(w.machines[:4]...)
+	w.runFor(3 * grace)
+	w.ask(missed[0].process, w.keys[0], read)
+	w.awaitAnswers()
+	away.boot()
+}
+
+func revert(m *machine) { m.file = m.backups[len(m.backups)-1].file.Clone() }
+
+func TestDamageToTheLastCommitOfTwoDisksLosesNothing(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		w.loseTwoOfThreeCopies(0, func(m *machine) { m.file.Flip(m.file.LastWritten()+100, 1) })
+	})
+}
+
+// Before they meet a peer, they make more commits than they have lost, and reboot again.
+func TestPeersRevealTwoOldDisks(t *testing.T) {
+	tellWith(t, 5, 1, func(p *profile) { p.notes = true }, func(w *world) {
+		w.loseTwoOfThreeCopies(time.Second, func(m *machine) {
+			revert(m)
+			m.boot()
+			for range 20 {
+				if err := m.process.store.Commit(nil, 0); err != nil {
+					w.failf("%w", err)
+				}
+			}
+			m.powerOff()
+		})
+		for _, m := range w.machines[:2] {
+			if sign := m.process.store.Old(); sign != store.PeersKnowMore {
+				w.checkHistories()
+				w.failf("the sign of %v is %q", m, sign)
+			}
+		}
+	})
+}
+
+func TestTheStrictRuleSurvivesTwoHiddenOldDisks(t *testing.T) {
+	tellWith(t, 5, 1, func(p *profile) { p.strict = true }, func(w *world) { w.loseTwoOfThreeCopies(0, revert) })
+}
