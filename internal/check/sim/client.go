@@ -232,7 +232,7 @@ func (a *attempt) end(answer history.Answer) {
 		w.totals.Results++
 	}
 	if w.trace != nil {
-		w.logf("client hears of %s: %v", a.key.name, a.record)
+		w.logf("client hears of %s: %v; status %d, reply %.16x", a.key.name, a.record, a.request.Status, a.request.Reply)
 	}
 }
 

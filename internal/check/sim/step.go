@@ -121,7 +121,7 @@ func (p *process) receive(e *end, frame []byte) { p.receiveOn(e, packet{0, frame
 func (p *process) receiveOn(e *end, k packet) {
 	p.inputFor(shard.Reader(k.channel), func() {
 		if p.trace != nil {
-			p.logf("%v <- %v on %d: %.64x", p, e.other.owner, k.channel, k.frame)
+			p.logf("%v <- %v on %d: %s", p, e.other.owner, k.channel, k.describe())
 		}
 		if err := p.core.Receive(k.channel, e.peer(), k.frame); err != nil {
 			p.failf("%v refuses a frame from %v: %v", p, e.other.owner, err)
