@@ -123,8 +123,10 @@ func (w *world) ownerAilment(owner *process, running []*process) (err error) {
 	return err
 }
 
+// awaitHealth does not count a congestion as over while frames still wait in its queue.
 func (w *world) awaitHealth() {
-	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return w.ailment() == nil }) {
+	drained := func() bool { return w.net.frameCost > 0 || w.now >= w.net.busyUntil }
+	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return drained() && w.ailment() == nil }) {
 		w.stuck(w.ailment())
 	}
 }

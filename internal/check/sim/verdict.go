@@ -39,6 +39,12 @@ func (w *world) insist(o *operation, resolve bool) history.Answer {
 		c.connect(node)
 		a := c.send(o, resolve)
 		w.awaitAnswers()
+		if a.record.Outcome == history.Unknown && a.record.MayExpire {
+			// The node has had to send it twice, and an id that has expired cannot say what the
+			// first sending did. The link that it has made for the second must now serve.
+			a = c.send(o, resolve)
+			w.awaitAnswers()
+		}
 		if o.settled {
 			return a.record.Answer
 		}
