@@ -17,6 +17,7 @@ type Bounds struct {
 	Assume      int  `default:"1" help:"The hidden old disks that a takeover allows for: 0 as with automatic resuming, 1 as after the grace, 2 as before it."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
+	Tidyings      int `help:"Steps toward removing the register: one covers it, and the next proposes its tombstone."`
 	Campaigns     int `default:"2" help:"Takeovers that get beyond their pre-vote."`
 	HandOvers     int `help:"Resignations in favour of another member."`
 	Reconnections int `help:"Links that an owner regains. Campaigns and moves make their own."`
@@ -24,6 +25,7 @@ type Bounds struct {
 	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
 
 	Cuts       int `help:"Links that break."`
+	Strays     int `help:"Frames that are lost, repeated or overtaken on a link that goes on."`
 	Crashes    int `help:"Processes that restart and keep their incarnation."`
 	Reboots    int `help:"Machines that restart."`
 	EmptyDisks int `help:"Nodes that restart with no data."`
@@ -42,8 +44,8 @@ func (b *Bounds) Validate() error {
 		return fmt.Errorf("there must be a member, and at most %d members, spares and copies", maxMachines)
 	}
 	for _, limit := range b.limits() {
-		if limit < 0 || limit > 9 {
-			return errors.New("each bound must be from 0 to 9")
+		if limit < 0 || limit > 6 {
+			return errors.New("each bound must be from 0 to 6")
 		}
 	}
 	return nil
@@ -63,6 +65,7 @@ const (
 	preemptions
 	reconnections
 	writes
+	tidyings
 	campaigns
 	handOvers
 	moves
@@ -70,6 +73,7 @@ const (
 	snapshots
 	// The rest are faults.
 	cuts
+	strays
 	crashes
 	reboots
 	emptyDisks
@@ -81,7 +85,7 @@ const (
 
 func (b *Bounds) limits() [budgets]int {
 	return [budgets]int{
-		preemptions: b.Preemptions, reconnections: b.Reconnections,
+		preemptions: b.Preemptions, reconnections: b.Reconnections, tidyings: b.Tidyings, strays: b.Strays,
 		writes: b.Writes, campaigns: b.Campaigns, handOvers: b.HandOvers, moves: b.Moves,
 		rescues: b.Rescues, snapshots: b.OldDisks, cuts: b.Cuts, crashes: b.Crashes, reboots: b.Reboots,
 		emptyDisks: b.EmptyDisks, lostNodes: b.LostNodes, oldDisks: b.OldDisks, copies: b.Copies,

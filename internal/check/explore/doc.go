@@ -16,5 +16,5 @@
 //
 // process.go runs one node, and local.go remembers each of its states and steps, so that the
 // real code runs once for each. world.go puts nodes and links together, events.go says what
-// can happen there, invariants.go what must hold, and search.go visits it all.
+// can happen there and apply.go what follows, invariants.go what must hold, and search.go visits it all.
 package explore

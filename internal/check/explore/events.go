@@ -1,11 +1,8 @@
 package explore
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
@@ -15,7 +12,7 @@ type event struct {
 	at   machine
 	// with is a peer's id, or else a machine, a machineSet or a nodeSet, as the kind says.
 	with uint8
-	// variant says that a campaign has its permit, or that an old disk is revealed.
+	// variant says that a campaign has its permit, that an old disk is revealed, or that a stray is a copy.
 	variant bool
 }
 
@@ -23,12 +20,14 @@ type eventKind byte
 
 const (
 	delivery eventKind = iota
+	strayDelivery
 	diskSync
 	notice
 	reconnection
 	ownerCheck
 	staleRead
 	write
+	tidying
 	campaign
 	handOver
 	move
@@ -37,6 +36,7 @@ const (
 	recovery
 	diskSnapshot
 	cut
+	straying
 	crash
 	reboot
 	emptyDisk
@@ -48,7 +48,7 @@ const (
 var costs = [...]budget{
 	reconnection: reconnections, write: writes, campaign: campaigns, handOver: handOvers, move: moves, confirm: rescues, resume: rescues, recovery: rescues,
 	diskSnapshot: snapshots, cut: cuts, crash: crashes, reboot: reboots, emptyDisk: emptyDisks, lostNode: lostNodes,
-	oldDisk: oldDisks, diskCopy: copies,
+	tidying: tidyings, straying: strays, oldDisk: oldDisks, diskCopy: copies,
 }
 
 // machineSet has bit i for machine i.
@@ -114,6 +114,9 @@ func (w *world) possible(limits *[budgets]int, events []event) []event {
 			x.listFaults(machine(m))
 		}
 	}
+	if s := w.stray; s.from != 0 && w.linked(s.to, s.sender) {
+		x.add(strayDelivery, s.to, s.from, false)
+	}
 	x.listRescues()
 	return x.events
 }
@@ -135,6 +138,10 @@ func (x *lister) listLinks(m machine) {
 		peer := quorum.NodeID(id)
 		if e != noLink && x.nextFlight(m, peer) >= 0 {
 			x.add(delivery, m, uint8(peer), false)
+			if e >= open && x.stray.from == 0 {
+				x.add(straying, m, uint8(peer), false)
+				x.add(straying, m, uint8(peer), true)
+			}
 		}
 		switch {
 		case e == broken && (l.campaigning || l.active() && x.lib.bounds.AnyOrder):
@@ -162,6 +169,9 @@ func (x *lister) listOwner(m machine) {
 		return
 	}
 	x.add(write, m, 0, false)
+	if l.states[0].head != "" {
+		x.add(tidying, m, 0, false)
+	}
 	if l.epoch < x.saved.epoch && !l.reading {
 		x.add(staleRead, m, 0, false)
 	}
@@ -253,153 +263,4 @@ func (x *lister) listRescues() {
 			x.add(resume, 0, uint8(answering), false)
 		}
 	}
-}
-
-// apply lets an event happen.
-func (w *world) apply(e event) {
-	if due, found := w.due(); found && e != due && !w.lib.bounds.AnyOrder {
-		w.used[preemptions]++
-	}
-	if cost := costs[e.kind]; cost != free {
-		w.used[cost]++
-	}
-	switch m, peer := e.at, quorum.NodeID(e.with); e.kind {
-	case delivery:
-		w.deliver(m, peer)
-	case diskSync:
-		w.tell(m, input{kind: inSync})
-	case notice, cut:
-		w.disconnect(m, peer)
-	case reconnection:
-		w.connect(m, machine(e.with))
-	case ownerCheck:
-		w.tell(m, input{kind: inAskOwner})
-	case staleRead:
-		w.tell(m, input{kind: inRead})
-	case write:
-		w.tell(m, input{kind: inWrite, number: uint64('a' + w.used[writes] - 1)})
-	case campaign:
-		w.campaign(m, machineSet(e.with), e.variant)
-	case handOver:
-		w.tell(m, input{kind: inHandOver, peer: peer})
-	case move:
-		w.move(m, nodeSet(e.with))
-	case confirm:
-		w.rescue(rescue.Survey.Confirm, machineSet(e.with))
-	case resume:
-		w.rescue(rescue.Survey.Resume, machineSet(e.with))
-	case recovery:
-		w.rescue(rescue.Survey.Recover, machineSet(e.with))
-	default:
-		w.strike(e)
-	}
-}
-
-// campaign has a machine stand with links to just some others, which have tired of their owner.
-func (w *world) campaign(m machine, heard machineSet, permitted bool) {
-	id, doubted := w.machines[m].id, w.machines[m].doubted
-	for peer, e := range w.ends[m] {
-		if peer := quorum.NodeID(peer); e != noLink && (e == broken || heard&(1<<(e-open)) == 0 || doubted.has(peer)) {
-			w.disconnect(m, peer)
-		}
-	}
-	w.tell(m, input{kind: inWelcome, peer: id})
-	for other := range heard.all {
-		w.tell(other, input{kind: inWelcome, peer: id})
-		if !w.linked(m, other) {
-			w.connect(m, other)
-		}
-	}
-	if permitted {
-		w.tell(m, input{kind: inAllow, permit: w.plan.permitFor(id)})
-	}
-	if w.machines[m].holding.Held { // An owner that has moved the slot away drops it as it resigns.
-		w.tell(m, input{kind: inCampaign, number: uint64(w.lost)})
-	}
-}
-
-func (w *world) move(m machine, target nodeSet) {
-	w.placement, w.involved = target, w.involved|target
-	for _, id := range (target &^ w.machines[m].members).ids() {
-		if newcomer := machine(id - 1); !w.linked(m, newcomer) {
-			w.connect(m, newcomer)
-		}
-	}
-	if w.machines[m].mayMove {
-		w.tell(m, input{kind: inMove, number: uint64(target)})
-	}
-}
-
-// strike does something to a machine or its disk.
-func (w *world) strike(e event) {
-	switch m, l := e.at, w.machines[e.at]; e.kind {
-	case diskSnapshot:
-		w.snapshot = snapshot{l.id, l.disk}
-	case crash:
-		w.restart(m, boot{id: l.id, incarnation: l.incarnation, disk: l.disk})
-	case reboot:
-		w.reboot(m, l.disk, false)
-	case emptyDisk:
-		w.harm(m, false)
-		w.reboot(m, w.lib.diskOf(nil), false)
-	case lostNode:
-		w.harm(m, false)
-		w.stop(m)
-		w.lost.add(l.id)
-	case oldDisk:
-		w.harm(m, !e.variant)
-		w.reboot(m, w.snapshot.disk, e.variant)
-		w.snapshot = snapshot{}
-	case diskCopy:
-		w.harm(m, true) // Once the copy is trusted, the original is an old disk that nothing reveals.
-		spare := machine(w.lib.bounds.nodes() + int(w.used[copies]) - 1)
-		w.machines[spare] = w.lib.start(boot{l.id, firstIncarnation(spare), l.disk, e.variant})
-	}
-}
-
-// name marks each copy of a node with a prime.
-func (w *world) name(m machine) string {
-	return fmt.Sprint(w.machines[m].id, strings.Repeat("'", max(int(m)+1-w.lib.bounds.nodes(), 0)))
-}
-
-func (w *world) names(set machineSet) (names []string) {
-	for m := range set.all {
-		names = append(names, w.name(m))
-	}
-	return names
-}
-
-// describe is for an event that is about to happen.
-func (w *world) describe(e event) string {
-	var variant string
-	switch {
-	case e.variant && e.kind == campaign:
-		variant = ", with its permit"
-	case e.variant:
-		variant = ", which is revealed"
-	}
-	switch e.kind {
-	case delivery:
-		data := w.flights[w.nextFlight(e.at, quorum.NodeID(e.with))].frame.data
-		return fmt.Sprintf("    %d>%s%s", e.with, w.name(e.at), strings.ReplaceAll(describeFrame(data), "*msg.", ""))
-	case confirm, resume, recovery:
-		return fmt.Sprintf("%s, with answers from %v", phrases[e.kind], w.names(machineSet(e.with)))
-	case notice, cut, handOver:
-		return fmt.Sprintf("%s %s %d", w.name(e.at), phrases[e.kind], e.with)
-	case reconnection:
-		return fmt.Sprintf("%s %s %s", w.name(e.at), phrases[e.kind], w.name(machine(e.with)))
-	case campaign:
-		return fmt.Sprintf("%s %s %v%s", w.name(e.at), phrases[e.kind], w.names(machineSet(e.with)), variant)
-	case move:
-		return fmt.Sprintf("%s %s %v", w.name(e.at), phrases[e.kind], nodeSet(e.with).ids())
-	}
-	return fmt.Sprintf("%s %s%s", w.name(e.at), phrases[e.kind], variant)
-}
-
-var phrases = [...]string{
-	diskSync: "syncs", notice: "notices the end of its link to", reconnection: "connects to", ownerCheck: "checks its owner",
-	staleRead: "reads", write: "writes", campaign: "campaigns, hearing", handOver: "hands over to", move: "moves the slot to",
-	confirm: "a member asks for a permit", resume: "the operator resumes", recovery: "the operator recovers",
-	diskSnapshot: "has a snapshot taken", cut: "loses its link to", crash: "crashes", reboot: "reboots",
-	emptyDisk: "restarts empty", lostNode: "is lost", oldDisk: "restarts on the snapshot", diskCopy: "gets a copy",
 }

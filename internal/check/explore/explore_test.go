@@ -13,6 +13,7 @@ var smallWorlds = map[string]Bounds{
 	"a former member": {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
 	"a permit":        {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
 	"a late permit":   {Campaigns: 1, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
+	"a removal":       {Preemptions: 1, Writes: 1, Tidyings: 2, Campaigns: 1, Cuts: 1, Strays: 1},
 	"a recovery":      {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
 }
 
@@ -46,7 +47,7 @@ func TestTheStatesAreTheSameEachTime(t *testing.T) {
 func TestASearchThatIsCutShortSaysSo(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Search(ctx, Bounds{Members: 5, AnyOrder: true, Campaigns: 9}); !errors.Is(err, context.Canceled) {
+	if _, err := Search(ctx, Bounds{Members: 5, AnyOrder: true, Campaigns: 6}); !errors.Is(err, context.Canceled) {
 		t.Errorf("it ends with %v", err)
 	}
 }

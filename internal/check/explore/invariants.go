@@ -99,7 +99,7 @@ func (w *world) decided() bool {
 		if l == nil || !l.active() {
 			continue
 		}
-		if owners++; owners > 1 || l.campaigning || l.epoch < w.saved.epoch || !strings.HasPrefix(l.value(), w.saved.value) {
+		if owners++; owners > 1 || l.campaigning || l.epoch < w.saved.epoch || !strings.HasPrefix(l.value, w.saved.value) {
 			return false
 		}
 	}
@@ -136,7 +136,7 @@ func (w *world) forgive(holders map[quorum.NodeID]*local) {
 	kept, known := 0, uint32(0)
 	for _, l := range holders {
 		known = max(known, l.holding.Promise)
-		for kept < len(w.saved.value) && strings.HasPrefix(l.value(), w.saved.value[:kept+1]) {
+		for kept < len(w.saved.value) && strings.HasPrefix(l.value, w.saved.value[:kept+1]) {
 			kept++
 		}
 	}

@@ -43,6 +43,7 @@ type view struct {
 	campaigning, preVoting, mayMove, reading, unsynced bool
 	// states are those of the register and the header.
 	states [2]state
+	value  string
 }
 
 type state struct {
@@ -190,6 +191,7 @@ func (p *process) view() view {
 		return v
 	}
 	v.holding, v.campaigning, v.preVoting = s.Holding(), s.Campaigning(), p.preVoting
+	v.value = p.value()
 	for _, m := range s.Header().Members {
 		v.members.add(m.Peer.ID)
 	}
@@ -206,9 +208,6 @@ func (p *process) view() view {
 	}
 	return v
 }
-
-// value returns the register's, as the process holds it.
-func (v *view) value() string { return v.states[0].head }
 
 // active reports whether the process asks anything of others.
 func (v *view) active() bool { return v.epoch != 0 || v.campaigning }

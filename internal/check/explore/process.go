@@ -1,8 +1,9 @@
 package explore
 
 import (
-	"fmt"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/regrid/regrid/internal/server/paxos"
@@ -42,6 +43,7 @@ const (
 	inAllow
 	inAskOwner
 	inWrite
+	inTidy
 	inRead
 	inMove
 	inHandOver
@@ -140,7 +142,25 @@ func (p *process) slot() *paxos.Slot { return p.node.Slot(0) }
 
 func (p *process) peer(id quorum.NodeID) *quorum.Peer { return p.peers[id-1] }
 
-func (p *process) value() string { return string(p.slot().Registers().Get(registerKey).Head()) }
+// value returns the register's. One that is absent goes on from the header's version, as real
+// ones do. Here that version is the whole value: each write's letter is a hexadecimal digit.
+func (p *process) value() string {
+	if r := p.slot().Registers().Get(registerKey); r.Live() {
+		return string(r.Head())
+	}
+	return strings.TrimPrefix(strconv.FormatUint(p.slot().Header().Version, 16), "0")
+}
+
+// tidy takes the next step toward removing the register, which leaves its value as it is.
+func (p *process) tidy(l *paxos.Leader) {
+	version, err := strconv.ParseUint(p.value(), 16, 64)
+	must(err)
+	if version != p.slot().Header().Version {
+		l.Cover(version, 0)
+	} else if l.Remove(registerKey, version, 0) {
+		l.SweepTombstones()
+	}
+}
 
 // step takes an input, and all that the node then sends itself.
 func (p *process) step(in input) {
@@ -181,6 +201,8 @@ func (p *process) take(in input) {
 		value := p.value() + string(rune(in.number))
 		l.Propose(&table.Change{Key: registerKey, Head: []byte(value)}, table.HashOf(registerKey))
 		p.values = append(p.values, proposal{l.Seq(), value})
+	case inTidy:
+		p.tidy(l)
 	case inRead:
 		p.read = new(l.Barrier(l.Seq()))
 	case inMove:
@@ -373,11 +395,4 @@ func (p *process) post(letters []letter) {
 			p.sent = append(p.sent, l)
 		}
 	}
-}
-
-func describeFrame(data []byte) (text string) {
-	for e, body := range messages(data) {
-		text += fmt.Sprintf(" %T@%d", body, e.Epoch)
-	}
-	return text
 }

@@ -56,6 +56,7 @@ type world struct {
 	ends [maxMachines][maxMachines + 1]end
 	// flights are sorted by link, and in each link oldest first.
 	flights []flight
+	stray   stray
 	used    [budgets]uint8
 
 	// placement is where the slot should be, and involved the nodes that it has ever named.
@@ -70,6 +71,12 @@ type world struct {
 	futile bool
 	fault  error
 	lib    *library
+}
+
+// stray is a frame that has left its link's queue. It may arrive whenever the same two runs have a link.
+type stray struct {
+	flight
+	sender machine
 }
 
 type snapshot struct {
@@ -98,6 +105,9 @@ func (w *world) encode(dst []byte) []byte {
 	dst = append(dst, maxMachines, byte(len(w.flights)))
 	for _, f := range w.flights {
 		dst = number(append(dst, byte(f.to), f.from), f.frame.number)
+	}
+	if dst = append(dst, w.stray.from); w.stray.from != 0 {
+		dst = number(append(dst, byte(w.stray.to), byte(w.stray.sender)), w.stray.frame.number)
 	}
 	dst = append(dst, w.used[:]...)
 	dst = append(dst, byte(w.placement), byte(w.involved), byte(w.lost), byte(w.hidden), byte(w.evident), byte(w.snapshot.id))
@@ -138,6 +148,21 @@ func (w *world) deliver(m machine, from quorum.NodeID) {
 	w.tell(m, input{kind: inFrame, peer: from, frame: f.frame})
 }
 
+// setAside makes a link's next frame a stray, or a copy of it.
+func (w *world) setAside(m machine, from quorum.NodeID, copied bool) {
+	i := w.nextFlight(m, from)
+	w.stray = stray{w.flights[i], machine(w.ends[m][from] - open)}
+	if !copied {
+		w.flights = slices.Delete(w.flights, i, i+1)
+	}
+}
+
+func (w *world) deliverStray() {
+	f := w.stray
+	w.stray = stray{}
+	w.tell(f.to, input{kind: inFrame, peer: quorum.NodeID(f.from), frame: f.frame})
+}
+
 func (w *world) nextFlight(to machine, from quorum.NodeID) int {
 	return slices.IndexFunc(w.flights, func(f flight) bool { return f.to == to && f.from == uint8(from) })
 }
@@ -174,6 +199,9 @@ func (w *world) connect(a, b machine) {
 func (w *world) stop(m machine) {
 	for peer := range w.ends[m] {
 		w.closeEnd(m, quorum.NodeID(peer))
+	}
+	if w.stray.to == m || w.stray.sender == m {
+		w.stray = stray{}
 	}
 	w.machines[m] = nil
 }
