@@ -23,8 +23,9 @@ first, where the simulator could show the fault, and then carried over.
 
 ## What came of it
 
-- `paxos` imports no time, links or commands, and a test lists what it may import. "Timers affect only speed" is now checked.
-- Quorums are arithmetic on member indexes. They no longer read a link's state: a voter is passed in, with its incarnation.
+- `paxos` imports no time, links or commands, and a test lists what it may import. "Timers affect only speed" is now checked, with one exception: the end of the grace weakens a takeover's quorum.
+- Quorums are arithmetic on member indexes. This entry first claimed that they no longer read a link's state, which was false: `Member.Trusts` reads
+  the incarnation in `quorum.Peer`, which the links write. Consensus never writes it, and `docs/safety.md` lists what it assumes of it.
 - Each message is a struct. That made it possible to fuzz one stray message at any point of a slot's life, which found three faults.
 - A takeover says why it happened, since the reason is an event and not a side effect.
 

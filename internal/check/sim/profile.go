@@ -140,8 +140,8 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 	return p
 }
 
-// drawAssumption decides what the cluster takes for granted once the grace has passed. The
-// grace affects only speed, so it may be far shorter than the real one.
+// drawAssumption decides what the cluster takes for granted once the grace has passed. No rule
+// depends on the grace's length, so it may be far shorter than the real one.
 func (p *profile) drawAssumption(t *timeline) {
 	p.limits.Grace, p.hiddenHarms = t.between(time.Millisecond, time.Second), 1
 	switch t.rng.IntN(8) {

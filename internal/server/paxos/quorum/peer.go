@@ -5,7 +5,8 @@ package quorum
 type NodeID uint64
 
 // Peer is what this node knows of a node, which may be itself. Consensus only
-// reads it; the links keep it up to date.
+// reads it; the links keep it up to date. Quorums are counted by its Incarnation, so when that
+// changes, paxos.Node.PeerDisconnected must void the last one's answers before any other call.
 type Peer struct {
 	ID NodeID
 	// Index is small and unique, so that others can keep their own state for a peer in a list.
