@@ -128,6 +128,14 @@ func (n *Node) Receive(from NodeID, frame []byte) error {
 	}
 }
 
+// answerPreVotes hands consensus those that were postponed.
+func (n *Node) answerPreVotes() {
+	for _, v := range n.elections.DuePreVotes() {
+		_ = n.paxos.Step(v.From, msg.Envelope{Kind: msg.KindPreVote, Slot: v.Slot.ID()}, &msg.PreVote{}) // It has no fields to be wrong.
+	}
+	n.settle()
+}
+
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
 func (n *Node) receiveOwn() bool {
 	in := n.links.TakeOwn()
@@ -218,6 +226,10 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 		// The sender may be a candidate that lost this very epoch to another.
 		if n.router.Owner(m.Slot) == in.From {
 			n.router.ForgetOwner(m.Slot, m.Epoch)
+		}
+	case *msg.PreVote:
+		if n.elections.Postpone(in.From, n.paxos.Slot(m.Slot)) {
+			return nil
 		}
 	case *msg.Verdict:
 		if in.Late {

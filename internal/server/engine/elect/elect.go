@@ -25,6 +25,8 @@ const (
 	shortestRetry = 4 * time.Millisecond
 	longestRetry  = 2 * time.Second
 	maxTries      = 10
+	// ticksUnderWay bounds the campaigns of idle slots to those that so many ticks may start.
+	ticksUnderWay = 64
 )
 
 // vacancy is a slot's state while this node hears no owner.
@@ -71,14 +73,10 @@ type Elections struct {
 	// vacant are the slots that have no owner, or for which this node campaigns.
 	vacant []*paxos.Slot
 	next   time.Duration
-	// running counts the campaigns, and heldBack says that more are due.
-	running  int
-	heldBack bool
-	// started counts those that have begun since startedAt, which is within a tick.
-	started   int
-	startedAt time.Duration
-	// trip is the round trip to the majority of the last to begin.
-	trip time.Duration
+	// running counts the campaigns. started counts those that have begun since startedAt, which is within a tick.
+	running, started int
+	startedAt        time.Duration
+	postponed        []PreVote
 	// filledAt is when another node last stood for a slot that had lost its owner.
 	filledAt time.Duration
 	// peersChangedAt is the time of the last RetryAll.
@@ -122,21 +120,16 @@ func (e *Elections) Handle(event *paxos.Event) {
 	e.count(s)
 }
 
-// count keeps track of the campaigns under way, and lets more start when half have ended.
+// count keeps track of the campaigns under way.
 func (e *Elections) count(s *paxos.Slot) {
 	v := e.of(s)
 	if v.running == s.Campaigning() {
 		return
 	}
-	v.running = s.Campaigning()
-	if v.running {
-		e.running, e.started, e.trip = e.running+1, e.started+1, e.roundTrip(s)
-		return
-	}
-	e.running--
-	if e.heldBack && e.running <= e.limits.Campaigns/2 {
-		e.started = 0
-		e.dueAt(e.clock.Awake)
+	if v.running = s.Campaigning(); v.running {
+		e.running, e.started = e.running+1, e.started+1
+	} else {
+		e.running--
 	}
 }
 
@@ -282,7 +275,7 @@ func (e *Elections) Tick() {
 		e.clock.TickBy(e.next)
 		return
 	}
-	e.next, e.heldBack = timing.Never, false
+	e.next = timing.Never
 	if e.clock.Awake >= e.startedAt+timing.BusyTick {
 		e.started, e.startedAt = 0, e.clock.Awake
 	}
@@ -295,8 +288,7 @@ func (e *Elections) Tick() {
 		case e.clock.Awake < v.retryAt:
 			e.dueAt(v.retryAt)
 		case e.mustTakeTurn(s):
-			e.heldBack = true
-			e.dueAt(e.clock.Awake + timing.BusyTick)
+			e.dueAt(e.startedAt + timing.BusyTick)
 		case e.othersAreAtWork(s):
 			e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
 		default:
@@ -313,12 +305,10 @@ func (e *Elections) idle(s *paxos.Slot) bool {
 	return !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
 }
 
-// mustTakeTurn reports whether an idle slot must wait because enough campaigns are under way.
-// Those that wait for a far majority cost nothing meanwhile, so the limit grows with the round
-// trip.
+// mustTakeTurn reports whether an idle slot must wait. What disturbs requests is the work of
+// campaigns, and not their waits for disks and far members. So it is their pace that is limited.
 func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
-	lots := 1 + int(e.trip/timing.BusyTick)
-	return e.idle(s) && (e.running >= lots*e.limits.Campaigns || e.started >= e.limits.Campaigns)
+	return e.idle(s) && (e.started >= e.limits.Campaigns || e.running >= ticksUnderWay*e.limits.Campaigns)
 }
 
 // othersAreAtWork reports whether to leave an idle slot to a member with a better claim, because

@@ -23,12 +23,7 @@ const (
 // headStart is how long the members of better rank have to themselves. Beside the
 // step, each needs time for its pre-vote, and for its prepare to get here.
 func (e *Elections) headStart(s *paxos.Slot, step time.Duration) time.Duration {
-	trip := e.roundTrip(s)
-	wait := time.Duration(e.rank(s)) * (e.links.Slowed(step) + 2*trip)
-	if e.of(s).tries == 0 {
-		wait += trip / 4 // A pre-vote that comes just before a far member's own suspicion wastes a round trip.
-	}
-	return wait
+	return time.Duration(e.rank(s)) * (e.links.Slowed(step) + 2*e.roundTrip(s))
 }
 
 // roundTrip returns that to the nearest majority that is heard, or zero if there is none.

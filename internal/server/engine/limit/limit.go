@@ -35,7 +35,7 @@ type Limits struct {
 	// CatchUps bounds the slots in which one peer is caught up at a time, and
 	// CatchUpBytes the pages that are on their way to it.
 	CatchUps, CatchUpBytes int
-	// Campaigns bounds the takeovers under way for slots that no request awaits.
+	// Campaigns bounds the takeovers that one tick starts for slots that no request awaits.
 	Campaigns int
 	// Suspicion is the least silence for which a peer that was sending briskly is suspected.
 	Suspicion time.Duration
@@ -76,7 +76,7 @@ func Default() Limits {
 		PageParts:  2048,
 		FetchPages: 8,
 		CatchUps:   128, CatchUpBytes: 128 << 10,
-		Campaigns:     96,
+		Campaigns:     32,
 		Suspicion:     30 * time.Millisecond,
 		Grace:         5 * time.Second,
 		Moves:         64,

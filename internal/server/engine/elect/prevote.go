@@ -1,0 +1,50 @@
+package elect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// Members notice an owner's failure at slightly different times. One that is late would refuse
+// the candidate's pre-vote, which would cost another round trip and a wait. So it answers only once
+// it has heard the owner since, or has given up on it too.
+
+// mostPostponed bounds the pre-votes that wait. Any more are answered at once.
+const mostPostponed = 1 << 15
+
+// PreVote is one that a fellow member has asked for.
+type PreVote struct {
+	From *quorum.Peer
+	Slot *paxos.Slot
+	// owner is the one that was followed when it came.
+	owner *quorum.Peer
+	came  time.Duration
+}
+
+// Postpone reports whether it has kept a pre-vote, which DuePreVotes then returns.
+func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
+	if !s.Held() || !s.Header().Has(from) || len(e.postponed) >= mostPostponed {
+		return false
+	}
+	owner := s.Owner()
+	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) {
+		return false
+	}
+	e.postponed = append(e.postponed, PreVote{from, s, owner, e.clock.Awake})
+	return true
+}
+
+// DuePreVotes returns the postponed ones whose answer is now known.
+func (e *Elections) DuePreVotes() (due []PreVote) {
+	e.postponed = slices.DeleteFunc(e.postponed, func(v PreVote) bool {
+		waits := v.Slot.Owner() == v.owner && v.owner.Heard() && e.links.HeardAt(v.owner) <= v.came
+		if !waits {
+			due = append(due, v)
+		}
+		return !waits
+	})
+	return due
+}
