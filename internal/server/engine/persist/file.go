@@ -152,11 +152,14 @@ func (f *File) look(boot uint64, mono time.Duration) (view, time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	v := view{
-		open: f.number, stored: f.number - 1, openBytes: len(f.open), full: f.full,
+		open: f.number, stored: f.number - 1, full: f.full,
 		written: f.written, earned: f.earned, horizon: f.horizon, total: f.total(),
 	}
 	if f.storing {
 		v.stored--
+	}
+	if f.due { // Carried records that wait for company must not keep it out.
+		v.openBytes = len(f.open)
 	}
 	return v, f.lifetime.dateAt(boot, mono)
 }
