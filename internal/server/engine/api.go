@@ -116,6 +116,8 @@ type Ready struct {
 	// Wake is the longest that the caller may wait before the next Advance and
 	// Flush.
 	Wake time.Duration
+	// Distance is the round trip to the nearest majority, without its queues.
+	Distance time.Duration
 }
 
 // Stats are a node's counters and gauges.

@@ -137,7 +137,7 @@ func (n *Node) Flush() *Ready {
 	}
 	ready, out := &n.ready, &n.links.Output
 	unfinished = n.disk.Flush() || unfinished
-	ready.Storing = n.disk.Waiting()
+	ready.Storing, ready.Distance = n.disk.Waiting(), n.links.Distance()
 	n.noteHealth()
 	mailDue := n.links.Flush()
 	if n.router.Pending() > 0 || n.executor.Busy() || n.dater.Busy() {

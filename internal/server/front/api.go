@@ -22,6 +22,8 @@ type Backend interface {
 	// Overloaded or Unavailable, and possibly before Submit returns. A step of the
 	// Poller's workers follows each call.
 	Submit(reqs []*engine.Request)
+	// Distance is how much of a request's time is the path to a majority. It never blocks.
+	Distance() time.Duration
 	// Topology returns the same pointer for as long as nothing has changed. It may
 	// wait for the engine, so no worker calls it.
 	Topology() *Topology

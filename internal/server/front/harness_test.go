@@ -69,6 +69,8 @@ func (b *fakeBackend) complete(reqs []*engine.Request) {
 
 func (b *fakeBackend) Topology() *Topology { return b.topology.Load() }
 
+func (*fakeBackend) Distance() time.Duration { return 0 }
+
 func (b *fakeBackend) Admin(_ context.Context, verb string, body []byte) ([]byte, error) {
 	if verb == "fail" {
 		return nil, errors.New("two\r\nlines")

@@ -46,6 +46,8 @@ type sample struct {
 	finished                int
 	delay                   time.Duration // the sum over the finished requests
 	inFlight, held, refused int
+	// distance is the backend's.
+	distance time.Duration
 }
 
 // pacer decides how much the server lets through.
@@ -56,9 +58,10 @@ type pacer struct {
 	// pressure grows while the backlog stands, and falls while there is none.
 	pressure time.Duration
 
-	rate        float64 // finished requests a second
-	base        time.Duration
-	lastBacklog int
+	rate float64 // finished requests a second
+	// base is the delay at a light load, less the distance.
+	base, distance time.Duration
+	lastBacklog    int
 }
 
 func newPacer() pacer { return pacer{window: calmWindow} }
@@ -68,7 +71,8 @@ func (p *pacer) refusing() bool { return p.pressure >= refuseAfter }
 func (p *pacer) update(s sample) {
 	// What has been refused counts for as long as it could have been held back.
 	backlog := s.inFlight + s.held + int(float64(s.refused)*float64(maxWait)/float64(s.elapsed))
-	crowded, shrinking := backlog > calmBacklog, backlog < p.lastBacklog-p.lastBacklog/32
+	p.distance = s.distance
+	crowded, shrinking := backlog > p.forDistance(calmBacklog), backlog < p.lastBacklog-p.lastBacklog/32
 	p.lastBacklog = backlog
 	if !crowded {
 		p.pressure = max(p.pressure-s.elapsed, 0)
@@ -78,7 +82,7 @@ func (p *pacer) update(s sample) {
 	if s.finished > 0 {
 		p.learn(s, crowded, shrinking)
 	}
-	least := calmWindow
+	least := p.forDistance(calmWindow)
 	if p.pacing {
 		least = minWindow
 	}
@@ -86,12 +90,18 @@ func (p *pacer) update(s sample) {
 	p.window = max(int(p.rate*p.target().Seconds()), least)
 }
 
-func (p *pacer) target() time.Duration { return targetDelay + 2*p.base }
+func (p *pacer) target() time.Duration { return targetDelay + 2*(p.base+p.distance) }
+
+// forDistance adds to a number of requests those that would only be on the path. When the
+// nearest majority is suddenly far away, the same load has many more in flight, and no more queued.
+func (p *pacer) forDistance(requests int) int {
+	return requests + int(time.Duration(requests)*p.distance/targetDelay)
+}
 
 func (p *pacer) learn(s sample, crowded, shrinking bool) {
 	delay := s.delay / time.Duration(s.finished)
 	if !p.pacing && p.lastBacklog <= lightBacklog {
-		p.base = min(delay, p.base+baseStep)
+		p.base = min(max(delay-p.distance, 0), p.base+baseStep)
 	}
 	p.pacing = p.pacing || crowded && delay > p.target()
 	if p.pacing && crowded && !shrinking {
@@ -123,7 +133,7 @@ func (s *Server) pace(now time.Duration) {
 	inFlight, held := int(s.load.inFlight.Load()), int(s.load.held.Load())
 	p.pacer.update(sample{
 		elapsed: now - time.Duration(last), finished: int(s.load.finished.Swap(0)), delay: time.Duration(s.load.delay.Swap(0)),
-		inFlight: inFlight, held: held, refused: int(s.load.refused.Swap(0)),
+		inFlight: inFlight, held: held, refused: int(s.load.refused.Swap(0)), distance: s.backend.Distance(),
 	})
 	p.window.Store(int64(p.pacer.window))
 	p.refusing.Store(p.pacer.refusing())

@@ -360,3 +360,26 @@ func TestCommandsOfAClientThatGaveUpDoNotRun(t *testing.T) {
 		}
 	})
 }
+
+// A near site is lost, so that every request takes a long round trip, and a backlog has built up meanwhile.
+func TestALongerPathIsNoOverload(t *testing.T) {
+	const rate, distance = 150_000, 65 * time.Millisecond
+	p, backlog := newPacer(), rate/2
+	p.run(time.Second, rate, steady(rate/200))
+	for range 2 * time.Second / paceInterval {
+		backlog += int(rate * paceInterval.Seconds())
+		inFlight := min(backlog, p.window)
+		finished := int(time.Duration(inFlight) * paceInterval / distance)
+		backlog -= finished
+		p.update(sample{
+			elapsed: paceInterval, finished: finished, delay: time.Duration(finished) * distance,
+			inFlight: inFlight - finished, held: backlog - (inFlight - finished), distance: distance,
+		})
+		if p.refusing() {
+			t.Fatalf("it refuses: %+v", p)
+		}
+	}
+	if backlog > int(rate*distance.Seconds()) {
+		t.Errorf("%d requests still wait: %+v", backlog, p)
+	}
+}

@@ -27,6 +27,8 @@ type runner struct {
 	lookedAt atomic.Int64
 	// submitted counts the requests that the shard has been given.
 	submitted atomic.Int64
+	// distance is that of the last step's Ready.
+	distance atomic.Int64
 
 	// stepping guards the shard's engine and the rest.
 	stepping sync.Mutex
@@ -82,6 +84,7 @@ func (r *runner) step(now time.Time, out *results) {
 	}
 	out.done, out.dial = append(out.done, ready.Done...), append(out.dial, ready.Dial...)
 
+	r.distance.Store(int64(ready.Distance))
 	r.storing, r.due = ready.Storing, now.Add(ready.Wake)
 	if r.moreFrames || r.taken.Len() > 0 || ready.Wake <= 0 {
 		r.due = time.Time{}
@@ -108,4 +111,12 @@ func (r *runner) submit(now time.Duration) {
 			return
 		}
 	}
+}
+
+// Distance returns the longest round trip that a shard needs to reach a majority.
+func (d *driver) Distance() (longest time.Duration) {
+	for _, r := range d.runners {
+		longest = max(longest, time.Duration(r.distance.Load()))
+	}
+	return longest
 }

@@ -60,6 +60,8 @@ type health struct {
 	// isolated says that most neighbours are not heard; anyFull, that one has no room.
 	isolated, anyFull bool
 	jams              []quorum.NodeID
+	distance          time.Duration
+	trips             []time.Duration // scratch space
 	// notAdriftAt is the last time that the node was certainly not adrift.
 	notAdriftAt time.Duration
 }
@@ -118,6 +120,25 @@ func (s *Set) surveyNeighbours() {
 		}
 	}
 	s.isolated = balance < 0
+}
+
+// Distance returns the round trip within which most neighbours are heard, without its queues.
+// No operation can take much less.
+func (s *Set) Distance() time.Duration { return s.distance }
+
+func (s *Set) measureDistance() {
+	s.trips = append(s.trips[:0], 0)
+	voters := 1
+	for _, l := range s.listed {
+		if l.neighbour && !l.Lost {
+			voters++
+		}
+		if l.neighbour && l.Heard() {
+			s.trips = append(s.trips, l.delay.base)
+		}
+	}
+	slices.Sort(s.trips)
+	s.distance = min(s.trips[min(voters/2, len(s.trips)-1)], s.limits.Delay)
 }
 
 // Retiring reports whether this node should own nothing.

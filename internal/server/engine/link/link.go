@@ -202,6 +202,7 @@ func (s *Set) Tick() {
 		}
 	}
 	s.surveyNeighbours()
+	s.measureDistance()
 	s.tickAdrift()
 	s.countVotes()
 	s.listed = slices.DeleteFunc(s.listed, func(l *link) bool {
