@@ -83,7 +83,7 @@ func TestMembersWithoutAMajorityAreLeftAlone(t *testing.T) {
 			}
 			return false
 		}
-		w.expectWithin(time.Millisecond, history.Refused, w.pester(time.Second, strangers)...)
+		w.expectWithin(200*time.Millisecond, history.Refused, w.pester(time.Second, strangers)...)
 		if w.net.tap = nil; frames > 6*crowdNodes {
 			t.Errorf("a member got %d frames in a second", frames)
 		}

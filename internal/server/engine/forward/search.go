@@ -171,6 +171,10 @@ func (r *Router) searchFails(rt *route) bool {
 	var searched time.Duration
 	if s := rt.search; s.running(r.Clock.Awake) {
 		searched = r.Clock.Awake - s.since
+		if resting := s.roundEnds <= r.Clock.Awake && r.Clock.Awake < s.restEnds; s.failed && r.Links.Crowd() > 0 {
+			// Requests await the end of a round, since the slot may have recovered during the rest.
+			return resting || r.searchedInVain()
+		}
 		if s.failed || searched >= timing.AnswerWithin {
 			return true
 		}
