@@ -24,17 +24,34 @@ type PreVote struct {
 	came  time.Duration
 }
 
-// Postpone reports whether it has kept a pre-vote, which DuePreVotes then returns.
-func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
-	if !s.Held() || !s.Header().Has(from) || len(e.postponed) >= mostPostponed {
+// OnPreVote reports whether it has kept a pre-vote, which DuePreVotes then returns.
+func (e *Elections) OnPreVote(from *quorum.Peer, s *paxos.Slot) (postponed bool) {
+	if !s.Held() || !s.Header().Has(from) {
 		return false
 	}
 	owner := s.Owner()
-	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) {
+	if owner == nil {
+		e.giveWay(from, s)
+		return false
+	}
+	if owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) || len(e.postponed) >= mostPostponed {
 		return false
 	}
 	e.postponed = append(e.postponed, PreVote{from, s, owner, e.clock.Awake})
 	return true
+}
+
+// giveWay puts off this node's first campaign for a member with a better claim. The head start
+// that it had by rank is too short when thousands of takeovers share its processor.
+func (e *Elections) giveWay(to *quorum.Peer, s *paxos.Slot) {
+	v, h := e.of(s), s.Header()
+	own := h.Index(e.links.Self())
+	if v.tries > 0 || v.resigned != 0 || s.Campaigning() || own < 0 {
+		return
+	}
+	if e.Claim(s, &h.Members[h.Index(to)]) > e.Claim(s, &h.Members[own]) {
+		v.givesWayUntil = e.clock.Awake + e.headStart(s, idleRankStep)
+	}
 }
 
 // DuePreVotes returns the postponed ones whose answer is now known.
