@@ -218,7 +218,10 @@ func (e *Elections) Want(s *paxos.Slot) {
 	}
 	v, now := e.of(s), e.clock.Awake
 	if now >= v.wantedUntil && s.Owner() == nil && !s.Campaigning() && v.tries == 0 && !v.spokenFor {
-		e.campaignAt(s, min(v.retryAt, now+e.headStart(s, rankStep)))
+		// A slot that has been waiting for its turn is overdue at all members, who would start together.
+		if at := now + e.headStart(s, rankStep); at < v.retryAt || v.retryAt < now && v.resigned == 0 {
+			e.campaignAt(s, at)
+		}
 	}
 	v.wantedUntil = now + e.links.Slowed(wantLasts)
 }
