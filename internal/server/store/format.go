@@ -106,8 +106,8 @@ type stamp struct {
 	// The last part is sealed apart too. Builds before format 4 leave zeros there.
 	// synced is a commit that was durable when the stamp was written.
 	synced uint64
-	// generation and held make up the file's position; see notes.go.
-	generation, held uint64
+	// base and held make up the file's position; see notes.go.
+	base, held uint64
 }
 
 func (s stamp) encode(b []byte) {
@@ -122,7 +122,7 @@ func (s stamp) encode(b []byte) {
 	seal(rest, stampOffset+stampSize)
 	last := b[stampSize+stampRestSize:][:stampLastSize]
 	le.PutUint64(last, s.synced)
-	le.PutUint64(last[8:], s.generation)
+	le.PutUint64(last[8:], s.base)
 	le.PutUint64(last[16:], s.held)
 	seal(last, stampOffset+stampSize+stampRestSize)
 }
@@ -145,7 +145,7 @@ func decodeStamp(b []byte) (_ stamp, sound bool) {
 		writesUntil: int64(le.Uint64(rest[16:])),
 		sign:        Sign(le.Uint64(rest[24:])),
 		synced:      le.Uint64(last),
-		generation:  le.Uint64(last[8:]),
+		base:        le.Uint64(last[8:]),
 		held:        le.Uint64(last[16:]),
 	}, true
 }

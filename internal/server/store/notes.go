@@ -5,19 +5,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A volume that is put back to a snapshot shows nothing by itself, but other nodes may remember
 // more of it. So each node tells its neighbours its file's position, and they note the highest
 // in their stamps' blocks. See journal/old-copies.md.
 //
-// A position is the last commit, plus a generation in its high bits. A file that no marker vouches
-// for holds its position as it was loaded, or new commits would soon hide what it lacks. Once the
-// node has caught up, a new generation puts the file above every note of its past.
+// A position rises by one with each commit. A file that no marker vouches for holds its position as
+// it was loaded, or new commits would soon hide what it lacks. Once the node has caught up, the
+// position leaps to the time of day in microseconds. No file makes commits that fast, so that is
+// above every note of its past, also at peers that are away. A wrong clock can cost only a false sign.
 
 const (
-	generationShift = 40
-
 	// Each sector after the stamp's own holds ids and positions, and is sealed apart.
 	noteSize       = 16
 	notesPerSector = (sectorSize - 8) / noteSize
@@ -152,7 +152,7 @@ func (s *Store) position() uint64 {
 	if s.stamp.held != 0 {
 		return s.stamp.held
 	}
-	return s.stamp.generation<<generationShift + s.last + 1
+	return s.stamp.base + s.last + 1
 }
 
 // MayBeOld reports that the file may lack commits, by a sign or because no marker has vouched for it.
@@ -168,15 +168,16 @@ func (s *Store) ClearOld() error {
 		return s.failed
 	}
 	s.stamp.sign, s.stamp.held = 0, 0
-	if err := s.raiseGeneration(); err != nil {
+	if err := s.leap(); err != nil {
 		return err
 	}
 	s.notes.publish(&s.stamp)
 	return nil
 }
 
-func (s *Store) raiseGeneration() error {
-	s.stamp.generation = max(s.position(), s.notes.highestClaim())>>generationShift + 1
+func (s *Store) leap() error {
+	now := uint64(max(s.file.Now(), 0) / int64(time.Microsecond))
+	s.stamp.base = max(now, s.position(), s.notes.highestClaim()) - s.last
 	if err := s.syncStamp(); err != nil {
 		return err
 	}

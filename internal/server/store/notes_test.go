@@ -2,8 +2,10 @@ package store_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
 // meet is what the engines do: the node tells the peer its position, and is told of a higher note.
@@ -17,6 +19,8 @@ func (m *machine) meet(peer *machine) {
 
 func (m *machine) catchUp() {
 	m.t.Helper()
+	now := m.file.Now() + int64(time.Second)
+	m.file.Clock = func() int64 { return now }
 	if err := m.ClearOld(); err != nil {
 		m.t.Fatal(err)
 	}
@@ -56,6 +60,24 @@ func TestAPeersNoteRevealsASnapshotThroughLaterCommitsAndRestarts(t *testing.T) 
 
 func TestAPeerThatWasAwayDoesNotCondemnAFileThatHasCaughtUp(t *testing.T) {
 	m, _, away := revertedAndTwoPeers(t)
+	m.catchUp()
+	m.reboot()
+	m.meet(away)
+	if m.Old() != 0 {
+		t.Errorf("the sign is %q", m.Old())
+	}
+}
+
+// An empty file starts from nothing, and this peer is away while it is filled.
+func TestANoteOfAFormerFileDoesNotCondemnItsSuccessor(t *testing.T) {
+	m, away := newMachine(t, 1), newMachine(t, 2)
+	for range 3 {
+		m.catchUp()
+		m.mustCommit(5, 10, 9)
+	}
+	m.meet(away)
+	m.file = &fakedisk.File{Clock: m.file.Clock}
+	m.reboot()
 	m.catchUp()
 	m.reboot()
 	m.meet(away)

@@ -119,7 +119,7 @@ func (s *Store) Tend() error {
 	s.tended = s.last
 	switch {
 	case s.stamp.held == 0 && s.notes.contradicted():
-		return s.raiseGeneration()
+		return s.leap()
 	case s.Old() != s.stamp.sign:
 		s.stamp.sign = s.Old()
 	case err == nil && changed > s.stamp.writesUntil:
@@ -147,7 +147,7 @@ func HideFromNotes(image []byte) {
 		return
 	}
 	if s, sound := decodeStamp(image[stampOffset:]); sound {
-		s.generation, s.held = s.generation+1<<10, 0
+		s.base, s.held = s.base+1<<56, 0
 		s.encode(image[stampOffset:])
 	}
 }
