@@ -41,8 +41,8 @@ func (e *Elections) OnPreVote(from *quorum.Peer, s *paxos.Slot) (postponed bool)
 	return true
 }
 
-// giveWay puts off this node's first campaign for a member with a better claim. The head start
-// that it had by rank is too short when thousands of takeovers share its processor.
+// giveWay starts the head start of a member with a better claim afresh, once that is known to campaign.
+// It may have begun late, when thousands of takeovers share its processor.
 func (e *Elections) giveWay(to *quorum.Peer, s *paxos.Slot) {
 	v, h := e.of(s), s.Header()
 	own := h.Index(e.links.Self())
@@ -50,7 +50,7 @@ func (e *Elections) giveWay(to *quorum.Peer, s *paxos.Slot) {
 		return
 	}
 	if e.Claim(s, &h.Members[h.Index(to)]) > e.Claim(s, &h.Members[own]) {
-		v.givesWayUntil = e.clock.Awake + e.headStart(s, idleRankStep)
+		v.givesWayUntil = e.clock.Awake + e.headStart(s, rankStep)
 	}
 }
 
