@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxInline bounds a value that lives in the head.
-	maxInline = 256
+	maxInline = 1024
 	// maxSplices bounds the parts that a new owner must put together.
 	maxSplices = 2000
 	// A splice's debt is its size, spliceCost for holding it, the bytes by which it
