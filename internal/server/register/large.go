@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxInline bounds a value that lives in the head.
-	maxInline = 1024
+	// maxInline bounds a value that always lives in the head, and maxRewritten one that does for
+	// as long as each change replaces it. Parts take longer to reach, but need not be sent again.
+	maxInline, maxRewritten = 256, 1024
 	// maxSplices bounds the parts that a new owner must put together.
 	maxSplices = 2000
 	// A splice's debt is its size, spliceCost for holding it, the bytes by which it
@@ -107,17 +108,26 @@ func (r *Register) load() bool {
 // sealValue stores the round's last value as a splice if that is cheap, and
 // otherwise whole. Splices can double a value's size, so a full node gets none.
 func (r *Register) sealValue(c *table.Change, nextID func() table.Ballot) {
-	if len(r.value) > maxInline && r.sealedValue != nil && r.env.NoRoom == 0 && r.sealSplice(c, nextID) {
+	maySplice := len(r.value) > maxInline && r.sealedValue != nil && r.env.NoRoom == 0
+	if maySplice && r.chain.size > 0 && r.sealSplice(c, nextID) {
 		return
 	}
+	inParts := len(r.value) > maxRewritten || maySplice && r.keptMostOfItsValue()
 	if r.chain.size > 0 {
 		r.dropChain(c)
 	}
-	if len(r.value) > maxInline {
+	if inParts {
 		r.chain = chain{size: len(r.value), last: nextID()}
 		data := append(append(c.PartRoom(1+len(r.value)), partBase), r.value...)
 		c.Add = append(c.Add, table.Part{ID: r.chain.last, Data: data})
 	}
+}
+
+func (r *Register) keptMostOfItsValue() bool {
+	d := spareDiffers.Get().(*differ)
+	defer spareDiffers.Put(d)
+	_, _, ok := d.diff(r.sealedValue, r.value, len(r.value))
+	return ok
 }
 
 func (r *Register) dropChain(c *table.Change) {

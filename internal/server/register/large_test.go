@@ -94,7 +94,7 @@ func TestShorterValueFreesItsBase(t *testing.T) {
 
 func TestMissingPartIsAnError(t *testing.T) {
 	o := newOwner(t)
-	o.expect(`SETRANGE k 999 x -> 1000`)
+	o.expect(`SETRANGE k 1999 x -> 2000`)
 	s := o.stored()
 	s.Parts = nil
 	o.register.Open(s, o.env)
@@ -127,6 +127,30 @@ func TestClosedCopyKeepsNoLargeValue(t *testing.T) {
 		r.Close()
 		if kept := cap(r.buffer) + cap(r.undo) + cap(r.value) + cap(r.sealedValue); kept > ownedBytes {
 			t.Errorf("after %s, %d bytes are kept", command, kept)
+		}
+	}
+}
+
+func TestAValueOfAKilobyteIsInTheHeadUntilItIsEdited(t *testing.T) {
+	for _, edit := range [][]string{{"SETRANGE", "k", "500", "edit"}, {"EXPIRE", "k", "100"}, {"SETBIT", "k", "9", "1"}} {
+		o := newOwner(t)
+		for _, fill := range []string{"a", "b"} {
+			value := strings.Repeat(fill, maxRewritten)
+			o.do("ONCE", o.id(fill), "SET", "k", value)
+			o.pass(2 * window)
+			o.tidy()
+			if parts := o.stored().Parts.Len(); parts != 0 {
+				t.Errorf("a new value has %d parts", parts)
+			}
+			o.check("a new value", o.do("GET", "k"), `"`+value+`"`)
+			o.do(edit...)
+			edited := o.do("GET", "k")
+			o.failOver()
+			o.do(edit...)
+			if o.sent > 100 {
+				t.Errorf("%s sends %d bytes the second time", edit[0], o.sent)
+			}
+			o.check("an edited value", o.do("GET", "k"), edited)
 		}
 	}
 }

@@ -72,15 +72,17 @@ type Register struct {
 
 	content
 	receipts receipts
-	// chain and sealedValue describe the large value, if any, that Open found.
-	chain       chain
-	sealedValue []byte
+	// chain and sealedValue describe the value that Open found, if it is longer than maxInline.
+	chain         chain
+	sealedValue   []byte
+	sealedVersion uint64
 	// loaded is set once content.value is valid.
 	loaded, damaged bool
 	// recorded says that the table has a record of the register.
 	recorded bool
 
 	buffer   []byte // holds the value when content.owned
+	inline   []byte // holds sealedValue if that was in the head
 	undo     []byte // values of the open checkpoints
 	head     []byte
 	borrowed *scratch
@@ -100,7 +102,7 @@ type content struct {
 	present bool
 	value   []byte
 	expiry  expiry
-	// owned is false while value is shared with a part or the cache.
+	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
 	// number is what value spells, if isNumber. It spares a round of additions the parsing.
@@ -120,7 +122,11 @@ func (r *Register) Open(s Stored, env Env) {
 	r.env, r.key, r.parts, r.counted, r.recorded = env, s.Key, s.Parts, 0, len(s.Head) > 0
 	r.buffer = append(r.buffer[:0], h.inline...)
 	r.content = content{version: h.version, present: h.present, value: r.buffer, owned: true, expiry: h.expiry}
-	r.chain, r.loaded = h.chain, h.chain.size == 0
+	if len(h.inline) > maxInline { // Seal will want to know how much of it has changed.
+		r.buffer, r.inline = r.inline[:0], r.buffer
+		r.sealedValue, r.owned = r.inline, false
+	}
+	r.chain, r.loaded, r.sealedVersion = h.chain, h.chain.size == 0, h.version
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()
@@ -176,7 +182,7 @@ func (r *Register) Changed() bool { return r.changed }
 // opened. The change must then be applied to that state, or else its Parts' cache
 // and assembled value cleared. The data of added parts lasts until c.Reset, and c.Head until the next Seal.
 func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
-	if r.rewrote {
+	if r.rewrote || r.chain.size == 0 && r.sealedValue != nil && r.version != r.sealedVersion {
 		r.sealValue(c, nextID)
 	}
 	r.receipts.seal(c, nextID)
