@@ -33,6 +33,7 @@ func (w *world) apply(e event) {
 	case staleRead:
 		w.tell(m, input{kind: inRead})
 	case write:
+		w.writtenIn[w.used[writes]-1] = w.machines[m].epoch
 		w.tell(m, input{kind: inWrite, number: uint64('a' + w.used[writes] - 1)})
 	case campaign:
 		w.campaign(m, machineSet(e.with), e.variant)

@@ -1,9 +1,6 @@
 package explore
 
-import (
-	"errors"
-	"fmt"
-)
+import "fmt"
 
 // Bounds say how large the world is, and how often each thing may happen on one path through it.
 // The search starts with the slot founded, and served by node 1.
@@ -35,8 +32,12 @@ type Bounds struct {
 	Faults     int `help:"A bound on the sum of those faults, unless zero."`
 }
 
-// maxMachines bounds the nodes and their copies together.
-const maxMachines = 7
+const (
+	// maxMachines bounds the nodes and their copies together.
+	maxMachines = 7
+	// maxBound leaves each write a letter that is a hexadecimal digit.
+	maxBound = 6
+)
 
 // Validate reports bounds that describe no world.
 func (b *Bounds) Validate() error {
@@ -44,8 +45,8 @@ func (b *Bounds) Validate() error {
 		return fmt.Errorf("there must be a member, and at most %d members, spares and copies", maxMachines)
 	}
 	for _, limit := range b.limits() {
-		if limit < 0 || limit > 6 {
-			return errors.New("each bound must be from 0 to 6")
+		if limit < 0 || limit > maxBound {
+			return fmt.Errorf("each bound must be from 0 to %d", maxBound)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package explore
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -17,11 +18,16 @@ type history struct {
 	elected []uint32
 	// saved is the latest value that was chosen, in the latest epoch that has served.
 	saved choice
+	// writtenIn has the epoch of each write, by its letter.
+	writtenIn [maxBound]uint32
 }
 
 func (h *history) encode(dst []byte) []byte {
 	dst = append(dst, byte(len(h.elected)))
 	for _, epoch := range h.elected {
+		dst = binary.AppendUvarint(dst, uint64(epoch))
+	}
+	for _, epoch := range h.writtenIn {
 		dst = binary.AppendUvarint(dst, uint64(epoch))
 	}
 	return append(binary.AppendUvarint(dst, uint64(h.saved.epoch)), h.saved.value...)
@@ -70,8 +76,16 @@ func (h *history) choose(c choice) error {
 	if !strings.HasPrefix(later.value, earlier.value) {
 		return fmt.Errorf("%q is chosen in epoch %d, and %q in epoch %d", earlier.value, earlier.epoch, later.value, later.epoch)
 	}
+	if c.epoch > h.saved.epoch && h.revives(c.value) {
+		return fmt.Errorf("epoch %d has served with %q, and yet epoch %d finishes an earlier write: %q", h.saved.epoch, h.saved.value, c.epoch, c.value)
+	}
 	h.saved = later
 	return nil
+}
+
+// revives reports whether a value, which extends the saved one, has a write that a takeover has beaten.
+func (h *history) revives(value string) bool {
+	return strings.ContainsFunc(value[len(h.saved.value):], func(letter rune) bool { return h.writtenIn[letter-'a'] < h.saved.epoch })
 }
 
 func (w *world) checkStamps(changed *local) error {
@@ -89,7 +103,7 @@ func (w *world) checkStamps(changed *local) error {
 }
 
 // decided reports whether no value can be lost or read stale any more: no campaign is under way or
-// to come, and the only owner, if any, is the latest and has all that was saved.
+// to come, and the only owner, if any, is the latest and holds a value that it may choose.
 func (w *world) decided() bool {
 	if int(w.used[campaigns]) < w.lib.bounds.Campaigns {
 		return false
@@ -99,7 +113,7 @@ func (w *world) decided() bool {
 		if l == nil || !l.active() {
 			continue
 		}
-		if owners++; owners > 1 || l.campaigning || l.epoch < w.saved.epoch || !strings.HasPrefix(l.value, w.saved.value) {
+		if owners++; owners > 1 || l.campaigning || l.epoch < w.saved.epoch || !strings.HasPrefix(l.value, w.saved.value) || w.revives(l.value) {
 			return false
 		}
 	}
@@ -139,6 +153,9 @@ func (w *world) forgive(holders map[quorum.NodeID]*local) {
 		for kept < len(w.saved.value) && strings.HasPrefix(l.value, w.saved.value[:kept+1]) {
 			kept++
 		}
+	}
+	for i := range w.used[writes] {
+		w.writtenIn[i] = math.MaxUint32 // A write that was beaten may be all that is left.
 	}
 	count, _ := slices.BinarySearch(w.elected, known+1)
 	w.elected, w.saved = w.elected[:count], choice{min(w.saved.epoch, known), w.saved.value[:kept]}
