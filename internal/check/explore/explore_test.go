@@ -3,6 +3,7 @@ package explore
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"testing"
 )
 
@@ -10,14 +11,15 @@ import (
 var smallWorlds = map[string]Bounds{
 	"any order":       {AnyOrder: true, SlowDisks: true, Writes: 1, Campaigns: 1, Crashes: 1},
 	"a copy":          {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
-	"a former member": {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
-	"a permit":        {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
+	"a former member": {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
+	"empty disks":     {Writes: 1, Campaigns: 2, Rescues: 1, Cuts: 1, EmptyDisks: 2},
 	"a late permit":   {Campaigns: 1, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"a removal":       {Preemptions: 1, Writes: 1, Tidyings: 2, Campaigns: 1, Cuts: 1, Strays: 1},
 	"a recovery":      {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
 }
 
 func TestSmallWorlds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	for name, b := range smallWorlds {
 		t.Run(name, func(t *testing.T) {
 			b.Members, b.Assume = 3, 1

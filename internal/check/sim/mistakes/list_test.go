@@ -172,12 +172,12 @@ var mistakes = []mistake{
 	{name: "a naming that only the named have stored, by raids", aim: "--raids", edits: []edit{nameAlone}},
 	{name: "a naming that only the named have stored, by search", story: "TestSmallWorlds/a_copy", in: explorer, edits: []edit{nameAlone}},
 	{name: "a lost member that counts as present, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{countLost}},
-	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{countEmpty}},
+	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/empty_disks", in: explorer, edits: []edit{countEmpty}},
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
-	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{
+	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
 		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
-	{name: "a permit that vouches for those it does not name", story: "TestSmallWorlds/a_permit", in: explorer, edits: []edit{
+	{name: "a permit that vouches for those it does not name", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit):", "c.survives(0, true):"},
 	}},
 	{name: "a permit that vouches for a displaced original", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
