@@ -2,6 +2,7 @@ package register
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/prefetch"
@@ -13,9 +14,10 @@ import (
 //
 // The zero value is empty, and a nil one learns nothing. It is not safe for concurrent use.
 type Lanes struct {
-	buckets []laneBucket
-	// doublings counts toward maxLaneDoublings.
-	doublings int
+	// A large table is in segments, which grow one at a time. Doubling all of it stopped an owner for 40 ms.
+	segments [][]laneBucket
+	// fewerDoublings lowers maxLaneDoublings.
+	fewerDoublings int
 	// homes counts the numbers given to registers.
 	homes uint64
 }
@@ -24,6 +26,8 @@ const (
 	laneWays = 7
 	// maxLaneDoublings allows 12 MiB, for about 400,000 lanes.
 	maxLaneDoublings = 16
+	// A table is cut into laneSegments once it has as many buckets.
+	laneSegments = 256
 )
 
 // laneBucket is three cache lines. A free way has the time zero.
@@ -44,8 +48,15 @@ type laneEntry struct {
 }
 
 func (t *Lanes) bucket(lane uint64) *laneBucket {
-	i, _ := bits.Mul64(spread(lane), uint64(len(t.buckets)))
-	return &t.buckets[i]
+	segment, rest := t.segment(lane)
+	i, _ := bits.Mul64(rest, uint64(len(*segment)))
+	return &(*segment)[i]
+}
+
+// segment also returns the bits of the lane's hash that choose its bucket there.
+func (t *Lanes) segment(lane uint64) (segment *[]laneBucket, rest uint64) {
+	i, rest := bits.Mul64(spread(lane), uint64(len(t.segments)))
+	return &t.segments[i], rest
 }
 
 // Prefetch starts to load the entry for an encoded operation's lane, if it has one.
@@ -56,7 +67,7 @@ func (t *Lanes) Prefetch(encoded []byte) {
 }
 
 func (t *Lanes) prefetch(lane uint64) {
-	if t != nil && len(t.buckets) > 0 {
+	if t != nil && len(t.segments) > 0 {
 		prefetch.Value(t.bucket(lane))
 	}
 }
@@ -90,7 +101,7 @@ func (b *laneBucket) put(way int, e laneEntry) {
 
 // find returns nil for a lane that is not known.
 func (t *Lanes) find(lane uint64) *laneEntry {
-	if t == nil || len(t.buckets) == 0 {
+	if t == nil || len(t.segments) == 0 {
 		return nil
 	}
 	return t.bucket(lane).find(lane)
@@ -112,8 +123,8 @@ func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 	if t == nil {
 		return 0, false
 	}
-	if len(t.buckets) == 0 {
-		t.buckets = make([]laneBucket, 1)
+	if len(t.segments) == 0 {
+		t.segments = [][]laneBucket{make([]laneBucket, 1)}
 	}
 	b := t.bucket(lane)
 	e := b.find(lane)
@@ -130,21 +141,25 @@ func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 func (t *Lanes) makeRoom(lane uint64, idle int64) (*laneBucket, *laneEntry) {
 	for {
 		b := t.bucket(lane)
+		segment, _ := t.segment(lane)
 		way := b.oldest()
-		if b.ways[way].time <= max(idle, 0) || t.doublings == maxLaneDoublings {
+		if b.ways[way].time <= max(idle, 0) || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
 			b.put(way, laneEntry{lane: lane})
 			return b, &b.ways[way]
 		}
-		t.double()
+		t.double(segment)
 	}
 }
 
-// double splits each bucket in two.
-func (t *Lanes) double() {
-	old := t.buckets
-	t.buckets, t.doublings = make([]laneBucket, 2*len(old)), t.doublings+1
+// double splits each bucket of a segment in two.
+func (t *Lanes) double(segment *[]laneBucket) {
+	old, grown := *segment, make([]laneBucket, 2*len(*segment))
+	*segment = grown
+	if len(t.segments) == 1 && len(grown) == laneSegments {
+		t.segments = slices.Collect(slices.Chunk(grown, 1))
+	}
 	for i := range old {
-		t.buckets[2*i].evicted, t.buckets[2*i+1].evicted = old[i].evicted, old[i].evicted
+		grown[2*i].evicted, grown[2*i+1].evicted = old[i].evicted, old[i].evicted
 		for _, e := range &old[i].ways {
 			if e.time != 0 {
 				to := t.bucket(e.lane)

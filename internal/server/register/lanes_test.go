@@ -8,7 +8,7 @@ import (
 // The table may forget, but must not invent an acknowledgement or call an old id novel.
 func TestLanesErrOnlyByForgetting(t *testing.T) {
 	for _, doublingsLeft := range []int{0, 3, maxLaneDoublings} {
-		table, random := Lanes{doublings: maxLaneDoublings - doublingsLeft}, rand.New(rand.NewPCG(1, 2))
+		table, random := Lanes{fewerDoublings: maxLaneDoublings - doublingsLeft}, rand.New(rand.NewPCG(1, 2))
 		latest := map[uint64]int64{}
 		for now := range int64(50_000) {
 			lane, time := random.Uint64N(500)*0x100_0001_0001, now+1+random.Int64N(2000)
@@ -19,8 +19,8 @@ func TestLanesErrOnlyByForgetting(t *testing.T) {
 			}
 			latest[lane] = max(latest[lane], time)
 		}
-		if len(table.buckets) > min(1<<doublingsLeft, 1024) {
-			t.Errorf("%d buckets", len(table.buckets))
+		if table.size() > min(1<<doublingsLeft, 1024) {
+			t.Errorf("%d buckets", table.size())
 		}
 	}
 }
@@ -30,7 +30,31 @@ func TestLanesThatHaveGoneMakeRoom(t *testing.T) {
 	for now := range int64(100_000) {
 		table.note(uint64(now), now+1, now-100)
 	}
-	if len(table.buckets) > 256 {
-		t.Errorf("%d buckets for 100 lanes", len(table.buckets))
+	if table.size() > 256 {
+		t.Errorf("%d buckets for 100 lanes", table.size())
+	}
+}
+
+func (t *Lanes) size() (buckets int) {
+	for _, segment := range t.segments {
+		buckets += len(segment)
+	}
+	return buckets
+}
+
+func TestALargeTableOfLanesGrowsInSmallStepsAndForgetsNone(t *testing.T) {
+	const lanes = 40_000
+	var table Lanes
+	for lane := range uint64(lanes) {
+		before := table.size()
+		table.note(lane, int64(lane)+1, 0)
+		if grown := table.size() - before; grown > laneSegments {
+			t.Fatalf("lane %d added %d buckets", lane, grown)
+		}
+	}
+	for lane := range uint64(lanes) {
+		if e := table.find(lane); e == nil || e.time != int64(lane)+1 {
+			t.Fatalf("lane %d has %+v", lane, e)
+		}
 	}
 }
