@@ -3,6 +3,8 @@ package arena
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -21,6 +23,9 @@ const (
 	// A growing arena has an eighth more made ready, up to readyPages. In a virtual
 	// machine, the first touch of a page can take over 10 ms.
 	readyPages = 8
+	// That keeps a CPU from its worker for as long. So where it has taken over longTouch, an arena
+	// that takes over slowGrowth to fill a page gets small pages, which the kernel joins later.
+	longTouch, slowGrowth = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // regions hands out runs of units, lowest first, so that the high pages fall empty.
@@ -28,6 +33,8 @@ type regions struct {
 	list []*region
 	// resident counts the huge pages that have been touched and not given back.
 	resident int
+	// grewAt is when a page was last begun.
+	grewAt time.Time
 }
 
 type region struct {
@@ -92,8 +99,13 @@ func (rs *regions) touch(p *page) {
 // populating keeps the work of makeReady to one thread at a time.
 var populating sync.Mutex
 
+// touchIsLong says how it went with the last huge page that was made ready.
+var touchIsLong atomic.Bool
+
 // makeReady has another thread fault in the next pages, from the given one on.
 func (rs *regions) makeReady(from int) {
+	small := touchIsLong.Load() && time.Since(rs.grewAt) > slowGrowth
+	rs.grewAt = time.Now()
 	for number := range min(rs.resident/8, readyPages) {
 		r, i := rs.at((from+number)/regionPages), (from+number)%regionPages
 		if !r.pages[i].resident {
@@ -101,7 +113,13 @@ func (rs *regions) makeReady(from int) {
 			go func() {
 				populating.Lock()
 				defer populating.Unlock()
+				if small {
+					r.beginSmall(i)
+					return
+				}
+				began := time.Now()
 				r.populate(i)
+				touchIsLong.Store(time.Since(began) > longTouch)
 			}()
 		}
 	}

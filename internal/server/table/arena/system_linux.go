@@ -27,6 +27,16 @@ func (r *region) populate(page int) {
 	runtime.KeepAlive(r)
 }
 
+// beginSmall has a page faulted in as small ones, each when it is needed. The kernel makes
+// no huge page at a fault where a small one is present. It changes no contents either.
+func (r *region) beginSmall(page int) {
+	memory := r.page(page)
+	advise(memory, unix.MADV_NOHUGEPAGE)
+	advise(memory[:1], unix.MADV_POPULATE_WRITE)
+	advise(memory, unix.MADV_HUGEPAGE)
+	runtime.KeepAlive(r)
+}
+
 func (r *region) discard(page int) { advise(r.page(page), unix.MADV_DONTNEED) }
 
 // advise leaves the pages as they were if the kernel declines, which costs only speed or memory.

@@ -10,3 +10,5 @@ func mapRegion(*region) []byte { return make([]byte, regionBytes) }
 func (r *region) populate(int) {}
 
 func (r *region) discard(int) {}
+
+func (r *region) beginSmall(int) {}
