@@ -16,10 +16,11 @@ const (
 	// The kernel's values, from linux/aio_abi.h and fs/aio.c.
 	aioWrite, aioNotify, aioRingMagic = 1, 1, 0xa10a10a1
 
-	// Starting a write can block, for instance on a file system's journal. No more are then
-	// started for blockedRatio times as long, up to longestRest.
-	blockedRatio = 200
-	longestRest  = time.Minute
+	// Starting a write can block, for instance on a file system's journal. It may take one part in
+	// blockedRatio of the time, saved up over blockedMemory. Beyond that none is started for up to longestRest.
+	blockedRatio  = 200
+	blockedMemory = time.Second
+	longestRest   = time.Minute
 )
 
 // aioRequest is struct iocb.
@@ -91,7 +92,7 @@ func (w *aioWriter) Start(b []byte, offset int64) bool {
 	if errno != 0 {
 		w.restUntil = began.Add(longestRest)
 	} else if threadSleeps() != before {
-		w.restUntil = began.Add(min(blockedRatio*time.Since(began), longestRest))
+		w.restUntil = began.Add(min(blockedRatio*time.Since(began)-min(began.Sub(w.restUntil), blockedMemory), longestRest))
 	}
 	return errno == 0
 }
