@@ -44,7 +44,8 @@ type vacancy struct {
 	// strangers are the nodes outside the header that its campaigns have wanted to ask.
 	strangers []*quorum.Peer
 
-	since, retryAt time.Duration
+	// The first in rank may campaign at turnsBegin, and this node at retryAt.
+	since, turnsBegin, retryAt time.Duration
 	// wantedUntil is set while requests await an owner.
 	wantedUntil time.Duration
 	// givesWayUntil is set while a member with a better claim is known to campaign.
@@ -101,7 +102,8 @@ func (e *Elections) Handle(event *paxos.Event) {
 	case paxos.Vacated:
 		e.vacated(s, event)
 	case paxos.Followed:
-		if v.open && !v.spokenFor {
+		// What this node's own campaign has found may have been so for long.
+		if v.open && !v.spokenFor && !v.running && v.tries == 0 {
 			e.filledAt = e.clock.Awake
 		}
 		*v = vacancy{listed: v.listed, running: v.running, wantedUntil: v.wantedUntil, graceEnds: v.graceEnds}
@@ -192,11 +194,18 @@ func (e *Elections) schedule(s *paxos.Slot, delay time.Duration) {
 	if !v.open {
 		v.open, v.since = true, now
 	}
-	step := idleRankStep
-	if now < v.wantedUntil {
+	v.turnsBegin = now + delay
+	e.keepTurn(s)
+}
+
+// keepTurn sets that time anew, by the present rank, without starting the wait again. Peers
+// may come and go more often than a low rank gets its turn.
+func (e *Elections) keepTurn(s *paxos.Slot) {
+	v, step := e.of(s), idleRankStep
+	if e.clock.Awake < v.wantedUntil {
 		step = rankStep
 	}
-	e.campaignAt(s, now+delay+e.headStart(s, step))
+	e.campaignAt(s, v.turnsBegin+e.headStart(s, step))
 }
 
 func (e *Elections) campaignAt(s *paxos.Slot, at time.Duration) {
@@ -229,8 +238,13 @@ func (e *Elections) Want(s *paxos.Slot) {
 // Retry starts a slot's waits afresh.
 func (e *Elections) Retry(s *paxos.Slot) {
 	v := e.of(s)
+	waiting := v.open && v.tries == 0 && s.Vacant()
 	v.tries, v.stuck = 0, false // Requests may wait for the next campaign again.
-	if !s.Campaigning() {
+	switch {
+	case s.Campaigning():
+	case waiting:
+		e.keepTurn(s)
+	default:
 		e.schedule(s, 0)
 	}
 }
@@ -242,8 +256,8 @@ func (e *Elections) Rerank() {
 	for _, s := range e.vacant {
 		v := e.of(s)
 		v.givesWayUntil = 0
-		if v.tries == 0 && v.resigned == 0 && !v.spokenFor && !s.Campaigning() {
-			e.schedule(s, 0)
+		if v.tries == 0 && v.resigned == 0 && !v.spokenFor && s.Vacant() && !s.Campaigning() {
+			e.keepTurn(s)
 		}
 	}
 }
