@@ -38,3 +38,5 @@ allocated and not written. "Full" now follows the live data and not the window, 
 
 In 2 of 12 runs on crowded CPUs, a few plain `SET`s without ids got `UNKNOWN` in the first moments after the disks had filled. In the one run with logs, that was
 within 0.3 s of all three nodes saying so, 22 ms apart. So it is no timeout. The likely cause is a change of owner, since a node that is full first hands its slots over. Deletes worked in all 12.
+
+Renewals' receipts could still use the reserve up. [memory.md](memory.md) has the ceiling that ended that, for memory and disk alike.

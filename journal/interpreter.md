@@ -76,3 +76,42 @@ a megabyte took 31 ms, so its price was raised 2.7 times.
 - **Sending a script's digest in place of its text.** Forwarded runs were the faster ones, since other nodes parse for the owner, so the
   text costs nothing that shows. It would need each owner to know each script.
 - **A special closure for fields with constant names** gained 3 to 9% of a run, which is not worth a second way to read a table.
+
+## What the comparison had missed (0b2ac18)
+
+`t[nil] = v` found an unused node, whose key is nil, and the table then looked empty. No generated key had ever been nil. The probes now use nil, NaN, both zeros and
+other odd keys, and a test walks every global that Valkey has. 100,000 probes then differed once, in the last digit of a `log10`.
+
+A constant zero that is only tested, as in `if 0 then`, does not enter Lua's pool of constants. Refusing any function with both 0 and -0 would have been shorter than
+imitating that, but would have refused scripts that run today.
+
+## One budget (55485df)
+
+A script of 69 bytes held a node for 13 s. Each price had been set by thinking of the worst case, and three worst cases had not been thought of.
+
+| Uncounted | Now |
+|---|---|
+| Plain `find` paid for the text passed, not for the comparison. Go's own search is also quadratic on periodic text. | It looks for 32 bytes, and pays for each comparison. |
+| `format` read any number of flags before it refused six. | It reads six. |
+| An error paid for each Lua call that it left, but Go unwinds a few frames for each level of nesting in each. | The compiler notes a function's nesting. An error pays for what it leaves, and a run for the deepest that it gets. |
+| A transaction's own commands: a thousand `BITCOUNT`s of a megabyte, or a checkpoint for each script. | They pay from the scripts' budget, at the prices that the owner uses to keep its steps short. A transaction that runs out is undone. |
+
+Compiling keeps an allowance of its own. Taking it from the steps would have failed long scripts that run today, and it is linear.
+
+So that this no longer rests on thinking of things, `BenchmarkEveryStep` repeats each operator and function on pairs of 17 awkward values until the budget ends, and fails
+over 100 ns a step. On quiet cores it found one more, `table.insert` far before a list's start, at 139 ns, whose price was raised. The next slowest took 54 ns, or 16 ms for the budget.
+On crowded cores it fails at random, so it is no test. `BenchmarkLongTransaction` took 0.6 to 12 ms. The three scripts above end in 20 ms on a cluster, and a bystander
+waits 10 ms at most. A thousand float additions with exponents near 4,900 take 14 ms, three times their price.
+
+**The interpreter is now frozen**: it gets fixes, and no new library.
+
+## Our own `libm` (698e44f)
+
+A review took it for 220 lines that buy only the last digit. Against it, on a million arguments each, Go's functions were off by at most:
+
+| sin, cos, tan, atan2, exp, log | asin | acos | x^y | (1 + x/1000)^n, n up to 2,000 |
+|--:|--:|--:|--:|--:|
+| 2 units of the last place | 120 | 20,747 | 15 | 1,612 |
+
+Go also gives 1.9999999999999998 for `8^(1/3)` and 14.999999999999998 for `log10(1e15)`, which a script then rounds down. So the trigonometric half went, with `asin` and
+`acos` taken through `atan2`, and powers and logarithms stay.

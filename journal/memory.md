@@ -34,7 +34,45 @@ From a seventh over the limit it refuses growth from catch-ups and takeovers. Th
 - **Under `ulimit -v` a node of a build with cgo died** with most of its budget unused. The likely cause: each of its threads adds 72 MB of addresses, for a stack
   and a heap of the C library. The default now allows for the threads to come, and such nodes have survived since.
 
-## Left
+## Left at that time
 
-Connections' own memory and the owner's indexes of receipts are bounded, but not by the budget. Deletes and renewals with single-use ids still add receipts when
-the memory is full. Refusing those would end leases and block the way back.
+Connections' own memory and the owner's indexes of receipts were bounded, but not by the budget. Deletes and renewals with single-use ids still added receipts when
+the memory was full, since refusing those would end leases and block the way back.
+
+## One ceiling (27b3e7f)
+
+What was left above was a fault. Renewals under UUIDs, and the Go client's deletes of absent keys, took nodes past their budget until all replicas died and could
+not load again. The same renewals used up a full disk's reserve. Each exemption was bounded for one register, and none for the node.
+
+| Option | Verdict |
+|---|---|
+| Mend each exemption | There were more doors than the two found: a set that expires at once, a set and a delete in one transaction, `EXPIRE` on every key, `REG.RAISEFLOOR`, splices on a full disk. So an operation is now run, judged by what it has done, and undone if need be. |
+| No exemptions | A full node would end every lease, and our own clients, which put an id on every write, could delete nothing. |
+| One band above the limit for all of them | Renewals fill it and keep it full, which shuts out the deletes. |
+| Charge each record in advance for its delete's receipt | Always enough, but it costs a third of the capacity for small registers. |
+| At the ceiling, delete with no receipt and raise the horizon | A retry could not learn the outcome, and the slot's horizon would then refuse others' ids. |
+| **A twentieth for renewals and lanes, another for deletes, and then a ceiling** | Two more flags in a frame. The previous release ignores them, so the ceiling holds in the slots that upgraded nodes own. |
+
+Only the last was built. It lies at 110% of the limit, and the brim at 114%; the gap is for writes that are under way when a node says that it is there.
+
+- **The first rule took only the total.** But values alone can be over the ceiling, after a start with a lower limit. Nothing would then age out, and no small key could
+  ever be deleted with an id. So the ceiling also needs receipts to hold their twentieth.
+- **The disk's limit comes from the store**: the live data for which the file, as large as it got, lacks its reserve. Noting the live data when the disk filled would have
+  been simpler, but each restart would have raised it by a tenth.
+- **The cluster map could not grow on a full node**, though adding nodes is the advice for one. It is now outside the rule. That was found by reading.
+- **The owner's index of receipts** takes over half as much as single-use receipts do, and now counts as used (d281d9a).
+- **Half-sent commands** outran the goroutine that evicts, which looks at every connection for each one that it closes. At 1.5 times their limit, a connection that grows
+  beyond an equal share now closes itself (e3145e9).
+- **One register's receipts** could pass the 32 bits in which a state counts them, which made it `DAMAGED`. They now stop at 1 GiB, or 2 with deletes, and a head
+  that says more is read all the same. The other stored lengths were read through, and each has a lower limit in front of it.
+
+| Three nodes, single runs | Used of the limit | Peak resident of the budget |
+|---|---|---|
+| 2 million deletes of absent keys | 25 of 25 MiB | 97 of 128 MiB |
+| Renewals under UUIDs, for 100 s | 26 of 25 MiB | 111 of 128 MiB |
+| One node, 10,000 idle connections and 2,000 half-sent megabytes, five runs | | 125 to 130 of 256 MiB |
+
+On disks of 24 MB, renewals are refused after 14,466, and reads and deletes go on. `TestNoCommandPassesTheCeiling` sends every write with seven forms of id, for memory and
+for the disk, restarts all nodes and deletes. With the levels above Full taken out, 11 of its 86 floods fail.
+
+Still outside: connections' own memory, and a full disk in a minority, which goes on storing what the majority accepts until its commits wait.

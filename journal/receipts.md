@@ -55,3 +55,17 @@ receipts take 260 to 390 ns and allocate nothing.
   tail. Under this load an operation costs eight times the 100 ns aimed for, which at 20,000 a second is 2% of a core.
 - **That a count of receipts says when to index.** One lane that repeats `ONCE ... GETSET` on a large value would have kept 256
   old values. The threshold is in bytes.
+
+## Go's map, tried again
+
+A review proposed to delete the lane table and the index of fresh receipts for Go's map. `BenchmarkHot`, in ns an operation, on a machine whose speed wandered:
+
+| | Own tables | Map for the lane table | Map for the fresh receipts |
+|---|---|---|---|
+| 40,000 lanes | 452, 482, 497 | 544, 547, 737 | 370, 472, 881 |
+| Single-use ids | 774, 870, 1,257 | 822, 973, 1,268 | 679, 919, 1,735 |
+| Lanes flat out, side by side | 229, 232, 268 | 256, 261, 289 | 247, 270, 517 |
+| The same, in turn on one core | 183, 185, 221, 274 | 196, 202, 213, 221 | 204, 205, 218, 220 |
+
+By the best runs the map costs 6 to 20% for the lane table, and 8 to 11% for the fresh receipts where their index is used, which is flat out. Both stay. The lane table's size is also known, which
+the memory's count now needs.

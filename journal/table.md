@@ -64,3 +64,41 @@ One real node, 12-byte keys and 8-byte values with no ids:
 - The first profile looked like cache misses. Running the prototype and a tiny table beside it showed that a busy sibling core doubles all of them alike.
 - Deleted records go at about 20,000 a second, and we took the idle tick for the cause. Asking for a busy tick changed nothing: the limit is
   `Limits.TidyRecords`, and most records need one pass to be covered by the header and another to go.
+
+## Sets of parts in the arena (84fa894)
+
+With UUIDs each register has packs from its fourth write on. Each set and its leaf were objects in Go's heap, marking millions of them took 2 to 3 s, and slots failed over.
+
+| Option | Verdict |
+|---|---|
+| Cut sets from slabs in the heap | Tried as an experiment: marking fell to 0.3 s. It never gives memory back, and still takes three misses to reach a pack. |
+| A longer tail, so that few registers have packs | Each write would send up to 2 KB of old receipts. Not built. |
+| **A set and up to 128 entries in one cell**, which the record names | Sets move, so a compaction must visit them, and a `*Parts` lasts only until its set changes. Larger sets, drafts' twins and the owner's caches have an annex in the heap. |
+
+A walk fetches sets ahead, and `Ascend` each part's data, which serves the carry. Those came in the same commit, and were not timed alone.
+
+`regrid bench spread --ids uuid`, a million registers, 4,096 callers, five nodes of two cores, 25 s after 15 s. In turn, with other work on the machine's remaining cores; steal at most 0.1%.
+
+| | Writes a second | p99, ms | Longest wait, ms |
+|---|---|---|---|
+| Before | 270,000; 283,000; 303,000 | 92; 82; 81 | 256; 299; 293 |
+| After | 315,000; 415,000; 473,000 | 43; 28; 24 | 86; 116; 53 |
+
+The collector has left the profile. System calls are now 36% of it and waiting for memory 15%. These runs end before the retry window does, so no pack had begun to age out.
+
+## Values of 257 to 1,024 bytes (2fd48c1)
+
+We expected the change above to speed these up too. It did not: `bench values` made 258,000, 243,000 and 386,000 a second, against 354,000, 308,000 and 291,000 before, which is
+noise or a loss, though in a fifth less memory. Their cost is more likely the part itself: a cell freed and another filled, a hash, and a carry that never skips such a register.
+
+| Five nodes of two cores, three runs each, steal at most 0.3% | Reads and rewrites a second | Patches of 8 bytes in 1,000, a second | Peer bytes a patch |
+|---|---|---|--:|
+| Always a part | 242,000; 352,000; 405,000 | 258,000; 216,000; 177,000 | 630 |
+| Always in the head (3741088) | 324,000; 466,000; 425,000 | 149,000; 78,000; 150,000 | 4,300 |
+| **In the head until a change keeps most of it** | 445,000; 433,000; 291,000 | 259,000; 172,000; 269,000 | 710 |
+
+A head travels whole, so the second makes every edit, expiry or renewal send the value. The third asks the differ, and so needs no list of commands. Its patches'
+bytes include each value's one move to a part. Earlier releases read such a head as it is: a cluster was taken back and forth with these values.
+
+That machine's speed swung by half within minutes. On another, the first and third made 270,000, 275,000 and 276,000 against 339,000, 326,000 and 358,000, with a p99 of 32 to 44 ms
+against 20 to 23, and steal of 0.2 to 4.9%. So the gain is about 23%.

@@ -65,8 +65,8 @@ func (t *Table) warmParts(records []Record) {
 		t.fetchSet(r)
 	}
 	for _, r := range records {
-		// The first part is a value, which is about to be read or replaced, or else the pack that goes next.
-		if parts := t.partsAt(r.partsPlace()); parts != nil && parts.count > 0 {
+		// A lone part is mostly a value, which is about to be read or replaced.
+		if parts := t.partsAt(r.partsPlace()); parts != nil && parts.count == 1 {
 			data := parts.part(parts.own()[0]).Data
 			prefetch.Slice(data[:min(len(data), fetchedBytes)])
 		}
