@@ -137,8 +137,8 @@ func (cs *channels) confirm(refusal error) error {
 	}
 	ch := cs.unconfirmed.Pop()
 	switch {
-	case ch == nil && errors.Is(refusal, ErrOverloaded):
-		return nil // the node is in touch
+	case ch == nil && (errors.Is(refusal, ErrOverloaded) || errors.Is(refusal, ErrDenied)):
+		return nil // the node is not frozen, and one that is cut off closes the connection later
 	case ch == nil:
 		return refusal
 	}

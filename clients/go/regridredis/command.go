@@ -97,7 +97,7 @@ func (c command) isSubscription() bool {
 
 // standsAlone reports whether a command needs a batch of its own, since later ones depend on it or it takes long.
 func (c command) standsAlone() bool {
-	return c.setsUp() || c.isSubscription() || c.lower(0) == "watch" || c.lower(0) == "reg.wait"
+	return c.setsUp() || c.isSubscription() || c.hold() > 0 || c.lower(0) == "watch" || c.lower(0) == "reg.wait"
 }
 
 // scripts remembers scripts, since the node that takes over from another may never have seen them.

@@ -17,7 +17,8 @@ type courier struct {
 	link     *link
 	ids      *ids
 	namedFor int // the opening of the link for which the lanes were named
-	passes   int // how often a fence has refused the present batch
+	// These count how often the present batch has met a fence, and silence.
+	passes, silences int
 }
 
 // deliver settles every call by the client's deadline, which may be zero.
@@ -25,14 +26,14 @@ func (c *courier) deliver(batch []*call, given time.Time) {
 	longest := slices.MaxFunc(batch, func(a, b *call) int { return cmp.Compare(a.hold, b.hold) })
 	deadlineFromNow := func() time.Time { return cmp.Or(given, time.Now().Add(defaultTimeout+longest.hold)) }
 	calls, deadline := stillOpen(batch), deadlineFromNow()
-	c.passes = 0
+	c.passes, c.silences = 0, 0
 	for attempt := 0; len(calls) > 0 && c.link.life.Err() == nil && time.Now().Before(deadline); attempt++ {
-		c.attempt(calls, patienceFor(attempt, deadline))
+		c.attempt(calls, patienceFor(c.silences, deadline))
 		keepOrder(batch)
 		switch calls = stillOpen(batch); {
 		case len(calls) == 0:
 		case calls[0].waiting():
-			attempt, deadline = -1, deadlineFromNow()
+			attempt, c.silences, deadline = -1, 0, deadlineFromNow()
 		default:
 			time.Sleep(min(pauseAfter(attempt), time.Until(deadline)))
 		}
@@ -52,6 +53,9 @@ func stillOpen(batch []*call) []*call {
 func (c *courier) attempt(calls []*call, p patience) {
 	switch sent, err := c.exchange(calls, p); {
 	case err != nil:
+		if isSilence(err) {
+			c.silences++
+		}
 		trouble := c.link.broke(err)
 		for _, call := range calls {
 			call.trouble = trouble

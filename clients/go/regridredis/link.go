@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"time"
 )
@@ -84,7 +83,7 @@ func (l *link) ready(p patience) error {
 		return errors.New(errorOf(replies[0]))
 	case !l.nodes.isOurs(replies[0]):
 		return errors.New("the node is of another cluster")
-	case len(replies) > 1 && errorOf(replies[1]) == "":
+	case len(replies) > 1:
 		l.nodes.learn(replies[1])
 	}
 	l.checked = true
@@ -122,7 +121,7 @@ func (l *link) worked() {
 // a bad address: balancers do that.
 func (l *link) broke(err error) (trouble string) {
 	trouble = fmt.Sprintf("CLUSTERDOWN no node answered: %v, at %s", err, l.addr)
-	if l.proven && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if l.proven && !isSilence(err) {
 		l.drop()
 	} else {
 		l.leave()

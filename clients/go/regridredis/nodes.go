@@ -106,7 +106,7 @@ func (n *nodes) stale() bool {
 
 var listedAddr = regexp.MustCompile(` (\S+):(\d+)@`)
 
-// learn takes the reply to CLUSTER NODES.
+// learn takes the reply to CLUSTER NODES, which may be an error.
 func (n *nodes) learn(reply string) {
 	var listed []string
 	for _, match := range listedAddr.FindAllStringSubmatch(reply, -1) {
@@ -114,5 +114,8 @@ func (n *nodes) learn(reply string) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.listed, n.listedAt = listed, time.Now()
+	n.listedAt = time.Now()
+	if len(listed) > 0 {
+		n.listed = listed
+	}
 }

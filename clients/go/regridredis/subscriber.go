@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -132,7 +131,7 @@ func (s *subscriber) hear(span time.Duration) error {
 	switch replies, err := s.link.receive(1, 0, patience{silence: span}); {
 	case err == nil:
 		s.note(replies[0])
-	case !errors.Is(err, os.ErrDeadlineExceeded):
+	case !isSilence(err):
 		return err
 	case time.Now().After(s.due):
 		return s.probe()
@@ -208,7 +207,7 @@ func (s *subscriber) probe() error {
 	switch refusal, err := s.ask(command{"EXISTS", key}); {
 	case err != nil:
 		return err
-	case refusal != "" && !hasCode(refusal, "TRYAGAIN"):
+	case refusal != "" && !hasCode(refusal, "TRYAGAIN", "NOPERM"):
 		s.link.proven = false // the node is to blame
 		return errors.New(refusal)
 	}

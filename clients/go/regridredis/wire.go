@@ -3,6 +3,7 @@ package regridredis
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"time"
 )
@@ -22,9 +23,14 @@ type patience struct {
 }
 
 // patienceFor relies on a healthy node answering within a second, and nearly always
-// within half of that.
-func patienceFor(attempt int, deadline time.Time) patience {
-	return patience{500 * time.Millisecond << min(attempt/2, 2), deadline}
+// within half of that. Lasting silence may be a slow network.
+func patienceFor(silences int, deadline time.Time) patience {
+	return patience{500 * time.Millisecond << min(silences/2, 16), deadline}
+}
+
+func isSilence(err error) bool {
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout()
 }
 
 func (p patience) until(hold time.Duration) time.Time {

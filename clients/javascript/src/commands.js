@@ -47,7 +47,8 @@ export function setsUp(command) {
 export const isSubscription = (command) => /^(s?|[sp]?un)subscribe$/.test(nameOf(command));
 
 /** Tells whether a command needs a batch of its own, since later ones depend on it or it takes long. @param {Command} command */
-export const standsAlone = (command) => setsUp(command) || isSubscription(command) || ["watch", "reg.wait"].includes(nameOf(command));
+export const standsAlone = (command) =>
+  setsUp(command) || isSubscription(command) || holdOf(command) > 0 || ["watch", "reg.wait"].includes(nameOf(command));
 
 /** Remembers scripts, since the node that takes over from another may never have seen them. */
 export class Scripts {

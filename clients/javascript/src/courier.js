@@ -3,6 +3,7 @@ import { codeOf } from "./errors.js";
 import { Ids } from "./ids.js";
 import { patienceFor, pauseAfter } from "./link.js";
 import { keepOrder, plan } from "./order.js";
+import { Silence } from "./wire.js";
 
 /** @import { Call } from "./call.js" */
 /** @import { Link } from "./link.js" */
@@ -12,8 +13,9 @@ export class Courier {
   #ids = new Ids();
   /** The opening of the link for which the lanes were named. */
   #namedFor = 0;
-  /** How often a fence has refused the present batch. */
+  /** How often the present batch has met a fence, and silence. */
   #passes = 0;
+  #silences = 0;
   #link;
   #timeout;
 
@@ -28,13 +30,13 @@ export class Courier {
     const allowed = this.#timeout + Math.max(...batch.map((call) => call.hold));
     let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
-    this.#passes = 0;
+    this.#passes = this.#silences = 0;
     for (let attempt = 0; open.length > 0; attempt++) {
-      if (open.every((call) => call.waiting)) [attempt, deadline] = [0, performance.now() + allowed];
+      if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
       const left = attempt > 0 ? deadline - performance.now() : this.#timeout;
       if (left <= 0 || (attempt > 0 && this.#link.closed)) break;
-      await this.#attempt(open, Math.min(patienceFor(attempt), left));
+      await this.#attempt(open, Math.min(patienceFor(this.#silences), left));
       keepOrder(batch);
       open = batch.filter((call) => !call.reply);
     }
@@ -50,6 +52,7 @@ export class Courier {
       if (sent.some((call) => !call.reply && ["CLUSTERDOWN", "UNKNOWN"].includes(codeOf(call.trouble)))) this.#link.leave();
       else this.#link.worked();
     } catch (error) {
+      if (error instanceof Silence) this.#silences++;
       const trouble = this.#link.broke(error);
       for (const call of calls) call.trouble = trouble;
     }

@@ -8,8 +8,11 @@ import { Silence, Wire } from "./wire.js";
 /** @import { Command } from "./resp.js" */
 /** @typedef {(host: string, port: number) => Socket} Dial */
 
-/** A healthy node answers within a second, and nearly always within half of that. @param {number} attempt */
-export const patienceFor = (attempt) => 500 << Math.min(attempt >> 1, 2);
+/**
+ * A healthy node answers within a second, and nearly always within half of that. Lasting silence may be a slow network.
+ * @param {number} silences
+ */
+export const patienceFor = (silences) => 500 << Math.min(silences >> 1, 16);
 /** @param {number} attempt */
 export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.random());
 
@@ -72,7 +75,7 @@ export class Link {
     if (codeOf(errorOf(id)) === "NOAUTH") return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;
-    if (list && !errorOf(list)) this.#nodes.learn(String(list));
+    if (list) this.#nodes.learn(String(list));
   }
 
   /** @param {Command[]} commands */

@@ -87,12 +87,13 @@ export class Nodes {
     return this.#discover && performance.now() - this.#listedAt > LIST_MS;
   }
 
-  /** @param {string} reply to CLUSTER NODES */
+  /** @param {string} reply to CLUSTER NODES, which may be an error */
   learn(reply) {
-    this.#listed = [...reply.matchAll(/ (\S+:\d+)@/g)].map(([, address]) => {
+    const listed = [...reply.matchAll(/ (\S+:\d+)@/g)].map(([, address]) => {
       const mapped = typeof this.#map === "function" ? this.#map(address) : this.#map?.[address];
       return mapped ? `${mapped.host}:${mapped.port}` : address;
     });
+    if (listed.length > 0) this.#listed = listed;
     this.#listedAt = performance.now();
   }
 }

@@ -206,7 +206,7 @@ export class Subscriber {
   async #probe() {
     const [key] = this.#keys[""].size > 0 ? this.#keys[""] : this.#keys.s;
     const refusal = await this.#ask(["EXISTS", key]);
-    if (refusal && codeOf(refusal) !== "TRYAGAIN") throw new Silence(refusal); // as with silence, the node is to blame
+    if (refusal && !["TRYAGAIN", "NOPERM"].includes(codeOf(refusal))) throw new Silence(refusal); // as with silence, the node is to blame
     this.#succeed();
   }
 

@@ -64,7 +64,7 @@ def is_subscription(command: Command) -> bool:
 
 def stands_alone(command: Command) -> bool:
     """Tell whether a command needs a batch of its own, since later ones depend on it or it takes long."""
-    return sets_up(command) or is_subscription(command) or name_of(command) in (b"watch", b"reg.wait")
+    return sets_up(command) or is_subscription(command) or hold_of(command) > 0 or name_of(command) in (b"watch", b"reg.wait")
 
 
 class Scripts:

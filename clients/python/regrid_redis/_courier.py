@@ -15,22 +15,22 @@ class Courier:
         self._link, self._timeout = link, timeout
         self._ids = Ids()
         self._named_for = 0  # the opening of the link for which the lanes were named
-        self._passes = 0  # how often a fence has refused the present batch
+        self._passes = self._silences = 0  # how often the present batch has met a fence, and silence
 
     async def deliver(self, batch: list[Call], since: float) -> bool:
         """Settle every call, and tell whether that was within the timeout since that moment."""
         allowed = self._timeout + max((call.hold for call in batch), default=0)
         deadline = since + allowed
-        attempt = self._passes = 0
+        attempt = self._passes = self._silences = 0
         while calls := [call for call in batch if not call.reply]:
             if all(call.waiting for call in calls):
-                attempt, deadline = 0, time.monotonic() + allowed
+                attempt, self._silences, deadline = 0, 0, time.monotonic() + allowed
             if attempt > 0:
                 await self._link.wire.sleep(max(min(pause_after(attempt - 1), deadline - time.monotonic()), 0))
             left = deadline - time.monotonic() if attempt > 0 else self._timeout
             if left <= 0 or (attempt > 0 and self._link.closed):
                 break
-            await self._attempt(calls, min(patience_for(attempt), left))
+            await self._attempt(calls, min(patience_for(self._silences), left))
             attempt += 1
             keep_order(batch)
         for call in calls:
@@ -43,6 +43,7 @@ class Courier:
         try:
             sent = await self._exchange(calls, patience)
         except OSError as error:
+            self._silences += isinstance(error, TimeoutError)
             trouble = self._link.broke(error)
             for call in calls:
                 call.trouble = trouble

@@ -34,9 +34,9 @@ def run_blocking(work: Coroutine[Any, Any, _T]) -> _T:
     raise AssertionError("blocking work never suspends")
 
 
-def patience_for(attempt: int) -> float:
-    """A healthy node answers within a second, and nearly always within half of that."""
-    return 0.5 * (1 << min(attempt // 2, 2))
+def patience_for(silences: int) -> float:
+    """A healthy node answers within a second, and nearly always within half of that. Lasting silence may be a slow network."""
+    return 0.5 * (1 << min(silences // 2, 16))
 
 
 def pause_after(attempt: int) -> float:
@@ -84,7 +84,7 @@ class Link:
         if error_of(cluster) or not self._nodes.is_ours(cluster):
             raise ConnectionError(error_of(cluster) or "the node is of another cluster")
         self._checked = True
-        if listing and not error_of(listing[0]):
+        if listing:
             self._nodes.learn(listing[0])
 
     async def send(self, commands: list[Command], patience: float) -> None:

@@ -83,7 +83,8 @@ class Nodes:
         return self._discover and time.monotonic() - self._listed_at > _LIST_SECONDS
 
     def learn(self, reply: bytes) -> None:
-        """Take the reply to CLUSTER NODES."""
+        """Take the reply to CLUSTER NODES, which may be an error."""
         listed = {_parse(address) for address in re.findall(r" (\S+:\d+)@", reply.decode())}
-        self._listed = set(map(self._remap, listed)) if self._remap else listed
+        if listed:
+            self._listed = set(map(self._remap, listed)) if self._remap else listed
         self._listed_at = time.monotonic()

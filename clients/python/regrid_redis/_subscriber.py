@@ -137,7 +137,7 @@ class Subscriber:
 
     async def _probe(self) -> None:
         refusal = await self._ask([b"EXISTS", next(key for held in self._keys.values() for key in held)])
-        if refusal and code_of(refusal) != "TRYAGAIN":
+        if refusal and code_of(refusal) not in ("TRYAGAIN", "NOPERM"):
             raise TimeoutError(refusal)  # as with silence, the node is to blame
         self._succeed()
 

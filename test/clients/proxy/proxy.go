@@ -54,8 +54,9 @@ type Proxy struct {
 	script   Script
 	listener net.Listener
 
-	mu    sync.Mutex
-	conns map[*Conn]bool
+	mu       sync.Mutex
+	conns    map[*Conn]bool
+	accepted int
 }
 
 // Conn is a client's connection.
@@ -87,6 +88,13 @@ func Start(node string, script Script) (*Proxy, error) {
 	return p, nil
 }
 
+// Accepted counts the connections so far.
+func (p *Proxy) Accepted() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.accepted
+}
+
 // CutAll closes the present connections.
 func (p *Proxy) CutAll() {
 	p.mu.Lock()
@@ -105,6 +113,7 @@ func (p *Proxy) Close() {
 func (p *Proxy) serve(c *Conn) {
 	p.mu.Lock()
 	p.conns[c] = true
+	p.accepted++
 	p.mu.Unlock()
 	if node, err := net.Dial("tcp", p.node); err == nil {
 		c.relay(node)

@@ -8,28 +8,32 @@ import (
 
 // This file has the cases on discovery, credentials and the cluster's identity.
 
-// hide has the cluster advertise addresses that never answer. It returns how many commands they have got.
+// hide has the cluster advertise addresses that never answer. It returns how many connections have used them.
 func (s *scene) hide() (strayed func() int) {
-	count := 0
+	conns := map[*proxy.Conn]bool{}
 	for i, node := range s.nodes {
-		s.advertised[i] = s.startProxy(node, func(*proxy.Conn, proxy.Command) proxy.Action {
+		s.advertised[i] = s.startProxy(node, func(c *proxy.Conn, command proxy.Command) proxy.Action {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			count++
-			return proxy.Action{Hold: s.ended, CutBefore: true}
+			conns[c] = true
+			return s.frozen(command)
 		}).Addr
 	}
-	return func() int { return locked(s, func() int { return count }) }
+	return func() int { return locked(s, func() int { return len(conns) }) }
 }
 
 func balancer(s *scene) {
-	s.hide()
+	strayed := s.hide()
 	s.open(request{})
 	s.want(s.send(s.add()), "ok")
 	s.cutAll()
 	s.want(s.send(s.add()), "ok")
 	s.inTurn(pass, deafen)
 	s.want(s.send(s.add()), "ok")
+	// Neither the first connection nor the one after the cut has a try elsewhere before it. The Go client tries side by side.
+	if own := s.proxies[0].Accepted(); s.kind != goClient && strayed() > own-2 {
+		s.Errorf("%d connections went astray, and %d to the balancer", strayed(), own)
+	}
 }
 
 func noDiscovery(s *scene) {

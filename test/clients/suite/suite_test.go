@@ -56,6 +56,8 @@ var cases = map[string]testCase{
 	"overtaken":           {run: overtaken, but: noPipelines},
 	"late-attempt":        {run: lateAttempt, but: noPipelines},
 	"reads-in-place":      {run: readsInPlace, but: noPipelines},
+	"flush-in-place":      {run: flushInPlace, but: noPipelines + "|cluster"},
+	"slow-network":        {run: slowNetwork},
 	"closed-under-way":    {run: closedUnderWay, only: "redis-py|asyncio|ioredis$"},
 	"storm":               {run: storm},
 	"wrong-clock":         {run: wrongClock},

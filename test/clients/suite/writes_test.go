@@ -103,9 +103,9 @@ func outage(s *scene) {
 }
 
 // unknownAfter has a write end in an outage that follows the fault.
-func (s *scene) unknownAfter(fault proxy.Action) (id string) {
+func (s *scene) unknownAfter(fault proxy.Action, refusal string) (id string) {
 	s.open(request{Timeout: brief.Milliseconds()})
-	s.inTurn(proxy.Refuse(down), fault)
+	s.inTurn(proxy.Refuse(refusal), fault)
 	results := s.send(s.add())
 	s.want(results, "unknown")
 	s.want(s.resolve(results[0].ID), "unknown")
@@ -113,8 +113,9 @@ func (s *scene) unknownAfter(fault proxy.Action) (id string) {
 	return results[0].ID
 }
 
+// unknownRan gives the client no cause to replace its connection, which would rename its lanes anyway.
 func unknownRan(s *scene) {
-	id := s.unknownAfter(proxy.Action{Edit: func(string) string { return "-UNKNOWN perhaps\r\n" }})
+	id := s.unknownAfter(proxy.Action{Edit: func(string) string { return "-NOVEL words\r\n" }}, "TRYAGAIN busy")
 	for range 3 {
 		s.send(s.add())
 	}
@@ -123,7 +124,7 @@ func unknownRan(s *scene) {
 
 func unknownNeverRuns(s *scene) {
 	release, reply := make(chan struct{}), make(chan string, 1)
-	id := s.unknownAfter(proxy.Action{Hold: release, Edit: func(r string) string { reply <- r; return r }})
+	id := s.unknownAfter(proxy.Action{Hold: release, Edit: func(r string) string { reply <- r; return r }}, down)
 	s.want(s.settle(id), "not-run")
 	close(release)
 	<-reply
@@ -188,6 +189,25 @@ func readsInPlace(s *scene) {
 	s.want(s.send(s.add(), s.get()), "ok", "ok")
 }
 
+// In flushInPlace the proxy plays FLUSHALL, since other cases share the cluster.
+func flushInPlace(s *scene) {
+	s.open(request{})
+	lost := false
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("FLUSHALL") {
+			a.Send = proxy.Command{"ONCE", fmt.Sprint("flush:", time.Now().UnixMicro()), "DEL", s.key}
+			a.Edit = func(string) string { return "+OK\r\n" }
+			if !lost {
+				a.Deafen, lost = true, true
+				time.AfterFunc(200*time.Millisecond, s.cutAll)
+			}
+		}
+		return a
+	})
+	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{{"FLUSHALL"}, s.add()}})), "ok", "ok")
+	s.wantValue("1")
+}
+
 func closedUnderWay(s *scene) {
 	s.open(request{})
 	closed := make(chan struct{})
@@ -200,6 +220,12 @@ func closedUnderWay(s *scene) {
 	<-closed
 	s.want(s.send(s.add()), "ok")
 	s.wantValue("3")
+}
+
+func slowNetwork(s *scene) {
+	s.open(request{Timeout: patience.Milliseconds()})
+	s.inTurn(proxy.Action{Edit: func(reply string) string { time.Sleep(2100 * time.Millisecond); return reply }})
+	s.want(s.send(s.add()), "ok")
 }
 
 func storm(s *scene) {
