@@ -34,3 +34,11 @@ callers on five nodes of two cores, took 10.9 s and 149 bytes between nodes each
 `INCREX ... PXAT end ENX` looks sufficient, and is not. After the end, the expiry is in the past, so each booking is applied and at once
 forgotten: there is no limit at all. Once the next shift has begun, a late cancellation is credited to it. So a script compares the end with the
 owner's clock first. It never deletes by that clock, which leaves the reset to the expiry, and so a wrong clock cannot reset a quota early.
+
+## Caps that arguments could pass
+
+A rider's number of -80 set a bit in the promo's count, and 199 of 100 were admitted. A shift that was booked before the last one ended joined that
+one's count and expired with it, so 1,100 minutes of 600 were taken. The scripts had trusted checks that only the Go wrappers made.
+
+They now check their own arguments. For the quota, putting the shift's end in the key would allow booking ahead, but `QuotaUntil` would then lose
+every running count at an upgrade of the client. So the key stays, and a booking with another end than the count's gets an error.
