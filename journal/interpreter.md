@@ -99,7 +99,7 @@ A script of 69 bytes held a node for 13 s. Each price had been set by thinking o
 Compiling keeps an allowance of its own. Taking it from the steps would have failed long scripts that run today, and it is linear.
 
 So that this no longer rests on thinking of things, `BenchmarkEveryStep` repeats each operator and function on pairs of 17 awkward values until the budget ends, and fails
-over 100 ns a step. On quiet cores it found one more, `table.insert` far before a list's start, at 139 ns, whose price was raised. The next slowest took 54 ns, or 16 ms for the budget.
+over 100 ns a step. On quiet cores it found one more, `table.insert` far before a list's start, at 139 ns, which takes 61 at its new price. The next slowest took 54 ns, or 16 ms for the budget.
 On crowded cores it fails at random, so it is no test. `BenchmarkLongTransaction` took 0.6 to 12 ms. The three scripts above end in 20 ms on a cluster, and a bystander
 waits 10 ms at most. A thousand float additions with exponents near 4,900 take 14 ms, three times their price.
 

@@ -76,3 +76,5 @@ On disks of 24 MB, renewals are refused after 14,466, and reads and deletes go o
 for the disk, restarts all nodes and deletes. With the levels above Full taken out, 11 of its 86 floods fail.
 
 Still outside: connections' own memory, and a full disk in a minority, which goes on storing what the majority accepts until its commits wait.
+
+The price with room to spare, in `BenchmarkCold` against 8df9e75 and with all else that changed in `register` meanwhile: an addition takes 265 to 269 ns, against 243 to 315, and a read 88 to 95, against 84 to 108.

@@ -96,8 +96,10 @@ func (s *session) hold(bytes int) {
 	if before == now {
 		return
 	}
-	s.held.Store(now)
+	// The total never counts more than the sessions show, or the wrong one could be evicted for it.
+	s.held.Store(max(before, now))
 	s.server.heldBytes.Add(now - before)
+	s.held.Store(now)
 	if q := s.server.heldQuota(); now > before && q.used >= q.limit+q.limit/2 && now*s.server.clients.Load() > q.limit {
 		s.evict()
 	}
@@ -132,7 +134,11 @@ func (s *Server) evictLargest() bool {
 	if largest == nil {
 		return false
 	}
-	largest.socket.Do(largest.evict)
+	largest.socket.Do(func() {
+		if s.heldQuota().spent() { // A larger one may have gone during the search.
+			largest.evict()
+		}
+	})
 	return true
 }
 
