@@ -59,6 +59,8 @@ type connection struct {
 	id, sent  uint32
 	inFlight  int
 	lastHeard time.Duration
+	// run is the latest request, if others may be joined to it.
+	run *run
 }
 
 // attempt is one sending of an operation.
@@ -186,7 +188,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 		c.logf("client sends to %v on %d.%d: %s id %d resolve=%t %+v", conn.to, conn.id, conn.sent, o.key.name, o.number, resolve, o.Command)
 	}
 	conn.to.attempts = append(conn.to.attempts, a)
-	conn.to.submit(&a.request)
+	conn.submit(a)
 	return a
 }
 

@@ -8,18 +8,24 @@ import (
 // AppendRESP translates a compact reply. One that is malformed becomes an error
 // reply, so that the connection stays in step.
 func AppendRESP(dst, reply []byte, resp3 bool) []byte {
+	dst, _ = AppendNextRESP(dst, reply, resp3)
+	return dst
+}
+
+// AppendNextRESP is AppendRESP for the first of several replies. It returns the others.
+func AppendNextRESP(dst, reply []byte, resp3 bool) (_, rest []byte) {
 	start := len(dst)
 	for left := int64(1); left > 0; left-- {
 		token, rest, ok := op.NextToken(reply)
 		if !ok {
-			return resp.AppendError(dst[:start], op.ErrBadReply.Error())
+			return resp.AppendError(dst[:start], op.ErrBadReply.Error()), nil
 		}
 		if token.Kind == op.Array {
 			left += token.Int
 		}
 		dst, reply = appendToken(dst, token, resp3), rest
 	}
-	return dst
+	return dst, reply
 }
 
 func appendToken(dst []byte, t op.Token, resp3 bool) []byte {

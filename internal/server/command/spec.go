@@ -55,6 +55,8 @@ type Parsed struct {
 	Write, HasID bool
 	// Repeatable marks a write that needs no id, since a second run changes nothing.
 	Repeatable bool
+	// Joinable marks a write with an id that is short, quick and has a short reply.
+	Joinable bool
 	// Right is the command that a user must be allowed, and Access what it needs of Key.
 	Right  acl.Command
 	Access acl.Access
@@ -65,7 +67,11 @@ type Parsed struct {
 	Timeout time.Duration
 }
 
-const maxName = 16
+const (
+	maxName = 16
+	// maxJoinable is a size at which copying an operation still costs less than a request of its own.
+	maxJoinable = 128
+)
 
 var byName = indexSpecs()
 
@@ -160,6 +166,7 @@ func (s *Spec) parsePlain(id op.ID, args [][]byte, buf []byte) (Parsed, error) {
 		p.Wait, p.Timeout, o.Millis = true, time.Duration(o.Millis)*time.Millisecond, 0
 	}
 	p.Op = o.Append(buf)
+	p.Joinable = p.HasID && len(p.Op)-len(buf) <= maxJoinable && (o.Code == op.Add || o.Code == op.Set && o.Shape != op.OldValue)
 	return p, nil
 }
 

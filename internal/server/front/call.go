@@ -20,6 +20,7 @@ type call struct {
 	state        callState
 	resp3        bool // a later HELLO must not change this reply
 	native       bool // one of regrid's own commands, whose errors get no resp.Mask
+	joinable     bool // a write to which others may be joined
 	started      time.Duration
 	expected     int // what counts toward the server's expectedBytes
 	// refusals is the number of commands right behind this one that were refused early.
@@ -52,7 +53,7 @@ func (c *call) release() {
 	c.request.Op = reuse(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
 	c.session, c.next, c.nextFinished, c.shared = nil, nil, nil, nil
-	c.refusals = 0
+	c.refusals, c.request.Joined = 0, 0
 	spareCalls.Put(c)
 }
 

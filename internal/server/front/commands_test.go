@@ -84,8 +84,8 @@ func TestStatusesBecomeErrors(t *testing.T) {
 func TestLatencyBuckets(t *testing.T) {
 	for i, bound := range LatencyBounds {
 		var c counters
-		c.observe(engine.Read, bound)
-		c.observe(engine.Read, bound+1)
+		c.observe(engine.Read, bound, 1)
+		c.observe(engine.Read, bound+1, 1)
 		if c.reads.Buckets[i] != 1 || c.reads.Buckets[i+1] != 1 {
 			t.Errorf("around %v: %v", bound, c.reads.Buckets)
 		}

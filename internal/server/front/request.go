@@ -59,6 +59,11 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.replyError(refusal)
 		return
 	}
+	if s.joinRun(&parsed) {
+		c.request.Op = parsed.Op
+		c.release()
+		return
+	}
 	s.prepare(c, parsed)
 	s.unrepeatable = s.unrepeatable || c.request.Kind == engine.Write && s.calls.length > 1
 	c.request.Queued = waited
@@ -70,9 +75,9 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 // count adds a request to the load, or takes it off.
 func (s *session) count(c *call, sign int) {
 	change := &s.worker.change
-	s.inFlight += sign
-	change.inFlight += sign
-	bytes := sign * (len(c.request.Op) + requestOverhead)
+	s.inFlight += sign * c.commands()
+	change.inFlight += sign * c.commands()
+	bytes := sign * (len(c.request.Op) + c.commands()*requestOverhead)
 	s.requestBytes += bytes
 	change.requestBytes += bytes
 	change.expectedBytes += sign * c.expected
@@ -91,7 +96,7 @@ func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
 
 func (s *session) prepare(c *call, parsed command.Parsed) {
 	fill(&c.request, parsed)
-	c.request.Session = s.id
+	c.request.Session, c.joinable = s.id, parsed.Joinable
 	s.enqueue(c, submitted)
 }
 
@@ -115,13 +120,13 @@ func kindOf(parsed command.Parsed) engine.Kind {
 // completed is called when the backend hands c's request back.
 func (s *session) completed(c *call) {
 	w, req := s.worker, &c.request
-	if req.Status == engine.OK && op.IsFault(req.Reply, op.Indexing) && s.repeat(c) {
+	if req.Status == engine.OK && req.Joined == 0 && op.IsFault(req.Reply, op.Indexing) && s.repeat(c) {
 		return // Each try takes the index further.
 	}
 	s.count(c, -1)
-	w.change.finished++
-	w.change.delay += w.now - c.started
-	w.counters.observe(req.Kind, w.now-c.started)
+	w.change.finished += c.commands()
+	w.change.delay += (w.now - c.started) * time.Duration(c.commands())
+	w.counters.observe(req.Kind, w.now-c.started, c.commands())
 	s.answerRequest(c)
 }
 
@@ -143,10 +148,16 @@ func (s *session) repeat(c *call) bool {
 }
 
 func (s *session) answerRequest(c *call) {
-	if req := &c.request; req.Status != engine.OK {
-		s.answerError(c, failure(req))
-	} else {
-		s.replyGuess = max(len(req.Reply), s.replyGuess-s.replyGuess/8)
+	switch req := &c.request; {
+	case len(req.Reply) == 0 && req.Joined > 0:
+		s.answer(c, compactReply) // encodeRun words the failures
+	case req.Status != engine.OK && req.Joined == 0:
+		s.answerError(c, failure(req.Status, req.Kind))
+	default:
+		size := len(req.Reply) / c.commands()
+		for range c.commands() {
+			s.replyGuess = max(size, s.replyGuess-s.replyGuess/8)
+		}
 		s.answer(c, compactReply)
 		s.arrivals.served(len(req.Reply), s.worker.now)
 	}
@@ -158,15 +169,15 @@ func (s *session) answerError(c *call, text string) {
 }
 
 // failure words the status of a request that got no reply.
-func failure(req *engine.Request) string {
+func failure(status engine.Status, kind engine.Kind) string {
 	switch {
-	case req.Status == engine.Overloaded:
+	case status == engine.Overloaded:
 		return errOverloaded
-	case req.Status == engine.Unavailable:
+	case status == engine.Unavailable:
 		return errClusterDown
-	case req.Kind == engine.WriteOnce:
+	case kind == engine.WriteOnce:
 		return errUnknownOnce
-	case req.Kind == engine.Write:
+	case kind == engine.Write:
 		return errUnknown
 	}
 	return errClusterDown // a read has no effect to be unsure of

@@ -87,7 +87,7 @@ func (s *session) open() {
 func (s *session) stalled() bool {
 	expected := s.inFlight * s.replyGuess
 	return s.waitsForItself() || s.paced() && !s.refusesEarly() ||
-		s.calls.length >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
+		max(s.calls.length, s.inFlight) >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
 		expected >= maxExpectedBytes || expected >= busyExpectedBytes && s.expectedQuota().spent()
 }
 

@@ -35,15 +35,15 @@ func (c *counters) countErrors(line []byte, n int) {
 	c.errors[0] += uint64(n)
 }
 
-func (c *counters) observe(kind engine.Kind, latency time.Duration) {
+func (c *counters) observe(kind engine.Kind, latency time.Duration, commands int) {
 	h := &c.writes
 	if kind == engine.Read {
 		h = &c.reads
 	}
 	bucket := bits.Len64(uint64(max(latency-1, 0) / firstLatencyBound))
-	h.Buckets[min(bucket, latencyBuckets)]++
-	h.Count++
-	h.Sum += latency
+	h.Buckets[min(bucket, latencyBuckets)] += uint64(commands)
+	h.Count += uint64(commands)
+	h.Sum += latency * time.Duration(commands)
 }
 
 func (h *Histogram) add(other *Histogram) {

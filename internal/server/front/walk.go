@@ -52,7 +52,7 @@ func (s *Server) execute(ctx context.Context, reqs []*engine.Request) (succeeded
 	pending.Wait()
 	for i, req := range reqs {
 		if req.Status != engine.OK {
-			return i, refusal(failure(req))
+			return i, refusal(failure(req.Status, req.Kind))
 		}
 	}
 	return len(reqs), nil

@@ -70,6 +70,9 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 }
 
 func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
+	if o.IsRun { // Its writes are cheap, unless the value is large.
+		return x.open(t, o.Key, o.Hash).register.Costly(nil)
+	}
 	return o.Kind == forward.Scan || x.open(t, o.Key, o.Hash).register.Costly(o.Op)
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
 )
 
 // Parts are what an Executor works with.
@@ -203,9 +204,13 @@ func (x *Executor) apply(t *tenure, o *forward.Operation) {
 	}
 	r := x.openRound(t)
 	before := len(r.replies)
-	if o.Kind < forward.Lent {
+	operations := 1
+	switch {
+	case o.IsRun:
+		r.replies, operations = x.applyRun(reg, o.Op, r.replies)
+	case o.Kind < forward.Lent:
 		r.replies = reg.Apply(o.Op, r.replies)
-	} else {
+	default:
 		r.replies = reg.ApplyLent(o.Op, r.replies, o.Kind == forward.LentAgain)
 	}
 	replied := len(r.replies) - before
@@ -216,9 +221,23 @@ func (x *Executor) apply(t *tenure, o *forward.Operation) {
 		return
 	}
 	x.rounds.await(r, o.From, len(o.Op)+replied)
-	t.operations++
-	x.Stats.Operations++
-	x.heat.sample(o.Slot, o.Key, x.Random)
+	t.operations += uint64(operations)
+	x.Stats.Operations += uint64(operations)
+	for range operations {
+		x.heat.sample(o.Slot, o.Key, x.Random)
+	}
+}
+
+func (x *Executor) applyRun(reg *register.Register, run, replies []byte) (_ []byte, operations int) {
+	for write := range forward.Writes(run) {
+		x.PrefetchOp(write)
+	}
+	for write := range forward.Writes(run) {
+		replies = reg.Apply(write, replies)
+		x.backlog.worked += reg.TakeWork(0)
+		operations++
+	}
+	return replies, operations
 }
 
 // Heed takes a warning that a write is about to be sent again. If its first try may have run,

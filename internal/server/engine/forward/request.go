@@ -49,6 +49,8 @@ const (
 	Overloaded
 	// Unknown means that the write may or may not take effect.
 	Unknown
+	// Mixed means that the writes of a run ended in different ways; see Request.StatusOf.
+	Mixed
 )
 
 // MaxHold bounds Request.Hold. A longer wait is a series of watches.
@@ -63,6 +65,8 @@ type Request struct {
 	Key []byte
 	// Op is an operation as package register encodes it.
 	Op []byte
+	// Joined counts the operations that Join has added to Op.
+	Joined int
 	// Session is the same for requests of one connection, which take effect in
 	// order for each key. Zero asks for no order.
 	Session uint64
@@ -78,6 +82,9 @@ type Request struct {
 	Reply []byte
 
 	transit transit
+	// statuses is for a run that is Mixed, and partOf for one of the requests into which a run was split.
+	statuses []Status
+	partOf   *splitRun
 }
 
 // Writes reports whether a request of this kind may change its register.
@@ -105,8 +112,10 @@ type transit struct {
 type Operation struct {
 	Slot uint16
 	// Epoch is the one under which it may run.
-	Epoch   uint32
-	Kind    Kind
+	Epoch uint32
+	Kind  Kind
+	// IsRun says that Op holds several writes; see Writes.
+	IsRun   bool
 	Key, Op []byte
 	Hash    table.Hash
 	// ResentBy is the session of a request that may have been here before, or zero.

@@ -75,9 +75,10 @@ type Router struct {
 	questions map[uint16][]question
 	searching spell
 	// troubled says that some route has more to do than to await a neighbour's answers.
-	troubled bool
-	nextTick time.Duration
-	lanes    lanes.Pool
+	troubled   bool
+	nextTick   time.Duration
+	lanes      lanes.Pool
+	spareParts []*Request
 
 	// These are scratch space.
 	operation Operation
@@ -150,6 +151,16 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 		r.complete(req, Unavailable)
 		return
 	}
+	if req.Joined == 0 || r.runsHere(rt) {
+		r.start(rt, req)
+		return
+	}
+	for _, part := range r.split(req) {
+		r.start(rt, part)
+	}
+}
+
+func (r *Router) start(rt *route, req *Request) {
 	r.enqueue(rt, req)
 	switch {
 	case rt.unsent != nil:
@@ -220,7 +231,11 @@ func (r *Router) complete(req *Request, status Status) {
 	if status != OK {
 		req.Reply = req.Reply[:0]
 	}
-	r.Done = append(r.Done, req)
+	if req.partOf != nil {
+		r.endPart(req.partOf)
+	} else {
+		r.Done = append(r.Done, req)
+	}
 }
 
 func (r *Router) stir(rt *route) {
@@ -267,6 +282,7 @@ func (r *Router) pump(rt *route) {
 	}
 	warned := false // Requests that follow a warning must go in the same frame.
 	if rt.inFlight == 0 {
+		r.splitQueued(rt)
 		r.sortOut(rt)
 		warned, rt.rewound = rt.clear() && r.warn(rt), false
 	}

@@ -36,6 +36,7 @@ func (r *Router) send(rt *route, req *Request) {
 		o := &r.operation
 		o.Slot, o.Epoch, o.Kind, o.Key, o.Op, o.Hash = req.Slot, rt.epoch, kind, req.Key, encoded, t.hash
 		o.ResentBy, o.Deadline, o.From = resentBy, t.deadline, Origin{Peer: rt.owner, Ticket: t.ticket}
+		o.IsRun = req.Joined > 0
 		r.Executor.Execute(o)
 		return
 	}

@@ -1,0 +1,52 @@
+package front
+
+import (
+	"bytes"
+
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// This file makes one request of a connection's consecutive writes to one key; see
+// forward.Request.Join. Only writes that were read together are joined, so none waits for it.
+
+// maxRun keeps a run's work at the owner to some tens of microseconds.
+const maxRun = 64
+
+// joinRun adds a write to the request just before it, if that has not left the worker.
+func (s *session) joinRun(parsed *command.Parsed) bool {
+	w, last := s.worker, s.calls.last
+	if !parsed.Joinable || len(w.batch) == 0 || w.batch[len(w.batch)-1] != &last.request {
+		return false
+	}
+	req := &last.request
+	if !last.joinable || last.refusals > 0 || req.Joined == maxRun-1 || !bytes.Equal(req.Key[1:], parsed.Key) {
+		return false
+	}
+	s.count(last, -1)
+	req.Join(parsed.Op)
+	last.expected += s.replyGuess
+	s.count(last, 1)
+	return true
+}
+
+// commands is how many a call stands for.
+func (c *call) commands() int { return 1 + c.request.Joined }
+
+// encodeRun appends a reply for each write of a run. They have ids, so their errors need no mask.
+func (s *session) encodeRun(out []byte, c *call) []byte {
+	req, replies := &c.request, c.request.Reply
+	for i := range c.commands() {
+		start := len(out)
+		if status := req.StatusOf(i); status == engine.OK {
+			out, replies = command.AppendNextRESP(out, replies, c.resp3)
+		} else {
+			out = resp.AppendError(out, failure(status, req.Kind))
+		}
+		if resp.Kind(out[start]) == resp.Error {
+			s.worker.counters.countErrors(out[start+1:], 1)
+		}
+	}
+	return out
+}
