@@ -8,8 +8,18 @@ import (
 
 // Is reports whether arg is the given lower-case word, in any case.
 func Is(arg []byte, word string) bool {
-	var folded [maxName]byte
-	return len(arg) == len(word) && string(fold(&folded, arg)) == word
+	if len(arg) != len(word) {
+		return false
+	}
+	for i, c := range arg {
+		if c >= 'A' && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		if c != word[i] {
+			return false
+		}
+	}
+	return true
 }
 
 func parseInt(arg []byte) (int64, error) {

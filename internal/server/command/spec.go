@@ -67,23 +67,27 @@ type Parsed struct {
 	Timeout time.Duration
 }
 
-const (
-	maxName = 16
-	// maxJoinable is a size at which copying an operation still costs less than a request of its own.
-	maxJoinable = 128
-)
+// maxJoinable is a size at which copying an operation still costs less than a request of its own.
+const maxJoinable = 128
 
+// byName is a hash table with short lists. Go's map took four times as long.
 var byName = indexSpecs()
 
-func indexSpecs() map[string]*Spec {
-	index := make(map[string]*Spec, len(specs))
+func indexSpecs() (index [256][]*Spec) {
 	for _, s := range specs {
-		index[s.Name] = s
+		place := placeOf([]byte(s.Name))
+		index[place] = append(index[place], s)
 		if s.form != formOnce {
 			s.right = acl.Named(s.Name)
 		}
 	}
 	return index
+}
+
+// placeOf is the same in any case. The name must not be empty.
+func placeOf(name []byte) byte {
+	const lowerCase = 'a' - 'A'
+	return (name[0]|lowerCase)*7 + (name[len(name)-1]|lowerCase)*31 + byte(len(name))*13
 }
 
 // Specs lists the commands. The caller must not change them.
@@ -95,22 +99,15 @@ func (s *Spec) Native() bool { return s.form == formOnce || strings.IndexByte(s.
 
 // Lookup finds a command in any case, or returns nil.
 func Lookup(name []byte) *Spec {
-	var folded [maxName]byte
-	return byName[string(fold(&folded, name))]
-}
-
-// fold returns a short word in lower case, and nil for a longer one.
-func fold(into *[maxName]byte, word []byte) []byte {
-	if len(word) > maxName {
+	if len(name) == 0 {
 		return nil
 	}
-	for i, c := range word {
-		if c >= 'A' && c <= 'Z' {
-			c += 'a' - 'A'
+	for _, s := range byName[placeOf(name)] {
+		if Is(name, s.Name) {
+			return s
 		}
-		into[i] = c
 	}
-	return into[:len(word)]
+	return nil
 }
 
 // Parse checks a command, whose name is args[0], and appends its operation to
