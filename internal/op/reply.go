@@ -114,6 +114,23 @@ func NextToken(reply []byte) (t Token, rest []byte, ok bool) {
 	return Token{}, nil, false
 }
 
+// NextNumber is a quicker NextToken for an integer or the start of a short array, which is
+// all that most replies hold. For anything else the size is zero.
+func NextNumber(reply []byte) (kind Kind, n int64, size int) {
+	switch {
+	case len(reply) == 0:
+	case reply[0] >= tagSmallInt:
+		return Int, int64(reply[0] - tagSmallInt), 1
+	case reply[0] >= tagShortArray && reply[0] < tagFault:
+		return Array, int64(reply[0] - tagShortArray), 1
+	case Kind(reply[0]) == Int:
+		if n, size := binary.Varint(reply[1:]); size > 0 {
+			return Int, n, 1 + size
+		}
+	}
+	return Nil, 0, 0
+}
+
 // Reply is a whole decoded reply, for callers off the hot path.
 type Reply struct {
 	Token

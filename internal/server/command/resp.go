@@ -16,6 +16,14 @@ func AppendRESP(dst, reply []byte, resp3 bool) []byte {
 func AppendNextRESP(dst, reply []byte, resp3 bool) (_, rest []byte) {
 	start := len(dst)
 	for left := int64(1); left > 0; left-- {
+		switch kind, n, size := op.NextNumber(reply); kind {
+		case op.Int:
+			dst, reply = resp.AppendInt(dst, n), reply[size:]
+			continue
+		case op.Array:
+			dst, reply, left = resp.AppendArray(dst, int(n)), reply[size:], left+n
+			continue
+		}
 		token, rest, ok := op.NextToken(reply)
 		if !ok {
 			return resp.AppendError(dst[:start], op.ErrBadReply.Error()), nil
