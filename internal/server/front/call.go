@@ -27,6 +27,12 @@ type call struct {
 	refusals int
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
+	// room holds a short key, operation and reply, which then lie beside the request.
+	room struct {
+		key   [32]byte
+		op    [40]byte
+		reply [24]byte
+	}
 }
 
 type callState uint8
@@ -44,6 +50,7 @@ func (c *call) answered() bool { return c.state >= compactReply }
 var spareCalls = sync.Pool{New: func() any {
 	c := new(call)
 	c.request.Context = c
+	c.request.Key, c.request.Op, c.request.Reply = c.room.key[:0], c.room.op[:0], c.room.reply[:0]
 	return c
 }}
 
