@@ -96,6 +96,7 @@ type Source struct {
 	noise    []byte
 	expiries []expiry
 	now      time.Duration
+	burst    burst
 }
 
 // NewSource returns a Source whose random choices follow from the plan's seed
@@ -162,11 +163,15 @@ func (s *Source) Prefetch(op *Op) {
 // Begin fixes op's next command. Call it once, before that command is first sent.
 func (s *Source) Begin(op *Op, now time.Duration) {
 	s.now = now
-	c := &s.ledger.cells[op.register]
+	if s.continueBurst(op, now) {
+		return
+	}
+	earlier, c := s.endBurst(), &s.ledger.cells[op.register]
 	c.lock()
 	op.before = known{at: now, until: c.until, version: c.version, written: c.written, value: c.value, acked: c.acked}
 	op.verb = get
 	op.kind.begin(s, op, c)
+	s.noteBegun(op, c, earlier)
 	c.unlock()
 }
 
@@ -179,6 +184,7 @@ func (s *Source) Check(op *Op, reply resp.Value, now time.Duration) (more bool, 
 		return false, err
 	}
 	s.now = now
+	s.endBurst()
 	c := &s.ledger.cells[op.register]
 	c.lock()
 	more, err = op.kind.check(s, op, c, a)
