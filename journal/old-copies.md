@@ -54,3 +54,32 @@ within the write lease they can pass for a torn commit.
 
 `reboot-all-but-one` first starts the reverted node with only the two that missed the same writes. With a planted mistake (no old disk assumed), one such fault gave 290 breaches.
 The simulator also found a false sign: its disk kept a change time whose write it dropped, which a journal's flush rules out. That was the model's fault.
+
+## Peers' notes
+
+Four of five may serve only while hidden old disks are very rare, and a reverted volume was always hidden after a reboot. Now neighbours note each other's last commit.
+[reboots.md](reboots.md) had three objections to that, and each shaped the design.
+
+**It would add to every frame and commit.** A position travels as a postscript: a message that rides on the next frame to each neighbour once it has changed, and causes
+no frame itself. Notes are stored in the seven spare sectors of the stamp's block, which a busy node writes each second anyway. In commits they would have been fresher. But an
+idle node must store them too, and its commit would be news for its peers to store, without end. So a snapshot from the last second before a power cut stays hidden. Consensus
+gained one method, and several engines in a node share one set of notes.
+
+**A bare number misleads.** Commits that follow a revert soon pass the note, so a file holds its position as loaded, through restarts, until the node has caught up. A peer that was away
+meanwhile has a note that is too high, and would condemn a sound disk at its next reboot.
+
+| Then the position goes | Result |
+|---|---|
+| Into the next generation above all that peers have claimed | Built first. Seed 72000368, of the first 20,000 or fewer, gave a false sign: a copy of the node had reached the same generation, with more commits, at a peer that spoke a moment later. A wiped file has the same trouble with any peer that is away. |
+| **To the time of day in microseconds**, or above any claim | No file commits that fast, so it passes its whole past and all its copies, unasked. A wrong clock can give a false sign, but never hides one. |
+
+The simulator now fails a seed in which a disk that has lost nothing shows any sign.
+
+**It costs a vote when votes are short.** Four rebooted members of which one is revealed now wait for the fifth or for `regrid resume`. Before, they served, and rightly, if that was the only
+old disk. We could have counted a revealed disk as the one that is assumed. But volumes are reverted in batches, and of two snapshots the later reveals the earlier and may itself stay hidden. So it counts as absent,
+like any other sign. The tests of a hidden old disk now hide it from the notes too (`store.HideFromNotes`), and the simulator leaves notes off in about half of its seeds.
+
+## What is done while the node runs
+
+A relabelling of an idle node's file put its change time past the lease, so the next power cut needed an operator. A node now looks four times a second, and renews its stamp. That alone would have
+hidden an old copy that is written over the file of a running node, so the stamp also names the last synced commit. A deleted marker is written again at the same pace.

@@ -10,10 +10,11 @@ go on with any majority and survive any old disk, so the choice is one of m.
 
 | m | Five members need | Survives | |
 |---|---|---|---|
-| f | three trusted, or all five | two old disks | The old rule. It still applies at once. |
+| f | three trusted, or all five | two old disks | The old rule. It still applies at once, and for good with `regrid resume --automatic strict`. |
 | 1 | any four | one old disk, whatever else is down | **The default, after 5 s.** |
 | 0 | any three | none | `regrid resume`, or a setting that is off |
 
+The strict rule is off because on a large fleet some machine never returns. It is a third value of the same setting, so that no two can contradict each other.
 The grace lets the fifth member come back, so that a plain power cut keeps the stronger rule. With three replicas m = 1 is the old rule.
 All three rows are one function, and it counts only [witnesses](former-members.md), or each would have widened the faults of former members.
 
@@ -36,7 +37,9 @@ column and 0.5% in the second.
 The first slot served after 5.3 to 5.4 s in both. Campaigns take turns, 96 at a time, and slots in their grace kept retrying, so the last
 had its first pre-vote seconds late. The core was rewritten between the two columns, so they do not show the two changes alone.
 
-## Not built: peers' notes of a node's last commit
+## Peers' notes of a node's last commit
+
+These were built later; see [old-copies.md](old-copies.md#peers-notes). The reasons for leaving them at first:
 
 Peers could remember each node's latest durable commit, and reveal a disk that comes back with less. That would catch most reverted volumes.
 But a bare number misleads. Commits start again from 1 on a wiped file, and go back after a revert that has since been made good, so a peer

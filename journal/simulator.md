@@ -125,7 +125,7 @@ At d0b39c8, after those fixes, seeds 40,000,000 to 40,999,999 had seven failures
   reused the lane. The first attempt then met the fence, which says nothing of an acknowledged id. The simulator recorded that as "this attempt did not run". It now records "unknown",
   unless the outcome was known before the attempt was sent.
 
-The other five made no progress, and are not diagnosed: 40050613, 40211661, 40267202 and 40615723 ("no result" in two tries), and 40546200 ("a slot is not served").
+The other five made no progress, and are diagnosed [below](#every-seed-without-progress): 40050613, 40211661, 40267202 and 40615723 ("no result" in two tries), and 40546200 ("a slot is not served").
 At that commit 30749225 and 30957594 also end with a former member that has not dropped its copy.
 
 ## The third million
@@ -136,27 +136,40 @@ At 823255a, seeds 50,000,000 to 50,999,999 had five failures. One was unsafe.
   from the future. When that receipt went, the register's horizon went past everyone's ids. The refusals were true, but with a clock an hour fast they would have lasted an hour. A node
   now lends no id until a second clock has been heard. Two scripted stories failed to reproduce it, so the test is of the clock alone.
 
-The other four made no progress, and are not diagnosed: 50108504 and 50378622 ("no result"), 50340689 ("a slot is not served") and 50910594 (a former member keeps its copy).
+The other four made no progress: 50108504 and 50378622 ("no result"), 50340689 ("a slot is not served") and 50910594 (a former member keeps its copy).
 
 ## The fourth million
 
-At f477575, 80 ranges of 12,500 seeds from 60,000,000 had no unsafe seed. Two ranges were cut short, so between 975,000 and a million were played. Eight made no progress, and are
-not diagnosed: 60184690, 60211854, 60214940, 60380547, 60409174 and 60729860 ("no result"), and 60525834 and 60731844 ("a slot is not served").
+At f477575, 80 ranges of 12,500 seeds from 60,000,000 had no unsafe seed. Two ranges were cut short, so between 975,000 and a million were played. Eight made no
+progress: 60184690, 60211854, 60214940, 60380547, 60409174 and 60729860 ("no result"), and 60525834 and 60731844 ("a slot is not served").
 
 Each of the first three millions found a fault that the one before had not. So one clean million is weak evidence, and 1,200 seeds in the tests are none.
 
-## Open
+## Every seed without progress
 
-All are of b8dcb22, and none gave a wrong answer. The first three still fail at a7f7801.
+The 23 seeds above and of b8dcb22 were replayed on their own commits, since any later change sends a seed elsewhere. Traces showed frames in hexadecimal, which is
+why they had been left: they now name each message. There were seven causes. Five were in the system.
 
-- **30446455, a slot is not served.** A wall clock jumps, and power fails 80 ms later. The store then takes its file for one that was changed while
-  the node was stopped, probably because the jump fell between the renewal of the write lease and a write. The node stops being a witness, and
-  it is the slot's only member, so the slot waits for an operator.
-- **30658325, a slot is not served.** Of five members one is trusted, three have restarted and one is no witness after an old disk. That is a quorum only
-  after the grace, which this seed sets to an hour. Either the faults exceed what the simulator may inject, or a campaign that all members have
-  answered should not wait.
-- **30800639, no result in two tries.** A node without a copy answers `UNKNOWN` twice, a second apart. The second try goes into an idle tunnel that its far
-  end has forgotten, and is sent again. Probably its id has expired by then, so that the owner cannot speak for the first sending.
-- **30006260, no result in two tries.** It passes now, but by chance. When congestion ends, the fake network still holds up to two seconds of frames,
-  and the check of health does not wait for `busyUntil`. No node can answer through that queue in a second.
-- **30176327 passes, but took 89 s** on a busy machine. With 200 slots, a latency of 30 µs and 3% of frames mishandled, some slots reach epoch 90 in 0.6 s.
+| Seeds | Cause | How it was shown | Fix, and its test |
+|---|---|---|---|
+| 60184690, 60729860, 50108504, 50378622, 40211661, 40615723 | A node without copies was *adrift*, and refused at once. But it had been in touch only with former members, or with a node that needed it, and had never tried this slot's members. | A print in that branch, just before each failure | It must itself have searched for half a second. `TestANodeThatHasNotLookedForAnOwnerDoesNotRefuseAtOnce` |
+| 60731844, 50340689, 40546200, 30446455 | A wall clock stepped back, and power failed soon after. The stamp had the new, earlier lease, and the inode still its old change time, which `fdatasync` need not store. That looked like a restore. | The sign at each start | The store syncs the change time before it lowers the lease. `TestAPowerCutAfterAStepBackOfTheClockIsNoSign` |
+| 60525834, 30658325 | A permit was renewed every 500 ms, and each renewal started the wait for the campaign again. The members that had one ranked low, and waited longer than that. | The campaign's time kept moving. Both pass on their commits once it stays | A first try keeps its turn. `TestALinkThatKeepsReturningPutsNoCampaignOffForGood` |
+| 50910594, 30749225, 30957594 | The same wait, at a former member with 200 slots. It also took each owner that it found for a sign that others were filling vacancies, and paused after every batch. | The same. The last two passed with a first form of the fix; it sent the first elsewhere | Also `TestAFormerMemberDropsManySlotsWithoutPauses` |
+| 60380547 | A full disk failed while it was asked for room. That error was dropped, and with growth refused no commit came to report it. The node said "disk full" for good. | The reply's code, and the code path | The node looks at its store four times a second, and stops. `TestANodeStopsIfItsFullDiskFails` |
+| 60211854, 60409174, 40050613, 40267202, 30006260 | **The simulator's demand was wrong.** Congestion had ended, but 1.6 to 2 s of frames were still queued when it called the cluster whole. | All five pass on their commits once it waits for that queue | It waits, within the same 15 s |
+| 60214940, 30800639 | **So was this one.** It asked twice about an id that had expired. Each time the node changed its link meanwhile and sent it again, so `UNKNOWN` was the true answer. The second of idleness between the tries is what let the link lapse. | The trace of the first, and the earlier note on the second | An `UNKNOWN` for an id that may have expired is asked again at once, and only once |
+
+Those two seeds with permits had a grace of an hour, which stood for a strict rule. There is now a real one ([reboots.md](reboots.md)), and the grace is always short.
+30176327, which passed but took 89 s, was not looked at again.
+
+Wrong guesses:
+
+- 30446455 had been put down to a jump between the renewal of the lease and a write. In the simulator those are one instant. The jump was backward, and real file systems have the same gap.
+- Campaigns that never started were first taken for a leak in the count of those under way. The count was right.
+- Each of the system's faults had looked like bad luck in one seed. Two of them were in ten of the 23.
+
+Fresh seeds during this work found four more. Carried records that waited for company could fill the room for unstored ones, about once in 1,000 seeds, so that a member
+refused every state. A counted generation gave a false sign ([old-copies.md](old-copies.md)). The third was the first row again.
+The fourth was the model's: it counted a disk as made good while flipped bits lay in its free space. One that lies just behind the last commit gives a sign at the next reboot, as it must.
+The simulator now takes such bits back when it strikes the disk off.

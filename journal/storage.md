@@ -68,3 +68,27 @@ Five writers, each with its own file, 32 KiB a commit; medians of three 0.6 s ru
 
 A digest of all live records in each commit, to tell a torn commit from damage, proved unnecessary: commits are
 numbered and each names the oldest one needed, so any gap shows.
+
+## A damaged last commit, or a torn one
+
+A last commit that failed its checksum was taken for torn. One flipped byte in it on two disks, a power cut and one late node then lost an acknowledged
+write, in silence. But taking every such commit for damage would make an ordinary power cut under load need an operator. Only the chosen design was built.
+
+| Option | Why not, or why |
+|---|---|
+| A second write that says "synced" | Either it is a second sync for every commit, or it is missing just when the power fails. |
+| Count a member with an incomplete commit only in a takeover by all | Safe, but four of five would no longer serve after two torn commits. A flip in the header also leaves nothing to be incomplete. |
+| Zero all space before it is used | Doubles the bytes written. |
+| Parity, so that flips can be corrected | Works for a bounded number of flips only. |
+| The commit's number in each sector, as some file systems do | A sector of noise would pass for an old one. |
+| **A checksum in each sector, of that sector alone** | Old sectors then vouch for themselves. A torn commit has only sound ones, and anything else is damage. It takes 0.8% of the space. |
+
+- **Damage can hide a whole commit**, by hitting its header. So start-up also looks at the sector behind the last commit, and at the first of each extent without a header.
+- **It leaves a sign, and does not set the file aside.** A disk that tears inside a sector would otherwise empty every node at one power cut. With a sign, `regrid recover` still has the data.
+  The sign is synced before its cause is erased.
+- **Sectors of format 3 do not vouch for themselves.** An extent that has held any is zeroed and synced once before its first checked commit. Without that, a torn commit after an upgrade passed for damage.
+- **Format 3 cannot have them**, as the previous release must read it. There only the stamp helps, which now names the last synced commit. It is written within half a second of going
+  idle, and each second under load.
+- A sector that a disk turns into zeros still looks torn. That is a lost write, which the peers' notes are for ([old-copies.md](old-copies.md)).
+
+`TestNoFlippedBitGoesUnnoticed` used to allow the outcome "torn", and so had this fault written into it.

@@ -71,3 +71,28 @@ which was only the first explanation that fitted. There were two causes. No leas
 - **The owner's monotonic clock ran 0.4% fast** (30203748, 30580584), as the simulator lets it. The key had lasted its full time by that clock. Here we changed the check and
   not the system: it now allows a plain expiry to be short by that rate, and no more. A lease's margin of 1% would make a day's quota a quarter of an hour late. A
   capped margin would show in `PTTL`. NTP keeps real clocks within 0.05%.
+
+## An expiry must not guess while a member could tell
+
+With all wall clocks stepped an hour, one reboot of three gave 137 of two million half-hour locks to a second holder. The rebooted node got its slots back before its
+questions had reached them, and went by the deadline meanwhile. Nothing had told it when the asking was over, since a member that knew no better said nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Never use the time of day, as for leases | Simplest. But after a power cut a day's quota on an idle cluster would last up to another day. |
+| Give a node no slots until it has asked | It must own slots after a power cut, and a cut-off member may be the only one that knows. |
+| **Every question gets an answer, and the time of day counts only when all are in** | The look's number goes in the unused epoch, so the previous release understands it. Its answers do not count, which only makes an expiry late. |
+
+The price: while a member is missing after a power cut, expiries are late as leases are. A write before the answers would fix that lateness for good, so a new owner asks about its slot out of turn. The
+questions then travel with its sweep. In five runs with two million locks, none was given twice.
+
+A lease also ends late if only three of five reboot, when the other two never had it. No one has its age then, so the promise was what was wrong. It now speaks of the members that hold the lease.
+
+## A horizon must not pass the cluster's time
+
+A receipt went when it was a window old, and lifted the horizon to its id's time. An id from a clock that was a quarter of a window fast thus took that much off every other client's window. Now the id's time
+must be a window old too. That goes by the *latest* time, the bound by which ids are admitted. By the earliest, one slow node beside one that is down would keep all receipts until memory was full. So a fast
+client beside a fast node, with a third down, is not covered: from inside, that cannot be told from one slow node.
+
+A node also lent ids from its own fast clock, within one step. The first count of its neighbours' clocks came in the middle of the step, and marked as agreed the bounds that had been set before it. Lending now
+reads the count itself. In five runs of twelve restarts, no key refused a right id.

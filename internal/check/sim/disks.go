@@ -49,6 +49,9 @@ func (w *world) forgive() {
 		return m.process == nil || impaired && (!m.process.core.Durable() || len(m.process.inputs) > 0 || m.process.store.Old() != 0)
 	}
 	if w.twins == 0 && w.ailment() == nil && !slices.ContainsFunc(w.machines, unsound) {
+		for _, m := range w.machines {
+			m.file.Mend() // A flipped bit in free space could yet cost the node its vote.
+		}
 		maps.DeleteFunc(w.impaired, func(id engine.NodeID, h harm) bool {
 			return h == evident || !slices.ContainsFunc(w.away, func(m *machine) bool { return m.id == id })
 		})

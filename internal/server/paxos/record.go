@@ -187,8 +187,8 @@ func (s *Slot) start(old bool) error {
 	if !s.registers.Whole() {
 		return fmt.Errorf("slot %d: %w", s.id, errMissingParts)
 	}
-	if old {
-		s.disownEarlierGrant()
+	if old && s.hasEarlierGrant() {
+		s.disownGrant()
 	}
 	if s.undated {
 		s.emit(Event{Kind: Undated})
@@ -205,13 +205,17 @@ func (s *Slot) start(old bool) error {
 // no slot until it is trusted there again.
 func (n *Node) DisownEarlierGrants() {
 	for _, s := range n.known {
-		s.disownEarlierGrant()
+		if s.hasEarlierGrant() {
+			s.disownGrant()
+		}
 	}
 }
 
-func (s *Slot) disownEarlierGrant() {
-	if s.OnceTrusted() && s.hard.grantee != s.node.self.Incarnation {
-		s.hard.grant = table.Ballot{}
-		s.storeHardState()
-	}
+func (s *Slot) hasEarlierGrant() bool {
+	return s.OnceTrusted() && s.hard.grantee != s.node.self.Incarnation
+}
+
+func (s *Slot) disownGrant() {
+	s.hard.grant = table.Ballot{}
+	s.storeHardState()
 }

@@ -205,7 +205,9 @@ func (e *Elections) keepTurn(s *paxos.Slot) {
 	if e.clock.Awake < v.wantedUntil {
 		step = rankStep
 	}
-	e.campaignAt(s, v.turnsBegin+e.headStart(s, step))
+	// A turn that is overdue at every member must not make them all go at once.
+	headStart := e.headStart(s, step)
+	e.campaignAt(s, max(v.turnsBegin+headStart, min(v.retryAt, e.clock.Awake+headStart)))
 }
 
 func (e *Elections) campaignAt(s *paxos.Slot, at time.Duration) {

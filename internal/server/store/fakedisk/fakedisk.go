@@ -4,6 +4,7 @@
 package fakedisk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,8 @@ type File struct {
 	changed     int64
 	blocks      []block
 	lastWritten int64
+	// unflipped has what each block that Flip has made was before. Clones share it.
+	unflipped map[block]block
 	// unsynced and syncedLength lead back to what is surely on the disk.
 	unsynced      []undo
 	syncedLength  int
@@ -173,7 +176,7 @@ func (f *File) Now() int64 {
 // Clone returns a sound and synced image of what reads would see. It is like a
 // snapshot of the volume: nothing tells it from the file as it was.
 func (f *File) Clone() *File {
-	return &File{Clock: f.Clock, id: f.id, changed: f.changed, syncedChanged: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks)}
+	return &File{Clock: f.Clock, id: f.id, changed: f.changed, syncedChanged: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks), unflipped: f.unflipped}
 }
 
 // Copy is Clone into a new file, as by cp.
@@ -223,9 +226,21 @@ func (f *File) LastWritten() int64 { return f.lastWritten }
 
 // Flip inverts the given bits of one byte, as a failing disk would.
 func (f *File) Flip(offset int64, bits byte) {
-	changed := *f.at(int(offset / store.BlockSize))
+	before := f.at(int(offset / store.BlockSize))
+	changed := *before
 	changed[offset%store.BlockSize] ^= bits
 	f.blocks[offset/store.BlockSize] = &changed
+	if f.unflipped == nil {
+		f.unflipped = map[block]block{}
+	}
+	f.unflipped[&changed] = cmp.Or(f.unflipped[before], before)
+}
+
+// Mend takes back the flips in blocks that have not been written since.
+func (f *File) Mend() {
+	for index, b := range f.blocks {
+		f.blocks[index] = cmp.Or(f.unflipped[b], b)
+	}
 }
 
 func (f *File) at(index int) block {
