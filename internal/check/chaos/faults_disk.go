@@ -56,7 +56,15 @@ func tool(name string, args ...string) error {
 
 func (d *disk) mount() error { return tool("mount", "-o", "loop,noinit_itable", d.image, d.mountPoint) }
 
-func (d *disk) unmount() error { return tool("umount", d.mountPoint) }
+// unmount tries for a while, since a killed node's last write can keep its file open.
+func (d *disk) unmount() error {
+	const patience, pause = 5 * time.Second, 20 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(pause) {
+		if err := tool("umount", d.mountPoint); err == nil || time.Since(began) > patience {
+			return err
+		}
+	}
+}
 
 // control refuses to act unless the disk is mounted: the request would otherwise
 // hit the machine's own file system.
