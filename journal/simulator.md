@@ -169,7 +169,8 @@ Wrong guesses:
 - Campaigns that never started were first taken for a leak in the count of those under way. The count was right.
 - Each of the system's faults had looked like bad luck in one seed. Two of them were in ten of the 23.
 
-Fresh seeds during this work found four more. Carried records that waited for company could fill the room for unstored ones, about once in 1,000 seeds, so that a member
+Fresh seeds during this work found five more. Carried records that waited for company could fill the room for unstored ones, about once in 1,000 seeds, so that a member
 refused every state. A counted generation gave a false sign ([old-copies.md](old-copies.md)). The third was the first row again.
 The fourth was the model's: it counted a disk as made good while flipped bits lay in its free space. One that lies just behind the last commit gives a sign at the next reboot, as it must.
 The simulator now takes such bits back when it strikes the disk off.
+So was the fifth. A node that its copy had displaced was struck off, and rebooted, within the 250 ms that it takes to go above the copy's position. That gives a sign too, so the simulator now waits for it.

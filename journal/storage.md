@@ -91,4 +91,7 @@ write, in silence. But taking every such commit for damage would make an ordinar
   idle, and each second under load.
 - A sector that a disk turns into zeros still looks torn. That is a lost write, which the peers' notes are for ([old-copies.md](old-copies.md)).
 
+`BenchmarkCommit/steady` on tmpfs shows the processor's part, with no steal. Three alternating runs took 3.1, 2.4 and 2.7 µs before and 3.4, 2.9 and 3.2 µs after for 2 KiB; for 50 KiB, 17, 12 and 13 against 21, 18 and 23.
+A real disk takes over 200 µs. In 25 power cuts of five nodes under load, on ext4, no node showed a sign. That device does not tear writes, though, so torn commits are checked on the fake disk.
+
 `TestNoFlippedBitGoesUnnoticed` used to allow the outcome "torn", and so had this fault written into it.

@@ -46,7 +46,8 @@ type harms struct {
 func (w *world) forgive() {
 	unsound := func(m *machine) bool {
 		_, impaired := w.impaired[m.id]
-		return m.process == nil || impaired && (!m.process.core.Durable() || len(m.process.inputs) > 0 || m.process.store.Old() != 0)
+		p := m.process
+		return p == nil || impaired && (!p.core.Durable() || len(p.inputs) > 0 || p.store.Old() != 0 || p.store.Notes().Contradicted())
 	}
 	if w.twins == 0 && w.ailment() == nil && !slices.ContainsFunc(w.machines, unsound) {
 		for _, m := range w.machines {

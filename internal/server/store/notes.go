@@ -100,7 +100,8 @@ func (n *Notes) highestClaim() uint64 {
 	return n.claimed
 }
 
-func (n *Notes) contradicted() bool { return n.highestClaim() > n.Position() }
+// Contradicted reports that a peer has noted a higher position, over which the file has yet to leap.
+func (n *Notes) Contradicted() bool { return n.highestClaim() > n.Position() }
 
 func (n *Notes) unsaved() bool {
 	n.mu.Lock()

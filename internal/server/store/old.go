@@ -118,7 +118,7 @@ func (s *Store) Tend() error {
 	idle := s.last == s.tended
 	s.tended = s.last
 	switch {
-	case s.stamp.held == 0 && s.notes.contradicted():
+	case s.stamp.held == 0 && s.notes.Contradicted():
 		return s.leap()
 	case s.Old() != s.stamp.sign:
 		s.stamp.sign = s.Old()
