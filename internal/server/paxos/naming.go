@@ -73,13 +73,12 @@ func (c *candidate) namingHeader() quorum.Header {
 
 func (c *candidate) onNamed(el *elector, m *msg.Standing) {
 	switch {
-	case m.Agrees: // This repeats the answer to the first prepare.
-	case m.HeaderBallot != c.namingBallot():
-		c.fail(Interrupted)
-	default:
+	case m.HeaderBallot == c.namingBallot():
 		el.answered = true
 		if c.allAnswered() {
 			c.win()
 		}
+	case !m.Agrees: // One that agrees only repeats the answer to the first prepare.
+		c.fail(Interrupted)
 	}
 }
