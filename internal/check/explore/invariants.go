@@ -145,11 +145,13 @@ func (w *world) harm(m machine, hidden bool) {
 }
 
 // forgive lowers what is saved to the most of it that some nodes still have, as a salvage may.
-// Epochs of which no node knows any more may be used again.
+// Epochs of which no copy knows may be used again.
 func (w *world) forgive(holders map[quorum.NodeID]*local) {
 	kept, known := 0, uint32(0)
 	for _, l := range holders {
-		known = max(known, l.holding.Promise)
+		if l.holding.Held {
+			known = max(known, l.holding.Promise)
+		}
 		for kept < len(w.saved.value) && strings.HasPrefix(l.value, w.saved.value[:kept+1]) {
 			kept++
 		}

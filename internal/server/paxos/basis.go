@@ -57,12 +57,12 @@ func (s *Slot) EndGrace() { s.leeway.graceEnded = true }
 
 // judge returns what the answers so far amount to.
 func (c *candidate) judge() basis {
-	s, permit := c.slot, c.slot.leeway.permit
+	s, permit := c.slot, c.permit()
 	own := c.elector(s.node.self)
 	switch {
 	case own == nil || !own.agrees:
 		return noQuorum
-	case permit != nil && permit.Kind == Salvage && !permit.Ballot.Less(c.headerBallot) && c.includes(permit.Quorum):
+	case permit != nil && permit.Kind == Salvage && c.includes(permit.Quorum):
 		return bySalvage
 	case !c.header.Votes(s.node.self):
 		return noQuorum
@@ -72,7 +72,7 @@ func (c *candidate) judge() basis {
 		return byAll
 	case !c.unopposed():
 		return noQuorum
-	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit):
+	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit.Quorum):
 		return byAssumption
 	case !c.survives(s.node.oldDisksAssumed(), true):
 		return noQuorum
@@ -134,11 +134,13 @@ func (c *candidate) includes(voters []Voter) bool {
 	})
 }
 
-// vouchedFor reports whether the trusted, and those for whom a permit vouches, are a majority.
-func (c *candidate) vouchedFor(permit *Permit) bool {
+// vouchedFor reports whether the trusted and a permit's voters are a majority. Any other member
+// may have been put back to an old disk since the permit was given.
+func (c *candidate) vouchedFor(voters []Voter) bool {
 	return c.header.Majority(func(m *quorum.Member) bool {
 		el := c.elector(m.Peer)
-		return el != nil && el.agrees && el.onceTrusted && (m.Trusts(el.grant) || permit.vouchesFor(m))
+		named := slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})
+		return el != nil && el.agrees && el.onceTrusted && (named || m.Trusts(el.grant))
 	})
 }
 

@@ -192,7 +192,7 @@ func TestAPermitCountsOnlyForTheIncarnationsThatItNames(t *testing.T) {
 	c.expect(!c.campaign(1), "the permit has outlasted a reboot")
 }
 
-// The permit is from before the move, and node 2 has dropped the slot since.
+// The permit is one of the previous release, from before the move, and node 2 has dropped the slot since.
 func TestAPermitVouchesForNoMemberThatItDoesNotName(t *testing.T) {
 	c := newCluster(t, 4, 3)
 	snapshot := c.nodes[1].disk

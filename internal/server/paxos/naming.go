@@ -31,6 +31,9 @@ func (c *candidate) nameElectors() {
 		c.fail(Interrupted)
 		return
 	}
+	if permit := c.permit(); permit != nil {
+		permit.Ballot = ballot // Should this campaign fail, its own header must not void the permit.
+	}
 	for _, m := range before.Members {
 		if !h.Has(m.Peer) {
 			c.departed = append(c.departed, m.Peer)

@@ -60,3 +60,15 @@ func TestANamingDoesNotWaitForAnElectorThatCannotCatchUp(t *testing.T) {
 	c.elect(1).expectValue("k", "v")
 	full.expectValue("k", "")
 }
+
+func TestAPermitOutlastsANamingThatFails(t *testing.T) {
+	c := foundCluster(t, 3, 3)
+	candidate := c.nodes[1]
+	c.isolate(3)
+	candidate.Allow(Permit{Quorum: []Voter{{1, 1}, {2, 2}}, Ballot: candidate.slot().Holding().Ballot})
+	limit := c.nodes[2].RecordLimit
+	c.nodes[2].RecordLimit = -1
+	c.expect(!c.campaign(1), "the naming has not failed")
+	c.nodes[2].RecordLimit = limit
+	c.elect(1)
+}

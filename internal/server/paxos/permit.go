@@ -52,19 +52,21 @@ type Permit struct {
 	Kind   PermitKind
 	Quorum []Voter
 	// Ballot is the highest that any node had for the header. A higher one shows
-	// that the slot has had an owner since, and voids a Salvage. The previous release
+	// that the slot has had an owner since, and voids the permit. The previous release
 	// leaves it out of a Resume.
 	Ballot table.Ballot
 	// Epoch is the first of a slot that is refounded.
 	Epoch uint32 `json:",omitempty"`
 }
 
-// vouchesFor reports whether a Resume covers a member as it runs now. It may have been long on
-// its way. One that it does not name may have been put back to an old disk since, and one whose
-// copy has been named since is an old disk itself.
-func (p *Permit) vouchesFor(m *quorum.Member) bool {
-	displaced := p.Ballot.Epoch != 0 && p.Ballot.Less(m.Named) && m.Incarnation != m.Peer.Incarnation
-	return !displaced && slices.Contains(p.Quorum, Voter{m.Peer.ID, m.Peer.Incarnation})
+// permit returns the one that applies to the campaign, or nil. It may have been long on its way, and
+// says nothing of a later header, by which other members or their copies may have chosen writes.
+func (c *candidate) permit() *Permit {
+	p := c.slot.leeway.permit
+	if p == nil || p.Ballot.Less(c.headerBallot) && (p.Kind != Resume || p.Ballot.Epoch != 0) {
+		return nil
+	}
+	return p
 }
 
 // Holding describes the slot here.

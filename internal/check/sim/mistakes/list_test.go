@@ -81,7 +81,8 @@ var mistakes = []mistake{
 	}},
 	{name: "promises not confirmed before writing", story: "TestStalePromisesFromEveryMemberAreNoQuorum", edits: []edit{
 		// The survey is skipped. In the story the copies are alike, as promises with digests would show.
-		keepLostElectors,
+		// The naming would confirm the promises too.
+		keepLostElectors, nameAlone,
 		{"paxos/merge.go", "c.ranges = c.slot.registers.Ranges()", `
 			if c.basis == byAll || c.basis == byTrust && c.electors[0].grant.Epoch == 0 {
 				c.mergeNext()
@@ -177,11 +178,11 @@ var mistakes = []mistake{
 	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
 		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
-	{name: "a permit that vouches for those it does not name", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
-		{"paxos/basis.go", "c.vouchedFor(permit):", "c.survives(0, true):"},
+	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
+		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
 	}},
-	{name: "a permit that vouches for a displaced original", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
-		{"paxos/permit.go", "return !displaced &&", "return (displaced || true) &&"},
+	{name: "a permit that outlasts its header", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
+		{"paxos/permit.go", "(p.Kind != Resume || p.Ballot.Epoch != 0)", "p.Kind != Resume"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
@@ -189,9 +190,9 @@ var mistakes = []mistake{
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
 		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
 	}},
-	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: []edit{
+	{name: "a permit for any incarnation", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
 		{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
-		{"paxos/basis.go", "permit.vouchesFor(m)", "true"},
+		{"paxos/basis.go", "slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})", "true"},
 	}},
 	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{recoverAlone}},
 	{name: "an assumption without a leap", story: "TestAWrongAssumptionUsesNoEpochTwice", edits: []edit{
