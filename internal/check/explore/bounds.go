@@ -14,7 +14,7 @@ type Bounds struct {
 	Assume      int  `default:"1" help:"The hidden old disks that a takeover allows for: 0 as with automatic resuming, 1 as after the grace, 2 as before it."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
-	Tidyings      int `help:"Steps toward removing the register: one covers it, and the next proposes its tombstone."`
+	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
 	Campaigns     int `default:"2" help:"Takeovers that get beyond their pre-vote."`
 	HandOvers     int `help:"Resignations in favour of another member."`
 	Reconnections int `help:"Links that an owner regains. Campaigns and moves make their own."`

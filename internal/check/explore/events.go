@@ -169,7 +169,7 @@ func (x *lister) listOwner(m machine) {
 		return
 	}
 	x.add(write, m, 0, false)
-	if l.states[0].head != "" {
+	if l.value != "" {
 		x.add(tidying, m, 0, false)
 	}
 	if l.epoch < x.saved.epoch && !l.reading {

@@ -155,10 +155,13 @@ func (p *process) value() string {
 func (p *process) tidy(l *paxos.Leader) {
 	version, err := strconv.ParseUint(p.value(), 16, 64)
 	must(err)
-	if version != p.slot().Header().Version {
-		l.Cover(version, 0)
-	} else if l.Remove(registerKey, version, 0) {
+	switch s := p.slot(); {
+	case !s.Registers().Get(registerKey).Live():
 		l.SweepTombstones()
+	case version != s.Header().Version:
+		l.Cover(version, 0)
+	default:
+		l.Remove(registerKey, version, 0)
 	}
 }
 
