@@ -118,7 +118,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old boo
 	p.self.Incarnation, p.self.Alive = incarnation, true
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
-	p.node.Table.BucketRecords, p.node.AutoResume = 16, b.Assume == 0
+	p.node.Table.BucketRecords, p.node.AutoResume, p.node.Strict = 16, b.Assume == 0, b.Assume > 1
 	for r := wire.NewReader(disk); r.Len() > 0; {
 		var record paxos.Record
 		record.Read(&r)
@@ -245,9 +245,7 @@ func (p *process) campaign(lost nodeSet) {
 		p.peer(id).Lost = true
 	}
 	s, resigned := p.slot(), p.resigned
-	if p.bounds.Assume <= 1 {
-		s.EndGrace()
-	}
+	s.EndGrace() // Before that, a campaign can only do less.
 	p.resigned = 0
 	if resigned != 0 && s.Header().Votes(p.self) {
 		s.Succeed(resigned)
