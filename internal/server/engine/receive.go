@@ -228,7 +228,7 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 			n.router.ForgetOwner(m.Slot, m.Epoch)
 		}
 	case *msg.PreVote:
-		if n.elections.OnPreVote(in.From, n.paxos.Slot(m.Slot)) {
+		if n.elections.Postpone(in.From, n.paxos.Slot(m.Slot)) {
 			return nil
 		}
 	case *msg.Verdict:

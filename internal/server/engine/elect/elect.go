@@ -48,8 +48,6 @@ type vacancy struct {
 	since, turnsBegin, retryAt time.Duration
 	// wantedUntil is set while requests await an owner.
 	wantedUntil time.Duration
-	// givesWayUntil is set while a member with a better claim is known to campaign.
-	givesWayUntil time.Duration
 	// graceEnds is when missing members are no longer waited for, or zero.
 	graceEnds time.Duration
 }
@@ -256,9 +254,7 @@ func (e *Elections) Retry(s *paxos.Slot) {
 // and so several members at once.
 func (e *Elections) Rerank() {
 	for _, s := range e.vacant {
-		v := e.of(s)
-		v.givesWayUntil = 0
-		if v.tries == 0 && v.resigned == 0 && !v.spokenFor && s.Vacant() && !s.Campaigning() {
+		if v := e.of(s); v.tries == 0 && v.resigned == 0 && !v.spokenFor && s.Vacant() && !s.Campaigning() {
 			e.keepTurn(s)
 		}
 	}
@@ -310,8 +306,6 @@ func (e *Elections) Tick() {
 			v.open = v.open && s.Leader() != nil
 		case e.clock.Awake < v.retryAt:
 			e.dueAt(v.retryAt)
-		case e.clock.Awake < v.givesWayUntil && v.resigned == 0:
-			e.dueAt(v.givesWayUntil)
 		case e.mustTakeTurn(s):
 			e.dueAt(e.startedAt + timing.BusyTick)
 		case e.othersAreAtWork(s):

@@ -24,34 +24,17 @@ type PreVote struct {
 	came  time.Duration
 }
 
-// OnPreVote reports whether it has kept a pre-vote, which DuePreVotes then returns.
-func (e *Elections) OnPreVote(from *quorum.Peer, s *paxos.Slot) (postponed bool) {
-	if !s.Held() || !s.Header().Has(from) {
+// Postpone reports whether it has kept a pre-vote, which DuePreVotes then returns.
+func (e *Elections) Postpone(from *quorum.Peer, s *paxos.Slot) bool {
+	if !s.Held() || !s.Header().Has(from) || len(e.postponed) >= mostPostponed {
 		return false
 	}
 	owner := s.Owner()
-	if owner == nil {
-		e.giveWay(from, s)
-		return false
-	}
-	if owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) || len(e.postponed) >= mostPostponed {
+	if owner == nil || owner == from || owner == e.links.Self() || !e.links.Neighbour(owner) {
 		return false
 	}
 	e.postponed = append(e.postponed, PreVote{from, s, owner, e.clock.Awake})
 	return true
-}
-
-// giveWay starts the head start of a member with a better claim afresh, once that is known to campaign.
-// It may have begun late, when thousands of takeovers share its processor.
-func (e *Elections) giveWay(to *quorum.Peer, s *paxos.Slot) {
-	v, h := e.of(s), s.Header()
-	own := h.Index(e.links.Self())
-	if v.tries > 0 || v.resigned != 0 || s.Campaigning() || own < 0 {
-		return
-	}
-	if e.Claim(s, &h.Members[h.Index(to)]) > e.Claim(s, &h.Members[own]) {
-		v.givesWayUntil = e.clock.Awake + e.headStart(s, rankStep)
-	}
 }
 
 // DuePreVotes returns the postponed ones whose answer is now known.

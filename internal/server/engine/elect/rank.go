@@ -23,7 +23,7 @@ const (
 // headStart is how long the members of better rank have to themselves. Beside the
 // step, each needs time for its pre-vote, and for its prepare to get here.
 func (e *Elections) headStart(s *paxos.Slot, step time.Duration) time.Duration {
-	return time.Duration(e.rank(s)) * (e.links.Slowed(step) + 2*e.roundTrip(s))
+	return time.Duration(e.betterClaims(s)) * (e.links.Slowed(step) + 2*e.roundTrip(s))
 }
 
 // roundTrip returns that to the nearest majority that is heard, or zero if there is none.
@@ -40,14 +40,6 @@ func (e *Elections) roundTrip(s *paxos.Slot) time.Duration {
 	}
 	slices.Sort(trips)
 	return trips[len(members)/2]
-}
-
-// rank is this node's place in the order in which the members try.
-func (e *Elections) rank(s *paxos.Slot) int {
-	if s.Behind() && s.Header().Votes(e.links.Self()) {
-		return e.betterClaims(s) + 2 // Members that are caught up go first.
-	}
-	return e.betterClaims(s)
 }
 
 // betterClaims counts the members that are heard and have a better claim than this node.

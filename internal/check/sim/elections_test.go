@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// Each of these stories fails without one of the heuristics that time takeovers and catch-ups.
+
+// heir returns the member that is first to try for the first slot once its owner has gone.
+func (w *world) heir() *process {
+	return w.find(func(p *process) bool { return p.id == w.placement[0][1] })
+}
+
+// fallsVacant kills the node that owns most slots, and returns their keys.
+func (w *world) fallsVacant() (keys []*key) {
+	busiest := slices.MaxFunc(w.running(), func(a, b *process) int { return owned(a) - owned(b) })
+	for _, k := range w.keys {
+		if busiest.seen[k.slot].serving {
+			keys = append(keys, k)
+		}
+	}
+	busiest.kill(false)
+	return keys
+}
+
+func tellOfManySlots(t *testing.T, story func(w *world)) {
+	const slots = 270
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.Campaigns = slots, 1 }, func(w *world) {
+		w.addKeys(slots)
+		story(w)
+	})
+}
+
+func TestIdleSlotsAreTakenOverAFewAtATime(t *testing.T) {
+	tellOfManySlots(t, func(w *world) {
+		keys := w.fallsVacant()
+		before := w.sum(takeovers)
+		w.expectWithin(17*oneWay, history.OK, w.ask(w.running()[0], keys[len(keys)-1], increment))
+		if early := int(w.sum(takeovers) - before); early > len(keys)/2 {
+			t.Errorf("%d of %d takeovers have shared the processor with the one that a request awaits", early, len(keys))
+		}
+		w.runFor(2 * time.Second)
+		if all := int(w.sum(takeovers) - before); all != len(keys) {
+			t.Errorf("%d of %d slots have been taken over", all, len(keys))
+		}
+	})
+}
+
+func TestSlotsThatAreOverdueAtBothMembersCauseNoDuel(t *testing.T) {
+	tellOfManySlots(t, func(w *world) {
+		keys := w.fallsVacant()
+		w.runFor(250 * time.Millisecond)
+		attempts := slices.Concat(w.askOfEach(w.running()[0], keys, read), w.askOfEach(w.running()[1], keys, read))
+		w.expectWithin(16*oneWay, history.OK, attempts...)
+	})
+}
+
+func TestAMemberThatSuspectsLateCostsNoSecondPreVote(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		owner, heir := w.owner(), w.heir()
+		late := w.find(func(p *process) bool { return p != owner && p != heir })
+		w.net.lag[route{owner.machine, late.machine}] += 3 * oneWay / 2
+		w.runFor(time.Second)
+		w.expect(history.OK, w.readEvery(2*time.Millisecond, 100*time.Millisecond, owner)...)
+		owner.paused = true
+		w.expectWithin(16*oneWay, history.OK, w.ask(heir, w.keys[0], read))
+		owner.resume()
+	})
+}
+
+func TestANodeThatKeepsFailingIsNotGivenItsSlotBack(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		flapping, before := w.owner().machine, w.heir().core.Stats().Takeovers
+		for range 6 {
+			flapping.kill(false)
+			w.runFor(300 * time.Millisecond)
+			flapping.boot()
+			w.runFor(1500 * time.Millisecond)
+		}
+		if times := w.heir().core.Stats().Takeovers - before; times != 1 {
+			t.Errorf("the slot has failed over %d times", times)
+		}
+	})
+}
+
+func TestAMemberThatReturnsIsSentWhatHasChangedAndNoListing(t *testing.T) {
+	const keys = 300
+	tell(t, 3, keys, func(w *world) {
+		for some := range slices.Chunk(w.keys, 50) {
+			w.expect(history.OK, w.askOfEach(w.owner(), some, increment)...)
+		}
+		away := w.follower().machine
+		away.kill(false)
+		w.expect(history.OK, w.askOfEach(w.owner(), w.keys[:3], increment)...)
+		bytes := 0
+		w.net.tap = func(from *end, frame []byte) bool {
+			if from.other.owner.machine == away {
+				bytes += len(frame)
+			}
+			return false
+		}
+		away.boot()
+		w.runFor(20 * oneWay)
+		if w.net.tap = nil; w.ailment() != nil || bytes > 5*keys {
+			t.Errorf("%d bytes were sent, and then: %v", bytes, w.ailment())
+		}
+	})
+}
+
+// The queue grows to hundreds of milliseconds, so that fixed timers would end every tenure.
+func TestOwnersOutlastALongQueue(t *testing.T) {
+	const slots = 20
+	tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		w.addKeys(slots)
+		w.net.frameCost = 2 * time.Millisecond
+		w.busy(w.running(), 2*time.Second)
+		if left := w.sum(func(s engine.Stats) uint64 { return uint64(s.OwnedSlots) }); left != slots {
+			t.Errorf("%d of %d slots have an owner", left, slots)
+		}
+		w.net.frameCost = 0
+	})
+}
