@@ -58,7 +58,7 @@ func (r *Router) OnForward(in *link.Inbound, e msg.Envelope, m *msg.Forward, has
 	if !in.Late {
 		r.operation = Operation{
 			Slot: e.Slot, Epoch: e.Epoch, Kind: Kind(m.RequestKind), Key: m.Key, Op: m.Op, Hash: hash, ResentBy: m.ResentBy,
-			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Lateness,
+			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
 			From:     Origin{in.From, r.Links.Session(in.From), m.Ticket},
 		}
 		r.Executor.Execute(&r.operation)

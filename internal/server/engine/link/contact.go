@@ -46,7 +46,7 @@ func (s *Set) hear(l *link, f flags) {
 		s.emit(HealthChanged, l)
 	}
 	l.flags, l.Stalled, l.MemoryFull = f, f&flagStalled != 0, f&flagMemoryFull != 0
-	s.anyFull = s.anyFull || l.MemoryFull
+	s.neighbours.anyFull = s.neighbours.anyFull || l.MemoryFull
 	if l.says(flagListening) {
 		l.listensUntil = now + listeningLasts
 		if !l.neighbour && now-l.sentAt >= heartbeatAfter {

@@ -36,9 +36,8 @@ type Inbound struct {
 	Messages []byte
 	// Late marks a frame that was repeated or overtaken.
 	Late bool
-	// Delay is how much longer than usual its round trip took. Lateness is the part of that
-	// which it may have lost itself, on its way here.
-	Delay, Lateness time.Duration
+	// Delay bounds how much longer than usual it took on its way here.
+	Delay time.Duration
 }
 
 // framing is one link's numbering and its next frame.
@@ -137,7 +136,7 @@ func (s *Set) openFrame(l *link, frame []byte) (Inbound, error) {
 	if !in.Late {
 		l.received = number
 		if trip := l.delay.read(frame[atTimestamps:], s.clock, s.limits.Delay); trip > 0 {
-			in.Delay, in.Lateness = trip-l.delay.base, l.delay.lateness
+			in.Delay = l.delay.lateness
 			s.readWall(l, frame[atWall:], trip)
 		}
 		s.hear(l, flags(binary.LittleEndian.Uint16(frame[atFlags:])))

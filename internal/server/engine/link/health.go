@@ -1,10 +1,6 @@
 package link
 
 import (
-	"cmp"
-	"slices"
-	"time"
-
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
@@ -55,33 +51,8 @@ type Health struct {
 	Owner bool
 }
 
-type health struct {
-	own Health
-	// isolated says that most neighbours are not heard; anyFull, that one has no room.
-	isolated, anyFull bool
-	jams              []quorum.NodeID
-	distance          time.Duration
-	trips             []time.Duration // scratch space
-	// notAdriftAt is the last time that the node was certainly not adrift.
-	notAdriftAt time.Duration
-}
-
 // SetHealth sets what the peers are told.
 func (s *Set) SetHealth(h Health) { s.own = h }
-
-// SetJams names the peers whose links cannot take what they have been sent.
-func (s *Set) SetJams(ids []quorum.NodeID) { s.jams = append(s.jams[:0], ids...) }
-
-// AnyJammed reports whether Jammed is true of any peer.
-func (s *Set) AnyJammed() bool { return len(s.jams) > 0 }
-
-// Jammed reports whether large messages to the peer should wait, so that the rest is not stuck behind.
-func (s *Set) Jammed(p *quorum.Peer) bool {
-	return s.AnyJammed() && slices.Contains(s.jams, cmp.Or(s.of(p).via, s.of(p)).ID)
-}
-
-// HasRoom reports whether the peer's link should be given a large request now.
-func (s *Set) HasRoom(p *quorum.Peer) bool { return !s.Jammed(p) && len(s.of(p).out) < largestFrame }
 
 func (s *Set) flagsFor(l *link) (f flags) {
 	set := func(flag flags, on bool) {
@@ -90,7 +61,7 @@ func (s *Set) flagsFor(l *link) (f flags) {
 		}
 	}
 	set(flagListening, s.listensTo(l))
-	set(flagUnfit, !s.Fit(s.self.Peer) || s.isolated)
+	set(flagUnfit, !s.Fit(s.self.Peer) || s.neighbours.isolated)
 	set(flagStalled, s.own.Stalled)
 	set(flagDiskFull, s.own.Disk >= ceiling.Full)
 	set(flagMemoryFull, s.own.Memory >= ceiling.Full)
@@ -107,39 +78,6 @@ func (s *Set) flagsFor(l *link) (f flags) {
 }
 
 func (l *link) says(f flags) bool { return l.flags&f != 0 }
-
-func (s *Set) surveyNeighbours() {
-	balance := 0
-	s.anyFull = false
-	for _, l := range s.listed {
-		if l.neighbour && l.Alive {
-			balance++
-			s.anyFull = s.anyFull || l.says(flagDiskFull|flagMemoryFull)
-		} else if l.neighbour && !l.Lost {
-			balance--
-		}
-	}
-	s.isolated = balance < 0
-}
-
-// Distance returns the round trip within which most neighbours are heard, without its queues.
-// No operation can take much less.
-func (s *Set) Distance() time.Duration { return s.distance }
-
-func (s *Set) measureDistance() {
-	s.trips = append(s.trips[:0], 0)
-	voters := 1
-	for _, l := range s.listed {
-		if l.neighbour && !l.Lost {
-			voters++
-		}
-		if l.neighbour && l.Heard() {
-			s.trips = append(s.trips, l.delay.base)
-		}
-	}
-	slices.Sort(s.trips)
-	s.distance = min(s.trips[min(voters/2, len(s.trips)-1)], s.limits.Delay)
-}
 
 // Retiring reports whether this node should own nothing.
 func (s *Set) Retiring() bool { return s.own.Draining || s.own.Stalled || s.own.Disk >= ceiling.Full }
@@ -196,6 +134,3 @@ func (l *link) level(full flags) ceiling.Level {
 
 // ShortOfRoom reports whether a peer, or one of its neighbours, has little room on disk or in memory.
 func (s *Set) ShortOfRoom(p *quorum.Peer) bool { return s.of(p).says(flagShort) }
-
-// AnyFull reports whether this node's disk, or a neighbour's disk or memory, may be full.
-func (s *Set) AnyFull() bool { return s.own.Disk >= ceiling.Full || s.anyFull }

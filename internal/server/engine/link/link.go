@@ -65,10 +65,17 @@ type Set struct {
 	// listed has the links that are alive, needed or owed something. It leaves the rest
 	// out, so that no step's work grows with the cluster.
 	listed []*link
-	outbox
-	health
+
+	own Health
+	// notAdriftAt is the last time that the node was certainly not adrift.
+	notAdriftAt time.Duration
+
+	grid       grid
+	jams       jams
+	neighbours neighbourhood
 	congestion congestion
 	relaying
+	outbox
 	vote vote
 }
 
@@ -201,10 +208,9 @@ func (s *Set) Tick() {
 			s.tickLink(l)
 		}
 	}
-	s.surveyNeighbours()
-	s.measureDistance()
+	s.neighbours.survey(s.listed)
 	s.tickAdrift()
-	s.countVotes()
+	s.vote.count(s.listed)
 	s.listed = slices.DeleteFunc(s.listed, func(l *link) bool {
 		l.listed = l.Alive || s.needs(l) || len(l.parked) > 0
 		return !l.listed
@@ -229,5 +235,5 @@ func (s *Set) tickLink(l *link) {
 	}
 }
 
-// Slowed lengthens a wait that is meant to outlast a round trip or two.
+// Slowed lengthens a wait that is meant to outlast a round trip or two, by the network's standing queue.
 func (s *Set) Slowed(wait time.Duration) time.Duration { return wait + 2*s.congestion.queue }

@@ -20,7 +20,6 @@ const (
 )
 
 type relaying struct {
-	grid grid
 	// packets have come through relays, and await the end of the frame that they were in.
 	packets []packet
 	opened  int

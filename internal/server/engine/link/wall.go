@@ -35,8 +35,8 @@ func (s *Set) readWall(l *link, src []byte, trip time.Duration) {
 
 // vote is the neighbours' part in the agreed time.
 type vote struct {
-	// Whatever this node's clock says, the time that a majority has reached is within
-	// reached, and the time that a majority has not passed is within unpassed.
+	// These bound the median clock, wherever this node's own may be in the order. A majority of the
+	// clocks have reached some time within reached, and have not passed some time within unpassed.
 	reached, unpassed span
 	// held says that some neighbour has had a part.
 	held bool
@@ -50,12 +50,12 @@ type span struct{ from, to int64 }
 
 func (s span) clamp(offset int64) int64 { return min(max(offset, s.from), s.to) }
 
-// countVotes works out the bounds that a majority of the neighbours' clocks agree on. If fewer
+// count works out the bounds that a majority of the neighbours' clocks agree on. If fewer
 // than a majority are heard, all of those must agree. If none is, the last bounds stay.
-func (s *Set) countVotes() {
-	v, voters := &s.vote, 1
+func (v *vote) count(links []*link) {
+	voters := 1
 	v.lows, v.highs, v.stale = v.lows[:0], v.highs[:0], false
-	for _, l := range s.listed {
+	for _, l := range links {
 		if l.neighbour && !l.Lost {
 			voters++
 			if l.Alive && l.wall.known {
@@ -81,7 +81,7 @@ func (s *Set) countVotes() {
 // AgreeOnTime must follow each advance of the clock. It sets the bounds on the time of day.
 func (s *Set) AgreeOnTime() {
 	if s.vote.stale {
-		s.countVotes()
+		s.vote.count(s.listed)
 	}
 	if c, v := s.clock, &s.vote; v.held {
 		c.Earliest, c.Latest = s.ownWallWithin(v.reached), s.ownWallWithin(v.unpassed)
