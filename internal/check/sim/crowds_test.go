@@ -89,3 +89,21 @@ func TestMembersWithoutAMajorityAreLeftAlone(t *testing.T) {
 		}
 	})
 }
+
+// Each read costs a confirm and its answer for each of four members. Brisk heartbeats would
+// add four times as many frames.
+func TestATrickleOfRequestsInALargeClusterBringsNoFloodOfHeartbeats(t *testing.T) {
+	tellWith(t, 70, 1, replicas(crowdMembers), func(w *world) {
+		w.setRoundTrip(2 * time.Millisecond)
+		framesIn := func(second func()) int {
+			before := w.totals.Frames
+			second()
+			return w.totals.Frames - before
+		}
+		atRest := framesIn(func() { w.runFor(time.Second) })
+		const reads = 20
+		if extra := framesIn(func() { w.readEvery(time.Second/reads, time.Second, w.owner()) }) - atRest; extra > 8*reads {
+			t.Errorf("%d reads took %d frames", reads, extra)
+		}
+	})
+}

@@ -176,8 +176,7 @@ func (s *Set) closeFrame(l *link) []byte {
 	frame := l.out
 	l.sent++
 	if len(frame) > FramePrefix && l.neighbour {
-		l.silence.briskUntil = s.clock.Awake + briskLasts
-		s.clock.TickBy(s.clock.Awake + briskHeartbeat)
+		s.noteMessages(l)
 	}
 	frame = s.appendPostscript(l, frame)
 	l.sentAt, l.out = s.clock.Awake, emptyFrame(frame)

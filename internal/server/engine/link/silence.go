@@ -30,8 +30,22 @@ const (
 type silence struct {
 	// briskUntil is when this node's own heartbeats to the peer slow down again.
 	briskUntil time.Duration
+	// Each frame with messages puts paidUntil off by briskHeartbeat.
+	paidUntil time.Duration
 	// pause is the longest silence that the peer has come back from, as of pauseAt.
 	pause, pauseAt time.Duration
+}
+
+// noteMessages starts or extends a brisk spell. In a large cluster most links have a message now and
+// then, and many nodes share a machine, whose packets would be nine parts heartbeats. So there a link
+// is brisk only while its messages alone are about as frequent.
+func (s *Set) noteMessages(l *link) {
+	now, q := s.clock.Awake, &l.silence
+	q.paidUntil = min(max(q.paidUntil, now)+briskHeartbeat, now+briskLasts)
+	if s.Crowd() == 0 || q.paidUntil-now >= briskLasts/2 {
+		q.briskUntil = now + briskLasts
+		s.clock.TickBy(now + briskHeartbeat)
+	}
 }
 
 func (s *Set) brisk(l *link) bool { return s.clock.Awake < l.silence.briskUntil }
