@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
-	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // Each of these stories fails without one of the heuristics that time takeovers and catch-ups.
@@ -112,16 +111,36 @@ func TestAMemberThatReturnsIsSentWhatHasChangedAndNoListing(t *testing.T) {
 	})
 }
 
-// The queue grows to hundreds of milliseconds, so that fixed timers would end every tenure.
-func TestOwnersOutlastALongQueue(t *testing.T) {
-	const slots = 20
-	tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
-		w.addKeys(slots)
-		w.net.frameCost = 2 * time.Millisecond
-		w.busy(w.running(), 2*time.Second)
-		if left := w.sum(func(s engine.Stats) uint64 { return uint64(s.OwnedSlots) }); left != slots {
-			t.Errorf("%d of %d slots have an owner", left, slots)
+// The queue grows to hundreds of milliseconds, so that not all reads can be answered in time. With
+// timers that made no allowance for it, about half of them would fail.
+func TestAFailoverOnAFullNetworkAnswersMostReads(t *testing.T) {
+	const slots, seeds = 20, 4
+	failed, all := 0, 0
+	for seed := range uint64(seeds) {
+		tellSeeded(t, seed+1, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+			w.addKeys(slots)
+			w.runFor(3 * time.Second)
+			w.net.frameCost = 2500 * time.Microsecond
+			w.readAtRandom(2 * time.Second)
+			w.fallsVacant()
+			attempts := w.readAtRandom(2 * time.Second)
+			w.awaitAnswers()
+			w.net.frameCost = 0
+			all += len(attempts)
+			failed += len(slices.DeleteFunc(attempts, func(a *attempt) bool { return a.record.Outcome == history.OK }))
+		})
+	}
+	if 5*failed > 2*all {
+		t.Errorf("%d of %d reads failed", failed, all)
+	}
+}
+
+func (w *world) readAtRandom(length time.Duration) (attempts []*attempt) {
+	for end := w.now + length; w.now < end; w.runFor(10 * time.Millisecond) {
+		for _, p := range w.running() {
+			attempts = append(attempts, w.ask(p, pick(w.rng, w.keys...), read))
+			p.setReadsAside()
 		}
-		w.net.frameCost = 0
-	})
+	}
+	return attempts
 }
