@@ -15,6 +15,9 @@ import (
 const (
 	// settleTime lets a hand-over end and its new owner measure a whole second.
 	settleTime = 3 * scanEvery
+	// Every node fetches, parses and stores each new map. Among 1,000 on small machines that holds
+	// requests up for a second, which makes nodes look strained. So revisions are lapsApart.
+	lapsApart = 6
 	// A slot that has been moved stays for firstStay, and twice as long after each
 	// further move, so that even a load that swings cannot make it flap.
 	firstStay = 10 * time.Second
@@ -117,7 +120,7 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 		h.stay = min(max(firstStay, 2*h.stay), coolAfter)
 		h.stayUntil = now.Add(h.stay)
 	}
-	b.restUntil, b.uneven = now.Add(settleTime), 0
+	b.restUntil, b.uneven = now.Add(max(settleTime, lapsApart*lap(m))), 0
 	b.heirsStayUntil = b.restUntil
 	// Their heirs go by the same rates, since the next few looks see only parts of a second.
 	c, d := decision{owners: moves}, m.Edit()
@@ -218,7 +221,7 @@ func (b *balancer) bequeath(now time.Time, m *clustermap.Map, hot []placement.Ho
 	}
 	heirs := placement.Heirs(hot, m.Members)
 	if len(heirs) > 0 {
-		b.heirsStayUntil = now.Add(firstStay)
+		b.heirsStayUntil = now.Add(max(firstStay, lapsApart*lap(m)))
 	}
 	return heirs
 }

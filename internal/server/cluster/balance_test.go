@@ -189,3 +189,21 @@ func TestARefusingNodeIsFullyBusy(t *testing.T) {
 		t.Errorf("%+v, and then %+v", first, second)
 	}
 }
+
+// Other slots are hot every five seconds, all with one owner.
+func TestALargeClustersMapIsSeldomChangedForLoad(t *testing.T) {
+	m, b, revisions := testMap(t, 500), &balancer{slots: map[uint16]*slotHistory{}}, 0
+	for second := range 25 {
+		var p posted
+		for slot := range uint16(4) {
+			members := m.Members(slot + uint16(second/5*4))
+			p.Hot = append(p.Hot, placement.HotSlot{Slot: slot + uint16(second/5*4), Owner: members[0], PerSecond: 20000, Takers: members[1:]})
+		}
+		if c := b.decide(time.Unix(int64(second), 0), m, []posted{p}); len(c.owners) > 0 {
+			revisions++
+		}
+	}
+	if revisions != 1 {
+		t.Errorf("slots were moved %d times", revisions)
+	}
+}
