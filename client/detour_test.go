@@ -44,9 +44,14 @@ func TestLoneCallsGoRoundAnOwnerOnlyWhileItIsBehind(t *testing.T) {
 	busy.mu.Lock()
 	busy.watchdog.running = false
 	busy.mu.Unlock()
+	other.lost()
+	other.answered()
+	returned := detours()
+	observe(other, time.Millisecond)
 	observe(owner, time.Millisecond)
-	if after := detours(); before != 0 || behind == 0 || batched != 0 || after != 0 {
-		t.Errorf("%d detours before, %d while it was behind, %d with a batch open, and %d after", before, behind, batched, after)
+	if after := detours(); before != 0 || behind == 0 || batched != 0 || returned != 0 || after != 0 {
+		t.Errorf("%d detours before, %d while it was behind, %d with a batch open, %d through a node that had just returned, and %d after",
+			before, behind, batched, returned, after)
 	}
 }
 

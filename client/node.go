@@ -56,7 +56,10 @@ func (n *node) answered() {
 	}
 }
 
-func (n *node) lost() { n.down.Store(true) }
+func (n *node) lost() {
+	n.down.Store(true)
+	n.detour.Lost()
+}
 
 func (n *node) heardAfter(gap time.Duration) {
 	n.mu.Lock()

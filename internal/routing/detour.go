@@ -52,6 +52,10 @@ func (d *Detour) Observe(wait time.Duration, all *Median) {
 	}
 }
 
+// Lost notes that the node has failed or fallen silent. It comes back with much to catch
+// up on, so it counts as behind until its own replies are in time.
+func (d *Detour) Lost() { d.share.Store(mostShare) }
+
 // Behind reports that the node's replies have been late more than once, so that it should take no other's calls.
 func (d *Detour) Behind() bool { return d.share.Load() > lateStep }
 

@@ -188,6 +188,7 @@ func (l *loop) broken(c *conn, err error) {
 	l.drop(c)
 	if n.health != down {
 		n.health = down
+		n.detour.Lost()
 		l.evacuate(n, failBroken)
 	}
 	l.loseAll(c, failBroken, n.addr+": "+err.Error())
