@@ -81,11 +81,23 @@ func (rs *regions) take(s *span, units int) []byte {
 			r.taken[unit] = 1
 			p.units++
 			if p.units == 1 {
-				rs.touch(p)
-				rs.makeReady(number*regionPages + unit/pageUnits + 1)
+				rs.begin(number, unit/pageUnits)
 			}
 		}
 		return r.memory[from*unitBytes:][:units*unitBytes]
+	}
+}
+
+// begin is for a page of a region that is about to be used.
+func (rs *regions) begin(number, page int) {
+	r, small := rs.list[number], touchIsLong.Load() && time.Since(rs.grewAt) > slowGrowth
+	rs.grewAt = time.Now()
+	if small && !r.pages[page].resident {
+		r.beginSmall(page)
+	}
+	rs.touch(&r.pages[page])
+	if !small {
+		rs.makeReady(number*regionPages + page + 1)
 	}
 }
 
@@ -104,8 +116,6 @@ var touchIsLong atomic.Bool
 
 // makeReady has another thread fault in the next pages, from the given one on.
 func (rs *regions) makeReady(from int) {
-	small := touchIsLong.Load() && time.Since(rs.grewAt) > slowGrowth
-	rs.grewAt = time.Now()
 	for number := range min(rs.resident/8, readyPages) {
 		r, i := rs.at((from+number)/regionPages), (from+number)%regionPages
 		if !r.pages[i].resident {
@@ -113,10 +123,6 @@ func (rs *regions) makeReady(from int) {
 			go func() {
 				populating.Lock()
 				defer populating.Unlock()
-				if small {
-					r.beginSmall(i)
-					return
-				}
 				began := time.Now()
 				r.populate(i)
 				touchIsLong.Store(time.Since(began) > longTouch)
