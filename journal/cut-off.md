@@ -41,3 +41,14 @@ returned, all slots served 6 s after the start. **On crowded cores the same clus
 
 Nine faults of `reboot-all`, eight of them with the seed that had shown 367 late replies (474618389), showed none, and nor did the two storms. Packet loss and pipelines of large values
 were not run again. Those waits were timed by the client, and the promise is now stated as the node can keep it: from when it reads the command.
+
+## One signal for "no majority"
+
+There were two: a member's `CutOff` answer for one slot, and the flag that a node is adrift. Only the flag can let a node without copies refuse a slot that it has
+never asked about, so the message went. A member that is in touch with the owner names it within a round trip, so its silence says as much. If most members are out of reach or
+adrift, a node waits 30 ms for the others and then refuses. If they are all reachable and still name no one, as when a slot awaits an operator, a node that does not hold it
+refuses after 800 ms, where it used to take one round trip, and then at once for as long as requests keep coming.
+
+A first version took any frame as a sign that a node was needed. A relay then counted as adrift, and refused requests for healthy slots; seed 994 found that.
+
+The search for a way round a partial partition that is described above has been replaced: see [fan-in.md](fan-in.md#the-hot-slot-that-stayed-down).

@@ -49,3 +49,30 @@ These were not measured apart on real processes. A repeat with suspicion at 30 m
 
 **The aim of 500 ms is missed.** A hot slot needs pre-vote, prepare, survey, listing, offer, sweep and the operation: seven trips, or 420 ms, after 65 ms of suspicion and waiting.
 The rest is probably the work of 8,192 takeovers on four cores. Two trips could still go: a survey's answer could bring the listing, and operations could follow the sweep without waiting for it.
+
+## At the full rate, on separate machines
+
+Five four-core virtual machines, 2 to 3 ms apart through tunnels, with one 60 ms away, and one pipelined generator. With the far site in place the rush at 300,000 a second had a p99 of
+12 to 21 ms in each second. At 280,000 without the delay it was 12 to 25, in other runs.
+
+**Losing a near site at that rate was an outage, which the runs at 100,000 had hidden.** The takeovers ended within a second, and then four requests in five were refused for as long as the site was away.
+The front's window is the rate times a target delay, and the target followed a base that rises by 5 ms a second at light load. When every request suddenly took 65 ms, the
+pacer saw a queue. It shrank the window, which lowered the rate, which shrank the window.
+
+| Option | Verdict |
+|---|---|
+| Learn the base again once the window is at its least | Not built. It acts only after the collapse, and a remote owner's queue would pass for a path. |
+| **The links tell the front the round trip to a majority** | They already tell paths from queues. The target, the least window and the backlog that counts as calm all grow with it. |
+
+| A near site freezes, one run each | 8df9e75 | With the distance |
+|---|---|---|
+| 300,000 a second | 1.6 million of 3.6 failed, and it never settled | None failed. The longest wait was 1.47 s, and the backlog was gone after 3 s. |
+| 100,000 a second: longest wait | 1,122 ms | 782 and 885 ms; 864 without the distance |
+| All slots owned | within 1 s | within 1 to 1.5 s |
+
+**500 ms is still missed.** A trace of each campaign gives the parts. Suspicion takes 30 ms. A slot that was not being written needs four trips, and served after 270 to 350 ms. A hot one needs six and a half,
+of 75 ms each, and served after 480 to 570. Its first answers take one more. The last 200 ms go to the backlog, during which the one thread that steps the engine is busy for 55 ms in 60, with no single large item in its profile.
+The next steps are still those above: a listing with the survey, and operations behind the sweep. They would take off 150 ms.
+
+The trace also showed about 150 duels on each survivor. Idle slots that had waited for their turn were overdue at both, so a request started both at once. A request now restores the ranks.
+That fix was checked in the simulator only. The quarter-trip wait has gone; see [failover.md](failover.md#a-member-that-suspects-late).

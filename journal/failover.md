@@ -114,3 +114,34 @@ back 16 at a time. That gave 27 to 40 ms.
 
 On the new engine, a node with 2 million registers that had been down for 2 s loaded them in 0.6 s on two cores, and was trusted in all slots between 0.83 and 0.93 s after its start,
 under the rush (one traced run; on a busier host the load alone took 0.93 s). Nothing was changed for that.
+
+## The pace of campaigns
+
+After a power cut, four of five nodes took 13 s or more to serve all slots, of which 5 are the grace. The limit of 96 campaigns under way was meant to bound work, but a campaign
+mostly waits, for three syncs and five round trips. The far site had already needed an exception for that. The limit is now on starts, 32 in each tick of 5 ms, and the exception is gone.
+A refused request also marks its slot as awaited now, which it did not before. The two were measured together.
+
+| Five four-core machines, 2 million registers, 280,000 a second | 8df9e75 | Now |
+|---|--:|--:|
+| From the start of four nodes until the first slot serves | 6.5 s | 6.5 s |
+| Until all do | 12.5 s | 7.5 s |
+| Takeovers, for 16,384 slots | 23,000 | 18,900 |
+
+Eight times the limit until a node's first vacancies are filled, which a model-written study tried, gave 9.4 to 12.2 s.
+
+**A slower pace did not help awaited slots.** A trace showed the engine busy for 18 ms in 20 during a failover, mostly with idle slots. So I tried 8 in a tick, and more only when thousands are
+vacant. The longest waits were 206 ms after a freeze and 156 after a kill, against 148, 239 and 130. Slots that are not taken early are asked for a little later, and cost the same then. It was not committed.
+
+### A member that suspects late
+
+A member that still heard the owner refused the pre-vote, which cost a wait and a round trip. The candidate used to wait a quarter of a trip to make that rarer. Now the member
+answers when it knows: after the owner's next frame, or when it suspects too. For the loss of a near site in the simulator, twenty seeds went from 460 to 618 ms to 445 to 555.
+
+I also had a member put off its campaign when a better one asked for a pre-vote (2b7a351, removed in fb8898c). No story needed it, since the prepare arrives before a second pre-vote could end,
+and the duels that I had seen had another cause ([data-centres.md](data-centres.md#at-the-full-rate-on-separate-machines)).
+
+### Where the time goes between machines
+
+On those machines an idle write takes 7 ms, and the longest wait at 280,000 a second was 130 to 230 ms after a kill and 150 to 240 after a freeze (146 and 258 with 8df9e75). So none of this made it shorter there.
+Suspicion came at 30 ms, as intended. Each of a hot slot's six steps then took 7 to 10 ms, where the round trip at rest is 2: the 800 takeovers of each survivor fill its engine's thread, and the links' pacing
+adds 3 ms. With pacing off, one run had 116 ms. I first read the trace as late suspicion, and nearly lowered the allowance for pauses; the machines' clocks differed by 22 ms.
