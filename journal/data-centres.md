@@ -55,7 +55,7 @@ The rest is probably the work of 8,192 takeovers on four cores. Two trips could 
 Five four-core virtual machines, 2 to 3 ms apart through tunnels, with one 60 ms away, and one pipelined generator. With the far site in place the rush at 300,000 a second had a p99 of
 12 to 21 ms in each second. At 280,000 without the delay it was 12 to 25, in other runs.
 
-**Losing a near site at that rate was an outage, which the runs at 100,000 had hidden.** The takeovers ended within a second, and then four requests in five were refused for as long as the site was away.
+**Losing a near site at that rate was an outage, which the runs at 100,000 had hidden.** The takeovers ended within a second, and then most requests were refused for as long as the site was away, which was 8 s.
 The front's window is the rate times a target delay, and the target followed a base that rises by 5 ms a second at light load. When every request suddenly took 65 ms, the
 pacer saw a queue. It shrank the window, which lowered the rate, which shrank the window.
 

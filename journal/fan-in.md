@@ -61,7 +61,8 @@ are killed, and its five members return last.
 | Forward the request to another member | Not built, for the reasons against a relay that takes requests as its own |
 | **Never dial out of line, and nest a tunnel in the one to another member** | Serves after 1 s, with 24 to 36 connections. A partition costs 280 ms in the simulator. |
 
-The first three rows after the release come from a model-written study. In the last, the bound holds by construction: a node dials only its row, its column and
+The first three rows after the release come from a model-written study. The last passed twice on CPUs of its own. A first run, at a load average of 130, served after 1 s but did not hold the load.
+Its bound holds by construction: a node dials only its row, its column and
 its slots' members. The member that names the owner has just shown that it hears it, and already has links to both ends. No message is new. A node of
 the previous release drops a nested packet, so during an upgrade such a partition is ridden out only through upgraded members.
 

@@ -11,7 +11,8 @@ evidence of the journal entry that brought them in. So some of those may be idle
 
 | Mechanisms | Now | Evidence |
 |---|---|---|
-| Naps, seats, roaming, time slices, huge pages for Go's heap, touching pages ahead, trimming, ballast, steps on other threads | One pool of workers; the table in an arena. A short kernel wait and plain pinning came back | [workers.md](workers.md), [table.md](table.md); deleted together |
+| Naps, seats, roaming, time slices, huge pages for Go's heap, touching pages ahead, ballast, steps on other threads | One pool of workers; the table in an arena. A short kernel wait and plain pinning came back | [workers.md](workers.md), [table.md](table.md); deleted together |
+| Trimming | Kept: an idle node gives Go's heap back | [memory.md](memory.md) |
 | The slab for parts | The same arena | [table.md](table.md) |
 | Prefetching | Kept, with a real prefetch instruction | [rounds.md](rounds.md) |
 | High descriptors | Kept, beside the keeper | [failover.md](failover.md) |
@@ -29,7 +30,29 @@ evidence of the journal entry that brought them in. So some of those may be idle
 | Move pacing | Kept, in `rebalance` | [moves.md](moves.md) |
 | Doubling the moves | Deleted. It answered a wrong diagnosis | [moves.md](moves.md) |
 | Five paced scans | Each in its own package. One scheduler was not built | |
-| The hot-slot balancer, heirs, the retry budget | Kept; hedging replaced the client's patience | [heirs.md](heirs.md), [hedging.md](hedging.md) |
+| The hot-slot balancer, heirs, the retry budget | Kept. Hedging came beside the client's patience, and did not replace it | [heirs.md](heirs.md), [hedging.md](hedging.md) |
+
+## Seven that no test missed
+
+A second model-written review, of 8df9e75, counted about 53 mechanisms, and switched seven off together without failing a test. Each now has a story in
+`sim/elections_test.go` that was seen to fail without it, or has gone.
+
+| Heuristic | Now | Without it |
+|---|---|---|
+| `Slowed`, which adds the standing queue to timers | Kept | In a failover on a full network, 59% of the reads fail, not about 28%. |
+| Probation | Kept | A node that fails six times gets its slot back, and so fails over, six times and not once. |
+| Pushing recent states | Kept | A member that missed 3 writes of 300 registers is sent 4,400 bytes, not under 1,500. |
+| The limit on campaigns | Now a pace; see [failover.md](failover.md#the-pace-of-campaigns) | All of 101 idle slots are taken over beside the one that is awaited. The simulator has no cost of CPU, so the story counts them. |
+| The quarter-trip wait | Replaced: a late member waits before it refuses | The takeover takes one more round trip. |
+| The rank penalty for a member that is behind | Deleted | No story was found. It saved a fetch at most, and after a restart of all it cost every slot two ranks. |
+| The gap for the mean delay | Kept off short paths; see [saturation.md](saturation.md) | |
+
+Of two signals for "no majority", one is left ([cut-off.md](cut-off.md#one-signal-for-no-majority)), and so is one of two measures of a frame's delay. The bound on
+a frame's own lateness serves both the deadlines of forwards and the exactness of dates, which used to go by the round trip.
+
+**The count has hardly fallen.** Four were added in the same work, each with a story or a test: the rests of a failed search, brisk heartbeats only on busy links of a large cluster, the
+distance in the front's window, and laps between maps. Ticking on the wall clock has only its [measurement](idle.md). `link.Set` has given the grid, the neighbourhood, jams and the vote
+on the time their own state, but framing, tunnels and the failure detector still share one type.
 
 ## One failure detector
 
