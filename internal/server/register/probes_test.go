@@ -197,7 +197,9 @@ func TestFunctionsAgainstValkey(t *testing.T) {
 		}
 	}
 	for expression := range strings.FieldsSeq(`math.sin(x) math.cos(x) math.tan(x) math.atan(x) math.atan2(x,y)
-		math.asin(x/20) math.acos(x/20) math.acos(1-x/1e9)`) {
+		math.asin(x/20) math.acos(x/20) math.acos(1-x/1e9)
+		math.sin(math.floor(x*y)*math.pi) math.cos(math.rad(90*math.floor(x*y))) math.tan(math.floor(x*1e4)*math.pi/2)
+		math.sin(x*1e9) math.cos(-x*1e11) math.tan(x*5e13) math.sinh(x-y) math.sinh(-709-x/10) math.cosh(709+x/10) math.tanh(x/y)`) {
 		if differed, of := compareNumbers(t, v, expression, 3, draw); differed > 0 {
 			t.Errorf("%s: %d of %d differ by more than the last digit", expression, differed, of)
 		}

@@ -1,6 +1,7 @@
 // Package libm has powers and logarithms that nearly always give the nearest number, as those
 // of C's library do. Go's miss whole results that scripts then round down, such as 8^(1/3) and
 // log10(1e15), and lose three digits of 1.01^2000. These work with twice the precision and round once.
+// It also mends the few arguments at which Go's trigonometric functions lose more than the last digit.
 package libm
 
 import "math"
