@@ -1,13 +1,50 @@
 package arena
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// resident asks the kernel how much of a region is in memory.
+func resident(address uintptr) (size int, err error) {
+	pages := make([]byte, regionBytes/unix.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, address, regionBytes, uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+		return 0, errno
+	}
+	for _, page := range pages {
+		size += int(page&1) * unix.Getpagesize()
+	}
+	return size, nil
+}
+
+func TestTheSystemGetsMemoryBack(t *testing.T) {
+	n := newTenant(t, 1)
+	n.grow(10<<20, n.upTo(500))
+	address := uintptr(unsafe.Pointer(&n.arena.regions.list[0].memory[0]))
+	if size, err := resident(address); size < 8<<20 || address%hugePage != 0 {
+		t.Fatalf("%d bytes are resident at %x (%v)", size, address, err)
+	}
+	n.shrink(0)
+	n.compact()
+	if size, err := resident(address); size != 0 || err != nil {
+		t.Fatalf("%d bytes of an empty arena are resident (%v)", size, err)
+	}
+	runtime.KeepAlive(n)
+	for range 1000 {
+		runtime.GC()
+		if _, err := resident(address); errors.Is(err, unix.ENOMEM) {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	t.Error("an unreachable arena stays mapped")
+}
 
 func TestAPageThatBeginsSmallIsFaultedInAsItIsUsed(t *testing.T) {
 	r := new(regions).at(0)
