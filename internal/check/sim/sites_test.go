@@ -59,9 +59,10 @@ func TestNearNodesMeasureTheFarOneAndDoNotWaitForIt(t *testing.T) {
 }
 
 // A member that notices the loss later than the candidate costs a second pre-vote, and a
-// register that was being written costs a merge. Each step takes a trip to the far node.
+// register that was being written costs a merge. Each step takes a trip to the far node, and
+// one more step in every takeover would break both bounds.
 func TestTheLossOfANearSiteIsRiddenOut(t *testing.T) {
-	expectWaits(t, 8, 500*time.Millisecond, 11*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
+	expectWaits(t, 8, 8*farTrip, 10*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
 }
 
 func loseANearSite(t *testing.T, seed uint64) (longest time.Duration) {
