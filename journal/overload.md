@@ -92,3 +92,6 @@ exactly that is dated. The price is that a plain command deep in a pipeline that
 
 The same kind, found by trying large values: one loader of 100 KB values put 128 MB in flight, since the window counted requests. 59% of its writes were refused or ended as `UNKNOWN`.
 The window now goes by bytes, at 1 KiB and the operation for each request. Two runs then lost 0 and 0.4%, the latter on a disk that others were filling.
+
+Restoring a test's earlier bound showed one more fault. Each connection that joined a full window took a whole share on top of it, so n floods held the window times ln n. Beyond five quarters
+of the window, a connection now gets 16.

@@ -9,6 +9,8 @@ The roles are now users with fixed rules (`acl.ReaderRole` is `%R~* +@all -scrip
 client's node, straight after parsing: one array lookup for the command, and one mask for a user with `~*` or a prefix comparison for each pattern. It allocates
 nothing. Nothing new goes between nodes, so it works in a cluster of mixed releases, on the nodes that have it.
 
+The rush at 150,000 a second, without credentials, took 56.9, 58.5 and 58.3 µs an operation before, and 58.6, 58.4 and 58.3 after, in turn. A user with patterns was not timed.
+
 | Where users live | Why or why not |
 |---|---|
 | In a register, changed with `ACL SETUSER` | One edit would reach every node. But nobody could log in to mend a cluster whose slot is down, and the cluster's data would hold its own keys. |
