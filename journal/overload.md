@@ -95,3 +95,4 @@ The window now goes by bytes, at 1 KiB and the operation for each request. Two r
 
 Restoring a test's earlier bound showed one more fault. Each connection that joined a full window took a whole share on top of it, so n floods held the window times ln n. Beyond five quarters
 of the window, a connection now gets 16.
+At twice the peak of spread writes, 333 and 364 thousand a second were answered in time, against 357 and 315 before these changes.
