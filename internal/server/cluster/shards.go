@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 
 const (
 	// With fewer than shardedCores the sockets leave no core for a second shard.
-	shardedCores = math.MaxInt
+	shardedCores = 3
 	// Each shard sends its own heartbeats. A cluster of over shardedNodes gains less by them than that costs.
 	shardedNodes = 32
 	// shardsRest is how long the steward waits before it asks the nodes about their cores again.
