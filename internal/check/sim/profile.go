@@ -26,6 +26,7 @@ type profile struct {
 	nodes, replicas, slots int
 	limits                 engine.Limits
 	window                 time.Duration
+	sharding               sharding
 
 	// latency, syncTime and batching are typical times for a frame, a commit, and
 	// from an input to the step that takes it.

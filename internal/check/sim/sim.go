@@ -65,7 +65,7 @@ func Run(seed uint64, opts Options) (Totals, error) {
 		return Totals{}, err
 	}
 	w.profile, w.upgrade = drawProfile(&w.timeline, w.faults, opts), upgradeOf(seed)
-	w.sharding = shardingOf(seed)
+	w.profile.sharding = shardingOf(seed)
 	err = w.guard(w.play)
 	w.totals.Time = w.now
 	if err != nil {
@@ -83,11 +83,10 @@ type world struct {
 	timeline
 	membership
 	harms
-	profile  profile
-	upgrade  upgrade
-	sharding sharding
-	faults   []fault
-	net      network
+	profile profile
+	upgrade upgrade
+	faults  []fault
+	net     network
 	// machines are those at hand, and away those that a saga keeps off for long.
 	machines, away []*machine
 	// stormy is set while clients work and faults happen.

@@ -18,12 +18,14 @@ type sharding struct {
 	shards int
 	// from is when the nodes begin to hear that they should spread their slots, if their upgrade is finished.
 	from time.Duration
+	// apart is the chance that shards step side by side.
+	apart float64
 }
 
 // shardingOf gives three seeds in five several shards. Half of those spread their slots under
 // faults. It draws no random number, so it changes no other run.
 func shardingOf(seed uint64) sharding {
-	s := sharding{shards: [...]int{1, 2, 4, 1, 2}[seed%5]}
+	s := sharding{shards: [...]int{1, 2, 4, 1, 2}[seed%5], apart: 0.7}
 	if seed%2 == 1 {
 		s.from = time.Duration(1+seed%47) * 100 * time.Millisecond
 	}
@@ -31,13 +33,13 @@ func shardingOf(seed uint64) sharding {
 }
 
 func (w *world) layout() shard.Layout {
-	return shard.Layout{Shards: max(w.sharding.shards, 1), Slots: w.profile.slots}
+	return shard.Layout{Shards: max(w.profile.sharding.shards, 1), Slots: w.profile.slots}
 }
 
 // spreads reports whether a node has heard that it should.
 func (w *world) spreads(id engine.NodeID) bool {
-	heard := w.sharding.from == 0 || w.now >= w.sharding.from+time.Duration(id%4)*70*time.Millisecond
-	return w.sharding.shards > 1 && heard && w.upgrade.versionAt(w.now, id) == release.Current
+	heard := w.profile.sharding.from == 0 || w.now >= w.profile.sharding.from+time.Duration(id%4)*70*time.Millisecond
+	return w.profile.sharding.shards > 1 && heard && w.upgrade.versionAt(w.now, id) == release.Current
 }
 
 // whole is the shard of an input that needs all of them.
@@ -143,7 +145,7 @@ func (p *process) step() {
 		p.store.Replenish()
 	}
 	wanted, all := p.wanted()
-	if all || !p.core.IsSpread() || p.chance(0.3) {
+	if all || !p.core.IsSpread() || !p.chance(p.profile.sharding.apart) {
 		p.stepTogether(wanted)
 	} else {
 		p.stepApart(wanted)

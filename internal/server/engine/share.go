@@ -32,7 +32,11 @@ func (n *Node) shareMemory() {
 // that copied. Config.Has must say so already, for both. Both have been advanced, and must be flushed.
 func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 	s := n.paxos.Slot(slot)
+	var owner NodeID
 	if s != nil {
+		if s.Served() {
+			owner = s.Owner().ID
+		}
 		s.StepDown()
 		n.settle()
 	}
@@ -44,17 +48,17 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 	// before this engine stops asking for the commits that hold it.
 	n.disk.Flush()
 	records := s.Yield(nil)
-	to.adopt(slot, records)
+	to.adopt(slot, records, owner)
 	n.disk.Forget()
 	n.settle()
 	return len(records)
 }
 
-func (n *Node) adopt(slot uint16, records []byte) {
+func (n *Node) adopt(slot uint16, records []byte, owner NodeID) {
 	n.settle()
 	err := n.disk.Adopt(records)
 	if err == nil {
-		err = n.paxos.StartSlot(slot)
+		err = n.paxos.StartSlot(slot, owner)
 	}
 	if err != nil {
 		panic("engine: a slot's own records cannot be loaded: " + err.Error())

@@ -113,7 +113,7 @@ func (s *solo) awaitWrite(t *testing.T) {
 	}
 }
 
-// Under the race detector this shows that only one goroutine drives at a time.
+// Under the race detector this shows that only one goroutine steps a shard at a time, whether the driver is wide or not.
 func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 	s := startSolo(t)
 	const callers, rounds = 8, 300
@@ -123,10 +123,14 @@ func TestEveryWayInReachesTheCoreOnce(t *testing.T) {
 	var group sync.WaitGroup
 	for range callers {
 		group.Go(func() {
-			for range rounds {
-				own := increment("k")
+			for round := range uint16(rounds) {
+				if round%50 == 0 {
+					s.width.wide.Store(round%100 == 0)
+				}
+				own, other := increment("k"), increment("k")
+				own.Slot, other.Slot = 50*round, 51*round
 				err := s.Execute(t.Context(), own)
-				if status := s.submit(increment("k")); err != nil || own.Status != engine.OK || status != engine.OK {
+				if status := s.submit(other); err != nil || own.Status != engine.OK || status != engine.OK {
 					t.Errorf("Execute: %v, %d; Submit: %d", err, own.Status, status)
 				}
 				s.poller.Wake()

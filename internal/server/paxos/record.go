@@ -176,12 +176,6 @@ func (n *Node) Start(old bool) error {
 	return nil
 }
 
-// StartSlot is Start for one slot that has been restored while the node runs.
-func (n *Node) StartSlot(id uint16) error {
-	n.Output.Events = n.Output.Events[:0]
-	return n.Slot(id).start(false)
-}
-
 func (s *Slot) start(old bool) error {
 	s.dropDraft()
 	if !s.registers.Whole() {

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -60,4 +61,18 @@ func (n *Node) Decline(slot uint16, body msg.Body) {
 // OfBatch reports whether a message is about a whole batch, and so about no one slot.
 func OfBatch(kind msg.Kind) bool {
 	return kind == msg.KindEndBatch || kind == msg.KindBatchStored || kind == msg.KindBatchConfirmed
+}
+
+// StartSlot is Start for a slot that has been restored from Yield. Its last owner, unless that is
+// zero, is taken for its own successor, so that the members do not all campaign at once.
+func (n *Node) StartSlot(id uint16, owner quorum.NodeID) error {
+	n.Output.Events = n.Output.Events[:0]
+	s := n.Slot(id)
+	if err := s.start(false); err != nil {
+		return err
+	}
+	if owner != 0 && s.Held() {
+		s.vacate(n.peers.Peer(owner), s.hard.promise, Resigned)
+	}
+	return nil
 }

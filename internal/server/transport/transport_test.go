@@ -3,12 +3,14 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
@@ -210,4 +212,40 @@ func TestControlConnectionsShareThePort(t *testing.T) {
 			t.Errorf("read %q", got)
 		}
 	})
+}
+
+// listener is the Handler of a port other than the first.
+type listener struct{ heard []string }
+
+func (l *listener) PeerUp(int, engine.NodeID, uint64, uint64) { l.heard = append(l.heard, "up") }
+func (l *listener) PeerDown(int, engine.NodeID)               { l.heard = append(l.heard, "down") }
+
+func (l *listener) Receive(_ int, _ engine.NodeID, frame []byte) error {
+	l.heard = append(l.heard, string(frame))
+	return nil
+}
+
+func TestEachPortGetsItsOwnChannelsInItsOwnTime(t *testing.T) {
+	a, b := newPair(t, nil)
+	connect(t, a, b)
+	for round := range 2 {
+		for channel := range shard.Channels {
+			a.Port.Send(2, channel, fmt.Append(nil, channel, round))
+		}
+	}
+	a.Post()
+	until(t, func() bool { return len(b.received) == 4 }, a, b)
+	if got := string(bytes.Join(b.received, []byte(","))); got != "0 0,4 0,0 1,4 1" {
+		t.Errorf("the first port got %s", got)
+	}
+	b.HangUp(1)
+	for i := 1; i < shard.Most; i++ {
+		var l listener
+		port := b.Transport.Port(i)
+		port.Take()
+		port.Deliver(&l)
+		if want := []string{"up", fmt.Sprint(i, 0), fmt.Sprint(i, 1), "down"}; !slices.Equal(l.heard, want) {
+			t.Errorf("port %d got %q", i, l.heard)
+		}
+	}
 }

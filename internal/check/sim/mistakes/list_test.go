@@ -264,6 +264,19 @@ var mistakes = []mistake{
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},
 	}},
+	{name: "a commit that keeps only what its own shards need", aim: "--faults=wide-crash", edits: []edit{
+		{"engine/persist/file.go", "f.parts[engine] = p.part", "if len(p.records) > 0 { f.parts[engine] = p.part }"},
+		{"engine/persist/file.go", "total, spare :=", "for i := range f.parts { f.parts[i].keepFrom = needsNothing }; total, spare :="},
+	}},
+	{name: "a commit that vouches for a piece which it lacks", aim: "--faults=wide-power-loss", edits: []edit{
+		{"engine/persist/file.go", "return f.number, buffer", "if f.storing { return f.number - 1, buffer }; return f.number, buffer"},
+	}},
+	{name: "a slot that moves without its hard state", aim: "--scenes --faults=link-reset", edits: []edit{
+		{"paxos/yield.go", "dst = s.AppendHardState(dst)", "s.hard.promise = 0; dst = s.AppendHardState(dst)"},
+	}},
+	{name: "a slot that its former shard still answers for", aim: "--faults=wide-crash,link-reset", edits: []edit{
+		{"engine/receive.go", "!n.cfg.Has(m.Slot)", "false"},
+	}},
 	{name: "a delayed accept that passes for exact", story: "TakenDuringAPause", edits: []edit{
 		{"engine/receive.go", "in.Delay < promptWithin", "true"},
 	}},

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
+)
+
+// sharded gives a story two slots in each of four shards, from the given time on.
+func sharded(from time.Duration) func(*profile) {
+	return func(p *profile) { p.slots, p.sharding = 2*shard.Most, sharding{shards: shard.Most, from: from} }
+}
+
+func (w *world) setIn(slot uint16, name string, size int) {
+	value := make([]byte, size)
+	for i := range value {
+		value[i] = byte(w.rng.Uint32())
+	}
+	w.doIn(slot, w.running()[0], name, engine.Write, op.Op{Code: op.Set, Value: value})
+}
+
+func TestShardsAtRestDoNotKeepOldCommits(t *testing.T) {
+	adjust := func(p *profile) { sharded(0)(p); p.limits.KeptBytes = 16 << 10 }
+	tellWith(t, 3, 0, adjust, func(w *world) {
+		const keys, size = 40, 200
+		for i := range keys {
+			w.setIn(uint16(i%w.profile.slots), fmt.Sprint("resting", i), size)
+		}
+		for range 400 {
+			w.setIn(0, "busy", size)
+		}
+		for _, p := range w.running() {
+			if kept := p.store.Last() - p.store.KeptFrom(); kept > 40 {
+				t.Errorf("%v keeps %d commits for %d bytes", p, kept, p.core.Stats().LiveBytes)
+			}
+			p.kill(false)
+			p.boot()
+		}
+		w.awaitHealth()
+		for i := range keys {
+			get := op.Op{Code: op.Get, Shape: op.Versioned}
+			if w.doIn(uint16(i%w.profile.slots), w.running()[0], fmt.Sprint("resting", i), engine.Read, get).Items[0].Int == 0 {
+				w.failf("%w: key %d is lost", ErrUnsafe, i)
+			}
+		}
+	})
+}
+
+func TestOneShardMayUseAllOfTheMemoryAndNoShardMore(t *testing.T) {
+	tellWith(t, 3, 0, sharded(0), func(w *world) {
+		const limit = 200 << 10
+		for _, m := range w.machines {
+			m.memory = engine.Memory{Full: limit, Brim: 2 * limit}
+			m.process.input(func() {})
+		}
+		p := w.running()[0]
+		for i := 0; p.core.Stats().Memory.Used < limit; i++ {
+			w.setIn(0, fmt.Sprint("k", i), 1000) // It fails the story if it is refused.
+		}
+		for slot := range uint16(w.profile.slots) {
+			set := op.Op{Code: op.Set, Value: []byte("more")}
+			request := &engine.Request{Slot: slot, Kind: engine.Write, Key: []byte("umore"), Op: set.Append(nil), Context: func() {}}
+			p.submit(request)
+			w.runFor(10 * oneWay)
+			if !op.IsFault(request.Reply, op.MemoryFull) {
+				t.Errorf("slot %d answers %q", slot, request.Reply)
+			}
+		}
+	})
+}
+
+func TestShardsAtRestSendTheirHeartbeatsTogether(t *testing.T) {
+	tellWith(t, 3, 0, sharded(0), func(w *world) {
+		for slot := range uint16(w.profile.slots) { // This puts their timers out of phase.
+			w.setIn(slot, "k", 1)
+			w.runFor(7 * time.Millisecond)
+		}
+		w.runFor(3 * time.Second)
+		p := w.running()[0]
+		var times []time.Duration
+		w.net.tap = func(from *end, _ []byte) bool {
+			if from.owner == p {
+				times = append(times, w.now)
+			}
+			return false
+		}
+		w.runFor(time.Second)
+		w.net.tap = nil
+		if frames, moments := len(times), len(slices.Compact(times)); frames == 0 || frames != 2*shard.Most*moments {
+			t.Errorf("%d frames to two peers at %d moments", frames, moments)
+		}
+	})
+}
+
+func TestSpreadingFailsNoRequest(t *testing.T) {
+	const from = 3 * time.Second
+	tellWith(t, 3, 2*shard.Most, sharded(from), func(w *world) {
+		for i, k := range w.keys {
+			k.slot = uint16(i)
+		}
+		if w.now >= from || w.running()[0].core.InUse() != 1 {
+			w.failf("the story starts too late")
+		}
+		var attempts []*attempt
+		for w.runFor(from - 2*oneWay - w.now); w.now < from+300*time.Millisecond; w.runFor(oneWay) {
+			for _, p := range w.running() {
+				attempts = append(attempts, w.ask(p, pick(w.rng, w.keys...), increment), w.ask(p, pick(w.rng, w.keys...), read))
+			}
+		}
+		w.expect(history.OK, attempts...)
+		for _, a := range attempts {
+			// A takeover with a merge is up to eight round trips, its news one each way, and a forwarded write two.
+			if took := a.record.Return - a.record.Call; took > 12*2*oneWay {
+				t.Errorf("%v took %v", a.record, took)
+			}
+		}
+		for _, p := range w.running() {
+			if !p.core.IsSpread() || p.core.Stats().HeldSlots != w.profile.slots {
+				t.Errorf("%v holds %d slots; spread: %t", p, p.core.Stats().HeldSlots, p.core.IsSpread())
+			}
+		}
+	})
+}

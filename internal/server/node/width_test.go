@@ -1,0 +1,47 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWidthFollowsTheWorkThatOthersCouldTakeOver(t *testing.T) {
+	const ms = time.Millisecond
+	var w width
+	var now time.Duration
+	rounds := func(count int, took stepTimes) {
+		for range count {
+			now += took[0] + took[1] + took[2] + took[3]
+			w.noteRound(&took, now)
+		}
+	}
+	expect := func(when string, wide bool) {
+		t.Helper()
+		if w.wide.Load() != wide {
+			t.Fatalf("%s: wide is %t", when, !wide)
+		}
+	}
+	short, long := stepTimes{ms / 20, ms / 20, ms / 20, ms / 20}, stepTimes{ms / 2, ms / 2, ms / 2, ms / 2}
+	rounds(1000, short)
+	expect("busy with short rounds", false)
+	rounds(1000, stepTimes{ms / 50, 2 * ms, ms / 50, ms / 50})
+	expect("one hot shard", false)
+	rounds(1, stepTimes{20 * ms, 20 * ms})
+	rounds(1, short)
+	expect("a stall", false)
+	rounds(longRounds, long)
+	expect("long rounds", true)
+
+	sideBySide := func(took stepTimes) {
+		for range 100 {
+			now += ms / 2
+			for shard := range took {
+				w.noteStep(shard, took[shard], now)
+			}
+		}
+	}
+	sideBySide(long)
+	expect("all busy", true)
+	sideBySide(short)
+	expect("little to do", false)
+}
