@@ -31,6 +31,9 @@ func (n *Node) shareMemory() {
 // Yield passes a slot and its requests to another engine of this node, and returns how many bytes
 // that copied. Config.Has must say so already, for both. Both have been advanced, and must be flushed.
 func (n *Node) Yield(slot uint16, to *Node) (copied int) {
+	if n.cfg.Notes != nil {
+		n.heedSign() // The other engine may have done so already, and would not again.
+	}
 	s := n.paxos.Slot(slot)
 	var owner NodeID
 	if s != nil {
