@@ -17,7 +17,7 @@ func (s *Slot) StepDown() {
 		s.leader.end(nil, Resigned)
 	}
 	if s.candidate != nil {
-		s.candidate.abandon(nil)
+		s.candidate.fail(Interrupted)
 	}
 }
 

@@ -274,7 +274,7 @@ var mistakes = []mistake{
 	{name: "a slot that moves without its hard state", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/yield.go", "dst = s.AppendHardState(dst)", "s.hard.promise = 0; dst = s.AppendHardState(dst)"},
 	}},
-	{name: "a slot that its former shard still answers for", aim: "--faults=wide-crash,link-reset", edits: []edit{
+	{name: "a slot that its former shard still answers for", story: "ForASlotThatItHasYielded", in: "../../../server/engine", edits: []edit{
 		{"engine/receive.go", "!n.cfg.Has(m.Slot)", "false"},
 	}},
 	{name: "a delayed accept that passes for exact", story: "TakenDuringAPause", edits: []edit{
