@@ -4,9 +4,9 @@ import "github.com/regrid/regrid/internal/server/engine/persist"
 
 // This file reads the disk at start-up. Every error means that it is damaged.
 
-// Divide appends each record of a commit's payload to the part of the engine that has its slot.
-func Divide(payload []byte, parts [][]byte, engineOf func(slot uint16) int) error {
-	return persist.Divide(payload, parts, engineOf)
+// Divide appends each record of a commit's payload to the part for its slot.
+func Divide(payload []byte, parts [][]byte, partOf func(slot uint16) int) error {
+	return persist.Divide(payload, parts, partOf)
 }
 
 // Load takes in the engine's records of the commits that are kept on disk, oldest first.

@@ -9,36 +9,45 @@ import (
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-// A loader gets its records in parts of partBytes, and has loaderParts in all.
+// Records are loaded in parts of partBytes, each from one stripe of slots. Beside one part for
+// each stripe, spareParts are on their way to the loaders and back.
 const (
-	partBytes   = 256 << 10
-	loaderParts = 8
+	partBytes  = 128 << 10
+	spareParts = 64
 )
-
-// loader feeds one shard. Its parts go round through full and free.
-type loader struct{ full, free chan []byte }
 
 // loadCore reads the kept commits, while each shard loads its own slots on a goroutine of its own.
 func loadCore(disk *store.Disk, core *shard.Set) error {
 	var running errgroup.Group
-	loaders, parts := make([]loader, core.InUse()), make([][]byte, core.InUse())
-	for i := range loaders {
-		loaders[i] = newLoader()
-		running.Go(func() error { return loaders[i].run(core, i) })
+	full, free := make([]chan []byte, core.InUse()), make(chan []byte, spareParts+core.Stripes())
+	for i := range full {
+		full[i] = make(chan []byte, spareParts)
+		running.Go(func() error { return loadShard(core, i, full[i], free) })
+	}
+	for range spareParts {
+		free <- nil
+	}
+	parts, gathered := make([][]byte, core.Stripes()), 0
+	hand := func(least int) {
+		for stripe, part := range parts {
+			if len(part) >= least {
+				full[core.Loader(stripe)] <- part
+				parts[stripe] = <-free
+			}
+		}
 	}
 	diskErr := disk.Load(func(payload []byte) error {
 		err := core.Divide(payload, parts)
-		for i, l := range loaders {
-			if len(parts[i]) >= partBytes {
-				l.full <- parts[i]
-				parts[i] = <-l.free
-			}
+		gathered += len(payload)
+		if gathered >= partBytes {
+			gathered = 0
+			hand(partBytes)
 		}
 		return err
 	})
-	for i, l := range loaders {
-		l.full <- parts[i]
-		close(l.full)
+	hand(1)
+	for _, c := range full {
+		close(c)
 	}
 	if err := running.Wait(); err != nil && diskErr == nil {
 		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
@@ -46,21 +55,13 @@ func loadCore(disk *store.Disk, core *shard.Set) error {
 	return diskErr
 }
 
-func newLoader() loader {
-	l := loader{make(chan []byte, loaderParts), make(chan []byte, loaderParts)}
-	for range loaderParts - 1 { // the reader starts with the last
-		l.free <- nil
-	}
-	return l
-}
-
-// run goes on taking parts after an error, so that the reader never waits in vain.
-func (l loader) run(core *shard.Set, shard int) (err error) {
-	for part := range l.full {
+// loadShard goes on taking parts after an error, so that the reader never waits in vain.
+func loadShard(core *shard.Set, shard int, full <-chan []byte, free chan<- []byte) (err error) {
+	for part := range full {
 		if err == nil {
 			err = core.Load(shard, part)
 		}
-		l.free <- part[:0]
+		free <- part[:0]
 	}
 	return err
 }

@@ -20,18 +20,14 @@ type loader struct {
 	targets []table.Target
 }
 
-// Divide appends each record of a payload to the part of the engine that has its slot. The first
-// engine gets the notes.
-func Divide(payload []byte, parts [][]byte, engineOf func(slot uint16) int) error {
+// Divide appends each record of a payload to the part for its slot. Notes go with slot 0.
+func Divide(payload []byte, parts [][]byte, partOf func(slot uint16) int) error {
 	var record paxos.Record
 	r := wire.NewReader(payload)
 	for r.Len() > 0 {
 		rest := r.Rest()
 		record.Read(&r)
-		part := &parts[0]
-		if record.Note == nil {
-			part = &parts[engineOf(record.Slot)]
-		}
+		part := &parts[partOf(record.Slot)]
 		*part = append(*part, rest[:len(rest)-r.Len()]...)
 	}
 	return r.Err()
