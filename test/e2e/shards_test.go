@@ -17,31 +17,25 @@ func expectShards(t *testing.T, grid *local.Cluster, count string) {
 	}
 }
 
-func TestAClusterSpreadsItsSlotsOnceEveryNodeHasTheCores(t *testing.T) {
+func TestAClusterSpreadsItsSlotsUnderLoadAndFindsThemAfterACrash(t *testing.T) {
 	t.Parallel()
-	grid := layOut(t, local.Options{Nodes: 3})
-	for i, node := range grid.Nodes {
-		node.Env = append(node.Env, []string{"GOMAXPROCS=1", "GOMAXPROCS=4", "GOMAXPROCS=4"}[i])
-	}
-	must(t, grid.Start(t.Context()))
-	t.Cleanup(grid.Kill)
-	must(t, grid.Init(t.Context()))
+	grid := found(t, local.Options{Nodes: 3})
 	plant(t, grid.Nodes[0])
 	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })
 	load.awaitProgress()
-	expectShards(t, grid, "1")
 
-	small := grid.Nodes[0]
-	small.Env = append(small.Env, "GOMAXPROCS=3")
-	restartOn(t, grid, small, binary)
+	// One node misses it all, and must follow when it is back.
+	must(t, grid.Nodes[2].Stop())
+	for range 2 {
+		expectOutput(t, grid, "shard", true, "the cluster is sharded")
+	}
+	heal(t, grid)
 	expectShards(t, grid, "4")
 	load.awaitProgress()
 
-	// A node keeps to its cluster's shards, whatever its size, and finds its data in them.
-	small.Env = append(small.Env, "GOMAXPROCS=1")
 	grid.Kill()
 	heal(t, grid)
 	expectShards(t, grid, "4")
-	load.verify(small.Addr)
-	expectPlanted(t, small)
+	load.verify(grid.Nodes[0].Addr)
+	expectPlanted(t, grid.Nodes[2])
 }

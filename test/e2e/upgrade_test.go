@@ -83,9 +83,12 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	must(t, last.Stop())
 	expectOutput(t, grid, "upgrade finish", false, "the release of n3 is not known")
 	restartOn(t, grid, last, binary)
+	expectOutput(t, grid, "shard", false, "upgrade finish")
 	for range 2 {
 		expectOutput(t, grid, "upgrade finish", true, "protocol and format 4")
 	}
+	expectOutput(t, grid, "shard", true, "sharded")
+	expectShards(t, grid, "4")
 	load.awaitProgress()
 
 	must(t, last.Stop())

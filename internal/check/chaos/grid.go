@@ -79,7 +79,12 @@ func (g *grid) found(ctx context.Context) error {
 	if err := founders.Init(ctx, "--replicas", strconv.Itoa(g.run.Replicas), "--retry-window", g.run.Load.RetryWindow.String()); err != nil {
 		return err
 	}
-	return g.awaitHealth(ctx)
+	if err := g.awaitHealth(ctx); err != nil || g.upgrade != nil || g.run.Load.Seed%2 == 0 {
+		return err
+	}
+	// With an odd seed the cluster is sharded. Its slots are still being spread as the load begins.
+	_, err = founders.Run(ctx, "shard")
+	return err
 }
 
 // adopt gives a node its ports, its proxy, its disk and its clients.

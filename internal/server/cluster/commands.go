@@ -30,6 +30,7 @@ const (
 	AutoResumeCall    control.Method[bool, None]               = "auto-resume"
 	StrictCall        control.Method[None, None]               = "strict"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
+	ShardCall         control.Method[None, None]               = "shard"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
 
@@ -59,6 +60,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	AutoResumeCall.Handle(h, a.setAutoResume)
 	StrictCall.Handle(h, a.setStrict)
 	PreferZoneCall.Handle(h, a.preferZone)
+	ShardCall.Handle(h, a.shard)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h
 }

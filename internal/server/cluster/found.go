@@ -23,8 +23,6 @@ type Hello struct {
 	Cluster uint64        `json:"cluster,omitempty"`
 	// NewestProtocol is the newest version that the node can run at. The previous release leaves it out.
 	NewestProtocol release.Version `json:"newestProtocol,omitempty"`
-	// Cores is Config.Cores.
-	Cores int `json:"cores,omitempty"`
 	// Claimed is set between the two steps of init.
 	Claimed bool `json:"claimed,omitempty"`
 	// Founded is set once the node has a map, and so init has claimed every node.
@@ -35,7 +33,7 @@ func (a *Agent) hello(context.Context, None) (Hello, error) {
 	r := a.file.Record()
 	return Hello{
 		Node: a.self, Uptime: time.Since(a.started), Cluster: r.Cluster, NewestProtocol: release.Current,
-		Cores: a.config.Cores, Claimed: r.Founding != nil, Founded: r.Map != nil,
+		Claimed: r.Founding != nil, Founded: r.Map != nil,
 	}, nil
 }
 

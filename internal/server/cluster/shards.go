@@ -2,59 +2,75 @@ package cluster
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
-	"github.com/regrid/regrid/internal/wait"
 )
 
-// This file decides whether a cluster's nodes run several shards each. journal/shards.md has the figures.
+// This file decides when a cluster's nodes begin to run several shards each.
+//
+// Shards more than double what four cores can do when the work is spread over many slots. But they
+// add a tenth to every wait when one engine would have kept up. So a cluster starts without them,
+// and gets them for good once a node shows that it needs them. An operator who expects such a load
+// can run `regrid shard` ahead of it. journal/shards.md has the figures.
 
 const (
 	// With fewer than shardedCores the sockets leave no core for a second shard.
 	shardedCores = 3
-	// Each shard sends its own heartbeats. A cluster of over shardedNodes gains less by them than that costs.
-	shardedNodes = 32
-	// shardsRest is how long the steward waits before it asks the nodes about their cores again.
-	shardsRest = 30 * time.Second
+	// A node needs shards after strainedGlances in a row, in each of which its engine was behind for most of the time.
+	strainedGlances = 3
 )
 
-// GainsByShards reports whether a cluster should be sharded, given the cores of each node.
-func GainsByShards(cores []int) bool {
-	return len(cores) <= shardedNodes && slices.Min(cores) >= shardedCores
+// strain tells from a node's counters whether it needs shards. It does no I/O.
+type strain struct {
+	at      time.Time
+	behind  time.Duration
+	stats   engine.Stats
+	glances int
 }
 
-// shardWhenFit has the steward shard a cluster that was founded without, once its upgrade is
-// finished or its machines have grown. It waits until no node is missing and no slot moves.
-func (a *Agent) shardWhenFit(ctx context.Context) {
-	for rest := time.Second; a.config.Cores >= shardedCores && wait.For(ctx, rest); {
-		rest = time.Second
-		m := a.currentMap()
-		switch {
-		case m == nil || m.Version() < release.Current:
-		case m.Sharded:
-			return
-		case len(m.Nodes) > shardedNodes || !a.isSteward(ctx, m):
-			rest = shardsRest
-		case !GainsByShards(a.coresOf(ctx, m)):
-			rest = shardsRest
-		case a.survey(ctx).Settled():
-			err := a.edit(ctx, func(d *clustermap.Draft) error {
-				d.Sharded = true
-				return nil
-			})
-			a.config.Log.Info("spreading each node's slots over its cores", "error", err)
+// observe takes the counters of a glance. Behind is Effort.Behind.
+func (s *strain) observe(now time.Time, behind time.Duration, stats engine.Stats) (needsShards bool) {
+	operations, rounds := stats.Operations-s.stats.Operations, stats.Rounds-s.stats.Rounds
+	saturated := 3*(behind-s.behind) > 2*now.Sub(s.at)
+	// Work on a few slots takes few rounds, and would fall to one shard anyway.
+	spread := operations > 0 && 4*rounds >= operations
+	// A bulk load comes to an end, and so is no reason for a change that lasts.
+	loading := 4*(stats.Records-s.stats.Records) > int64(stats.Accepts-s.stats.Accepts)
+	s.at, s.behind, s.stats, s.glances = now, behind, stats, s.glances+1
+	if !saturated || !spread || loading {
+		s.glances = 0
+	}
+	return s.glances >= strainedGlances
+}
+
+// shardIfStrained follows each glance.
+func (a *Agent) shardIfStrained(ctx context.Context, s *strain, stats engine.Stats) {
+	m := a.currentMap()
+	if m == nil || m.Sharded || m.Version() < release.Current || a.config.Cores < shardedCores {
+		return
+	}
+	if s.observe(time.Now(), a.node.Effort().Behind, stats) {
+		a.config.Log.Info("one core cannot keep up with consensus here: spreading each node's slots over several")
+		if _, err := a.shard(ctx, None{}); err != nil {
+			a.config.Log.Warn("cannot shard the cluster yet", "error", err)
 		}
 	}
 }
 
-// coresOf has zero for a node that does not answer.
-func (a *Agent) coresOf(ctx context.Context, m *clustermap.Map) (cores []int) {
-	for _, n := range m.Nodes {
-		hello, _ := HelloCall.Call(ctx, a.peers, n.PeerAddr, callTimeout, None{})
-		cores = append(cores, hello.Cores)
+// shard has every node spread its slots.
+func (a *Agent) shard(ctx context.Context, _ None) (None, error) {
+	if !a.Founded() {
+		return None{}, errNotFounded
 	}
-	return cores
+	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+		if d.Version() < release.Current {
+			return errors.New("the previous release has no shards: run 'regrid upgrade finish' first")
+		}
+		d.Sharded = true
+		return nil
+	})
 }

@@ -66,6 +66,7 @@ type watcher struct {
 	silentSince map[engine.NodeID]time.Time
 	rates       []float64
 	gauge       gauge
+	strain      strain
 }
 
 type tenure struct {
@@ -80,7 +81,9 @@ func (a *Agent) watch(ctx context.Context) {
 	var turns turns
 	for wait.For(ctx, untilBeat(glanceEvery, 0)) {
 		var p pulse
-		if stats, distance := w.glance(a); a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
+		stats, distance := w.glance(a)
+		a.shardIfStrained(ctx, &w.strain, stats)
+		if a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
 			w.stats, p = stats, w.scan(a)
 			p.Distance = distance
 			if len(p.Hot) > 0 && a.Version() >= release.Current {

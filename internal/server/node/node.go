@@ -120,7 +120,10 @@ func (h agentHost) Describe(r *status.Report) {
 }
 
 func (h agentHost) Effort() cluster.Effort {
-	return cluster.Effort{Busy: h.poller.Busy() / time.Duration(h.node.config.Workers), Refused: h.node.front.Stats().Errors["TRYAGAIN"]}
+	return cluster.Effort{
+		Busy: h.poller.Busy() / time.Duration(h.node.config.Workers), Behind: time.Duration(h.width.behindFor.Load()),
+		Refused: h.node.front.Stats().Errors["TRYAGAIN"],
+	}
 }
 
 // SetVersion tells the disk first, so that no new kind of record is stored under an old label.

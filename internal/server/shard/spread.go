@@ -24,11 +24,11 @@ const (
 
 	// A move takes the slots of one stripe, until it has copied moveBytes. A node that is behind
 	// its peers makes up to hurriedMoves in one step.
-	moveBytes    = 256 << 10
-	hurriedMoves = 8
+	moveBytes    = 512 << 10
+	hurriedMoves = 4
 	// The next move waits for moveGap, and for as long as the last would take at copyRate bytes a second.
-	moveGap  = 10 * time.Millisecond
-	copyRate = 32 << 20
+	moveGap  = 5 * time.Millisecond
+	copyRate = 128 << 20
 )
 
 var (

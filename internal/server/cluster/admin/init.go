@@ -108,18 +108,14 @@ func (c *Client) greet(ctx context.Context) ([]*founder, error) {
 func (c *Client) firstMap(ctx context.Context, founders []*founder, options InitOptions) (*clustermap.Map, error) {
 	taken := slices.DeleteFunc(slices.Clone(founders), func(f *founder) bool { return f.Cluster == 0 })
 	if len(taken) == 0 {
-		nodes, cores := make([]clustermap.Node, len(founders)), make([]int, len(founders))
+		nodes := make([]clustermap.Node, len(founders))
 		for i, f := range founders {
 			if f.NewestProtocol < release.Current {
 				return nil, fmt.Errorf("%s runs an older release than this command: upgrade it, or found the cluster with its own binary", f.addr)
 			}
-			nodes[i], cores[i] = f.Node, f.Cores
+			nodes[i] = f.Node
 		}
-		first, err := clustermap.Found(nodes, cmp.Or(options.Replicas, defaultReplicas(len(nodes))), cmp.Or(options.RetryWindow, DefaultRetryWindow))
-		if err != nil || !cluster.GainsByShards(cores) {
-			return first, err
-		}
-		return first.WithShards()
+		return clustermap.Found(nodes, cmp.Or(options.Replicas, defaultReplicas(len(nodes))), cmp.Or(options.RetryWindow, DefaultRetryWindow))
 	}
 	for _, f := range taken {
 		if f.Cluster != taken[0].Cluster {

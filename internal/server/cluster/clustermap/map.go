@@ -108,13 +108,6 @@ func Found(nodes []Node, replicas int, retryWindow time.Duration) (*Map, error) 
 	return c.seal()
 }
 
-// WithShards returns a first map whose cluster is sharded from the start.
-func (m *Map) WithShards() (*Map, error) {
-	c := m.Contents
-	c.Sharded = true
-	return c.seal()
-}
-
 // Decode reads and checks an encoded map, and keeps data.
 func Decode(data []byte) (*Map, error) {
 	if len(data) > MaxBytes {

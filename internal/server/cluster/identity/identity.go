@@ -67,10 +67,7 @@ func (r *Record) Version() release.Version {
 }
 
 // Sharded reports whether the node's cluster runs several shards on each node.
-func (r *Record) Sharded() bool {
-	m := cmp.Or(r.Map, r.Founding)
-	return m != nil && m.Sharded
-}
+func (r *Record) Sharded() bool { return r.Map != nil && r.Map.Sharded }
 
 // File is a Record on disk. It is safe for concurrent use.
 type File struct {

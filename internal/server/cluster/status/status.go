@@ -23,6 +23,7 @@ type Status struct {
 	Replicas int `json:"replicas"`
 	// Copies is below Replicas if there are too few nodes.
 	Copies        int       `json:"copies"`
+	Sharded       bool      `json:"sharded"`
 	AutoResume    bool      `json:"autoResume"`
 	Strict        bool      `json:"strict"`
 	PreferredZone string    `json:"preferredZone,omitempty"`
@@ -129,6 +130,7 @@ func (s Survey) Status() *Status {
 		Protocol:      int(s.Map.Version()),
 		Replicas:      s.Map.Replicas,
 		Copies:        Copies(s.Map),
+		Sharded:       s.Map.Sharded,
 		AutoResume:    s.Map.AutoResume,
 		Strict:        s.Map.Strict,
 		PreferredZone: s.Map.PreferredZone,

@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+func TestOnlyLastingSaturationByManySlotsAsksForShards(t *testing.T) {
+	type glance struct {
+		behind          time.Duration
+		rounds, records int
+	}
+	const operations, mostly = 60_000, glanceEvery * 9 / 10
+	spread := glance{mostly, operations, 0}
+	for name, c := range map[string]struct {
+		glances []glance
+		want    bool
+	}{
+		"spread writes":       {[]glance{spread, spread, spread}, true},
+		"a burst":             {[]glance{spread, spread, {0, operations, 0}, spread, spread}, false},
+		"time to spare":       {[]glance{spread, spread, {glanceEvery / 2, operations, 0}}, false},
+		"a few hot registers": {[]glance{spread, spread, {mostly, operations / 100, 0}}, false},
+		"a bulk load":         {[]glance{spread, spread, {mostly, operations, 5 * operations}}, false},
+	} {
+		now, behind, stats := time.Unix(1<<30, 0), time.Duration(0), engine.Stats{}
+		s, got := strain{at: now}, false
+		for _, g := range c.glances {
+			now, behind = now.Add(glanceEvery), behind+g.behind
+			stats.Operations, stats.Accepts = stats.Operations+operations, stats.Accepts+5*operations
+			stats.Rounds, stats.Records = stats.Rounds+uint64(g.rounds), stats.Records+int64(g.records)
+			got = s.observe(now, behind, stats)
+		}
+		if got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
+	}
+}
