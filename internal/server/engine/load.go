@@ -13,6 +13,9 @@ func Divide(payload []byte, parts [][]byte, partOf func(slot uint16) int) error 
 // The File must Count those commits.
 func (n *Node) Load(records []byte) error { return n.disk.Load(records) }
 
+// Gather takes over the slots that another engine of the node has loaded, and leaves it with none.
+func (n *Node) Gather(other *Node) { n.disk.Gather(other.disk) }
+
 // Start ends the loading of the commits keptFrom to lastCommit.
 func (n *Node) Start(lastCommit, keptFrom uint64) error {
 	if err := n.paxos.Start(n.cfg.Old); err != nil {

@@ -19,7 +19,7 @@ const (
 // loadCore reads the kept commits, while each shard loads its own slots on a goroutine of its own.
 func loadCore(disk *store.Disk, core *shard.Set) error {
 	var running errgroup.Group
-	full, free := make([]chan []byte, core.InUse()), make(chan []byte, spareParts+core.Stripes())
+	full, free := make([]chan []byte, core.Len()), make(chan []byte, spareParts+core.Stripes())
 	for i := range full {
 		full[i] = make(chan []byte, spareParts)
 		running.Go(func() error { return loadShard(core, i, full[i], free) })

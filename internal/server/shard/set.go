@@ -98,8 +98,9 @@ func (s *Set) Divide(payload []byte, parts [][]byte) error {
 	return engine.Divide(payload, parts, func(slot uint16) int { return int(slot) >> s.layout.StripeBits })
 }
 
-// Loader returns the shard that loads a stripe.
-func (s *Set) Loader(stripe int) int { return s.Of(uint16(stripe << s.layout.StripeBits)) }
+// Loader returns the shard that loads a stripe. All load their own, even if the slots are not
+// to be spread, since one alone would take three times as long.
+func (s *Set) Loader(stripe int) int { return s.layout.Of(uint16(stripe << s.layout.StripeBits)) }
 
 // Load takes in what Divide has put into one of a shard's parts. It may run at the same time as Divide,
 // and as the loading of other shards.
@@ -107,6 +108,9 @@ func (s *Set) Load(shard int, part []byte) error { return s.engines[shard].Load(
 
 // Start ends the loading of the commits keptFrom to lastCommit.
 func (s *Set) Start(lastCommit, keptFrom uint64) error {
+	for _, e := range s.engines[s.InUse():] {
+		s.engines[0].Gather(e)
+	}
 	for i, e := range s.engines {
 		if err := e.Start(lastCommit, keptFrom); err != nil {
 			return err

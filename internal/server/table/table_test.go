@@ -148,6 +148,23 @@ func TestTableGrowsAndShrinks(t *testing.T) {
 	}
 }
 
+func TestMergedSlotsGoOn(t *testing.T) {
+	m, other := newModelled(t, 1, 3, 16), newModelled(t, 2, 3, 16)
+	for number := range 9000 {
+		m.write(number, false)
+		other.write(number, false)
+	}
+	m.table.Merge(other.table, other.slots)
+	m.slots, m.models = append(m.slots, other.slots...), append(m.models, other.models...)
+	m.check()
+	for number := range 9000 {
+		m.write(number, number%4 != 0)
+		m.table.Compact()
+	}
+	m.dropTombstones()
+	m.check()
+}
+
 // The index is fed positions that no small set of keys would give: in order, crowded
 // at either end, and equal.
 func TestCrowdedPositions(t *testing.T) {

@@ -1,6 +1,8 @@
 package persist
 
 import (
+	"maps"
+
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
@@ -80,6 +82,15 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 	l.node.Table.Compact()
 	l.node.Table.Warm(l.targets)
 	return l.group[:count]
+}
+
+// Gather takes over the slots that another engine has loaded.
+func (d *Disk) Gather(other *Disk) {
+	d.node.Gather(other.node)
+	if d.loader.carried == nil {
+		d.loader.carried = map[uint16]uint64{}
+	}
+	maps.Copy(d.loader.carried, other.loader.carried)
 }
 
 // Start ends the loading of the commits keptFrom to lastCommit. The engines start one after another.
