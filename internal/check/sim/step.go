@@ -33,7 +33,11 @@ func shardingOf(seed uint64) sharding {
 }
 
 func (w *world) layout() shard.Layout {
-	return shard.Layout{Shards: max(w.profile.sharding.shards, 1), Slots: w.profile.slots}
+	l := shard.Layout{Shards: max(w.profile.sharding.shards, 1), Slots: w.profile.slots}
+	if l.Slots == manySlots {
+		l.StripeBits = 4
+	}
+	return l
 }
 
 // spreads reports whether a node has heard that it should.

@@ -60,8 +60,8 @@ func (n *Node) Holding(id uint16) (Holding, bool) {
 	return Holding{}, false
 }
 
-// Empty reports whether the engine knows of no slot.
-func (n *Node) Empty() bool { return len(n.paxos.Known()) == 0 }
+// Holds reports whether the engine has a copy of the slot.
+func (n *Node) Holds(slot uint16) bool { return n.paxos.Slot(slot).Held() }
 
 // Report describes each slot that this engine holds.
 func (n *Node) Report(visit func(*SlotReport)) { n.ReportSome(0, Slots, false, visit) }

@@ -48,11 +48,10 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 		return 0
 	}
 	// The file must have the slot's last records from here, and then its first from there,
-	// before this engine stops asking for the commits that hold it.
+	// before this engine's next flush stops asking for the commits that hold it.
 	n.disk.Flush()
 	records := s.Yield(nil)
 	to.adopt(slot, records, owner)
-	n.disk.Forget()
 	n.settle()
 	return len(records)
 }

@@ -145,8 +145,7 @@ func (d *driver) Step(w *poll.Worker) (due time.Time) {
 	d.noteCommit()
 	d.runCalls(out)
 	var wanted shard.Mask
-	// The first shard takes last, so that it has each notice that precedes a frame of another.
-	for _, r := range slices.Backward(d.runners) {
+	for _, r := range d.runners {
 		if r.needsStep(w.Now()) {
 			wanted[r.shard] = true
 			r.take()

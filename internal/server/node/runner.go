@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
@@ -57,7 +58,11 @@ func (r *runner) needsStep(now time.Time) bool {
 // none seems to have arrived earlier than it did. A lease counts on that.
 func (r *runner) take() {
 	r.commits = r.ended.Load()
-	r.moreFrames = r.port.Take()
+	if r.spread.Load() {
+		r.moreFrames = r.port.Take()
+	} else { // A frame must not overtake the notice which says that its slot has moved.
+		r.moreFrames = r.port.TakeAfter(r.runners[0].port)
+	}
 	arrivals := r.inbox.take(r.shard, r.spare)
 	for _, a := range arrivals {
 		r.taken.Push(a)
@@ -96,6 +101,10 @@ func (r *runner) submit(now time.Duration) {
 	if r.taken.Len() == 0 {
 		return
 	}
+	limit := requestTime
+	if r.core.Spreading() { // It has the requests of all shards, each of which has had its frames.
+		limit *= shard.Most
+	}
 	for began := time.Now(); ; {
 		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
 			a := r.taken.Pop()
@@ -107,7 +116,7 @@ func (r *runner) submit(now time.Duration) {
 		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)
 		r.chunk = r.chunk[:0]
-		if r.taken.Len() == 0 || time.Since(began) >= requestTime {
+		if r.taken.Len() == 0 || time.Since(began) >= limit {
 			return
 		}
 	}

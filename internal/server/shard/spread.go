@@ -16,6 +16,9 @@ import (
 // depends on when nodes move it. But members that have it in different shards cannot hear each
 // other. So each node tells its peers how far it has come, ahead of the frames that follow from
 // that, and they keep up with the furthest. The slot then waits for one takeover.
+//
+// A node goes on by itself only once the slots that it moved last are served again. So a busy
+// cluster takes longer, and never has more than a few slots waiting.
 
 const (
 	// Channels is the number of channels that a link must keep apart: one for each shard, and one for notices.
@@ -23,12 +26,13 @@ const (
 	noticeChannel = Most
 
 	// A move takes the slots of one stripe, until it has copied moveBytes. A node that is behind
-	// its peers makes up to hurriedMoves in one step.
+	// its peers makes up to hurriedMoves at a time.
 	moveBytes    = 512 << 10
 	hurriedMoves = 4
-	// The next move waits for moveGap, and for as long as the last would take at copyRate bytes a second.
-	moveGap  = 5 * time.Millisecond
-	copyRate = 128 << 20
+	// For closingTime before a move, requests for its slots are held, so that it interrupts few.
+	closingTime = 3 * time.Millisecond
+	// After longestWait the next move does not wait for the last. It may have had no slot that is held here.
+	longestWait = 250 * time.Millisecond
 )
 
 var (
@@ -55,9 +59,14 @@ type spreading struct {
 	// The slots below spread are in their own shards. wanted is where that is going, and
 	// furthest the most that a peer has named.
 	spread, wanted, furthest int
-	moveAt                   time.Duration
-	// held are the requests for the slots that move next. They wait, so that the move interrupts none.
+	// The last move, at movedAt, began with the slot moved. If closing, the next is at moveAt.
+	moved           int
+	movedAt, moveAt time.Duration
+	closing         bool
+	// held are the requests for the slots that are closing.
 	held []heldRequest
+	// sorted is scratch space.
+	sorted [Most][]*engine.Request
 
 	// linked has the peers with links, and untold those that are due a notice.
 	linked map[engine.NodeID]bool
@@ -75,7 +84,7 @@ type heldRequest struct {
 // Spread starts to give every shard its slots. It must wait until no node of the previous release is left.
 func (s *Set) Spread() {
 	if s.wanted == 0 {
-		s.wanted, s.moveAt = engine.Slots, s.mono+moveGap
+		s.wanted, s.closing, s.moveAt = engine.Slots, true, s.mono+closingTime
 	}
 }
 
@@ -103,37 +112,47 @@ func (s *Set) onNotice(frame []byte) error {
 			s.Advance(i, s.mono, s.wall)
 		}
 	}
+	if s.furthest > s.spread {
+		s.move()
+	}
 	return nil
 }
 
+// untilNextMove is how long the first shard may wait for its next step.
 func (s *Set) untilNextMove() time.Duration {
-	if s.furthest > s.spread || s.engines[0].Empty() {
+	switch {
+	case s.furthest > s.spread:
 		return 0
+	case s.closing:
+		return max(s.moveAt-s.mono, 0)
 	}
-	return max(s.moveAt-s.mono, 0)
+	return closingTime
 }
 
 // dispatch gives each request to the shard that has its slot now.
 func (s *Set) dispatch(requests []*engine.Request) {
 	for _, r := range requests {
-		if slot := int(r.Slot); slot >= s.spread && slot < s.layout.stripeEnd(s.spread) {
+		if slot := int(r.Slot); s.closing && slot >= s.spread && slot < s.layout.stripeEnd(s.spread) {
 			s.held = append(s.held, heldRequest{r, s.mono})
 		} else {
-			s.engines[s.Of(r.Slot)].Submit(r)
+			s.sorted[s.Of(r.Slot)] = append(s.sorted[s.Of(r.Slot)], r)
 		}
+	}
+	for i, e := range s.engines {
+		e.SubmitAll(s.sorted[i])
+		clear(s.sorted[i])
+		s.sorted[i] = s.sorted[i][:0]
 	}
 }
 
 // spreadMore moves the slots that are due, and returns the notices that are.
 func (s *Set) spreadMore() (notices []Notice) {
-	if s.Spreading() && s.untilNextMove() == 0 {
+	switch {
+	case !s.Spreading():
+	case s.untilNextMove() == 0:
 		s.move()
-		s.untold = slices.Sorted(maps.Keys(s.linked))
-		for _, h := range s.held {
-			h.Queued += s.mono - h.since
-			s.engines[s.Of(h.Slot)].Submit(h.Request)
-		}
-		s.held = nil
+	case !s.closing && (s.mono >= s.movedAt+longestWait || s.servedAgain()):
+		s.closing, s.moveAt = true, s.mono+closingTime
 	}
 	for _, id := range s.untold {
 		frame := engine.Frame{To: id, Data: binary.LittleEndian.AppendUint16(nil, uint16(s.spread))}
@@ -143,21 +162,36 @@ func (s *Set) spreadMore() (notices []Notice) {
 	return notices
 }
 
+// servedAgain reports whether some slots of the last move are held here, and all of those are served.
+func (s *Set) servedAgain() (served bool) {
+	for slot := uint16(s.moved); int(slot) < s.spread; slot++ {
+		if e := s.engineOf(slot); e.Holds(slot) {
+			if e.Owner(slot) == 0 {
+				return false
+			}
+			served = true
+		}
+	}
+	return served
+}
+
 func (s *Set) move() {
 	end, budget := s.layout.stripeEnd(s.spread), moveBytes
-	switch {
-	case s.engines[0].Empty():
-		end = engine.Slots
-	case s.furthest > s.spread:
+	if s.furthest > s.spread {
 		end, budget = s.furthest, hurriedMoves*moveBytes
 	}
-	copied := 0
-	for s.spread < end && copied < budget {
+	s.moved, s.movedAt, s.closing = s.spread, s.mono, false
+	for s.spread < end && budget > 0 {
 		slot := uint16(s.spread)
 		s.spread++
 		if to := s.layout.Of(slot); to != 0 && int(slot) < s.layout.Slots {
-			copied += s.engines[0].Yield(slot, s.engines[to])
+			budget -= s.engines[0].Yield(slot, s.engines[to])
 		}
 	}
-	s.moveAt = s.mono + moveGap + time.Duration(copied)*time.Second/copyRate
+	s.untold = slices.Sorted(maps.Keys(s.linked))
+	for _, h := range s.held {
+		h.Queued += s.mono - h.since
+		s.engineOf(h.Slot).Submit(h.Request)
+	}
+	s.held = nil
 }

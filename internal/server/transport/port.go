@@ -57,6 +57,8 @@ const (
 type event struct {
 	kind eventKind
 	link *link
+	// number orders the events of all ports.
+	number uint64
 	// read is what a linkData event brings, of which size bytes are for this port.
 	read *read
 	size int
@@ -73,6 +75,8 @@ func (t *Transport) Port(shard int) *Port { return &t.ports[shard] }
 
 // tell queues an event. The caller holds Transport.mu.
 func (p *Port) tell(e event) {
+	p.transport.events++
+	e.number = p.transport.events
 	p.news = append(p.news, e)
 	p.hasNews.Store(true)
 }
@@ -82,7 +86,10 @@ func (p *Port) Pending() bool { return p.hasNews.Load() || len(p.backlogged) > 0
 
 // Take sets a batch of what has happened on links aside for Deliver, and reports whether
 // more is waiting. It is a call of its own so that the caller can read its clocks in between.
-func (p *Port) Take() (more bool) {
+func (p *Port) Take() (more bool) { return p.TakeAfter(p) }
+
+// TakeAfter is Take, but leaves whatever came later than something that another port has yet to take.
+func (p *Port) TakeAfter(first *Port) (more bool) {
 	if !p.hasNews.Load() {
 		return false
 	}
@@ -90,6 +97,9 @@ func (p *Port) Take() (more bool) {
 	defer p.transport.mu.Unlock()
 	count := 0
 	for size := 0; count < len(p.news) && size < maxTaken; count++ {
+		if first != p && len(first.news) > 0 && first.news[0].number < p.news[count].number {
+			break
+		}
 		size += p.news[count].size
 	}
 	p.taken = append(p.taken, p.news[:count]...)

@@ -87,6 +87,8 @@ type Transport struct {
 	links map[engine.NodeID]*link
 	dials map[engine.NodeID]*dial
 	ports [shard.Most]Port
+	// events counts those of all ports.
+	events uint64
 }
 
 // New makes a transport that owns listener. It accepts nothing until Start.
@@ -164,7 +166,7 @@ func (t *Transport) received(l *link, frames buffer, of shares) {
 	for i, size := range of {
 		if size > 0 && t.links[l.peer.id] == l {
 			r.readers.Add(1)
-			t.ports[i].tell(event{linkData, l, r, size})
+			t.ports[i].tell(event{kind: linkData, link: l, read: r, size: size})
 		}
 	}
 }

@@ -249,3 +249,22 @@ func TestEachPortGetsItsOwnChannelsInItsOwnTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortCanKeepBehindAnother(t *testing.T) {
+	a, b := newPair(t, nil)
+	connect(t, a, b)
+	a.Port.Send(2, 0, []byte("first"))
+	a.Port.Send(2, 1, []byte("second"))
+	a.Post()
+	until(t, func() bool { a.serve(); b.serve(); return b.Stats().ReceivedBytes == 2*headerSize+11 })
+	var l listener
+	port := b.Transport.Port(1)
+	for _, want := range [][]string{{"up"}, {"up", "second"}} {
+		port.TakeAfter(b.Port)
+		port.Deliver(&l)
+		if !slices.Equal(l.heard, want) {
+			t.Errorf("it has heard %q", l.heard)
+		}
+		b.Take()
+	}
+}

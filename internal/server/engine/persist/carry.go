@@ -130,6 +130,7 @@ func (c *carrier) tick() {
 // whether it has left some of that share for the next step.
 func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 	c.enlist()
+	c.forget()
 	own := earnings(len(payload), c.file.full)
 	c.earn(c.file.earned + own)
 	if c.keptBytes() <= c.limits.KeptBytes || !c.behind() {
@@ -142,6 +143,7 @@ func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 		before := len(payload)
 		payload = c.goOn(payload, c.turns.Nth(0).slot)
 		c.credit -= len(payload) - before
+		c.forget()
 	}
 	c.credit += later
 	return payload, later > 0
@@ -269,14 +271,10 @@ func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from table.Ballot
 	return cut
 }
 
-// forget drops the turns of the slots that have gone to another engine, which has written them anew.
+// forget drops the first turns, as far as their slots have gone to another engine, which has written them anew.
 func (c *carrier) forget() {
-	if c.turns.Len() > 0 && c.turns.Nth(0).slot.Gone() {
+	for c.turns.Len() > 0 && c.turns.Nth(0).slot.Gone() {
+		c.turns.Pop()
 		c.underWay = mark{}
-	}
-	for range c.turns.Len() {
-		if t := c.turns.Pop(); !t.slot.Gone() {
-			c.turns.Push(t)
-		}
 	}
 }

@@ -113,10 +113,3 @@ func (d *Disk) Adopt(records []byte) error {
 	d.node.Output.Records = append(d.node.Output.Records, records...)
 	return d.Load(records)
 }
-
-// Forget stops keeping commits for the slots that this engine has given up. Their new
-// engine must have flushed.
-func (d *Disk) Forget() {
-	d.carrier.enlist()
-	d.carrier.forget()
-}
