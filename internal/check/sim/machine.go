@@ -99,12 +99,12 @@ func (m *machine) open() (*process, error) {
 }
 
 func (m *machine) load(s *store.Store, core *shard.Set) error {
-	parts := make([][]byte, core.Stripes())
+	parts := make([][]byte, core.Len())
 	if err := s.Load(func(payload []byte) error { return core.Divide(payload, parts) }); err != nil {
 		return err
 	}
 	for i, part := range parts {
-		if err := core.Load(core.Loader(i), part); err != nil {
+		if err := core.Load(i, part); err != nil {
 			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
 		}
 	}

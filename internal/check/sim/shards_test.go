@@ -108,7 +108,8 @@ func TestSpreadingFailsNoRequest(t *testing.T) {
 			w.failf("the story starts too late")
 		}
 		var attempts []*attempt
-		for w.runFor(from - 2*oneWay - w.now); w.now < from+300*time.Millisecond; w.runFor(oneWay) {
+		spreading := func(p *process) bool { return !p.core.IsSpread() }
+		for w.runFor(from - 2*oneWay - w.now); slices.ContainsFunc(w.running(), spreading) && w.now < 2*from; w.runFor(oneWay) {
 			for _, p := range w.running() {
 				attempts = append(attempts, w.ask(p, pick(w.rng, w.keys...), increment), w.ask(p, pick(w.rng, w.keys...), read))
 			}

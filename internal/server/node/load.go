@@ -9,45 +9,36 @@ import (
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-// Records are loaded in parts of partBytes, each from one stripe of slots. Beside one part for
-// each stripe, spareParts are on their way to the loaders and back.
+// A loader gets its records in parts of partBytes, and has loaderParts in all.
 const (
-	partBytes  = 128 << 10
-	spareParts = 64
+	partBytes   = 256 << 10
+	loaderParts = 8
 )
+
+// loader feeds one shard. Its parts go round through full and free.
+type loader struct{ full, free chan []byte }
 
 // loadCore reads the kept commits, while each shard loads its own slots on a goroutine of its own.
 func loadCore(disk *store.Disk, core *shard.Set) error {
 	var running errgroup.Group
-	full, free := make([]chan []byte, core.Len()), make(chan []byte, spareParts+core.Stripes())
-	for i := range full {
-		full[i] = make(chan []byte, spareParts)
-		running.Go(func() error { return loadShard(core, i, full[i], free) })
-	}
-	for range spareParts {
-		free <- nil
-	}
-	parts, gathered := make([][]byte, core.Stripes()), 0
-	hand := func(least int) {
-		for stripe, part := range parts {
-			if len(part) >= least {
-				full[core.Loader(stripe)] <- part
-				parts[stripe] = <-free
-			}
-		}
+	loaders, parts := make([]loader, core.Len()), make([][]byte, core.Len())
+	for i := range loaders {
+		loaders[i] = newLoader()
+		running.Go(func() error { return loaders[i].run(core, i) })
 	}
 	diskErr := disk.Load(func(payload []byte) error {
 		err := core.Divide(payload, parts)
-		gathered += len(payload)
-		if gathered >= partBytes {
-			gathered = 0
-			hand(partBytes)
+		for i, l := range loaders {
+			if len(parts[i]) >= partBytes {
+				l.full <- parts[i]
+				parts[i] = <-l.free
+			}
 		}
 		return err
 	})
-	hand(1)
-	for _, c := range full {
-		close(c)
+	for i, l := range loaders {
+		l.full <- parts[i]
+		close(l.full)
 	}
 	if err := running.Wait(); err != nil && diskErr == nil {
 		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
@@ -55,13 +46,21 @@ func loadCore(disk *store.Disk, core *shard.Set) error {
 	return diskErr
 }
 
-// loadShard goes on taking parts after an error, so that the reader never waits in vain.
-func loadShard(core *shard.Set, shard int, full <-chan []byte, free chan<- []byte) (err error) {
-	for part := range full {
+func newLoader() loader {
+	l := loader{make(chan []byte, loaderParts), make(chan []byte, loaderParts)}
+	for range loaderParts - 1 { // the reader starts with the last
+		l.free <- nil
+	}
+	return l
+}
+
+// run goes on taking parts after an error, so that the reader never waits in vain.
+func (l loader) run(core *shard.Set, shard int) (err error) {
+	for part := range l.full {
 		if err == nil {
 			err = core.Load(shard, part)
 		}
-		free <- part[:0]
+		l.free <- part[:0]
 	}
 	return err
 }

@@ -85,25 +85,18 @@ func (s *Set) Of(slot uint16) int {
 	return s.layout.Of(slot)
 }
 
-// Stripes returns the number of parts into which Divide sorts records.
-func (s *Set) Stripes() int { return (s.layout.Slots-1)>>s.layout.StripeBits + 1 }
-
-// Divide counts a commit that is kept on disk, and appends each of its records to the part of its
-// stripe. Call it for each, oldest first. Like Load and Start, it fails if the disk is damaged.
+// Divide counts a commit that is kept on disk, and appends its records to one part for each shard.
+// Call it for each, oldest first. Like Load and Start, it fails if the disk is damaged.
 //
-// To load many records of one stripe in a row is much faster than to take them as they come, since
-// its slots then stay in the cache.
+// All shards load their own slots, even if those are not to be spread: one alone would take nearly
+// three times as long.
 func (s *Set) Divide(payload []byte, parts [][]byte) error {
 	s.File.Count(payload)
-	return engine.Divide(payload, parts, func(slot uint16) int { return int(slot) >> s.layout.StripeBits })
+	return engine.Divide(payload, parts, s.layout.Of)
 }
 
-// Loader returns the shard that loads a stripe. All load their own, even if the slots are not
-// to be spread, since one alone would take three times as long.
-func (s *Set) Loader(stripe int) int { return s.layout.Of(uint16(stripe << s.layout.StripeBits)) }
-
-// Load takes in what Divide has put into one of a shard's parts. It may run at the same time as Divide,
-// and as the loading of other shards.
+// Load takes in what Divide has put into a shard's part. It may run at the same time as Divide, and
+// as the loading of other shards.
 func (s *Set) Load(shard int, part []byte) error { return s.engines[shard].Load(part) }
 
 // Start ends the loading of the commits keptFrom to lastCommit.
