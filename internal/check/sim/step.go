@@ -108,15 +108,10 @@ func (p *process) submit(request *engine.Request) {
 	p.inputFor(to, func() {
 		batch := p.requests[to]
 		p.requests[to] = nil
-		switch {
-		case to != whole:
+		if to == whole {
+			p.core.SubmitAny(batch)
+		} else {
 			p.core.Submit(to, batch)
-		case !p.core.IsSpread():
-			p.core.Submit(0, batch)
-		default:
-			for _, r := range batch {
-				p.core.SubmitOne(r)
-			}
 		}
 	})
 }

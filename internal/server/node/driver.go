@@ -328,7 +328,7 @@ func (d *driver) Execute(ctx context.Context, r *engine.Request) error {
 		Slot: r.Slot, Kind: r.Kind, Key: slices.Clone(r.Key), Op: slices.Clone(r.Op),
 		Session: r.Session, Hold: r.Hold, Context: done,
 	}
-	d.post(func(core *shard.Set) { core.SubmitOne(own) })
+	d.post(func(core *shard.Set) { core.SubmitAny([]*engine.Request{own}) })
 	select {
 	case <-done:
 		r.Status, r.Reply = own.Status, own.Reply

@@ -112,7 +112,11 @@ func (r *runner) submit(now time.Duration) {
 			r.chunk = append(r.chunk, a.request)
 			size += len(a.request.Op)
 		}
-		r.core.Submit(r.shard, r.chunk)
+		if r.spread.Load() {
+			r.core.Submit(r.shard, r.chunk)
+		} else {
+			r.core.SubmitAny(r.chunk)
+		}
 		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)
 		r.chunk = r.chunk[:0]

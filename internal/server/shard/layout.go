@@ -23,11 +23,3 @@ var Standard = Layout{Shards: Most, StripeBits: 6, Slots: engine.Slots}
 // Of returns a slot's shard. The first stripe is not the first shard's, so that even a
 // simulation with one slot has it move when the slots are spread.
 func (l Layout) Of(slot uint16) int { return (int(slot)>>l.StripeBits + 1) & (l.Shards - 1) }
-
-// stripeEnd returns the first slot of the next stripe. The last takes all that are not in use.
-func (l Layout) stripeEnd(slot int) int {
-	if end := (slot>>l.StripeBits + 1) << l.StripeBits; end < l.Slots {
-		return end
-	}
-	return engine.Slots
-}

@@ -193,22 +193,15 @@ func (s *Set) Receive(channel int, from engine.NodeID, frame []byte) error {
 // SetJams is engine.Node.SetJams for one shard.
 func (s *Set) SetJams(shard int, ids []engine.NodeID) { s.engines[shard].SetJams(ids) }
 
-// Submit gives a shard requests for its slots. While the set is Spreading, the first shard
-// takes those of all slots.
-func (s *Set) Submit(shard int, requests []*engine.Request) {
-	if s.Spreading() {
-		s.dispatch(requests)
-	} else {
-		s.engines[shard].SubmitAll(requests)
-	}
-}
+// Submit gives a shard requests for its own slots, once the slots are spread.
+func (s *Set) Submit(shard int, requests []*engine.Request) { s.engines[shard].SubmitAll(requests) }
 
-// SubmitOne takes a request for any slot.
-func (s *Set) SubmitOne(r *engine.Request) {
-	if s.Spreading() {
-		s.dispatch([]*engine.Request{r})
+// SubmitAny takes requests for any slots. Until those are spread it may be called in a step of the first shard.
+func (s *Set) SubmitAny(requests []*engine.Request) {
+	if s.wanted == 0 {
+		s.engines[0].SubmitAll(requests)
 	} else {
-		s.engineOf(r.Slot).Submit(r)
+		s.dispatch(requests)
 	}
 }
 

@@ -25,10 +25,11 @@ const (
 	Channels      = Most + 1
 	noticeChannel = Most
 
-	// A move takes the slots of one stripe, until it has copied moveBytes. A node that is behind
+	// A move takes the slots of moveStripes, until it has copied moveBytes. A node that is behind
 	// its peers makes up to hurriedMoves at a time.
-	moveBytes    = 512 << 10
-	hurriedMoves = 4
+	moveStripes  = 2
+	moveBytes    = 1 << 20
+	hurriedMoves = 2
 	// For closingTime before a move, requests for its slots are held, so that it interrupts few.
 	closingTime = 3 * time.Millisecond
 	// After longestWait the next move does not wait for the last. It may have had no slot that is held here.
@@ -132,7 +133,7 @@ func (s *Set) untilNextMove() time.Duration {
 // dispatch gives each request to the shard that has its slot now.
 func (s *Set) dispatch(requests []*engine.Request) {
 	for _, r := range requests {
-		if slot := int(r.Slot); s.closing && slot >= s.spread && slot < s.layout.stripeEnd(s.spread) {
+		if slot := int(r.Slot); s.closing && slot >= s.spread && slot < s.moveEnd() {
 			s.held = append(s.held, heldRequest{r, s.mono})
 		} else {
 			s.sorted[s.Of(r.Slot)] = append(s.sorted[s.Of(r.Slot)], r)
@@ -175,8 +176,16 @@ func (s *Set) servedAgain() (served bool) {
 	return served
 }
 
+// moveEnd returns the first slot beyond the next move. The last takes all that are not in use.
+func (s *Set) moveEnd() int {
+	if end := (s.spread>>s.layout.StripeBits + moveStripes) << s.layout.StripeBits; end < s.layout.Slots {
+		return end
+	}
+	return engine.Slots
+}
+
 func (s *Set) move() {
-	end, budget := s.layout.stripeEnd(s.spread), moveBytes
+	end, budget := s.moveEnd(), moveBytes
 	if s.furthest > s.spread {
 		end, budget = s.furthest, hurriedMoves*moveBytes
 	}
