@@ -34,6 +34,8 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 	if n.cfg.Notes != nil {
 		n.heedSign() // The other engine may have done so already, and would not again.
 	}
+	n.executor.EndBatch() // The slot's memory is freed, so none of its registers may be open.
+	n.settle()
 	s := n.paxos.Slot(slot)
 	var owner NodeID
 	if s != nil {
@@ -57,6 +59,7 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 }
 
 func (n *Node) adopt(slot uint16, records []byte, owner NodeID) {
+	n.executor.EndBatch() // Loading may compact the table, so no register may be open.
 	n.settle()
 	err := n.disk.Adopt(records)
 	if err == nil {
