@@ -49,7 +49,7 @@ var mistakes = []mistake{
 			}
 			if t.first == nil {`},
 	}},
-	{name: "serving before the sweep", aim: "--scenes --faults=link-reset", edits: []edit{
+	{name: "serving before the sweep", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
 		{"paxos/candidate.go", "l.emit(Elected, nil, 0)", `
 			l.emit(Elected, nil, 0)
 			if c.basis == byTrust {
@@ -76,7 +76,7 @@ var mistakes = []mistake{
 			if l := s.leader; l != nil && l.follower(p) != nil {`},
 		{"paxos/acceptor.go", "if s.hard.promise != epoch {", "if s.hard.promise > epoch {"},
 	}},
-	{name: "promising an equal epoch", aim: "--scenes --faults=link-reset", edits: []edit{
+	{name: "promising an equal epoch", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
 		{"paxos/acceptor.go", "agrees := epoch > s.hard.promise", "agrees := epoch >= s.hard.promise"},
 	}},
 	{name: "promises not confirmed before writing", story: "TestStalePromisesFromEveryMemberAreNoQuorum", edits: []edit{
@@ -109,7 +109,7 @@ var mistakes = []mistake{
 	{name: "a tombstone before its header is chosen", story: "TestVersionsRiseThoughTheHeaderOfARemovalIsLost", edits: []edit{
 		{"paxos/reconfigure.go", "horizon > h.Horizon || !l.HeaderChosen() {", "horizon > h.Horizon {"},
 	}},
-	{name: "a batch answer that hides a refusal", aim: "--scenes --faults=link-reset", edits: []edit{
+	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
 		{"paxos/batch.go", "Except: slices.Compact(r.refused)", "Except: nil"},
 	}},
 	{name: "a batch answer before the sync", aim: "--scenes --faults=wide-power-loss", edits: []edit{
@@ -140,7 +140,7 @@ var mistakes = []mistake{
 			if f.number > s.last || !next.advance(f) {`},
 		{"store/marker.go", "s.resumed = mark.Run != 0", "s.resumed = false && mark.Run != 0"},
 	}},
-	{name: "a grant before the header that names it is chosen", aim: "--scenes --faults=old-disk", edits: []edit{
+	{name: "a grant before the header that names it is chosen", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
 		{"paxos/reconfigure.go", "(chosen || m.Named == l.electorsNamed)", "(chosen || true)"},
 		{"paxos/reconfigure.go", "\treturn h.Members != nil", "l.grantTrust(); return h.Members != nil"},
 	}},
@@ -154,7 +154,7 @@ var mistakes = []mistake{
 		{"paxos/quorum/header.go", "return t.oldLead > 0 && t.newLead > 0", "return t.oldLead > 0"},
 		{"paxos/basis.go", "{quorum.InOld, quorum.InNew}", "{quorum.InOld}"},
 	}},
-	{name: "a drop that keeps the floor", aim: "--scenes --faults=move", edits: []edit{
+	{name: "a drop that keeps the floor", story: "TestLateMessagesDoNotRefillADroppedSlot", in: "../../../server/paxos", symptom: "has set a floor", edits: []edit{
 		{"paxos/acceptor.go", "hardState{promise: s.hard.promise,", "hardState{promise: s.hard.promise, floor: s.hard.floor, grant: s.hard.grant,"},
 	}},
 	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
@@ -170,7 +170,7 @@ var mistakes = []mistake{
 	{name: "a lost member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{countLost}},
 	{name: "an empty member that counts as present", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{countEmpty}},
 	{name: "a naming that only the named have stored", story: "TestACopyAndItsOriginalNeverBothCount", edits: []edit{nameAlone}},
-	{name: "a naming that only the named have stored, by raids", aim: "--raids", edits: []edit{nameAlone}},
+	{name: "a naming that only the named have stored in raids", aim: "--raids", edits: []edit{nameAlone}},
 	{name: "a naming that only the named have stored, by search", story: "TestSmallWorlds/a_copy", in: explorer, edits: []edit{nameAlone}},
 	{name: "a lost member that counts as present, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{countLost}},
 	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/empty_disks", in: explorer, edits: []edit{countEmpty}},
