@@ -242,7 +242,7 @@ func (p *process) welcome(candidate *quorum.Peer) {
 
 func (p *process) campaign(lost nodeSet) {
 	for _, id := range lost.ids() {
-		p.peer(id).Lost = true
+		p.peer(id).Decommissioned = true
 	}
 	s, resigned := p.slot(), p.resigned
 	s.EndGrace() // Before that, a campaign can only do less.

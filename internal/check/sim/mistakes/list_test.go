@@ -25,7 +25,7 @@ const explorer = "../../explore"
 // Both the simulator and the search must catch these.
 var (
 	countLost = edit{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted:", `
-			case m.Peer.Lost && withRestarted:
+			case m.Peer.Decommissioned && withRestarted:
 				restarted++
 			case el == nil || !el.agrees || !el.onceTrusted:`}
 	countEmpty   = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted:", " || !el.agrees:"}

@@ -156,7 +156,7 @@ func (st *standing) conclude() {
 // whether the asking should wait.
 func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jammed bool) {
 	for _, m := range s.Header().Members {
-		if m.Peer == d.links.Self() || m.Peer.Lost {
+		if m.Peer == d.links.Self() || m.Peer.Decommissioned {
 			continue
 		}
 		others++

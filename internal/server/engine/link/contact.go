@@ -194,7 +194,7 @@ func (s *Set) listensTo(l *link) bool {
 }
 
 func (s *Set) dialDirect(l *link) {
-	if s.clock.Awake >= l.dialAt && !l.Lost {
+	if s.clock.Awake >= l.dialAt && !l.Decommissioned {
 		s.Output.Dial = append(s.Output.Dial, l.ID)
 		l.dialAt = s.clock.Awake + redialAfter
 	}

@@ -139,7 +139,7 @@ func (s *Set) Session(p *quorum.Peer) uint32 { return s.of(p).session }
 // Up reports a new direct link to one run of a peer.
 func (s *Set) Up(id quorum.NodeID, incarnation, run uint64) {
 	l := s.of(s.Peer(id))
-	if l == s.self || l.Lost {
+	if l == s.self || l.Decommissioned {
 		return
 	}
 	s.unlink(l)
@@ -189,11 +189,11 @@ func (s *Set) forget(l *link) {
 // DeclareLost stops listening to a node for good, and reports whether that is news.
 func (s *Set) DeclareLost(id quorum.NodeID) bool {
 	l := s.of(s.Peer(id))
-	if l == s.self || l.Lost {
+	if l == s.self || l.Decommissioned {
 		return false
 	}
 	s.unlink(l)
-	l.Lost = true
+	l.Decommissioned = true
 	return true
 }
 

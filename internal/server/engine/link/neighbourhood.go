@@ -20,7 +20,7 @@ func (n *neighbourhood) survey(links []*link) {
 	*n = neighbourhood{trips: append(n.trips[:0], 0)}
 	known, alive := 0, 0
 	for _, l := range links {
-		if !l.neighbour || l.Lost {
+		if !l.neighbour || l.Decommissioned {
 			continue
 		}
 		known++

@@ -72,7 +72,7 @@ func (s *Set) sendDirect(to *link, message []byte) {
 		s.send(to, message)
 		return
 	}
-	if to.Lost || to == s.self {
+	if to.Decommissioned || to == s.self {
 		return
 	}
 	s.dialDirect(to)

@@ -75,7 +75,7 @@ type packet struct {
 // called only because that link has gone silent.
 func (s *Set) reach(l *link) {
 	t := &l.tunnel
-	if l.Lost {
+	if l.Decommissioned {
 		return
 	}
 	if t.offer == 0 || s.clock.Awake-t.knockAt >= slowestKnock {
@@ -236,7 +236,7 @@ func (s *Set) OpenPacket() (in Inbound, found bool) {
 	k := &s.packets[s.opened]
 	s.opened++
 	// A tunnel is not wanted while a direct link works, as far as this end knows.
-	if k.from.Lost || k.from == k.via || !k.via.canCarry() || k.via.via == k.from || k.from.direct() && !s.overdue(k.from) {
+	if k.from.Decommissioned || k.from == k.via || !k.via.canCarry() || k.via.via == k.from || k.from.direct() && !s.overdue(k.from) {
 		return Inbound{}, true
 	}
 	return s.openPacket(k.from, k.via, &k.body), true

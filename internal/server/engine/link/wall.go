@@ -56,7 +56,7 @@ func (v *vote) count(links []*link) {
 	voters := 1
 	v.lows, v.highs, v.stale = v.lows[:0], v.highs[:0], false
 	for _, l := range links {
-		if l.neighbour && !l.Lost {
+		if l.neighbour && !l.Decommissioned {
 			voters++
 			if l.Alive && l.wall.known {
 				v.lows, v.highs = append(v.lows, l.wall.low), append(v.highs, l.wall.high)

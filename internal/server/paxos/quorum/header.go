@@ -125,7 +125,7 @@ func (h *Header) Majority(agrees func(*Member) bool) bool {
 func (h *Header) Everyone(agrees func(*Member) bool) bool {
 	for i := range h.Members {
 		m := &h.Members[i]
-		if m.Roles != 0 && !m.Peer.Lost && !agrees(m) {
+		if m.Roles != 0 && !m.Peer.Decommissioned && !agrees(m) {
 			return false
 		}
 	}

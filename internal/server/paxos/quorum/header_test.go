@@ -68,7 +68,7 @@ func TestQuorumsOverlapAcrossEachStepOfAMove(t *testing.T) {
 func TestEveryoneLeavesOutLearnersAndTheLost(t *testing.T) {
 	var d Directory
 	h := headerOf(&d, 0b0011, 0b0110, 0b1000)
-	d.Peer(1).Lost = true
+	d.Peer(1).Decommissioned = true
 	for agreeing := range uint(16) {
 		if got := h.Everyone(func(m *Member) bool { return has(agreeing, m.Peer) }); got != (agreeing&0b0110 == 0b0110) {
 			t.Errorf("with %04b agreeing it is %t", agreeing, got)

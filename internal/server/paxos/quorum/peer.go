@@ -22,8 +22,8 @@ type Peer struct {
 	Stalled bool
 	// MemoryFull says that it has no room for more registers.
 	MemoryFull bool
-	// Lost is an operator's word that the peer's disk is gone for good.
-	Lost bool
+	// Decommissioned says that an operator has declared its disk lost for good.
+	Decommissioned bool
 }
 
 // Heard reports whether an answer from the peer can be expected soon.
