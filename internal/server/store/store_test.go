@@ -190,11 +190,16 @@ func TestWhatWasLoadedIsDurable(t *testing.T) {
 }
 
 // A flipped bit is damage, or harmless, or leaves a sign. It never passes for a torn commit,
-// whether or not the machine has rebooted.
+// whether or not the machine has rebooted. In the previous format that takes the marker.
 func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
+	t.Run("current", func(t *testing.T) { flipBits(t, release.Current) })
+	t.Run("previous", func(t *testing.T) { flipBits(t, release.Previous) })
+}
+
+func flipBits(t *testing.T, format release.Version) {
 	outcomes := map[string]int{}
 	for seed := range uint64(12) {
-		m := newMachine(t, seed)
+		m := newMachineAt(t, seed, format)
 		for range 30 {
 			m.mustCommit(1, m.randomSize()/8, 8)
 		}
@@ -202,7 +207,10 @@ func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
 		size, _ := sound.Size()
 		for block := int64(0); block < size; block += store.BlockSize {
 			for _, at := range []int64{0, 9, 17, 25, 65, 90, 510, 3000} {
-				m.file, *m.marker = sound.Clone(), []fakedisk.Marker{mark, {}}[m.rng.IntN(2)]
+				m.file, *m.marker = sound.Clone(), mark
+				if format == release.Current && m.rng.IntN(2) == 1 {
+					*m.marker = fakedisk.Marker{}
+				}
 				m.file.Flip(block+at, 1<<m.rng.IntN(8))
 				outcomes[m.outcome(last)]++
 			}
@@ -305,14 +313,24 @@ func TestTruncationIsDamage(t *testing.T) {
 // A client stores blocks of another data file, with higher commit numbers, so
 // that they land on block boundaries at the offsets that they came from.
 func TestStoredBytesAreNeverTakenForACommit(t *testing.T) {
-	other := newMachineAt(t, 1, release.Previous)
+	t.Run("current", func(t *testing.T) { storeAnotherFile(t, release.Current, 508) })
+	t.Run("previous", func(t *testing.T) { storeAnotherFile(t, release.Previous, 512) })
+}
+
+// storeAnotherFile takes how many bytes of a sector are left for a commit's own.
+func storeAnotherFile(t *testing.T, format release.Version, perSector int) {
+	other := newMachineAt(t, 1, format)
 	other.mustCommit(50, 10, 0)
 	image := make([]byte, extentSize)
 	if _, err := other.file.ReadAt(image, 2*store.BlockSize); err != nil {
 		t.Fatal(err)
 	}
-	m := newMachineAt(t, 2, release.Previous)
-	m.tried[1] = image[88:]
+	var data []byte
+	for sector := range slices.Chunk(image, 512) {
+		data = append(data, sector[:perSector]...)
+	}
+	m := newMachineAt(t, 2, format)
+	m.tried[1] = data[88:]
 	if err := m.Commit(m.tried[1], 1); err != nil {
 		t.Fatal(err)
 	}
