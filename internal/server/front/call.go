@@ -57,7 +57,7 @@ var spareCalls = sync.Pool{New: func() any {
 func newCall() *call { return spareCalls.Get().(*call) }
 
 func (c *call) release() {
-	c.request.Op = reuse(c.request.Op, keptCallBytes)
+	c.request.Op = giveBack(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
 	c.session, c.next, c.nextFinished, c.shared = nil, nil, nil, nil
 	c.refusals, c.request.Joined = 0, 0

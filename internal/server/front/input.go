@@ -99,9 +99,13 @@ func (s *session) skip(input []byte) []byte {
 }
 
 func (s *session) keep(rest []byte) {
-	if !s.leaving {
-		s.input = append(reuse(s.input, max(keptInputBytes, 2*len(rest))), rest...)
+	if s.leaving {
+		return
 	}
+	// rest may lie in the old buffer, which therefore goes back last.
+	old, limit := s.input, max(keptInputBytes, 2*len(rest))
+	s.input = append(borrow(reuse(old, limit), len(rest)), rest...)
+	giveBack(old, limit)
 }
 
 // fail gives the last reply on a connection that cannot go on.

@@ -29,7 +29,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		return
 	}
 	c := newCall()
-	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
+	parsed, err := spec.Parse(args, borrow(c.request.Op, s.arrivals.size), &s.server.scripts)
 	switch {
 	case err != nil && spec.Name == "once" && len(args) > 2 && isUnknown(args[2]):
 		s.refuseUnknown(lower(args[2]), args[2])
