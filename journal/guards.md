@@ -46,3 +46,42 @@ Those fuzzers start from one state. `FuzzStep` mutates a real message and sends 
   rest after each full listing would starve the copying of a busy large register, which may need two.
 
 The simulator itself had one: it took frames of up to 24 bytes for heartbeats, and those had grown to 30. So scenes that end after a few frames were counting heartbeats too.
+
+## A reading of what is new since 8df9e75
+
+A model that wrote none of it read the shards, the driver, the asynchronous commit, the format's checked sectors, the table, runs, rights and the upgrade, as of 4ce70da.
+It looked for what the simulator cannot see. Each suspicion was believed only after a test had failed.
+
+| Fault | Why nothing had noticed | Cure |
+|---|---|---|
+| While slots were spread, a step could open registers in an engine and then hand that engine a slot. Loading the slot compacts the table, and so moved the parts of the open registers. The next seal panicked, or would have read freed cells. | Compaction needs megabytes of waste, and the simulator's tables are tiny. | The registers are sealed first (0fd8e14). `TestASlotArrivesWhileRegistersAreOpen` |
+| `math.sin`, `cos` and `tan` were far more than a last digit from Valkey's near multiples of a right angle: by 10 units of the last place at 3π, and 900,000 at 91,553.86. `sinh` and `cosh` gave `inf` from 709.8 to 710.4, as in the release. | The comparison drew random angles below 20, none of which is near a zero. | The angle is reduced in twice the precision before Go's functions get it (f31962a). Beyond 10^15 it is not, and the manual says so. |
+
+| Suspected | Ruled out by |
+|---|---|
+| The release cannot read or edit a value of up to 1 KiB in the head. | A run: three real nodes were killed and restarted as old, new, old and two mixtures, with 900 edits of values of 256 to 1,025 bytes each time, and every key was compared. Such a head stays far below the release's 2,048 bytes. |
+| A race between workers, shards, links and the committer. | Three runs of `regrid chaos` under the race detector, with no report. In the last, `regrid shard` came under load and faults, with the driver made to go wide early, which it was for 12 s: 87,968 commands, no breach. The first, unsharded, had no breach either, but on a saturated machine it timed out in a node's removal and in reading back. |
+| Engines without slots hear of links but are never flushed, and so grow. | 150,000 links that came and went left the heap at 0.9 MB. |
+| An asynchronous commit meets the stamp, the label or the marker out of order, or its buffer is reused. | Reading. It has its own buffer, begins only when nothing else is unsynced or due, and counts only in `End`. A short write is final. |
+| A run of writes reaches a peer, or is sent twice whole. | Reading. Every way to a second try passes `splitQueued` with nothing in flight. |
+| A draft that a moved slot leaves on disk joins a later one. | Reading. Each begins with a record of its fork. |
+| A user reaches another's key through a script without keys, a transaction, `WATCH`, `SCAN`, a subscription or the hot keys. | Reading, and the existing tests. |
+
+### Tests that had changed
+
+Every changed line of an existing test was compared with the release's. Renamings and new interfaces are left out here.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The arena gives its memory back | Overwritten by a new test in its file. | **Lost.** Restored, and passes. |
+| Flipped bits; stored bytes that look like commits | The first ran on format 4 only, the second on format 3 only. | **Weaker.** Both run on both. The second fails in both without the salt. |
+| The loss of a near site | From 500 ms for one seed, to that for the luckiest of eight and 660 for all. | The old test was wrong: the release misses it with 12 seeds of 24. But the new one was **weaker**, since it passed a whole extra trip of 60 ms. Now 480 and 600; 24 seeds take 435 to 556. |
+| Trigonometric functions | From 99% exact, to all within 3 units. | Sound for the manual's promise, but it missed the fault above. It now has those arguments. |
+| Allocations, the flood's bound, the overload's size, a far distance's noise | Loosened in 1a8bad2, 3376cc8 and 39b043c. | Restored to their earlier numbers. The overload's 8,192 commands come in two halves, and its bulk connection has exactly 16 in flight, not 20, by the new rule. |
+| Time held back; pauses in reading | They use `REG.GET` or an outage, and one went with its mechanism. | Narrower, as is the promise: [guarantees](../docs/guarantees.md) counts a plain command's second from the last success ahead of it. Plain commands in an outage are still tested, and so is a moving load. |
+| A partial partition | Three seeds, each within the old limit. | Stricter. |
+| The simulator's last demands | It waits for queued frames, within the same time. After `UNKNOWN` for an id that may have expired it asks once more. | Sound. Both concern progress, and no answer is judged more kindly. |
+| Its budget of harm | A contradicted disk is not yet sound, and forgiven disks lose their flipped bits. | Sound, since either would pass the budget unseen. The store's tests cover flips in free space. |
+| The load generator's bursts | An add may be excused by up to 64 that its worker has counted and not yet sent. | A little laxer, for microseconds, and never once the burst is over. The history checker is unchanged. |
+| The Go package's order and outage | Replaced by cases of the clients' suite. | The same ground, for every client. An overtaken write may now succeed or be refused, but the later value must stand. |
+| Planted mistakes | Several are caught by the search or a story, in place of seeds. | Each still has to be caught. |

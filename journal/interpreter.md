@@ -114,4 +114,4 @@ A review took it for 220 lines that buy only the last digit. Against it, on a mi
 | 2 units of the last place | 120 | 20,747 | 15 | 1,612 |
 
 Go also gives 1.9999999999999998 for `8^(1/3)` and 14.999999999999998 for `log10(1e15)`, which a script then rounds down. So the trigonometric half went, with `asin` and
-`acos` taken through `atan2`, and powers and logarithms stay.
+`acos` taken through `atan2`, and powers and logarithms stay. Random arguments had hidden that Go reduces angles too coarsely, so that step came back; see [guards](guards.md#a-reading-of-what-is-new-since-8df9e75).
