@@ -1,0 +1,192 @@
+#!/usr/bin/env bash
+# Runs the loads behind docs/performance.md, each on a fresh cluster, and prints one line for each.
+# It needs jq, curl and 32 CPUs. The last CPU stays free, since it takes the disk's interrupts.
+set -euo pipefail
+
+usage() {
+	cat >&2 <<-EOF
+		usage: scripts/figures.sh [-b BINARY] [-d SECONDS] [-r RATE] [-p PORT] [-o DIR] [-t] ROW...
+		  -b  the build that serves (default: this checkout's). The generator is \$REGRID, or else this checkout's
+		  -d  measured seconds (default 10)
+		  -r  operations a second, in place of an open loop's own. Several, with commas, run in turn
+		  -p  first of the loopback ports (default 7600); regrid also uses some 1000 and 2000 higher
+		  -o  directory for each run's full report (default: a new one)
+		  -t  only try the rows, unpinned and at a hundredth of their size
+		rows: $(sed -n '/^run_row/,/^}/s/^\t\([a-z0-9-]*\)) .*/\1/p' "$0" | xargs)
+		Waits are in ms. noise needs root, valkey needs valkey-server, and upgrade needs the old build in \$PREVIOUS.
+	EOF
+	exit 2
+}
+
+server='' seconds=10 rate='' port=7600 out='' divisor=1
+while getopts b:d:r:p:o:th option; do
+	case $option in
+	b) server=$(realpath "$OPTARG") ;;
+	d) seconds=$OPTARG ;;
+	r) rate=$OPTARG ;;
+	p) port=$OPTARG ;;
+	o) out=$OPTARG ;;
+	t) divisor=100 ;;
+	*) usage ;;
+	esac
+done
+shift $((OPTIND - 1))
+[[ $# -gt 0 && $seconds,$port,${rate:-1} =~ ^[0-9]+(,[0-9]+){2,}$ ]] || usage
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+out=${out:-$(mktemp -d -t figures-XXXXXX)}
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+mkdir -p "$out"
+if [[ -n ${REGRID:-} ]]; then cp "$REGRID" "$scratch/regrid"; else go build -C "$root" -o "$scratch" ./cmd/regrid; fi
+export REGRID=$scratch/regrid
+server=${server:-$REGRID}
+
+trying() { ((divisor > 1)); }
+# on CPUS COMMAND...
+on() { if trying; then "${@:2}"; else taskset -c "$@"; fi; }
+sized() { echo $(($1 / divisor)); }
+at() { echo --rate "${rate:-$(sized "$1")}"; }
+
+# bench CORES FLAG... gives each of five nodes so many cores, and the generator the next eleven, or $generator_cores.
+bench() {
+	local pinning=(--cores-per-node "$1")
+	! trying || pinning=(--no-pin)
+	on "0-$((5 * $1 + ${generator_cores:-11} - 1))" "${beside[@]}" "$REGRID" bench --json --binary "$server" --port "$port" --dir "$scratch" \
+		--duration "${seconds}s" "${pinning[@]}" "${@:2}"
+}
+
+noisy() {
+	local cpus=0-19
+	! trying || cpus=0
+	go build -C "$root" -o "$scratch" ./scripts/noise
+	local beside=("$scratch/noise" --cpus "$cpus" --)
+	"$@"
+}
+
+with_tls() {
+	rm -rf "$scratch/creds"
+	"$REGRID" creds --out "$scratch/creds" >&2
+	"$@" --creds "$scratch/creds"
+}
+
+sharded_valkey() {
+	local size=(-c 4)
+	! trying || size=(-c 0 -n 2)
+	on 0-30 "$root/scripts/compare.sh" -s sharded -w spread -r 1 -d "$seconds" -p "$port" -o "$scratch/valkey" "${size[@]}" >&2
+	cat "$scratch/valkey/spread.sharded.1.json"
+}
+
+upgrade() {
+	local status=0
+	PORT=$port DURATION=${seconds}s "$root/scripts/upgrade-under-load.sh" "${PREVIOUS:?}" "$server" --json "$@" >"$scratch/upgrade" || status=$?
+	sed '/^{/,$d' "$scratch/upgrade" >&2
+	sed -n '/^{/,$p' "$scratch/upgrade"
+	! grep -q 'the load ended before' "$scratch/upgrade" && return $status
+}
+
+# restart FLAG... loads five nodes of two cores, and then three times kills one and times it until it is ready.
+restart() (
+	local n began pids=() times=() markers
+	markers=$(mktemp -d -p /dev/shm)
+	trap 'kill -9 "${pids[@]}"; wait; rm -rf "$markers" "$scratch"/n[0-4]' EXIT
+	addresses() { seq -s, -f '127.0.0.1:%g' "$1" $(($1 + 4)); }
+	start() {
+		local pinned=(taskset -c "$((2 * $1)),$((2 * $1 + 1))")
+		! trying || pinned=()
+		"${pinned[@]}" "$server" serve --dir "$scratch/n$1" --name "n$1" --host "n$1" --marker-dir "$markers" --join "$(addresses $((port + 10)))" \
+			--listen "127.0.0.1:$((port + $1))" --peer-listen "127.0.0.1:$((port + 10 + $1))" --http "127.0.0.1:$((port + 20 + $1))" >&2 &
+		pids[$1]=$!
+	}
+	settle() { "$server" status --addr "$(addresses "$port")" --wait 30s >&2; }
+	for n in 0 1 2 3 4; do start $n; done
+	"$server" init --addr "$(addresses "$port")" >&2 || exit
+	on 10-20 "$REGRID" bench spread --addr "$(addresses "$port")" --duration 1s --warmup 0s "$@" >&2 || exit
+	for n in 1 2 3; do
+		settle || exit
+		kill -9 "${pids[n]}"
+		wait "${pids[n]}"
+		began=$(date +%s%3N)
+		start $n
+		until curl -sf "127.0.0.1:$((port + 20 + n))/readyz" >/dev/null; do
+			(($(date +%s%3N) - began < 30000)) || exit
+			sleep 0.02
+		done
+		times+=($(($(date +%s%3N) - began)))
+	done
+	jq -n '{ready_ms: $ARGS.positional}' --args "${times[@]}"
+)
+
+# run_row NAME prints the generator's report. Each group of flags is meant to be split into words.
+# shellcheck disable=SC2046,SC2086
+run_row() {
+	local beside=() registers rush deep="--conns 110 --pipeline 1024" midway=$((2 + seconds / 3))s
+	registers="--registers $(sized 2000000)"
+	rush="$(at 300000) --conns $(sized 40000) $registers"
+	case $1 in
+	rush-2) bench 2 $rush ;;
+	rush-4) bench 4 $rush ;;
+	noise) noisy bench 4 $rush ;;
+	killed) bench 4 $rush --kill-at $midway ;;
+	frozen) bench 4 $rush --freeze-at $midway ;;
+	fixed-2) bench 2 $rush --route fixed ;;
+	fixed-4) bench 4 $rush --route fixed ;;
+	tls) with_tls bench 4 $rush ;;
+	unpipelined) bench 4 spread $rush --pipeline 1 ;;
+	bulk) bench 4 $rush --bulk $(sized 100) ;;
+	values) bench 4 values $rush --small-size 8-1024 ;;
+	large) bench 4 $rush --registers $(sized 20000000) ;;
+	upgrade) upgrade $rush ;;
+	restart) restart $registers ;;
+	spread-4) bench 4 spread $registers $deep --callers $(sized 32768) ;;
+	spread-2) bench 2 spread $registers $deep --callers $(sized 16384) ;;
+	uuid) bench 4 spread $registers $deep --callers $(sized 16384) --ids uuid ;;
+	valkey) sharded_valkey ;;
+	hot-open) bench 4 hot $deep $(at 1000000) ;;
+	hot-closed) bench 4 hot $deep --callers $(sized 8192) ;;
+	pipelined) bench 4 $registers $deep $(at 1000000) ;;
+	script) bench 2 script --callers $(sized 4096) ;;
+	single) bench 4 single ;;
+	edit) bench 4 edit ;;
+	storm) bench 4 storm --kill-at $midway ;;
+	go-client) bench 4 spread $registers --clients 1 --callers $(sized 4096) ;;
+	overload-spread) generator_cores=26 bench 1 spread $registers --workers 24 --conns 120 --callers $(sized 16384) --overload 2,5 ;;
+	overload-script) bench 2 script --callers $(sized 4096) --overload 2,5 ;;
+	default-32) on 0-31 "$REGRID" bench --json --binary "$server" ;;
+	default-2) on 0-1 "$REGRID" bench --json --binary "$server" ;;
+	*) echo "there is no row $1" >&2 && return 2 ;;
+	esac
+}
+
+# A long run also shows the p99 of its median second, and the largest node's memory at each quarter.
+# shellcheck disable=SC2016
+readonly line='
+	def short: if type == "string" then . elif . >= 100 then round else . * 10 | round / 10 end;
+	def field($name; value): value // empty | " \($name)=\(short)";
+	(.ready_ms // empty | "\($row) ready_ms=\(join(","))"),
+	(.wrong as $wrong | .steps[]? | [
+		$row, field("rate"; .rate),
+		(.all | field("p50"; .p50_ms), field("p99"; .p99_ms), field("p99.9"; .p999_ms), field("max"; .max_ms), field("failed"; .failed)),
+		field("wrong"; $wrong), field("cpu_us"; .server_cpu_us_per_op), field("rss_mb"; .peak_rss_mb), field("disk_b"; .disk_bytes_per_write),
+		field("steal%"; .host.steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms),
+		field("small_p99"; .small.p99_ms), field("refused"; .refusals.ops),
+		field("peer_b"; select($row == "edit").peer_bytes_per_write), field("repairs"; select($row == "storm").counters.repair_writes),
+		field("takeovers"; select($row == "noise" or $row == "rush-4").counters.takeovers),
+		(.overload // empty | field("times"; .factor), field("of_peak%"; .share_of_peak * 100), field("recovery_s"; .recovery_s)),
+		(select(.seconds >= 60) | field("median_p99"; [.series[].p99_ms] | sort | .[length / 2 | floor]),
+			(.servers // empty | [.[].rss_mb] | transpose | map(max) |
+				" rss_quarters=" + ([.[length * (1, 2, 3, 4) / 4 - 1 | floor] | round | tostring] | join(",")))),
+		(.errors // empty | " " + (to_entries | map("\(.key):\(.value)") | join(",")))
+	] | add)'
+
+status=0
+for row; do
+	report=$(mktemp -p "$out" "$row.XXXX.json")
+	# A run with a wrong answer fails, and still has a report.
+	if ! run_row "$row" >"$report" 2>"${report%json}log"; then
+		echo "$row FAILED: $(tail -n 2 "${report%json}log" | cut -c -200)"
+		status=1
+	fi
+	jq -r --arg row "$row" "$line" "$report" || status=1
+done
+exit $status
