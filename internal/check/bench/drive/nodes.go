@@ -90,19 +90,6 @@ func (l *loop) choose(t *task) *node {
 
 // goRound returns another member in place of an owner that is behind, as the Go client does.
 func (l *loop) goRound(t *task, n *node) *node {
-	if !l.cfg.NoDetours && l.phase.Stage == Load {
-		least := n
-		for _, other := range l.nodes {
-			if other.health == up && other.owed < least.owed {
-				least = other
-			}
-		}
-		if n.owed <= least.owed*130/100+16 || l.connFor(least) == nil {
-			return n
-		}
-		t.second.Detours++
-		return least
-	}
 	if l.cfg.NoDetours || l.phase.Stage != Load || t.retried || !n.detour.Taken() || !l.owns(n, t) || !l.sendsAlone(n) {
 		return n
 	}
