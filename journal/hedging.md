@@ -56,3 +56,20 @@ the documented `ERR the operation id is dated ...`, and clients treat those word
 
 The client stays in the server's module. A module of its own would need the protocol and routing packages to be public, since the server shares
 them, and would break the `replace` lines of existing users. A test keeps it to the standard library instead.
+
+## A busy owner is not a stuck one
+
+At ten times the rush on separate machines, waits were 30 to 60 ms, and owners were often silent for 30. Their calls were hedged through members, which forwarded them to the same owner:
+4.8% of operations failed, against 0.07% with no hedges. Patience had followed only the longest recent silence, which it learns after the harm.
+
+Hedging only once a member names another owner would need a question to that member, and adds its round trip to every failover. It was not built. Patience is now also at least four times
+the node's mean wait over half a second. The mean is weighted by time, so one hiccup does not raise it, and a healthy cluster still gets 30 ms.
+
+Ten one-core nodes lost their CPUs for 30% of the time in bursts of 25 ms, under 600,000 pipelined operations a second. Three runs of 5 s each:
+
+| Patience | Hedges | p99, ms |
+|---|---|---|
+| Twice the longest recent silence | 41,000, 11,000, 26,000 | 221, 81, 94 |
+| **And four times the mean wait** | 7,800, 3,600, 2,400 | 87, 108, 89 |
+
+Nothing failed either way, so this shows the fewer hedges and not the collapse. A frozen node still cost 42 to 52 ms at 100,000 a second, against 48 to 54.

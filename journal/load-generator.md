@@ -87,3 +87,9 @@ Under overload the paused tasks were in a heap, and refusals were retried withou
 - etcd's client inside `regrid` would have put gRPC in the product, and needed a second engine beside the event loop. A
   bridge from RESP, in a module of its own, gives etcd the same arrivals and checks. It costs etcd one loopback round
   trip, not measured apart, and spares it the 4,000 connections.
+
+## Lag that was hidden
+
+Lag counted only how late an operation was started. Two workers of seven once fell 48 ms behind in reading replies while it showed 1.3. It now adds the time for which the reply may have lain unread, which is an upper
+bound: 0.4 ms at p99 in a quiet rush. Workers also take their arrivals from one Poisson process in shared memory, so a slow one takes fewer. The price is that a seed no longer fixes which worker sends what.
+The coordinator keeps to the generator's CPUs, and `--binary` lets one generator time two builds.

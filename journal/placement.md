@@ -73,3 +73,18 @@ work, and p99 went from about 10 ms to between 30 and 125 ms.
 Ownership, not data, moves for load. A slot passes to another member if its owner is busier than that member by 1.3 times the
 slot's own rate: at 1.0 the two would only swap roles, and noise would swap them back. In the rush at 45,000 operations a second,
 ten hot slots that began 3, 3, 2, 2, 0 over five nodes were two each about 4 s later, after two moves, and stayed so.
+
+## Balancing by how busy a node is
+
+Levelling rates had three faults. It took 2 to 7 s, in which the busiest node of a rush on two cores was over its capacity. A node that sent no pulse counted as idle, though it may have been too busy to send one.
+And a slow machine kept its full share while it refused millions of commands.
+
+Replacing rates by busy shares does not work. Much of a node's time does not grow with its load, and the share stops at 1, so the node with the lightest load looks the slowest. So rates are still levelled first, and busy shares
+say where a slot may not go, and which node sheds one more (`placement.BalanceLoads`). A node that refuses over 1% of its commands counts as fully busy.
+
+- Pulses from all busy nodes would swamp the steward of a large cluster. It asks only the nodes to which a slot might move, and one that does not answer gets nothing.
+- Scanning four times a second would take a saturated driver's time just when it has none. Instead nodes scan on the same second of the wall clock, and the steward looks a quarter of a second later.
+  One look then has whole, comparable pulses, and is enough if the giver is strained. Otherwise it still takes two, so that a burst moves nothing.
+
+Without detours, on two cores, the p99 of the third second of the rush was 59, 52 and 8 ms before, and 25, 109 and 7 after; that of the fourth 36, 10 and 4, and 8, 55 and 4. That is no clear gain, and the first two seconds are as bad as they were.
+Shedding a slot from a slow machine has only unit tests. Until an upgrade is finished, nodes send no loads, and only rates count.

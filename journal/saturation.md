@@ -67,3 +67,9 @@ A queue that is full is level too, so trials cost something there. That is the l
 - **That pacing could not touch the simulator's scenes.** They freeze clocks, which holds a paced frame for ever, so they run unpaced.
 - **That a link's return was harmless to announce.** Each one restarted the wait of every ownerless slot. With hundreds of links on
   demand coming and going, that could put a takeover off again and again. Only nodes that share slots do so now.
+
+## No pacing within one machine
+
+"Tying the gap to the base leaves that case alone" was wrong. A busy link's base is its least round trip of a while, which includes a wait for a step at each end, and that passed the 250 µs of a short path. In the rush
+each node held back 3,600 frames a second on loopback. The test is now on the shortest round trip that the link has ever had. By itself that gained nothing that could be seen (p50 2.01 against 2.07 ms,
+[rush.md](rush.md)). On a real network, the peers' steps still count as a queue that comes and goes. Telling them apart needs the time at which the kernel received a frame.
