@@ -19,6 +19,6 @@ func (c *shardCmd) Run(ctx context.Context) error {
 	if err := client.Shard(ctx); err != nil {
 		return err
 	}
-	fmt.Println("the cluster is sharded: each node spreads its slots over its cores, which takes some seconds")
+	fmt.Println("the cluster is sharded: each node can run consensus on four cores")
 	return nil
 }

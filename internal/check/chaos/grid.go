@@ -82,7 +82,7 @@ func (g *grid) found(ctx context.Context) error {
 	if err := g.awaitHealth(ctx); err != nil || g.upgrade != nil || g.run.Load.Seed%2 == 0 {
 		return err
 	}
-	// With an odd seed the cluster is sharded. Its slots are still being spread as the load begins.
+	// With an odd seed the cluster is sharded.
 	_, err = founders.Run(ctx, "shard")
 	return err
 }

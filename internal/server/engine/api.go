@@ -139,7 +139,7 @@ type Stats struct {
 	// Skew is how far the wall clock is ahead of the time that most neighbours keep.
 	Skew                           time.Duration
 	HeldSlots, OwnedSlots, Pending int
-	// Shards counts the engines that these add up.
+	// Shards is for package shard to fill in.
 	Shards int
 }
 
@@ -153,7 +153,6 @@ func (s *Stats) Add(t Stats) {
 	s.Receipts, s.ReceiptBytes = s.Receipts+t.Receipts, s.ReceiptBytes+t.ReceiptBytes
 	s.Memory.Used, s.Memory.Held, s.Memory.Mapped = s.Memory.Used+t.Memory.Used, s.Memory.Held+t.Memory.Held, s.Memory.Mapped+t.Memory.Mapped
 	s.HeldSlots, s.OwnedSlots, s.Pending = s.HeldSlots+t.HeldSlots, s.OwnedSlots+t.OwnedSlots, s.Pending+t.Pending
-	s.Shards++
 	if t.Skew.Abs() > s.Skew.Abs() { // An engine without neighbours sees none.
 		s.Skew = t.Skew
 	}

@@ -116,7 +116,7 @@ func (h agentHost) Describe(r *status.Report) {
 	r.Protocol, r.NewestProtocol = int(h.node.agent.Version()), int(release.Current)
 	r.Version, r.Disk = h.node.config.Front.Version, h.node.data.disk.report()
 	stats := h.node.coreStats()
-	r.Memory, r.SkewSeconds = h.node.memoryReport(stats), stats.Skew.Seconds()
+	r.Memory, r.Shards, r.SkewSeconds = h.node.memoryReport(stats), stats.Shards, stats.Skew.Seconds()
 }
 
 func (h agentHost) Effort() cluster.Effort {

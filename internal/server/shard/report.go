@@ -12,12 +12,15 @@ import (
 
 func (s *Set) inUse() []*engine.Node { return s.engines[:s.InUse()] }
 
-// Stats returns the counters and gauges of the whole node.
+// Stats returns the counters and gauges of the whole node. It counts one shard until all slots are spread.
 func (s *Set) Stats() (sum engine.Stats) {
 	for _, e := range s.inUse() {
 		sum.Add(e.Stats())
 	}
-	sum.Pending += len(s.held)
+	sum.Pending, sum.Shards = sum.Pending+len(s.held), 1
+	if s.IsSpread() {
+		sum.Shards = s.Len()
+	}
 	return sum
 }
 

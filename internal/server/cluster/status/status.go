@@ -83,6 +83,7 @@ type Node struct {
 	Disk           Disk        `json:"disk,omitzero"`
 	Memory         Memory      `json:"memory,omitzero"`
 	Credentials    Credentials `json:"credentials,omitzero"`
+	Shards         int         `json:"shards,omitempty"`
 	SkewSeconds    float64     `json:"skewSeconds,omitempty"`
 	// DistanceMillis is the round trip to its majority, as the map has it. Far says
 	// that nearer members are therefore given its slots.
@@ -194,7 +195,7 @@ func (s Survey) nodes() []Node {
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.NewestProtocol = r.NewestProtocol
-			line.Memory, line.Credentials, line.SkewSeconds = r.Memory, r.Credentials, r.SkewSeconds
+			line.Memory, line.Credentials, line.Shards, line.SkewSeconds = r.Memory, r.Credentials, r.Shards, r.SkewSeconds
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
 		} else if s.Slow[n.ID] {
