@@ -23,7 +23,7 @@ Four, because an earlier experiment made less with eight on four cores, at twice
   pieces out, and the next commit is ready when the last ends. Keep-from is the least over all shards.
 - **The carry.** The file earns credit by its new bytes, and each shard spends the part that its data is of all. Otherwise a shard at rest would keep the oldest commit while
   one register filled the disk. Carried records alone make no commit until there are 128 KiB: each commit would earn the next. A small commit used to fill its block. It now earns half a block for the next.
-- **Limits.** Each step is told what the others use, of memory and of each queue. An even split would fail with hash tags. Background work is divided by four.
+- **Limits.** Each step is told what the others use, of memory and of each queue. An even split would fail with hash tags. Limits on background work are divided by four. The gaps between paced handovers are not, so those go up to four times as fast.
 - **Timers.** When one shard ticks, all do. Their heartbeats then leave in one write: an idle sharded node woke 334 times a second, and one with a single engine 309 to 404.
 
 ## When to use them
@@ -53,6 +53,9 @@ Nearly every round has a frame of every shard for every peer, which makes a roun
 A node needs it when its engine spends two thirds of 1.5 s in steps of over 0.4 ms, on work that takes many rounds and creates few registers. The last condition leaves out
 bulk loads, which end. The price is that a cluster moves its slots at its busiest, and that a benchmark of a few seconds sees only that. `regrid shard` avoids both.
 
+With default settings, three runs of 27 s on the same machine began at 530,000 to 640,000 a second, and from the tenth second or so made **1.37 to 1.65 million**, at a p99 of 63 to 136 ms.
+The rush never sharded, and had a p99 of 2.8, 2.9 and 3.1 ms at 38.6 to 38.9 µs. A build that cannot shard had 3.1 ms and 38.3 µs in its one run without steal.
+
 ## How many drivers
 
 One worker steps all four for as long as it can, since their frames then share packets. It first went *wide* when steps took 80% of a core. That is the wrong sign: a driver with time to
@@ -70,8 +73,9 @@ At rest and under light load the first version worked. Under saturation (five no
 | Each node moves a stripe every few ms | **Almost nothing was answered for 4 s.** Frames overtook the notice, which queued behind the first shard's backlog, so prepares were dropped and waited out a second. And the fastest node ran ahead |
 | Frames wait for earlier notices. A node goes on only once the last slots are served. The owner succeeds itself | 12 s at 40% of the rate. Waits up to 0.87 s, and 1.2 s at the end |
 | The carry drops moved slots when their turn comes, not by a search for each (12% of the CPU) | 10 s at 67% of the rate. Waits up to 0.5 s, and 1.1 s at the end |
-| The step in which it ends sorts its requests too; two stripes at a time | See below |
+| The step in which it ends sorts its requests too; two stripes at a time | On four cores, three runs: 7 to 8 s at 60% of the rate, waits up to 0.66 s, and no error |
 
+Only a node that starts a move holds requests back before it, so a write without an id can end as `UNKNOWN`: a chaos run had 13 errors in 38,000 commands.
 A node that restarts in those seconds loads its slots spread, and makes the others hurry. Requests may then fail for a second or so.
 
 ## Loading
@@ -99,7 +103,7 @@ Switching variants each second within one run, in thousands a second (five secon
 |--:|--:|--:|--:|--:|
 | 1,623 | 1,450 | 1,414 | 1,131 | 1,541 |
 
-Larger batches do not pay, and carrying less would gain nothing that can be seen.
+A second run, of seven seconds each, gave 819 as it is, 816 with turns of 0.2 ms, and 858 with three times the requests in a step. Larger batches do not clearly pay, and carrying less would gain nothing that can be seen.
 
 ## Backpressure for a slow follower: not built
 
