@@ -54,6 +54,9 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 	n.disk.Flush()
 	records := s.Yield(nil)
 	to.adopt(slot, records, owner)
+	if permit := s.Permit(); permit != nil {
+		to.Allow(*permit) // An operator gives it only once.
+	}
 	n.settle()
 	return len(records)
 }
