@@ -174,3 +174,6 @@ refused every state. A counted generation gave a false sign ([old-copies.md](old
 The fourth was the model's: it counted a disk as made good while flipped bits lay in its free space. One that lies just behind the last commit gives a sign at the next reboot, as it must.
 The simulator now takes such bits back when it strikes the disk off.
 So was the fifth. A node that its copy had displaced was struck off, and rebooted, within the 250 ms that it takes to go above the copy's position. That gives a sign too, so the simulator now waits for it.
+
+After that, 87,000 fresh seeds on four successive commits had no failure. That is too few to show a fault of one seed in 100,000, as these were. A core of a crowded machine played 15 to 20 seeds a second.
+Side by side on 400 seeds, this simulator played 26 and the released one 39. A quarter of the time goes to the report of every slot after each step.
