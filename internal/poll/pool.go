@@ -17,6 +17,9 @@ const (
 	loadMemory = 10 * time.Millisecond
 	// absentAfter is how long a driver may go without a step before another takes its place.
 	absentAfter = 2 * timeSlice
+	// backlog is about as many sockets as can be served in a time slice. While more wait, the driver
+	// serves them for a whole one, since fewer steps leave a node that is behind more time.
+	backlog = 32
 )
 
 // A turn has fixed costs, in system calls and in frames to peers, that a larger batch
@@ -168,7 +171,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	defer p.mu.Unlock()
 	gap := p.gapAfter(began, ended)
 	driving, slice = p.driver == w, timeSlice
-	if driving {
+	if driving && p.queues.length.Load() <= backlog {
 		slice = max(gap/2, wakeCost)
 	}
 	if driving && ended >= p.due {
