@@ -34,7 +34,7 @@ The founding trace went from 35 messages to 31. Five nodes with 20,000 keys were
 | Before | 950, 1,042, 1,270 ms |
 | After | 865, 1,029, 871 ms |
 
-The script passed six times running: 48 tries, with 136,199 writes acknowledged by the copy's side and none stale. Two more runs could not load their keys on a machine with a load of 60, and were started again.
+The script passed six times running: 48 tries, with 136,199 writes acknowledged by the copy's side and none stale. An earlier series had passed three times, and then twice could not load its keys, on a machine with a load of 60.
 
 ## What is left
 
@@ -52,7 +52,7 @@ such weaknesses together, unseat the owner, and strike as a chosen message of th
 | Two to four; trusted members often unfit, so that a restarted one campaigns; the copy put on the sender's side | 6 of 3,000 |
 
 The second was tuned on this very fault, so it says little about the next. That is what the [exhaustive search](exhaustive-search.md) is for. Raids did find a livelock in the new shared commit
-file at once: carried records could fill the room for unstored ones without making a commit due (cc728f4). With the fix in, 12,000 seeds of raids passed. One seed in seven plays them.
+file at once: carried records could fill the room for unstored ones without making a commit due (cc728f4). With the fix in, 32,000 seeds of raids passed. One seed in seven plays them. Sagas then showed, in 2 seeds of 6,000, that a slot which changed shards lost its permit (1279b0c); after that fix 10,000 fresh ones passed.
 
 ## Two stories had passed by luck
 

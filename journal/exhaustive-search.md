@@ -15,8 +15,8 @@ events of different kinds, and no large cluster or long run. That suits a search
 | **The real package, with each node's states and steps remembered** | Chosen. |
 
 A world's states are combinations of far fewer states of single nodes. So each of those gets a number, by a fingerprint that reflection takes of the whole `paxos.Node`, and each of its steps is run once, by replaying
-the inputs that led there. After that a step is a look-up. With every order of two campaigns, 30 million states had 29,000 local ones. With many faults the ratio falls to between 1 and 10, and the replays are then
-most of the cost. A step takes 1 to 3 µs of CPU over all. Consensus needed one change: a batch's number now rises only if it asked something.
+the inputs that led there. After that a step is a look-up. With every order of events, 94 million states had 55,000 local ones. With a fixed order and many faults the ratio can fall to 1, and the replays are then
+most of the cost. A step takes 1 to 6 µs of CPU over all. Consensus needed one change: a batch's number now rises only if it asked something.
 
 ## What is checked
 
@@ -42,7 +42,7 @@ There is no reduction by symmetry or partial order. Symmetry would gain a factor
 There is one slot and one register, without parts, pages or full memory. The engine is not in it.
 
 The first version had only the order bound. A reboot, a cut, a write and two campaigns made 15 million states and took 350 s of CPU. Ending decided paths, keeping only states with a choice, not preempting pre-votes and reusing decoders made
-that 1.3 million and 70 s; they were not timed singly. Letting owners reconnect and notice breaks without a bound was the next largest factor.
+that 1.3 million and 70 s; they were not timed singly. Samples of paths then showed mostly owners that reconnected and noticed breaks, so those got bounds too.
 
 ## What it found
 
@@ -59,7 +59,33 @@ It also reported two salvages that used one epoch, with no copy left of the firs
 
 ## Does it see?
 
-With their fixes taken out, it finds the split brain, the former members that founded a slot again, and the recovery with two owners, each within 3 s of CPU. `sim/mistakes` demands that.
+With their fixes taken out, it finds the split brain, the former members that founded a slot again, and the recovery with two owners, each in a few seconds of CPU. `sim/mistakes` demands that.
 
 Once, all 31 planted mistakes in `paxos` and `rescue` were run against a dozen small worlds. It caught 23, and three more with bounds chosen for them (an equal epoch, a tombstone before its header, and a listing without tombstones, for which the sweep had to become a step of its own).
 Three cannot show in it: one harms only progress, one needs a broken assumption, and one needs a digest that comes back. Two were missed: a listing from a restarted acceptor, and a drop that keeps the floor. The simulator catches both.
+
+## The largest searches
+
+None found a fault. All had the last rule for permits. *Faults* bounds their sum; "every kind" is a cut, a crash, a reboot, an empty disk, a lost node, an old disk and a copy. States are those with a choice. The machine was
+busy with other work, which inflates the times.
+
+| Nodes | Order | Campaigns | Writes | Besides | Faults | States | Steps | CPU |
+|---|---|--:|--:|---|---|--:|--:|--:|
+| 3 | any | 2 | 1 | | | 6,058,458 | 21 million | 27 s |
+| 3 | any | 2 | 0 | | a copy and a reboot | 94,435,050 | 467 million | 959 s |
+| 3 | any | 1 | 1 | | 2, of every kind but a lost node | 55,819,058 | 268 million | 324 s |
+| 3 | fixed | 3 | 1 | 2 permits | 2 empty, lost or old | 5,155,051 | 116 million | 159 s |
+| 3 and a spare | fixed | 1 | 1 | a move, a permit, a reconnection | 2 of every kind | 18,507,493 | 403 million | 793 s |
+| 3 and a spare | 1 preemption | 1 | 1 | the same | 1 of every kind | 6,532,920 | 157 million | 441 s |
+| 5 | any | 1 | 0 | | a reboot | 1,320,210 | 7 million | 9 s |
+| 5 | 1 preemption | 2 | 0 | | a copy, a reboot or a cut | 2,838,797 | 107 million | 132 s |
+| 5 | fixed | 2 | 0 | | a copy and 2 reboots | 3,079,216 | 131 million | 833 s |
+| 5 | fixed | 1 | 1 | a permit | 2 reboots, an old disk and a cut | 17,251,265 | 570 million | 1,095 s |
+| 5, strict | fixed | 1 | 1 | | 4 of: 2 old disks, 2 cuts, a reboot | 13,866,116 | 174 million | 213 s |
+| 5 and a spare | 1 preemption | 1 | 1 | a move | a cut | 778,272 | 28 million | 171 s |
+
+No one search has every order and every kind of event. Three members with a preemption, two campaigns, a permit and two faults of any kind were stopped unfinished, after 30 million states. So were two in any order:
+five members with a write and a reboot (164 million), and a move with a campaign (74 million). The split brain among five
+members needs a copy, two reboots and two cuts, which no search above has together; a story in the simulator covers it. `go test` runs eight worlds of 2.4 million states in all, in about 45 s of CPU.
+
+What bounds it is the number of local states. Much of that is history that decides nothing, such as batch numbers and stale hints. Leaving those out of the fingerprint would be the next gain, and the first place where it could be wrong.
