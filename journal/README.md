@@ -3,8 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, the choice and the wrong guesses. Figures and paths are from
 the commit and the day of each decision, and figures mostly from a shared machine; [docs/](../docs) describes the present.
 
-There are two baselines for comparisons: `v0.1.0` (7b7b6a5), the first complete system, and cc079a9, the last release before the engine was rebuilt.
-For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [workers.md](workers.md).
+The baselines for comparisons are the releases: `v0.1.0` (7b7b6a5), cc079a9, which was the last before the engine was rebuilt, and 8df9e75.
+For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [workers.md](workers.md). For what came after 8df9e75, start with [copies.md](copies.md), [rush.md](rush.md) and [shards.md](shards.md).
 
 ## Consensus
 
@@ -16,6 +16,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [rounds.md](rounds.md) | The unit of a round, and what a spread write costs | |
 | [former-members.md](former-members.md) | Only witnesses count in a takeover, and the whole cluster decides the rest | |
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
+| [copies.md](copies.md) | The split brain of a disk and its copy | |
+| [shards.md](shards.md) | Several engines in a node, and when to use them | |
 | [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |
 
 ## Registers and commands
@@ -26,6 +28,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [acknowledgements.md](acknowledgements.md) | Receipts that do not grow with the rate | |
 | [lent-ids.md](lent-ids.md) | Ids for forwarded writes that have none | |
 | [large-values.md](large-values.md) | Sending an edit and not the whole value | |
+| [runs.md](runs.md) | A connection's run of writes to one key as one request | |
 | [time.md](time.md) | Leases and expiries through restarts and wrong clocks | |
 | [scripts.md](scripts.md) | Scripts on gopher-lua | [interpreter.md](interpreter.md) |
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
@@ -48,6 +51,9 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
 | [workers.md](workers.md) | A pool of workers, and which of them drives the engine | |
+| [rush.md](rush.md) | What each change took off the rush's tail | |
+| [commits.md](commits.md) | Who submits a commit | |
+| [idle.md](idle.md) | What an idle node costs | |
 | [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller | [workers.md](workers.md) |
 | [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core | [workers.md](workers.md) |
 | [scheduling.md](scheduling.md) | Where the tail of latency comes from, and the profile | [workers.md](workers.md) |
@@ -56,6 +62,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [overload.md](overload.md) | Pacing, shedding and the one-second deadline | [early-refusal.md](early-refusal.md) |
 | [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers | [interpreter.md](interpreter.md), [early-refusal.md](early-refusal.md) |
 | [mechanisms.md](mechanisms.md) | Which of 42 tuned mechanisms stayed; one failure detector | |
+| [timers-8df9e75.md](timers-8df9e75.md) | The engine's thresholds at that release | |
 
 ## Failover and the network
 
@@ -79,6 +86,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [scale.md](scale.md) | What broke on separate machines, and where clients retry | |
 | [readiness.md](readiness.md) | What `/readyz` means, and what the status blames | |
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
+| [users.md](users.md) | Users, and rights by key | |
+| [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
 | [import.md](import.md) | The ids and versions that an import must shut out | |
 
 ## Clients
@@ -88,16 +97,20 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [resp.md](resp.md) | The Redis protocol for clients | |
 | [client.md](client.md) | The Go client's lanes and retries; export and import | [acknowledgements.md](acknowledgements.md), [hedging.md](hedging.md) |
 | [hedging.md](hedging.md) | Hedging past a silent node | |
+| [detours.md](detours.md) | Going round an owner that is behind | |
 | [update.md](update.md) | Compare-and-swap under contention | |
 | [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
+| [client-specification.md](client-specification.md) | One specification and one suite for all clients | |
 
 ## Checking and measuring
 
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
 | [simulator.md](simulator.md) | Storms and scenes, and what they found | |
+| [exhaustive-search.md](exhaustive-search.md) | Searching the takeover rules exhaustively | |
 | [guards.md](guards.md) | Tests that notice a deleted safety rule, and faults found by reading | |
 | [fault-checking.md](fault-checking.md) | Checking the promises from outside | |
 | [assumptions.md](assumptions.md) | What the code assumes of each library, checked against its source | [interpreter.md](interpreter.md) |
 | [load-generator.md](load-generator.md) | Making the load, and being fair to other systems | |
 | [figures.md](figures.md) | How the published figures were taken, and the earlier ones | |
+| [figures-8df9e75.md](figures-8df9e75.md) | The figures of that release | |
