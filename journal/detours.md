@@ -12,7 +12,7 @@ The rush at 300,000 a second on two cores a node, three runs of 10 s each. The p
 | A call goes through another member | p99 | Calls that went round |
 |---|---|---|
 | Never | 36, 8.2, 7.6 | |
-| If the owner owes 1.3 times as many replies as another node, and 16 more (OWED) | 5.6, 4.3, 5.0 | 1% |
+| If the owner owes 1.3 times as many replies as another node, and 16 more (1409e2a) | 5.6, 4.3, 5.0 | 1% |
 | **With a chance that rises at each late reply of the owner's, and falls at each other** | 5.3, 4.6, 7.0 | 1 to 2% |
 
 Counting replies acts sooner, and may be a little better. But it works only in the generator, whose worker stands for hundreds of clients. A real client with one call at a time has nothing
