@@ -170,9 +170,9 @@ type SlotReport struct {
 	Serving bool
 	// Stuck is set if there is no owner, and a campaign has found no quorum.
 	Stuck bool
-	// Trusted and Witness are this node's own standing. A witness counts in a
+	// Trusted and OnceTrusted are this node's own standing. A member that was once trusted counts in a
 	// takeover, though for less if it is not trusted.
-	Trusted, Witness bool
+	Trusted, OnceTrusted bool
 	// Moving is set while the members differ from the placement.
 	Moving bool
 	// Operations counts those run in this tenure.

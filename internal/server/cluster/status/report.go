@@ -106,7 +106,7 @@ func (t *Tally) Add(r *engine.SlotReport) {
 	if r.Stuck {
 		t.addStalled(r)
 	}
-	if r.Owner == 0 && !r.Trusted && r.Witness {
+	if r.Owner == 0 && !r.Trusted && r.OnceTrusted {
 		t.report.Restarted.Add(r.Slot)
 	} else if r.Owner == 0 && !r.Trusted {
 		t.report.Disowned.Add(r.Slot)

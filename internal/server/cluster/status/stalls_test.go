@@ -14,7 +14,7 @@ func rebooted(m *clustermap.Map, down ...engine.NodeID) Survey {
 	for id := range s.Reports {
 		tally := NewTally(m, id)
 		for slot := range share(m, id).All() {
-			r := engine.SlotReport{Slot: slot, Stuck: true, Witness: true}
+			r := engine.SlotReport{Slot: slot, Stuck: true, OnceTrusted: true}
 			for _, member := range m.Members(slot) {
 				r.Members = append(r.Members, engine.MemberReport{ID: member, Voter: true})
 			}
