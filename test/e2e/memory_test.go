@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/resp"
 )
 
 // fill writes values of a quarter of a MiB until it has so many or one is refused for
@@ -135,4 +139,44 @@ func TestNodeStartsOnMoreThanItsBudget(t *testing.T) {
 	deleteBig(t, node.Addr, values)
 	insist(t, node.Addr, "SET another value", "OK")
 	eventually(t, "the memory has gone back", func() bool { return gaugeOf(t, node, "memory_held_bytes") < 96<<20 })
+}
+
+// peakResident returns the most memory that a node's process has had, in bytes.
+func peakResident(t *testing.T, node *local.Node) uint64 {
+	t.Helper()
+	process, err := procfs.NewProc(node.Pid())
+	must(t, err)
+	status, err := process.NewStatus()
+	must(t, err)
+	return status.VmHWM
+}
+
+func TestAFullNodeRestartsWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	const budget, values = 160 << 20, 30000
+	grid := found(t, local.Options{Nodes: 1, Flags: []string{"--max-memory", "160MiB"}})
+	node := grid.Nodes[0]
+	// One pipeline makes large commits, which a start must not hold several times over.
+	conn, err := net.Dial("tcp", node.Addr)
+	must(t, err)
+	defer conn.Close()
+	go func() {
+		value := strings.Repeat("v", 3000)
+		for i := range values {
+			_, _ = conn.Write(resp.AppendCommand(nil, "SET", fmt.Sprint("key", i), value)) // a failure shows in the replies
+		}
+	}()
+	replies := resp.NewReader(conn)
+	for range values {
+		_, err := replies.Read()
+		must(t, err)
+	}
+	insist(t, node.Addr, "SETRANGE another 262143 x", "OOM ")
+
+	node.Kill()
+	must(t, grid.Start(t.Context()))
+	insist(t, node.Addr, "STRLEN key0", "3000")
+	if peak := peakResident(t, node); peak > budget {
+		t.Errorf("the node took %d MiB, with a budget of %d", peak>>20, budget>>20)
+	}
 }

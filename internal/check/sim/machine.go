@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -99,14 +101,20 @@ func (m *machine) open() (*process, error) {
 }
 
 func (m *machine) load(s *store.Store, core *shard.Set) error {
+	const partBytes = 500
 	parts := make([][]byte, core.Len())
-	if err := s.Load(func(payload []byte) error { return core.Divide(payload, parts) }); err != nil {
+	var damage error
+	load := func(i int) {
+		damage, parts[i] = cmp.Or(damage, core.Load(i, parts[i])), nil
+	}
+	if err := s.Load(func(payload []byte) error { return core.Divide(payload, parts, partBytes, load) }); err != nil {
 		return err
 	}
-	for i, part := range parts {
-		if err := core.Load(i, part); err != nil {
-			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
-		}
+	for i := range parts {
+		load(i)
+	}
+	if damage != nil {
+		return fmt.Errorf("%w: %w", store.ErrDamaged, damage)
 	}
 	return nil
 }
@@ -178,7 +186,7 @@ func (p *process) finishCommit() {
 		p.failf("%v offers commit %d, where %d is next", p, p.commit.Number, want)
 	}
 	// Most commits are replaced before any start reads them.
-	if err := engine.Divide(p.commit.Payload, [][]byte{nil}, func(uint16) int { return 0 }); err != nil {
+	if _, err := engine.Divide(p.commit.Payload, [][]byte{nil}, math.MaxInt, func(uint16) int { return 0 }); err != nil {
 		p.failf("%w: %v writes commit %d, which it could not read: %w", ErrUnsafe, p, p.commit.Number, err)
 	}
 	err := p.store.Commit(p.commit.Payload, p.commit.KeepFrom)

@@ -4,9 +4,9 @@ import "github.com/regrid/regrid/internal/server/engine/persist"
 
 // This file reads the disk at start-up. Every error means that it is damaged.
 
-// Divide appends each record of a commit's payload to the part for its slot.
-func Divide(payload []byte, parts [][]byte, partOf func(slot uint16) int) error {
-	return persist.Divide(payload, parts, partOf)
+// Divide sorts a commit's records into parts; see persist.Divide.
+func Divide(records []byte, parts [][]byte, size int, partOf func(slot uint16) int) (left []byte, err error) {
+	return persist.Divide(records, parts, size, partOf)
 }
 
 // Load takes in the engine's records of the commits that are kept on disk, oldest first.

@@ -9,9 +9,10 @@ import (
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-// A loader gets its records in parts of partBytes, and has loaderParts in all.
+// A loader gets its records in parts of partBytes, and has loaderParts in all. They are few and
+// small, since a node that is full must still start within its memory.
 const (
-	partBytes   = 256 << 10
+	partBytes   = 64 << 10
 	loaderParts = 8
 )
 
@@ -26,16 +27,11 @@ func loadCore(disk *store.Disk, core *shard.Set) error {
 		loaders[i] = newLoader()
 		running.Go(func() error { return loaders[i].run(core, i) })
 	}
-	diskErr := disk.Load(func(payload []byte) error {
-		err := core.Divide(payload, parts)
-		for i, l := range loaders {
-			if len(parts[i]) >= partBytes {
-				l.full <- parts[i]
-				parts[i] = <-l.free
-			}
-		}
-		return err
-	})
+	hand := func(i int) {
+		loaders[i].full <- parts[i]
+		parts[i] = <-loaders[i].free
+	}
+	diskErr := disk.Load(func(payload []byte) error { return core.Divide(payload, parts, partBytes, hand) })
 	for i, l := range loaders {
 		l.full <- parts[i]
 		close(l.full)

@@ -86,13 +86,22 @@ func (s *Set) Of(slot uint16) int {
 }
 
 // Divide counts a commit that is kept on disk, and appends its records to one part for each shard.
-// Call it for each, oldest first. Like Load and Start, it fails if the disk is damaged.
+// Whenever a part has reached the size, it calls full, which must empty or replace that part. Call it
+// for each commit, oldest first. Like Load and Start, it fails if the disk is damaged.
 //
 // All shards load their own slots, even if those are not to be spread: one alone would take nearly
 // three times as long.
-func (s *Set) Divide(payload []byte, parts [][]byte) error {
+func (s *Set) Divide(payload []byte, parts [][]byte, size int, full func(shard int)) (err error) {
 	s.File.Count(payload)
-	return engine.Divide(payload, parts, s.layout.Of)
+	for len(payload) > 0 && err == nil {
+		payload, err = engine.Divide(payload, parts, size, s.layout.Of)
+		for i := range parts {
+			if len(parts[i]) >= size {
+				full(i)
+			}
+		}
+	}
+	return err
 }
 
 // Load takes in what Divide has put into a shard's part. It may run at the same time as Divide, and

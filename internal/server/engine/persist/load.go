@@ -22,17 +22,19 @@ type loader struct {
 	targets []table.Target
 }
 
-// Divide appends each record of a payload to the part for its slot. Notes go with slot 0.
-func Divide(payload []byte, parts [][]byte, partOf func(slot uint16) int) error {
+// Divide appends each record to the part for its slot, until one of the parts has reached a size. It
+// returns the records that are left. Notes go with slot 0.
+func Divide(records []byte, parts [][]byte, size int, partOf func(slot uint16) int) (left []byte, err error) {
 	var record paxos.Record
-	r := wire.NewReader(payload)
-	for r.Len() > 0 {
+	r := wire.NewReader(records)
+	for full := false; r.Len() > 0 && !full; {
 		rest := r.Rest()
 		record.Read(&r)
 		part := &parts[partOf(record.Slot)]
 		*part = append(*part, rest[:len(rest)-r.Len()]...)
+		full = len(*part) >= size
 	}
-	return r.Err()
+	return r.Rest(), r.Err()
 }
 
 // Load takes in the engine's records, oldest first. Several engines may load at once.
