@@ -41,14 +41,9 @@ type shift struct {
 func (by shift) moveSlot(s *Slot) {
 	for k := range s.buckets {
 		by.moveBucket(&s.buckets[k])
-	}
-	if s.partSets > 0 {
-		s.Walk(0, End, func(r Record) bool {
-			if r.hasParts() {
-				r.setPartsPlace(by.moveSet(s.table, r.partsPlace()))
-			}
-			return true
-		})
+		if s.partSets > 0 {
+			by.moveSets(s.table, &s.buckets[k])
+		}
 	}
 	if s.draft != nil {
 		s.draft.place = by.moveSet(s.table, s.draft.place)
@@ -63,6 +58,17 @@ func (by shift) moveBucket(b *bucket) {
 	links := b.links()
 	for i, l := range links {
 		links[i] = l + link(by.cell)*link(l.before(gap))
+	}
+}
+
+// moveSets cannot use Walk, which would follow the places before they have been shifted.
+func (by shift) moveSets(t *Table, b *bucket) {
+	links := t.linksOf(b)
+	t.fetch(links)
+	for _, l := range links {
+		if r := t.record(l); r.hasParts() {
+			r.setPartsPlace(by.moveSet(t, r.partsPlace()))
+		}
 	}
 }
 
