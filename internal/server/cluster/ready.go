@@ -12,12 +12,16 @@ import (
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
-// neighbourTimeout leaves a probe time for its read, within the second that probes commonly allow.
-const neighbourTimeout = 600 * time.Millisecond
+// probeTimeout leaves a probe time for its read, within the second that probes commonly allow.
+const probeTimeout = 600 * time.Millisecond
 
-// CaughtUp returns nil if the owners of all this node's slots trust it.
+// caughtUpTimeout is how long one silent neighbour holds up the clearing of an old disk's sign.
+const caughtUpTimeout = 5 * time.Second
+
+// CaughtUp returns nil if the owners of all this node's slots trust it. No probe waits for that, so it
+// allows for busy nodes, whose reports come in gentle steps.
 func (a *Agent) CaughtUp(ctx context.Context) error {
-	survey, err := a.surveyNeighbours(ctx)
+	survey, err := a.surveyNeighbours(ctx, caughtUpTimeout)
 	if err != nil {
 		return err
 	}
@@ -26,7 +30,7 @@ func (a *Agent) CaughtUp(ctx context.Context) error {
 
 // Settled returns nil if this node does its full part, so that another may go.
 func (a *Agent) Settled(ctx context.Context) error {
-	survey, err := a.surveyNeighbours(ctx)
+	survey, err := a.surveyNeighbours(ctx, probeTimeout)
 	if err != nil {
 		return err
 	}
@@ -35,7 +39,7 @@ func (a *Agent) Settled(ctx context.Context) error {
 
 // surveyNeighbours asks the nodes that share slots with this one. It spares them
 // while this node can tell by itself that it has not caught up.
-func (a *Agent) surveyNeighbours(ctx context.Context) (status.Survey, error) {
+func (a *Agent) surveyNeighbours(ctx context.Context, timeout time.Duration) (status.Survey, error) {
 	if !a.Founded() {
 		return status.Survey{}, errNotFounded
 	}
@@ -45,7 +49,7 @@ func (a *Agent) surveyNeighbours(ctx context.Context) (status.Survey, error) {
 	case <-ctx.Done():
 		return status.Survey{}, errors.New("other surveys are under way")
 	}
-	ctx, cancel := context.WithTimeout(ctx, neighbourTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s := status.Survey{Map: a.currentMap()}
 	own, err := a.report(ctx, None{})
@@ -55,7 +59,7 @@ func (a *Agent) surveyNeighbours(ctx context.Context) (status.Survey, error) {
 	if err := own.Trusted(s.Map, a.self.ID); err != nil {
 		return s, err
 	}
-	s.Reports = reportCall.multicast(ctx, a, s.Map.Layout.Neighbours(a.self.ID), neighbourTimeout, None{})
+	s.Reports = reportCall.multicast(ctx, a, s.Map.Layout.Neighbours(a.self.ID), timeout, None{})
 	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
 	s.Reports[a.self.ID] = own
 	return s, nil
