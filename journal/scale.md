@@ -1,6 +1,6 @@
 # Scale
 
-The current results and their machines are in [docs/scale.md](figures-8df9e75.md). Each number here is one run. [saturation.md](saturation.md) and
+The results of release 8df9e75, and their machines, are in [figures-8df9e75.md](figures-8df9e75.md). Each number here is one run. [saturation.md](saturation.md) and
 [fan-in.md](fan-in.md) have the nodes' half of the first runs, on up to 100 machines. This page has the later fleet, then the clients' half, and last the first runs' figures.
 
 ## A lost zone swamped the steward and the seeds
@@ -265,3 +265,25 @@ These rules come from the runs above, with five replicas and one node on each th
 | Writes spread over many registers | 30,000 a second | 45,000 | 1 million a second: 34 machines |
 | A mix like the rush | 50,000 a second | above 85,000 | 300,000 a second: 6 machines; 3 million: 60 |
 | One register | 200,000 a second, on an owner with little else to do | 420,000 | More machines do not help |
+
+## A thousand nodes again
+
+After 8df9e75 the rush ran on 250 machines with four nodes each. It showed two more ways in which many nodes load each other. The run's waits and recovery times were not kept, so it
+is no evidence for the targets on a lost machine, a lost zone or a power cut at that size.
+
+| Fault | How it showed | Now |
+|---|---|---|
+| A link stayed brisk for 200 ms after any message. In a large cluster most links have a message now and then. | A node sent 840 frames a second for 42 commands, and the machines were full of them. | There a link is brisk only while its messages alone are about as frequent as the heartbeats (b6c797b). |
+| Every node fetches, parses and stores each new map. | That held requests up for a second, which made nodes look strained, which brought the next map. | Revisions for load are several laps apart (589aa43). |
+
+Each has a test. Neither gain was timed by itself on the machines.
+
+## Ten times the rush, again
+
+One run of 150 s at 3 million operations a second, on 20 machines of four cores with **one** node each, and ten generators with 2 million registers each. The build was from before clusters
+sharded themselves. The network is a tunnel with a round trip of 2 ms, and a server carried about 60,000 TCP segments a second.
+
+**29% of the operations failed**, from 15 to 59% by generator, nearly all by timing out after refusals. No answer was wrong among 352 million. The servers were 20 to 42% idle, with 1% of steal or less
+on the four looked at. Release 8df9e75 lost 9% there with two nodes on each machine, so this layout is worse, probably because one engine is the limit. That was not confirmed, and neither two nodes a machine nor shards were timed.
+
+The 20 million registers loaded in about 20 s for that run. In the next attempt six generators each gave up on 11 to 84 registers, after 10 s of `TRYAGAIN`. So loading at that size is not yet reliable.
