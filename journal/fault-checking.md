@@ -492,3 +492,82 @@ The next step is to raise it only while most slots have no owner.
 - The recorder dialled ports that its nodes had yet to open, met another program there, and crashed. It then got a loopback address of its own.
 - A driver that was thought to be stopped shared its directories with the next one, which emptied them. The recorder rightly reported lost writes.
 - On separate machines, those without power or paused were not noted as frozen, so the count of late replies says little.
+
+## The check of shards, ceilings and the upgrade
+
+By a model that wrote none of the code, on builds up to 99de796. **No answer was wrong and no acknowledged write was lost**, in 162 million commands under 2,273 faults.
+It found three other faults, of which one is open. Only the last run on separate machines, and the reproductions of earlier faults, are of 99de796 itself.
+
+### The promises
+
+| Promise | Checked by |
+|---|---|
+| A saved write survives whatever leaves a majority of disks; empty, old, damaged and copied disks do not count | `regrid chaos`, with its read-back |
+| Linearizable registers; a connection's order; true refusals; a cut-off node refuses | The same. A throwaway second recorder added pipelines of up to 256 `APPEND`s or `INCR`s without ids. |
+| An id runs once, and a retry or `REG.RESOLVE` reveals the outcome | The same. The recorder added the Go client, with deadlines from 2 ms. |
+| Unique versions, bounds, deleted keys, atomic scripts and transactions, `SCAN` and `export` | `regrid chaos` |
+| Leases never overlap, tokens rise, nothing expires early, whatever the clocks | The same, up to 0.3 s; the recorder, up to 15 s. None of its grants ended over 1 s late. |
+| Watchers start fresh and never go back; `WATCH` guards | The recorder |
+| The packages apply a write once and in order, and `UNKNOWN` can be resolved | `test/clients/run.sh`, which passed at 898470c; and an exact model of pipelines through eight Python and JavaScript clients, beside five storms |
+| Full memory or disk: growth is refused, deletes go on, a node restarts | The recorder, filling and emptying five small nodes under 17 and 9 kills, pauses and reboots (memory) and 11 (disk), on a draft of 5eb10d6 |
+| Users and roles get no more than their rights, and lose a withdrawn one | 543 checks on that draft. One remark: `REG.FLOOR` answers for a key that the user may not read. It tells only of the slot. |
+| An upgrade goes node by node, can go back, and finishes under load | `--previous-binary`, and by hand on separate machines |
+| Every command is answered within 1 s | Counted as *late*. **Not always kept.** |
+
+### On separate machines
+
+Five virtual machines of 8 cores ran a node each, and three the load and the recorder, with round trips of about 3 ms. Each load was
+`regrid chaos --addr ... --fault-notes notes --rate 100000 --callers 3072`. Between faults the first run reached 300,000 commands a second, with a median wait of 30 to 40 ms.
+
+| Commit | Seeds | Faults | Commands checked | Breaches | Late | Errors |
+|---|---|---|--:|--:|--:|--:|
+| 898470c | 22105-22107 | 12: power loss of one, three and all; partitions; a damaged old copy that sees only two stale nodes; an empty disk. The cluster sharded itself 20 s into the load. | 80,709,933 | 0 | 712 | 5.8 million |
+| 99de796 | 22205-22207 | 10: from 8df9e75, with one node going back; power loss of all and of three, and a partition, among mixed releases; `upgrade finish` and `regrid shard` amid power losses and a partition; an old disk | 52,482,511 | 0 | 15,961 | 2.4 million |
+
+*Errors* are refusals and `UNKNOWN` at nodes not noted as victims, mostly while no majority ran. The second run did not note its restarts, or a pause for copying a disk, so its late count says little.
+The machines' power loss keeps direct writes and `/dev/shm`. So the markers were deleted by hand, and two of the second run's losses of all machines hit a build without `O_DIRECT`.
+
+### On one machine
+
+Its load average was 40 to 140, so waits say nothing. Runs took about 3 minutes, at 3,000 to 30,000 commands a second, in storms. All but two were sharded from the start or on the way,
+as `regrid_shards` or an odd seed showed. *Wide* is a build that leaves the one driver at every chance. None had a breach.
+
+| Commit | `regrid chaos` with | Seed | Checked | Faults | Late | Errors | Finished |
+|---|---|--:|--:|--:|--:|--:|---|
+| Draft of 5eb10d6 | | 300865491 | 2,164,553 | 128 | 488 | 303,607 | Yes |
+| | Wide | 62785681 | 524,565 | 121 | 517 | 76,240 | Yes |
+| | `--previous-binary`; not sharded | 607501445 | 2,302,689 | 95 | 0 | 155,535 | No: a removal was still moving slots after 2 min |
+| 4ce70da | `--previous-binary`, no removals | 611309400 | 1,824,068 | 193 | 0 | 363,318 | Yes |
+| | `--own-disks`, wide, no removals | 698309821 | 1,696,353 | 192 | 18 | 701,452 | Yes |
+| | `--wrong-clocks`, no removals | 11005514 | 1,484,509 | 224 | 43 | 428,372 | Yes |
+| | `-race`, wide, three nodes | 1115525881 | 51,651 | 32 | 0 | 6,534 | No: not whole in 1 min. No race. |
+| 4b37a83 | `--previous-binary` | 54934113 | 3,154,351 | 124 | 0 | 170,180 | Yes |
+| | `--tls` | 32805469 | 2,003,271 | 128 | 163 | 299,738 | Yes |
+| | `--nodes 3 --replicas 3`; not sharded | 1517873672 | 3,135,397 | 140 | 0 | 251,344 | Yes |
+| | `--nodes 13 --replicas 3` | 771295961 | 2,491,304 | 276 | 0 | 107,449 | Yes |
+| | `--wrong-clocks` | 59487030 | 1,068,615 | 32 | 35 | 28,938 | No: the second finding |
+| | `--own-disks` | 1246504167 | 1,697,742 | 130 | 206 | 581,146 | No: the third finding |
+| | `-race`, wide, three nodes | 520150873 | 16,255 | 64 | 1,028 | 116,068 | No: not whole in 1 min. No race. |
+| 898470c | `--own-disks`, wide, no removals | 494282089 | 2,885,418 | 192 | 4 | 704,814 | Yes |
+| | `--wrong-clocks` | 195528120 | 2,711,502 | 180 | 0 | 441,600 | Yes |
+
+A run that does not finish reads little or nothing back. An earlier one with `-race` was too slow to found its cluster.
+
+### What it found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| A full node passed `--max-memory` while it restarted: 175 of 160 MiB alone, and 226 under load. Before shards it took 130 and 141. | The parts in which shards load were as large as commits. | 1bfda64 |
+| A refilled node kept its old disk's sign, and the cluster stayed unhealthy, until the load ended. | By reading: 600 ms for two reports in a row, which a busy node gives gently. | 8965b15. That seed was not run again. |
+| **Open.** A disk stalled for 2 s, and its machine then rebooted. Its untouched file counted as changed. With one disk really old and one empty, slots had no owner until the run gave up 2 min later, though three disks were intact. | By reading: a write that outlasts `WriteLease` leaves a change time beyond the stamp. | None. It refuses, and gives no wrong answer. |
+
+In the last, the status asked for `regrid resume`, which freed some slots but not the map's. Whether `node remove --lost` or `recover` gets out was not tried.
+One stall of shared storage before a reboot could do the same to several nodes at once.
+
+### Not covered
+
+Physical power loss and drives' caches; more than 13 nodes under storms; TLS, users and wrong clocks on separate machines; rights while nodes fail; the go-redis package in storms;
+a change of certificate authority; `import` under faults; and the promises about waits other than the 1 s. The runs with `-race` did too little to show much. No fault was planted to test the second recorder.
+
+One false alarm: a reproduction of `recover` with fixed ports read old values, while its status showed two killed nodes as up. Probably another copy of it shared those ports.
+In a network of its own the same build passed three times of three.
