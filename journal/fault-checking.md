@@ -529,7 +529,7 @@ The machines' power loss keeps direct writes and `/dev/shm`. So the markers were
 
 ### On one machine
 
-Its load average was 40 to 140, so waits say nothing. Runs took about 3 minutes, at 3,000 to 30,000 commands a second, in storms. All but two were sharded from the start or on the way,
+Its load average was 40 to 140, so waits say nothing. Runs took about 3 minutes, at 3,000 to 30,000 commands a second, in storms. All but one were sharded from the start or on the way,
 as `regrid_shards` or an odd seed showed. *Wide* is a build that leaves the one driver at every chance. None had a breach.
 
 | Commit | `regrid chaos` with | Seed | Checked | Faults | Late | Errors | Finished |
@@ -543,7 +543,7 @@ as `regrid_shards` or an odd seed showed. *Wide* is a build that leaves the one 
 | | `-race`, wide, three nodes | 1115525881 | 51,651 | 32 | 0 | 6,534 | No: not whole in 1 min. No race. |
 | 4b37a83 | `--previous-binary` | 54934113 | 3,154,351 | 124 | 0 | 170,180 | Yes |
 | | `--tls` | 32805469 | 2,003,271 | 128 | 163 | 299,738 | Yes |
-| | `--nodes 3 --replicas 3`; not sharded | 1517873672 | 3,135,397 | 140 | 0 | 251,344 | Yes |
+| | `--nodes 3 --replicas 3` | 1517873672 | 3,135,397 | 140 | 0 | 251,344 | Yes |
 | | `--nodes 13 --replicas 3` | 771295961 | 2,491,304 | 276 | 0 | 107,449 | Yes |
 | | `--wrong-clocks` | 59487030 | 1,068,615 | 32 | 35 | 28,938 | No: the second finding |
 | | `--own-disks` | 1246504167 | 1,697,742 | 130 | 206 | 581,146 | No: the third finding |
