@@ -1,5 +1,23 @@
 # Which figures to publish
 
+## After shards and the work on the rush
+
+Build 367fb78 and release 8df9e75 served in turn, under the newer generator, three runs of 10 s each. Later commits changed loading and one timeout, and not the path of a request.
+Only the medians of this series were kept.
+
+| ms | 367fb78 | 8df9e75 | Target |
+|---|--:|--:|--:|
+| p99 on two cores | 6.7 | 11.3 | 5: missed |
+| p99 on four | 6.4 | 6.8 | 3: missed |
+| p99 on four, under noise | 9.3 | 11.3 | 10: met |
+| Longest wait, killed | 32 | 57 | 25: missed |
+| Longest wait, frozen | 70 | 68 | 100: met |
+
+Other hosts gave 2.8 to 4.9 on four cores, and 4.3 to 8.5 against 47 to 220 on two: see [rush.md](rush.md). [shards.md](shards.md) and [runs.md](runs.md) have short runs of spread writes and of one register, and [scale.md](scale.md) those on many machines.
+
+**A cliff.** The pipelined rush, stepped from 1.2 to 1.5 million a second on four cores, had a p99 of 5.3 s, with 3.3 million `TRYAGAIN` and 2,029 `UNKNOWN`, all retried to success.
+The next step, 1.9 million, had a p99 of 28 ms. So the cluster was probably sharding itself, at 60% of its rate, under a load that did not wait.
+
 ## The problem
 
 The release before published rates from runs of 3 s beside one unsharded Valkey. Both flattered it: receipts filled up after two minutes, and a user with

@@ -177,3 +177,10 @@ So was the fifth. A node that its copy had displaced was struck off, and reboote
 
 After that, 87,000 fresh seeds on four successive commits had no failure. That is too few to show a fault of one seed in 100,000, as these were. A core of a crowded machine played 15 to 20 seeds a second.
 Side by side on 400 seeds, this simulator played 26 and the released one 39. A quarter of the time goes to the report of every slot after each step.
+
+## The fifth million
+
+At 4b37a83, seeds 90,000,000 to 90,999,999 had no unsafe seed, and one that made no progress. It is **open**.
+
+**90853318: an owner gets no result for its own slot.** The slot's epoch is that of one founded anew, and one member still names an owner under a higher epoch from the lost history. By the trace, the real owner's
+router keeps taking that higher claim, is misdirected, and asks again for good. A claim that its supposed owner denies should be forgotten by the node that passes it on.
