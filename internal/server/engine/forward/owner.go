@@ -71,7 +71,11 @@ func (r *Router) OnOwns(from *quorum.Peer, slot uint16, epoch uint32, owner *quo
 // LearnOwner notes who owns a slot. A newer epoch is believed from anyone. Any other is
 // believed only from the owner itself, and only if no owner is in reach. This node's own
 // word always counts: a slot that recover has founded anew may repeat an epoch, or go back.
+// So while it serves the slot it takes no hearsay, which may be of the history that was lost.
 func (r *Router) LearnOwner(slot uint16, owner *quorum.Peer, epoch uint32, from *quorum.Peer) {
+	if from != owner && r.Node.Slot(slot).Leader().Serves() {
+		return
+	}
 	if rt := r.route(slot); epoch > rt.epoch || from == owner && (owner == r.Links.Self() || !rt.usable()) {
 		rt.owner, rt.epoch, rt.learnedAt = owner, epoch, r.Clock.Awake
 		r.stir(rt)
