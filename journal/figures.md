@@ -15,6 +15,9 @@ Only the medians of this series were kept.
 
 Other hosts gave 2.8 to 4.9 on four cores, and 4.3 to 8.5 against 47 to 220 on two: see [rush.md](rush.md). [shards.md](shards.md) and [runs.md](runs.md) have short runs of spread writes and of one register, and [scale.md](scale.md) those on many machines.
 
+The same build held 746,000 spread writes a second for 135 s with 18.4% of steal, and Valkey in 15 shards 1,205,000 with 0.3%. That run was not repeated, so **no quiet run of shards has outlasted the retry window**.
+The upgrade under the whole rush had no failure, and a longest wait of 45 ms against a target of 100.
+
 **A cliff.** The pipelined rush, stepped from 1.2 to 1.5 million a second on four cores, had a p99 of 5.3 s, with 3.3 million `TRYAGAIN` and 2,029 `UNKNOWN`, all retried to success.
 The next step, 1.9 million, had a p99 of 28 ms. So the cluster was probably sharding itself, at 60% of its rate, under a load that did not wait.
 

@@ -180,7 +180,7 @@ Side by side on 400 seeds, this simulator played 26 and the released one 39. A q
 
 ## The fifth million
 
-At 4b37a83, seeds 90,000,000 to 90,999,999 had no unsafe seed, and one that made no progress. It is **open**.
+At 4b37a83, seeds 90,000,000 to 90,999,999 had no unsafe seed, and one that made no progress. That one is mended, and the million has not been run again.
 
 **90853318: an owner gets no result for its own slot.** The slot's epoch is that of one founded anew, and one member still names an owner under a higher epoch from the lost history. By the trace, the real owner's
-router keeps taking that higher claim, is misdirected, and asks again for good. A claim that its supposed owner denies should be forgotten by the node that passes it on.
+router keeps taking that higher claim, is misdirected, and asks again for good. A serving owner now takes no hearsay, and the seed passes. No story holds that yet.

@@ -52,3 +52,8 @@ restarts in the second before it hears the news waits for the gossip, which does
 
 The first run was at half the rush's rate, on two cores a node, while builds shared the disk: five upgrades, one way back and forward, and the finish took 45 s. No operation failed, and the longest
 wait in that time was 59 ms. The 50 s afterwards, with no step in them, had waits of 125 and 148 ms, so on that machine the shared disk hid the upgrade's cost.
+
+On a quiet machine, under the whole rush on four cores, the same steps took 44 s, with no failed operation and a longest wait of 45 ms (one run).
+
+**Open: removals in a mixed cluster can be slow.** Twice a fault run with both releases gave up on a removal that was still moving after two minutes, at about 140 slots a second. Both were short of CPU, one with
+six nodes on two shared cores. No answer was wrong. Whether the mix of releases adds to that was not found out.
