@@ -268,8 +268,16 @@ These rules come from the runs above, with five replicas and one node on each th
 
 ## A thousand nodes again
 
-After 8df9e75 the rush ran on 250 machines with four nodes each. It showed two more ways in which many nodes load each other. The run's waits and recovery times were not kept, so it
-is no evidence for the targets on a lost machine, a lost zone or a power cut at that size.
+After 8df9e75 the rush ran on 250 machines with four nodes each. The network is a tunnel with a round trip of 2 ms, which carries 25,000 to 45,000 packets a second.
+
+| At peak | Result | Aim |
+|---|---|---|
+| A machine freezes: longest wait | 0.6 to 1.0 s | 300 ms |
+| A zone freezes: longest wait | 1.2 to 1.8 s | 500 ms |
+| No fault: the worst seconds' longest wait | up to 1.4 s | |
+| All lose power | The full rate 3 s after the last start, in both of two runs | |
+
+**Both aims were missed**, and seconds with no fault were about as bad, because each revision of the map stalled all nodes. The runs showed two more ways in which many nodes load each other.
 
 | Fault | How it showed | Now |
 |---|---|---|
@@ -284,6 +292,6 @@ One run of 150 s at 3 million operations a second, on 20 machines of four cores 
 sharded themselves. The network is a tunnel with a round trip of 2 ms, and a server carried about 60,000 TCP segments a second.
 
 **29% of the operations failed**, from 15 to 59% by generator, nearly all by timing out after refusals. No answer was wrong among 352 million. The servers were 20 to 42% idle, with 1% of steal or less
-on the four looked at. Release 8df9e75 lost 9% there with two nodes on each machine, so this layout is worse, probably because one engine is the limit. That was not confirmed, and neither two nodes a machine nor shards were timed.
+on four that were looked at, but 35% on another. Release 8df9e75 lost 9% there with two nodes on each machine, so this layout is worse, probably because one engine is the limit. That was not confirmed, and neither two nodes a machine nor shards were timed.
 
 The 20 million registers loaded in about 20 s for that run. In the next attempt six generators each gave up on 11 to 84 registers, after 10 s of `TRYAGAIN`. So loading at that size is not yet reliable.
