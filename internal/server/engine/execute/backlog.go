@@ -102,7 +102,7 @@ func (x *Executor) putOff(t *tenure, o *forward.Operation) {
 		t.deferred[string(q.key)] = q
 		b.turns.Push(q)
 	}
-	if link := (forward.Origin{Peer: o.From.Peer, Session: o.From.Session}); !q.fedBy(link) {
+	if link := (forward.Origin{Peer: o.From.Peer, Generation: o.From.Generation}); !q.fedBy(link) {
 		q.links = slices.DeleteFunc(q.links, func(old forward.Origin) bool { return old.Peer == link.Peer })
 		q.links = append(q.links, link)
 	}

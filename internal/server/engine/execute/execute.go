@@ -248,7 +248,7 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 	if t == nil {
 		return
 	}
-	fromLink := forward.Origin{Peer: from, Session: x.Links.Session(from)}
+	fromLink := forward.Origin{Peer: from, Generation: x.Links.Generation(from)}
 	if !t.deferred[string(m.Key)].fedBy(fromLink) && x.openKey(t, m.Key).register.Fresh(m.Op) {
 		return
 	}

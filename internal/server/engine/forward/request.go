@@ -128,9 +128,9 @@ type Operation struct {
 // Origin is where a reply must go.
 type Origin struct {
 	Peer *quorum.Peer
-	// Session is that of the peer's link. No one awaits the reply once it has ended.
-	Session uint32
-	Ticket  uint64
+	// Generation is that of the peer's link. No one awaits the reply once it has ended.
+	Generation uint32
+	Ticket     uint64
 }
 
 // A ticket is a place in Router.sent and a count of tries, so that the answer to

@@ -59,7 +59,7 @@ func (r *Router) OnForward(in *link.Inbound, e msg.Envelope, m *msg.Forward, has
 		r.operation = Operation{
 			Slot: e.Slot, Epoch: e.Epoch, Kind: Kind(m.RequestKind), Key: m.Key, Op: m.Op, Hash: hash, ResentBy: m.ResentBy,
 			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
-			From:     Origin{in.From, r.Links.Session(in.From), m.Ticket},
+			From:     Origin{in.From, r.Links.Generation(in.From), m.Ticket},
 		}
 		r.Executor.Execute(&r.operation)
 	}
@@ -74,7 +74,7 @@ func (r *Router) PrefetchRequest(to Origin) {
 }
 
 // Awaited reports whether a reply could still reach its origin.
-func (r *Router) Awaited(to Origin) bool { return r.Links.Session(to.Peer) == to.Session }
+func (r *Router) Awaited(to Origin) bool { return r.Links.Generation(to.Peer) == to.Generation }
 
 // Reply answers a try that was meant to run here.
 func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {

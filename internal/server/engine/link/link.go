@@ -86,9 +86,9 @@ type link struct {
 	// up says that there is a link, and via is its relay if it is a tunnel.
 	up  bool
 	via *link
-	// session counts the links that have ended.
-	session uint32
-	listed  bool
+	// generation counts the links that have ended.
+	generation uint32
+	listed     bool
 
 	framing
 	contact
@@ -133,8 +133,8 @@ func (s *Set) Self() *quorum.Peer { return s.self.Peer }
 // Peer returns a node's entry.
 func (s *Set) Peer(id quorum.NodeID) *quorum.Peer { return s.peers.Peer(id) }
 
-// Session returns a number that changes whenever the peer's link ends.
-func (s *Set) Session(p *quorum.Peer) uint32 { return s.of(p).session }
+// Generation returns a number that changes whenever the peer's link ends.
+func (s *Set) Generation(p *quorum.Peer) uint32 { return s.of(p).generation }
 
 // Up reports a new direct link to one run of a peer.
 func (s *Set) Up(id quorum.NodeID, incarnation, run uint64) {
@@ -182,7 +182,7 @@ func (s *Set) unlink(l *link) {
 
 func (s *Set) forget(l *link) {
 	l.up, l.via, l.tunnel.nested, l.out = false, nil, false, emptyFrame(nil)
-	l.session++
+	l.generation++
 	s.endInnerTunnels(l)
 }
 

@@ -53,9 +53,9 @@ type heldMail struct {
 
 // letter is a message of the given size in heldMail.data.
 type letter struct {
-	to      *quorum.Peer
-	session uint32
-	size    int
+	to         *quorum.Peer
+	generation uint32
+	size       int
 	// after is the commit that it awaits, or unjoined while some of its records are in none.
 	after uint64
 }
@@ -130,14 +130,14 @@ func (d *Disk) SendAfterSync(m paxos.Mail) {
 		after = unjoined
 	}
 	d.held.data = append(d.held.data, m.Data...)
-	d.held.letters = append(d.held.letters, letter{m.To, d.links.Session(m.To), len(m.Data), after})
+	d.held.letters = append(d.held.letters, letter{m.To, d.links.Generation(m.To), len(m.Data), after})
 }
 
 func (d *Disk) release() {
 	letters, data := d.held.letters, d.held.data
 	for len(letters) > 0 && letters[0].after <= d.view.stored {
 		l := letters[0]
-		if d.links.Session(l.to) == l.session {
+		if d.links.Generation(l.to) == l.generation {
 			d.links.SendEncoded(l.to, data[:l.size])
 		}
 		letters, data = letters[1:], data[l.size:]
