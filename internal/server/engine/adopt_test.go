@@ -31,7 +31,7 @@ func TestASlotArrivesWhileRegistersAreOpen(t *testing.T) {
 	former := New(config)
 	former.Advance(g.now, testEpoch.Add(g.now))
 	former.paxos.Found(1, trioIDs)
-	former.settle()
+	former.dispatch()
 
 	for key := range keys {
 		if key%keptEvery != 0 {

@@ -58,7 +58,7 @@ func TestWhatIsPutOffFollowsAHandOver(t *testing.T) {
 	requests := g.flood((g.owner()+1)%3, 100)
 	g.runFor(5 * time.Millisecond)
 	owner.leader().HandOver(nil)
-	owner.settle()
+	owner.dispatch()
 	if ran := g.expectInOrder(requests); ran != 100 {
 		t.Errorf("%d additions ran", ran)
 	}

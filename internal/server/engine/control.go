@@ -75,7 +75,7 @@ func (n *Node) Found() {
 	for id := range uint16(Slots) {
 		if n.cfg.Has(id) {
 			n.paxos.Found(id, n.placement(id))
-			n.settle()
+			n.dispatch()
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (n *Node) Found() {
 // listened to again, and its slots stop waiting for it; see AwaitingPermit.
 func (n *Node) DeclareLost(id NodeID) {
 	if n.links.DeclareLost(id) {
-		n.settle()
+		n.dispatch()
 		n.elections.RetryAll()
 	}
 }
@@ -103,7 +103,7 @@ func (n *Node) AwaitingPermit() (slots []uint16) {
 // Allow acts on a permit, unless the slot has found an owner meanwhile.
 func (n *Node) Allow(p Permit) {
 	n.paxos.Allow(p)
-	n.settle()
+	n.dispatch()
 	if s := n.paxos.Slot(p.Slot); s.Held() {
 		n.elections.Retry(s)
 	}

@@ -105,7 +105,7 @@ func (g *slotRig) campaign(i int) {
 			} else if k == i && !s.Campaigning() {
 				s.Campaign(nil)
 			}
-			n.settle()
+			n.dispatch()
 			promised = promised && s.Owner() != nil && s.Owner().ID == NodeID(i+1)
 		}
 		return promised
@@ -193,7 +193,7 @@ func (s *copySource) tell(body msg.Body) (answer msg.Body) {
 	for _, mail := range slices.Concat(n.paxos.Output.Send, n.paxos.Output.AfterSync) {
 		_, answer = decode(mail.Data)
 	}
-	n.settle()
+	n.dispatch()
 	return answer
 }
 

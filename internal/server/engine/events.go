@@ -6,12 +6,12 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 )
 
-// settle passes on the mail and the events that calls have left, and whatever follows from
+// dispatch passes on the mail and the events that calls have left, and whatever follows from
 // those. Every method of Node that can leave any ends with it, so that mail is on its link
 // before that link can end, and so that a link's end is known before another's first message.
-func (n *Node) settle() {
+func (n *Node) dispatch() {
 	out, links := &n.paxos.Output, &n.links.Output
-	for n.unsettled() {
+	for n.hasEvents() {
 		for i := 0; i < len(links.Events); i++ {
 			n.onLinkEvent(links.Events[i])
 		}
@@ -35,7 +35,7 @@ func (n *Node) settle() {
 	out.ClearMail()
 }
 
-func (n *Node) unsettled() bool { return len(n.paxos.Output.Events)+len(n.links.Output.Events) > 0 }
+func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events)+len(n.links.Output.Events) > 0 }
 
 func (n *Node) onLinkEvent(e link.Event) {
 	switch e.Kind {

@@ -22,6 +22,6 @@ func (n *Node) Start(lastCommit, keptFrom uint64) error {
 		return err
 	}
 	n.disk.Start(lastCommit, keptFrom)
-	n.settle()
+	n.dispatch()
 	return nil
 }

@@ -105,7 +105,7 @@ func New(cfg Config) *Node {
 // their queues: a lease must not start before its request arrived.
 func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.executor.BeginBatch()
-	n.settle()
+	n.dispatch()
 	n.clock.Advance(mono, wall)
 	n.links.AgreeOnTime()
 	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.disk.Advance(n.cfg.Boot), n.clock.Awake.Milliseconds()
@@ -131,9 +131,9 @@ func (n *Node) Flush() *Ready {
 		n.router.Pump()
 		n.executor.EndBatch()
 		n.repair.Pump()
-		n.settle()
+		n.dispatch()
 		n.paxos.EndBatch()
-		n.settle()
+		n.dispatch()
 	}
 	ready, out := &n.ready, &n.links.Output
 	unfinished = n.disk.Flush() || unfinished
@@ -167,15 +167,15 @@ func (n *Node) tick() {
 	n.tickNotes()
 	n.tickNeighbours()
 	n.links.Tick()
-	n.settle()
+	n.dispatch()
 	n.elections.Tick()
-	n.settle()
+	n.dispatch()
 	n.repair.Tick()
-	n.settle()
+	n.dispatch()
 	n.balancer.Tick(n.executor.Stats.Operations)
-	n.settle()
+	n.dispatch()
 	n.executor.Tick()
-	n.settle()
+	n.dispatch()
 	n.router.Tick()
 	n.dater.Tick()
 	if n.paxos.Table.Compact() { // No register is open after the executor's tick, so bytes may move.
@@ -233,13 +233,13 @@ func (n *Node) Durable() bool { return n.disk.Durable() }
 // PeerUp reports a new link to one run of a peer.
 func (n *Node) PeerUp(id NodeID, incarnation, run uint64) {
 	n.links.Up(id, incarnation, run)
-	n.settle()
+	n.dispatch()
 }
 
 // PeerDown reports that a peer's link has ended, and that frames may be lost.
 func (n *Node) PeerDown(id NodeID) {
 	n.links.Down(id)
-	n.settle()
+	n.dispatch()
 }
 
 // SetJams names the peers whose links cannot take what they have been sent, until it is

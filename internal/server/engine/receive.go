@@ -48,7 +48,7 @@ type message struct {
 // Submit takes a request, which comes back in Ready.Done within a second.
 func (n *Node) Submit(r *Request) {
 	n.router.Submit(r, table.HashOf(r.Key))
-	n.settle()
+	n.dispatch()
 }
 
 // SubmitAll is Submit for each request in turn, but faster.
@@ -71,7 +71,7 @@ func (n *Node) SubmitAll(requests []*Request) {
 		for i, r := range group {
 			n.router.Submit(r, n.inbox.uses[i].hash)
 		}
-		n.settle()
+		n.dispatch()
 		requests = requests[len(group):]
 	}
 }
@@ -123,7 +123,7 @@ func (n *Node) Receive(from NodeID, frame []byte) error {
 		}
 		if n.receive(&tunnelled) != nil {
 			n.links.CloseTunnel(tunnelled.From)
-			n.settle()
+			n.dispatch()
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (n *Node) answerPreVotes() {
 	for _, v := range n.elections.DuePreVotes() {
 		_ = n.paxos.Step(v.From, msg.Envelope{Kind: msg.KindPreVote, Slot: v.Slot.ID()}, &msg.PreVote{}) // It has no fields to be wrong.
 	}
-	n.settle()
+	n.dispatch()
 }
 
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
@@ -146,8 +146,8 @@ func (n *Node) receiveOwn() bool {
 }
 
 func (n *Node) receive(in *link.Inbound) error {
-	n.settle()
-	defer n.settle()
+	n.dispatch()
+	defer n.dispatch()
 	n.paxos.BeginFrame()
 	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin
 	for frame := wire.NewReader(in.Messages); frame.Len() > 0; {
@@ -160,8 +160,8 @@ func (n *Node) receive(in *link.Inbound) error {
 			if err := n.handle(in, m, n.inbox.uses[i].hash); err != nil {
 				return fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
 			}
-			if n.unsettled() {
-				n.settle()
+			if n.hasEvents() {
+				n.dispatch()
 			}
 		}
 	}

@@ -55,7 +55,7 @@ const (
 
 func (n *Node) found() {
 	n.paxos.Found(0, trioIDs)
-	n.settle()
+	n.dispatch()
 }
 
 func (n *Node) leader() *paxos.Leader { return n.paxos.Slot(0).Leader() }

@@ -35,7 +35,7 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 		n.heedSign() // The other engine may have done so already, and would not again.
 	}
 	n.executor.EndBatch() // The slot's memory is freed, so none of its registers may be open.
-	n.settle()
+	n.dispatch()
 	s := n.paxos.Slot(slot)
 	var owner NodeID
 	if s != nil {
@@ -43,7 +43,7 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 			owner = s.Owner().ID
 		}
 		s.StepDown()
-		n.settle()
+		n.dispatch()
 	}
 	n.router.Yield(slot, to.router)
 	if s == nil {
@@ -57,13 +57,13 @@ func (n *Node) Yield(slot uint16, to *Node) (copied int) {
 	if permit := s.Permit(); permit != nil {
 		to.Allow(*permit) // An operator gives it only once.
 	}
-	n.settle()
+	n.dispatch()
 	return len(records)
 }
 
 func (n *Node) adopt(slot uint16, records []byte, owner NodeID) {
 	n.executor.EndBatch() // Loading may compact the table, so no register may be open.
-	n.settle()
+	n.dispatch()
 	err := n.disk.Adopt(records)
 	if err == nil {
 		err = n.paxos.StartSlot(slot, owner)
@@ -71,6 +71,6 @@ func (n *Node) adopt(slot uint16, records []byte, owner NodeID) {
 	if err != nil {
 		panic("engine: a slot's own records cannot be loaded: " + err.Error())
 	}
-	n.settle()
+	n.dispatch()
 	n.disk.Flush()
 }

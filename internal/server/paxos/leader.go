@@ -92,8 +92,8 @@ func (l *Leader) Ended() bool { return l.ended }
 // Progress returns how far states are chosen, and how far confirms have been answered.
 func (l *Leader) Progress() (chosen, confirmed uint64) { return l.chosen, l.confirmed }
 
-// Settled reports whether the leader awaits no majority.
-func (l *Leader) Settled() bool { return l.chosen == l.seq && l.confirmed == l.asked }
+// Idle reports whether the leader awaits no majority.
+func (l *Leader) Idle() bool { return l.chosen == l.seq && l.confirmed == l.asked }
 
 // Rest allows the event Busy to be emitted again, when the leader next awaits a majority.
 func (l *Leader) Rest() { l.busy = false }
@@ -329,14 +329,14 @@ func (l *Leader) onConfirmed(from *quorum.Peer, round uint64) {
 	if t.Won() {
 		l.confirmed = round
 		l.emit(Advanced, nil, 0)
-		l.resignIfSettled()
+		l.resignIfIdle()
 	}
 }
 
 // proceed takes the next step that the members' answers allow.
 func (l *Leader) proceed() {
 	if l.leaving != staying {
-		l.resignIfSettled()
+		l.resignIfIdle()
 	} else if l.reconfiguring {
 		l.reconfigure()
 	}

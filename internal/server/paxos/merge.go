@@ -24,7 +24,7 @@ type merge struct {
 	todo   delta.Spans
 	// fetching names the registers that have been asked for, and of whom.
 	fetching map[string]*quorum.Peer
-	// paged are those that one answer has not settled. They take turns with the draft.
+	// paged are those that one answer has not resolved. They take turns with the draft.
 	paged []string
 	pages int
 }
@@ -83,7 +83,7 @@ func (c *candidate) onListed(el *elector, m *msg.Listed) {
 	}
 }
 
-// mergePage settles every register in the span that all listings cover.
+// mergePage resolves every register in the span that all listings cover.
 func (c *candidate) mergePage() {
 	end := table.End
 	for i := range c.electors {
@@ -92,7 +92,7 @@ func (c *candidate) mergePage() {
 	keys, views := collate(c.electors, end)
 	c.todo, c.fetching = c.todo.After(end), map[string]*quorum.Peer{}
 	for _, key := range keys {
-		if !c.settle([]byte(key), views[key]) {
+		if !c.resolve([]byte(key), views[key]) {
 			c.fail(Interrupted)
 			return
 		}
@@ -126,10 +126,10 @@ func collate(electors []elector, end table.Position) (keys []string, views map[s
 	return keys, views
 }
 
-// settle makes the register's latest state the one held here, or asks for it. That is the
+// resolve makes the register's latest state the one held here, or asks for it. That is the
 // state with the highest ballot, as in Paxos: if any was chosen, it is that one or one derived
 // from it.
-func (c *candidate) settle(key []byte, view []delta.Entry) bool {
+func (c *candidate) resolve(key []byte, view []delta.Entry) bool {
 	latest, split := 0, false
 	for i, e := range view {
 		split = split || e.Stamp != view[0].Stamp

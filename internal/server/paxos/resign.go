@@ -52,11 +52,11 @@ func (l *Leader) HandOver(successor *quorum.Peer) {
 // Resign answers the event Leaving. The tenure ends once every barrier is passed.
 func (l *Leader) Resign(successor *quorum.Peer) {
 	l.leaving, l.successor = resigning, successor
-	l.resignIfSettled()
+	l.resignIfIdle()
 }
 
-func (l *Leader) resignIfSettled() {
-	if l.leaving != resigning || !l.Settled() || l.ended {
+func (l *Leader) resignIfIdle() {
+	if l.leaving != resigning || !l.Idle() || l.ended {
 		return
 	}
 	s := l.slot

@@ -31,7 +31,7 @@ func (r *Scheduler) tickTenures() {
 		if ahead := i + 8; ahead < len(r.busy) {
 			r.busy[ahead].leader.Prefetch()
 		}
-		if t.leader.Ended() || t.leader.Settled() {
+		if t.leader.Ended() || t.leader.Idle() {
 			t.leader.Rest()
 			continue
 		}
