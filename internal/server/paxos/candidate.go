@@ -292,7 +292,7 @@ func (s *Slot) sendResign(to *quorum.Peer, epoch uint32, successor *quorum.Peer)
 func (c *candidate) win() {
 	s := c.slot
 	s.assert(s.hard.promise == c.epoch, "a candidate holds its own promise")
-	l := &Leader{tenure: tenure{slot: s, out: &s.node.Output, id: s.id, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
+	l := &Leader{replication: replication{slot: s, out: &s.node.Output, id: s.id, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
 	if c.phase == naming {
 		l.seq, l.proposed = namingSeq, namingSeq
 		l.membership = membership{headerSeq: namingSeq, electorsNamed: c.namingBallot(), departed: c.departed}

@@ -12,13 +12,13 @@ import (
 // Leader is one tenure as a slot's owner. The states that the owner holds are those
 // of its own acceptor, always exactly as of ballot (epoch, seq).
 type Leader struct {
-	tenure
+	replication
 	successor *quorum.Peer
 	membership
 }
 
-// tenure is the part of a Leader that every write needs.
-type tenure struct {
+// replication is the part of a Leader that every write needs.
+type replication struct {
 	slot *Slot
 	// out and id are the slot's, so that an answer need not touch that.
 	out *Output
@@ -99,7 +99,7 @@ func (l *Leader) Idle() bool { return l.chosen == l.seq && l.confirmed == l.aske
 func (l *Leader) Rest() { l.busy = false }
 
 // Prefetch starts to load what a proposal or an answer will need. The leader may be nil.
-func (l *Leader) Prefetch() { prefetch.Value((*tenure)(unsafe.Pointer(l))) }
+func (l *Leader) Prefetch() { prefetch.Value((*replication)(unsafe.Pointer(l))) }
 
 func (l *Leader) ballot() table.Ballot { return table.Ballot{Epoch: l.epoch, Seq: l.seq} }
 

@@ -14,10 +14,10 @@ import (
 
 // carrier keeps disk use in proportion to live data. Beside its new states each commit carries
 // some unchanged ones, taking the slots in turn. A slot's turn writes again all that it has in
-// commits before a horizon. When every slot has had a turn since, those commits hold nothing
+// commits before a watermark. When every slot has had a turn since, those commits hold nothing
 // that is needed, and their space is free.
 //
-// The horizon lags behind the newest commit, so most registers that are in use have been
+// The watermark lags behind the newest commit, so most registers that are in use have been
 // written after it anyway, and are skipped.
 //
 // The file says how much is to be carried, and each engine does the part that its own slots are of
@@ -29,10 +29,10 @@ type carrier struct {
 
 	// first is the number of this run's first commit.
 	first uint64
-	// turns has each slot, in the order of their horizons. enlisted is how many of those known have joined.
+	// turns has each slot, in the order of their watermarks. enlisted is how many of those known have joined.
 	turns    fifo.Queue[turn]
 	enlisted int
-	// underWay is the horizon of the first slot's turn, once that has begun.
+	// underWay is the watermark of the first slot's turn, once that has begun.
 	underWay mark
 	cursor   cursor
 
@@ -150,11 +150,11 @@ func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 }
 
 // enlist puts each new slot at the end of the queue, with the mark of the slot before it. That
-// keeps the marks in order. The present horizon would not: a turn that is under way joins the
+// keeps the marks in order. The present watermark would not: a turn that is under way joins the
 // queue later, with an earlier one.
 func (c *carrier) enlist() {
 	for _, s := range c.node.Known()[c.enlisted:] {
-		c.turns.Push(turn{s, c.newest(c.file.horizon)})
+		c.turns.Push(turn{s, c.newest(c.file.watermark)})
 		c.enlisted++
 	}
 }
@@ -172,9 +172,9 @@ func (c *carrier) earn(earned int64) {
 	}
 }
 
-// behind reports whether some slot needs a commit before the horizon.
+// behind reports whether some slot needs a commit before the watermark.
 func (c *carrier) behind() bool {
-	return c.turns.Len() > 0 && c.turns.Nth(0).commit < c.file.horizon.commit
+	return c.turns.Len() > 0 && c.turns.Nth(0).commit < c.file.watermark.commit
 }
 
 // goOn takes the next step of a slot's turn.
@@ -186,7 +186,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	end := len(payload) + c.credit
 	switch {
 	case c.underWay.commit == 0:
-		c.underWay, c.cursor = c.file.horizon, cursor{draftsEnded: s.DraftsEnded()}
+		c.underWay, c.cursor = c.file.watermark, cursor{draftsEnded: s.DraftsEnded()}
 		if draft := registers.Draft(); draft != nil {
 			c.cursor.key, c.cursor.draft = draft.Key, true
 		}
@@ -205,7 +205,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 		return payload
 	case at.position < table.End:
 		position := registers.Walk(at.position, table.End, func(r table.Record) bool {
-			if c.writtenSinceHorizon(r) && registers.Parts(r) == nil {
+			if c.writtenSinceWatermark(r) && registers.Parts(r) == nil {
 				c.credit, end = c.credit-skipCost, end-skipCost
 			} else {
 				payload = c.carryRecord(payload, s, r, table.Ballot{}, end)
@@ -225,9 +225,9 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	return payload
 }
 
-// writtenSinceHorizon reports whether a record is in a commit that will be kept. It compares
+// writtenSinceWatermark reports whether a record is in a commit that will be kept. It compares
 // distances from the present commit, which stay right when the 32-bit ordinals wrap around.
-func (c *carrier) writtenSinceHorizon(r table.Record) bool {
+func (c *carrier) writtenSinceWatermark(r table.Record) bool {
 	return c.underWay.commit >= c.first && uint64(c.ordinal(c.file.open)-r.When().Commit) <= c.file.open-c.underWay.commit
 }
 

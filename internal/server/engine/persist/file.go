@@ -12,7 +12,7 @@ import (
 const (
 	// commitFraming is about what the store adds to a payload.
 	commitFraming = 88
-	// lagPerRecord sets how far the horizon lags: about one and a half small records for each that is held.
+	// lagPerRecord sets how far the watermark lags: about one and a half small records for each that is held.
 	lagPerRecord = 96
 	// fullShare is how many times its new bytes a commit carries while the disk is full.
 	// That shrinks what is kept to little more than what is live.
@@ -62,9 +62,9 @@ type File struct {
 	offsets []int64
 	// earned is how many bytes the engines should have carried so far, all together.
 	earned int64
-	// horizon never falls. marks are some later commits, which it becomes in turn.
-	horizon mark
-	marks   fifo.Queue[mark]
+	// watermark never falls. marks are some later commits, which it becomes in turn.
+	watermark mark
+	marks     fifo.Queue[mark]
 
 	lifetime lifetime
 }
@@ -106,7 +106,7 @@ type view struct {
 	full         bool
 
 	written, earned int64
-	horizon         mark
+	watermark       mark
 	total           holdings
 }
 
@@ -153,7 +153,7 @@ func (f *File) look(boot uint64, mono time.Duration) (view, time.Duration) {
 	defer f.mu.Unlock()
 	v := view{
 		open: f.number, stored: f.number - 1, full: f.full,
-		written: f.written, earned: f.earned, horizon: f.horizon, total: f.total(),
+		written: f.written, earned: f.earned, watermark: f.watermark, total: f.total(),
 	}
 	if f.storing {
 		v.stored--
@@ -224,11 +224,11 @@ func (f *File) NextCommit() (commit Commit, due bool) {
 	}
 	f.written += f.onDisk(len(f.last.Payload))
 	f.open, f.number, f.fresh, f.due, f.storing, f.offsets = spare, f.number+1, 0, false, true, nil
-	f.moveHorizon(lag(total, f.full))
+	f.moveWatermark(lag(total, f.full))
 	return f.last, true
 }
 
-// lag is how far the horizon stays behind the end of the file.
+// lag is how far the watermark stays behind the end of the file.
 func lag(total holdings, full bool) int64 {
 	if full {
 		return 0
@@ -236,13 +236,13 @@ func lag(total holdings, full bool) int64 {
 	return total.records * lagPerRecord
 }
 
-func (f *File) moveHorizon(lag int64) {
+func (f *File) moveWatermark(lag int64) {
 	// An eighth of the lag is fine enough, and keeps the marks few.
 	if f.marks.Len() == 0 || f.written-f.marks.Nth(f.marks.Len()-1).offset >= lag/8 {
 		f.marks.Push(mark{f.number, f.written})
 	}
 	for f.marks.Len() > 0 && f.written-f.marks.Nth(0).offset >= lag {
-		f.horizon = f.marks.Pop()
+		f.watermark = f.marks.Pop()
 	}
 }
 

@@ -101,10 +101,10 @@ func (d *Disk) Start(lastCommit, keptFrom uint64) {
 	f.number, f.last = lastCommit+1, Commit{Number: lastCommit, KeepFrom: max(keptFrom, 1)}
 	d.carrier.start(f, d.loader.carried)
 	f.parts[d.index] = d.carrier.part()
-	if newest := d.carrier.newest(f.loaded(0)); newest.commit > f.horizon.commit {
-		f.horizon = newest
+	if newest := d.carrier.newest(f.loaded(0)); newest.commit > f.watermark.commit {
+		f.watermark = newest
 	}
-	d.view = view{open: f.number, stored: lastCommit, written: f.written, horizon: f.horizon}
+	d.view = view{open: f.number, stored: lastCommit, written: f.written, watermark: f.watermark}
 	d.node.Date.Commit = d.carrier.ordinal(f.number)
 	d.loader = loader{node: d.node}
 }

@@ -44,8 +44,8 @@ type Parts struct {
 // Balancer starts the moves and hand-overs of the slots that a node owns.
 type Balancer struct {
 	Parts
-	tenures dense.Map[tenure]
-	next    time.Duration
+	owned dense.Map[ownedSlot]
+	next  time.Duration
 	// lapAt is when the next lap starts. The one under way has lapLeft slots to go,
 	// from index hand among the known slots.
 	lapAt              time.Duration
@@ -58,14 +58,15 @@ type Balancer struct {
 	strays   strays
 }
 
-type tenure struct{ startedAt, signpostedAt time.Duration }
+// ownedSlot says when this node began to serve a slot, and when it last announced that to future members.
+type ownedSlot struct{ startedAt, signpostedAt time.Duration }
 
 // New returns a balancer.
 func New(parts Parts) *Balancer { return &Balancer{Parts: parts, pace: pace{clock: parts.Clock}} }
 
 // Serving notes the start of a tenure.
 func (b *Balancer) Serving(s *paxos.Slot) {
-	*b.tenures.At(int(s.ID())) = tenure{startedAt: b.Clock.Awake}
+	*b.owned.At(int(s.ID())) = ownedSlot{startedAt: b.Clock.Awake}
 	b.lapBy(b.Clock.Awake + lapAgainAfter)
 }
 
@@ -183,7 +184,7 @@ func (b *Balancer) spend(cost time.Duration) {
 // signpost tells the nodes that should hold a slot, and do not yet, who owns it.
 // Others look for it there, and its turn to move may be a long way off.
 func (b *Balancer) signpost(s *paxos.Slot) {
-	t := b.tenures.At(int(s.ID()))
+	t := b.owned.At(int(s.ID()))
 	for _, id := range b.Placement(s.ID()) {
 		p := b.Links.Peer(id)
 		if s.Header().Has(p) {
@@ -212,7 +213,7 @@ func (b *Balancer) redirect(s *paxos.Slot) bool {
 	case !l.HeaderChosen() || h.Joint() || !h.Votes(b.Links.Self()):
 		return false
 	case retiring:
-	case b.Clock.Awake-b.tenures.At(int(s.ID())).startedAt < shortestTenure:
+	case b.Clock.Awake-b.owned.At(int(s.ID())).startedAt < shortestTenure:
 		return false
 	case !h.Is(wanted):
 		b.move(l, wanted)
