@@ -64,7 +64,7 @@ func (w *world) check(s *step) error {
 	if s.staleRead {
 		return fmt.Errorf("node %d answers a read that began after epoch %d had served", s.to.id, w.saved.epoch)
 	}
-	return w.checkStamps(s.to)
+	return w.checkFirstBallots(s.to)
 }
 
 // choose checks that the chosen values form one chain. An owner may learn of one after its successor has served.
@@ -88,14 +88,14 @@ func (h *history) revives(value string) bool {
 	return strings.ContainsFunc(value[len(h.saved.value):], func(letter rune) bool { return h.writtenIn[letter-'a'] < h.saved.epoch })
 }
 
-func (w *world) checkStamps(changed *local) error {
+func (w *world) checkFirstBallots(changed *local) error {
 	for _, other := range w.machines {
 		if other == nil {
 			continue
 		}
 		for i, s := range changed.states {
-			if s.stamp == other.states[i].stamp && s.head != other.states[i].head {
-				return fmt.Errorf("nodes %d and %d hold different states with stamp %v", changed.id, other.id, s.stamp)
+			if s.firstBallot == other.states[i].firstBallot && s.head != other.states[i].head {
+				return fmt.Errorf("nodes %d and %d hold different states with first ballot %v", changed.id, other.id, s.firstBallot)
 			}
 		}
 	}

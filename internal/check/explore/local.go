@@ -47,7 +47,7 @@ type view struct {
 }
 
 type state struct {
-	stamp table.Ballot
+	firstBallot table.Ballot
 	head  string
 }
 
@@ -204,7 +204,7 @@ func (p *process) view() view {
 	}
 	for i, key := range [][]byte{registerKey, headerKey} {
 		r := s.Registers().Get(key)
-		v.states[i] = state{r.Stamp(), string(r.Head())}
+		v.states[i] = state{r.FirstBallot(), string(r.Head())}
 	}
 	return v
 }

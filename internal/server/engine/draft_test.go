@@ -40,7 +40,7 @@ func contents(n *Node) (records []table.Change) {
 	registers := n.paxos.Slot(0).Registers()
 	registers.Walk(0, table.End, func(r table.Record) bool {
 		if r.Live() {
-			records = append(records, table.Change{Key: bytes.Clone(r.Key()), Stamp: r.Stamp(), Head: bytes.Clone(r.Head()), Sum: registers.Parts(r).Sum()})
+			records = append(records, table.Change{Key: bytes.Clone(r.Key()), FirstBallot: r.FirstBallot(), Head: bytes.Clone(r.Head()), Sum: registers.Parts(r).Sum()})
 		}
 		return true
 	})
@@ -166,7 +166,7 @@ func (s *copySource) churn(key []byte) table.Change {
 	for range s.random.IntN(3) {
 		c.Add = append(c.Add, table.Part{ID: s.next(), Data: make([]byte, 1+s.random.IntN(200))})
 	}
-	c.Stamp = s.next()
+	c.FirstBallot = s.next()
 	s.registers.Propose(&c, table.When{})
 	return c
 }

@@ -31,7 +31,7 @@ func (n *Node) tendDisk(ctx context.Context) error {
 		})
 		switch {
 		case err != nil:
-			return fmt.Errorf("cannot renew the data file's stamp: %w", err)
+			return fmt.Errorf("cannot renew the data file's run record: %w", err)
 		case renewed:
 			log.Warn("the marker had been deleted, and has been written again")
 		case markerErr != nil && !markerFails:

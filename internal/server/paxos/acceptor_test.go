@@ -12,7 +12,7 @@ import (
 )
 
 func state(name, value string, ballot table.Ballot) msg.State {
-	return msg.State{Change: table.Change{Key: key(name), Head: []byte(value), Ballot: ballot, Stamp: ballot}}
+	return msg.State{Change: table.Change{Key: key(name), Head: []byte(value), Ballot: ballot, FirstBallot: ballot}}
 }
 
 // missOne makes a member miss an accept, and keeps its owner from hearing of that.

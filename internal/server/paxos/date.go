@@ -65,7 +65,7 @@ func (s *Slot) ClearUndated() { s.undated = false }
 // Backdate takes a peer's word for the age of a record that is held, and stores what that adds.
 func (s *Slot) Backdate(r table.Record, age table.Age) {
 	if r.Backdate(s.When().Before(age)) {
-		record := r.Stamp().Append(wire.AppendBytes(s.beginRecord(recordDate), r.Key()))
+		record := r.FirstBallot().Append(wire.AppendBytes(s.beginRecord(recordDate), r.Key()))
 		s.node.Output.Records = s.node.appendDate(record, r.When())
 	}
 }

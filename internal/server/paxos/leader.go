@@ -126,7 +126,7 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	s, n := l.slot, l.slot.node
 	s.assert(!l.ended && s.hard.promise == l.epoch, "only the holder of the promise proposes")
 	c.Ballot = l.NextID()
-	c.Stamp = c.Ballot
+	c.FirstBallot = c.Ballot
 	s.assert(s.highest.Less(c.Ballot), "ballots rise")
 	when := s.When()
 	when.Exact = true

@@ -132,7 +132,7 @@ func collate(electors []elector, end table.Position) (keys []string, views map[s
 func (c *candidate) resolve(key []byte, view []delta.Entry) bool {
 	latest, split := 0, false
 	for i, e := range view {
-		split = split || e.Stamp != view[0].Stamp
+		split = split || e.FirstBallot != view[0].FirstBallot
 		if view[latest].Ballot.Less(e.Ballot) {
 			latest = i
 		}
@@ -141,9 +141,9 @@ func (c *candidate) resolve(key []byte, view []delta.Entry) bool {
 		c.slot.node.Stats.RepairWrites++
 	}
 	c.noteArrears(view, view[latest])
-	switch stamp := view[latest].Stamp; {
-	case stamp == c.slot.registers.Get(key).Stamp():
-	case stamp.Epoch == 0:
+	switch firstBallot := view[latest].FirstBallot; {
+	case firstBallot == c.slot.registers.Get(key).FirstBallot():
+	case firstBallot.Epoch == 0:
 		return c.adopt(tombstone(key))
 	default:
 		c.fetching[string(key)] = c.electors[latest].peer
@@ -154,11 +154,11 @@ func (c *candidate) resolve(key []byte, view []delta.Entry) bool {
 
 // noteArrears remembers which electors lack a register's latest state, and since when.
 func (c *candidate) noteArrears(view []delta.Entry, latest delta.Entry) {
-	since := cmp.Or(latest.Stamp, latest.Ballot)
+	since := cmp.Or(latest.FirstBallot, latest.Ballot)
 	since.Seq = max(since.Seq, 1) - 1
 	for i, e := range view {
 		switch el := &c.electors[i]; {
-		case e.Stamp == latest.Stamp:
+		case e.FirstBallot == latest.FirstBallot:
 		case el.arrears == nil:
 			el.arrears = &arrears{c.differ.Spans(c.ranges), since}
 		case since.Less(el.arrears.since):

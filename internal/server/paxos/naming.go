@@ -26,7 +26,7 @@ func (c *candidate) nameElectors() {
 	s, ballot := c.slot, c.namingBallot()
 	before, h := s.header, c.namingHeader()
 	var repair msg.Repair
-	repair.State.Change = table.Change{Key: headerKey, Head: h.Append(nil), Ballot: ballot, Stamp: ballot}
+	repair.State.Change = table.Change{Key: headerKey, Head: h.Append(nil), Ballot: ballot, FirstBallot: ballot}
 	if !s.acceptAs(repair.State.Change, ballot) {
 		c.fail(Interrupted)
 		return

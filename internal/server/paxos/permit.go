@@ -130,7 +130,7 @@ func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID) {
 		h.Members = append(h.Members, quorum.Member{Peer: n.peers.Peer(member), Roles: quorum.InBoth})
 	}
 	s, first := n.open(id), table.Ballot{Epoch: epoch, Seq: 1}
-	if s.acceptAs(table.Change{Key: headerKey, Head: h.Append(nil), Stamp: first}, first) {
+	if s.acceptAs(table.Change{Key: headerKey, Head: h.Append(nil), FirstBallot: first}, first) {
 		s.hard.promise, s.hard.floor = max(s.hard.promise, epoch), first
 		s.hard.grant, s.hard.grantee = first, 0 // A founder is a onceTrusted, under no incarnation.
 		s.storeHardState()

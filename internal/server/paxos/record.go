@@ -22,7 +22,7 @@ const (
 	recordFork                 // key: the slot's draft starts from that register's parts
 	recordDraft                // change, of which only the difference counts, for the draft
 	recordInstall              // the same as recordChange, but the parts are the draft's
-	recordDate                 // key, stamp, a better date for that state
+	recordDate                 // key, first ballot, a better date for that state
 	recordNote                 // the caller's bytes
 )
 
@@ -118,7 +118,7 @@ func (d *Record) Read(r *wire.Reader) {
 	case recordCarried:
 		d.Carried = r.Uvarint()
 	case recordDate:
-		d.change.Key, d.change.Stamp, d.date = delta.ReadKey(r), table.ReadBallot(r), readDate(r)
+		d.change.Key, d.change.FirstBallot, d.date = delta.ReadKey(r), table.ReadBallot(r), readDate(r)
 	case recordNote:
 		d.Note = r.Bytes()
 	case recordClear:
@@ -138,7 +138,7 @@ func (n *Node) Restore(d *Record) error {
 	case recordChange:
 		return s.put(s.registers.Find(c.Key, d.Hash), c, n.restoreDate(d.date))
 	case recordDate:
-		if held := s.registers.Get(c.Key); held.Timed() && held.Stamp() == c.Stamp {
+		if held := s.registers.Get(c.Key); held.Timed() && held.FirstBallot() == c.FirstBallot {
 			held.Backdate(n.restoreDate(d.date))
 		}
 	case recordHardState:

@@ -141,7 +141,7 @@ func describeStanding(m *msg.Standing) string {
 func describeListing(l *delta.Listing) string {
 	text := fmt.Sprint("floor ", l.Floor)
 	for e := range l.All {
-		text += fmt.Sprintf(", %s at %v stamp %v", e.Key, e.Ballot, e.Stamp)
+		text += fmt.Sprintf(", %s at %v first ballot %v", e.Key, e.Ballot, e.FirstBallot)
 	}
 	return text
 }

@@ -101,7 +101,7 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 // over them. A receipt whose lane has a later one in this register needs neither the grace nor
 // the fence, since that later one refuses its id.
 func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
-	mayFence, fence := b.pastGrace(p.latest(), b.age(p.stamp()), packGrace), b.fence
+	mayFence, fence := b.pastGrace(p.latest(), b.age(p.madeAt()), packGrace), b.fence
 	for _, r := range p.receipts().all {
 		switch next := b.successor(r); {
 		case next == nil:

@@ -96,7 +96,7 @@ func (o *owner) seal() {
 func (o *owner) propose() {
 	c := &o.change
 	c.Key, c.Ballot = o.key, o.nextID()
-	c.Stamp = c.Ballot
+	c.FirstBallot = c.Ballot
 	o.slot.Propose(c, o.opened)
 	if o.alone {
 		return

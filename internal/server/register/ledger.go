@@ -14,7 +14,7 @@ type ticks uint32
 
 const (
 	tick = 100 * time.Millisecond
-	// windowMargin makes up for a stamp and a later reading each being rounded.
+	// windowMargin makes up for an earlier and a later reading each being rounded.
 	windowMargin = 2 * tick
 )
 
@@ -30,7 +30,7 @@ type ledger struct {
 	// horizon covers the receipts that were dropped for their age, and fence those
 	// that were dropped for being acknowledged. There is a fence only beside receipts.
 	horizon, fence int64
-	// clock is what packs are stamped with. It starts again when there are none.
+	// clock is what packs are dated by. It starts again when there are none.
 	clock ticks
 	packs packSummary
 	tail  tail
@@ -61,7 +61,7 @@ func (t tail) add(age ticks, r receipt) tail {
 
 func (l *ledger) empty() bool { return l.packs.count == 0 && len(l.tail) == 0 }
 
-func (l *ledger) age(stamp ticks) time.Duration { return (l.clock - stamp).duration() }
+func (l *ledger) age(madeAt ticks) time.Duration { return (l.clock - madeAt).duration() }
 
 // untilTidy returns the served time until dropping receipts is worth a round of
 // its own. That is a quarter of a window after a write could have dropped them,

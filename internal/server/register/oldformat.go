@@ -11,13 +11,13 @@ import (
 // This file reads the receipts of formats 1 and 2. A head is converted by its next
 // change, and a pack lasts no longer than the retry window. A receipt there is
 //
-//	lane 8, id time 8, hash of the command 4, stamp 4, length 3, reply
+//	lane 8, id time 8, hash of the command 4, clock reading 4, length 3, reply
 const oldReceiptFixed = 27
 
-// oldReceipts yields each receipt of a list in today's encoding, with its stamp.
+// oldReceipts yields each receipt of a list in today's encoding, with the clock reading at which it was made.
 type oldReceipts []byte
 
-func (list oldReceipts) all(yield func(stamp ticks, r receipt) bool) {
+func (list oldReceipts) all(yield func(madeAt ticks, r receipt) bool) {
 	for len(list) >= oldReceiptFixed {
 		size := oldReceiptFixed + int(binary.LittleEndian.Uint32(list[23:])>>8)
 		if size > len(list) {
@@ -51,7 +51,7 @@ func (l *ledger) readOld(r *wire.Reader, flags byte) {
 	}
 	sealed := ticks(r.Uint32())
 	l.clock = sealed + l.waited
-	for stamp, converted := range oldReceipts(r.Rest()).all {
-		l.tail = slices.Concat(tail(nil).add(sealed-stamp, converted), l.tail)
+	for madeAt, converted := range oldReceipts(r.Rest()).all {
+		l.tail = slices.Concat(tail(nil).add(sealed-madeAt, converted), l.tail)
 	}
 }

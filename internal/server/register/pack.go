@@ -9,7 +9,7 @@ import (
 
 // pack is a part that holds receipts:
 //
-//	partPack 1, count 1, stamp 4, latest id time 8, reach 8, receipts
+//	partPack 1, count 1, clock reading 4, latest id time 8, reach 8, receipts
 //
 // Its reach is the latest id time in any earlier pack. So a search from the
 // newest pack backward knows when to stop, though ids need not arrive in order.
@@ -31,7 +31,7 @@ func asPack(data []byte) pack {
 }
 
 // newPack packs the first receipts of a list that is not empty.
-func newPack(c *table.Change, list receiptList, stamp ticks, reach int64) pack {
+func newPack(c *table.Change, list receiptList, madeAt ticks, reach int64) pack {
 	var (
 		count, size int
 		latest      int64
@@ -43,14 +43,14 @@ func newPack(c *table.Change, list receiptList, stamp ticks, reach int64) pack {
 		count, size, latest = count+1, size+len(r), max(latest, r.time())
 	}
 	p := append(c.PartRoom(packFixed+size), partPack, byte(count))
-	p = binary.LittleEndian.AppendUint32(p, uint32(stamp))
+	p = binary.LittleEndian.AppendUint32(p, uint32(madeAt))
 	p = binary.LittleEndian.AppendUint64(p, uint64(latest))
 	p = binary.LittleEndian.AppendUint64(p, uint64(reach))
 	return append(p, list[:size]...)
 }
 
 func (p pack) count() int    { return int(p[1]) }
-func (p pack) stamp() ticks  { return ticks(binary.LittleEndian.Uint32(p[2:])) }
+func (p pack) madeAt() ticks { return ticks(binary.LittleEndian.Uint32(p[2:])) }
 func (p pack) latest() int64 { return int64(binary.LittleEndian.Uint64(p[6:])) }
 func (p pack) reach() int64  { return int64(binary.LittleEndian.Uint64(p[14:])) }
 
@@ -65,7 +65,7 @@ func (p pack) receipts() receiptList {
 // not look at one.
 type packSummary struct {
 	count, receipts, bytes int
-	// oldest is a stamp whose window ends no later than the first pack can go.
+	// oldest is a clock reading whose window ends no later than the first pack can go.
 	oldest ticks
 	// latest is no earlier than any id in a pack.
 	latest int64
@@ -73,7 +73,7 @@ type packSummary struct {
 
 func (s *packSummary) add(p pack) {
 	if s.count == 0 {
-		s.oldest = p.stamp()
+		s.oldest = p.madeAt()
 	}
 	s.count, s.receipts, s.bytes = s.count+1, s.receipts+p.count(), s.bytes+len(p)
 	s.latest = max(s.latest, p.latest())

@@ -156,8 +156,8 @@ func (b *receipts) dropOldPacks(limit int) {
 		if p == nil {
 			return true
 		}
-		b.packs.oldest = p.stamp()
-		if len(b.leaving) == limit || b.age(p.stamp()) < b.env.Window+windowMargin {
+		b.packs.oldest = p.madeAt()
+		if len(b.leaving) == limit || b.age(p.madeAt()) < b.env.Window+windowMargin {
 			return false
 		}
 		if wait := b.env.untilWindowEnds(p.latest()); wait > 0 {

@@ -24,19 +24,19 @@ const (
 	DefaultExtentSize = 1 << 20
 	maxExtentSize     = 64 << 20
 
-	// The file starts with the label and the stamp, each in a block of its own.
-	stampOffset  = BlockSize
-	extentOffset = 2 * BlockSize
+	// The file starts with the label and the run record, each in a block of its own.
+	runRecordOffset = BlockSize
+	extentOffset    = 2 * BlockSize
 
 	magic = "regrid\x00\n"
 	// labelSize, and the places of the magic, the version and the checksum in
 	// it, are the same in every version. That is how a newer file is told from
 	// a flipped bit.
-	labelSize     = 64
-	stampSize     = 24
-	stampRestSize = 40
-	stampLastSize = 32
-	headerSize    = 88
+	labelSize         = 64
+	runRecordSize     = 24
+	runRecordRestSize = 40
+	runRecordLastSize = 32
+	headerSize        = 88
 
 	// checkedFlag is set in the size of a fragment whose layout is checked.
 	checkedFlag = 1 << 31
@@ -93,10 +93,10 @@ func validExtentSize(n int) bool {
 	return n >= BlockSize && n <= maxExtentSize && n%BlockSize == 0
 }
 
-// stamp names the run that opened the file last. It lies in the data file so
-// that an old copy of the data brings its old stamp along. It fits in one sector,
+// runRecord names the run that opened the file last. It lies in the data file so
+// that an old copy of the data brings its old run record along. It fits in one sector,
 // so it cannot tear.
-type stamp struct {
+type runRecord struct {
 	incarnation, run uint64
 	// The rest is sealed apart. Builds before format 3 ignore it, and leave zeros there.
 	file FileID
@@ -104,41 +104,41 @@ type stamp struct {
 	writesUntil int64
 	sign        Sign
 	// The last part is sealed apart too. Builds before format 4 leave zeros there.
-	// synced is a commit that was durable when the stamp was written.
+	// synced is a commit that was durable when the run record was written.
 	synced uint64
 	// base and held make up the file's position; see notes.go.
 	base, held uint64
 }
 
-func (s stamp) encode(b []byte) {
+func (s runRecord) encode(b []byte) {
 	le.PutUint64(b, s.incarnation)
 	le.PutUint64(b[8:], s.run)
-	seal(b[:stampSize], stampOffset)
-	rest := b[stampSize:][:stampRestSize]
+	seal(b[:runRecordSize], runRecordOffset)
+	rest := b[runRecordSize:][:runRecordRestSize]
 	le.PutUint64(rest, s.file.Inode)
 	le.PutUint64(rest[8:], uint64(s.file.Born))
 	le.PutUint64(rest[16:], uint64(s.writesUntil))
 	le.PutUint64(rest[24:], uint64(s.sign))
-	seal(rest, stampOffset+stampSize)
-	last := b[stampSize+stampRestSize:][:stampLastSize]
+	seal(rest, runRecordOffset+runRecordSize)
+	last := b[runRecordSize+runRecordRestSize:][:runRecordLastSize]
 	le.PutUint64(last, s.synced)
 	le.PutUint64(last[8:], s.base)
 	le.PutUint64(last[16:], s.held)
-	seal(last, stampOffset+stampSize+stampRestSize)
+	seal(last, runRecordOffset+runRecordSize+runRecordRestSize)
 }
 
 func sealedOrBlank(record []byte, offset int64) bool {
 	return sealed(record, offset) || bytes.Count(record, []byte{0}) == len(record)
 }
 
-// decodeStamp gives the zero stamp, which matches no marker, for one that is not sound.
-func decodeStamp(b []byte) (_ stamp, sound bool) {
-	rest, last := b[stampSize:][:stampRestSize], b[stampSize+stampRestSize:][:stampLastSize]
-	if !sealed(b[:stampSize], stampOffset) || !sealedOrBlank(rest, stampOffset+stampSize) ||
-		!sealedOrBlank(last, stampOffset+stampSize+stampRestSize) {
-		return stamp{}, false
+// decodeRunRecord gives the zero run record, which matches no marker, for one that is not sound.
+func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
+	rest, last := b[runRecordSize:][:runRecordRestSize], b[runRecordSize+runRecordRestSize:][:runRecordLastSize]
+	if !sealed(b[:runRecordSize], runRecordOffset) || !sealedOrBlank(rest, runRecordOffset+runRecordSize) ||
+		!sealedOrBlank(last, runRecordOffset+runRecordSize+runRecordRestSize) {
+		return runRecord{}, false
 	}
-	return stamp{
+	return runRecord{
 		incarnation: le.Uint64(b),
 		run:         le.Uint64(b[8:]),
 		file:        FileID{Inode: le.Uint64(rest), Born: int64(le.Uint64(rest[8:]))},

@@ -30,18 +30,18 @@ func (noMarker) Delete()          {}
 // marker's run used, and has every commit for which that run may have vouched.
 func (s *Store) chooseRun(random func() uint64) {
 	mark := s.marker.Read()
-	s.resumed = mark.Run != 0 && mark.Node == s.label.node && mark.Run == s.stamp.run && mark.Commit <= s.last
+	s.resumed = mark.Run != 0 && mark.Node == s.label.node && mark.Run == s.runRecord.run && mark.Commit <= s.last
 	if !s.resumed {
-		s.stamp.incarnation = nonZero(random)
+		s.runRecord.incarnation = nonZero(random)
 	}
-	s.stamp.run = nonZero(random)
+	s.runRecord.run = nonZero(random)
 }
 
-// recordRun writes the stamp. Its sync also covers what was just loaded, which
+// recordRun writes the run record. Its sync also covers what was just loaded, which
 // after a crash of the process may have been only in a cache. The marker comes
-// last, so that it never vouches for a stamp that is not on disk.
+// last, so that it never vouches for a run record that is not on disk.
 func (s *Store) recordRun() error {
-	if err := s.syncStamp(); err != nil {
+	if err := s.syncRunRecord(); err != nil {
 		return err
 	}
 	if err := s.marker.Write(s.mark()); err != nil {
@@ -50,15 +50,15 @@ func (s *Store) recordRun() error {
 	return nil
 }
 
-func (s *Store) mark() Mark { return Mark{Node: s.label.node, Run: s.stamp.run, Commit: s.last} }
+func (s *Store) mark() Mark { return Mark{Node: s.label.node, Run: s.runRecord.run, Commit: s.last} }
 
 func nonZero(random func() uint64) uint64 { return max(random(), 1) }
 
 // Incarnation is new whenever the node may have forgotten something.
-func (s *Store) Incarnation() uint64 { return s.stamp.incarnation }
+func (s *Store) Incarnation() uint64 { return s.runRecord.incarnation }
 
 // Run is new at every Open.
-func (s *Store) Run() uint64 { return s.stamp.run }
+func (s *Store) Run() uint64 { return s.runRecord.run }
 
 // Resumed reports that the marker vouched for the file, so that the incarnation
 // is that of the previous run.

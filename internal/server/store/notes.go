@@ -10,7 +10,7 @@ import (
 
 // A volume that is put back to a snapshot shows nothing by itself, but other nodes may remember
 // more of it. So each node tells its neighbours its file's position, and they note the highest
-// in their stamps' blocks. See journal/old-copies.md.
+// in their run records' blocks. See journal/old-copies.md.
 //
 // A position rises by one with each commit. A file that no marker vouches for holds its position as
 // it was loaded, or new commits would soon hide what it lacks. Once the node has caught up, the
@@ -18,7 +18,7 @@ import (
 // above every note of its past, also at peers that are away. A wrong clock can cost only a false sign.
 
 const (
-	// Each sector after the stamp's own holds ids and positions, and is sealed apart.
+	// Each sector after the run record's own holds ids and positions, and is sealed apart.
 	noteSize       = 16
 	notesPerSector = (sectorSize - 8) / noteSize
 	// maxNotes is how many peers are noted.
@@ -109,14 +109,14 @@ func (n *Notes) unsaved() bool {
 	return n.changed
 }
 
-func (n *Notes) publish(s *stamp) {
+func (n *Notes) publish(s *runRecord) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.held = s.held != 0
 	n.old.Store(uint32(s.sign))
 }
 
-// encode fills the stamp's block behind its first sector.
+// encode fills the run record's block behind its first sector.
 func (n *Notes) encode(block []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -129,7 +129,7 @@ func (n *Notes) encode(block []byte) {
 			le.PutUint64(sector[i*noteSize:], peer)
 			le.PutUint64(sector[i*noteSize+8:], n.peers[peer].position)
 		}
-		seal(sector, int64(stampOffset+at))
+		seal(sector, int64(runRecordOffset+at))
 	}
 }
 
@@ -137,7 +137,7 @@ func (n *Notes) encode(block []byte) {
 func (n *Notes) decode(block []byte) {
 	for at := sectorSize; at < BlockSize; at += sectorSize {
 		sector := block[at:][:sectorSize]
-		if !sealed(sector, int64(stampOffset+at)) {
+		if !sealed(sector, int64(runRecordOffset+at)) {
 			continue
 		}
 		for entry := range slices.Chunk(sector[:notesPerSector*noteSize], noteSize) {
@@ -150,10 +150,10 @@ func (n *Notes) decode(block []byte) {
 
 // position is never zero.
 func (s *Store) position() uint64 {
-	if s.stamp.held != 0 {
-		return s.stamp.held
+	if s.runRecord.held != 0 {
+		return s.runRecord.held
 	}
-	return s.stamp.base + s.last + 1
+	return s.runRecord.base + s.last + 1
 }
 
 // MayBeOld reports that the file may lack commits, by a sign or because no marker has vouched for it.
@@ -168,18 +168,18 @@ func (s *Store) ClearOld() error {
 	if s.failed != nil {
 		return s.failed
 	}
-	s.stamp.sign, s.stamp.held = 0, 0
+	s.runRecord.sign, s.runRecord.held = 0, 0
 	if err := s.leap(); err != nil {
 		return err
 	}
-	s.notes.publish(&s.stamp)
+	s.notes.publish(&s.runRecord)
 	return nil
 }
 
 func (s *Store) leap() error {
 	now := uint64(max(s.file.Now(), 0) / int64(time.Microsecond))
-	s.stamp.base = max(now, s.position(), s.notes.highestClaim()) - s.last
-	if err := s.syncStamp(); err != nil {
+	s.runRecord.base = max(now, s.position(), s.notes.highestClaim()) - s.last
+	if err := s.syncRunRecord(); err != nil {
 		return err
 	}
 	s.notes.own.Store(s.position())

@@ -12,13 +12,13 @@ const (
 	MarkerKnowsMore Sign = iota + 1
 	// PeersKnowMore means that another node has noted commits that the file lacks.
 	PeersKnowMore
-	// Copied means that the file is not the one that its stamp was written to.
+	// Copied means that the file is not the one that its run record was written to.
 	Copied
 	// Changed means that something touched the file after its node last did.
 	Changed
 	// Missing means that the file replaces one that had vanished.
 	Missing
-	// Damaged means that the file replaces a damaged one, or that its stamp or its end is damaged.
+	// Damaged means that the file replaces a damaged one, or that its run record or its end is damaged.
 	Damaged
 )
 
@@ -39,7 +39,7 @@ type FileID struct {
 	Born  int64
 }
 
-// WriteLease is how far ahead a stamp declares that its run may change the file.
+// WriteLease is how far ahead a run record declares that its run may change the file.
 // It is renewed when half is left, so a busy node writes one more block a second.
 const WriteLease = 2 * time.Second
 
@@ -47,17 +47,17 @@ const WriteLease = 2 * time.Second
 func (s *Store) findSign(id FileID, changed int64) Sign {
 	mark := s.marker.Read()
 	switch {
-	case s.stamp.sign != 0 || s.resumed:
-		return s.stamp.sign
+	case s.runRecord.sign != 0 || s.resumed:
+		return s.runRecord.sign
 	case mark.Node == s.label.node && mark.Commit > s.last:
 		return MarkerKnowsMore
 	case s.damagedEnd:
 		return Damaged
-	case s.stamp.writesUntil == 0: // formats 1 and 2 do not describe their file
+	case s.runRecord.writesUntil == 0: // formats 1 and 2 do not describe their file
 		return 0
-	case s.stamp.file != id:
+	case s.runRecord.file != id:
 		return Copied
-	case changed > s.stamp.writesUntil:
+	case changed > s.runRecord.writesUntil:
 		return Changed
 	}
 	return 0
@@ -68,35 +68,35 @@ func (s *Store) renewLease() error {
 	if s.leaseHolds() {
 		return nil
 	}
-	return s.writeStamp()
+	return s.writeRunRecord()
 }
 
 func (s *Store) leaseHolds() bool {
-	left := time.Duration(s.stamp.writesUntil - s.file.Now())
+	left := time.Duration(s.runRecord.writesUntil - s.file.Now())
 	return left >= WriteLease/2 && left <= WriteLease
 }
 
-func (s *Store) writeStamp() error {
+func (s *Store) writeRunRecord() error {
 	until := s.file.Now() + int64(WriteLease)
 	// After a step back of the clock, a power cut must not find the new lease beside an old change time.
-	if until < s.stamp.writesUntil {
+	if until < s.runRecord.writesUntil {
 		if err := s.file.Touch(); err != nil {
 			return s.fail(err)
 		}
 	}
-	s.stamp.writesUntil = until
+	s.runRecord.writesUntil = until
 	if s.failed == nil { // Before that, the last commit may be only in a cache.
-		s.stamp.synced = s.last
+		s.runRecord.synced = s.last
 	}
 	block := s.buffer[:BlockSize]
 	clear(block)
-	s.stamp.encode(block)
+	s.runRecord.encode(block)
 	s.notes.encode(block)
-	return s.write(block, stampOffset)
+	return s.write(block, runRecordOffset)
 }
 
-func (s *Store) syncStamp() error {
-	if err := s.writeStamp(); err != nil {
+func (s *Store) syncRunRecord() error {
+	if err := s.writeRunRecord(); err != nil {
 		return err
 	}
 	return s.sync()
@@ -109,7 +109,7 @@ func (s *Store) Old() Sign { return s.notes.sign() }
 // DamagedEnd reports that the newest commit may have been lost to damage, and not to a power cut.
 func (s *Store) DamagedEnd() bool { return s.damagedEnd && !s.resumed }
 
-// Tend keeps the stamp up to date, where commits do not. Call it a few times a second.
+// Tend keeps the run record up to date, where commits do not. Call it a few times a second.
 func (s *Store) Tend() error {
 	if s.failed != nil {
 		return s.failed
@@ -118,25 +118,25 @@ func (s *Store) Tend() error {
 	idle := s.last == s.tended
 	s.tended = s.last
 	switch {
-	case s.stamp.held == 0 && s.notes.Contradicted():
+	case s.runRecord.held == 0 && s.notes.Contradicted():
 		return s.leap()
-	case s.Old() != s.stamp.sign:
-		s.stamp.sign = s.Old()
-	case err == nil && changed > s.stamp.writesUntil:
+	case s.Old() != s.runRecord.sign:
+		s.runRecord.sign = s.Old()
+	case err == nil && changed > s.runRecord.writesUntil:
 		// Something else has touched the file, as a relabelling does. Had it written an
-		// old copy there, the stamp's last commit would reveal that.
-	case idle && (s.stamp.synced != s.last || s.notes.unsaved()):
+		// old copy there, the run record's last commit would reveal that.
+	case idle && (s.runRecord.synced != s.last || s.notes.unsaved()):
 	default:
 		return nil
 	}
-	return s.syncStamp()
+	return s.syncRunRecord()
 }
 
 // BlankFileID removes from the image of a data file all that would reveal a copy of
 // it. Fault runs use that in place of a volume's snapshot.
 func BlankFileID(image []byte) {
 	if len(image) >= extentOffset {
-		clear(image[stampOffset+stampSize:][:stampRestSize])
+		clear(image[runRecordOffset+runRecordSize:][:runRecordRestSize])
 	}
 }
 
@@ -146,8 +146,8 @@ func HideFromNotes(image []byte) {
 	if len(image) < extentOffset {
 		return
 	}
-	if s, sound := decodeStamp(image[stampOffset:]); sound {
+	if s, sound := decodeRunRecord(image[runRecordOffset:]); sound {
 		s.base, s.held = s.base+1<<56, 0
-		s.encode(image[stampOffset:])
+		s.encode(image[runRecordOffset:])
 	}
 }

@@ -124,7 +124,7 @@ func TestARunningNodeOutlastsARelabellingButNotAnOldCopy(t *testing.T) {
 	}
 }
 
-// Without checksums in its sectors, only the stamp can tell.
+// Without checksums in its sectors, only the run record can tell.
 func TestAnIdleFileOfFormat3ShowsDamageToItsLastCommit(t *testing.T) {
 	m := newMachineAt(t, 1, release.Previous)
 	m.mustCommit(1, 1000, 9)
@@ -175,7 +175,7 @@ func TestAFlippedBitDoesNotClearASign(t *testing.T) {
 		m.file.Flip(store.BlockSize+at, byte(store.Copied))
 		m.mustStart()
 		if m.Old() == 0 {
-			t.Errorf("byte %d of the stamp", at)
+			t.Errorf("byte %d of the run record", at)
 		}
 	}
 }

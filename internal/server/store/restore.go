@@ -23,8 +23,8 @@ func (s *Store) survey(size int64, node uint64) error {
 	if err := s.findLast(); err != nil {
 		return err
 	}
-	if s.stamp.synced > s.last {
-		s.damagedEnd, s.stamp.synced = true, s.last
+	if s.runRecord.synced > s.last {
+		s.damagedEnd, s.runRecord.synced = true, s.last
 	}
 	return s.checkHeadless()
 }
@@ -46,11 +46,11 @@ func (s *Store) readLabel(size int64, node uint64) error {
 	}
 	s.adopt(l)
 	var sound bool
-	s.stamp, sound = decodeStamp(start[stampOffset:])
+	s.runRecord, sound = decodeRunRecord(start[runRecordOffset:])
 	if !sound {
-		s.stamp.sign = Damaged // it may have held any sign
+		s.runRecord.sign = Damaged // it may have held any sign
 	}
-	s.notes.decode(start[stampOffset:])
+	s.notes.decode(start[runRecordOffset:])
 	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)
 	if len(s.space.states) == 0 {
 		return damaged("it was cut to %d bytes", size)
@@ -224,7 +224,7 @@ func (s *Store) eraseTorn() error {
 	rest := min(s.label.extentSize-s.filled, BlockSize)
 	if s.damagedEnd {
 		// The sign must be on disk before its cause is gone.
-		if err := s.syncStamp(); err != nil {
+		if err := s.syncRunRecord(); err != nil {
 			return err
 		}
 		rest = s.label.extentSize - s.filled

@@ -92,10 +92,10 @@ type Stats struct {
 // Store is an open data file. Full, Old, MayBeOld, Notes, SetLive, SetFormat and Stats may be called from any
 // goroutine, and the other methods from one at a time.
 type Store struct {
-	file   File
-	label  label
-	marker Marker
-	stamp  stamp
+	file      File
+	label     label
+	marker    Marker
+	runRecord runRecord
 	// resumed is set if the incarnation is that of the previous run.
 	resumed bool
 	// damagedEnd says that Open found damage where a commit after the last may have been.
@@ -152,16 +152,16 @@ func Open(file File, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, s.distrust(err)
 	}
-	if s.last == 0 && s.stamp.run == 0 { // the file is new, or a crash cut its making short
-		s.stamp.sign = opts.IfEmpty
+	if s.last == 0 && s.runRecord.run == 0 { // the file is new, or a crash cut its making short
+		s.runRecord.sign = opts.IfEmpty
 	}
 	s.chooseRun(opts.Random)
-	s.stamp.sign = s.findSign(id, changed)
-	s.stamp.file = id
-	if !s.resumed && s.stamp.held == 0 {
-		s.stamp.held = s.position()
+	s.runRecord.sign = s.findSign(id, changed)
+	s.runRecord.file = id
+	if !s.resumed && s.runRecord.held == 0 {
+		s.runRecord.held = s.position()
 	}
-	s.notes.publish(&s.stamp)
+	s.notes.publish(&s.runRecord)
 	return s, nil
 }
 

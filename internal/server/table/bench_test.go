@@ -73,7 +73,7 @@ func (w *workload) append(dst []byte, register int) []byte {
 	w.key = strconv.AppendInt(append(w.key[:0], w.value[:w.keyBytes-8]...), int64(10_000_000+register), 10)
 	c, ballot := &w.change, Ballot{1, w.seq}
 	c.Reset()
-	c.Key, c.Ballot, c.Stamp, c.Head = w.key, ballot, ballot, w.value[:headBytes+w.valueBytes]
+	c.Key, c.Ballot, c.FirstBallot, c.Head = w.key, ballot, ballot, w.value[:headBytes+w.valueBytes]
 	if w.valueBytes > 256 {
 		c.Head, c.Add = w.value[:headBytes+8], append(c.Add, Part{ballot, w.value[:w.valueBytes]})
 		c.Sum = c.Add[0].hash()

@@ -18,9 +18,9 @@ const (
 // disk: the whole head, and the parts as a difference.
 type Change struct {
 	Key []byte
-	// Ballot is the one under which the state is proposed. Stamp is the one
+	// Ballot is the one under which the state is proposed. FirstBallot is the one
 	// that first proposed it, and so identifies it.
-	Ballot, Stamp Ballot
+	Ballot, FirstBallot Ballot
 	// Removed makes the change a tombstone, which has only a key and a ballot.
 	Removed bool
 	// Timed says that the state's meaning depends on its age. Age is no part of the
@@ -42,7 +42,7 @@ type Change struct {
 
 const (
 	changeRemoved = 1 << iota
-	changeRestamped
+	changeReproposed
 	changeHasParts
 	changeTimed
 )
@@ -50,7 +50,7 @@ const (
 // Reset empties c and keeps its lists' memory.
 func (c *Change) Reset() {
 	// Field by field is quicker than assigning the whole.
-	c.Key, c.Head, c.Ballot, c.Stamp, c.Removed = nil, nil, Ballot{}, Ballot{}, false
+	c.Key, c.Head, c.Ballot, c.FirstBallot, c.Removed = nil, nil, Ballot{}, Ballot{}, false
 	c.Receipts, c.ReceiptBytes, c.Sum, c.Timed, c.Age = 0, 0, 0, false, Age{}
 	if len(c.Add) > 0 {
 		clear(c.Add)
@@ -74,8 +74,8 @@ func (c *Change) flags() (flags byte) {
 	if c.Removed {
 		return changeRemoved
 	}
-	if c.Stamp != c.Ballot {
-		flags |= changeRestamped
+	if c.FirstBallot != c.Ballot {
+		flags |= changeReproposed
 	}
 	if c.Sum != 0 {
 		flags |= changeHasParts
@@ -93,8 +93,8 @@ func (c *Change) Append(dst []byte) []byte {
 	if c.Removed {
 		return dst
 	}
-	if flags&changeRestamped != 0 {
-		dst = c.Stamp.Append(dst)
+	if flags&changeReproposed != 0 {
+		dst = c.FirstBallot.Append(dst)
 	}
 	dst = wire.AppendBytes(dst, c.Head)
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c.Receipts)), uint64(c.ReceiptBytes))
@@ -134,9 +134,9 @@ func (c *Change) Read(r *wire.Reader) {
 }
 
 func (c *Change) readState(r *wire.Reader, flags byte) {
-	c.Stamp, c.Timed = c.Ballot, flags&changeTimed != 0
-	if flags&changeRestamped != 0 {
-		c.Stamp = ReadBallot(r)
+	c.FirstBallot, c.Timed = c.Ballot, flags&changeTimed != 0
+	if flags&changeReproposed != 0 {
+		c.FirstBallot = ReadBallot(r)
 	}
 	c.Head, c.Receipts, c.ReceiptBytes = r.Bytes(), r.Uint32(), r.Uint32()
 	if flags&changeHasParts == 0 {

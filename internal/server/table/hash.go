@@ -21,18 +21,18 @@ func (h Hash) Position() Position { return Position(h >> 32) }
 // PositionOf returns the key's position.
 func PositionOf(key []byte) Position { return HashOf(key).Position() }
 
-// Digest is a sum over the key and stamp of live registers.
+// Digest is a sum over the key and first ballot of live registers.
 type Digest struct{ Hi, Lo uint64 }
 
 func (d Digest) plus(e Digest) Digest  { return Digest{d.Hi + e.Hi, d.Lo + e.Lo} }
 func (d Digest) minus(e Digest) Digest { return Digest{d.Hi - e.Hi, d.Lo - e.Lo} }
 
 // digestOf is a live register's term in a digest. It starts from the hash that the lookup
-// has already paid for. Two stamps of one key never give the same term: Lo and Hi
+// has already paid for. Two first ballots of one key never give the same term: Lo and Hi
 // together determine Seq, and then Lo determines Epoch.
-func digestOf(h Hash, stamp Ballot) Digest {
-	lo := mix(uint64(h) ^ (stamp.Seq*0x9e3779b97f4a7c15 + uint64(stamp.Epoch)*0xd6e8feb86659fd93))
-	return Digest{mix(lo + stamp.Seq), lo}
+func digestOf(h Hash, firstBallot Ballot) Digest {
+	lo := mix(uint64(h) ^ (firstBallot.Seq*0x9e3779b97f4a7c15 + uint64(firstBallot.Epoch)*0xd6e8feb86659fd93))
+	return Digest{mix(lo + firstBallot.Seq), lo}
 }
 
 // mix is the finaliser of SplitMix64, a bijection in which each bit affects all others.
@@ -46,5 +46,5 @@ func (r Record) digest() Digest {
 	if !r.Live() {
 		return Digest{}
 	}
-	return digestOf(HashOf(r.Key()), r.Stamp())
+	return digestOf(HashOf(r.Key()), r.FirstBallot())
 }

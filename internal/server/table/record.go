@@ -32,15 +32,15 @@ const (
 
 // The flags. Those of the extras are in the order in which these lie.
 const (
-	hasReceipts = 1 << (keyBits + headBits + iota) // two uint32: their count and bytes
-	hasParts                                       // uint64: their sum; uint32: their place
-	hasStamp                                       // uint32, uint64; if not, the stamp is the ballot
+	hasReceipts    = 1 << (keyBits + headBits + iota) // two uint32: their count and bytes
+	hasParts                                          // uint64: their sum; uint32: their place
+	hasFirstBallot                                    // uint32, uint64; if not, the first ballot is the ballot
 	isRemoved
 	isExact
 	isTimed
 )
 
-const receiptsBytes, partsBytes, stampBytes = 8, 12, 12
+const receiptsBytes, partsBytes, firstBallotBytes = 8, 12, 12
 
 // When is the moment at which this node stored a state. Only a timed state's date goes to disk.
 type When struct {
@@ -65,7 +65,7 @@ func shapeOf(c *Change, exact bool) shape {
 	}
 	return shape(len(c.Key)|len(c.Head)<<keyBits) |
 		flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(c.Sum != 0, hasParts) |
-		flagIf(c.Stamp != c.Ballot && !c.Removed, hasStamp) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
+		flagIf(c.FirstBallot != c.Ballot && !c.Removed, hasFirstBallot) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
 		flagIf(c.Timed, isTimed)
 }
 
@@ -76,11 +76,11 @@ func flagIf(set bool, flag shape) shape {
 	return 0
 }
 
-func (s shape) atHead() int     { return atKey + int(s%(1<<keyBits)) }
-func (s shape) atReceipts() int { return s.atHead() + int(s>>keyBits%(1<<headBits)) }
-func (s shape) atParts() int    { return s.atReceipts() + int(s/hasReceipts%2)*receiptsBytes }
-func (s shape) atStamp() int    { return s.atParts() + int(s/hasParts%2)*partsBytes }
-func (s shape) size() int       { return s.atStamp() + int(s/hasStamp%2)*stampBytes }
+func (s shape) atHead() int        { return atKey + int(s%(1<<keyBits)) }
+func (s shape) atReceipts() int    { return s.atHead() + int(s>>keyBits%(1<<headBits)) }
+func (s shape) atParts() int       { return s.atReceipts() + int(s/hasReceipts%2)*receiptsBytes }
+func (s shape) atFirstBallot() int { return s.atParts() + int(s/hasParts%2)*partsBytes }
+func (s shape) size() int          { return s.atFirstBallot() + int(s/hasFirstBallot%2)*firstBallotBytes }
 
 func (r Record) fixed() *fixed { return (*fixed)(unsafe.Pointer(&r[0])) }
 func (r Record) shape() shape  { return shape(r.fixed().shape) }
@@ -112,17 +112,17 @@ func (r Record) Ballot() Ballot {
 	return Ballot{f.epoch, f.seq}
 }
 
-// Stamp identifies the state. It is zero unless the record is live.
-func (r Record) Stamp() Ballot {
+// FirstBallot identifies the state. It is zero unless the record is live.
+func (r Record) FirstBallot() Ballot {
 	if !r.Live() {
 		return Ballot{}
 	}
 	s := r.shape()
-	if s&hasStamp == 0 {
+	if s&hasFirstBallot == 0 {
 		return r.Ballot()
 	}
-	stamp := r[s.atStamp():]
-	return Ballot{le.Uint32(stamp), le.Uint64(stamp[4:])}
+	firstBallot := r[s.atFirstBallot():]
+	return Ballot{le.Uint32(firstBallot), le.Uint64(firstBallot[4:])}
 }
 
 // When returns the moment at which the state was stored.
@@ -166,7 +166,7 @@ func (r Record) setPartsPlace(place uint32) { le.PutUint32(r[r.shape().atParts()
 // Describe sets c to the record's state, with no parts added or dropped.
 func (r Record) Describe(c *Change) {
 	c.Reset()
-	c.Key, c.Ballot, c.Stamp, c.Removed = r.Key(), r.Ballot(), r.Stamp(), !r.Live()
+	c.Key, c.Ballot, c.FirstBallot, c.Removed = r.Key(), r.Ballot(), r.FirstBallot(), !r.Live()
 	c.Head, c.Sum, c.Timed = r.Head(), r.sum(), r.Timed()
 	c.Receipts, c.ReceiptBytes = r.receipts()
 }
@@ -184,8 +184,8 @@ func (r Record) fill(s shape, c *Change, partsPlace uint32, when *When) {
 		le.PutUint64(r[s.atParts():], c.Sum)
 		le.PutUint32(r[s.atParts()+8:], partsPlace)
 	}
-	if s&hasStamp != 0 {
-		le.PutUint32(r[s.atStamp():], c.Stamp.Epoch)
-		le.PutUint64(r[s.atStamp()+4:], c.Stamp.Seq)
+	if s&hasFirstBallot != 0 {
+		le.PutUint32(r[s.atFirstBallot():], c.FirstBallot.Epoch)
+		le.PutUint64(r[s.atFirstBallot()+4:], c.FirstBallot.Seq)
 	}
 }

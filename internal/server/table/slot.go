@@ -163,10 +163,10 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	if c.Removed {
 		b.tombstones++
 	} else {
-		change = digestOf(p.hash, c.Stamp)
+		change = digestOf(p.hash, c.FirstBallot)
 	}
 	if held.Live() {
-		change = change.minus(digestOf(p.hash, held.Stamp()))
+		change = change.minus(digestOf(p.hash, held.FirstBallot()))
 	} else if held != nil {
 		b.tombstones--
 	}

@@ -33,7 +33,7 @@ func TestSlotMatchesMap(t *testing.T) {
 	a, b, model := small.NewSlot(), large.NewSlot(), map[string]string{}
 	for seq := uint64(1); seq <= 20000; seq++ {
 		ballot := Ballot{1, seq}
-		c := Change{Key: fmt.Appendf(nil, "k%d", random.IntN(300)), Ballot: ballot, Stamp: ballot}
+		c := Change{Key: fmt.Appendf(nil, "k%d", random.IntN(300)), Ballot: ballot, FirstBallot: ballot}
 		c.Removed = random.IntN(10) < int(seq/2500)
 		if c.Removed {
 			delete(model, string(c.Key))

@@ -44,9 +44,9 @@ func (m *modelled) write(number int, removed bool) {
 	random, slot, ballot := m.random, number%len(m.slots), Ballot{3, m.seq}
 	c := Change{Key: fmt.Appendf(nil, "%0*d", 1+number%40, number), Ballot: ballot, Removed: removed}
 	if !removed {
-		c.Stamp, c.Head = ballot, m.bytes([]int{20, 20, 200, MaxHead}[random.IntN(4)])
+		c.FirstBallot, c.Head = ballot, m.bytes([]int{20, 20, 200, MaxHead}[random.IntN(4)])
 		if random.IntN(3) == 0 {
-			c.Stamp = Ballot{2, random.Uint64()}
+			c.FirstBallot = Ballot{2, random.Uint64()}
 		}
 		if random.IntN(3) == 0 {
 			c.Receipts, c.ReceiptBytes = random.Uint32N(3), random.Uint32()
@@ -207,18 +207,18 @@ func TestCrowdedPositions(t *testing.T) {
 
 func TestStateMayComeFromItsOwnRecord(t *testing.T) {
 	s, key, head := (&Table{BucketRecords: 8}).NewSlot(), []byte("key"), []byte("a head of some length")
-	s.Put(&Change{Key: key, Head: head, Ballot: Ballot{1, 1}, Stamp: Ballot{1, 1}}, When{})
+	s.Put(&Change{Key: key, Head: head, Ballot: Ballot{1, 1}, FirstBallot: Ballot{1, 1}}, When{})
 	var c Change
 	s.Get(key).Describe(&c)
 	c.Ballot = Ballot{2, 5}
 	s.Put(&c, When{})
-	if r := s.Get(key); !bytes.Equal(r.Head(), head) || r.Stamp() != (Ballot{1, 1}) || r.Ballot() != c.Ballot {
-		t.Errorf("the record has head %q, stamp %v and ballot %v", r.Head(), r.Stamp(), r.Ballot())
+	if r := s.Get(key); !bytes.Equal(r.Head(), head) || r.FirstBallot() != (Ballot{1, 1}) || r.Ballot() != c.Ballot {
+		t.Errorf("the record has head %q, first ballot %v and ballot %v", r.Head(), r.FirstBallot(), r.Ballot())
 	}
 }
 
-// A sum of weakly mixed terms would miss that two registers have swapped stamps.
-func TestDigestsTellStampsApart(t *testing.T) {
+// A sum of weakly mixed terms would miss that two registers have swapped first ballots.
+func TestDigestsTellFirstBallotsApart(t *testing.T) {
 	seen := map[Digest]bool{}
 	for i := range uint64(1 << 16) {
 		a, b := Ballot{uint32(i % 4), i / 4 % 64}, Ballot{uint32(i / 256 % 4), i / 1024}

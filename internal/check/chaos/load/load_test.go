@@ -121,7 +121,7 @@ func (f *fake) apply(parsed regcommand.Parsed, err error) []byte {
 		change := table.Change{Key: parsed.Key}
 		f.register.Seal(&change, next)
 		change.Ballot = next()
-		change.Stamp = change.Ballot
+		change.FirstBallot = change.Ballot
 		f.slot.Propose(&change, table.When{Stored: now})
 	}
 	return regcommand.AppendRESP(nil, reply, false)

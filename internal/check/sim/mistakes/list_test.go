@@ -61,7 +61,7 @@ var mistakes = []mistake{
 		{"paxos/merge.go", "view[j].Ballot = electors[j].listing.Floor", "view[j].Ballot = table.Ballot{}"},
 	}},
 	{name: "a listing without tombstones", story: "TestADeletionOutlastsItsOwner", edits: []edit{
-		{"paxos/delta/listing.go", "l.Entries = r.Stamp()", "if !r.Live() { return }; l.Entries = r.Stamp()"},
+		{"paxos/delta/listing.go", "l.Entries = r.FirstBallot()", "if !r.Live() { return }; l.Entries = r.FirstBallot()"},
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{
 		keepLostElectors,
@@ -116,13 +116,13 @@ var mistakes = []mistake{
 		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},
 	}},
 	{name: "trusting a restarted node", aim: "--scenes --faults=old-disk", edits: []edit{
-		{"store/marker.go", "if !s.resumed {", "if s.stamp.incarnation == 0 {"},
+		{"store/marker.go", "if !s.resumed {", "if s.runRecord.incarnation == 0 {"},
 	}},
 	{name: "distrust that is not on disk", aim: "--scenes --faults=old-disk,crash,wide-crash", edits: []edit{
-		{"store/old.go", "s.stamp.encode(block)", `
-			written := s.stamp
-			if s.read(block, stampOffset) == nil {
-				if before, _ := decodeStamp(block); before.incarnation != 0 {
+		{"store/old.go", "s.runRecord.encode(block)", `
+			written := s.runRecord
+			if s.read(block, runRecordOffset) == nil {
+				if before, _ := decodeRunRecord(block); before.incarnation != 0 {
 					written.incarnation = before.incarnation
 				}
 			}
@@ -205,10 +205,10 @@ var mistakes = []mistake{
 		{"store/old.go", "return MarkerKnowsMore", "return 0"},
 	}},
 	{name: "a copy that passes for its original", aim: "--scenes --faults=copied-disk,resume", edits: []edit{
-		{"store/old.go", "case s.stamp.file != id:", "case false:"},
+		{"store/old.go", "case s.runRecord.file != id:", "case false:"},
 	}},
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
-		{"store/old.go", "case changed > s.stamp.writesUntil:", "case false:"},
+		{"store/old.go", "case changed > s.runRecord.writesUntil:", "case false:"},
 	}},
 	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},
@@ -250,7 +250,7 @@ var mistakes = []mistake{
 		{"store/old.go", "case s.damagedEnd:", "case false:"},
 	}},
 	{name: "a position that rises before the node is trusted", story: "TestPeersRevealTwoOldDisks", edits: []edit{
-		{"store/notes.go", "return s.stamp.held", "_ = s.stamp.held"},
+		{"store/notes.go", "return s.runRecord.held", "_ = s.runRecord.held"},
 	}},
 	{name: "notes that are not stored", story: "TestPeersRevealTwoOldDisks", edits: []edit{
 		{"store/old.go", "s.notes.encode(block)", ""},

@@ -181,7 +181,7 @@ func (d *Dater) list(s *paxos.Slot, l *look, left *budget) {
 }
 
 func (d *Dater) ageOf(r table.Record) msg.StateAge {
-	return msg.StateAge{Key: r.Key(), Stamp: r.Stamp(), Age: r.Age(d.node.Date.Stored)}
+	return msg.StateAge{Key: r.Key(), FirstBallot: r.FirstBallot(), Age: r.Age(d.node.Date.Stored)}
 }
 
 // OnAges learns from an answer, and answers a question with the ages that are better known here.
@@ -195,7 +195,7 @@ func (d *Dater) OnAges(in *link.Inbound, e msg.Envelope, m *msg.Ages) error {
 			return r.Err()
 		}
 		held := s.Registers().Get(theirs.Key)
-		if !held.Timed() || held.Stamp() != theirs.Stamp {
+		if !held.Timed() || held.FirstBallot() != theirs.FirstBallot {
 			continue
 		}
 		if m.Answer {

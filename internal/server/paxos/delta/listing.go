@@ -98,10 +98,10 @@ type Listing struct {
 	Size int
 }
 
-// Entry is a register in a listing, with its effective ballot. Its stamp is zero if it is absent.
+// Entry is a register in a listing, with its effective ballot. Its first ballot is zero if it is absent.
 type Entry struct {
-	Key           []byte
-	Ballot, Stamp table.Ballot
+	Key                 []byte
+	Ballot, FirstBallot table.Ballot
 }
 
 // lookBytes is what a page counts for each record that it only looks at.
@@ -123,7 +123,7 @@ func List(registers *table.Slot, floor table.Ballot, within Span, limits Limits)
 func ListSince(registers *table.Slot, floor, since table.Ballot, within Span, limits Limits) (page Listing, unasked [][]byte) {
 	page = Listing{Span: within, Floor: floor}
 	page.walk(registers, limits, func(r table.Record) {
-		changed := r.Stamp()
+		changed := r.FirstBallot()
 		if !r.Live() {
 			changed = r.Ballot()
 		}
@@ -157,7 +157,7 @@ func (l *Listing) count(r table.Record, parts *table.Parts) {
 }
 
 func (l *Listing) add(r table.Record) {
-	l.Entries = r.Stamp().Append(r.Ballot().Max(l.Floor).Append(wire.AppendBytes(l.Entries, r.Key())))
+	l.Entries = r.FirstBallot().Append(r.Ballot().Max(l.Floor).Append(wire.AppendBytes(l.Entries, r.Key())))
 }
 
 // Append encodes l.
@@ -211,7 +211,7 @@ func (l *Listing) Unlisted(registers *table.Slot) (keys []string) {
 		return true
 	})
 	for e := range l.All {
-		if e.Stamp.Epoch != 0 && registers.Get(e.Key).Live() {
+		if e.FirstBallot.Epoch != 0 && registers.Get(e.Key).Live() {
 			surplus--
 		}
 	}
@@ -220,7 +220,7 @@ func (l *Listing) Unlisted(registers *table.Slot) (keys []string) {
 	}
 	listed := map[string]bool{}
 	for e := range l.All {
-		listed[string(e.Key)] = e.Stamp.Epoch != 0
+		listed[string(e.Key)] = e.FirstBallot.Epoch != 0
 	}
 	registers.Walk(l.From, l.To, func(r table.Record) bool {
 		if r.Live() && !listed[string(r.Key())] {

@@ -19,14 +19,14 @@ func (m *Ages) Read(r *wire.Reader)      { *m = Ages{r.Bool(), r.Take(r.Len())} 
 
 // StateAge is what the sender knows of one state's age.
 type StateAge struct {
-	Key   []byte
-	Stamp table.Ballot
-	Age   table.Age
+	Key         []byte
+	FirstBallot table.Ballot
+	Age         table.Age
 }
 
 // Append encodes s.
 func (s StateAge) Append(dst []byte) []byte {
-	return s.Age.Append(s.Stamp.Append(wire.AppendBytes(dst, s.Key)))
+	return s.Age.Append(s.FirstBallot.Append(wire.AppendBytes(dst, s.Key)))
 }
 
 // ReadStateAge decodes what StateAge.Append wrote.

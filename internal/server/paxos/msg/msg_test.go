@@ -19,7 +19,7 @@ func ballot(epoch uint32, seq uint64) table.Ballot { return table.Ballot{Epoch: 
 func samples() []Body {
 	key, digest := []byte("ukey"), table.Digest{Hi: 1 << 63, Lo: 2}
 	change := table.Change{
-		Key: key, Ballot: ballot(9, 300), Stamp: ballot(8, 200), Head: []byte("head"), Receipts: 3, ReceiptBytes: 400, Sum: 1 << 60,
+		Key: key, Ballot: ballot(9, 300), FirstBallot: ballot(8, 200), Head: []byte("head"), Receipts: 3, ReceiptBytes: 400, Sum: 1 << 60,
 		Add: []table.Part{{ID: ballot(8, 199), Data: []byte("part")}}, Drop: []table.Ballot{ballot(2, 5), ballot(2, 6), ballot(3, 1)},
 	}
 	age := table.Age{Duration: 3 * time.Second, Exact: true}

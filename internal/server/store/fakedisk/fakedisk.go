@@ -221,7 +221,7 @@ func tear(old, fresh block, lossRate float64, rng *rand.Rand) block {
 	return &mixed
 }
 
-// LastWritten returns the offset of the latest write behind the label and the stamp.
+// LastWritten returns the offset of the latest write behind the label and the run record.
 func (f *File) LastWritten() int64 { return f.lastWritten }
 
 // Flip inverts the given bits of one byte, as a failing disk would.
