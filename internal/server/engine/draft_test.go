@@ -70,7 +70,7 @@ func TestALargeRegisterIsCaughtUpInPagesWhileItIsWritten(t *testing.T) {
 		g.add(owner, "uhot")
 		return g.whole()
 	})
-	g.until("all is chosen", func() bool { return g.nodes[owner].leader().Settled() })
+	g.until("all is chosen", func() bool { return g.nodes[owner].leader().Idle() })
 	g.expectAlike(g.nodes[owner], g.load(away))
 	g.expectOnlyPages()
 }
