@@ -8,7 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/execute"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -24,7 +24,7 @@ type (
 	Request    = forward.Request
 	Kind       = forward.Kind
 	Status     = forward.Status
-	Frame      = link.Frame
+	Frame      = frame.Outbound
 	Commit     = persist.Commit
 	File       = persist.File
 	Use        = execute.Use

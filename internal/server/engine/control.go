@@ -13,7 +13,7 @@ import (
 // the preferred owner first and its heir second. Owners move their slots toward it.
 func (n *Node) SetPlacement(placement func(slot uint16) []NodeID) {
 	n.placement = placement
-	n.links.ResetAdrift() // The owners may be where it has not looked.
+	n.links.Liveness.ResetAdrift() // The owners may be where it has not looked.
 	n.router.SearchAfresh()
 	n.balancer.PlacementChanged()
 }
@@ -47,9 +47,8 @@ func (n *Node) SetStrict(on bool) { n.paxos.Strict = on }
 // room, and refuses growth where no majority has room.
 func (n *Node) SetDiskLimit(live int64) {
 	n.executor.DiskLimit = live
-	health := n.health
-	health.Disk = n.executor.DiskLevel()
-	n.setHealth(health)
+	n.links.Health.Own.Disk = n.executor.DiskLevel()
+	n.noteRetiring()
 	n.cfg.File.SetFull(live != 0)
 }
 
@@ -64,9 +63,8 @@ func (n *Node) SetMemory(m Memory) {
 
 // Drain hands every owned slot over, and takes no more while another member can.
 func (n *Node) Drain() {
-	health := n.health
-	health.Draining = true
-	n.setHealth(health)
+	n.links.Health.Own.Draining = true
+	n.noteRetiring()
 }
 
 // Found writes the first header of each slot that the placement gives this node. Slots

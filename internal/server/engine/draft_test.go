@@ -115,7 +115,9 @@ func (g *slotRig) campaign(i int) {
 func TestATakeoverFetchesLargeRegistersInPages(t *testing.T) {
 	g, holder, laggard := lagging(t, 1000)
 	g.nodes[holder].Drain() // so that it does not keep the slot
-	g.until("the holder is known to be unfit", func() bool { return !g.nodes[laggard].links.Fit(g.nodes[laggard].peers.Peer(NodeID(holder + 1))) })
+	g.until("the holder is known to be unfit", func() bool {
+		return !g.nodes[laggard].links.Health.Fit(g.nodes[laggard].peers.Peer(NodeID(holder + 1)))
+	})
 	g.campaign(laggard)
 	g.until("the laggard serves", func() bool { return g.owner() == laggard })
 	g.expectAlike(g.nodes[holder], g.load(laggard))

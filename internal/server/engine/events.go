@@ -2,7 +2,7 @@ package engine
 
 import (
 	"github.com/regrid/regrid/internal/server/engine/elect"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/paxos"
 )
 
@@ -10,7 +10,12 @@ import (
 // those. Every method of Node that can leave any ends with it, so that mail is on its link
 // before that link can end, and so that a link's end is known before another's first message.
 func (n *Node) dispatch() {
-	out, links := &n.paxos.Output, &n.links.Output
+	out, links := &n.paxos.Output, n.links.Liveness
+	if n.links.HealthChanged {
+		n.links.HealthChanged = false
+		n.balancer.LookSoon()
+		n.router.StirAll()
+	}
 	for n.hasEvents() {
 		for i := 0; i < len(links.Events); i++ {
 			n.onLinkEvent(links.Events[i])
@@ -27,7 +32,7 @@ func (n *Node) dispatch() {
 		out.Events = out.Events[:0]
 	}
 	for _, m := range out.Send {
-		n.links.SendEncoded(m.To, m.Data)
+		n.links.Outbox.SendEncoded(m.To, m.Data)
 	}
 	for _, m := range out.AfterSync {
 		n.disk.SendAfterSync(m)
@@ -35,40 +40,38 @@ func (n *Node) dispatch() {
 	out.ClearMail()
 }
 
-func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events)+len(n.links.Output.Events) > 0 }
+func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events)+len(n.links.Liveness.Events) > 0 }
 
-func (n *Node) onLinkEvent(e link.Event) {
+func (n *Node) onLinkEvent(e liveness.Event) {
 	switch e.Kind {
-	case link.Regained:
-		if n.links.Concerns(e.Peer) {
+	case liveness.Regained:
+		if n.links.Liveness.Concerns(e.Peer) {
 			n.paxos.PeerRegained(e.Peer)
 			n.dater.PeerRegained(e.Peer)
 			n.elections.RetryAll()
 			n.balancer.LookSoon()
 		}
-	case link.Suspected:
+	case liveness.Suspected:
 		n.rerank(e)
 		n.paxos.PeerSuspected(e.Peer)
-	case link.Cleared:
+	case liveness.Cleared:
 		n.paxos.PeerCleared(e.Peer)
-		if n.links.Concerns(e.Peer) {
+		if n.links.Liveness.Concerns(e.Peer) {
 			n.elections.RetryAll()
 		}
-	case link.Silenced, link.Broken:
-		if e.Kind == link.Broken {
+	case liveness.Silenced, liveness.Broken:
+		if e.Kind == liveness.Broken {
 			n.router.LinkBroken(e.Peer)
 		}
 		n.rerank(e)
 		n.paxos.PeerDisconnected(e.Peer)
 		n.repair.PeerLost(e.Peer)
-	case link.HealthChanged:
-		n.balancer.LookSoon()
 	}
 	n.router.StirAll()
 }
 
-func (n *Node) rerank(e link.Event) {
-	if n.links.Concerns(e.Peer) {
+func (n *Node) rerank(e liveness.Event) {
+	if n.links.Liveness.Concerns(e.Peer) {
 		n.elections.Rerank()
 	}
 }

@@ -88,7 +88,7 @@ func (c *trio) step(tb testing.TB) {
 // inject has node 2 send the messages in a frame of its own making.
 func (c *trio) inject(to NodeID, messages []byte) error {
 	from := c.nodes[2]
-	from.links.Send(from.peers.Peer(to), 0, 0, &msg.Who{})
+	from.links.Outbox.Send(from.peers.Peer(to), 0, 0, &msg.Who{})
 	frames := from.Flush().Frames
 	frame := frames[slices.IndexFunc(frames, func(f Frame) bool { return f.To == to })]
 	return c.nodes[to].Receive(2, append(bytes.Clone(frame.Data), messages...))

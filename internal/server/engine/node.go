@@ -46,8 +46,9 @@ type Node struct {
 	memory     Memory
 	engines    int
 
-	health link.Health
-	noting noting
+	// retiring says that the node should own nothing, as far as its parts have been told.
+	retiring bool
+	noting   noting
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
 	membersChanged bool
 	neighboursAt   time.Duration
@@ -81,8 +82,8 @@ func New(cfg Config) *Node {
 	n.paxos.Table.BucketRecords = limits.BucketRecords
 	n.paxos.Boot = uint32(cfg.Boot) | 1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
-	n.disk = persist.New(cfg.File, n.paxos, n.links, clock, limits)
-	n.dater = dating.New(n.paxos, n.links, n.disk, limits)
+	n.disk = persist.New(cfg.File, n.paxos, n.links.Outbox, clock, limits)
+	n.dater = dating.New(n.paxos, n.links.Outbox, n.links.Jams, n.disk, limits)
 	n.elections = elect.New(n.links, clock, limits, random, placement)
 	n.repair = repair.New(n.links, clock, limits)
 	n.balancer = rebalance.New(rebalance.Parts{
@@ -93,7 +94,8 @@ func New(cfg Config) *Node {
 		FirstLane: cfg.Run + uint64(cfg.Shard)<<laneBits,
 	})
 	n.executor = execute.New(execute.Parts{
-		Node: n.paxos, Links: n.links, Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
+		Node: n.paxos, Outbox: n.links.Outbox, Health: n.links.Health, Jams: n.links.Jams,
+		Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random,
 	})
 	n.router.Executor, n.executor.RetryWindow = n.executor, cfg.RetryWindow
@@ -109,7 +111,7 @@ func (n *Node) Advance(mono time.Duration, wall time.Time) {
 	n.clock.Advance(mono, wall)
 	n.links.AgreeOnTime()
 	n.paxos.Date.Stored, n.paxos.AwakeMillis = n.disk.Advance(n.cfg.Boot), n.clock.Awake.Milliseconds()
-	if n.health.Stalled && !n.disk.Stalled() {
+	if n.links.Health.Own.Stalled && !n.disk.Stalled() {
 		n.tickDisk()
 	}
 }
@@ -135,9 +137,9 @@ func (n *Node) Flush() *Ready {
 		n.paxos.EndBatch()
 		n.dispatch()
 	}
-	ready, out := &n.ready, &n.links.Output
+	ready := &n.ready
 	unfinished = n.disk.Flush() || unfinished
-	ready.Storing, ready.Distance = n.disk.Waiting(), n.links.Distance()
+	ready.Storing, ready.Distance = n.disk.Waiting(), n.links.Pacer.Distance()
 	n.noteHealth()
 	mailDue := n.links.Flush()
 	if n.router.Pending() > 0 || n.executor.Busy() || n.dater.Busy() {
@@ -148,9 +150,9 @@ func (n *Node) Flush() *Ready {
 		ready.Wake = 0
 	}
 	handOut(&ready.Done, &n.router.Done)
-	handOut(&ready.Frames, &out.Frames)
-	handOut(&ready.Dial, &out.Dial)
-	handOut(&ready.HangUp, &out.HangUp)
+	handOut(&ready.Frames, &n.links.Frames)
+	handOut(&ready.Dial, &n.links.Paths.Dial)
+	handOut(&ready.HangUp, &n.links.Paths.HangUp)
 	return ready
 }
 
@@ -185,25 +187,24 @@ func (n *Node) tick() {
 
 func (n *Node) tickDisk() {
 	n.disk.Tick()
-	health := n.health
-	health.Stalled, health.Slow = n.disk.Stalled(), n.disk.Slow()
-	n.setHealth(health)
+	own := &n.links.Health.Own
+	own.Stalled, own.Slow = n.disk.Stalled(), n.disk.Slow()
+	n.noteRetiring()
 }
 
 // noteHealth precedes every frame, so that owners stop growth before it goes far.
 func (n *Node) noteHealth() {
-	health, used := n.health, n.paxos.Table.Memory().Used
-	health.Owner = n.paxos.Stats.OwnedSlots > 0
-	health.Disk, health.Memory, health.AtBrim = n.executor.DiskLevel(), n.executor.MemoryLevel(), used >= n.paxos.MemoryLimit
-	health.Tight = n.executor.Tight()
-	n.setHealth(health)
+	n.links.Liveness.Owner = n.paxos.Stats.OwnedSlots > 0
+	own := &n.links.Health.Own
+	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
+	own.AtBrim = n.paxos.Table.Memory().Used >= n.paxos.MemoryLimit
+	n.noteRetiring()
 }
 
-func (n *Node) setHealth(health link.Health) {
-	wasRetiring := n.links.Retiring()
-	n.health = health
-	n.links.SetHealth(health)
-	if n.links.Retiring() != wasRetiring {
+// noteRetiring follows each change of the node's own health.
+func (n *Node) noteRetiring() {
+	if n.links.Health.Retiring() != n.retiring {
+		n.retiring = !n.retiring
 		n.balancer.LookSoon()
 		n.elections.RetryAll()
 	}
@@ -215,7 +216,7 @@ func (n *Node) tickNeighbours() {
 		return
 	}
 	n.membersChanged, n.neighboursAt = false, n.clock.Awake+link.InterestLasts
-	n.links.SetNeighbours(func(yield func(*quorum.Header) bool) {
+	n.links.Liveness.KeepNeighbours(func(yield func(*quorum.Header) bool) {
 		for _, s := range n.paxos.Known() {
 			if !yield(s.Header()) {
 				return
@@ -245,8 +246,8 @@ func (n *Node) PeerDown(id NodeID) {
 // SetJams names the peers whose links cannot take what they have been sent, until it is
 // called again. Large operations wait for them, so that the rest is not stuck behind.
 func (n *Node) SetJams(ids []NodeID) {
-	if n.links.AnyJammed() {
+	if n.links.Jams.Any() {
 		n.router.StirAll()
 	}
-	n.links.SetJams(ids)
+	n.links.Jams.Set(ids)
 }

@@ -36,7 +36,7 @@ func (n *Node) tickNotes() {
 	}
 	if position := notes.Position(); position != n.noting.told && n.cfg.Version >= release.Current {
 		n.noting.told = position
-		n.links.SetPostscript(&msg.Note{Position: position})
+		n.links.Outbox.SetPostscript(&msg.Note{Position: position})
 	}
 	n.heedSign()
 }
@@ -57,7 +57,7 @@ func (n *Node) onNote(from *quorum.Peer, m *msg.Note) {
 		n.heedSign()
 	default:
 		if highest := notes.Note(uint64(from.ID), m.Position); highest > m.Position {
-			n.links.Send(from, 0, 0, &msg.Note{Answer: true, Position: highest})
+			n.links.Outbox.Send(from, 0, 0, &msg.Note{Answer: true, Position: highest})
 		}
 	}
 }

@@ -84,7 +84,7 @@ func TestANodeThatHasNotLookedForAnOwnerDoesNotRefuseAtOnce(t *testing.T) {
 	}
 	n.SetPlacement(func(uint16) []NodeID { return []NodeID{3} })
 	n.links.Need(n.peers.Peer(2))
-	for now := time.Duration(0); !n.links.Adrift(n.links.Self()); now += timing.BusyTick {
+	for now := time.Duration(0); !n.links.Liveness.Adrift(n.links.Self()); now += timing.BusyTick {
 		n.Advance(now, testEpoch.Add(now))
 		n.Flush()
 	}

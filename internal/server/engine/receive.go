@@ -6,7 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine/forward"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/table"
@@ -111,8 +111,8 @@ func (n *Node) prefetch(uses []use) {
 
 // Receive handles a frame from a peer, and keeps no reference to it. After an
 // error the caller should close the link.
-func (n *Node) Receive(from NodeID, frame []byte) error {
-	in, err := n.links.Receive(from, frame)
+func (n *Node) Receive(from NodeID, data []byte) error {
+	in, err := n.links.Receive(from, data)
 	if err == nil {
 		err = n.receive(&in)
 	}
@@ -122,7 +122,7 @@ func (n *Node) Receive(from NodeID, frame []byte) error {
 			return err
 		}
 		if n.receive(&tunnelled) != nil {
-			n.links.CloseTunnel(tunnelled.From)
+			n.links.Paths.CloseTunnel(tunnelled.From)
 			n.dispatch()
 		}
 	}
@@ -138,22 +138,22 @@ func (n *Node) answerPreVotes() {
 
 // receiveOwn handles the messages that the node has sent to itself, and reports whether there were any.
 func (n *Node) receiveOwn() bool {
-	in := n.links.TakeOwn()
+	in := n.links.Outbox.TakeOwn()
 	if err := n.receive(&in); err != nil {
 		panic(fmt.Sprintf("engine: own message: %v", err))
 	}
 	return len(in.Messages) > 0
 }
 
-func (n *Node) receive(in *link.Inbound) error {
+func (n *Node) receive(in *frame.Inbound) error {
 	n.dispatch()
 	defer n.dispatch()
 	n.paxos.BeginFrame()
 	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin
-	for frame := wire.NewReader(in.Messages); frame.Len() > 0; {
-		group := n.readGroup(&frame)
-		if frame.Err() != nil {
-			return frame.Err()
+	for r := wire.NewReader(in.Messages); r.Len() > 0; {
+		group := n.readGroup(&r)
+		if r.Err() != nil {
+			return r.Err()
 		}
 		for i := range group {
 			m := &group[i]
@@ -188,7 +188,7 @@ func (n *Node) readGroup(frame *wire.Reader) []message {
 }
 
 // handle gives a message to the part that it is for. Hash is that of its key, if it has one.
-func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
+func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 	body, err := n.inbox.decoder.Body(m.Kind, &m.body)
 	if err != nil {
 		return err
@@ -212,9 +212,9 @@ func (n *Node) handle(in *link.Inbound, m *message, hash table.Hash) error {
 	case *msg.Note:
 		n.onNote(in.From, body)
 	case *msg.Relay:
-		n.links.OnRelay(in.From, body)
+		n.links.Paths.OnRelay(in.From, body)
 	case *msg.Relayed:
-		n.links.OnRelayed(in.From, body)
+		n.links.Paths.OnRelayed(in.From, body)
 	case *msg.Who:
 		n.router.OnWho(in.From, m.Slot)
 	case *msg.Owns:

@@ -14,7 +14,7 @@ func (n *Node) Stats() Stats {
 		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
 		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred,
 		Forwards: n.router.Forwards, Pending: n.router.Pending(),
-		Paced: n.links.Stats.Paced, Relayed: n.links.Stats.Relayed,
+		Paced: n.links.Paced, Relayed: n.links.Paths.Relayed,
 		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: t.Memory(),
 		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond,
 	}
@@ -36,13 +36,18 @@ func (n *Node) Hears(id NodeID) bool {
 // RoundTrip returns the last that is known of the path to a node, without its queues, or zero.
 func (n *Node) RoundTrip(id NodeID) time.Duration {
 	if p := n.peers.Find(id); p != nil {
-		return n.links.RoundTrip(p)
+		return n.links.Pacer.RoundTrip(p)
 	}
 	return 0
 }
 
 // Neighbours returns the nodes with which this one shares slots.
-func (n *Node) Neighbours() []NodeID { return n.links.Neighbours() }
+func (n *Node) Neighbours() (ids []NodeID) {
+	for _, p := range n.links.Liveness.Neighbours() {
+		ids = append(ids, p.ID)
+	}
+	return ids
+}
 
 // Owner returns the node that serves a slot as far as this one knows, or zero.
 func (n *Node) Owner(slot uint16) NodeID {
@@ -95,7 +100,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 			f := l.Follower(m.Peer)
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
-			member.Slow, member.Ready = n.links.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
+			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
 		}
 		report.Members = append(report.Members, member)
 	}

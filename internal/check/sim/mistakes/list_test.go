@@ -220,7 +220,7 @@ var mistakes = []mistake{
 		{"engine/execute/execute.go", "return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)", "return false"},
 	}},
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
-		{"engine/link/wall.go", "&s.vote; v.held {", "&s.vote; false {"},
+		{"engine/link/timeofday/vote.go", "v.clock; v.held {", "v.clock; false {"},
 	}},
 	{name: "a deadline by the slower of two clocks", story: "TestOfTwoClocksThatDisagree", edits: []edit{
 		{"register/expiry.go", "(env.Wall+env.MayLag)/1000", "env.Wall/1000"},

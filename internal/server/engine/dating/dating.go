@@ -9,7 +9,8 @@ import (
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/link/reach"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -22,7 +23,8 @@ import (
 // an answer is lost only with its link, and the peer's return starts another look.
 type Dater struct {
 	node   *paxos.Node
-	links  *link.Set
+	outbox *frame.Outbox
+	jams   *reach.Jams
 	disk   *persist.Disk
 	limits *limit.Limits
 
@@ -56,8 +58,8 @@ type look struct {
 type budget struct{ records, bytes int }
 
 // New returns a dater with no doubts.
-func New(node *paxos.Node, links *link.Set, disk *persist.Disk, limits *limit.Limits) *Dater {
-	return &Dater{node: node, links: links, disk: disk, limits: limits}
+func New(node *paxos.Node, outbox *frame.Outbox, jams *reach.Jams, disk *persist.Disk, limits *limit.Limits) *Dater {
+	return &Dater{node: node, outbox: outbox, jams: jams, disk: disk, limits: limits}
 }
 
 func (d *Dater) standing(s *paxos.Slot) *standing { return d.slots.At(int(s.ID())) }
@@ -140,7 +142,7 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 	} else if d.list(s, &st.look, left); len(d.states) > 0 {
 		st.look.unanswered += others
 		for _, p := range peers {
-			d.links.Send(p, s.ID(), st.look.number, &msg.Ages{States: d.states})
+			d.outbox.Send(p, s.ID(), st.look.number, &msg.Ages{States: d.states})
 		}
 	}
 	st.look.underWay = st.look.position != table.End
@@ -156,12 +158,12 @@ func (st *standing) conclude() {
 // whether the asking should wait.
 func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jammed bool) {
 	for _, m := range s.Header().Members {
-		if m.Peer == d.links.Self() || m.Peer.Decommissioned {
+		if m.Peer == d.outbox.Self() || m.Peer.Decommissioned {
 			continue
 		}
 		others++
 		if m.Peer.Alive {
-			peers, jammed = append(peers, m.Peer), jammed || d.links.Jammed(m.Peer)
+			peers, jammed = append(peers, m.Peer), jammed || d.jams.Jammed(m.Peer)
 		}
 	}
 	return peers, others, jammed
@@ -186,7 +188,7 @@ func (d *Dater) ageOf(r table.Record) msg.StateAge {
 
 // OnAges learns from an answer, and answers a question with the ages that are better known here.
 // Nodes of release.Previous do not return the look's number, so a slot with one stays doubtful.
-func (d *Dater) OnAges(in *link.Inbound, e msg.Envelope, m *msg.Ages) error {
+func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 	d.states = d.states[:0]
 	s := d.node.Slot(e.Slot)
 	for r := wire.NewReader(m.States); s != nil && r.Len() > 0; {
@@ -205,7 +207,7 @@ func (d *Dater) OnAges(in *link.Inbound, e msg.Envelope, m *msg.Ages) error {
 		}
 	}
 	if !m.Answer {
-		d.links.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states})
+		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states})
 	} else if st := d.slots.At(int(e.Slot)); e.Epoch == st.look.number && !in.Late {
 		st.look.unanswered--
 		st.conclude()

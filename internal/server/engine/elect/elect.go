@@ -111,7 +111,7 @@ func (e *Elections) Handle(event *paxos.Event) {
 	case paxos.Serving:
 		*v = vacancy{listed: v.listed, running: v.running}
 	case paxos.CampaignAdvanced:
-		e.campaignAt(s, e.clock.Awake+e.links.Slowed(timing.GiveUpAfter))
+		e.campaignAt(s, e.clock.Awake+e.links.Pacer.Slowed(timing.GiveUpAfter))
 	case paxos.Needed:
 		if s.Vacant() && !slices.Contains(v.strangers, event.Peer) {
 			v.strangers = append(v.strangers, event.Peer)
@@ -151,7 +151,7 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 		v.resigned = event.Epoch
 		e.campaignAt(s, e.clock.Awake)
 	default:
-		e.schedule(s, e.links.Slowed(2*rankStep)+e.roundTrip(s))
+		e.schedule(s, e.links.Pacer.Slowed(2*rankStep)+e.roundTrip(s))
 		v.spokenFor = true
 	}
 }
@@ -232,7 +232,7 @@ func (e *Elections) Want(s *paxos.Slot) {
 			e.campaignAt(s, at)
 		}
 	}
-	v.wantedUntil = now + e.links.Slowed(wantLasts)
+	v.wantedUntil = now + e.links.Pacer.Slowed(wantLasts)
 }
 
 // Retry starts a slot's waits afresh.

@@ -13,7 +13,9 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/link/health"
+	"github.com/regrid/regrid/internal/server/engine/link/reach"
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/engine/repair"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -26,7 +28,9 @@ import (
 // Parts are what an Executor works with.
 type Parts struct {
 	Node   *paxos.Node
-	Links  *link.Set
+	Outbox *frame.Outbox
+	Health *health.Board
+	Jams   *reach.Jams
 	Router *forward.Router
 	Repair *repair.Scheduler
 	Disk   *persist.Disk
@@ -248,7 +252,7 @@ func (x *Executor) Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.War
 	if t == nil {
 		return
 	}
-	fromLink := forward.Origin{Peer: from, Generation: x.Links.Generation(from)}
+	fromLink := forward.Origin{Peer: from, Generation: x.Outbox.Generation(from)}
 	if !t.deferred[string(m.Key)].fedBy(fromLink) && x.openKey(t, m.Key).register.Fresh(m.Op) {
 		return
 	}

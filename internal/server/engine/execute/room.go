@@ -50,13 +50,13 @@ func (x *Executor) receiptShare() int64 {
 // behind would be a copy lost for good, so every member that is alive must have room.
 func (x *Executor) fullness(h *quorum.Header) (ceiling.Level, op.Fault) {
 	memory, disk := x.MemoryLevel(), ceiling.Roomy
-	if x.Links.AnyFull() {
+	if x.Health.AnyFull() {
 		for _, m := range h.Members {
 			if m.Peer.Alive {
-				memory = max(memory, x.Links.MemoryLevel(m.Peer))
+				memory = max(memory, x.Health.MemoryLevel(m.Peer))
 			}
 		}
-		noFuller := func(m *quorum.Member) bool { return m.Peer.Alive && x.Links.DiskLevel(m.Peer) <= disk }
+		noFuller := func(m *quorum.Member) bool { return m.Peer.Alive && x.Health.DiskLevel(m.Peer) <= disk }
 		for disk < ceiling.Reached && !h.Majority(noFuller) {
 			disk++
 		}

@@ -46,10 +46,10 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 	s, rt := r.Node.Slot(slot), r.route(slot)
 	r.Elections.Want(s)
 	if rt.usable() {
-		r.Links.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
+		r.Links.Outbox.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		return
 	}
-	r.Links.Awaits(from)
+	r.Links.Liveness.Awaits(from)
 	if s.Held() {
 		open := r.questions[slot]
 		for len(open) > 0 && (open[0].until <= r.Clock.Awake || len(open) >= mostQuestions) {
@@ -61,7 +61,7 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 
 // OnOwns takes a node's word for a slot's owner, which that node hears.
 func (r *Router) OnOwns(from *quorum.Peer, slot uint16, epoch uint32, owner *quorum.Peer) {
-	r.Links.Introduce(owner, from)
+	r.Links.Paths.Introduce(owner, from)
 	r.LearnOwner(slot, owner, epoch, from)
 	if rt := r.route(slot); rt.owner == owner && rt.search != nil {
 		rt.search.answered(r.Clock.Awake)
@@ -89,7 +89,7 @@ func (r *Router) answerQuestions(slot uint16, rt *route) {
 	}
 	for _, q := range r.questions[slot] {
 		if r.Clock.Awake < q.until {
-			r.Links.Send(q.from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
+			r.Links.Outbox.Send(q.from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		}
 	}
 	delete(r.questions, slot)
@@ -104,7 +104,7 @@ func (r *Router) ForgetOwner(slot uint16, epoch uint32) {
 
 // Owner returns the node that serves a slot as far as this one knows, or nil.
 func (r *Router) Owner(slot uint16) *quorum.Peer {
-	if p := r.route(slot).owner; p != nil && (p.Heard() || !r.Links.Needs(p)) {
+	if p := r.route(slot).owner; p != nil && (p.Heard() || !r.Links.Liveness.Needs(p)) {
 		return p
 	}
 	return nil

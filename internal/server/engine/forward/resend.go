@@ -66,6 +66,6 @@ func (r *Router) sendWarning(rt *route, m *msg.Warning) {
 	if rt.owner == r.Links.Self() {
 		r.Executor.Heed(rt.owner, rt.slot, rt.epoch, m)
 	} else {
-		r.Links.Send(rt.owner, rt.slot, rt.epoch, m)
+		r.Links.Outbox.Send(rt.owner, rt.slot, rt.epoch, m)
 	}
 }

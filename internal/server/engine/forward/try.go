@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/prefetch"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
@@ -45,13 +45,13 @@ func (r *Router) send(rt *route, req *Request) {
 		Key: req.Key, Op: encoded, Ticket: t.ticket, RequestKind: byte(kind), ResentBy: resentBy,
 		Micros: uint32(max(t.deadline-r.Clock.Now, 0).Microseconds()),
 	}
-	r.Links.Send(rt.owner, req.Slot, rt.epoch, &r.forward)
+	r.Links.Outbox.Send(rt.owner, req.Slot, rt.epoch, &r.forward)
 	r.Forwards++
 }
 
 // OnForward has another node's try run here. The time that it has lost on the way counts
 // against its deadline, so an owner that has been paused does not run what no one awaits.
-func (r *Router) OnForward(in *link.Inbound, e msg.Envelope, m *msg.Forward, hash table.Hash) error {
+func (r *Router) OnForward(in *frame.Inbound, e msg.Envelope, m *msg.Forward, hash table.Hash) error {
 	if !WellFormed(Kind(m.RequestKind), m.Key) {
 		return wire.ErrMalformed
 	}
@@ -59,7 +59,7 @@ func (r *Router) OnForward(in *link.Inbound, e msg.Envelope, m *msg.Forward, has
 		r.operation = Operation{
 			Slot: e.Slot, Epoch: e.Epoch, Kind: Kind(m.RequestKind), Key: m.Key, Op: m.Op, Hash: hash, ResentBy: m.ResentBy,
 			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
-			From:     Origin{in.From, r.Links.Generation(in.From), m.Ticket},
+			From:     Origin{in.From, r.Links.Outbox.Generation(in.From), m.Ticket},
 		}
 		r.Executor.Execute(&r.operation)
 	}
@@ -74,7 +74,7 @@ func (r *Router) PrefetchRequest(to Origin) {
 }
 
 // Awaited reports whether a reply could still reach its origin.
-func (r *Router) Awaited(to Origin) bool { return r.Links.Generation(to.Peer) == to.Generation }
+func (r *Router) Awaited(to Origin) bool { return r.Links.Outbox.Generation(to.Peer) == to.Generation }
 
 // Reply answers a try that was meant to run here.
 func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
@@ -82,7 +82,7 @@ func (r *Router) Reply(to Origin, how msg.Outcome, reply []byte) {
 	if to.Peer == r.Links.Self() {
 		r.OnReply(to.Peer, &r.reply)
 	} else if r.Awaited(to) {
-		r.Links.Send(to.Peer, 0, 0, &r.reply)
+		r.Links.Outbox.Send(to.Peer, 0, 0, &r.reply)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/limit"
-	"github.com/regrid/regrid/internal/server/engine/link"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -24,7 +24,7 @@ const (
 // Disk is one engine's use of the File.
 type Disk struct {
 	node   *paxos.Node
-	links  *link.Set
+	outbox *frame.Outbox
 	clock  *timing.Clock
 	limits *limit.Limits
 
@@ -63,9 +63,9 @@ type letter struct {
 const unjoined = math.MaxUint64
 
 // New joins an engine to a file, before either is in use.
-func New(file *File, node *paxos.Node, links *link.Set, clock *timing.Clock, limits *limit.Limits) *Disk {
+func New(file *File, node *paxos.Node, outbox *frame.Outbox, clock *timing.Clock, limits *limit.Limits) *Disk {
 	node.RecordLimit = limits.UnstoredBytes
-	d := &Disk{node: node, links: links, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
+	d := &Disk{node: node, outbox: outbox, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
 	d.carrier = carrier{node: node, limits: limits, file: &d.view}
 	return d
 }
@@ -122,7 +122,7 @@ func (d *Disk) limitRecords() {
 // by then.
 func (d *Disk) SendAfterSync(m paxos.Mail) {
 	if d.Durable() {
-		d.links.SendEncoded(m.To, m.Data)
+		d.outbox.SendEncoded(m.To, m.Data)
 		return
 	}
 	after := d.needed
@@ -130,15 +130,15 @@ func (d *Disk) SendAfterSync(m paxos.Mail) {
 		after = unjoined
 	}
 	d.held.data = append(d.held.data, m.Data...)
-	d.held.letters = append(d.held.letters, letter{m.To, d.links.Generation(m.To), len(m.Data), after})
+	d.held.letters = append(d.held.letters, letter{m.To, d.outbox.Generation(m.To), len(m.Data), after})
 }
 
 func (d *Disk) release() {
 	letters, data := d.held.letters, d.held.data
 	for len(letters) > 0 && letters[0].after <= d.view.stored {
 		l := letters[0]
-		if d.links.Generation(l.to) == l.generation {
-			d.links.SendEncoded(l.to, data[:l.size])
+		if d.outbox.Generation(l.to) == l.generation {
+			d.outbox.SendEncoded(l.to, data[:l.size])
 		}
 		letters, data = letters[1:], data[l.size:]
 	}

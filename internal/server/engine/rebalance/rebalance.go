@@ -115,7 +115,7 @@ func (b *Balancer) step() {
 }
 
 // paced reports whether work is spread over time, for the sake of clients.
-func (b *Balancer) paced() bool { return b.pace.applies() && !b.Links.Retiring() }
+func (b *Balancer) paced() bool { return b.pace.applies() && !b.Links.Health.Retiring() }
 
 func (b *Balancer) mayStartMove() bool {
 	return len(b.moving) < b.Limits.Moves && (!b.paced() || len(b.moving) < busyMoves && b.pace.allows())
@@ -138,7 +138,7 @@ func (b *Balancer) markMisplaced(most int) {
 		b.signpost(s)
 		b.hurryIfShort(s)
 		switch {
-		case b.Links.Retiring() || s.Header().Is(b.Placement(s.ID())):
+		case b.Links.Health.Retiring() || s.Header().Is(b.Placement(s.ID())):
 			b.toHandOver.add(s.ID())
 		case s.Leader().Moving():
 			b.redirect(s)
@@ -153,7 +153,7 @@ func (b *Balancer) markMisplaced(most int) {
 func (b *Balancer) hurryIfShort(s *paxos.Slot) {
 	for _, m := range s.Header().Members {
 		p := m.Peer
-		if !p.Alive && m.Roles != 0 && b.Clock.Awake-b.Links.HeardAt(p) < freshLoss && !slices.Contains(b.Placement(s.ID()), p.ID) {
+		if !p.Alive && m.Roles != 0 && b.Clock.Awake-b.Links.Liveness.HeardAt(p) < freshLoss && !slices.Contains(b.Placement(s.ID()), p.ID) {
 			b.pace.hurryUntil = b.Clock.Awake + 2*lapAgainAfter
 		}
 	}
@@ -161,7 +161,7 @@ func (b *Balancer) hurryIfShort(s *paxos.Slot) {
 
 func (b *Balancer) startHandOvers(most int) {
 	room := max(1, b.Limits.Moves/2)
-	if !b.Links.Retiring() {
+	if !b.Links.Health.Retiring() {
 		if b.Clock.Awake < b.pace.hurryUntil {
 			return // A node that is being filled at full speed would keep its clients waiting.
 		}
@@ -191,7 +191,7 @@ func (b *Balancer) signpost(s *paxos.Slot) {
 			continue
 		}
 		b.Links.Need(p)
-		if p.Alive && t.signpostedAt <= max(b.Links.AliveAt(p), b.placedAt) {
+		if p.Alive && t.signpostedAt <= max(b.Links.Liveness.AliveAt(p), b.placedAt) {
 			s.Leader().Announce(p)
 		}
 	}
@@ -200,13 +200,13 @@ func (b *Balancer) signpost(s *paxos.Slot) {
 
 func (b *Balancer) inPlace(s *paxos.Slot) bool {
 	wanted := b.Placement(s.ID())
-	return !b.Links.Retiring() && (len(wanted) == 0 || wanted[0] == b.Links.Self().ID && s.Header().Is(wanted))
+	return !b.Links.Health.Retiring() && (len(wanted) == 0 || wanted[0] == b.Links.Self().ID && s.Header().Is(wanted))
 }
 
 // redirect starts what a slot that is out of place needs next, and reports whether that is a hand-over.
 func (b *Balancer) redirect(s *paxos.Slot) bool {
 	l, h, wanted := s.Leader(), s.Header(), b.Placement(s.ID())
-	retiring := b.Links.Retiring()
+	retiring := b.Links.Health.Retiring()
 	switch {
 	case !l.Serves() || b.inPlace(s):
 		return false
@@ -259,7 +259,7 @@ func (b *Balancer) Successor(l *paxos.Leader) (best *quorum.Peer) {
 	members := l.Slot().Header().Members
 	for i := range members {
 		m, f := &members[i], l.Follower(members[i].Peer)
-		if m.Peer == b.Links.Self() || m.Roles != quorum.InBoth || !b.Links.Fit(m.Peer) || !f.Trusted {
+		if m.Peer == b.Links.Self() || m.Roles != quorum.InBoth || !b.Links.Health.Fit(m.Peer) || !f.Trusted {
 			continue
 		}
 		if claim := b.Elections.Claim(l.Slot(), m); claim >= bestClaim && (f.State == paxos.Current || b.Repair.Spared(l, m.Peer)) {

@@ -85,7 +85,7 @@ func (r *Scheduler) slowest(l *paxos.Leader) (slowest *quorum.Peer) {
 }
 
 func (r *Scheduler) slow(p *quorum.Peer) bool {
-	return p.Suspect || r.links.Slow(p) || r.links.Jammed(p)
+	return p.Suspect || r.links.Health.Slow(p) || r.links.Jams.Jammed(p)
 }
 
 func (r *Scheduler) behind(l *paxos.Leader, p, other *quorum.Peer) bool {

@@ -54,7 +54,7 @@ func (r *Scheduler) tickTenure(t *busyTenure) {
 	}
 	t.chosen, t.confirmed = chosen, confirmed
 	switch waited := r.clock.Awake - t.progressAt; {
-	case waited >= r.links.Slowed(timing.GiveUpAfter):
+	case waited >= r.links.Pacer.Slowed(timing.GiveUpAfter):
 		l.StepDown()
 	case waited >= recallAfter && len(r.timed) > 0:
 		r.recallSpared(l)

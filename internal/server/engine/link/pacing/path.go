@@ -1,15 +1,14 @@
-package link
+package pacing
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
-	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
-// This file measures links. Frames carry timestamps, which give the round trip, and that tells
+// This file measures the path to a peer. Frames carry timestamps, which give the round trip, and that tells
 // how much of it is a queue.
 
 const (
@@ -30,12 +29,8 @@ const (
 	provenSteady = 30
 )
 
-// timestampBytes is the size of a frame's two timestamps: the sender's clock, and the last
-// that it had from the receiver plus the time since. Both wrap around, and 0 is none.
-const timestampBytes = 4 + 4
-
-// delay is what a link's timestamps have shown.
-type delay struct {
+// path is what a link's timestamps have shown.
+type path struct {
 	// theirs is the peer's last timestamp less the time at which it came.
 	theirs    uint32
 	hasTheirs bool
@@ -59,38 +54,30 @@ type delay struct {
 	steady, extraSteady int
 	// demand counts the batches in this window that had mail for the peer.
 	demand int
-	// nextFrame is when a paced link may send again.
-	nextFrame time.Duration
 }
-
-// RoundTrip returns that of the path to a peer without its queues, or zero if it is not known.
-// It outlasts the link.
-func (s *Set) RoundTrip(p *quorum.Peer) time.Duration { return s.of(p).delay.base }
 
 func timestamp(clock *timing.Clock) uint32 { return uint32(clock.Now.Microseconds()) }
 
-func (d *delay) write(dst []byte, clock *timing.Clock) {
-	var echo uint32
+// write sets the timestamps of a frame that is about to leave.
+func (d *path) write(prefix *frame.Prefix, clock *timing.Clock) {
+	prefix.Timestamp = timestamp(clock)
 	if d.hasTheirs {
-		echo = d.theirs + timestamp(clock)
+		prefix.Echo = d.theirs + timestamp(clock)
 	}
-	binary.LittleEndian.PutUint32(dst, timestamp(clock))
-	binary.LittleEndian.PutUint32(dst[4:], echo)
 }
 
 // read takes in a frame's timestamps, and returns its round trip, or zero if they do not
 // tell. Toward the averages it counts up to longest.
-func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) time.Duration {
-	theirs := binary.LittleEndian.Uint32(src) - timestamp(clock)
+func (d *path) read(prefix *frame.Prefix, clock *timing.Clock, longest time.Duration) time.Duration {
+	theirs := prefix.Timestamp - timestamp(clock)
 	d.lateness += time.Duration(int32(d.theirs-theirs)) * time.Microsecond
 	d.theirs, d.hasTheirs = theirs, true
-	echo := binary.LittleEndian.Uint32(src[4:])
-	if echo == 0 {
+	if prefix.Echo == 0 {
 		return 0
 	}
-	trip := time.Duration(max(int32(timestamp(clock)-echo), 1)) * time.Microsecond
+	trip := time.Duration(max(int32(timestamp(clock)-prefix.Echo), 1)) * time.Microsecond
 	if clock.Awake >= d.windowEnd {
-		d.judgePath()
+		d.endWindow()
 		d.previous, d.least, d.windowEnd, d.demand = d.least, trip, clock.Awake+delayWindow, 0
 	}
 	d.least = min(d.least, trip)
@@ -107,16 +94,16 @@ func (d *delay) read(src []byte, clock *timing.Clock, longest time.Duration) tim
 // boundLateness takes the lesser of two bounds: the excess of the round trip, and the last frame's
 // lateness plus how much longer this one took. The first alone would blame a frame for the wait
 // of the one that it echoes, which on an idle link may be long past.
-func (d *delay) boundLateness(excess time.Duration) {
+func (d *path) boundLateness(excess time.Duration) {
 	if d.hasLateness {
 		excess = min(excess, max(d.lateness, 0))
 	}
 	d.lateness, d.hasLateness = excess, true
 }
 
-// judgePath ends a window, and tells a longer path from a queue: the delay of a queue varies,
+// endWindow tells a longer path from a queue: the delay of a queue varies,
 // and grows when more is sent, while that of a path does neither.
-func (d *delay) judgePath() {
+func (d *path) endWindow() {
 	slack := d.level/8 + time.Millisecond
 	if (d.least-d.level).Abs() <= slack && d.usual <= d.level+4*slack {
 		d.steady++
@@ -134,11 +121,11 @@ func (d *delay) judgePath() {
 	}
 }
 
-func (d *delay) onTrial() bool {
+func (d *path) onTrial() bool {
 	return d.steady >= fewestSteady+d.extraSteady && d.level > d.base+harmlessQueue
 }
 
-func (d *delay) queue() time.Duration {
+func (d *path) queue() time.Duration {
 	if d.onTrial() {
 		return 0
 	}

@@ -1,0 +1,119 @@
+// Package frame packs messages into frames, numbers those, and unpacks them again.
+//
+// A frame is a prefix and any number of messages, each after its length. One with no message is
+// a heartbeat.
+package frame
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// These are the offsets of the prefix's fields. It starts with a tag made of both ends' runs.
+const (
+	atNumber    = 8
+	atFlags     = atNumber + 4
+	atTimestamp = atFlags + 2
+	atEcho      = atTimestamp + 4
+	atWall      = atEcho + 4
+	// PrefixSize is the size of a heartbeat.
+	PrefixSize = atWall + 8
+)
+
+// Prefix is what every frame says beside its messages.
+type Prefix struct {
+	Flags Flags
+	// Timestamp is the sender's monotonic clock, in microseconds. Echo is the last timestamp that
+	// it had from the receiver plus the time since, or zero if it has had none. Both wrap around.
+	Timestamp, Echo uint32
+	// Wall is the sender's wall clock, in Unix microseconds.
+	Wall int64
+}
+
+func (p *Prefix) put(frame []byte) {
+	binary.LittleEndian.PutUint16(frame[atFlags:], uint16(p.Flags))
+	binary.LittleEndian.PutUint32(frame[atTimestamp:], p.Timestamp)
+	binary.LittleEndian.PutUint32(frame[atEcho:], p.Echo)
+	binary.LittleEndian.PutUint64(frame[atWall:], uint64(p.Wall))
+}
+
+func readPrefix(frame []byte) Prefix {
+	return Prefix{
+		Flags:     Flags(binary.LittleEndian.Uint16(frame[atFlags:])),
+		Timestamp: binary.LittleEndian.Uint32(frame[atTimestamp:]),
+		Echo:      binary.LittleEndian.Uint32(frame[atEcho:]),
+		Wall:      int64(binary.LittleEndian.Uint64(frame[atWall:])),
+	}
+}
+
+// Flags say what condition the sender is in, and what it asks of the receiver.
+type Flags uint16
+
+// Their values are part of the peer protocol.
+const (
+	// Listening asks for heartbeats.
+	Listening Flags = 1 << iota
+	// Unfit asks not to be given slots.
+	Unfit
+	// Stalled says that the sender's disk takes no writes.
+	Stalled
+	DiskFull
+	MemoryFull
+	// Crowded asks for fewer and larger frames.
+	Crowded
+	// Unheard says that the receiver's frames do not arrive.
+	Unheard
+	// Slow says that the sender's commits take long.
+	Slow
+	// Brisk promises that the next frame follows within a few milliseconds.
+	Brisk
+	// Short says that memory or disk is running short, so that forwarders stop lending ids.
+	Short
+	// Owner says that the sender owns some slot.
+	Owner
+	// Adrift says that it has long been in touch with no owner.
+	Adrift
+	// Scarce and AtCeiling say how full the fuller of memory and disk is.
+	Scarce
+	AtCeiling
+)
+
+// Has reports whether any of the given flags is set.
+func (f Flags) Has(some Flags) bool { return f&some != 0 }
+
+// If returns the flags if the condition holds, and otherwise none.
+func (f Flags) If(condition bool) Flags {
+	if condition {
+		return f
+	}
+	return 0
+}
+
+// Outbound is a frame for a peer.
+type Outbound struct {
+	To   quorum.NodeID
+	Data []byte
+}
+
+// Inbound is the messages of a frame that has arrived.
+type Inbound struct {
+	From     *quorum.Peer
+	Messages []byte
+	// Late marks a frame that was repeated or overtaken.
+	Late bool
+	// Delay bounds how much longer than usual it took on its way here.
+	Delay time.Duration
+}
+
+// Large is the size from which a frame takes no more large requests, and its memory is not kept.
+const Large = 4 << 20
+
+// Reuse empties a buffer, or lets go of it if it has grown beyond Large.
+func Reuse(buffer []byte) []byte {
+	if cap(buffer) > Large {
+		return nil
+	}
+	return buffer[:0]
+}

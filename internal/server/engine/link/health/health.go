@@ -1,0 +1,132 @@
+// Package health is what nodes tell each other, in every frame, of their disks and their memory.
+package health
+
+import (
+	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// lasting are the flags that change seldom enough to move slots by.
+const lasting = frame.Unfit | frame.Stalled | frame.DiskFull
+
+// Condition is a node's own health.
+type Condition struct {
+	// Draining says that it is about to stop.
+	Draining bool
+	// Disk and Memory say how full those are, and AtBrim that it has reached limit.Memory.Brim.
+	Disk, Memory ceiling.Level
+	AtBrim       bool
+	// Tight says that receipts take more memory than is still free.
+	Tight bool
+	// Stalled says that its disk takes no writes, and Slow that commits take long.
+	Stalled, Slow bool
+}
+
+// Board has this node's health, and the last word of each peer on its own.
+type Board struct {
+	// Own is what the peers are told. The caller keeps it up to date.
+	Own Condition
+
+	self *quorum.Peer
+	said dense.Map[frame.Flags]
+	// isolated says that most neighbours are not alive, and anyFull that one has no room.
+	isolated, anyFull bool
+}
+
+// NewBoard returns a board on which all nodes are well.
+func NewBoard(self *quorum.Peer) *Board { return &Board{self: self} }
+
+func (b *Board) says(p *quorum.Peer, some frame.Flags) bool { return b.said.At(p.Index).Has(some) }
+
+// Flags returns this node's health as its frames give it.
+func (b *Board) Flags() frame.Flags {
+	own := &b.Own
+	fuller := max(own.Disk, own.Memory)
+	return frame.Unfit.If(!b.Fit(b.self) || b.isolated) |
+		frame.Stalled.If(own.Stalled) |
+		frame.Slow.If(own.Slow) |
+		frame.DiskFull.If(own.Disk >= ceiling.Full) |
+		frame.MemoryFull.If(own.Memory >= ceiling.Full) |
+		frame.Scarce.If(fuller >= ceiling.Scarce) |
+		frame.AtCeiling.If(fuller >= ceiling.Reached) |
+		frame.Short.If(own.Tight || b.AnyFull())
+}
+
+// Read takes the flags of a peer's frame, and reports whether the peer may have become fit or unfit to own slots.
+func (b *Board) Read(from *quorum.Peer, flags frame.Flags) (changed bool) {
+	said := b.said.At(from.Index)
+	changed = (flags ^ *said).Has(lasting)
+	*said, from.Stalled, from.MemoryFull = flags, flags.Has(frame.Stalled), flags.Has(frame.MemoryFull)
+	b.anyFull = b.anyFull || from.MemoryFull
+	return changed
+}
+
+// Survey is for each tick. It notes what the neighbours have in common.
+func (b *Board) Survey(neighbours []*quorum.Peer) {
+	known, alive := 0, 0
+	b.anyFull = false
+	for _, p := range neighbours {
+		if !p.Decommissioned {
+			known++
+		}
+		if p.Alive {
+			alive++
+			b.anyFull = b.anyFull || b.says(p, frame.DiskFull|frame.MemoryFull)
+		}
+	}
+	b.isolated = 2*alive < known
+}
+
+// Retiring reports whether this node should own nothing.
+func (b *Board) Retiring() bool { return b.Own.Draining || b.Own.Stalled || b.Own.Disk >= ceiling.Full }
+
+// Fit reports whether a node could take a slot over.
+func (b *Board) Fit(p *quorum.Peer) bool {
+	if p == b.self {
+		return !b.Retiring() && !b.Own.AtBrim
+	}
+	return p.Heard() && !b.says(p, frame.Unheard|frame.Unfit)
+}
+
+// Slow reports whether a node's disk has lately been slow.
+func (b *Board) Slow(p *quorum.Peer) bool {
+	if p == b.self {
+		return b.Own.Slow
+	}
+	return b.says(p, frame.Slow)
+}
+
+// Slower reports whether the peer's disk is slow and this node's is not.
+func (b *Board) Slower(p *quorum.Peer) bool { return b.Slow(p) && !b.Own.Slow }
+
+// AnyFull reports whether this node's disk, or a neighbour's disk or memory, may be full.
+func (b *Board) AnyFull() bool { return b.Own.Disk >= ceiling.Full || b.anyFull }
+
+// DiskLevel returns how full a node's disk is.
+func (b *Board) DiskLevel(p *quorum.Peer) ceiling.Level {
+	if p == b.self {
+		return b.Own.Disk
+	}
+	return b.level(p, frame.DiskFull)
+}
+
+// MemoryLevel returns how full a peer's memory is.
+func (b *Board) MemoryLevel(p *quorum.Peer) ceiling.Level { return b.level(p, frame.MemoryFull) }
+
+// level returns how full a peer's disk or memory is, given the flag for the one or the other.
+func (b *Board) level(p *quorum.Peer, full frame.Flags) ceiling.Level {
+	switch {
+	case !b.says(p, full):
+		return ceiling.Roomy
+	case b.says(p, frame.AtCeiling):
+		return ceiling.Reached
+	case b.says(p, frame.Scarce):
+		return ceiling.Scarce
+	}
+	return ceiling.Full
+}
+
+// ShortOfRoom reports whether a peer, or one of its neighbours, has little room on disk or in memory.
+func (b *Board) ShortOfRoom(p *quorum.Peer) bool { return b.says(p, frame.Short) }

@@ -1,0 +1,201 @@
+// Package liveness is the engine's failure detector. It knows which peers are needed, says when
+// a heartbeat is due, and alone sets Peer.Alive and Peer.Suspect.
+//
+// A neighbour is a member of a slot that is held here, and is always needed. Any other peer is
+// needed only for a while, and its silence means nothing at other times.
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/dense"
+	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/link/pacing"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// Event is a change in how a peer is heard. The peer's fields have changed already.
+type Event struct {
+	Kind EventKind
+	Peer *quorum.Peer
+}
+
+// EventKind says what has happened to a peer.
+type EventKind byte
+
+const (
+	// Regained says that it is alive.
+	Regained EventKind = iota
+	// Suspected says that it is overdue, and Cleared that it has been heard after all.
+	Suspected
+	Cleared
+	// Silenced says that it counts as gone, though its link stays and may yet deliver.
+	Silenced
+	// Broken says that its link has ended, and that frames may be lost.
+	Broken
+)
+
+// Detector judges a node's peers by the frames that arrive from them.
+type Detector struct {
+	// Events must be acted on before any message that is received after them. The caller empties the list.
+	Events []Event
+	// Owner says that this node owns some slot. The caller keeps it up to date.
+	Owner bool
+	// LargeCluster says that the cluster is too large for a full mesh.
+	LargeCluster bool
+
+	self   *quorum.Peer
+	clock  *timing.Clock
+	limits *limit.Limits
+	pacer  *pacing.Pacer
+
+	contacts dense.Map[contact]
+	// watched has the peers that are alive or needed. It leaves the rest out, so that no step's
+	// work grows with the cluster.
+	watched []*quorum.Peer
+	// notAdriftAt is the last time that the node was certainly not adrift.
+	notAdriftAt time.Duration
+
+	neighbours []*quorum.Peer // scratch space
+}
+
+// contact is what is known of one peer. Its times are by Clock.Awake, but for reachedAt.
+type contact struct {
+	neighbour, watched bool
+	// flags are those of the peer's last frame.
+	flags frame.Flags
+
+	// neededUntil is set by Need, and concernsUntil by Involve.
+	neededUntil, concernsUntil time.Duration
+	// arrivedAt is when a frame last came. heardAt is when the peer's silence began, which leaves out
+	// frames that say that ours do not arrive, and any time in which the peer was not needed.
+	arrivedAt, heardAt time.Duration
+	// reachedAt is heardAt by Clock.Uptime, which counts this node's own pauses too.
+	reachedAt time.Duration
+	// aliveAt is when it last became alive, and probation how long it must then stay so to be Steady.
+	aliveAt, probation time.Duration
+	// pause is the longest silence that it has come back from, as of pauseAt.
+	pause, pauseAt time.Duration
+
+	heartbeats
+}
+
+// New returns a detector to which only the node itself is alive.
+func New(self *quorum.Peer, clock *timing.Clock, limits *limit.Limits, pacer *pacing.Pacer) *Detector {
+	self.Alive = true
+	return &Detector{self: self, clock: clock, limits: limits, pacer: pacer}
+}
+
+func (d *Detector) of(p *quorum.Peer) *contact { return d.contacts.At(p.Index) }
+
+func (d *Detector) emit(kind EventKind, p *quorum.Peer) { d.Events = append(d.Events, Event{kind, p}) }
+
+func (d *Detector) watch(p *quorum.Peer) {
+	if c := d.of(p); !c.watched && p != d.self {
+		c.watched, d.watched = true, append(d.watched, p)
+	}
+}
+
+// Watched returns the peers that are alive or needed, and perhaps some that were until this tick.
+func (d *Detector) Watched() []*quorum.Peer { return d.watched }
+
+// EndTick must follow the judging of the watched peers.
+func (d *Detector) EndTick() {
+	d.tickAdrift()
+	d.watched = slices.DeleteFunc(d.watched, func(p *quorum.Peer) bool {
+		c := d.of(p)
+		c.watched = p.Alive || d.Needs(p)
+		return !c.watched
+	})
+}
+
+// Need has heartbeats go both ways for some time, if there is a link.
+func (d *Detector) Need(p *quorum.Peer, period time.Duration) {
+	d.expect(p)
+	c := d.of(p)
+	c.neededUntil = max(c.neededUntil, d.clock.Awake+period)
+}
+
+// Involve makes Concerns true of a peer for some time.
+func (d *Detector) Involve(p *quorum.Peer, period time.Duration) {
+	d.of(p).concernsUntil = d.clock.Awake + period
+}
+
+// expect is for a peer that is about to be needed. If it was not, it had no
+// reason to send anything, and its silence so far says nothing.
+func (d *Detector) expect(p *quorum.Peer) {
+	if !d.Needs(p) {
+		c := d.of(p)
+		c.heardAt, c.reachedAt = d.clock.Awake, d.clock.Uptime()
+		d.watch(p)
+	}
+}
+
+// AddNeighbour reports whether the peer was no neighbour before.
+func (d *Detector) AddNeighbour(p *quorum.Peer) (added bool) {
+	if d.Neighbour(p) {
+		return false
+	}
+	d.expect(p)
+	d.of(p).neighbour = true
+	return true
+}
+
+// KeepNeighbours forgets the neighbours that are not among the members of these headers.
+func (d *Detector) KeepNeighbours(headers func(yield func(*quorum.Header) bool)) {
+	for _, p := range d.watched {
+		d.of(p).neighbour = false
+	}
+	for h := range headers {
+		for _, m := range h.Members {
+			d.of(m.Peer).neighbour = true
+		}
+	}
+}
+
+// Neighbour reports whether this node shares slots with a peer.
+func (d *Detector) Neighbour(p *quorum.Peer) bool { return d.of(p).neighbour }
+
+// Neighbours returns the other nodes with which this one shares slots. The list lasts until the next call.
+func (d *Detector) Neighbours() []*quorum.Peer {
+	d.neighbours = d.neighbours[:0]
+	for _, p := range d.watched {
+		if d.Neighbour(p) {
+			d.neighbours = append(d.neighbours, p)
+		}
+	}
+	return d.neighbours
+}
+
+// Concerns reports whether a peer has, or may soon have, a part in the slots held here.
+// Any other is only forwarded to.
+func (d *Detector) Concerns(p *quorum.Peer) bool {
+	c := d.of(p)
+	return c.neighbour || d.clock.Awake < c.concernsUntil
+}
+
+// Needs reports whether the peer is being kept in touch with.
+func (d *Detector) Needs(p *quorum.Peer) bool {
+	c := d.of(p)
+	return c.neighbour || d.clock.Awake < c.neededUntil
+}
+
+// InReach is false only for a peer that has been needed in vain for a while.
+func (d *Detector) InReach(p *quorum.Peer) bool {
+	return p.Alive || !d.Needs(p) || d.clock.Uptime()-d.of(p).reachedAt < timing.CutOffAfter
+}
+
+// AliveAt returns when the peer last became alive.
+func (d *Detector) AliveAt(p *quorum.Peer) time.Duration { return d.of(p).aliveAt }
+
+// HeardAt returns when the peer's present silence began.
+func (d *Detector) HeardAt(p *quorum.Peer) time.Duration { return d.of(p).heardAt }
+
+// ArrivedAt returns when a frame last came from the peer.
+func (d *Detector) ArrivedAt(p *quorum.Peer) time.Duration { return d.of(p).arrivedAt }
+
+// Deaf reports whether the peer has said that it does not hear this node.
+func (d *Detector) Deaf(p *quorum.Peer) bool { return d.of(p).flags.Has(frame.Unheard) }

@@ -1,0 +1,143 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file judges a silent peer, in two steps.
+//
+// A suspect is still sent everything, and is cleared by its next frame. But its slots may
+// be taken over if a majority suspects it. Being wrong about that costs little, so it
+// happens soon. A peer that stays silent is lost: its answers are forgotten, and it must
+// be caught up in every slot.
+
+const (
+	// UnheardAfter is the silence after which a peer that is at rest is suspected, and one that is lost is told so.
+	UnheardAfter = 200 * time.Millisecond
+	// loseAfter leaves time for a resent packet, and yet to refuse requests at timing.CutOffAfter.
+	loseAfter = timing.CutOffAfter - timing.IdleTick
+	// pauseHalfLife is how fast a peer's longest pause is forgotten.
+	pauseHalfLife = 5 * time.Second
+	// A peer gets its slots back once it has been heard for its probation, which
+	// doubles with each loss and starts afresh after a calm spell.
+	shortestProbation = 2 * time.Second
+	longestProbation  = 16 * time.Second
+	calmSpell         = time.Minute
+)
+
+// Read takes the flags of a peer's frame, and reports whether to answer with a frame at once.
+func (d *Detector) Read(from *quorum.Peer, flags frame.Flags) (answer bool) {
+	c, now := d.of(from), d.clock.Awake
+	if flags.Has(frame.Brisk) {
+		d.clock.TickBy(now + timing.BusyTick)
+	}
+	if pause := now - c.arrivedAt; from.Alive && c.flags.Has(frame.Brisk) && pause > c.longestPause(now) {
+		c.pause, c.pauseAt = pause, now
+	}
+	c.flags = flags
+	if flags.Has(frame.Listening) {
+		d.Awaits(from)
+		answer = !c.neighbour && now-c.sentAt >= heartbeatAfter // It has waited some time already.
+	}
+	// Either end may await a sign that frames go both ways again.
+	answer = answer || d.Deaf(from) || d.unheard(from)
+	c.arrivedAt = now
+	if d.Deaf(from) {
+		// A link that works one way is no link, and has been none for a while.
+		c.heardAt, c.reachedAt = min(c.heardAt, now-UnheardAfter), min(c.reachedAt, d.clock.Uptime()-UnheardAfter)
+		return answer
+	}
+	c.heardAt, c.reachedAt = now, d.clock.Uptime()
+	if flags.Has(frame.Owner) {
+		d.ResetAdrift()
+	}
+	if !from.Alive {
+		d.Regain(from)
+	} else if from.Suspect {
+		from.Suspect = false
+		d.emit(Cleared, from)
+	}
+	return answer
+}
+
+// Regain makes a peer alive. There must be a link to it.
+func (d *Detector) Regain(p *quorum.Peer) {
+	p.Alive, d.of(p).aliveAt = true, d.clock.Awake
+	d.watch(p)
+	d.emit(Regained, p)
+}
+
+// LinkBroken is for a peer whose link has ended.
+func (d *Detector) LinkBroken(p *quorum.Peer) { d.lose(p, Broken) }
+
+func (d *Detector) lose(p *quorum.Peer, how EventKind) {
+	if c := d.of(p); p.Alive && c.neighbour {
+		// A peer that gave notice, as in a clean shutdown, is not flapping.
+		if d.clock.Awake-c.aliveAt > calmSpell || c.flags.Has(frame.Unfit) {
+			c.probation = 0
+		}
+		c.probation = min(max(2*c.probation, shortestProbation), longestProbation)
+	}
+	p.Alive, p.Suspect = false, false
+	d.emit(how, p)
+}
+
+// Steady reports whether the peer has been alive for long enough, given how often it has been lost, to be given slots.
+func (d *Detector) Steady(p *quorum.Peer) bool {
+	c := d.of(p)
+	return d.clock.Awake-c.aliveAt >= c.probation
+}
+
+func (c *contact) longestPause(now time.Duration) time.Duration {
+	return c.pause >> ((now - c.pauseAt) / pauseHalfLife)
+}
+
+// patience is the silence after which the peer is suspected, on a link without delay.
+func (d *Detector) patience(p *quorum.Peer) time.Duration {
+	c := d.of(p)
+	switch {
+	case !c.neighbour && d.Needs(p):
+		// Requests await it, and it is asked for a heartbeat at every tick. Suspecting it costs
+		// little: this node only asks the slot's members whether there is a new owner.
+		return min(timing.IdleTick+d.limits.Suspicion, UnheardAfter)
+	case !c.flags.Has(frame.Brisk):
+		return UnheardAfter
+	}
+	return min(max(d.limits.Suspicion, 2*c.longestPause(d.clock.Awake)), UnheardAfter)
+}
+
+// Judge looks at the silence of a peer that is alive, and reports whether it is now lost. Only a neighbour on a
+// direct link is given until loseAfter: to lose any other costs no catch-up, or may find a better relay.
+func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
+	c := d.of(p)
+	total := d.clock.Awake - c.heardAt
+	silent := total - d.pacer.Allowance(p, c.neighbour)
+	switch {
+	case silent >= UnheardAfter && (total >= loseAfter || !c.neighbour || !direct):
+		d.lose(p, Silenced)
+	case p.Suspect:
+	case silent >= d.patience(p):
+		p.Suspect = true
+		d.emit(Suspected, p)
+	case c.flags.Has(frame.Brisk):
+		// Suspect it on time: a member that suspects later than the candidate refuses its
+		// pre-vote.
+		d.clock.TickBy(d.clock.Awake + min(timing.BusyTick, d.patience(p)-silent))
+	}
+	return !p.Alive
+}
+
+// Overdue reports whether a peer has been silent for so long that its link may be cut.
+func (d *Detector) Overdue(p *quorum.Peer) bool {
+	return !p.Alive || p.Suspect && d.clock.Awake-d.of(p).heardAt >= UnheardAfter
+}
+
+// unheard reports whether to tell the peer that its frames do not arrive. Any frame ends
+// that, also one that says the same, so two nodes cannot keep each other waiting.
+func (d *Detector) unheard(p *quorum.Peer) bool {
+	return d.Needs(p) && d.Overdue(p) && d.clock.Awake-d.of(p).arrivedAt >= UnheardAfter
+}

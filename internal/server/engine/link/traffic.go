@@ -1,0 +1,101 @@
+package link
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file takes each frame past the parts that read or write its prefix.
+
+// Receive opens a frame from a direct link. One that counts for nothing has no messages.
+func (s *Set) Receive(from quorum.NodeID, data []byte) (frame.Inbound, error) {
+	p := s.directPeer(from)
+	if p == nil {
+		return frame.Inbound{}, nil
+	}
+	if !s.Liveness.Neighbour(p) {
+		s.Pacer.CountStranger(p)
+	}
+	return s.unpack(p, data)
+}
+
+// OpenPacket handles the next relayed packet of the frame that has just been dealt with, and
+// returns its messages, if any.
+func (s *Set) OpenPacket() (in frame.Inbound, found bool) {
+	arrival, found := s.Paths.OpenPacket()
+	switch {
+	case arrival.Opened:
+		s.connect(arrival.From, arrival.Incarnation, arrival.Run)
+	case arrival.From != nil:
+		var err error
+		in, err = s.unpack(arrival.From, arrival.Frame)
+		if err != nil {
+			s.Paths.CloseTunnel(arrival.From)
+		}
+	}
+	return in, found
+}
+
+func (s *Set) unpack(from *quorum.Peer, data []byte) (frame.Inbound, error) {
+	in, prefix, err := s.Outbox.Unpack(from, data)
+	if in.From == nil || in.Late {
+		return in, err
+	}
+	trip, delay := s.Pacer.Read(from, &prefix)
+	if trip > 0 {
+		in.Delay = delay
+		s.Time.Read(from, prefix.Wall, trip)
+	}
+	s.hear(from, prefix.Flags)
+	return in, nil
+}
+
+func (s *Set) hear(from *quorum.Peer, flags frame.Flags) {
+	if s.Health.Read(from, flags) && s.Liveness.Concerns(from) {
+		s.HealthChanged = true
+	}
+	wasAlive := from.Alive
+	if s.Liveness.Read(from, flags) {
+		s.Outbox.Touch(from)
+	}
+	if from.Alive && !wasAlive && s.Liveness.Neighbour(from) {
+		s.Time.VoterJoined()
+	}
+}
+
+// Flush adds to Frames one for each direct link that is owed one, and returns how soon any that it
+// has held back is due. A frame lasts until more is sent to its peer.
+func (s *Set) Flush() (due time.Duration) {
+	// A tunnel's frame becomes a message to its relay, so the longest tunnels go first.
+	for relays := 2; relays > 0; relays-- {
+		for _, p := range s.Outbox.Due() {
+			if s.Paths.Relays(p) == relays {
+				s.Paths.SendThroughTunnel(p, s.pack(p))
+			}
+		}
+	}
+	due = timing.Never
+	s.Outbox.Drain(func(p *quorum.Peer) (done bool) {
+		if p == s.self || !s.Paths.Direct(p) {
+			return true
+		}
+		if wait := s.Pacer.Admit(p, s.Liveness.Neighbour(p), s.Outbox.Size(p)); wait > 0 {
+			s.Paced++
+			due = min(due, wait)
+			return false
+		}
+		s.Frames = append(s.Frames, frame.Outbound{To: p.ID, Data: s.pack(p)})
+		return true
+	})
+	return due
+}
+
+func (s *Set) pack(to *quorum.Peer) []byte {
+	prefix := frame.Prefix{Flags: s.Health.Flags(), Wall: s.clock.OwnWall}
+	s.Liveness.Write(to, &prefix, s.Outbox.Size(to) > frame.PrefixSize)
+	s.Pacer.Write(to, &prefix)
+	return s.Outbox.Pack(to, prefix, s.Liveness.Neighbour(to))
+}
