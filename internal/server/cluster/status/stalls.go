@@ -20,11 +20,16 @@ const (
 	unconfirmed               // all are accounted for, but too many other nodes are silent to be sure of that
 	awaited                   // a majority needs members that are silent
 	lostForGood               // a majority was declared lost
+	unsurveyed                // only a salvage can help, and that needs the answer of every node
 	copied                    // a majority has copies that do not count
 	forgotten                 // a majority runs, but has lost its copy
 	uncopied                  // no node has a copy
 	causes
 )
+
+func (c cause) needsSalvage() bool {
+	return c == lostForGood || c == copied || c == forgotten || c == uncopied
+}
 
 const (
 	noReverts  = "no volume was put back to an earlier state"
@@ -35,9 +40,13 @@ const (
 func (s Survey) stalls(st *Status) problems {
 	var slots [causes]slotset.Set
 	culprits := map[engine.NodeID][causes]bool{}
-	unheld, voters, silent := s.unheld(), s.stalledMembers(), len(s.Silent())
+	unheld, voters, silent := s.unheld(), s.stalledMembers(), slices.Collect(maps.Keys(s.Silent()))
+	down := slices.DeleteFunc(slices.Clone(silent), func(id engine.NodeID) bool { return s.Slow[id] })
 	for slot := range st.Slots.Ownerless.All() {
-		why, ids := s.diagnose(slot, voters[slot], unheld.Has(slot), silent)
+		why, ids := s.diagnose(slot, voters[slot], unheld.Has(slot), len(silent))
+		if why.needsSalvage() && len(down) > 0 {
+			why, ids = unsurveyed, down
+		}
 		slots[why].Add(slot)
 		for _, id := range ids {
 			blame := culprits[id]
@@ -55,6 +64,8 @@ func (s Survey) stalls(st *Status) problems {
 	p.add(slots[unconfirmed].Len(), noOwner(slots[unconfirmed])+" after reboots, and a node that does not answer may have a newer copy.",
 		"Start the nodes that are down. To go on without them, if "+noReverts+": regrid resume")
 	blame(awaited, ", waiting for %s.", "Start it again with its disk. "+lostAdvice)
+	blame(unsurveyed, ": too few copies count, and what is left cannot be used without an answer from %s.",
+		"Start it again with its disk. "+lostAdvice)
 	blame(copied, ": the data on %s is a copy, or out of date.",
 		"If it was moved on purpose and is the latest, run 'regrid resume'. If not, to go on with what is left: regrid recover --accept-data-loss")
 	blame(forgotten, ": no copy is left on %s.",
