@@ -207,6 +207,9 @@ func (m *machine) congest() {
 }
 
 func (m *machine) stallDisk() {
+	if m.stalls == 0 {
+		m.stalledSince = m.now
+	}
 	m.stalls++
 	m.later(func() { m.stalls-- })
 }

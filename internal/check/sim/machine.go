@@ -26,13 +26,16 @@ type machine struct {
 	id     engine.NodeID
 	file   *fakedisk.File
 	marker *fakedisk.Marker
+	pulse  fakedisk.Pulse
 	clock  clock
 	// bootID is zero while the power is off. mono is what the kernel's monotonic clock read at the latest step.
 	bootID        uint64
 	mono, stepped time.Duration
 	// stalls counts the faults that keep the disk from finishing anything.
 	stalls int
-	memory engine.Memory
+	// stalledSince is when the disk last took a write, while it is stalled.
+	stalledSince time.Duration
+	memory       engine.Memory
 	// unplugged is set while the machine is away, or gone for good.
 	unplugged bool
 	// changed is when the node last changed its standing in a slot, or its disk.
@@ -76,7 +79,10 @@ func (m *machine) boot() {
 
 func (m *machine) open() (*process, error) {
 	m.file.Clock = func() int64 { return m.clock.wall(m.now).UnixNano() }
-	s, err := store.Open(m.file, store.Options{Node: uint64(m.id), Marker: m.marker, ExtentSize: extentSize, Random: m.rng.Uint64})
+	m.pulse.Clock, m.stalledSince = m.file.Clock, m.now
+	s, err := store.Open(m.file, store.Options{
+		Node: uint64(m.id), Marker: m.marker, Pulse: &m.pulse, ExtentSize: extentSize, Random: m.rng.Uint64,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +137,8 @@ func (m *machine) kill(silently bool) {
 		m.file.Fault = fakedisk.FailAfter(m.rng.IntN(4), fakedisk.ErrCrashed)
 		m.marker.Frozen = true
 		_ = p.store.Commit(p.commit.Payload, p.commit.KeepFrom) // how far it got is for the next start to find
+	} else if p.commit != nil {
+		p.landStalledWrites()
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.links)) {
 		p.links[id].severed = p.links[id].severed || silently

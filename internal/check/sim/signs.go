@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
 // This file does what a node does about the signs of an old disk.
@@ -46,4 +47,16 @@ func (p *process) clearSign() {
 	if p.store.ClearOld() != nil {
 		p.crash()
 	}
+}
+
+// landStalledWrites lets the kernel finish some of what a killed process had begun on a stalled disk. Those writes
+// are dated long after the process looked at the time. They may leave a sign in the previous format, or by a wrong clock.
+func (p *process) landStalledWrites() {
+	if p.upgrade != (upgrade{}) || p.profile.wrongClocks {
+		return
+	}
+	p.file.Fault = fakedisk.FailAfter(int(p.commit.Number%4), fakedisk.ErrCrashed)
+	p.file.Lag, p.marker.Frozen = int64(p.now-p.stalledSince), true
+	_ = p.store.Commit(p.commit.Payload, p.commit.KeepFrom)
+	p.file.Lag = 0
 }

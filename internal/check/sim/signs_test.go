@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
 // loseTwoOfThreeCopies has a write reach only three disks of five, and cuts the power. Two of those
@@ -67,4 +68,28 @@ func TestPeersRevealTwoOldDisks(t *testing.T) {
 
 func TestTheStrictRuleSurvivesTwoHiddenOldDisks(t *testing.T) {
 	tellWith(t, 5, 1, func(p *profile) { p.strict = true }, func(w *world) { w.loseTwoOfThreeCopies(0, revert) })
+}
+
+// The node that has lost nothing is needed for a majority.
+func TestAWriteThatStallsBeforeARebootCostsNoVote(t *testing.T) {
+	for writes := range 4 { // The commit's number decides how much of it lands.
+		tellWith(t, 5, 1, func(p *profile) { p.notes = true }, func(w *world) {
+			stalled, old, empty := w.machines[0], w.machines[1], w.machines[2]
+			old.backUp()
+			for range 1 + writes {
+				w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+			}
+			stalled.stalls, stalled.stalledSince = 1, w.now
+			w.expect(history.OK, w.ask(w.machines[4].process, w.keys[0], increment))
+			w.runFor(2 * store.WriteLease)
+			stalled.kill(false)
+			stalled.stalls = 0
+			stalled.file = stalled.file.Clone() // What has landed outlasts the power cut.
+			w.reboot()
+			w.everImpaired[old.id], w.everImpaired[empty.id] = true, true
+			old.file, empty.file = old.backups[len(old.backups)-1].file.Copy(), &fakedisk.File{}
+			w.reboot(w.machines...)
+			w.expectHealthWithin(grace)
+		})
+	}
 }

@@ -29,6 +29,9 @@ func (n *Node) tendDisk(ctx context.Context) error {
 			renewed, markerErr = disk.RenewMarker()
 			return disk.Tend()
 		})
+		if err == nil {
+			err = disk.SyncPulse()
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("cannot renew the data file's run record: %w", err)

@@ -20,6 +20,7 @@ import (
 const (
 	DataFile    = "data"
 	DamagedFile = "data.damaged"
+	PulseFile   = "pulse"
 	lockFile    = "lock"
 )
 
@@ -46,9 +47,10 @@ type Disk struct {
 	*Store
 	// NoMarker says why this run has no marker, if it has none. The node is then
 	// safe, but starts untrusted now and next time.
-	NoMarker error
-	path     string
-	data     osFile
+	NoMarker  error
+	path      string
+	data      osFile
+	pulseFile filePulse
 	// openMarker makes the marker, if this run has one.
 	openMarker func() (*fileMarker, error)
 	open       []io.Closer
@@ -64,7 +66,7 @@ func OpenDir(dir Dir) (*Disk, error) { return openDir(dir, false) }
 func ResetDir(dir Dir) (*Disk, error) { return openDir(dir, true) }
 
 func openDir(dir Dir, reset bool) (*Disk, error) {
-	d := &Disk{path: dir.Path}
+	d := &Disk{path: dir.Path, pulseFile: filePulse{path: filepath.Join(dir.Path, PulseFile)}}
 	if err := d.start(dir, reset); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir.Path, err), d.Close())
 	}
@@ -81,7 +83,7 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 	d.open = append(d.open, held)
 
-	opts := Options{Node: dir.Node}
+	opts := Options{Node: dir.Node, Pulse: &d.pulseFile}
 	if dir.Used {
 		opts.IfEmpty = Missing
 	}
@@ -173,10 +175,13 @@ func (d *Disk) Free() (int64, error) {
 // Close releases the directory. The marker stays, so that the next run can
 // resume. It must not overlap a Commit, and later ones fail.
 func (d *Disk) Close() error {
+	var err error
 	if d.Store != nil {
+		if d.failed == nil && !d.changedLate() {
+			err = d.pulseFile.remove() // It has no late write to account for.
+		}
 		d.failed = os.ErrClosed
 	}
-	var err error
 	for i := len(d.open) - 1; i >= 0; i-- {
 		err = errors.Join(err, d.open[i].Close())
 	}

@@ -219,3 +219,19 @@ func TestARunningNodeWritesADeletedMarkerAgain(t *testing.T) {
 		t.Error("the restart counts as a reboot")
 	}
 }
+
+func TestThePulseLastsAsLongAsTheRun(t *testing.T) {
+	dir := newDir(t)
+	d, _ := openDisk(t, store.OpenDir, dir)
+	path := filepath.Join(dir.Path, store.PulseFile)
+	for range 2 { // It comes back if it is deleted.
+		must(t, d.Tend())
+		must(t, d.SyncPulse())
+		must(t, os.Remove(path))
+	}
+	must(t, d.Tend())
+	must(t, d.Close())
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("after a clean stop: %v", err)
+	}
+}

@@ -57,7 +57,7 @@ func (s *Store) findSign(id FileID, changed int64) Sign {
 		return 0
 	case s.runRecord.file != id:
 		return Copied
-	case changed > s.runRecord.writesUntil:
+	case changed > s.runRecord.writesUntil && !s.stoppedWithinLease():
 		return Changed
 	}
 	return 0
@@ -69,6 +69,11 @@ func (s *Store) renewLease() error {
 		return nil
 	}
 	return s.writeRunRecord()
+}
+
+func (s *Store) changedLate() bool {
+	_, changed, err := s.file.Stat()
+	return err == nil && changed > s.runRecord.writesUntil
 }
 
 func (s *Store) leaseHolds() bool {
@@ -109,12 +114,18 @@ func (s *Store) Old() Sign { return s.notes.sign() }
 // DamagedEnd reports that the newest commit may have been lost to damage, and not to a power cut.
 func (s *Store) DamagedEnd() bool { return s.damagedEnd && !s.resumed }
 
-// Tend keeps the run record up to date, where commits do not. Call it a few times a second.
+// Tend keeps the run record and the pulse up to date, where commits do not. Call it a few times a second.
 func (s *Store) Tend() error {
 	if s.failed != nil {
 		return s.failed
 	}
-	_, changed, err := s.file.Stat()
+	if err := s.tendRunRecord(); err != nil {
+		return err
+	}
+	return s.beat()
+}
+
+func (s *Store) tendRunRecord() error {
 	idle := s.last == s.tended
 	s.tended = s.last
 	switch {
@@ -122,9 +133,9 @@ func (s *Store) Tend() error {
 		return s.leap()
 	case s.Old() != s.runRecord.sign:
 		s.runRecord.sign = s.Old()
-	case err == nil && changed > s.runRecord.writesUntil:
-		// Something else has touched the file, as a relabelling does. Had it written an
-		// old copy there, the run record's last commit would reveal that.
+	case s.changedLate():
+		// A write was slow, or something else has touched the file, as a relabelling does.
+		// Had it written an old copy there, the run record's last commit would reveal that.
 	case idle && (s.runRecord.synced != s.last || s.notes.unsaved()):
 	default:
 		return nil

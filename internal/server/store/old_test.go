@@ -15,6 +15,8 @@ import (
 func clockedMachine(t *testing.T) (m *machine, pass func(time.Duration)) {
 	m, now := newMachine(t, 1), int64(1000*time.Hour)
 	m.file.Clock = func() int64 { return now }
+	m.pulse = &fakedisk.Pulse{Clock: m.file.Clock}
+	m.mustStart()
 	m.mustCommit(3, 10, 9)
 	return m, func(d time.Duration) { now += int64(d) }
 }
@@ -41,6 +43,7 @@ func TestARestoredFileIsOldUntilCleared(t *testing.T) {
 		backup := m.file.Clone()
 		pass(3 * time.Second)
 		m.mustCommit(1, 10, 9)
+		m.mustTend()
 		m.file = c.restore(backup)
 		if c.rebooted {
 			m.marker = &fakedisk.Marker{}

@@ -229,6 +229,9 @@ func (s *Store) eraseTorn() error {
 		}
 		rest = s.label.extentSize - s.filled
 	}
+	if err := s.renewLease(); err != nil {
+		return err
+	}
 	if rest > 0 {
 		if err := s.blank(s.space.extend(s.last)+int64(s.filled), rest); err != nil {
 			return err

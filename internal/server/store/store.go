@@ -71,6 +71,8 @@ type Options struct {
 	Node uint64
 	// Marker may be nil, and then every start is a new incarnation.
 	Marker Marker
+	// Pulse may be nil, and then a write that outlasts its lease can leave a false sign.
+	Pulse Pulse
 	// IfEmpty is the sign that an empty file gets. It is zero only for a node
 	// that has never had data.
 	IfEmpty Sign
@@ -95,6 +97,7 @@ type Store struct {
 	file      File
 	label     label
 	marker    Marker
+	pulse     Pulse
 	runRecord runRecord
 	// resumed is set if the incarnation is that of the previous run.
 	resumed bool
@@ -134,6 +137,9 @@ func Open(file File, opts Options) (*Store, error) {
 	if opts.Marker == nil {
 		opts.Marker = noMarker{}
 	}
+	if opts.Pulse == nil {
+		opts.Pulse = noPulse{}
+	}
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
@@ -142,7 +148,7 @@ func Open(file File, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{file: file, marker: opts.Marker, keptFrom: 1, failed: errNotLoaded}
+	s := &Store{file: file, marker: opts.Marker, pulse: opts.Pulse, keptFrom: 1, failed: errNotLoaded}
 	s.notes.peers = map[uint64]note{}
 	if size == 0 {
 		err = s.create(opts)
@@ -172,6 +178,9 @@ func Open(file File, opts Options) (*Store, error) {
 func (s *Store) Load(load func(payload []byte) error) error {
 	if err := s.loadKept(load); err != nil {
 		return s.distrust(err)
+	}
+	if err := s.beat(); err != nil {
+		return err
 	}
 	if err := s.eraseTorn(); err != nil {
 		return err

@@ -28,6 +28,8 @@ type machine struct {
 	// disk, if set, stands between the store and file.
 	disk   store.File
 	marker *fakedisk.Marker
+	// pulse is nil unless a test gives the machine one.
+	pulse  store.Pulse
 	format release.Version
 	// tried holds the latest payload that was offered under each number.
 	tried map[uint64][]byte
@@ -46,7 +48,9 @@ func newMachineAt(t testing.TB, seed uint64, format release.Version) *machine {
 
 // start opens the file, and checks that it hands back exactly the kept commits.
 func (m *machine) start() error {
-	s, err := store.Open(cmp.Or[store.File](m.disk, m.file), store.Options{Node: 7, Marker: m.marker, ExtentSize: extentSize, Random: m.rng.Uint64})
+	s, err := store.Open(cmp.Or[store.File](m.disk, m.file), store.Options{
+		Node: 7, Marker: m.marker, Pulse: m.pulse, ExtentSize: extentSize, Random: m.rng.Uint64,
+	})
 	if err != nil {
 		return err
 	}

@@ -208,7 +208,10 @@ var mistakes = []mistake{
 		{"store/old.go", "case s.runRecord.file != id:", "case false:"},
 	}},
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
-		{"store/old.go", "case changed > s.runRecord.writesUntil:", "case false:"},
+		{"store/old.go", "case changed > s.runRecord.writesUntil && !s.stoppedWithinLease():", "case false:"},
+	}},
+	{name: "a pulse that excuses every late change", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
+		{"store/pulse.go", "exists && at <= s.runRecord.writesUntil &&", "exists && at != 0 &&"},
 	}},
 	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},

@@ -1,4 +1,4 @@
-// Package fakedisk is a store.File and a store.Marker in memory, which fail in
+// Package fakedisk is a store.File, a store.Pulse and a store.Marker in memory, which fail in
 // the ways that real ones do. All chance comes from the caller's generator, so
 // a run can be repeated.
 package fakedisk
@@ -43,6 +43,8 @@ type File struct {
 	Fault func() error
 	// Clock, unless nil, dates changes, in nanoseconds.
 	Clock func() int64
+	// Lag is how far Now is behind the time that changes get, as if each had waited that long for the disk.
+	Lag int64
 
 	id          store.FileID
 	changed     int64
@@ -111,7 +113,7 @@ func (f *File) Sync() error {
 
 // Touch changes nothing but the change time, and syncs.
 func (f *File) Touch() error {
-	f.changed = f.Now()
+	f.changed = f.clock()
 	return f.Sync()
 }
 
@@ -165,8 +167,10 @@ func (f *File) Allocated() int64 {
 // Stat returns the file's identity and the time of its last change.
 func (f *File) Stat() (store.FileID, int64, error) { return f.id, f.changed, nil }
 
-// Now reads Clock.
-func (f *File) Now() int64 {
+// Now reads Clock, less Lag.
+func (f *File) Now() int64 { return f.clock() - f.Lag }
+
+func (f *File) clock() int64 {
 	if f.Clock == nil {
 		return 0
 	}
@@ -189,7 +193,7 @@ func (f *File) Copy() *File {
 // Overwritten is Clone written back into the same file just now, as by dd.
 func (f *File) Overwritten() *File {
 	c := f.Clone()
-	c.changed, c.syncedChanged = f.Now(), f.Now()
+	c.changed, c.syncedChanged = f.clock(), f.clock()
 	return c
 }
 
@@ -255,7 +259,7 @@ func (f *File) set(index int, b block) {
 		f.blocks = append(f.blocks, nil)
 	}
 	f.unsynced = append(f.unsynced, undo{index, f.blocks[index]})
-	f.blocks[index], f.changed = b, f.Now()
+	f.blocks[index], f.changed = b, f.clock()
 }
 
 func (f *File) fault() error {
@@ -288,6 +292,24 @@ func blockRange(offset, length int64) (first, end int) {
 		panic(fmt.Sprintf("fake disk: %d bytes at %d are not whole blocks", length, offset))
 	}
 	return int(offset / store.BlockSize), int((offset + length) / store.BlockSize)
+}
+
+// Pulse is a store.Pulse. The zero value is one that does not exist.
+type Pulse struct {
+	// Clock dates it, in nanoseconds.
+	Clock func() int64
+
+	changed int64
+	exists  bool
+}
+
+// Changed returns the time of the last Touch.
+func (p *Pulse) Changed() (at int64, exists bool) { return p.changed, p.exists }
+
+// Touch is durable at once.
+func (p *Pulse) Touch() error {
+	p.changed, p.exists = p.Clock(), true
+	return nil
 }
 
 // Marker is the memory of a machine. The zero value is one that has just booted.

@@ -1,0 +1,51 @@
+package store
+
+import "github.com/regrid/regrid/internal/server/release"
+
+// The kernel dates a change when it makes it. On a stalled disk, or in a paused process, that is any time
+// after the node has checked its write lease, and the node may never run again to put that right. The data
+// file then looks just like an old copy that was written over it.
+//
+// So a node also touches an empty file, its pulse, and never both at once: it touches the pulse only while the
+// data file's change time is within the stored lease, and it renews the lease, to beyond the pulse, before it changes
+// the data file. One stall can thus make only one of the two late. An old copy makes both late, since the
+// node went on after the copy was made, or else the pulse was put back too. See journal/old-copies.md.
+
+// Pulse is a file of which only the change time matters. No copy can set that back.
+type Pulse interface {
+	// Changed returns the change time, in Unix nanoseconds, if there is a pulse.
+	Changed() (at int64, exists bool)
+	// Touch sets the change time to the present, or else removes the pulse. An error means that it could do neither.
+	Touch() error
+}
+
+type noPulse struct{}
+
+func (noPulse) Changed() (int64, bool) { return 0, false }
+func (noPulse) Touch() error           { return nil }
+
+// stoppedWithinLease reports whether the pulse shows that the node never got beyond the lease in this file.
+// The previous release may have run on an older format since, and it keeps no pulse.
+func (s *Store) stoppedWithinLease() bool {
+	at, exists := s.pulse.Changed()
+	return exists && at <= s.runRecord.writesUntil && s.label.version >= uint32(release.Current)
+}
+
+// beat touches the pulse, until it has passed the lease of a node that has nothing more to write.
+func (s *Store) beat() error {
+	if at, exists := s.pulse.Changed(); exists && s.runRecord.writesUntil < at && at <= s.file.Now() {
+		return nil
+	}
+	if s.changedLate() {
+		return nil
+	}
+	if s.unsynced { // The lease may be only in a cache.
+		if err := s.sync(); err != nil {
+			return err
+		}
+	}
+	if err := s.pulse.Touch(); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// filePulse is a Pulse in a data directory.
+type filePulse struct {
+	path string
+	// synced is the change time as of the last sync, which was at syncedAt.
+	synced   int64
+	syncedAt time.Time
+}
+
+func (p *filePulse) Changed() (at int64, exists bool) {
+	var stat unix.Stat_t
+	err := unix.Stat(p.path, &stat)
+	return stat.Ctim.Nano(), err == nil
+}
+
+func (p *filePulse) Touch() error {
+	err := unix.Utimes(p.path, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		_ = os.WriteFile(p.path, nil, 0o600) // Without a pulse, any late change is a sign.
+		return nil
+	}
+	if err != nil {
+		return p.remove()
+	}
+	return nil
+}
+
+func (p *filePulse) remove() error {
+	if err := os.Remove(p.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// SyncPulse keeps a power cut from taking the pulse back by more than a second, which would hide the copies of that time.
+// Call it after Tend. It may overlap commits, which need not wait for it.
+func (d *Disk) SyncPulse() error {
+	p := &d.pulseFile
+	at, exists := p.Changed()
+	if !exists || at == p.synced || time.Since(p.syncedAt) < WriteLease/2 {
+		return nil
+	}
+	file, err := os.Open(p.path)
+	if err != nil {
+		return nil //nolint:nilerr // It has been deleted, or no descriptor is free just now.
+	}
+	p.synced, p.syncedAt = at, time.Now()
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,106 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+// stallingPulse shares the data file's fate: each touch is one more step of its Fault.
+type stallingPulse struct {
+	store.Pulse
+	m *machine
+}
+
+func (p stallingPulse) Touch() error {
+	if fault := p.m.file.Fault; fault != nil {
+		if err := fault(); err != nil {
+			return err
+		}
+	}
+	return p.Pulse.Touch()
+}
+
+// Each change of a node's life in turn waits for a minute, and the machine goes down at each of the next.
+func TestAStalledWriteIsNoSign(t *testing.T) {
+	for stallAt, reached := 0, true; reached; stallAt++ {
+		for survives := range 8 {
+			m, pass := clockedMachine(t)
+			m.pulse = stallingPulse{m.pulse, m}
+			pass(time.Hour)
+			step := -1
+			m.file.Fault = func() error {
+				step++
+				if step == stallAt {
+					pass(time.Minute)
+				}
+				if step > stallAt+survives {
+					return fakedisk.ErrCrashed
+				}
+				return nil
+			}
+			err := m.start()
+			for _, rest := range []time.Duration{0, 300 * time.Millisecond, time.Second, 3 * time.Second, 0} {
+				if err != nil {
+					break
+				}
+				_ = m.Tend() // After a crash, the commit fails too.
+				pass(rest)
+				_ = m.Tend()
+				err = m.commit(extentSize, 1)
+			}
+			reached = step >= stallAt
+			m.file = m.file.Clone() // The change time reaches the disk, with the writes.
+			m.reboot()
+			if m.Old() != 0 {
+				t.Fatalf("step %d stalled, and %d more were made: %q", stallAt, survives, m.Old())
+			}
+		}
+	}
+}
+
+func TestThePulseHidesNoCopyThatItsNodeOutlived(t *testing.T) {
+	cases := map[string]func(m *machine, pass func(time.Duration)){
+		"it wrote on": func(m *machine, pass func(time.Duration)) {
+			for range 10 {
+				pass(store.WriteLease / 8)
+				m.mustCommit(1, 10, 9)
+				m.mustTend()
+			}
+		},
+		"it wrote once more, and idled": func(m *machine, pass func(time.Duration)) {
+			m.mustCommit(1, 10, 9)
+			for range 10 {
+				pass(store.WriteLease / 8)
+				m.mustTend()
+			}
+		},
+		"it started again": func(m *machine, pass func(time.Duration)) {
+			pass(time.Minute)
+			m.mustStart()
+			m.mustCommit(1, 10, 9)
+		},
+		"it died at once, and the pulse was put back too": func(m *machine, pass func(time.Duration)) {
+			m.mustCommit(1, 10, 9)
+			pass(time.Minute)
+			_ = m.pulse.Touch()
+		},
+		"it died at once, and the pulse was deleted": func(m *machine, _ func(time.Duration)) {
+			m.mustCommit(1, 10, 9)
+			m.pulse = &fakedisk.Pulse{Clock: m.file.Clock}
+		},
+	}
+	for name, afterCopy := range cases {
+		m, pass := clockedMachine(t)
+		backup := m.file.Clone()
+		afterCopy(m, pass)
+		pass(time.Hour)
+		m.file = backup.Overwritten()
+		m.reboot()
+		if m.Old() != store.Changed {
+			t.Errorf("%s: the sign is %q", name, m.Old())
+		}
+	}
+}
