@@ -128,3 +128,28 @@ func TestSpreadingFailsNoRequest(t *testing.T) {
 		}
 	})
 }
+
+// A node returns from a reboot with its slots spread, and asks how old its locks are. Its peers
+// have yet to move that slot, so the shards that it asks know nothing of it.
+func TestLocksEndOnTimeThroughARebootAmidSpreading(t *testing.T) {
+	tellWith(t, 3, 0, sharded(time.Hour), func(w *world) {
+		const last = 2*shard.Most - 2
+		for i := range 2 * last {
+			w.setIn(uint16(i/2), fmt.Sprint("ballast", i), op.MaxValue) // Each slot then takes a step to move.
+		}
+		l, rebooted := w.takeLocksIn(last), w.owners(last)[0].machine
+		w.runFor(time.Second)
+		rebooted.powerOff()
+		w.runFor(5 * time.Second)
+		for _, m := range w.machines {
+			m.clock.skew = time.Hour
+		}
+		batching := w.profile.batching
+		w.profile.batching, w.profile.sharding.from = 10*time.Millisecond, w.now-time.Duration(rebooted.id%4)*70*time.Millisecond
+		rebooted.boot()
+		w.runFor(time.Second)
+		w.profile.batching = batching
+		w.runWhile(recoveryTime, func() bool { return !slices.Contains(w.owners(last), rebooted.process) })
+		l.expectOnTime()
+	})
+}

@@ -14,7 +14,8 @@ const term = 40 * time.Second
 // locks is a lease, a plain expiry and one at a time of day, all of which end at the same time.
 type locks struct {
 	*world
-	end time.Duration
+	slot uint16
+	end  time.Duration
 }
 
 var lockNames = []string{"lease", "expiry", "deadline"}
@@ -37,11 +38,13 @@ func (w *world) doIn(slot uint16, to *process, name string, kind engine.Kind, o 
 	return reply
 }
 
-func (w *world) takeLocks() locks {
-	l, holder := locks{w, w.now + term}, []byte("holder")
-	w.do(w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Acquire, Value: holder, Millis: term.Milliseconds()})
-	w.do(w.owner(), lockNames[1], engine.Write, op.Op{Code: op.Set, Value: holder, Expiry: op.ExpireIn, Millis: term.Milliseconds()})
-	w.do(w.owner(), lockNames[2], engine.Write, op.Op{Code: op.Set, Value: holder, Expiry: op.ExpireAt, Millis: epoch.Add(l.end).UnixMilli()})
+func (w *world) takeLocks() locks { return w.takeLocksIn(0) }
+
+func (w *world) takeLocksIn(slot uint16) locks {
+	l, owner, holder := locks{w, slot, w.now + term}, w.owners(slot)[0], []byte("holder")
+	w.doIn(slot, owner, lockNames[0], engine.Write, op.Op{Code: op.Acquire, Value: holder, Millis: term.Milliseconds()})
+	w.doIn(slot, owner, lockNames[1], engine.Write, op.Op{Code: op.Set, Value: holder, Expiry: op.ExpireIn, Millis: term.Milliseconds()})
+	w.doIn(slot, owner, lockNames[2], engine.Write, op.Op{Code: op.Set, Value: holder, Expiry: op.ExpireAt, Millis: epoch.Add(l.end).UnixMilli()})
 	return l
 }
 
@@ -49,7 +52,7 @@ func (w *world) takeLocks() locks {
 func (l locks) expectAt(offset time.Duration, held ...bool) {
 	l.runFor(l.end + offset - l.now)
 	for i, name := range lockNames {
-		reply := l.do(l.owner(), name, engine.Read, op.Op{Code: op.Get, Shape: op.Versioned})
+		reply := l.doIn(l.slot, l.owners(l.slot)[0], name, engine.Read, op.Op{Code: op.Get, Shape: op.Versioned})
 		if got := reply.Items[0].Int != 0; got != held[i] {
 			l.failf("%w: %v from its end, the %s is held: %t", ErrUnsafe, offset, name, got)
 		}

@@ -207,8 +207,14 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 		}
 		n.executor.Heed(in.From, m.Slot, m.Epoch, body)
 	case *msg.Ages:
+		if !body.Answer && n.elsewhere(m.Slot) { // An empty answer would say that this node knows no better.
+			n.links.Outbox.Send(in.From, m.Slot, m.Epoch, &msg.AskAgain{})
+			return nil
+		}
 		n.executor.TidySoon(m.Slot)
 		return n.dater.OnAges(in, m.Envelope, body)
+	case *msg.AskAgain:
+		n.dater.OnAskAgain(m.Envelope)
 	case *msg.Note:
 		n.onNote(in.From, body)
 	case *msg.Relay:
@@ -236,9 +242,15 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 			return nil
 		}
 	}
-	if s := n.paxos.Slot(m.Slot); (s == nil || s.Gone()) && !paxos.OfBatch(m.Kind) && !n.cfg.Has(m.Slot) {
+	if !paxos.OfBatch(m.Kind) && n.elsewhere(m.Slot) {
 		n.paxos.Decline(m.Slot, body)
 		return nil
 	}
 	return n.paxos.Step(in.From, m.Envelope, body) // It ignores the kinds that are not its own.
+}
+
+// elsewhere reports whether another engine of this node has the slot.
+func (n *Node) elsewhere(slot uint16) bool {
+	s := n.paxos.Slot(slot)
+	return (s == nil || s.Gone()) && !n.cfg.Has(slot)
 }

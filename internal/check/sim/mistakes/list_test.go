@@ -278,7 +278,10 @@ var mistakes = []mistake{
 		{"paxos/yield.go", "dst = s.AppendHardState(dst)", "s.hard.promise = 0; dst = s.AppendHardState(dst)"},
 	}},
 	{name: "a slot that its former shard still answers for", story: "ForASlotThatItHasYielded", in: "../../../server/engine", edits: []edit{
-		{"engine/receive.go", "!n.cfg.Has(m.Slot)", "false"},
+		{"engine/receive.go", "!n.cfg.Has(slot)", "false"},
+	}},
+	{name: "a shard that knows no age in another's slot", story: "ARebootAmidSpreading", edits: []edit{
+		{"engine/receive.go", "!body.Answer && n.elsewhere(m.Slot)", "false"},
 	}},
 	{name: "a delayed accept that passes for exact", story: "TakenDuringAPause", edits: []edit{
 		{"engine/receive.go", "in.Delay < promptWithin", "true"},

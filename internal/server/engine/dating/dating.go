@@ -19,7 +19,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// Dater looks through one slot after another, a page at each tick. It repeats no question:
+// Dater looks through one slot after another, a page at each tick. It repeats no question unasked:
 // an answer is lost only with its link, and the peer's return starts another look.
 type Dater struct {
 	node   *paxos.Node
@@ -213,4 +213,11 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		st.conclude()
 	}
 	return nil
+}
+
+// OnAskAgain starts another look, since a member could not answer this one.
+func (d *Dater) OnAskAgain(e msg.Envelope) {
+	if s := d.node.Slot(e.Slot); s.Held() && e.Epoch == d.standing(s).look.number {
+		d.Doubt(s)
+	}
 }

@@ -17,6 +17,11 @@ func (*Ages) Kind() Kind                 { return KindAges }
 func (m *Ages) Append(dst []byte) []byte { return append(wire.AppendBool(dst, m.Answer), m.States...) }
 func (m *Ages) Read(r *wire.Reader)      { *m = Ages{r.Bool(), r.Take(r.Len())} }
 
+// AskAgain answers a question of Ages that has reached the wrong shard, while slots are being spread.
+type AskAgain struct{ empty }
+
+func (*AskAgain) Kind() Kind { return KindAskAgain }
+
 // StateAge is what the sender knows of one state's age.
 type StateAge struct {
 	Key         []byte

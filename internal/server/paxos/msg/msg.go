@@ -54,6 +54,7 @@ const (
 
 	KindAges
 	KindNote
+	KindAskAgain
 	kindCount
 )
 
@@ -108,7 +109,7 @@ func NewDecoder() *Decoder {
 		new(PreVote), new(Verdict), new(Prepare), new(Promise), new(Survey), new(Surveyed), new(List), new(Listed), new(Fetch), new(Fetched),
 		new(Owns), new(Resign), new(Drop),
 		new(Forward), new(Reply), new(Warning), new(Who), new(CutOff),
-		new(Relay), new(Relayed), new(Ages), new(Note),
+		new(Relay), new(Relayed), new(Ages), new(Note), new(AskAgain),
 	} {
 		d.bodies[body.Kind()] = body
 	}

@@ -42,7 +42,7 @@ func samples() []Body {
 		&Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
 		&Reply{1 << 50, Interrupted, []byte("reply")}, &Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
-		&Note{true, 1 << 41}, &Relay{packet}, &Relayed{packet}, &Ages{true, StateAge{key, ballot(8, 200), age}.Append(nil)},
+		&Note{true, 1 << 41}, &AskAgain{}, &Relay{packet}, &Relayed{packet}, &Ages{true, StateAge{key, ballot(8, 200), age}.Append(nil)},
 	}
 }
 
