@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 var grace = engine.DefaultLimits().Grace
@@ -121,7 +122,13 @@ func TestOneOldDiskNeverDecides(t *testing.T) {
 }
 
 // A permit is held up on its way. Meanwhile the slot goes on without x, and y is put back.
+// The later header voids it. One from the previous release names no header, so only the incarnations do.
 func TestAPermitSaysNothingOfADiskThatIsPutBackLater(t *testing.T) {
+	holdUpAPermit(t, func(*engine.Permit) {})
+	holdUpAPermit(t, func(p *engine.Permit) { p.Ballot = table.Ballot{} })
+}
+
+func holdUpAPermit(t *testing.T, edit func(*engine.Permit)) {
 	tell(t, 3, 1, func(w *world) {
 		x, y, z := w.machines[0], w.machines[1], w.machines[2]
 		w.reboot(x, y)
@@ -139,6 +146,7 @@ func TestAPermitSaysNothingOfADiskThatIsPutBackLater(t *testing.T) {
 		if len(plan.Permits[x.id]) == 0 {
 			w.failf("there is no permit")
 		}
+		edit(&plan.Permits[x.id][0])
 		x.process.allow(plan.Permits[x.id])
 		w.runFor(time.Second)
 		w.ask(x.process, w.keys[0], read)

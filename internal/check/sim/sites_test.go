@@ -60,9 +60,13 @@ func TestNearNodesMeasureTheFarOneAndDoNotWaitForIt(t *testing.T) {
 
 // A member that notices the loss later than the candidate costs a second pre-vote, and a
 // register that was being written costs a merge. Each step takes a trip to the far node, and
-// one more step in every takeover would break both bounds.
+// one more step in every takeover would break both bounds. The bound on the mean, which is what
+// the previous release took, keeps all but the luckiest from getting slower.
 func TestTheLossOfANearSiteIsRiddenOut(t *testing.T) {
-	expectWaits(t, 8, 8*farTrip, 10*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
+	mean := expectWaits(t, 8, 8*farTrip, 10*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
+	if mean > 523*time.Millisecond {
+		t.Errorf("the mean of the longest waits was %v", mean)
+	}
 }
 
 func loseANearSite(t *testing.T, seed uint64) (longest time.Duration) {

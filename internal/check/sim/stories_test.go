@@ -36,14 +36,17 @@ func tellWith(t *testing.T, nodes, keys int, adjust func(*profile), story func(w
 
 // expectWaits is for stories whose longest wait depends on the luck of the draw. It plays one
 // with several seeds. The luckiest must meet the target, and all must keep within the limit.
-func expectWaits(t *testing.T, seeds uint64, target, limit time.Duration, play func(seed uint64) (longest time.Duration)) {
+// It returns their mean.
+func expectWaits(t *testing.T, seeds uint64, target, limit time.Duration, play func(seed uint64) (longest time.Duration)) (mean time.Duration) {
 	var waits []time.Duration
 	for seed := range seeds {
 		waits = append(waits, play(seed+1))
+		mean += waits[seed] / time.Duration(seeds)
 	}
 	if slices.Min(waits) > target || slices.Max(waits) > limit {
 		t.Errorf("the longest waits were %v; the target is %v, and the limit %v", waits, target, limit)
 	}
+	return mean
 }
 
 func tellSeeded(t *testing.T, seed uint64, nodes, keys int, adjust func(*profile), story func(w *world)) {

@@ -36,6 +36,11 @@ var (
 			}`}
 )
 
+var anyIncarnation = []edit{
+	{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
+	{"paxos/basis.go", "slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})", "true"},
+}
+
 var mistakes = []mistake{
 	{name: "a read without a confirm", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/leader.go", "if l.seq == since {", "if false {"},
@@ -190,10 +195,8 @@ var mistakes = []mistake{
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
 		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
 	}},
-	{name: "a permit for any incarnation", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
-		{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
-		{"paxos/basis.go", "slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})", "true"},
-	}},
+	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: anyIncarnation},
+	{name: "a permit for any incarnation, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: anyIncarnation},
 	{name: "a recovery by each holder alone", aim: "--sagas --faults=move", edits: []edit{recoverAlone}},
 	{name: "an assumption without a leap", story: "TestAWrongAssumptionUsesNoEpochTwice", edits: []edit{
 		{"paxos/basis.go", "return 1 + random.Uint32N(assumptionLeap)", "return 0"},
