@@ -54,7 +54,9 @@ func (s *session) scan(args [][]byte) {
 	}
 	server := s.server
 	sc.resp3, sc.user = s.resp3, s.user
-	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) { return sc.run(ctx, server) }))
+	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) {
+		return sc.run(ctx, server, time.Now().Add(maxScanTime))
+	}))
 }
 
 func parseScan(args [][]byte) (*scan, error) {
@@ -96,9 +98,10 @@ func (sc *scan) satisfied() bool {
 
 // run asks more slots at once for as long as they turn out to hold few keys, so
 // that a sparse keyspace takes few round trips and a dense one wastes few pages.
-func (sc *scan) run(ctx context.Context, server *Server) ([]byte, error) {
-	start, deadline := sc.at, time.Now().Add(maxScanTime)
-	for width := 1; !sc.satisfied() && time.Now().Before(deadline); {
+// It takes one page however late it is, since the cursor 0 would say that the scan has ended.
+func (sc *scan) run(ctx context.Context, server *Server, deadline time.Time) ([]byte, error) {
+	start := sc.at
+	for width := 1; !sc.satisfied() && (sc.at == start || time.Now().Before(deadline)); {
 		pages, err := server.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail)
 		sc.take(pages)
 		if err != nil && sc.at == start {

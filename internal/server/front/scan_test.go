@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -78,6 +80,20 @@ func expectKeys(t *testing.T, got, want []string) {
 	slices.Sort(got)
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// A node that is paused as a scan begins must not hand back the cursor 0, which means the end.
+func TestAScanThatIsOutOfTimeStillMovesOn(t *testing.T) {
+	r := startRig(t, Config{})
+	newKeyspace(r)
+	sc, err := parseScan([][]byte{[]byte("0")})
+	must(t, err)
+	sc.user = acl.Anyone
+	_, err = sc.run(t.Context(), r.server, time.Now().Add(-time.Second))
+	must(t, err)
+	if sc.at.cursor() == 0 {
+		t.Error("the scan has ended without a key")
 	}
 }
 
