@@ -20,11 +20,7 @@ type locks struct {
 
 var lockNames = []string{"lease", "expiry", "deadline"}
 
-// do runs an operation that is in no history, and returns the reply.
-func (w *world) do(to *process, name string, kind engine.Kind, o op.Op) op.Reply {
-	return w.doIn(0, to, name, kind, o)
-}
-
+// doIn runs an operation that is in no history, and returns the reply.
 func (w *world) doIn(slot uint16, to *process, name string, kind engine.Kind, o op.Op) op.Reply {
 	request := &engine.Request{Slot: slot, Kind: kind, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil)}
 	request.Context = func() { w.inFlight-- }
