@@ -85,3 +85,36 @@ Every changed line of an existing test was compared with the release's. Renaming
 | The load generator's bursts | An add may be excused by up to 64 that its worker has counted and not yet sent. | A little laxer, for microseconds, and never once the burst is over. The history checker is unchanged. |
 | The Go package's order and outage | Replaced by cases of the clients' suite. | The same ground, for every client. An overtaken write may now succeed or be refused, but the later value must stand. |
 | Planted mistakes | Several are caught by the search or a story, in place of seeds. | Each still has to be caught. |
+
+## A third reading
+
+Another model, which wrote none of the code, read these as of 628a130: the engine with all its parts, `paxos`, `register`, `shard`, `store`, `transport`, `node`, `front`, `feed`,
+`cluster`, `web`, and the packages for backups, credentials and users. Of `status`, `placement`, `poll` and `table` it read only changes, and it left out the interpreter and the parser of commands.
+
+| Fault | Why nothing had noticed | Cure |
+|---|---|---|
+| **An expiry could end early, and a lease late.** A node that rebooted while its peers were spreading their slots asked them how old its locks were. The question reached a shard that did not have the slot yet, whose empty answer passed for "I know no better". The node never asked again, and went by the wall clocks. | Consensus messages for another shard's slot were declined, but this one was handled before that test. The seeds excuse an early expiry when most clocks are wrong, and do not look for late ones. | Such a shard answers `AskAgain`. Staying silent would have left the slot in doubt for good, since no question is repeated. `TestLocksEndOnTimeThroughARebootAmidSpreading` |
+| `SCAN 0` gave the cursor 0 and no keys, which means "done", if the process was paused for 200 ms between two statements. An export would have lacked 128 slots. | The window is some nanoseconds. | A scan takes one page however late it is. |
+
+| Suspected | Ruled out by |
+|---|---|
+| The roles gained or lost a right when they became users. | A run of 44 commands as reader and as writer, on the release and on 628a130. One differs: a script can no longer call `REG.RAISEFLOOR`. |
+| Runs, which count as one request, are split into more tries than a ticket's 20 bits can tell apart. | Reading. The front counts each write, and a full window leaves a connection about one. |
+| A buffer that a large command has borrowed goes back while something refers to it. | Reading. Transactions, deferred operations, watches and parts of runs copy it or end first. |
+| A node serves before it has been told the retry window or the strict rule. | Reading. That lasts milliseconds. Receipts have no age after a start, and the grace is 5 s. |
+| A postponed pre-vote is answered by a shard that has since yielded the slot. | Reading. It is, as by an empty member, but a pre-vote promises nothing, and a permit goes by what nodes hold. |
+| A sound disk gets a peer's sign, or a sign is never cleared. | Reading. A position is told only once it is durable, and a sign is set only while the position is held. |
+
+### Tests that only their authors had checked
+
+| Change | Check | Verdict |
+|---|---|---|
+| The simulator asks once more after `UNKNOWN` for an id that may have expired (256253f) | Reading | **Laxer than it said.** Each of the two tries had its extra one, also after a time-out. Now there is one in all, and only after an answer that came before the deadline. |
+| The strict rule in place of a grace of an hour (65dd1c7) | Reading | As strict. The same number of hidden old disks must be survived, and now with the grace at its real length. |
+| Five planted mistakes are caught by the search or a direct test, and no longer by seeds (ddcad2f) | Each was hunted by seeds again, from 0 | As strict, and the simulator is not blunter: seeds 666 to 1,781 catch all five. |
+| A sixth, "a permit for any incarnation", went from its story to the search (9653451) | The story was run with the mistake | **The story had lost its point,** and passed: the later header voided its permit. It now also plays a permit of the previous release, which names no header. Story and search both catch the mistake. |
+| "One other is silent" gets no permit (8e13019) | Reading | Stricter. The old row demanded what lost writes, and the search catches the old rule. |
+| Four of five serve, with a snapshot that is hidden from the notes (65dd1c7) | Reading | As strict: the disk is hidden, as it was before there were notes. One that the notes reveal counts as lost, so those four now wait for the fifth. Stories and a fault of `regrid chaos` cover that. |
+| The loss of a near site: 480 ms for the luckiest seed, 600 for all (76eddf5) | 24 seeds of each build. The release took 445 to 610 ms, 523 on average; 628a130 took 435 to 556, and 490. | **Laxer:** seven seeds of eight could have taken 600. The mean must now be within the release's too. |
+| The three of 1a8bad2, 3376cc8 and 39b043c (00d2b43, d392afb) | Compared with the lines before them | Restored. The bulk connection's 16 in place of 20 is still an exact number, and the lower. |
+| All other removed or changed lines of tests since 8df9e75 | Reading, and a comparison of the names of tests and of planted mistakes | Nothing more was lost. |
