@@ -288,11 +288,12 @@ func (s *Slot) sendResign(to *quorum.Peer, epoch uint32, successor *quorum.Peer)
 }
 
 // win begins a tenure, now that the slot here has the latest state of every register.
-// Nothing is served until a trusted majority has accepted that, by a sweep.
+// No reply leaves until a trusted majority has accepted that, by a sweep.
 func (c *candidate) win() {
 	s := c.slot
 	s.assert(s.hard.promise == c.epoch, "a candidate holds its own promise")
 	l := &Leader{replication: replication{slot: s, out: &s.node.Output, id: s.id, epoch: c.epoch, seq: adoptionSeq, proposed: adoptionSeq}}
+	l.headerSeq = adoptionSeq
 	if c.phase == naming {
 		l.seq, l.proposed = namingSeq, namingSeq
 		l.membership = membership{headerSeq: namingSeq, electorsNamed: c.namingBallot(), departed: c.departed}
@@ -304,7 +305,7 @@ func (c *candidate) win() {
 		if f := l.follower(el.peer); f == nil {
 			l.departed = append(l.departed, el.peer)
 		} else {
-			f.arrears = el.arrears
+			f.arrears, f.trusted = el.arrears, l.member(f).Trusts(el.grant)
 		}
 	}
 	if own := l.follower(s.node.self); own != nil {
@@ -312,4 +313,17 @@ func (c *candidate) win() {
 	}
 	l.emit(Elected, nil, 0)
 	l.beBusy()
+	if c.sweepWillSuffice() {
+		l.beginServing()
+	}
+}
+
+// sweepWillSuffice reports whether a trusted majority is known to accept the first sweep.
+// Operations then follow it at once, which saves them a round trip and a sync. Otherwise they
+// might run and then wait in vain, where a refusal is certain.
+func (c *candidate) sweepWillSuffice() bool {
+	return c.basis == byTrust && c.header.Majority(func(m *quorum.Member) bool {
+		el := c.elector(m.Peer)
+		return el != nil && m.Trusts(el.grant) && (el.arrears == nil || m.Peer == c.slot.node.self)
+	})
 }

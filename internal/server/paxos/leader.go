@@ -29,7 +29,7 @@ type replication struct {
 	// followers has one entry for each member of the header, in its order.
 	followers []follower
 	epoch     uint32
-	// serving is set once the takeover's sweep is chosen.
+	// serving is set once the takeover's sweep is chosen, or is about to be.
 	serving, ended, busy bool
 	// reconfiguring says that an answer may allow the next step of reconfigure.
 	reconfiguring bool
@@ -294,8 +294,8 @@ func (l *Leader) choose(seq uint64) {
 	l.emit(Advanced, nil, 0)
 }
 
-// beginServing follows the choosing of the takeover's sweep. An unfinished write of
-// an earlier owner is now either chosen or beaten for good.
+// beginServing lets operations run. Their replies wait until the takeover's sweep is chosen, by
+// which an unfinished write of an earlier owner is either chosen or beaten for good.
 func (l *Leader) beginServing() {
 	l.serving, l.reconfiguring = true, true
 	l.slot.node.Stats.Takeovers++

@@ -83,7 +83,7 @@ const (
 
 	// Elected begins a tenure, all of whose other members need a catch-up.
 	Elected
-	// Serving says that the takeover is chosen, so that operations may run.
+	// Serving says that operations may run.
 	Serving
 	// Busy says that the leader awaits answers. It comes once, until Leader.Rest.
 	Busy
