@@ -30,7 +30,10 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 
 // SetVersion tells the node that every member understands a version, so that it may send and
 // store what is new in it. The version never falls.
-func (n *Node) SetVersion(version release.Version) { n.cfg.Version = max(n.cfg.Version, version) }
+func (n *Node) SetVersion(version release.Version) {
+	n.cfg.Version = max(n.cfg.Version, version)
+	n.paxos.Upgrading = n.cfg.Version < release.Current
+}
 
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }

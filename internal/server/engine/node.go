@@ -100,6 +100,7 @@ func New(cfg Config) *Node {
 	})
 	n.router.Executor, n.executor.RetryWindow = n.executor, cfg.RetryWindow
 	n.SetMemory(Memory{})
+	n.SetVersion(cfg.Version)
 	return n
 }
 

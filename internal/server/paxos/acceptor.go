@@ -155,7 +155,14 @@ func (s *Slot) acknowledge() {
 }
 
 func (s *Slot) onSweep(from *quorum.Peer, epoch uint32, m *msg.Sweep) {
-	if s.admit(from, epoch) && !s.acceptSweep(epoch, m) {
+	if !s.admit(from, epoch) {
+		return
+	}
+	if ballot := (table.Ballot{Epoch: epoch, Seq: m.Seq}); len(m.Patches) > 0 && s.through.Less(ballot) {
+		s.fallBehind()
+		s.acceptPatches(m.Patches, ballot)
+	}
+	if !s.acceptSweep(epoch, m) {
 		s.send(from, epoch, &msg.Differs{Marks: delta.Compare(&s.registers, m.Ranges), Since: s.through.Max(s.wasThrough)})
 	}
 }
@@ -277,7 +284,11 @@ func (s *Slot) onInquiry(from *quorum.Peer, epoch uint32, body msg.Body) {
 	}
 	switch m := body.(type) {
 	case *msg.Survey:
-		s.send(from, epoch, &msg.Surveyed{Marks: delta.Compare(&s.registers, m.Ranges)})
+		answer := msg.Surveyed{Marks: delta.Compare(&s.registers, m.Ranges)}
+		if m.Through.Epoch != 0 {
+			answer.Copy = s.describeCopy(m, answer.Marks)
+		}
+		s.send(from, epoch, &answer)
 	case *msg.List:
 		s.send(from, epoch, &msg.Listed{Listing: delta.List(&s.registers, s.hard.floor, m.Span, s.node.limits.Page)})
 	case *msg.Fetch:

@@ -53,8 +53,9 @@ type elector struct {
 	// These are from its msg.Standing.
 	agrees, onceTrusted bool
 	grant               table.Ballot
+	copy                surveyedCopy
 	listing             delta.Listing
-	// arrears is nil unless its listings lack some register's latest state.
+	// arrears is nil unless it lacks some register's latest state.
 	arrears *arrears
 }
 
@@ -324,6 +325,6 @@ func (c *candidate) win() {
 func (c *candidate) sweepWillSuffice() bool {
 	return c.basis == byTrust && c.header.Majority(func(m *quorum.Member) bool {
 		el := c.elector(m.Peer)
-		return el != nil && m.Trusts(el.grant) && (el.arrears == nil || m.Peer == c.slot.node.self)
+		return el != nil && m.Trusts(el.grant) && (el.arrears == nil || el.arrears.patches != nil || m.Peer == c.slot.node.self)
 	})
 }

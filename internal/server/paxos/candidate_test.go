@@ -46,14 +46,30 @@ func TestAnUnfinishedWriteStaysBeaten(t *testing.T) {
 	c.elect(1).expectValue("k", "")
 }
 
-func TestATakeoverServesOnlyOnceItsSweepIsChosen(t *testing.T) {
+func TestNoReplyLeavesBeforeATakeoversSweepIsChosen(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.isolate(1)
-	c.nodes[2].slot().Campaign(nil)
-	c.stopWhen(func() bool { return c.nodes[2].leader() != nil }, 3)
-	c.expect(c.nodes[2].leader() != nil && !c.nodes[2].leader().Serves(), "it does not await its sweep")
+	owner := c.nodes[2]
+	owner.slot().Campaign(nil)
+	c.stopWhen(func() bool { return owner.leader() != nil }, 3)
+	c.expect(owner.leader().Serves(), "operations do not follow the sweep")
+	c.expect(!owner.leader().Remove(key("k"), 0, 0), "the header counts as chosen")
+	read := owner.read()
+	c.expect(!read(), "a read does not await the sweep")
+	written := owner.write("k", "v")
+	c.expect(!read() && !written(), "a write does not await the sweep")
 	c.unstick(3)
-	c.expect(c.nodes[2].leader().Serves(), "it never serves")
+	c.expect(read() && written(), "the replies never leave")
+}
+
+func TestNoOperationRunsWhileAMajorityHasYetToBeCaughtUp(t *testing.T) {
+	c := staggered(t, 40<<10)
+	owner := c.nodes[2]
+	owner.slot().Campaign(nil)
+	c.stopWhen(func() bool { return owner.leader() != nil }, 4)
+	c.expect(owner.leader() != nil && !owner.leader().Serves(), "it does not await its sweep")
+	c.unstick(4)
+	c.expect(owner.leader().Serves(), "it never serves")
 }
 
 func TestAPromiseIsVoidOnceItsLinkHasEnded(t *testing.T) {

@@ -60,6 +60,8 @@ type catchUp struct {
 type arrears struct {
 	spans delta.Spans
 	since table.Ballot
+	// patches, unless nil, are those states as of adoptionSeq.
+	patches msg.Patches
 }
 
 // leaveBehind stops sending accepts to a member that has missed some.
@@ -80,12 +82,17 @@ func (l *Leader) Spare(p *quorum.Peer) {
 func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 	f := l.follower(p)
 	f.state, f.catchUp = Syncing, &catchUp{mayGuess: mayGuess}
-	if owed := f.arrears; owed != nil && !p.MemoryFull {
+	switch owed := f.arrears; {
+	case owed == nil:
+		l.sweep(f)
+	case owed.patches != nil && l.seq == adoptionSeq:
+		l.sweepAfter(f, owed.patches)
+	case p.MemoryFull:
+		l.sweep(f)
+	default:
 		// It is known to differ, so skip the sweep that would take a round trip to show that.
 		f.catchUp = &catchUp{todo: owed.spans, guessing: true, since: owed.since}
 		l.emit(PageDue, p, 0)
-	} else {
-		l.sweep(f)
 	}
 	f.arrears = nil
 	if !l.member(f).Present() {
@@ -95,9 +102,12 @@ func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 }
 
 // sweep sends an accept of the whole slot at the present ballot, with a grant of trust if one is due.
-func (l *Leader) sweep(f *follower) {
+func (l *Leader) sweep(f *follower) { l.sweepAfter(f, nil) }
+
+// sweepAfter is a sweep that first brings some states, which must be those held now.
+func (l *Leader) sweepAfter(f *follower, patches msg.Patches) {
 	s := l.slot
-	m := msg.Sweep{Seq: l.seq, Digest: s.registers.Digest()}
+	m := msg.Sweep{Seq: l.seq, Digest: s.registers.Digest(), Patches: patches}
 	if member := l.member(f); l.mayTrust(member) {
 		m.Grant, m.Grantee, f.granted = member.Named, member.Incarnation, true
 	}

@@ -37,7 +37,11 @@ func (c *candidate) survey() {
 	c.electors = slices.DeleteFunc(c.electors, func(el elector) bool { return !el.agrees })
 	c.ranges = c.slot.registers.Ranges()
 	c.differ = make(delta.Marks, len(c.ranges))
-	c.askElectors(&msg.Survey{Ranges: c.ranges})
+	question := msg.Survey{Ranges: c.ranges}
+	if !c.slot.node.Upgrading {
+		question.Through = c.slot.through
+	}
+	c.askElectors(&question)
 }
 
 func (c *candidate) askElectors(question msg.Body) {
@@ -49,12 +53,17 @@ func (c *candidate) askElectors(question msg.Body) {
 }
 
 func (c *candidate) onSurveyed(el *elector, m *msg.Surveyed) {
-	el.answered = true
+	el.answered, el.copy = true, surveyedCopy{m.Copy, c.slot.node.Date}
+	el.copy.Patches = bytes.Clone(m.Copy.Patches)
 	c.differ.Add(m.Marks)
-	if c.allAnswered() {
-		c.phase, c.todo = merging, c.differ.Spans(c.ranges)
-		c.mergeNext()
+	if !c.allAnswered() {
+		return
 	}
+	c.phase, c.todo = merging, c.differ.Spans(c.ranges)
+	if len(c.todo) > 0 && c.mergeByPatches() {
+		c.todo = nil
+	}
+	c.mergeNext()
 }
 
 // mergeNext asks for the next page, or ends the merge. The quorum was counted by one header,
@@ -160,7 +169,7 @@ func (c *candidate) noteArrears(view []delta.Entry, latest delta.Entry) {
 		switch el := &c.electors[i]; {
 		case e.FirstBallot == latest.FirstBallot:
 		case el.arrears == nil:
-			el.arrears = &arrears{c.differ.Spans(c.ranges), since}
+			el.arrears = &arrears{spans: c.differ.Spans(c.ranges), since: since}
 		case since.Less(el.arrears.since):
 			el.arrears.since = since
 		}

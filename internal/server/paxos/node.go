@@ -48,6 +48,8 @@ type Node struct {
 	AutoResume bool
 	// Strict allows for a whole minority of old disks after the grace too. It overrules AutoResume.
 	Strict bool
+	// Upgrading says that members may run the previous release, which knows no patches.
+	Upgrading bool
 
 	Output Output
 	Stats  Stats

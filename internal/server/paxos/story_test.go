@@ -46,6 +46,19 @@ var stories = []story{
 		c.nodes[1].mustWrite("k", "new")
 		c.isolate(1)
 	}, func(c *cluster) { c.elect(2) }},
+	{"lagging-member-takeover", func(c *cluster) {
+		served(c)
+		c.hold(1, 3)
+		c.nodes[1].mustWrite("k", "new")
+		c.isolate(1)
+	}, func(c *cluster) { c.elect(2) }},
+	{"listing-takeover", func(c *cluster) {
+		served(c)
+		c.hold(1, 2)
+		c.nodes[1].mustWrite("k", "new")
+		c.isolate(1)
+		c.nodes[2].Upgrading = true
+	}, func(c *cluster) { c.elect(2) }},
 	{"hand-over", served, func(c *cluster) {
 		epoch := c.nodes[1].leader().Epoch()
 		c.nodes[1].leader().HandOver(c.nodes[1].peers.Peer(2))
@@ -105,7 +118,7 @@ func describe(body msg.Body) string {
 	case *msg.Accepted:
 		return fmt.Sprintf("through %d, grant %v", m.Through, m.Grant)
 	case *msg.Sweep:
-		return fmt.Sprintf("seq %d, grant %v", m.Seq, m.Grant)
+		return fmt.Sprintf("seq %d, grant %v%s", m.Seq, m.Grant, describePatches(m.Patches))
 	case *msg.Differs:
 		return fmt.Sprint("since ", m.Since)
 	case *msg.Offer:
@@ -125,7 +138,7 @@ func describe(body msg.Body) string {
 	case *msg.Promise:
 		return describeStanding(&m.Standing)
 	case *msg.Surveyed:
-		return fmt.Sprintf("differs %d", m.Marks)
+		return fmt.Sprintf("differs %d, through %v%s", m.Marks, m.Copy.Through, describePatches(m.Copy.Patches))
 	case *msg.Resign:
 		return fmt.Sprint("for ", m.Successor)
 	case *msg.Drop:
@@ -136,6 +149,13 @@ func describe(body msg.Body) string {
 
 func describeStanding(m *msg.Standing) string {
 	return fmt.Sprintf("agrees %t, promise %d, grant %v, header at %v", m.Agrees, m.Promise, m.Grant, m.HeaderBallot)
+}
+
+func describePatches(patches msg.Patches) (text string) {
+	for p := range patches.All {
+		text += ", with " + describeState(&p.Change)
+	}
+	return text
 }
 
 func describeListing(l *delta.Listing) string {

@@ -54,13 +54,19 @@ var mistakes = []mistake{
 			}
 			if t.first == nil {`},
 	}},
-	{name: "serving before the sweep", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
+	{name: "replying before the sweep", story: "TestSmallWorlds/a_duel", in: explorer, edits: []edit{
 		{"paxos/candidate.go", "l.emit(Elected, nil, 0)", `
 			l.emit(Elected, nil, 0)
 			if c.basis == byTrust {
 				for i := range l.followers { l.followers[i].trusted = l.followers[i].peer.Alive }
 				l.choose(l.seq)
 			}`},
+	}},
+	{name: "patches that are believed without their digest", story: "FindsEachChosenWriteWhoeverMissedIt", in: "../../../server/paxos", symptom: "holds swept", edits: []edit{
+		{"paxos/patch.go", "if s.registers.Digest() != latest.Digest {", "if false {"},
+	}},
+	{name: "a latest copy that ignores inexact ones", story: "AMemberThatCannotSayHowFarItIs", in: "../../../server/paxos", symptom: "holds k", edits: []edit{
+		{"paxos/patch.go", "other.Through.Epoch == 0 || latest.Through.Less(other.Highest) {", "other == nil {"},
 	}},
 	{name: "absence with no ballot", aim: "--scenes --faults=link-reset", edits: []edit{
 		{"paxos/merge.go", "view[j].Ballot = electors[j].listing.Floor", "view[j].Ballot = table.Ballot{}"},

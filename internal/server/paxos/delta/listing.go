@@ -123,11 +123,7 @@ func List(registers *table.Slot, floor table.Ballot, within Span, limits Limits)
 func ListSince(registers *table.Slot, floor, since table.Ballot, within Span, limits Limits) (page Listing, unasked [][]byte) {
 	page = Listing{Span: within, Floor: floor}
 	page.walk(registers, limits, func(r table.Record) {
-		changed := r.FirstBallot()
-		if !r.Live() {
-			changed = r.Ballot()
-		}
-		if !since.Less(changed) {
+		if !since.Less(ChangedAt(r)) {
 			page.Size += lookBytes
 			return
 		}
@@ -140,6 +136,14 @@ func ListSince(registers *table.Slot, floor, since table.Ballot, within Span, li
 		}
 	})
 	return page, unasked
+}
+
+// ChangedAt returns the ballot at which a record got its state, or was removed.
+func ChangedAt(r table.Record) table.Ballot {
+	if r.Live() {
+		return r.FirstBallot()
+	}
+	return r.Ballot()
 }
 
 // walk visits the records of the listing's span until the page is full, and ends the span there.

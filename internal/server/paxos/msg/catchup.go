@@ -19,17 +19,20 @@ type Sweep struct {
 	Grantee uint64
 	// Ranges let a member whose digest differs say where.
 	Ranges []table.Range
+	// Patches are states that the member is known to lack. They are new in release.Current.
+	Patches Patches
 }
 
 func (*Sweep) Kind() Kind { return KindSweep }
 
 func (m *Sweep) Append(dst []byte) []byte {
 	dst = appendDigest(binary.AppendUvarint(dst, m.Seq), m.Digest)
-	return appendRanges(binary.LittleEndian.AppendUint64(m.Grant.Append(dst), m.Grantee), m.Ranges)
+	dst = appendRanges(binary.LittleEndian.AppendUint64(m.Grant.Append(dst), m.Grantee), m.Ranges)
+	return append(dst, m.Patches...)
 }
 
 func (m *Sweep) Read(r *wire.Reader) {
-	*m = Sweep{r.Uvarint(), readDigest(r), table.ReadBallot(r), r.Uint64(), readRanges(r)}
+	*m = Sweep{r.Uvarint(), readDigest(r), table.ReadBallot(r), r.Uint64(), readRanges(r), readPatches(r)}
 }
 
 // Differs refuses a sweep.

@@ -32,12 +32,14 @@ func samples() []Body {
 	ranges := []table.Range{{To: 7, Digest: digest}, {To: table.End, Digest: digest}}
 	standing := Standing{true, true, math.MaxUint32, 1 << 63, ballot(5, 6), ballot(7, 8), []byte("header")}
 	answer, packet := BatchAnswer{1 << 40, []uint16{0, 200, keyslot.Count - 1}}, Packet{1 << 62, []byte("packet")}
+	patches := (&Patch{timed, want.Held}).Append((&Patch{Change: change}).Append(nil))
 	return []Body{
 		&Accept{Previous: 198, State: state}, &Confirm{}, &EndBatch{1, 2, 3}, &BatchStored{answer}, &BatchConfirmed{answer},
 		&Accepted{math.MaxUint64, ballot(2, 3)}, &Reject{7, 6, true},
-		&Sweep{300, digest, ballot(2, 3), 1 << 63, ranges}, &Differs{delta.Marks{0, 1}, ballot(4, 5)}, &Offer{300, true, listing},
+		&Sweep{300, digest, ballot(2, 3), 1 << 63, ranges, nil}, &Differs{delta.Marks{0, 1}, ballot(4, 5)}, &Offer{300, true, listing},
 		&Wants{span, []delta.Want{want, want}}, &Repair{Page{state, ids}},
-		&PreVote{}, &Verdict{standing}, &Prepare{6, true}, &Promise{standing}, &Survey{ranges}, &Surveyed{delta.Marks{1, 0}},
+		&PreVote{}, &Verdict{standing}, &Prepare{6, true}, &Promise{standing}, &Survey{Ranges: ranges}, &Surveyed{Marks: delta.Marks{1, 0}},
+		&Survey{ranges, ballot(4, 5)}, &Surveyed{delta.Marks{1}, Copy{ballot(4, 6), ballot(5, 1), digest, patches}}, &Sweep{Ranges: ranges, Patches: patches},
 		&List{span}, &Listed{listing}, &Fetch{want}, &Fetched{Page{State{timed, timed.Append(nil)}, ids}},
 		&Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
@@ -89,10 +91,11 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"a long head":          Append(nil, 0, 1, &Accept{State: State{Change: table.Change{Key: []byte("u"), Head: make([]byte, table.MaxHead+1)}}}),
 		"unsorted exceptions":  Append(nil, 0, 0, &BatchStored{BatchAnswer{Except: []uint16{2, 1}}}),
 		"an excepted non-slot": Append(nil, 0, 0, &BatchConfirmed{BatchAnswer{Except: []uint16{keyslot.Count}}}),
-		"ranges that fall":     Append(nil, 0, 1, &Survey{[]table.Range{{To: 9}, {To: 8}}}),
-		"a range past the end": Append(nil, 0, 1, &Survey{[]table.Range{{To: table.End + 1}}}),
+		"ranges that fall":     Append(nil, 0, 1, &Survey{Ranges: []table.Range{{To: 9}, {To: 8}}}),
+		"a range past the end": Append(nil, 0, 1, &Survey{Ranges: []table.Range{{To: table.End + 1}}}),
 		"an empty span":        Append(nil, 0, 1, &List{delta.Span{From: 3, To: 3}}),
 		"half an entry":        Append(nil, 0, 1, &Listed{delta.Listing{Span: delta.Span{To: 1}, Entries: []byte{1, 'u'}}}),
+		"half a patch":         Append(nil, 0, 1, &Sweep{Patches: Patches{0, 1, 'u'}}),
 		"an unknown outcome":   Append(nil, 0, 0, &Reply{Outcome: Interrupted + 1}),
 	} {
 		if _, body, _, err := decode(NewDecoder(), data); err == nil {

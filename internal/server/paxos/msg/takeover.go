@@ -70,18 +70,59 @@ type Promise struct{ Standing }
 func (*Promise) Kind() Kind { return KindPromise }
 
 // Survey asks an acceptor to confirm its promise, and to compare its slot with the candidate's.
-type Survey struct{ Ranges []table.Range }
+type Survey struct {
+	Ranges []table.Range
+	// Through, unless zero, is the ballot at which the candidate's copy is exact, and asks for
+	// a Copy. It is new in release.Current.
+	Through table.Ballot
+}
 
-func (*Survey) Kind() Kind                 { return KindSurvey }
-func (m *Survey) Append(dst []byte) []byte { return appendRanges(dst, m.Ranges) }
-func (m *Survey) Read(r *wire.Reader)      { m.Ranges = readRanges(r) }
+func (*Survey) Kind() Kind { return KindSurvey }
+
+func (m *Survey) Append(dst []byte) []byte {
+	if dst = appendRanges(dst, m.Ranges); m.Through.Epoch == 0 {
+		return dst
+	}
+	return m.Through.Append(dst)
+}
+
+func (m *Survey) Read(r *wire.Reader) {
+	if *m = (Survey{Ranges: readRanges(r)}); r.Len() > 0 {
+		m.Through = table.ReadBallot(r)
+	}
+}
 
 // Surveyed answers a survey.
-type Surveyed struct{ Marks delta.Marks }
+type Surveyed struct {
+	Marks delta.Marks
+	// Copy is zero unless it was asked for, and the acceptor's is exact too.
+	Copy Copy
+}
 
-func (*Surveyed) Kind() Kind                 { return KindSurveyed }
-func (m *Surveyed) Append(dst []byte) []byte { return wire.AppendBytes(dst, m.Marks) }
-func (m *Surveyed) Read(r *wire.Reader)      { m.Marks = r.Bytes() }
+// Copy describes a slot that is exactly what an owner held at the ballot Through.
+type Copy struct {
+	// Highest is the highest ballot that has been accepted in it.
+	Through, Highest table.Ballot
+	Digest           table.Digest
+	// Patches lead to it from the candidate's copy, unless they would be more than a page.
+	Patches Patches
+}
+
+func (*Surveyed) Kind() Kind { return KindSurveyed }
+
+func (m *Surveyed) Append(dst []byte) []byte {
+	c := &m.Copy
+	if dst = wire.AppendBytes(dst, m.Marks); c.Through.Epoch == 0 {
+		return dst
+	}
+	return append(appendDigest(c.Highest.Append(c.Through.Append(dst)), c.Digest), c.Patches...)
+}
+
+func (m *Surveyed) Read(r *wire.Reader) {
+	if *m = (Surveyed{Marks: r.Bytes()}); r.Len() > 0 {
+		m.Copy = Copy{table.ReadBallot(r), table.ReadBallot(r), readDigest(r), readPatches(r)}
+	}
+}
 
 // List asks for the first page of a span.
 type List struct{ delta.Span }
