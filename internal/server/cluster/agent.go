@@ -165,8 +165,9 @@ var errKnown = errors.New("known already")
 // advise tells the core what is new in the identity.
 func (a *Agent) advise(before *identity.Record) {
 	now := a.file.Record()
+	rebased := now.Map.Base() != before.Map.Base()
 	var roster []engine.NodeID
-	if now.Map != before.Map {
+	if rebased {
 		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
 	}
 	a.node.SetVersion(now.Version())
@@ -178,11 +179,13 @@ func (a *Agent) advise(before *identity.Record) {
 			core.Spread()
 		}
 		if now.Map != before.Map {
+			core.SetPlacement(now.Map.Members)
+			core.SetTiers(now.Map.Tier)
+		}
+		if rebased {
 			core.SetRetryWindow(now.Map.RetryWindow)
 			core.SetAutoResume(now.Map.AutoResume)
 			core.SetStrict(now.Map.Strict)
-			core.SetPlacement(now.Map.Members)
-			core.SetTiers(now.Map.Tier)
 			core.SetRoster(roster)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -29,7 +30,8 @@ const (
 
 // gossip is what two nodes tell each other, both ways in one call. The map
 // travels only in an answer to a node that is behind, so that it reaches each
-// node once however many have offered it.
+// node once however many have offered it. If that node's map has the same
+// Base, only the overrides travel.
 type gossip struct {
 	Cluster  uint64              `json:"cluster,omitempty"`
 	Revision clustermap.Revision `json:"revision"`
@@ -37,6 +39,9 @@ type gossip struct {
 	Contacts []contact           `json:"contacts,omitempty"`
 	From     string              `json:"from"`
 	Map      *clustermap.Map     `json:"map,omitempty"`
+	// Base and Overrides are new in release.Current.
+	Base      uint64                `json:"base,omitempty"`
+	Overrides *clustermap.Overrides `json:"overrides,omitempty"`
 }
 
 // offer says that a node has a newer map.
@@ -50,6 +55,9 @@ func (a *Agent) tell() gossip {
 	g := gossip{Cluster: r.Cluster, Revision: r.Map.Revision(), Lost: r.Lost, From: a.self.PeerAddr}
 	if r.Map != nil {
 		g.Contacts, _ = a.contacts.unlisted(r.Map)
+	}
+	if r.Version() >= release.Current {
+		g.Base = r.Map.Base()
 	}
 	if !a.unvetted.Load() {
 		g.Contacts = append(g.Contacts, contact{Node: a.self})
@@ -84,7 +92,11 @@ func (a *Agent) answerGossip(_ context.Context, theirs gossip) (gossip, error) {
 	err := a.hear(theirs)
 	ours := a.tell()
 	if ours.Revision.After(theirs.Revision) {
-		ours.Map = a.currentMap()
+		if m := a.currentMap(); m.Base() == theirs.Base {
+			ours.Overrides = m.Overrides()
+		} else {
+			ours.Map = m
+		}
 	} else if theirs.Revision.After(ours.Revision) && ours.Cluster != 0 {
 		// A node with no cluster takes no offer: it joins only through its --join.
 		select {
@@ -98,6 +110,9 @@ func (a *Agent) answerGossip(_ context.Context, theirs gossip) (gossip, error) {
 // exchange gossips with one address.
 func (a *Agent) exchange(ctx context.Context, addr string) error {
 	theirs, err := gossipCall.Call(ctx, a.peers, addr, callTimeout, a.tell())
+	if m := a.currentMap(); err == nil && m != nil && theirs.Overrides != nil && theirs.Revision.After(m.Revision()) {
+		theirs.Map, err = m.With(theirs.Overrides)
+	}
 	if err == nil && theirs.Map != nil {
 		if err = a.adopt(theirs.Map); err != nil && !errors.Is(err, errStranger) {
 			a.config.Log.Error("cannot keep the new cluster map", "error", err)

@@ -12,7 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-func testMap(t *testing.T, n int) *clustermap.Map {
+func testMap(t testing.TB, n int) *clustermap.Map {
 	t.Helper()
 	var nodes []clustermap.Node
 	for i := 1; i <= n; i++ {

@@ -35,7 +35,7 @@ func (d *Draft) Finish() (*Map, error) {
 	if active := d.active(); !slices.Equal(active, d.base.active()) {
 		d.Layout = placement.Plan(d.Layout, active, d.Replicas)
 	}
-	natural := placement.NewTable(d.Layout, d.sites(), nil, nil)
+	natural := placement.NewTable(d.Layout, d.sites())
 	maps.DeleteFunc(d.Owners, func(slot uint16, owner engine.NodeID) bool {
 		return !natural.Eligible(slot, owner) || natural.Members(slot)[0] == owner
 	})

@@ -82,7 +82,9 @@ type Map struct {
 	encoded []byte
 	hash    uint64
 	index   map[engine.NodeID]int
-	table   *placement.Table
+	base    func() uint64
+	// natural is the table without the overrides.
+	natural, table *placement.Table
 }
 
 // Found returns a new cluster's first map. Its cluster id follows from its
@@ -120,10 +122,11 @@ func Decode(data []byte) (*Map, error) {
 	for i, n := range m.Nodes {
 		m.index[n.ID] = i
 	}
-	if err := errors.Join(m.validateRoster(), m.validateLayout()); err != nil {
+	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateOverrides()); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
-	m.table = placement.NewTable(m.Layout, m.sites(), m.Owners, m.Heirs)
+	m.base, m.natural = baseOf(m.Contents), placement.NewTable(m.Layout, m.sites())
+	m.table = m.natural.With(m.Owners, m.Heirs)
 	return m, nil
 }
 
@@ -162,17 +165,12 @@ func (c *Contents) validateRoster() error {
 }
 
 func (m *Map) validateLayout() error {
-	if len(m.Layout.Ring) > MaxNodes || max(len(m.Owners), len(m.Heirs)) > MaxOwners {
+	if len(m.Layout.Ring) > MaxNodes {
 		return errors.New("the layout is too large")
 	}
 	for _, id := range m.Layout.Ring {
 		if n, ok := m.Node(id); !ok || n.State != Active {
 			return fmt.Errorf("the layout names %s, which is not an active node", FormatID(id))
-		}
-	}
-	for _, slot := range m.Overridden() {
-		if slot >= engine.Slots {
-			return fmt.Errorf("there is no slot %d", slot)
 		}
 	}
 	return m.Layout.Validate()

@@ -110,7 +110,7 @@ func (f *File) create() error {
 // NodeID names the directory for life.
 func (f *File) NodeID() engine.NodeID { return f.Record().Node }
 
-// Record returns what is on disk. The caller must not change it.
+// Record returns what is on disk, or that with a newer map. The caller must not change it.
 func (f *File) Record() *Record { return f.current.Load() }
 
 // Update makes a change durable, and then visible. The function must replace,
@@ -118,12 +118,18 @@ func (f *File) Record() *Record { return f.current.Load() }
 //
 // A newer map takes effect even if the disk is full, since that is when nodes must
 // be added. After a restart the node is then behind, as if it had been down.
+// A map that only has other overrides is not written at all: those follow the load of the
+// moment, and all nodes would sync at once for each.
 func (f *File) Update(change func(*Record) error) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	next := *f.Record()
 	if err := change(&next); err != nil {
 		return err
+	}
+	if before := f.Record(); before.Map != next.Map && onlyMapDiffers(*before, next) && before.Map.Base() == next.Map.Base() {
+		f.current.Store(&next)
+		return nil
 	}
 	err := f.write(&next, ".new", os.Rename)
 	if err != nil && !onlyMapDiffers(*f.Record(), next) {

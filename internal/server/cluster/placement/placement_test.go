@@ -56,7 +56,7 @@ func measure(t *testing.T, l Layout, nodes []Node) quality {
 // movement returns the copies made in going from one layout to the next, as a
 // multiple of the least that leaves the same load on each node.
 func movement(from, to Layout) float64 {
-	before, after := NewTable(from, Sites{}, nil, nil), NewTable(to, Sites{}, nil, nil)
+	before, after := NewTable(from, Sites{}), NewTable(to, Sites{})
 	copies, gain := 0, map[engine.NodeID]int{}
 	for slot := range uint16(engine.Slots) {
 		for _, id := range before.Members(slot) {
@@ -167,7 +167,7 @@ func TestPlanningAgainChangesNothing(t *testing.T) {
 
 func TestTableSpreadsSuccessorsAndObeysOwners(t *testing.T) {
 	l := Plan(Layout{}, fleet(8, 1, 1), 5)
-	table := NewTable(l, Sites{}, map[uint16]engine.NodeID{5000: 5, 5001: 1}, map[uint16]engine.NodeID{5000: 7, 5001: 3})
+	table := NewTable(l, Sites{}).With(map[uint16]engine.NodeID{5000: 5, 5001: 1}, map[uint16]engine.NodeID{5000: 7, 5001: 3})
 	successors := map[engine.NodeID]int{}
 	for slot := range uint16(engine.Slots) {
 		if members := table.Members(slot); members[0] == 1 {

@@ -19,13 +19,12 @@ type list struct {
 	tiers   map[engine.NodeID]engine.Tier
 }
 
-// NewTable spreads out a valid layout. Owners and heirs name the members that come
-// first and second for some slots; an entry is ignored unless its node is Eligible.
+// NewTable spreads out a valid layout.
 //
 // A group's leader comes first, unless there is a better tier: that one's members then
 // share its slots. Of those that are left, each in the best tier comes second for an
 // equal share, so that a dead owner's work is divided among them all.
-func NewTable(l Layout, sites Sites, owners, heirs map[uint16]engine.NodeID) *Table {
+func NewTable(l Layout, sites Sites) *Table {
 	t := new(Table)
 	for group, slots := range l.slotsByGroup() {
 		members := l.members(group)
@@ -43,9 +42,19 @@ func NewTable(l Layout, sites Sites, owners, heirs map[uint16]engine.NodeID) *Ta
 			t.set(list{order, tiers}, slots[i*len(slots)/len(orders):(i+1)*len(slots)/len(orders)]...)
 		}
 	}
-	t.promote(owners, 0)
-	t.promote(heirs, 1)
 	return t
+}
+
+// With returns the table in which owners and heirs come first and second for some slots.
+// An entry is ignored unless its node is Eligible.
+func (t *Table) With(owners, heirs map[uint16]engine.NodeID) *Table {
+	if len(owners)+len(heirs) == 0 {
+		return t
+	}
+	next := &Table{slices.Clip(t.lists), t.listOf}
+	next.promote(owners, 0)
+	next.promote(heirs, 1)
+	return next
 }
 
 // rotations returns the orders in which a place goes to its holder, and to each that follows in the same tier.

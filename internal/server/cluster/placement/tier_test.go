@@ -27,7 +27,7 @@ func TestOwnersAndHeirsComeFromTheBestTier(t *testing.T) {
 		"one preferred":    {Sites{Distances: distances{5: 60}, Preferred: map[engine.NodeID]bool{1: true}}, 1, 4},
 	} {
 		// The balancer's old choices count only within the best tier.
-		table := NewTable(layout, c.sites, map[uint16]engine.NodeID{7: 5}, map[uint16]engine.NodeID{8: 5})
+		table := NewTable(layout, c.sites).With(map[uint16]engine.NodeID{7: 5}, map[uint16]engine.NodeID{8: 5})
 		owned := map[engine.NodeID]int{}
 		for slot := range uint16(engine.Slots) {
 			members := table.Members(slot)
