@@ -36,6 +36,8 @@ type schedule struct {
 	// A preload or an audit moves its window up to widest; fastest is its shortest wait.
 	widest  int
 	fastest time.Duration
+	// progressAt is when it last got an answer.
+	progressAt time.Duration
 	// register is the next one for this worker to preload or audit.
 	register int
 	// seconds are those not yet reported, and reported counts the others.
@@ -66,7 +68,7 @@ func (l *loop) pace(wait time.Duration) {
 	if l.widest == 0 {
 		return
 	}
-	l.fastest = min(l.fastest, wait)
+	l.fastest, l.progressAt = min(l.fastest, wait), l.now
 	if wait-l.fastest < bulkDelay {
 		l.window = min(l.window+1, l.widest)
 	} else {

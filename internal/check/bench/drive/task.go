@@ -99,9 +99,11 @@ func (l *loop) dispatch() {
 	}
 }
 
-// gaveUp fails a task that is not in flight, if its time is up.
+// gaveUp fails a task that is not in flight, if its time is up. In a preload or an audit that
+// counts from the last answer to any task. They fill the cluster, whose slowest node then refuses
+// some tasks many times over, and those get through once the rest are done.
 func (l *loop) gaveUp(t *task) bool {
-	if l.now-t.due <= l.cfg.Timeout {
+	if l.now-max(t.due, l.progressAt) <= l.cfg.Timeout {
 		return false
 	}
 	t.second.countError(failTimeout, errNoReply.Error(), 1)
