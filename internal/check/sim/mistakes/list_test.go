@@ -72,6 +72,7 @@ var mistakes = []mistake{
 		{"paxos/merge.go", "view[j].Ballot = electors[j].listing.Floor", "view[j].Ballot = table.Ballot{}"},
 	}},
 	{name: "a listing without tombstones", story: "TestADeletionOutlastsItsOwner", edits: []edit{
+		{"paxos/patch.go", "if fits && since.Less(", "if fits && r.Live() && since.Less("},
 		{"paxos/delta/listing.go", "l.Entries = r.FirstBallot()", "if !r.Live() { return }; l.Entries = r.FirstBallot()"},
 	}},
 	{name: "a listing from a restarted acceptor", aim: "--scenes --faults=old-disk", edits: []edit{
