@@ -36,5 +36,7 @@ func (c *Client) Query(ctx context.Context, name string, args ...string) (any, e
 // error is ErrUnknown while the cluster is out of reach, and for good once the
 // id is older than the retry window.
 func (c *Client) Resolve(ctx context.Context, key, id string) (any, error) {
-	return do(ctx, c, newCall(resolve, key).with([]Option{WithID(id)}), decodeAny)
+	call := newCall(resolve, key)
+	call.script = true // as it may have been
+	return do(ctx, c, call.with([]Option{WithID(id)}), decodeAny)
 }

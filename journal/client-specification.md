@@ -8,7 +8,7 @@ fault had been found in one language. Reading for it in the others found nearly 
 lanes, one node's `TIME`, and a watch that trusted `PING`. Killing nodes had missed them because it makes only one kind of failure,
 and never at a chosen command.
 
-So there is now [one page](../clients/SPEC.md), and one suite that runs eleven kinds of client through its thirty cases.
+So there is now [one page](../clients/SPEC.md), and one suite that runs eleven kinds of client through its cases.
 
 ## Decisions
 
@@ -70,6 +70,22 @@ The lane that is kept after `UNKNOWN` was not, since that case's outage also rep
 
 A first `lease-waits-in-line` had three waiters and wanted them served in order. That is a race against a turn of 0.1 s, and it failed once under load.
 It now checks what a client controls: it waits at least its turns, and clears the tickets before its own.
+
+## A second reading
+
+A reader who wrote none of it went through the Go client and the three packages. Each finding became a case first, which failed as below.
+
+| Finding | Failed in | Cause | Mended by |
+|---|---|---|---|
+| A lease's block began after the lease had ended (`lease-comes-late`, `line-is-slow`). In JavaScript its signal then never fired. | All ten kinds of wrapped client | One renewal freshened a slow grant, but could be as slow. And leaving the line came after it, with nobody renewing. | Freshening last, and starting again if under a tenth is left. The Go client already renewed from the grant on. |
+| A subscriber to two keys kept an old value of one for ten minutes, with no error (`key-out-of-reach`, `key-without-majority`). | All nine that subscribe | In a partition of a large cluster a node can read some slots and not others. It closes the connection, but the other key's state had proved it good, so it was dialled again. | A node has served only when every key's state has come. The Go client already counted by key. |
+| A repeat under the caller's own id got `ERR CLUSTERDOWN`, which promises that no attempt ran (`given-id`). | All ten | The package counted only its own attempts. | `UNKNOWN`, as in Go. Starting such a call in doubt would have resolved, and so closed, ids that were never sent. |
+| `Resolve` of a script that had failed with a code of its own was `ErrUnknown` for ever (`script-error-resolved`). | The Go client | Only `Eval` asked whether an unfamiliar error was the saved reply. | `Resolve` asks too. |
+
+The first two are rules that the Go client had and the specification lacked, so the suite never asked for them.
+
+Read, and found sound: lanes through hedges, renames and fences; the order of resolving; `Update`'s batches; and the stamps of absences. Two things were left.
+A user without the right to `MULTI` has a transaction's steps run one by one, as in Redis. A script that fails with `TRYAGAIN` or `CLUSTERDOWN` is tried until the timeout, and changes nothing.
 
 ## What it costs
 

@@ -193,6 +193,9 @@ func (c *call) giveUp(text string) {
 		text = unknown + strings.Replace(c.id, "@", ":", 1) // no fence refuses an id in this spelling
 	case c.doubt && c.kind == write:
 		text = unknown + c.id
+	case c.id != "" && c.lane == 0 && hasCode(cmp.Or(text, late), refused...):
+		// The caller may have sent its id before, and a refusal says nothing of that.
+		text = unknown + c.id
 	case c.command.lower(0) == "reg.resolve":
 		text = unknown + c.command.word(2)
 	case hasCode(text, "UNKNOWN") && c.kind == read:

@@ -30,20 +30,36 @@ type waiter struct {
 	lease, line, ticket string
 }
 
-func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.Duration) (lease *Lease, err error) {
+// takeInTurn renews a grant that was slow to arrive, and may be all but over. The renewal may be as slow.
+func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
+	for {
+		lease, err := r.awaitGrant(ctx, key, holder, ttl)
+		if err == nil && lease.Remaining() < ttl*2/3 {
+			_, err = lease.Renew(ctx, ttl)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if lease.Remaining() > ttl/10 {
+			return lease, nil
+		}
+	}
+}
+
+func (r Registers) awaitGrant(ctx context.Context, key, holder string, ttl time.Duration) (lease *Lease, err error) {
 	w := waiter{Registers: r, lease: key, line: "regrid-line:{" + key + "}", ticket: rand.Text()[:ticketSize]}
 	if strings.ContainsAny(key, "{}") {
 		w.line = "regrid-line=" + key
 	}
 	if line, _ := r.Get(ctx, w.line); line.Version == 0 {
-		if lease, err = w.acquireFresh(ctx, holder, ttl); lease != nil || err != nil {
+		if lease, err = r.Acquire(ctx, key, holder, ttl); lease != nil || err != nil {
 			return lease, err
 		}
 	}
 	r.Client.Eval(ctx, joinLine, []string{w.line}, w.ticket)
 	for lease == nil && err == nil {
 		if err = w.awaitVacancy(ctx); err == nil && w.awaitTurn(ctx) {
-			lease, err = w.acquireFresh(ctx, holder, ttl)
+			lease, err = r.Acquire(ctx, key, holder, ttl)
 		}
 	}
 	how := []any{w.ticket}
@@ -51,17 +67,6 @@ func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.
 		how = append(how, "won")
 	}
 	r.Client.Eval(context.WithoutCancel(ctx), leaveLine, []string{w.line}, how...)
-	return lease, err
-}
-
-// acquireFresh renews a grant that was slow to arrive, and may be all but over.
-func (w waiter) acquireFresh(ctx context.Context, holder string, ttl time.Duration) (*Lease, error) {
-	lease, err := w.Acquire(ctx, w.lease, holder, ttl)
-	if lease != nil && lease.Remaining() < ttl*2/3 {
-		if held, err := lease.Renew(ctx, ttl); !held {
-			return nil, err
-		}
-	}
 	return lease, err
 }
 

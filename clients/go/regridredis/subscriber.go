@@ -25,6 +25,7 @@ type subscriber struct {
 	link    *link
 	timeout time.Duration
 	keys    map[string]map[string]bool // by the prefix of their commands
+	unseen  map[string]bool            // the keys whose state the present node has yet to give
 	news    strings.Builder
 
 	due        time.Time // when to probe, or to connect again
@@ -71,6 +72,7 @@ func (s *subscriber) unsubscribe(c command, family string) string {
 	}
 	for _, key := range keys {
 		delete(held, key)
+		delete(s.unseen, key)
 		s.news.WriteString(s.confirmation(c.lower(0), bulk(key), len(counted)))
 	}
 	if len(keys) == 0 {
@@ -143,6 +145,7 @@ func (s *subscriber) note(push string) {
 	if !strings.HasPrefix(push, ">3\r\n$7\r\nmessage\r\n") && !strings.HasPrefix(push, ">3\r\n$8\r\nsmessage\r\n") {
 		return
 	}
+	delete(s.unseen, wordsOf(push)[1])
 	if !s.link.greeting.resp3() {
 		push = "*" + push[1:]
 	}
@@ -150,9 +153,14 @@ func (s *subscriber) note(push string) {
 	s.succeed()
 }
 
+// succeed allows for a node that reads some keys and not others. It then closes the
+// connection, and must not count as having served.
 func (s *subscriber) succeed() {
-	s.link.worked()
-	s.due, s.failures = time.Now().Add(probeAfter), 0
+	s.due = time.Now().Add(probeAfter)
+	if len(s.unseen) == 0 {
+		s.link.worked()
+		s.failures = 0
+	}
 }
 
 func (s *subscriber) fail(err error) (trouble string) {
@@ -187,6 +195,8 @@ func (s *subscriber) connect() error {
 		return err
 	}
 	s.due = time.Now().Add(probeAfter)
+	s.unseen = maps.Clone(s.keys[""])
+	maps.Copy(s.unseen, s.keys["s"])
 	for family, held := range s.keys {
 		for keys := range slices.Chunk(slices.Collect(maps.Keys(held)), keysPerCommand) {
 			if refusal, err := s.ask(append(command{family + "subscribe"}, keys...)); err != nil || refusal != "" {

@@ -142,7 +142,9 @@ export class Call {
 
   /** @param {string} error */
   giveUp(error) {
-    if (this.doubt && this.kind === "write") {
+    // The caller may have sent an id of its own before, and a refusal says nothing of that.
+    const repeat = this.id !== "" && this.#lane === undefined && REFUSED.includes(codeOf(error));
+    if ((this.doubt || repeat) && this.kind === "write") {
       // No fence refuses an id in this spelling.
       error = unknown(this.#lane === undefined ? this.id : this.id.replace("@", ":"));
     } else if (nameOf(this.#command) === "reg.resolve") {

@@ -105,11 +105,18 @@ export async function tryAcquire(send, key, holder, ttl) {
 
 /** @param {Send} send @param {string} key @param {string} holder @param {number} ttl @param {AbortSignal} [signal] */
 export async function takeInTurn(send, key, holder, ttl, signal) {
-  const acquire = async () => {
-    const lease = await tryAcquire(send, key, holder, ttl);
-    // A grant that was slow to arrive may be all but over.
-    return lease && lease.remaining() < (ttl * 2) / 3 && !(await lease.renew(ttl)) ? null : lease;
-  };
+  for (;;) {
+    signal?.throwIfAborted();
+    const lease = await awaitGrant(send, key, holder, ttl, signal);
+    // A grant that was slow to arrive may be all but over, and its renewal may be as slow.
+    if (lease.remaining() < (ttl * 2) / 3) await lease.renew(ttl);
+    if (lease.remaining() > ttl / 10) return lease;
+  }
+}
+
+/** @param {Send} send @param {string} key @param {string} holder @param {number} ttl @param {AbortSignal} [signal] */
+async function awaitGrant(send, key, holder, ttl, signal) {
+  const acquire = () => tryAcquire(send, key, holder, ttl);
   const waiter = new Waiter(send, key, signal);
   let lease = (await waiter.readLine()) ? null : await acquire();
   if (lease) return lease;

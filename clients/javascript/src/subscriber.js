@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { nameOf } from "./commands.js";
 import { codeOf, masked } from "./errors.js";
 import { pauseAfter } from "./link.js";
-import { bulk, errorOf, errorReply } from "./resp.js";
+import { bulk, errorOf, errorReply, wordsOf } from "./resp.js";
 import { Silence } from "./wire.js";
 
 /** @import { Greeting } from "./greeting.js" */
@@ -23,6 +23,8 @@ const MESSAGE = /^>3\r\n\$\d\r\ns?message\r\n/;
 export class Subscriber {
   /** By the prefix of their commands. @type {Record<string, Set<string>>} */
   #keys = { "": new Set(), s: new Set() };
+  /** The keys whose state the present node has yet to give. @type {Set<string>} */
+  #unseen = new Set();
   /** @type {Buffer[]} */
   #news = [];
   /** When to probe. */
@@ -104,6 +106,7 @@ export class Subscriber {
     if (keys.length + held.size === 0) this.#confirm(name, undefined, counted.size);
     for (const key of keys.length > 0 ? keys : [...held]) {
       held.delete(key);
+      this.#unseen.delete(key);
       this.#confirm(name, key, counted.size);
     }
     if (!this.active) {
@@ -166,12 +169,16 @@ export class Subscriber {
   #note(push) {
     if (!MESSAGE.test(push.toString("latin1", 0, 20))) return;
     this.#news.push(push);
+    if (this.#unseen.size > 0) this.#unseen.delete(wordsOf(push)[1]);
     this.#succeed();
   }
 
+  /** A node may read some keys and not others. It then closes the connection, and must not count as having served. */
   #succeed() {
+    this.#due = performance.now() + PROBE_AFTER;
+    if (this.#unseen.size > 0) return;
     this.#link.worked();
-    [this.#due, this.#failures] = [performance.now() + PROBE_AFTER, 0];
+    this.#failures = 0;
   }
 
   /** @param {unknown} error */
@@ -195,6 +202,7 @@ export class Subscriber {
     await this.#link.ready(PATIENCE);
     await this.#link.ask([["HELLO", "3"]], PATIENCE);
     this.#due = performance.now() + PROBE_AFTER;
+    this.#unseen = new Set([...this.#keys[""], ...this.#keys.s]);
     for (const [family, held] of Object.entries(this.#keys)) {
       for (const keys = [...held]; keys.length > 0; ) {
         const refusal = await this.#ask([`${family}subscribe`, ...keys.splice(0, KEYS_PER_COMMAND)]);

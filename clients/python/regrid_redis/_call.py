@@ -123,7 +123,9 @@ class Call:
         self.reply, self.served, self.trouble = b"", False, "TRYAGAIN an earlier command on the key was held up"
 
     def give_up(self, error: str) -> None:
-        if self.doubt and self.kind is Kind.WRITE:
+        # The caller may have sent an id of its own before, and a refusal says nothing of that.
+        repeat = bool(self.id) and self._lane is None and code_of(error) in REFUSED
+        if (self.doubt or repeat) and self.kind is Kind.WRITE:
             # No fence refuses an id in this spelling.
             error = unknown(self.id if self._lane is None else self.id.replace(b"@", b":"))
         elif name_of(self._command) == b"reg.resolve":

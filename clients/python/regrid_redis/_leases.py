@@ -58,6 +58,12 @@ class Hold:
         applied: bool = (await self._send("LEASE.RELEASE", self._key, self.token))[0] == 1
         return applied
 
+    async def freshen(self, ttl: float) -> bool:
+        """Renew a grant that was slow to arrive, and tell whether it has time left. The renewal may be as slow."""
+        if self.remaining() < ttl * 2 / 3:
+            await self.renew(ttl)
+        return self.remaining() > ttl / 10
+
     async def keep(self, ttl: float, pause: Callable[[float], Awaitable[object]]) -> None:
         """Renew three times within the ttl, until the lease is lost or pause returns something true."""
         while self.remaining() > 0 and not await pause(max(self.remaining() - ttl * 2 / 3, 0.01)):
@@ -80,8 +86,16 @@ async def try_acquire(send: Send, key: Text, holder: Text, ttl: float) -> Hold |
 
 async def take_in_turn(send: Send, key: Text, holder: Text, ttl: float, wait: float | None) -> Hold:
     """Raise TimeoutError if the lease has not come after wait seconds."""
-    waiter = _Waiter(send, key, time.monotonic() + (math.inf if wait is None else wait))
-    if not await waiter.read_line() and (hold := await _acquire_fresh(send, key, holder, ttl)):
+    deadline = time.monotonic() + (math.inf if wait is None else wait)
+    while not await (hold := await _await_grant(send, key, holder, ttl, deadline)).freshen(ttl):
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"the lease {key!r} came too late to use")
+    return hold
+
+
+async def _await_grant(send: Send, key: Text, holder: Text, ttl: float, deadline: float) -> Hold:
+    waiter = _Waiter(send, key, deadline)
+    if not await waiter.read_line() and (hold := await try_acquire(send, key, holder, ttl)):
         return hold
     hold = None
     try:
@@ -89,16 +103,10 @@ async def take_in_turn(send: Send, key: Text, holder: Text, ttl: float, wait: fl
         while hold is None:
             await waiter.await_vacancy()
             if await waiter.await_turn():
-                hold = await _acquire_fresh(send, key, holder, ttl)
+                hold = await try_acquire(send, key, holder, ttl)
         return hold
     finally:
         await waiter.change_line(_LEAVE, *(["won"] if hold else []))
-
-
-async def _acquire_fresh(send: Send, key: Text, holder: Text, ttl: float) -> Hold | None:
-    """A grant that was slow to arrive may be all but over."""
-    hold = await try_acquire(send, key, holder, ttl)
-    return None if hold and hold.remaining() < ttl * 2 / 3 and not await hold.renew(ttl) else hold
 
 
 class _Waiter:

@@ -6,7 +6,7 @@ from ._commands import name_of
 from ._errors import code_of, masked
 from ._greeting import Greeting
 from ._link import Link, pause_after
-from ._resp import Command, bulk, error_of, error_reply
+from ._resp import Command, bulk, error_of, error_reply, words_of
 
 # After so long without a message the node must read a key, which one that is cut off cannot, though it answers PING.
 _PROBE_AFTER = 0.75
@@ -21,6 +21,7 @@ class Subscriber:
     def __init__(self, link: Link, greeting: Greeting, timeout: float) -> None:
         self._link, self._greeting, self._timeout = link, greeting, timeout
         self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}}  # by the prefix of their commands
+        self._unseen: set[bytes] = set()  # the keys whose state the present node has yet to give
         self._news: list[bytes] = []
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
@@ -55,6 +56,7 @@ class Subscriber:
         counted = self._keys.get(family, self._keys[b""])
         for key in keys or list(held):
             held.pop(key, None)
+            self._unseen.discard(key)
             confirmations.append(self._confirmation(name, key, len(counted)))
         confirmations = confirmations or [self._confirmation(name, None, len(counted))]
         if not self.active:
@@ -102,11 +104,16 @@ class Subscriber:
     def _note(self, push: bytes) -> None:
         if push.startswith(_MESSAGES):
             self._news.append(push if self._greeting.resp3 else b"*" + push[1:])
+            if self._unseen:
+                self._unseen.discard(words_of(push)[1])
             self._succeed()
 
     def _succeed(self) -> None:
-        self._link.worked()
-        self._due, self._failures = time.monotonic() + _PROBE_AFTER, 0
+        """A node may read some keys and not others. It then closes the connection, and must not count as having served."""
+        self._due = time.monotonic() + _PROBE_AFTER
+        if not self._unseen:
+            self._link.worked()
+            self._failures = 0
 
     def _fail(self, error: OSError) -> str:
         if self._failures == 0:
@@ -129,6 +136,7 @@ class Subscriber:
         await self._link.ready(_PATIENCE)
         await self._link.ask([[b"HELLO", b"3"]], _PATIENCE)
         self._due = time.monotonic() + _PROBE_AFTER
+        self._unseen = {key for held in self._keys.values() for key in held}
         for family, held in self._keys.items():
             keys = list(held)
             for at in range(0, len(keys), _KEYS_PER_COMMAND):

@@ -21,9 +21,9 @@ function openIORedis({ kind, addr, password }, settings, natMap) {
     // Only a pipeline keeps a Cluster's commands on one connection, since it cannot find the keys of regrid's own.
     send: async (commands) =>
       (await commands.reduce((pipeline, command) => pipeline.call(...command), client.pipeline()).exec()).map(([error, value]) => error ?? value),
-    async subscribe(key, tell) {
+    async subscribe(keys, tell) {
       client.on("message", (_, message) => tell(valueOf(message)));
-      await client.subscribe(key);
+      await client.subscribe(...keys);
     },
     close: () => client.disconnect(),
   };
@@ -43,7 +43,7 @@ async function openNodeRedis({ kind, addr, password }, settings, nodeAddressMap)
     registers: forNodeRedis.registers(client),
     setPassword: (next) => (password = next),
     send: (commands) => Promise.all(commands.map((command) => sendOne(command).catch((error) => error))),
-    subscribe: (key, tell) => client.subscribe(key, (message) => tell(valueOf(message))),
+    subscribe: (keys, tell) => client.subscribe(keys, (message) => tell(valueOf(message))),
     close: () => client.destroy(),
   };
 }
@@ -67,7 +67,7 @@ const operations = {
   wait: async (request, driven) => (await driven.registers.wait(request.key, request.version, 3_600_000)).value,
   async subscribe(request, driven, tell) {
     driven.onError = tell;
-    await driven.subscribe(request.key, tell);
+    await driven.subscribe([request.otherKey, request.key].filter(Boolean), tell);
   },
   lease: (request, driven, tell) =>
     driven.registers.withLease(request.key, request.client, request.ttl, (lease) => {

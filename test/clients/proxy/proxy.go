@@ -47,8 +47,6 @@ type Script func(*Conn, Command) Action
 // Proxy relays a connection's commands one at a time.
 type Proxy struct {
 	Addr string
-	// Muted loses the messages of subscriptions.
-	Muted atomic.Bool
 
 	node     string
 	script   Script
@@ -57,6 +55,7 @@ type Proxy struct {
 	mu       sync.Mutex
 	conns    map[*Conn]bool
 	accepted int
+	muted    string
 }
 
 // Conn is a client's connection.
@@ -93,6 +92,19 @@ func (p *Proxy) Accepted() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.accepted
+}
+
+// Mute loses the messages of subscriptions to a key.
+func (p *Proxy) Mute(key string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.muted = key
+}
+
+func (p *Proxy) mutes(push string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return strings.Contains(push, "message\r\n"+string(resp.AppendBulk(nil, p.muted)))
 }
 
 // CutAll closes the present connections.
@@ -212,7 +224,7 @@ func (c *Conn) readNode(node io.Reader, replies chan<- string) {
 		switch text := value.String(); {
 		case text[0] != '>':
 			replies <- text
-		case !c.Proxy.Muted.Load() || !strings.Contains(text, "message\r\n"):
+		case !c.Proxy.mutes(text):
 			c.tell(text)
 		}
 	}

@@ -82,7 +82,7 @@ class Driven(redis.CredentialProvider):
 
     async def subscribe(self, request: Request, tell: Tell) -> None:
         subscription = self.client.pubsub(ignore_subscribe_messages=True)
-        await self.call(subscription.subscribe, request["key"])
+        await self.call(subscription.subscribe, *filter(None, [request.get("otherKey"), request["key"]]))
         while not self.closed:
             if message := await self.call(subscription.get_message, timeout=0.5):
                 tell(message["data"].partition(" ")[2])

@@ -20,7 +20,7 @@ type request struct {
 	//	send        sends Commands, as a pipeline if there are several
 	//	resolve     settles ID on Key
 	//	wait        waits until Key has another Version, and gives the value
-	//	subscribe   answers with each value of Key, and each error
+	//	subscribe   answers with each value of Key, and of OtherKey if that is set, and each error
 	//	lease       answers with the token once it holds Key for TTL, and again, perhaps with an error, after leave
 	//	leave       ends that block
 	//	disconnect  has the library close its connections
@@ -35,6 +35,7 @@ type request struct {
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
 	Commands    [][]string        `json:"commands,omitempty"`
 	Key         string            `json:"key,omitempty"`
+	OtherKey    string            `json:"otherKey,omitempty"`
 	ID          string            `json:"id,omitempty"`
 	Version     uint64            `json:"version,omitempty"`
 	TTL         int64             `json:"ttl,omitempty"`

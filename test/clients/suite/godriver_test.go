@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -55,7 +56,7 @@ func (d *goDriver) serve(r request) {
 		value, err := c.Wait(ctx, r.Key, r.Version)
 		tell(resultOf(string(value.Data), err))
 	case "subscribe":
-		for change, err := range c.Watch(ctx, r.Key) {
+		for change, err := range c.Watch(ctx, cmp.Or(r.OtherKey, r.Key), r.Key) {
 			tell(resultOf(string(change.Data), err))
 		}
 	case "lease":
@@ -92,6 +93,9 @@ func (c *driven) open(ctx context.Context, r request) (err error) {
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
 	if command[0] == "REG.GET" {
 		return c.Query(ctx, command[0], command[1])
+	}
+	if command[0] == "ONCE" {
+		return c.Add(ctx, command[3], number(command[4]), client.WithID(command[1]))
 	}
 	return c.Exec(ctx, command[0], command[1], command[2:]...)
 }

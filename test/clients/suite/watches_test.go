@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -18,17 +19,15 @@ func (s *scene) write(value string) (version uint64) {
 // awaitValue allows for repeats of earlier values, but for no error.
 func (s *scene) awaitValue(answers <-chan []result, value string) {
 	s.Helper()
-	for {
+	s.eventually("the value comes", func() bool {
 		results := s.next(answers)
-		if s.want(results, "ok"); results[0].Value == value {
-			return
-		}
-	}
+		s.want(results, "ok")
+		return results[0].Value == value
+	})
 }
 
-// followsAfter wants a change to come through, though the subscriber's node now does that to each command.
-func (s *scene) followsAfter(fault func(proxy.Command) proxy.Action) {
-	s.open(request{})
+// subscribe returns once the key's state has come, and tells through which node.
+func (s *scene) subscribe(r request) (answers <-chan []result, node *proxy.Proxy) {
 	s.write("old")
 	var latest *proxy.Proxy
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
@@ -37,10 +36,17 @@ func (s *scene) followsAfter(fault func(proxy.Command) proxy.Action) {
 		}
 		return pass
 	})
-	answers := s.start(request{Op: "subscribe"})
+	r.Op = "subscribe"
+	answers = s.start(r)
 	s.awaitValue(answers, "old")
-	node := locked(s, func() *proxy.Proxy { return latest })
-	node.Muted.Store(true)
+	return answers, locked(s, func() *proxy.Proxy { return latest })
+}
+
+// followsAfter wants a change to come through, though the subscriber's node now does that to each command.
+func (s *scene) followsAfter(fault func(proxy.Command) proxy.Action) {
+	s.open(request{})
+	answers, node := s.subscribe(request{})
+	node.Mute(s.key)
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
 		if c.Proxy == node {
 			return fault(command)
@@ -79,14 +85,49 @@ func frozenWait(s *scene) {
 
 func blindSubscriber(s *scene) {
 	s.open(request{Timeout: brief.Milliseconds()})
-	s.write("old")
-	answers := s.start(request{Op: "subscribe"})
-	s.awaitValue(answers, "old")
+	answers, _ := s.subscribe(request{})
 	for _, p := range s.proxies {
-		p.Muted.Store(true)
+		p.Mute(s.key)
 	}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action { return cutOff(command) })
+	s.awaitError(answers)
+}
+
+func (s *scene) awaitError(answers <-chan []result) {
+	s.Helper()
 	s.eventually("the caller gets an error", func() bool { return s.next(answers)[0].Error != "" })
+}
+
+// loseSlot plays a node that reads other keys, but cannot reach this one's majority. It closes its subscribers' connections.
+func (s *scene) loseSlot(node *proxy.Proxy) {
+	node.Mute(s.key)
+	go func() {
+		for {
+			select {
+			case <-time.After(time.Second):
+				node.CutAll()
+			case <-s.ended:
+				return
+			}
+		}
+	}()
+}
+
+func keyOutOfReach(s *scene) {
+	s.open(request{})
+	answers, node := s.subscribe(request{OtherKey: "other:" + s.key})
+	s.loseSlot(node)
+	s.write("new")
+	s.awaitValue(answers, "new")
+}
+
+func keyWithoutMajority(s *scene) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	answers, _ := s.subscribe(request{OtherKey: "other:" + s.key})
+	for _, p := range s.proxies {
+		s.loseSlot(p)
+	}
+	s.awaitError(answers)
 }
 
 const leaseTime = 3 * time.Second
@@ -132,6 +173,39 @@ func leaseWaitsInLine(s *scene) {
 	s.do(request{Op: "leave"})
 	s.want(s.next(answers), "ok")
 }
+
+// holdsAfter has the first write with each word run at once, while its reply is withheld for so long.
+// The lease must be held when its block begins.
+func (s *scene) holdsAfter(delays map[string]time.Duration) {
+	_, err := s.direct.Set(s.Context(), "regrid-line:{"+s.key+"}", []byte("ticket--"))
+	must(s.T, err)
+	s.open(request{})
+	withheldUntil := map[string]time.Time{}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		for _, word := range command {
+			if delay, ok := delays[word]; ok && s.isWrite(command) {
+				delete(delays, word)
+				withheldUntil[command[1]] = time.Now().Add(delay)
+				return cutAfter
+			}
+		}
+		if slices.ContainsFunc(command, func(id string) bool { return time.Now().Before(withheldUntil[id]) }) {
+			return proxy.Refuse("TRYAGAIN busy")
+		}
+		return pass
+	})
+	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
+	s.want(s.next(answers), "ok")
+	s.wantValue(s.key)
+	s.do(request{Op: "leave"})
+	s.want(s.next(answers), "ok")
+}
+
+func leaseComesLate(s *scene) {
+	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3})
+}
+
+func lineIsSlow(s *scene) { s.holdsAfter(map[string]time.Duration{"won": leaseTime * 4 / 3}) }
 
 func leaseLost(s *scene) {
 	s.open(request{})

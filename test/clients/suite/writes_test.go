@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -129,6 +130,25 @@ func unknownNeverRuns(s *scene) {
 	close(release)
 	<-reply
 	s.wantValue("")
+}
+
+// In givenID the caller repeats a write that ran before it crashed.
+func givenID(s *scene) {
+	id := fmt.Sprint("given:", time.Now().UnixMicro())
+	_, err := s.direct.Add(s.Context(), s.key, 1, client.WithID(id))
+	must(s.T, err)
+	s.open(request{Timeout: brief.Milliseconds()})
+	s.inTurn(proxy.Refuse(down))
+	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{append([]string{"ONCE", id}, s.add()...)}})), "unknown")
+}
+
+func scriptErrorResolved(s *scene) {
+	id := fmt.Sprint("given:", time.Now().UnixMicro())
+	if _, err := s.direct.Eval(s.Context(), "return redis.error_reply('SOLDOUT today')", s.key, nil, client.WithID(id)); err == nil {
+		s.Fatal("the script did not fail")
+	}
+	s.open(request{})
+	s.want(s.next(s.start(request{Op: "resolve", ID: id})), "refused|not-run")
 }
 
 func newLanes(s *scene) {

@@ -16,11 +16,11 @@ import (
 )
 
 type request struct {
-	N                                         int
-	Client, Op, Kind, Addr, Password, Key, ID string
-	Timeout, TTL, Version                     int64
-	NoDiscovery                               bool
-	Commands                                  [][]any
+	N                                                   int
+	Client, Op, Kind, Addr, Password, Key, OtherKey, ID string
+	Timeout, TTL, Version                               int64
+	NoDiscovery                                         bool
+	Commands                                            [][]any
 }
 
 type result struct {
@@ -85,7 +85,7 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		state, err := d.Wait(ctx, r.Key, r.Version)
 		tell(resultOf(state.Value, err))
 	case "subscribe":
-		tell(resultOf(nil, d.subscribe(ctx, r.Key, tell)))
+		tell(resultOf(nil, d.subscribe(ctx, strings.Fields(r.OtherKey+" "+r.Key), tell)))
 	case "lease":
 		tell(resultOf(nil, d.WithLease(ctx, r.Key, r.Client, time.Duration(r.TTL)*time.Millisecond, func(_ context.Context, l *regridredis.Lease) error {
 			tell(result{Value: l.Token})
@@ -115,8 +115,8 @@ func (d *driven) send(ctx context.Context, commands [][]any) (results []result) 
 	return results
 }
 
-func (d *driven) subscribe(ctx context.Context, key string, tell func(...result)) error {
-	subscription := d.Client.Subscribe(ctx, key)
+func (d *driven) subscribe(ctx context.Context, keys []string, tell func(...result)) error {
+	subscription := d.Client.Subscribe(ctx, keys...)
 	defer subscription.Close()
 	for {
 		message, err := subscription.ReceiveMessage(ctx)
