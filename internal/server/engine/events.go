@@ -6,9 +6,6 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 )
 
-// repliesAhead is the number of events whose replies are prefetched together.
-const repliesAhead = 32
-
 // dispatch passes on the mail and the events that calls have left, and whatever follows from
 // those. Every method of Node that can leave any ends with it, so that mail is on its link
 // before that link can end, and so that a link's end is known before another's first message.
@@ -25,8 +22,8 @@ func (n *Node) dispatch() {
 		}
 		links.Events = links.Events[:0]
 		for i := 0; i < len(out.Events); i++ {
-			if i%repliesAhead == 0 && out.Events[i].Kind == paxos.Advanced {
-				n.executor.PrefetchReplies(out.Events[i:min(i+repliesAhead, len(out.Events))])
+			if i%groupSize == 0 && out.Events[i].Kind == paxos.Advanced {
+				n.executor.PrefetchReplies(out.Events[i:min(i+groupSize, len(out.Events))])
 			}
 			event := out.Events[i]
 			n.onEvent(&event)

@@ -13,13 +13,30 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
+// Most of the engine's time would go to waiting for memory, one miss after another, since
+// each input is for another slot and register. So inputs are taken in groups, and what a
+// group will need is prefetched first.
+
+// groupSize is enough to keep the memory busy, and little enough to stay cached.
+const groupSize = 32
+
 // promptWithin is the longest delay of a frame whose states and ages are still exact.
 const promptWithin = 250 * time.Millisecond
 
-// inbox is scratch space.
+// inbox is scratch space for one group.
 type inbox struct {
-	decoder *msg.Decoder
-	groups  [groupsUnderWay]group
+	decoder  *msg.Decoder
+	messages [groupSize]message
+	uses     [groupSize]use
+	targets  [groupSize]table.Target
+}
+
+// use is what one input of a group concerns.
+type use struct {
+	hash table.Hash
+	slot uint16
+	// keyed says that it has a key, with that hash, and runs that it may be an operation to run here.
+	keyed, runs bool
 }
 
 // message is one whose envelope has been read.
@@ -36,37 +53,60 @@ func (n *Node) Submit(r *Request) {
 
 // SubmitAll is Submit for each request in turn, but faster.
 func (n *Node) SubmitAll(requests []*Request) {
-	unread := requests
-	read := func(g *group) {
-		// A request and then its bytes come before even its slot.
-		for _, r := range unread[min(2*groupSize, len(unread)):min(3*groupSize, len(unread))] {
-			prefetch.Value(r)
+	for len(requests) > 0 {
+		group := requests[:min(len(requests), groupSize)]
+		for _, next := range requests[len(group):min(len(requests), 2*groupSize)] {
+			prefetch.Value(next)
 		}
-		for _, r := range unread[min(groupSize, len(unread)):min(2*groupSize, len(unread))] {
+		for _, r := range group {
 			prefetch.Slice(r.Key)
 			prefetch.Slice(r.Op)
 		}
-		g.size = min(groupSize, len(unread))
-		for i, r := range unread[:g.size] {
-			g.uses[i] = use{hash: table.HashOf(r.Key), slot: r.Slot, keyed: true, runs: true}
-		}
-		for _, r := range unread[:g.size] {
+		for i, r := range group {
+			n.inbox.uses[i] = use{hash: table.HashOf(r.Key), slot: r.Slot, keyed: true, runs: true}
 			n.router.Prefetch(r.Slot % Slots)
 			n.executor.PrefetchOp(r.Op)
 		}
-		unread = unread[g.size:]
-	}
-	for _, r := range requests[:min(2*groupSize, len(requests))] {
-		prefetch.Value(r)
-	}
-	_ = n.pipeline(read, func(g *group) error { // It has no error but this function's.
-		for i, r := range requests[:g.size] {
-			n.router.Submit(r, g.uses[i].hash)
+		n.prefetch(n.inbox.uses[:len(group)])
+		for i, r := range group {
+			n.router.Submit(r, n.inbox.uses[i].hash)
 		}
-		requests = requests[g.size:]
 		n.dispatch()
-		return nil
-	})
+		requests = requests[len(group):]
+	}
+}
+
+// prefetch starts to load what a group will need. Each loop takes one step for all of
+// it, and its loads do not depend on each other.
+func (n *Node) prefetch(uses []use) {
+	if len(uses) < 2 {
+		return
+	}
+	var slots [groupSize]*paxos.Slot
+	for i := range uses {
+		slots[i] = n.paxos.Slot(uses[i].slot)
+	}
+	targets := n.inbox.targets[:0]
+	for i, u := range uses {
+		s := slots[i]
+		if s == nil {
+			continue
+		}
+		s.Prefetch()
+		if u.keyed {
+			targets = append(targets, table.Target{Slot: s.Registers(), Hash: u.hash})
+		}
+		if u.runs {
+			s.PrefetchRoles()
+			n.executor.Prefetch(u.slot)
+		}
+	}
+	n.paxos.Table.Warm(targets)
+	for i, u := range uses {
+		if u.runs {
+			slots[i].Leader().Prefetch()
+		}
+	}
 }
 
 // Receive handles a frame from a peer, and keeps no reference to it. After an
@@ -110,44 +150,41 @@ func (n *Node) receive(in *frame.Inbound) error {
 	defer n.dispatch()
 	n.paxos.BeginFrame()
 	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin
-	r := wire.NewReader(in.Messages)
-	err := n.pipeline(func(g *group) { n.readGroup(&r, g) }, func(g *group) error { return n.handleGroup(in, g) })
-	if err != nil {
-		return err
+	for r := wire.NewReader(in.Messages); r.Len() > 0; {
+		group := n.readGroup(&r)
+		if r.Err() != nil {
+			return r.Err()
+		}
+		for i := range group {
+			m := &group[i]
+			if err := n.handle(in, m, n.inbox.uses[i].hash); err != nil {
+				return fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
+			}
+			if n.hasEvents() {
+				n.dispatch()
+			}
+		}
 	}
-	return r.Err()
+	return nil
 }
 
-// readGroup stops before a message that is malformed, and fails the frame.
-func (n *Node) readGroup(r *wire.Reader, g *group) {
-	for r.Len() > 0 && g.size < groupSize {
-		m := &g.messages[g.size]
-		m.body = wire.NewReader(r.Bytes())
+func (n *Node) readGroup(frame *wire.Reader) []message {
+	count := 0
+	for ; frame.Len() > 0 && count < groupSize; count++ {
+		m := &n.inbox.messages[count]
+		m.body = wire.NewReader(frame.Bytes())
 		m.Envelope = msg.ReadEnvelope(&m.body)
 		if m.body.Err() != nil {
-			r.Fail()
-			return
+			frame.Fail()
 		}
-		u := &g.uses[g.size]
+		u := &n.inbox.uses[count]
 		*u = use{slot: m.Slot, runs: m.Kind == msg.KindForward}
 		if key := msg.PeekKey(m.Kind, m.body); key != nil {
 			u.hash, u.keyed = table.HashOf(key), true
 		}
-		g.size++
 	}
-}
-
-func (n *Node) handleGroup(in *frame.Inbound, g *group) error {
-	for i := range g.size {
-		m := &g.messages[i]
-		if err := n.handle(in, m, g.uses[i].hash); err != nil {
-			return fmt.Errorf("message of kind %d for slot %d: %w", m.Kind, m.Slot, err)
-		}
-		if n.hasEvents() {
-			n.dispatch()
-		}
-	}
-	return nil
+	n.prefetch(n.inbox.uses[:count])
+	return n.inbox.messages[:count]
 }
 
 // handle gives a message to the part that it is for. Hash is that of its key, if it has one.

@@ -1,15 +1,10 @@
 package table
 
 import (
-	"slices"
 	"unsafe"
 
 	"github.com/regrid/regrid/internal/prefetch"
 )
-
-// Finding one register among millions takes several cache misses, each of which needs the one
-// before. The functions here each start one of them for several targets, so that the misses
-// overlap. They change nothing, and the table may change between them.
 
 // Target is a register that is about to be used.
 type Target struct {
@@ -17,63 +12,55 @@ type Target struct {
 	Hash Hash
 }
 
-// Warm takes all the steps in turn, for a caller that has nothing to do between them.
+// warmGroup is how many lookups overlap.
+const warmGroup = 64
+
+// Warm starts to bring the targets' memory into the processor's cache, and changes
+// nothing. It does best with 32 to 64 targets.
+//
+// Finding one register among millions takes several cache misses, each of which
+// needs the one before. Here every loop takes one such step for all targets, so
+// that their misses overlap.
 func (t *Table) Warm(targets []Target) {
-	const groupSize = 64
-	for group := range slices.Chunk(targets, groupSize) {
-		for _, target := range group {
-			target.Slot.Prefetch()
-		}
-		t.WarmIndexes(group)
-		t.WarmRecords(group)
-		t.WarmParts(group)
+	for len(targets) > 0 {
+		group := targets[:min(len(targets), warmGroup)]
+		t.warm(group)
+		targets = targets[len(group):]
 	}
 }
 
-// Prefetch starts to load the slot itself, which is the first step.
-func (s *Slot) Prefetch() { prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(s))) }
-
-// WarmIndexes starts to load the targets' links.
-func (t *Table) WarmIndexes(targets []Target) {
+func (t *Table) warm(targets []Target) {
+	var buckets [warmGroup]*bucket
+	for _, target := range targets {
+		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(target.Slot)))
+	}
 	for _, target := range targets {
 		if s := target.Slot; len(s.buckets) > 1 {
 			prefetch.Line(&s.buckets[s.likelyBucket(target.Hash.Position())])
 		}
 	}
-	for _, target := range targets {
+	for i, target := range targets {
 		s, at := target.Slot, target.Hash.Position()
 		b := &s.buckets[s.bucketAt(at)]
 		prefetch.Value((*[window]link)(b.links()[b.home(at):]))
+		buckets[i] = b
 	}
-}
-
-// WarmRecords starts to load the targets' records.
-func (t *Table) WarmRecords(targets []Target) {
-	for _, target := range targets {
-		if r := target.likelyRecord(); r != nil {
+	withParts := t.withParts[:0]
+	for i, target := range targets {
+		b, at := buckets[i], target.Hash.Position()
+		if l := b.links()[b.seek(at)]; l.position() == at && l != gap {
+			r := t.record(l)
 			r.fetch()
+			if target.Slot.partSets > 0 {
+				withParts = append(withParts, r)
+			}
 		}
 	}
+	t.warmParts(withParts)
+	t.withParts = withParts
 }
 
-// likelyRecord returns the first record at the target's position, without reading it.
-func (target Target) likelyRecord() Record {
-	s, at := target.Slot, target.Hash.Position()
-	b := &s.buckets[s.bucketAt(at)]
-	if l := b.links()[b.seek(at)]; l.position() == at && l != gap {
-		return s.table.record(l)
-	}
-	return nil
-}
-
-// WarmParts starts to load the targets' sets of parts.
-func (t *Table) WarmParts(targets []Target) {
-	records := t.withParts[:0]
-	for _, target := range targets {
-		if target.Slot.partSets > 0 {
-			records = append(records, target.likelyRecord())
-		}
-	}
+func (t *Table) warmParts(records []Record) {
 	for _, r := range records {
 		t.fetchSet(r)
 	}
@@ -85,5 +72,4 @@ func (t *Table) WarmParts(targets []Target) {
 		}
 	}
 	clear(records)
-	t.withParts = records
 }
