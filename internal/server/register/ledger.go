@@ -67,12 +67,17 @@ func (l *ledger) age(madeAt ticks) time.Duration { return (l.clock - madeAt).dur
 // its own. That is a quarter of a window after a write could have dropped them,
 // and for a mere tail only when all of it can go.
 func (l *ledger) untilTidy(env *Env) time.Duration {
-	if l.empty() {
-		return Never
-	}
 	keep := env.Window + windowMargin
 	if env.NoRoom == 0 {
 		keep += env.Window / 4
+	}
+	return l.untilAged(env, keep)
+}
+
+// untilAged returns the served time until the oldest pack, or else all of the tail, has been kept for so long.
+func (l *ledger) untilAged(env *Env, keep time.Duration) time.Duration {
+	if l.empty() {
+		return Never
 	}
 	if l.packs.count > 0 {
 		return keep - l.age(l.packs.oldest)

@@ -192,6 +192,7 @@ func (b *receipts) seal(c *table.Change, nextID func() table.Ballot) {
 	if index != nil {
 		b.dropSuperseded(c, index, packsPerSeal+added)
 	}
+	b.waited = 0 // The new tail has the ages as of now.
 	if inTail == 0 {
 		b.origin = b.packs.latest
 	}

@@ -194,6 +194,15 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	c.Head, c.Timed = r.head, r.expiry.set
 }
 
+// SoonestDue follows Seal. It returns a time within which Due cannot reach zero for the new
+// state, even if the slot's members run out of room.
+func (r *Register) SoonestDue() time.Duration {
+	if !r.present && r.receipts.empty() {
+		return 0
+	}
+	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window))
+}
+
 // Removable reports whether the register is absent and has no receipts. Its
 // record may go once the slot's bases cover the version and the horizon.
 func (r *Register) Removable() (version uint64, horizon int64, ok bool) {

@@ -34,6 +34,13 @@ func (x *Executor) tidyBy(t *tenure, at time.Duration) {
 	t.tidyAt, x.tidier.next = min(t.tidyAt, at), min(x.tidier.next, at)
 }
 
+// tidyAfter takes the time until one of the slot's registers may be due.
+func (x *Executor) tidyAfter(t *tenure, wait time.Duration) {
+	if wait != register.Never {
+		x.tidyBy(t, x.Clock.Now+min(max(wait, tidyRest), timing.Never/2))
+	}
+}
+
 // TidySoon is for a slot whose states may be older than they seemed.
 func (x *Executor) TidySoon(slot uint16) {
 	if t := x.tenure(slot); t.leader != nil {
@@ -93,9 +100,7 @@ func (x *Executor) tidy(t *tenure, allowed int) (work int) {
 		}
 		return work < allowed
 	})
-	if soonest != register.Never {
-		x.tidyBy(t, x.Clock.Now+min(max(soonest, tidyRest), timing.Never/2))
-	}
+	x.tidyAfter(t, soonest)
 	x.collect(t, due)
 	return work + 1
 }

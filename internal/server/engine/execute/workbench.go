@@ -101,6 +101,7 @@ func (x *Executor) seal(o *opened) {
 	c.Reset()
 	c.Key, w.sealing = o.key, l
 	o.register.Seal(c, w.nextID)
+	x.tidyAfter(t, o.register.SoonestDue())
 	o.register.Close()
 	size := len(c.Key) + len(c.Head)
 	for _, part := range c.Add {
@@ -109,7 +110,6 @@ func (x *Executor) seal(o *opened) {
 	x.Repair.BeforeProposal(l, c, size)
 	l.Propose(c, o.hash)
 	x.rounds.grow(t.open, size)
-	x.tidyBy(t, x.Clock.Now+tidyRest)
 	x.wakeWatches(t, o.key)
 }
 
