@@ -63,7 +63,6 @@ func (b *receipts) open(c *content, parts *table.Parts, env *Env) {
 			break
 		}
 		b.held, rest = append(b.held, heldReceipt{receipt: r, age: age + b.waited}), next
-		env.Lanes.prefetch(r.lane()) // for Seal, which comes after other registers' operations
 	}
 	if cap(b.fresh.list) > keptBuffer && b.packs.bytes < indexedBytes {
 		b.fresh = freshReceipts{}

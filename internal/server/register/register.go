@@ -178,6 +178,16 @@ func (r *Register) Tidy() {
 // Changed reports whether there is anything to seal.
 func (r *Register) Changed() bool { return r.changed }
 
+// PrefetchSeal starts to load what Seal will need.
+func (r *Register) PrefetchSeal() {
+	if r.receipts.fresh.latestAcks == 0 {
+		return
+	}
+	for i := range r.receipts.held {
+		r.env.Lanes.prefetch(r.receipts.held[i].lane())
+	}
+}
+
 // Seal writes the new state into c, as a difference from the one that was
 // opened. The change must then be applied to that state, or else its Parts' cache
 // and assembled value cleared. The data of added parts lasts until c.Reset, and c.Head until the next Seal.

@@ -115,8 +115,8 @@ func (x *Executor) collect(t *tenure, keys [][]byte) {
 		o.register.Tidy()
 		version, horizon, empty := o.register.Removable()
 		if empty && t.leader.Remove(key, version, horizon) {
-			o.leader, t.unswept = nil, true
-			o.register.Close()
+			t.unswept = true
+			x.bench.free(o)
 			x.wakeWatches(t, key)
 			continue
 		}

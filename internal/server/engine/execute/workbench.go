@@ -2,6 +2,7 @@ package execute
 
 import (
 	"bytes"
+	"math/bits"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/ceiling"
@@ -11,15 +12,30 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// workbenchSize is how many registers can be open at once. Their working copies
-// stay in the processor's cache.
-const workbenchSize = 64
+const (
+	// workbenchSize is how many registers can be open at once.
+	workbenchSize = 64
+	// passingGroup is how many registers are opened before those of the group before are sealed.
+	passingGroup = 6
+)
+
+// placeSet has a bit for each place of the workbench.
+type placeSet uint64
 
 // workbench holds the registers that this batch has touched. All operations on
 // one of them fold into a single new state, which is proposed when it is sealed.
+//
+// Most registers take one operation. They are sealed soon, so that a few working copies
+// serve them all and stay in the processor's cache. One that takes a second stays until
+// the batch ends, or until another needs its place.
 type workbench struct {
+	// places is indexed by the key's hash, and taken are those that are not nil.
 	places [workbenchSize]*opened
-	used   []*opened
+	taken  placeSet
+	// newer and older are the last two groups of places whose registers have taken one operation.
+	newer, older placeSet
+	// spare has the copy that was used last at its end.
+	spare  []*opened
 	lanes  register.Lanes
 	change table.Change
 	// sealing is the leader for which nextID draws, so that no seal has to make a closure.
@@ -28,34 +44,65 @@ type workbench struct {
 }
 
 type opened struct {
-	// leader is nil if the place is free.
 	leader   *paxos.Leader
 	tenure   *tenure
 	hash     table.Hash
 	key      []byte
-	listed   bool
 	register register.Register
+}
+
+// all yields the places in order.
+func (set placeSet) all(yield func(int) bool) {
+	for set != 0 && yield(bits.TrailingZeros64(uint64(set))) {
+		set &= set - 1
+	}
+}
+
+// take puts a working copy in the free place for a hash.
+func (w *workbench) take(hash table.Hash) *opened {
+	if len(w.spare) == 0 {
+		w.spare = append(w.spare, new(opened))
+	}
+	last, place := len(w.spare)-1, hash%workbenchSize
+	o := w.spare[last]
+	o.hash, w.places[place], w.spare = hash, o, w.spare[:last]
+	w.taken |= 1 << place
+	w.newer |= 1 << place
+	return o
+}
+
+// keep leaves a place out of the groups.
+func (w *workbench) keep(place table.Hash) {
+	w.newer &^= 1 << place
+	w.older &^= 1 << place
+}
+
+// free drops a working copy. Its key lasts until the next take.
+func (w *workbench) free(o *opened) {
+	place := o.hash % workbenchSize
+	o.register.Close()
+	w.keep(place)
+	w.taken &^= 1 << place
+	w.places[place], w.spare = nil, append(w.spare, o)
 }
 
 func (x *Executor) openKey(t *tenure, key []byte) *opened { return x.open(t, key, table.HashOf(key)) }
 
-// open returns the working copy of a register.
+// open returns the working copy of a register, which lasts until the next call.
 func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 	w := &x.bench
-	place := &w.places[hash%workbenchSize]
-	if *place == nil {
-		*place = &opened{}
+	if o := w.places[hash%workbenchSize]; o != nil {
+		if o.leader == t.leader && o.hash == hash && bytes.Equal(o.key, key) {
+			w.keep(hash % workbenchSize)
+			return o
+		}
+		x.seal(o)
 	}
-	o := *place
-	if o.leader == t.leader && o.hash == hash && bytes.Equal(o.key, key) {
-		return o
+	if bits.OnesCount64(uint64(w.newer)) == passingGroup {
+		x.sealOlder()
 	}
-	x.seal(o)
-	if !o.listed {
-		o.listed, w.used = true, append(w.used, o)
-	}
-	s := t.leader.Slot()
-	o.leader, o.tenure, o.hash, o.key = t.leader, t, hash, append(o.key[:0], key...)
+	o, s := w.take(hash), t.leader.Slot()
+	o.leader, o.tenure, o.key = t.leader, t, append(o.key[:0], key...)
 	env := x.env(s)
 	if key[0] == forward.SystemSpace { // The cluster map must be able to grow, since that is how nodes are added.
 		env.Fullness, env.NoRoom, env.ReceiptShare = ceiling.Roomy, 0, 0
@@ -89,9 +136,8 @@ func (x *Executor) env(s *paxos.Slot) register.Env {
 // has ended meanwhile, the working copy is dropped, and its replies never leave.
 func (x *Executor) seal(o *opened) {
 	l, t, w := o.leader, o.tenure, &x.bench
-	o.leader = nil
-	if l == nil || l.Ended() || !o.register.Changed() {
-		o.register.Close()
+	if l.Ended() || !o.register.Changed() {
+		w.free(o)
 		return
 	}
 	if w.nextID == nil {
@@ -102,7 +148,7 @@ func (x *Executor) seal(o *opened) {
 	c.Key, w.sealing = o.key, l
 	o.register.Seal(c, w.nextID)
 	x.tidyAfter(t, o.register.SoonestDue())
-	o.register.Close()
+	w.free(o)
 	size := len(c.Key) + len(c.Head)
 	for _, part := range c.Add {
 		size += len(part.Data)
@@ -113,11 +159,24 @@ func (x *Executor) seal(o *opened) {
 	x.wakeWatches(t, o.key)
 }
 
+// sealOlder seals the older group, while what the newer one will need for that is loaded.
+func (x *Executor) sealOlder() {
+	w := &x.bench
+	for place := range w.newer.all {
+		w.places[place].register.PrefetchSeal()
+	}
+	for place := range w.older.all {
+		x.seal(w.places[place])
+	}
+	w.older, w.newer = w.newer, 0
+}
+
 func (x *Executor) sealAll() {
 	w := &x.bench
-	for _, o := range w.used {
-		o.listed = false
-		x.seal(o)
+	if w.newer != 0 {
+		x.sealOlder()
 	}
-	w.used = w.used[:0]
+	for place := range w.taken.all {
+		x.seal(w.places[place])
+	}
 }
