@@ -23,8 +23,8 @@ const (
 	// A growing arena has an eighth more made ready, up to readyPages. In a virtual
 	// machine, the first touch of a page can take over 10 ms.
 	readyPages = 8
-	// That keeps a CPU from its worker for as long. So where it has taken over longTouch, an arena
-	// that takes over slowGrowth to fill a page gets small pages, which the kernel joins later.
+	// That keeps a CPU from its worker for as long. So where it has taken over longTouch, a process
+	// whose arenas together take over slowGrowth to fill a page gets small pages, which the kernel joins later.
 	longTouch, slowGrowth = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
@@ -33,8 +33,6 @@ type regions struct {
 	list []*region
 	// resident counts the huge pages that have been touched and not given back.
 	resident int
-	// grewAt is when a page was last begun.
-	grewAt time.Time
 }
 
 type region struct {
@@ -90,8 +88,8 @@ func (rs *regions) take(s *span, units int) []byte {
 
 // begin is for a page of a region that is about to be used.
 func (rs *regions) begin(number, page int) {
-	r, small := rs.list[number], touchIsLong.Load() && time.Since(rs.grewAt) > slowGrowth
-	rs.grewAt = time.Now()
+	now := time.Since(processStart)
+	r, small := rs.list[number], now-time.Duration(grewAt.Swap(int64(now))) > slowGrowth && touchIsLong.Load()
 	if small && !r.pages[page].resident {
 		r.beginSmall(page)
 	}
@@ -113,6 +111,12 @@ var populating sync.Mutex
 
 // touchIsLong says how it went with the last huge page that was made ready.
 var touchIsLong atomic.Bool
+
+// grewAt is when, since processStart, any arena last began a page.
+var (
+	grewAt       atomic.Int64
+	processStart = time.Now()
+)
 
 // makeReady has another thread fault in the next pages, from the given one on.
 func (rs *regions) makeReady(from int) {
