@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/table"
@@ -90,7 +91,20 @@ func (o *owner) seal() {
 	}
 	o.change.Reset()
 	o.register.Seal(&o.change, o.nextID)
+	soonest := o.register.SoonestDue()
 	o.propose()
+	if !o.alone {
+		o.checkSoonestDue(soonest)
+	}
+}
+
+// checkSoonestDue holds each state that a test seals to the bound by which an owner plans its tidying.
+func (o *owner) checkSoonestDue(soonest time.Duration) {
+	stored, env := o.stored(), o.env
+	stored.Age, stored.Served, env.NoRoom = 0, 0, op.MemoryFull
+	if due := Due(stored, env); soonest > max(due, 0) {
+		o.tb.Fatalf("the state is due in %v, and was expected in %v", due, soonest)
+	}
 }
 
 func (o *owner) propose() {

@@ -210,7 +210,7 @@ func (r *Register) SoonestDue() time.Duration {
 	if !r.present && r.receipts.empty() {
 		return 0
 	}
-	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window))
+	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))
 }
 
 // Removable reports whether the register is absent and has no receipts. Its
