@@ -247,9 +247,12 @@ func (p *process) campaign(lost nodeSet) {
 	s, resigned := p.slot(), p.resigned
 	s.EndGrace() // Before that, a campaign can only do less.
 	p.resigned = 0
-	if resigned != 0 && s.Header().Votes(p.self) {
+	switch {
+	case resigned != 0 && s.Header().Votes(p.self):
 		s.Succeed(resigned)
-	} else {
+	case p.bounds.NoPreVotes && s.Trusted():
+		s.Replace()
+	default:
 		p.preVoting = true
 		s.Campaign(nil)
 	}

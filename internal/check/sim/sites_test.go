@@ -58,13 +58,11 @@ func TestNearNodesMeasureTheFarOneAndDoNotWaitForIt(t *testing.T) {
 	})
 }
 
-// A member that notices the loss later than the candidate costs a second pre-vote, and a
-// register that was being written costs a merge. Each step takes a trip to the far node, and
-// one more step in every takeover would break both bounds. The bound on the mean, which is what
-// the previous release took, keeps all but the luckiest from getting slower.
+// Prepare, survey and sweep each take a trip to the far node, and a request that came through that
+// node one and a half more. One more step in every takeover would break all three bounds.
 func TestTheLossOfANearSiteIsRiddenOut(t *testing.T) {
-	mean := expectWaits(t, 8, 8*farTrip, 10*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
-	if mean > 523*time.Millisecond {
+	mean := expectWaits(t, 8, 4*farTrip, 6*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
+	if mean > 330*time.Millisecond {
 		t.Errorf("the mean of the longest waits was %v", mean)
 	}
 }

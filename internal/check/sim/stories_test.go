@@ -43,6 +43,7 @@ func expectWaits(t *testing.T, seeds uint64, target, limit time.Duration, play f
 		waits = append(waits, play(seed+1))
 		mean += waits[seed] / time.Duration(seeds)
 	}
+	t.Logf("the longest waits were %v, with a mean of %v", waits, mean)
 	if slices.Min(waits) > target || slices.Max(waits) > limit {
 		t.Errorf("the longest waits were %v; the target is %v, and the limit %v", waits, target, limit)
 	}
