@@ -13,14 +13,13 @@ type Bounds struct {
 	SlowDisks   bool `help:"Make each sync an event, so that a crash can lose what was not synced."`
 	Assume      int  `default:"1" help:"The hidden old disks that a takeover allows for: 0 as with automatic resuming, 1 as by default, 2 as in a strict cluster."`
 
-	Writes        int  `default:"1" help:"Writes, by any node that believes that it serves."`
-	Tidyings      int  `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
-	NoPreVotes    bool `help:"Trusted members campaign as when their owner has just failed."`
-	Campaigns     int  `default:"2" help:"Takeovers that get beyond their pre-vote."`
-	HandOvers     int  `help:"Resignations in favour of another member."`
-	Reconnections int  `help:"Links that an owner regains. Campaigns and moves make their own."`
-	Moves         int  `help:"Changes of the members."`
-	Rescues       int  `help:"Permits, from a member's own survey, from resume or from recover."`
+	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
+	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
+	Campaigns     int `default:"2" help:"Takeovers that get beyond their pre-vote."`
+	HandOvers     int `help:"Resignations in favour of another member."`
+	Reconnections int `help:"Links that an owner regains. Campaigns and moves make their own."`
+	Moves         int `help:"Changes of the members."`
+	Rescues       int `help:"Permits, from a member's own survey, from resume or from recover."`
 
 	Cuts       int `help:"Links that break."`
 	Strays     int `help:"Frames that are lost, repeated or overtaken on a link that goes on."`

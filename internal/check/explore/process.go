@@ -247,12 +247,9 @@ func (p *process) campaign(lost nodeSet) {
 	s, resigned := p.slot(), p.resigned
 	s.EndGrace() // Before that, a campaign can only do less.
 	p.resigned = 0
-	switch {
-	case resigned != 0 && s.Header().Votes(p.self):
+	if resigned != 0 && s.Header().Votes(p.self) {
 		s.Succeed(resigned)
-	case p.bounds.NoPreVotes && s.Trusted():
-		s.Replace()
-	default:
+	} else {
 		p.preVoting = true
 		s.Campaign(nil)
 	}

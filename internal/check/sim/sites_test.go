@@ -58,11 +58,11 @@ func TestNearNodesMeasureTheFarOneAndDoNotWaitForIt(t *testing.T) {
 	})
 }
 
-// Prepare, survey and sweep each take a trip to the far node, and a request that came through that
-// node one and a half more. One more step in every takeover would break all three bounds.
+// Pre-vote, prepare, survey and sweep each take a trip to the far node, and a request that came through
+// that node one and a half more. One more step in every takeover would break all three bounds.
 func TestTheLossOfANearSiteIsRiddenOut(t *testing.T) {
-	mean := expectWaits(t, 8, 4*farTrip, 6*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
-	if mean > 330*time.Millisecond {
+	mean := expectWaits(t, 8, 5*farTrip, 7*farTrip, func(seed uint64) time.Duration { return loseANearSite(t, seed) })
+	if mean > 390*time.Millisecond {
 		t.Errorf("the mean of the longest waits was %v", mean)
 	}
 }

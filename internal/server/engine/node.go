@@ -128,7 +128,7 @@ func (n *Node) Flush() *Ready {
 	if n.TickDue() {
 		n.tick()
 	}
-	n.answerPostponed()
+	n.answerPreVotes()
 	unfinished := n.executor.RunDeferred()
 	for more := true; more; more = n.receiveOwn() || n.router.Stirred() || n.executor.Unfinished() {
 		n.router.Pump()

@@ -128,14 +128,10 @@ func (n *Node) Receive(from NodeID, data []byte) error {
 	}
 }
 
-// answerPostponed hands consensus the pre-votes and prepares that were postponed.
-func (n *Node) answerPostponed() {
-	for _, v := range n.elections.DueQuestions() {
-		var body msg.Body = &msg.PreVote{}
-		if v.Epoch != 0 {
-			body = &msg.Prepare{}
-		}
-		_ = n.paxos.Step(v.From, msg.Envelope{Kind: body.Kind(), Slot: v.Slot.ID(), Epoch: v.Epoch}, body) // It has no fields to be wrong.
+// answerPreVotes hands consensus those that were postponed.
+func (n *Node) answerPreVotes() {
+	for _, v := range n.elections.DuePreVotes() {
+		_ = n.paxos.Step(v.From, msg.Envelope{Kind: msg.KindPreVote, Slot: v.Slot.ID()}, &msg.PreVote{}) // It has no fields to be wrong.
 	}
 	n.dispatch()
 }
@@ -238,11 +234,7 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 			n.router.ForgetOwner(m.Slot, m.Epoch)
 		}
 	case *msg.PreVote:
-		if n.elections.Postpone(in.From, n.paxos.Slot(m.Slot), 0) {
-			return nil
-		}
-	case *msg.Prepare:
-		if *body == (msg.Prepare{}) && n.elections.Postpone(in.From, n.paxos.Slot(m.Slot), m.Epoch) {
+		if n.elections.Postpone(in.From, n.paxos.Slot(m.Slot)) {
 			return nil
 		}
 	case *msg.Verdict:

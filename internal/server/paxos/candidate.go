@@ -19,8 +19,6 @@ type candidate struct {
 	epoch uint32
 	// resigned is the epoch whose owner has named this node as its successor, or zero.
 	resigned uint32
-	// unseconded says that it has skipped the pre-vote, and no other member has agreed yet.
-	unseconded bool
 	// electors are the nodes asked; from the survey on, those that have promised.
 	electors []elector
 	// header is the one with the highest ballot among the answers. The quorum is counted by it.
@@ -75,16 +73,6 @@ func (s *Slot) Campaign(others []quorum.NodeID) {
 	}
 }
 
-// Replace starts the takeover of a slot whose owner has just failed, with no pre-vote. This node
-// gives its own promise only once another has. So one that alone has lost the owner changes nothing.
-func (s *Slot) Replace() {
-	c := s.newCandidate()
-	c.unseconded = true
-	if c.prepare(); s.candidate == c && len(c.electors) == 0 {
-		c.fail(Interrupted)
-	}
-}
-
 // Succeed starts the takeover of a slot whose owner has resigned in this node's favour.
 func (s *Slot) Succeed(resigned uint32) {
 	c := s.newCandidate()
@@ -111,7 +99,7 @@ func (c *candidate) begin(next phase) {
 
 // prepare asks for promises, also of the members that the pre-vote has found.
 func (c *candidate) prepare() {
-	s, found := c.slot, c.header
+	s, self, found := c.slot, c.slot.node.self, c.header
 	highest := max(s.hard.promise, s.highestPromise)
 	c.epoch = highest + 1 + c.leap()
 	if c.epoch <= highest { // It has wrapped around, which only a faulty peer can bring about.
@@ -119,21 +107,11 @@ func (c *candidate) prepare() {
 		return
 	}
 	c.begin(preparing)
-	if s.highestPromise = c.epoch; !c.unseconded {
-		c.promise()
-	}
-	c.askMembers(&c.header)
-	c.askMembers(&found)
-}
-
-// promise makes this node one of its own electors.
-func (c *candidate) promise() {
-	s, self := c.slot, c.slot.node.self
-	s.assert(c.epoch > s.hard.promise, "a promise is above the last")
-	c.unseconded = false
 	s.promiseTo(self, c.epoch, c.basis == bySalvage)
 	c.electors = append(c.electors, elector{peer: self})
 	s.sendAfterSync(self, c.epoch, &msg.Promise{Standing: s.standing(true)})
+	c.askMembers(&c.header)
+	c.askMembers(&found)
 }
 
 // askMembers asks a header's voters, and those whom a permit names.
@@ -156,7 +134,7 @@ func (c *candidate) ask(p *quorum.Peer) {
 	if !s.header.Has(p) {
 		s.emit(Event{Kind: Needed, Peer: p})
 	}
-	if !p.Heard() || c.elector(p) != nil || c.unseconded && p == s.node.self {
+	if !p.Heard() || c.elector(p) != nil {
 		return
 	}
 	c.electors = append(c.electors, elector{peer: p})
@@ -228,9 +206,6 @@ func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	}
 	if c.phase == preVoting && m.Owner != 0 {
 		c.ask(s.node.peers.Peer(m.Owner))
-	}
-	if c.unseconded && m.Agrees {
-		c.promise()
 	}
 	c.tally()
 	return nil

@@ -315,17 +315,3 @@ func TestAQuorumOfOnceTrustedMembersSurvivesItsOldDisks(t *testing.T) {
 		t.Errorf("the cases show little: %v", outcomes)
 	}
 }
-
-func TestAMemberThatAloneHasLostTheOwnerDisturbsNoOne(t *testing.T) {
-	c := newCluster(t, 3, 3)
-	owner, doubter := c.nodes[1], c.nodes[2]
-	epoch := owner.leader().Epoch()
-	doubter.peers.Peer(1).Suspect = true
-	doubter.slot().Replace()
-	c.run()
-	c.expect(!doubter.slot().Campaigning() && doubter.slot().Promise() == epoch, "it has promised epoch %d", doubter.slot().Promise())
-	doubter.peers.Peer(1).Suspect = false
-	c.hold(1, 3)
-	owner.mustWrite("k", "v")
-	c.expect(owner.leader().Epoch() == epoch, "the owner has had to prepare again")
-}

@@ -40,13 +40,6 @@ var stories = []story{
 		served(c)
 		c.isolate(1)
 	}, func(c *cluster) { c.elect(2) }},
-	{"failover", func(c *cluster) {
-		served(c)
-		c.isolate(1)
-	}, func(c *cluster) {
-		c.nodes[2].slot().Replace()
-		c.run()
-	}},
 	{"split-takeover", func(c *cluster) {
 		served(c)
 		c.hold(1, 2)

@@ -77,7 +77,7 @@ type Elections struct {
 	// running counts the campaigns. started counts those that have begun since startedAt, which is within a tick.
 	running, started int
 	startedAt        time.Duration
-	postponed        []Question
+	postponed        []PreVote
 	// filledAt is when another node last stood for a slot that had lost its owner.
 	filledAt time.Duration
 	// peersChangedAt is the time of the last RetryAll.
@@ -288,8 +288,6 @@ func (e *Elections) Hopeless(s *paxos.Slot) bool {
 
 func heard(m *quorum.Member) bool { return m.Peer.Heard() }
 
-func ready(m *quorum.Member) bool { return m.Present() && m.Peer.Heard() }
-
 // Tick starts the campaigns that are due, and ends those that have taken too long.
 func (e *Elections) Tick() {
 	if e.clock.Awake < e.next {
@@ -355,8 +353,6 @@ func (e *Elections) campaign(s *paxos.Slot) {
 		s.GiveUp()
 	case resigned != 0 && h.Votes(e.links.Self()):
 		s.Succeed(resigned)
-	case v.tries == 0 && v.cause.ownerFailed() && s.Trusted() && !s.Behind() && h.Majority(ready):
-		s.Replace()
 	case v.tries == 0 && (s.Permitted() || h.Majority(heard) || h.Everyone(heard)):
 		s.Campaign(nil)
 	case v.tries == 0 && !e.mayHaveMoved(s):
@@ -377,10 +373,6 @@ func (e *Elections) mayHaveMoved(s *paxos.Slot) bool {
 	return slices.ContainsFunc(e.placement(s.ID()), func(id quorum.NodeID) bool {
 		return !slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.ID == id })
 	})
-}
-
-func (c Cause) ownerFailed() bool {
-	return c.Reason == paxos.OwnerLost || c.Reason == paxos.OwnerSilent
 }
 
 // String says it for an operator.
