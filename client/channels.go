@@ -21,7 +21,7 @@ type channels struct {
 	mu    sync.Mutex
 	byKey map[string]*channel
 	// changed are those that may need a command, and unconfirmed those that await its reply.
-	// Among those, nil stands for a probe.
+	// Among those, nil stands for a probe or an UNSUBSCRIBE.
 	changed     map[*channel]struct{}
 	unconfirmed fifo.Queue[*channel]
 }
@@ -106,6 +106,7 @@ func (cs *channels) appendCommands(b []byte) []byte {
 		case len(ch.interests) == 0:
 			b = resp.AppendCommand(b, "UNSUBSCRIBE", ch.key)
 			delete(cs.byKey, ch.key)
+			cs.unconfirmed.Push(nil)
 		case ch.sent < ch.needed && !ch.asking:
 			b = resp.AppendCommand(b, "SUBSCRIBE", ch.key)
 			ch.sent, ch.asking = ch.sent+1, true
@@ -128,7 +129,7 @@ func (cs *channels) appendProbe(b []byte) []byte {
 	return resp.AppendCommand(b, "EXISTS", key)
 }
 
-// confirm takes the reply to the oldest SUBSCRIBE or probe: its error, or nil. It fails if the node is of no more use.
+// confirm takes the reply to the oldest command: its error, or nil. It fails if the node is of no more use.
 func (cs *channels) confirm(refusal error) error {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()

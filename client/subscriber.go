@@ -142,7 +142,7 @@ func (s *subscriber) receive(reply resp.Value) error {
 		return nil
 	}
 	switch string(reply.Elems[0].Bytes) {
-	case "subscribe":
+	case "subscribe", "unsubscribe":
 		return s.channels.confirm(nil)
 	case "message":
 		number, data, present := bytes.Cut(reply.Elems[2].Bytes, []byte(" "))

@@ -121,3 +121,24 @@ func TestWatchFails(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedUnsubscribeFailsNoOtherWatch(t *testing.T) {
+	usual := onSubscribe(func(r request) string { return subscribed(r.args[1], "3 v") })
+	f := startFakes(t, 1, func(r request) string {
+		if r.args[0] == "UNSUBSCRIBE" {
+			return "-NOPERM not that command"
+		}
+		return usual(r)
+	})
+	c := f.dial(t, Config{})
+	for i := range 3 {
+		_, err := c.Wait(t.Context(), fmt.Sprint(i), 0)
+		must(t, err)
+		eventually(t, "the key is given up", func() bool { return f.count("UNSUBSCRIBE") > i })
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.conns != 2 {
+		t.Errorf("%d connections", f.conns)
+	}
+}

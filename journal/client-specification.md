@@ -81,6 +81,7 @@ A reader who wrote none of it went through the Go client and the three packages.
 | A subscriber to two keys kept an old value of one for ten minutes, with no error (`key-out-of-reach`, `key-without-majority`). | All nine that subscribe | In a partition of a large cluster a node can read some slots and not others. It closes the connection, but the other key's state had proved it good, so it was dialled again. | A node has served only when every key's state has come. The Go client already counted by key. |
 | A repeat under the caller's own id got `ERR CLUSTERDOWN`, which promises that no attempt ran (`given-id`). | All ten | The package counted only its own attempts. | `UNKNOWN`, as in Go. Starting such a call in doubt would have resolved, and so closed, ids that were never sent. |
 | `Resolve` of a script that had failed with a code of its own was `ErrUnknown` for ever (`script-error-resolved`). | The Go client | Only `Eval` asked whether an unfamiliar error was the saved reply. | `Resolve` asks too. |
+| For a user without the right to `UNSUBSCRIBE`, the end of one watch failed another key's. Found by trying the manual's rights. | The Go client | That reply had no place in the queue of those awaited. | It has one. |
 
 The first two are rules that the Go client had and the specification lacked, so the suite never asked for them.
 
