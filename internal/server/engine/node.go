@@ -98,7 +98,7 @@ func New(cfg Config) *Node {
 		Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random,
 	})
-	n.router.Executor, n.executor.RetryWindow = n.executor, cfg.RetryWindow
+	n.executor.RetryWindow = cfg.RetryWindow
 	n.SetMemory(Memory{})
 	n.SetVersion(cfg.Version)
 	return n
@@ -132,6 +132,7 @@ func (n *Node) Flush() *Ready {
 	unfinished := n.executor.RunDeferred()
 	for more := true; more; more = n.receiveOwn() || n.router.Stirred() || n.executor.Unfinished() {
 		n.router.Pump()
+		n.router.RunLocal(n.executor)
 		n.executor.EndBatch()
 		n.repair.Pump()
 		n.dispatch()

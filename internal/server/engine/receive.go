@@ -48,6 +48,7 @@ type message struct {
 // Submit takes a request, which comes back in Ready.Done within a second.
 func (n *Node) Submit(r *Request) {
 	n.router.Submit(r, table.HashOf(r.Key))
+	n.router.RunLocal(n.executor)
 	n.dispatch()
 }
 
@@ -71,6 +72,7 @@ func (n *Node) SubmitAll(requests []*Request) {
 		for i, r := range group {
 			n.router.Submit(r, n.inbox.uses[i].hash)
 		}
+		n.router.RunLocal(n.executor)
 		n.dispatch()
 		requests = requests[len(group):]
 	}
@@ -197,7 +199,7 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 	case *msg.Accept:
 		body.Hash = hash
 	case *msg.Forward:
-		return n.router.OnForward(in, m.Envelope, body, hash)
+		return n.router.OnForward(n.executor, in, m.Envelope, body, hash)
 	case *msg.Reply:
 		n.router.OnReply(in.From, body)
 		return nil

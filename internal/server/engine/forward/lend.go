@@ -16,7 +16,7 @@ func (req *Request) repeatable() bool { return req.Kind != Write || req.lent() }
 // lend gives a write an id, unless the owner is short of room for receipts. It also needs
 // a second clock's word: an id from the future would make the register refuse everyone else's.
 func (r *Router) lend(req *Request, owner *quorum.Peer) {
-	if req.repeatable() || req.Key[0] != UserSpace || owner == r.Links.Self() || r.Links.Health.ShortOfRoom(owner) {
+	if req.repeatable() || req.Key[0] != UserSpace || r.Links.Health.ShortOfRoom(owner) {
 		return
 	}
 	if past, known := r.Links.Time.Past(owner); known {

@@ -53,8 +53,7 @@ func (r *Router) warn(rt *route) (warned bool) {
 		}
 		id := stream{req.Session, string(req.Key)}
 		if begun[id] && req.Kind.Writes() {
-			_, encoded := r.outgoing(req)
-			r.sendWarning(rt, &msg.Warning{Try: try, Session: req.Session, Key: req.Key, Op: encoded})
+			r.sendWarning(rt, warning{req, try})
 			warned = true
 		}
 		begun[id] = true
@@ -62,10 +61,22 @@ func (r *Router) warn(rt *route) (warned bool) {
 	return warned
 }
 
-func (r *Router) sendWarning(rt *route, m *msg.Warning) {
+// warning names a write, and the number that its next try is going to have.
+type warning struct {
+	write *Request
+	try   uint64
+}
+
+func (r *Router) sendWarning(rt *route, w warning) {
 	if rt.owner == r.Links.Self() {
-		r.Executor.Heed(rt.owner, rt.slot, rt.epoch, m)
+		r.local.warnings = append(r.local.warnings, w)
 	} else {
-		r.Links.Outbox.Send(rt.owner, rt.slot, rt.epoch, m)
+		r.Links.Outbox.Send(rt.owner, rt.slot, rt.epoch, r.encodeWarning(w))
 	}
+}
+
+// encodeWarning returns a message that lasts until the next call of outgoing.
+func (r *Router) encodeWarning(w warning) *msg.Warning {
+	_, encoded := r.outgoing(w.write)
+	return &msg.Warning{Try: w.try, Session: w.write.Session, Key: w.write.Key, Op: encoded}
 }

@@ -33,20 +33,11 @@ const (
 	briefInterest = 4 * timing.BusyTick
 )
 
-// Executor runs the operations for which this node is the owner. It keeps neither
-// argument, and answers through Router.Reply, perhaps at once.
-type Executor interface {
-	Execute(*Operation)
-	// Heed takes a warning of a write that is about to be sent again; see resend.go.
-	Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.Warning)
-}
-
 // Parts are what a Router works with.
 type Parts struct {
 	Node      *paxos.Node
 	Links     *link.Set
 	Elections *elect.Elections
-	Executor  Executor
 	Clock     *timing.Clock
 	Limits    *limit.Limits
 	Random    *rand.Rand
@@ -71,6 +62,7 @@ type Router struct {
 	sent   []*Request
 	vacant []int
 	tries  uint64
+	local  local
 	// questions await the owners of slots that are held here.
 	questions map[uint16][]question
 	searching spell

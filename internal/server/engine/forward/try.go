@@ -26,32 +26,32 @@ func (r *Router) send(rt *route, req *Request) {
 	t.ticket = r.tries<<ticketPlaceBits | uint64(place)
 	rt.sentTo, rt.sentEpoch = rt.owner, rt.epoch
 	rt.inFlight++
-	var resentBy uint64
-	if t.doubtful {
-		resentBy = req.Session
+	if rt.owner == r.Links.Self() {
+		r.local.tries = append(r.local.tries, req)
+		return
 	}
 	r.lend(req, rt.owner)
 	kind, encoded := r.outgoing(req)
-	if rt.owner == r.Links.Self() {
-		o := &r.operation
-		o.Slot, o.Epoch, o.Kind, o.Key, o.Op, o.Hash = req.Slot, rt.epoch, kind, req.Key, encoded, t.hash
-		o.ResentBy, o.Deadline, o.From = resentBy, t.deadline, Origin{Peer: rt.owner, Ticket: t.ticket}
-		o.IsRun = req.Joined > 0
-		r.Executor.Execute(o)
-		return
-	}
 	r.keepInTouch(rt.owner)
 	r.forward = msg.Forward{
-		Key: req.Key, Op: encoded, Ticket: t.ticket, RequestKind: byte(kind), ResentBy: resentBy,
+		Key: req.Key, Op: encoded, Ticket: t.ticket, RequestKind: byte(kind), ResentBy: req.resentBy(),
 		Micros: uint32(max(t.deadline-r.Clock.Now, 0).Microseconds()),
 	}
 	r.Links.Outbox.Send(rt.owner, req.Slot, rt.epoch, &r.forward)
 	r.Forwards++
 }
 
+// resentBy returns the session of a request that may have run, and otherwise zero.
+func (req *Request) resentBy() uint64 {
+	if req.transit.doubtful {
+		return req.Session
+	}
+	return 0
+}
+
 // OnForward has another node's try run here. The time that it has lost on the way counts
 // against its deadline, so an owner that has been paused does not run what no one awaits.
-func (r *Router) OnForward(in *frame.Inbound, e msg.Envelope, m *msg.Forward, hash table.Hash) error {
+func (r *Router) OnForward(x Executor, in *frame.Inbound, e msg.Envelope, m *msg.Forward, hash table.Hash) error {
 	if !WellFormed(Kind(m.RequestKind), m.Key) {
 		return wire.ErrMalformed
 	}
@@ -61,7 +61,7 @@ func (r *Router) OnForward(in *frame.Inbound, e msg.Envelope, m *msg.Forward, ha
 			Deadline: r.Clock.Now + time.Duration(m.Micros)*time.Microsecond - in.Delay,
 			From:     Origin{in.From, r.Links.Outbox.Generation(in.From), m.Ticket},
 		}
-		r.Executor.Execute(&r.operation)
+		x.Execute(&r.operation)
 	}
 	return nil
 }

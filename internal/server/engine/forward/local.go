@@ -1,0 +1,40 @@
+package forward
+
+import (
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file is the way to this node's own executor. Tries for it wait in a queue, as those for
+// a peer wait in a frame. So no answer can come, and change a route, while that route is being sent.
+
+// Executor runs the operations for which this node is the owner. It keeps no
+// argument, and answers through Router.Reply, perhaps at once.
+type Executor interface {
+	Execute(*Operation)
+	// Heed takes a warning of a write that is about to be sent again; see resend.go.
+	Heed(from *quorum.Peer, slot uint16, epoch uint32, m *msg.Warning)
+}
+
+// local is that queue. It holds a request at most once in each list, so Limits.Pending bounds it.
+type local struct {
+	warnings []warning
+	tries    []*Request
+}
+
+// RunLocal gives the executor what has been sent to this node. It must follow each run of calls of Submit or Pump.
+func (r *Router) RunLocal(x Executor) {
+	self := r.Links.Self()
+	for _, w := range r.local.warnings {
+		x.Heed(self, w.write.Slot, r.route(w.write.Slot).sentEpoch, r.encodeWarning(w))
+	}
+	for _, req := range r.local.tries {
+		o, t := &r.operation, &req.transit
+		o.Kind, o.Op = r.outgoing(req)
+		o.Slot, o.Epoch, o.Key, o.Hash, o.IsRun = req.Slot, r.route(req.Slot).sentEpoch, req.Key, t.hash, req.Joined > 0
+		o.ResentBy, o.Deadline, o.From = req.resentBy(), t.deadline, Origin{Peer: self, Ticket: t.ticket}
+		x.Execute(o)
+	}
+	clear(r.local.tries)
+	r.local = local{tries: r.local.tries[:0]}
+}
