@@ -188,7 +188,8 @@ func (p *process) take(in input) {
 		p.sync()
 	case inConnect:
 		peer := p.peer(in.peer)
-		peer.Alive, peer.Incarnation = true, in.number
+		peer.Alive = true
+		p.node.PeerConnected(peer, in.number)
 		p.node.PeerRegained(peer)
 	case inDisconnect:
 		p.disconnect(p.peer(in.peer))
@@ -242,7 +243,7 @@ func (p *process) welcome(candidate *quorum.Peer) {
 
 func (p *process) campaign(lost nodeSet) {
 	for _, id := range lost.ids() {
-		p.peer(id).Decommissioned = true
+		p.node.Decommission(p.peer(id))
 	}
 	s, resigned := p.slot(), p.resigned
 	s.EndGrace() // Before that, a campaign can only do less.

@@ -38,7 +38,7 @@ func (n *Node) SetVersion(version release.Version) {
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }
 
-// SetAutoResume says whether a bare majority of witnesses serves after the grace,
+// SetAutoResume says whether a bare majority of once-trusted members serves after the grace,
 // on the operator's standing word that no disk is ever put back to an old copy.
 func (n *Node) SetAutoResume(on bool) { n.paxos.AutoResume = on }
 
@@ -84,14 +84,16 @@ func (n *Node) Found() {
 // DeclareLost records that a node's disk will never come back. It is never
 // listened to again, and its slots stop waiting for it; see AwaitingPermit.
 func (n *Node) DeclareLost(id NodeID) {
-	if n.links.DeclareLost(id) {
+	if p := n.peers.Peer(id); id != n.cfg.ID && !p.Decommissioned {
+		n.links.Paths.Unlink(p)
+		n.paxos.Decommission(p)
 		n.dispatch()
 		n.elections.RetryAll()
 	}
 }
 
 // AwaitingPermit returns the slots that lack only the assurance that their header is
-// the newest: most members are witnesses, and the rest are empty or declared lost.
+// the newest: most members were once trusted, and the rest are empty or declared lost.
 func (n *Node) AwaitingPermit() (slots []uint16) {
 	for _, s := range n.elections.Vacant() {
 		if s.AwaitsPermit() {

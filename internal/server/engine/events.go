@@ -44,6 +44,8 @@ func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events)+len(n.links.
 
 func (n *Node) onLinkEvent(e liveness.Event) {
 	switch e.Kind {
+	case liveness.Connected:
+		n.paxos.PeerConnected(e.Peer, e.Incarnation)
 	case liveness.Regained:
 		if n.links.Liveness.Concerns(e.Peer) {
 			n.paxos.PeerRegained(e.Peer)

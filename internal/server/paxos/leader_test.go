@@ -25,6 +25,19 @@ func TestAWriteWaitsForTheDisksOfAMajority(t *testing.T) {
 	c.expect(passed(), "three disks of five have not, without the owner's")
 }
 
+// The caller has not reported the end of the last link, as it should have.
+func TestAnAnswerDoesNotOutlastItsIncarnation(t *testing.T) {
+	c := newCluster(t, 5, 5)
+	for _, n := range c.nodes[3:6] {
+		n.stuck = true
+	}
+	owner := c.nodes[1]
+	passed := owner.write("k", "v")
+	owner.PeerConnected(owner.peers.Peer(2), c.nodes[2].self.Incarnation+1)
+	c.unstick(3)
+	c.expect(!passed(), "a write is chosen with the answer of a member that may have forgotten it")
+}
+
 func TestAReadWaitsForAMajorityThatAnswersAfterIt(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	owner := c.nodes[1]

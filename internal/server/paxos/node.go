@@ -198,6 +198,19 @@ func (n *Node) EndBatch() {
 	n.sent.end(n.self, &n.Output)
 }
 
+// PeerConnected must precede the messages of each new link. Quorums are counted by a peer's incarnation,
+// and only this changes it. So the answers of one incarnation never count for the next.
+func (n *Node) PeerConnected(p *quorum.Peer, incarnation uint64) {
+	former := p.Incarnation
+	p.Incarnation = incarnation
+	if former != 0 && former != incarnation {
+		n.PeerDisconnected(p)
+	}
+}
+
+// Decommission takes an operator's word that a peer's disk is lost for good. Its link must have ended.
+func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
+
 // PeerDisconnected acts on a peer whose link has ended or gone silent. It must be called before
 // any message of another link to that peer.
 func (n *Node) PeerDisconnected(p *quorum.Peer) {

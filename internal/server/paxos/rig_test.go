@@ -132,7 +132,8 @@ func (c *cluster) link(a, b quorum.NodeID) {
 
 func (n *node) hear(other *node) {
 	p := n.peers.Peer(other.id)
-	p.Alive, p.Incarnation = true, other.self.Incarnation
+	p.Alive = true
+	n.PeerConnected(p, other.self.Incarnation)
 	n.PeerRegained(p)
 }
 

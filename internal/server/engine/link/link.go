@@ -100,7 +100,7 @@ func (s *Set) Up(id quorum.NodeID, incarnation, run uint64) {
 
 // connect begins a link of either kind, which counts as a frame with no flags.
 func (s *Set) connect(p *quorum.Peer, incarnation, run uint64) {
-	p.Incarnation = incarnation
+	s.Liveness.LinkOpened(p, incarnation)
 	s.Outbox.Open(p, run)
 	s.Pacer.Reset(p)
 	s.hear(p, 0)
@@ -119,17 +119,6 @@ func (s *Set) directPeer(id quorum.NodeID) *quorum.Peer {
 		return p
 	}
 	return nil
-}
-
-// DeclareLost stops listening to a node for good, and reports whether that is news.
-func (s *Set) DeclareLost(id quorum.NodeID) bool {
-	p := s.Peer(id)
-	if p == s.self || p.Decommissioned {
-		return false
-	}
-	s.Paths.Unlink(p)
-	p.Decommissioned = true
-	return true
 }
 
 // Need keeps a direct link to a peer, with heartbeats both ways, for InterestLasts.

@@ -4,15 +4,21 @@ package quorum
 // NodeID names a data directory for life. It is random and never zero.
 type NodeID uint64
 
-// Peer is what this node knows of a node, which may be itself. Consensus only
-// reads it; the links keep it up to date. Quorums are counted by its Incarnation, so when that
-// changes, paxos.Node.PeerDisconnected must void the last one's answers before any other call.
+// Peer is what this node knows of a node, which may be itself.
 type Peer struct {
 	ID NodeID
 	// Index is small and unique, so that others can keep their own state for a peer in a list.
 	Index int
+
+	// Quorums are counted by these two, and only paxos.Node changes them.
+
 	// Incarnation is the one that the peer gave when its latest link began.
 	Incarnation uint64
+	// Decommissioned says that an operator has declared its disk lost for good.
+	Decommissioned bool
+
+	// The links keep the rest up to date. They decide whom consensus asks and waits for, and never what is a quorum.
+
 	// Alive says that a link is up and carries frames both ways.
 	Alive bool
 	// Suspect says that it is alive but overdue. It is still sent everything, but
@@ -22,8 +28,6 @@ type Peer struct {
 	Stalled bool
 	// MemoryFull says that it has no room for more registers.
 	MemoryFull bool
-	// Decommissioned says that an operator has declared its disk lost for good.
-	Decommissioned bool
 }
 
 // Heard reports whether an answer from the peer can be expected soon.

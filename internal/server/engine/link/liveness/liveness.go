@@ -21,14 +21,18 @@ import (
 type Event struct {
 	Kind EventKind
 	Peer *quorum.Peer
+	// Incarnation is set for Connected.
+	Incarnation uint64
 }
 
 // EventKind says what has happened to a peer.
 type EventKind byte
 
 const (
+	// Connected says that a link to it has begun.
+	Connected EventKind = iota
 	// Regained says that it is alive.
-	Regained EventKind = iota
+	Regained
 	// Suspected says that it is overdue, and Cleared that it has been heard after all.
 	Suspected
 	Cleared
@@ -91,7 +95,9 @@ func New(self *quorum.Peer, clock *timing.Clock, limits *limit.Limits, pacer *pa
 
 func (d *Detector) of(p *quorum.Peer) *contact { return d.contacts.At(p.Index) }
 
-func (d *Detector) emit(kind EventKind, p *quorum.Peer) { d.Events = append(d.Events, Event{kind, p}) }
+func (d *Detector) emit(kind EventKind, p *quorum.Peer) {
+	d.Events = append(d.Events, Event{Kind: kind, Peer: p})
+}
 
 func (d *Detector) watch(p *quorum.Peer) {
 	if c := d.of(p); !c.watched && p != d.self {

@@ -71,6 +71,11 @@ func (d *Detector) Regain(p *quorum.Peer) {
 	d.emit(Regained, p)
 }
 
+// LinkOpened is for a new link to some incarnation of a peer.
+func (d *Detector) LinkOpened(p *quorum.Peer, incarnation uint64) {
+	d.Events = append(d.Events, Event{Connected, p, incarnation})
+}
+
 // LinkBroken is for a peer whose link has ended.
 func (d *Detector) LinkBroken(p *quorum.Peer) { d.lose(p, Broken) }
 
