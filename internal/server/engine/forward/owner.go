@@ -49,7 +49,6 @@ func (r *Router) OnWho(from *quorum.Peer, slot uint16) {
 		r.Links.Outbox.Send(from, slot, rt.epoch, &msg.Owns{Owner: rt.owner.ID})
 		return
 	}
-	r.Links.Liveness.Awaits(from)
 	if s.Held() {
 		open := r.questions[slot]
 		for len(open) > 0 && (open[0].until <= r.Clock.Awake || len(open) >= mostQuestions) {

@@ -130,9 +130,6 @@ func (s *Set) Need(p *quorum.Peer) {
 // NeedFor keeps a link of any kind for the given time.
 func (s *Set) NeedFor(p *quorum.Peer, period time.Duration) {
 	idle := !s.Liveness.Needs(p)
-	if idle {
-		s.Paths.DropStaleTunnel(p)
-	}
 	s.Liveness.Need(p, period)
 	if !s.Outbox.Linked(p) {
 		s.Paths.Seek(p)

@@ -31,9 +31,6 @@ type heartbeats struct {
 	paidUntil time.Duration
 }
 
-// Awaits notes that a peer waits for word from this node, and so wants its heartbeats.
-func (d *Detector) Awaits(p *quorum.Peer) { d.of(p).listensUntil = d.clock.Awake + listeningLasts }
-
 // Write fills in the detector's part of a frame that is about to leave.
 func (d *Detector) Write(to *quorum.Peer, prefix *frame.Prefix, hasMessages bool) {
 	c, now := d.of(to), d.clock.Awake

@@ -200,8 +200,5 @@ func (d *Detector) AliveAt(p *quorum.Peer) time.Duration { return d.of(p).aliveA
 // HeardAt returns when the peer's present silence began.
 func (d *Detector) HeardAt(p *quorum.Peer) time.Duration { return d.of(p).heardAt }
 
-// ArrivedAt returns when a frame last came from the peer.
-func (d *Detector) ArrivedAt(p *quorum.Peer) time.Duration { return d.of(p).arrivedAt }
-
 // Deaf reports whether the peer has said that it does not hear this node.
 func (d *Detector) Deaf(p *quorum.Peer) bool { return d.of(p).flags.Has(frame.Unheard) }

@@ -40,7 +40,7 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags) (answer bool) {
 	}
 	c.flags = flags
 	if flags.Has(frame.Listening) {
-		d.Awaits(from)
+		c.listensUntil = now + listeningLasts
 		answer = !c.neighbour && now-c.sentAt >= heartbeatAfter // It has waited some time already.
 	}
 	// Either end may await a sign that frames go both ways again.

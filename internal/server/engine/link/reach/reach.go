@@ -119,18 +119,13 @@ func (ps *Paths) DirectDown(p *quorum.Peer) {
 	ps.reportBreak(relay)
 }
 
-// Unlink ends the link to a peer, if there is one, without a word to that peer.
+// Unlink ends the link to a peer, if there is one.
 func (ps *Paths) Unlink(p *quorum.Peer) { ps.unlink(ps.of(p)) }
 
 func (ps *Paths) unlink(l *path) {
-	if ps.linked(l) {
-		ps.forget(l)
-		ps.parts.Liveness.LinkBroken(l.Peer)
+	if !ps.linked(l) {
+		return
 	}
-}
-
-// forget is unlink for a link on which nothing can have been lost, so that no one need be told.
-func (ps *Paths) forget(l *path) {
 	ps.parts.Outbox.Close(l.Peer)
 	l.via, l.nested = nil, false
 	// No packet opens a tunnel again, as it would a direct link. So those inside it end too.
@@ -140,6 +135,7 @@ func (ps *Paths) forget(l *path) {
 		}
 	}
 	l.inner = nil
+	ps.parts.Liveness.LinkBroken(l.Peer)
 }
 
 // Improve is for each tick and each peer that is needed. It looks for a link if there is none, or for a better one.

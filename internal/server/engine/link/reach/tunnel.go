@@ -3,7 +3,6 @@ package reach
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
@@ -18,10 +17,6 @@ import (
 //
 // A forwarder that neither corner can take to an owner goes through another member of the slot.
 // That tunnel is nested in the forwarder's tunnel to the member, so it adds no link anywhere.
-
-// staleAfter is the silence after which a tunnel is not trusted with a new
-// request, since its relay or far end may have gone unnoticed.
-const staleAfter = 5 * time.Second
 
 // packetKind is a packet's first byte. The tunnel's id follows, then the fields named here.
 type packetKind byte
@@ -103,10 +98,9 @@ func (ps *Paths) SendThroughTunnel(to *quorum.Peer, data []byte) {
 	ps.sendPacket(l, l.via, l.nested, wire.AppendBytes(binary.AppendUvarint(ps.beginPacket(carry, l.id), l.sent), data))
 }
 
-// CloseTunnel ends the link to a peer if it is a tunnel, and tells the peer.
+// CloseTunnel ends the link to a peer if it is a tunnel. The peer learns of that when it next sends a frame, or is knocked at.
 func (ps *Paths) CloseTunnel(p *quorum.Peer) {
 	if l := ps.of(p); l.via != nil {
-		ps.sendHangUp(l)
 		ps.unlink(l)
 	}
 }
@@ -120,22 +114,7 @@ func (ps *Paths) FailTunnel(p *quorum.Peer) {
 
 func (ps *Paths) failTunnel(l *path) {
 	l.rotation++
-	ps.CloseTunnel(l.Peer)
-}
-
-// DropStaleTunnel is for a peer that is needed again after a time in which it was not.
-func (ps *Paths) DropStaleTunnel(p *quorum.Peer) {
-	if l := ps.of(p); !p.Alive && l.via != nil && ps.now()-ps.parts.Liveness.ArrivedAt(p) >= staleAfter {
-		ps.sendHangUp(l)
-		ps.forget(l)
-	}
-}
-
-// sendHangUp spares the far end the wait for silence.
-func (ps *Paths) sendHangUp(l *path) {
-	if ps.direct(l.via) || l.nested {
-		ps.sendPacket(l, l.via, l.nested, ps.beginPacket(hangUp, l.id))
-	}
+	ps.unlink(l)
 }
 
 // OnRelayed keeps a packet for OpenPacket.
@@ -211,7 +190,7 @@ func (ps *Paths) receiveThroughTunnel(l *path, r *wire.Reader) Arrival {
 	}
 	l.received++
 	if number != l.received {
-		ps.CloseTunnel(l.Peer)
+		ps.unlink(l)
 		return Arrival{}
 	}
 	return Arrival{From: l.Peer, Frame: data}
