@@ -43,7 +43,7 @@ type Limits struct {
 	// restarted ones that could not outvote two old disks.
 	Grace time.Duration
 	// Moves bounds the slots that this node moves at a time. In one step it starts
-	// half as many hand-overs if it is retiring, and an eighth otherwise.
+	// at most half as many hand-overs.
 	Moves int
 	// Delay bounds the round trip that is allowed for, and so the pacing of frames
 	// and the lengthening of timers.

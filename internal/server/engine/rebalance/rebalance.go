@@ -161,11 +161,8 @@ func (b *Balancer) hurryIfShort(s *paxos.Slot) {
 
 func (b *Balancer) startHandOvers(most int) {
 	room := max(1, b.Limits.Moves/2)
-	if !b.Links.Health.Retiring() {
-		if b.Clock.Awake < b.pace.hurryUntil {
-			return // A node that is being filled at full speed would keep its clients waiting.
-		}
-		room = max(1, room/4) // They all go to a node that has just come back.
+	if !b.Links.Health.Retiring() && b.Clock.Awake < b.pace.hurryUntil {
+		return // A node that is being filled at full speed would keep its clients waiting.
 	}
 	for ; most > 0 && room > 0 && b.toHandOver.count > 0 && (!b.paced() || b.pace.allows()); most-- {
 		if b.redirect(b.Node.Slot(b.toHandOver.take())) {
