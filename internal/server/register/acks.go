@@ -128,8 +128,8 @@ func (b *receipts) cache() *cache {
 }
 
 // adopt is called when fresh receipts are packed, along with older ones that another owner may
-// have made. It keeps true that each packed id is noted in Lanes, or is no later than
-// cache.unnoted.
+// have made. The lane table must know every packed id that is newer than cache.unnoted. So each id
+// is either noted there, or cache.unnoted is raised to its time.
 func (b *receipts) adopt(older receiptList) {
 	if b.parts == nil || b.parts.Cache() == nil {
 		return

@@ -7,7 +7,7 @@ import "github.com/regrid/regrid/internal/server/table"
 type cache struct {
 	index *packIndex
 
-	// Each id in the packs has been noted in lanes, or is no later than unnoted.
+	// The lane table knows every id in the packs that is newer than unnoted.
 	lanes   *Lanes
 	unnoted int64
 	// home is the register's number in lanes. Like the cache, it ends if its packs may have been lost.
