@@ -57,7 +57,8 @@ func (t *Table) With(owners, heirs map[uint16]engine.NodeID) *Table {
 	return next
 }
 
-// rotations returns the orders in which a place goes to its holder, and to each that follows in the same tier.
+// rotations rotates members through one place of the list: the member that is there, and those of the
+// same tier that follow it. It returns one order for each of them.
 func rotations(members []engine.NodeID, place int, tiers map[engine.NodeID]engine.Tier) [][]engine.NodeID {
 	end := place
 	for end < len(members) && tiers[members[end]] == tiers[members[place]] {
