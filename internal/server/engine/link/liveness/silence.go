@@ -41,10 +41,9 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags) (answer bool) {
 	c.flags = flags
 	if flags.Has(frame.Listening) {
 		c.listensUntil = now + listeningLasts
-		answer = !c.neighbour && now-c.sentAt >= heartbeatAfter // It has waited some time already.
 	}
 	// Either end may await a sign that frames go both ways again.
-	answer = answer || d.Deaf(from) || d.unheard(from)
+	answer = d.Deaf(from) || d.unheard(from)
 	c.arrivedAt = now
 	if d.Deaf(from) {
 		// A link that works one way is no link, and has been none for a while.

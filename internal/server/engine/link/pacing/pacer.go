@@ -41,9 +41,8 @@ type Pacer struct {
 	links  dense.Map[link]
 
 	// queue is the standing queue that most neighbours showed at judgedAt. It stands in for links that
-	// are too new or too lossy to show it themselves. recent follows it up at once, and down within a
-	// second or two.
-	queue, recent, judgedAt time.Duration
+	// are too new or too lossy to show it themselves.
+	queue, judgedAt time.Duration
 	// distance is the round trip within which most neighbours are heard, this node among them.
 	distance time.Duration
 	crowd    crowd
@@ -129,7 +128,6 @@ func (pc *Pacer) JudgeQueue(neighbours []*quorum.Peer) {
 	if len(pc.samples) > 0 {
 		pc.queue = max(pc.queue, pc.samples[(len(pc.samples)-1)/2])
 	}
-	pc.recent = max(pc.recent-pc.recent/16, pc.queue)
 }
 
 // JudgeDistance is for each tick. It works out Distance.
@@ -158,8 +156,8 @@ func (pc *Pacer) RoundTrip(p *quorum.Peer) time.Duration { return pc.of(p).base 
 // Slowed lengthens a wait that is meant to outlast a round trip or two, by the network's standing queue.
 func (pc *Pacer) Slowed(wait time.Duration) time.Duration { return wait + 2*pc.queue }
 
-// Calm reports whether the network has lately had no queue to speak of.
-func (pc *Pacer) Calm() bool { return pc.recent < calmQueue }
+// Calm reports whether the network has no queue to speak of.
+func (pc *Pacer) Calm() bool { return pc.queue < calmQueue }
 
 // Allowance returns how much of a peer's silence the network may be to blame for. A queue must not
 // look like a failure. A long path delays all frames alike, and so leaves no gap between them, unless
@@ -167,7 +165,7 @@ func (pc *Pacer) Calm() bool { return pc.recent < calmQueue }
 func (pc *Pacer) Allowance(p *quorum.Peer, neighbour bool) time.Duration {
 	l := pc.of(p)
 	base := min(l.base, longestBase)
-	allowed := 4 * max(l.standing-base, pc.recent)
+	allowed := 4 * max(l.standing-base, pc.queue)
 	if !neighbour {
 		allowed += base
 	}
