@@ -1,0 +1,125 @@
+package dating
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/parttest"
+	"github.com/regrid/regrid/internal/server/engine/persist"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// rig is a member of one slot, and the other two.
+type rig struct {
+	*parttest.Rig
+	*Dater
+	slot   *paxos.Slot
+	others [2]*parttest.Peer
+}
+
+// newRig has the node take some leases from an owner that does not know their age.
+func newRig(t *testing.T, leases int) *rig {
+	r := &rig{Rig: parttest.New(t)}
+	disk := persist.New(persist.NewFile(r.Limits), r.Node, r.Links.Outbox, &r.Clock, &r.Limits)
+	r.Dater = New(r.Node, r.Links.Outbox, r.Links.Jams, disk, &r.Limits)
+	r.OnTick = r.Tick
+	r.OnEvent = func(e *paxos.Event) {
+		if e.Kind == paxos.Undated {
+			r.Doubt(e.Slot)
+		}
+	}
+	r.others = [2]*parttest.Peer{r.Connect(2), r.Connect(3)}
+	r.slot = r.Found(0, 1, 2, 3)
+	r.Node.Date.Stored = time.Hour
+	for i := range leases {
+		ballot := table.Ballot{Epoch: 2, Seq: uint64(i + 1)}
+		state := table.Change{Key: fmt.Append(nil, "u", i), Ballot: ballot, FirstBallot: ballot, Head: []byte("lease"), Timed: true}
+		if err := r.Node.Step(r.others[0].Peer, msg.Envelope{Epoch: 2}, &msg.Repair{Page: msg.Page{State: msg.State{Change: state}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.Dispatch()
+	return r
+}
+
+func (r *rig) questions(p *parttest.Peer) []parttest.Message {
+	r.Pass(time.Second)
+	return p.Take(msg.KindAges)
+}
+
+// answer has a peer give one age for all the states of a question.
+func (r *rig) answer(p *parttest.Peer, question parttest.Message, age table.Age) {
+	answer := &msg.Ages{Answer: true}
+	for states := wire.NewReader(question.Body.(*msg.Ages).States); states.Len() > 0; {
+		state := msg.ReadStateAge(&states)
+		state.Age = age
+		answer.States = state.Append(answer.States)
+	}
+	if err := r.OnAges(&frame.Inbound{From: p.Peer}, question.Envelope, answer); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) age() table.Age { return r.slot.Registers().Get([]byte("u0")).Age(r.Node.Date.Stored) }
+
+func TestASlotIsDoubtfulUntilAllHaveAnsweredAndTheOldestAgeCounts(t *testing.T) {
+	r := newRig(t, 1)
+	for i, age := range []time.Duration{5 * time.Second, 2 * time.Second} {
+		questions := r.questions(r.others[i])
+		if len(questions) != 1 || !r.Doubtful(r.slot) {
+			t.Fatalf("member %d has %d questions, and the slot is doubtful: %t", i, len(questions), r.Doubtful(r.slot))
+		}
+		r.answer(r.others[i], questions[0], table.Age{Duration: age})
+	}
+	if age := r.age(); r.Doubtful(r.slot) || age.Duration.Round(time.Second) != 5*time.Second {
+		t.Errorf("the age is %+v, and the slot is doubtful: %t", age, r.Doubtful(r.slot))
+	}
+}
+
+func TestAMemberThatWasAwayIsAskedWhenItReturns(t *testing.T) {
+	r := newRig(t, 1)
+	r.Disconnect(r.others[1])
+	early := r.questions(r.others[0])[0]
+	if r.answer(r.others[0], early, table.Age{}); !r.Doubtful(r.slot) {
+		t.Fatal("the member that is away is taken to know nothing")
+	}
+	r.others[1] = r.Connect(3)
+	r.PeerRegained(r.others[1].Peer)
+	r.answer(r.others[0], r.questions(r.others[0])[0], table.Age{})
+	if r.answer(r.others[0], early, table.Age{}); !r.Doubtful(r.slot) {
+		t.Fatal("an answer to an earlier question is taken for that member's")
+	}
+	if r.answer(r.others[1], r.questions(r.others[1])[0], table.Age{}); r.Doubtful(r.slot) {
+		t.Error("the slot stays doubtful")
+	}
+}
+
+func TestALargeSlotIsAskedAboutInPages(t *testing.T) {
+	r := newRig(t, 100)
+	r.Limits.PageRecords = 20
+	if pages := len(r.questions(r.others[0])); pages < 5 || r.Busy() {
+		t.Errorf("%d pages were sent, and more are due: %t", pages, r.Busy())
+	}
+}
+
+func TestOnlyAnAgeThatIsBetterKnownHereIsGivenInAnswer(t *testing.T) {
+	r := newRig(t, 1)
+	asker := r.others[0]
+	r.answer(asker, r.questions(asker)[0], table.Age{Duration: 5 * time.Second})
+	for theirs, told := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		state := r.ageOf(r.slot.Registers().Get([]byte("u0")))
+		state.Age = table.Age{Duration: theirs}
+		if err := r.OnAges(&frame.Inbound{From: asker.Peer}, msg.Envelope{Epoch: 7}, &msg.Ages{States: state.Append(nil)}); err != nil {
+			t.Fatal(err)
+		}
+		answers := r.questions(asker)
+		if len(answers) != 1 || answers[0].Epoch != 7 || len(answers[0].Body.(*msg.Ages).States) > 0 != told {
+			t.Errorf("a member that knows of %v gets %+v", theirs, answers)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package link_test
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/link/liveness"
+	"github.com/regrid/regrid/internal/server/engine/parttest"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+)
+
+// withNeighbours returns a node that shares a slot with two peers, and has heard them for a while.
+func withNeighbours(t *testing.T) (r *parttest.Rig, a, b *parttest.Peer) {
+	r = parttest.New(t)
+	a, b = r.Connect(2), r.Connect(3)
+	r.Found(0, 1, 2, 3)
+	r.Pass(time.Second)
+	return r, a, b
+}
+
+func countSuspicions(r *parttest.Rig) *int {
+	count := new(int)
+	r.OnLinkEvent = func(e liveness.Event) {
+		if e.Kind == liveness.Suspected {
+			*count++
+		}
+	}
+	return count
+}
+
+// fillQueue makes the links busy, and adds to their round trips a delay that varies as a queue's does.
+func fillQueue(r *parttest.Rig, queue time.Duration, peers ...*parttest.Peer) {
+	r.OnStep = func() {
+		for _, p := range peers {
+			p.RoundTrip = queue + queue/2*(r.Clock.Now/(100*time.Millisecond)%2)
+			r.Links.Outbox.Send(p.Peer, 0, 0, &msg.Who{})
+		}
+	}
+	r.Pass(time.Second)
+}
+
+func TestAFrozenPeerIsSuspectedOnTime(t *testing.T) {
+	for phase := range time.Duration(5) {
+		r, frozen, _ := withNeighbours(t)
+		frozen.Flags = frame.Brisk
+		r.Pass((10 + phase) * parttest.Step)
+		frozen.Silent = true
+		if took := r.Until("it is suspected", func() bool { return frozen.Suspect }); took != r.Limits.Suspicion {
+			t.Errorf("it is suspected after %v", took)
+		}
+	}
+}
+
+func TestOneMessageMakesALinkOfASmallClusterBrisk(t *testing.T) {
+	r, peer, _ := withNeighbours(t)
+	r.Links.Outbox.Send(peer.Peer, 0, 0, &msg.Who{})
+	r.Pass(parttest.Step)
+	if !peer.Told.Has(frame.Brisk) {
+		t.Error("the peer would wait long to suspect this node")
+	}
+}
+
+func TestAPeerThatKeepsPausingIsSuspectedOnlyOnce(t *testing.T) {
+	r, peer, _ := withNeighbours(t)
+	suspicions := countSuspicions(r)
+	peer.Flags = frame.Brisk
+	for range 10 {
+		r.Pass(100 * time.Millisecond)
+		peer.Silent = true
+		r.Pass(2 * r.Limits.Suspicion)
+		peer.Silent = false
+	}
+	if *suspicions != 1 {
+		t.Errorf("it was suspected %d times", *suspicions)
+	}
+}
+
+// A full queue drops packets, and TCP sends one again only after 200 ms or more.
+func TestAPacketThatIsLostInAQueueIsNoFailure(t *testing.T) {
+	r, peer, other := withNeighbours(t)
+	suspicions := countSuspicions(r)
+	fillQueue(r, 50*time.Millisecond, peer, other)
+	peer.Silent = true
+	r.Pass(300 * time.Millisecond)
+	if *suspicions != 0 {
+		t.Error("the peer is suspected")
+	}
+}
+
+func TestOnlyOnACalmNetworkIsASilentLinkTakenForACutOne(t *testing.T) {
+	for queue, knocks := range map[time.Duration]bool{time.Millisecond: true, 50 * time.Millisecond: false} {
+		r, silent, relay := withNeighbours(t)
+		fillQueue(r, queue, silent, relay)
+		silent.Silent = true
+		r.Pass(time.Second)
+		if sent := len(relay.Take(msg.KindRelay)); sent > 0 != knocks {
+			t.Errorf("%d knocks have joined a queue of %v", sent, queue)
+		}
+	}
+}
+
+func TestAPacedLinkPromisesNoBriskHeartbeats(t *testing.T) {
+	r, peer, other := withNeighbours(t)
+	fillQueue(r, 50*time.Millisecond, peer, other)
+	if peer.Told.Has(frame.Brisk) {
+		t.Errorf("a frame promises the next soon, though the gap is %v", r.Links.Pacer.Gap(peer.Peer, true))
+	}
+}
+
+func TestANodeThatHearsFewOfItsNeighboursAsksForNoSlots(t *testing.T) {
+	r := parttest.New(t)
+	peer := r.Connect(2)
+	r.Found(0, 1, 2, 3, 4, 5)
+	r.Pass(200 * time.Millisecond)
+	if !peer.Told.Has(frame.Unfit) {
+		t.Error("it would take a slot, which it could not serve")
+	}
+	r.Connect(3)
+	r.Until("it is fit", func() bool { return !peer.Told.Has(frame.Unfit) })
+}
+
+func TestManyRequestsAskForOneDial(t *testing.T) {
+	r := parttest.New(t)
+	for range 1000 {
+		r.Links.NeedFor(r.Links.Peer(2), time.Second)
+	}
+	if dials := len(r.Links.Paths.Dial); dials != 1 {
+		t.Errorf("%d dials", dials)
+	}
+}
+
+func TestANeighbourThatIsSlowToDialGetsNoTunnel(t *testing.T) {
+	r := parttest.New(t)
+	relay := r.Connect(2)
+	r.Found(0, 1, 2, 3)
+	if took := r.Until("it knocks", func() bool { return len(relay.Take(msg.KindRelay)) > 0 }); took < 400*time.Millisecond {
+		t.Errorf("it knocks after %v", took)
+	}
+}
+
+// A knock goes through several relays at once, and the copies may arrive far apart.
+func TestALateCopyOfAKnockReopensNoTunnel(t *testing.T) {
+	const knock, welcome, far = 0, 1, 9
+	r, relay, _ := withNeighbours(t)
+	opens := func(kind byte, tunnel uint64) bool {
+		packet := binary.LittleEndian.AppendUint64([]byte{kind}, tunnel)
+		r.Links.Paths.OnRelayed(relay.Peer, &msg.Relayed{Packet: msg.Packet{Far: far, Data: append(packet, make([]byte, 16)...)}})
+		generation := r.Links.Outbox.Generation(r.Links.Peer(far))
+		wasLinked := r.Links.Outbox.Linked(r.Links.Peer(far))
+		r.Links.OpenPacket()
+		return !wasLinked && r.Links.Outbox.Linked(r.Links.Peer(far)) || r.Links.Outbox.Generation(r.Links.Peer(far)) != generation
+	}
+	r.Links.NeedFor(r.Links.Peer(far), time.Second)
+	var knocks []parttest.Message
+	r.Until("it knocks", func() bool {
+		knocks = relay.Take(msg.KindRelay)
+		return len(knocks) > 0
+	})
+	ours, theirs := binary.LittleEndian.Uint64(knocks[0].Body.(*msg.Relay).Data[1:]), uint64(7)
+	if !opens(knock, theirs) || !opens(welcome, ours) {
+		t.Fatal("of two knocks that cross, the lower node's does not win")
+	}
+	if opens(knock, theirs) {
+		t.Error("the tunnel that both ends have given up is open again")
+	}
+}
