@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+// Each of these stories fails without one of the heuristics that pace moves and catch-ups; see the package heuristics.
+
+// placeAll gives every slot the same members, and tells all nodes at once.
+func (w *world) placeAll(members ...*process) {
+	var ids []engine.NodeID
+	for _, p := range members {
+		ids = append(ids, p.id)
+	}
+	w.placement = slices.Repeat(placement{ids}, w.profile.slots)
+	w.placements = append(w.placements, w.placement)
+	for _, p := range w.running() {
+		w.brief(p)
+	}
+}
+
+// tellOfOneOwner plays a story on six nodes. The first three hold all slots, and the first owns them.
+func tellOfOneOwner(t *testing.T, slots int, story func(w *world, nodes []*process)) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		w.addKeys(slots)
+		for range 3 {
+			w.addMachine(w.newID(), &fakedisk.File{}).boot()
+		}
+		for _, r := range w.routesWhere(func(route) bool { return true }) {
+			w.net.lag[r] = time.Millisecond
+		}
+		nodes := w.running()
+		w.placeAll(nodes[:3]...)
+		w.runFor(3 * time.Second)
+		story(w, nodes)
+	})
+}
+
+// keepBusy reads often enough for an owner to pace its moves, and calls look between reads.
+func (w *world) keepBusy(through *process, length time.Duration, look func()) {
+	for end := w.now + length; w.now < end; w.runFor(10 * time.Millisecond) {
+		w.ask(through, w.keys[0], read)
+		through.setReadsAside()
+		look()
+	}
+}
+
+func heldBy(p *process) int { return p.core.Stats().HeldSlots }
+
+func TestHandOversAreSpreadOverTimeForClients(t *testing.T) {
+	const slots = 100
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		w.keepBusy(n[0], time.Second, func() {})
+		w.placeAll(n[1], n[0], n[2])
+		most, last := 0, 0
+		w.keepBusy(n[0], time.Second, func() { most, last = max(most, owned(n[1])-last), owned(n[1]) })
+		if last != slots || most > 10 {
+			t.Errorf("%d slots were handed over, up to %d in 10 ms", last, most)
+		}
+	})
+}
+
+func TestMovesToASlowNewcomerDoNotPileUp(t *testing.T) {
+	tellOfOneOwner(t, 40, func(w *world, n []*process) {
+		w.keepBusy(n[0], time.Second, func() {})
+		n[3].stalls++
+		w.placeAll(n[0], n[1], n[3])
+		w.keepBusy(n[0], 900*time.Millisecond, func() {})
+		if n[3].stalls--; heldBy(n[3]) > 8 {
+			t.Errorf("%d slots are on their way to a disk that stores nothing", heldBy(n[3]))
+		}
+	})
+}
+
+func TestNoSlotIsHandedToANodeThatIsBeingFilledInAHurry(t *testing.T) {
+	const slots = 300
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.Moves = slots, 2 }, func(w *world) {
+		n := w.running()
+		w.placeAll(n...)
+		w.runFor(3 * time.Second)
+		n[2].kill(false)
+		newcomer := w.addMachine(w.newID(), &fakedisk.File{})
+		newcomer.boot()
+		w.net.lag[route{newcomer, n[0].machine}] = oneWay / 4
+		w.placeAll(newcomer.process, n[0], n[1])
+		w.runUntil(time.Minute, oneWay, func() bool { return heldBy(newcomer.process) >= slots/4 })
+		if owned(newcomer.process) > 0 {
+			t.Errorf("it owns %d slots while it holds %d of %d", owned(newcomer.process), heldBy(newcomer.process), slots)
+		}
+	})
+}
+
+// Each of two nodes has been told that the other should own the slot.
+func TestOwnersThatDisagreeOnThePlacementDoNotPassASlotToAndFro(t *testing.T) {
+	tellOfOneOwner(t, 1, func(w *world, n []*process) {
+		const seconds = 5
+		before := w.sum(takeovers)
+		n[0].input(func() { n[0].core.SetPlacement(placement{{n[1].id, n[0].id, n[2].id}}.of) })
+		w.runFor(seconds * time.Second)
+		if times := w.sum(takeovers) - before; times > seconds {
+			t.Errorf("the slot has changed hands %d times", times)
+		}
+		w.spread()
+	})
+}
+
+// The placement names none of the slots' present members, and most slots must wait their turn to move.
+func TestASlotIsFoundThroughMembersThatItHasYetToMoveTo(t *testing.T) {
+	const slots = 100
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		w.keepBusy(n[0], time.Second, func() {})
+		w.placeAll(n[3:]...)
+		w.keepBusy(n[0], 400*time.Millisecond, func() {})
+		w.expectWithin(50*time.Millisecond, history.OK, w.askOfEach(n[3], w.keys, read)...)
+	})
+}
+
+// Another slot keeps the two nodes in touch.
+func TestAFormerMemberThatMissedItsDropLetsTheSlotGo(t *testing.T) {
+	tellOfOneOwner(t, 2, func(w *world, n []*process) {
+		lost := 0
+		w.net.tap = func(from *end, frame []byte) bool {
+			drops := countMessages(frame, msg.KindDrop)
+			lost += drops
+			return drops > 0
+		}
+		w.placement = placement{{n[0].id, n[1].id, n[3].id}, w.placement[1]}
+		w.placements = append(w.placements, w.placement)
+		w.spread()
+		w.runWhile(5*time.Second, func() bool { return lost == 0 })
+		w.net.tap = nil
+		w.runFor(5 * time.Second)
+		if lost == 0 || heldBy(n[2]) != 1 {
+			t.Errorf("%d drops were lost, and the former member holds %d slots", lost, heldBy(n[2]))
+		}
+	})
+}
+
+func TestAReturningMemberIsNotCaughtUpInAllSlotsAtOnce(t *testing.T) {
+	tellOfOneOwner(t, 100, func(w *world, n []*process) {
+		n[2].kill(false)
+		most := 0
+		w.net.tap = func(_ *end, frame []byte) bool {
+			most = max(most, countMessages(frame, msg.KindSweep))
+			return false
+		}
+		n[2].machine.boot()
+		w.runFor(time.Second)
+		if w.net.tap = nil; most > 32 {
+			t.Errorf("one frame has begun %d catch-ups", most)
+		}
+	})
+}
+
+func TestAMemberAtItsBrimIsSeldomTried(t *testing.T) {
+	tell(t, 3, 8, func(w *world) {
+		owner, full := w.owner(), w.follower().machine
+		full.kill(false)
+		w.expect(history.OK, w.askOfEach(owner, w.keys, increment)...)
+		full.memory = engine.Memory{Full: 1, Brim: 1}
+		full.boot()
+		w.runFor(time.Second)
+		if tries := w.messagesIn(msg.KindSweep, func() { w.runFor(10 * time.Second) }); tries > 4 {
+			t.Errorf("it was tried %d times in 10 s", tries)
+		}
+		full.memory = engine.Memory{}
+	})
+}
