@@ -48,7 +48,7 @@ type view struct {
 
 type state struct {
 	firstBallot table.Ballot
-	head  string
+	head        string
 }
 
 // step is an input's outcome. The steps from one state form a list.

@@ -151,7 +151,7 @@ func TestAReturningMemberIsNotCaughtUpInAllSlotsAtOnce(t *testing.T) {
 			most = max(most, countMessages(frame, msg.KindSweep))
 			return false
 		}
-		n[2].machine.boot()
+		n[2].boot()
 		w.runFor(time.Second)
 		if w.net.tap = nil; most > 32 {
 			t.Errorf("one frame has begun %d catch-ups", most)

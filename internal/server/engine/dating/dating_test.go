@@ -76,7 +76,7 @@ func TestASlotIsDoubtfulUntilAllHaveAnsweredAndTheOldestAgeCounts(t *testing.T) 
 		}
 		r.answer(r.others[i], questions[0], table.Age{Duration: age})
 	}
-	if age := r.age(); r.Doubtful(r.slot) || age.Duration.Round(time.Second) != 5*time.Second {
+	if age := r.age(); r.Doubtful(r.slot) || age.Round(time.Second) != 5*time.Second {
 		t.Errorf("the age is %+v, and the slot is doubtful: %t", age, r.Doubtful(r.slot))
 	}
 }
