@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// settleTime lets a hand-over end and its new owner measure a whole second.
-	settleTime = 3 * scanEvery
+	// restAfterMove lets a hand-over end and its new owner measure a whole second.
+	restAfterMove = 3 * scanEvery
 	// Every node fetches, parses and stores each new map. Among 1,000 on small machines that holds
 	// requests up for a second, which makes nodes look strained. So revisions are lapsApart.
 	lapsApart = 6
@@ -55,7 +55,7 @@ type decision struct {
 	distances     map[engine.NodeID]placement.Distance
 }
 
-func (c decision) apply(d *clustermap.Draft) {
+func (c decision) apply(d *clustermap.Editor) {
 	for id, distance := range c.distances {
 		d.SetDistance(id, distance)
 	}
@@ -85,7 +85,7 @@ func (a *Agent) balance(ctx context.Context) {
 			clear(b.slots)
 			continue
 		}
-		err := a.edit(ctx, func(d *clustermap.Draft) error { c.apply(d); return nil })
+		err := a.edit(ctx, func(d *clustermap.Editor) error { c.apply(d); return nil })
 		if len(c.distances) > 0 {
 			a.config.Log.Info("recording new distances to a majority", "nodes", len(c.distances), "error", err)
 			continue
@@ -99,7 +99,7 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	// first reports would make those nodes seem far, so the rest get until the next look.
 	distances := newDistances(m, pulses)
 	if len(distances) > 0 && b.measured && !now.Before(b.distancesStayUntil) {
-		b.measured, b.restUntil, b.distancesStayUntil = false, now.Add(settleTime), now.Add(distancesStay)
+		b.measured, b.restUntil, b.distancesStayUntil = false, now.Add(restAfterMove), now.Add(distancesStay)
 		return decision{distances: distances}
 	}
 	b.measured = len(distances) > 0
@@ -120,7 +120,7 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 		h.stay = min(max(firstStay, 2*h.stay), coolAfter)
 		h.stayUntil = now.Add(h.stay)
 	}
-	b.restUntil, b.uneven = now.Add(max(settleTime, lapsApart*lap(m))), 0
+	b.restUntil, b.uneven = now.Add(max(restAfterMove, lapsApart*lap(m))), 0
 	b.heirsStayUntil = b.restUntil
 	// Their heirs go by the same rates, since the next few looks see only parts of a second.
 	c, d := decision{owners: moves}, m.Edit()

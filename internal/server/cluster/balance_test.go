@@ -78,7 +78,7 @@ func TestASwingingLoadIsNotChased(t *testing.T) {
 }
 
 // settled is the seconds that two looks, a move and the rest after it take.
-const settled = int((2*scanEvery + settleTime) / time.Second)
+const settled = int((2*scanEvery + restAfterMove) / time.Second)
 
 func steadyRush(int, uint16, engine.NodeID) float64 { return 20000 }
 

@@ -186,7 +186,7 @@ func (a *Agent) remove(ctx context.Context, r Removal) ([]engine.NodeID, error) 
 	if r.Lost {
 		return a.declareLost(ctx, r.Name, ids)
 	}
-	return ids, a.edit(ctx, func(d *clustermap.Draft) error {
+	return ids, a.edit(ctx, func(d *clustermap.Editor) error {
 		for _, id := range ids {
 			if err := d.Remove(id, r.Force); err != nil {
 				return err

@@ -92,7 +92,7 @@ func (a *Agent) preferZone(ctx context.Context, zone string) (None, error) {
 	if !a.Founded() {
 		return None{}, errNotFounded
 	}
-	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		if zone != "" && !slices.ContainsFunc(d.Nodes, func(n clustermap.Node) bool { return n.Zone == zone }) {
 			return fmt.Errorf("no node is in zone %.140q: 'regrid status' lists the zones", zone)
 		}

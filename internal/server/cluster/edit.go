@@ -33,14 +33,14 @@ var (
 )
 
 // edit is a change to the map that waits for its turn. It may be applied more
-// than once, to different drafts.
+// than once, to different editors.
 type edit struct {
-	apply func(*clustermap.Draft) error
+	apply func(*clustermap.Editor) error
 	done  chan error
 }
 
 // edit changes the map. After an error the change may still have been made.
-func (a *Agent) edit(ctx context.Context, apply func(*clustermap.Draft) error) error {
+func (a *Agent) edit(ctx context.Context, apply func(*clustermap.Editor) error) error {
 	e := edit{apply, make(chan error, 1)}
 	select {
 	case a.edits <- e:
@@ -81,7 +81,7 @@ func (a *Agent) commit(ctx context.Context, batch []edit) (refusals []error, err
 	defer cancel()
 	for {
 		refusals = make([]error, len(batch))
-		err = a.swapMap(ctx, func(d *clustermap.Draft) {
+		err = a.swapMap(ctx, func(d *clustermap.Editor) {
 			for i, e := range batch {
 				refusals[i] = e.apply(d)
 			}
@@ -94,16 +94,16 @@ func (a *Agent) commit(ctx context.Context, batch []edit) (refusals []error, err
 }
 
 // swapMap is one compare-and-swap of the map's register.
-func (a *Agent) swapMap(ctx context.Context, change func(*clustermap.Draft)) error {
+func (a *Agent) swapMap(ctx context.Context, change func(*clustermap.Editor)) error {
 	version, err := a.readMap(ctx)
 	if err != nil {
 		return err
 	}
 	base := a.currentMap()
-	draft := base.Edit()
-	change(draft)
-	a.removeLost(draft)
-	next, err := draft.Finish()
+	editor := base.Edit()
+	change(editor)
+	a.removeLost(editor)
+	next, err := editor.Finish()
 	if err != nil || next == base {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 )
 
-func edited(tb testing.TB, m *clustermap.Map, change func(*clustermap.Draft)) *clustermap.Map {
+func edited(tb testing.TB, m *clustermap.Map, change func(*clustermap.Editor)) *clustermap.Map {
 	d := m.Edit()
 	change(d)
 	next, err := d.Finish()
@@ -22,7 +22,7 @@ func edited(tb testing.TB, m *clustermap.Map, change func(*clustermap.Draft)) *c
 }
 
 func withHotSlot(tb testing.TB, m *clustermap.Map, slot uint16) *clustermap.Map {
-	return edited(tb, m, func(d *clustermap.Draft) {
+	return edited(tb, m, func(d *clustermap.Editor) {
 		d.Prefer(slot, m.Members(slot)[2])
 		d.Bequeath(slot, m.Members(slot)[3])
 	})
@@ -49,13 +49,13 @@ func TestARevisionForLoadTravelsAsItsOverridesAndIsNotStored(t *testing.T) {
 		return len(data), file.Record().Map.Number
 	}
 	hot := withHotSlot(t, withHotSlot(t, first, 7), 9)
-	cooled := edited(t, hot, func(d *clustermap.Draft) { d.Prefer(7, 0) })
+	cooled := edited(t, hot, func(d *clustermap.Editor) { d.Prefer(7, 0) })
 	for _, m := range []*clustermap.Map{hot, cooled} {
 		if size, stored := catchUp(m); size > 1000 || stored != first.Number {
 			t.Errorf("revision %d took %d bytes, and revision %d is on disk", m.Number, size, stored)
 		}
 	}
-	other := edited(t, cooled, func(d *clustermap.Draft) { d.RetryWindow = time.Hour })
+	other := edited(t, cooled, func(d *clustermap.Editor) { d.RetryWindow = time.Hour })
 	if _, stored := catchUp(other); stored != other.Number {
 		t.Errorf("a change of a setting left revision %d on disk", stored)
 	}

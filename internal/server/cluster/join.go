@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// restingPoll is the pause between a settled node's checks that it has missed
+	// restingPoll is the pause between an enrolled node's checks that it has missed
 	// no news. It must be under the time for which an idle connection is kept.
 	restingPoll = 3 * time.Second
 	// claimedPoll keeps the founders from all fetching the map from the seeds,
@@ -27,7 +27,7 @@ func (a *Agent) belong(ctx context.Context) error {
 	a.search(ctx)
 	retry, logged := firstRetry, ""
 	for {
-		err := a.settle(ctx)
+		err := a.enrol(ctx)
 		if _, fatal := errors.AsType[fatalError](err); fatal {
 			return err
 		}
@@ -35,9 +35,9 @@ func (a *Agent) belong(ctx context.Context) error {
 			logged = err.Error()
 			a.config.Log.Info("not taking part in the cluster", "reason", logged)
 		}
-		wait, settled := retry, err == nil || errors.Is(err, errRemoved)
+		wait, enrolled := retry, err == nil || errors.Is(err, errRemoved)
 		retry = min(2*retry, lastRetry)
-		if settled {
+		if enrolled {
 			wait, retry = restingPoll, firstRetry
 		} else if a.file.Record().Founding != nil && !a.Founded() {
 			wait = claimedPoll
@@ -47,7 +47,7 @@ func (a *Agent) belong(ctx context.Context) error {
 			return nil
 		case <-a.review:
 		case <-time.After(wait):
-			if !settled || !a.pollSuccessor(ctx) {
+			if !enrolled || !a.pollSuccessor(ctx) {
 				a.search(ctx)
 			}
 		}
@@ -103,8 +103,8 @@ func (a *Agent) otherAddress(m *clustermap.Map) string {
 	return ""
 }
 
-// settle makes one attempt to get the map to describe this node.
-func (a *Agent) settle(ctx context.Context) error {
+// enrol makes one attempt to get the map to describe this node.
+func (a *Agent) enrol(ctx context.Context) error {
 	m := a.currentMap()
 	if m == nil {
 		return errNotFounded
@@ -142,6 +142,6 @@ func (a *Agent) admit(ctx context.Context, n clustermap.Node) (*clustermap.Map, 
 			return nil, r
 		}
 	}
-	err := a.edit(ctx, func(d *clustermap.Draft) error { return d.Join(n, silent) })
+	err := a.edit(ctx, func(d *clustermap.Editor) error { return d.Join(n, silent) })
 	return a.currentMap(), err
 }

@@ -139,7 +139,7 @@ func (p *actor) copyOfDir() string {
 // try is one round of Agent.belong.
 func (p *actor) try() error {
 	p.search(p.t.Context())
-	return p.settle(p.t.Context())
+	return p.enrol(p.t.Context())
 }
 
 func (s *stage) expectHolder(p *actor) {
@@ -210,7 +210,7 @@ func TestTheStewardRefusesARivalWhoseMapIsBehind(t *testing.T) {
 			second := startRival(first)
 			second.search(t.Context())
 			must(t, first.try())
-			if err := second.settle(t.Context()); !control.Refused(err) {
+			if err := second.enrol(t.Context()); !control.Refused(err) {
 				t.Errorf("asking with the old map: %v", err)
 			}
 			if err := second.try(); !isFatal(err) {

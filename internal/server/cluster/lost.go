@@ -51,7 +51,7 @@ func (a *Agent) learnLost(ids []engine.NodeID) error {
 }
 
 // removeLost is part of every change to the map.
-func (a *Agent) removeLost(d *clustermap.Draft) {
+func (a *Agent) removeLost(d *clustermap.Editor) {
 	for _, id := range a.file.Record().Lost {
 		_ = d.Remove(id, true) // the last node stays until another has joined
 	}

@@ -89,7 +89,7 @@ func (a *Agent) setAutoResume(ctx context.Context, on bool) (None, error) {
 	if !a.Founded() {
 		return None{}, errNotFounded
 	}
-	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		d.AutoResume, d.Strict = on, false
 		return nil
 	})
@@ -102,7 +102,7 @@ func (a *Agent) setStrict(ctx context.Context, _ None) (None, error) {
 	if a.Version() < release.Current {
 		return None{}, errors.New("the previous release does not know this setting: run regrid upgrade finish first")
 	}
-	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		d.AutoResume, d.Strict = false, true
 		return nil
 	})
@@ -125,14 +125,14 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	}
 	// The map's own slot may be among those to recover, so this revision goes
 	// straight to the nodes. The next ordinary change writes it to the register.
-	draft := a.currentMap().Edit()
-	a.removeLost(draft)
+	editor := a.currentMap().Edit()
+	a.removeLost(editor)
 	for _, n := range state.Waiting() {
 		// It could not join while the map was down, and the slots may as well be
 		// rebuilt on it at once. If it is refused, it hears why when it next asks.
-		_ = draft.Join(n, clustermap.Node{})
+		_ = editor.Join(n, clustermap.Node{})
 	}
-	next, err := draft.Finish()
+	next, err := editor.Finish()
 	if err == nil {
 		err = a.adopt(next)
 	}

@@ -66,7 +66,7 @@ func (a *Agent) shard(ctx context.Context, _ None) (None, error) {
 	if !a.Founded() {
 		return None{}, errNotFounded
 	}
-	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		if d.Version() < release.Current {
 			return errors.New("the previous release has no shards: run 'regrid upgrade finish' first")
 		}

@@ -42,7 +42,7 @@ func (a *Agent) steward(ctx context.Context) {
 }
 
 func (a *Agent) tidy(ctx context.Context, surveyed *clustermap.Map, drained, overdue []engine.NodeID) {
-	err := a.edit(ctx, func(d *clustermap.Draft) error {
+	err := a.edit(ctx, func(d *clustermap.Editor) error {
 		if d.Number != surveyed.Number {
 			return errMapChanged
 		}

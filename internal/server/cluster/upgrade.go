@@ -26,7 +26,7 @@ func (a *Agent) finishUpgrade(ctx context.Context, _ None) (None, error) {
 	for _, n := range st.Nodes {
 		surveyed[n.ID] = n.State != status.Joining
 	}
-	return None{}, a.edit(ctx, func(d *clustermap.Draft) error {
+	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
 		for _, n := range d.Nodes {
 			if !surveyed[clustermap.FormatID(n.ID)] {
 				return fmt.Errorf("%s has just joined: run the command again", n.Name)

@@ -62,21 +62,22 @@ type watcher struct {
 	before      uint64
 	stats       engine.Stats
 	eventful    bool // the last scan found something to keep an eye on
-	tenures     map[uint16]tenure
+	counts      map[uint16]slotCount
 	silentSince map[engine.NodeID]time.Time
 	rates       []float64
 	gauge       gauge
 	strain      strain
 }
 
-type tenure struct {
+// slotCount is how many operations a slot had run in an epoch, as of the last scan.
+type slotCount struct {
 	epoch      uint32
 	operations uint64
 }
 
 // watch looks at the slots that this node owns, and reports what is unusual.
 func (a *Agent) watch(ctx context.Context) {
-	w := &watcher{tenures: map[uint16]tenure{}}
+	w := &watcher{counts: map[uint16]slotCount{}}
 	told := false
 	var turns turns
 	for wait.For(ctx, untilBeat(glanceEvery, 0)) {
@@ -185,8 +186,8 @@ func (w *watcher) operationsSinceScan(r *engine.SlotReport) uint64 {
 	if r.Operations == 0 {
 		return 0
 	}
-	last := w.tenures[r.Slot]
-	w.tenures[r.Slot] = tenure{r.Epoch, r.Operations}
+	last := w.counts[r.Slot]
+	w.counts[r.Slot] = slotCount{r.Epoch, r.Operations}
 	if last.epoch != r.Epoch || last.operations > r.Operations {
 		return r.Operations
 	}

@@ -35,7 +35,7 @@ const (
 )
 
 // Revision orders maps. Numbers alone do so unless the map's own slot has lost
-// data; the hash then breaks the tie, so that all nodes still settle on one.
+// data; the hash then breaks the tie, so that all nodes still agree on one.
 type Revision struct {
 	Number uint64 `json:"number"`
 	Hash   uint64 `json:"hash"`

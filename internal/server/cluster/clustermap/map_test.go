@@ -35,7 +35,7 @@ func founded(t testing.TB, n int) *Map {
 	return m
 }
 
-func edited(t *testing.T, m *Map, change func(*Draft) error) *Map {
+func edited(t *testing.T, m *Map, change func(*Editor) error) *Map {
 	t.Helper()
 	d := m.Edit()
 	if err := change(d); err != nil {
@@ -91,7 +91,7 @@ func TestAnEmptyDiskTakesTheOldPlaces(t *testing.T) {
 	m, old, heir := founded(t, 12), node(4), node(4)
 	heir.ID = 99
 	wantError(t, m.Edit().Join(heir, Node{}), "belongs to")
-	next := edited(t, m, func(d *Draft) error { return d.Join(heir, old) })
+	next := edited(t, m, func(d *Editor) error { return d.Join(heir, old) })
 	for slot := range uint16(engine.Slots) {
 		want := slices.Clone(m.Members(slot))
 		if i := slices.Index(want, old.ID); i >= 0 {
@@ -101,28 +101,28 @@ func TestAnEmptyDiskTakesTheOldPlaces(t *testing.T) {
 			t.Fatalf("slot %d has %v, want %v", slot, next.Members(slot), want)
 		}
 	}
-	if back := edited(t, next, func(d *Draft) error { return d.Join(old, heir) }); back != next {
+	if back := edited(t, next, func(d *Editor) error { return d.Join(old, heir) }); back != next {
 		t.Error("the old disk took its name back")
 	}
 }
 
 func TestRemovalIsForGood(t *testing.T) {
 	gone := node(2)
-	m := edited(t, founded(t, 6), func(d *Draft) error { return d.Remove(gone.ID, false) })
-	m = edited(t, m, func(d *Draft) error { d.Forget(gone.ID); d.Forget(node(3).ID); return nil })
+	m := edited(t, founded(t, 6), func(d *Editor) error { return d.Remove(gone.ID, false) })
+	m = edited(t, m, func(d *Editor) error { d.Forget(gone.ID); d.Forget(node(3).ID); return nil })
 	if len(m.Nodes) != 5 || slices.Contains(m.Layout.Ring, gone.ID) {
 		t.Errorf("nodes %v, ring %v", m.Nodes, m.Layout.Ring)
 	}
 	wantError(t, m.Edit().Join(gone, Node{}), "was removed")
 	wantError(t, m.Edit().Remove(node(3).ID, false), "--force")
-	m = edited(t, m, func(d *Draft) error { return d.Remove(node(3).ID, true) })
+	m = edited(t, m, func(d *Editor) error { return d.Remove(node(3).ID, true) })
 	if len(m.Members(0)) != 4 {
 		t.Errorf("members %v", m.Members(0))
 	}
 }
 
 func TestEvictionKeepsCopiesAndSpread(t *testing.T) {
-	evict := func(d *Draft) error { d.Evict(node(2).ID); return nil }
+	evict := func(d *Editor) error { d.Evict(node(2).ID); return nil }
 	if m := founded(t, 5); edited(t, m, evict) != m {
 		t.Error("one of five nodes was evicted")
 	}
@@ -131,7 +131,7 @@ func TestEvictionKeepsCopiesAndSpread(t *testing.T) {
 		t.Errorf("the only node of the third zone was evicted: %v", err)
 	}
 	out := edited(t, founded(t, 9), evict)
-	back := edited(t, out, func(d *Draft) error { return d.Join(node(2), Node{}) })
+	back := edited(t, out, func(d *Editor) error { return d.Join(node(2), Node{}) })
 	if len(out.Layout.Ring) != 8 || len(back.Layout.Ring) != 9 || !back.Revision().After(out.Revision()) {
 		t.Errorf("rings of %d and then %d", len(out.Layout.Ring), len(back.Layout.Ring))
 	}
@@ -140,11 +140,11 @@ func TestEvictionKeepsCopiesAndSpread(t *testing.T) {
 func TestPreferredOwnerGoesWithItsNode(t *testing.T) {
 	m := founded(t, 9)
 	owner := m.Members(7)[2]
-	m = edited(t, m, func(d *Draft) error { d.Prefer(7, owner); return nil })
+	m = edited(t, m, func(d *Editor) error { d.Prefer(7, owner); return nil })
 	if m.Members(7)[0] != owner {
 		t.Errorf("members %v", m.Members(7))
 	}
-	m = edited(t, m, func(d *Draft) error { return d.Remove(owner, false) })
+	m = edited(t, m, func(d *Editor) error { return d.Remove(owner, false) })
 	if len(m.Owners) != 0 {
 		t.Errorf("owners %v", m.Owners)
 	}
@@ -153,18 +153,18 @@ func TestPreferredOwnerGoesWithItsNode(t *testing.T) {
 func TestAnHeirGoesWithItsNode(t *testing.T) {
 	m := founded(t, 9)
 	heir := m.Members(7)[3]
-	m = edited(t, m, func(d *Draft) error { d.Bequeath(7, heir); return nil })
+	m = edited(t, m, func(d *Editor) error { d.Bequeath(7, heir); return nil })
 	if m.Members(7)[1] != heir {
 		t.Errorf("members %v", m.Members(7))
 	}
-	m = edited(t, m, func(d *Draft) error { return d.Remove(heir, false) })
+	m = edited(t, m, func(d *Editor) error { return d.Remove(heir, false) })
 	if len(m.Heirs) != 0 {
 		t.Errorf("heirs %v", m.Heirs)
 	}
 }
 
 func TestAThousandNodesFitInARegister(t *testing.T) {
-	m := edited(t, founded(t, 5), func(d *Draft) error {
+	m := edited(t, founded(t, 5), func(d *Editor) error {
 		for _, n := range nodes(1000) {
 			if err := d.Join(n, Node{}); err != nil {
 				return err

@@ -17,4 +17,4 @@ func (c *Contents) Version() release.Version {
 }
 
 // FinishUpgrade moves the cluster to release.Current, which shuts the previous release out.
-func (d *Draft) FinishUpgrade() { d.Format = formats[release.Current] }
+func (d *Editor) FinishUpgrade() { d.Format = formats[release.Current] }

@@ -74,13 +74,13 @@ func TestHoldsIsKnownWithoutOwners(t *testing.T) {
 }
 
 func TestThreeCopiesOfFiveAreNotCalledHealthy(t *testing.T) {
-	draft := founded(t, 5).Edit()
+	editor := founded(t, 5).Edit()
 	for _, id := range []engine.NodeID{4, 5} {
-		if err := draft.Remove(id, true); err != nil {
+		if err := editor.Remove(id, true); err != nil {
 			t.Fatal(err)
 		}
 	}
-	m, err := draft.Finish()
+	m, err := editor.Finish()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,13 +91,13 @@ func TestThreeCopiesOfFiveAreNotCalledHealthy(t *testing.T) {
 
 func TestTheNextNodeMayGoOnlyWhenItCanBeSpared(t *testing.T) {
 	m := founded(t, 5)
-	draft := m.Edit()
+	editor := m.Edit()
 	successor := node(6)
 	successor.Name = "n1"
-	if err := draft.Join(successor, node(1)); err != nil {
+	if err := editor.Join(successor, node(1)); err != nil {
 		t.Fatal(err)
 	}
-	replaced, err := draft.Finish()
+	replaced, err := editor.Finish()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,16 +11,16 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// Draft collects changes to a map, so that many cost one plan and one write. A
+// Editor collects changes to a map, so that many cost one plan and one write. A
 // change that is refused leaves it as it was, and any may be repeated.
-type Draft struct {
+type Editor struct {
 	Contents
 	base *Map
 }
 
 // Edit starts the next revision.
-func (m *Map) Edit() *Draft {
-	d := &Draft{Contents: m.Contents, base: m}
+func (m *Map) Edit() *Editor {
+	d := &Editor{Contents: m.Contents, base: m}
 	d.Nodes, d.Removed = slices.Clone(m.Nodes), slices.Clone(m.Removed)
 	d.Owners, d.Heirs, d.Distances = maps.Clone(m.Owners), maps.Clone(m.Heirs), maps.Clone(m.Distances)
 	return d
@@ -28,7 +28,7 @@ func (m *Map) Edit() *Draft {
 
 // Finish returns the next revision, or the map that was edited if nothing has
 // changed.
-func (d *Draft) Finish() (*Map, error) {
+func (d *Editor) Finish() (*Map, error) {
 	if reflect.DeepEqual(d.Contents, d.base.Contents) {
 		return d.base, nil
 	}
@@ -77,7 +77,7 @@ func (c *Contents) Incumbent(n Node) (Node, bool) {
 // Join adds a node, or brings its entry up to date. It takes the places of an
 // Incumbent only if that is the entry which the caller has found silent, so of two
 // processes that ask at once, one is refused.
-func (d *Draft) Join(n, silent Node) error {
+func (d *Editor) Join(n, silent Node) error {
 	if err := n.Validate(); err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (d *Draft) Join(n, silent Node) error {
 
 // Remove starts to take a node out for good. Unless forced, it refuses to leave
 // fewer nodes than replicas.
-func (d *Draft) Remove(id engine.NodeID, force bool) error {
+func (d *Editor) Remove(id engine.NodeID, force bool) error {
 	entry := d.find(id)
 	if entry == nil || entry.State.Departing() {
 		return nil
@@ -133,7 +133,7 @@ func (d *Draft) Remove(id engine.NodeID, force bool) error {
 
 // Evict takes a dead node's slots away until it returns. It reports false if the
 // other nodes could not keep as many copies, as well spread.
-func (d *Draft) Evict(id engine.NodeID) bool {
+func (d *Editor) Evict(id engine.NodeID) bool {
 	entry := d.find(id)
 	if entry == nil || entry.State != Active || len(d.active()) <= d.Replicas {
 		return false
@@ -147,7 +147,7 @@ func (d *Draft) Evict(id engine.NodeID) bool {
 }
 
 // Forget drops a departing node, which must hold no slot any more.
-func (d *Draft) Forget(id engine.NodeID) {
+func (d *Editor) Forget(id engine.NodeID) {
 	if entry := d.find(id); entry == nil || !entry.State.Departing() {
 		return
 	}
@@ -158,7 +158,7 @@ func (d *Draft) Forget(id engine.NodeID) {
 }
 
 // SetDistance records what a node has measured.
-func (d *Draft) SetDistance(id engine.NodeID, distance placement.Distance) {
+func (d *Editor) SetDistance(id engine.NodeID, distance placement.Distance) {
 	delete(d.Distances, id)
 	if distance <= 0 || d.find(id) == nil {
 		return
@@ -171,13 +171,13 @@ func (d *Draft) SetDistance(id engine.NodeID, distance placement.Distance) {
 
 // Prefer names a slot's preferred owner, unless MaxOwners slots have one. Zero
 // gives the slot back to the layout. Either way it loses its named heir.
-func (d *Draft) Prefer(slot uint16, owner engine.NodeID) {
+func (d *Editor) Prefer(slot uint16, owner engine.NodeID) {
 	d.Owners = override(d.Owners, slot, owner)
 	delete(d.Heirs, slot)
 }
 
 // Bequeath names a slot's heir, unless MaxOwners slots have one.
-func (d *Draft) Bequeath(slot uint16, heir engine.NodeID) { d.Heirs = override(d.Heirs, slot, heir) }
+func (d *Editor) Bequeath(slot uint16, heir engine.NodeID) { d.Heirs = override(d.Heirs, slot, heir) }
 
 func override(chosen map[uint16]engine.NodeID, slot uint16, id engine.NodeID) map[uint16]engine.NodeID {
 	delete(chosen, slot)
