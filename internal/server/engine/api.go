@@ -40,6 +40,7 @@ type (
 
 const (
 	Slots                                 = keyslot.Count
+	LongestQueued                         = forward.LongestQueued
 	UserSpace, SystemSpace                = forward.UserSpace, forward.SystemSpace
 	Read, Write, WriteOnce, Watch, Scan   = forward.Read, forward.Write, forward.WriteOnce, forward.Watch, forward.Scan
 	OK, Unavailable, Overloaded, Unknown  = forward.OK, forward.Unavailable, forward.Overloaded, forward.Unknown

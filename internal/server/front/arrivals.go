@@ -3,12 +3,13 @@ package front
 import (
 	"slices"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 const (
-	// maxWait is how long a command may be held back and still run. It leaves as
-	// long again for the request, within the promised second.
-	maxWait = 400 * time.Millisecond
+	// maxWait is how long a command may be held back and still run.
+	maxWait = engine.LongestQueued
 	// dateStep is the precision of arrival times. It bounds the number of dates.
 	dateStep = 5 * time.Millisecond
 )

@@ -4,7 +4,6 @@ package forward
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -25,12 +24,8 @@ const (
 	// LeastTimeLeft is what a request needs of its time in order to start. With less, it
 	// would likely end as unknown, where a refusal is certain.
 	LeastTimeLeft = timing.AnswerWithin / 2
-	// lastAnswersWithin is how long an owner that is still heard may take over its
-	// last answers, once its successor serves. It may be deaf, and never give them.
-	lastAnswersWithin = 40 * time.Millisecond
-	// briefInterest keeps a link for a request, which renews it at every tick. A single
-	// forward must not cost a second of heartbeats: a node may forward to hundreds of peers.
-	briefInterest = 4 * timing.BusyTick
+	// LongestQueued is thus the most for which a request may have waited before Submit.
+	LongestQueued = timing.AnswerWithin - LeastTimeLeft
 )
 
 // Parts are what a Router works with.
@@ -79,40 +74,8 @@ type Router struct {
 	withID    []byte
 }
 
-// route is a slot's queue of requests. They are sent in order, and never to a
-// new owner while an answer from the old one may still come.
-type route struct {
-	// owner serves epoch, as far as this node knows. It is nil once that has ended.
-	owner *quorum.Peer
-	// sentTo and sentEpoch are where the inFlight requests went.
-	sentTo           *quorum.Peer
-	epoch, sentEpoch uint32
-	// first to last are the unanswered requests. Those before unsent are in flight.
-	// If rewound is set, so may some later ones be.
-	first, last, unsent      *Request
-	inFlight                 int32
-	slot                     uint16
-	rewound, listed, stirred bool
-	learnedAt                time.Duration
-	// search is nil until the members have been asked for the owner.
-	search *search
-}
-
 // New returns a router that knows no owners.
 func New(parts Parts) *Router { return &Router{Parts: parts, questions: map[uint16][]question{}} }
-
-func (r *Router) route(slot uint16) *route { return r.routes.At(int(slot)) }
-
-func (rt *route) usable() bool { return rt.owner != nil && rt.owner.Heard() }
-
-// stranded reports whether requests are in flight to a node that has gone silent. They
-// wait until it has a successor: after a mere hiccup, their answers still come.
-func (rt *route) stranded() bool { return rt.inFlight > 0 && !rt.sentTo.Heard() }
-
-// clear reports whether requests can be sent without overtaking any.
-func (rt *route) clear() bool {
-	return rt.usable() && (rt.inFlight == 0 || rt.sentTo == rt.owner && rt.sentEpoch == rt.epoch)
-}
 
 // Prefetch starts to load what a request for the slot will need.
 func (r *Router) Prefetch(slot uint16) { prefetch.Value(r.route(slot)) }
@@ -127,11 +90,10 @@ func (r *Router) Stirred() bool { return len(r.stirred) > 0 }
 func (r *Router) Submit(req *Request, hash table.Hash) {
 	now := r.Clock.Now
 	req.transit = transit{submitted: now, deadline: now - req.Queued + timing.AnswerWithin, hash: hash}
-	tooLate := req.transit.deadline-now < LeastTimeLeft
 	if req.Kind == Watch {
 		req.transit.deadline += min(req.Hold, MaxHold)
 	}
-	if tooLate || req.Slot >= keyslot.Count || !WellFormed(req.Kind, req.Key) ||
+	if req.Queued > LongestQueued || req.Slot >= keyslot.Count || !WellFormed(req.Kind, req.Key) ||
 		r.pending >= r.Limits.Pending || r.pendingBytes >= r.Limits.PendingBytes {
 		r.complete(req, Overloaded)
 		return
@@ -162,71 +124,6 @@ func (r *Router) start(rt *route, req *Request) {
 	default:
 		rt.unsent = req
 		r.stir(rt)
-	}
-}
-
-func (r *Router) enqueue(rt *route, req *Request) {
-	req.transit.previous = rt.last
-	if rt.last == nil {
-		rt.first = req
-	} else {
-		rt.last.transit.next = req
-	}
-	rt.last = req
-	r.pending++
-	r.pendingBytes += len(req.Op)
-	r.list(rt)
-}
-
-func (r *Router) list(rt *route) {
-	if !rt.listed {
-		rt.listed, r.waiting = true, append(r.waiting, rt)
-	}
-}
-
-// fail ends a request without a reply. A write that may have run is Unknown,
-// whatever went wrong later.
-func (r *Router) fail(rt *route, req *Request, status Status) {
-	if req.transit.ticket != 0 {
-		r.endTry(rt, req)
-		req.transit.doubtful = true
-	}
-	if req.transit.doubtful && req.Kind.Writes() {
-		status = Unknown
-	}
-	r.finish(rt, req, status)
-}
-
-func (r *Router) finish(rt *route, req *Request, status Status) {
-	previous, next := req.transit.previous, req.transit.next
-	if previous == nil {
-		rt.first = next
-	} else {
-		previous.transit.next = next
-	}
-	if next == nil {
-		rt.last = previous
-	} else {
-		next.transit.previous = previous
-	}
-	if rt.unsent == req {
-		rt.unsent = next
-	}
-	r.pending--
-	r.pendingBytes -= len(req.Op)
-	r.reclaim(req, status)
-	r.complete(req, status)
-}
-
-func (r *Router) complete(req *Request, status Status) {
-	req.Status, req.transit = status, transit{}
-	if status != OK {
-		req.Reply = req.Reply[:0]
-	}
-	if req.partOf != nil {
-		r.endPart(req.partOf)
-	} else {
-		r.Done = append(r.Done, req)
 	}
 }
 
@@ -298,76 +195,4 @@ func (r *Router) pump(rt *route) {
 // tooLargeFor reports whether a request should wait for room on the link to its owner.
 func (r *Router) tooLargeFor(owner *quorum.Peer, req *Request) bool {
 	return len(req.Op) >= r.Limits.LargeChange && !r.Links.HasRoom(owner)
-}
-
-// Tick ends the requests whose time is up, and keeps in touch with the owners of the rest.
-// Under load thousands of routes have requests, so it looks at them only at idle ticks
-// unless one of them needs more.
-func (r *Router) Tick() {
-	if !r.troubled && r.Clock.Awake < r.nextTick {
-		return
-	}
-	r.troubled, r.nextTick = false, r.Clock.Awake+timing.IdleTick
-	r.waiting = slices.DeleteFunc(r.waiting, func(rt *route) bool {
-		if rt.first != nil {
-			r.tickRoute(rt)
-		}
-		asking := r.inRound(rt)
-		if asking {
-			r.askMembers(rt)
-		}
-		rt.listed = rt.first != nil || asking
-		return !rt.listed
-	})
-}
-
-func (r *Router) tickRoute(rt *route) {
-	r.expire(rt, r.hopeless(rt))
-	switch {
-	case rt.inFlight == 0 || rt.sentTo == r.Links.Self():
-	case rt.epoch != rt.sentEpoch && r.Clock.Awake-rt.learnedAt >= r.Links.Pacer.Slowed(lastAnswersWithin):
-		r.recall(rt)
-	default:
-		r.keepInTouch(rt.sentTo)
-	}
-	r.stir(rt)
-}
-
-// keepInTouch keeps the link to an owner from which answers are awaited.
-func (r *Router) keepInTouch(owner *quorum.Peer) {
-	if !r.Links.Liveness.Neighbour(owner) {
-		r.Links.NeedFor(owner, briefInterest)
-		r.troubled = true
-	}
-}
-
-// expire fails the requests whose time is up, or all of them. Those ahead of one that fails
-// must fail too, or they could be sent again after it had run.
-func (r *Router) expire(rt *route, all bool) {
-	last := rt.last
-	if !all {
-		last = r.lastOverdue(rt)
-	}
-	for req := rt.first; last != nil; {
-		next := req.transit.next
-		if req == last {
-			last = nil
-		}
-		if all || req.Kind != Watch || req.transit.deadline <= r.Clock.Now {
-			r.fail(rt, req, Unavailable)
-		}
-		req = next
-	}
-}
-
-// lastOverdue looks past requests that have time left, since one that had queued
-// before Submit can be due sooner than those ahead of it.
-func (r *Router) lastOverdue(rt *route) (last *Request) {
-	now := r.Clock.Now
-	for req := rt.first; req != nil && now-req.transit.submitted >= LeastTimeLeft; req = req.transit.next {
-		if req.transit.deadline <= now {
-			last = req
-		}
-	}
-	return last
 }

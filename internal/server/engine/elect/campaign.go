@@ -1,0 +1,99 @@
+package elect
+
+import (
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file starts the campaigns whose time has come, at a pace that leaves room for requests.
+
+// Tick starts the campaigns that are due, and ends those that have taken too long.
+func (e *Elections) Tick() {
+	if e.clock.Awake < e.next {
+		e.clock.TickBy(e.next)
+		return
+	}
+	e.next = timing.Never
+	if e.clock.Awake >= e.startedAt+timing.BusyTick {
+		e.started, e.startedAt = 0, e.clock.Awake
+	}
+	e.vacant = slices.DeleteFunc(e.vacant, func(s *paxos.Slot) bool {
+		v := e.of(s)
+		switch {
+		case !s.Vacant():
+			v.listed = false
+			v.open = v.open && s.Leader() != nil
+		case e.clock.Awake < v.retryAt:
+			e.dueAt(v.retryAt)
+		case e.mustTakeTurn(s):
+			e.dueAt(e.startedAt + timing.BusyTick)
+		case e.othersAreAtWork(s):
+			e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
+		default:
+			e.campaign(s)
+			e.count(s)
+		}
+		return !v.listed
+	})
+}
+
+// idle reports whether a slot's campaign has yet to start, and no one awaits it.
+func (e *Elections) idle(s *paxos.Slot) bool {
+	v := e.of(s)
+	return !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
+}
+
+// mustTakeTurn reports whether an idle slot must wait. What disturbs requests is the work of
+// campaigns, and not their waits for disks and far members. So it is their pace that is limited.
+func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
+	return e.idle(s) && (e.started >= e.limits.Campaigns || e.running >= ticksUnderWay*e.limits.Campaigns)
+}
+
+// othersAreAtWork reports whether to leave an idle slot to a member with a better claim, because
+// other vacancies are still being filled. That member is probably only waiting for the slot's
+// turn, and two campaigns for one slot would spoil each other. But requests also fill vacancies,
+// and that member may lack the slot, so the wait is bounded.
+func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
+	v, now := e.of(s), e.clock.Awake
+	return e.idle(s) && v.tries == 0 && now < e.filledAt+e.headStart(s, idleRankStep) &&
+		now < max(v.since, e.peersChangedAt)+time.Duration(e.betterClaims(s))*longestRetry
+}
+
+func (e *Elections) campaign(s *paxos.Slot) {
+	h, v := s.Header(), e.of(s)
+	if v.graceEnds != 0 && e.clock.Awake >= v.graceEnds {
+		v.graceEnds = 0
+		s.EndGrace()
+	}
+	resigned := v.resigned
+	v.resigned = 0
+	switch {
+	case s.Campaigning():
+		s.GiveUp()
+	case resigned != 0 && h.Votes(e.links.Self()):
+		s.Succeed(resigned)
+	case v.tries == 0 && (s.Permitted() || h.Majority(heard) || h.Everyone(heard)):
+		s.Campaign(nil)
+	case v.tries == 0 && !e.mayHaveMoved(s):
+		v.tries, v.stuck = 1, true
+		e.campaignAt(s, e.clock.Awake+longestRetry)
+	default:
+		if !s.Permitted() && !h.Majority(heard) && !h.Everyone(heard) {
+			v.tries = maxTries
+		}
+		// The slot may have moved on to members that the header here does not name.
+		s.Campaign(e.placement(s.ID()))
+	}
+}
+
+// mayHaveMoved reports whether the placement names a node that the header here does not.
+// A former member must ask those, as its fellow members may all be gone.
+func (e *Elections) mayHaveMoved(s *paxos.Slot) bool {
+	return slices.ContainsFunc(e.placement(s.ID()), func(id quorum.NodeID) bool {
+		return !slices.ContainsFunc(s.Header().Members, func(m quorum.Member) bool { return m.Peer.ID == id })
+	})
+}

@@ -1,0 +1,106 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+// This file is the queue of each slot, and how a request enters and leaves it.
+
+// route is a slot's queue of requests. They are sent in order, and never to a
+// new owner while an answer from the old one may still come.
+type route struct {
+	// owner serves epoch, as far as this node knows. It is nil once that has ended.
+	owner *quorum.Peer
+	// sentTo and sentEpoch are where the inFlight requests went.
+	sentTo           *quorum.Peer
+	epoch, sentEpoch uint32
+	// first to last are the unanswered requests. Those before unsent are in flight.
+	// If rewound is set, so may some later ones be.
+	first, last, unsent      *Request
+	inFlight                 int32
+	slot                     uint16
+	rewound, listed, stirred bool
+	learnedAt                time.Duration
+	// search is nil until the members have been asked for the owner.
+	search *search
+}
+
+func (r *Router) route(slot uint16) *route { return r.routes.At(int(slot)) }
+
+func (rt *route) usable() bool { return rt.owner != nil && rt.owner.Heard() }
+
+// stranded reports whether requests are in flight to a node that has gone silent. They
+// wait until it has a successor: after a mere hiccup, their answers still come.
+func (rt *route) stranded() bool { return rt.inFlight > 0 && !rt.sentTo.Heard() }
+
+// clear reports whether requests can be sent without overtaking any.
+func (rt *route) clear() bool {
+	return rt.usable() && (rt.inFlight == 0 || rt.sentTo == rt.owner && rt.sentEpoch == rt.epoch)
+}
+
+func (r *Router) enqueue(rt *route, req *Request) {
+	req.transit.previous = rt.last
+	if rt.last == nil {
+		rt.first = req
+	} else {
+		rt.last.transit.next = req
+	}
+	rt.last = req
+	r.pending++
+	r.pendingBytes += len(req.Op)
+	r.list(rt)
+}
+
+func (r *Router) list(rt *route) {
+	if !rt.listed {
+		rt.listed, r.waiting = true, append(r.waiting, rt)
+	}
+}
+
+// fail ends a request without a reply. A write that may have run is Unknown,
+// whatever went wrong later.
+func (r *Router) fail(rt *route, req *Request, status Status) {
+	if req.transit.ticket != 0 {
+		r.endTry(rt, req)
+		req.transit.doubtful = true
+	}
+	if req.transit.doubtful && req.Kind.Writes() {
+		status = Unknown
+	}
+	r.finish(rt, req, status)
+}
+
+func (r *Router) finish(rt *route, req *Request, status Status) {
+	previous, next := req.transit.previous, req.transit.next
+	if previous == nil {
+		rt.first = next
+	} else {
+		previous.transit.next = next
+	}
+	if next == nil {
+		rt.last = previous
+	} else {
+		next.transit.previous = previous
+	}
+	if rt.unsent == req {
+		rt.unsent = next
+	}
+	r.pending--
+	r.pendingBytes -= len(req.Op)
+	r.reclaim(req, status)
+	r.complete(req, status)
+}
+
+func (r *Router) complete(req *Request, status Status) {
+	req.Status, req.transit = status, transit{}
+	if status != OK {
+		req.Reply = req.Reply[:0]
+	}
+	if req.partOf != nil {
+		r.endPart(req.partOf)
+	} else {
+		r.Done = append(r.Done, req)
+	}
+}
