@@ -69,3 +69,16 @@ func TestHotSlotsGoToNoFarNode(t *testing.T) {
 		t.Errorf("the hot slots have had %d owners", len(owners))
 	}
 }
+
+// Were only the first recorded, that node would seem far, and its slots would move.
+func TestDistancesThatChangeAtAboutOneTimeAreRecordedTogether(t *testing.T) {
+	m, b := testMap(t, 5), &balancer{slots: map[uint16]*slotHistory{}}
+	var pulses []posted
+	for _, id := range m.Layout.Ring {
+		pulses = append(pulses, posted{pulse: pulse{From: id, Distance: new(placement.Distance(60))}})
+	}
+	first, second := b.decide(time.Unix(1, 0), m, pulses[:1]), b.decide(time.Unix(2, 0), m, pulses)
+	if len(first.distances) != 0 || len(second.distances) != len(pulses) {
+		t.Errorf("it records %v, and then %v", first.distances, second.distances)
+	}
+}

@@ -56,6 +56,33 @@ func TestOnlyAStandingBacklogIsRefused(t *testing.T) {
 	}
 }
 
+// Once it refuses, little is left to hold back. If that passed for calm, the backlog would build again.
+func TestRefusalsGoOnForAsLongAsTheFlood(t *testing.T) {
+	const rate = 50_000
+	p := newPacer()
+	p.run(time.Second, rate, steady(100_000))
+	each := rate / int(time.Second/paceInterval)
+	for i := range 100 {
+		p.update(sample{elapsed: paceInterval, finished: each, delay: time.Duration(p.window) * paceInterval, inFlight: p.window, refused: 2 * each})
+		if !p.refusing() {
+			t.Fatalf("after %d intervals: %+v", i, p)
+		}
+	}
+}
+
+// One short pipeline can ask for more than can be sent in a second.
+func TestTheTimeToCarryLargeRepliesDoesNotCountAgainstLaterCommands(t *testing.T) {
+	a := arrivals{received: 100}
+	a.date(100, 0)
+	const replies, each = 10, 100 * time.Millisecond
+	for i := range time.Duration(replies) {
+		a.served(1<<20, (i+1)*each)
+	}
+	if waited := a.waited(replies*each, true); waited > maxWait {
+		t.Errorf("the next command has waited %v", waited)
+	}
+}
+
 func TestPacingLeavesRoomForDistance(t *testing.T) {
 	const rate, trip = 50_000, 40 * time.Millisecond
 	p := newPacer()

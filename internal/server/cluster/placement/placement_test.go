@@ -213,6 +213,21 @@ func TestBalanceEndsWithTwoEachAndStays(t *testing.T) {
 	}
 }
 
+func TestAMinorHotSlotIsNotWorthAHandOver(t *testing.T) {
+	takers := []engine.NodeID{2, 3}
+	if moves := Balance([]HotSlot{{Slot: 1, Owner: 1, PerSecond: 20_000, Takers: takers}, {Slot: 2, Owner: 1, PerSecond: 300, Takers: takers}}); len(moves) > 0 {
+		t.Errorf("it moves %v", moves)
+	}
+}
+
+func TestANewcomerTakesAFewLongRuns(t *testing.T) {
+	from := Plan(Layout{}, fleet(100, 1, 1), 5)
+	to := Plan(from, fleet(101, 1, 1), 5)
+	if added := len(to.Runs) - len(from.Runs); added > 40 {
+		t.Errorf("the map has %d more runs", added)
+	}
+}
+
 func TestManyEqualHotSlotsAreSpread(t *testing.T) {
 	var hot []HotSlot
 	for slot := range uint16(30) {
