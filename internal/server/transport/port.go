@@ -35,9 +35,9 @@ type Port struct {
 	hasNews atomic.Bool
 
 	taken []event
-	// sessions lags Transport.links: it is what the Handler has been told, so that a frame
+	// announced lags Transport.links: it is what the Handler has been told, so that a frame
 	// meant for an old link never enters a new one.
-	sessions map[engine.NodeID]*link
+	announced map[engine.NodeID]*link
 	// jams are those of the backlogged peers whose output a worker has tried to write.
 	backlogged, jams []engine.NodeID
 	// unposted are the sockets that have been sent something since Post.
@@ -114,10 +114,10 @@ func (p *Port) Deliver(h Handler) {
 		peer := e.link.peer
 		switch e.kind {
 		case linkUp:
-			p.sessions[peer.id] = e.link
+			p.announced[peer.id] = e.link
 			h.PeerUp(p.shard, peer.id, peer.incarnation, peer.run)
 		case linkDown:
-			delete(p.sessions, peer.id)
+			delete(p.announced, peer.id)
 			h.PeerDown(p.shard, peer.id)
 		case linkData:
 			p.deliver(e.link, e.read, h)
@@ -152,7 +152,7 @@ func (p *Port) deliver(l *link, r *read, h Handler) {
 // Send queues a frame on the link that the Handler knows, or drops it if there is
 // none. It keeps no reference to frame. Post must follow.
 func (p *Port) Send(to engine.NodeID, channel int, frame []byte) {
-	t, l := p.transport, p.sessions[to]
+	t, l := p.transport, p.announced[to]
 	if l == nil {
 		return
 	}
@@ -181,11 +181,11 @@ func (p *Port) Post() {
 // Jams returns the peers for which much output awaits the kernel.
 func (p *Port) Jams() []engine.NodeID {
 	p.backlogged = slices.DeleteFunc(p.backlogged, func(id engine.NodeID) bool {
-		return p.sessions[id] == nil || p.sessions[id].backlog.Load() < jamBacklog
+		return p.announced[id] == nil || p.announced[id].backlog.Load() < jamBacklog
 	})
 	p.jams = p.jams[:0]
 	for _, id := range p.backlogged {
-		if p.sessions[id].jammed() {
+		if p.announced[id].jammed() {
 			p.jams = append(p.jams, id)
 		}
 	}
@@ -194,7 +194,7 @@ func (p *Port) Jams() []engine.NodeID {
 
 // HangUp ends the link that the Handler knows, if there is one.
 func (p *Port) HangUp(id engine.NodeID) {
-	if l := p.sessions[id]; l != nil {
+	if l := p.announced[id]; l != nil {
 		p.transport.end(l, errBypassed)
 	}
 }

@@ -1,7 +1,7 @@
 // Package transport keeps one TCP link to each peer that the protocol core wants
 // to talk to, and shares the peer port with the cluster's control traffic.
 //
-// A link is one ordered, reliable session with one run of a peer. Whenever a
+// A link is one ordered, reliable connection to one run of a peer. Whenever a
 // frame may have been lost the link ends: the Handler sees PeerDown before the
 // next PeerUp, and no frame of the old link after it.
 //
@@ -106,7 +106,7 @@ func New(config Config, listener net.Listener) *Transport {
 	}
 	for i := range t.ports {
 		p := &t.ports[i]
-		p.transport, p.shard, p.sessions = t, i, map[engine.NodeID]*link{}
+		p.transport, p.shard, p.announced = t, i, map[engine.NodeID]*link{}
 	}
 	return t
 }

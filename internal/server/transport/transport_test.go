@@ -56,10 +56,10 @@ func TestCrossingDialsLeaveOneWorkingLink(t *testing.T) {
 	}
 }
 
-func TestFrameForAnOldSessionStaysOutOfTheNewOne(t *testing.T) {
+func TestFrameForAnOldLinkStaysOutOfTheNewOne(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)
-	b.end(b.sessions[1], io.EOF)
+	b.end(b.announced[1], io.EOF)
 	until(t, func() bool {
 		a.serve()
 		a.Take()
@@ -75,7 +75,7 @@ func TestFrameForAnOldSessionStaysOutOfTheNewOne(t *testing.T) {
 	}
 }
 
-func TestRejectedFrameEndsTheSessionAtBothEnds(t *testing.T) {
+func TestRejectedFrameEndsTheLinkAtBothEnds(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, a, b *end) {
 		connect(t, a, b)
 		for _, frame := range []string{"good", "bad", "late"} {
@@ -92,7 +92,7 @@ func TestRejectedFrameEndsTheSessionAtBothEnds(t *testing.T) {
 func TestFrozenPeerLosesItsLinkAndNeverBlocksSend(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, a, b *end) {
 		connect(t, a, b)
-		l, frame := a.sessions[2], make([]byte, 1<<20)
+		l, frame := a.announced[2], make([]byte, 1<<20)
 		for range 2 * maxBacklog / len(frame) {
 			a.Send(2, frame)
 		}
@@ -120,7 +120,7 @@ func TestSlowEngineJamsItsPeerAndLosesNothing(t *testing.T) {
 		}
 		until(t, func() bool {
 			b.serve()
-			return b.sessions[1].undelivered.Load() >= maxUndelivered
+			return b.announced[1].undelivered.Load() >= maxUndelivered
 		}, a)
 		for range 100 {
 			a.serve()
@@ -146,7 +146,7 @@ func TestSilenceEndsALinkButNotJustBehindARequest(t *testing.T) {
 		a.Send(2, []byte("anyone there?"))
 		a.countSilence()
 	}
-	if cause := a.sessions[2].cause; cause != nil {
+	if cause := a.announced[2].cause; cause != nil {
 		t.Fatalf("the link ended early: %v", cause)
 	}
 	a.countSilence()
