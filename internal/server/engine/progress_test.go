@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
 
 // After recover has founded a slot anew, a node may remember another owner of the same epoch, or of a later one.
@@ -111,4 +112,18 @@ func TestACatchUpWaitsForADiskThatTakesLessThanAPage(t *testing.T) {
 	g.stuck[away] = false
 	g.until("the member is caught up", g.whole)
 	g.expectAlike(g.nodes[owner], g.nodes[away])
+}
+
+// Another node may go on remembering that owner, and name it to the real one.
+func TestAnOwnerTakesNoHearsayOfALostHistory(t *testing.T) {
+	g := newSlotRig(t)
+	g.runFor(time.Second)
+	owner := g.nodes[g.owner()]
+	teller, named := g.nodes[(g.owner()+1)%3], g.nodes[(g.owner()+2)%3]
+	const later = 1 << 30
+	teller.links.Outbox.Send(teller.peers.Peer(owner.cfg.ID), 0, later, &msg.Owns{Owner: named.cfg.ID})
+	g.runFor(100 * time.Millisecond)
+	for via := range g.nodes {
+		g.expectRead(via, OK, askEvery)
+	}
 }
