@@ -68,12 +68,12 @@ func TestHandOversAreSpreadOverTimeForClients(t *testing.T) {
 }
 
 func TestMovesToASlowNewcomerDoNotPileUp(t *testing.T) {
-	tellOfOneOwner(t, 40, func(w *world, n []*process) {
+	tellOfOneOwner(t, 150, func(w *world, n []*process) {
 		w.keepBusy(n[0], time.Second, func() {})
 		n[3].stalls++
 		w.placeAll(n[0], n[1], n[3])
-		w.keepBusy(n[0], 900*time.Millisecond, func() {})
-		if n[3].stalls--; heldBy(n[3]) > 8 {
+		w.keepBusy(n[0], 3*time.Second, func() {})
+		if n[3].stalls--; heldBy(n[3]) > w.profile.limits.Moves {
 			t.Errorf("%d slots are on their way to a disk that stores nothing", heldBy(n[3]))
 		}
 	})
@@ -171,5 +171,27 @@ func TestAMemberAtItsBrimIsSeldomTried(t *testing.T) {
 			t.Errorf("it was tried %d times in 10 s", tries)
 		}
 		full.memory = engine.Memory{}
+	})
+}
+
+// While there are clients, an owner starts a move every 25 ms at the slowest, and each here has about 60 to make.
+// A move takes about a second, so many must be under way at once.
+func TestMovesKeepTheirPaceAmongSlowMembers(t *testing.T) {
+	tellWith(t, 4, 0, func(p *profile) { p.replicas, p.slots = 3, 320 }, func(w *world) {
+		w.addKeys(40)
+		w.setRoundTrip(150 * time.Millisecond)
+		readUntil := func(done func() bool) {
+			for ; !done(); w.runFor(15 * time.Millisecond) {
+				w.ask(pick(w.rng, w.running()...), pick(w.rng, w.keys...), read)
+			}
+		}
+		leaver, start := w.machines[0], w.now+time.Second
+		readUntil(func() bool { return w.now >= start })
+		w.ids = slices.DeleteFunc(w.ids, func(id engine.NodeID) bool { return id == leaver.id })
+		w.replace(func(id engine.NodeID) bool { return id == leaver.id })
+		readUntil(func() bool { return leaver.process.core.Stats().HeldSlots == 0 || w.now > start+time.Minute })
+		if took := w.now - start; took < 2*time.Second || took > 6*time.Second {
+			w.failf("the moves took %v", took)
+		}
 	})
 }

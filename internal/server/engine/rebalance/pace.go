@@ -14,9 +14,6 @@ const (
 	spreadOver, longestGap = 20 * time.Second, 25 * time.Millisecond
 	// copyRate is the bytes a second for which an owner waits on top of that.
 	copyRate = 16 << 20
-	// busyMoves bounds the paced moves under way, so that they slow down with the
-	// members that they wait for.
-	busyMoves = 8
 	// handoverGap is the time between two hand-overs, which copy nothing.
 	handoverGap = 1500 * time.Microsecond
 
@@ -36,6 +33,8 @@ type pace struct {
 	// freeAt is when the work that has been started is paid for.
 	freeAt                time.Duration
 	busyUntil, hurryUntil time.Duration
+	// stepDue is when the present step should have begun.
+	stepDue time.Duration
 	// backlog is the most slots that have waited to move, since none did.
 	backlog int
 	// operations is how many had run at the time since.
@@ -62,8 +61,9 @@ func (p *pace) applies() bool { return p.clock.Awake < p.busyUntil && p.clock.Aw
 
 func (p *pace) allows() bool { return p.freeAt <= p.clock.Awake }
 
-// spend delays the next start. Time that went unused does not add up to a burst.
-func (p *pace) spend(cost time.Duration) { p.freeAt = max(p.freeAt, p.clock.Awake-stepEvery) + cost }
+// spend delays the next start. Time that went unused does not add up to a burst, but
+// a step that is late, as on a busy host, makes up for that.
+func (p *pace) spend(cost time.Duration) { p.freeAt = max(p.freeAt, p.stepDue-stepEvery) + cost }
 
 // moveCost returns the wait after a move that copies some bytes, while others are waiting.
 func (p *pace) moveCost(waiting int, copied int64) time.Duration {

@@ -98,6 +98,7 @@ func (b *Balancer) Tick(operations uint64) {
 }
 
 func (b *Balancer) step() {
+	b.pace.stepDue = b.next
 	b.moving = slices.DeleteFunc(b.moving, func(l *paxos.Leader) bool { return !l.Moving() })
 	most := lapStep
 	if !b.paced() {
@@ -118,7 +119,7 @@ func (b *Balancer) step() {
 func (b *Balancer) paced() bool { return b.pace.applies() && !b.Links.Health.Retiring() }
 
 func (b *Balancer) mayStartMove() bool {
-	return len(b.moving) < b.Limits.Moves && (!b.paced() || len(b.moving) < busyMoves && b.pace.allows())
+	return len(b.moving) < b.Limits.Moves && (!b.paced() || b.pace.allows())
 }
 
 // markMisplaced goes on with the lap. A slot that cannot go on when its turn comes
