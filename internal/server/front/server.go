@@ -39,6 +39,7 @@ type Server struct {
 	compiler   chan struct{} // holds a token while a job compiles
 	handshakes handshakeGate
 	census     census
+	footprints footprints
 	feeds      *feed.Hub
 	logins     *acl.LoginLog
 
@@ -149,6 +150,11 @@ func (s *Server) admit(conn net.Conn) {
 	if s.clients.Load() >= int64(s.config.MaxClients) {
 		s.rejected.Add(1)
 		refuseConn(conn, "ERR max number of clients reached")
+		return
+	}
+	if s.connectionsFull() {
+		s.rejected.Add(1)
+		refuseConn(conn, "ERR max number of clients reached: --max-memory has no room for more")
 		return
 	}
 	id := s.count()

@@ -27,6 +27,8 @@ type session struct {
 	input   []byte // received but not yet run
 	need    int    // the length of input at which its first command may be whole
 	skipper resp.Skipper
+	// longestRecord is the longest piece of input that has been counted; see footprint.go.
+	longestRecord int32
 
 	heardAt  time.Duration
 	arrivals arrivals
@@ -210,6 +212,7 @@ func (s *session) close() {
 	s.backlog = nil
 	s.socket.Close()
 	s.hold(0)
+	s.forgetRecords()
 	s.server.sessions.remove(s)
 	s.server.leave()
 }

@@ -39,6 +39,8 @@ type Budget struct {
 	Size Size
 	// Source names what set it.
 	Source string
+	// Connections is what clients' connections take of it at present.
+	Connections int64
 }
 
 // Default returns the tightest of the limits on this process. Call it at the start,
@@ -51,15 +53,15 @@ func Default() Budget {
 }
 
 func tightest(machine, cgroup, goLimit, addressSpace uint64) Budget {
-	least := Budget{math.MaxInt64, "nothing"}
+	least := Budget{Size: math.MaxInt64, Source: "nothing"}
 	for _, b := range []Budget{
 		// The rest is for the system and other programs.
-		{Size(machine / 4 * 3), "the machine"},
+		{Size: Size(machine / 4 * 3), Source: "the machine"},
 		// A cgroup also counts the kernel's buffers for the process's sockets.
-		{Size(cgroup / 10 * 9), "the cgroup"},
-		{Size(goLimit), "GOMEMLIMIT"},
+		{Size: Size(cgroup / 10 * 9), Source: "the cgroup"},
+		{Size: Size(goLimit), Source: "GOMEMLIMIT"},
 		// Go's heap and the table each keep all the addresses that they have ever needed.
-		{Size(addressSpace / 2), "ulimit -v"},
+		{Size: Size(addressSpace / 2), Source: "ulimit -v"},
 	} {
 		if b.Size > 0 && b.Size < least.Size {
 			least = b

@@ -22,11 +22,11 @@ func TestSizesAreReadOrRefused(t *testing.T) {
 func TestTheTightestLimitCounts(t *testing.T) {
 	const unset = math.MaxInt64
 	for want, limits := range map[Budget][4]uint64{
-		{12e9, "the machine"}: {16e9, 64e9, unset, 0},
-		{9e8, "the cgroup"}:   {16e9, 1e9, 2e9, 0},
-		{5e8, "GOMEMLIMIT"}:   {16e9, 1e9, 5e8, 0},
-		{6e8, "ulimit -v"}:    {16e9, 0, unset, 12e8},
-		{Least, "the cgroup"}: {16e9, 5e7, unset, 0},
+		{Size: 12e9, Source: "the machine"}: {16e9, 64e9, unset, 0},
+		{Size: 9e8, Source: "the cgroup"}:   {16e9, 1e9, 2e9, 0},
+		{Size: 5e8, Source: "GOMEMLIMIT"}:   {16e9, 1e9, 5e8, 0},
+		{Size: 6e8, Source: "ulimit -v"}:    {16e9, 0, unset, 12e8},
+		{Size: Least, Source: "the cgroup"}: {16e9, 5e7, unset, 0},
 	} {
 		if got := tightest(limits[0], limits[1], limits[2], limits[3]); got != want {
 			t.Errorf("%v gives %v, want %v", limits, got, want)
@@ -50,5 +50,26 @@ func TestSharesFitTheBudget(t *testing.T) {
 			t.Fatalf("with twice the budget of %v loaded, the heap gets %d", size, heap)
 		}
 		last = s
+	}
+}
+
+func TestConnectionsAndDataFitTheBudgetTogether(t *testing.T) {
+	for size := Least; size < 1<<40; size += size / 10 {
+		b := Budget{Size: size}
+		full := b.Shares().Full
+		for _, used := range []int64{0, full / 2, full} {
+			b.Connections = b.ConnectionLimit(used)
+			s := b.Shares()
+			if taken := program + s.besideTable() - baseConnections + b.Connections + s.Brim + s.Brim/4; taken > int64(size) {
+				t.Fatalf("of %v, %d may be taken beside %d of data", size, taken, used)
+			}
+			if used >= s.Brim || s.Full < full/5 {
+				t.Fatalf("of %v, connections leave %d for %d of data", size, s.Full, used)
+			}
+		}
+		b.Connections = b.ConnectionLimit(0) / 2
+		if b.ConnectionLimit(b.Shares().Full/10*11) <= b.Connections {
+			t.Fatalf("a node of %v at its ceiling lets nobody in", size)
+		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// program is for the executable, and base for Go's runtime and the bookkeeping of 16,384 slots.
 	program = 16 << 20
 	base    = 40 << 20
+	// baseConnections is the part of base that is for connections. More take the room of data.
+	baseConnections = 4 << 20
 	// A queue holds at least a few of the largest values. With more than maxQueue in it,
 	// requests would miss their deadlines anyway.
 	minQueue, maxQueue = 4 << 20, 128 << 20
@@ -31,11 +33,19 @@ func (b Budget) Shares() Shares {
 	total := int64(b.Size)
 	s := Shares{Queue: min(max(total/32, minQueue), maxQueue), Cache: total / 32}
 	s.Clients = clientQueues * s.Queue
-	state := min(total-program-s.besideTable(), table.Capacity)
+	state := min(total-program-s.besideTable()-max(b.Connections-baseConnections, 0), table.Capacity)
 	// Between compactions, the table may hold a quarter more than it uses.
 	s.Brim = state / 5 * 4
 	s.Full = s.Brim / 8 * 7
 	return s
+}
+
+// ConnectionLimit returns what connections may take beside so much data, whatever they take now. They leave the data a quarter
+// of its room, and keep it below Brim. They may take it past Full and its ceiling, so that a full node still lets clients in.
+func (b Budget) ConnectionLimit(used int64) int64 {
+	room := int64(b.Size) - program - b.Shares().besideTable()
+	needed := used / 63 * 80 // Brim is four fifths of the room.
+	return baseConnections + max(room-max(needed, room/4), 0)
 }
 
 // mappedPerSecond is about the fastest that a table can grow.

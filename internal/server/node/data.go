@@ -87,7 +87,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
 		Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 	}})
-	core.SetMemory(engine.Memory{Full: shares.Full, Brim: shares.Brim, Cache: shares.Cache})
+	core.SetMemory(coreMemory(shares))
 	if err := loadCore(disk, core); err != nil {
 		return errors.Join(err, disk.Close())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -21,13 +22,14 @@ const (
 	leastTrim = 16 << 20
 )
 
-// watchMemory keeps Go's heap within what the table leaves of the budget.
+// watchMemory keeps Go's heap and the connections within what the table leaves of the budget.
 func (n *Node) watchMemory(ctx context.Context) {
 	budget, limit := n.data.budget, int64(0)
 	var warnedAt time.Time
 	var trimmer trimmer
 	for ticks := time.Tick(watchMemoryEvery); ; {
 		stats := n.coreStats()
+		n.shareWithConnections(stats.Memory.Used)
 		// Setting the limit stops the world, so small changes wait.
 		want := budget.Heap(stats.Memory.Mapped, runtimeGauge("/gc/heap/live:bytes"))
 		if want < limit-limit/32 || want > limit+limit/32 {
@@ -46,6 +48,26 @@ func (n *Node) watchMemory(ctx context.Context) {
 		case <-ticks:
 		}
 	}
+}
+
+// shareWithConnections tells connections and data what the other leaves.
+func (n *Node) shareWithConnections(used int64) {
+	n.front.SetConnectionLimit(n.data.budget.ConnectionLimit(used))
+	before := n.budget().Shares()
+	n.connectionBytes.Store(n.front.ConnectionBytes())
+	if shares := n.budget().Shares(); shares != before {
+		n.driver.Do(func(core *shard.Set) { core.SetMemory(coreMemory(shares)) })
+	}
+}
+
+func (n *Node) budget() memory.Budget {
+	b := n.data.budget
+	b.Connections = n.connectionBytes.Load()
+	return b
+}
+
+func coreMemory(s memory.Shares) engine.Memory {
+	return engine.Memory{Full: s.Full, Brim: s.Brim, Cache: s.Cache}
 }
 
 // trimmer gives back what a burst or deletions have left in Go's heap. An idle node
@@ -81,7 +103,7 @@ func runtimeGauge(name string) int64 {
 }
 
 func (n *Node) memoryReport(s engine.Stats) status.Memory {
-	budget := n.data.budget
+	budget := n.budget()
 	return status.Memory{
 		BudgetBytes: int64(budget.Size), LimitBytes: budget.Shares().Full, UsedBytes: s.Memory.Used, ReceiptBytes: s.ReceiptBytes,
 	}
@@ -94,5 +116,6 @@ func (n *Node) collectMemory(out metrics) {
 	gauge(out, "memory_held_bytes", s.Memory.Mapped+runtimeBytes(), "What the whole process takes.")
 	gauge(out, "memory_limit_bytes", m.LimitBytes, "What values and receipts may take before growth is refused.")
 	gauge(out, "memory_used_bytes", m.UsedBytes, "What values and receipts take, with their index.")
+	gauge(out, "memory_connection_bytes", n.front.ConnectionBytes(), "What clients' connections take by being open.")
 	gauge(out, "memory_full", oneIf(m.Full()), "1 while growth is refused for lack of memory here.")
 }

@@ -67,6 +67,8 @@ type Node struct {
 	commitSeconds prometheus.Histogram
 	// settled is set once this run has done its full part in the cluster.
 	stopping, settled atomic.Bool
+	// connectionBytes is what the core's limits on memory allow for.
+	connectionBytes atomic.Int64
 }
 
 // New joins the parts, and starts nothing.
