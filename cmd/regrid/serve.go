@@ -63,6 +63,9 @@ func (c *serveCmd) Validate() error {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
+	if err := memory.SpareAddresses(); err != nil {
+		return fmt.Errorf("cannot start anew within ulimit -v: %w", err)
+	}
 	// A node outlives its terminal, and whatever reads its log.
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)

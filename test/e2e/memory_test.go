@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -178,5 +180,20 @@ func TestAFullNodeRestartsWithinItsBudget(t *testing.T) {
 	insist(t, node.Addr, "STRLEN key0", "3000")
 	if peak := peakResident(t, node); peak > budget {
 		t.Errorf("the node took %d MiB, with a budget of %d", peak>>20, budget>>20)
+	}
+}
+
+// A plain go build links the C library, whose threads would each reserve 72 MiB.
+func TestANodeRunsWithinALimitOnItsAddresses(t *testing.T) {
+	t.Parallel()
+	limited := filepath.Join(t.TempDir(), "regrid")
+	must(t, os.WriteFile(limited, []byte("#!/bin/sh\nulimit -v 2600000 && exec '"+binary+`' "$@"`), 0o700))
+	grid := layOut(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	node.Binary, node.Env = limited, []string{"GOMAXPROCS=16"}
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context()))
+	if stored := fill(t, node.Addr, 400); stored < 400 {
+		t.Errorf("it had room for only %d values", stored)
 	}
 }

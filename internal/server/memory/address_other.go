@@ -3,3 +3,6 @@
 package memory
 
 func freeAddressSpace() uint64 { return 0 }
+
+// SpareAddresses has nothing to do here.
+func SpareAddresses() error { return nil }
