@@ -22,8 +22,8 @@ type copying struct {
 	// left is the span that has yet to be compared, as a page of this epoch gave it.
 	left  delta.IDSpan
 	epoch uint32
-	// yielded says that a takeover has been given up for lack of this register.
-	yielded bool
+	// gaveWay says that a takeover has been given up for lack of this register.
+	gaveWay bool
 }
 
 // onOffer compares a page of the owner's listing with what is held here. Keys that a

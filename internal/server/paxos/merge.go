@@ -203,7 +203,7 @@ func (c *candidate) onFetched(from *quorum.Peer, m *msg.Fetched) {
 		if !slices.Contains(c.paged, key) {
 			c.paged = append(c.paged, key)
 		}
-		if hasTurn && !c.yield(from) {
+		if hasTurn && !c.giveWay(from) {
 			c.fetch(key)
 		}
 	}
@@ -222,15 +222,15 @@ func (c *candidate) endFetch(key string) {
 	}
 }
 
-// yield leaves the slot to the holder of a register that is slow to fetch, which can
+// giveWay leaves the slot to the holder of a register that is slow to fetch, which can
 // serve without that wait. It does so once, as the holder may be unable to take over.
-func (c *candidate) yield(holder *quorum.Peer) bool {
+func (c *candidate) giveWay(holder *quorum.Peer) bool {
 	s := c.slot
 	c.pages++
-	if c.pages < s.node.limits.FetchPages || s.copying.yielded || !c.header.Votes(holder) {
+	if c.pages < s.node.limits.FetchPages || s.copying.gaveWay || !c.header.Votes(holder) {
 		return false
 	}
-	s.copying.yielded = true
+	s.copying.gaveWay = true
 	c.abandon(holder)
 	s.vacate(holder, c.epoch, Resigned)
 	return true

@@ -10,9 +10,10 @@ type cache struct {
 	// The lane table knows every id in the packs that is newer than unnoted.
 	lanes   *Lanes
 	unnoted int64
-	// home is the register's number in lanes. Like the cache, it ends if its packs may have been lost.
+	// home is the number by which the lane table names this register. A register whose packs may
+	// have been lost gets a new cache, and with it a new number.
 	home uint64
-	// The search for acknowledged packs goes round from firstPack, and is now at hand.
+	// The search for acknowledged packs goes round from firstPack. hand is the next pack that it looks at.
 	firstPack, hand table.Ballot
 }
 

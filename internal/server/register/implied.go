@@ -12,8 +12,8 @@ import (
 
 var startOfVerdict, startOfVerdictNumber = op.AppendArray(nil, 2)[0], op.AppendArray(nil, 3)[0]
 
-// appendImplied appends the reply with this start that a write which led to c would
-// have had, if there is one.
+// appendImplied rebuilds a write's reply from its first byte and from c, the content that the
+// write left. It reports false if that byte starts no such reply.
 func (c *content) appendImplied(dst []byte, start byte) (_ []byte, ok bool) {
 	if start != startOfVerdict && (start != startOfVerdictNumber || !c.parseNumber()) {
 		return dst, false

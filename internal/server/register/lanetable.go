@@ -3,30 +3,30 @@ package register
 import "slices"
 
 // laneTable maps lanes to the numbers of packs, in 12 bytes a slot and with no
-// pointers for the garbage collector to follow. It is made of shards that split when
+// pointers for the garbage collector to follow. It is made of segments that split when
 // they are full, so growing never moves more than one. The zero value is empty.
 type laneTable struct {
-	// directory has the shard for each value of a key's first depth bits.
-	directory []*laneShard
+	// directory has the segment for each value of a key's first depth bits.
+	directory []*laneSegment
 	depth     uint
 	// zero is for lane 0, whose key would be that of a free slot.
-	zero    laneShard
+	zero    laneSegment
 	scratch []laneSlot
-	// slots counts those of all shards.
+	// slots counts those of all segments.
 	slots int
 }
 
 const (
-	// maxShardSlots take some tens of microseconds to split.
-	maxShardSlots = 1 << 12
-	// maxShardDepth suffices for 170 million lanes. It bounds the directory if a
-	// client picks lanes whose keys start alike; their shard then grows instead.
-	maxShardDepth = 16
+	// maxSegmentSlots take some tens of microseconds to split.
+	maxSegmentSlots = 1 << 12
+	// maxSegmentDepth suffices for 170 million lanes. It bounds the directory if a
+	// client picks lanes whose keys start alike; their segment then grows instead.
+	maxSegmentDepth = 16
 )
 
-// laneShard is an open-addressed table with linear probing. Its keys share their
+// laneSegment is an open-addressed table with linear probing. Its keys share their
 // first depth bits.
-type laneShard struct {
+type laneSegment struct {
 	slots []laneSlot
 	used  int
 	depth uint
@@ -40,26 +40,26 @@ func (s laneSlot) free() bool { return s.high|s.low == 0 }
 
 func (s laneSlot) hash() uint64 { return uint64(s.high)<<32 | uint64(s.low) }
 
-// locate returns the lane's shard and its slot's key.
-func (t *laneTable) locate(lane uint64) (*laneShard, laneSlot) {
+// locate returns the lane's segment and its slot's key.
+func (t *laneTable) locate(lane uint64) (*laneSegment, laneSlot) {
 	h := spread(lane)
 	if h == 0 {
 		return &t.zero, laneSlot{low: 1}
 	}
 	if t.directory == nil {
-		t.directory = []*laneShard{{}}
+		t.directory = []*laneSegment{{}}
 	}
 	return t.directory[h>>(64-t.depth)], laneSlot{high: uint32(h >> 32), low: uint32(h)}
 }
 
-func (s *laneShard) home(key laneSlot) int {
+func (s *laneSegment) home(key laneSlot) int {
 	return int(key.hash() << s.depth >> 32 * uint64(len(s.slots)) >> 32)
 }
 
-func (s *laneShard) next(i int) int { return (i + 1) & (len(s.slots) - 1) }
+func (s *laneSegment) next(i int) int { return (i + 1) & (len(s.slots) - 1) }
 
 // probe returns where the key is, or would go.
-func (s *laneShard) probe(key laneSlot) int {
+func (s *laneSegment) probe(key laneSlot) int {
 	i := s.home(key)
 	for !s.slots[i].free() && (s.slots[i].high != key.high || s.slots[i].low != key.low) {
 		i = s.next(i)
@@ -80,7 +80,7 @@ func (t *laneTable) get(lane uint64) (pack uint32, ok bool) {
 func (t *laneTable) swap(lane uint64, pack uint32) (earlier uint32, ok bool) {
 	s, key := t.locate(lane)
 	for ; 3*s.used >= 2*len(s.slots); s, _ = t.locate(lane) {
-		if len(s.slots) < maxShardSlots || s.depth == maxShardDepth {
+		if len(s.slots) < maxSegmentSlots || s.depth == maxSegmentDepth {
 			t.slots += s.grow()
 		} else {
 			t.split(s, key)
@@ -95,7 +95,7 @@ func (t *laneTable) swap(lane uint64, pack uint32) (earlier uint32, ok bool) {
 	return earlier, ok
 }
 
-func (s *laneShard) grow() (added int) {
+func (s *laneSegment) grow() (added int) {
 	old := s.slots
 	s.slots = make([]laneSlot, max(2*len(old), 8))
 	for _, slot := range old {
@@ -106,19 +106,19 @@ func (s *laneShard) grow() (added int) {
 	return len(s.slots) - len(old)
 }
 
-// split gives the upper half of the keys of a shard, in which key belongs, to a new one.
-func (t *laneTable) split(s *laneShard, key laneSlot) {
+// split gives the upper half of the keys of a segment, in which key belongs, to a new one.
+func (t *laneTable) split(s *laneSegment, key laneSlot) {
 	if s.depth == t.depth {
-		doubled := make([]*laneShard, 0, 2*len(t.directory))
-		for _, shard := range t.directory {
-			doubled = append(doubled, shard, shard)
+		doubled := make([]*laneSegment, 0, 2*len(t.directory))
+		for _, segment := range t.directory {
+			doubled = append(doubled, segment, segment)
 		}
 		t.directory, t.depth = doubled, t.depth+1
 	}
 	t.scratch = append(t.scratch[:0], s.slots...)
 	clear(s.slots)
 	s.used, s.depth = 0, s.depth+1
-	upper := &laneShard{slots: slices.Clone(s.slots), depth: s.depth}
+	upper := &laneSegment{slots: slices.Clone(s.slots), depth: s.depth}
 	t.slots += len(upper.slots)
 	width := uint64(1) << (t.depth - s.depth)
 	first := (key.hash()>>(64-s.depth) | 1) * width

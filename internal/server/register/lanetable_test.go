@@ -6,7 +6,7 @@ import (
 )
 
 func TestLaneTableAgainstMap(t *testing.T) {
-	for _, count := range []uint64{3000, 30 * maxShardSlots} {
+	for _, count := range []uint64{3000, 30 * maxSegmentSlots} {
 		compareWithMap(t, count)
 	}
 }
@@ -31,9 +31,9 @@ func compareWithMap(t *testing.T, count uint64) {
 			t.Fatalf("lane %d: got %d, %v, want %d, %v", lane, gotPack, gotOK, wantPack, wantOK)
 		}
 	}
-	for _, shard := range lanes.directory {
-		if len(shard.slots) > maxShardSlots {
-			t.Fatalf("a shard has grown to %d slots", len(shard.slots))
+	for _, segment := range lanes.directory {
+		if len(segment.slots) > maxSegmentSlots {
+			t.Fatalf("a segment has grown to %d slots", len(segment.slots))
 		}
 	}
 }

@@ -112,21 +112,21 @@ func (s Survey) diagnose(slot uint16, voters []engine.NodeID, unheld bool, silen
 	}
 	r := s.roll(slot, members)
 	most := func(count int) bool { return 2*count > len(members) }
-	witnesses := len(r.trusted) + len(r.restarted)
+	onceTrusted := len(r.trusted) + len(r.restarted)
 	switch {
-	case most(witnesses) && !stuck: // It is an ordinary failover.
+	case most(onceTrusted) && !stuck: // It is an ordinary failover.
 		return choosing, nil
-	case most(witnesses) && !most(len(r.trusted)):
-		return s.diagnoseReboots(r, most(witnesses-1), silentNodes > 0)
+	case most(onceTrusted) && !most(len(r.trusted)):
+		return s.diagnoseReboots(r, most(onceTrusted-1), silentNodes > 0)
 	case len(r.silent) > 0:
 		return awaited, r.silent
 	case !most(len(members) - len(r.lost)):
 		return lostForGood, nil
 	case unheld && len(s.Slow) == 0:
 		return uncopied, nil
-	case most(witnesses) || !stuck:
+	case most(onceTrusted) || !stuck:
 		return choosing, nil
-	case most(witnesses + len(r.disowned)):
+	case most(onceTrusted + len(r.disowned)):
 		return copied, r.disowned
 	}
 	return forgotten, slices.Concat(r.empty, r.disowned)
