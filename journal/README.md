@@ -61,7 +61,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [early-refusal.md](early-refusal.md) | Refusing early, crowds of handshakes, and a clean stop | |
 | [overload.md](overload.md) | Pacing, shedding and the one-second deadline | [early-refusal.md](early-refusal.md) |
 | [backlog.md](backlog.md) | Bounding an owner's steps, so that overload causes no failovers | [interpreter.md](interpreter.md), [early-refusal.md](early-refusal.md) |
-| [mechanisms.md](mechanisms.md) | Which of 42 tuned mechanisms stayed; one failure detector | |
+| [mechanisms.md](mechanisms.md) | Each heuristic, and the test that fails without it; one failure detector | |
 | [timers-8df9e75.md](timers-8df9e75.md) | The engine's thresholds at that release | |
 
 ## Failover and the network

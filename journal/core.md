@@ -25,7 +25,7 @@ first, where the simulator could show the fault, and then carried over.
 
 - `paxos` imports no time, links or commands, and a test lists what it may import. "Timers affect only speed" is now checked, with one exception: the end of the grace weakens a takeover's quorum.
 - Quorums are arithmetic on member indexes. This entry first claimed that they no longer read a link's state, which was false: `Member.Trusts` reads
-  the incarnation in `quorum.Peer`, which the links write. Consensus never writes it, and `docs/safety.md` lists what it assumes of it.
+  the incarnation in `quorum.Peer`, which the links wrote. Since 183da00 only consensus does; see [below](#the-second-review).
 - Each message is a struct. That made it possible to fuzz one stray message at any point of a slot's life, which found three faults.
 - A takeover says why it happened, since the reason is an event and not a side effect.
 
@@ -48,3 +48,41 @@ first, where the simulator could show the fault, and then carried over.
 | A member stayed untrusted for ever (1 seed in 100,000) | Its stored grant outranked the naming in the header, and no one named it again (c9c61d4) |
 
 Reading found more than the seeds did: see [guards.md](guards.md).
+
+## The second review
+
+A model-written review of 8df9e75 found that the old central object had survived as `link.Set`, with 105 methods, and that the router and the executor were one object.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Seven parts held all of `link.Set` | Interfaces that each caller declares would cost a dynamic call for each message, and leave the state shared. Types in one package can still reach into each other. | Six packages, each with its own list of peers, and each using only earlier ones (11116f1). The disk now gets only the outbox. The traces of 300 seeds stayed the same to the byte. |
+| A refusal here entered the router again, in the middle of sending | A queue of replies would copy each. | A queue of tries, which are pointers (3e6afdf). This node is now like any peer. The router's share of the hot benchmark's profile was 2.8%, and is 2.2%. |
+| Links wrote the incarnation by which quorums are counted, and had to report the last link's end in time | A copy in each slot would be 16,384 to update. | `Node.PeerConnected` sets it, and voids the last one's answers itself (183da00). |
+| `forward`, `elect`, `persist` and `dating` had no tests of their own | | `engine/parttest` plays one node's peers. |
+
+| Word | Now only | The others |
+|---|---|---|
+| session | A client's connection | A link's *generation* |
+| stamp | That of `REG.STAMP` | A state's *first ballot*; the file's *run record* |
+| horizon | That of receipts | The file's *watermark* |
+| draft | A register that is being copied | The map's *editor* |
+| tenure | A node's time as a slot's owner | Three types are named for what they hold |
+| shard, yield | An engine, and passing a slot to another | A table's *segment*; a candidate *gives way* |
+
+### What was left, and why
+
+| The review asked for | Why not |
+|---|---|
+| Go's `math`, and Go's map for lanes | Measured, and kept in part or whole: [interpreter.md](interpreter.md#our-own-libm-698e44f), [receipts.md](receipts.md#gos-map-tried-again). |
+| No merging of tables at a start | A node with one engine loads on all cores by it: [shards.md](shards.md). |
+| No dating of held input, and one point of admission | Five tests fail without the dates. The front and the router now share one deadline. The other limits each guard another queue, and each has a test. |
+| One rate meter | They measure a key by sampling, a slot, a node's busy time and the cluster's rate, on two different clocks. All that they share is one division. |
+| One failure detector | The engine has one, and the cluster's agent asks it. The transport's 2 s end a connection, and the watchdog is for a majority that is heard but stores nothing. |
+| One signal for "no majority" | One is sent. A node that holds the slot also goes by its own campaigns and links, and a test fails without either. |
+| One scheduler for background work | The paces bound different things: a peer's window, a step's time, a receiver's rate. It was not built, so its gain is unknown. |
+| One machine for retries in `bench` and the client | Not built. Routing, patience and detours are shared, and the clients pass [one suite](client-specification.md). |
+| One spelling of `TRYAGAIN`; no frozen text | Users would see the first, and the previous release's clients need the second. |
+| `win` to send its own sweeps; state and syncs in traces; an assertion on the order of calls | Not done. `repair` still starts the sweeps, since it times them. |
+| *Turn* in one meaning | It has its plain sense of a place in a rotation, and is otherwise only one pass of a worker. |
+
+Sparing members, pacing and the keeper stay, each with [tests](mechanisms.md#the-table). `deadcode` finds nothing, a search for copied lines finds one pair in two client packages, and no function has more than 60 lines.
