@@ -45,7 +45,7 @@ func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) 
 		return nil, err
 	}
 	// The markers stay in memory, as they normally are, but go when the run ends.
-	markers := filepath.Join(store.DefaultMarkerDir, filepath.Base(dir))
+	markers := filepath.Join(store.DefaultMarkerDir, filepath.Base(dir)+"-markers")
 	flags := append([]string{"--marker-dir", markers}, o.ServeFlag...)
 	nodes, err := local.New(local.Options{Binary: o.Binary, Dir: dir, Nodes: o.Nodes, Port: o.Port, Creds: o.Creds, Flags: flags})
 	if err == nil {

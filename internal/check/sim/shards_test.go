@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/link"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -98,7 +99,7 @@ func TestShardsAtRestSendTheirHeartbeatsTogether(t *testing.T) {
 	})
 }
 
-func TestSpreadingFailsNoRequest(t *testing.T) {
+func TestSpreadingFailsNoRequestAndKeepsTheOwners(t *testing.T) {
 	const from = 3 * time.Second
 	tellWith(t, 3, 2*shard.Most, sharded(from), func(w *world) {
 		for i, k := range w.keys {
@@ -107,6 +108,13 @@ func TestSpreadingFailsNoRequest(t *testing.T) {
 		if w.now >= from || w.running()[0].core.InUse() != 1 {
 			w.failf("the story starts too late")
 		}
+		takeovers := func() (count uint64) {
+			for _, p := range w.running() {
+				count += p.core.Stats().Takeovers
+			}
+			return count
+		}
+		before := takeovers()
 		var attempts []*attempt
 		spreading := func(p *process) bool { return !p.core.IsSpread() }
 		for w.runFor(from - 2*oneWay - w.now); slices.ContainsFunc(w.running(), spreading) && w.now < 2*from; w.runFor(oneWay) {
@@ -121,6 +129,10 @@ func TestSpreadingFailsNoRequest(t *testing.T) {
 				t.Errorf("%v took %v", a.record, took)
 			}
 		}
+		w.runFor(2 * time.Second)
+		if after := takeovers(); after != before {
+			t.Errorf("%d takeovers", after-before)
+		}
 		for _, p := range w.running() {
 			if !p.core.IsSpread() || p.core.Stats().HeldSlots != w.profile.slots {
 				t.Errorf("%v holds %d slots; spread: %t", p, p.core.Stats().HeldSlots, p.core.IsSpread())
@@ -130,13 +142,11 @@ func TestSpreadingFailsNoRequest(t *testing.T) {
 }
 
 // A node returns from a reboot with its slots spread, and asks how old its locks are. Its peers
-// have yet to move that slot, so the shards that it asks know nothing of it.
+// have yet to hear of that, as when its questions overtake its notice. So the shards that it
+// asks know nothing of the slot.
 func TestLocksEndOnTimeThroughARebootAmidSpreading(t *testing.T) {
 	tellWith(t, 3, 0, sharded(time.Hour), func(w *world) {
 		const last = 2*shard.Most - 2
-		for i := range 2 * last {
-			w.setIn(uint16(i/2), fmt.Sprint("ballast", i), op.MaxValue) // Each slot then takes a step to move.
-		}
 		l, rebooted := w.takeLocksIn(last), w.owners(last)[0].machine
 		w.runFor(time.Second)
 		rebooted.powerOff()
@@ -144,11 +154,11 @@ func TestLocksEndOnTimeThroughARebootAmidSpreading(t *testing.T) {
 		for _, m := range w.machines {
 			m.clock.skew = time.Hour
 		}
-		batching := w.profile.batching
-		w.profile.batching, w.profile.sharding.from = 10*time.Millisecond, w.now-time.Duration(rebooted.id%4)*70*time.Millisecond
+		w.net.tap = func(_ *end, frame []byte) (lost bool) { return len(frame) < link.FramePrefix } // the notices
+		w.profile.sharding.from = 0
 		rebooted.boot()
 		w.runFor(time.Second)
-		w.profile.batching = batching
+		w.net.tap = nil
 		w.runWhile(recoveryTime, func() bool { return !slices.Contains(w.owners(last), rebooted.process) })
 		l.expectOnTime()
 	})

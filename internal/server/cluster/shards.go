@@ -14,14 +14,14 @@ import (
 //
 // Shards more than double what four cores can do when the work is spread over many slots. But they
 // add a tenth to every wait when one engine would have kept up. So a cluster starts without them,
-// and gets them for good once a node shows that it needs them. An operator who expects such a load
-// can run `regrid shard` ahead of it. journal/shards.md has the figures.
+// and gets them for good once a node shows that it needs them. The move takes a moment,
+// even then. journal/shards.md has the figures.
 
 const (
 	// With fewer than shardedCores the sockets leave no core for a second shard.
 	shardedCores = 3
 	// A node needs shards after strainedGlances in a row, in each of which its engine was behind for most of the time.
-	strainedGlances = 3
+	strainedGlances = 2
 )
 
 // strain tells from a node's counters whether it needs shards. It does no I/O.
@@ -34,12 +34,12 @@ type strain struct {
 
 // observe takes the counters of a glance. Behind is Effort.Behind.
 func (s *strain) observe(now time.Time, behind time.Duration, stats engine.Stats) (needsShards bool) {
-	operations, rounds := stats.Operations-s.stats.Operations, stats.Rounds-s.stats.Rounds
+	operations, rounds, accepts := stats.Operations-s.stats.Operations, stats.Rounds-s.stats.Rounds, stats.Accepts-s.stats.Accepts
 	saturated := 3*(behind-s.behind) > 2*now.Sub(s.at)
-	// Work on a few slots takes few rounds, and would fall to one shard anyway.
-	spread := operations > 0 && 4*rounds >= operations
+	// Work on a few slots takes few rounds and accepts, and would fall to one shard anyway.
+	spread := operations > 0 && 4*(rounds+accepts) >= operations
 	// A bulk load comes to an end, and so is no reason for a change that lasts.
-	loading := 4*(stats.Records-s.stats.Records) > int64(stats.Accepts-s.stats.Accepts)
+	loading := 4*(stats.Records-s.stats.Records) > int64(accepts)
 	s.at, s.behind, s.stats, s.glances = now, behind, stats, s.glances+1
 	if !saturated || !spread || loading {
 		s.glances = 0

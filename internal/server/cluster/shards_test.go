@@ -18,8 +18,9 @@ func TestOnlyLastingSaturationByManySlotsAsksForShards(t *testing.T) {
 		glances []glance
 		want    bool
 	}{
-		"spread writes":       {[]glance{spread, spread, spread}, true},
-		"a burst":             {[]glance{spread, spread, {0, operations, 0}, spread, spread}, false},
+		"spread writes":       {[]glance{spread, spread}, true},
+		"a pipelined rush":    {[]glance{{mostly, operations / 5, 0}, {mostly, operations / 5, 0}}, true},
+		"a burst":             {[]glance{spread, {0, operations, 0}, spread}, false},
 		"time to spare":       {[]glance{spread, spread, {glanceEvery / 2, operations, 0}}, false},
 		"a few hot registers": {[]glance{spread, spread, {mostly, operations / 100, 0}}, false},
 		"a bulk load":         {[]glance{spread, spread, {mostly, operations, 5 * operations}}, false},
@@ -28,7 +29,7 @@ func TestOnlyLastingSaturationByManySlotsAsksForShards(t *testing.T) {
 		s, got := strain{at: now}, false
 		for _, g := range c.glances {
 			now, behind = now.Add(glanceEvery), behind+g.behind
-			stats.Operations, stats.Accepts = stats.Operations+operations, stats.Accepts+5*operations
+			stats.Operations, stats.Accepts = stats.Operations+operations, stats.Accepts+5*uint64(g.rounds)
 			stats.Rounds, stats.Records = stats.Rounds+uint64(g.rounds), stats.Records+int64(g.records)
 			got = s.observe(now, behind, stats)
 		}

@@ -97,6 +97,8 @@ type Config struct {
 	// answers no peer for another slot. Nil means all.
 	Shard int
 	Has   func(slot uint16) bool
+	// Home names the shard that has a slot for good. Only Gather and Yield need it.
+	Home func(slot uint16) int
 }
 
 // Ready is the I/O that a batch of inputs has led to. All of it may be done at

@@ -105,7 +105,9 @@ func (n *Node) onEvent(e *paxos.Event) {
 		n.elections.Handle(e)
 		n.repair.Handle(e)
 	case paxos.Serving:
-		n.countTakeover(n.elections.Cause(s))
+		if e.Reason != paxos.Yielded {
+			n.countTakeover(n.elections.Cause(s))
+		}
 		n.elections.Handle(e)
 		n.executor.Handle(e)
 		n.balancer.Serving(s)

@@ -80,6 +80,7 @@ func New(cfg Config) *Node {
 	page := delta.Limits{Records: limits.PageRecords, Bytes: limits.PageBytes, Parts: limits.PageParts}
 	n.paxos = paxos.NewNode(self, &n.peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
+	n.paxos.Home = cfg.Home
 	n.paxos.Boot = uint32(cfg.Boot) | 1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
 	n.disk = persist.New(cfg.File, n.paxos, n.links.Outbox, clock, limits)
@@ -182,7 +183,7 @@ func (n *Node) tick() {
 	n.dispatch()
 	n.router.Tick()
 	n.dater.Tick()
-	if n.paxos.Table.Compact() { // No register is open after the executor's tick, so bytes may move.
+	if n.paxos.Tables.Compact() { // No register is open after the executor's tick, so bytes may move.
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
 	}
 }
@@ -199,7 +200,7 @@ func (n *Node) noteHealth() {
 	n.links.Liveness.Owner = n.paxos.Stats.OwnedSlots > 0
 	own := &n.links.Health.Own
 	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
-	own.AtBrim = n.paxos.Table.Memory().Used >= n.paxos.MemoryLimit
+	own.AtBrim = n.paxos.Tables.Usage().Used >= n.paxos.MemoryLimit
 	n.noteRetiring()
 }
 

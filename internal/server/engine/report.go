@@ -8,14 +8,14 @@ import (
 
 // Stats returns the node's counters and gauges.
 func (n *Node) Stats() Stats {
-	p, x, t := &n.paxos.Stats, &n.executor.Stats, &n.paxos.Table
+	p, x, t := &n.paxos.Stats, &n.executor.Stats, n.paxos.Tables.Usage()
 	return Stats{
 		Accepts: p.Accepts, RepairWrites: p.RepairWrites, Takeovers: p.Takeovers, Handovers: p.Handovers, CatchUps: p.CatchUps,
 		HeldSlots: p.HeldSlots, OwnedSlots: p.OwnedSlots,
 		Rounds: x.Rounds, Operations: x.Operations, Deferred: x.Deferred,
 		Forwards: n.router.Forwards, Pending: n.router.Pending(),
 		Paced: n.links.Paced, Relayed: n.links.Paths.Relayed,
-		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: t.Memory(),
+		Records: t.Records, Receipts: t.Receipts, ReceiptBytes: t.ReceiptBytes, LiveBytes: t.Bytes, Memory: n.paxos.Tables.Memory(),
 		Skew: time.Duration(n.clock.OwnWall-n.clock.Wall) * time.Microsecond,
 	}
 }
@@ -64,9 +64,6 @@ func (n *Node) Holding(id uint16) (Holding, bool) {
 	}
 	return Holding{}, false
 }
-
-// Holds reports whether the engine has a copy of the slot.
-func (n *Node) Holds(slot uint16) bool { return n.paxos.Slot(slot).Held() }
 
 // Report describes each slot that this engine holds.
 func (n *Node) Report(visit func(*SlotReport)) { n.ReportSome(0, Slots, false, visit) }

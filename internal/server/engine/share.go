@@ -1,5 +1,7 @@
 package engine
 
+import "github.com/regrid/regrid/internal/server/paxos/quorum"
+
 // This file is for a node with several engines, each of which has some of the slots. Package
 // shard runs them.
 
@@ -25,52 +27,50 @@ func (n *Node) Share(engines int, others Use) {
 func (n *Node) shareMemory() {
 	m := n.memory
 	n.executor.MemoryLimit, n.paxos.MemoryLimit = m.Full, m.Brim-n.executor.Others.Memory
-	n.paxos.Table.CacheBytes = m.Cache / int64(n.engines)
+	for _, t := range n.paxos.Tables {
+		t.CacheBytes = m.Cache / int64(max(n.engines, len(n.paxos.Tables)))
+	}
 }
 
-// Yield passes a slot and its requests to another engine of this node, and returns how many bytes
-// that copied. Config.Has must say so already, for both. Both have been advanced, and must be flushed.
-func (n *Node) Yield(slot uint16, to *Node) (copied int) {
+// Drained reports whether all requests have ended, but for watches.
+func (n *Node) Drained() bool { return n.router.Drained() }
+
+// Yield passes each of so many slots, with its requests, to the engine that Config.Home names. This
+// one is the first of those, and the others have no slots yet. Config.Has must say so already. All
+// have been advanced, and must be flushed.
+func (n *Node) Yield(engines []*Node, slots int) {
 	if n.cfg.Notes != nil {
-		n.heedSign() // The other engine may have done so already, and would not again.
+		n.heedSign() // The others may have done so already, and would not again.
 	}
-	n.executor.EndBatch() // The slot's memory is freed, so none of its registers may be open.
+	n.executor.EndBatch() // No register may be open.
 	n.dispatch()
-	s := n.paxos.Slot(slot)
-	var owner NodeID
-	if s != nil {
-		if s.Served() {
-			owner = s.Owner().ID
+	n.disk.Flush()
+	for _, heir := range engines[1:] {
+		heir.dispatch()
+		heir.links.Inherit(n.links)
+	}
+	for slot := range uint16(slots) {
+		if heir := engines[n.cfg.Home(slot)]; heir != n {
+			n.yieldSlot(slot, heir)
 		}
-		s.StepDown()
+	}
+	for _, heir := range engines[1:] {
+		n.paxos.ReturnTable(heir.paxos)
+		heir.disk.Inherit(n.disk)
+		heir.dispatch()
+		heir.links.AgreeOnTime()
+	}
+	n.disk.ForgetYielded()
+}
+
+func (n *Node) yieldSlot(slot uint16, heir *Node) {
+	if s := n.paxos.Slot(slot); s != nil {
+		doubtful := n.dater.Doubtful(s)
+		adopted := s.Yield(heir.paxos, func(p *quorum.Peer) bool { return heir.links.SameRun(n.links, p) })
+		if doubtful {
+			heir.dater.Doubt(adopted)
+		}
 		n.dispatch()
 	}
-	n.router.Yield(slot, to.router)
-	if s == nil {
-		return 0
-	}
-	// The file must have the slot's last records from here, and then its first from there,
-	// before this engine's next flush stops asking for the commits that hold it.
-	n.disk.Flush()
-	records := s.Yield(nil)
-	to.adopt(slot, records, owner)
-	if permit := s.Permit(); permit != nil {
-		to.Allow(*permit) // An operator gives it only once.
-	}
-	n.dispatch()
-	return len(records)
-}
-
-func (n *Node) adopt(slot uint16, records []byte, owner NodeID) {
-	n.executor.EndBatch() // Loading may compact the table, so no register may be open.
-	n.dispatch()
-	err := n.disk.Adopt(records)
-	if err == nil {
-		err = n.paxos.StartSlot(slot, owner)
-	}
-	if err != nil {
-		panic("engine: a slot's own records cannot be loaded: " + err.Error())
-	}
-	n.dispatch()
-	n.disk.Flush()
+	n.router.Yield(slot, heir.router)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
 
@@ -101,10 +100,6 @@ func (r *runner) submit(now time.Duration) {
 	if r.taken.Len() == 0 {
 		return
 	}
-	limit := requestTime
-	if r.core.Spreading() { // It has the requests of all shards, each of which has had its frames.
-		limit *= shard.Most
-	}
 	for began := time.Now(); ; {
 		for size := 0; r.taken.Len() > 0 && len(r.chunk) < chunkRequests && size < chunkBytes; {
 			a := r.taken.Pop()
@@ -120,7 +115,7 @@ func (r *runner) submit(now time.Duration) {
 		r.submitted.Add(int64(len(r.chunk)))
 		clear(r.chunk)
 		r.chunk = r.chunk[:0]
-		if r.taken.Len() == 0 || time.Since(began) >= limit {
+		if r.taken.Len() == 0 || time.Since(began) >= requestTime {
 			return
 		}
 	}

@@ -54,6 +54,7 @@ type Node struct {
 	Output Output
 	Stats  Stats
 	Table  table.Table
+	Borrowing
 
 	self   *quorum.Peer
 	peers  *quorum.Directory
@@ -70,10 +71,12 @@ type Node struct {
 
 // NewNode returns a node with no slots. Self has the node's own incarnation.
 func NewNode(self *quorum.Peer, peers *quorum.Directory, limits Limits, random *rand.Rand) *Node {
-	return &Node{self: self, peers: peers, limits: limits, random: random, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
+	n := &Node{self: self, peers: peers, limits: limits, random: random, RecordLimit: math.MaxInt, MemoryLimit: math.MaxInt64}
+	n.Tables = table.Group{&n.Table}
+	return n
 }
 
-func (n *Node) outOfMemory() bool { return n.Table.Memory().Used >= n.MemoryLimit }
+func (n *Node) outOfMemory() bool { return n.Tables.Usage().Used >= n.MemoryLimit }
 
 // Slot returns a slot of which something is known, or nil.
 func (n *Node) Slot(id uint16) *Slot {
@@ -109,7 +112,11 @@ func (n *Node) walk(yield func(*Slot) bool) {
 func (n *Node) open(id uint16) *Slot {
 	s := n.Slot(id)
 	if s == nil {
-		s = &Slot{progress: progress{id: id}, registers: n.Table.NewSlot()}
+		home := &n.Table
+		if len(n.Tables) > 1 {
+			home = n.Tables[n.Home(id)]
+		}
+		s = &Slot{progress: progress{id: id}, registers: home.NewSlot()}
 		n.add(s)
 	}
 	return s

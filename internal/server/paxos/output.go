@@ -122,4 +122,6 @@ const (
 	// OwnerLost means that the owner's link has ended, and OwnerSilent that it is suspect.
 	OwnerLost
 	OwnerSilent
+	// Yielded means that the tenure has passed from one Node of the process to another.
+	Yielded
 )

@@ -90,9 +90,6 @@ func (s *Slot) AwaitsPermit() bool { return s.Vacant() && s.leeway.accounted }
 // Permitted reports whether a permit applies to the slot's campaigns.
 func (s *Slot) Permitted() bool { return s.leeway.permit != nil }
 
-// Permit returns the one that the slot has been given and has not used, or nil.
-func (s *Slot) Permit() *Permit { return s.leeway.permit }
-
 // Allow acts on a permit, unless the slot has found an owner meanwhile.
 func (n *Node) Allow(p Permit) {
 	var members []quorum.NodeID

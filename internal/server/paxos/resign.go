@@ -70,12 +70,18 @@ func (l *Leader) resignIfIdle() {
 // StepDown ends the tenure at once. What is proposed and not chosen may yet be finished by the next owner.
 func (l *Leader) StepDown() { l.end(nil, Interrupted) }
 
-func (l *Leader) end(successor *quorum.Peer, why Reason) {
+// close is the part of a tenure's end that concerns this node alone.
+func (l *Leader) close(why Reason) {
 	s := l.slot
 	s.assert(s.leader == l, "a tenure ends once")
 	l.ended, s.leader = true, nil
 	s.node.Stats.OwnedSlots--
 	l.emit(Deposed, nil, why)
+}
+
+func (l *Leader) end(successor *quorum.Peer, why Reason) {
+	s := l.slot
+	l.close(why)
 	for i := range l.followers {
 		s.sendResign(l.followers[i].peer, l.epoch, successor)
 	}

@@ -52,12 +52,12 @@ func New(config Config) *Set {
 	c.Limits = cmp.Or(c.Limits, engine.DefaultLimits())
 	c.File = engine.NewFile(c.Limits)
 	s := &Set{File: c.File, layout: cmp.Or(config.Layout, Standard), resting: engine.Ready{Wake: time.Hour}}
-	s.linked = map[engine.NodeID]bool{}
+	s.linked = map[engine.NodeID]stage{}
 	if config.Spread {
-		s.spread, s.wanted = engine.Slots, engine.Slots
+		s.stage = spread
 	}
 	for i := range s.layout.Shards {
-		c.Shard, c.Has = i, func(slot uint16) bool { return s.Of(slot) == i }
+		c.Shard, c.Home, c.Has = i, s.layout.Of, func(slot uint16) bool { return s.Of(slot) == i }
 		s.engines = append(s.engines, engine.New(c))
 	}
 	return s
@@ -66,9 +66,9 @@ func New(config Config) *Set {
 // Len returns the number of shards, whether they have slots yet or not.
 func (s *Set) Len() int { return len(s.engines) }
 
-// InUse returns the number of shards that may have slots. They are the first.
+// InUse returns the number of shards that have slots. They are the first.
 func (s *Set) InUse() int {
-	if s.spread == 0 {
+	if !s.IsSpread() {
 		return 1
 	}
 	return len(s.engines)
@@ -79,7 +79,7 @@ func (s *Set) Layout() Layout { return s.layout }
 
 // Of returns the shard that has a slot now.
 func (s *Set) Of(slot uint16) int {
-	if int(slot) >= s.spread {
+	if !s.IsSpread() {
 		return 0
 	}
 	return s.layout.Of(slot)
@@ -130,10 +130,14 @@ var All = Mask{true, true, true, true}
 
 // Advance begins the step of a shard that runs beside others. See engine.Node.Advance.
 func (s *Set) Advance(shard int, mono time.Duration, wall time.Time) {
+	s.share(shard)
+	s.engines[shard].Advance(mono, wall)
+}
+
+func (s *Set) share(shard int) {
 	if s.InUse() > 1 {
 		s.engines[shard].Share(s.InUse(), s.useBeside(shard))
 	}
-	s.engines[shard].Advance(mono, wall)
 }
 
 // AdvanceTogether begins steps that are taken one after another, in the order of the shards. It
@@ -192,7 +196,7 @@ func (s *Set) PeerDown(shard int, id engine.NodeID) {
 func (s *Set) Receive(channel int, from engine.NodeID, frame []byte) error {
 	switch {
 	case channel == noticeChannel:
-		return s.onNotice(frame)
+		return s.onNotice(from, frame)
 	case channel >= len(s.engines):
 		return errChannel
 	}
@@ -207,10 +211,16 @@ func (s *Set) Submit(shard int, requests []*engine.Request) { s.engines[shard].S
 
 // SubmitAny takes requests for any slots. Until those are spread it may be called in a step of the first shard.
 func (s *Set) SubmitAny(requests []*engine.Request) {
-	if s.wanted == 0 {
+	if s.stage == gathered {
 		s.engines[0].SubmitAll(requests)
-	} else {
-		s.dispatch(requests)
+		return
+	}
+	for _, r := range requests {
+		if s.IsSpread() {
+			s.engineOf(r.Slot).Submit(r)
+		} else {
+			s.held = append(s.held, heldRequest{r, s.mono})
+		}
 	}
 }
 
@@ -221,13 +231,16 @@ func (s *Set) Flush(shard int) (ready *engine.Ready, notices []Notice) {
 		return &s.resting, nil // It must send nothing: the previous release knows one channel.
 	}
 	e := s.engines[shard]
-	spreading := shard == 0 && s.Spreading()
 	if shard == 0 {
 		notices = s.spreadMore()
 	}
 	ready = e.Flush()
-	if spreading {
-		ready.Wake = min(ready.Wake, s.untilNextMove())
+	if shard == 0 && s.Spreading() {
+		s.distance = ready.Distance
+		ready.Wake = min(ready.Wake, s.untilMove())
+		if s.stage == draining && e.Drained() { // The flush has ended the last request.
+			ready.Wake = 0
+		}
 	}
 	if s.InUse() > 1 {
 		use := e.Use()

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -10,30 +9,32 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// This file spreads a running node's slots from the first shard over all, in the order of their numbers.
+// This file spreads a running node's slots from the first shard over all, in one move.
 //
-// For a slot that moves it is as if the node had restarted: see paxos.Slot.Yield. So no answer
-// depends on when nodes move it. But members that have it in different shards cannot hear each
-// other. So each node tells its peers how far it has come, ahead of the frames that follow from
-// that, and they keep up with the furthest. The slot then waits for one takeover.
-//
-// A node goes on by itself only once the slots that it moved last are served again. So a busy
-// cluster takes longer, and never has more than a few slots waiting.
+// A slot that moves only loses some messages: see paxos.Slot.Yield. So no answer depends on when
+// nodes move. But members that have it in different shards cannot hear each other, and a slot
+// whose owner awaits answers needs a takeover. So the nodes hold new requests back, let those under
+// way end, and then move together. Each tells its peers its stage, ahead of the frames that follow from it.
 
 const (
 	// Channels is the number of channels that a link must keep apart: one for each shard, and one for notices.
 	Channels      = Most + 1
 	noticeChannel = Most
 
-	// A move takes the slots of moveStripes, until it has copied moveBytes. A node that is behind
-	// its peers makes up to hurriedMoves at a time.
-	moveStripes  = 2
-	moveBytes    = 1 << 20
-	hurriedMoves = 2
-	// For closingTime before a move, requests for its slots are held, so that it interrupts few.
-	closingTime = 3 * time.Millisecond
-	// After longestWait the next move does not wait for the last. It may have had no slot that is held here.
-	longestWait = 250 * time.Millisecond
+	// After longestDrain, beyond a few round trips, a node moves although requests are under way.
+	longestDrain = 100 * time.Millisecond
+)
+
+// stage is how far a node has come. A notice is that one byte.
+type stage byte
+
+const (
+	gathered stage = iota
+	// draining: it holds new requests back.
+	draining
+	// drained: its own requests have ended, too.
+	drained
+	spread
 )
 
 var (
@@ -55,22 +56,15 @@ type Notice struct {
 	Channel int
 }
 
-// spreading is how far the slots are spread. Only steps of the first shard change it.
+// spreading is changed only by steps of the first shard.
 type spreading struct {
-	// The slots below spread are in their own shards. wanted is where that is going, and
-	// furthest the most that a peer has named.
-	spread, wanted, furthest int
-	// The last move, at movedAt, began with the slot moved. If closing, the next is at moveAt.
-	moved           int
-	movedAt, moveAt time.Duration
-	closing         bool
-	// held are the requests for the slots that are closing.
-	held []heldRequest
-	// sorted is scratch space.
-	sorted [Most][]*engine.Request
+	stage stage
+	// drainingAt is when requests were first held back, and distance is that of the first shard's last Ready.
+	drainingAt, distance time.Duration
+	held                 []heldRequest
 
-	// linked has the peers with links, and untold those that are due a notice.
-	linked map[engine.NodeID]bool
+	// linked has the stage of each peer with a link, and untold those that are due a notice.
+	linked map[engine.NodeID]stage
 	untold []engine.NodeID
 	// These are the clocks of AdvanceTogether.
 	mono time.Duration
@@ -84,120 +78,85 @@ type heldRequest struct {
 
 // Spread starts to give every shard its slots. It must wait until no node of the previous release is left.
 func (s *Set) Spread() {
-	if s.wanted == 0 {
-		s.wanted, s.closing, s.moveAt = engine.Slots, true, s.mono+closingTime
+	if s.stage == gathered {
+		s.drainingAt = s.mono
+		s.reach(draining)
 	}
 }
 
 // Spreading reports whether slots are about to move.
-func (s *Set) Spreading() bool { return s.spread < s.wanted }
+func (s *Set) Spreading() bool { return s.stage == draining || s.stage == drained }
 
 // IsSpread reports whether every slot is in its own shard, for good.
-func (s *Set) IsSpread() bool { return s.spread == engine.Slots }
+func (s *Set) IsSpread() bool { return s.stage == spread }
+
+func (s *Set) reach(next stage) { s.stage, s.untold = next, slices.Sorted(maps.Keys(s.linked)) }
 
 func (s *Set) noteLink(id engine.NodeID) {
-	s.linked[id] = true
-	if s.spread > 0 {
+	s.linked[id] = gathered
+	if s.stage != gathered {
 		s.untold = append(s.untold, id)
 	}
 }
 
-func (s *Set) onNotice(frame []byte) error {
-	if len(frame) != 2 || binary.LittleEndian.Uint16(frame) > engine.Slots {
+func (s *Set) onNotice(from engine.NodeID, frame []byte) error {
+	if len(frame) != 1 || stage(frame[0]) == gathered || stage(frame[0]) > spread {
 		return errNotice
 	}
-	s.furthest = max(s.furthest, int(binary.LittleEndian.Uint16(frame)))
-	if s.wanted == 0 { // The peer has heard what this node's cluster agent soon will.
+	theirs := stage(frame[0])
+	if known, linked := s.linked[from]; linked {
+		s.linked[from] = max(known, theirs)
+	}
+	if s.stage == gathered { // The peer has heard what this node's cluster agent soon will.
 		s.Spread()
 		for i := 1; i < len(s.engines); i++ {
 			s.Advance(i, s.mono, s.wall)
 		}
 	}
-	if s.furthest > s.spread {
+	if theirs == spread && s.Spreading() {
 		s.move()
 	}
 	return nil
 }
 
-// untilNextMove is how long the first shard may wait for its next step.
-func (s *Set) untilNextMove() time.Duration {
-	switch {
-	case s.furthest > s.spread:
-		return 0
-	case s.closing:
-		return max(s.moveAt-s.mono, 0)
-	}
-	return closingTime
+// untilMove is how long the node may yet wait for requests to end.
+func (s *Set) untilMove() time.Duration {
+	return max(s.drainingAt+longestDrain+4*s.distance-s.mono, 0)
 }
 
-// dispatch gives each request to the shard that has its slot now.
-func (s *Set) dispatch(requests []*engine.Request) {
-	for _, r := range requests {
-		if slot := int(r.Slot); s.closing && slot >= s.spread && slot < s.moveEnd() {
-			s.held = append(s.held, heldRequest{r, s.mono})
-		} else {
-			s.sorted[s.Of(r.Slot)] = append(s.sorted[s.Of(r.Slot)], r)
-		}
-	}
-	for i, e := range s.engines {
-		e.SubmitAll(s.sorted[i])
-		clear(s.sorted[i])
-		s.sorted[i] = s.sorted[i][:0]
-	}
-}
-
-// spreadMore moves the slots that are due, and returns the notices that are.
+// spreadMore takes the next stage if it is due, and returns the notices that are.
 func (s *Set) spreadMore() (notices []Notice) {
-	switch {
-	case !s.Spreading():
-	case s.untilNextMove() == 0:
+	if s.stage == draining && s.engines[0].Drained() {
+		s.reach(drained)
+	}
+	if s.Spreading() && (s.untilMove() == 0 || s.allDrained()) {
 		s.move()
-	case !s.closing && (s.mono >= s.movedAt+longestWait || s.servedAgain()):
-		s.closing, s.moveAt = true, s.mono+closingTime
 	}
 	for _, id := range s.untold {
-		frame := engine.Frame{To: id, Data: binary.LittleEndian.AppendUint16(nil, uint16(s.spread))}
-		notices = append(notices, Notice{frame, noticeChannel})
+		notices = append(notices, Notice{engine.Frame{To: id, Data: []byte{byte(s.stage)}}, noticeChannel})
 	}
 	s.untold = nil
 	return notices
 }
 
-// servedAgain reports whether some slots of the last move are held here, and all of those are served.
-func (s *Set) servedAgain() (served bool) {
-	for slot := uint16(s.moved); int(slot) < s.spread; slot++ {
-		if e := s.engineOf(slot); e.Holds(slot) {
-			if e.Owner(slot) == 0 {
-				return false
-			}
-			served = true
+func (s *Set) allDrained() bool {
+	for _, theirs := range s.linked {
+		if theirs < drained {
+			return false
 		}
 	}
-	return served
-}
-
-// moveEnd returns the first slot beyond the next move. The last takes all that are not in use.
-func (s *Set) moveEnd() int {
-	if end := (s.spread>>s.layout.StripeBits + moveStripes) << s.layout.StripeBits; end < s.layout.Slots {
-		return end
-	}
-	return engine.Slots
+	return s.stage == drained
 }
 
 func (s *Set) move() {
-	end, budget := s.moveEnd(), moveBytes
-	if s.furthest > s.spread {
-		end, budget = s.furthest, hurriedMoves*moveBytes
+	s.reach(spread)
+	s.engines[0].Yield(s.engines, s.layout.Slots)
+	for i, e := range s.engines {
+		s.uses[i] = e.Use()
 	}
-	s.moved, s.movedAt, s.closing = s.spread, s.mono, false
-	for s.spread < end && budget > 0 {
-		slot := uint16(s.spread)
-		s.spread++
-		if to := s.layout.Of(slot); to != 0 && int(slot) < s.layout.Slots {
-			budget -= s.engines[0].Yield(slot, s.engines[to])
-		}
+	for i := range s.engines {
+		s.share(i)
 	}
-	s.untold = slices.Sorted(maps.Keys(s.linked))
 	for _, h := range s.held {
 		h.Queued += s.mono - h.since
 		s.engineOf(h.Slot).Submit(h.Request)

@@ -70,12 +70,6 @@ func TestPartsAndDraftsMatchMaps(t *testing.T) {
 		}
 		s.Put(held.change(random, adds, drops), When{})
 		s.table.Compact()
-		if step%70 == 0 { // It must outlast a merge into a table with cells and annexes of its own.
-			host := (&Table{BucketRecords: 8}).NewSlot()
-			host.Put(partsModel{}.change(rand.New(rand.NewPCG(5, 6)), 3*leafEntries, 0), When{})
-			host.table.Merge(s.table, []*Slot{&s})
-			host.Clear()
-		}
 		switch choice := random.IntN(20); {
 		case choice == 0:
 			s.ForkDraft(key)

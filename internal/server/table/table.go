@@ -38,7 +38,7 @@ type Table struct {
 	// leaves are empty ones, of full size. The rest is scratch space.
 	leaves    []leaf
 	links     []link
-	withParts []Record
+	withParts []found
 }
 
 // Memory is what a table takes.
@@ -68,6 +68,17 @@ func (t *Table) enlist(s *Slot) {
 		s.buckets = append(s.only[:0], s.buckets...)
 	case t.slots[s.listedAt-1] != s:
 		panic("table: a slot was copied after its first use")
+	}
+}
+
+// MoveTo puts the slot at another address. It must not be used at this one again.
+func (s *Slot) MoveTo(to *Slot) {
+	*to = *s
+	if &s.buckets[0] == &s.only[0] {
+		to.buckets = to.only[:]
+	}
+	if s.listedAt > 0 {
+		s.table.slots[s.listedAt-1] = to
 	}
 }
 

@@ -148,14 +148,18 @@ func TestTableGrowsAndShrinks(t *testing.T) {
 	}
 }
 
-func TestMergedSlotsGoOn(t *testing.T) {
-	m, other := newModelled(t, 1, 3, 16), newModelled(t, 2, 3, 16)
+func TestMovedSlotsGoOn(t *testing.T) {
+	m := newModelled(t, 1, 3, 16)
 	for number := range 9000 {
 		m.write(number, false)
-		other.write(number, false)
+		if number == 10 || number == 5000 { // with one bucket, and with many
+			for i, former := range m.slots {
+				m.slots[i] = new(Slot)
+				former.MoveTo(m.slots[i])
+				*former = Slot{}
+			}
+		}
 	}
-	m.table.Merge(other.table, other.slots)
-	m.slots, m.models = append(m.slots, other.slots...), append(m.models, other.models...)
 	m.check()
 	for number := range 9000 {
 		m.write(number, number%4 != 0)

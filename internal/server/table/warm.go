@@ -16,7 +16,7 @@ type Target struct {
 const warmGroup = 64
 
 // Warm starts to bring the targets' memory into the processor's cache, and changes
-// nothing. It does best with 32 to 64 targets.
+// nothing. It does best with 32 to 64 targets, which may be of any table of a Group.
 //
 // Finding one register among millions takes several cache misses, each of which
 // needs the one before. Here every loop takes one such step for all targets, so
@@ -49,24 +49,30 @@ func (t *Table) warm(targets []Target) {
 	for i, target := range targets {
 		b, at := buckets[i], target.Hash.Position()
 		if l := b.links()[b.seek(at)]; l.position() == at && l != gap {
-			r := t.record(l)
+			r := target.Slot.table.record(l)
 			r.fetch()
 			if target.Slot.partSets > 0 {
-				withParts = append(withParts, r)
+				withParts = append(withParts, found{target.Slot.table, r})
 			}
 		}
 	}
-	t.warmParts(withParts)
+	warmParts(withParts)
 	t.withParts = withParts
 }
 
-func (t *Table) warmParts(records []Record) {
+// found is a record, and the table that has it.
+type found struct {
+	table *Table
+	Record
+}
+
+func warmParts(records []found) {
 	for _, r := range records {
-		t.fetchSet(r)
+		r.table.fetchSet(r.Record)
 	}
 	for _, r := range records {
 		// A lone part is mostly a value, which is about to be read or replaced.
-		if parts := t.partsAt(r.partsPlace()); parts != nil && parts.count == 1 {
+		if parts := r.table.partsAt(r.partsPlace()); parts != nil && parts.count == 1 {
 			data := parts.part(parts.own()[0]).Data
 			prefetch.Slice(data[:min(len(data), fetchedBytes)])
 		}

@@ -285,7 +285,13 @@ var mistakes = []mistake{
 		{"engine/persist/file.go", "return f.number, buffer", "if f.storing { return f.number - 1, buffer }; return f.number, buffer"},
 	}},
 	{name: "a slot that moves without its hard state", aim: "--scenes --faults=link-reset", edits: []edit{
-		{"paxos/yield.go", "dst = s.AppendHardState(dst)", "s.hard.promise = 0; dst = s.AppendHardState(dst)"},
+		{"paxos/yield.go", "adopted = to.take(s)", "if s.leader == nil { s.hard.promise = 0 }; adopted = to.take(s)"},
+	}},
+	{name: "a shard that needs none of the commits that it inherits", aim: "--faults=wide-crash", edits: []edit{
+		{"engine/persist/carry.go", "c.turns.Push(turn{s, t.mark})", "c.turns.Push(turn{s, c.file.watermark})"},
+	}},
+	{name: "a shard that does not wait for the commit that it inherits", story: "TestAnHeirVouches", in: "../../../server/engine", edits: []edit{
+		{"engine/persist/load.go", "d.needed = max(d.needed, from.needed)", ""},
 	}},
 	{name: "a slot that its former shard still answers for", story: "ForASlotThatItHasYielded", in: "../../../server/engine", edits: []edit{
 		{"engine/receive.go", "!n.cfg.Has(slot)", "false"},

@@ -12,11 +12,13 @@ import (
 // accept that has just been proposed is never refused, and deletes always get through.
 
 func (x *Executor) memoryUse() ceiling.Use {
-	return ceiling.Use{Total: x.Node.Table.Memory().Used + x.Others.Memory, Receipts: x.Node.Table.ReceiptBytes + x.Others.ReceiptBytes}
+	own := x.Node.Tables.Usage()
+	return ceiling.Use{Total: own.Used + x.Others.Memory, Receipts: own.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
 func (x *Executor) diskUse() ceiling.Use {
-	return ceiling.Use{Total: x.Node.Table.Bytes + x.Others.LiveBytes, Receipts: x.Node.Table.ReceiptBytes + x.Others.ReceiptBytes}
+	own := x.Node.Tables.Usage()
+	return ceiling.Use{Total: own.Bytes + x.Others.LiveBytes, Receipts: own.ReceiptBytes + x.Others.ReceiptBytes}
 }
 
 // MemoryLevel returns how full this node's memory is.

@@ -17,9 +17,9 @@ func (u *Use) Add(v *Use) {
 
 // Use returns this engine's.
 func (x *Executor) Use() Use {
-	t := &x.Node.Table
+	t := x.Node.Tables.Usage()
 	return Use{
-		Memory: t.Memory().Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes,
+		Memory: t.Used, LiveBytes: t.Bytes, ReceiptBytes: t.ReceiptBytes,
 		Pending: x.Router.Pending(), PendingBytes: x.Router.PendingBytes(),
 		Waiting: x.rounds.waiting, WaitingBytes: x.rounds.waitingBytes, DeferredBytes: x.backlog.bytes, Watches: x.watches.count,
 	}

@@ -96,7 +96,8 @@ func (c *carrier) ordinal(commit uint64) uint32 { return uint32(commit + 1 - c.f
 // part says what the engine needs of the file. The turns are in order of their marks, so the
 // first has the oldest commit.
 func (c *carrier) part() part {
-	p := part{holdings{int64(c.turns.Len()), c.node.Table.Records, c.node.Table.Bytes}, needsNothing}
+	held := c.node.Tables.Usage()
+	p := part{holdings{int64(c.turns.Len()), held.Records, held.Bytes}, needsNothing}
 	if c.turns.Len() > 0 {
 		p.keepFrom = c.turns.Nth(0).commit
 	}
@@ -130,7 +131,6 @@ func (c *carrier) tick() {
 // whether it has left some of that share for the next step.
 func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 	c.enlist()
-	c.forget()
 	own := earnings(len(payload), c.file.full)
 	c.earn(c.file.earned + own)
 	if c.keptBytes() <= c.limits.KeptBytes || !c.behind() {
@@ -143,7 +143,6 @@ func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 		before := len(payload)
 		payload = c.goOn(payload, c.turns.Nth(0).slot)
 		c.credit -= len(payload) - before
-		c.forget()
 	}
 	c.credit += later
 	return payload, later > 0
@@ -271,10 +270,23 @@ func (c *carrier) takeParts(s *paxos.Slot, parts *table.Parts, from table.Ballot
 	return cut
 }
 
-// forget drops the first turns, as far as their slots have gone to another engine, which has written them anew.
-func (c *carrier) forget() {
-	for c.turns.Len() > 0 && c.turns.Nth(0).slot.Gone() {
-		c.turns.Pop()
-		c.underWay = mark{}
+// inherit takes over the turns of the slots that another engine has yielded to this one.
+func (c *carrier) inherit(from *carrier) {
+	for i := range from.turns.Len() {
+		t := from.turns.Nth(i)
+		if s := c.node.Slot(t.slot.ID()); s != nil {
+			c.turns.Push(turn{s, t.mark})
+		}
 	}
+	c.enlisted, c.counted = len(c.node.Known()), from.counted
+}
+
+// forgetYielded drops those turns. One that is under way begins again.
+func (c *carrier) forgetYielded() {
+	for range c.turns.Len() {
+		if t := c.turns.Pop(); !t.slot.Gone() {
+			c.turns.Push(t)
+		}
+	}
+	c.underWay = mark{}
 }

@@ -109,9 +109,17 @@ func (d *Disk) Start(lastCommit, keptFrom uint64) {
 	d.loader = loader{node: d.node}
 }
 
-// Adopt takes in the records of slots that another engine has given up, and stores them anew.
-// That engine's own records must be in the file already, or they could replace these.
-func (d *Disk) Adopt(records []byte) error {
-	d.node.Output.Records = append(d.node.Output.Records, records...)
-	return d.Load(records)
+// Inherit follows the yielding of another engine's slots to this one, which had none. The other
+// was flushed just before. What the slots have stored stays where it is, so this engine now needs
+// those commits, and must wait for the last.
+func (d *Disk) Inherit(from *Disk) {
+	if from.unjoined() > 0 {
+		panic("persist: records of a yielded slot could replace later ones")
+	}
+	d.needed = max(d.needed, from.needed)
+	d.carrier.inherit(&from.carrier)
+	d.Flush()
 }
+
+// ForgetYielded follows Inherit for all engines that were given slots of this one.
+func (d *Disk) ForgetYielded() { d.carrier.forgetYielded() }

@@ -246,7 +246,7 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 	if l.Moving() {
 		b.moving = append(b.moving, l)
 		// The slot is taken to be of this node's average size.
-		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Table.Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
+		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Tables.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
 		b.spend(b.pace.moveCost(b.toMove.count, copied))
 	}
 }

@@ -255,28 +255,3 @@ func (a *Arena) dropSpan(s *span) {
 	a.spans[s.number], a.views[s.number] = nil, view{}
 	a.vacant = append(a.vacant, uint32(s.number))
 }
-
-// Merge takes over the cells of another arena, and leaves that empty. The cells stay
-// where they are, but shift must be added to their Refs.
-func (a *Arena) Merge(other *Arena) (shift Ref) {
-	other.forgetRecent()
-	other.endMoves()
-	numbers, units := len(a.spans), a.regions.merge(&other.regions)
-	a.spans, a.views = append(a.spans, other.spans...), append(a.views, other.views...)
-	a.checkSpans()
-	a.haveClass(len(other.classes) - 1)
-	for number, s := range other.spans {
-		if s == nil {
-			a.vacant = append(a.vacant, uint32(numbers+number))
-			continue
-		}
-		s.number += int32(numbers)
-		if s.unit != noUnit {
-			s.unit += units
-		}
-		a.enter(s)
-	}
-	a.used, a.onHeap = a.used+other.used, a.onHeap+other.onHeap
-	*other = Arena{}
-	return Ref(numbers) << cellBits
-}

@@ -129,28 +129,6 @@ func TestMemoryFollowsUse(t *testing.T) {
 	}
 }
 
-func TestMergeKeepsCells(t *testing.T) {
-	a, b := newTenant(t, 1), newTenant(t, 2)
-	for _, n := range []*tenant{a, b} {
-		n.grow(24<<20, n.upTo(3000))
-		n.shrink(8 << 20)
-	}
-	b.arena.BeginCompaction()
-	shift := a.arena.Merge(&b.arena)
-	for _, h := range b.cells {
-		a.cells = append(a.cells, held{h.ref + shift, h.fill})
-	}
-	a.check()
-	a.compact()
-	a.grow(40<<20, a.upTo(3000))
-	a.check()
-	a.shrink(0)
-	a.compact()
-	if a.arena.Mapped() != 0 {
-		t.Errorf("%d bytes stay mapped for nothing", a.arena.Mapped())
-	}
-}
-
 func TestCellLargerThanARegion(t *testing.T) {
 	n := newTenant(t, 1)
 	n.grow(1, func() int { return regionBytes + 1 })

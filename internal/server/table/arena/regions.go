@@ -164,10 +164,3 @@ func (rs *regions) release(pages int) (more bool) {
 	}
 	return false
 }
-
-// merge returns what must be added to the numbers of the other's units.
-func (rs *regions) merge(other *regions) int32 {
-	units := int32(len(rs.list) * regionUnits)
-	rs.list, rs.resident = append(rs.list, other.list...), rs.resident+other.resident
-	return units
-}

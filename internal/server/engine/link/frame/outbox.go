@@ -70,6 +70,9 @@ func (o *Outbox) Linked(p *quorum.Peer) bool { return o.of(p).up }
 // Generation returns a number that changes whenever the peer's link ends.
 func (o *Outbox) Generation(p *quorum.Peer) uint32 { return o.of(p).generation }
 
+// RunOf returns the run of a peer to which its latest link goes.
+func (o *Outbox) RunOf(p *quorum.Peer) uint64 { return o.of(p).run }
+
 // Open begins a link to one run of a peer, which is owed a first frame.
 func (o *Outbox) Open(p *quorum.Peer, run uint64) {
 	l := o.of(p)

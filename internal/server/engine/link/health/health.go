@@ -40,6 +40,9 @@ func NewBoard(self *quorum.Peer) *Board { return &Board{self: self} }
 
 func (b *Board) says(p *quorum.Peer, some frame.Flags) bool { return b.said.At(p.Index).Has(some) }
 
+// Said returns the flags of a peer's last frame.
+func (b *Board) Said(p *quorum.Peer) frame.Flags { return *b.said.At(p.Index) }
+
 // Flags returns this node's health as its frames give it.
 func (b *Board) Flags() frame.Flags {
 	own := &b.Own
