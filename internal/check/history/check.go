@@ -23,9 +23,9 @@ const (
 	StaysDeleted    Promise = "deleted keys stay deleted"
 )
 
-// ErrUndecided means that the search for a linearization ran out of time. The
+// ErrUndecided means that the search for a linearization ran out of steps. The
 // other checks passed.
-var ErrUndecided = errors.New("the search for a linearization timed out")
+var ErrUndecided = errors.New("the search for a linearization gave up")
 
 // Breach is a broken promise, with the operations that show it.
 type Breach struct {

@@ -8,9 +8,9 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// searchTime bounds Porcupine's search, whose worst case is exponential in the
-// number of commands that overlap.
-const searchTime = 10 * time.Second
+// searchSteps bounds Porcupine's search, whose worst case is exponential in the number of commands
+// that overlap. It is some seconds' worth. A clock would make the verdict depend on the machine's pauses.
+const searchSteps = 50_000_000
 
 // point is Porcupine's state: the register, and what is needed to keep each
 // connection's order.
@@ -48,9 +48,13 @@ func (p point) play(m *move) (point, bool) {
 func search(before State, chain []*Op, e *effects) (Carry, error) {
 	var after State
 	var furthest *Op
+	steps := 0
 	model := porcupine.Model{
 		Init: func() any { return point{State: before} },
 		Step: func(state, input, _ any) (bool, any) {
+			if steps++; steps > searchSteps {
+				return false, nil
+			}
 			m := input.(*move)
 			next, ok := state.(point).play(m)
 			if !ok {
@@ -65,14 +69,14 @@ func search(before State, chain []*Op, e *effects) (Carry, error) {
 			return true, next
 		},
 	}
-	switch porcupine.CheckOperationsTimeout(model, operations(e), searchTime) {
-	case porcupine.Illegal:
-		detail := fmt.Sprintf("no order of the operations fits, starting from %+v; the search ended near", before)
-		return Carry{}, breach(Linearizable, detail, furthest)
-	case porcupine.Unknown:
+	switch {
+	case porcupine.CheckOperations(model, operations(e)):
+		return carryOf(before, after, chain, e.open), nil
+	case steps > searchSteps:
 		return Carry{}, ErrUndecided
 	default:
-		return carryOf(before, after, chain, e.open), nil
+		detail := fmt.Sprintf("no order of the operations fits, starting from %+v; the search ended near", before)
+		return Carry{}, breach(Linearizable, detail, furthest)
 	}
 }
 
