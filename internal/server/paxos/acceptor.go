@@ -93,7 +93,7 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
 	if len(n.Output.Records) > n.RecordLimit {
 		return false
 	}
-	if !fresh && n.outOfMemory() && c.Key[0] != HeaderSpace && s.registers.Grows(place.Record(), c) {
+	if s.refusesGrowth(fresh) && c.Key[0] != HeaderSpace && s.registers.Grows(place.Record(), c) {
 		return false
 	}
 	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, fresh)
@@ -109,6 +109,21 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
 	}
 	s.storeChange(state.Encoded, c, when)
 	return true
+}
+
+// refusesGrowth reports whether a state that takes more room must be left to other members.
+func (s *Slot) refusesGrowth(fresh bool) bool {
+	return !fresh && s.node.outOfMemory() || s.node.DiskNearlyOut && s.dispensable()
+}
+
+// dispensable reports whether the slot seems to be served by a majority with room, without this member. Should the
+// owner need it after all, that one steps down, and the next takeover brings this member up to date.
+func (s *Slot) dispensable() bool {
+	self := s.node.self
+	return s.owner != self && s.hard.floor.Epoch == s.hard.promise && !s.node.Upgrading &&
+		s.header.Majority(func(m *quorum.Member) bool {
+			return m.Peer != self && m.Present() && m.Peer.Heard() && !m.Peer.Stalled && !m.Peer.DiskFull
+		})
 }
 
 // acceptAs stores a state that was not proposed just now, under the given ballot.

@@ -87,7 +87,7 @@ func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 		l.sweep(f)
 	case owed.patches != nil && l.seq == adoptionSeq:
 		l.sweepAfter(f, owed.patches)
-	case p.MemoryFull:
+	case p.Full():
 		l.sweep(f)
 	default:
 		// It is known to differ, so skip the sweep that would take a round trip to show that.
@@ -151,7 +151,7 @@ func (l *Leader) onDiffers(f *follower, m *msg.Differs) {
 	}
 	marks := make(delta.Marks, len(c.ranges))
 	marks.Add(m.Marks)
-	noRoom, guess := c.listedAll && f.peer.MemoryFull, c.mayGuess && !f.peer.MemoryFull
+	noRoom, guess := c.listedAll && f.peer.Full(), c.mayGuess && !f.peer.Full()
 	*c = catchUp{todo: marks.Spans(c.ranges), guessing: guess, listedAll: !guess, since: m.Since}
 	if len(c.todo) == 0 || noRoom {
 		l.leaveBehind(f, Refused)

@@ -38,6 +38,12 @@ func (x *Executor) DiskLevel() ceiling.Level {
 	return max(x.diskUse().Level(x.DiskLimit), ceiling.Full)
 }
 
+// DiskNearlyOut reports whether a full disk holds half as much again as it has room for. With much more,
+// the file could not be written anew, and so deletes could never free any of it.
+func (x *Executor) DiskNearlyOut() bool {
+	return x.DiskLimit != 0 && x.diskUse().Total >= x.DiskLimit+x.DiskLimit/2
+}
+
 // receiptShare lets receipts have the memory that values leave.
 func (x *Executor) receiptShare() int64 {
 	use := x.memoryUse()

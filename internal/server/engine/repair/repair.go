@@ -123,6 +123,8 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 		r.queue(r.jobFor(l, p))
 	case p.MemoryFull && chosen > 0:
 		r.rest(r.jobFor(l, p), resting, retryFullAfter)
+	case p.DiskFull && chosen > 0: // It takes the growth as soon as it is needed.
+		r.rest(r.jobFor(l, p), spared, retryFullAfter)
 	default:
 		r.rest(r.jobFor(l, p), resting, retryAfter)
 	}

@@ -26,9 +26,12 @@ type Peer struct {
 	Suspect bool
 	// Stalled says that its disk takes no writes, so that it can promise nothing.
 	Stalled bool
-	// MemoryFull says that it has no room for more registers.
-	MemoryFull bool
+	// MemoryFull says that it has no room for more registers, and DiskFull that its disk is down to its reserve.
+	MemoryFull, DiskFull bool
 }
+
+// Full reports whether the peer may refuse growth.
+func (p *Peer) Full() bool { return p.MemoryFull || p.DiskFull }
 
 // Heard reports whether an answer from the peer can be expected soon.
 func (p *Peer) Heard() bool { return p.Alive && !p.Suspect }
