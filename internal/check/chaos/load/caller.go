@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -75,7 +76,7 @@ func (c *caller) anyNode() *Endpoint {
 func (c *caller) pace() {
 	now := c.Now()
 	if c.due > now {
-		time.Sleep(time.Duration(c.rng.Float64() * 2 * float64(c.due-now)))
+		wait.For(c.ctx, time.Duration(c.rng.Float64()*2*float64(c.due-now)))
 	}
 	c.due = max(c.due, now-50*time.Millisecond)
 }
