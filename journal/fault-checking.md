@@ -496,7 +496,7 @@ The next step is to raise it only while most slots have no owner.
 ## The check of shards, ceilings and the upgrade
 
 By a model that wrote none of the code, on builds up to 99de796. **No answer was wrong and no acknowledged write was lost**, in 162 million commands under 2,273 faults.
-It found three other faults, of which one is open. Only the last run on separate machines, and the reproductions of earlier faults, are of 99de796 itself.
+It found three other faults, of which one was mended only later. Only the last run on separate machines, and the reproductions of earlier faults, are of 99de796 itself.
 
 ### The promises
 
@@ -559,7 +559,7 @@ A run that does not finish reads little or nothing back. An earlier one with `-r
 |---|---|---|
 | A full node passed `--max-memory` while it restarted: 175 of 160 MiB alone, and 226 under load. Before shards it took 130 and 141. | The parts in which shards load were as large as commits. | 1bfda64 |
 | A refilled node kept its old disk's sign, and the cluster stayed unhealthy, until the load ended. | By reading: 600 ms for two reports in a row, which a busy node gives gently. | 8965b15. That seed was not run again. |
-| **Open.** A disk stalled for 2 s, and its machine then rebooted. Its untouched file counted as changed. With one disk really old and one empty, slots had no owner until the run gave up 2 min later, though three disks were intact. | By reading: a write that outlasts `WriteLease` leaves a change time beyond the stamp. | None. It refuses, and gives no wrong answer. |
+| A disk stalled for 2 s, and its machine then rebooted. Its untouched file counted as changed. With one disk really old and one empty, slots had no owner until the run gave up 2 min later, though three disks were intact. | By reading: a write that outlasts `WriteLease` leaves a change time beyond the stamp. | [The pulse](old-copies.md#a-write-that-outlasts-its-lease) |
 
 In the last, the status asked for `regrid resume`, which freed some slots but not the map's. Whether `node remove --lost` or `recover` gets out was not tried.
 One stall of shared storage before a reboot could do the same to several nodes at once.

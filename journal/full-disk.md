@@ -40,3 +40,20 @@ In 2 of 12 runs on crowded CPUs, a few plain `SET`s without ids got `UNKNOWN` in
 within 0.3 s of all three nodes saying so, 22 ms apart. So it is no timeout. The likely cause is a change of owner, since a node that is full first hands its slots over. Deletes worked in all 12.
 
 Renewals' receipts could still use the reserve up. [memory.md](memory.md) has the ceiling that ended that, for memory and disk alike.
+
+## A full disk in a minority
+
+Three nodes, of which one had a disk of 40 MB, took 60 MB of values, and then all were deleted. The small one had stored growth until no commit fitted. It stayed behind for good, while the status advised deleting keys.
+
+| Option | Verdict |
+|---|---|
+| One full disk stops growth, as for memory | A log file on one machine would stop the service. |
+| The owner leaves the member out | Deletes would not reach it either. |
+| The member always refuses growth beyond some level | If it is then needed, the slot is down, deletes included. |
+| **It refuses while a majority with room seems to serve without it, and only in an epoch in which it was swept** (39be0ea) | Its view can be wrong, as when another member is alive but untrusted. The owner then steps down after 1 s, and the next takeover brings it up to date. |
+
+It begins at one and a half times the disk's limit, so a disk that something else has filled for a while still has every write. The same run now stops at 19 MB, and is healthy after the deletes.
+
+The price is paid at a second fault, until the full member has caught up. In the engine's rig, a delete took 35 ms after another member's death, 66 ms after the owner's, and 1.07 s after another's reboot or stuck disk.
+
+Still open: a change of owner brings the member that slot's growth, and bursts of 10 MB, about the whole limit of that disk, did not fit in the reserve. The node then waits for room as before; after the deletes a restart freed it.

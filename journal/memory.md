@@ -75,6 +75,34 @@ Only the last was built. It lies at 110% of the limit, and the brim at 114%; the
 On disks of 24 MB, renewals are refused after 14,466, and reads and deletes go on. `TestNoCommandPassesTheCeiling` sends every write with seven forms of id, for memory and
 for the disk, restarts all nodes and deletes. With the levels above Full taken out, 11 of its 86 floods fail.
 
-Still outside: connections' own memory, and a full disk in a minority, which goes on storing what the majority accepts until its commits wait.
+Still outside then: [connections' own memory](#connections), and [a full disk in a minority](full-disk.md#a-full-disk-in-a-minority).
 
 The price with room to spare, in `BenchmarkCold` against 8df9e75 and with all else that changed in `register` meanwhile: an addition takes 265 to 269 ns, against 243 to 315, and a read 88 to 95, against 84 to 108.
+
+## Connections
+
+| One node with `--max-memory 128MiB`, 64 MiB at rest; single runs | Peak before | After |
+|---|--:|---|
+| 18,000 plain connections | 73 MiB | |
+| 8,000 with TLS | 99 MiB | 89 MiB; 2,709 refused |
+| The same, after one command of 100 KB each | **369 MiB** | 92 MiB; 7,335 refused or closed |
+
+`crypto/tls` keeps the buffer of the longest record for good. So a connection counts 1 KiB, or with TLS 6 KiB and three times its longest record.
+
+| Option | Verdict |
+|---|---|
+| Lower `--max-clients` to fit a fixed share | At the worst case of 54 KiB, 40,000 TLS clients would need a budget of 33 GiB. |
+| Count them as held bytes | That part ends at 256 MiB on any machine, so it would close clients of a node with plenty. |
+| **Connections and data take from the same room** | Beyond 4 MiB they lower the limit for data, and they are refused where data would pass the brim. Nothing changes for a node with room. |
+
+The first draft refused them once data was a fortieth over its limit. But renewals keep a full node a twentieth over, so nobody could have connected to delete. The two limits are set once a second, so both
+could take the same room within that second.
+
+## The C library's heaps
+
+Allowing 72 MiB of addresses for each thread of a build with cgo was no fix. With eleven CPUs under `ulimit -v` of 2.5 GiB, nodes got the least budget and still died as they started, in three runs of three. Such a node now
+starts itself anew with `MALLOC_ARENA_MAX=1`, and has a budget of 556 MiB. Calling `mallopt` would have brought C code and an external link into every build. Released binaries have no cgo.
+
+## `REG.FLOOR` and rights
+
+It answers for a key that its caller may not read, and stays so. The reply is made from the slot's header alone, clients that may only write need it to date their ids, and a hash tag takes any permitted prefix to any slot.

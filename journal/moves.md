@@ -125,3 +125,24 @@ and two of the first five were removed in 20 s, most of which is the pacing. No 
 
 A profile of an old node while growing shows no one large cost: 3.4% in the balancer, of which 2.4% is its lap over all slots, and 3% in reports for `status --wait`.
 So the tail probably comes from bursts, which a profile does not show. That was not traced.
+
+## Moves on starved cores
+
+Fault runs with two releases twice gave up on a removal at about 140 slots a second, where the pace allows 820. Six nodes, a rush of 4,000 a second and some busy loops on two cores showed the same with either release, or both.
+Two limits beside the pace depended on time. An owner had at most eight moves under way, and a move takes about six round trips. And a step that came late started no more moves than one in time.
+
+| Replacing one of five nodes; one run each | No loops | 12 loops | 40 loops |
+|---|--:|--:|---|
+| 8df9e75 | | 35 s | |
+| Both releases | 24 s | 39 s | 1,766 slots left after 80 s |
+| Before | 24 s | 33 s | 3,560 left |
+| Without the limit of eight | | 27 s | 92 left |
+| A late step makes up for that | | 27 s | 2,034 left |
+| **Both** (ad8fb91) | 23 s | 25 s | **38 s** |
+
+The pace and `Limits.Moves` still bound them. The limit of eight also held back any cluster with long round trips: at 150 ms, a simulated removal took 23 s with it and 6 without.
+
+Clients' p99 in the typical and the worst second of a replacement, at 80,000 a second with a core for each node, the builds side by side: 13.6 / 42, 28 / 248 and 9.9 / 61 ms before, and 9.7 / 55, 19 / 250 and 13.2 / 108 after.
+Steal was 1 to 6%, and the disk was shared, so that shows no difference.
+
+Slots that the previous release owns still move by its rules, so a mixed cluster on starved cores stays slower.

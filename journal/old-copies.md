@@ -83,3 +83,30 @@ like any other sign. The tests of a hidden old disk now hide it from the notes t
 
 A relabelling of an idle node's file put its change time past the lease, so the next power cut needed an operator. A node now looks four times a second, and renews its stamp. That alone would have
 hidden an old copy that is written over the file of a running node, so the stamp also names the last synced commit. A deleted marker is written again at the same pace.
+
+## A write that outlasts its lease
+
+A fault run (seed 1246504167) stalled a disk for 2 s and then rebooted its machine. The kernel dates a write when it makes it, so the intact file had a change time beyond its lease, and counted as old.
+With one disk really old and one empty, slots stayed down. One stall of shared storage could do that to every node. By its contents and times alone, such a file cannot be told from a copy that was written over it.
+
+| Option | Verdict |
+|---|---|
+| A longer lease | Another threshold: a stall has no bound. |
+| Renew after a write that was slow | `Tend` did that already. The usual order is that storage hangs, the process is killed, and the write lands after its death. |
+| No sign if the run record says that the node was writing | Every copy of a busy node would hide. |
+| Leave it to the peers' notes | They need a peer in reach that heard the later commits. |
+| An extended attribute or a side file with the last commit's number | `cp -a` brings it along. |
+| **A second file's change time, the *pulse*** | No copy can set that back. A sign now needs both times to be late. The node touches the pulse only while the data file is within its lease, so one stall can make only one of them late. |
+
+Only the last was built. The pulse is touched four times a second until it has passed the lease of an idle node, and synced once a second, off the commits' lock. A clean stop deletes it, and without it the earlier rule holds.
+So it does for a file of format 3, on which the previous release may have run since.
+
+**The price.** A copy from the last 3 s before a crash, written over the data file alone, is now left to the peers' notes, like a snapshot. Before, it showed if the restore came 2 s after the copy.
+Two stalls in a row, of which the second lets the change time reach the disk without its write, can still give a false sign.
+
+`TestAStalledWriteIsNoSign` stalls each change of a node's life in turn, and ends it at each of the next eight. Reading for it found a second case: a start blanked a torn commit before it renewed the lease.
+The simulator now lets a killed process's stalled writes land late.
+
+**The remedy that did not work.** In that run the status asked for `regrid resume`, and it left slots down. By hand, with one changed file, one copy and one empty file, it freed them all. But copies that do not count are used only
+once *every* node has answered, and an emptied directory comes back as a new node, whose former self is silent. The status named silent members of the slot, and no other silent node. That is the likely cause, though the run itself was not traced.
+A test now puts every combination of six states of five members, and three of another node, to both the status and `cluster/rescue`. In 81 of the 756 the status had advised a command that would do nothing (3915f7a).

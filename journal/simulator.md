@@ -183,4 +183,7 @@ Side by side on 400 seeds, this simulator played 26 and the released one 39. A q
 At 4b37a83, seeds 90,000,000 to 90,999,999 had no unsafe seed, and one that made no progress. That one is mended, and the million has not been run again.
 
 **90853318: an owner gets no result for its own slot.** The slot's epoch is that of one founded anew, and one member still names an owner under a higher epoch from the lost history. By the trace, the real owner's
-router keeps taking that higher claim, is misdirected, and asks again for good. A serving owner now takes no hearsay, and the seed passes. No story holds that yet.
+router keeps taking that higher claim, is misdirected, and asks again for good. A serving owner now takes no hearsay, and the seed passes. The seed had stopped failing
+before that fix, through an unrelated change; at 4b37a83 it fails without the fix and passes with it. `TestAnOwnerTakesNoHearsayOfALostHistory` holds it.
+
+Three seeds of a later million failed only because their process was paused during the search for a linearization, whose limit was a time. It is now a number of steps.

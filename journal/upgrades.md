@@ -55,5 +55,5 @@ wait in that time was 59 ms. The 50 s afterwards, with no step in them, had wait
 
 On a quiet machine, under the whole rush on four cores, the same steps took 44 s, with no failed operation and a longest wait of 45 ms (one run).
 
-**Open: removals in a mixed cluster can be slow.** Twice a fault run with both releases gave up on a removal that was still moving after two minutes, at about 140 slots a second. Both were short of CPU, one with
-six nodes on two shared cores. No answer was wrong. Whether the mix of releases adds to that was not found out.
+**Removals in a mixed cluster were slow.** Twice a fault run with both releases gave up on a removal that was still moving after two minutes, at about 140 slots a second. Both were short of CPU, one with
+six nodes on two shared cores. No answer was wrong. The mix was [not the cause](moves.md#moves-on-starved-cores).
