@@ -20,8 +20,8 @@ import (
 // question is safe: the answer to a later accept covers it.
 const mostQuestions = 1 << 18
 
-// lookAhead is how many questions ahead a leader is prefetched.
-const lookAhead = 8
+// lookAhead is how many questions' leaders are prefetched together.
+const lookAhead = 16
 
 // question is an accept up to a seq, or a confirm of a round.
 type question struct {
@@ -45,12 +45,12 @@ func (q *questions) ask(l *Leader, number, batch uint64) {
 	q.fresh++
 }
 
-// next removes and returns the next question to which the answer says yes. Those of
-// earlier batches, whose answers were lost, go too.
-func (q *questions) next(answer *msg.BatchAnswer) (yes question, found bool) {
-	for q.Len() > 0 && q.Nth(0).batch <= answer.Number {
-		if q.Len() > lookAhead {
-			q.Nth(lookAhead).leader.Prefetch()
+// answered removes a batch's questions, and passes on those to which the answer says yes.
+// Those of earlier batches, whose answers were lost, go too.
+func (q *questions) answered(answer *msg.BatchAnswer, yes func(*Leader, uint64)) {
+	for taken := 0; q.Len() > 0 && q.Nth(0).batch <= answer.Number; taken++ {
+		if taken%lookAhead == 0 {
+			q.prefetch(answer.Number)
 		}
 		asked := q.Pop()
 		if asked.batch != answer.Number || asked.leader.ended {
@@ -61,9 +61,14 @@ func (q *questions) next(answer *msg.BatchAnswer) (yes question, found bool) {
 				continue
 			}
 		}
-		return asked, true
+		yes(asked.leader, asked.number)
 	}
-	return question{}, false
+}
+
+func (q *questions) prefetch(batch uint64) {
+	for i := 0; i < min(lookAhead, q.Len()) && q.Nth(i).batch <= batch; i++ {
+		q.Nth(i).leader.Prefetch()
+	}
 }
 
 type peerQuestions struct {
@@ -135,17 +140,11 @@ func (b *sentBatches) forget(p *quorum.Peer) {
 }
 
 func (b *sentBatches) onStored(from *quorum.Peer, answer *msg.BatchAnswer) {
-	accepts := &b.of(from).accepts
-	for q, found := accepts.next(answer); found; q, found = accepts.next(answer) {
-		q.leader.onStored(from, q.number)
-	}
+	b.of(from).accepts.answered(answer, func(l *Leader, seq uint64) { l.onStored(from, seq) })
 }
 
 func (b *sentBatches) onConfirmed(from *quorum.Peer, answer *msg.BatchAnswer) {
-	confirms := &b.of(from).confirms
-	for q, found := confirms.next(answer); found; q, found = confirms.next(answer) {
-		q.leader.onConfirmed(from, q.number)
-	}
+	b.of(from).confirms.answered(answer, func(l *Leader, round uint64) { l.onConfirmed(from, round) })
 }
 
 // receivedBatch is the acceptor's side: the questions in the frame since its start, or since
