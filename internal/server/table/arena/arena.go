@@ -11,7 +11,10 @@ package arena
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
+
+	"github.com/regrid/regrid/internal/prefetch"
 )
 
 // Ref names a cell: its span's number, then its place in the span. It is never all ones.
@@ -138,9 +141,24 @@ func (a *Arena) Alloc(size int) Ref {
 func (a *Arena) Free(ref Ref) {
 	v := &a.views[ref>>cellBits]
 	a.used -= int64(v.size)
-	if c := &a.classes[v.class]; len(c.recent) < recentCells && v.size <= largestRecent && !v.leaving {
-		c.recent = append(c.recent, ref)
-	} else {
+	if v.size > largestRecent || v.leaving {
+		a.giveToSpan(ref)
+		return
+	}
+	c := &a.classes[v.class]
+	if len(c.recent) == recentCells {
+		a.giveToSpans(c.recent[:recentCells/2])
+		c.recent = slices.Delete(c.recent, 0, recentCells/2)
+	}
+	c.recent = append(c.recent, ref)
+}
+
+// giveToSpans lets the cells' cache misses overlap.
+func (a *Arena) giveToSpans(refs []Ref) {
+	for _, ref := range refs {
+		prefetch.Value(a.spans[ref>>cellBits])
+	}
+	for _, ref := range refs {
 		a.giveToSpan(ref)
 	}
 }
@@ -148,9 +166,7 @@ func (a *Arena) Free(ref Ref) {
 func (a *Arena) forgetRecent() {
 	for index := range a.classes {
 		c := &a.classes[index]
-		for _, ref := range c.recent {
-			a.giveToSpan(ref)
-		}
+		a.giveToSpans(c.recent)
 		c.recent = c.recent[:0]
 	}
 }
