@@ -26,37 +26,40 @@ const (
 	spareLeaves = 32
 )
 
-// seek returns where an ID is, or would go.
-func (l leaf) seek(id Ballot) (i int, found bool) {
-	if len(l) == 0 || l[len(l)-1].id.Less(id) {
-		return len(l), false // as for nearly every new part
+// finger is where a search of a large set last ended: entry i of leaf k. It is only a guess, so it
+// may lie anywhere. An owner goes through a busy register's packs in order to drop them, and
+// each step of a search from the middle would be a cache miss, on every member.
+type finger struct{ k, i int }
+
+// searchNear is sort.Search in steps that grow from a guess.
+func searchNear(n, guess int, reached func(int) bool) int {
+	low, high := min(guess, n), min(guess, n)
+	for step := 1; low > 0 && reached(low-1); step *= 2 {
+		low, high = max(low-step, 0), low-1
 	}
-	if !l[0].id.Less(id) {
-		return 0, l[0].id == id // as for nearly every part that goes
+	for step := 1; high < n && !reached(high); step *= 2 {
+		low, high = high+1, min(high+step, n)
 	}
-	i = sort.Search(len(l), func(i int) bool { return !l[i].id.Less(id) })
-	return i, l[i].id == id
+	return low + sort.Search(high-low, func(i int) bool { return reached(low + i) })
 }
 
 // seek returns where an ID is, or would go: entry i of leaf k.
-func (leaves tree) seek(id Ballot) (k, i int, found bool) {
+func (leaves tree) seek(id Ballot, near *finger) (k, i int, found bool) {
 	if len(leaves) == 0 {
 		return 0, 0, false
 	}
 	k = len(leaves) - 1
-	if id.Less(leaves[k][0].id) {
-		k = sort.Search(k, func(k int) bool { return id.Less(leaves[k+1][0].id) })
+	if last := leaves[k]; last[len(last)-1].id.Less(id) {
+		return k, len(last), false // as for nearly every new part
 	}
-	i, found = leaves[k].seek(id)
-	return k, i, found
-}
-
-// find returns nil for an ID that is not there.
-func (leaves tree) find(id Ballot) *entry {
-	if k, i, found := leaves.seek(id); found {
-		return &leaves[k][i]
+	k = searchNear(k, near.k, func(k int) bool { return id.Less(leaves[k+1][0].id) })
+	if k != near.k {
+		near.i = 0
 	}
-	return nil
+	l := leaves[k]
+	i = searchNear(len(l), near.i, func(i int) bool { return !l[i].id.Less(id) })
+	*near = finger{k, i}
+	return k, i, i < len(l) && l[i].id == id
 }
 
 func (leaves tree) insert(t *Table, k, i int, e entry) tree {

@@ -61,10 +61,19 @@ func (p *Parts) Get(id Ballot) ([]byte, bool) {
 }
 
 func (p *Parts) find(id Ballot) (entry, bool) {
-	if e := p.leaves(new([1]leaf)).find(id); e != nil {
-		return *e, true
+	leaves := p.leaves(new([1]leaf))
+	if k, i, found := p.seek(leaves, id); found {
+		return leaves[k][i], true
 	}
 	return entry{}, false
+}
+
+// seek searches the set's leaves. A small set is searched from its start, where most parts go.
+func (p *Parts) seek(leaves tree, id Ballot) (k, i int, found bool) {
+	if p != nil && p.annex != 0 {
+		return leaves.seek(id, &p.annexed().near)
+	}
+	return leaves.seek(id, &finger{})
 }
 
 func (p *Parts) part(e entry) Part { return Part{e.id, p.table.arena.Cell(e.cell)[:e.size:e.size]} }
@@ -73,7 +82,7 @@ func (p *Parts) part(e entry) Part { return Part{e.id, p.table.arena.Cell(e.cell
 // part's data, for a visitor that gathers them first and reads them later.
 func (p *Parts) Ascend(from Ballot, visit func(Part) bool) {
 	leaves := p.leaves(new([1]leaf))
-	for k, i, _ := leaves.seek(from); k < len(leaves); k, i = k+1, 0 {
+	for k, i, _ := p.seek(leaves, from); k < len(leaves); k, i = k+1, 0 {
 		for _, e := range leaves[k][i:] {
 			part := p.part(e)
 			prefetch.Slice(part.Data[:min(len(part.Data), fetchedBytes)])
@@ -95,7 +104,7 @@ func (p *Parts) DescendFrom(from Ballot, visit func(Part) bool) {
 	if len(leaves) == 0 {
 		return
 	}
-	k, end, found := leaves.seek(from)
+	k, end, found := p.seek(leaves, from)
 	if found {
 		end++
 	}
@@ -137,7 +146,7 @@ func (p *Parts) add(part Part) {
 	copy(t.arena.Cell(e.cell), part.Data)
 	p.tally(e, 1)
 	leaves := p.leaves(new([1]leaf))
-	switch k, i, found := leaves.seek(part.ID); {
+	switch k, i, found := p.seek(leaves, part.ID); {
 	case found:
 		p.release(leaves[k][i])
 		leaves[k][i] = e
@@ -153,7 +162,7 @@ func (p *Parts) add(part Part) {
 
 func (p *Parts) drop(id Ballot) {
 	leaves := p.leaves(new([1]leaf))
-	k, i, found := leaves.seek(id)
+	k, i, found := p.seek(leaves, id)
 	if !found {
 		return
 	}

@@ -150,3 +150,19 @@ func TestManySmallSetsAreOutOfTheCollectorsSightAndCompact(t *testing.T) {
 		model.check(t, s.Parts(s.Get(fmt.Append(nil, register))), Ballot{})
 	}
 }
+
+func TestASearchFromAnyGuessEndsInTheSamePlace(t *testing.T) {
+	for n := range 20 {
+		sorted := make([]int, n)
+		for i := range sorted {
+			sorted[i] = i
+		}
+		for want := range n + 1 {
+			for guess := range n + 3 {
+				if got := searchNear(n, guess, func(i int) bool { return sorted[i] >= want }); got != want {
+					t.Fatalf("among %d, from %d: found %d, want %d", n, guess, got, want)
+				}
+			}
+		}
+	}
+}

@@ -18,6 +18,7 @@ type annex struct {
 	// If hasTree, the set's entries are in tree and not in its cell.
 	hasTree bool
 	tree    tree
+	near    finger
 	// twin is the set with which this one shares parts' cells: a register's and its draft's. Both have trees.
 	twin *annex
 
@@ -169,8 +170,9 @@ func (a *annex) sharing(e entry) *entry {
 	if a == nil || a.twin == nil {
 		return nil
 	}
-	if shared := a.twin.tree.find(e.id); shared != nil && shared.cell == e.cell {
-		return shared
+	leaves := a.twin.tree
+	if k, i, found := leaves.seek(e.id, &a.twin.near); found && leaves[k][i].cell == e.cell {
+		return &leaves[k][i]
 	}
 	return nil
 }
