@@ -162,6 +162,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts.Go(func() error { return n.clearOld(alive) })
 	parts.Go(func() error { return n.tendDisk(alive) })
 	parts.Go(func() error { n.watchMemory(alive); return nil })
+	parts.Go(func() error { n.joinPages(alive); return nil })
 	parts.Go(func() error { n.logTakeovers(alive); return nil })
 	parts.Go(func() error { return ignore(n.driver.committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
