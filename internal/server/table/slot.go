@@ -179,13 +179,23 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	t.Receipts += int64(c.Receipts)
 	t.ReceiptBytes += int64(c.ReceiptBytes)
 
-	// A record keeps its cell while it fills three quarters of it.
 	shape := shapeOf(c, when.Exact)
-	if size := shape.size(); size <= len(held) && size >= len(held)-len(held)/4 {
+	if keepsCell(len(held), shape) {
 		held.fill(shape, c, partsPlace, when)
 	} else {
 		s.storeAfresh(p, shape, c, partsPlace, when)
 	}
+}
+
+// keepsCell reports whether a record stays in its cell, which it does while it fills three quarters.
+// For one with parts a third will do. Its head swells and shrinks as receipts gather and are
+// packed, and the cell is small beside the parts.
+func keepsCell(cell int, record shape) bool {
+	least := cell - cell/4
+	if record&hasParts != 0 {
+		least = cell / 3
+	}
+	return record.size() <= cell && record.size() >= least
 }
 
 // storeAfresh puts a state in a new cell. The change's bytes may lie in the old one.
