@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -37,12 +38,15 @@ type use struct {
 	slot uint16
 	// keyed says that it has a key, with that hash, and runs that it may be an operation to run here.
 	keyed, runs bool
+	// keepsParts says that it is an accept which adds and drops none.
+	keepsParts bool
 }
 
-// message is one whose envelope has been read.
+// message is one whose envelope has been read. So has its body, if it is an accept, as most are.
 type message struct {
 	msg.Envelope
-	body wire.Reader
+	body   wire.Reader
+	accept msg.Accept
 }
 
 // Submit takes a request, which comes back in Ready.Done within a second.
@@ -96,7 +100,7 @@ func (n *Node) prefetch(uses []use) {
 		}
 		s.Prefetch()
 		if u.keyed {
-			targets = append(targets, table.Target{Slot: s.Registers(), Hash: u.hash})
+			targets = append(targets, table.Target{Slot: s.Registers(), Hash: u.hash, KeepsParts: u.keepsParts})
 		}
 		if u.runs {
 			s.PrefetchRoles()
@@ -176,28 +180,41 @@ func (n *Node) readGroup(frame *wire.Reader) []message {
 		m := &n.inbox.messages[count]
 		m.body = wire.NewReader(frame.Bytes())
 		m.Envelope = msg.ReadEnvelope(&m.body)
+		if m.Kind == msg.KindAccept {
+			m.accept.Read(&m.body)
+		}
 		if m.body.Err() != nil {
 			frame.Fail()
 		}
-		u := &n.inbox.uses[count]
-		*u = use{slot: m.Slot, runs: m.Kind == msg.KindForward}
-		if key := msg.PeekKey(m.Kind, m.body); key != nil {
-			u.hash, u.keyed = table.HashOf(key), true
-		}
+		n.inbox.uses[count] = m.use()
 	}
 	n.prefetch(n.inbox.uses[:count])
 	return n.inbox.messages[:count]
 }
 
+func (m *message) use() use {
+	if m.Kind == msg.KindAccept {
+		c := &m.accept.State.Change
+		return use{slot: m.Slot, hash: table.HashOf(c.Key), keyed: true, keepsParts: c.Sum != 0 && len(c.Add)+len(c.Drop) == 0}
+	}
+	u := use{slot: m.Slot, runs: m.Kind == msg.KindForward}
+	if key := msg.PeekKey(m.Kind, m.body); key != nil {
+		u.hash, u.keyed = table.HashOf(key), true
+	}
+	return u
+}
+
 // handle gives a message to the part that it is for. Hash is that of its key, if it has one.
 func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
+	if m.Kind == msg.KindAccept {
+		m.accept.Hash = hash
+		return n.step(in.From, m.Envelope, &m.accept)
+	}
 	body, err := n.inbox.decoder.Body(m.Kind, &m.body)
 	if err != nil {
 		return err
 	}
 	switch body := body.(type) {
-	case *msg.Accept:
-		body.Hash = hash
 	case *msg.Forward:
 		return n.router.OnForward(n.executor, in, m.Envelope, body, hash)
 	case *msg.Reply:
@@ -244,11 +261,16 @@ func (n *Node) handle(in *frame.Inbound, m *message, hash table.Hash) error {
 			return nil
 		}
 	}
-	if !paxos.OfBatch(m.Kind) && n.elsewhere(m.Slot) {
-		n.paxos.Decline(m.Slot, body)
+	return n.step(in.From, m.Envelope, body)
+}
+
+// step gives consensus a message. It ignores the kinds that are not its own.
+func (n *Node) step(from *quorum.Peer, e msg.Envelope, body msg.Body) error {
+	if !paxos.OfBatch(e.Kind) && n.elsewhere(e.Slot) {
+		n.paxos.Decline(e.Slot, body)
 		return nil
 	}
-	return n.paxos.Step(in.From, m.Envelope, body) // It ignores the kinds that are not its own.
+	return n.paxos.Step(from, e, body)
 }
 
 // elsewhere reports whether another engine of this node has the slot.

@@ -36,7 +36,7 @@ func (a *acceptor) accept(b *testing.B, encoded []byte, warm bool) {
 		for r.Len() > 0 && len(a.targets) < len(a.changes) {
 			s, c := &a.slots[r.Below(benchSlots)], &a.changes[len(a.targets)]
 			c.Read(&r)
-			a.targets = append(a.targets, Target{s, HashOf(c.Key)})
+			a.targets = append(a.targets, Target{Slot: s, Hash: HashOf(c.Key)})
 		}
 		if warm {
 			a.table.Warm(a.targets)

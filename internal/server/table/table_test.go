@@ -238,7 +238,7 @@ func TestSteadyChangesMakeNoGarbage(t *testing.T) {
 	keys, head, targets := make([][]byte, 2000), make([]byte, 200), make([]Target, 2000)
 	for i := range keys {
 		keys[i] = fmt.Appendf(nil, "key%d", i)
-		targets[i] = Target{m.slots[i%4], HashOf(keys[i])}
+		targets[i] = Target{Slot: m.slots[i%4], Hash: HashOf(keys[i])}
 	}
 	round := func() {
 		m.table.Warm(targets)

@@ -10,6 +10,8 @@ import (
 type Target struct {
 	Slot *Slot
 	Hash Hash
+	// KeepsParts says that its parts will not be looked at.
+	KeepsParts bool
 }
 
 // warmGroup is how many lookups overlap.
@@ -51,7 +53,7 @@ func (t *Table) warm(targets []Target) {
 		if l := b.links()[b.seek(at)]; l.position() == at && l != gap {
 			r := target.Slot.table.record(l)
 			r.fetch()
-			if target.Slot.partSets > 0 {
+			if target.Slot.partSets > 0 && !target.KeepsParts {
 				withParts = append(withParts, found{target.Slot.table, r})
 			}
 		}

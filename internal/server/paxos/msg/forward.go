@@ -112,13 +112,10 @@ type Relayed struct{ Packet }
 
 func (*Relayed) Kind() Kind { return KindRelayed }
 
-// PeekKey returns the key that a message of this kind is about, or nil, given a
-// reader of its body.
+// PeekKey returns the key that a repair or a forwarded request is about, given a reader of
+// its body, and nil for another kind.
 func PeekKey(kind Kind, r wire.Reader) []byte {
 	switch kind {
-	case KindAccept:
-		r.Uvarint()
-		r.Byte()
 	case KindRepair:
 		r.Byte()
 	case KindForward:

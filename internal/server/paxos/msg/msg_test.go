@@ -108,8 +108,6 @@ func TestPeekKeyFindsTheKeyThatIsDecoded(t *testing.T) {
 	for _, sample := range samples() {
 		var want []byte
 		switch m := sample.(type) {
-		case *Accept:
-			want = m.State.Key
 		case *Repair:
 			want = m.State.Key
 		case *Forward:
