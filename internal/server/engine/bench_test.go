@@ -2,10 +2,13 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
@@ -134,13 +137,19 @@ func (g *rig) settle(b *testing.B) (steps int) {
 	return steps - 3
 }
 
+// laneOf hashes a lane's number, as the front hashes its name. Mere multiples would crowd the owners' tables.
+func laneOf(number int) uint64 {
+	var name [8]byte
+	return xxh3.Hash(binary.LittleEndian.AppendUint64(name[:0], uint64(number)))
+}
+
 // drive runs count operations, g.rate in each millisecond of the nodes' time.
 func (g *rig) drive(b *testing.B, count int, pick func() (register int, write bool)) {
 	for i := range count {
 		register, write := pick()
 		o := op.Op{Code: op.Get}
 		if write {
-			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: uint64(1+i%rigLanes) * 0x9e3779b97f4a7c15, Time: rigEpoch.Add(g.now).UnixMicro(), Acks: true}}
+			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: laneOf(i % rigLanes), Time: rigEpoch.Add(g.now).UnixMicro(), Acks: true}}
 		}
 		g.submit(register, o)
 		if (i+1)%g.rate == 0 {
