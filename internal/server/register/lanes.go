@@ -23,23 +23,20 @@ type Lanes struct {
 }
 
 const (
-	// A bucket has bucketLines cache lines of lineWays entries each.
-	bucketLines, lineWays = 3, 2
-	// maxLaneDoublings allows 12 MiB, for about 350,000 lanes.
+	laneWays = 7
+	// maxLaneDoublings allows 12 MiB, for about 400,000 lanes.
 	maxLaneDoublings = 16
 	// A table is cut into laneSegments once it has as many buckets.
 	laneSegments = 256
 )
 
-// laneBucket holds a lane in any of its lines, but nearly always in the one that the lane
-// prefers. So a lookup is one cache miss.
-type laneBucket [bucketLines]laneLine
-
-// laneLine fills a cache line. A free way has the time zero.
-type laneLine struct {
-	ways [lineWays]laneEntry
-	// evicted is the latest time that the bucket has forgotten, of the lanes that prefer this line.
+// laneBucket is three cache lines. A free way has the time zero.
+type laneBucket struct {
+	// tags has a byte of each way's lane, so that one comparison finds it.
+	tags uint64
+	// evicted is the latest time that the bucket has forgotten.
 	evicted int64
+	ways    [laneWays]laneEntry
 	_       uint64
 }
 
@@ -71,61 +68,35 @@ func (t *Lanes) Prefetch(encoded []byte) {
 
 func (t *Lanes) prefetch(lane uint64) {
 	if t != nil && len(t.segments) > 0 {
-		prefetch.Line(t.bucket(lane).preferred(lane))
+		prefetch.Value(t.bucket(lane))
 	}
-}
-
-// preferred goes by bits of the lane's hash that have no say in its bucket.
-func (b *laneBucket) preferred(lane uint64) *laneLine {
-	return &b[uint64(uint16(spread(lane)>>24))*bucketLines>>16]
 }
 
 // find returns nil for a lane that is not there.
 func (b *laneBucket) find(lane uint64) *laneEntry {
-	if e := b.preferred(lane).find(lane); e != nil {
-		return e
-	}
-	for i := range b {
-		if e := b[i].find(lane); e != nil {
+	const ones, tops = 0x01_0101_0101_0101, 0x80_8080_8080_8080
+	differences := b.tags ^ uint64(byte(lane))*ones
+	// The top bit is left in each byte that is zero, and in a few others.
+	for found := (differences - ones) &^ differences & tops; found != 0; found &= found - 1 {
+		if e := &b.ways[bits.TrailingZeros64(found)/8]; e.lane == lane {
 			return e
 		}
 	}
 	return nil
 }
 
-func (l *laneLine) find(lane uint64) *laneEntry {
-	way := 1 // The compiler needs no branch for this choice, which would be mispredicted.
-	if l.ways[0].lane == lane {
-		way = 0
-	}
-	if e := &l.ways[way&1]; e.lane == lane && e.time != 0 {
-		return e
-	}
-	return nil
-}
-
-func (l *laneLine) oldest() *laneEntry {
-	if l.ways[1].time < l.ways[0].time {
-		return &l.ways[1]
-	}
-	return &l.ways[0]
-}
-
-// victim returns the way for a new lane: one in its own line that has been unused since the
-// time idle, or else the oldest of all.
-func (b *laneBucket) victim(lane uint64, idle int64) *laneEntry {
-	oldest := b.preferred(lane).oldest()
-	for i := 0; i < len(b) && oldest.time > idle; i++ {
-		if e := b[i].oldest(); e.time < oldest.time {
-			oldest = e
+func (b *laneBucket) oldest() (way int) {
+	for i := range b.ways {
+		if b.ways[i].time < b.ways[way].time {
+			way = i
 		}
 	}
-	return oldest
+	return way
 }
 
-func (b *laneBucket) replace(way *laneEntry, e laneEntry) {
-	line := b.preferred(way.lane)
-	line.evicted, *way = max(line.evicted, way.time), e
+func (b *laneBucket) put(way int, e laneEntry) {
+	b.evicted = max(b.evicted, b.ways[way].time)
+	b.ways[way], b.tags = e, b.tags&^(0xff<<(8*way))|uint64(byte(e.lane))<<(8*way)
 }
 
 // find returns nil for a lane that is not known.
@@ -164,17 +135,17 @@ func (t *Lanes) note(lane uint64, time, idle int64) (before int64, novel bool) {
 	if time > before {
 		e.time, e.home = time, 0
 	}
-	return before, time > max(before, b.preferred(lane).evicted)
+	return before, time > max(before, b.evicted)
 }
 
 func (t *Lanes) makeRoom(lane uint64, idle int64) (*laneBucket, *laneEntry) {
 	for {
 		b := t.bucket(lane)
 		segment, _ := t.segment(lane)
-		way := b.victim(lane, max(idle, 0))
-		if way.time <= max(idle, 0) || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
-			b.replace(way, laneEntry{lane: lane})
-			return b, way
+		way := b.oldest()
+		if b.ways[way].time <= max(idle, 0) || len(*segment)*len(t.segments) == 1<<(maxLaneDoublings-t.fewerDoublings) {
+			b.put(way, laneEntry{lane: lane})
+			return b, &b.ways[way]
 		}
 		t.double(segment)
 	}
@@ -188,12 +159,11 @@ func (t *Lanes) double(segment *[]laneBucket) {
 		t.segments = slices.Collect(slices.Chunk(grown, 1))
 	}
 	for i := range old {
-		for k, line := range &old[i] {
-			grown[2*i][k].evicted, grown[2*i+1][k].evicted = line.evicted, line.evicted
-			for _, e := range line.ways {
-				if e.time != 0 {
-					*t.bucket(e.lane).victim(e.lane, 0) = e
-				}
+		grown[2*i].evicted, grown[2*i+1].evicted = old[i].evicted, old[i].evicted
+		for _, e := range &old[i].ways {
+			if e.time != 0 {
+				to := t.bucket(e.lane)
+				to.put(to.oldest(), e)
 			}
 		}
 	}
