@@ -18,8 +18,9 @@ type Joiner struct {
 	tried map[uintptr]bool
 }
 
-// Join goes over the ranges that are nearly full and that it has not tried before, for as long as goOn returns true.
-func (j *Joiner) Join(goOn func() bool) {
+// Join goes over the ranges that are nearly full and that it has not tried before. It gives run the
+// work for each, which can take over 10 ms, and stops if that reports that it has not run it.
+func (j *Joiner) Join(run func(work func()) bool) {
 	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	if err != nil || bytes.Contains(setting, []byte("[never]")) {
 		return
@@ -37,14 +38,17 @@ func (j *Joiner) Join(goOn func() bool) {
 			if j.tried[at] || !nearlyFull(at) {
 				continue
 			}
-			if !goOn() {
+			if !run(func() { join(at) }) {
 				return
 			}
 			j.tried[at] = true
-			touchSparePage()
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE) // A refusal costs only speed.
 		}
 	}
+}
+
+func join(address uintptr) {
+	touchSparePage()
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePage, unix.MADV_COLLAPSE) // A refusal costs only speed.
 }
 
 func roundUp(address uintptr) uintptr { return (address + hugePage - 1) &^ (hugePage - 1) }

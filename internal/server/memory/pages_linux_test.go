@@ -24,8 +24,11 @@ func TestOnlyRangesThatAreNearlyFullAreJoined(t *testing.T) {
 	copy(pages, want)
 
 	var stopped, joiner Joiner
-	stopped.Join(func() bool { return false })
-	joiner.Join(func() bool { return true })
+	stopped.Join(func(func()) bool { return false })
+	joiner.Join(func(work func()) bool {
+		work()
+		return true
+	})
 	if joiner.tried == nil {
 		t.Skip("huge pages are turned off")
 	}

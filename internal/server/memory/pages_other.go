@@ -6,4 +6,4 @@ package memory
 type Joiner struct{}
 
 // Join returns at once.
-func (*Joiner) Join(func() bool) {}
+func (*Joiner) Join(func(work func()) bool) {}

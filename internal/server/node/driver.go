@@ -42,6 +42,9 @@ type driver struct {
 	// spread is set once each shard gets its own requests. Until then the driver is never wide.
 	spread atomic.Bool
 
+	// chores are taken by workers while the driver is wide.
+	chores chan func()
+
 	stopping atomic.Bool
 	stopped  chan struct{}
 	steps    atomic.Uint64
@@ -64,7 +67,7 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 	if err != nil {
 		return nil, err
 	}
-	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{})}
+	d := &driver{core: core, poller: poller, started: time.Now(), stopped: make(chan struct{}), chores: make(chan func())}
 	d.inbox.layout = shard.Layout{Shards: 1}
 	for i := range core.Len() {
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
@@ -184,6 +187,7 @@ func (d *driver) Wide() bool { return d.width.wide.Load() && d.spread.Load() && 
 
 // StepParts steps a worker's own shards, and any whose worker has lost its CPU.
 func (d *driver) StepParts(w *poll.Worker, workers int) (more bool) {
+	d.takeChore()
 	out := &d.results[w.Index()]
 	d.noteCommit()
 	if d.inbox.hasCalls.Load() && d.calling.TryLock() {

@@ -19,15 +19,40 @@ const joinEvery = 500 * time.Millisecond
 
 func (n *Node) joinPages(ctx context.Context) {
 	var joiner memory.Joiner
-	pressed := func() bool { return ctx.Err() == nil && n.driver.Wide() }
+	paced := func(work func()) bool {
+		began := time.Now()
+		return n.driver.runChore(work) && wait.For(ctx, time.Since(began)) // so that its shards can catch up
+	}
 	for before := int64(0); wait.For(ctx, joinEvery); {
 		wideFor := n.driver.width.wideFor.Load()
 		switch lately := time.Duration(wideFor - before); {
 		case lately == 0:
 			joiner = memory.Joiner{} // Go may split pages again when it gives memory back.
 		case lately > joinEvery/2:
-			joiner.Join(pressed)
+			joiner.Join(paced)
 		}
 		before = wideFor
+	}
+}
+
+// runChore has a worker run f between its steps, and reports false if none takes it soon, as when the
+// driver is not wide. The other workers step that one's shards meanwhile. On another thread f would
+// take a CPU from a worker in the middle of a step, and that shard would fall silent.
+func (d *driver) runChore(f func()) bool {
+	done := make(chan struct{})
+	select {
+	case d.chores <- func() { f(); close(done) }:
+		<-done
+		return true
+	case <-time.After(widthWindow):
+		return false
+	}
+}
+
+func (d *driver) takeChore() {
+	select {
+	case chore := <-d.chores:
+		chore()
+	default:
 	}
 }
