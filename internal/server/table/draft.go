@@ -11,7 +11,12 @@ type Draft struct {
 }
 
 // Draft returns the slot's draft, or nil. A slot has at most one.
-func (s *Slot) Draft() *Draft { return s.draft }
+func (s *Slot) Draft() *Draft {
+	if !s.drafted { // That spares an accept the cache line of the pointer.
+		return nil
+	}
+	return s.draft
+}
 
 // For reports whether there is a draft, and it is that of the key.
 func (d *Draft) For(key []byte) bool { return d != nil && bytes.Equal(d.Key, key) }
@@ -22,7 +27,7 @@ func (s *Slot) DraftParts() *Parts { return s.partsAt(s.draft.place) }
 // BeginDraft replaces the slot's draft with an empty one.
 func (s *Slot) BeginDraft(key []byte) {
 	s.DropDraft()
-	s.draft = &Draft{bytes.Clone(key), s.allotParts(0)}
+	s.draft, s.drafted = &Draft{bytes.Clone(key), s.allotParts(0)}, true
 }
 
 // ForkDraft replaces the slot's draft with one that has the register's parts. The two
@@ -46,13 +51,13 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 	spot := s.locate(c.Key)
 	s.freeParts(spot.Record().partsPlace())
 	s.store(spot, c, s.draft.place, &when)
-	s.draft = nil
+	s.draft, s.drafted = nil, false
 }
 
 // DropDraft forgets the slot's draft, if it has one.
 func (s *Slot) DropDraft() {
 	if s.draft != nil {
 		s.freeParts(s.draft.place)
-		s.draft = nil
+		s.draft, s.drafted = nil, false
 	}
 }

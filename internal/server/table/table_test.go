@@ -255,7 +255,8 @@ func TestSteadyChangesMakeNoGarbage(t *testing.T) {
 }
 
 func TestHotFieldsFitACacheLine(t *testing.T) {
-	if hot, size := unsafe.Offsetof(Slot{}.only), unsafe.Sizeof(bucket{}); hot > 64 || size > 64 {
+	var s Slot
+	if hot, size := unsafe.Offsetof(s.only)+unsafe.Offsetof(s.only[0].ref), unsafe.Sizeof(bucket{}); hot > 64 || size > 64 {
 		t.Errorf("a slot's hot fields take %d bytes, and a bucket %d", hot, size)
 	}
 }
