@@ -18,16 +18,15 @@ var headerKey = []byte{HeaderSpace}
 // ServedStepMillis is the unit of table.When.Served.
 const ServedStepMillis = 100
 
-// Slot is this node's share of one slot. Each of its first four fields begins a cache line.
-// An accept reads that line of the first three, and an operation that of the roles too.
+// Slot is this node's share of one slot. Every accept reads the start of its first three
+// fields, each of which begins a cache line.
 type Slot struct {
 	registers table.Slot
-	_         [128 - unsafe.Sizeof(table.Slot{})]byte
+	_         [192 - unsafe.Sizeof(table.Slot{})]byte
 	progress
 	hard hardState
-	_    [128 - unsafe.Sizeof(hardState{})]byte
-	roles
 
+	roles
 	// highestPromise is the highest that any acceptor has been seen to hold.
 	highestPromise uint32
 	leeway         leeway
@@ -37,8 +36,6 @@ type Slot struct {
 	undated bool
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
-	// Go aligns objects of 481 to 512 bytes to cache lines, and slightly smaller ones not.
-	_ [16]byte
 }
 
 // roles says what this node is in a slot, beside an acceptor.

@@ -31,16 +31,14 @@ func (l link) before(m link) int {
 // sorting. A bucket is small, so rebuilding one takes microseconds however large its
 // slot is. It fills one cache line.
 type bucket struct {
-	// first and length are the links. The last is always a gap.
+	// first and length are the links, in cell ref. The last is always a gap.
 	first  *link
 	length uint32
+	ref    arena.Ref
 	// The positions are from <= p <= last, and scale turns them into homes.
 	from, last uint32
 	scale      uint64
 	digest     Digest
-
-	// A lookup or a change of a record needs none of the rest. The links are in cell ref.
-	ref arena.Ref
 	// The bucket is rebuilt when count, which includes tombstones, passes limit.
 	count, limit, tombstones int32
 }

@@ -11,12 +11,7 @@ type Draft struct {
 }
 
 // Draft returns the slot's draft, or nil. A slot has at most one.
-func (s *Slot) Draft() *Draft {
-	if !s.drafted { // That spares an accept the cache line of the pointer.
-		return nil
-	}
-	return s.draft
-}
+func (s *Slot) Draft() *Draft { return s.draft }
 
 // For reports whether there is a draft, and it is that of the key.
 func (d *Draft) For(key []byte) bool { return d != nil && bytes.Equal(d.Key, key) }
@@ -27,7 +22,7 @@ func (s *Slot) DraftParts() *Parts { return s.partsAt(s.draft.place) }
 // BeginDraft replaces the slot's draft with an empty one.
 func (s *Slot) BeginDraft(key []byte) {
 	s.DropDraft()
-	s.draft, s.drafted = &Draft{bytes.Clone(key), s.allotParts(0)}, true
+	s.draft = &Draft{bytes.Clone(key), s.allotParts(0)}
 }
 
 // ForkDraft replaces the slot's draft with one that has the register's parts. The two
@@ -51,13 +46,13 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 	spot := s.locate(c.Key)
 	s.freeParts(spot.Record().partsPlace())
 	s.store(spot, c, s.draft.place, &when)
-	s.draft, s.drafted = nil, false
+	s.draft = nil
 }
 
 // DropDraft forgets the slot's draft, if it has one.
 func (s *Slot) DropDraft() {
 	if s.draft != nil {
 		s.freeParts(s.draft.place)
-		s.draft, s.drafted = nil, false
+		s.draft = nil
 	}
 }

@@ -8,37 +8,22 @@ import (
 // Slot holds one slot's records. It must not be copied once it has held any, and
 // its memory is freed only by Clear.
 type Slot struct {
-	// The first cache line has all that an accept touches, unless the slot is large. It has to be the
-	// first, since the compiler checks a pointer for nil by a load.
-	table *Table
-	// partSets counts its sets of parts, and drafted says that it has a draft.
-	partSets         int32
-	drafted, unsplit bool
-	// only holds the bucket for as long as unsplit is set. The line ends inside it.
+	// Every accept touches these fields, which fill the first cache line.
+	table   *Table
+	buckets []bucket // in order, covering every position
+	digest  Digest
+	draft   *Draft
+	// partSets counts its sets of parts.
+	partSets int
+	// only holds the bucket until it is split, so that a lookup finds it in the next line.
 	only [1]bucket
 
-	buckets []bucket // in order, covering every position
-	draft   *Draft
 	// listedAt is one more than the slot's place in Table.slots, or zero.
 	listedAt int
 }
 
 // Digest returns the digest of the whole slot.
-func (s *Slot) Digest() (sum Digest) {
-	for k := range s.buckets {
-		sum = sum.plus(s.buckets[k].digest)
-	}
-	return sum
-}
-
-// bucketOf returns the bucket for a position, and its number.
-func (s *Slot) bucketOf(at Position) (*bucket, int) {
-	if s.unsplit {
-		return &s.only[0], 0
-	}
-	k := s.bucketAt(at)
-	return &s.buckets[k], k
-}
+func (s *Slot) Digest() Digest { return s.digest }
 
 // likelyBucket is the right one while all buckets are equally wide, as they mostly are.
 func (s *Slot) likelyBucket(at Position) int { return int(uint64(at) * uint64(len(s.buckets)) >> 32) }
@@ -77,8 +62,11 @@ func (p Place) Record() Record { return unsafe.Slice(p.record, p.size) }
 // Find looks up a key. The hash must be HashOf(key).
 func (s *Slot) Find(key []byte, hash Hash) Place {
 	at := hash.Position()
-	b, k := s.bucketOf(at)
-	p := Place{hash: hash}
+	k := s.likelyBucket(at)
+	if !s.buckets[k].covers(at) {
+		k = s.searchBuckets(at)
+	}
+	b, p := &s.buckets[k], Place{hash: hash}
 	links, i := b.links(), b.seek(at)
 	for ; links[i].position() == at && links[i] != gap; i++ {
 		if r := s.table.record(links[i]); string(r.Key()) == string(key) {
@@ -88,13 +76,6 @@ func (s *Slot) Find(key []byte, hash Hash) Place {
 	}
 	p.link.bucket, p.link.index = int32(k), int32(i)
 	return p
-}
-
-func (s *Slot) bucketOfPlace(p Place) *bucket {
-	if s.unsplit {
-		return &s.only[0]
-	}
-	return &s.buckets[p.link.bucket]
 }
 
 func (s *Slot) locate(key []byte) Place { return s.Find(key, HashOf(key)) }
@@ -174,7 +155,7 @@ func (s *Slot) PutAt(p Place, c *Change, when When) {
 const recordOverhead = 16
 
 func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
-	t, b, held := s.table, s.bucketOfPlace(p), p.Record()
+	t, b, held := s.table, &s.buckets[p.link.bucket], p.Record()
 	if c.Sum == 0 && partsPlace != 0 {
 		s.freeParts(partsPlace)
 	}
@@ -189,7 +170,7 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	} else if held != nil {
 		b.tombstones--
 	}
-	b.digest = b.digest.plus(change)
+	s.digest, b.digest = s.digest.plus(change), b.digest.plus(change)
 	if held != nil {
 		t.discount(held)
 	}
@@ -219,7 +200,7 @@ func keepsCell(cell int, record shape) bool {
 
 // storeAfresh puts a state in a new cell. The change's bytes may lie in the old one.
 func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, when *When) {
-	t, b := s.table, s.bucketOfPlace(p)
+	t, b := s.table, &s.buckets[p.link.bucket]
 	l := linkTo(p.hash.Position(), t.arena.Alloc(shape.size()))
 	r := t.record(l)
 	copy(r[atKey:], c.Key)
@@ -231,7 +212,7 @@ func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, w
 	}
 	if !b.insert(int(p.link.index), l) {
 		t.enlist(s)
-		b = s.bucketOfPlace(p) // It may have moved.
+		b = &s.buckets[p.link.bucket] // It may have moved.
 		all := t.linksOf(b)
 		i, _ := slices.BinarySearch(all, linkTo(l.position(), 0))
 		b.rebuild(&t.arena, slices.Insert(all, i, l))
@@ -267,7 +248,7 @@ func (s *Slot) split(k int) {
 	whole.free(&t.arena)
 	low.rebuild(&t.arena, all[:cut])
 	high.rebuild(&t.arena, all[cut:])
-	s.buckets, s.unsplit = slices.Replace(s.buckets, k, k+1, low, high), false
+	s.buckets = slices.Replace(s.buckets, k, k+1, low, high)
 }
 
 // DropTombstones forgets the tombstones at or below floor.

@@ -65,7 +65,7 @@ func (t *Table) enlist(s *Slot) {
 	case s.listedAt == 0:
 		t.slots = append(t.slots, s)
 		s.listedAt = len(t.slots)
-		s.buckets, s.unsplit = append(s.only[:0], s.buckets...), len(s.buckets) == 1
+		s.buckets = append(s.only[:0], s.buckets...)
 	case t.slots[s.listedAt-1] != s:
 		panic("table: a slot was copied after its first use")
 	}
@@ -74,7 +74,7 @@ func (t *Table) enlist(s *Slot) {
 // MoveTo puts the slot at another address. It must not be used at this one again.
 func (s *Slot) MoveTo(to *Slot) {
 	*to = *s
-	if s.unsplit {
+	if &s.buckets[0] == &s.only[0] {
 		to.buckets = to.only[:]
 	}
 	if s.listedAt > 0 {

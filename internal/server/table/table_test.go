@@ -255,8 +255,7 @@ func TestSteadyChangesMakeNoGarbage(t *testing.T) {
 }
 
 func TestHotFieldsFitACacheLine(t *testing.T) {
-	var s Slot
-	if hot, size := unsafe.Offsetof(s.only)+unsafe.Offsetof(s.only[0].ref), unsafe.Sizeof(bucket{}); hot > 64 || size > 64 {
+	if hot, size := unsafe.Offsetof(Slot{}.only), unsafe.Sizeof(bucket{}); hot > 64 || size > 64 {
 		t.Errorf("a slot's hot fields take %d bytes, and a bucket %d", hot, size)
 	}
 }

@@ -1,6 +1,10 @@
 package table
 
-import "github.com/regrid/regrid/internal/prefetch"
+import (
+	"unsafe"
+
+	"github.com/regrid/regrid/internal/prefetch"
+)
 
 // Target is a register that is about to be used.
 type Target struct {
@@ -30,16 +34,16 @@ func (t *Table) Warm(targets []Target) {
 func (t *Table) warm(targets []Target) {
 	var buckets [warmGroup]*bucket
 	for _, target := range targets {
-		prefetch.Line(target.Slot)
+		prefetch.Value((*[2 * unsafe.Sizeof(bucket{})]byte)(unsafe.Pointer(target.Slot)))
 	}
 	for _, target := range targets {
-		if s := target.Slot; !s.unsplit {
+		if s := target.Slot; len(s.buckets) > 1 {
 			prefetch.Line(&s.buckets[s.likelyBucket(target.Hash.Position())])
 		}
 	}
 	for i, target := range targets {
-		at := target.Hash.Position()
-		b, _ := target.Slot.bucketOf(at)
+		s, at := target.Slot, target.Hash.Position()
+		b := &s.buckets[s.bucketAt(at)]
 		prefetch.Value((*[window]link)(b.links()[b.home(at):]))
 		buckets[i] = b
 	}
