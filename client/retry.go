@@ -97,6 +97,11 @@ func (op *operation) persist(ctx context.Context) error {
 		case !allowed:
 			return cause
 		}
+		// An id ages while its write is refused, and a busy register's fence would pass it. That
+		// would cost an overloaded cluster one more operation.
+		if op.ownID && !op.doubt && errors.Is(cause, ErrOverloaded) {
+			op.useID(op.client.ids.next(op.lane))
+		}
 	}
 }
 

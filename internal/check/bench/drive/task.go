@@ -115,9 +115,9 @@ func (l *loop) send(c *conn, t *task) {
 	if !t.begun {
 		l.source.Begin(&t.op, l.now)
 		t.begun, t.id, t.mayHaveRun = true, nil, 0
-		if t.op.Writes() && !t.op.Resets() && l.cfg.IDs != IDsNone {
-			t.id, t.lane = l.ids.next(t.idBuf[:0], l.now)
-		}
+	}
+	if t.id == nil && t.op.Writes() && !t.op.Resets() && l.cfg.IDs != IDsNone {
+		t.id, t.lane = l.ids.next(t.idBuf[:0], l.now)
 	}
 	c.out = l.source.Append(c.out, &t.op, t.id)
 	l.expect(c, attempt{task: t, round: t.round, hedge: t.flying > 0})
@@ -223,6 +223,7 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 	if fence, ok := lanes.FenceOf(text); ok && l.cfg.IDs == IDsAcks {
 		t.second.countError("NOTAPPLIED", text, 1)
 		t.id, t.lane = l.ids.pass(t.idBuf[:0], t.lane, fence, l.now)
+		t.mayHaveRun = 0
 		if !l.gaveUp(t) {
 			l.route(t)
 		}
@@ -233,6 +234,10 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 	case "TRYAGAIN":
 		// Another node would only forward it to the same busy owner.
 		t.mayHaveRun--
+		if t.mayHaveRun == 0 { // Its next attempt gets a new id, as from the Go client.
+			l.ids.free(t.lane)
+			t.id, t.lane = nil, lanes.Lane{}
+		}
 		t.second.countError(prefix, text, 1)
 		l.narrow()
 		l.pause(t)
