@@ -1,11 +1,8 @@
 package store
 
-// This file has commits for which no thread waits. Most commits are one small write in the
+// This file has commits for which no thread waits. Most commits are one write in the
 // middle of an extent. Handing those to a thread takes three wake-ups each, and on a busy
 // machine each of them waits for a CPU. See journal/commits.md.
-
-// maxAsync bounds the bytes that Begin copies and hashes, since its caller has other work.
-const maxAsync = 128 << 10
 
 // AsyncWriter writes to a store's file in the background, one write at a time.
 type AsyncWriter interface {
@@ -25,14 +22,14 @@ type begun struct {
 }
 
 // Begin starts what Commit does, and returns at once. When w is done, End must follow before any
-// other commit. Begin reports false, and has changed nothing, if it takes more than one small write.
+// other commit. Begin reports false, and has changed nothing, if it takes more than one write.
 func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 	h := s.nextHeader(payload, keepFrom)
 	if !s.needsOneWrite(&h) {
 		return false
 	}
 	if s.begun.buffer == nil {
-		s.begun.buffer = alignedBuffer(maxAsync)
+		s.begun.buffer = alignedBuffer(s.label.extentSize)
 	}
 	out, filled, chain := s.begun.buffer[:s.layout.footprint(len(payload))], s.filled, s.chain
 	if !w.Start(out, s.layOut(out, &h, payload)) {
@@ -43,12 +40,11 @@ func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 	return true
 }
 
-// needsOneWrite reports whether Commit would write one small fragment, and make no other change
+// needsOneWrite reports whether Commit would write one fragment, and make no other change
 // to the file, nor find an earlier one to sync.
 func (s *Store) needsOneWrite(h *header) bool {
-	size := int(h.total)
 	return s.failed == nil && !s.unsynced && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
-		s.layout.footprint(size) <= maxAsync && s.extentsFor(size) == 0 && s.space.steady(h.keepFrom)
+		s.extentsFor(int(h.total)) == 0 && s.space.steady(h.keepFrom)
 }
 
 // End finishes the commit that Begin started, with the outcome that Commit would have had.
