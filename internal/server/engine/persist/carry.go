@@ -123,7 +123,7 @@ func (c *carrier) keptBytes() int64 {
 // writes alone might never mend.
 func (c *carrier) tick() {
 	total := c.file.total
-	expected := 3*total.size() + 2*c.file.slack + total.records*skipCost
+	expected := 3*total.size() + 2*lag(total, c.file.full) + total.records*skipCost
 	c.shrinking = c.keptBytes() > expected+4*c.limits.KeptBytes+2*shrinkStep
 }
 
@@ -131,7 +131,7 @@ func (c *carrier) tick() {
 // whether it has left some of that share for the next step.
 func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 	c.enlist()
-	own := earnings(len(payload), c.file.rate)
+	own := earnings(len(payload), c.file.full)
 	c.earn(c.file.earned + own)
 	if c.keptBytes() <= c.limits.KeptBytes || !c.behind() {
 		c.credit = min(c.credit, 0)

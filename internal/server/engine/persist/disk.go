@@ -33,8 +33,6 @@ type Disk struct {
 	view  view
 	// needed is the last commit with new records of this engine.
 	needed uint64
-	// accepts is how many states the engine had stored at its last flush.
-	accepts uint64
 	// held is the mail that awaits commits, oldest first.
 	held heldMail
 
@@ -151,8 +149,7 @@ func (d *Disk) release() {
 // whether more of that share is left than one step should take.
 func (d *Disk) Flush() (more bool) {
 	records := &d.node.Output.Records
-	p := piece{fresh: len(*records), states: int(d.node.Stats.Accepts - d.accepts), urgent: d.carrier.shrinking}
-	d.accepts = d.node.Stats.Accepts
+	p := piece{fresh: len(*records), urgent: d.carrier.shrinking}
 	p.records, more = d.carrier.add(*records)
 	p.part = d.carrier.part()
 	var commit uint64

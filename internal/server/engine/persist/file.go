@@ -12,6 +12,11 @@ import (
 const (
 	// commitFraming is about what the store adds to a payload.
 	commitFraming = 88
+	// lagPerRecord sets how far the watermark lags: about one and a half small records for each that is held.
+	lagPerRecord = 96
+	// fullShare is how many times its new bytes a commit carries while the disk is full.
+	// That shrinks what is kept to little more than what is live.
+	fullShare = 8
 	// largestKept is the largest buffer that is kept while little of it is used.
 	largestKept = 4 << 20
 )
@@ -41,10 +46,10 @@ type File struct {
 	parts []part
 	full  bool
 
-	// open is the payload of commit number, and fresh how much of it is not carried, in so many states.
-	open          []byte
-	number        uint64
-	fresh, states int
+	// open is the payload of commit number, and fresh how much of it is not carried.
+	open   []byte
+	number uint64
+	fresh  int
 	// due says that someone waits for the open commit.
 	due bool
 	// last is the commit before it, which is durable unless storing is set.
@@ -57,7 +62,6 @@ type File struct {
 	offsets []int64
 	// earned is how many bytes the engines should have carried so far, all together.
 	earned int64
-	slack  slack
 	// watermark never falls. marks are some later commits, which it becomes in turn.
 	watermark mark
 	marks     fifo.Queue[mark]
@@ -88,8 +92,8 @@ const needsNothing = math.MaxUint64
 type piece struct {
 	part
 	records []byte
-	// fresh is how much of them is not carried, in so many states.
-	fresh, states int
+	// fresh is how much of them is not carried.
+	fresh int
 	// urgent asks for a commit even if they are all carried.
 	urgent bool
 }
@@ -99,9 +103,7 @@ type view struct {
 	// open is the number of the open commit, and stored that of the last durable one.
 	open, stored uint64
 	openBytes    int
-	// slack is zero on a full disk, and rate is how many bytes are carried for each new one.
-	slack int64
-	rate  float64
+	full         bool
 
 	written, earned int64
 	watermark       mark
@@ -150,12 +152,8 @@ func (f *File) look(boot uint64, mono time.Duration) (view, time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	v := view{
-		open: f.number, stored: f.number - 1,
+		open: f.number, stored: f.number - 1, full: f.full,
 		written: f.written, earned: f.earned, watermark: f.watermark, total: f.total(),
-	}
-	v.rate = f.slack.rate(v.total, f.full)
-	if !f.full {
-		v.slack = slackOf(v.total)
 	}
 	if f.storing {
 		v.stored--
@@ -184,17 +182,20 @@ func (f *File) add(engine int, p piece) (commit uint64, buffer []byte) {
 		f.open, buffer = append(f.open, p.records...), emptied(p.records)
 	}
 	f.parts[engine] = p.part
-	if p.fresh > 0 {
-		f.fresh, f.states = f.fresh+p.fresh, f.states+p.states
-		f.earned += earnings(p.fresh, f.slack.rate(f.total(), f.full))
-	}
+	f.fresh += p.fresh
+	f.earned += earnings(p.fresh, f.full)
 	// Carried records wait for company. Otherwise each commit would earn the next.
 	f.due = f.due || p.fresh > 0 || p.urgent && len(f.open) > 0 || len(f.open) >= f.carryBytes
 	return f.number, buffer
 }
 
 // earnings is how much is to be carried for some new bytes.
-func earnings(fresh int, rate float64) int64 { return int64(math.Ceil(float64(fresh) * rate)) }
+func earnings(fresh int, full bool) int64 {
+	if full {
+		return fullShare * int64(fresh)
+	}
+	return int64(fresh)
+}
 
 // emptied lets go of a buffer that a burst has left far too large.
 func emptied(buffer []byte) []byte {
@@ -219,13 +220,20 @@ func (f *File) NextCommit() (commit Commit, due bool) {
 	f.last = Commit{f.number, f.lifetime.appendRecord(f.open), max(keepFrom, f.last.KeepFrom), total.bytes}
 	if f.fresh > 0 {
 		// A small commit takes a whole block, so the next may carry half a block at no cost to the disk.
-		f.earned += earnings(max(f.blockBytes/2-f.fresh, 0), f.slack.rate(total, f.full))
+		f.earned += earnings(max(f.blockBytes/2-f.fresh, 0), f.full)
 	}
 	f.written += f.onDisk(len(f.last.Payload))
-	f.slack.note(f.fresh, f.states, total)
-	f.open, f.number, f.fresh, f.states, f.due, f.storing, f.offsets = spare, f.number+1, 0, 0, false, true, nil
-	f.moveWatermark(f.slack.lag(total, f.full))
+	f.open, f.number, f.fresh, f.due, f.storing, f.offsets = spare, f.number+1, 0, false, true, nil
+	f.moveWatermark(lag(total, f.full))
 	return f.last, true
+}
+
+// lag is how far the watermark stays behind the end of the file.
+func lag(total holdings, full bool) int64 {
+	if full {
+		return 0
+	}
+	return total.records * lagPerRecord
 }
 
 func (f *File) moveWatermark(lag int64) {
