@@ -113,11 +113,12 @@ type Store struct {
 	last, keptFrom uint64
 	chain          uint64
 	space          space
-	// filled is how much of the newest extent is taken.
-	filled int
-	layout layout
-	buffer []byte
-	failed error
+	// filled is how much of the newest extent is taken, and unwritten says that the rest has never been written.
+	filled    int
+	unwritten bool
+	layout    layout
+	buffer    []byte
+	failed    error
 	// unsynced says that something has been written since the last sync.
 	unsynced bool
 	begun    begun
@@ -294,12 +295,14 @@ func (s *Store) extentsFor(payload int) int {
 // room is the payload that fits into the rest of the newest extent. It is negative if that is full.
 func (s *Store) room() int { return s.layout.holds(s.label.extentSize-s.filled) - headerSize }
 
+// fewCommits in an extent may each change the file's metadata.
+const fewCommits = 8
+
 // writeFragment writes as much of rest as fits into one extent, and sets h.size.
 func (s *Store) writeFragment(h *header, rest []byte) error {
-	unwritten := false
 	if s.filled == s.label.extentSize {
 		var extent int
-		extent, unwritten = s.space.take()
+		extent, s.unwritten = s.space.take()
 		s.filled = 0
 		if err := s.prepareSectors(extent); err != nil {
 			return err
@@ -307,10 +310,10 @@ func (s *Store) writeFragment(h *header, rest []byte) error {
 	}
 	body := rest[:min(len(rest), s.room())]
 	out := s.buffer[:s.layout.footprint(len(body))]
-	if unwritten {
-		// The first write to allocated space changes the file's metadata, which
-		// slows the sync. Pay for that once for the whole extent.
-		out = s.buffer
+	if s.unwritten && h.total*fewCommits < uint64(s.label.extentSize) {
+		// The first write to allocated space changes the file's metadata, which slows the sync. Small commits
+		// pay for that once for the whole extent. Large ones would then write most bytes twice.
+		out, s.unwritten = s.buffer[:s.label.extentSize-s.filled], false
 	}
 	return s.write(out, s.layOut(out, h, body))
 }
