@@ -95,7 +95,7 @@ func (n *Node) DeclareLost(id NodeID) {
 // AwaitingPermit returns the slots that lack only the assurance that their header is
 // the newest: most members were once trusted, and the rest are empty or declared lost.
 func (n *Node) AwaitingPermit() (slots []uint16) {
-	for _, s := range n.elections.Vacant() {
+	for s := range n.elections.Vacant {
 		if s.AwaitsPermit() {
 			slots = append(slots, s.ID())
 		}

@@ -21,16 +21,18 @@ func (e *Elections) Tick() {
 	if e.clock.Awake >= e.startedAt+timing.BusyTick {
 		e.started, e.startedAt = 0, e.clock.Awake
 	}
-	e.vacant = slices.DeleteFunc(e.vacant, func(s *paxos.Slot) bool {
-		v := e.of(s)
-		switch {
+	e.vacant = slices.DeleteFunc(e.vacant, func(entry vacantSlot) bool {
+		// In a failover nearly every batch gets here, with thousands of slots that must wait.
+		// That is told from the vacancy alone, since each slot would cost several cache misses.
+		v := entry.vacancy
+		switch s := entry.slot; {
+		case e.clock.Awake < v.retryAt:
+			e.dueAt(v.retryAt)
+		case e.mustTakeTurn(v):
+			e.dueAt(e.startedAt + timing.BusyTick)
 		case !s.Vacant():
 			v.listed = false
 			v.open = v.open && s.Leader() != nil
-		case e.clock.Awake < v.retryAt:
-			e.dueAt(v.retryAt)
-		case e.mustTakeTurn(s):
-			e.dueAt(e.startedAt + timing.BusyTick)
 		case e.othersAreAtWork(s):
 			e.campaignAt(s, e.filledAt+e.headStart(s, idleRankStep))
 		default:
@@ -42,15 +44,14 @@ func (e *Elections) Tick() {
 }
 
 // idle reports whether a slot's campaign has yet to start, and no one awaits it.
-func (e *Elections) idle(s *paxos.Slot) bool {
-	v := e.of(s)
-	return !s.Campaigning() && e.clock.Awake >= v.wantedUntil && v.resigned == 0
+func (e *Elections) idle(v *vacancy) bool {
+	return !v.running && e.clock.Awake >= v.wantedUntil && v.resigned == 0
 }
 
 // mustTakeTurn reports whether an idle slot must wait. What disturbs requests is the work of
 // campaigns, and not their waits for disks and far members. So it is their pace that is limited.
-func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
-	return e.idle(s) && (e.started >= e.limits.Campaigns || e.running >= ticksUnderWay*e.limits.Campaigns)
+func (e *Elections) mustTakeTurn(v *vacancy) bool {
+	return e.idle(v) && (e.started >= e.limits.Campaigns || e.running >= ticksUnderWay*e.limits.Campaigns)
 }
 
 // othersAreAtWork reports whether to leave an idle slot to a member with a better claim, because
@@ -59,7 +60,7 @@ func (e *Elections) mustTakeTurn(s *paxos.Slot) bool {
 // and that member may lack the slot, so the wait is bounded.
 func (e *Elections) othersAreAtWork(s *paxos.Slot) bool {
 	v, now := e.of(s), e.clock.Awake
-	return e.idle(s) && v.tries == 0 && now < e.filledAt+e.headStart(s, idleRankStep) &&
+	return e.idle(v) && v.tries == 0 && now < e.filledAt+e.headStart(s, idleRankStep) &&
 		now < max(v.since, e.peersChangedAt)+time.Duration(e.betterClaims(s))*longestRetry
 }
 

@@ -52,6 +52,11 @@ type vacancy struct {
 	graceEnds time.Duration
 }
 
+type vacantSlot struct {
+	slot    *paxos.Slot
+	vacancy *vacancy
+}
+
 // Elections are a node's timers for vacant slots.
 type Elections struct {
 	// Tier is the map's advice, beside the placement.
@@ -65,7 +70,7 @@ type Elections struct {
 
 	vacancies dense.Map[vacancy]
 	// vacant are the slots that have no owner, or for which this node campaigns.
-	vacant []*paxos.Slot
+	vacant []vacantSlot
 	next   time.Duration
 	// running counts the campaigns. started counts those that have begun since startedAt, which is within a tick.
 	running, started int
@@ -180,7 +185,7 @@ func (e *Elections) schedule(s *paxos.Slot, delay time.Duration) {
 	}
 	v, now := e.of(s), e.clock.Awake
 	if !v.listed {
-		v.listed, e.vacant = true, append(e.vacant, s)
+		v.listed, e.vacant = true, append(e.vacant, vacantSlot{s, v})
 	}
 	if !v.open {
 		v.open, v.since = true, now
@@ -246,7 +251,7 @@ func (e *Elections) Retry(s *paxos.Slot) {
 // behind it move up, and the nearest majority may be another. This matters when a site fails,
 // and so several members at once.
 func (e *Elections) Rerank() {
-	for _, s := range e.vacant {
+	for s := range e.Vacant {
 		if v := e.of(s); v.tries == 0 && v.resigned == 0 && !v.spokenFor && s.Vacant() && !s.Campaigning() {
 			e.keepTurn(s)
 		}
@@ -257,13 +262,19 @@ func (e *Elections) Rerank() {
 // have made a quorum possible.
 func (e *Elections) RetryAll() {
 	e.peersChangedAt = e.clock.Awake
-	for _, s := range e.vacant {
+	for s := range e.Vacant {
 		e.Retry(s)
 	}
 }
 
-// Vacant returns a list with all vacant slots, and perhaps some that have just found an owner.
-func (e *Elections) Vacant() []*paxos.Slot { return e.vacant }
+// Vacant yields all vacant slots, and perhaps some that have just found an owner.
+func (e *Elections) Vacant(yield func(*paxos.Slot) bool) {
+	for _, entry := range e.vacant {
+		if !yield(entry.slot) {
+			return
+		}
+	}
+}
 
 // Stuck reports whether the slot has no owner, and a campaign has found no quorum.
 func (e *Elections) Stuck(s *paxos.Slot) bool { return s.Vacant() && e.of(s).stuck }

@@ -21,12 +21,19 @@ const (
 
 // Tick ends the requests whose time is up, and keeps in touch with the owners of the rest.
 // Under load thousands of routes have requests, so it looks at them only at idle ticks
-// unless one of them needs more.
+// unless one of them needs more, and then at busy ones.
 func (r *Router) Tick() {
-	if !r.troubled && r.Clock.Awake < r.nextTick {
+	due := r.tickedAt + timing.IdleTick
+	if r.troubled {
+		due = r.tickedAt + timing.BusyTick
+	}
+	if r.Clock.Awake < due {
+		if r.troubled {
+			r.Clock.TickBy(due)
+		}
 		return
 	}
-	r.troubled, r.nextTick = false, r.Clock.Awake+timing.IdleTick
+	r.troubled, r.tickedAt = false, r.Clock.Awake
 	r.waiting = slices.DeleteFunc(r.waiting, func(rt *route) bool {
 		if rt.first != nil {
 			r.tickRoute(rt)

@@ -63,7 +63,7 @@ type Router struct {
 	searching spell
 	// troubled says that some route has more to do than to await a neighbour's answers.
 	troubled   bool
-	nextTick   time.Duration
+	tickedAt   time.Duration
 	lanes      lanes.Pool
 	spareParts []*Request
 
