@@ -106,6 +106,9 @@ func (w *Worker) Turn() {
 	w.poller.woken.Store(false)
 }
 
+// Behind reports whether sockets still await a turn.
+func (w *Worker) Behind() bool { return w.poller.queues.length.Load() > 0 }
+
 // serveInput is the part of a pool's turn before its step. A read is cheap and starts a long wait,
 // in which the replies can be written, so it comes first. But once replies pile up they do, or an
 // overloaded node would go on taking requests whose replies come too late.

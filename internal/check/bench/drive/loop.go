@@ -137,7 +137,7 @@ func (l *loop) chores(phases <-chan Phase) {
 // Under an open loop it first sleeps out the turn without watching the sockets. A reply
 // then wakes no one, which on loopback would be the server's work too.
 func (l *loop) poll() {
-	if l.phase.Rate > 0 || l.viaGoClients() {
+	if (l.phase.Rate > 0 || l.viaGoClients()) && !l.behind {
 		l.sleep(l.turnBegan + l.cfg.Gather - Now())
 	}
 	next := min(l.nextTick, l.nextWork())
@@ -150,6 +150,10 @@ func (l *loop) poll() {
 	l.sockets.Wait()
 	l.turnBegan = Now()
 	l.sockets.Turn()
+	// A long gather brings more replies than one turn reads. They must not wait out the next.
+	for l.sockets.Behind() && Now() < l.turnBegan+l.cfg.Gather {
+		l.sockets.Turn()
+	}
 	l.unread = 0
 }
 

@@ -38,6 +38,8 @@ type schedule struct {
 	fastest time.Duration
 	// progressAt is when it last got an answer.
 	progressAt time.Duration
+	// behind says that the last turn has left operations that were due, so the next must not wait.
+	behind bool
 	// register is the next one for this worker to preload or audit.
 	register int
 	// seconds are those not yet reported, and reported counts the others.
@@ -124,7 +126,7 @@ func (l *loop) generate() {
 		for _, t := range batch[:n] {
 			l.start(t)
 		}
-		if len(due) < lookAhead {
+		if l.behind = len(due) == lookAhead; !l.behind {
 			return
 		}
 	}
