@@ -35,8 +35,8 @@ func (m *loadMeter) read(now time.Time, effort Effort, operations uint64) {
 	defer m.mu.Unlock()
 	elapsed, ran := now.Sub(m.at).Seconds(), float64(operations-m.operations)
 	m.load = placement.Load{Busy: min((effort.Busy-m.effort.Busy).Seconds()/elapsed, 1), PerSecond: ran / elapsed}
-	if float64(effort.Refused-m.effort.Refused) > refusingShare*ran+1 {
-		m.load.Busy = 1
+	if refused := float64(effort.Refused - m.effort.Refused); refused > refusingShare*ran+1 {
+		m.load.Busy, m.load.Refused = 1, refused/elapsed
 	}
 	m.at, m.effort, m.operations = now, effort, operations
 }

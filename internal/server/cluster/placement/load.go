@@ -17,7 +17,13 @@ type Load struct {
 	Busy float64 `json:"busy"`
 	// PerSecond is the operations that it runs as owner.
 	PerSecond float64 `json:"perSecond"`
+	// Refused is the commands a second that it has no room for.
+	Refused float64 `json:"refused,omitempty"`
 }
+
+// demand is what the node is asked to run, for each operation that it does. Most refusals
+// are of repeated tries, so they count only up to as many again.
+func (l Load) demand() float64 { return 1 + min(l.Refused/max(l.PerSecond, 1), 1) }
 
 // Strained reports that the node has no time to spare.
 func (l Load) Strained() bool { return l.Busy >= strainedBusy }
@@ -32,6 +38,8 @@ func (l Load) cost(perSecond float64) float64 { return l.Busy * perSecond / max(
 func BalanceLoads(hot []HotSlot, loads map[engine.NodeID]Load) map[uint16]engine.NodeID {
 	hot = slices.Clone(hot)
 	for i, h := range hot {
+		// A node that refuses runs no more than the others do, however many hot slots it has.
+		hot[i].PerSecond *= loads[h.Owner].demand()
 		hot[i].Takers = slices.DeleteFunc(slices.Clone(h.Takers), func(id engine.NodeID) bool {
 			load, known := loads[id]
 			return !known || load.Busy >= max(loads[h.Owner].Busy, roomyBusy)
