@@ -63,6 +63,8 @@ spare takes more and smaller steps. It now goes by the length of a round without
 
 ## Spreading while the cluster runs
 
+This version, and the merge under Loading, have since been [replaced](spreading.md).
+
 An upgraded cluster needed this anyway. A slot moves by the records that it would store, so for consensus it is a restart that loses nothing, and no answer depends on when each node does it. The former engine must
 never answer for it again. Nodes tell each other how far they have come, and follow the furthest.
 
