@@ -169,7 +169,7 @@ readonly line='
 		(.all | field("p50"; .p50_ms), field("p99"; .p99_ms), field("p99.9"; .p999_ms), field("max"; .max_ms), field("failed"; .failed)),
 		field("wrong"; $wrong), field("cpu_us"; .server_cpu_us_per_op), field("rss_mb"; .peak_rss_mb), field("disk_b"; .disk_bytes_per_write),
 		field("steal%"; .host.steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms),
-		field("small_p99"; .small.p99_ms), field("refused"; .refusals.ops),
+		field("shards"; .shards | select(. > 1)), field("small_p99"; .small.p99_ms), field("refused"; .refusals.ops),
 		field("peer_b"; select($row == "edit").peer_bytes_per_write), field("repairs"; select($row == "storm").counters.repair_writes),
 		field("takeovers"; select($row == "noise" or $row == "rush-4").counters.takeovers),
 		(.overload // empty | field("times"; .factor), field("of_peak%"; .share_of_peak * 100), field("recovery_s"; .recovery_s)),

@@ -129,6 +129,7 @@ func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, 
 // scrape is the counters of one run of a node.
 type scrape struct {
 	pid    int
+	shards int
 	values map[string]float64
 }
 
@@ -142,15 +143,22 @@ func (c *cluster) counters(ctx context.Context) (scrapes []scrape) {
 		page, _ := fetch(ctx, "http://"+node.HTTPAddr+"/metrics")
 		s := scrape{pid: node.Pid(), values: map[string]float64{}}
 		for _, name := range reportedCounters {
-			_, rest, _ := strings.Cut(page, "\nregrid_"+name+"_total ")
-			number, _, _ := strings.Cut(rest, "\n")
-			if value, err := strconv.ParseFloat(number, 64); err == nil {
+			if value, found := metric(page, name+"_total"); found {
 				s.values[name] = value
 			}
 		}
+		shards, _ := metric(page, "shards")
+		s.shards = int(shards)
 		scrapes = append(scrapes, s)
 	}
 	return scrapes
+}
+
+func metric(page, name string) (value float64, found bool) {
+	_, rest, _ := strings.Cut(page, "\nregrid_"+name+" ")
+	number, _, _ := strings.Cut(rest, "\n")
+	value, err := strconv.ParseFloat(number, 64)
+	return value, err == nil
 }
 
 func fetch(ctx context.Context, url string) (string, error) {

@@ -61,7 +61,11 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	}
 	step.summarise(r.plan.Classes, measured)
 	watch.summarise(step)
-	step.Counters = growth(before, r.cluster.counters(ctx))
+	after := r.cluster.counters(ctx)
+	step.Counters = growth(before, after)
+	for _, s := range after {
+		step.Shards = max(step.Shards, s.shards)
+	}
 	if writes > 0 {
 		step.DiskBytes = round(step.Counters["disk_written_bytes"] / float64(writes))
 		step.PeerBytes = round(step.Counters["peer_sent_bytes"] / float64(writes))

@@ -118,6 +118,9 @@ func (s *Step) writeServers(w io.Writer) {
 	if s.DiskBytes > 0 {
 		fmt.Fprintf(w, ", %.0f disk and %.0f peer bytes a write", s.DiskBytes, s.PeerBytes)
 	}
+	if s.Shards > 1 {
+		fmt.Fprintf(w, ", %d shards", s.Shards)
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
 		fmt.Fprintf(w, ", %s %.0f", name, s.Counters[name])
 	}
