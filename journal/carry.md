@@ -31,3 +31,27 @@ its new bytes, so that deletes free space ([full-disk.md](full-disk.md)).
 A new slot first joined the queue of turns with the current horizon. A turn that was under way could then follow it with an earlier one, and
 the queue's head no longer named the oldest commit in use. The simulator showed a node that could not load its file. A new slot now takes the
 mark of the last in the queue, and the order is asserted.
+
+## Small registers beside large ones
+
+Beside 100 MB/s of 64 KB rewrites, small registers had a p99 of 10 to 37 ms, against about 3. With the data on a tmpfs they had the p99 of the same rush without the rewrites, 8.3 against 10.8 on a busy machine.
+So it is the disk, which five nodes share. That takes 1.7 GB/s at most, and they wrote 0.85: commits of 574 KB and 2.4 ms, in place of 3 KB and 0.33 ms. About half is the carry, since large states move the window past two million small ones every few seconds.
+
+Variants were switched each second in one run, at 170,000 operations a second on three cores a node. The p99s of single seconds, 3.5 to 20 ms, told nothing apart.
+
+| | p50 of four seconds, in ms |
+|---|---|
+| As it was | 2.51, 1.81, 1.98, 2.35 |
+| **Workers submit any commit that fits its extent** | 1.64, 1.74, 1.66, 2.94 |
+| 0.53 bytes carried for each new one | 2.04, 1.54, 1.51, 2.03 |
+| Both | 1.31, 1.42, 1.36, 2.48 |
+| The first, and no carry at all | 1.27, 1.28, 1.21, 1.65 |
+
+**A slower carry in the same window** (f63a999, removed). Large states cover the watermark's lag before any small register is written again, so I expected the lag to be useless there, and spent its bytes on a lower rate instead.
+In the rig, that carried 16.4 MB where the lag carried 19.8, and the window peaked at 5.3 MB against 4.3 while the rate was changing. With smaller records it saved nothing. The lag is not useless: it also skips what the last turn has carried.
+
+**The first seconds were the worst**, with a p99 of 20, 63 and 224 ms, because the file was growing. The first commit in a new extent was padded to its end, so that later ones change no metadata. When commits are large, that writes most bytes twice.
+Now only a commit of under an eighth of an extent is padded.
+
+**Not built: a second window for large parts.** That would take them, and their carry, out of the small commits. A writer of 16 KB had a p99 of 1.4 ms while others put 0.9 GB/s on the same disk, against 0.8 alone, so it would probably come near the target.
+But a member's answer covers a whole batch and all earlier states of a slot, and a record must outlast those that it replaces. Both would have to hold across two files.

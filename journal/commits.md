@@ -21,6 +21,9 @@ was 2.9 to 3.7 against 3.9 to 5.8. Such a commit takes 0.45 ms, up to the step t
 `RWF_DSYNC` makes only its own write durable. So `Store.Begin` takes a commit only if `Commit` would have made one small write and changed nothing else: no new extent, lease,
 label or reserve, and no earlier write that still needs a sync. A test runs both ways on twin disks and compares them. In the rush, nine commits in ten qualify.
 
+The write was also limited to 128 KiB at first. Beside large values nearly every commit is larger, and the hand-over cost each about 0.45 ms. Now any commit qualifies that fits its extent;
+[carry.md](carry.md#small-registers-beside-large-ones) has the figures.
+
 ## When submitting blocks
 
 A file system may sleep in `io_submit`, for its journal or because it has no asynchronous path. `RWF_NOWAIT` was not tried, since the kernel refuses such a write whenever the file's

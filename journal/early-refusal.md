@@ -51,6 +51,30 @@ starve patient ones. Only a command whose client has closed its connection after
 
 The front's quotas and the inbox's two bounds became parts of one limit in bytes, which the memory budget sets.
 
+## Stale ids
+
+With patient clients the pipelined rush still collapsed. Offered 1.5 million a second on three cores a node, the cluster answered 430,000 to 630,000, and for every ten answers it sent up to seven `NOTAPPLIED`. A refused write
+kept its id through its pause, the hot register's fence passed that id, and so the retry that finally got in was a whole operation spent on a refusal. Each waiting write also held a lane, and the generator fell 0.7 s behind.
+
+A write that has only been refused has not run, so the Go client and the generator now send it under a new id. The same load then had no `NOTAPPLIED`, and was carried in full from its third second. That run also had
+a quicker [trigger for shards](spreading.md#the-trigger), and a quieter machine, so the gain was not measured alone. The packages for other languages keep the id.
+
+## Where overload stands
+
+`scripts/figures.sh overload-spread overload-script`, one run each, as a share of the closed loop's peak. No answer was wrong, and only the first second after the load was not normal.
+
+| | Peak | Twice | Five times |
+|---|--:|--:|--:|
+| Spread writes, one core a node, 5 s, no steal | 385,000 | 125% | 131% |
+| The same for 3 s, with up to 3.5% of steal | 336,000 | 114% | 96% |
+| Scripts on one register, two cores, 5 s, no steal | 259,000 | 95% | **80%** |
+| The same for 3 s | 238,000 | 91% | **61%** |
+| The same for 4 s on another machine, two runs | 244,000; 432,000 | | 94%; **66%**, and two seconds to recover |
+
+The peak of spread writes is understated, since some of its own callers already time out. **Scripts at five times miss the 90%.** In the run of 5 s, the first second had 49% and the others 80 to 94%. The node holds commands back for 150 ms before it
+refuses any, in case the cause is a failover. Meanwhile its clients begin to repeat them, and it must then read all of that. Later it receives and refuses about two million scripts a second, on the same two cores that the peak had to itself.
+Parsing and refusing are under a tenth of its profile, so there is little to gain there. Refusing sooner when the backlog is already hopeless would save about 0.1 s, for one more threshold. It was not built.
+
 ## A crowd of TLS clients
 
 8,000 clients reconnect to one core, with a timeout of 1 s. At cc079a9 all handshakes shared the CPU, each outlasted its client, and under

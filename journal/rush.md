@@ -55,7 +55,7 @@ Beside 100 MB/s of rewrites, the small registers have a p99 of 10 to 37 ms, agai
 | A quarter of the carry, against all of it (seconds of one run) | 6.6 to 8.6 against 10.9 to 11.3 |
 
 The buffers were half of the garbage, and their gain is within the noise. Carrying less is a real gain, but the file would grow to over five times the live data, and the reserve for a full disk counts on less. It was not kept.
-The cure is probably to keep large parts out of the commits that small writes wait for.
+The cure is probably to keep large parts out of the commits that small writes wait for. [carry.md](carry.md#small-registers-beside-large-ones) has the later work.
 
 ## Where it stands
 

@@ -56,7 +56,7 @@ Five writers, each with its own file, 32 KiB a commit; medians of three 0.6 s ru
 - `fallocate` alone is not preallocation enough: each first write also changes the file's metadata. A
   background thread that writes zeros would hide that, but would put a second thread into code that the simulator
   replays. So the first commit in a new extent is padded to the extent's end. While the file grows, one commit
-  for each MiB takes about 2 ms, and the others run at full speed.
+  for each MiB takes about 2 ms, and the others run at full speed. Large commits are [no longer padded](carry.md#small-registers-beside-large-ones).
 
 ## Wrong guesses
 
