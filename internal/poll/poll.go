@@ -55,6 +55,7 @@ type Poller struct {
 	started time.Time
 
 	queues queues
+	bell   *bell
 
 	// sleepers is the number of workers that block.
 	sleepers       atomic.Int32
@@ -76,7 +77,7 @@ func New() (*Poller, error) { return newPoller(newNativeWatcher) }
 func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
-	p := &Poller{started: time.Now()}
+	p := &Poller{started: time.Now(), bell: newBell()}
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err

@@ -365,3 +365,54 @@ func TestRestsFollowTheLoad(t *testing.T) {
 		t.Errorf("a driver that is behind rests for %v, and serves clients for %v", next-now, slice)
 	}
 }
+
+func TestOthersLeaveTheInputToADriverOnlyWhileItKeepsUp(t *testing.T) {
+	var driver, other Worker
+	const began, quick = time.Second, time.Second + timeSlice - 1
+	for name, step := range map[string]struct {
+		ended time.Duration
+		more  bool
+	}{"a long turn": {quick + timeSlice, false}, "input left over": {quick + 1, true}} {
+		var r reader
+		if r.note(&driver, began, quick, false) || r.helpsFor(&other, quick) != absentAfter || r.helpsFor(&driver, quick) != 0 {
+			t.Fatalf("after a quick turn: %+v", r)
+		}
+		if r.helpsFor(&other, quick+absentAfter) != 0 {
+			t.Fatal("the input is left to an absent driver")
+		}
+		if !r.note(&driver, quick, step.ended, step.more) || r.helpsFor(&other, step.ended) != 0 {
+			t.Errorf("after %s the others are not called to read", name)
+		}
+	}
+}
+
+func TestAHelperWritesRepliesAndReadsNothing(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		var order []string
+		add := func(name string) *Socket {
+			socket, _ := connect(t, nil, nil)
+			must(t, p.Add(socket, &recorder{echo{socket: socket}, name, &order}))
+			return socket
+		}
+		w, reply := p.NewWorker(1), add("reply")
+		w.Turn()
+		order = nil
+		add("input")
+		pool := &pool{Poller: p, size: 2, reader: reader{new(Worker), time.Since(p.started) + time.Hour}}
+		p.Schedule(reply)
+		helped := make(chan bool)
+		go func() { helped <- pool.help(w) }()
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+			select {
+			case helps := <-helped:
+				if !helps || !slices.Equal(order, []string{"reply"}) {
+					t.Errorf("helped: %v, and served %v", helps, order)
+				}
+				return
+			case <-time.After(time.Millisecond):
+				pool.callHelpers(true)
+			}
+		}
+		t.Fatal("the bell did not end the helper's rest")
+	})
+}

@@ -56,6 +56,8 @@ type pool struct {
 	// due is when the machine needs a step. A driver looks at the clock, so only one that
 	// stops driving has to set the alarm.
 	due time.Duration
+	// reader says whether the others leave the input to the driver.
+	reader reader
 	// lastTurn is the latest time for which another worker has planned its turn.
 	lastTurn time.Duration
 	// load is the number of cores that turns have lately kept busy, as of loadAt.
@@ -91,6 +93,10 @@ func (p *pool) work(w *Worker) {
 			p.workWide(w, wide)
 			driving, slice = false, timeSlice
 		}
+		if p.help(w) {
+			driving, slice = false, timeSlice
+			continue
+		}
 		w.look()
 		switch {
 		case !driving:
@@ -103,7 +109,7 @@ func (p *pool) work(w *Worker) {
 		}
 		began := w.now.Sub(p.started)
 		w.serveInput(slice)
-		more := p.woken.Load() && p.step(w)
+		more := p.woken.Load() && p.step(w, began)
 		if more && p.size > 1 {
 			slice = 0
 		}
@@ -111,18 +117,20 @@ func (p *pool) work(w *Worker) {
 		w.serveBackground()
 
 		ended := w.now.Sub(p.started)
-		p.busy.Add(int64(ended - began))
 		var next time.Duration
 		next, driving, slice = p.plan(w, began, ended, more)
-		// A sleep that is shorter than it takes to wake up is not worth it.
-		if next-ended > wakeCost {
-			sleep(next - ended)
+		switch rest := next - ended; {
+		case rest <= wakeCost: // It would take longer to wake up.
+		case driving:
+			sleep(rest)
+		default:
+			p.restUnlessNeeded(rest)
 		}
 	}
 }
 
-// step runs one, unless that is for another worker to do.
-func (p *pool) step(w *Worker) (more bool) {
+// step runs one, unless that is for another worker to do. began is when the worker's turn did.
+func (p *pool) step(w *Worker, began time.Duration) (more bool) {
 	if !p.startStep(w) {
 		return false
 	}
@@ -131,10 +139,13 @@ func (p *pool) step(w *Worker) (more bool) {
 	if due.IsZero() {
 		w.WantStep()
 	}
+	now := time.Since(p.started)
 	p.mu.Lock()
-	p.absentAt, p.due = time.Since(p.started)+absentAfter, due.Sub(p.started)
+	p.absentAt, p.due = now+absentAfter, due.Sub(p.started)
+	fellBehind := p.reader.note(w, began, now, due.IsZero())
 	p.mu.Unlock()
 	p.machine.Finish(w)
+	p.callHelpers(fellBehind)
 	return due.IsZero()
 }
 
@@ -169,7 +180,8 @@ func (p *pool) stopDriving(w *Worker) {
 func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time.Duration, driving bool, slice time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	gap := p.gapAfter(began, ended)
+	p.addLoad(began, ended)
+	gap := p.gap()
 	driving, slice = p.driver == w, timeSlice
 	if driving && p.queues.length.Load() <= backlog {
 		slice = max(gap/2, wakeCost)
@@ -189,13 +201,18 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	return p.lastTurn, driving, slice
 }
 
-// gapAfter adds a turn to the load, and returns the gap for that. The caller holds mu.
-func (p *pool) gapAfter(began, ended time.Duration) time.Duration {
+// addLoad counts a turn. The caller holds mu.
+func (p *pool) addLoad(began, ended time.Duration) {
+	p.busy.Add(int64(ended - began))
 	if ended > p.loadAt {
 		p.load *= math.Exp(-float64(ended-p.loadAt) / float64(loadMemory))
 		p.loadAt = ended
 	}
 	p.load += float64(ended-began) / float64(loadMemory)
+}
+
+// gap returns the one for the present load. The caller holds mu.
+func (p *pool) gap() time.Duration {
 	busy := min(p.load/float64(p.size), 1)
 	return time.Duration(busy * busy * float64(longestGap))
 }

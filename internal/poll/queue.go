@@ -25,8 +25,9 @@ type prioritySet uint8
 
 const (
 	links      prioritySet = 1 << urgent
+	replies    prioritySet = 1 << scheduled
 	inputs                 = links | 1<<reported
-	outputs                = links | 1<<scheduled
+	outputs                = links | replies
 	foreground             = inputs | outputs
 )
 

@@ -70,11 +70,15 @@ func (w *Worker) Wait() {
 
 // look queues the sockets that have news.
 func (w *Worker) look() {
+	w.yield()
+	w.poller.watcher.gather(w, false)
+}
+
+func (w *Worker) yield() {
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
 		runtime.Gosched()
 	}
-	w.poller.watcher.gather(w, false)
 }
 
 // await blocks if there is nothing to do.
@@ -136,6 +140,7 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
+			p.bell.ring(min(p.queues.lengthOf(scheduled), 1))
 		}
 		if s == nil {
 			return
