@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -47,21 +48,51 @@ const (
 
 func (c *call) answered() bool { return c.state >= compactReply }
 
-var spareCalls = sync.Pool{New: func() any {
+// spareCalls is a worker's calls for reuse, linked by next. Mostly one worker takes calls and
+// another gives them back, so they pass between workers in whole chains.
+type spareCalls struct {
+	first  *call
+	length int
+}
+
+const chainLength = 32
+
+// spareChains holds the first calls of chains.
+var spareChains sync.Pool
+
+func (s *spareCalls) take() *call {
+	if s.first == nil {
+		first, ok := spareChains.Get().(*call)
+		if !ok {
+			return newCall()
+		}
+		s.first, s.length = first, chainLength
+	}
+	c := s.first
+	s.first, s.length, c.next = c.next, s.length-1, nil
+	if s.first != nil {
+		prefetch.ToWrite(s.first)
+	}
+	return c
+}
+
+func newCall() *call {
 	c := new(call)
 	c.request.Context = c
 	c.request.Key, c.request.Op, c.request.Reply = c.room.key[:0], c.room.op[:0], c.room.reply[:0]
 	return c
-}}
+}
 
-func newCall() *call { return spareCalls.Get().(*call) }
-
-func (c *call) release() {
+func (s *spareCalls) give(c *call) {
 	c.request.Op = giveBack(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
-	c.session, c.next, c.nextFinished, c.shared = nil, nil, nil, nil
+	c.session, c.nextFinished, c.shared = nil, nil, nil
 	c.refusals, c.request.Joined = 0, 0
-	spareCalls.Put(c)
+	if s.length == chainLength {
+		spareChains.Put(s.first)
+		*s = spareCalls{}
+	}
+	c.next, s.first, s.length = s.first, c, s.length+1
 }
 
 // finishedCalls holds the calls that the backend has handed back and their session has yet to

@@ -30,7 +30,7 @@ func (r refusal) Error() string { return string(r) }
 
 // replyLater answers the current command with the outcome of w.
 func (s *session) replyLater(w work) {
-	s.job = &job{work: w, call: newCall()}
+	s.job = &job{work: w, call: s.worker.calls.take()}
 	s.enqueue(s.job.call, awaitingJob)
 }
 

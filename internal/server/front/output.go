@@ -30,7 +30,7 @@ func (s *session) answer(c *call, state callState) {
 
 // reply answers the current command with a copy of encoded.
 func (s *session) reply(encoded []byte) {
-	c := newCall()
+	c := s.worker.calls.take()
 	c.request.Reply = append(c.request.Reply, encoded...)
 	s.enqueue(c, encodedReply)
 	s.answer(c, encodedReply)
@@ -79,7 +79,7 @@ func (s *session) sendReplies() {
 		if c.refusals > 0 {
 			out = s.sendRefusals(out, c)
 		}
-		c.release()
+		s.worker.calls.give(c)
 	}
 	s.send(out, false)
 	s.worker.output = out

@@ -28,7 +28,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuseEarly() // unparsed, since this may be most of the node's work
 		return
 	}
-	c := newCall()
+	c := s.worker.calls.take()
 	parsed, err := spec.Parse(args, borrow(c.request.Op, s.arrivals.size), &s.server.scripts)
 	switch {
 	case err != nil && spec.Name == "once" && len(args) > 2 && isUnknown(args[2]):
@@ -49,19 +49,19 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.startRequest(c, parsed)
 		return
 	}
-	c.release()
+	s.worker.calls.give(c)
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
 	waited := s.arrivals.waited(s.worker.now, s.native)
 	if refusal := s.admit(parsed, waited); refusal != "" {
-		c.release()
+		s.worker.calls.give(c)
 		s.replyError(refusal)
 		return
 	}
 	if s.joinRun(&parsed) {
 		c.request.Op = parsed.Op
-		c.release()
+		s.worker.calls.give(c)
 		return
 	}
 	s.prepare(c, parsed)

@@ -103,6 +103,6 @@ func (s *session) startTransaction(t *command.Transaction, once [][]byte) {
 	case !s.user.MayUse(parsed.Key, parsed.Access):
 		s.replyError(errNoKeyRight)
 	default:
-		s.startRequest(newCall(), parsed)
+		s.startRequest(s.worker.calls.take(), parsed)
 	}
 }

@@ -57,7 +57,7 @@ func (s *session) startWait(parsed command.Parsed) {
 			s.replyError(errTooManyWatched)
 			return
 		}
-		s.wait, w.call = w, newCall()
+		s.wait, w.call = w, s.worker.calls.take()
 		s.enqueue(w.call, awaitingJob)
 		if !w.timeUp {
 			s.after(parsed.Timeout, func() { w.timeUp = true })
