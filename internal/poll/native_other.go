@@ -3,6 +3,7 @@
 package poll
 
 import (
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,11 @@ type gatherer struct{}
 
 func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }
 
-func pin(_, _ int) {}
+type pinning struct{}
+
+func pin(_, _ int) pinning { return pinning{} }
+
+func (pinning) yield() { runtime.Gosched() }
 
 func sleep(d time.Duration) { time.Sleep(d) }
 

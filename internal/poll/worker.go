@@ -1,9 +1,6 @@
 package poll
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 const (
 	// timeSlice is how long a worker serves sockets before it looks at anything else.
@@ -25,6 +22,7 @@ type Worker struct {
 	index        int
 	now, yielded time.Time
 	inputAt      time.Duration
+	pinning      pinning
 	gatherer
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
@@ -77,7 +75,7 @@ func (w *Worker) look() {
 func (w *Worker) yield() {
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
-		runtime.Gosched()
+		w.pinning.yield()
 	}
 }
 
