@@ -3,7 +3,6 @@
 package poll
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,11 +17,7 @@ type gatherer struct{}
 
 func newNativeWatcher(p *Poller) (watcher, error) { return newPortableWatcher(p) }
 
-type pinning struct{}
-
-func pin(_, _ int) pinning { return pinning{} }
-
-func (pinning) yield() { runtime.Gosched() }
+func pin(_, _ int) {}
 
 func sleep(d time.Duration) { time.Sleep(d) }
 

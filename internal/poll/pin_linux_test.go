@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"errors"
 	"runtime"
 	"testing"
 
@@ -32,26 +31,5 @@ func TestWorkersArePinnedOnlyIfEachHasACPUOfItsOwn(t *testing.T) {
 	}
 	if cpusAfterPin(t, 0, workers-1) != allowed {
 		t.Error("a worker was pinned under a quota")
-	}
-}
-
-func TestAYieldKeepsAWorkersCPUUnlessAnOperatorHasChangedIt(t *testing.T) {
-	allowed := cpusAfterPin(t, 0, 1)
-	var pinned, yielded, moved unix.CPUSet
-	done := make(chan error)
-	go func() {
-		p := pin(0, allowed.Count())
-		err := unix.SchedGetaffinity(0, &pinned)
-		p.yield()
-		err = errors.Join(err, unix.SchedGetaffinity(0, &yielded), unix.SchedSetaffinity(0, &allowed))
-		p.yield()
-		done <- errors.Join(err, unix.SchedGetaffinity(0, &moved))
-	}()
-	must(t, <-done)
-	if yielded.Count() != 1 || yielded != pinned {
-		t.Error("a yield changed the worker's CPU")
-	}
-	if moved != allowed {
-		t.Error("a yield undid the operator's change")
 	}
 }

@@ -74,7 +74,7 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 		w := p.NewWorker(poolReadSize)
 		w.index = i
 		running.Go(func() {
-			w.pinning = pin(i, pool.size)
+			pin(i, pool.size)
 			pool.work(w)
 		})
 	}

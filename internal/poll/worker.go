@@ -1,6 +1,9 @@
 package poll
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// timeSlice is how long a worker serves sockets before it looks at anything else.
@@ -22,7 +25,6 @@ type Worker struct {
 	index        int
 	now, yielded time.Time
 	inputAt      time.Duration
-	pinning      pinning
 	gatherer
 	// All sockets share these buffers, so an idle one needs none.
 	input []byte
@@ -75,7 +77,7 @@ func (w *Worker) look() {
 func (w *Worker) yield() {
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
-		w.pinning.yield()
+		runtime.Gosched()
 	}
 }
 
