@@ -187,7 +187,7 @@ func (e *epoller) queue(found []unix.EpollEvent) {
 	sockets := *e.sockets.Load()
 	for _, event := range found {
 		if event.Pad != 0 {
-			prefetch.ToWrite(sockets[event.Fd].Load())
+			prefetch.Value(sockets[event.Fd].Load())
 		}
 	}
 	batch, now := arrivals{queues: &e.poller.queues}, time.Since(e.poller.started)

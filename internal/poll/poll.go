@@ -28,14 +28,9 @@ type Handler interface {
 	End()
 }
 
-// Prefetcher is a Handler that can ask for memory ahead of Begin, since with thousands of
-// sockets little of it is in the cache. Any worker may call it at any time, with no lock.
-type Prefetcher interface {
-	// Prefetch asks for the handler's own memory.
-	Prefetch()
-	// PrefetchWork comes later, for what that points to.
-	PrefetchWork()
-}
+// Prefetcher is a Handler that can ask for its own memory ahead of Begin. With thousands
+// of sockets little of it is in the cache, and it arrives while the kernel reads.
+type Prefetcher interface{ Prefetch() }
 
 // watcher is the part that depends on the operating system. It reports edges: an event
 // is reported once, and again only after a read or a write has found it to be over.

@@ -101,7 +101,7 @@ func (p *pool) work(w *Worker) {
 		switch {
 		case !driving:
 			w.await()
-		case p.queues.length() == 0 && !p.woken.Load():
+		case p.queues.length.Load() == 0 && !p.woken.Load():
 			p.stopDriving(w)
 			w.await()
 		default:
@@ -183,7 +183,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	p.addLoad(began, ended)
 	gap := p.gap()
 	driving, slice = p.driver == w, timeSlice
-	if driving && p.queues.length() <= backlog {
+	if driving && p.queues.length.Load() <= backlog {
 		slice = max(gap/2, wakeCost)
 	}
 	if driving && ended >= p.due {
@@ -192,7 +192,7 @@ func (p *pool) plan(w *Worker, began, ended time.Duration, more bool) (next time
 	switch {
 	case more && p.size > 1:
 		return ended, driving, 0
-	case more || p.queues.length() > 0:
+	case more || p.queues.length.Load() > 0:
 		return ended, driving, slice
 	case driving:
 		return began + gap, driving, slice

@@ -37,19 +37,14 @@ func (p priority) flag() uint32 { return 1 << (16 + p) }
 // allEvents is the other bits.
 const allEvents = 1<<16 - 1
 
-// queues holds the sockets that need a worker.
-type queues [priorities]queue
+// queues holds the sockets that need a worker. With thousands of them each is a cache
+// miss, so none is touched under the lock.
+type queues struct {
+	// length is that of all together.
+	length atomic.Int32
 
-// queue is those of one priority. With thousands of them each is a cache miss, so none is
-// touched under the lock.
-type queue struct {
-	_ [64]byte // The driver and the helpers use different queues, on different cores.
-
-	length  atomic.Int32
-	mu      sync.Mutex
-	sockets fifo.Queue[*Socket]
-
-	_ [64]byte
+	mu    sync.Mutex
+	lines [priorities]fifo.Queue[*Socket]
 }
 
 // arrivals gathers sockets for the queues, so that a batch of them takes the lock once.
@@ -84,71 +79,43 @@ func (a *arrivals) add(s *Socket, news events) {
 }
 
 func (a *arrivals) flush() {
-	for entries := a.entries[:a.count]; len(entries) > 0; {
-		priority := entries[0].queue
-		q := &a.queues[priority]
-		q.mu.Lock()
-		for ; len(entries) > 0 && entries[0].queue == priority; entries = entries[1:] {
-			q.sockets.Push(entries[0].socket)
-		}
-		q.length.Store(int32(q.sockets.Len()))
-		q.mu.Unlock()
+	if a.count == 0 {
+		return
 	}
+	q := a.queues
+	q.mu.Lock()
+	for _, entry := range a.entries[:a.count] {
+		q.lines[entry.queue].Push(entry.socket)
+	}
+	q.length.Add(int32(a.count))
+	q.mu.Unlock()
 	a.count = 0
 }
 
-func (qs *queues) lengthOf(queue priority) int { return int(qs[queue].length.Load()) }
-
-// length is that of all together.
-func (qs *queues) length() (sum int) {
-	for queue := range priorities {
-		sum += qs.lengthOf(queue)
-	}
-	return sum
+func (q *queues) lengthOf(queue priority) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lines[queue].Len()
 }
 
 // pop returns the first socket of those queues, or nil.
-func (qs *queues) pop(from prioritySet) *Socket {
+func (q *queues) pop(from prioritySet) *Socket {
+	if q.length.Load() == 0 {
+		return nil
+	}
+	q.mu.Lock()
 	for queue := range priorities {
-		if from&(1<<queue) == 0 || qs.lengthOf(queue) == 0 {
-			continue
-		}
-		if s, behind := qs[queue].pop(); s != nil {
-			behind.prefetch()
+		if line := &q.lines[queue]; from&(1<<queue) != 0 && line.Len() > 0 {
+			s := line.Pop()
+			if line.Len() > 0 {
+				prefetch.Value(*line.Nth(0))
+			}
+			q.length.Add(-1)
+			q.mu.Unlock()
 			s.news.And(^queue.flag())
 			return s
 		}
 	}
+	q.mu.Unlock()
 	return nil
-}
-
-func (q *queue) pop() (first *Socket, behind upcoming) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.sockets.Len() == 0 {
-		return nil, behind
-	}
-	first = q.sockets.Pop()
-	q.length.Store(int32(q.sockets.Len()))
-	for i := range min(q.sockets.Len(), len(behind)) {
-		behind[i] = *q.sockets.Nth(i)
-	}
-	return first, behind
-}
-
-// upcoming is the next sockets of a queue, as far as there are any.
-type upcoming [3]*Socket
-
-// prefetch takes each one step along the way from a socket to its handler, and from there to
-// the handler's work. The memory arrives while the kernel serves the socket ahead of them.
-func (u *upcoming) prefetch() {
-	if s := u[2]; s != nil {
-		prefetch.ToWrite(s)
-	}
-	if s := u[1]; s != nil && s.prefetcher != nil {
-		s.prefetcher.Prefetch()
-	}
-	if s := u[0]; s != nil && s.prefetcher != nil {
-		s.prefetcher.PrefetchWork()
-	}
 }

@@ -99,7 +99,7 @@ func (w *Worker) await() {
 }
 
 func (p *Poller) idle() bool {
-	return p.queues.length() == 0 && (!p.woken.Load() || p.driven.Load()) && !p.stopped.Load()
+	return p.queues.length.Load() == 0 && (!p.woken.Load() || p.driven.Load()) && !p.stopped.Load()
 }
 
 // Turn serves the sockets that need attention, for a time slice at most. It never waits.
@@ -137,7 +137,7 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 			from = links
 		}
 		s := p.queues.pop(from)
-		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length() > 0 {
+		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
 			p.bell.ring(min(p.queues.lengthOf(scheduled), 1))
@@ -161,7 +161,7 @@ func (w *Worker) serveBackground() {
 		}
 		s.serve(w)
 	}
-	if p.queues.length() > 0 {
+	if p.queues.length.Load() > 0 {
 		p.rouse()
 	}
 }

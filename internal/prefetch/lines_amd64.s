@@ -22,17 +22,3 @@ short:
 	SHRQ $1, CX
 	PREFETCHT0 (AX)(CX*1)
 	RET
-
-// func linesToWrite(p unsafe.Pointer, size uintptr)
-TEXT ·linesToWrite(SB), NOSPLIT, $0-16
-	MOVQ p+0(FP), AX
-	MOVQ size+8(FP), CX
-	ADDQ AX, CX
-	ANDQ $~63, AX
-
-next:
-	BYTE $0x0F; BYTE $0x0D; BYTE $0x08 // PREFETCHW (AX), which the assembler lacks
-	ADDQ $64, AX
-	CMPQ AX, CX
-	JLO  next
-	RET

@@ -13,17 +13,3 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
-
-// func linesToWrite(p unsafe.Pointer, size uintptr)
-TEXT ·linesToWrite(SB), NOSPLIT, $0-16
-	MOVD p+0(FP), R0
-	MOVD size+8(FP), R1
-	ADD  R0, R1
-	AND  $~63, R0
-
-next:
-	PRFM (R0), PSTL1KEEP
-	ADD  $64, R0
-	CMP  R1, R0
-	BLO  next
-	RET

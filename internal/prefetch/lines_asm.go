@@ -8,6 +8,3 @@ import "unsafe"
 //
 //go:noescape
 func lines(p unsafe.Pointer, size uintptr)
-
-//go:noescape
-func linesToWrite(p unsafe.Pointer, size uintptr)

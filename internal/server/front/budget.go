@@ -41,11 +41,7 @@ type load struct {
 // sharedLoad is the load of all connections. Each worker adds to it once for each
 // batch, and not for each request.
 type sharedLoad struct {
-	_ [64]byte // It passes from core to core all the time, and must take nothing else along.
-
 	inFlight, requestBytes, expectedBytes, held, active, finished, refused, delay atomic.Int64
-
-	_ [64]byte
 }
 
 func (l *sharedLoad) add(change load) {

@@ -70,9 +70,7 @@ func (s *spareCalls) take() *call {
 	}
 	c := s.first
 	s.first, s.length, c.next = c.next, s.length-1, nil
-	if s.first != nil {
-		prefetch.ToWrite(s.first)
-	}
+	prefetch.Value(s.first)
 	return c
 }
 

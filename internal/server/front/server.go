@@ -173,7 +173,7 @@ func (s *Server) attach(id uint64, c poll.Conn) {
 		s.leave()
 		return
 	}
-	session := &session{server: s, socket: socket, id: id, details: &details{addr: addr}}
+	session := &session{server: s, socket: socket, id: id, addr: addr}
 	if err := s.poller.Add(socket, session); err != nil {
 		s.config.Log.Warn("cannot serve a client", "error", err)
 		socket.Close()

@@ -71,16 +71,10 @@ type session struct {
 	subscriber  *subscriber
 	transaction *transaction
 	guard       *guard
-	*details
-}
-
-// details is the part of a session that an ordinary command does not need. It lies apart, so
-// that it is not fetched into the cache with the rest.
-type details struct {
-	timer   *time.Timer
-	addr    net.Addr
-	profile profile
-	login   login
+	timer       *time.Timer
+	addr        net.Addr
+	profile     profile
+	login       login
 }
 
 // open is called by the first worker that serves the session.

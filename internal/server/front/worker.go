@@ -29,14 +29,8 @@ type worker struct {
 	counters counters
 }
 
-// Prefetch and PrefetchWork make a session a poll.Prefetcher.
-func (s *session) Prefetch() { prefetch.ToWrite(s) }
-
-func (s *session) PrefetchWork() {
-	if c := s.finished.latest.Load(); c != nil {
-		prefetch.ToWrite(c)
-	}
-}
+// Prefetch makes a session a poll.Prefetcher.
+func (s *session) Prefetch() { prefetch.Value(s) }
 
 // Begin lends the session a worker, and takes in the requests that have finished.
 func (s *session) Begin(pool *poll.Worker) {
@@ -51,9 +45,7 @@ func (s *session) Begin(pool *poll.Worker) {
 	}
 	for c := s.finished.takeAll(); c != nil; {
 		next := c.nextFinished
-		if next != nil {
-			prefetch.ToWrite(next)
-		}
+		prefetch.Value(next)
 		s.completed(c)
 		c = next
 	}
@@ -100,12 +92,11 @@ func (s *Server) Complete(done []*engine.Request) {
 	// Connections are scheduled last, so that each gets its replies in one write.
 	var room [256]*poll.Socket
 	sockets := room[:0]
-	for _, req := range done[:min(prefetchAhead, len(done))] {
-		prefetchSession(req)
-	}
 	for i, req := range done {
 		if ahead := i + prefetchAhead; ahead < len(done) {
-			prefetchSession(done[ahead])
+			if c, ok := done[ahead].Context.(*call); ok {
+				prefetch.Line(c.session)
+			}
 		}
 		c, ok := req.Context.(*call)
 		if !ok {
@@ -117,7 +108,6 @@ func (s *Server) Complete(done []*engine.Request) {
 		session := c.session // Once it is pushed, c may be reused.
 		if session.finished.push(c) {
 			sockets = append(sockets, session.socket)
-			prefetch.ToWrite(session.socket)
 		}
 		if len(sockets) == len(room) {
 			s.poller.Schedule(sockets...)
@@ -126,11 +116,5 @@ func (s *Server) Complete(done []*engine.Request) {
 	}
 	if len(sockets) > 0 {
 		s.poller.Schedule(sockets...)
-	}
-}
-
-func prefetchSession(req *engine.Request) {
-	if c, ok := req.Context.(*call); ok {
-		prefetch.LineToWrite(c.session)
 	}
 }
