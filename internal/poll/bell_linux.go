@@ -11,7 +11,7 @@ import (
 // The kernel's FUTEX_WAIT_PRIVATE and FUTEX_WAKE_PRIVATE.
 const futexWait, futexWake = 128, 129
 
-// bell is where workers rest between turns, so that they can be called back early. Unlike a
+// bell is where a helper rests between turns, so that it can be called back early. Unlike a
 // wait for events, such a rest is not ended by new input. It is a futex, since a channel
 // would take a pinned worker through two other threads.
 type bell struct {
@@ -32,10 +32,10 @@ func (b *bell) rest(d time.Duration, called func() bool) {
 	}
 }
 
-// ring ends the rests of up to so many workers.
-func (b *bell) ring(workers int) {
-	if workers > 0 && b.resting.Load() > 0 {
+// ring ends a rest, if one is under way.
+func (b *bell) ring() {
+	if b.resting.Load() > 0 {
 		b.rings.Add(1)
-		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rings)), futexWake, uintptr(workers))
+		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&b.rings)), futexWake, 1)
 	}
 }

@@ -2,28 +2,24 @@
 
 package poll
 
-import "time"
+import (
+	"time"
 
-// bell is where workers rest between turns. Its rings wait for whoever rests next.
-type bell struct{ rings chan struct{} }
+	"github.com/regrid/regrid/internal/wait"
+)
 
-func newBell() *bell { return &bell{make(chan struct{}, MaxWorkers)} }
+// bell is where a helper rests between turns. A ring with no rest under way ends the next.
+type bell struct{ rung chan struct{} }
+
+func newBell() *bell { return &bell{make(chan struct{}, 1)} }
 
 func (b *bell) rest(d time.Duration, called func() bool) {
 	if !called() {
 		select {
-		case <-b.rings:
+		case <-b.rung:
 		case <-time.After(d):
 		}
 	}
 }
 
-func (b *bell) ring(workers int) {
-	for range workers {
-		select {
-		case b.rings <- struct{}{}:
-		default:
-			return
-		}
-	}
-}
+func (b *bell) ring() { wait.Signal(b.rung) }

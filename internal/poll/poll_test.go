@@ -137,9 +137,18 @@ func (f funcs) Step(*Worker) time.Time {
 
 func (f funcs) Finish(*Worker) { f.finish() }
 
-func runPool(t *testing.T, p *Poller, m Machine) {
+// eachPool tests with two workers, which divide their work by kind, and with more.
+func eachPool(t *testing.T, test func(t *testing.T, p *Poller, workers int)) {
+	for name, workers := range map[string]int{"a pair": 2, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			eachPoller(t, func(t *testing.T, p *Poller) { test(t, p, workers) })
+		})
+	}
+}
+
+func runPool(t *testing.T, p *Poller, workers int, m Machine) {
 	var running sync.WaitGroup
-	running.Go(func() { p.Run(t.Context(), 3, m) })
+	running.Go(func() { p.Run(t.Context(), workers, m) })
 	t.Cleanup(running.Wait)
 }
 
@@ -154,9 +163,9 @@ func (c ticker) Step(*Worker) time.Time {
 func (ticker) Finish(*Worker) {}
 
 func TestAnIdleMachineGetsTheStepsThatAreDue(t *testing.T) {
-	eachPoller(t, func(t *testing.T, p *Poller) {
+	eachPool(t, func(t *testing.T, p *Poller, workers int) {
 		steps := make(ticker, 1)
-		runPool(t, p, steps)
+		runPool(t, p, workers, steps)
 		p.Wake()
 		for i := range 50 {
 			select {
@@ -170,11 +179,11 @@ func TestAnIdleMachineGetsTheStepsThatAreDue(t *testing.T) {
 
 // The pauses let the workers block.
 func TestNoWakeIsLost(t *testing.T) {
-	eachPoller(t, func(t *testing.T, p *Poller) {
+	eachPool(t, func(t *testing.T, p *Poller, workers int) {
 		var wanted atomic.Bool
 		seen := make(chan struct{}, 1)
 		steps := 0 // The race detector would see two at once.
-		runPool(t, p, funcs{func() {
+		runPool(t, p, workers, funcs{func() {
 			steps++
 			if wanted.Swap(false) {
 				seen <- struct{}{}
@@ -197,11 +206,11 @@ func TestNoWakeIsLost(t *testing.T) {
 
 // Under the race detector this also shows that one worker at a time has a socket.
 func TestOthersServeAndStepWhileTheDriverIsStuck(t *testing.T) {
-	eachPoller(t, func(t *testing.T, p *Poller) {
+	eachPool(t, func(t *testing.T, p *Poller, workers int) {
 		var first atomic.Bool
 		stuck := make(chan struct{})
 		var steps atomic.Int64
-		runPool(t, p, funcs{func() { steps.Add(1) }, func() {
+		runPool(t, p, workers, funcs{func() { steps.Add(1) }, func() {
 			if !first.Swap(true) {
 				close(stuck)
 				<-t.Context().Done()
@@ -364,55 +373,4 @@ func TestRestsFollowTheLoad(t *testing.T) {
 	if next, _, slice := p.plan(&workers[0], now, now, true); next != now || slice != 0 {
 		t.Errorf("a driver that is behind rests for %v, and serves clients for %v", next-now, slice)
 	}
-}
-
-func TestOthersLeaveTheInputToADriverOnlyWhileItKeepsUp(t *testing.T) {
-	var driver, other Worker
-	const began, quick = time.Second, time.Second + timeSlice - 1
-	for name, step := range map[string]struct {
-		ended time.Duration
-		more  bool
-	}{"a long turn": {quick + timeSlice, false}, "input left over": {quick + 1, true}} {
-		var r reader
-		if r.note(&driver, began, quick, false) || r.helpsFor(&other, quick) != absentAfter || r.helpsFor(&driver, quick) != 0 {
-			t.Fatalf("after a quick turn: %+v", r)
-		}
-		if r.helpsFor(&other, quick+absentAfter) != 0 {
-			t.Fatal("the input is left to an absent driver")
-		}
-		if !r.note(&driver, quick, step.ended, step.more) || r.helpsFor(&other, step.ended) != 0 {
-			t.Errorf("after %s the others are not called to read", name)
-		}
-	}
-}
-
-func TestAHelperWritesRepliesAndReadsNothing(t *testing.T) {
-	eachPoller(t, func(t *testing.T, p *Poller) {
-		var order []string
-		add := func(name string) *Socket {
-			socket, _ := connect(t, nil, nil)
-			must(t, p.Add(socket, &recorder{echo{socket: socket}, name, &order}))
-			return socket
-		}
-		w, reply := p.NewWorker(1), add("reply")
-		w.Turn()
-		order = nil
-		add("input")
-		pool := &pool{Poller: p, size: 2, reader: reader{new(Worker), time.Since(p.started) + time.Hour}}
-		p.Schedule(reply)
-		helped := make(chan bool)
-		go func() { helped <- pool.help(w) }()
-		for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
-			select {
-			case helps := <-helped:
-				if !helps || !slices.Equal(order, []string{"reply"}) {
-					t.Errorf("helped: %v, and served %v", helps, order)
-				}
-				return
-			case <-time.After(time.Millisecond):
-				pool.callHelpers(true)
-			}
-		}
-		t.Fatal("the bell did not end the helper's rest")
-	})
 }

@@ -56,8 +56,8 @@ type pool struct {
 	// due is when the machine needs a step. A driver looks at the clock, so only one that
 	// stops driving has to set the alarm.
 	due time.Duration
-	// reader says whether the others leave the input to the driver.
-	reader reader
+	// pair counts only in a pool of two.
+	pair pair
 	// lastTurn is the latest time for which another worker has planned its turn.
 	lastTurn time.Duration
 	// load is the number of cores that turns have lately kept busy, as of loadAt.
@@ -93,7 +93,7 @@ func (p *pool) work(w *Worker) {
 			p.workWide(w, wide)
 			driving, slice = false, timeSlice
 		}
-		if p.help(w) {
+		if p.paired() && p.help(w) {
 			driving, slice = false, timeSlice
 			continue
 		}
@@ -112,6 +112,8 @@ func (p *pool) work(w *Worker) {
 		more := p.woken.Load() && p.step(w, began)
 		if more && p.size > 1 {
 			slice = 0
+		} else if driving && p.paired() { // A backlog of replies is the helper's.
+			slice = min(slice, longestGap/2)
 		}
 		w.serve(outputs, slice)
 		w.serveBackground()
@@ -121,10 +123,10 @@ func (p *pool) work(w *Worker) {
 		next, driving, slice = p.plan(w, began, ended, more)
 		switch rest := next - ended; {
 		case rest <= wakeCost: // It would take longer to wake up.
-		case driving:
-			sleep(rest)
+		case p.paired() && !driving:
+			p.restAtBell(rest)
 		default:
-			p.restUnlessNeeded(rest)
+			sleep(rest)
 		}
 	}
 }
@@ -142,10 +144,13 @@ func (p *pool) step(w *Worker, began time.Duration) (more bool) {
 	now := time.Since(p.started)
 	p.mu.Lock()
 	p.absentAt, p.due = now+absentAfter, due.Sub(p.started)
-	fellBehind := p.reader.note(w, began, now, due.IsZero())
+	p.pair.noteStep(w, began, now, due.IsZero())
+	behind := p.pair.behind
 	p.mu.Unlock()
 	p.machine.Finish(w)
-	p.callHelpers(fellBehind)
+	if p.paired() {
+		p.callHelper(behind)
+	}
 	return due.IsZero()
 }
 

@@ -140,7 +140,9 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		if !helped && (s == nil && spent >= slice || spent > 2*wakeCost) && p.queues.length.Load() > 0 {
 			helped = true
 			p.rouse()
-			p.bell.ring(min(p.queues.lengthOf(scheduled), 1))
+			if from&replies != 0 || spent >= slice {
+				p.bell.ring()
+			}
 		}
 		if s == nil {
 			return
