@@ -110,7 +110,7 @@ Another model, which wrote none of the code, read these as of 628a130: the engin
 | Change | Check | Verdict |
 |---|---|---|
 | The simulator asks once more after `UNKNOWN` for an id that may have expired (256253f) | Reading | **Laxer than it said.** Each of the two tries had its extra one, also after a time-out. Now there is one in all, and only after an answer that came before the deadline. |
-| The strict rule in place of a grace of an hour (65dd1c7) | Reading | As strict. The same number of hidden old disks must be survived, and now with the grace at its real length. |
+| The strict rule in place of a grace of an hour (65dd1c7) | Reading | As strict. The same number of hidden old disks must be survived, and now with a grace that ends within a second. |
 | Five planted mistakes are caught by the search or a direct test, and no longer by seeds (ddcad2f) | Each was hunted by seeds again, from 0 | As strict, and the simulator is not blunter: seeds 666 to 1,781 catch all five. |
 | A sixth, "a permit for any incarnation", went from its story to the search (9653451) | The story was run with the mistake | **The story had lost its point,** and passed: the later header voided its permit. It now also plays a permit of the previous release, which names no header. Story and search both catch the mistake. |
 | "One other is silent" gets no permit (8e13019) | Reading | Stricter. The old row demanded what lost writes, and the search catches the old rule. |
