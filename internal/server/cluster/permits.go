@@ -123,19 +123,7 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	if len(survey.Silent) > 0 {
 		return Recovery{}, a.errSilent(survey.Silent)
 	}
-	// The map's own slot may be among those to recover, so this revision goes
-	// straight to the nodes. The next ordinary change writes it to the register.
-	editor := a.currentMap().Edit()
-	a.removeLost(editor)
-	for _, n := range state.Waiting() {
-		// It could not join while the map was down, and the slots may as well be
-		// rebuilt on it at once. If it is refused, it hears why when it next asks.
-		_ = editor.Join(n, clustermap.Node{})
-	}
-	next, err := editor.Finish()
-	if err == nil {
-		err = a.adopt(next)
-	}
+	next, err := a.reviseForRecovery(state.Waiting())
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -143,6 +131,23 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	recovery := a.carryOut(ctx, survey.Recover())
 	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
 	return recovery, nil
+}
+
+// reviseForRecovery goes straight to the nodes, since the map's own slot may be among those to
+// recover. The next ordinary change writes its revision to the register.
+func (a *Agent) reviseForRecovery(waiting []clustermap.Node) (*clustermap.Map, error) {
+	editor := a.currentMap().Edit()
+	a.removeLost(editor)
+	for _, n := range waiting {
+		// It could not join while the map was down, and the slots may as well be
+		// rebuilt on it at once. If it is refused, it hears why when it next asks.
+		_ = editor.Join(n, clustermap.Node{})
+	}
+	next, err := editor.Overtake()
+	if err != nil {
+		return nil, err
+	}
+	return next, a.adopt(next)
 }
 
 func (a *Agent) errSilent(ids []engine.NodeID) error {

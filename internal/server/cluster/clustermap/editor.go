@@ -29,7 +29,7 @@ func (m *Map) Edit() *Editor {
 // Finish returns the next revision, or the map that was edited if nothing has
 // changed.
 func (d *Editor) Finish() (*Map, error) {
-	if reflect.DeepEqual(d.Contents, d.base.Contents) {
+	if !d.changed() {
 		return d.base, nil
 	}
 	if active := d.active(); !slices.Equal(active, d.base.active()) {
@@ -45,6 +45,8 @@ func (d *Editor) Finish() (*Map, error) {
 	d.Number++
 	return d.seal()
 }
+
+func (d *Editor) changed() bool { return !reflect.DeepEqual(d.Contents, d.base.Contents) }
 
 func (c *Contents) find(id engine.NodeID) *Node {
 	if i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {

@@ -15,6 +15,23 @@ import (
 // nodes the whole map is 180 KB, and costs each node 10 ms to read and store. So such a revision
 // travels as its overrides alone, and shares everything else with the map before it.
 
+// storedEvery bounds the revisions that a node forgets when it restarts.
+const storedEvery = 1000
+
+// MayBeForgotten reports whether a node that has an earlier map need not store this one.
+func (m *Map) MayBeForgotten(earlier *Map) bool {
+	return earlier != nil && m.Base() == earlier.Base() && m.Number/storedEvery == earlier.Number/storedEvery
+}
+
+// Overtake is Finish for an edit that has not read the map's register. That may hold a revision
+// which all nodes have forgotten, and it must not pass for the newer.
+func (d *Editor) Overtake() (*Map, error) {
+	if d.changed() {
+		d.Number += storedEvery
+	}
+	return d.Finish()
+}
+
 // Overrides is a revision, for a node that has another one with the same Base.
 type Overrides struct {
 	Revision Revision                 `json:"revision"`

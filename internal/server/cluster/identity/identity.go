@@ -118,7 +118,7 @@ func (f *File) Record() *Record { return f.current.Load() }
 //
 // A newer map takes effect even if the disk is full, since that is when nodes must
 // be added. After a restart the node is then behind, as if it had been down.
-// A map that only has other overrides is not written at all: those follow the load of the
+// A map that only has other overrides is seldom written: those follow the load of the
 // moment, and all nodes would sync at once for each.
 func (f *File) Update(change func(*Record) error) error {
 	f.writing.Lock()
@@ -127,7 +127,7 @@ func (f *File) Update(change func(*Record) error) error {
 	if err := change(&next); err != nil {
 		return err
 	}
-	if before := f.Record(); before.Map != next.Map && onlyMapDiffers(*before, next) && before.Map.Base() == next.Map.Base() {
+	if before := f.Record(); before.Map != next.Map && onlyMapDiffers(*before, next) && next.Map.MayBeForgotten(before.Map) {
 		f.current.Store(&next)
 		return nil
 	}
