@@ -118,3 +118,27 @@ Another model, which wrote none of the code, read these as of 628a130: the engin
 | The loss of a near site: 480 ms for the luckiest seed, 600 for all (76eddf5) | 24 seeds of each build. The release took 445 to 610 ms, 523 on average; 628a130 took 435 to 556, and 490. | **Laxer:** seven seeds of eight could have taken 600. The mean must now be within the release's too. |
 | The three of 1a8bad2, 3376cc8 and 39b043c (00d2b43, d392afb) | Compared with the lines before them | Restored. The bulk connection's 16 in place of 20 is still an exact number, and the lower. |
 | All other removed or changed lines of tests since 8df9e75 | Reading, and a comparison of the names of tests and of planted mistakes | Nothing more was lost. |
+
+### What changed after that reading
+
+The same reader went through each later commit of code as it came. That found no wrong answer, and one fault.
+
+**The map's register could undo a recovery's revision.** Revisions for load were no longer stored (a83ab64), so after a power cut only the register had the last. `regrid recover` cannot
+read it, and gave its own revision a lower number. The next edit then took the newcomers, which held slots by then, out of the map until they joined again. Meanwhile no permit would have asked them.
+Nodes now store every thousandth revision, and a recovery skips that many numbers: `TestTheRegisterDoesNotUndoARecoverysRevision`.
+
+| Change | What could have gone wrong, and why it does not |
+|---|---|
+| Operations follow a takeover's sweep, and patches travel with the survey | A reply waits for seq 1, a read for a confirm that is sent after it, and a removal, a drop or a move for the header. A candidate that has adopted states and failed is above its `through`, so its copy is never taken for exact. No patch is sent until the upgrade is finished. |
+| Slots spread in one move, and keep their owners | The epoch no longer fences a late try, but the former shard refuses it, and the notice follows it on the link. Each slot has its turn to be carried before it moves. A register's cache notices that the lane table is another. |
+| The `pulse` file | The code is sound, but **the guarantee had become untrue:** a data file that is overwritten with a copy from the last 3 s before a crash is now hidden. The definition says so now. |
+| A disk that is nearly out refuses growth | A refusal is always safe. If the member hears a majority that its owner does not, growth waits for a takeover. |
+| Large commits leave a new extent unpadded | A blank sector counts as sound, so a torn commit there is not taken for damage. |
+
+| Test that changed | Verdict |
+|---|---|
+| No operation runs before the sweep is chosen (ccd084d) | Follows the new rule: no reply leaves. The old demands remain for a takeover that must catch members up. |
+| At most 8 moves pile up at a stalled disk (ad8fb91) | **Laxer on purpose:** 64, since the limit of 8 is gone. [Clients saw no difference](moves.md#moves-on-starved-cores), on a noisy machine. |
+| A restore writes over the pulse too, if the node died within 2 s (39b8c52) | **Laxer on purpose;** see the guarantee above. |
+| Tests of merged tables, and of a slot that is loaded into a running engine (ef0113c) | They went with their code. The planted mistake of the rewritten story is still caught. |
+| The search for a linearization is bounded by steps, not time (6bad0b9); a refused write gets a new id (341c4e1); moved tests of links and repair | As strict. |
