@@ -571,3 +571,10 @@ a change of certificate authority; `import` under faults; and the promises about
 
 One false alarm: a reproduction of `recover` with fixed ports read old values, while its status showed two killed nodes as up. Probably another copy of it shared those ports.
 In a network of its own the same build passed three times of three.
+
+### Afterwards
+
+With the pulse, the two seeds that had not finished were run again, in storms of 3 minutes on crowded cores. 1246504167 with `--own-disks` had 189 faults and 972,719 commands, and 59487030 with `--wrong-clocks` had 160 and 1,753,083.
+Both finished with no breach. A seed does not fix the timing, so that does not show that the same orders of events came up.
+
+A first try failed through its surroundings. Another program's new mount namespace kept the nodes' file systems mounted, so after a power cut they came back still shut down. Run `--own-disks` under `unshare --mount` on a shared machine.

@@ -102,6 +102,9 @@ Only the last was built. The pulse is touched four times a second until it has p
 So it does for a file of format 3, on which the previous release may have run since.
 
 **The price.** A copy from the last 3 s before a crash, written over the data file alone, is now left to the peers' notes, like a snapshot. Before, it showed if the restore came 2 s after the copy.
+Its sync forces a commit of the file system's journal. On ext4, the longest synced write in a window of 30 ms took 0.64 and 0.54 ms with that and 0.63 and 0.51 without (medians of 400 alternating windows, twice).
+A rush of 200,000 a second on five nodes with one disk had a typical p99 of 3.3, 3.5 and 4.6 ms with the pulse, and 3.1, 4.2 and 3.8 without, at under 0.5% steal. At 1 to 3% it was 7.9, 9.7, 12.0 and 4.1 against 5.9, 6.0, 9.7 and 4.4, and in each pair
+the run with more steal was the worse. XFS was not measured.
 Two stalls in a row, of which the second lets the change time reach the disk without its write, can still give a false sign.
 
 `TestAStalledWriteIsNoSign` stalls each change of a node's life in turn, and ends it at each of the next eight. Reading for it found a second case: a start blanked a torn commit before it renewed the lease.
