@@ -52,7 +52,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
 | [workers.md](workers.md) | A pool of workers, and which of them drives the engine | |
-| [rush.md](rush.md) | What each change took off the rush's tail | |
+| [rush.md](rush.md) | What each change took off the rush's tail, and its roofline | |
+| [pair.md](pair.md) | On two cores one worker reads and the other writes; what else was tried for the cost of an operation | |
 | [commits.md](commits.md) | Who submits a commit | |
 | [idle.md](idle.md) | What an idle node costs | |
 | [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller | [workers.md](workers.md) |

@@ -75,8 +75,30 @@ The cure is probably to keep large parts out of the commits that small writes wa
 The first runs of the first two rows had 5.3 and 1.7% of steal. No run lasted ten minutes.
 
 **CPU.** Of the busy time in a profile on two cores, clients' sockets take 52% in the kernel: sending 41, receiving about 7, and epoll 4. The engine's steps take 19%, frames to peers 5 and commits 4.
-So 28 µs is 14.5 of sockets, which neither io_uring nor any setting has lowered, and reaching 24 means taking 30% off all the rest. A prototype with no failover did reach 21 to 24 earlier.
-It was not run again beside this build, so none of the missed rows has a measured floor that excuses it.
+So 28 µs is 14.5 of sockets, which neither io_uring nor any setting has lowered, and reaching 24 means taking 30% off all the rest. [pair.md](pair.md) took it to 25.7.
 
 **Noise.** The driver is in a step for 45% of the time, so bursts that take a tenth of each CPU stop the engine for 4.5% of it. One burst of 4 ms and the backlog behind it come to about 8 ms.
 Only a cheaper step would lower that.
+
+## The roofline
+
+The floor was measured with a prototype that has only the steady state: real sockets, five copies, a synced majority before each reply, and receipts, but no failover, forwarding, limits or TLS.
+It runs counters only, with the hot ones spread evenly from the start, so it is an upper bound on what a product could do. It is not in this repository.
+
+It ran in turn with our builds, on one 32-CPU virtual machine that ran nothing else, under the same generator: 300,000 a second, 40,000 connections, 2 million registers, 10 s. Each cell has three runs.
+
+| Row | Build | p50 | p99 | µs an operation | Steal, % |
+|---|---|---|---|---|---|
+| Two cores | Prototype | 2.3, 2.2, 2.0 | 3.9, 3.3, 3.0 | 21.8, 21.6, 20.2 | 0.6, 0.2, 0.1 |
+| | 628a130 | 4.8, 2.3, 2.0 | 17.5, 4.0, 3.6 | 29.2, 27.3, 26.4 | 5.9, 0, 0 |
+| Two cores, in a later series | Prototype | 2.1, 2.0, 2.1 | 3.1, 3.0, 3.2 | 21.0, 20.4, 20.9 | 0.1, 0, 0.1 |
+| | With [the pair](pair.md) | 2.2, 2.2, 1.8 | 3.7, 4.0, 3.3 | 25.8, 25.7, 24.9 | 0, 0, 0 |
+| Four cores | Prototype, with the pacing of two cores | 2.7, 1.9, 1.8 | 5.9, 3.1, 2.5 | 26.0, 26.7, 25.2 | 5.4, 0.7, 0 |
+| | Prototype, with turns twice as often and no gap between commits | 1.9, 1.6, 1.3 | 4.8, 3.1, 1.9 | 32.2, 33.0, 31.9 | 2.9, 1.3, 0 |
+| | 628a130 | 3.1, 1.8, 1.7 | 9.3, 2.9, 3.0 | 38.4, 39.0, 38.4 | 10, 0.1, 0 |
+| Four, under noise | Prototype, with the pacing of two cores | 2.3, 1.8, 1.7 | 7.7, 6.0, 5.8 | 25.3, 25.1, 23.8 | 3.2, 0.3, 0 |
+| | 628a130 | 2.5, 2.1, 2.0 | 10.3, 9.2, 8.8 | 36.1, 36.2, 35.7 | 2.7, 0, 0.1 |
+
+- **With no steal the prototype meets every target, so it excuses no miss.** We then meet the targets for p99 too, on four cores only just. We miss 24 µs by 7%, and cost 23% more than the prototype.
+- With 0.7% of steal or more, the prototype misses 3 ms on four cores as well. A run with steal says more of the host than of either build.
+- Our sockets cost what the prototype's do. The difference is the engine, 6.3 µs against about 1.3, and the front.
