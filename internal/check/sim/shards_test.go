@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -99,6 +100,37 @@ func TestShardsAtRestSendTheirHeartbeatsTogether(t *testing.T) {
 	})
 }
 
+func (w *world) takeoversSoFar() (count uint64) {
+	for _, p := range w.running() {
+		count += p.core.Stats().Takeovers
+	}
+	return count
+}
+
+// A real move takes longer than a busy peer may be silent, and longer on some nodes than on others.
+func TestASlowMoveCostsItsNodeNoSlot(t *testing.T) {
+	const from, move = 3 * time.Second, 120 * time.Millisecond
+	tellWith(t, 3, 2*shard.Most, sharded(from), func(w *world) {
+		slow, before := w.owners(0)[0], w.takeoversSoFar()
+		w.net.tap = func(from *end, frame []byte) (lost bool) {
+			if drained := []byte{2}; from.owner == slow && bytes.Equal(frame, drained) {
+				slow.paused = true
+				slow.after(move, slow.resume)
+			}
+			return false
+		}
+		for w.runFor(from - 100*time.Millisecond - w.now); w.now < from+time.Second; w.runFor(oneWay) {
+			for i, k := range w.keys {
+				k.slot = uint16(i)
+				w.ask(pick(w.rng, w.running()...), k, read)
+			}
+		}
+		if after := w.takeoversSoFar(); after != before || slow.resumed == 0 {
+			t.Errorf("%d takeovers; the pause ended at %v", after-before, slow.resumed)
+		}
+	})
+}
+
 func TestSpreadingFailsNoRequestAndKeepsTheOwners(t *testing.T) {
 	const from = 3 * time.Second
 	tellWith(t, 3, 2*shard.Most, sharded(from), func(w *world) {
@@ -108,13 +140,7 @@ func TestSpreadingFailsNoRequestAndKeepsTheOwners(t *testing.T) {
 		if w.now >= from || w.running()[0].core.InUse() != 1 {
 			w.failf("the story starts too late")
 		}
-		takeovers := func() (count uint64) {
-			for _, p := range w.running() {
-				count += p.core.Stats().Takeovers
-			}
-			return count
-		}
-		before := takeovers()
+		before := w.takeoversSoFar()
 		var attempts []*attempt
 		spreading := func(p *process) bool { return !p.core.IsSpread() }
 		for w.runFor(from - 2*oneWay - w.now); slices.ContainsFunc(w.running(), spreading) && w.now < 2*from; w.runFor(oneWay) {
@@ -130,7 +156,7 @@ func TestSpreadingFailsNoRequestAndKeepsTheOwners(t *testing.T) {
 			}
 		}
 		w.runFor(2 * time.Second)
-		if after := takeovers(); after != before {
+		if after := w.takeoversSoFar(); after != before {
 			t.Errorf("%d takeovers", after-before)
 		}
 		for _, p := range w.running() {

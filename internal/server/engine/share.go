@@ -32,6 +32,9 @@ func (n *Node) shareMemory() {
 	}
 }
 
+// PrepareToYield warns the peers that Yield will keep this node silent for tens of milliseconds.
+func (n *Node) PrepareToYield() { n.links.ExpectPause(true) }
+
 // Drained reports whether all requests have ended, but for watches.
 func (n *Node) Drained() bool { return n.router.Drained() }
 
@@ -61,6 +64,7 @@ func (n *Node) Yield(engines []*Node, slots int) {
 		heir.links.AgreeOnTime()
 	}
 	n.disk.ForgetYielded()
+	n.links.ExpectPause(false)
 }
 
 func (n *Node) yieldSlot(slot uint16, heir *Node) {

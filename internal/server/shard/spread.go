@@ -81,6 +81,7 @@ func (s *Set) Spread() {
 	if s.stage == gathered {
 		s.drainingAt = s.mono
 		s.reach(draining)
+		s.engines[0].PrepareToYield()
 	}
 }
 

@@ -2,7 +2,17 @@ package link
 
 import "github.com/regrid/regrid/internal/server/paxos/quorum"
 
-// This file is for an engine that is given another's slots. Its links have carried no frames yet.
+// This file is for engines that pass slots on. The links of the one that is given them have carried no frames yet.
+
+// ExpectPause says whether the engine is about to yield slots, for which it should not be suspected.
+func (s *Set) ExpectPause(soon bool) {
+	s.Liveness.Pausing = soon
+	for _, p := range s.Liveness.Neighbours() {
+		if s.Outbox.Linked(p) {
+			s.Outbox.Touch(p)
+		}
+	}
+}
 
 // Inherit takes the other engine's word for its neighbours' clocks and health, so that the slots
 // can be served before the first round trip.

@@ -48,6 +48,8 @@ type Detector struct {
 	Events []Event
 	// Owner says that this node owns some slot. The caller keeps it up to date.
 	Owner bool
+	// Pausing says that this node is about to take a long step. Its frames then promise no next one soon.
+	Pausing bool
 	// LargeCluster says that the cluster is too large for a full mesh.
 	LargeCluster bool
 
