@@ -237,10 +237,7 @@ func (s *Set) Flush(shard int) (ready *engine.Ready, notices []Notice) {
 	ready = e.Flush()
 	if shard == 0 && s.Spreading() {
 		s.distance = ready.Distance
-		ready.Wake = min(ready.Wake, s.untilMove())
-		if s.stage == draining && e.Drained() { // The flush has ended the last request.
-			ready.Wake = 0
-		}
+		ready.Wake = min(ready.Wake, s.untilNextStage())
 	}
 	if s.InUse() > 1 {
 		use := e.Use()

@@ -32,7 +32,7 @@ const (
 	gathered stage = iota
 	// draining: it holds new requests back.
 	draining
-	// drained: its own requests have ended, too.
+	// drained: its own requests have ended, or it has waited long enough for that.
 	drained
 	spread
 )
@@ -120,18 +120,23 @@ func (s *Set) onNotice(from engine.NodeID, frame []byte) error {
 	return nil
 }
 
-// untilMove is how long the node may yet wait for requests to end.
-func (s *Set) untilMove() time.Duration {
+// untilNextStage is how long the node waits for that, if nothing else happens.
+func (s *Set) untilNextStage() time.Duration {
+	if s.stage == draining && s.engines[0].Drained() || s.allDrained() {
+		return 0
+	}
 	return max(s.drainingAt+longestDrain+4*s.distance-s.mono, 0)
 }
 
-// spreadMore takes the next stage if it is due, and returns the notices that are.
+// spreadMore takes the next stage if it is due, and returns the notices that are. It takes one in a
+// step, so that the last node to drain says so before its move, and the others move at the same time.
 func (s *Set) spreadMore() (notices []Notice) {
-	if s.stage == draining && s.engines[0].Drained() {
-		s.reach(drained)
-	}
-	if s.Spreading() && (s.untilMove() == 0 || s.allDrained()) {
-		s.move()
+	if s.Spreading() && s.untilNextStage() == 0 {
+		if s.stage == draining {
+			s.reach(drained)
+		} else {
+			s.move()
+		}
 	}
 	for _, id := range s.untold {
 		notices = append(notices, Notice{engine.Frame{To: id, Data: []byte{byte(s.stage)}}, noticeChannel})
