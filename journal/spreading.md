@@ -14,7 +14,7 @@ The rest of the loss was probably the cost of four engines without the gain of f
 | Shard when the cluster is founded, and delete the trigger | Built, and dropped: the rush is still worse |
 | The same, with the cache misses of all shards' inputs overlapped before each round | No gain |
 | Keep the copies, but go wide during the move | Not built. It still takes time in proportion to the data, and engines must pass slots to each other across threads |
-| **Copy nothing, keep the owners, and move once** | The move takes some tens of milliseconds |
+| **Copy nothing, keep the owners, and move once** | The move takes 30 to 50 ms on each node, whatever the data's size. Two fifths of that is page faults for the new slots |
 
 **Sharded from the start.** Five nodes of three cores, at 180,000 to 200,000 operations a second, on a busy machine. The host's speed drifts, so two clusters shared the same CPUs and had the load in alternate seconds.
 
@@ -34,6 +34,8 @@ prefetched for them together, was switched on and off every 100 ms: the steps ha
 - **No takeover.** The acceptor goes on with all that it knew. So does a leader that awaits no majority, if the new engine has links to the same runs of its members. A member that had not answered everything is
   caught up, since its answer is lost. Any other leader steps down and succeeds itself, as all did before. For consensus the move is a loss of some messages.
 - **Together.** Each node holds new requests back, says so, and says when its own have ended. It moves when all its peers have, or one has moved, or after 100 ms and four round trips. Without that, most busy slots would need a takeover.
+- **A warning.** The move is longer than the 30 ms for which a busy peer may be silent. So while a node drains, its frames promise no next one soon. Without that, a story loses slots to a false suspicion. A longer wait
+  before the members of a moved slot campaign made no difference to that story, and was dropped.
 - The new engines have heard no frame yet, so they start from the first one's view of the clocks and of the peers' health. Otherwise a node with a wrong clock would serve by it for a round trip.
 
 The pacing of moves, their budget, the hurrying of a node that is behind, and the closing of stripes are all gone.
@@ -53,3 +55,8 @@ bring the rounds down to 0.23 for each operation, and it wanted a quarter. It no
 | The same on four cores, at 1.2 million | | 61, 442, 307, 15, 22 ms. No error |
 
 The third row also has [new ids for refused writes](early-refusal.md#stale-ids). What is left of the bump is mostly the second for which the trigger waits, under a load that one engine cannot carry.
+
+**Under a load that one engine carries**, the rush at 170,000 a second with forwarding and no ids, `regrid shard` used to take 3.2 s, with a p99 of 20 to 53 ms in four seconds and a longest wait of 81 ms. It now takes 0.4 s, but
+the longest wait is **92 to 196 ms** in four runs: all slots stop at once, and the backlog follows. The last node to drain at first told its peers only after its own move. Mending that gave no gain that shows in two runs of each.
+
+In one of those runs a node fell silent for 0.1 s, two seconds after the move, and 51 writes ended as `UNKNOWN`. An earlier run, without the warning, had 52 in the second of the move. The machine was busy, and the cause of the first was not found.
