@@ -55,6 +55,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [rush.md](rush.md) | What each change took off the rush's tail, and its roofline | |
 | [pair.md](pair.md) | On two cores one worker reads and the other writes; what else was tried for the cost of an operation | |
 | [commits.md](commits.md) | Who submits a commit | |
+| [other-loads.md](other-loads.md) | Long keys, larger values, leases, the Go client and a slow sync | |
 | [idle.md](idle.md) | What an idle node costs | |
 | [client-sockets.md](client-sockets.md) | Event loops that sleep in Go's poller | [workers.md](workers.md) |
 | [peer-links.md](peer-links.md) | Links between nodes, and which goroutine drives the core | [workers.md](workers.md) |
