@@ -18,6 +18,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [reboots.md](reboots.md) | How many members must be back after a power cut | |
 | [copies.md](copies.md) | The split brain of a disk and its copy | |
 | [shards.md](shards.md) | Several engines in a node, and when to use them | [spreading.md](spreading.md) |
+| [spread.md](spread.md) | The cost of a spread write: pages, not cache lines | |
 | [spreading.md](spreading.md) | Moving the slots into their shards with no copy and no takeover | |
 | [catch-up.md](catch-up.md) | Paged copies of large registers, and restarts under load | |
 

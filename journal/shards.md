@@ -97,7 +97,7 @@ Three seeds in five have several shards, and half of those spread under faults. 
 ## The cost of a write
 
 A profile of one of five saturated nodes: the table and its prefetches 22%, the kernel 19%, `register` 7%, `paxos` 7%, the front with its parsing 11%, and the driver, transport and `persist` together 3%.
-No function but the prefetch has over 3.5%. So the next gain is fewer cache lines for each write, such as by groups of slots as the unit of ballots.
+No function but the prefetch has over 3.5%. We expected the next gain from fewer cache lines for each write. It came from huge pages: see [spread.md](spread.md).
 
 Switching variants each second within one run, in thousands a second (five seconds each, with a spread of about 15%):
 

@@ -1,0 +1,74 @@
+# The cost of a spread write, after shards
+
+## The problem
+
+Five sharded nodes of four cores made 1.4 to 1.65 million spread writes a second, at 11 µs each. Twice Valkey needs under 8. The profile was flat, and
+[shards.md](shards.md) expected the next gain from fewer cache lines for each slot, or from groups of slots as the unit of ballots.
+
+**That guess was wrong.** The cost was in the number of *pages* touched, and most of the table had lost its huge ones. The protocol did not change.
+
+## Method
+
+The machine has no hardware counters, and one binary's speed swung by a factor of three. So variants of the five-engine benchmark ran **at the same time on one CPU**, and each
+reported its CPU time for a write. The same binary twice gave ratios of 0.997 to 1.016. It was cut to one shard's size: 400,000 registers in 4,096 slots, and 400 writes a step.
+Each ratio is one such run of 8 to 14 s.
+
+The benchmark's lanes were multiples of the constant by which the owner hashes them, so 17 shared a bucket of 7, and receipts piled up. That was found late (d2b1de8). Rows marked † had the flaw on both sides.
+
+## Pages
+
+In a small C program, with 32 fetches under way among 512 MB, one cache line took 18 ns, two neighbours 24 and four 34. A prefetch also holds the processor up until its page is found:
+the same fetches, one set between each two pieces of work, took 1.5 to 1.8 times as long as in groups.
+
+A saturated node had 60 of its 390 MB in huge pages. An arena that grows slowly gets small ones, for the rush's tail ([rush.md](rush.md)), and each of four shards grew at a quarter of the node's rate.
+
+| Change | Huge pages on a node | Gain |
+|---|--:|---|
+| Judge growth by the whole process (824cab7) | 215 of 370 MB | 0.87 of the engines' time †, from a fifth of the arena to all of it |
+| **Join small pages while the driver is wide** (060f840) | 345 to 375 of 400 | A further 0.84 †, for Go's heap, where slots, leaders and lanes lie |
+
+| Five nodes of three cores, in turn: thousands a second (CPU µs a write) | | | |
+|---|--:|--:|--:|
+| Without joining | 1,374 (9.9) | 1,148 (11.6) | 1,116 (12.0) |
+| With it | 1,407 (9.3) | 1,319 (10.0) | 1,308 (10.2) |
+
+Two more runs with it made 1,723 (7.8), and 496 (13.9) while other programs took half of the CPUs.
+
+| How to get them | |
+|---|---|
+| Advise Go's heap from the start | Idle nodes pay in memory, and the rush in first touches. It had been built and deleted before |
+| Wait for the kernel to join them | It does 1.6 MB a second, for the whole machine |
+| `MADV_COLLAPSE` from a goroutine | A join took up to 20 ms, in which its pages cannot be used. Touching and freeing a spare huge page first left 22 of 200 joins over 2 ms, against 151. But the thread took a worker's CPU in mid-step: slots changed owner in 5 of 7 runs |
+| **The same on a worker, between its steps** (77f8a60) | The others step its shards meanwhile. Slots changed owner in 1 of 5 runs, and in 2 of 3 with no joining at all |
+
+A node that never goes wide, as in the rush, joins nothing.
+
+## What else gained
+
+| Change | Spread | UUIDs | The rush |
+|---|--:|--:|--:|
+| Seal a register that takes one operation within the next dozen, so that a few working copies serve all. A second operation keeps it open | 0.90 † | | |
+| Look through a slot only when a change may be due, not 2 s after every write. That was 2% of a node's profile | 1.00 † | | |
+| Prefetch an answer's leaders 16 at a time, not one for each question | 0.98 † | | 0.98 † with the next |
+| Give freed cells back to their spans 16 at a time | 0.99 † | | |
+| Search a large set of parts from where the last search ended | | | 0.97 † |
+| A record with parts keeps its cell down to a third | | 0.94 | |
+| Decode an accept once, and fetch its set of parts only if it changes | 0.975 † | 0.96 | |
+| **All of these, with the same pages on both sides** | **0.89** | **0.85** | **0.88** |
+
+One register was unchanged (1.02). The second row flatters a short rush: once receipts begin to age out, most slots are due every 2 s again.
+
+## What did not
+
+| Idea | Result |
+|---|---|
+| A pipeline, in which later groups' prefetches go between the handling of earlier ones (e73feef, removed in d749004) | The C program promised a quarter. With groups of 8, 16 and 32: 1.04, 1.02 and 1.04 †, and no better once all pages were huge. With the slot's prefetch inside the decoding loop, 1.15 |
+| A slot in three cache lines, not four (cff52c3, removed in 6e5106a) | 0.99 and 1.01. With a lookup window of 4 links too, 1.00 and 0.975 |
+| A lane in one cache line, not three (e450d99, removed in 3433259) | 1.08 as committed. With the mistake below mended: 1.00, and 0.99 for the rush and for one register |
+| Prefetching a pack's lanes, which [runs.md](runs.md) had tried for one register | 1.05 † in the rush |
+| Keeping 1,024 freed cells, not 32 | 1.03 † |
+| Profile-guided optimisation | 0.99 †. So shaving calls off the decoder was not tried |
+
+Both new layouts first lost 8 to 10%, to the mistake that [rounds.md](rounds.md) records: Go checks a pointer for nil by loading its first byte. **The line that is prefetched must be the object's first.**
+
+Groups of slots were not built. With all keys in 20 slots the old engines took 0.77 of their time, and huge pages for the heap alone gave 0.84.
