@@ -31,10 +31,31 @@ func TestOnlyLastingSaturationByManySlotsAsksForShards(t *testing.T) {
 			now, behind = now.Add(glanceEvery), behind+g.behind
 			stats.Operations, stats.Accepts = stats.Operations+operations, stats.Accepts+5*uint64(g.rounds)
 			stats.Rounds, stats.Records = stats.Rounds+uint64(g.rounds), stats.Records+int64(g.records)
-			got = s.observe(now, behind, stats)
+			got = s.observe(now, 4, Effort{Behind: behind}, stats)
 		}
 		if got != c.want {
 			t.Errorf("%s: %t", name, got)
+		}
+	}
+}
+
+func TestFewCoresAskForShardsOnlyIfTheSocketsLeaveRoom(t *testing.T) {
+	const engineTime = glanceEvery * 8 / 10
+	for _, c := range []struct {
+		cores   int
+		sockets time.Duration
+		want    bool
+	}{{1, 0, false}, {2, glanceEvery / 2, true}, {2, glanceEvery, false}, {3, 2 * glanceEvery, true}} {
+		now, effort, stats := time.Unix(1<<30, 0), Effort{}, engine.Stats{}
+		s, got := strain{at: now}, false
+		for range strainedGlances {
+			now, effort.Behind = now.Add(glanceEvery), effort.Behind+engineTime
+			effort.Busy += (engineTime + c.sockets) / time.Duration(c.cores)
+			stats.Operations, stats.Rounds = stats.Operations+60_000, stats.Rounds+60_000
+			got = s.observe(now, c.cores, effort, stats)
+		}
+		if got != c.want {
+			t.Errorf("with %d cores and %v for the sockets: %t", c.cores, c.sockets, got)
 		}
 	}
 }
