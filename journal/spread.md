@@ -38,10 +38,10 @@ Two more runs with it made 1,723 (7.8), and 496 (13.9) while other programs took
 |---|---|
 | Advise Go's heap from the start | Idle nodes pay in memory, and the rush in first touches. It had been built and deleted before |
 | Wait for the kernel to join them | It does 1.6 MB a second, for the whole machine |
-| `MADV_COLLAPSE` from a goroutine | A join took up to 20 ms, in which its pages cannot be used. Touching and freeing a spare huge page first left 22 of 200 joins over 2 ms, against 151. But the thread took a worker's CPU in mid-step: slots changed owner in 5 of 7 runs |
+| `MADV_COLLAPSE` from a goroutine | A join took up to 20 ms, in which its pages cannot be used. Touching and freeing a spare huge page first left 22 of 200 joins over 2 ms, against 151. But the thread took a worker's CPU in mid-step: slots changed owner in 5 of 7 runs, and in neither of two without it |
 | **The same on a worker, between its steps** (77f8a60) | The others step its shards meanwhile. Slots changed owner in 1 of 5 runs, and in 2 of 3 with no joining at all |
 
-A node that never goes wide, as in the rush, joins nothing.
+A node that never goes wide, as in the rush, joins nothing. Those changes of owner are mostly false suspicions under saturation, which 628a130 has too.
 
 ## What else gained
 
@@ -72,3 +72,42 @@ One register was unchanged (1.02). The second row flatters a short rush: once re
 Both new layouts first lost 8 to 10%, to the mistake that [rounds.md](rounds.md) records: Go checks a pointer for nil by loading its first byte. **The line that is prefetched must be the object's first.**
 
 Groups of slots were not built. With all keys in 20 slots the old engines took 0.77 of their time, and huge pages for the heap alone gave 0.84.
+
+## Two cores
+
+Only nodes of three cores or more sharded themselves, on the guess that two leave no time beside the sockets. That holds for the rush, but not for pipelined writes. Five nodes of two cores, 16,384 callers, in turn:
+
+| Thousands a second (CPU µs a write) | | | |
+|---|--:|--:|--:|
+| One engine | 811 (9.6) | 787 (9.6) | 815 (9.3) |
+| Four shards | 1,064 (8.5) | 1,045 (8.6) | 1,306 (6.7) |
+
+So a node of two cores now asks for shards too, but only while its sockets take less time than its engine. With default settings, two runs then made 1,054 and 1,055.
+The rush on two cores stayed with one engine in two runs that overloaded it on a busy host, one of them with a node killed.
+
+## Where the targets stand
+
+Five nodes of four cores and 2 million registers, sharded beforehand, on a 32-core virtual machine. Builds ran in turn for 7 s, after 5 s (9 for UUIDs), and every answer was checked.
+Each cell is thousands a second, CPU µs a write, and steal. "After" has other work of the same days in it.
+
+| | | | |
+|---|--:|--:|--:|
+| Spread, 628a130 | 1,212; 14.7; 1.7% | 1,246; 14.3; 2.7% | 1,421; 12.7; 2.4% |
+| Spread, after (6e5106a) | 1,360; 12.7; 8.5% | 1,692; 10.8; 0.8% | **1,888; 9.8; 0%** |
+| UUIDs, 628a130 | 538; 29.0; 4.8% | 865; 20.1; 1.7% | 850; 20.3; 0.7% |
+| UUIDs, after | 730; 21.8; 7.2% | 852; 19.2; 5.8% | 1,010; 16.8; 0% |
+
+| Target | Result, one run each unless above | |
+|---|---|---|
+| Spread, 2.4 million | 1.9 million at best. A run of 60 s with default settings made 1.7 until the host began to steal, and 1.2 in all (21% steal), with 200,000 refusals | Missed |
+| On two cores, 2 million | 1.05 to 1.3 million | Missed |
+| 500 disk bytes a write | 461 to 477, and 403 over 60 s | Met |
+| UUIDs, 1 million for 150 s | 1 million for 7 s. The run of 150 s made 543,000 under 16% steal, and **only 120,000 to 180,000 in its last 30 s** | Not shown |
+| One register, 2 million at a p99 of 10 ms | On schedules of 1.2, 1.5, 1.8 and 2 million: 13.6, 9.9, 12.9 and 206 ms, of which the generator's lag was 3.5 to 10 | Missed |
+| Scripts, 200,000 | 245,000 and 415,000 on two cores, on two machines | Met, as before |
+
+That slow end began as receipts first aged out, with the nodes a third busy and 38 GB on one disk. With a window of 20 s, on a busy machine, the rate fell only from about 330,000 to 250,000
+when the window had passed. So we suspect the host and its disk, but do not know.
+
+What is left of a spread write is flat again: the kernel 22%, waiting in prefetches 12%, the table 9%, the front 9%, and 6% each for `paxos`, `register` and `execute`. On one register a sixth of the
+step is cache misses on lanes, as receipts are packed and dropped.
