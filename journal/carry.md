@@ -53,5 +53,12 @@ In the rig, that carried 16.4 MB where the lag carried 19.8, and the window peak
 **The first seconds were the worst**, with a p99 of 20, 63 and 224 ms, because the file was growing. The first commit in a new extent was padded to its end, so that later ones change no metadata. When commits are large, that writes most bytes twice.
 Now only a commit of under an eighth of an extent is padded.
 
+**Both changes together**, in the whole rush on four cores, in turn with the commit before them, 6 s each. The padding was not timed alone. The spread is as large as the gain, and **the target of 1.5 times is missed**: the rush alone had 3.0 to 4.5.
+
+| | p99 of the small registers, ms | Disk bytes a write | Steal % |
+|---|---|---|---|
+| Before | 1,073, 10.2, 15.6 | 6,956, 6,970, 6,230 | 17.2, 0, 1.0 |
+| After | 22.1, 11.7, 6.4 | 5,805, 6,009, 6,050 | 11.5, 1.7, 0.1 |
+
 **Not built: a second window for large parts.** That would take them, and their carry, out of the small commits. A writer of 16 KB had a p99 of 1.4 ms while others put 0.9 GB/s on the same disk, against 0.8 alone, so it would probably come near the target.
 But a member's answer covers a whole batch and all earlier states of a slot, and a record must outlast those that it replaces. Both would have to hold across two files.

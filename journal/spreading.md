@@ -60,3 +60,22 @@ The third row also has [new ids for refused writes](early-refusal.md#stale-ids).
 the longest wait is **92 to 196 ms** in four runs: all slots stop at once, and the backlog follows. The last node to drain at first told its peers only after its own move. Mending that gave no gain that shows in two runs of each.
 
 In one of those runs a node fell silent for 0.1 s, two seconds after the move, and 51 writes ended as `UNKNOWN`. An earlier run, without the warning, had 52 in the second of the move. The machine was busy, and the cause of the first was not found.
+
+**The rush is no worse** for the four tables. On four cores, the commit before this work and the one after its changes to the store ran in turn, for 6 s each. A node takes about 25 MB more memory.
+
+| | p50 ms | p99 ms | CPU µs | Steal % |
+|---|---|---|---|---|
+| Before | 4.8, 1.8, 1.8 | 13.5, 3.4, 3.7 | 36.7, 39.1, 39.2 | 18.8, 0.8, 1.0 |
+| After | 1.9, 1.7, 1.7 | 4.5, 3.0, 3.1 | 39.1, 39.0, 39.1 | 2.5, 0.6, 0.1 |
+
+## The highest pipelined rush
+
+Four cores a node, in steps of 5 s after 2 s of warm-up, with at most 2% of steal. The cluster sharded itself in the first warm-up, whose seconds had a p99 of 299 and 479 ms. Nothing was refused.
+
+| Millions a second | 1.5 | 1.5 again | **1.8** | 2.1 | 2.4 |
+|---|--:|--:|--:|--:|--:|
+| p99 ms | 10.9 | 6.5 | **7.2** | 15.7 | 45 |
+| Busy cores, of 20 | 14.9 | 15.3 | 16.2 | 17.4 | 18.0 |
+
+**The target of 3 million at 10 ms is missed**, and that is one run. Another, in steps of 3 s, had 40 ms at 1.5 million and 32 at 1.9. At 2.4 million it fell 4 s behind and answered 1.6, and at 3 million it answered 2.4.
+I suspected the shared disk. But with the data on a tmpfs it fell behind at 2 million, so the limit is the processors: 3 million needs under 6 µs an operation, and it takes 7 to 7.5.
