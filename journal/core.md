@@ -60,6 +60,9 @@ A model-written review of 8df9e75 found that the old central object had survived
 | Links wrote the incarnation by which quorums are counted, and had to report the last link's end in time | A copy in each slot would be 16,384 to update. | `Node.PeerConnected` sets it, and voids the last one's answers itself (183da00). |
 | `forward`, `elect`, `persist` and `dating` had no tests of their own | | `engine/parttest` plays one node's peers. |
 
+In a rush of 200,000 a second on five nodes of two cores, the builds before and after these changes could not be told apart on a shared host. An operation cost 30.8 to 38.3 µs before, with a median of 35.5, and 33.4 to
+38.3 after, with a median of 36.7 (eight runs each, in turn; steal was under 0.4% in all but one). Profiles say more: the links went from 3.0 to 4.1% of the server's own code, which is 0.1% of all samples.
+
 | Word | Now only | The others |
 |---|---|---|
 | session | A client's connection | A link's *generation* |

@@ -94,6 +94,7 @@ These six were judged in the simulator and by argument. The saturated network of
 
 ### What this does not show
 
+- **A story does not show that a rule is worth its price.** The bound of eight paced moves at a time got one, and within the hour was found to be why removals were slow. It went in ad8fb91.
 - **Many tests of one part show that the rule acts, and only argue that it helps.** The stories in `sim` and `engine` show the harm itself. In the squeezes above, the whole allowance of silence
   for a queue gained nothing either (0, 26 and 69), since patience follows pauses. It stays because a real queue drops packets, which the simulator's never does.
 - **The gap for the mean delay also costs.** With round trips of 0.5 to 1.5 ms and room to spare, it takes the jitter for a queue: the p99 is 8.4 ms, and 3.7 without it. It breaks even at about
