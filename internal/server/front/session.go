@@ -101,9 +101,9 @@ func (s *session) waitsForItself() bool {
 		s.full && (s.server.heldQuota().halfSpent() || s.calls.length >= maxPipeline)
 }
 
-// settle sends the replies that are ready, runs the commands for which that makes
+// advance sends the replies that are ready, runs the commands for which that makes
 // room, and decides what to wait for.
-func (s *session) settle() {
+func (s *session) advance() {
 	s.runDeferred()
 	if s.wait != nil {
 		s.continueWait()
@@ -181,7 +181,7 @@ func (s *session) finish() {
 
 func (s *session) closeAfter(wait time.Duration) { s.after(wait, s.close) }
 
-// after replaces the session's timer by one that calls f, and has the session settled.
+// after replaces the session's timer by one that calls f, and has the session advanced.
 func (s *session) after(wait time.Duration, f func()) {
 	s.stopTimer()
 	s.timer = time.AfterFunc(wait, func() { s.socket.Do(f) })

@@ -56,7 +56,7 @@ func (s *session) Begin(pool *poll.Worker) {
 // locked, which keeps a connection's requests in order.
 func (s *session) End() {
 	w := s.worker
-	s.settle()
+	s.advance()
 	s.submitBatch()
 	s.worker = nil
 	w.mu.Unlock()
