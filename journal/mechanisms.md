@@ -64,7 +64,7 @@ far more than 53: a review's one mechanism, such as tunnels, is a dozen rules. O
 | The front, the cluster map, registers, workers and the transport | 49 | 6 |
 
 The simulator's random seeds were left out of this, since they look for wrong answers. Some of the 61 that were noticed were noticed by luck, in a story about something else, and
-got a direct test too. The list is now `sim/heuristics`, which has 168 entries and fails if a test stops failing without its heuristic.
+got a direct test too. The list is now `sim/heuristics`, which has 174 entries and fails if a test stops failing without its heuristic.
 
 **Only six were deleted, and I had expected twenty.** Nearly every rule that looked idle showed its worth at the first story that was written for it:
 
@@ -156,6 +156,7 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | Adrift | sim: `NodesWithoutCopiesRefuseEverySlotAtOnce` |
 | Idle ticks keep to the wall clock | timing: `NodesAtRestTickTogether` (new) |
 | Timers skip the node's own pauses | sim: `APauseOfAllNodesCostsNoFailover` (new) |
+| Not brisk before a long step | sim: `ASlowMoveCostsItsNodeNoSlot` (new) |
 | **Dials and tunnels** | |
 | The grid | sim: `AnOwnerInALargeClusterHasFewLinks` |
 | Dials are spaced | link: `ManyRequestsAskForOneDial` (new) |
@@ -197,6 +198,7 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | Costly operations wait for a jam | engine: `LargeOperationsWaitForAJammedLink` |
 | Large operations get half the room | engine: `LargeWritesLeaveRoomForSmallOnes` (new) |
 | Overdue operations are swept out | engine: `WhatCannotRunInTimeIsRefusedBeforeItsTurn` (new) |
+| A busy register stays open | engine: `ABusyRegisterAmongIdleOnesTakesFewStates` (new) |
 | **Elections** | |
 | Ranks | elect: `MembersCampaignInTheOrderOfTheirClaims` (new) |
 | Longer ranks for idle slots | elect: `AnIdleSlotIsLeftToABetterMemberForLongerThanAnAwaitedOne` (new) |
@@ -216,6 +218,7 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | Links last from one campaign to the next | sim: `AFormerMemberAmongEmptyFellowsDropsItsSlot` |
 | A pre-vote waits for news of the owner | elect: `APreVoteIsAnsweredOnceThereIsNewsOfTheOwner` (new) |
 | A candidate that lacks much gives way | engine: `ACandidateThatLacksMuchLeavesTheSlotToTheHolder` |
+| A winner serves behind its first sweep | paxos: `NoReplyLeavesBeforeATakeoversSweepIsChosen` (new) |
 | **Catch-up** | |
 | Large changes spare members | engine: `ALargeRewriteGoesToABareMajorityButGrowthToAll` (new) |
 | Slow members are spared first | engine: `ALargeChangeDoesNotWaitForASlowDisk` |
@@ -236,7 +239,7 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | Hand-overs wait for such moves | sim: `NoSlotIsHandedToANodeThatIsBeingFilledInAHurry` (new) |
 | A gap between hand-overs | sim: `HandOversAreSpreadOverTimeForClients` (new) |
 | A longer gap after a large move | rebalance: `AMoveThatCopiesMuchDelaysTheNextLonger` (new) |
-| Few paced moves at a time | sim: `MovesToASlowNewcomerDoNotPileUp` (new) |
+| A late step makes up for it | rebalance: `ALateStepMakesUpForThatButIdleTimeDoesNot` (new) |
 | A shortest tenure | sim: `OwnersThatDisagreeOnThePlacementDoNotPassASlotToAndFro` (new) |
 | No slot goes to a slower disk | engine: `ASlotGoesBackOnlyToADiskThatHasRecovered` |
 | Future members are told the owner | sim: `ASlotIsFoundThroughMembersThatItHasYetToMoveTo` (new) |
@@ -289,6 +292,8 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | No repair in a large outage | cluster: `RepairIsPacedAndHeldBackInAnOutage` |
 | Hot is relative to the median slot | cluster: `OnlyASlotThatStandsOutIsHot` (new) |
 | Shards only after lasting strain | cluster: `OnlyLastingSaturationByManySlotsAsksForShards` |
+| Two cores shard only if the sockets leave room | cluster: `FewCoresAskForShardsOnlyIfTheSocketsLeaveRoom` (new) |
+| A refusing node's slots weigh more | placement: `BalanceLoads` |
 | **Registers** | |
 | Rewritten values stay in the head | register: `AValueOfAKilobyteIsInTheHeadUntilItIsEdited` |
 | Edits are sent as splices | register: `OnlyTheLastValueOfARoundTravels` |
@@ -301,6 +306,7 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | Rests follow the load | poll: `RestsFollowTheLoad` |
 | An absent driver is replaced | poll: `OthersServeAndStepWhileTheDriverIsStuck` |
 | The driver goes wide | node: `WidthFollowsTheWorkThatOthersCouldTakeOver` |
+| A pool of two divides its work | poll: `AHelperWritesRepliesAndReadsNothing` (new) |
 
 ## One failure detector
 
