@@ -201,7 +201,7 @@ func TestDumpAndRestore(t *testing.T) {
 	o.tidy()
 	o.expect(`REG.FLOOR k -> 1000`, `REG.SET k a -> [1 1001]`)
 	o.expect(`REG.FLOOR k -> 1000`) // It tells nothing of the key, to which its caller needs no right.
-	o.env.BaseVersion = 5000 // another key was deleted
+	o.env.BaseVersion = 5000        // another key was deleted
 	o.expect(`REG.SET k a -> [1 1002]`)
 	o.env.BaseVersion = 1 << 32 // an import raised the floor
 	o.expect(`REG.GET k -> [1002 "a"]`, `REG.SET k a -> [1 4294967297]`)
