@@ -45,6 +45,18 @@ Each column is one run, so only the first and the bold row are far enough apart 
 | Pipelined spread writes: thousands a second | 733, 857, 768 | 817, 778, 841 |
 | One caller: p50 | 0.60, 0.57, 0.58 | 0.60, 0.56, 0.57 |
 
+### On a busy host
+
+A helper that leaves the input alone might make a stalled driver cost more. Two runs on the shared machine hinted at that, with a p99 of 18 against 15.5, and 42.5 against 39, but their generator lagged by 6 ms.
+On the quiet machine, with 500,000 registers and `scripts/noise` on the nodes' CPUs, it did not. These are the p99 of three runs, with 6 s of each variant in each.
+
+| Noise | Before | The pair | The helper reads after 0.6 ms, not 1 |
+|---|---|---|---|
+| A tenth, in bursts of 4 ms, at 240,000 a second | 11.7, 10.1, 8.5 | 11.7, 8.5, 8.2 | 10.9, 8.9, 8.0 |
+| A quarter, in bursts of 8 ms, at 180,000 a second | 26.7, 22.5, 26.6 | 23.4, 23.2, 25.2 | 23.0, 25.7, 26.7 |
+
+Under the heavier noise the median was 0.2 to 0.4 higher with the pair.
+
 ## Why only two
 
 The first version (05091b5) split the work in pools of any size. On four cores it saved 6 µs of 39, but the median rose from 1.7 or 1.8 to 2.0 or 2.2. The driver then had
