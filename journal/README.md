@@ -72,7 +72,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 
 | File | Decision | Replaced, in whole or part, by |
 |---|---|---|
-| [failover.md](failover.md) | The wait after a kill or a freeze | |
+| [failover.md](failover.md) | The wait after a kill or a freeze | [takeover.md](takeover.md) |
+| [takeover.md](takeover.md) | Fewer round trips in a takeover | |
 | [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | |
 | [timing.md](timing.md) | Late replies, slow refusals and one slow disk | [mechanisms.md](mechanisms.md), [cut-off.md](cut-off.md) |
 | [cut-off.md](cut-off.md) | Quick refusals without a majority, and partial partitions | |

@@ -46,3 +46,25 @@ a second later. `status` timed out when the same was done to 1,000 nodes* on the
   well before its deadline. A dial that times out is now repeated while there is time.
 - **Scanning at rest.** Watching the slots, with a scan each second, was 8% of an idle node's CPU. An idle node now looks every 10 s.
 - **Wrong advice.** With a majority down, `status` said that an empty disk would do, which is the one way to make it worse.
+
+## Revisions for load
+
+Among 1,000 nodes the map is 180 KB, and nearly every revision of a running cluster only moves a few hot slots. On full one-core machines with four nodes each, every one of them held requests up for about a second
+([scale.md](scale.md#a-thousand-nodes-again)). A profile showed no work on the engine's thread to speak of. It was the CPU, which the four nodes all wanted at once.
+
+| For each node, on an idle core of the development machine | Whole map | Overrides alone (a83ab64) |
+|---|--:|--:|
+| Reading it, and passing it on once | 9.5 ms, 3 MB of garbage | 0.3 ms, 0.3 MB |
+| Storing it | 2.2 ms, 360 KB and two syncs | not stored |
+| Sorting the roster | 0.4 ms | not redone |
+
+A node quotes a hash of its map without the number and the overrides. One that is ahead, with the same hash, answers with the overrides alone. The receiver shares the rest with its old map, and encodes the result
+to check it against the revision's hash, which is most of the 0.3 ms. After a restart a node has older overrides until its first gossip, and the register has the newest.
+
+| Other way, not built | Why not |
+|---|---|
+| A binary encoding | It would cut only the parsing, about half, and change the format. |
+| A difference of the bytes | It saves the network and none of the CPU. |
+| A register of their own for the overrides | Two revisions to keep in step, and the previous release reads them from the map. |
+
+Joins, removals and new distances still send the whole map.
