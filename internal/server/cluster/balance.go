@@ -15,8 +15,8 @@ import (
 const (
 	// restAfterMove lets a hand-over end and its new owner measure a whole second.
 	restAfterMove = 3 * scanEvery
-	// Every node fetches, parses and stores each new map. Among 1,000 on small machines that holds
-	// requests up for a second, which makes nodes look strained. So revisions are lapsApart.
+	// Every node fetches each revision and passes it on. Among 1,000 on full machines that slows
+	// requests, which makes nodes look strained. So revisions are lapsApart.
 	lapsApart = 6
 	// A slot that has been moved stays for firstStay, and twice as long after each
 	// further move, so that even a load that swings cannot make it flap.

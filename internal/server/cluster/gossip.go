@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
@@ -152,16 +153,34 @@ func (a *Agent) exchangeAll(ctx context.Context, addrs []string) (anyAnswered, a
 func (a *Agent) announce(ctx context.Context) {
 	var rounds sync.WaitGroup
 	defer rounds.Wait()
+	told := a.file.Record()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-a.news:
+			before, now := told, a.file.Record()
+			told = now
 			// A silent neighbour must not hold up the next piece of news.
-			rounds.Go(func() { a.exchangeAll(ctx, append(a.neighbours(), a.strangers(farPeers)...)) })
+			rounds.Go(func() { a.exchangeAll(ctx, a.audience(before, now)) })
 			wait.For(ctx, announceGap)
 		}
 	}
+}
+
+// audience returns whom to tell of a change. Each call costs a connection, and all nodes call at
+// once. So overrides, which change often and can come late, skip all neighbours but one.
+func (a *Agent) audience(before, now *identity.Record) []string {
+	if now.Map.Base() == before.Map.Base() && len(now.Lost) == len(before.Lost) {
+		return append(a.addresses(a.successor(now.Map)), a.strangers(farPeers)...)
+	}
+	return append(a.neighbours(), a.strangers(farPeers)...)
+}
+
+// successor returns the next node on the ring.
+func (a *Agent) successor(m *clustermap.Map) engine.NodeID {
+	ring := m.Layout.Ring
+	return ring[(slices.Index(ring, a.self.ID)+1)%len(ring)]
 }
 
 // fetch takes up offers one at a time.

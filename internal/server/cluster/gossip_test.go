@@ -86,3 +86,25 @@ func BenchmarkRevision(b *testing.B) {
 		})
 	}
 }
+
+func TestOverridesAreToldToOneNeighbourAndOtherNewsToAll(t *testing.T) {
+	s := newStage(t)
+	p := s.start("n", "n:1", t.TempDir())
+	nodes := append(slices.Clone(testMap(t, 50).Nodes), p.self)
+	first, err := clustermap.Found(nodes, 5, time.Minute)
+	must(t, err)
+	must(t, p.adopt(first))
+	audience := func(next *clustermap.Map) int {
+		before := p.file.Record()
+		must(t, p.adopt(next))
+		return len(p.audience(before, p.file.Record())) - farPeers
+	}
+	hot := withHotSlot(t, first, 7)
+	if told := audience(hot); told != 1 {
+		t.Errorf("%d neighbours are told of overrides", told)
+	}
+	setting := edited(t, hot, func(d *clustermap.Editor) { d.RetryWindow = time.Hour })
+	if told, all := audience(setting), len(first.Layout.Neighbours(p.self.ID)); told != all {
+		t.Errorf("%d of %d neighbours are told of a setting", told, all)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
@@ -84,8 +83,7 @@ func (a *Agent) search(ctx context.Context) {
 // well, so that there is no need to look further.
 func (a *Agent) pollSuccessor(ctx context.Context) bool {
 	m := a.currentMap()
-	ring := m.Layout.Ring
-	next := ring[(slices.Index(ring, a.self.ID)+1)%len(ring)]
+	next := a.successor(m)
 	moved, _ := a.contacts.unlisted(m)
 	_, failed := a.exchangeAll(ctx, a.addresses(next))
 	return !failed && a.Admits(next) && len(moved) == 0
