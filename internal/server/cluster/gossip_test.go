@@ -55,7 +55,12 @@ func TestARevisionForLoadTravelsAsItsOverridesAndIsNotStored(t *testing.T) {
 			t.Errorf("revision %d took %d bytes, and revision %d is on disk", m.Number, size, stored)
 		}
 	}
-	other := edited(t, cooled, func(d *clustermap.Editor) { d.RetryWindow = time.Hour })
+	owner := cooled.Members(7)[0]
+	far := edited(t, cooled, func(d *clustermap.Editor) { d.SetDistance(owner, 60) })
+	if size, stored := catchUp(far); size > 1000 || stored != far.Number || far.Members(7)[0] == owner {
+		t.Errorf("a new distance took %d bytes, left revision %d on disk, and gives slot 7 to %v", size, stored, far.Members(7))
+	}
+	other := edited(t, far, func(d *clustermap.Editor) { d.RetryWindow = time.Hour })
 	if _, stored := catchUp(other); stored != other.Number {
 		t.Errorf("a change of a setting left revision %d on disk", stored)
 	}

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -20,7 +22,8 @@ const storedEvery = 1000
 
 // MayBeForgotten reports whether a node that has an earlier map need not store this one.
 func (m *Map) MayBeForgotten(earlier *Map) bool {
-	return earlier != nil && m.Base() == earlier.Base() && m.Number/storedEvery == earlier.Number/storedEvery
+	return earlier != nil && m.Base() == earlier.Base() && maps.Equal(m.Distances, earlier.Distances) &&
+		m.Number/storedEvery == earlier.Number/storedEvery
 }
 
 // Overtake is Finish for an edit that has not read the map's register. That may hold a revision
@@ -37,9 +40,11 @@ type Overrides struct {
 	Revision Revision                 `json:"revision"`
 	Owners   map[uint16]engine.NodeID `json:"owners,omitempty"`
 	Heirs    map[uint16]engine.NodeID `json:"heirs,omitempty"`
+	// Distances come with them, since on full machines queues pass for distances, and change as often.
+	Distances map[engine.NodeID]placement.Distance `json:"distances,omitempty"`
 }
 
-// Base is a hash of all that a map says, but for its number and overrides. It is zero for a nil map.
+// Base is a hash of all that a map says, but for what Overrides has. It is zero for a nil map.
 func (m *Map) Base() uint64 {
 	if m == nil {
 		return 0
@@ -49,19 +54,19 @@ func (m *Map) Base() uint64 {
 
 func baseOf(c Contents) func() uint64 {
 	return sync.OnceValue(func() uint64 {
-		c.Number, c.Owners, c.Heirs = 0, nil, nil
+		c.Number, c.Owners, c.Heirs, c.Distances = 0, nil, nil, nil
 		data, _ := json.Marshal(&c) // It has been decoded, so it can be encoded.
 		return xxh3.Hash(data)
 	})
 }
 
 // Overrides returns what tells m from other maps with its Base.
-func (m *Map) Overrides() *Overrides { return &Overrides{m.Revision(), m.Owners, m.Heirs} }
+func (m *Map) Overrides() *Overrides { return &Overrides{m.Revision(), m.Owners, m.Heirs, m.Distances} }
 
 // With returns the revision that the overrides stand for. It fails if that has another Base.
 func (m *Map) With(o *Overrides) (*Map, error) {
 	next := *m
-	next.Number, next.Owners, next.Heirs = o.Revision.Number, o.Owners, o.Heirs
+	next.Number, next.Owners, next.Heirs, next.Distances = o.Revision.Number, o.Owners, o.Heirs, o.Distances
 	if err := next.validateOverrides(); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
@@ -72,7 +77,10 @@ func (m *Map) With(o *Overrides) (*Map, error) {
 	if next.encoded, next.hash = data, xxh3.Hash(data); next.hash != o.Revision.Hash {
 		return nil, errors.New("cluster map: the overrides are for another map")
 	}
-	next.table = m.natural.With(o.Owners, o.Heirs)
+	if !maps.Equal(m.Distances, o.Distances) {
+		next.natural = placement.NewTable(next.Layout, next.sites())
+	}
+	next.table = next.natural.With(o.Owners, o.Heirs)
 	return &next, nil
 }
 
