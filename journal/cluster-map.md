@@ -50,12 +50,12 @@ a second later. `status` timed out when the same was done to 1,000 nodes* on the
 ## Revisions for load
 
 Among 1,000 nodes the map is 180 KB, and nearly every revision of a running cluster only moves a few hot slots. On full one-core machines with four nodes each, every one of them held requests up for about a second
-([scale.md](scale.md#a-thousand-nodes-again)). A profile showed no work on the engine's thread to speak of. It was the CPU, which the four nodes all wanted at once.
+([scale.md](scale.md#a-thousand-nodes-again)). Little of the work is on the engine's thread. It is the CPU and the packets, which the four nodes all want at once.
 
 | For each node, on an idle core of the development machine | Whole map | Overrides alone (a83ab64) |
 |---|--:|--:|
 | Reading it, and passing it on once | 9.5 ms, 3 MB of garbage | 0.3 ms, 0.3 MB |
-| Storing it | 2.2 ms, 360 KB and two syncs | not stored |
+| Storing it | 2.2 ms, 360 KB and two syncs | seldom stored |
 | Sorting the roster | 0.4 ms | not redone |
 
 A node quotes a hash of its map without the number and the overrides. One that is ahead, with the same hash, answers with the overrides alone. The receiver shares the rest with its old map, and encodes the result
@@ -67,4 +67,19 @@ to check it against the revision's hash, which is most of the 0.3 ms. After a re
 | A difference of the bytes | It saves the network and none of the CPU. |
 | A register of their own for the overrides | Two revisions to keep in step, and the previous release reads them from the map. |
 
-Joins, removals and new distances still send the whole map.
+**Storing none of them was a bug**, which a second reader found. After a power cut only the register had those revisions, so one that `recover` made without the register got a lower number, and the next edit undid it.
+Now each thousandth is stored, and `recover` skips as many.
+
+### On 250 machines, that was not enough
+
+I took parsing for the whole cost. On [the machines](scale.md#a-thousand-nodes-a-third-time), overrides hurt nearly as much as a whole map: each node still opened about eleven connections to pass them on. And queues
+passed for distances, which brought a whole map every 20 s. The table has the median generator's p99 in the worst second around each revision. Other seconds had 140 to 200 ms.
+
+| | New owners or heirs | New distances |
+|---|---|---|
+| Overrides, told to all neighbours; distances in a whole map | 457, 332 | 410, 516 |
+| Overrides, told to the next node on the ring and two random ones | 230, 264, 215 | 545, 385, 412 |
+| And distances travel with them, but are stored | 243, 254 | 287, 301 |
+
+So a revision now adds about half to one or two seconds' p99 on full machines, where it tripled it. **It is cheaper, and not free.** Next: carry the overrides in the offer, which saves the fetch, and tell queues from distances there.
+Joins, removals and settings still send the whole map to all neighbours.

@@ -72,7 +72,7 @@ pacer saw a queue. It shrank the window, which lowered the rate, which shrank th
 
 **500 ms is still missed.** A trace of each campaign gives the parts. Suspicion takes 30 ms. A slot that was not being written needs four trips, and served after 270 to 350 ms. A hot one needs six and a half,
 of 75 ms each, and served after 480 to 570. Its first answers take one more. The last 200 ms go to the backlog, during which the one thread that steps the engine is busy for 55 ms in 60, with no single large item in its profile.
-The next steps are still those above: a listing with the survey, and operations behind the sweep. They would take off 150 ms.
+The next steps are still those above: a listing with the survey, and operations behind the sweep. [takeover.md](takeover.md) has both.
 
 The trace also showed about 150 duels on each survivor. Idle slots that had waited for their turn were overdue at both, so a request started both at once. A request now restores the ranks.
 That fix was checked in the simulator only. The quarter-trip wait has gone; see [failover.md](failover.md#a-member-that-suspects-late).

@@ -295,3 +295,58 @@ sharded themselves. The network is a tunnel with a round trip of 2 ms, and a ser
 on four that were looked at, but 35% on another. Release 8df9e75 lost 9% there with two nodes on each machine, so this layout is worse, probably because one engine is the limit. That was not confirmed, and neither two nodes a machine nor shards were timed.
 
 The 20 million registers loaded in about 20 s for that run. In the next attempt six generators each gave up on 11 to 84 registers, after 10 s of `TRYAGAIN`. So loading at that size is not yet reliable.
+
+## Ten times the rush, with shards
+
+The same layout after `regrid shard`, with generators of three cores. The round trip was 3 ms, and an idle write had a p50 of 5.7 ms and a p99 of 7.6. Each row is one run of 150 s, which is 450 million operations.
+No answer was wrong. Ranges are over the ten generators.
+
+| | Failed | p50, ms | p99, ms | p99 of the median second |
+|---|--:|--:|--:|--:|
+| One connection to each node, `--gather 2ms` | 0.023% | 28 to 47 | 181 to 4,784 | 133 to 1,122 |
+| **Two connections, `--gather 4ms`, and the two changes below** | **none** | 27 to 33 | 137 to 922 | 94 to 143 |
+| And three workers a node, which are not pinned | 0.14% | 26 to 31 | 57 to 127, and one over 10 s | 53 to 66 |
+| Half the rate, for 10 s, without a preload | none | 20 to 28 | 42 to 58 | |
+
+**The load is held, and the aim of a p99 within 10 ms of an idle write's is missed.** It is missed at half the rate too. A server's process takes 1.2 to 1.8 cores, the tunnel and the kernel about 1.4, and the host up to 0.55.
+In the third run nearly all refusals came from two machines, in two spells. Three workers also had about half the p99 in two short pairs of runs, so pinning four beside the tunnel's threads probably costs that. The default was not changed.
+
+A server had about 10,000 packets a second each way for 157,000 operations, which is **0.13 packets an operation**. Frames to peers are under half of what it sends. Nothing was done to cut them: half the rate had as many, since pacing and `--gather` set their number.
+
+| Change | Why | By itself |
+|---|---|---|
+| The generator finishes a turn before it waits (ba68070) | A turn started 1,024 operations and read for 0.5 ms at most. So `--gather 5ms` capped it at 200,000 a second, and replies lay unread. | Its lag's p99 went from 12 to 57 ms to 11 to 19. |
+| A refusing node's hot slots weigh up to twice their rate (c07542e) | It runs no more than others do, so with nine hot slots it looked level with those that had five. | Three pairs of 25 s: 268,000, no and 4.9 million refusals before, with 450,000 failures in the last. After: none, 150,000 and 88,000, with no failure. |
+| A preload times out from its last answer (75e493b) | Its callers pile up at the slowest node, which refuses a few of them for over 10 s. | Not run without. The 20 million registers loaded in all four attempts, once with a second pass. |
+
+The steward still moved a few of the 100 equal slots every five seconds, and a slot that has moved stays for longer each time. I suspect that this kept the two machines overloaded, and did not test it.
+
+One tuning run reported 623,000 wrong answers. My script had emptied and restarted the servers while four late generators were reading back. Only those four reported any, and the examples were absent registers.
+
+### Five to ten and back
+
+The rush at 280,000 a second on those machines, with p99 in ms of a typical second and of the worst. The two builds ran side by side, and then changed machines.
+
+| Build | Machines | Before | Growing | Shrinking | Longest wait |
+|---|---|--:|--:|--:|--:|
+| 628a130 | A | 14 | 26, 39 | 27, 40 | 105 |
+| c07542e | A | 16 | 25, 36 | 28, 75 | 127 |
+| 628a130 | B | 21 | 35, 77 | 36, 106 | 164 |
+| c07542e | B | over 100 | 95, 307 | 70, 212 | 3,113 |
+
+In the last, the waits came before any move, and just after one of B's machines had been the one that refused above. **The aim of 1.5 times is missed, at 1.6 to 1.9**, and shorter takeovers did not help. The seconds with ten nodes, just before the
+removals, had 26 to 37 ms. So much of it may be the packets of ten nodes, and not the moves.
+
+## A thousand nodes, a third time
+
+250 one-core machines ran four nodes each, with one generator for the ten hot registers and twelve for the rest, without a preload. These machines were full: 1 to 29% idle, with 4 to 27% stolen.
+Four runs of 58 s checked 72 million answers, and none was wrong.
+
+| The registers that are not hot | Longest wait | Aim |
+|---|---|---|
+| No fault and no revision | 0.4 to 1.1 s in most seconds, at a p99 of 140 to 200 ms | |
+| One machine freezes, eight times | 0.5 to 1.2 s, which is not to be told from that | 300 ms |
+| A zone freezes | 1.6, 1.7, 2.2 and 1.7 s | 500 ms |
+
+**Both aims are still missed, and these machines cannot show the protocol's share.** Nor could they carry the hot registers: a quarter of a full core does not run 20,000 operations a second, so those waited for seconds.
+In two of the runs 107,000 and 194,000 of them timed out. [cluster-map.md](cluster-map.md#revisions-for-load) has what a revision costs.

@@ -39,17 +39,33 @@ before the others. The build also left one seed in 130 without progress: a postp
 
 ## On real processes
 
-MEASURED
+**On loopback nothing was gained.** With the first two changes, five nodes of four cores in the rush had longest waits after a kill of 65, 45, 32, 53 and 55 ms, against 99, 43, 38, 47 and 33 before. The runs alternated,
+with under 1% of steal but for the first pair (1.4 and 8%). The cheaper ticks were not timed there. **The aim of 25 ms is missed.**
+
+The rest is from five four-core virtual machines and one generator. Their network is a tunnel with a round trip of 3 ms, which carries 25,000 to 45,000 packets a second. An idle write takes 5.7 ms, with a p99 of 7.6.
+"Before" is 628a130, and "after" has other work of the same hour too. No operation failed, and no answer was wrong.
+
+| Longest wait in ms, with that second's p99 in brackets | Before | After |
+|---|---|---|
+| A node is killed at 280,000 a second, with the first two changes | 197 (151), 199 (150), 239 (139) | 157 (131), 115 (95), 120 (94) |
+| … and with cheaper ticks, run afterwards | | 121 (91), 58 (43), 96 (74) |
+| A node freezes at 280,000 | 285 (170), 305 (184), 326 (221) | 118 (76), 268 (184), 225 (124) |
+| A near site freezes at 6,000, from 5,000 clients with one command each | 502 (428), 590 (463) | **317 (303), 432 (391), 383 (317)** |
+| … at 100,000, on 200 pipelined connections | 807 (770), 741 (705) | 786 (573), 1,036 (893), 889 (840) |
+| … at 300,000, on the same | 4,014, 6,029, 5,046 | 2,343, 2,867, 3,015 |
+
+The floor for a lost site is 30 ms of suspicion and four trips, or 270 ms. So **500 ms is met for clients like the rush's, at the rate that these machines can carry for them, and missed for deep pipelines**, where at 100,000 a second nothing was gained.
+Those runs were slower than the ones in [data-centres.md](data-centres.md#at-the-full-rate-on-separate-machines) with either build; the machines and the number of connections differ. The floor for a kill is four trips and two syncs, about 15 ms there.
 
 ## What is left
 
 - **The engine's thread is full during a failover.** On the virtual machines a survivor's steps took 80 to 100% of 180 ms, and 3 to 10 ms each. Each trip is two such steps. A takeover costs about 30 µs over all
   members at rest, in 53 allocations, with no item above a quarter. Most of that could go if one message spoke for all of a dead owner's idle slots. That was not built.
 - **A pipelined client looks stuck at healthy nodes.** Replies keep their order, so each connection waits behind some slot that is being taken over. The client takes that for silence, and spends its hedges on it.
-  What was sent to the lost node is then repeated only when the first hedge is answered, and may start another takeover. So its longest wait is two takeovers, and not one.
+  What was sent to the lost node is then repeated only when the first hedge is answered, and may start another takeover. So its longest wait is two takeovers, and not one. This is read from one trace, and was not mended.
 
 ## Wrong guesses
 
 - That round trips were the wait on loopback. They are 2 ms of 30 to 50 there.
 - The first runs of a lost site took 1.1 to 1.4 s with either build. The generator had 40 connections of 1,024 commands, which filled behind awaited slots, and the rest spilled to the far node.
-- A list of urgent slots, with all others looked at only every 5 ms, did as well as the cheaper look. It shifted the timing of two stories, and needed another constant. It was not committed.
+- A list of urgent slots, with all others looked at only every 5 ms, gave 105, 143 and 102 ms after a kill. It shifted the timing of two stories, and needed another constant. It was not committed.
