@@ -309,7 +309,7 @@ No answer was wrong. Ranges are over the ten generators.
 | Half the rate, for 10 s, without a preload | none | 20 to 28 | 42 to 58 | |
 
 **The load is held, and the aim of a p99 within 10 ms of an idle write's is missed.** It is missed at half the rate too. A server's process takes 1.2 to 1.8 cores, the tunnel and the kernel about 1.4, and the host up to 0.55.
-In the third run nearly all refusals came from two machines, in two spells. Three workers also had about half the p99 in two short pairs of runs, so pinning four beside the tunnel's threads probably costs that. The default was not changed.
+In the third run nearly all refusals came from two machines, in two spells. Three workers also had a lower p99 in two short pairs of runs, so pinning four beside the tunnel's threads probably costs that. The default was not changed.
 
 A server had about 10,000 packets a second each way for 157,000 operations, which is **0.13 packets an operation**. Frames to peers are under half of what it sends. Nothing was done to cut them: half the rate had as many, since pacing and `--gather` set their number.
 
