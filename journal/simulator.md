@@ -187,3 +187,11 @@ router keeps taking that higher claim, is misdirected, and asks again for good. 
 before that fix, through an unrelated change; at 4b37a83 it fails without the fix and passes with it. `TestAnOwnerTakesNoHearsayOfALostHistory` holds it.
 
 Three seeds of a later million failed only because their process was paused during the search for a linearization, whose limit was a time. It is now a number of steps.
+
+## After the shorter takeover and the one move into shards
+
+**102115931 (at f753271): a former member does not drop its slot.** It restarted amid congestion, so its first round trips were over a second, and it left five better members
+15 s to campaign first. The congestion ended a moment later, but the wait had been fixed. A slot whose only live candidates were in that state would have had no owner for as long.
+
+My first guess was a campaign's time limit, lengthened by the queue, and I built an event for a queue that has drained. The seed still failed: the wait came from the path's length, which is
+measured apart. So no cause is watched now. Once a second, every wait of over 2 s is worked out again, and keeps the shorter result. The wait between questions for an owner is bounded likewise.

@@ -13,6 +13,7 @@ import (
 
 // Tick starts the campaigns that are due, and ends those that have taken too long.
 func (e *Elections) Tick() {
+	e.reviewLongWaits()
 	if e.clock.Awake < e.next {
 		e.clock.TickBy(e.next)
 		return
@@ -41,6 +42,30 @@ func (e *Elections) Tick() {
 		}
 		return !v.listed
 	})
+}
+
+// reviewLongWaits cuts each long wait to what it would be if it began now. Waits are made of round
+// trips and queues, so one that began amid congestion would otherwise outlast that by many seconds.
+func (e *Elections) reviewLongWaits() {
+	now := e.clock.Awake
+	if now < e.reviewAt {
+		return
+	}
+	e.reviewAt = now + timing.GiveUpAfter
+	for _, entry := range e.vacant {
+		switch s, v := entry.slot, entry.vacancy; {
+		case v.retryAt <= now+longestRetry || !s.Vacant():
+		case s.Campaigning():
+			e.campaignAt(s, min(v.retryAt, e.giveUpAt()))
+		default:
+			if v.spokenFor && v.tries == 0 {
+				v.turnsBegin = min(v.turnsBegin, now+e.successorsTime(s))
+			}
+			before := v.retryAt
+			e.keepTurn(s)
+			e.campaignAt(s, min(before, v.retryAt))
+		}
+	}
 }
 
 // idle reports whether a slot's campaign has yet to start, and no one awaits it.

@@ -80,6 +80,8 @@ type Elections struct {
 	filledAt time.Duration
 	// peersChangedAt is the time of the last RetryAll.
 	peersChangedAt time.Duration
+	// reviewAt is when long waits are next worked out again.
+	reviewAt time.Duration
 }
 
 // New returns elections with no vacancies.
@@ -109,7 +111,7 @@ func (e *Elections) Handle(event *paxos.Event) {
 	case paxos.Serving:
 		*v = vacancy{listed: v.listed, running: v.running}
 	case paxos.CampaignAdvanced:
-		e.campaignAt(s, e.clock.Awake+e.links.Pacer.Slowed(timing.GiveUpAfter))
+		e.campaignAt(s, e.giveUpAt())
 	case paxos.Needed:
 		if s.Vacant() && !slices.Contains(v.strangers, event.Peer) {
 			v.strangers = append(v.strangers, event.Peer)
@@ -149,9 +151,19 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 		v.resigned = event.Epoch
 		e.campaignAt(s, e.clock.Awake)
 	default:
-		e.schedule(s, e.links.Pacer.Slowed(2*rankStep)+e.roundTrip(s))
+		e.schedule(s, e.successorsTime(s))
 		v.spokenFor = true
 	}
+}
+
+// giveUpAt is when a campaign that advances now ends, unless it advances again.
+func (e *Elections) giveUpAt() time.Duration {
+	return e.clock.Awake + e.links.Pacer.Slowed(timing.GiveUpAfter)
+}
+
+// successorsTime is how long the node that an owner has named has the slot to itself.
+func (e *Elections) successorsTime(s *paxos.Slot) time.Duration {
+	return e.links.Pacer.Slowed(2*rankStep) + e.roundTrip(s)
 }
 
 // failed waits longer each time before it tries again.

@@ -197,3 +197,50 @@ func TestAPreVoteIsAnsweredOnceThereIsNewsOfTheOwner(t *testing.T) {
 		}
 	}
 }
+
+// congest gives all links a queue of some seconds, and returns the function that ends it.
+func (r *rig) congest() (drain func()) {
+	setTrips := func(trip time.Duration) {
+		for _, p := range r.peers {
+			p.RoundTrip = trip
+		}
+	}
+	r.Limits.Delay = 10 * time.Second
+	r.Found(1, members...) // Only the queues to neighbours count.
+	// A steady delay would be taken for a longer path.
+	for trip := 100 * time.Millisecond; r.Links.Pacer.Slowed(0) < 10*time.Second; trip += trip / 2 {
+		if trip > time.Minute {
+			r.Fatal("waits do not allow for the queue")
+		}
+		setTrips(trip)
+		r.Pass(100 * time.Millisecond)
+	}
+	return func() { setTrips(100 * time.Microsecond) }
+}
+
+func TestWaitsThatBeganAmidCongestionEndSoonAfterIt(t *testing.T) {
+	const soon = 5 * time.Second
+	for name, successor := range map[string]quorum.NodeID{"a better member": 0, "the owner's successor": 3} {
+		r := newRig(t)
+		drain := r.congest()
+		var named *quorum.Peer
+		if successor != 0 {
+			named = r.peers[successor].Peer
+		}
+		s := r.vacate(named)
+		drain()
+		if wait := r.untilCampaign(s); wait > soon {
+			t.Errorf("the heir waits %v for %s", wait, name)
+		}
+	}
+
+	r := newRig(t)
+	drain := r.congest()
+	s := r.vacate(nil)
+	s.Campaign(nil)
+	r.Dispatch()
+	drain()
+	if wait := r.Until("it gives up", func() bool { return !s.Campaigning() }); wait > soon {
+		t.Errorf("a campaign waits %v for answers that were lost", wait)
+	}
+}

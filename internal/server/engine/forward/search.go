@@ -114,6 +114,8 @@ func (r *Router) inRound(rt *route) bool {
 // links in a large cluster.
 func (r *Router) askMembers(rt *route) {
 	s := rt.search
+	// The network may have become much quicker since the last question.
+	s.askAt = min(s.askAt, r.Clock.Awake+r.Links.Pacer.Slowed(askAtLeastEvery))
 	if r.Clock.Awake < s.askAt {
 		return
 	}
