@@ -195,3 +195,7 @@ Three seeds of a later million failed only because their process was paused duri
 
 My first guess was a campaign's time limit, lengthened by the queue, and I built an event for a queue that has drained. The seed still failed: the wait came from the path's length, which is
 measured apart. So no cause is watched now. Once a second, every wait of over 2 s is worked out again, and keeps the shorter result. The wait between questions for an owner is bounded likewise.
+
+**102222161, at f753271: an answer took 1.13 s.** A node that is about to spread its slots holds requests back for 100 ms and four round trips. Congestion had raised
+the round trip to 500 ms, and a held request is in no router, so no deadline watched it. The hold now ends after 300 ms at most, which leaves a request the time to start.
+At that commit the seed passes with that limit alone. `TestSlowLinksHoldNoRequestPastItsTimeWhileSpreading` holds it.

@@ -33,7 +33,7 @@ prefetched for them together, was switched on and off every 100 ms: the steps ha
 - **No write.** The new engine inherits the slots' turns of the carry, with their marks, and the number of the last commit that it must wait for.
 - **No takeover.** The acceptor goes on with all that it knew. So does a leader that awaits no majority, if the new engine has links to the same runs of its members. A member that had not answered everything is
   caught up, since its answer is lost. Any other leader steps down and succeeds itself, as all did before. For consensus the move is a loss of some messages.
-- **Together.** Each node holds new requests back, says so, and says when its own have ended. It moves when all its peers have, or one has moved, or after 100 ms and four round trips. Without that, most busy slots would need a takeover.
+- **Together.** Each node holds new requests back, says so, and says when its own have ended. It moves when all its peers have, or one has moved, or after 100 ms and four round trips, but 300 ms at most. Without that, most busy slots would need a takeover.
 - **A warning.** The move is longer than the 30 ms for which a busy peer may be silent. So while a node drains, its frames promise no next one soon. Without that, a story loses slots to a false suspicion. A longer wait
   before the members of a moved slot campaign made no difference to that story, and was dropped.
 - The new engines have heard no frame yet, so they start from the first one's view of the clocks and of the peers' health. Otherwise a node with a wrong clock would serve by it for a round trip.

@@ -167,6 +167,25 @@ func TestSpreadingFailsNoRequestAndKeepsTheOwners(t *testing.T) {
 	})
 }
 
+// The wait for the peers grows with the round trip, and here their notices never come.
+func TestSlowLinksHoldNoRequestPastItsTimeWhileSpreading(t *testing.T) {
+	const from = time.Minute
+	tellWith(t, 3, 1, sharded(from), func(w *world) {
+		for r := range w.net.lag {
+			w.net.lag[r] = 150 * time.Millisecond
+		}
+		w.net.tap = func(_ *end, frame []byte) (lost bool) { return len(frame) < link.FramePrefix }
+		w.runFor(from - w.now)
+		owner := w.owner()
+		w.runWhile(time.Second, func() bool { return !owner.core.Spreading() })
+		w.expectWithin(answerTime, history.OK, w.ask(owner, w.keys[0], read))
+		w.net.tap = nil
+		for r := range w.net.lag {
+			w.net.lag[r] = oneWay
+		}
+	})
+}
+
 // A node returns from a reboot with its slots spread, and asks how old its locks are. Its peers
 // have yet to hear of that, as when its questions overtake its notice. So the shards that it
 // asks know nothing of the slot.

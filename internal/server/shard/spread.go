@@ -23,6 +23,9 @@ const (
 
 	// After longestDrain, beyond a few round trips, a node moves although requests are under way.
 	longestDrain = 100 * time.Millisecond
+	// longestHold ends that wait however slow the links are. A held request has no other deadline,
+	// and must still have the time to start.
+	longestHold = engine.LongestQueued * 3 / 4
 )
 
 // stage is how far a node has come. A notice is that one byte.
@@ -125,7 +128,7 @@ func (s *Set) untilNextStage() time.Duration {
 	if s.stage == draining && s.engines[0].Drained() || s.allDrained() {
 		return 0
 	}
-	return max(s.drainingAt+longestDrain+4*s.distance-s.mono, 0)
+	return max(s.drainingAt+min(longestDrain+4*s.distance, longestHold)-s.mono, 0)
 }
 
 // spreadMore takes the next stage if it is due, and returns the notices that are. It takes one in a
