@@ -97,17 +97,18 @@ Each cell is thousands a second, CPU µs a write, and steal. "After" has other w
 | UUIDs, 628a130 | 538; 29.0; 4.8% | 865; 20.1; 1.7% | 850; 20.3; 0.7% |
 | UUIDs, after | 730; 21.8; 7.2% | 852; 19.2; 5.8% | 1,010; 16.8; 0% |
 
-| Target | Result, one run each unless above | |
+| Target | Result with default settings, one run each | |
 |---|---|---|
-| Spread, 2.4 million | 1.9 million at best. A run of 60 s with default settings made 1.7 until the host began to steal, and 1.2 in all (21% steal), with 200,000 refusals | Missed |
-| On two cores, 2 million | 1.05 to 1.3 million | Missed |
-| 500 disk bytes a write | 461 to 477, and 403 over 60 s | Met |
-| UUIDs, 1 million for 150 s | 1 million for 7 s. The run of 150 s made 543,000 under 16% steal, and **only 120,000 to 180,000 in its last 30 s** | Not shown |
+| Spread, 2.4 million | 1.79 million for 45 s, the move into shards included, at a p99 of 71 ms and 10.1 µs. An earlier run of 60 s under 21% steal made 1.2 million, with 200,000 refusals | Missed |
+| On two cores, 2 million | 1.27 million for 10 s, at 43 ms and 7.6 µs | Missed |
+| 500 disk bytes a write | 403 to 438 in those runs | Met |
+| UUIDs, 1 million for 150 s | 717,000, at 75 ms and 17.8 µs, in 4.7 GB a node. An earlier run under 16% steal made 543,000 | Missed |
 | One register, 2 million at a p99 of 10 ms | On schedules of 1.2, 1.5, 1.8 and 2 million: 13.6, 9.9, 12.9 and 206 ms, of which the generator's lag was 3.5 to 10 | Missed |
 | Scripts, 200,000 | 245,000 and 415,000 on two cores, on two machines | Met, as before |
 
-That slow end began as receipts first aged out, with the nodes a third busy and 38 GB on one disk. With a window of 20 s, on a busy machine, the rate fell only from about 330,000 to 250,000
-when the window had passed. So we suspect the host and its disk, but do not know.
+With UUIDs the one disk of all five nodes sets the rate. While it took 1.1 to 1.4 GB a second, at 0.3 ms a write, they made about a million, also after the window had passed. For half of the run
+its writes took 1 to 3.4 ms, and they made 320,000 to 530,000 with most of their cores idle. The first run's fall to 120,000 began at 120 s, so we first suspected the ageing of receipts. A write takes 1,340 bytes
+of disk, about half of it carried packs, which is the thing to cut next. A disk for each node was not tried.
 
 What is left of a spread write is flat again: the kernel 22%, waiting in prefetches 12%, the table 9%, the front 9%, and 6% each for `paxos`, `register` and `execute`. On one register a sixth of the
 step is cache misses on lanes, as receipts are packed and dropped.
