@@ -121,7 +121,8 @@ Another model, which wrote none of the code, read these as of 628a130: the engin
 
 ### What changed after that reading
 
-The same reader went through each later commit of code as it came. That found no wrong answer, and one fault.
+The same reader went through each later commit of code as it came, up to a2f9a76. That found no wrong answer, and one fault. It passed over another: on slow links the move into shards held
+requests for longer than their second (0c83ee4).
 
 **The map's register could undo a recovery's revision.** Revisions for load were no longer stored (a83ab64), so after a power cut only the register had the last. `regrid recover` cannot
 read it, and gave its own revision a lower number. The next edit then took the newcomers, which held slots by then, out of the map until they joined again. Meanwhile no permit would have asked them.
@@ -133,6 +134,7 @@ Nodes now store every thousandth revision, and a recovery skips that many number
 | Slots spread in one move, and keep their owners | The epoch no longer fences a late try, but the former shard refuses it, and the notice follows it on the link. Each slot has its turn to be carried before it moves. A register's cache notices that the lane table is another. |
 | The `pulse` file | The code is sound, but **the guarantee had become untrue:** a data file that is overwritten with a copy from the last 3 s before a crash is now hidden. The definition says so now. |
 | A disk that is nearly out refuses growth | A refusal is always safe. If the member hears a majority that its owner does not, growth waits for a takeover. |
+| Long waits for a campaign are worked out again | They only shrink, and the grace has a time of its own. |
 | Large commits leave a new extent unpadded | A blank sector counts as sound, so a torn commit there is not taken for damage. |
 
 | Test that changed | Verdict |
@@ -141,4 +143,5 @@ Nodes now store every thousandth revision, and a recovery skips that many number
 | At most 8 moves pile up at a stalled disk (ad8fb91) | **Laxer on purpose:** 64, since the limit of 8 is gone. [Clients saw no difference](moves.md#moves-on-starved-cores), on a noisy machine. |
 | A restore writes over the pulse too, if the node died within 2 s (39b8c52) | **Laxer on purpose;** see the guarantee above. |
 | Tests of merged tables, and of a slot that is loaded into a running engine (ef0113c) | They went with their code. The planted mistake of the rewritten story is still caught. |
-| The search for a linearization is bounded by steps, not time (6bad0b9); a refused write gets a new id (341c4e1); moved tests of links and repair | As strict. |
+| The search for a linearization is bounded by steps, not time (6bad0b9) | It still passes no history that it has not decided. Whether those steps go as far as 10 s did was not measured. |
+| A refused write gets a new id (341c4e1); two glances ask for shards (ef0113c); an accept's key is no longer peeked at (4da0827); moved tests of links and repair | As strict, by the new rules. No other test or planted mistake has gone. |
