@@ -64,7 +64,7 @@ far more than 53: a review's one mechanism, such as tunnels, is a dozen rules. O
 | The front, the cluster map, registers, workers and the transport | 49 | 6 |
 
 The simulator's random seeds were left out of this, since they look for wrong answers. Some of the 61 that were noticed were noticed by luck, in a story about something else, and
-got a direct test too. The list is now `sim/heuristics`, which has 174 entries and fails if a test stops failing without its heuristic.
+got a direct test too. The list is now `sim/heuristics`, which has 175 entries and fails if a test stops failing without its heuristic.
 
 **Only six were deleted, and I had expected twenty.** Nearly every rule that looked idle showed its worth at the first story that was written for it:
 
@@ -209,6 +209,7 @@ each link had once seen a round trip of 45 µs, and counted as a short path for 
 | Better tiers first | elect: `MembersCampaignInTheOrderOfTheirClaims` (new) |
 | The heir next | engine: `TheSecondInThePlacementInherits` |
 | A named successor first | elect: `ANamedSuccessorGetsAHeadStart` (new) |
+| Long waits are reviewed | elect: `WaitsThatBeganAmidCongestionEndSoonAfterIt` (new) |
 | Awaited slots first | sim: `IdleSlotsAreTakenOverAFewAtATime` |
 | A pace for idle slots | sim: `IdleSlotsAreTakenOverAFewAtATime` |
 | A bound on campaigns under way | elect: `CampaignsThatGetNoAnswerDoNotPileUp` (new) |
