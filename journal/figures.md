@@ -1,5 +1,26 @@
 # Which figures to publish
 
+## The published build, a2f9a76
+
+It and release 8df9e75 served in turn, under the newer generator, three runs of 10 s each, on a machine that ran nothing else. No operation failed and no answer was wrong.
+Steal was 0.3% or less, but for the first three rows of 8df9e75's first round (1.3, 5.1 and 3.6%), which are marked *. Waits are in ms, in the order of the runs.
+
+| | a2f9a76 | 8df9e75 | Target |
+|---|---|---|---|
+| Two cores: p99 | 3.5, 2.8, 3.3 | 12.6*, 5.6, 5.7 | 5: met |
+| … p99.9 | 6.3, 11.8, 8.8 | 16.8*, 7.0, 7.3 | 25: met, but no better |
+| … CPU µs | 25.4, 24.5, 24.8 | 28.5*, 26.3, 26.6 | 24: missed by 3% |
+| Four cores: p99 | 2.7, 2.8, 2.9 | 7.7*, 3.2, 3.0 | 3: met |
+| … each client on one node | 3.2, 3.1, 3.5 | 5.1, 4.2, 4.0 | 3: missed |
+| … TLS | 3.5, 2.9, 3.0 | 4.3, 4.5, 4.0 | 3: met by the median |
+| … under noise | 7.8, 7.8, 8.0 | 13.3*, 8.7, 9.1 | 10: met |
+| … spread writes | 5.2, 3.0, 4.4 | 4.4, 4.0, 4.1 | 5: met by the median, and no better |
+| … beside large writes | 7.1, 6.7, 9.5 | 11.2, 19.6, 10.4 | 1.5 times: missed, at 2.5 |
+| Longest wait, killed | 26.8, 24.2, 25.5 | 35.1, 25.2, 34.8 | 25: missed by 2% |
+| Longest wait, frozen | 62.5, 63.0, 57.6 | 98.8, 65.5, 64.3 | 100: met |
+
+The next section's series had twice these tails for both builds. Most of the difference between the two series is therefore the host, and only figures within one table compare.
+
 ## After shards and the work on the rush
 
 Build 367fb78 and release 8df9e75 served in turn, under the newer generator, three runs of 10 s each. Later commits changed loading and one timeout, and not the path of a request.
