@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-These are the checks of the builds up to cc079a9, whose open points are as of then, and [that of the rebuilt core](#the-check-of-the-rebuilt-core). [docs/chaos.md](figures-8df9e75.md) has the present results.
+These are the checks of the builds up to cc079a9, whose open points are as of then, [that of the rebuilt core](#the-check-of-the-rebuilt-core), and last [that of a2f9a76](#the-check-of-a2f9a76). [docs/chaos.md](figures-8df9e75.md) has the present results.
 
 The target was no wrong answer in 100 million checked operations and 1,000 faults, at the rush's rate. The checker was
 written from the documented interface, apart from the server, and shares no code with it. Up to the third check, figures are from one 32-core machine
@@ -578,3 +578,93 @@ With the pulse, the two seeds that had not finished were run again, in storms of
 Both finished with no breach. A seed does not fix the timing, so that does not show that the same orders of events came up.
 
 A first try failed through its surroundings. Another program's new mount namespace kept the nodes' file systems mounted, so after a power cut they came back still shut down. Run `--own-disks` under `unshare --mount` on a shared machine.
+
+## The check of a2f9a76
+
+By a model that wrote none of the server, on the last commit of code and with fresh seeds. It had [mended five faults in the clients](client-specification.md#a-second-reading) that day,
+so for those lines it is not independent. **No answer was wrong and no acknowledged write was lost**: in 120 million commands on separate machines, 37 million under 1,667 faults on one,
+and 20 million of the rush. The promise of an answer within 1 s was not always kept, and [two tests failed](#what-failed) on starved processors.
+A rehearsal on the commits of the last hour, with 20 million commands under 2,648 faults, had no breach either.
+
+### Each promise
+
+*Chaos* is `regrid chaos`. *The recorder* is a throwaway that shares nothing with `internal/check`. It ran beside four storms, and drove all eleven kinds of client through the suite's drivers.
+
+| Promise | Checked by | Count | Result |
+|---|---|---|---|
+| A saved write survives whatever leaves a majority of disks; empty, old, damaged and copied disks do not count | Chaos's read-back, after 43 kinds of fault and after power losses | 8.5 million registers, none unread | Kept |
+| Each register is linearizable; a connection's order; true refusals; unique versions; bounds; deleted keys stay gone; atomic scripts and transactions | Chaos | 157 million commands, none undecided | Kept |
+| A node without a majority refuses | Chaos | 1.65 million commands at such nodes | Kept |
+| An id runs once, and a retry or `REG.RESOLVE` reveals the outcome | Chaos; the recorder | All 6,131 of the recorder's unknown outcomes were resolved. | Kept |
+| The Go client and the packages apply a write once and in order | The recorder: pipelines of `APPEND`s with tokens, against the final text, and one counter for all | 372,000 commands, at least 5,284 of each kind in each run | Kept |
+| Leases never overlap, tokens rise, nothing expires early | Chaos, also with wrong clocks; the recorder's blocks, with all languages in one line | 492 blocks, of which 10 were told of a loss | Kept |
+| A watcher starts fresh, never goes back, and gets the last state | The recorder | 108,000 messages | Kept |
+| `WATCH` guards | The recorder: no two transactions read the same number | 3,216 transactions | Kept |
+| `SCAN` and `export` list each lasting key once | Chaos | 498 and 111 on one machine | Kept |
+| Full memory: growth is refused, deletes go on, nodes restart | Five nodes of 160 MiB, filled and emptied under 19 kills, pauses and reboots (seed 7498907) | 1,246 refusals, 17,587 deletes, 46,599 read back; 119 MiB at most | Kept |
+| The same for a full disk | Five file systems of 200 MB, under 22 (seed 10777860) | 166 refusals, 6,147 deletes, 17,668 read back | Kept |
+| An upgrade goes node by node, can go back, and finishes under load | `--previous-binary`, and by hand on separate machines | Three runs | Kept |
+| Sharding loses nothing | `regrid shard` amid storms; on separate machines the load set it off | Nine and two times | Kept |
+| Earlier faults stay mended | Their reproductions, the races five times each | 83 of 84 runs | See below |
+| The clients' specification | `test/clients/run.sh` | 36 cases | See below |
+| Every command is answered within 1 s | Chaos's *late* | 2,616 on one machine, and 93,532 on separate ones | **Not always kept** |
+| A node without a majority refuses at once | Chaos's *slow refusals* | 928 of 322,000 on one machine | **Not always kept** |
+
+The recorder caught a Python package that made a new id for each attempt, by a doubled token and by the counter. In storms a subscriber was up to 7.7 s behind with no error, under a timeout of 3 s.
+The promise of 2 s is for leaving one node, and there several failed in turn; that was not traced.
+
+### On separate machines
+
+Five virtual machines of 6 cores ran a node each, and three of 7 the load, 3 ms apart. Each load was `regrid chaos --addr ... --fault-notes notes --rate 100000 --callers 3072 --cold 1340000`.
+Together they reached 240,000 to 300,000 commands a second between faults, on 2.1 million registers.
+
+| Seeds | Faults | Checked | Breaches | Late | Errors |
+|---|---|--:|--:|--:|--:|
+| 658435291, 55380415, 762849328 | Sharded by the load before the first fault. Four power losses of one machine, one onto an empty disk. Four of all: one while two were cut off, and one after which only four came back for 27 s. Three partitions and a pause. | 70,181,197 | 0 | 66,535 | 3.7 million |
+| 248647715, 575772713, 748567883 | From 8df9e75. Three power losses of one machine and three of all, two of those among mixed releases, with one node going back. A partition. `upgrade finish` amid a power loss, and one of all 5 s after sharding began. | 50,003,077 | 0 | 26,997 | 249,295 |
+
+The machines' power loss keeps direct writes and `/dev/shm`. So markers were deleted at each start, and the new release was built without `O_DIRECT`, but for its last start in each run and the first run's last loss.
+Only two-way partitions were noted. Commands that waited for a paused machine or one without power therefore count as late, and those counts say little.
+
+### On one machine
+
+The simulator ran beside these and took over two fifths of the processors. It had idle priority, but the kernel shares processors between sessions before it looks at that. So waits say nothing.
+Runs took 2 minutes at 5,000 to 15,000 commands a second, in storms, unless stated. All finished, and none had a breach.
+
+| `regrid chaos` with | Seed | Checked | Faults | Late |
+|---|--:|--:|--:|--:|
+| `--rate 300000 --callers 4096` on 2 million registers, for 90 s. It reached 175,000. | 22532306 | 12,391,562 | 64 | 634 |
+| The same, sharded. It reached 153,000. | 16699637 | 10,175,053 | 64 | 1,700 |
+| The recorder; sharded on the way | 11026460 | 722,878 | 96 | 0 |
+| The recorder; sharded | 29097841 | 647,926 | 123 | 4 |
+| The recorder; `--previous-binary` | 29057224 | 822,611 | 65 | 119 |
+| The recorder; `--nodes 9 --replicas 3`, sharded | 20539103 | 497,289 | 181 | 0 |
+| `--own-disks` | 25751666 | 640,679 | 125 | 0 |
+| `--own-disks`, sharded | 16306271 | 783,837 | 185 | 138 |
+| `--own-disks --previous-binary`, sharded on the way | 32264615 | 804,799 | 97 | 0 |
+| `--wrong-clocks`, sharded | 31013527 | 544,658 | 122 | 15 |
+| `--tls`, sharded | 27278625 | 802,456 | 128 | 0 |
+| `--nodes 3 --replicas 3`, sharded on the way | 26081594 | 805,240 | 86 | 0 |
+| `--nodes 13` | 6783448 | 464,855 | 128 | 2 |
+| `--mode alone` | 29733382 | 1,581,862 | 11 | 0 |
+| Six of one storm each at `--rate 50000`, sharded on the way | 10633260, 11267558, 33217912, 5203346, 20756904, 22616036 | 5,442,713 | 192 | 4 |
+
+`regrid bench rush` offered 300,000 a second on 40,000 connections while one node was killed, one frozen, and two killed (seeds 1001580324, 2911101052, 1761405096). Of 19.7 million answers
+none was wrong. On those processors it fell seconds behind, and 58 operations of the first run timed out. An earlier storm at the rush's rate, on ef0113c and 20 cores of its own, also had late replies: 644 of 9.9 million, the longest in 1.3 s (seed 19004112).
+
+### What failed
+
+| Test | What happened | Cause |
+|---|---|---|
+| The reproduction of a stock client in a clean restart | go-redis's pipelines of 500,000 `INCR`s without ids were applied more than once. Those of up to 100,000 were not. | Not the restart. With the restart taken out, on one starved core, it happens on a2f9a76 and on 8df9e75 alike: go-redis sends a slow pipeline again, as the manual warns. With 12 cores to itself and the simulator, the test passed unchanged. |
+| `TestStringsAndCounters` in `test/clients/go` | A stock `SET` of 1 MiB got an error. Starved nodes took slots from each other at about that time. | **Not established**, since the test cut the error off; it now prints it. `UNKNOWN` for a write without an id at a deposed owner would fit, and is allowed. 1,600 such writes under pauses gave none, and one on 8df9e75. On 8 other cores the Go part passed. The other languages passed the first time. |
+
+### The manual
+
+As a new user would, on a commit of the last 90 minutes: the README's `regrid dev` and `ONCE`, the examples, the recipes' scripts, users and an authority of one's own, and some 80 commands. Flags, limits, links and the names of metrics were compared with the code.
+No statement was found false. Users files, password files and exports were also tried in 84 forms in which people save them, and each was read right or refused with its line or cause.
+
+### Not covered
+
+Physical power loss and drives' caches. The packages, TLS, users and wrong clocks on separate machines. 40,000 connections under any faults but kills and freezes. More than 13 nodes under storms. Rights while nodes fail, a change of authority,
+`import` under faults, `-race` under storms, how late a lease ends, and the promises about waits other than the two above. No fault was planted for the recorder's checks of leases, watchers and guards. `pip install` with its own build environment, and the containers, were not run.

@@ -64,7 +64,7 @@ func expect[T any](t *testing.T, cmd interface{ Result() (T, error) }, want stri
 		got = err.Error()
 	}
 	if got != want && (err == nil || !strings.HasPrefix(got, want)) {
-		t.Fatalf("%.200v: want %.200s", cmd, want)
+		t.Fatalf("%.100v: got %.200s, want %.200s", cmd, got, want)
 	}
 }
 
