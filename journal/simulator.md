@@ -199,3 +199,8 @@ measured apart. So no cause is watched now. Once a second, every wait of over 2 
 **102222161, at f753271: an answer took 1.13 s.** A node that is about to spread its slots holds requests back for 100 ms and four round trips. Congestion had raised
 the round trip to 500 ms, and a held request is in no router, so no deadline watched it. The hold now ends after 300 ms at most, which leaves a request the time to start.
 At that commit the seed passes with that limit alone. `TestSlowLinksHoldNoRequestPastItsTimeWhileSpreading` holds it.
+
+**110447273 (at a2f9a76, the only failure in 536,000): three replicas, one empty disk, and one that a peer's note reveals.** A copy of node 3 had run, and then its original came back and was caught up. A peer still had the copy's
+higher position, and its word of that was on a slow route when node 3 rebooted, 60 ms later. So the disk counted as old, as the manual says it does, and the slot rightly refused.
+The simulator had emptied another disk because it took node 3 for made good: it asked the node whether a note was above it, and the node could not know yet. It now asks the neighbours too.
+**This is a change of the check, and not of the server.** The window stays: for a round trip and a quarter of a second after an original replaces its copy, a reboot costs it its vote until it is caught up.
