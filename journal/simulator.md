@@ -204,3 +204,4 @@ At that commit the seed passes with that limit alone. `TestSlowLinksHoldNoReques
 higher position, and its word of that was on a slow route when node 3 rebooted, 60 ms later. So the disk counted as old, as the manual says it does, and the slot rightly refused.
 The simulator had emptied another disk because it took node 3 for made good: it asked the node whether a note was above it, and the node could not know yet. It now asks the neighbours too.
 **This is a change of the check, and not of the server.** The window stays: for a round trip and a quarter of a second after an original replaces its copy, a reboot costs it its vote until it is caught up.
+A model that had not written the change checked it. Over 1,500 raids both rules granted the same 4,086 harms to disks, and a server that never goes above a note still fails a test of the store.
