@@ -205,3 +205,10 @@ higher position, and its word of that was on a slow route when node 3 rebooted, 
 The simulator had emptied another disk because it took node 3 for made good: it asked the node whether a note was above it, and the node could not know yet. It now asks the neighbours too.
 **This is a change of the check, and not of the server.** The window stays: for a round trip and a quarter of a second after an original replaces its copy, a reboot costs it its vote until it is caught up.
 A model that had not written the change checked it. Over 1,500 raids both rules granted the same 4,086 harms to disks, and a server that never goes above a note still fails a test of the store.
+
+**111249049 (the only failure in the next 584,000) was unsafe: a read saw the write that its connection sent after it.** A forwarder had spread its slots, and on a new link its first frame was ahead of its notice. So the read reached
+a shard of the owner that had no slots yet, and was answered as misdirected. The owner then moved, and ran the write. Replies were slow, so the read was sent again only after that.
+
+A misdirected try is resent without precautions, on the unstated ground that the owner will never serve that epoch again. That held while a move into shards took a takeover, and [the one move](spreading.md) keeps the epoch.
+Two readings, the fault runs and 900,000 seeds had missed it. A shard that awaits a slot now refuses the try, which ends the request with `TRYAGAIN`. Holding the frame would spare that error, but
+needs a queue of its own for a case that needs a new link within the move. `TestAConnectionKeepsItsOrderWhenTheOwnerSpreadsBetweenItsRequests` fails without the refusal.

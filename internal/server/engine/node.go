@@ -98,6 +98,7 @@ func New(cfg Config) *Node {
 		Node: n.paxos, Outbox: n.links.Outbox, Health: n.links.Health, Jams: n.links.Jams,
 		Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random,
+		Awaits: func(slot uint16) bool { return !cfg.Has(slot) && cfg.Home(slot) == cfg.Shard },
 	})
 	n.executor.RetryWindow = cfg.RetryWindow
 	n.SetMemory(Memory{})
