@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ type channels struct {
 	// Among those, nil stands for a probe or an UNSUBSCRIBE.
 	changed     map[*channel]struct{}
 	unconfirmed fifo.Queue[*channel]
+	// trouble is why the last connection failed. alarm rings when a key may have been unseen for too long.
+	trouble error
+	alarm   *time.Timer
 }
 
 // channel is one key. A new watcher must not get a state from before it began, so it gets
@@ -36,7 +40,7 @@ type channel struct {
 	needed, sent, confirmed int
 	// asking is set from a SUBSCRIBE until the state that follows it.
 	asking bool
-	// blindSince is zero while the key's states are arriving.
+	// blindSince is zero while the key's states are arriving, and otherwise when they last were.
 	blindSince time.Time
 }
 
@@ -183,13 +187,13 @@ func (cs *channels) deliver(key []byte, stamp uint64, value Value) {
 	}
 }
 
-// reset makes ready for a new connection, after the last has failed. It fails the
-// watchers of each key that has gone unseen for longer than patience.
-func (cs *channels) reset(cause error, patience time.Duration) {
+// reset makes ready for a new connection, after the last has failed. That one had been of no use
+// for the time lost. The watchers of a key fail once it has gone unseen for patience, whatever is being tried then.
+func (cs *channels) reset(cause error, lost, patience time.Duration) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	now := time.Now()
-	cs.unconfirmed = fifo.Queue[*channel]{}
+	since := time.Now().Add(-min(lost, max(patience-leastPatience, 0)))
+	cs.unconfirmed, cs.trouble = fifo.Queue[*channel]{}, cause
 	clear(cs.changed)
 	for key, ch := range cs.byKey {
 		if len(ch.interests) == 0 {
@@ -197,13 +201,35 @@ func (cs *channels) reset(cause error, patience time.Duration) {
 			continue
 		}
 		if ch.blindSince.IsZero() {
-			ch.blindSince = now
-		}
-		if now.Sub(ch.blindSince) >= patience {
-			ch.fail(fmt.Errorf("cannot watch: %w", cause))
-			ch.blindSince = now // for a watcher that begins before these have ended
+			ch.blindSince = since
 		}
 		ch.needed, ch.confirmed, ch.asking = ch.sent+1, ch.sent, false
 		cs.note(ch)
+	}
+	cs.failBlind(patience)
+}
+
+// failBlind sets the alarm for the keys that still have time.
+func (cs *channels) failBlind(patience time.Duration) {
+	if cs.alarm != nil {
+		cs.alarm.Stop()
+	}
+	now, next := time.Now(), time.Duration(math.MaxInt64)
+	for _, ch := range cs.byKey {
+		switch left := patience - now.Sub(ch.blindSince); {
+		case ch.blindSince.IsZero():
+		case left > 0:
+			next = min(next, left)
+		default:
+			ch.fail(fmt.Errorf("cannot watch: %w", cs.trouble))
+			ch.blindSince = now // for a watcher that begins before these have ended
+		}
+	}
+	if next <= patience {
+		cs.alarm = time.AfterFunc(next, func() {
+			cs.mu.Lock()
+			defer cs.mu.Unlock()
+			cs.failBlind(patience)
+		})
 	}
 }

@@ -23,11 +23,14 @@ import (
 const (
 	probeAfter    = 750 * time.Millisecond
 	probePatience = time.Second
+	// leastPatience is what another node is left to serve in, however long it took to leave the last.
+	leastPatience = 500 * time.Millisecond
 )
 
 // keepSubscribed keeps one connection for all watches, to any node, for as long as there are some.
 func (c *Client) keepSubscribed() {
 	var failed *node
+	var slow bool
 	for failures := 0; ; failures++ {
 		for c.channels.empty() {
 			select {
@@ -37,12 +40,19 @@ func (c *Client) keepSubscribed() {
 			}
 		}
 		n, began := c.pick(rand.N[uint16](keyslot.Count), failed), time.Now()
-		err := n.unavailable(n.subscribe())
+		s := &subscriber{channels: &c.channels, probe: make(chan struct{}, 1), patience: probePatience + c.config.Silence, heardAt: began}
+		opening := probeAfter + s.patience
+		if slow { // It may be the network, or a queue of handshakes.
+			opening = connectTimeout
+		}
+		err := n.unavailable(n.subscribe(s, opening))
+		slow = !s.opened && time.Since(began) >= opening
 		patience := c.config.RetryFor
 		if errors.Is(err, ErrDenied) {
 			patience = 0
 		}
-		c.channels.reset(err, patience)
+		lost := min(time.Since(s.heardAt), probeAfter+s.patience) // Any more is a pause of this process.
+		c.channels.reset(err, lost, patience)
 		c.used.Store(true)
 		wait.Signal(c.stale)
 		failed = n
@@ -61,32 +71,36 @@ type subscriber struct {
 	socket   net.Conn
 	probe    chan struct{}
 	patience time.Duration
+	opened   bool
+	// heardAt is when the node last sent anything but a refusal.
+	heardAt time.Time
 }
 
-// subscribe serves the watches until the connection fails.
-func (n *node) subscribe() error {
+// subscribe serves the watches until the connection fails, or takes too long to open.
+func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 	life, end := context.WithCancel(n.life)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer end()
-	socket, err := n.open(life)
-	if err != nil {
+	giveUp, reader := time.AfterFunc(opening, end), resp.NewReader(s)
+	var err error
+	if s.socket, err = n.open(life); err == nil {
+		err = n.client.greet(life, s.socket, reader)
+	}
+	if !giveUp.Stop() {
+		return errSilent
+	} else if err != nil {
 		return err
 	}
-	c := n.client
-	s := &subscriber{channels: &c.channels, socket: socket, probe: make(chan struct{}, 1), patience: probePatience + c.config.Silence}
-	reader := resp.NewReader(s)
-	giveUp := time.AfterFunc(connectTimeout, end)
-	err = c.greet(life, socket, reader)
-	giveUp.Stop()
-	if err != nil {
-		return err
-	}
+	s.opened = true
 	writer.Go(func() { s.write(life) })
 	for err == nil {
 		var reply resp.Value
 		if reply, err = reader.Read(); err == nil {
 			err = s.receive(reply)
+		}
+		if err == nil {
+			s.heardAt = time.Now()
 		}
 	}
 	return err

@@ -122,6 +122,15 @@ func TestWatchFails(t *testing.T) {
 	}
 }
 
+func TestWatchFailsWhileItStillTriesANode(t *testing.T) {
+	f := startFakes(t, 2, onSubscribe(inTurn(hangUp, freeze)))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // The frozen node is given a minute.
+	defer cancel()
+	if _, err := f.dial(t, Config{RetryFor: 200 * time.Millisecond}).Wait(ctx, "k", 3); !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestARefusedUnsubscribeFailsNoOtherWatch(t *testing.T) {
 	usual := onSubscribe(func(r request) string { return subscribed(r.args[1], "3 v") })
 	f := startFakes(t, 1, func(r request) string {

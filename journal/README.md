@@ -29,6 +29,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [receipts.md](receipts.md) | How a register stores and finds operation ids | [acknowledgements.md](acknowledgements.md) |
 | [acknowledgements.md](acknowledgements.md) | Receipts that do not grow with the rate | |
 | [lent-ids.md](lent-ids.md) | Ids for forwarded writes that have none | |
+| [order.md](order.md) | A connection's order, whatever owners and links do | |
 | [large-values.md](large-values.md) | Sending an edit and not the whole value | |
 | [runs.md](runs.md) | A connection's run of writes to one key as one request | |
 | [time.md](time.md) | Leases and expiries through restarts and wrong clocks | |
@@ -77,6 +78,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [heirs.md](heirs.md) | Keeping hot slots spread through a failure and a return | |
 | [timing.md](timing.md) | Late replies, slow refusals and one slow disk | [mechanisms.md](mechanisms.md), [cut-off.md](cut-off.md) |
 | [cut-off.md](cut-off.md) | Quick refusals without a majority, and partial partitions | |
+| [late-replies.md](late-replies.md) | Where late replies and slow refusals spent their time, and when a peer is stale | |
 | [saturation.md](saturation.md) | Pacing frames, so that a full network does not stop the cluster | |
 | [fan-in.md](fan-in.md) | Tunnels through relays, for a thousand forwarders | |
 | [data-centres.md](data-centres.md) | Owners by the distances between sites | |

@@ -31,7 +31,7 @@ times need updating. A slow call is no evidence either: it may only have lost it
 voluntary context switches, and stands down once it has been blocked for over a two-hundredth of the time.
 
 The first version stood down after every such sleep. Even ext4 without a journal, the only file system measured, sleeps for 0.3 ms twice a second, which sent an eighth of the commits back to the committer.
-The allowance is now saved up over a second.
+The allowance is now saved up over a second. A node with one worker has [a stand-in](late-replies.md#late-replies) for the time that it is blocked.
 
 ## A write that outlives its process
 

@@ -19,7 +19,7 @@ needed no one. Being listened to now counts too. A request for a slot never aske
 
 Two storms of empty disks, truncations, cuts, kills and pauses (seed 928498998, at 15,000 and 8,000 commands a second) had 109,000 commands at cut-off nodes. Of those,
 506 waited at a process in its first half second, and 26 others took 0.2 to 0.6 s. In the second run, those sampled were at a muted node that had just woken from a pause, while a peer was paused too. A mute node learns
-its state only from its peers. A story with one pause and one cut did not reproduce it, so that limit stays in the manual.
+its state only from its peers. A story with one pause and one cut did not reproduce it, so that limit stayed in the manual. [late-replies.md](late-replies.md#slow-refusals) has the causes.
 
 ## A partial partition among 70 nodes
 

@@ -611,7 +611,7 @@ A rehearsal on the commits of the last hour, with 20 million commands under 2,64
 | A node without a majority refuses at once | Chaos's *slow refusals* | 928 of 322,000 on one machine | **Not always kept** |
 
 The recorder caught a Python package that made a new id for each attempt, by a doubled token and by the counter. In storms a subscriber was up to 7.7 s behind with no error, under a timeout of 3 s.
-The promise of 2 s is for leaving one node, and there several failed in turn; that was not traced.
+The promise of 2 s is for leaving one node, and there several failed in turn. It was [traced and mended later](watches.md#how-long-silence-can-last).
 
 ### On separate machines
 
@@ -657,7 +657,7 @@ none was wrong. On those processors it fell seconds behind, and 58 operations of
 | Test | What happened | Cause |
 |---|---|---|
 | The reproduction of a stock client in a clean restart | go-redis's pipelines of 500,000 `INCR`s without ids were applied more than once. Those of up to 100,000 were not. | Not the restart. With the restart taken out, on one starved core, it happens on a2f9a76 and on 8df9e75 alike: go-redis sends a slow pipeline again, as the manual warns. With 12 cores to itself and the simulator, the test passed unchanged. |
-| `TestStringsAndCounters` in `test/clients/go` | A stock `SET` of 1 MiB got an error. Starved nodes took slots from each other at about that time. | **Not established**, since the test cut the error off; it now prints it. `UNKNOWN` for a write without an id at a deposed owner would fit, and is allowed. 1,600 such writes under pauses gave none, and one on 8df9e75. On 8 other cores the Go part passed. The other languages passed the first time. |
+| `TestStringsAndCounters` in `test/clients/go` | A stock `SET` of 1 MiB got an error. Starved nodes took slots from each other at about that time. | **Not established**, since the test cut the error off; it now prints it. `UNKNOWN` for a write without an id at a deposed owner would fit, and is allowed. 1,600 such writes under pauses gave none, and one on 8df9e75. On 8 other cores the Go part passed. The other languages passed the first time. Later, with six nodes of 80ced39, the test and ten busy loops on one core, 1 of 180 tries failed: the `SET` got `UNKNOWN`, in a subtest of 0.9 s. That fits the node's deadline of 0.8 s, or a takeover, of which there were several. It is the allowed answer for a write without an id. |
 
 ### The manual
 
@@ -668,3 +668,144 @@ No statement was found false. Users files, password files and exports were also 
 
 Physical power loss and drives' caches. The packages, TLS, users and wrong clocks on separate machines. 40,000 connections under any faults but kills and freezes. More than 13 nodes under storms. Rights while nodes fail, a change of authority,
 `import` under faults, `-race` under storms, how late a lease ends, and the promises about waits other than the two above. No fault was planted for the recorder's checks of leases, watchers and guards. `pip install` with its own build environment, and the containers, were not run.
+
+## A reading of the changes since 80ced39
+
+A model that wrote none of the code read the commits from 80ced39 to fdc2896, but for the subscribers in the client packages. It found no lost data, wrong answer or wrong order, and one outage.
+
+**A delete could stop a slot whose majority was at [the brim](full-disk.md#no-commit-may-lack-room).** A receipt leaves out the version while the value is there, so the delete of a value of two bytes made the state longer.
+The owner allowed it, and the members refused it as growth. They now take any state that loses its value and gains no receipt. `TestAMajorityAtItsBrimTakesEveryDeleteThatTheOwnerAllows` fails without that. No one else has read this mend.
+
+**The takeover that allows for full members keeps the rule.** It needs a trusted majority as before, and only adds the naming. The exhaustive search had no full nodes, and now has `--full`, which reaches every line of `allowForFull`.
+Six worlds of three members, with copies, old and empty disks, reboots or a move, had 7.8 million states and no fault. One of five members was cut short after 2.4 million. Its full nodes say so, but refuse nothing.
+
+**Two things were worse than before.** The second [has been mended](full-disk.md#deletes-with-ids-at-the-brim). Both were tried in the engine's rig, with three nodes and one slot.
+
+| | Before 80c0c72 | After |
+|---|---|---|
+| One disk is small and another node dies. Deletes go on with data at this share of that disk: | 42%; a quarter of them at 47%; none at 52% | 37%; all but one at 40%; none at 42% |
+| All hold 41% of their room. A delete with an id, of 100 bytes: | works | refused |
+
+One slot is the worst case for the old code, so with spread data the first loss is larger. It is the price of a disk that can always free room. The second needs a level between two that frames already name, and a limit at members beyond the brim.
+Bursts of small values onto three small disks stopped short of the brim in the rig, so it takes a larger cluster, in which other slots fill a majority of one slot's members.
+
+**A pass also makes writes wait longer** if one large slot fills the disk. The longest write of `TestDeletesWorkOnAFullDiskAfterAnyNumberOfOverwrites` with one slot took 16 and 21 ms before, and 94 and 115 ms after; spread over all slots it did not grow.
+Under the race detector on crowded cores that test failed once with `UNKNOWN`, which fits the deadline of 0.8 s. A second try did not end in the 50 s in which the old code passed twice. It was left as it is.
+
+| Changed test or rule | As strict? |
+|---|---|
+| `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | **No.** Its successor has the same faults and times on a real store, but the member misses nothing. That a member catches up beyond its brim is no longer true, nor tested. |
+| `TestAFullDiskInAMinorityKeepsRoomForTheDeletes` | Stricter: it uses a real store, and compares the disks. |
+| Chaos's needless `init` (ec958b4) | Narrower in one case, which was wrong: an `init` that names only empty nodes asks for a new cluster. |
+| Chaos's excuse for a new process (903a036), the gate of open writes (dac9803), order over all links (6fe73b9) | Stricter |
+| Chaos's last pause (3e6b301), the list of heuristics (3c13704), the moved story of spreading (6fe73b9), the front's tests, the arena's | As strict. Two seeds of `sim/mistakes` were recorded anew, and one write to a closing TLS connection may now fail. |
+| The load generator's drafts (a4dd181) | As strict: like the bursts that they replace, they can miss only what another worker learned during one batch. |
+
+## The check of 46f632b
+
+By a model that wrote none of the code, on the last commit of code and with fresh seeds. **No answer was wrong and no acknowledged write was lost**, in 123 million commands:
+90 million through power losses on separate machines, 24 million in storms at the rush's rate, and 9 million in other storms.
+**[Three faults](#three-faults) were found.** Two are new since 80ced39, and one of those fails a reproduction of an earlier fault.
+
+### Promises and results
+
+*Chaos* is `regrid chaos`. *The filler* is a throwaway that shares nothing with `internal/check`. It fills nodes with pipelined `SET`s on eight connections, reads every key back, and deletes with ids, mostly under kills, pauses and reboots.
+
+| Promise | Checked by | Count | Result |
+|---|---|---|---|
+| A saved write survives whatever leaves a majority of disks; empty, old, damaged and copied disks do not count | Chaos's read-back | 6.4 million registers, none unread | Kept |
+| Each register is linearizable; a connection's order; true refusals; unique versions; bounds; deleted keys stay gone; atomic scripts and transactions | Chaos | 123 million commands, none undecided | Kept |
+| An id runs once, and a retry reveals the outcome; leases never overlap; nothing expires early | Chaos, once with wrong clocks | Among those | Kept |
+| A node without a majority refuses | Chaos | 639,000 commands at such nodes | Kept |
+| `SCAN` and `export` list each lasting key once | Chaos | 770 and 176 | Kept |
+| An upgrade goes node by node, can go back, and finishes under load; sharding loses nothing | Chaos; by hand on separate machines | Three runs from 8df9e75; sharded twice under the rush's load | Kept |
+| Full memory: growth is refused, deletes go on, nodes restart | The filler: five nodes of 160 MiB, 28 faults (seeds 82165569, 70701099) | 1.65 million refusals, 363,000 deletes; 149 MiB at most | Kept |
+| The same for a full disk | The filler: 21 runs, with disks from 24 MB | 3.8 million deletes with ids, and all went through | Kept, but **reads stopped** in 8 runs |
+| Earlier faults stay mended | Their reproductions, the races five times each | 91 of 92 runs | **One failed** |
+| The clients' specification, with watchers | `test/clients/run.sh` | One run | Passed |
+| Every command is answered within 1 s | Chaos's *late* | 46, all on separate machines | **Not always kept** |
+| A node without a majority refuses at once | Chaos's *slow refusals* | 1,302 | Within its limit |
+
+The 46 late replies came in the half minute after one power loss of all machines. The longest that was timed took 1,012 ms at the client. The promise has counted from when the node reads a command since before 80ced39, and that may cover them.
+But the run's log of troubles was not kept, so it is not shown, and they count as misses.
+
+Every slow refusal came in a storm, at a process that was under 0.8 s old. That is within what 80ced39 stated: half a second, and 0.6 s more while faults overlap. The manual does not name a new process as a case.
+
+### Three faults
+
+**Parallel bulk loads are refused again.** The reproduction sends a million plain `SET`s from 50 loaders to five nodes on three cores. It failed at its first run, with 16,721 refused.
+Other tests shared those cores, so builds were then run in turn on eight separate machines:
+
+| Build | Runs with refusals | Most refused |
+|---|--:|--:|
+| 80ced39 | 0 of 16 | |
+| dac9803 | 0 of 8 | |
+| Its child, 998dc62 | 5 of 8 | 84,117 |
+| 46f632b | 19 of 50 | 176,147 |
+| 46f632b with `mayReturnValue` always true | 1 of 34 | 2 |
+
+So the cause is that 998dc62 lets writes with short replies out at once. Before, a new connection began with 16 requests. The refusals are `TRYAGAIN`, but such a loader does not try again.
+
+**A burst of large values onto full disks stops reads in some slots.** All five disks had the same size, and each connection sent 256 writes at a time. Reads of up to a few hundred keys then got `CLUSTERDOWN` or `TRYAGAIN` for the 25 s that the filler waits.
+They worked again once it had deleted the other keys, and nothing was lost. It needs no fault.
+
+| Disks | Values up to | Sharded | Not sharded |
+|---|---|--:|--:|
+| 24 MB | 60 KB | 5 of 5 runs (seed 25711613 has no faults) | 1 of 2 |
+| 100 MB | 60 KB | 1 of 1 | 0 of 1 |
+| 280 MB | 60 KB | 0 of 1 | |
+| 280 MB | 1 MB | 1 of 1 | 0 of 1 |
+| 24 to 300 MB, also of mixed sizes | 8 KB or less | 0 of 3 | 0 of 6 |
+
+80ced39 is worse: in three of three runs of the first kind thousands of keys were unreadable, and deletes stuck too.
+The cause was not traced. It fits [a case that had only been argued](full-disk.md#still-open), in which an owner proposes growth that a majority at its brim then refuses. Here the owner's disk was no larger than theirs.
+
+**`regrid init` leaves slots unfounded on tiny disks.** With five disks of 24 MB, 2,303 slots had no copy. Three more clusters with such disks still lacked slots after two minutes. 80ced39 and 8df9e75 found them all.
+`engine.Found` writes every header in one step, and `paxos.found` gives up in silence when the step's room is used, which 80c0c72 ties to the disk. Five nodes need between 24 and 32 MB free, and three between 16 and 24.
+`regrid recover` founds slots through the same function, which was not tried on a full disk.
+
+### The runs
+
+Five virtual machines of 6 cores ran a node each, and three of 7 the load, with the [commands and builds of the last check](#the-check-of-a2f9a76). They reached 210,000 to 290,000 commands a second between faults, on 2.1 million registers.
+This time, machines without power and paused ones were noted, so waits for them do not count as late.
+
+| Seeds | Faults | Checked | Breaches | Late |
+|---|---|--:|--:|--:|
+| 290379663, 291970235, 953269960 | Three power losses of one machine, one onto an empty disk. Three of all: one while two were cut off, and one after which only four came back for 19 s. Three partitions, a pause, and `regrid shard`. | 54,409,435 | 0 | 46 |
+| 801456028, 617029747, 33891109 | From 8df9e75. Two power losses of one machine and one of two. Three of all: two among mixed releases, with one node going back, and one 7 s after sharding. A partition. `upgrade finish` amid a power loss. | 35,778,316 | 0 | 0 |
+
+A partition was noted about 0.8 s after it began, so its first 1.6 s are not judged for slow refusals, and its first errors fall to the fault before it.
+For that reason the promise of a failover without errors was not judged. The loss of two machines within a second gave 189 errors that a single failover should not, which the manual allows where faults overlap.
+
+Each storm but the first had a machine of 6 or 7 cores to itself, for about 2 minutes at 10,000 commands a second. An odd seed makes a sharded cluster. None had a breach or a late reply.
+
+| `regrid chaos` with | Seed | Checked | Faults | Slow refusals |
+|---|--:|--:|--:|--:|
+| `--rate 300000 --callers 4096` on 2 million registers and 31 cores. It reached that rate only between faults. | 28834399 | 23,764,706 | 99 | 0 |
+| `--own-disks` | 15178168 | 1,241,819 | 129 | 0 |
+| `--own-disks` | 23205681 | 963,782 | 62 | 0 |
+| `--own-disks`, with full and stalled disks, kills, power cuts, pauses and isolation only | 17259617 | 1,073,614 | 132 | 440 |
+| `--own-disks --previous-binary` | 20540774 | 1,123,961 | 98 | 5 |
+| `--previous-binary` | 30962603 | 1,040,060 | 91 | 0 |
+| `--wrong-clocks` | 2551839 | 1,154,433 | 132 | 742 |
+| `--tls` | 15107246 | 1,076,852 | 99 | 115 |
+| `--nodes 7 --replicas 3` | 2174731 | 1,063,923 | 147 | 0 |
+
+### What was read, and what was left out
+
+e11b134, b85b642 and c426f83's changes to the clients, which no one else had read, were read once and showed no fault.
+
+Not covered: physical power loss and drives' caches. Watchers, `WATCH` and the packages under storms, since no recorder ran this time. 40,000 connections, and more than seven nodes under storms.
+A full disk of a real size. Full memory and a full disk together. Rights, `import` and `-race` under faults, the containers, the manual's statements, and the promises about waits other than the two above.
+
+### After that check
+
+e8bbf3b mends the three faults, each with a test. Their author ran the reproductions again; **no independent check has been made of that commit**.
+
+| Fault | Mend | Afterwards |
+|---|---|---|
+| Bulk loads | Only writes with ids leave a new connection at once, since their senders try again. | With eight clusters on one disk, 3 of 12 runs had refusals, 112 at most, and in turn with them 4 of 12 of 80ced39, 44 at most. Before that, 6 of 24, and 51 at most. So the thousands are gone, but **both builds refuse a few on so crowded a disk**, for a cause that was not traced. |
+| Unfounded slots | A first header is stored whatever awaits the disk. | Five disks of 24 MB serve all slots. |
+| Reads that stop | [Owners share a disk's room](full-disk.md#many-owners-and-one-room). | 0 of 7 runs, against 8 of 12. |
+
+The first mend narrows `TestWritesWithShortRepliesNeedNoRoomForValues` to writes with ids, and a new test requires the opposite of those without. Plain writes behind an outage on a new connection can therefore be late again.

@@ -212,3 +212,15 @@ a shard of the owner that had no slots yet, and was answered as misdirected. The
 A misdirected try is resent without precautions, on the unstated ground that the owner will never serve that epoch again. That held while a move into shards took a takeover, and [the one move](spreading.md) keeps the epoch.
 Two readings, the fault runs and 900,000 seeds had missed it. A shard that awaits a slot now refuses the try, which ends the request with `TRYAGAIN`. Holding the frame would spare that error, but
 needs a queue of its own for a case that needs a new link within the move. `TestAConnectionKeepsItsOrderWhenTheOwnerSpreadsBetweenItsRequests` fails without the refusal.
+A [guard in the router](order.md) has since replaced that refusal, and mended a second fault of the kind.
+
+**113773039 (at 80ced39): an intact disk was taken for an old copy.** A node's disk stalled within its first quarter of a second, and stayed so past the write lease. The write landed as the power failed.
+The [pulse](old-copies.md#a-write-that-outlasts-its-lease) is there to excuse that, but the node had none yet. A start did not touch it while the data file was beyond its lease, and a new file has no lease. So the pulse was left to the first `Tend`, which the stall held up.
+The same went for a start after a clean stop and a `chown`. A missing pulse counts as late already, so it is now made in any case. At that commit the seed passes with that change alone.
+`TestAWriteThatStallsBeforeTheFirstTendIsNoSign` fails without it. A stall before a new file's first commit has raised its format still gives the sign, as in any file of format 3.
+
+## A clean million
+
+At 46f632b, seeds 117,000,000 to 117,999,999 had no failure of any kind: 244 million attempts and 23 million faults, in 29 minutes on 31 cores. That build checks a connection's order over all links, which the earlier millions did not.
+The run before it, at 80ced39, was stopped after 882,000 seeds with the one failure above. The runs before that had found four more, so a clean million says that the rate is low, and not that it is zero.
+After e8bbf3b, 58,000 more seeds from 118,000,000 on passed too.

@@ -55,3 +55,30 @@ with the last build, and a change reached its watchers in 117 and 71 ms at p99. 
 reading the code, and was not measured by itself.
 
 A pipelined rush answered 1.35, 1.18 and 1.14 million operations a second before watches and 1.44, 1.14 and 1.10 million after, in turn, as steal rose from 1% to 5%.
+
+## How long silence can last
+
+In storms a subscriber had been up to 7.7 s behind with no error, under a timeout of 3 s. The manual promises an error if no node serves within the timeout, and that a node closes the connection once it cannot read a key for 3 s. Neither was kept.
+
+| Where | Cause | Now |
+|---|---|---|
+| The node | It counted from the end of the first read that failed. Each try could be held for 0.5 s, and fail 0.8 s later. | It counts from that read's start, and retries are not held. With an owner out of reach, the close comes after 2.5 to 3.2 s of simulated time, where one run took 5.0 s. |
+| All clients | They counted from when they left the first node, which takes up to 1.75 s. | They count from the last thing heard. A second node always gets 0.5 s. |
+| All clients | They looked at the time only when an attempt had failed. | The Go client has an alarm. The packages shorten their waits, and read a key as soon as they have connected again. |
+| The packages | After a close they dial the same node. If that could not read one key, each change of another put the probe off, until the node closed again. | Only a key that is still awaited puts it off, and the probe reads such a key. |
+| The Go client | By reading: a dial or TLS handshake had 5 s, against the promise of 2 s. | It has 1.8 s, and 5 s after one that has timed out. No test covers this. |
+
+Five nodes, with proxies between them, and a timeout of 3 s. These are seconds from the fault to the error, one run each, for the Go client, go-redis, redis-py and ioredis.
+
+| Fault | 80ced39 | After |
+|---|---|---|
+| All paused | 5.4, 4.9, 4.9, 4.8 | 3.0, 3.3, 3.3, 3.2 |
+| All cut off from each other | 4.1, 4.0, 4.1, 3.9 | 3.0, 3.1, 3.0, 3.0 |
+| Two paused, one cut off, one killed | 4.2, 5.8, 5.4, 5.4 | 3.0, 3.0, 3.5, 3.4 |
+| A stock subscriber's close, in the last two | 3.5 | 3.0 |
+
+In 55 s of pauses, kills and cuts in turn, two at a time, the longest lag without an error was 4.7 s before and 2.7 s after. The proxies were slow, and the key was often not served. An earlier storm on the old build
+reached only 2.3 s. So 7.7 s itself was not seen again, though these causes add up to more.
+
+One wait remains. If a node reads all of a subscriber's keys but one, only its close tells the client, and the timeout starts then. Probing every key would cost each subscriber a read for each, and an error before the close
+would reach stock clients too. So the packages' README names those 3 s.

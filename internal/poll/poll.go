@@ -66,6 +66,8 @@ type Poller struct {
 	// busy is the length of all of a pool's turns.
 	busy atomic.Int64
 
+	risky riskyCall
+
 	alarmMu sync.Mutex
 	alarm   time.Time
 }
@@ -77,7 +79,7 @@ func New() (*Poller, error) { return newPoller(newNativeWatcher) }
 func NewPortable() (*Poller, error) { return newPoller(newPortableWatcher) }
 
 func newPoller(newWatcher func(*Poller) (watcher, error)) (*Poller, error) {
-	p := &Poller{started: time.Now(), bell: newBell()}
+	p := &Poller{started: time.Now(), bell: newBell(), risky: riskyCall{begun: make(chan struct{}, 1)}}
 	w, err := newWatcher(p)
 	if err != nil {
 		return nil, err

@@ -245,6 +245,46 @@ func TestOthersServeAndStepWhileTheDriverIsStuck(t *testing.T) {
 	})
 }
 
+func TestAnOnlyWorkerThatBlocksHasAStandIn(t *testing.T) {
+	eachPoller(t, func(t *testing.T, p *Poller) {
+		var first atomic.Bool
+		stuck, free, steps := make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
+		runPool(t, p, 1, funcs{func() { wait.Signal(steps) }, func() {
+			if !first.Swap(true) {
+				p.MayBlock(func() {
+					<-steps
+					close(stuck)
+					select {
+					case <-free:
+					case <-t.Context().Done():
+					}
+				})
+			}
+		}})
+		p.Wake()
+		<-stuck
+		serves := func(when string) {
+			_, far := serve(t, p, nil, []byte("x"))
+			must(t, far.SetDeadline(time.Now().Add(patience)))
+			if _, err := far.Read(make([]byte, 1)); err != nil {
+				t.Fatalf("no echo %s: %v", when, err)
+			}
+			for range 2 { // The first may be an old one.
+				p.Wake()
+				select {
+				case <-steps:
+				case <-time.After(patience):
+					t.Fatalf("no step %s", when)
+				}
+			}
+		}
+		serves("meanwhile")
+		close(free)
+		time.Sleep(2 * standInAfter)
+		serves("afterwards")
+	})
+}
+
 // recorder notes its turns.
 type recorder struct {
 	echo
@@ -298,6 +338,23 @@ func TestAPoolReadsFirstUnlessRepliesPileUp(t *testing.T) {
 		w.serveInput(timeSlice)
 		if order[0] != want {
 			t.Errorf("with %d replies waiting, the first served was %s", waiting, order[0])
+		}
+	}
+}
+
+func TestSocketsThatWaitedBehindALongStepGetTheirTurn(t *testing.T) {
+	p, err := New()
+	must(t, err)
+	t.Cleanup(p.Close)
+	var order []string
+	socket, _ := connect(t, nil, nil)
+	must(t, p.Add(socket, &recorder{echo{socket: socket}, "input", &order}))
+	w := p.NewWorker(1)
+	for _, step := range []time.Duration{longStep - 1, longStep} {
+		w.now = time.Now()
+		w.makeUp(w.now.Add(-step))
+		if served := len(order) > 0; served != (step == longStep) {
+			t.Errorf("after a step of %v it served %v", step, order)
 		}
 	}
 }

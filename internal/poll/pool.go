@@ -78,6 +78,11 @@ func (p *Poller) Run(ctx context.Context, workers int, machine Machine) {
 			pool.work(w)
 		})
 	}
+	if pool.size == 1 {
+		w := p.NewWorker(poolReadSize)
+		w.index = 1
+		running.Go(func() { pool.standIn(ctx, w) })
+	}
 	<-ctx.Done()
 	p.stopped.Store(true)
 	p.rouse()
@@ -116,6 +121,7 @@ func (p *pool) work(w *Worker) {
 			slice = min(slice, longestGap/2)
 		}
 		w.serve(outputs, slice)
+		w.makeUp(p.started.Add(began))
 		w.serveBackground()
 
 		ended := w.now.Sub(p.started)

@@ -98,6 +98,18 @@ func (q *queues) lengthOf(queue priority) int {
 	return q.lines[queue].Len()
 }
 
+// waiting reports whether any of those queues has a socket.
+func (q *queues) waiting(in prioritySet) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for queue := range priorities {
+		if in&(1<<queue) != 0 && q.lines[queue].Len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // pop returns the first socket of those queues, or nil.
 func (q *queues) pop(from prioritySet) *Socket {
 	if q.length.Load() == 0 {

@@ -29,6 +29,7 @@ func (p *pool) workWide(w *Worker, m WideMachine) {
 			slice = 2 * wakeCost
 		}
 		w.serve(outputs, slice)
+		w.makeUp(began)
 		w.serveBackground()
 		p.busy.Add(int64(w.now.Sub(began)))
 		if rest := longestGap - w.now.Sub(began); rest > wakeCost && !more && p.queues.length.Load() == 0 {

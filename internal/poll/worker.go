@@ -8,6 +8,8 @@ import (
 const (
 	// timeSlice is how long a worker serves sockets before it looks at anything else.
 	timeSlice = 500 * time.Microsecond
+	// longStep is more than a step of ordinary requests takes.
+	longStep = 10 * timeSlice
 	// wakeCost is about what it takes to get a thread out of a sleep.
 	wakeCost = 50 * time.Microsecond
 	// Go preempts a goroutine that has run for 10 ms, wherever it is. A worker yields a
@@ -150,6 +152,19 @@ func (w *Worker) serve(from prioritySet, slice time.Duration) {
 		s.serve(w)
 	}
 	w.now = time.Now()
+}
+
+// makeUp follows a step that began at the given time. If it was long, as in a catch-up or a takeover,
+// the sockets get as long, so that they are not left with one time slice for each such step.
+func (w *Worker) makeUp(began time.Time) {
+	took := w.now.Sub(began)
+	if took < longStep {
+		return
+	}
+	w.look()
+	for end := w.now.Add(min(took, 2*longStep)); w.now.Before(end) && w.poller.queues.waiting(foreground); {
+		w.serve(foreground, timeSlice)
+	}
 }
 
 // serveBackground gives nudged sockets a little of each turn. So thousands of them neither

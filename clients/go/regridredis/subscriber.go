@@ -15,6 +15,7 @@ const (
 	// off cannot, though it answers PING.
 	probeAfter     = 750 * time.Millisecond
 	probePatience  = time.Second
+	leastPatience  = 500 * time.Millisecond // for a node that is tried at the end of the timeout
 	keysPerCommand = 1000
 )
 
@@ -28,9 +29,9 @@ type subscriber struct {
 	unseen  map[string]bool            // the keys whose state the present node has yet to give
 	news    strings.Builder
 
-	due        time.Time // when to probe, or to connect again
-	failures   int
-	blindSince time.Time
+	due      time.Time // when to probe, or to connect again
+	failures int
+	servedAt time.Time // when silence last meant no change, or the caller was told otherwise
 }
 
 func newSubscriber(l *link, timeout time.Duration) *subscriber {
@@ -39,7 +40,14 @@ func newSubscriber(l *link, timeout time.Duration) *subscriber {
 
 func (s *subscriber) active() bool { return len(s.keys[""])+len(s.keys["s"]) > 0 }
 
-func (s *subscriber) patience() patience { return patience{silence: probePatience} }
+func (s *subscriber) timeLeft() time.Duration { return s.timeout - time.Since(s.servedAt) }
+
+func (s *subscriber) patience() patience {
+	if s.failures == 0 {
+		return patience{silence: probePatience}
+	}
+	return patience{silence: min(probePatience, max(s.timeLeft(), leastPatience))}
+}
 
 // run returns the replies to a command that subscribes or unsubscribes, or to a PING.
 func (s *subscriber) run(c command) string {
@@ -49,6 +57,9 @@ func (s *subscriber) run(c command) string {
 	}
 	if family, leaving := strings.CutSuffix(name, "unsubscribe"); leaving {
 		return s.unsubscribe(c, family)
+	}
+	if !s.active() {
+		s.servedAt = time.Now()
 	}
 	if refusal := s.try(c); refusal != "" {
 		return s.takeNews() + errorReply(masked(refusal))
@@ -121,8 +132,8 @@ func (s *subscriber) listen(span time.Duration) string {
 		err = s.connect()
 	}
 	if err != nil {
-		if trouble := s.fail(err); time.Since(s.blindSince) >= s.timeout {
-			s.blindSince = time.Now()
+		if trouble := s.fail(err); s.failures > 1 && s.timeLeft() <= 0 {
+			s.servedAt = time.Now()
 			s.news.WriteString(errorReply(masked(trouble)))
 		}
 	}
@@ -130,12 +141,13 @@ func (s *subscriber) listen(span time.Duration) string {
 }
 
 func (s *subscriber) hear(span time.Duration) error {
-	switch replies, err := s.link.receive(1, 0, patience{silence: span}); {
-	case err == nil:
+	replies, err := s.link.receive(1, 0, patience{silence: span})
+	if err == nil {
 		s.note(replies[0])
-	case !isSilence(err):
+	} else if !isSilence(err) {
 		return err
-	case time.Now().After(s.due):
+	}
+	if time.Now().After(s.due) {
 		return s.probe()
 	}
 	return nil
@@ -145,12 +157,16 @@ func (s *subscriber) note(push string) {
 	if !strings.HasPrefix(push, ">3\r\n$7\r\nmessage\r\n") && !strings.HasPrefix(push, ">3\r\n$8\r\nsmessage\r\n") {
 		return
 	}
-	delete(s.unseen, wordsOf(push)[1])
+	key := wordsOf(push)[1]
+	awaited := len(s.unseen) == 0 || s.unseen[key] // Other keys' changes must not put the probe off.
+	delete(s.unseen, key)
 	if !s.link.greeting.resp3() {
 		push = "*" + push[1:]
 	}
 	s.news.WriteString(push)
-	s.succeed()
+	if awaited {
+		s.succeed()
+	}
 }
 
 // succeed allows for a node that reads some keys and not others. It then closes the
@@ -159,15 +175,16 @@ func (s *subscriber) succeed() {
 	s.due = time.Now().Add(probeAfter)
 	if len(s.unseen) == 0 {
 		s.link.worked()
-		s.failures = 0
+		s.failures, s.servedAt = 0, time.Now()
 	}
 }
 
 func (s *subscriber) fail(err error) (trouble string) {
-	if s.failures == 0 {
-		s.blindSince = time.Now()
+	// A caller that has not listened for a while has lost no time.
+	if earliest := time.Now().Add(-probeAfter - probePatience); s.failures == 0 && s.servedAt.Before(earliest) {
+		s.servedAt = earliest
 	}
-	s.due = time.Now().Add(pauseAfter(s.failures))
+	s.due = time.Now().Add(min(pauseAfter(s.failures), s.timeLeft()))
 	s.failures++
 	return s.link.broke(err)
 }
@@ -195,6 +212,9 @@ func (s *subscriber) connect() error {
 		return err
 	}
 	s.due = time.Now().Add(probeAfter)
+	if s.failures > 0 {
+		s.due = time.Now()
+	}
 	s.unseen = maps.Clone(s.keys[""])
 	maps.Copy(s.unseen, s.keys["s"])
 	for family, held := range s.keys {
@@ -209,7 +229,7 @@ func (s *subscriber) connect() error {
 
 func (s *subscriber) probe() error {
 	var key string
-	for _, held := range s.keys {
+	for _, held := range []map[string]bool{s.keys["s"], s.keys[""], s.unseen} { // the last that has one
 		for key = range held {
 			break
 		}

@@ -13,6 +13,8 @@ import { Silence } from "./wire.js";
 /** After so long without a message the node must read a key, which one that is cut off cannot, though it answers PING. */
 const PROBE_AFTER = 750;
 const PATIENCE = 1000;
+/** For a node that is tried at the end of the timeout. */
+const LEAST_PATIENCE = 500;
 const KEYS_PER_COMMAND = 1000;
 const MESSAGE = /^>3\r\n\$\d\r\ns?message\r\n/;
 
@@ -30,7 +32,8 @@ export class Subscriber {
   /** When to probe. */
   #due = 0;
   #failures = 0;
-  #blindSince = 0;
+  /** When silence last meant no change, or the caller was told otherwise. */
+  #servedAt = 0;
   /** Commands and listening take turns on the link. */
   #turn = Promise.resolve();
   #listening = false;
@@ -52,6 +55,14 @@ export class Subscriber {
 
   get active() {
     return this.#keys[""].size + this.#keys.s.size > 0;
+  }
+
+  get #timeLeft() {
+    return this.#servedAt + this.#timeout - performance.now();
+  }
+
+  get #patience() {
+    return this.#failures === 0 ? PATIENCE : Math.min(PATIENCE, Math.max(this.#timeLeft, LEAST_PATIENCE));
   }
 
   /** Answers a command that subscribes or unsubscribes, or a PING. @param {Command} command */
@@ -92,6 +103,7 @@ export class Subscriber {
   /** @param {string} name @param {string[]} keys */
   async #subscribe(name, keys) {
     const held = this.#keys[name.replace("subscribe", "")];
+    if (!this.active) this.#servedAt = performance.now();
     const refusal = await this.#try([name, ...keys]);
     if (refusal) this.#audience.tell(errorReply(masked(refusal)));
     else for (const key of keys) this.#confirm(name, key, held.add(key).size);
@@ -136,7 +148,7 @@ export class Subscriber {
     this.#listening = true;
     while (this.active && !this.#link.closed) {
       await this.#inTurn(() => this.#step());
-      if (!this.#link.wire) await sleep(pauseAfter(this.#failures));
+      if (!this.#link.wire) await sleep(Math.min(pauseAfter(this.#failures), Math.max(this.#timeLeft, 0)));
     }
     this.#listening = false;
   }
@@ -145,10 +157,13 @@ export class Subscriber {
     if (this.#wanted || !this.active) return;
     try {
       if (!this.#link.wire) await this.#connect();
-      else if (!(await this.#hear()) && !this.#wanted) await this.#probe();
+      else if ((!(await this.#hear()) || performance.now() >= this.#due) && !this.#wanted) await this.#probe();
     } catch (error) {
       const trouble = this.#fail(error);
-      if (performance.now() - this.#blindSince >= this.#timeout || this.#link.loginRefused) this.#audience.fail(new Error(trouble));
+      if ((this.#failures > 1 && this.#timeLeft <= 0) || this.#link.loginRefused) {
+        this.#servedAt = performance.now();
+        this.#audience.fail(new Error(trouble));
+      }
     }
   }
 
@@ -169,8 +184,8 @@ export class Subscriber {
   #note(push) {
     if (!MESSAGE.test(push.toString("latin1", 0, 20))) return;
     this.#news.push(push);
-    if (this.#unseen.size > 0) this.#unseen.delete(wordsOf(push)[1]);
-    this.#succeed();
+    // Other keys' changes must not put the probe off.
+    if (this.#unseen.size === 0 || this.#unseen.delete(wordsOf(push)[1])) this.#succeed();
   }
 
   /** A node may read some keys and not others. It then closes the connection, and must not count as having served. */
@@ -178,12 +193,13 @@ export class Subscriber {
     this.#due = performance.now() + PROBE_AFTER;
     if (this.#unseen.size > 0) return;
     this.#link.worked();
-    this.#failures = 0;
+    [this.#failures, this.#servedAt] = [0, performance.now()];
   }
 
   /** @param {unknown} error */
   #fail(error) {
-    if (this.#failures++ === 0) this.#blindSince = performance.now();
+    // A process that was kept from listening has lost no time.
+    if (this.#failures++ === 0) this.#servedAt = Math.max(this.#servedAt, performance.now() - PROBE_AFTER - PATIENCE);
     return this.#link.broke(error);
   }
 
@@ -199,9 +215,9 @@ export class Subscriber {
   }
 
   async #connect() {
-    await this.#link.ready(PATIENCE);
-    await this.#link.ask([["HELLO", "3"]], PATIENCE);
-    this.#due = performance.now() + PROBE_AFTER;
+    await this.#link.ready(this.#patience);
+    await this.#link.ask([["HELLO", "3"]], this.#patience);
+    this.#due = performance.now() + (this.#failures > 0 ? 0 : PROBE_AFTER);
     this.#unseen = new Set([...this.#keys[""], ...this.#keys.s]);
     for (const [family, held] of Object.entries(this.#keys)) {
       for (const keys = [...held]; keys.length > 0; ) {
@@ -212,7 +228,7 @@ export class Subscriber {
   }
 
   async #probe() {
-    const [key] = this.#keys[""].size > 0 ? this.#keys[""] : this.#keys.s;
+    const [key] = [this.#unseen, this.#keys[""]].find((keys) => keys.size > 0) ?? this.#keys.s;
     const refusal = await this.#ask(["EXISTS", key]);
     if (refusal && !["TRYAGAIN", "NOPERM"].includes(codeOf(refusal))) throw new Silence(refusal); // as with silence, the node is to blame
     this.#succeed();
@@ -222,7 +238,7 @@ export class Subscriber {
   async #ask(command) {
     this.#link.send([command, ["PING"]]);
     for (let refusal = ""; ; ) {
-      const [reply] = await this.#link.receive(1, PATIENCE);
+      const [reply] = await this.#link.receive(1, this.#patience);
       refusal ||= errorOf(reply);
       if (codeOf(refusal) === "NOAUTH") this.#link.drop(); // which the PING gets too
       if (!this.#link.wire || reply.toString("latin1", 0, 5) === "+PONG") return refusal;

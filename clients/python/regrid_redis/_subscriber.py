@@ -1,6 +1,7 @@
 """Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change."""
 
 import time
+from contextlib import suppress
 
 from ._commands import name_of
 from ._errors import code_of, masked
@@ -11,6 +12,7 @@ from ._resp import Command, bulk, error_of, error_reply, words_of
 # After so long without a message the node must read a key, which one that is cut off cannot, though it answers PING.
 _PROBE_AFTER = 0.75
 _PATIENCE = 1.0
+_LEAST_PATIENCE = 0.5  # for a node that is tried at the end of the timeout
 _KEYS_PER_COMMAND = 1000
 _MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
 
@@ -25,11 +27,19 @@ class Subscriber:
         self._news: list[bytes] = []
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
-        self._blind_since = 0.0  # since when it has failed
+        self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
 
     @property
     def active(self) -> bool:
         return any(self._keys.values())
+
+    @property
+    def _time_left(self) -> float:
+        return self._served_at + self._timeout - time.monotonic()
+
+    @property
+    def _patience(self) -> float:
+        return min(_PATIENCE, max(self._time_left, _LEAST_PATIENCE)) if self._failures else _PATIENCE
 
     async def run(self, command: Command) -> bytes:
         """Return the replies to a command that subscribes or unsubscribes, or to a PING."""
@@ -38,6 +48,8 @@ class Subscriber:
             return self._pong(command[1:])
         if name.endswith(b"unsubscribe"):
             return await self._unsubscribe(name, command[1:])
+        if not self.active:
+            self._served_at = time.monotonic()
         held, earlier = self._keys[name.removesuffix(b"subscribe")], self._take_news()
         if refusal := await self._try(command):
             return earlier + self._take_news() + error_reply(masked(refusal))
@@ -85,27 +97,28 @@ class Subscriber:
         try:
             if not self._link.address:
                 await self._connect()
-            elif not await self._hear(seconds) and time.monotonic() >= self._due:
-                await self._probe()
+            else:
+                await self._hear(seconds)
         except OSError as error:
             trouble = self._fail(error)
-            if time.monotonic() - self._blind_since >= self._timeout:
-                self._blind_since = time.monotonic()
+            if self._failures > 1 and self._time_left <= 0:
+                self._served_at = time.monotonic()
                 self._news.append(error_reply(masked(trouble)))
         return self._take_news()
 
-    async def _hear(self, seconds: float) -> bool:
-        try:
+    async def _hear(self, seconds: float) -> None:
+        with suppress(TimeoutError):
             self._note(await self._link.receive(seconds))
-        except TimeoutError:
-            return False
-        return True
+        if time.monotonic() >= self._due:
+            await self._probe()
 
     def _note(self, push: bytes) -> None:
         if push.startswith(_MESSAGES):
             self._news.append(push if self._greeting.resp3 else b"*" + push[1:])
             if self._unseen:
-                self._unseen.discard(words_of(push)[1])
+                if (key := words_of(push)[1]) not in self._unseen:
+                    return  # other keys' changes must not put the probe off
+                self._unseen.remove(key)
             self._succeed()
 
     def _succeed(self) -> None:
@@ -113,12 +126,12 @@ class Subscriber:
         self._due = time.monotonic() + _PROBE_AFTER
         if not self._unseen:
             self._link.worked()
-            self._failures = 0
+            self._failures, self._served_at = 0, time.monotonic()
 
     def _fail(self, error: OSError) -> str:
-        if self._failures == 0:
-            self._blind_since = time.monotonic()
-        self._due = time.monotonic() + pause_after(self._failures)
+        if self._failures == 0:  # a caller that has not listened for a while has lost no time
+            self._served_at = max(self._served_at, time.monotonic() - _PROBE_AFTER - _PATIENCE)
+        self._due = time.monotonic() + min(pause_after(self._failures), self._time_left)
         self._failures += 1
         return self._link.broke(error)
 
@@ -133,9 +146,9 @@ class Subscriber:
             return ""
 
     async def _connect(self) -> None:
-        await self._link.ready(_PATIENCE)
-        await self._link.ask([[b"HELLO", b"3"]], _PATIENCE)
-        self._due = time.monotonic() + _PROBE_AFTER
+        await self._link.ready(self._patience)
+        await self._link.ask([[b"HELLO", b"3"]], self._patience)
+        self._due = time.monotonic() + (0 if self._failures else _PROBE_AFTER)
         self._unseen = {key for held in self._keys.values() for key in held}
         for family, held in self._keys.items():
             keys = list(held)
@@ -144,16 +157,16 @@ class Subscriber:
                     raise ConnectionError(refusal)
 
     async def _probe(self) -> None:
-        refusal = await self._ask([b"EXISTS", next(key for held in self._keys.values() for key in held)])
+        refusal = await self._ask([b"EXISTS", next(key for held in (self._unseen, *self._keys.values()) for key in held)])
         if refusal and code_of(refusal) not in ("TRYAGAIN", "NOPERM"):
             raise TimeoutError(refusal)  # as with silence, the node is to blame
         self._succeed()
 
     async def _ask(self, command: Command) -> str:
         """Return the command's error, if any. The PING marks the end of its replies."""
-        await self._link.send([command, [b"PING"]], _PATIENCE)
+        await self._link.send([command, [b"PING"]], self._patience)
         refusal = ""
-        while (reply := await self._link.receive(_PATIENCE)) != b"+PONG\r\n":
+        while (reply := await self._link.receive(self._patience)) != b"+PONG\r\n":
             refusal = refusal or error_of(reply)
             if code_of(refusal) == "NOAUTH":  # which the PING gets too
                 self._link.drop()

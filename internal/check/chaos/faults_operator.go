@@ -39,8 +39,13 @@ func (g *grid) try(ctx context.Context, args ...string) error {
 }
 
 // needlessCommands runs what a worried operator might, though nothing calls for it.
+// Its init also names the nodes that are down. Naming only new ones would ask for a second cluster.
 func (f *fault) needlessCommands() error {
-	for _, args := range shuffled(f.rng, [][]string{{"init"}, {"recover", "--accept-data-loss"}, {"status"}}) {
+	found := []string{"init"}
+	for _, m := range f.grid.current() {
+		found = append(found, "--addr", m.Addr)
+	}
+	for _, args := range shuffled(f.rng, [][]string{found, {"recover", "--accept-data-loss"}, {"status"}}) {
 		if err := f.grid.try(f.ctx, args...); err != nil {
 			return err
 		}

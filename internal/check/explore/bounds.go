@@ -7,6 +7,7 @@ import "fmt"
 type Bounds struct {
 	Members int `default:"3" help:"The slot's members."`
 	Spares  int `help:"Further nodes, to which it can move."`
+	Full    int `help:"Nodes, from the first on, that say that their disks are full."`
 
 	AnyOrder    bool `help:"Try every order of events."`
 	Preemptions int  `default:"1" help:"Otherwise, how many events may come out of turn."`

@@ -73,6 +73,7 @@ func (w *walker) walk(v reflect.Value) {
 		w.walkMap(v)
 	case kind == reflect.Pointer:
 		w.walkPointer(v)
+	case kind == reflect.Func && v.IsNil():
 	case kind != reflect.Struct:
 		panic("explore: no fingerprint for " + v.Type().String())
 	case !ignored[v.Type()]:

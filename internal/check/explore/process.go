@@ -114,6 +114,9 @@ func (sameJump) Uint64() uint64 { return 0 }
 func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old bool) *process {
 	p, directory := &process{bounds: b, disk: disk}, new(quorum.Directory)
 	p.peers = directory.Peers(allNodes(b).ids())
+	for i, peer := range p.peers {
+		peer.DiskFull = i < b.Full
+	}
 	p.self = directory.Peer(id)
 	p.self.Incarnation, p.self.Alive = incarnation, true
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}

@@ -92,6 +92,7 @@ var coolRegister = []story{
 	{"stale token renews", Linearizable, []Op{at(0, 1, acquire(7), made(1, 7)), at(200, 201, acquire(8), made(3, 8)), at(202, 203, Command{Kind: Renew, If: 1}, made(4, 0)), at(204, 205, read, saw(4, 8))}},
 	{"lease ends early", Linearizable, []Op{at(0, 1, acquire(7), made(1, 7)), at(50, 51, read, absent)}},
 	{"expired lease comes back", Linearizable, []Op{at(0, 1, acquire(7), made(1, 7)), at(150, 151, read, absent), at(152, 153, read, saw(1, 7))}},
+	{"read sees its later unknown write", Linearizable, []Op{at(0, 5, read, saw(1, 7)).on(1), at(1, 6, set(7), unknown).on(2), at(7, 8, read, saw(1, 7))}},
 	{"read after its connection's delete", Linearizable, []Op{at(0, 1, set(7), made(1, 0)), at(2, 6, read, absent).on(1), at(3, 7, del, made(2, 0)).on(2), at(8, 9, read, absent)}},
 }
 

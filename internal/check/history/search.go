@@ -21,13 +21,16 @@ type point struct {
 	// batons has a bit for each command that has run while the next command of
 	// its connection has not.
 	batons uint64
+	// gates has a bit for each command that has run, and that an open write of its connection follows.
+	gates uint64
 }
 
 // move is Porcupine's input: an operation, the baton that it needs and the one
-// that it passes on.
+// that it passes on. An open write waits at its gate, which another operation opens.
 type move struct {
 	op            *Op
 	needs, passes uint64
+	gate          uint64
 }
 
 func (p point) play(m *move) (point, bool) {
@@ -35,13 +38,13 @@ func (p point) play(m *move) (point, bool) {
 		if p.now <= m.op.Return {
 			p.State = p.guess(m.op)
 		}
-		return p, true
+		return p, p.gates&m.gate == m.gate
 	}
 	if p.batons&m.needs != m.needs {
 		return p, false
 	}
 	next, ok := p.step(m.op)
-	return point{next, max(p.now, m.op.Call), p.batons&^m.needs | m.passes}, ok
+	return point{next, max(p.now, m.op.Call), p.batons&^m.needs | m.passes, p.gates | m.gate}, ok
 }
 
 // search looks for a linearization with Porcupine.
@@ -102,8 +105,14 @@ func operations(e *effects) []porcupine.Operation {
 		m := &moves[i]
 		ops = append(ops, porcupine.Operation{Input: m, Call: int64(m.op.Call), Return: int64(m.op.Return)})
 	}
+	gate := uint64(1) // Should there be more than 64, the rest go unlinked.
 	for _, op := range e.open {
-		ops = append(ops, porcupine.Operation{Input: &move{op: op}, Call: int64(op.Call), Return: int64(never)})
+		m := &move{op: op}
+		if i, _ := slices.BinarySearchFunc(e.known, op, byPlace); i > 0 && pipelined(e.known[i-1], op) {
+			m.gate, gate = gate, gate<<1
+			moves[i-1].gate |= m.gate
+		}
+		ops = append(ops, porcupine.Operation{Input: m, Call: int64(op.Call), Return: int64(never)})
 	}
 	return ops
 }
@@ -118,7 +127,7 @@ func relay(known []*Op) []move {
 	var holder uint32
 	for i, op := range known {
 		moves[i].op = op
-		if i == 0 || op.Conn == 0 || known[i-1].Conn != op.Conn || known[i-1].Return < op.Call {
+		if i == 0 || !pipelined(known[i-1], op) {
 			continue
 		}
 		if holder == 0 {
@@ -130,4 +139,9 @@ func relay(known []*Op) []move {
 		moves[i-1].passes, moves[i].needs = baton, baton
 	}
 	return moves
+}
+
+// pipelined reports whether a command was sent on the connection of an earlier one, before that had ended.
+func pipelined(earlier, op *Op) bool {
+	return op.Conn != 0 && earlier.Conn == op.Conn && earlier.Return >= op.Call
 }

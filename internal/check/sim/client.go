@@ -178,9 +178,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled}
 	a.record = history.Op{Command: o.Command, Call: c.now, ID: o.number, Seq: conn.sent, Node: uint16(conn.to.id), Resolve: resolve}
 	a.request = o.request(c.world, resolve)
-	// Order is promised only over links that keep their contract, and a real
-	// connection sends nothing behind a watch.
-	if c.profile.unruly == 0 && a.request.Kind != engine.Watch {
+	if a.request.Kind != engine.Watch { // A real connection sends nothing behind a watch.
 		a.record.Conn = conn.id
 	}
 	a.request.Session, a.request.Context = uint64(conn.id), a.finish

@@ -208,38 +208,3 @@ func TestLocksEndOnTimeThroughARebootAmidSpreading(t *testing.T) {
 		l.expectOnTime()
 	})
 }
-
-// A node that has spread its slots forwards to an owner that has yet to. That owner's move keeps
-// its epoch, so it may run the next request of the connection before the first is sent again.
-func TestAConnectionKeepsItsOrderWhenTheOwnerSpreadsBetweenItsRequests(t *testing.T) {
-	tellWith(t, 3, 1, sharded(time.Hour), func(w *world) {
-		const slot = 2*shard.Most - 2
-		owner, k := w.owners(slot)[0], w.keys[0]
-		k.slot = slot
-		forwarder := w.running()[slices.IndexFunc(w.running(), func(p *process) bool { return p != owner })]
-		w.expect(history.OK, w.ask(forwarder, k, increment))
-
-		w.net.tap = func(_ *end, frame []byte) (lost bool) { return len(frame) < link.FramePrefix } // the notices
-		forwarder.input(forwarder.core.Spread)
-		w.runFor(3 * oneWay)
-		for _, p := range w.running() {
-			p.input(p.core.Spread)
-		}
-		w.runUntil(time.Second, oneWay, forwarder.core.IsSpread)
-		w.net.tap = nil
-		back := route{owner.machine, forwarder.machine}
-		w.net.lag[back] = 4 * oneWay
-
-		c := &client{world: w}
-		w.clients = append(w.clients, c)
-		c.connect(forwarder)
-		first := c.send(c.newOperation(k, read), false)
-		w.runUntil(time.Second, oneWay, owner.core.IsSpread)
-		second := c.send(c.newOperation(k, increment), false)
-		w.expect(history.OK, second)
-		if first.record.Outcome == history.OK && first.record.Version == second.record.Version {
-			w.failf("the read has seen the write that was sent after it: %v", first.record)
-		}
-		w.net.lag[back] = oneWay
-	})
-}

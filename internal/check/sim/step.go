@@ -143,6 +143,7 @@ func (p *process) step() {
 	if p.store.Full() {
 		p.store.Replenish()
 	}
+	p.core.File.SetCapacity(p.store.Capacity())
 	wanted, all := p.wanted()
 	if all || !p.core.IsSpread() || !p.chance(p.profile.sharding.apart) {
 		p.stepTogether(wanted)

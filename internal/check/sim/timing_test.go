@@ -141,3 +141,101 @@ func TestIdleSlotsFindOwnersUnderATrickleOfRequests(t *testing.T) {
 		})
 	}
 }
+
+func (w *world) isolate(m *machine) {
+	for _, other := range w.machines {
+		if other != m {
+			w.block(m, other)
+			w.block(other, m)
+		}
+	}
+}
+
+// A queue earns peers a longer silence before they are suspected, but no request a longer wait.
+func TestANodeThatIsCutOffBehindAQueueRefusesOnTime(t *testing.T) {
+	for _, owns := range []bool{true, false} {
+		tell(t, 5, 1, func(w *world) {
+			slow := w.owner()
+			if !owns {
+				slow = w.running()[(slices.Index(w.running(), slow)+1)%5]
+			}
+			w.readEvery(2*time.Millisecond, 200*time.Millisecond, slow)
+			for _, m := range w.machines {
+				w.net.lag[route{m, slow.machine}], w.net.lag[route{slow.machine, m}] = 140*time.Millisecond, 140*time.Millisecond
+			}
+			w.readEvery(2*time.Millisecond, 600*time.Millisecond, slow)
+			w.isolate(slow.machine)
+			waiting := w.readEvery(10*time.Millisecond, 700*time.Millisecond, slow)
+			w.expectWithin(time.Millisecond, history.Refused, w.ask(slow, w.keys[0], read))
+			w.expectWithin(700*time.Millisecond, history.Refused, waiting...)
+		})
+	}
+}
+
+func TestFramesThatAPartitionHeldBackAreNoSignOfAnOwner(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		owner := w.owner()
+		alone := w.running()[(slices.Index(w.running(), owner)+1)%5]
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == alone.machine || m == owner.machine })
+		for _, m := range others {
+			w.block(m, alone.machine)
+		}
+		w.block(alone.machine, append(others, owner.machine)...)
+		release := w.block(owner.machine, alone.machine)
+		w.runFor(100 * time.Millisecond)
+		owner.paused = true
+		w.runFor(900 * time.Millisecond)
+		release()
+		w.runFor(20 * time.Millisecond)
+		w.expectWithin(time.Millisecond, history.Refused, w.ask(alone, w.keys[0], read))
+		owner.resume()
+	})
+}
+
+// It wakes to frames from before the partition. Without one, it must refuse nothing.
+func TestANodeThatWasCutOffDuringItsPauseSoonRefuses(t *testing.T) {
+	for cut, want := range map[bool]history.Outcome{true: history.Refused, false: history.OK} {
+		tell(t, 5, 1, func(w *world) {
+			sleeper := w.owner()
+			w.readEvery(2*time.Millisecond, 200*time.Millisecond, sleeper)
+			sleeper.paused = true
+			w.runFor(100 * time.Millisecond)
+			if cut {
+				w.isolate(sleeper.machine)
+			}
+			w.runFor(time.Second)
+			sleeper.resume()
+			w.expectWithin(160*time.Millisecond, want, w.readEvery(time.Millisecond, 300*time.Millisecond, sleeper)...)
+		})
+	}
+}
+
+func TestANodeThatIsMutedBehindAQueueRefusesOnTime(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		mute := w.owner()
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == mute.machine })
+		w.readEvery(2*time.Millisecond, 200*time.Millisecond, mute)
+		for _, m := range others {
+			w.net.lag[route{mute.machine, m}] = 280 * time.Millisecond
+		}
+		w.readEvery(2*time.Millisecond, 800*time.Millisecond, mute)
+		w.block(mute.machine, others...)
+		w.readEvery(10*time.Millisecond, 1150*time.Millisecond, mute) // Frames that are on their way still arrive.
+		w.expectWithin(time.Millisecond, history.Refused, w.ask(mute, w.keys[0], read))
+	})
+}
+
+// Their greetings arrive, and its answers do not.
+func TestNewLinksToACutOffNodeAreNoMajority(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		alone := w.owner()
+		w.isolate(alone.machine)
+		w.runFor(time.Second)
+		for _, p := range w.running() {
+			if p != alone {
+				w.net.connect(p, alone)
+			}
+		}
+		w.expectWithin(time.Millisecond, history.Refused, w.readEvery(10*time.Millisecond, 300*time.Millisecond, alone)...)
+	})
+}

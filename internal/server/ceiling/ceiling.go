@@ -16,6 +16,9 @@ const (
 	Full
 	// Scarce lets only deletes add anything.
 	Scarce
+	// DeletesOnly allows no other write. It is for a disk whose node refuses any state that is
+	// a byte longer, as an overwrite's can be.
+	DeletesOnly
 	// Reached allows only reads, and deletes that free more than they add.
 	Reached
 )

@@ -18,6 +18,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/delta"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -80,7 +81,7 @@ func New(cfg Config) *Node {
 	page := delta.Limits{Records: limits.PageRecords, Bytes: limits.PageBytes, Parts: limits.PageParts}
 	n.paxos = paxos.NewNode(self, &n.peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
-	n.paxos.Home = cfg.Home
+	n.paxos.Home, n.paxos.HasValue = cfg.Home, register.HasValue
 	n.paxos.Boot = uint32(cfg.Boot) | 1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
 	n.disk = persist.New(cfg.File, n.paxos, n.links.Outbox, clock, limits)
@@ -98,7 +99,6 @@ func New(cfg Config) *Node {
 		Node: n.paxos, Outbox: n.links.Outbox, Health: n.links.Health, Jams: n.links.Jams,
 		Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random,
-		Awaits: func(slot uint16) bool { return !cfg.Has(slot) && cfg.Home(slot) == cfg.Shard },
 	})
 	n.executor.RetryWindow = cfg.RetryWindow
 	n.SetMemory(Memory{})
@@ -201,7 +201,6 @@ func (n *Node) noteHealth() {
 	n.links.Liveness.Owner = n.paxos.Stats.OwnedSlots > 0
 	own := &n.links.Health.Own
 	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
-	n.paxos.DiskNearlyOut = n.executor.DiskNearlyOut()
 	own.AtBrim = n.paxos.Tables.Usage().Used >= n.paxos.MemoryLimit
 	n.noteRetiring()
 }

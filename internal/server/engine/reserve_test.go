@@ -1,55 +1,182 @@
 package engine
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
+// A small disk is full at about 60 grown keys.
 const (
-	grownKeys, grownValue = 100, 1000
-	smallDisk             = 20 * grownValue
+	smallDisk             = 2 << 20
+	grownKeys, grownValue = 400, 10_000
+	fittingKeys           = 40
 )
 
-// each runs an operation on every grown key in turn.
-func (g *slotRig) each(o op.Op) {
-	g.Helper()
-	for key := range grownKeys {
+// newSmallRig has disks that are as yet without a limit, and returns the nodes by their roles.
+func newSmallRig(t *testing.T) (g *slotRig, owner, member, other int) {
+	g = newSlotRigOn(t, store.BlockSize)
+	g.runFor(time.Second)
+	return g, g.owner(), (g.owner() + 1) % 3, (g.owner() + 2) % 3
+}
+
+// shrinkDisk puts a real store behind a node's disk, on a small file system.
+func (g *slotRig) shrinkDisk(i int) {
+	s, err := store.Open(&fakedisk.File{Capacity: smallDisk}, store.Options{ExtentSize: 16 << 10})
+	if err == nil {
+		err = s.Load(func([]byte) error { return nil })
+	}
+	if err != nil {
+		g.Fatal(err)
+	}
+	g.stores[i] = s
+	g.runFor(10 * time.Millisecond)
+}
+
+// fits does a committer's work for a node that has a store. That numbers its commits from when it was made.
+func (g *slotRig) fits(i int, c *Commit) bool {
+	s := g.stores[i]
+	if s == nil {
+		return true
+	}
+	var err error
+	if c != nil {
+		s.SetLive(c.LiveBytes)
+		err = s.Commit(c.Payload, s.Last()+1-min(c.Number-c.KeepFrom, s.Last()))
+	}
+	if err != nil && !errors.Is(err, store.ErrFull) {
+		g.Fatal(err)
+	}
+	g.nodes[i].File().SetCapacity(s.Capacity())
+	g.nodes[i].SetDiskLimit(s.LiveLimit())
+	return err == nil
+}
+
+func setGrown(fill byte) op.Op {
+	return op.Op{Code: op.Set, Value: bytes.Repeat([]byte{fill}, grownValue)}
+}
+
+// burst sends an operation for each of some grown keys at once, and returns how many were done.
+func (g *slotRig) burst(via, from, to int, o op.Op) (done int) {
+	var requests []*Request
+	for key := from; key < to; key++ {
 		r := &Request{Kind: Write, Key: fmt.Append(nil, "ugrown", key), Op: o.Append(nil)}
-		g.nodes[g.owner()].Submit(r)
+		g.nodes[via].Submit(r)
+		requests = append(requests, r)
+	}
+	for _, r := range requests {
 		g.until("the write ends", func() bool { return g.ended(r) })
-		if r.Status != OK || lacksRoom(r.Reply) {
-			g.Fatalf("key %d: status %d, reply %q", key, r.Status, r.Reply)
+		if r.Status == OK && !lacksRoom(r.Reply) {
+			done++
+		}
+	}
+	return done
+}
+
+// each runs an operation on some grown keys in turn, and allows no error.
+func (g *slotRig) each(from, to int, o op.Op) {
+	g.Helper()
+	for key := from; key < to; key++ {
+		if g.burst(0, key, key+1, o) == 0 {
+			g.Fatalf("operation %d failed on key %d", o.Code, key)
 		}
 	}
 }
 
-// outgrow stores five times what one member's disk has room for.
-func outgrow(t *testing.T) (g *slotRig, full, other int) {
-	g = newSlotRig(t)
+// expectComeback deletes what does not fit. Every disk must then come to hold all that is left.
+func (g *slotRig) expectComeback() {
+	g.Helper()
+	g.runFor(2 * time.Second)
+	g.until("the slot is served", func() bool { return g.owner() >= 0 })
+	g.each(fittingKeys, grownKeys, op.Op{Code: op.Delete})
+	g.until("every member has caught up", g.whole)
 	g.runFor(time.Second)
-	full, other = (g.owner()+1)%3, (g.owner()+2)%3
-	g.nodes[full].SetDiskLimit(smallDisk)
-	g.each(op.Op{Code: op.Set, Value: make([]byte, grownValue)})
+	want := g.nodes[g.owner()].paxos.Slot(0).Registers().Digest()
+	for i := range g.nodes {
+		if g.held[i] != nil || g.load(i).paxos.Slot(0).Registers().Digest() != want {
+			g.Errorf("the disk of node %d differs from the owner's state", i)
+		}
+	}
+}
+
+// outgrow stores six times what one member's disk has room for.
+func outgrow(t *testing.T) (g *slotRig, full, other int) {
+	g, _, full, other = newSmallRig(t)
+	g.shrinkDisk(full)
+	g.each(0, grownKeys, setGrown(1))
 	g.runFor(time.Second)
 	return g, full, other
 }
 
 func TestAFullDiskInAMinorityKeepsRoomForTheDeletes(t *testing.T) {
 	g, full, _ := outgrow(t)
-	sent := g.sent
+	sent, limit := g.sent, g.stores[full].LiveLimit()
 	g.runFor(6 * time.Second)
-	if held := g.nodes[full].executor.Use().LiveBytes; held > 2*smallDisk || g.sent-sent > 2*smallDisk {
+	if held := g.nodes[full].executor.Use().LiveBytes; held > 2*limit || int64(g.sent-sent) > limit/4 {
 		t.Errorf("it holds %d bytes, and %d have been sent at rest", held, g.sent-sent)
 	}
-	g.each(op.Op{Code: op.Delete})
-	g.until("it has caught up", g.whole)
+	g.expectComeback()
 }
 
-func TestAFullDiskTakesTheGrowthOnceItIsNeeded(t *testing.T) {
+func TestAFullDiskComesBackAfterASecondFault(t *testing.T) {
+	away := func(g *slotRig, i int) { g.nodes.kill(i); g.runFor(3 * time.Second); g.start(i) }
+	for name, fault := range map[string]func(g *slotRig, full, other int){
+		"a member is away":  func(g *slotRig, _, other int) { away(g, other) },
+		"the owner is away": func(g *slotRig, _, _ int) { away(g, g.owner()) },
+		"the owner changes": func(g *slotRig, _, _ int) { g.nodes[g.owner()].Drain() },
+		"it restarts":       func(g *slotRig, full, _ int) { away(g, full) },
+		"a member reboots":  func(g *slotRig, _, other int) { g.reboots[other]++; away(g, other) },
+		"the owner reboots": func(g *slotRig, _, _ int) { g.reboots[g.owner()]++; away(g, g.owner()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, full, other := outgrow(t)
+			fault(g, full, other)
+			g.expectComeback()
+		})
+	}
+}
+
+func TestSmallDisksComeBackAfterBurstsThatAreLargerThanThey(t *testing.T) {
+	for name, small := range map[string]func(owner, member, other int) []int{
+		"a member's":  func(_, member, _ int) []int { return []int{member} },
+		"the owner's": func(owner, _, _ int) []int { return []int{owner} },
+		"all":         func(owner, member, other int) []int { return []int{owner, member, other} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, owner, member, other := newSmallRig(t)
+			for _, i := range small(owner, member, other) {
+				g.shrinkDisk(i)
+			}
+			for fill := range byte(4) {
+				g.burst(other, 0, grownKeys, setGrown(fill))
+			}
+			g.expectComeback()
+		})
+	}
+}
+
+// Half a turn of the only slot would take room and free none.
+func TestAFullDiskCanRestartWhileItMakesRoom(t *testing.T) {
+	g, full, _ := outgrow(t)
+	for key := range 2 * fittingKeys {
+		g.each(key/2, key/2+1, setGrown(byte(key)))
+		g.runFor(time.Duration(key%8) * time.Millisecond)
+		g.nodes.kill(full)
+		g.start(full)
+		g.runFor(20 * time.Millisecond)
+	}
+	g.expectComeback()
+}
+
+// Up to its brim a full disk has every write, so it can stand in for another at once.
+func TestAFullDiskServesWhenItIsNeeded(t *testing.T) {
 	for name, c := range map[string]struct {
 		lose   func(g *slotRig, other int)
 		within time.Duration
@@ -59,17 +186,97 @@ func TestAFullDiskTakesTheGrowthOnceItIsNeeded(t *testing.T) {
 		"a disk is stuck":  {func(g *slotRig, other int) { g.stuck[other] = true }, 2 * timing.GiveUpAfter},
 		"a member reboots": {func(g *slotRig, other int) { g.nodes.kill(other); g.reboots[other]++; g.start(other) }, 2 * timing.GiveUpAfter},
 	} {
-		g, full, other := outgrow(t)
+		g, _, full, other := newSmallRig(t)
+		g.shrinkDisk(full)
+		g.each(0, 78, setGrown(1))
+		if held, limit := g.nodes[full].executor.Use().LiveBytes, g.stores[full].LiveLimit(); limit == 0 || held < limit+limit/5 {
+			t.Fatalf("it holds %d bytes, with a limit of %d", held, limit)
+		}
 		c.lose(g, other)
-		began, status := g.now, Unavailable
-		for status != OK && g.now-began <= c.within {
-			r := &Request{Kind: Write, Key: []byte("ugrown0"), Op: (&op.Op{Code: op.Delete}).Append(nil)}
-			g.nodes[full].Submit(r)
-			g.until("the delete ends", func() bool { return g.ended(r) })
-			status = r.Status
+		began, done := g.now, false
+		for !done && g.now-began <= c.within {
+			done = g.burst(full, 0, 1, op.Op{Code: op.Delete}) == 1
 		}
-		if status != OK || g.now-began > c.within {
-			t.Errorf("%s: a delete ended with status %d after %v", name, status, g.now-began)
+		if !done || g.now-began > c.within {
+			t.Errorf("%s: after %v, a delete has been done: %t", name, g.now-began, done)
 		}
+	}
+}
+
+// A receipt need not repeat the version while the value is there, so the delete of a tiny one can add bytes.
+func TestAMajorityAtItsBrimTakesEveryDeleteThatTheOwnerAllows(t *testing.T) {
+	for size := range 4 {
+		g, _, _, other := newSmallRig(t)
+		g.each(1, 1000, op.Op{Code: op.Set, Value: make([]byte, 100)})
+		for lane := range uint64(300) {
+			id := op.ID{Lane: 1 + lane%2, Time: testEpoch.Add(g.now).UnixMicro(), Acks: true}
+			g.each(0, 1, op.Op{Code: op.Set, Value: make([]byte, size), ID: id})
+		}
+		for _, n := range g.nodes {
+			n.File().SetCapacity(n.executor.Use().LiveBytes * 100 / 41)
+		}
+		g.runFor(time.Second)
+		if !g.nodes[other].disk.AtBrim() || g.burst(other, 0, 1, op.Op{Code: op.Delete}) != 1 || !g.whole() {
+			t.Errorf("a delete of %d bytes has stopped the slot", size)
+		}
+	}
+}
+
+// Our clients put an id on every delete, and its receipt is longer than a small value.
+func TestAMajorityAtItsBrimTakesDeletesWithIDsUntilTheirShareIsUsed(t *testing.T) {
+	const keys = 4000
+	g, owner, _, other := newSmallRig(t)
+	g.burst(owner, 0, keys, op.Op{Code: op.Set, Value: []byte("1")}) // which lends no ids
+	g.runFor(time.Second)
+	capacity := g.nodes[other].executor.Use().LiveBytes * 100 / 41
+	for _, n := range g.nodes {
+		n.File().SetCapacity(capacity)
+	}
+	g.runFor(time.Second)
+	if g.burst(other, 0, 1, op.Op{Code: op.Set, Value: []byte("2")}) != 0 {
+		t.Error("an overwrite has been allowed")
+	}
+	deleted := 0
+	for ; deleted < keys; deleted++ {
+		id := op.ID{Lane: 1, Time: testEpoch.Add(g.now).UnixMicro(), Acks: true}
+		if g.burst(other, deleted, deleted+1, op.Op{Code: op.Delete, ID: id}) == 0 {
+			break
+		}
+	}
+	receipts := g.nodes[other].paxos.Tables.Usage().ReceiptBytes
+	if receipts < capacity/100 || receipts > capacity/50 {
+		t.Errorf("%d deletes have left %d bytes of receipts in a capacity of %d", deleted, receipts, capacity)
+	}
+	if g.burst(other, keys-1, keys, op.Op{Code: op.Delete}) != 1 || !g.whole() {
+		t.Error("they have stopped the slot")
+	}
+}
+
+func TestASlotIsFoundedThoughItsStepHasNoRoomLeft(t *testing.T) {
+	g, owner, _, _ := newSmallRig(t)
+	n := g.nodes[owner].paxos
+	n.RecordLimit = -1
+	if n.Found(1, trioIDs); !n.Slot(1).Held() || n.RecordLimit != -1 {
+		t.Errorf("it is held: %t, and the limit is %d", n.Slot(1).Held(), n.RecordLimit)
+	}
+}
+
+// Other owners send the same members as much at the same time. If that took a majority to its brim
+// before they had heard, it would refuse states that had been proposed, and their slots would stop.
+func TestABurstLeavesRoomForThoseOfOtherOwners(t *testing.T) {
+	g, owner, _, _ := newSmallRig(t)
+	for i := range g.nodes {
+		g.shrinkDisk(i)
+		g.stuck[i] = true
+	}
+	n := g.nodes[owner]
+	room, before := int64(n.disk.Room()), n.executor.Use().LiveBytes
+	for key := range grownKeys {
+		o := setGrown(1)
+		n.Submit(&Request{Kind: Write, Key: fmt.Append(nil, "ugrown", key), Op: o.Append(nil)})
+	}
+	g.runFor(20 * time.Millisecond)
+	if grown := n.executor.Use().LiveBytes - before; grown < grownValue || grown > room/6+2*grownValue {
+		t.Errorf("it has proposed %d bytes, of a room of %d", grown, room)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/store"
 )
 
 // slotRig is three nodes of one slot with small pages. It keeps each node's commits
@@ -30,6 +31,8 @@ type slotRig struct {
 	// A disk that is stuck keeps its commit in held.
 	stuck [3]bool
 	held  [3]*Commit
+	// A disk that has a store keeps a commit in held until that takes it.
+	stores [3]*store.Store
 	// reboots gives a node a new incarnation.
 	reboots [3]uint64
 	done    map[*Request]bool
@@ -71,9 +74,11 @@ func (g *slotRig) recall(via int) {
 
 var testEpoch = time.Unix(1<<30, 0)
 
-func newSlotRig(t *testing.T) *slotRig {
+func newSlotRig(t *testing.T) *slotRig { return newSlotRigOn(t, 512) }
+
+func newSlotRigOn(t *testing.T, blockBytes int) *slotRig {
 	g := &slotRig{nodes: make(mesh, 3), T: t, done: map[*Request]bool{}, limits: DefaultLimits(), random: rand.New(rand.NewPCG(1, 0))}
-	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = testPage, 16, 0, 512
+	g.limits.PageBytes, g.limits.PageParts, g.limits.KeptBytes, g.limits.BlockBytes = testPage, 16, 0, blockBytes
 	for i := range g.nodes {
 		g.start(i)
 		g.nodes[i].found()
@@ -120,7 +125,7 @@ func (g *slotRig) step() {
 		}
 		g.deliver(i)
 		g.held[i] = cmp.Or(g.held[i], n.nextCommit())
-		if !g.stuck[i] {
+		if !g.stuck[i] && g.fits(i, g.held[i]) {
 			g.store(i, g.held[i])
 			g.held[i] = nil
 		}

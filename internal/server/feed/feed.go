@@ -34,7 +34,7 @@ type feed struct {
 	// outlasts the gap between one REG.WAIT of a client and the next.
 	wanted bool
 	paused bool
-	// failingSince is zero if the last read was answered.
+	// failingSince is zero if the last read was answered, and otherwise when the first to fail began.
 	failingSince time.Time
 }
 
@@ -45,6 +45,7 @@ type read struct {
 	out     bool
 	// after is the feed's state when the read began, while it is out.
 	after *State
+	began time.Time
 }
 
 func newFeed(h *Hub, key []byte) *feed {
@@ -52,7 +53,7 @@ func newFeed(h *Hub, key []byte) *feed {
 	request := engine.Request{Slot: keyslot.Of(key), Key: append([]byte{engine.UserSpace}, key...)}
 	f.check, f.watch = read{feed: f, request: request}, read{feed: f, request: request}
 	f.check.request.Kind, f.check.request.Context = engine.Read, &f.check
-	f.watch.request.Kind, f.watch.request.Context, f.watch.request.Hold = engine.Watch, &f.watch, engine.MaxHold
+	f.watch.request.Kind, f.watch.request.Context = engine.Watch, &f.watch
 	return f
 }
 
@@ -70,7 +71,10 @@ func (f *feed) advance() {
 		f.start(&f.check)
 	}
 	if !f.watch.out && f.state != nil && (f.wanted || len(f.current) > 0) {
-		f.wanted = len(f.current) > 0
+		f.wanted, f.watch.request.Hold = len(f.current) > 0, engine.MaxHold
+		if !f.failingSince.IsZero() { // A read that may be held takes that much longer to fail.
+			f.watch.request.Hold = time.Millisecond
+		}
 		f.start(&f.watch)
 	}
 	if !f.check.out && !f.watch.out && f.watchers() == 0 {
@@ -86,6 +90,7 @@ func (f *feed) start(r *read) {
 		o.Version = f.state.Version()
 	}
 	r.request.Op, r.request.Queued, r.out = o.Append(r.request.Op[:0]), 0, true
+	r.began = time.Now()
 	r.after, f.hub.requests = f.state, append(f.hub.requests, &r.request)
 }
 
@@ -164,7 +169,7 @@ func (f *feed) show(w *Watcher) {
 func (f *feed) fail(r *read, failure *Failure) {
 	now := time.Now()
 	if f.failingSince.IsZero() {
-		f.failingSince = now
+		f.failingSince = r.began
 	}
 	if r == &f.check {
 		f.checking.moveTo(&f.joining)

@@ -34,9 +34,9 @@ func (s *session) admin(args [][]byte) {
 	case !user.MayRun(right):
 		s.replyError(s.denial(right))
 	case right == acl.Status:
-		s.replyLater(server.limited(call))
+		s.replySlowly(server.limited(call))
 	default:
-		s.replyLater(server.limited(s.logged(fmt.Sprintf("REGRID %s %s", verb, printable(body)), call)))
+		s.replySlowly(server.limited(s.logged(fmt.Sprintf("REGRID %s %s", verb, printable(body)), call)))
 	}
 }
 

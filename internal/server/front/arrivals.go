@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -12,16 +14,23 @@ const (
 	maxWait = engine.LongestQueued
 	// dateStep is the precision of arrival times. It bounds the number of dates.
 	dateStep = 5 * time.Millisecond
+	// nativeReach is how much of the input behind one of regrid's own commands is no bulk load.
+	nativeReach = 4 * maxReadAhead
 )
 
 // arrivals dates a connection's input, so that the time for which a command is held
 // back counts toward its deadline. Input that runs at once leaves no trace here.
 //
-// A plain Redis command may be part of a bulk load, whose sender will not try again. So its
-// wait counts only from its connection's last success: while the load moves, TCP slows it
-// and nothing is refused. The same goes for any input that is still in the kernel.
+// Plain Redis commands may be a bulk load, whose sender will not try again. So their
+// wait counts only from the connection's last success: while the load moves, TCP slows it
+// and nothing is refused. The same goes for input that is still in the kernel.
+//
+// Replies go in order, so that excuse would also delay any of regrid's own commands behind
+// them. It therefore ends where a pipeline is known to have one.
 type arrivals struct {
 	received uint64 // bytes in all
+	// The input up to strictUntil has no such excuse. lookAhead has seen that up to searched.
+	strictUntil, searched uint64
 	// size is the length of the current command, and rest that of the input behind it.
 	size, rest int
 	dates      []arrival
@@ -50,8 +59,9 @@ func (a *arrivals) date(end uint64, at time.Duration) {
 // waits behind it as it may have taken to carry.
 func (a *arrivals) served(replySize int, now time.Duration) {
 	a.servedAt = now
-	for i := len(a.dates) - 1; i >= 0 && a.dates[i].end > a.received; i-- {
-		a.dates[i].end = a.received
+	kept := max(a.received, a.strictUntil)
+	for i := len(a.dates) - 1; i >= 0 && a.dates[i].end > kept; i-- {
+		a.dates[i].end = kept
 	}
 	if replySize >= largeReply {
 		for i := range a.dates {
@@ -60,19 +70,56 @@ func (a *arrivals) served(replySize int, now time.Duration) {
 	}
 }
 
-// waited returns how long the current command has been held back.
-func (a *arrivals) waited(now time.Duration, native bool) time.Duration {
-	for len(a.dates) > 0 && a.dates[0].end < a.received-uint64(a.rest) {
+// position is the offset at which the current command ends.
+func (a *arrivals) position() uint64 { return a.received - uint64(a.rest) }
+
+// noteNative notes one of regrid's own commands, which ends at that offset.
+func (a *arrivals) noteNative(end uint64) { a.strictUntil = max(a.strictUntil, end+nativeReach) }
+
+// lookAhead searches the input that has yet to run for regrid's own commands. That parses
+// it twice, so it is done only for input that has stood still, and has an excuse.
+func (a *arrivals) lookAhead(input []byte, parser *resp.Parser, now time.Duration) {
+	if len(a.dates) == 0 || now-a.dates[0].at < paceInterval || a.strictUntil >= a.received {
+		return
+	}
+	a.searched = max(a.searched, a.received-uint64(len(input)))
+	for input = input[uint64(len(input))-(a.received-a.searched):]; len(input) > 0; {
+		args, size, err := parser.Parse(input)
+		if err != nil || size > len(input) {
+			return
+		}
+		input, a.searched = input[size:], a.searched+uint64(size)
+		if len(args) == 0 {
+			continue
+		}
+		if spec := command.Lookup(args[0]); spec != nil && spec.Native() {
+			a.noteNative(a.searched)
+		}
+	}
+}
+
+// arrivedAt returns the date of the current command.
+func (a *arrivals) arrivedAt(now time.Duration) time.Duration {
+	for len(a.dates) > 0 && a.dates[0].end < a.position() {
 		a.dates = slices.Delete(a.dates, 0, 1)
 	}
-	switch {
-	case len(a.dates) == 0:
-		return 0
-	case native:
-		return now - a.dates[0].at
-	default:
-		return now - max(a.dates[0].at, a.servedAt)
+	if len(a.dates) == 0 {
+		return now
 	}
+	return a.dates[0].at
+}
+
+// since returns the time from which the wait of a command counts.
+func (a *arrivals) since(command arrival) time.Duration {
+	if command.end <= a.strictUntil {
+		return command.at
+	}
+	return max(command.at, a.servedAt)
+}
+
+// waited returns how long the current command has been held back.
+func (a *arrivals) waited(now time.Duration) time.Duration {
+	return max(now-a.since(arrival{a.position(), a.arrivedAt(now)}), 0)
 }
 
 // noteWaiting records what the session holds back when its worker leaves it.
@@ -85,8 +132,13 @@ func (s *session) noteWaiting() {
 	case s.hasCommand():
 		a.date(a.received, now)
 		d.held = len(s.input) / max(a.size, 1)
-		if s.native && !s.reading {
-			d.held += s.socket.Unread() / max(a.size, 1)
+		if !s.reading && (s.native || a.strictUntil > a.received) {
+			// More input brings a worker here even now, so this dates it as well as a read would.
+			unread := s.socket.Unread()
+			a.date(min(a.received+uint64(unread), a.strictUntil), now)
+			if s.native {
+				d.held += unread / max(a.size, 1)
+			}
 		}
 	case len(a.dates) > 0 && (a.dates[len(a.dates)-1].end <= a.received || s.socket.Unread() == 0):
 		a.dates = a.dates[:0]
@@ -103,6 +155,8 @@ func (s *session) noteWaiting() {
 	}
 	if s.inFlight > 0 {
 		d.active = 1
+	} else if len(s.input) == 0 {
+		a.strictUntil = 0 // The next pipeline may be a bulk load.
 	}
 	s.setDemand(d)
 }

@@ -23,7 +23,8 @@ type call struct {
 	native       bool // one of regrid's own commands, whose errors get no resp.Mask
 	joinable     bool // a write to which others may be joined
 	started      time.Duration
-	expected     int // what counts toward the server's expectedBytes
+	// expected counts toward the server's expectedBytes. It is zero if the reply holds no value.
+	expected int
 	// refusals is the number of commands right behind this one that were refused early.
 	refusals int
 	// shared is the reply of a call in the state sharedReply.

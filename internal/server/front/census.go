@@ -23,7 +23,7 @@ type census struct {
 
 func (s *session) dbSize([][]byte) {
 	server := s.server
-	s.replyLater(func(ctx context.Context) ([]byte, error) {
+	s.replySlowly(func(ctx context.Context) ([]byte, error) {
 		return server.census.share(ctx, server.limited(server.countKeys))
 	})
 }

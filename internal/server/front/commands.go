@@ -96,7 +96,9 @@ func (s *session) execute(args [][]byte) {
 	}
 	s.worker.counters.commands++
 	spec := command.Lookup(args[0])
-	s.native = spec != nil && spec.Native()
+	if s.native = spec != nil && spec.Native(); s.native {
+		s.arrivals.noteNative(s.arrivals.position())
+	}
 	switch {
 	case s.onlyListens() && !slices.Contains(listenersCommands, lower(args[0])):
 		s.replyError(errOnlyListens(args[0]))

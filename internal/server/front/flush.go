@@ -18,7 +18,7 @@ func (s *session) flush(args [][]byte) {
 	case !server.config.AllowFlush:
 		s.replyError("ERR FLUSHALL and FLUSHDB delete every register in the cluster, so they are off unless the node was started with --enable-flush")
 	default:
-		s.replyLater(server.limited(s.logged("FLUSHALL", server.deleteAll)))
+		s.replySlowly(server.limited(s.logged("FLUSHALL", server.deleteAll)))
 	}
 }
 

@@ -24,7 +24,7 @@ func TestTheBufferOfALongTLSRecordCounts(t *testing.T) {
 	first.converse("ECHO " + long + ` -> "` + long + `"`)
 	r.server.SetConnectionLimit(2*tlsFootprint + 1)
 	second.converse("PING -> PONG")
-	second.sendRaw("ECHO " + long + "\r\n")
+	_, _ = second.Write([]byte("ECHO " + long + "\r\n")) // It may be closed between two records.
 	r.await("the second to be closed", func(s Stats) bool { return s.Clients == 1 })
 	first.converse("PING -> PONG")
 	first.Close()

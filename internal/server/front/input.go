@@ -46,6 +46,9 @@ func (s *session) hasCommand() bool { return len(s.input) > 0 && len(s.input) >=
 // place of s.input, which input may be.
 func (s *session) run(input []byte) {
 	s.need = 0
+	if !s.skipper.Active() {
+		s.arrivals.lookAhead(input, &s.worker.parser, s.worker.now)
+	}
 	for len(input) > 0 && !s.stalled() && !s.leaving {
 		if s.skipper.Active() {
 			input = s.skip(input)

@@ -17,7 +17,14 @@ type job struct {
 	// shared is set if the reply is one that many clients get, and that never changes.
 	// Such a job reads no register, so it starts at once.
 	shared bool
+	// slow is set if it may take any time. The commands behind it then wait without a deadline.
+	slow bool
+	// command is the date of its command, and its end in the input.
+	command arrival
 }
+
+// waitingSince is the key under which the context of a job that is not slow has the time from which its deadline counts.
+type waitingSince struct{}
 
 // work returns an encoded reply, or an error whose text is the error reply. It
 // must not touch the session.
@@ -30,8 +37,14 @@ func (r refusal) Error() string { return string(r) }
 
 // replyLater answers the current command with the outcome of w.
 func (s *session) replyLater(w work) {
-	s.job = &job{work: w, call: s.worker.calls.take()}
+	s.job = &job{work: w, call: s.worker.calls.take(), command: arrival{s.arrivals.position(), s.arrivals.arrivedAt(s.worker.now)}}
 	s.enqueue(s.job.call, awaitingJob)
+}
+
+// replySlowly is replyLater for work that has no deadline.
+func (s *session) replySlowly(w work) {
+	s.replyLater(w)
+	s.job.slow = true
 }
 
 // replyShared is replyLater for a large reply that is not to be copied.
@@ -47,6 +60,10 @@ func (s *session) startJob() {
 	}
 	var ctx context.Context
 	ctx, j.cancel = context.WithCancel(context.Background())
+	if !j.slow {
+		s.arrivals.lookAhead(s.input, &s.worker.parser, s.worker.now)
+		ctx = context.WithValue(ctx, waitingSince{}, s.arrivals.since(j.command))
+	}
 	go func() {
 		reply, err := j.work(ctx)
 		if err != nil {
@@ -54,6 +71,9 @@ func (s *session) startJob() {
 		}
 		s.socket.Do(func() {
 			s.cancelJob()
+			if err == nil {
+				s.arrivals.served(len(reply), s.server.clock(time.Now()))
+			}
 			if j.shared && err == nil {
 				j.call.shared = reply
 				s.answer(j.call, sharedReply)

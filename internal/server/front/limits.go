@@ -24,7 +24,7 @@ const (
 
 // Other limits of one connection.
 const (
-	// firstReplyGuess assumes the worst of a new connection. It lets 16 requests out
+	// firstReplyGuess assumes the worst of a new connection. It lets 16 reads out
 	// at first, and if their replies are small, the full depth two rounds later.
 	firstReplyGuess = op.MaxValue
 	// maxReadAhead is how much is read of a connection whose commands must wait.

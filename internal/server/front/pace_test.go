@@ -72,13 +72,13 @@ func TestRefusalsGoOnForAsLongAsTheFlood(t *testing.T) {
 
 // One short pipeline can ask for more than can be sent in a second.
 func TestTheTimeToCarryLargeRepliesDoesNotCountAgainstLaterCommands(t *testing.T) {
-	a := arrivals{received: 100}
+	a := arrivals{received: 100, strictUntil: 100}
 	a.date(100, 0)
 	const replies, each = 10, 100 * time.Millisecond
 	for i := range time.Duration(replies) {
 		a.served(1<<20, (i+1)*each)
 	}
-	if waited := a.waited(replies*each, true); waited > maxWait {
+	if waited := a.waited(replies * each); waited > maxWait {
 		t.Errorf("the next command has waited %v", waited)
 	}
 }
@@ -258,6 +258,133 @@ func TestABulkLoadThatMovesIsNeverRefused(t *testing.T) {
 		writer.Wait()
 		c.converse(name + ` k -> "v"`)
 	}
+}
+
+// recordWaits answers every request, and notes by key how long it had waited.
+func (r *rig) recordWaits() func(key string) time.Duration {
+	waits := map[string]time.Duration{}
+	r.answerWith(func(req *engine.Request) {
+		waits[string(req.Key[1:])] = req.Queued
+		req.Reply = op.AppendText(req.Reply, op.Bulk, []byte("v"))
+	})
+	return func(key string) (wait time.Duration) {
+		r.locked(func() { wait = waits[key] })
+		return wait
+	}
+}
+
+// With a deadline that began afresh, it would hold up the replies behind it.
+func TestAPlainCommandAmongRegridsOwnIsNoBulkLoad(t *testing.T) {
+	const held = 20 * time.Second
+	first := strings.Repeat("GET a\r\n", 15)
+	for name, test := range map[string]struct {
+		earlier, pipeline string
+		counts            bool
+	}{
+		"one is behind it":           {"", first + "GET a\r\nGET plain\r\nREG.GET b\r\n", true},
+		"one is ahead of it":         {"", first + "REG.GET a\r\nGET plain\r\nGET b\r\n", true},
+		"there is none":              {"", first + "GET a\r\nGET plain\r\nGET b\r\n", false},
+		"one was in an earlier call": {"REG.DEL c", first + "GET a\r\nGET plain\r\nGET b\r\n", false},
+	} {
+		r := startRig(t, Config{})
+		c := r.dial() // a new connection lets 16 reads out
+		if test.earlier != "" {
+			r.answerWith(func(req *engine.Request) { req.Status = engine.Overloaded })
+			c.do(test.earlier)
+		}
+		waitOf := r.recordWaits()
+		r.hold()
+		before := r.server.Stats().BytesRead
+		c.sendRaw(test.pipeline)
+		r.await("the input", func(s Stats) bool { return s.BytesRead == before+uint64(len(test.pipeline)) })
+		r.age(held)
+		r.release()
+		for range 18 {
+			c.expect(`"v"`)
+		}
+		if wait := waitOf("plain"); wait >= held != test.counts {
+			t.Errorf("%s: it counts as having waited %v", name, wait)
+		}
+	}
+}
+
+func TestRegridsOwnCommandsAgeBehindALargeWriteThatStopsTheReading(t *testing.T) {
+	const held = 20 * time.Second
+	r := startRig(t, Config{})
+	waitOf := r.recordWaits()
+	r.hold()
+	c := r.dial()
+	ahead := strings.Repeat("REG.GET a\r\n", 16) + encode("REG.SET b "+megabyte[:maxReadAhead])
+	c.sendRaw(ahead)
+	r.awaitArrival(len(ahead))
+	const last = "REG.GET last\r\n"
+	c.sendRaw(last)
+	r.await("it to be dated", func(Stats) (dated bool) {
+		r.server.eachSession(func(s *session) {
+			dated = int(s.arrivals.dates[len(s.arrivals.dates)-1].end) == len(ahead)+len(last)
+		})
+		return dated
+	})
+	r.age(held)
+	r.release()
+	for range 18 {
+		c.expect(`"v"`)
+	}
+	if wait := waitOf("last"); wait < held {
+		t.Errorf("it counts as having waited %v", wait)
+	}
+}
+
+func TestAJobAndTheCommandsBehindItKeepTheirDeadlines(t *testing.T) {
+	const held = 20 * time.Second
+	for job, requests := range map[string]int{"WATCH k": 1, "SCAN 0": 1, "INFO": 0, "DBSIZE": 0} {
+		r := startRig(t, Config{})
+		var waits []time.Duration
+		r.answerWith(func(req *engine.Request) {
+			waits, req.Status = append(waits, req.Queued), engine.Unavailable
+		})
+		r.hold()
+		c := r.dial()
+		pipeline := "GET a\r\n" + job + "\r\nREG.GET b\r\n"
+		c.sendRaw(pipeline)
+		r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+		r.age(held)
+		r.release()
+		for range 3 {
+			c.read()
+		}
+		r.locked(func() {
+			for _, wait := range waits[len(waits)-1-requests:] {
+				if wait >= held == (job == "DBSIZE") {
+					t.Errorf("with %s, a request counts as having waited %v", job, wait)
+				}
+			}
+		})
+	}
+}
+
+func TestWritesWithShortRepliesNeedNoRoomForValues(t *testing.T) {
+	const each = 100
+	r := startRig(t, Config{})
+	r.hold()
+	c := r.dial()
+	pipeline := strings.Repeat("ONCE x:1 SET a 1\r\nONCE x:2 DEL b\r\n", each) + strings.Repeat("ONCE x:3 GETSET c 1\r\n", each)
+	c.sendRaw(pipeline)
+	r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+	if n := r.heldCount(); n != 2*each+16 {
+		t.Errorf("%d requests are in flight", n)
+	}
+}
+
+// If many began at full depth, their first writes would pass their deadlines.
+func TestABulkLoadWithoutIDsStartsSlowly(t *testing.T) {
+	r := startRig(t, Config{})
+	r.hold()
+	c := r.dial()
+	pipeline := strings.Repeat("SET a 1\r\n", 100)
+	c.sendRaw(pipeline)
+	r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+	r.awaitHeld(16)
 }
 
 func TestALargeReplyExcusesOnlyTheTimeToCarryIt(t *testing.T) {

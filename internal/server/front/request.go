@@ -53,7 +53,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
-	waited := s.arrivals.waited(s.worker.now, s.native)
+	waited := s.arrivals.waited(s.worker.now)
 	if refusal := s.admit(parsed, waited); refusal != "" {
 		s.worker.calls.give(c)
 		s.replyError(refusal)
@@ -67,9 +67,19 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 	s.prepare(c, parsed)
 	s.unrepeatable = s.unrepeatable || c.request.Kind == engine.Write && s.calls.length > 1
 	c.request.Queued = waited
-	c.expected = s.replyGuess
+	c.expected = 0
+	if !leavesAtOnce(&parsed) {
+		c.expected = max(s.replyGuess, 1)
+	}
 	s.count(c, 1)
 	s.submit(c)
+}
+
+// leavesAtOnce reports whether a command need not wait for room for its reply. That holds for a write
+// with an id whose reply is certain to be short, as it is if the write needs no right to read. Writes
+// without ids do wait, which slows the start of a bulk load: a loader does not retry what is refused.
+func leavesAtOnce(parsed *command.Parsed) bool {
+	return parsed.Joinable || parsed.HasID && parsed.Access == acl.Write
 }
 
 // count adds a request to the load, or takes it off.
@@ -80,7 +90,10 @@ func (s *session) count(c *call, sign int) {
 	bytes := sign * (len(c.request.Op) + c.commands()*requestOverhead)
 	s.requestBytes += bytes
 	change.requestBytes += bytes
-	change.expectedBytes += sign * c.expected
+	if c.expected > 0 {
+		s.reads += sign
+		change.expectedBytes += sign * c.expected
+	}
 }
 
 // admit returns the error with which to refuse an operation, if any.

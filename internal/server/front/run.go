@@ -26,7 +26,6 @@ func (s *session) joinRun(parsed *command.Parsed) bool {
 	}
 	s.count(last, -1)
 	req.Join(parsed.Op)
-	last.expected += s.replyGuess
 	s.count(last, 1)
 	return true
 }

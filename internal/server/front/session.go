@@ -37,6 +37,7 @@ type session struct {
 	calls        callQueue
 	inFlight     int
 	requestBytes int     // of those in flight
+	reads        int     // those in flight whose replies may hold a value
 	replyGuess   int     // the likely size of the next reply from the backend
 	unsent       int     // bytes of the answered calls and of the backlog
 	backlog      []chunk // encoded replies that the socket has not taken
@@ -87,8 +88,8 @@ func (s *session) open() {
 // stalled reports whether the next command must wait. Each reason ends with an event
 // of this session, so no other needs to wake it.
 func (s *session) stalled() bool {
-	expected := s.inFlight * s.replyGuess
-	return s.waitsForItself() || s.paced() && !s.refusesEarly() ||
+	expected := s.reads * s.replyGuess
+	return s.waitsForItself() || s.job != nil || s.paced() && !s.refusesEarly() ||
 		max(s.calls.length, s.inFlight) >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
 		expected >= maxExpectedBytes || expected >= busyExpectedBytes && s.expectedQuota().spent()
 }
@@ -97,7 +98,7 @@ func (s *session) stalled() bool {
 // doing: by a slow command ahead of it, or by replies that it has not read. Such a
 // wait counts toward no deadline.
 func (s *session) waitsForItself() bool {
-	return s.deferred != nil || s.wait != nil || s.job != nil || s.unsent >= maxUnsentBytes ||
+	return s.deferred != nil || s.wait != nil || s.job != nil && s.job.slow || s.unsent >= maxUnsentBytes ||
 		s.full && (s.server.heldQuota().halfSpent() || s.calls.length >= maxPipeline)
 }
 

@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -42,10 +43,14 @@ func (s *Server) execute(ctx context.Context, reqs []*engine.Request) (succeeded
 	if err := ctx.Err(); err != nil {
 		return 0, err // the client has gone
 	}
+	var waited time.Duration
+	if since, ok := ctx.Value(waitingSince{}).(time.Duration); ok {
+		waited = s.clock(time.Now()) - since
+	}
 	var pending sync.WaitGroup
 	pending.Add(len(reqs))
 	for _, req := range reqs {
-		req.Context = &pending
+		req.Context, req.Queued = &pending, waited
 	}
 	s.backend.Submit(reqs)
 	s.poller.Wake()

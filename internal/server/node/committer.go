@@ -20,6 +20,7 @@ type disk interface {
 	Commit(payload []byte, keepFrom uint64) error
 	SetLive(bytes int64)
 	LiveLimit() int64
+	Capacity() int64
 	Replenish()
 }
 
@@ -41,6 +42,8 @@ type committer struct {
 	// observe is told how long each commit took, and onLimit the disk's LiveLimit when that changes.
 	observe func(time.Duration)
 	onLimit func(live int64)
+	// onCapacity is told the disk's Capacity whenever that may have changed.
+	onCapacity func(bytes int64)
 
 	// run sleeps in sleeper, which has no sockets, but wakes it sooner than a channel.
 	sleeper *poll.Poller
@@ -57,14 +60,14 @@ type commit struct {
 	keepFrom uint64
 }
 
-func newCommitter(d disk, workers *poll.Poller, log *slog.Logger, observe func(time.Duration), onLimit func(int64)) (*committer, error) {
+func newCommitter(d disk, workers *poll.Poller, log *slog.Logger, observe func(time.Duration), onLimit, onCapacity func(int64)) (*committer, error) {
 	sleeper, err := poll.New()
 	if err != nil {
 		return nil, err
 	}
 	async, _ := d.(asyncDisk)
 	return &committer{
-		disk: d, async: async, workers: workers, log: log, observe: observe, onLimit: onLimit,
+		disk: d, async: async, workers: workers, log: log, observe: observe, onLimit: onLimit, onCapacity: onCapacity,
 		sleeper: sleeper, commits: make(chan commit, 1), failure: make(chan error, 1),
 	}, nil
 }
@@ -162,6 +165,7 @@ func (c *committer) store(ctx context.Context, commit commit) error {
 }
 
 func (c *committer) noteLimit() {
+	c.onCapacity(c.disk.Capacity())
 	before := c.limit
 	c.limit = c.disk.LiveLimit()
 	if c.limit == before {

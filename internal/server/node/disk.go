@@ -64,13 +64,14 @@ func (d *nodeDisk) enableAsync(workers *poll.Poller) error {
 	return err
 }
 
-func (d *nodeDisk) begin(payload []byte, keepFrom uint64) bool {
+func (d *nodeDisk) begin(payload []byte, keepFrom uint64) (begun bool) {
 	if d.writer == nil || !d.changing.TryLock() {
 		return false
 	}
 	defer d.unlock()
 	d.startTiming()
-	return d.Begin(d.writer, payload, keepFrom)
+	d.workers.MayBlock(func() { begun = d.Begin(d.writer, payload, keepFrom) })
+	return begun
 }
 
 func (d *nodeDisk) end() (ended bool, took time.Duration, err error) {

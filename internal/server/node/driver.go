@@ -73,7 +73,7 @@ func newDriver(core *shard.Set, disk disk, log *slog.Logger, observe func(time.D
 		d.runners = append(d.runners, &runner{driver: d, shard: i})
 	}
 	onLimit := func(live int64) { d.post(func(core *shard.Set) { core.SetDiskLimit(live) }) }
-	if d.committer, err = newCommitter(disk, poller, log, observe, onLimit); err != nil {
+	if d.committer, err = newCommitter(disk, poller, log, observe, onLimit, core.File.SetCapacity); err != nil {
 		poller.Close()
 		return nil, err
 	}

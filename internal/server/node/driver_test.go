@@ -38,8 +38,9 @@ func (d *scriptedDisk) LiveLimit() int64 {
 	return 0
 }
 
-func (d *scriptedDisk) Replenish()    {}
-func (d *scriptedDisk) SetLive(int64) {}
+func (d *scriptedDisk) Capacity() int64 { return 0 }
+func (d *scriptedDisk) Replenish()      {}
+func (d *scriptedDisk) SetLive(int64)   {}
 
 // solo is the driver and the committer of a cluster of one, with no peers.
 type solo struct {

@@ -29,6 +29,7 @@ func (n *Node) tendDisk(ctx context.Context) error {
 			renewed, markerErr = disk.RenewMarker()
 			return disk.Tend()
 		})
+		n.data.core.File.SetCapacity(disk.Capacity())
 		if err == nil {
 			err = disk.SyncPulse()
 		}

@@ -93,7 +93,7 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
 	if len(n.Output.Records) > n.RecordLimit {
 		return false
 	}
-	if s.refusesGrowth(fresh) && c.Key[0] != HeaderSpace && s.registers.Grows(place.Record(), c) {
+	if s.refusesGrowth(fresh) && c.Key[0] != HeaderSpace && s.grows(place.Record(), c) {
 		return false
 	}
 	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, fresh)
@@ -113,17 +113,18 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
 
 // refusesGrowth reports whether a state that takes more room must be left to other members.
 func (s *Slot) refusesGrowth(fresh bool) bool {
-	return !fresh && s.node.outOfMemory() || s.node.DiskNearlyOut && s.dispensable()
+	return !fresh && s.node.outOfMemory() || s.node.DiskAtBrim
 }
 
-// dispensable reports whether the slot seems to be served by a majority with room, without this member. Should the
-// owner need it after all, that one steps down, and the next takeover brings this member up to date.
-func (s *Slot) dispensable() bool {
-	self := s.node.self
-	return s.owner != self && s.hard.floor.Epoch == s.hard.promise && !s.node.Upgrading &&
-		s.header.Majority(func(m *quorum.Member) bool {
-			return m.Peer != self && m.Present() && m.Peer.Heard() && !m.Peer.Stalled && !m.Peer.DiskFull
-		})
+// grows excuses what a state gains by losing its value: a few bytes, and a receipt while the disk has
+// room for it. Owners allow such a delete or expiry, so a majority that refused it would stop the slot.
+func (s *Slot) grows(held table.Record, c *table.Change) bool {
+	n := s.node
+	deletes := n.HasValue != nil && held.Live() && n.HasValue(held.Head()) && !n.HasValue(c.Head)
+	if deletes && (c.Receipts <= held.Receipts() || n.DiskAtBrim && n.DiskTakesReceipts && !n.outOfMemory()) {
+		return false
+	}
+	return s.registers.Grows(held, c)
 }
 
 // acceptAs stores a state that was not proposed just now, under the given ballot.

@@ -67,7 +67,7 @@ func (c *candidate) judge() basis {
 	case !c.header.Votes(s.node.self):
 		return noQuorum
 	case c.survives(quorum.MaxMembers, false):
-		return byTrust
+		return c.allowForFull()
 	case c.survives(quorum.MaxMembers, true):
 		return byAll
 	case !c.unopposed():
@@ -80,6 +80,31 @@ func (c *candidate) judge() basis {
 		return afterGrace
 	}
 	return byAssumption
+}
+
+// allowForFull judges a trusted majority. If that needs a full member, it may never accept the
+// sweep, nor so choose a header that names anyone else. So untrusted members with room are waited for, and
+// named as if there were no such majority. Every quorum byTrust is also one byAll.
+func (c *candidate) allowForFull() basis {
+	trusted := func(m *quorum.Member) bool {
+		el := c.elector(m.Peer)
+		return el != nil && el.agrees && m.Trusts(el.grant)
+	}
+	if c.header.Majority(func(m *quorum.Member) bool { return trusted(m) && !m.Peer.Full() }) {
+		return byTrust
+	}
+	found := byTrust
+	for i := range c.header.Members {
+		m := &c.header.Members[i]
+		switch el := c.elector(m.Peer); {
+		case el == nil || m.Roles == 0 || m.Peer.Full() || m.Peer.Stalled || trusted(m):
+		case el.agrees:
+			return byAll
+		case !el.answered:
+			found = noQuorum
+		}
+	}
+	return found
 }
 
 func (n *Node) oldDisksAssumed() int {

@@ -314,7 +314,9 @@ func (c *candidate) win() {
 	}
 	l.emit(Elected, nil, 0)
 	l.beBusy()
-	if c.sweepWillSuffice() {
+	// A forwarder of the previous release keeps a connection's order only if an owner's word
+	// on an unfinished write is final, which it is not until the sweep is chosen.
+	if c.sweepWillSuffice() && !s.node.Upgrading {
 		l.beginServing()
 	}
 }

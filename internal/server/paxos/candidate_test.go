@@ -62,6 +62,18 @@ func TestNoReplyLeavesBeforeATakeoversSweepIsChosen(t *testing.T) {
 	c.expect(read() && written(), "the replies never leave")
 }
 
+func TestNoOperationRunsBeforeTheSweepIsChosenDuringAnUpgrade(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.isolate(1)
+	owner := c.nodes[2]
+	owner.Upgrading = true
+	owner.slot().Campaign(nil)
+	c.stopWhen(func() bool { return owner.leader() != nil }, 3)
+	c.expect(owner.leader() != nil && !owner.leader().Serves(), "it does not await its sweep")
+	c.unstick(3)
+	c.expect(owner.leader().Serves(), "it never serves")
+}
+
 func TestNoOperationRunsWhileAMajorityHasYetToBeCaughtUp(t *testing.T) {
 	c := staggered(t, 40<<10)
 	owner := c.nodes[2]

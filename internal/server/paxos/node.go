@@ -43,8 +43,11 @@ type Node struct {
 	RecordLimit int
 	// MemoryLimit is the table's size from which it takes growth only in states that have just been proposed.
 	MemoryLimit int64
-	// DiskNearlyOut says that much of a full disk's reserve has gone to growth.
-	DiskNearlyOut bool
+	// DiskAtBrim says that it takes no growth but that of deletes, and DiskTakesReceipts that
+	// those may then add a receipt.
+	DiskAtBrim, DiskTakesReceipts bool
+	// HasValue, if it is set, tells from a register's head whether the state has a value.
+	HasValue func(head []byte) bool
 	// AutoResume lets a bare majority of once-trusted members serve after the grace, on the
 	// operator's standing word that no disk is ever put back to an old copy.
 	AutoResume bool

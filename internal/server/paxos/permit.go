@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"math"
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
@@ -127,6 +128,10 @@ func (n *Node) found(id uint16, epoch uint32, members []quorum.NodeID) {
 		h.Members = append(h.Members, quorum.Member{Peer: n.peers.Peer(member), Roles: quorum.InBoth})
 	}
 	s, first := n.open(id), table.Ballot{Epoch: epoch, Seq: 1}
+	// No one would send this header again, so it is stored whatever awaits the disk, as a promise is.
+	limit := n.RecordLimit
+	n.RecordLimit = math.MaxInt
+	defer func() { n.RecordLimit = limit }()
 	if s.acceptAs(table.Change{Key: headerKey, Head: h.Append(nil), FirstBallot: first}, first) {
 		s.hard.promise, s.hard.floor = max(s.hard.promise, epoch), first
 		s.hard.grant, s.hard.grantee = first, 0 // A founder is a onceTrusted, under no incarnation.

@@ -50,8 +50,11 @@ func (h *head) expired() bool { return h.expiry.set && h.expiry.left <= 0 }
 
 // idle reports whether an encoded head has a value, and nothing that time would change.
 func idle(head []byte) bool {
-	return len(head) > 0 && head[0]&(hasInline|hasChain) != 0 && head[0]&(hasDeadline|hasLease|hasReceipts) == 0
+	return HasValue(head) && head[0]&(hasDeadline|hasLease|hasReceipts) == 0
 }
+
+// HasValue reports whether an encoded head has one, expired or not.
+func HasValue(head []byte) bool { return len(head) > 0 && head[0]&(hasInline|hasChain) != 0 }
 
 // Timed reports whether an encoded head has a lease or an expiry.
 func Timed(head []byte) bool { return len(head) > 0 && head[0]&(hasDeadline|hasLease) != 0 }

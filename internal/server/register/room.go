@@ -88,6 +88,8 @@ func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool
 		return true
 	case level == ceiling.Reached:
 		return deleted && (receipt == 0 || receipt+packCost <= len(before.value))
+	case level == ceiling.DeletesOnly && !deleted:
+		return false
 	case level >= ceiling.Full && grew, level >= ceiling.Scarce && r.expiry.set && !before.expiry.set:
 		return false
 	case receipt == 0:

@@ -13,3 +13,22 @@ func (s *Store) LiveLimit() int64 {
 	live := sort.Search(extents, func(live int) bool { return 3*live+minMargin+2*live/marginShare > extents })
 	return max(int64(live)*size, 1)
 }
+
+// Capacity is about how many bytes of commits the file could keep, if it took all the room that
+// the file system had at the last Tend or Replenish. It is zero if that is not known. Any goroutine
+// may call it.
+func (s *Store) Capacity() int64 { return s.capacity.Load() }
+
+func (s *Store) measure() {
+	var free int64
+	if !s.Full() { // A refusal counts for more than the file system's word, which leaves out quotas.
+		var err error
+		if free, err = s.file.Free(); err != nil {
+			s.capacity.Store(0)
+			return
+		}
+	}
+	// The oldest extent is kept whole, though little of it may be needed.
+	extents := int64(len(s.space.kept)+s.space.spare-1) + free/s.space.extentSize
+	s.capacity.Store(max(extents*int64(s.layout.holds(s.label.extentSize)-headerSize), 1))
+}

@@ -122,6 +122,7 @@ func (s *Store) Tend() error {
 	if err := s.tendRunRecord(); err != nil {
 		return err
 	}
+	s.measure()
 	return s.beat()
 }
 

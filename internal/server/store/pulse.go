@@ -33,10 +33,11 @@ func (s *Store) stoppedWithinLease() bool {
 
 // beat touches the pulse, until it has passed the lease of a node that has nothing more to write.
 func (s *Store) beat() error {
-	if at, exists := s.pulse.Changed(); exists && s.runRecord.writesUntil < at && at <= s.file.Now() {
+	at, exists := s.pulse.Changed()
+	if exists && s.runRecord.writesUntil < at && at <= s.file.Now() {
 		return nil
 	}
-	if s.changedLate() {
+	if exists && s.changedLate() { // A missing pulse counts as late already, so making one can only help.
 		return nil
 	}
 	if s.unsynced { // The lease may be only in a cache.

@@ -61,6 +61,31 @@ func TestAStalledWriteIsNoSign(t *testing.T) {
 	}
 }
 
+// These starts find no pulse, and a file that is not within a lease.
+func TestAWriteThatStallsBeforeTheFirstTendIsNoSign(t *testing.T) {
+	starts := map[string]func(*machine){
+		"a new file": func(m *machine) {
+			m.file, m.marker, m.tried = &fakedisk.File{Clock: m.file.Clock}, &fakedisk.Marker{}, map[uint64][]byte{}
+		},
+		"a file whose owner was changed after a clean stop": func(m *machine) { m.file = m.file.Overwritten() },
+	}
+	for name, prepare := range starts {
+		m, pass := clockedMachine(t)
+		pass(time.Hour)
+		m.pulse = &fakedisk.Pulse{Clock: m.file.Clock}
+		prepare(m)
+		m.mustStart()
+		m.mustCommit(1, 10, 9)
+		pass(time.Minute)
+		m.file.Lag = int64(time.Minute)
+		m.mustCommit(1, 10, 9)
+		m.file.Lag = 0
+		if m.reboot(); m.Old() != 0 {
+			t.Errorf("%s: the sign is %q", name, m.Old())
+		}
+	}
+}
+
 func TestThePulseHidesNoCopyThatItsNodeOutlived(t *testing.T) {
 	cases := map[string]func(m *machine, pass func(time.Duration)){
 		"it wrote on": func(m *machine, pass func(time.Duration)) {

@@ -57,6 +57,8 @@ type File interface {
 	// Release gives the room of a range back. Its contents become unspecified.
 	Release(offset, length int64) error
 	Truncate(size int64) error
+	// Free returns about how much more room Allocate could secure.
+	Free() (int64, error)
 	// Touch sets the time of the last change to the present, durably, which Sync need not do.
 	Touch() error
 	// Stat returns the file's identity, and when anything last changed it.
@@ -126,6 +128,7 @@ type Store struct {
 	full             atomic.Bool
 	format           atomic.Uint32
 	allocated, used  atomic.Int64
+	capacity         atomic.Int64
 	written, commits atomic.Uint64
 }
 
@@ -372,6 +375,7 @@ func (s *Store) publish(full bool) {
 	s.full.Store(full)
 	s.used.Store(int64(len(s.space.kept)) * s.space.extentSize)
 	s.allocated.Store(s.space.offset(len(s.space.kept) + s.space.spare))
+	s.measure()
 }
 
 // SetLive says how many bytes it would take to store all states afresh. The

@@ -134,6 +134,12 @@ func (r Record) When() When {
 // SetCommit changes the Commit of the record's When.
 func (r Record) SetCommit(commit uint32) { r.fixed().commit = commit }
 
+// Receipts returns how many the state holds.
+func (r Record) Receipts() uint32 {
+	count, _ := r.receipts()
+	return count
+}
+
 func (r Record) receipts() (count, bytes uint32) {
 	s := r.shape()
 	if s&hasReceipts == 0 {

@@ -72,6 +72,8 @@ var cases = map[string]testCase{
 	"cut-off-subscriber":    {run: cutOffSubscriber, but: noSubscriptions},
 	"blind-subscriber":      {run: blindSubscriber, but: noSubscriptions},
 	"key-out-of-reach":      {run: keyOutOfReach, but: noSubscriptions},
+	"key-behind-a-busy-one": {run: keyBehindABusyOne, but: noSubscriptions},
+	"frozen-in-turn":        {run: frozenInTurn, but: noSubscriptions},
 	"key-without-majority":  {run: keyWithoutMajority, but: noSubscriptions},
 	"frozen-wait":           {run: frozenWait},
 	"lease-renews":          {run: leaseRenews},

@@ -121,6 +121,47 @@ func keyOutOfReach(s *scene) {
 	s.awaitValue(answers, "new")
 }
 
+// In keyBehindABusyOne the node closes the connection only once, and the other key keeps changing.
+func keyBehindABusyOne(s *scene) {
+	s.open(request{})
+	busy := "other:" + s.key
+	answers, node := s.subscribe(request{OtherKey: busy})
+	node.Mute(s.key)
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if c.Proxy == node && command.Is("EXISTS", s.key) {
+			return cutOff(command)
+		}
+		return pass
+	})
+	node.CutAll()
+	s.write("new")
+	s.eventually("the value comes", func() bool {
+		_, err := s.direct.Add(s.Context(), busy, 1)
+		must(s.T, err)
+		for len(answers) > 0 {
+			if s.next(answers)[0].Value == "new" {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// In frozenInTurn the timeout is over once the first node has been left, so a third is not tried in silence.
+func frozenInTurn(s *scene) {
+	s.open(request{Timeout: brief.Milliseconds()})
+	answers, _ := s.subscribe(request{})
+	freezeAt := []string{"EXISTS", "SUBSCRIBE"}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if len(freezeAt) > 0 && command.Is(freezeAt[0]) {
+			freezeAt = freezeAt[1:]
+			return s.frozen(command)
+		}
+		return pass
+	})
+	s.awaitError(answers)
+}
+
 func keyWithoutMajority(s *scene) {
 	s.open(request{Timeout: brief.Milliseconds()})
 	answers, _ := s.subscribe(request{OtherKey: "other:" + s.key})

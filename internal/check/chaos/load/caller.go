@@ -71,12 +71,12 @@ func (c *caller) anyNode() *Endpoint {
 	return all[c.rng.IntN(len(all))]
 }
 
-// pace holds the caller to its share of the rate. Time lost to a fault is not
+// pace holds the caller to its share of the rate, until stop ends. Time lost to a fault is not
 // made up.
-func (c *caller) pace() {
+func (c *caller) pace(stop context.Context) {
 	now := c.Now()
 	if c.due > now {
-		wait.For(c.ctx, time.Duration(c.rng.Float64()*2*float64(c.due-now)))
+		wait.For(stop, time.Duration(c.rng.Float64()*2*float64(c.due-now)))
 	}
 	c.due = max(c.due, now-50*time.Millisecond)
 }

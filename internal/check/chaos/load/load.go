@@ -133,7 +133,7 @@ func (l *Load) Run(ctx, stop context.Context) {
 	repeat := func(visit func(*caller)) func(*caller) bool {
 		return func(c *caller) bool {
 			visit(c)
-			c.pace()
+			c.pace(stop)
 			return stop.Err() == nil
 		}
 	}

@@ -86,7 +86,7 @@ type PhaseCounts struct {
 	Late int64
 	// SlowRefusals counts commands that a node held though it had long been cut off.
 	SlowRefusals int64
-	// JustStarted counts the SlowRefusals of a process that had not run for that long.
+	// JustStarted counts the SlowRefusals of a process that had not run for that long when it answered.
 	JustStarted int64
 }
 
@@ -181,7 +181,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	}
 	if wait > atOnce && e.CutOff.covers(c.Call-cutOffNotice, now) {
 		p.SlowRefusals++
-		if e.wasDown(c.Call-cutOffNotice, c.Call) {
+		if e.wasDown(now-cutOffNotice, c.Call) {
 			p.JustStarted++
 		} else {
 			t.sample(slowRefusal, e, c, problem, wait)

@@ -16,6 +16,7 @@ func TestExcusesLeaveTheTotalsAlone(t *testing.T) {
 		"no excuse":     {sent - time.Second, sent - time.Second, PhaseCounts{}},
 		"an old id":     {sent - 2*time.Minute, 0, PhaseCounts{OldIDs: 1}},
 		"a new process": {sent, sent - 100*time.Millisecond, PhaseCounts{JustStarted: 1}},
+		"a slow start":  {sent, sent - 500*time.Millisecond, PhaseCounts{}},
 		"a later crash": {sent, sent + 100*time.Millisecond, PhaseCounts{}},
 	} {
 		l := New(Config{RetryWindow: time.Minute})

@@ -232,6 +232,15 @@ var mistakes = []mistake{
 	{name: "a lent write that runs behind a later one", aim: "--faults=crash,link-reset", edits: []edit{
 		{"engine/execute/execute.go", "return !x.open(t, o.Key, o.Hash).register.RanLent(o.Op)", "return false"},
 	}},
+	{name: "a resending behind a later request that was answered", aim: "--faults=link-reset", edits: []edit{
+		{"engine/forward/order.go", "status == OK || status == Unknown", "status == Unknown"},
+	}},
+	{name: "a resending behind a later write that was given up", story: "ALaterWriteThatWasGivenUp", edits: []edit{
+		{"engine/forward/order.go", "status == OK || status == Unknown", "status == OK"},
+	}},
+	{name: "no warning to a try that was turned away", story: "WhenOnlyTheAnswerToItsWriteIsLost", edits: []edit{
+		{"engine/forward/resend.go", "!t.overtaken && writesBehind[req.stream()]", "false"},
+	}},
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
 		{"engine/link/timeofday/vote.go", "v.clock; v.held {", "v.clock; false {"},
 	}},

@@ -79,7 +79,13 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	return (x.rounds.waitingBytes >= x.Limits.CostlyWindow || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+	window := x.Limits.CostlyWindow
+	if o.Kind.Writes() {
+		// Each member stores the writes of as many owners as it has fellows. Together they take half
+		// of its room, so that they hear that it is full before it reaches its brim.
+		window = min(window, x.Disk.Room()/(2*len(t.leader.Slot().Header().Members)))
+	}
+	return (x.rounds.waitingBytes >= window || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {

@@ -38,8 +38,6 @@ type Parts struct {
 	Clock  *timing.Clock
 	Limits *limit.Limits
 	Random *rand.Rand
-	// Awaits reports whether another engine of this node has yet to yield a slot to this one.
-	Awaits func(slot uint16) bool
 }
 
 // Stats count the operations run, those that a batch had no time for, and the rounds of replies.
@@ -166,10 +164,6 @@ func (x *Executor) PrefetchReplies(events []paxos.Event) {
 // Execute runs an operation, if this node serves the epoch that it is meant for.
 func (x *Executor) Execute(o *forward.Operation) {
 	switch t := x.serving(o.Slot, o.Epoch); {
-	case t == nil && x.Awaits(o.Slot):
-		// A misdirected try is sent again, which is in order only if no later one can run in
-		// that epoch. But a slot keeps its epoch when it comes to this engine.
-		x.refuse(o.From)
 	case t == nil:
 		x.Router.Reply(o.From, msg.Misdirected, nil)
 	case o.Deadline <= x.Clock.Now || x.overtaken(t, o):

@@ -8,8 +8,8 @@ import (
 )
 
 // This file is about running out of room, on disk or in memory. A node says in every frame
-// how full it is, and owners then refuse the operations that would add to what it holds. So an
-// accept that has just been proposed is never refused, and deletes always get through.
+// how full it is, and owners then refuse the operations that would add to what it holds. So only
+// a member that the others can do without is offered more than fits, and deletes get through.
 
 func (x *Executor) memoryUse() ceiling.Use {
 	own := x.Node.Tables.Usage()
@@ -32,16 +32,13 @@ func (x *Executor) Tight() bool {
 
 // DiskLevel returns how full this node's disk is.
 func (x *Executor) DiskLevel() ceiling.Level {
-	if x.DiskLimit == 0 {
+	switch {
+	case x.Disk.AtBrim():
+		return x.Disk.BrimLevel()
+	case x.DiskLimit == 0:
 		return ceiling.Roomy
 	}
 	return max(x.diskUse().Level(x.DiskLimit), ceiling.Full)
-}
-
-// DiskNearlyOut reports whether a full disk holds half as much again as it has room for. With much more,
-// the file could not be written anew, and so deletes could never free any of it.
-func (x *Executor) DiskNearlyOut() bool {
-	return x.DiskLimit != 0 && x.diskUse().Total >= x.DiskLimit+x.DiskLimit/2
 }
 
 // receiptShare lets receipts have the memory that values leave.
@@ -54,10 +51,10 @@ func (x *Executor) receiptShare() int64 {
 //
 // A disk can be filled by something else, so only a majority need have room there. The
 // owner's own is not special: it is about to hand the slot over, and would store the same
-// growth as a member. Memory is filled by data alone, and a member that fell ever further
-// behind would be a copy lost for good, so every member that is alive must have room.
+// growth as a member, up to its brim. Memory is filled by data alone, and a member that fell ever
+// further behind would be a copy lost for good, so every member that is alive must have room.
 func (x *Executor) fullness(h *quorum.Header) (ceiling.Level, op.Fault) {
-	memory, disk := x.MemoryLevel(), ceiling.Roomy
+	memory, disk := x.MemoryLevel(), x.Disk.BrimLevel()
 	if x.Health.AnyFull() {
 		for _, m := range h.Members {
 			if m.Peer.Alive {

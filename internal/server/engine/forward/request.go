@@ -104,6 +104,8 @@ type transit struct {
 	ticket uint64
 	// doubtful says that some try may have run.
 	doubtful bool
+	// passed says that a later request of its slot has ended and may have run, and overtaken that one of its stream has.
+	passed, overtaken bool
 	// lane is that of the id which a Write has been lent, if any.
 	lane lanes.Lane
 }

@@ -2,37 +2,31 @@ package forward
 
 import "github.com/regrid/regrid/internal/server/paxos/msg"
 
-// This file keeps a connection's order when its requests are sent again. Any of
-// their first tries may have run, and not only a prefix of them: an owner can
+// This file keeps the second rule of a connection's order, for requests that are sent again
+// together. Any of their first tries may have run, and not only a prefix of them: an owner can
 // refuse one and run the next. So a request must not run now if a later write of
 // its connection to that key already has. Ahead of the requests, the router
 // therefore names each such write, and the owner notes those that have run.
 
-// stream is one connection's requests for one key.
-type stream struct {
-	session uint64
-	key     string
-}
-
-// sortOut fails the requests that may have run and cannot be sent again: a write
-// with no id, and all that precedes one in its stream.
+// sortOut fails the requests that cannot be sent again: those that are overtaken, and writes with
+// no id that may have run. It goes backward, since such a write overtakes the rest of its stream.
+//
+// An owner heeds warnings only for requests in doubt. So all that precedes a write in doubt counts
+// as in doubt too, even if its own try was turned away.
 func (r *Router) sortOut(rt *route) {
-	var blocked map[stream]bool
+	var writesBehind map[stream]bool
 	for next := rt.last; next != nil; {
-		req := next
-		next = req.transit.previous
-		if !req.transit.doubtful {
-			continue
-		}
-		id := stream{req.Session, string(req.Key)}
-		if !req.repeatable() && req.Session != 0 {
-			if blocked == nil {
-				blocked = map[stream]bool{}
-			}
-			blocked[id] = true
-		}
-		if !req.repeatable() || blocked[id] {
+		req, t := next, &next.transit
+		next = t.previous
+		t.doubtful = t.doubtful || !t.overtaken && writesBehind[req.stream()]
+		switch {
+		case t.overtaken || t.doubtful && !req.repeatable():
 			r.fail(rt, req, Overloaded)
+		case t.doubtful && req.Kind.Writes() && req.Session != 0:
+			if writesBehind == nil {
+				writesBehind = map[stream]bool{}
+			}
+			writesBehind[req.stream()] = true
 		}
 	}
 }
@@ -51,7 +45,7 @@ func (r *Router) warn(rt *route) (warned bool) {
 		if begun == nil {
 			begun = map[stream]bool{}
 		}
-		id := stream{req.Session, string(req.Key)}
+		id := req.stream()
 		if begun[id] && req.Kind.Writes() {
 			r.sendWarning(rt, warning{req, try})
 			warned = true

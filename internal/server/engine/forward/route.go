@@ -25,6 +25,8 @@ type route struct {
 	learnedAt                time.Duration
 	// search is nil until the members have been asked for the owner.
 	search *search
+	// passed lists, in order, the requests that are passed and not overtaken. So Limits.Pending bounds it.
+	passed map[stream][]*Request
 }
 
 func (r *Router) route(slot uint16) *route { return r.routes.At(int(slot)) }
@@ -41,7 +43,7 @@ func (rt *route) clear() bool {
 }
 
 func (r *Router) enqueue(rt *route, req *Request) {
-	req.transit.previous = rt.last
+	req.transit.previous, req.transit.passed = rt.last, false
 	if rt.last == nil {
 		rt.first = req
 	} else {
@@ -74,6 +76,9 @@ func (r *Router) fail(rt *route, req *Request, status Status) {
 
 func (r *Router) finish(rt *route, req *Request, status Status) {
 	previous, next := req.transit.previous, req.transit.next
+	if previous != nil || req.transit.passed {
+		rt.keepOrder(req, status)
+	}
 	if previous == nil {
 		rt.first = next
 	} else {

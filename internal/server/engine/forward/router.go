@@ -100,7 +100,7 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 	}
 	rt := r.route(req.Slot)
 	rt.slot = req.Slot
-	if !rt.usable() && r.cutOff(rt) {
+	if (!rt.usable() || r.usableInName(rt)) && r.cutOff(rt) {
 		r.askForOwner(rt)
 		r.complete(req, Unavailable)
 		return

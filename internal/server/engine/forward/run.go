@@ -91,7 +91,7 @@ func (r *Router) splitQueued(rt *route) {
 		return
 	}
 	next := rt.first
-	rt.first, rt.last = nil, nil
+	rt.first, rt.last, rt.passed = nil, nil, nil
 	for next != nil {
 		req := next
 		next, req.transit.next = req.transit.next, nil

@@ -145,7 +145,16 @@ func (r *Router) askMembers(rt *route) {
 
 // hopeless reports whether a route has requests, all of which should fail now.
 func (r *Router) hopeless(rt *route) bool {
-	return rt.first != nil && !rt.usable() && (rt.inFlight == 0 || rt.stranded()) && r.cutOff(rt)
+	if rt.usable() {
+		return rt.first != nil && r.usableInName(rt) && r.cutOff(rt)
+	}
+	return rt.first != nil && (rt.inFlight == 0 || rt.stranded() || r.Links.Liveness.Stale(rt.sentTo)) && r.cutOff(rt)
+}
+
+// usableInName reports whether a usable route may be so only because stale peers count as alive.
+func (r *Router) usableInName(rt *route) bool {
+	peers := r.Links.Liveness
+	return peers.SomeStale() && (rt.owner == r.Links.Self() || peers.Stale(rt.owner))
 }
 
 // cutOff reports whether the slot has been without a majority for so long that

@@ -22,7 +22,7 @@ func (r *Router) Yield(slot uint16, to *Router) {
 		}
 		to.enqueue(heir, req)
 	}
-	rt.first, rt.last, rt.unsent = nil, nil, nil
+	rt.first, rt.last, rt.unsent, rt.passed = nil, nil, nil, nil
 	to.recall(heir)
 }
 

@@ -98,12 +98,13 @@ func (s *Set) Up(id quorum.NodeID, incarnation, run uint64) {
 	s.Paths.DirectUp(p)
 }
 
-// connect begins a link of either kind, which counts as a frame with no flags.
+// connect begins a link of either kind, which counts as an old frame with no flags: a greeting
+// may have waited, and does not show that the peer hears this node.
 func (s *Set) connect(p *quorum.Peer, incarnation, run uint64) {
 	s.Liveness.LinkOpened(p, incarnation)
 	s.Outbox.Open(p, run)
 	s.Pacer.Reset(p)
-	s.hear(p, 0)
+	s.hear(p, 0, timing.Never)
 }
 
 // Down reports that a peer's direct link has ended.

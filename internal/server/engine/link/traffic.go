@@ -49,16 +49,16 @@ func (s *Set) unpack(from *quorum.Peer, data []byte) (frame.Inbound, error) {
 		in.Delay = delay
 		s.Time.Read(from, prefix.Wall, trip)
 	}
-	s.hear(from, prefix.Flags)
+	s.hear(from, prefix.Flags, in.Delay)
 	return in, nil
 }
 
-func (s *Set) hear(from *quorum.Peer, flags frame.Flags) {
+func (s *Set) hear(from *quorum.Peer, flags frame.Flags, delay time.Duration) {
 	if s.Health.Read(from, flags) && s.Liveness.Concerns(from) {
 		s.HealthChanged = true
 	}
 	wasAlive := from.Alive
-	if s.Liveness.Read(from, flags) {
+	if s.Liveness.Read(from, flags, delay) {
 		s.Outbox.Touch(from)
 	}
 	if from.Alive && !wasAlive && s.Liveness.Neighbour(from) {

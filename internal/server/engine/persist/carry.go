@@ -65,6 +65,10 @@ type cursor struct {
 const (
 	// shrinkStep is what a commit carries when live data has shrunk.
 	shrinkStep = 256 << 10
+	// passStep is the size to which a pass fills each commit.
+	passStep = 1 << 20
+	// wholeShare is the part of Limits.UnstoredBytes up to which a pass keeps a turn in one commit.
+	wholeShare = 4
 	// skipCost is the credit that it takes to skip a record. It is about twice a small
 	// record's size, since looking at one costs the processor as much as storing it.
 	skipCost = 128
@@ -97,9 +101,9 @@ func (c *carrier) ordinal(commit uint64) uint32 { return uint32(commit + 1 - c.f
 // first has the oldest commit.
 func (c *carrier) part() part {
 	held := c.node.Tables.Usage()
-	p := part{holdings{int64(c.turns.Len()), held.Records, held.Bytes}, needsNothing}
+	p := part{holdings: holdings{int64(c.turns.Len()), held.Records, held.Bytes, held.ReceiptBytes}, keepFrom: needsNothing}
 	if c.turns.Len() > 0 {
-		p.keepFrom = c.turns.Nth(0).commit
+		p.keepFrom, p.keepOffset = c.turns.Nth(0).commit, c.turns.Nth(0).offset
 	}
 	return p
 }
@@ -133,11 +137,17 @@ func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 	c.enlist()
 	own := earnings(len(payload), c.file.full)
 	c.earn(c.file.earned + own)
+	if c.file.passUntil != 0 {
+		return c.addToPass(payload)
+	}
 	if c.keptBytes() <= c.limits.KeptBytes || !c.behind() {
 		c.credit = min(c.credit, 0)
 		return payload, false
 	}
 	later := max(c.credit-max(int(own), c.limits.CarryBytes), 0)
+	if c.credit-later > c.file.room {
+		later = c.credit - c.file.room
+	}
 	c.credit -= later
 	for c.credit > 0 && c.behind() {
 		before := len(payload)
@@ -171,9 +181,35 @@ func (c *carrier) earn(earned int64) {
 	}
 }
 
+// passing reports whether the engine has yet to do its part of a pass.
+func (c *carrier) passing() bool { return c.needsBefore(c.file.passUntil) }
+
+// addToPass is add in a pass, which has room for one turn of each slot and no more. A turn from
+// before it would not count. Each goes into one commit if it can, so that a restart wastes none.
+func (c *carrier) addToPass(payload []byte) (_ []byte, more bool) {
+	if c.passing() && c.underWay.commit < c.file.passUntil {
+		c.underWay = mark{}
+	}
+	// New records may not outrun it, or they would use their allowance up.
+	least, most := int(earnings(len(payload), true)), len(payload)+c.limits.UnstoredBytes/wholeShare
+	if c.file.openBytes < passStep {
+		least, more = max(least, c.limits.CarryBytes), true
+	}
+	for done := 0; c.passing() && len(payload) < most && (done < least || c.underWay.commit != 0); {
+		before := len(payload)
+		c.credit = c.limits.CarryBytes
+		payload = c.goOn(payload, c.turns.Nth(0).slot)
+		done += len(payload) - before
+	}
+	c.credit = 0
+	return payload, more && c.passing()
+}
+
 // behind reports whether some slot needs a commit before the watermark.
-func (c *carrier) behind() bool {
-	return c.turns.Len() > 0 && c.turns.Nth(0).commit < c.file.watermark.commit
+func (c *carrier) behind() bool { return c.needsBefore(c.file.watermark.commit) }
+
+func (c *carrier) needsBefore(commit uint64) bool {
+	return c.turns.Len() > 0 && c.turns.Nth(0).commit < commit
 }
 
 // goOn takes the next step of a slot's turn.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/timing"
@@ -66,6 +67,7 @@ const unjoined = math.MaxUint64
 func New(file *File, node *paxos.Node, outbox *frame.Outbox, clock *timing.Clock, limits *limit.Limits) *Disk {
 	node.RecordLimit = limits.UnstoredBytes
 	d := &Disk{node: node, outbox: outbox, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
+	d.view.room = math.MaxInt
 	d.carrier = carrier{node: node, limits: limits, file: &d.view}
 	return d
 }
@@ -79,7 +81,26 @@ func (d *Disk) Durable() bool { return d.unjoined() == 0 && !d.Waiting() }
 func (d *Disk) Waiting() bool { return d.needed > d.view.stored }
 
 // Backlogged reports whether so much awaits the disk that writes should be refused.
-func (d *Disk) Backlogged() bool { return d.view.openBytes+d.unjoined() > d.limits.UnstoredBytes }
+func (d *Disk) Backlogged() bool {
+	return d.view.openBytes+d.unjoined() > d.limits.UnstoredBytes || d.unjoined() >= d.view.room
+}
+
+// Room returns how many bytes of new records the disk has room for in this step.
+func (d *Disk) Room() int { return d.view.room }
+
+// AtBrim reports whether the disk could not write more live data anew, as it must to free any.
+func (d *Disk) AtBrim() bool { return d.view.brim.reached }
+
+// BrimLevel returns what the brim lets owners propose, which is everything until it is reached.
+func (d *Disk) BrimLevel() ceiling.Level {
+	switch {
+	case !d.view.brim.reached:
+		return ceiling.Roomy
+	case d.view.brim.invitesReceipts:
+		return ceiling.DeletesOnly
+	}
+	return ceiling.Reached
+}
 
 // Stalled reports whether the commit under way has taken far too long.
 func (d *Disk) Stalled() bool { return d.stalled }
@@ -91,13 +112,14 @@ func (d *Disk) Slow() bool { return d.clock.Awake < d.slowUntil }
 // date of the present, given the boot, which is never zero.
 func (d *Disk) Advance(boot uint64) (date time.Duration) {
 	stored := d.view.stored
-	d.view, date = d.file.look(boot, d.clock.Now)
+	d.view, date = d.file.look(d.index, boot, d.clock.Now)
 	if d.view.stored > stored {
 		d.storing, d.stalled = false, false
 		d.release()
 	}
 	d.noteStoring(d.view.stored+1 < d.view.open || d.Waiting())
 	d.node.Date.Commit = d.carrier.ordinal(d.view.open)
+	d.node.DiskAtBrim, d.node.DiskTakesReceipts = d.view.brim.reached, d.view.brim.takesReceipts
 	d.limitRecords()
 	return date
 }
@@ -115,7 +137,7 @@ func (d *Disk) limitRecords() {
 		// piled up would hold up the node when the disk came back.
 		limit /= 32
 	}
-	d.node.RecordLimit = limit - d.view.openBytes
+	d.node.RecordLimit = min(limit-d.view.openBytes, d.view.room-1)
 }
 
 // SendAfterSync sends a message once all records so far are durable, unless its link has ended
@@ -149,9 +171,12 @@ func (d *Disk) release() {
 // whether more of that share is left than one step should take.
 func (d *Disk) Flush() (more bool) {
 	records := &d.node.Output.Records
-	p := piece{fresh: len(*records), urgent: d.carrier.shrinking}
+	p := piece{fresh: len(*records), urgent: d.carrier.shrinking || d.carrier.passing()}
 	p.records, more = d.carrier.add(*records)
 	p.part = d.carrier.part()
+	if d.carrier.passing() {
+		d.clock.TickBy(d.clock.Awake + timing.BusyTick)
+	}
 	var commit uint64
 	commit, *records = d.file.add(d.index, p)
 	if p.fresh > 0 {

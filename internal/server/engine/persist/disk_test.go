@@ -29,6 +29,8 @@ type medium struct {
 	last    uint64
 	// written is the size of all commits, and largest that of the largest.
 	written, largest int
+	// peak is the most that has been on disk at once.
+	peak int
 }
 
 func newMedium(t *testing.T) *medium {
@@ -40,6 +42,7 @@ func newMedium(t *testing.T) *medium {
 func (m *medium) commit() {
 	if c, due := m.file.NextCommit(); due {
 		m.commits, m.last = append(m.commits, bytes.Clone(c.Payload)), c.Number
+		m.peak = max(m.peak, m.kept())
 		m.commits = m.commits[len(m.commits)-int(c.Number+1-c.KeepFrom):]
 		m.written, m.largest = m.written+len(c.Payload), max(m.largest, len(c.Payload))
 		m.file.Stored()

@@ -42,9 +42,11 @@ type File struct {
 	carryBytes int
 
 	mu sync.Mutex
-	// parts has the last word of each engine.
-	parts []part
-	full  bool
+	// parts has the last word of each engine, and granted the room for its step under way.
+	parts   []part
+	granted []int64
+	full    bool
+	room
 
 	// open is the payload of commit number, and fresh how much of it is not carried.
 	open   []byte
@@ -76,13 +78,15 @@ type mark struct {
 }
 
 // holdings is what an engine holds, or all of them.
-type holdings struct{ slots, records, bytes int64 }
+type holdings struct{ slots, records, bytes, receiptBytes int64 }
 
 // part is an engine's interest in the file.
 type part struct {
 	holdings
 	// keepFrom is the oldest commit that it needs, once its pieces so far are durable.
 	keepFrom uint64
+	// keepOffset is the size of all commits before that one.
+	keepOffset int64
 }
 
 // needsNothing is the keepFrom of an engine without slots.
@@ -104,6 +108,10 @@ type view struct {
 	open, stored uint64
 	openBytes    int
 	full         bool
+	brim         brim
+	// room is how many new bytes the step may add. passUntil is zero unless a pass is under way.
+	room      int
+	passUntil uint64
 
 	written, earned int64
 	watermark       mark
@@ -117,7 +125,7 @@ func NewFile(limits limit.Limits) *File {
 
 // join returns the index of a new engine.
 func (f *File) join() int {
-	f.parts = append(f.parts, part{keepFrom: needsNothing})
+	f.parts, f.granted = append(f.parts, part{keepFrom: needsNothing}), append(f.granted, 0)
 	return len(f.parts) - 1
 }
 
@@ -147,13 +155,17 @@ func (f *File) SetFull(full bool) {
 	f.full = full
 }
 
-// look returns the file's state, and the date at which the boot's monotonic clock read mono.
-func (f *File) look(boot uint64, mono time.Duration) (view, time.Duration) {
+// look begins an engine's step. It returns the file's state, and the date at which the boot's
+// monotonic clock read mono.
+func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	total := f.total()
+	f.planPass(total)
 	v := view{
-		open: f.number, stored: f.number - 1, full: f.full,
-		written: f.written, earned: f.earned, watermark: f.watermark, total: f.total(),
+		open: f.number, stored: f.number - 1, full: f.full, brim: f.brim(total),
+		room: f.grant(engine, total), passUntil: f.pass.until,
+		written: f.written, earned: f.earned, watermark: f.watermark, total: total,
 	}
 	if f.storing {
 		v.stored--
@@ -166,7 +178,7 @@ func (f *File) look(boot uint64, mono time.Duration) (view, time.Duration) {
 
 func (f *File) total() (sum holdings) {
 	for _, p := range f.parts {
-		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes}
+		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes, sum.receiptBytes + p.receiptBytes}
 	}
 	return sum
 }
@@ -182,6 +194,8 @@ func (f *File) add(engine int, p piece) (commit uint64, buffer []byte) {
 		f.open, buffer = append(f.open, p.records...), emptied(p.records)
 	}
 	f.parts[engine] = p.part
+	f.granted[engine] = 0
+	f.pass.spent += int64(p.fresh)
 	f.fresh += p.fresh
 	f.earned += earnings(p.fresh, f.full)
 	// Carried records wait for company. Otherwise each commit would earn the next.
@@ -212,20 +226,30 @@ func (f *File) NextCommit() (commit Commit, due bool) {
 	if f.storing || !f.due {
 		return Commit{}, false
 	}
-	keepFrom := f.number
-	for _, p := range f.parts {
-		keepFrom = min(keepFrom, p.keepFrom)
-	}
 	total, spare := f.total(), emptied(f.last.Payload)
-	f.last = Commit{f.number, f.lifetime.appendRecord(f.open), max(keepFrom, f.last.KeepFrom), total.bytes}
+	if oldest := f.oldestNeeded(); oldest.commit > f.last.KeepFrom {
+		f.keeping = oldest
+	}
+	f.last = Commit{f.number, f.lifetime.appendRecord(f.open), f.keeping.commit, total.bytes}
 	if f.fresh > 0 {
+		f.pass.spent += int64(f.blockBytes)
 		// A small commit takes a whole block, so the next may carry half a block at no cost to the disk.
 		f.earned += earnings(max(f.blockBytes/2-f.fresh, 0), f.full)
 	}
 	f.written += f.onDisk(len(f.last.Payload))
 	f.open, f.number, f.fresh, f.due, f.storing, f.offsets = spare, f.number+1, 0, false, true, nil
-	f.moveWatermark(lag(total, f.full))
+	f.moveWatermark(lag(total, f.full || f.pass.until != 0))
 	return f.last, true
+}
+
+func (f *File) oldestNeeded() mark {
+	oldest := mark{f.number, f.written}
+	for _, p := range f.parts {
+		if p.keepFrom < oldest.commit {
+			oldest = mark{p.keepFrom, p.keepOffset}
+		}
+	}
+	return oldest
 }
 
 // lag is how far the watermark stays behind the end of the file.
@@ -250,5 +274,5 @@ func (f *File) moveWatermark(lag int64) {
 func (f *File) Stored() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.storing = false
+	f.storing, f.kept = false, f.keeping
 }

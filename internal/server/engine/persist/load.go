@@ -99,12 +99,13 @@ func (d *Disk) Gather(other *Disk) {
 func (d *Disk) Start(lastCommit, keptFrom uint64) {
 	f := d.file
 	f.number, f.last = lastCommit+1, Commit{Number: lastCommit, KeepFrom: max(keptFrom, 1)}
+	f.kept, f.keeping = mark{commit: f.last.KeepFrom}, mark{commit: f.last.KeepFrom}
 	d.carrier.start(f, d.loader.carried)
 	f.parts[d.index] = d.carrier.part()
 	if newest := d.carrier.newest(f.loaded(0)); newest.commit > f.watermark.commit {
 		f.watermark = newest
 	}
-	d.view = view{open: f.number, stored: lastCommit, written: f.written, watermark: f.watermark}
+	d.view = view{open: f.number, stored: lastCommit, room: d.view.room, written: f.written, watermark: f.watermark}
 	d.node.Date.Commit = d.carrier.ordinal(f.number)
 	d.loader = loader{node: d.node}
 }

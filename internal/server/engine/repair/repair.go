@@ -36,6 +36,9 @@ type job struct {
 	timed bool
 	// urgent says that the slot's majority needs the member. Such a job does not take turns.
 	urgent bool
+	// noRoom says that the member has refused it for lack of room. Its pages are then no sign of
+	// progress, or a takeover could wait for good where another would find a member with room.
+	noRoom bool
 	// charged is what its last page takes of the peer's window.
 	charged int
 	// excusedUntil is set if the member is behind only because it was spared.
@@ -117,13 +120,16 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 
 func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 	chosen, _ := l.Progress()
+	if p.Alive && why == paxos.Refused && p.Full() {
+		r.jobFor(l, p).noRoom = true
+	}
 	switch {
 	case !p.Alive:
 	case why != paxos.Refused:
 		r.queue(r.jobFor(l, p))
 	case p.MemoryFull && chosen > 0:
 		r.rest(r.jobFor(l, p), resting, retryFullAfter)
-	case p.DiskFull && chosen > 0: // It takes the growth as soon as it is needed.
+	case p.DiskFull && chosen > 0: // It is tried at once if it is needed.
 		r.rest(r.jobFor(l, p), spared, retryFullAfter)
 	default:
 		r.rest(r.jobFor(l, p), resting, retryAfter)
@@ -222,7 +228,9 @@ func (r *Scheduler) pageDue(j *job) {
 	if j == nil || !j.state.underWay() {
 		return
 	}
-	r.noteProgress(j.leader)
+	if !j.noRoom {
+		r.noteProgress(j.leader)
+	}
 	w := r.become(j, running)
 	if !j.urgent && (w.paused.Len() > 0 || w.charged >= r.limits.CatchUpBytes) {
 		r.become(j, paused).paused.Push(j)

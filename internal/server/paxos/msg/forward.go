@@ -41,7 +41,7 @@ const (
 	Answered Outcome = iota
 	// Refused means that it did not run, and should not be sent again.
 	Refused
-	// Misdirected means that it did not run, as the node does not serve that epoch.
+	// Misdirected means that it did not run, as the node does not serve that epoch now. It may later.
 	Misdirected
 	// Interrupted means that it ran, but the tenure ended before it was known to be chosen.
 	Interrupted

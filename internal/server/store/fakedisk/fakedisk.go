@@ -164,6 +164,14 @@ func (f *File) Allocated() int64 {
 	return n
 }
 
+// Free returns what is left of the Capacity, or plenty.
+func (f *File) Free() (int64, error) {
+	if f.Capacity == 0 {
+		return 1 << 40, nil
+	}
+	return max(f.Capacity-f.Allocated(), 0), nil
+}
+
 // Stat returns the file's identity and the time of its last change.
 func (f *File) Stat() (store.FileID, int64, error) { return f.id, f.changed, nil }
 

@@ -75,7 +75,8 @@ const (
 	Owner
 	// Adrift says that it has long been in touch with no owner.
 	Adrift
-	// Scarce and AtCeiling say how full the fuller of memory and disk is.
+	// Scarce and AtCeiling say how full the fuller of memory and disk is. AtCeiling alone is
+	// ceiling.DeletesOnly, and both are ceiling.Reached.
 	Scarce
 	AtCeiling
 )

@@ -52,8 +52,8 @@ func (b *Board) Flags() frame.Flags {
 		frame.Slow.If(own.Slow) |
 		frame.DiskFull.If(own.Disk >= ceiling.Full) |
 		frame.MemoryFull.If(own.Memory >= ceiling.Full) |
-		frame.Scarce.If(fuller >= ceiling.Scarce) |
-		frame.AtCeiling.If(fuller >= ceiling.Reached) |
+		frame.Scarce.If(fuller == ceiling.Scarce || fuller == ceiling.Reached) |
+		frame.AtCeiling.If(fuller >= ceiling.DeletesOnly) |
 		frame.Short.If(own.Tight || b.AnyFull())
 }
 
@@ -124,8 +124,10 @@ func (b *Board) level(p *quorum.Peer, full frame.Flags) ceiling.Level {
 	switch {
 	case !b.says(p, full):
 		return ceiling.Roomy
-	case b.says(p, frame.AtCeiling):
+	case b.says(p, frame.AtCeiling) && b.says(p, frame.Scarce):
 		return ceiling.Reached
+	case b.says(p, frame.AtCeiling):
+		return ceiling.DeletesOnly
 	case b.says(p, frame.Scarce):
 		return ceiling.Scarce
 	}

@@ -64,11 +64,13 @@ type Detector struct {
 	watched []*quorum.Peer
 	// notAdriftAt is the last time that the node was certainly not adrift.
 	notAdriftAt time.Duration
+	// someStale is set while a peer may be alive and yet not in reach.
+	someStale bool
 
 	neighbours []*quorum.Peer // scratch space
 }
 
-// contact is what is known of one peer. Its times are by Clock.Awake, but for reachedAt.
+// contact is what is known of one peer. Its times are by Clock.Awake, unless stated.
 type contact struct {
 	neighbour, watched bool
 	// flags are those of the peer's last frame.
@@ -81,6 +83,9 @@ type contact struct {
 	arrivedAt, heardAt time.Duration
 	// reachedAt is heardAt by Clock.Uptime, which counts this node's own pauses too.
 	reachedAt time.Duration
+	// freshAt is heardAt less the time for which the frames were held up, beyond what a standing queue explains.
+	// freshUptime is the same by Clock.Uptime.
+	freshAt, freshUptime time.Duration
 	// aliveAt is when it last became alive, and probation how long it must then stay so to be Steady.
 	aliveAt, probation time.Duration
 	// pause is the longest silence that it has come back from, as of pauseAt.
@@ -113,6 +118,7 @@ func (d *Detector) Watched() []*quorum.Peer { return d.watched }
 // EndTick must follow the judging of the watched peers.
 func (d *Detector) EndTick() {
 	d.tickAdrift()
+	d.someStale = slices.ContainsFunc(d.watched, func(p *quorum.Peer) bool { return p.Alive && d.Stale(p) })
 	d.watched = slices.DeleteFunc(d.watched, func(p *quorum.Peer) bool {
 		c := d.of(p)
 		c.watched = p.Alive || d.Needs(p)
@@ -138,6 +144,7 @@ func (d *Detector) expect(p *quorum.Peer) {
 	if !d.Needs(p) {
 		c := d.of(p)
 		c.heardAt, c.reachedAt = d.clock.Awake, d.clock.Uptime()
+		c.freshAt, c.freshUptime = c.heardAt, c.reachedAt
 		d.watch(p)
 	}
 }
@@ -193,8 +200,20 @@ func (d *Detector) Needs(p *quorum.Peer) bool {
 
 // InReach is false only for a peer that has been needed in vain for a while.
 func (d *Detector) InReach(p *quorum.Peer) bool {
-	return p.Alive || !d.Needs(p) || d.clock.Uptime()-d.of(p).reachedAt < timing.CutOffAfter
+	return !d.Stale(p) && (p.Alive || !d.Needs(p) || d.clock.Uptime()-d.of(p).reachedAt < timing.CutOffAfter)
 }
+
+// Stale reports whether a peer that is needed has not shown for timing.CutOffAfter that it hears this node.
+// It may still be alive, if a queue excuses its silence or old frames have come. That saves its slots, but no
+// request can wait for it. This node's own pauses count too, once the peer has had the time to answer.
+func (d *Detector) Stale(p *quorum.Peer) bool {
+	c := d.of(p)
+	return p != d.self && d.Needs(p) && d.clock.Uptime()-c.freshUptime >= timing.CutOffAfter &&
+		d.clock.Awake-c.freshAt >= min(answerAfterPause+d.pacer.RoundTrip(p), timing.CutOffAfter)
+}
+
+// SomeStale is false if no peer was alive and Stale at the last tick, or at a frame since. It costs next to nothing.
+func (d *Detector) SomeStale() bool { return d.someStale }
 
 // AliveAt returns when the peer last became alive.
 func (d *Detector) AliveAt(p *quorum.Peer) time.Duration { return d.of(p).aliveAt }

@@ -20,6 +20,8 @@ const (
 	UnheardAfter = 200 * time.Millisecond
 	// loseAfter leaves time for a resent packet, and yet to refuse requests at timing.CutOffAfter.
 	loseAfter = timing.CutOffAfter - timing.IdleTick
+	// answerAfterPause is how long, beyond a round trip, a node that has been paused waits for a peer to hear it again.
+	answerAfterPause = 2 * timing.IdleTick
 	// pauseHalfLife is how fast a peer's longest pause is forgotten.
 	pauseHalfLife = 5 * time.Second
 	// A peer gets its slots back once it has been heard for its probation, which
@@ -29,8 +31,8 @@ const (
 	calmSpell         = time.Minute
 )
 
-// Read takes the flags of a peer's frame, and reports whether to answer with a frame at once.
-func (d *Detector) Read(from *quorum.Peer, flags frame.Flags) (answer bool) {
+// Read takes the flags of a peer's frame and how much longer than usual it took, and reports whether to answer with a frame at once.
+func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duration) (answer bool) {
 	c, now := d.of(from), d.clock.Awake
 	if flags.Has(frame.Brisk) {
 		d.clock.TickBy(now + timing.BusyTick)
@@ -48,9 +50,13 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags) (answer bool) {
 	if d.Deaf(from) {
 		// A link that works one way is no link, and has been none for a while.
 		c.heardAt, c.reachedAt = min(c.heardAt, now-UnheardAfter), min(c.reachedAt, d.clock.Uptime()-UnheardAfter)
+		c.freshUptime = min(c.freshUptime, c.reachedAt)
 		return answer
 	}
 	c.heardAt, c.reachedAt = now, d.clock.Uptime()
+	heldUp := max(delay-d.pacer.Allowance(from, c.neighbour), 0)
+	c.freshAt, c.freshUptime = max(c.freshAt, now-heldUp), max(c.freshUptime, c.reachedAt-heldUp)
+	d.someStale = d.someStale || heldUp >= timing.CutOffAfter
 	if flags.Has(frame.Owner) {
 		d.ResetAdrift()
 	}
@@ -143,5 +149,6 @@ func (d *Detector) Overdue(p *quorum.Peer) bool {
 // unheard reports whether to tell the peer that its frames do not arrive. Any frame ends
 // that, also one that says the same, so two nodes cannot keep each other waiting.
 func (d *Detector) unheard(p *quorum.Peer) bool {
-	return d.Needs(p) && d.Overdue(p) && d.clock.Awake-d.of(p).arrivedAt >= UnheardAfter
+	silent := d.clock.Awake - d.of(p).arrivedAt
+	return d.Needs(p) && (d.Overdue(p) && silent >= UnheardAfter || silent >= loseAfter && d.Stale(p))
 }

@@ -1,0 +1,78 @@
+package forward
+
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// This file keeps the first rule of a connection's order: once a request has ended and may have taken
+// effect, no earlier one of its stream is sent again. The rule trusts no owner and no link. An owner can
+// turn a try away and run the next, if it comes to serve that epoch in between, and a frame can be lost.
+// The second rule, for later requests that have not ended, is in resend.go.
+//
+// Most requests end at the head of their queue, which costs nothing here. One that ends further back
+// passes those ahead of it. They are then listed by stream, once each, so that no queue is searched.
+
+// stream is one connection's requests for one key.
+type stream struct {
+	session uint64
+	key     table.Hash
+}
+
+func (req *Request) stream() stream { return stream{req.Session, req.transit.hash} }
+
+// keepOrder is for a request that is about to leave its queue, and has passed others or been passed.
+func (rt *route) keepOrder(req *Request, status Status) {
+	mayHaveRun := status == OK || status == Unknown
+	if mayHaveRun {
+		rt.listAhead(req)
+	}
+	ahead, behind := rt.listedAround(req)
+	if mayHaveRun {
+		for _, earlier := range ahead {
+			earlier.transit.overtaken = true
+		}
+	} else if len(ahead) > 0 {
+		behind = append(ahead, behind...)
+	}
+	if len(behind) > 0 {
+		rt.passed[req.stream()] = behind
+		return
+	}
+	delete(rt.passed, req.stream())
+	if len(rt.passed) == 0 {
+		rt.passed = nil // A map never shrinks.
+	}
+}
+
+// listAhead lists the requests that this one is the first to pass.
+func (rt *route) listAhead(req *Request) {
+	first := req
+	for first.transit.previous != nil && !first.transit.previous.transit.passed {
+		first = first.transit.previous
+	}
+	for earlier := first; earlier != req; earlier = earlier.transit.next {
+		earlier.transit.passed = true
+		if earlier.Session == 0 || earlier.transit.overtaken {
+			continue
+		}
+		if rt.passed == nil {
+			rt.passed = map[stream][]*Request{}
+		}
+		rt.passed[earlier.stream()] = append(rt.passed[earlier.stream()], earlier)
+	}
+}
+
+// listedAround returns the other listed requests of a request's stream.
+func (rt *route) listedAround(req *Request) (ahead, behind []*Request) {
+	listed := rt.passed[req.stream()]
+	switch {
+	case req.transit.overtaken: // It has left the list, with all ahead of it.
+		return nil, listed
+	case req.transit.passed && req.Session != 0:
+		i := slices.Index(listed, req)
+		return listed[:i], listed[i+1:]
+	}
+	return listed, nil
+}

@@ -1,0 +1,129 @@
+package persist
+
+import "math"
+
+// This file keeps a commit from ever lacking room. What an engine has accepted cannot be taken
+// back, and no old commit is freed before its states have been written again. So a file that ran
+// out would stay so, whatever was deleted.
+//
+// The rule is that there is always room to write all live data once more. Engines take no more
+// records than that allows. Before they run short, the file makes a pass: every slot has its turn
+// without waiting for writes, which frees all earlier commits. Live data stops growing while it
+// still fits twice, so after a pass there is room for records again.
+
+const (
+	// recordCost is the room that a new byte can take: itself, what is carried beside it, and a
+	// byte more of live data.
+	recordCost = 3
+	// One part in cushionShare of the capacity is for what is not refused or not counted:
+	// promises, the record that passes a limit, and the error in the size of live data.
+	cushionShare = 16
+	// One part in leastShare is allowed in any case, so that deletes reach a file which has lost
+	// the room that it counted on.
+	leastShare = 256
+	// At the brim, deletes may have ids until receipts take one part in receiptShare.
+	receiptShare = 100
+	// slotBytes is about what a slot's turn writes beside its registers.
+	slotBytes = 32
+)
+
+// room is the file's account of the disk. All sizes are in bytes.
+type room struct {
+	// capacity is the most that the kept commits can take, or zero if that is not known.
+	capacity int64
+	// kept is the oldest commit on disk, and keeping what it will be after the commit under way.
+	kept, keeping mark
+	pass          pass
+}
+
+// pass writes again all that lies before a commit.
+type pass struct {
+	// until is that commit, or zero if there is no pass.
+	until uint64
+	// live and allowed are the live data and the allowance when it began. spent is the new bytes since.
+	live, allowed, spent int64
+}
+
+// SetCapacity says how many bytes of commits the disk has room for, those that are kept included.
+func (f *File) SetCapacity(bytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.capacity = bytes
+}
+
+func (f *File) used() int64 { return f.written - f.kept.offset + int64(len(f.open)) }
+
+func (h holdings) live() int64 { return h.bytes + h.slots*slotBytes }
+
+// brim says whether live data may grow no further, and what room deletes then have for receipts.
+type brim struct {
+	reached bool
+	// invitesReceipts lets owners propose such deletes. takesReceipts holds for as much again, so
+	// that those which are under way are not refused.
+	invitesReceipts, takesReceipts bool
+}
+
+func (f *File) brim(total holdings) brim {
+	share := f.capacity / receiptShare
+	return brim{
+		reached:         f.capacity > 0 && 5*total.live() >= 2*f.capacity,
+		invitesReceipts: total.receiptBytes <= share,
+		takesReceipts:   total.receiptBytes <= 2*share,
+	}
+}
+
+// slack is the room that is left once live data has been written again beside so many bytes.
+func (f *File) slack(used, live int64) int64 {
+	return f.capacity - f.capacity/cushionShare - max(used, live) - live
+}
+
+// allowanceBeforePass is how many new bytes leave room for a pass that begins now, and for the next.
+func (f *File) allowanceBeforePass(total holdings) int64 {
+	return max(f.slack(f.used(), total.live())/recordCost, f.capacity/leastShare, 1)
+}
+
+func (f *File) allowance(total holdings) int64 {
+	p := &f.pass
+	if p.until == 0 {
+		return f.allowanceBeforePass(total)
+	}
+	// A pass frees old commits as it goes, but what comes meanwhile stays until the next.
+	freed := min(f.slack(f.used(), total.live())/recordCost, f.slack(p.live, p.live)/recordCost-p.spent)
+	return max(p.allowed-p.spent, freed)
+}
+
+// passAbove is the use beyond which a pass begins. If it can, it leaves room for two, since a restart
+// begins the turn of a very large slot again.
+func (f *File) passAbove(total holdings) int64 {
+	live, cushion := total.live(), f.capacity/cushionShare
+	return min(f.capacity/2, max(f.capacity-cushion-2*live, live+cushion))
+}
+
+// planPass lets each pass run to its end. Another would gain nothing unless new bytes have come.
+func (f *File) planPass(total holdings) {
+	switch p := &f.pass; {
+	case f.kept.commit < p.until:
+	case f.capacity == 0 || f.used() <= f.passAbove(total):
+		*p = pass{}
+	case p.until == 0 || p.spent > 0:
+		f.moveWatermark(0)
+		*p = pass{until: f.watermark.commit, live: total.live(), allowed: f.allowanceBeforePass(total)}
+	}
+}
+
+// grant returns how many new bytes an engine may add in the step that it begins. Steps can
+// overlap, so the grant counts against the others until its piece has been added.
+func (f *File) grant(engine int, total holdings) int {
+	if f.capacity == 0 {
+		return math.MaxInt
+	}
+	all := f.allowance(total)
+	left, sharing := all, int64(len(f.parts))
+	for i, p := range f.parts {
+		if i != engine && p.slots > 0 {
+			left -= f.granted[i]
+		}
+	}
+	f.granted[engine] = max(min((all+sharing-1)/sharing, left), 0)
+	return int(f.granted[engine])
+}
