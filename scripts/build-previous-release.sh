@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
-# Builds the previous release from this repository's history, for tests of upgrades:
+# Builds an earlier release from this repository's history, for tests of upgrades:
 #
-#   scripts/build-previous-release.sh /tmp/regrid-previous
+#   scripts/build-previous-release.sh /tmp/regrid-previous [3|4]     (default: 4)
 #   regrid chaos --previous-binary /tmp/regrid-previous
 #
 # It exits with 3 if the history is not there, as in a shallow clone or a release archive.
 set -euo pipefail
-previous=8df9e75
+commits=([3]=8df9e75 [4]=80ced39)
+previous=${commits[${2:-4}]:?the release must be 3 or 4}
 out=$(realpath "${1:?name the binary to make}")
 cd "$(dirname "$0")/.."
 

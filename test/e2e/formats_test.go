@@ -30,7 +30,7 @@ func formatOf(data []byte) uint32 { return encoding.LittleEndian.Uint32(data[8:]
 // The directories were written by the released builds; see testdata/make-format.sh.
 func TestReleasedFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format := uint32(1); format <= 3; format++ {
+	for format := uint32(1); format <= 4; format++ {
 		grid := layOut(t, local.Options{Nodes: 1})
 		node := grid.Nodes[0]
 		node.PeerAdvertise = "n1.invalid:1" // as it was, so that the node does not look for an original
@@ -49,7 +49,7 @@ func TestReleasedFormatsOpenWhole(t *testing.T) {
 			}
 			expect(t, plain, node.Addr, "INCR runs", fmt.Sprint(run+1))
 			stop()
-			want := []release.Version{release.Previous, release.Current, release.Current}[run]
+			want := []release.Version{max(release.Version(format), release.Oldest), release.Current, release.Current}[run]
 			if got := formatOf(readData(t, node)); got != uint32(want) {
 				t.Errorf("after run %d, format %d has become %d, not %d", run+1, format, got, want)
 			}

@@ -46,7 +46,10 @@ func expectOutput(t *testing.T, grid *local.Cluster, command string, succeeds bo
 
 func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
-	old := previous.Binary(t)
+	previous.ForEach(t, upgradeFrom)
+}
+
+func upgradeFrom(t *testing.T, old string) {
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
@@ -83,9 +86,11 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	must(t, last.Stop())
 	expectOutput(t, grid, "upgrade finish", false, "the release of n3 is not known")
 	restartOn(t, grid, last, binary)
-	expectOutput(t, grid, "shard", false, "upgrade finish")
+	if formatOf(readData(t, last)) < uint32(release.V4) {
+		expectOutput(t, grid, "shard", false, "upgrade finish")
+	}
 	for range 2 {
-		expectOutput(t, grid, "upgrade finish", true, "protocol and format 4")
+		expectOutput(t, grid, "upgrade finish", true, "protocol and format 5")
 	}
 	expectOutput(t, grid, "shard", true, "sharded")
 	expectShards(t, grid, "4")
@@ -97,7 +102,7 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	}
 	last.Binary = old
 	must(t, last.Start())
-	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "this release reads only format 1") {
+	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 3, and this release reads") {
 		t.Errorf("the previous release should refuse the directory, but said: %s", last.LogTail(1))
 	}
 	restartOn(t, grid, last, binary)

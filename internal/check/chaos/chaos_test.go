@@ -54,9 +54,11 @@ func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 	mustPass(t, config)
 }
 
-func TestMixedReleasesKeepEveryPromise(t *testing.T) {
+func TestMixedReleasesKeepEveryPromise(t *testing.T) { previous.ForEach(t, runMixedReleases) }
+
+func runMixedReleases(t *testing.T, old string) {
 	config := testConfig(t)
-	config.PreviousBinary, config.FaultCount = previous.Binary(t), stormSize/2
+	config.PreviousBinary, config.FaultCount = old, stormSize/2
 	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}
 	if report := mustPass(t, config); report.Episodes[finishUpgrade.name] == nil {
 		t.Error("the upgrade was not finished")

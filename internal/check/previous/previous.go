@@ -1,19 +1,29 @@
-// Package previous gives tests the real binary of the previous release.
+// Package previous gives tests the real binaries of earlier releases.
 package previous
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // noHistory is the exit status of the script in a tree without the previous release's commit.
 const noHistory = 3
 
-// Binary builds the previous release, or skips the test if the history that holds it is not there.
-func Binary(t testing.TB) string {
+// ForEach runs a subtest with the binary of each release that upgrades to this one a node at a time.
+func ForEach(t *testing.T, test func(t *testing.T, binary string)) {
+	for version := release.Oldest; version < release.Current; version++ {
+		t.Run(fmt.Sprint("release-", version), func(t *testing.T) { test(t, Binary(t, version)) })
+	}
+}
+
+// Binary builds an earlier release, or skips the test if the history that holds it is not there.
+func Binary(t testing.TB, version release.Version) string {
 	t.Helper()
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
@@ -21,7 +31,7 @@ func Binary(t testing.TB) string {
 	}
 	binary := filepath.Join(t.TempDir(), "regrid-previous")
 	script := filepath.Join(strings.TrimSpace(string(root)), "scripts", "build-previous-release.sh")
-	out, err := exec.Command(script, binary).CombinedOutput()
+	out, err := exec.Command(script, binary, fmt.Sprint(version)).CombinedOutput()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == noHistory {
 		t.Skipf("%s", out)
 	}

@@ -43,7 +43,7 @@ func (w *world) layout() shard.Layout {
 // spreads reports whether a node has heard that it should.
 func (w *world) spreads(id engine.NodeID) bool {
 	heard := w.profile.sharding.from == 0 || w.now >= w.profile.sharding.from+time.Duration(id%4)*70*time.Millisecond
-	return w.profile.sharding.shards > 1 && heard && w.upgrade.versionAt(w.now, id) == release.Current
+	return w.profile.sharding.shards > 1 && heard && w.upgrade.versionAt(w.now, id) >= release.V4
 }
 
 // whole is the shard of an input that needs all of them.

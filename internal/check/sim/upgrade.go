@@ -10,21 +10,23 @@ import (
 // upgrade says when the nodes hear that the cluster's upgrade is finished. With the zero
 // value they all start at release.Current.
 type upgrade struct {
+	from                release.Version
 	finished, gossipHop time.Duration
 }
 
-// upgradeOf starts one seed in three at release.Previous. Its upgrade is finished within the
+// upgradeOf starts one seed in three at an older version. Its upgrade is finished within the
 // first seconds, which some runs do not reach. It draws no random number, so it changes no other run.
 func upgradeOf(seed uint64) upgrade {
 	if seed%3 != 0 {
 		return upgrade{}
 	}
-	return upgrade{finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
+	from := release.Oldest + release.Version(seed/3%uint64(release.Current-release.Oldest))
+	return upgrade{from: from, finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
 }
 
 func (u upgrade) versionAt(now time.Duration, id engine.NodeID) release.Version {
 	if now < u.finished+time.Duration(id%8)*u.gossipHop {
-		return release.Previous
+		return u.from
 	}
 	return release.Current
 }

@@ -40,7 +40,7 @@ type gossip struct {
 	Contacts []contact           `json:"contacts,omitempty"`
 	From     string              `json:"from"`
 	Map      *clustermap.Map     `json:"map,omitempty"`
-	// Base and Overrides are new in release.Current.
+	// Base and Overrides are new in release.V4.
 	Base      uint64                `json:"base,omitempty"`
 	Overrides *clustermap.Overrides `json:"overrides,omitempty"`
 }
@@ -57,7 +57,7 @@ func (a *Agent) tell() gossip {
 	if r.Map != nil {
 		g.Contacts, _ = a.contacts.unlisted(r.Map)
 	}
-	if r.Version() >= release.Current {
+	if r.Version() >= release.V4 {
 		g.Base = r.Map.Base()
 	}
 	if !a.unvetted.Load() {

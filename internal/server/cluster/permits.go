@@ -99,7 +99,7 @@ func (a *Agent) setStrict(ctx context.Context, _ None) (None, error) {
 	if !a.Founded() {
 		return None{}, errNotFounded
 	}
-	if a.Version() < release.Current {
+	if a.Version() < release.V4 {
 		return None{}, errors.New("the previous release does not know this setting: run regrid upgrade finish first")
 	}
 	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {

@@ -32,7 +32,7 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 // store what is new in it. The version never falls.
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
-	n.paxos.Upgrading = n.cfg.Version < release.Current
+	n.paxos.Upgrading = n.cfg.Version < release.V4
 }
 
 // SetRetryWindow sets the served time for which receipts are kept.

@@ -34,7 +34,7 @@ func (n *Node) tickNotes() {
 	if notes == nil {
 		return
 	}
-	if position := notes.Position(); position != n.noting.told && n.cfg.Version >= release.Current {
+	if position := notes.Position(); position != n.noting.told && n.cfg.Version >= release.V4 {
 		n.noting.told = position
 		n.links.Outbox.SetPostscript(&msg.Note{Position: position})
 	}

@@ -152,6 +152,6 @@ func (n *Node) awaitCluster(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	n.config.Cluster.Log.Info("raising the data file's format: older releases will refuse it", "format", release.Previous)
+	n.config.Cluster.Log.Info("raising the data file's format: older releases will refuse it", "format", release.Oldest)
 	return nil
 }

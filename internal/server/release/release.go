@@ -1,21 +1,23 @@
-// Package release names the two versions that a node of this build can run at.
+// Package release names the versions that a node of this build can run at.
 //
 // A version covers the peer protocol, the stored format and the cluster map. A node always
-// reads both versions. It sends and stores what is new only once its cluster is at
-// [Current], so until then nodes of the previous release can work beside it, and can open its
-// data. The cluster's version is in its map. `regrid upgrade finish` raises it while nodes
-// run, it reaches them at slightly different times, and it never falls.
-//
-// All code that serves the previous release compares a version with Current. The next
-// release that needs a new version deletes that code, and raises both constants.
+// reads all of them. It sends and stores what is new in a version only once its cluster is at
+// that version, so until then nodes of older releases can work beside it, and can open its
+// data. The cluster's version is in its map. `regrid upgrade finish` raises it to [Current]
+// while nodes run, it reaches them at slightly different times, and it never falls.
 package release
 
 // Version is a version of the peer protocol, the stored format and the cluster map.
 type Version uint16
 
+// Each version is the newest that the release of that number runs at.
 const (
-	// Previous is the only version that the previous release runs at.
-	Previous Version = 3
+	V3 Version = 3
+	V4 Version = 4
+	V5 Version = 5
+
+	// Oldest is the first version whose clusters upgrade one node at a time.
+	Oldest = V3
 	// Current is the version of new clusters, and of those whose upgrade is finished.
-	Current Version = 4
+	Current = V5
 )

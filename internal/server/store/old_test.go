@@ -129,7 +129,7 @@ func TestARunningNodeOutlastsARelabellingButNotAnOldCopy(t *testing.T) {
 
 // Without checksums in its sectors, only the run record can tell.
 func TestAnIdleFileOfFormat3ShowsDamageToItsLastCommit(t *testing.T) {
-	m := newMachineAt(t, 1, release.Previous)
+	m := newMachineAt(t, 1, release.V3)
 	m.mustCommit(1, 1000, 9)
 	m.mustTend()
 	m.file.Flip(2*store.BlockSize+900, 1)

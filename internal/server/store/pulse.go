@@ -28,7 +28,7 @@ func (noPulse) Touch() error           { return nil }
 // The previous release may have run on an older format since, and it keeps no pulse.
 func (s *Store) stoppedWithinLease() bool {
 	at, exists := s.pulse.Changed()
-	return exists && at <= s.runRecord.writesUntil && s.label.version >= uint32(release.Current)
+	return exists && at <= s.runRecord.writesUntil && s.label.version >= uint32(release.V4)
 }
 
 // beat touches the pulse, until it has passed the lease of a node that has nothing more to write.

@@ -208,7 +208,7 @@ func (s *Store) distrust(err error) error {
 }
 
 func (s *Store) create(opts Options) error {
-	l := label{version: uint32(release.Previous), extentSize: opts.ExtentSize, node: opts.Node}
+	l := label{version: uint32(release.Oldest), extentSize: opts.ExtentSize, node: opts.Node}
 	if l.extentSize == 0 {
 		l.extentSize = DefaultExtentSize
 	}

@@ -108,7 +108,7 @@ func (m *machine) randomSize() int {
 }
 
 func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
-	m := newMachineAt(t, 1, release.Previous)
+	m := newMachineAt(t, 1, release.V3)
 	m.mustCommit(5, 100, 5)
 	label := make([]byte, store.BlockSize)
 	check := func(_ int, err error) {
@@ -121,7 +121,7 @@ func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
 	binary.LittleEndian.PutUint64(label[56:], xxh3.HashSeed(label[:56], 0))
 	check(m.file.WriteAt(label, 0))
 
-	for commits, want := range []uint32{1, uint32(release.Previous)} {
+	for commits, want := range []uint32{1, uint32(release.V3)} {
 		m.mustStart()
 		m.mustCommit(commits, 100, 5)
 		m.file.PowerLoss(m.rng)
@@ -135,7 +135,7 @@ func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
 
 func TestCommitsSurviveACrashAtAnyStep(t *testing.T) {
 	for seed := range uint64(150) {
-		m := newMachineAt(t, seed, release.Previous)
+		m := newMachineAt(t, seed, release.V3)
 		for round := range uint64(25) {
 			if round == seed%30 {
 				m.format = release.Current
@@ -194,10 +194,11 @@ func TestWhatWasLoadedIsDurable(t *testing.T) {
 }
 
 // A flipped bit is damage, or harmless, or leaves a sign. It never passes for a torn commit,
-// whether or not the machine has rebooted. In the previous format that takes the marker.
+// whether or not the machine has rebooted. In format 3 that takes the marker.
 func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
 	t.Run("current", func(t *testing.T) { flipBits(t, release.Current) })
-	t.Run("previous", func(t *testing.T) { flipBits(t, release.Previous) })
+	t.Run("4", func(t *testing.T) { flipBits(t, release.V4) })
+	t.Run("3", func(t *testing.T) { flipBits(t, release.V3) })
 }
 
 func flipBits(t *testing.T, format release.Version) {
@@ -212,7 +213,7 @@ func flipBits(t *testing.T, format release.Version) {
 		for block := int64(0); block < size; block += store.BlockSize {
 			for _, at := range []int64{0, 9, 17, 25, 65, 90, 510, 3000} {
 				m.file, *m.marker = sound.Clone(), mark
-				if format == release.Current && m.rng.IntN(2) == 1 {
+				if format >= release.V4 && m.rng.IntN(2) == 1 {
 					*m.marker = fakedisk.Marker{}
 				}
 				m.file.Flip(block+at, 1<<m.rng.IntN(8))
@@ -318,7 +319,7 @@ func TestTruncationIsDamage(t *testing.T) {
 // that they land on block boundaries at the offsets that they came from.
 func TestStoredBytesAreNeverTakenForACommit(t *testing.T) {
 	t.Run("current", func(t *testing.T) { storeAnotherFile(t, release.Current, 508) })
-	t.Run("previous", func(t *testing.T) { storeAnotherFile(t, release.Previous, 512) })
+	t.Run("3", func(t *testing.T) { storeAnotherFile(t, release.V3, 512) })
 }
 
 // storeAnotherFile takes how many bytes of a sector are left for a commit's own.

@@ -2,15 +2,15 @@ package store
 
 import "github.com/regrid/regrid/internal/server/release"
 
-// SetFormat says which format later commits may have. Without it, that is release.Previous.
+// SetFormat says which format later commits may have. Without it, that is release.Oldest.
 // The file's label is raised to it before the next commit, and never falls.
 func (s *Store) SetFormat(version release.Version) { s.format.Store(uint32(version)) }
 
-// Outdated reports that the file still has a format from before release.Previous, so
+// Outdated reports that the file still has a format from before release.Oldest, so
 // that the build that wrote it can open it. The next commit ends that.
-func (s *Store) Outdated() bool { return s.label.version < uint32(release.Previous) }
+func (s *Store) Outdated() bool { return s.label.version < uint32(release.Oldest) }
 
-func (s *Store) wantedFormat() uint32 { return max(s.format.Load(), uint32(release.Previous)) }
+func (s *Store) wantedFormat() uint32 { return max(s.format.Load(), uint32(release.Oldest)) }
 
 func (s *Store) labelIsCurrent() bool { return s.label.version >= s.wantedFormat() }
 
@@ -32,7 +32,7 @@ func (s *Store) upgradeLabel() error {
 
 // raiseLayout has later commits checked, in an extent of their own, if the label allows that.
 func (s *Store) raiseLayout() {
-	if s.layout == plain && s.label.version >= uint32(release.Current) {
+	if s.layout == plain && s.label.version >= uint32(release.V4) {
 		s.layout, s.filled = checked, s.label.extentSize
 	}
 }

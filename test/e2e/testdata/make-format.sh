@@ -3,7 +3,8 @@
 #
 #   make-format.sh BINARY PORT OUT.tar.gz
 #
-# format-1.tar.gz is from commit 7b7b6a5, format-2.tar.gz from cc079a9, and format-3.tar.gz from 8df9e75.
+# format-1.tar.gz is from commit 7b7b6a5, format-2.tar.gz from cc079a9, format-3.tar.gz from 8df9e75,
+# and format-4.tar.gz from 80ced39.
 # Needs redis-cli.
 set -euo pipefail
 binary=$1 port=$2 out=$3

@@ -25,7 +25,7 @@ func (c *Client) FinishUpgrade(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, cluster.AdminTimeout)
 	defer cancel()
-	behind := func(n status.Node) bool { return n.Protocol == int(release.Previous) }
+	behind := func(n status.Node) bool { return n.Protocol != 0 && n.Protocol < int(release.Current) }
 	if _, err := c.Await(ctx, func(st *status.Status) bool { return !slices.ContainsFunc(st.Nodes, behind) }); err != nil {
 		return fmt.Errorf("the upgrade is finished, but not every node has followed yet; see 'regrid status': %w", err)
 	}

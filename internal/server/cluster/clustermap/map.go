@@ -59,7 +59,7 @@ type Contents struct {
 	AutoResume bool `json:"autoResume,omitempty"`
 	// Strict survives any minority of hidden old disks, where the default survives one. It is off
 	// because after a power cut it waits for every member, or for the operator. Turn it on where
-	// volumes are put back to snapshots. See journal/reboots.md. It needs release.Current.
+	// volumes are put back to snapshots. See journal/reboots.md. It needs release.V4.
 	Strict bool `json:"strict,omitempty"`
 	// Sharded says that each node spreads its slots over several engines. It is never cleared.
 	Sharded bool `json:"sharded,omitempty"`

@@ -3,10 +3,13 @@ package clustermap
 import "github.com/regrid/regrid/internal/server/release"
 
 // formats has the map's format for each version that a cluster can run at.
-var formats = map[release.Version]int{release.Previous: 1, release.Current: 2}
+var formats = map[release.Version]int{release.V3: 1, release.V4: 2, release.V5: 3}
+
+// FormatOf returns the format that a map has at a version.
+func FormatOf(version release.Version) int { return formats[version] }
 
 // Version is what the cluster runs at, or zero if this release does not know its format.
-// At release.Previous any field that is newer is lost when an old node edits the map.
+// Any field that is newer than that version is lost when an old node edits the map.
 func (c *Contents) Version() release.Version {
 	for version, format := range formats {
 		if format == c.Format {
@@ -16,5 +19,5 @@ func (c *Contents) Version() release.Version {
 	return 0
 }
 
-// FinishUpgrade moves the cluster to release.Current, which shuts the previous release out.
+// FinishUpgrade moves the cluster to release.Current, which shuts older releases out.
 func (d *Editor) FinishUpgrade() { d.Format = formats[release.Current] }

@@ -29,9 +29,6 @@ import (
 const FileName = "identity"
 
 const (
-	// The file has the format of its map, so that an older release does not take that for damage.
-	firstFormat, lastFormat = 1, 2
-
 	magic        = "regrid identity "
 	headerLayout = "%d %x"
 )
@@ -57,13 +54,13 @@ type Record struct {
 	Lost []engine.NodeID `json:"lost,omitempty"`
 }
 
-// Version is what the node's cluster runs at. A node without one keeps to release.Previous, since
+// Version is what the node's cluster runs at. A node without one keeps to release.Oldest, since
 // it may be about to join a cluster that is being upgraded.
 func (r *Record) Version() release.Version {
 	if m := cmp.Or(r.Map, r.Founding); m != nil {
 		return m.Version()
 	}
-	return release.Previous
+	return release.Oldest
 }
 
 // Sharded reports whether the node's cluster runs several shards on each node.
@@ -159,11 +156,8 @@ func (f *File) write(record *Record, suffix string, install func(from, to string
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
-	format := firstFormat
-	if record.Version() >= release.Current {
-		format = lastFormat
-	}
-	_, err = file.Write(bytes.Repeat(frame(format, body), 2))
+	// The file has the format of its map, so that an older release does not take that for damage.
+	_, err = file.Write(bytes.Repeat(frame(clustermap.FormatOf(record.Version()), body), 2))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -196,8 +190,8 @@ func decodeCopy(framed []byte) (*Record, error) {
 	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.HashSeed(body, uint64(version)) {
 		return nil, fmt.Errorf("%w: empty the directory and start the node again, and it will be refilled from the others", ErrDamaged)
 	}
-	if version < firstFormat || version > lastFormat {
-		return nil, fmt.Errorf("the file has format %d, and this release reads %d to %d", version, firstFormat, lastFormat)
+	if first, last := clustermap.FormatOf(release.Oldest), clustermap.FormatOf(release.Current); version < first || version > last {
+		return nil, fmt.Errorf("the file has format %d, and this release reads %d to %d", version, first, last)
 	}
 	record := new(Record)
 	if err := json.Unmarshal(body, record); err != nil {

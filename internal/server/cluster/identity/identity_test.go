@@ -9,7 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 func mustLoad(t *testing.T, dir string) *File {
@@ -81,8 +83,8 @@ func TestDamageIsSurvivedOrReported(t *testing.T) {
 }
 
 func TestLaterFormatIsRefused(t *testing.T) {
-	_, err := decode(frame(lastFormat+1, []byte(`{"node":1}`)))
-	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 3") {
+	_, err := decode(frame(clustermap.FormatOf(release.Current)+1, []byte(`{"node":1}`)))
+	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 4") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Status is the state of a cluster, as `regrid status --json` prints it.
@@ -18,9 +19,11 @@ type Status struct {
 	// Cluster is empty if the node that was asked has none yet.
 	Cluster     string `json:"cluster"`
 	MapRevision uint64 `json:"mapRevision"`
-	// Protocol is the version that the cluster runs at. The previous release leaves it out.
+	// Protocol is the version that the cluster runs at. Release 3 leaves it out.
 	Protocol int `json:"protocol,omitempty"`
-	Replicas int `json:"replicas"`
+	// NewestProtocol is the newest that the node which gave this status could run at. Releases 3 and 4 leave it out.
+	NewestProtocol int `json:"newestProtocol,omitempty"`
+	Replicas       int `json:"replicas"`
 	// Copies is below Replicas if there are too few nodes.
 	Copies        int       `json:"copies"`
 	Sharded       bool      `json:"sharded"`
@@ -126,19 +129,20 @@ func newNode(n clustermap.Node) Node {
 // Status sums the survey up.
 func (s Survey) Status() *Status {
 	st := &Status{
-		Cluster:       clustermap.FormatID(s.Map.Cluster),
-		MapRevision:   s.Map.Number,
-		Protocol:      int(s.Map.Version()),
-		Replicas:      s.Map.Replicas,
-		Copies:        Copies(s.Map),
-		Sharded:       s.Map.Sharded,
-		AutoResume:    s.Map.AutoResume,
-		Strict:        s.Map.Strict,
-		PreferredZone: s.Map.PreferredZone,
-		RetryWindow:   s.Map.RetryWindow.String(),
-		Slots:         s.slots(),
-		Nodes:         s.nodes(),
-		HotKeys:       []HotKey{},
+		Cluster:        clustermap.FormatID(s.Map.Cluster),
+		MapRevision:    s.Map.Number,
+		Protocol:       int(s.Map.Version()),
+		NewestProtocol: int(release.Current),
+		Replicas:       s.Map.Replicas,
+		Copies:         Copies(s.Map),
+		Sharded:        s.Map.Sharded,
+		AutoResume:     s.Map.AutoResume,
+		Strict:         s.Map.Strict,
+		PreferredZone:  s.Map.PreferredZone,
+		RetryWindow:    s.Map.RetryWindow.String(),
+		Slots:          s.slots(),
+		Nodes:          s.nodes(),
+		HotKeys:        []HotKey{},
 	}
 	for _, r := range s.Reports {
 		st.HotKeys = append(st.HotKeys, r.HotKeys...)

@@ -54,9 +54,11 @@ func (s *Status) upgradeNotes() []Problem {
 	return []Problem{step}
 }
 
-// FromOlderRelease reports whether the node that gave this status runs the previous
-// release, which knows nothing of the upgrade.
-func (s *Status) FromOlderRelease() bool { return s.Cluster != "" && s.Protocol == 0 }
+// FromOlderRelease reports whether the node that gave this status runs an older
+// release, which knows nothing of this upgrade.
+func (s *Status) FromOlderRelease() bool {
+	return s.Cluster != "" && s.NewestProtocol < int(release.Current)
+}
 
 // NoteOlderRelease adds the step that such a node cannot name.
 func (s *Status) NoteOlderRelease() {

@@ -187,7 +187,7 @@ func (d *Dater) ageOf(r table.Record) msg.StateAge {
 }
 
 // OnAges learns from an answer, and answers a question with the ages that are better known here.
-// Nodes of release.Previous do not return the look's number, so a slot with one stays doubtful.
+// Nodes of release.V3 do not return the look's number, so a slot with one stays doubtful.
 func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 	d.states = d.states[:0]
 	s := d.node.Slot(e.Slot)

@@ -73,7 +73,7 @@ func (*Promise) Kind() Kind { return KindPromise }
 type Survey struct {
 	Ranges []table.Range
 	// Through, unless zero, is the ballot at which the candidate's copy is exact, and asks for
-	// a Copy. It is new in release.Current.
+	// a Copy. It is new in release.V4.
 	Through table.Ballot
 }
 
