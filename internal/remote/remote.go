@@ -2,6 +2,7 @@
 package remote
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -83,7 +84,7 @@ func (t Target) Carry(ctx context.Context, addr, method string, body []byte) ([]
 	switch refusal, ok := errors.AsType[control.Refusal](err); {
 	case !ok:
 		return reply.Bytes, err
-	case strings.HasPrefix(string(refusal), "TRYAGAIN "):
+	case bytes.HasPrefix(resp.Unmask([]byte(refusal)), []byte("TRYAGAIN ")):
 		return nil, fmt.Errorf("%s is too busy to answer", addr)
 	default:
 		return nil, control.Refusal(strings.TrimPrefix(string(refusal), "ERR "))

@@ -98,7 +98,7 @@ func TestANodeThatIsUpgradedAloneLeavesItsFileAlone(t *testing.T) {
 	}
 	start(t, grid.Nodes[:2]...)
 	awaitProblem(t, grid, "waiting for n3, n4, n5")
-	expect(t, plain, grid.Nodes[0].Addr, "REG.SET k v", "CLUSTERDOWN")
+	expect(t, plain, grid.Nodes[0].Addr, "REG.SET k v", "ERR CLUSTERDOWN")
 	must(t, grid.Stop())
 	for node, data := range before {
 		if after := readData(t, node); !bytes.Equal(after[:store.BlockSize], data[:store.BlockSize]) {

@@ -319,7 +319,7 @@ func TestASlotIsFoundWhileItWaitsToMove(t *testing.T) {
 	newcomer := addNode(t, grid)
 	start(t, newcomer)
 	eventually(t, "the newcomer has slots to take", func() bool {
-		return !strings.HasPrefix(say(t, plain, newcomer.Addr, "CLUSTER SLOTS"), "CLUSTERDOWN") &&
+		return !strings.HasPrefix(say(t, plain, newcomer.Addr, "CLUSTER SLOTS"), "ERR CLUSTERDOWN") &&
 			slices.Contains(ownerAddrs(t, newcomer), newcomer.Addr)
 	})
 	var reads sync.WaitGroup

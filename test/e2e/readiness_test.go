@@ -122,7 +122,7 @@ func TestAClusterThatWasCopiedServesOnTheOperatorsWord(t *testing.T) {
 	plant(t, grid.Nodes[0])
 	moveAway(t, grid)
 	awaitProblem(t, grid, "regrid resume")
-	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "CLUSTERDOWN")
+	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "ERR CLUSTERDOWN")
 	operate(t, grid, "resume")
 	heal(t, grid)
 	expectPlanted(t, grid.Nodes[0])

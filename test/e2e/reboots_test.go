@@ -51,7 +51,7 @@ func TestABareMajorityResumesOnTheOperatorsWord(t *testing.T) {
 	powerCut(t, grid)
 	start(t, grid.Nodes[:2]...)
 	awaitProblem(t, grid, "regrid resume")
-	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "CLUSTERDOWN")
+	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "ERR CLUSTERDOWN")
 	if out := operate(t, grid, "resume"); !strings.Contains(out, "16384 slots resume") {
 		t.Errorf("resume printed %q", out)
 	}

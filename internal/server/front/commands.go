@@ -22,8 +22,6 @@ type builtin struct {
 	subcommands map[string]builtin
 	// inMulti is set if the command acts at once inside a transaction.
 	inMulti bool
-	// native is set if the command is never part of a stock client's pipeline.
-	native bool
 }
 
 // builtins is filled in by init, because COMMAND refers back to it.
@@ -47,9 +45,9 @@ func init() {
 		"dbsize":       {arity: 1, run: (*session).dbSize},
 		"flushall":     {arity: -1, run: (*session).flush},
 		"flushdb":      {arity: -1, run: (*session).flush},
-		"regrid":       {arity: -2, right: acl.Status, run: (*session).admin, native: true},
+		"regrid":       {arity: -2, right: acl.Status, run: (*session).admin},
 		"client":       {arity: -2, subcommands: clientCommands},
-		"cluster":      {arity: -2, subcommands: clusterCommands, native: true},
+		"cluster":      {arity: -2, subcommands: clusterCommands},
 		"config":       {arity: -2, subcommands: configCommands},
 		"script":       {arity: -2, subcommands: scriptCommands},
 		"command":      {arity: -1, subcommands: commandCommands, run: (*session).commandInfo},
@@ -104,10 +102,12 @@ func (s *session) execute(args [][]byte) {
 		s.replyError(errOnlyListens(args[0]))
 	case spec == nil:
 		s.runBuiltin(lower(args[0]), args)
+	case s.user == nil && s.native && command.IsOnceExec(args):
+		s.refuseEnd(errNoAuth)
 	case s.user == nil:
 		s.refuse(errNoAuth)
 	case s.native && command.IsOnceExec(args) && !s.user.MayRun(execRight):
-		s.refuse(s.denial(execRight))
+		s.refuseEnd(s.denial(execRight))
 	case s.native && command.IsOnceExec(args):
 		s.finishTransaction(args)
 	default:
@@ -121,7 +121,6 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		s.refuseUnknown(name, args[0])
 		return
 	}
-	s.native = b.native
 	rest := args[1:]
 	if b.subcommands != nil && len(rest) > 0 {
 		sub := lower(rest[0])
@@ -132,10 +131,7 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		}
 		name, rest = name+"|"+sub, rest[1:]
 	}
-	refuse := s.refuse
-	if name == "watch" {
-		refuse = s.refuseWatch
-	}
+	refuse := s.refuserOf(name)
 	switch {
 	case len(args) != b.arity && (b.arity > 0 || len(args) < -b.arity):
 		refuse(errArity(name))

@@ -15,16 +15,9 @@ import (
 // reply to WATCH, so one that fails must fail the EXEC too.
 type guard struct {
 	command.Guard
-	state guardState
+	// set says that the stamp has been read.
+	set bool
 }
-
-type guardState uint8
-
-const (
-	guardRefused guardState = iota // the WATCH was wrong in itself
-	guardUnread                    // the stamp could not be read, which counts as a change
-	guardSet
-)
 
 var stampCommand = command.Lookup([]byte("reg.stamp"))
 
@@ -32,7 +25,7 @@ var stampCommand = command.Lookup([]byte("reg.stamp"))
 func (s *session) watchKey(keys [][]byte) {
 	parsed, err := stampCommand.Parse([][]byte{nil, keys[0]}, nil, nil)
 	earlier := s.guard
-	if earlier != nil && earlier.state == guardSet {
+	if earlier != nil && earlier.set {
 		keys = append(keys[:len(keys):len(keys)], earlier.Key)
 	}
 	for _, key := range keys {
@@ -48,13 +41,13 @@ func (s *session) watchKey(keys [][]byte) {
 	case earlier != nil:
 		s.replyOK() // the first WATCH decides
 	default:
-		s.guard = &guard{Guard: command.Guard{Key: bytes.Clone(parsed.Key)}, state: guardUnread}
+		s.guard = &guard{Guard: command.Guard{Key: bytes.Clone(parsed.Key)}}
 		s.replyLater(s.server.readStamp(s.guard, parsed))
 	}
 }
 
 func (s *session) refuseWatch(text string) {
-	s.guard = &guard{state: guardRefused}
+	s.guard = new(guard)
 	s.refuse(text)
 }
 
@@ -69,7 +62,7 @@ func (s *Server) readStamp(g *guard, parsed command.Parsed) work {
 		if stamp.Kind != op.Int {
 			return command.AppendRESP(nil, req.Reply, false), nil
 		}
-		g.Stamp, g.state = uint64(stamp.Int), guardSet
+		g.Stamp, g.set = uint64(stamp.Int), true
 		return resp.AppendSimple(nil, "OK"), nil
 	}
 }

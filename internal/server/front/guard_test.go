@@ -25,6 +25,8 @@ func startGuardRig(t *testing.T, config Config) *rig {
 			req.Reply = op.AppendFault(req.Reply, op.DiskFull)
 		case o.Shape == op.Stamp:
 			req.Reply = op.AppendInt(req.Reply, 7)
+		case string(req.Key) == "uchanged":
+			req.Reply = op.AppendNilArray(req.Reply)
 		case o.If == op.IfUnchanged:
 			req.Reply = op.AppendText(req.Reply, op.Status, fmt.Sprintf("since %d at %d", o.Version, o.ID.Time))
 		default:
@@ -55,11 +57,12 @@ func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
 		"WATCH k other -> -ERR regrid is atomic...":                      "-EXECABORT ...",
 		"WATCH k -> OK\nWATCH other -> -ERR regrid is atomic...":         "-EXECABORT ...",
 		"WATCH " + strings.Repeat("k", 2000) + " -> -ERR key is long...": "-EXECABORT ...",
-		"WATCH down -> -ERR CLUSTERDOWN ...":                             "nil",
-		"WATCH busy -> -ERR TRYAGAIN ...\nWATCH k -> OK":                 "nil",
+		"WATCH down -> -ERR CLUSTERDOWN ...":                             "-EXECABORT ...",
+		"WATCH busy -> -ERR TRYAGAIN ...\nWATCH k -> OK":                 "-EXECABORT ...",
 	} {
 		c.converse(watch + transactionOnK + exec + transactionOnK + "unguarded at 0")
 	}
+	c.converse("WATCH down -> -ERR CLUSTERDOWN ...\nMULTI -> OK\nINCR k -> QUEUED\nONCE a:5 EXEC -> -EXECABORT ...")
 	c.converse("MULTI -> OK\nWATCH k -> -ERR 'watch' cannot...\nEXEC -> -EXECABORT ...")
 
 	guest := startGuardRig(t, withUsers(t)).dial()
@@ -68,7 +71,7 @@ func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
 
 func TestAFailedGuardGivesANullArray(t *testing.T) {
 	c := startGuardRig(t, Config{}).dial()
-	c.sendRaw("WATCH down\r\nMULTI\r\nEXEC\r\nQUIT\r\n")
+	c.sendRaw("WATCH changed\r\nMULTI\r\nEXEC\r\nQUIT\r\n")
 	all, err := io.ReadAll(c)
 	must(t, err)
 	if !strings.HasSuffix(string(all), "+OK\r\n*-1\r\n+OK\r\n") {
@@ -87,7 +90,8 @@ func TestTransactionWithAnID(t *testing.T) {
 	startGuardRig(t, withUsers(t)).dial().converse("AUTH r -> OK\nMULTI -> OK\nGET k -> QUEUED\nONCE a:5 EXEC -> -NOPERM ...")
 }
 
-func TestOnlyNativeCommandsGetErrorsThatClientsRetry(t *testing.T) {
+// At a bare CLUSTERDOWN or TRYAGAIN, stock clients send a whole pipeline again.
+func TestNoCommandGetsAnErrorThatClientsRetry(t *testing.T) {
 	r := startGuardRig(t, Config{})
 	c := r.dial()
 	for key, prefix := range map[string]string{"down": "CLUSTERDOWN", "busy": "TRYAGAIN", "full": "TRYAGAIN"} {
@@ -98,11 +102,41 @@ func TestOnlyNativeCommandsGetErrorsThatClientsRetry(t *testing.T) {
 			MULTI                      -> OK
 			REG.ADD %[1]s 1            -> QUEUED
 			EXEC                       -> -ERR %[2]s ...
-			REG.GET %[1]s              -> -%[2]s ...
-			LEASE.RELEASE %[1]s 1      -> -%[2]s ...
-			ONCE a:5 INCR %[1]s        -> -%[2]s ...`, key, prefix))
+			REG.GET %[1]s              -> -ERR %[2]s ...
+			LEASE.RELEASE %[1]s 1      -> -ERR %[2]s ...
+			ONCE a:5 INCR %[1]s        -> -ERR %[2]s ...`, key, prefix))
 	}
-	if counts := r.server.Stats().Errors; counts["CLUSTERDOWN"] != 7 || counts["TRYAGAIN"] != 14 {
+	c.converse("ONCE a:5 INCR down -> -ERR CLUSTERDOWN ...\nONCE b:5 INCR down -> -ERR CLUSTERDOWN ...") // a run
+	if counts := r.server.Stats().Errors; counts["CLUSTERDOWN"] != 9 || counts["TRYAGAIN"] != 14 {
 		t.Errorf("errors are not counted by their cause: %v", counts)
 	}
+}
+
+func TestTheStepsOfARefusedMultiDoNotRun(t *testing.T) {
+	r := startGuardRig(t, withUsers(t, "user app on >p ~* +@read +@write +@connection", "user half on >h ~* +multi +incr"))
+	r.dial().converse(`
+		AUTH app p    -> OK
+		MULTI         -> -NOPERM ...
+		INCR k        -> -ERR MULTI was refused...
+		EXEC          -> -NOPERM ...
+		INCR k        -> unguarded at 0
+		MULTI         -> -NOPERM ...
+		INCR k        -> -ERR MULTI was refused...
+		ONCE a:5 EXEC -> -NOPERM ...
+		MULTI         -> -NOPERM ...
+		DISCARD       -> -NOPERM ...
+		AUTH half h   -> OK
+		MULTI         -> OK
+		INCR k        -> QUEUED
+		EXEC          -> -NOPERM ...
+		INCR k        -> unguarded at 0
+		AUTH w        -> OK
+		MULTI now     -> -ERR wrong number...
+		INCR k        -> -ERR MULTI was refused...
+		NONSENSE      -> -ERR unknown command...
+		MULTI         -> -ERR MULTI calls can not be nested
+		INCR k        -> -ERR MULTI was refused...
+		EXEC          -> -EXECABORT ...
+		INCR k        -> unguarded at 0`)
+	r.dial().converse("MULTI -> -NOAUTH ...\nAUTH w -> OK\nINCR k -> unguarded at 0")
 }

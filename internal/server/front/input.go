@@ -78,7 +78,7 @@ func (s *session) run(input []byte) {
 }
 
 // isStranger is false for a client that was logged out in the middle of a pipeline of writes.
-func (s *session) isStranger() bool { return s.user == nil && !s.unrepeatable }
+func (s *session) isStranger() bool { return s.user == nil && !s.withdrawn }
 
 // refuseInput answers a command that cannot be parsed, and returns what follows its
 // header. The connection goes on if the command is merely too large.

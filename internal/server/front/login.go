@@ -45,7 +45,7 @@ func (s *session) logIn(name, password string) bool {
 		return false
 	default:
 		given.name = name[:min(len(name), maxNameBytes)] // longer than any user's, so it is a role's
-		s.user, s.checkedUsers, s.login = user, users, given
+		s.user, s.checkedUsers, s.login, s.withdrawn = user, users, given, false
 		s.stopTimer()
 		return true
 	}
@@ -78,23 +78,21 @@ func (s *session) withdraw() {
 		s.deferred = nil
 		s.replyError(errNoAuth)
 	}
-	if s.wait != nil {
-		s.wait.timeUp = true
-	}
 	s.user, s.checkedUsers = nil, nil
 	if !s.unrepeatable {
 		s.leave()
 		return
 	}
 	// Cut in the middle of a pipeline, this client would send writes again that took
-	// effect. So for a while it is refused instead.
+	// effect. So it is refused instead, until it falls quiet.
+	s.withdrawn = true
 	if s.transaction != nil {
-		*s.transaction = transaction{doomed: true}
+		s.transaction.doom()
 	}
 	s.endSubscriptions()
-	time.AfterFunc(s.server.drainTime, func() {
+	time.AfterFunc(PipelineTime, func() {
 		s.socket.Do(func() {
-			if s.user == nil {
+			if s.withdrawn {
 				s.leave()
 			}
 		})

@@ -172,7 +172,7 @@ func TestWithdrawalEndsOnlyTheConnectionsThatLoseSomething(t *testing.T) {
 			config.Users.Replace(usersOf(t, after))
 			writer.converse("PING -> PONG")
 			if ends {
-				waiter.expect(`[1 "v"]`)
+				waiter.expect("-ERR TRYAGAIN ...")
 				for _, c := range []*testClient{idle, subscriber, waiter} {
 					c.expectEnd()
 				}
@@ -192,7 +192,7 @@ func TestWithdrawalEndsOnlyTheConnectionsThatLoseSomething(t *testing.T) {
 func TestWithdrawalAnswersTheRestOfAPipelineOfWrites(t *testing.T) {
 	config := withUsers(t, promo)
 	r := startRig(t, config)
-	r.server.drainTime = 2 * time.Second
+	r.server.quietTime = 2 * time.Second
 	c := r.dial()
 	c.converse("AUTH promo p -> OK")
 	r.hold()
@@ -203,6 +203,19 @@ func TestWithdrawalAnswersTheRestOfAPipelineOfWrites(t *testing.T) {
 	c.sendRaw(encode("SET promo:4 " + strings.Repeat("v", 2*maxGuestBytes)))
 	r.release()
 	c.expect(`"promo:1"`, `"promo:2"`, "-NOAUTH ...", "-NOAUTH ...", "-NOAUTH ...")
+	c.expectEnd()
+}
+
+func TestWithdrawalWaitsForTheEndOfASlowPipeline(t *testing.T) {
+	config := withUsers(t, promo)
+	r := startRig(t, config)
+	r.server.drainTime, r.server.quietTime = 0, patience
+	c := r.dial()
+	c.converse("AUTH promo p -> OK\nINCR promo:1 -> \"promo:1\"")
+	config.Users.Replace(usersOf(t))
+	r.sendSlowly(c, "INCR promo:2", 20)
+	r.fallQuiet()
+	c.expect(slices.Repeat([]string{"-NOAUTH ..."}, 20)...)
 	c.expectEnd()
 }
 

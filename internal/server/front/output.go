@@ -18,7 +18,6 @@ type chunk struct {
 // enqueue gives c the next place in the line of replies.
 func (s *session) enqueue(c *call, state callState) {
 	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.worker.now
-	c.native = s.native
 	s.calls.push(c)
 }
 
@@ -36,15 +35,18 @@ func (s *session) reply(encoded []byte) {
 	s.answer(c, encodedReply)
 }
 
-// earlyRefusal is short, because a node may send millions a second.
-const earlyRefusal = "-TRYAGAIN overloaded; not run\r\n"
+// An early refusal is short, because a node may send millions a second.
+const (
+	errRefusedEarly = "TRYAGAIN overloaded; not run"
+	earlyRefusal    = "-" + resp.Mask + errRefusedEarly + "\r\n"
+)
 
 // refuseEarly refuses the current command. If others are ahead of it, that takes no
 // place in the line of replies, so it is cheap and does not fill the pipeline.
 func (s *session) refuseEarly() {
 	s.worker.change.refused++
 	if s.calls.length == 0 {
-		s.reply([]byte(earlyRefusal))
+		s.replyError(errRefusedEarly)
 		return
 	}
 	s.calls.last.refusals++
@@ -88,7 +90,7 @@ func (s *session) sendReplies() {
 // sendRefusals adds the early refusals that follow c's reply to out, and sends it whenever it is full.
 func (s *session) sendRefusals(out []byte, c *call) []byte {
 	s.unsent -= c.refusals * len(earlyRefusal)
-	s.worker.counters.countErrors([]byte(earlyRefusal[1:]), c.refusals)
+	s.worker.counters.countErrors([]byte(errRefusedEarly), c.refusals)
 	for range c.refusals {
 		out = append(out, earlyRefusal...)
 		if len(out) >= writeSize {
@@ -109,9 +111,14 @@ func (s *session) encode(out []byte, c *call) []byte {
 	} else {
 		out = append(out, c.request.Reply...)
 	}
+	return s.finishReply(out, start)
+}
+
+// finishReply counts and masks the reply at out[start:], if it is an error.
+func (s *session) finishReply(out []byte, start int) []byte {
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
 		s.worker.counters.countErrors(out[start+1:], 1)
-		if !c.native && resp.InvitesRetry(out[start+1:]) {
+		if resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}
 	}

@@ -177,7 +177,7 @@ func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
 	for range 16 {
 		c.expect(`"a"`)
 	}
-	c.expect("-"+errOverloaded, `"newer"`)
+	c.expect("-ERR "+errOverloaded, `"newer"`)
 	c.converse(`GET fresh -> "fresh"`)
 	r.locked(func() {
 		if len(queued) != 18 || queued[16] < 21*time.Second || queued[17] != 0 {
@@ -236,7 +236,7 @@ func TestAPauseInReadingDuringAnOutageCountsTowardTheDeadline(t *testing.T) {
 
 func TestABulkLoadThatMovesIsNeverRefused(t *testing.T) {
 	const commands = 16 + 4*maxReadAhead/1024
-	for name, want := range map[string]string{"GET": `"v"`, "REG.GET": "-TRYAGAIN ..."} {
+	for name, want := range map[string]string{"GET": `"v"`, "REG.GET": "-ERR TRYAGAIN ..."} {
 		r := startRig(t, Config{})
 		r.answerWith(func(req *engine.Request) { req.Reply = op.AppendText(req.Reply, op.Bulk, []byte("v")) })
 		r.hold()
@@ -457,7 +457,7 @@ func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
 		if i < window {
 			flood.expect(`"a"`)
 		} else {
-			flood.expect("-TRYAGAIN ...")
+			flood.expect("-ERR TRYAGAIN ...")
 		}
 	}
 	light.expect(`"b"`, `"b"`, `"b"`)
@@ -484,7 +484,7 @@ func TestOverloadRunsTheNewestCommandsOfAQueue(t *testing.T) {
 		}
 	})
 	for range readSize / len(stale) {
-		c.expect("-TRYAGAIN ...")
+		c.expect("-ERR TRYAGAIN ...")
 	}
 	c.expect(`"new"`)
 }

@@ -53,6 +53,14 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
+	if kindOf(parsed) == engine.Write {
+		if !s.takesInput() { // The rest of its pipeline may be dropped, and the client will send it all again.
+			s.worker.calls.give(c)
+			s.leave()
+			return
+		}
+		s.unrepeatable = true
+	}
 	waited := s.arrivals.waited(s.worker.now)
 	if refusal := s.admit(parsed, waited); refusal != "" {
 		s.worker.calls.give(c)
@@ -65,7 +73,6 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		return
 	}
 	s.prepare(c, parsed)
-	s.unrepeatable = s.unrepeatable || c.request.Kind == engine.Write && s.calls.length > 1
 	c.request.Queued = waited
 	c.expected = 0
 	if !leavesAtOnce(&parsed) {

@@ -33,7 +33,7 @@ func (s *session) joinRun(parsed *command.Parsed) bool {
 // commands is how many a call stands for.
 func (c *call) commands() int { return 1 + c.request.Joined }
 
-// encodeRun appends a reply for each write of a run. They have ids, so their errors need no mask.
+// encodeRun appends a reply for each write of a run.
 func (s *session) encodeRun(out []byte, c *call) []byte {
 	req, replies := &c.request, c.request.Reply
 	for i := range c.commands() {
@@ -43,9 +43,7 @@ func (s *session) encodeRun(out []byte, c *call) []byte {
 		} else {
 			out = resp.AppendError(out, failure(status, req.Kind))
 		}
-		if resp.Kind(out[start]) == resp.Error {
-			s.worker.counters.countErrors(out[start+1:], 1)
-		}
+		out = s.finishReply(out, start)
 	}
 	return out
 }

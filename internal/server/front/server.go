@@ -28,6 +28,7 @@ type Server struct {
 	backend    Backend
 	poller     *poll.Poller
 	drainTime  time.Duration
+	quietTime  time.Duration
 	maxWait    time.Duration
 	workers    [poll.MaxWorkers]*worker
 	sessions   sessionSet
@@ -68,6 +69,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		backend:   backend,
 		poller:    poller,
 		drainTime: drainTime,
+		quietTime: quietTime,
 		maxWait:   maxWait,
 		started:   time.Now(),
 		jobs:      make(chan struct{}, maxJobs),

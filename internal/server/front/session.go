@@ -50,8 +50,10 @@ type session struct {
 	// native is set while one of regrid's own commands runs.
 	native bool
 	opened bool
-	// unrepeatable is set once a pipeline has held a write without an id.
+	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
+	// withdrawn is set while an unrepeatable session that has lost its login awaits the end of its pipeline.
+	withdrawn bool
 	// full is set from a short write until the socket is writable again.
 	full bool
 	// reading says that the socket is watched for input.
@@ -116,10 +118,7 @@ func (s *session) advance() {
 	if s.job != nil {
 		s.startJob()
 	}
-	if s.server.phase() != serving {
-		s.drain()
-		s.sendReplies()
-	}
+	s.drain()
 	if s.calls.length == 0 && !s.full && s.expectsNothing() {
 		s.finish()
 	}

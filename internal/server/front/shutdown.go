@@ -12,7 +12,7 @@ import (
 const (
 	// quietTime is the silence after which a client is taken to have sent its whole pipeline.
 	quietTime = 200 * time.Millisecond
-	// drainTime is how long a connection is served in the hope that it falls quiet.
+	// drainTime is how long a busy connection is served if all its commands can be repeated.
 	drainTime = 500 * time.Millisecond
 	// PipelineTime is how long a shutdown waits for the end of a pipeline of writes without ids.
 	PipelineTime = 20 * time.Second
@@ -30,8 +30,8 @@ const (
 )
 
 // Shutdown stops accepting clients, and closes each connection at a moment when it
-// awaits no reply. One that stays busy is soon read no further, and closed once all
-// that was taken from it is answered. The backend and the workers must keep working
+// awaits no reply. One that stays busy is in the end read no further, and closed once all
+// that it has begun is answered. The backend and the workers must keep working
 // until Shutdown returns. If ctx ends first, what is left is cut.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mu.Lock()
@@ -66,25 +66,30 @@ func (s *session) takesInput() bool {
 	return !s.leaving && !s.drained && (phase < closing || phase == closing && s.unrepeatable)
 }
 
-// drain looks for the end of a pipeline that must not be repeated, and takes no input
-// beyond it. A connection that many callers share may never fall quiet, so after
-// drainTime it is enough that all its input has been run.
+// mayEndPipeline reports whether the connection is to close, and would be between pipelines of
+// writes without ids if the client stayed silent from now on.
+func (s *session) mayEndPipeline() bool {
+	return s.unrepeatable && (s.withdrawn || s.server.phase() != serving) && s.takesInput() && len(s.input) == 0 && s.transaction == nil
+}
+
+// drain takes no more input once such a connection has fallen quiet. Nothing less shows the end
+// of a pipeline, since a node that is quicker than the link runs all its input after each packet.
 func (s *session) drain() {
-	phase := s.server.phase()
-	if !s.unrepeatable || !s.takesInput() || len(s.input) > 0 || s.transaction != nil || s.socket.Unread() > 0 {
+	if !s.mayEndPipeline() || s.socket.Unread() > 0 {
 		return
 	}
-	if left := s.heardAt + quietTime - s.worker.now; left > 0 && phase == draining {
+	if left := s.heardAt + s.server.quietTime - s.worker.now; left > 0 {
 		s.after(left, func() {})
 	} else {
 		s.drained = true
+		s.sendReplies()
 	}
 }
 
 // keepsLastReply reports whether the client must go on waiting, so that it begins no
 // other pipeline before drain has seen this one end.
 func (s *session) keepsLastReply() bool {
-	return s.calls.length == 1 && s.server.phase() == draining && s.unrepeatable && s.takesInput() && !s.inputEnded
+	return s.calls.length == 1 && s.mayEndPipeline() && !s.inputEnded
 }
 
 // expectsNothing reports whether the session should end once it owes no reply.

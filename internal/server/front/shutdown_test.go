@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -80,4 +81,56 @@ func TestShutdownKeepsTheLastReplyUntilAPipelineHasEnded(t *testing.T) {
 	if s := r.server.Stats(); s.Commands != 2 {
 		t.Errorf("%d commands ran", s.Commands)
 	}
+}
+
+// sendSlowly sends a command so many times, each once the node has read and answered the last.
+func (r *rig) sendSlowly(c *testClient, line string, times int) {
+	r.t.Helper()
+	for range times {
+		before := r.server.Stats().Commands
+		c.sendRaw(encode(line))
+		r.await("the command to run", func(s Stats) bool { return s.Commands > before && s.InFlight == 0 })
+	}
+}
+
+// fallQuiet makes every client seem to have been silent for long.
+func (r *rig) fallQuiet() {
+	r.server.eachSession(func(s *session) { s.heardAt -= r.server.quietTime })
+}
+
+// The node is quicker than the link, so it has run all of its input after each packet.
+func TestShutdownDoesNotCutAPipelineThatArrivesSlowly(t *testing.T) {
+	eachVariant(t, Config{}, func(_ *testing.T, r *rig) {
+		r.server.quietTime = patience
+		c := r.dial()
+		r.sendSlowly(c, "INCR k", 1)
+		r.server.enter(draining)
+		r.sendSlowly(c, "INCR k", 5)
+		r.server.enter(closing)
+		r.sendSlowly(c, "INCR k", 5)
+		r.fallQuiet()
+		c.expect(slices.Repeat([]string{`"k"`}, 11)...)
+		c.expectEnd()
+	})
+}
+
+func TestShutdownLetsATransactionGoOnStepByStep(t *testing.T) {
+	r := startRig(t, Config{})
+	c := r.dial()
+	c.converse("INCR k -> \"k\"\nMULTI -> OK")
+	r.server.enter(closing)
+	c.converse("INCR k -> QUEUED")
+	c.converse(`EXEC -> "k"`)
+	c.expectEnd()
+}
+
+// The client will send it again, with the rest of its pipeline.
+func TestAWriteThatWasHeldDoesNotRunOnceInputIsDropped(t *testing.T) {
+	r := startRig(t, Config{})
+	w, c := watch(r, 7, "v"), r.dial()
+	c.sendRaw("REG.WAIT k 7 3600000\r\nINCR k\r\n")
+	w.awaitWatches(1)
+	r.server.enter(closing)
+	c.expect("-ERR TRYAGAIN ...")
+	c.expectEnd()
 }

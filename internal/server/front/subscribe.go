@@ -206,7 +206,7 @@ func (s *session) sendMessages() {
 		return // That reply may be a confirmation, which must come first.
 	}
 	inbox, out := &s.subscriber.inbox, s.scratch()
-	for !s.full && !s.closed {
+	for !s.full && !s.leaving {
 		w := inbox.Next()
 		if w == nil {
 			break
@@ -215,7 +215,7 @@ func (s *session) sendMessages() {
 		case c.ended:
 		case w.Failure() != nil:
 			s.server.evicted.Add(1)
-			s.close()
+			s.leave()
 		case c.isNews(state):
 			out = s.appendMessage(out, c, state)
 		}

@@ -16,7 +16,13 @@ type transaction struct {
 	bytes int
 	// doomed is set once a command has been refused.
 	doomed bool
+	// unopened is set if MULTI itself was. Clients send the steps without looking at its reply.
+	unopened bool
 }
+
+func (t *transaction) doom() { t.steps, t.bytes, t.doomed = nil, 0, true }
+
+const errUnopened = "ERR MULTI was refused, so no command runs until EXEC or DISCARD"
 
 func errNotInMulti(name string) string {
 	return fmt.Sprintf("ERR '%s' cannot be part of a transaction, which holds reads and writes of one key", name)
@@ -25,7 +31,35 @@ func errNotInMulti(name string) string {
 // refuse answers a command that is wrong in itself. It dooms an open transaction.
 func (s *session) refuse(text string) {
 	if s.transaction != nil {
-		*s.transaction = transaction{doomed: true}
+		s.transaction.doom()
+	}
+	s.replyError(text)
+}
+
+// refuserOf returns how to refuse a command. Those that mark a transaction's bounds keep that effect.
+func (s *session) refuserOf(name string) func(text string) {
+	switch name {
+	case "watch":
+		return s.refuseWatch
+	case "multi":
+		return s.refuseMulti
+	case "exec", "discard":
+		return s.refuseEnd
+	}
+	return s.refuse
+}
+
+// refuseMulti leaves a client that has yet to log in free to do so.
+func (s *session) refuseMulti(text string) {
+	if s.transaction == nil && s.user != nil {
+		s.transaction = &transaction{unopened: true}
+	}
+	s.refuse(text)
+}
+
+func (s *session) refuseEnd(text string) {
+	if s.transaction != nil {
+		s.transaction, s.guard = nil, nil
 	}
 	s.replyError(text)
 }
@@ -42,6 +76,8 @@ func (s *session) multi([][]byte) {
 func (s *session) queue(step command.Parsed) {
 	t, size := s.transaction, len(step.Key)+len(step.Op)
 	switch {
+	case t.unopened:
+		s.refuse(errUnopened)
 	case step.Wait:
 		s.refuse(errNotInMulti("reg.wait"))
 	case len(t.steps) == op.MaxSteps || t.bytes+size > op.MaxSize:
@@ -77,10 +113,8 @@ func (s *session) finishTransaction(once [][]byte) {
 		s.replyError("EXECABORT Transaction discarded because of previous errors.")
 	case g == nil:
 		s.startTransaction(&command.Transaction{Steps: t.steps}, once)
-	case g.state == guardSet:
+	case g.set:
 		s.startTransaction(&command.Transaction{Steps: t.steps, Guards: []command.Guard{g.Guard}}, once)
-	case g.state == guardUnread:
-		s.reply(command.AppendRESP(s.scratch(), op.AppendNilArray(nil), s.resp3))
 	default:
 		s.replyError("EXECABORT Transaction discarded because its WATCH was refused.")
 	}

@@ -11,7 +11,10 @@ import (
 	"github.com/regrid/regrid/internal/server/feed"
 )
 
-const errTooManyWatched = "TRYAGAIN this node watches as many keys as it can"
+const (
+	errTooManyWatched = "TRYAGAIN this node watches as many keys as it can"
+	errWaitCutShort   = "TRYAGAIN the connection is closing, so the wait has ended before its time"
+)
 
 // feedHost is a feed.Host.
 type feedHost struct{ *Server }
@@ -65,20 +68,20 @@ func (s *session) startWait(parsed command.Parsed) {
 	})
 }
 
-// continueWait ends a wait on a connection that is closing as if its time were up.
 func (s *session) continueWait() {
 	w := s.wait
 	for w.inbox.Next() != nil {
 	}
-	over := w.timeUp || s.inputEnded || s.server.phase() >= draining
 	switch state, failed := w.watcher.State(), w.watcher.Failure(); {
-	case state != nil && (over || state.Version() != w.version):
+	case state != nil && (w.timeUp || state.Version() != w.version):
 		w.call.request.Reply = appendVersioned(w.call.request.Reply, state, w.call.resp3)
 		s.answer(w.call, encodedReply)
 	case failed != nil:
 		req := &w.call.request
 		req.Kind, req.Status, req.Reply = engine.Read, failed.Status, append(req.Reply, failed.Reply...)
 		s.answerRequest(w.call)
+	case state != nil && (s.inputEnded || s.leaving || s.withdrawn || s.server.phase() != serving):
+		s.answerError(w.call, errWaitCutShort)
 	default:
 		return
 	}

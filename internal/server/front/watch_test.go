@@ -217,7 +217,7 @@ func TestUnreadableKeyFailsWaitsAndLaterSubscribers(t *testing.T) {
 	waiter.sendRaw("REG.WAIT k 7 3600000\r\n")
 	w.awaitWatchers(2)
 	w.change(func() { w.status = engine.Unavailable })
-	waiter.expect("-CLUSTERDOWN...")
+	waiter.expect("-ERR CLUSTERDOWN...")
 	w.change(func() { w.status, w.stamp = engine.OK, 8 })
 	subscriber.expect(`["message" "k" "8 v"]`)
 
@@ -233,7 +233,7 @@ func TestWatchedKeysHaveALimit(t *testing.T) {
 	w, c := watch(r, 7, strings.Repeat("v", 4000)), r.dial()
 	r.server.feeds.SetLimit(3000)
 	c.converse(`
-		REG.WAIT k 7 3600000 -> -TRYAGAIN...
+		REG.WAIT k 7 3600000 -> -ERR TRYAGAIN...
 		SUBSCRIBE a b c -> -ERR TRYAGAIN this node watches...
 		PING -> PONG`)
 	w.awaitWatchers(0)
@@ -272,13 +272,42 @@ func TestWaitingBehindOwnWaitIsExcused(t *testing.T) {
 	c.expect(`[8 "v"]`, `[8 "v"]`)
 }
 
-func TestShutdownEndsAWaitAsIfItsTimeWereUp(t *testing.T) {
+func TestAWaitThatShutdownEndsDoesNotSayThatItsTimeWasUp(t *testing.T) {
 	r := startRig(t, Config{})
 	w, c := watch(r, 7, "v"), r.dial()
 	c.sendRaw("REG.WAIT k 7 3600000\r\nREG.GET k\r\n")
 	w.awaitWatches(1)
 	r.server.enter(closing)
-	c.expect(`[7 "v"]`, `[7 "v"]`)
+	c.expect("-ERR TRYAGAIN ...", `[7 "v"]`)
+	c.expectEnd()
+}
+
+// A client would send again what was not answered.
+func TestASubscriberThatIsClosedGetsTheRepliesThatItIsOwed(t *testing.T) {
+	r := startRig(t, Config{subscriberPatience: time.Millisecond})
+	w, c := watch(r, 7, "v"), r.dial()
+	c.converse(`HELLO 3 -> ["server" ...` + "\n" + `SUBSCRIBE k -> ["subscribe" "k" 1]`)
+	c.expect(`["message" "k" "7 v"]`)
+	var write []*engine.Request
+	r.locked(func() {
+		r.withhold = func(req *engine.Request) bool {
+			if req.Kind.Writes() {
+				write = append(write, req)
+			}
+			return req.Kind.Writes() || w.withhold(req)
+		}
+	})
+	c.sendRaw("INCR other\r\n")
+	r.await("the write", func(Stats) (taken bool) {
+		r.locked(func() { taken = len(write) == 1 })
+		return taken
+	})
+	w.change(func() { w.status = engine.Unavailable })
+	w.awaitWatchers(0)
+	write[0].Status, write[0].Reply = engine.OK, op.AppendOK(nil)
+	r.server.Complete(write)
+	r.server.poller.Wake()
+	c.expect("OK")
 	c.expectEnd()
 }
 

@@ -34,6 +34,7 @@ func TestFailedScriptChangesNothing(t *testing.T) {
 		`return redis.error_reply("MY no")`:                         "-MY no",
 		`return {err = "LOADING riders"}`:                           "-ERR LOADING riders",
 		`return {err = "TRYAGAIN later"}`:                           "-ERR script: TRYAGAIN later",
+		`return {err = "TRYAGAIN"}`:                                 "-ERR script: TRYAGAIN",
 		`error("CLUSTERDOWN now", 0)`:                               "-ERR script: CLUSTERDOWN now",
 		`redis.call("INCR", KEYS[1])`:                               "-ERR value is not an integer",
 		`redis.call("GET", "other")`:                                "-ERR a script can use only",

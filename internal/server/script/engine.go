@@ -220,7 +220,7 @@ func appendError(reply []byte, text string) []byte {
 	if reserved(text) {
 		text = "ERR " + text
 	}
-	// Behind a mere ERR, these are the server's own refusals of plain commands.
+	// Behind a mere ERR, these are the server's own refusals.
 	if inner := resp.Unmask([]byte(text)); len(inner) < len(text) {
 		text = "ERR script: " + string(inner)
 	}

@@ -34,7 +34,7 @@ func answering(t *testing.T, replies ...[]byte) *Client {
 
 func TestAWaitOutlastsABusyNodeButNotARefusal(t *testing.T) {
 	healthy, isHealthy := resp.AppendBulk(nil, `{"cluster":"1","healthy":true}`), func(st *status.Status) bool { return st.Healthy }
-	if _, err := answering(t, resp.AppendError(nil, "TRYAGAIN busy"), healthy).Await(t.Context(), isHealthy); err != nil {
+	if _, err := answering(t, resp.AppendError(nil, "ERR TRYAGAIN busy"), healthy).Await(t.Context(), isHealthy); err != nil {
 		t.Errorf("after TRYAGAIN: %v", err)
 	}
 	_, err := answering(t, resp.AppendError(nil, "NOAUTH who?"), healthy).Await(t.Context(), isHealthy)
