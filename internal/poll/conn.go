@@ -33,6 +33,9 @@ func (c Conn) Handshake(ctx context.Context) error {
 	if c.secure == nil {
 		return nil
 	}
+	w := &c.secure.wire
+	w.shaking = true
+	defer func() { w.shaking, w.gathered = false, 0 }()
 	return c.secure.conn.HandshakeContext(ctx)
 }
 

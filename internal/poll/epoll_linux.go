@@ -101,7 +101,7 @@ func (e *epoller) watch(fd int, serial int32, flags uint32) error {
 
 func (e *epoller) add(s *Socket) error {
 	e.place(s.fd, s)
-	return os.NewSyscallError("epoll_ctl", e.watch(s.fd, s.serial, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP))
+	return os.NewSyscallError("epoll_ctl", e.watch(s.fd, s.serial, unix.EPOLLIN|unix.EPOLLPRI|unix.EPOLLOUT|unix.EPOLLRDHUP))
 }
 
 // place notes which socket, if any, has a descriptor.
@@ -207,6 +207,9 @@ func (e *epoller) queue(found []unix.EpollEvent) {
 func translate(flags uint32) (news events) {
 	if flags&unix.EPOLLIN != 0 {
 		news |= readable
+	}
+	if flags&unix.EPOLLPRI != 0 {
+		news |= readable | marked
 	}
 	if flags&unix.EPOLLOUT != 0 {
 		news |= writable

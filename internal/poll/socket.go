@@ -19,6 +19,7 @@ const (
 	writable
 	hungUp // the other end sends no more, though some input may be unread
 	broken
+	marked // the other end has sent TCP urgent data, at which a read stops
 	asked  // by Poller.Schedule
 	nudged // by Poller.Nudge
 )
@@ -137,8 +138,8 @@ func (s *Socket) read(w *Worker) ([]byte, unix.Errno) {
 	w.inputAt = time.Duration(s.inputAt.Swap(0))
 	n, errno := receive(s.fd, buf)
 	s.behind = n == len(buf)
-	// A short read has taken all that there is, except for the end of the stream.
-	if n == 0 || n < len(buf) && s.ready&hungUp == 0 {
+	// A short read has taken all that there is, except for the end of the stream or what follows a mark.
+	if n == 0 || n < len(buf) && s.ready&(hungUp|marked) == 0 {
 		s.over(readable)
 	}
 	return buf[:n], errno
@@ -206,6 +207,14 @@ func (s *Socket) Held() int {
 		return 0
 	}
 	return cap(s.secure.wire.unsent)
+}
+
+// InputRoom is the most input that TLS has had to make room for, whole records or not.
+func (s *Socket) InputRoom() int {
+	if s.secure == nil {
+		return 0
+	}
+	return s.secure.wire.room
 }
 
 // Watch says whether the handler wants input, and whether it wants Writable.

@@ -8,8 +8,14 @@ import (
 	"time"
 )
 
-// maxRecord is the most plain text that one TLS record holds.
-const maxRecord = 16 << 10
+const (
+	// maxRecord is the most plain text that one TLS record holds.
+	maxRecord = 16 << 10
+	// maxHandshake bounds what the other end sends in a handshake. A chain of several RSA certificates fits.
+	maxHandshake = 16 << 10
+)
+
+var errLongHandshake = errors.New("the TLS handshake is too long")
 
 // secure runs TLS on top of a socket that never blocks.
 type secure struct {
@@ -28,6 +34,11 @@ type wire struct {
 	// crypto/tls would not recover.
 	unsent []byte
 	full   bool
+	// shaking is set during Conn.Handshake.
+	shaking bool
+	// gathered is what crypto/tls has been given since it last gave plain text. room is the most
+	// that this has been, with the space that it offered for more. It never shrinks its buffers.
+	gathered, room int
 }
 
 // decrypt hands on the plain text of all the records that data completes. None may
@@ -38,6 +49,7 @@ func (t *secure) decrypt(data, buf []byte, s *Socket) {
 	for !s.closed {
 		n, err := t.conn.Read(buf)
 		if n > 0 {
+			t.wire.gathered = 0
 			s.handler.Received(buf[:n])
 		}
 		if err != nil {
@@ -59,16 +71,21 @@ func (t *secure) write(p []byte) (n int, full bool, err error) {
 	return n, t.wire.full, err
 }
 
-func (w *wire) Read(p []byte) (int, error) {
-	if w.socket == nil {
-		return w.Conn.Read(p)
+func (w *wire) Read(p []byte) (n int, err error) {
+	w.room = max(w.room, w.gathered+len(p))
+	switch {
+	case w.shaking && w.gathered >= maxHandshake:
+		err = errLongHandshake
+	case w.socket == nil:
+		n, err = w.Conn.Read(p)
+	case len(w.input) == 0:
+		err = os.ErrDeadlineExceeded
+	default:
+		n = copy(p, w.input)
+		w.input = w.input[n:]
 	}
-	if len(w.input) == 0 {
-		return 0, os.ErrDeadlineExceeded
-	}
-	n := copy(p, w.input)
-	w.input = w.input[n:]
-	return n, nil
+	w.gathered += n
+	return n, err
 }
 
 func (w *wire) Write(p []byte) (n int, err error) {

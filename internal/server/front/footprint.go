@@ -1,23 +1,22 @@
 package front
 
-import (
-	"math"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // This file counts the memory that connections take merely by being open. The sizes were measured;
 // see journal/memory.md.
 
 const (
 	plainFootprint, tlsFootprint = 1 << 10, 6 << 10
-	// crypto/tls keeps the buffer that the longest record has needed, which it grows by doubling.
-	recordFactor = 3
+	// A handshake has a goroutine, and once it has begun, whatever its client makes crypto/tls gather.
+	awaitingFootprint, handshakeFootprint = 8 << 10, 80 << 10
+	// tlsFootprint covers the room that an ordinary handshake needs. Beyond that, crypto/tls grows its buffers by doubling.
+	handshakeRoom, roomFactor = 4 << 10, 3
 )
 
 // footprints is what all connections take, and may.
 type footprints struct {
-	// ofRecords is the part that is for TLS records. The rest follows from the number of connections.
-	ofRecords atomic.Int64
+	// ofTLS is the part that is for handshakes and long records. The rest follows from the number of connections.
+	ofTLS atomic.Int64
 	// limit is zero if there is none.
 	limit atomic.Int64
 }
@@ -28,7 +27,7 @@ func (s *Server) ConnectionBytes() int64 {
 	if s.config.TLS != nil {
 		each = tlsFootprint
 	}
-	return s.clients.Load()*each + s.footprints.ofRecords.Load()
+	return s.clients.Load()*each + s.footprints.ofTLS.Load()
 }
 
 // SetConnectionLimit bounds ConnectionBytes. From there on, new connections are refused, and one that
@@ -40,25 +39,26 @@ func (s *Server) connectionsFull() bool {
 	return limit != 0 && s.ConnectionBytes() >= limit
 }
 
-// noteLongestRecord counts a longer piece of input than any before, or closes the session.
-func (s *session) noteLongestRecord(size int) {
-	const covered = tlsFootprint / 2 / recordFactor // by the buffer of the handshake
-	switch {
-	case s.server.config.TLS == nil:
-		s.longestRecord = math.MaxInt32
-	case s.closed || size <= covered:
-	case s.server.connectionsFull():
+// takeFootprint counts so much more for a connection, unless connections have taken all that they may.
+func (s *Server) takeFootprint(bytes int) bool {
+	if s.connectionsFull() {
+		return false
+	}
+	s.footprints.ofTLS.Add(int64(bytes))
+	return true
+}
+
+func (s *Server) returnFootprint(bytes int) { s.footprints.ofTLS.Add(-int64(bytes)) }
+
+// countTLSBuffers counts their growth, or closes the session.
+func (s *session) countTLSBuffers() {
+	switch more := roomFactor*(s.socket.InputRoom()-handshakeRoom) - int(s.tlsBytes); {
+	case more <= 0:
+	case s.server.takeFootprint(more):
+		s.tlsBytes += int32(more)
+	default:
 		s.server.config.Log.Warn("closing a client, as connections have taken all the memory that is left for them", "client", s.addr)
 		s.server.evicted.Add(1)
 		s.close()
-	default:
-		s.server.footprints.ofRecords.Add(recordFactor * int64(size-int(s.longestRecord)))
-		s.longestRecord = int32(size)
-	}
-}
-
-func (s *session) forgetRecords() {
-	if s.server.config.TLS != nil {
-		s.server.footprints.ofRecords.Add(-recordFactor * int64(s.longestRecord))
 	}
 }

@@ -1,8 +1,15 @@
 package front
 
 import (
+	"crypto/tls"
+	"encoding/binary"
+	"net"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/poll"
 )
 
 func TestConnectionsStayWithinTheirMemory(t *testing.T) {
@@ -29,4 +36,63 @@ func TestTheBufferOfALongTLSRecordCounts(t *testing.T) {
 	first.converse("PING -> PONG")
 	first.Close()
 	r.await("all memory to be back", func(Stats) bool { return r.server.ConnectionBytes() == 0 })
+}
+
+// tlsRecord has a header that claims so many bytes, and what there is of them.
+func tlsRecord(kind byte, claimed int, body []byte) []byte {
+	return append([]byte{kind, 3, 3, byte(claimed >> 8), byte(claimed)}, body...)
+}
+
+// longHello is all but the last byte of a hello of so many records.
+func longHello(records int) []byte {
+	const handshake, size = 22, 8000
+	body := make([]byte, records*size)
+	binary.BigEndian.PutUint32(body, 1<<24|uint32(len(body)-4))
+	var hello []byte
+	for part := range slices.Chunk(body, size) {
+		hello = append(hello, tlsRecord(handshake, size, part)...)
+	}
+	return hello[:len(hello)-1]
+}
+
+func (r *rig) sendUnderTLS(c *testClient, data []byte) net.Conn {
+	conn := c.Conn.(*tls.Conn).NetConn()
+	_, _ = conn.Write(data) // It may be closed before all is sent.
+	return conn
+}
+
+func TestUnfinishedHandshakesCount(t *testing.T) {
+	r := variants[1].start(t, Config{})
+	hello := longHello(2)
+	r.server.SetConnectionLimit(int64(2 * len(hello)))
+	first := r.sendUnderTLS(r.dial(), hello)
+	r.await("the hello to count", func(Stats) bool { return r.server.ConnectionBytes() > int64(2*len(hello)) })
+	r.sendUnderTLS(r.dial(), hello)
+	r.await("the second to be refused", func(s Stats) bool { return s.Rejected >= 1 })
+	first.Close()
+	r.await("all memory to be back", func(Stats) bool { return r.server.ConnectionBytes() == 0 })
+}
+
+func TestAHandshakeHasALimit(t *testing.T) {
+	client, server := net.Pipe()
+	config, _ := selfSigned(t)
+	go func() {
+		_, _ = client.Write(longHello(8)) // The server stops reading.
+		client.Close()
+	}()
+	defer server.Close()
+	must(t, server.SetWriteDeadline(time.Now())) // No one would read an alert.
+	if err := poll.Wrap(server, tls.Server, config).Handshake(t.Context()); err == nil || !strings.Contains(err.Error(), "too long") {
+		t.Errorf("the handshake ended with %v", err)
+	}
+}
+
+func TestTheRoomThatATLSRecordClaimsCounts(t *testing.T) {
+	const applicationData, claimed = 23, 16_000
+	r := variants[1].start(t, Config{})
+	c := r.dial()
+	c.converse("PING -> PONG")
+	r.await("an ordinary connection's footprint", func(Stats) bool { return r.server.ConnectionBytes() == tlsFootprint })
+	r.sendUnderTLS(c, tlsRecord(applicationData, claimed, nil))
+	r.await("the room to count", func(Stats) bool { return r.server.ConnectionBytes() > tlsFootprint+claimed })
 }

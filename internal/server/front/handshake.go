@@ -13,13 +13,17 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 )
 
-var errGaveUp = errors.New("the client left before its turn")
+var (
+	errGaveUp = errors.New("the client left before its turn")
+	errNoRoom = errors.New("--max-memory has no room for another handshake")
+)
 
 // admitTLS shakes hands off the workers, since that takes as long as thirty commands.
 func (s *Server) admitTLS(id uint64, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(s.closing, handshakeTimeout)
 	defer cancel()
 	secure, err := s.shakeHands(ctx, conn)
+	s.returnFootprint(awaitingFootprint)
 	if err == nil {
 		s.attach(id, secure)
 		return
@@ -46,6 +50,10 @@ func (s *Server) shakeHands(ctx context.Context, conn net.Conn) (poll.Conn, erro
 	if !stop() || err != nil {
 		return poll.Conn{}, errors.Join(err, ctx.Err())
 	}
+	if !s.takeFootprint(handshakeFootprint) {
+		return poll.Conn{}, errNoRoom
+	}
+	defer s.returnFootprint(handshakeFootprint)
 	secure := poll.Wrap(c, tls.Server, s.config.TLS)
 	return secure, secure.Handshake(ctx)
 }

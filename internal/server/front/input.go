@@ -10,9 +10,6 @@ import (
 // are parsed where they lie.
 func (s *session) Received(data []byte) {
 	s.worker.counters.bytesRead += uint64(len(data))
-	if len(data) > int(s.longestRecord) {
-		s.noteLongestRecord(len(data))
-	}
 	if !s.takesInput() || len(data) == 0 {
 		return
 	}

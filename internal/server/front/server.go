@@ -154,7 +154,7 @@ func (s *Server) admit(conn net.Conn) {
 		refuseConn(conn, "ERR max number of clients reached")
 		return
 	}
-	if s.connectionsFull() {
+	if s.connectionsFull() || s.config.TLS != nil && !s.takeFootprint(awaitingFootprint) {
 		s.rejected.Add(1)
 		refuseConn(conn, "ERR max number of clients reached: --max-memory has no room for more")
 		return

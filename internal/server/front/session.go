@@ -27,8 +27,8 @@ type session struct {
 	input   []byte // received but not yet run
 	need    int    // the length of input at which its first command may be whole
 	skipper resp.Skipper
-	// longestRecord is the longest piece of input that has been counted; see footprint.go.
-	longestRecord int32
+	// tlsBytes is what counts for long records; see footprint.go.
+	tlsBytes int32
 
 	heardAt  time.Duration
 	arrivals arrivals
@@ -145,6 +145,9 @@ func (s *session) account() {
 		held += s.subscriber.bytes
 	}
 	s.hold(held)
+	if !s.closed {
+		s.countTLSBuffers()
+	}
 }
 
 func (s *session) updateWatch() {
@@ -212,7 +215,7 @@ func (s *session) close() {
 	s.backlog = nil
 	s.socket.Close()
 	s.hold(0)
-	s.forgetRecords()
+	s.server.returnFootprint(int(s.tlsBytes))
 	s.server.sessions.remove(s)
 	s.server.leave()
 }

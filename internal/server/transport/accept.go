@@ -13,9 +13,9 @@ import (
 const (
 	// handshakeTimeout bounds the time from connecting to the verdict.
 	handshakeTimeout = 2 * time.Second
-	// maxHandshakes bounds the connections that have not yet said who they are.
-	// More wait in the kernel's accept queue.
-	maxHandshakes = 1024
+	// maxHandshakes bounds the connections that have not yet said who they are, each of which
+	// may take 64 KiB. More wait in the kernel's accept queue.
+	maxHandshakes = 256
 	// acceptPause follows a failed accept, such as when descriptors run out.
 	acceptPause = 50 * time.Millisecond
 	// crossingTicks is how long after its own dial a node assumes that a dial from the peer
@@ -62,6 +62,9 @@ func (t *Transport) accept(conn net.Conn) {
 
 func (t *Transport) identify(conn net.Conn) error {
 	c, err := t.wrap(conn, tls.Server)
+	if err == nil {
+		err = c.Handshake(t.ctx)
+	}
 	if err != nil {
 		return err
 	}
