@@ -3,36 +3,63 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length.
-// The previous release knows only channel 0.
+// Release 3 knows only channel 0.
+//
+// From release.V5 on, a seal comes before the header: the same length under the channel sealed, and the
+// CRC-32C of header and frame. TCP's own checksum is weak, and relays and network cards make it anew.
 const (
 	headerSize = 4
 	lengthBits = 29
 	// MaxFrame bounds one frame. Most are tiny; a batch of large values can be huge.
 	MaxFrame = 1<<lengthBits - 1
+
+	sealSize = 8
+	sealed   = 7
 )
 
 var (
 	errFrameSize = errors.New("frame is too large")
 	errChannel   = errors.New("frame has an unknown channel")
+	errDamaged   = errors.New("a frame was damaged on its way")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// framed is a frame as it lies in a link's input.
+type framed struct {
+	channel int
+	// size includes the header and the seal, if there is one.
+	size       int
+	seal, body []byte
+}
+
 // cutFrames passes the whole frames at the start of data to use, and returns the rest.
-func cutFrames(data []byte, use func(channel int, frame []byte) error) (rest []byte, err error) {
+func cutFrames(data []byte, use func(f framed) error) (rest []byte, err error) {
 	for len(data) >= headerSize {
-		header := binary.BigEndian.Uint32(data)
-		channel, end := int(header>>lengthBits), headerSize+int(header&MaxFrame)
-		if channel >= shard.Channels {
-			return data, errChannel
+		first, at := binary.BigEndian.Uint32(data), 0
+		if first>>lengthBits == sealed {
+			at = sealSize
 		}
-		if end > len(data) {
+		if len(data) < at+headerSize {
 			break
 		}
-		if err := use(channel, data[headerSize:end:end]); err != nil {
+		header := binary.BigEndian.Uint32(data[at:])
+		channel, end := int(header>>lengthBits), at+headerSize+int(header&MaxFrame)
+		switch {
+		case header&MaxFrame != first&MaxFrame:
+			return data, errDamaged
+		case channel >= shard.Channels:
+			return data, errChannel
+		case end > len(data):
+			return data, nil
+		}
+		if err := use(framed{channel, end, data[:at], data[at:end:end]}); err != nil {
 			return nil, err
 		}
 		data = data[end:]
@@ -40,20 +67,36 @@ func cutFrames(data []byte, use func(channel int, frame []byte) error) (rest []b
 	return data, nil
 }
 
+func (f framed) frame() []byte { return f.body[headerSize:] }
+
 // shares is how many bytes of some frames are for each shard, with their headers.
 type shares [shard.Most]int
 
-// wholeFrames returns the size of the whole frames at the start of data, and whose they are.
-func wholeFrames(data []byte) (size int, of shares, err error) {
-	rest, err := cutFrames(data, func(channel int, frame []byte) error {
-		of[shard.Reader(channel)] += headerSize + len(frame)
+// wholeFrames checks the whole frames at the start of the input, and returns their size and whose they are.
+func (l *link) wholeFrames() (size int, of shares, err error) {
+	rest, err := cutFrames(l.input.bytes, func(f framed) error {
+		l.peerSeals = l.peerSeals || len(f.seal) > 0
+		if l.peerSeals && (len(f.seal) == 0 || binary.BigEndian.Uint32(f.seal[headerSize:]) != crc32.Checksum(f.body, castagnoli)) {
+			return errDamaged
+		}
+		of[shard.Reader(f.channel)] += f.size
 		return nil
 	})
-	return len(data) - len(rest), of, err
+	return len(l.input.bytes) - len(rest), of, err
 }
 
-func (b *buffer) appendFrame(channel int, frame []byte) {
-	var header [headerSize]byte
-	binary.BigEndian.PutUint32(header[:], uint32(channel<<lengthBits|len(frame)))
-	b.append(header[:], frame)
+// appendFrame returns how many bytes it has added.
+func (b *buffer) appendFrame(channel int, frame []byte, seal bool) int {
+	var room [sealSize + headerSize]byte
+	front, start := room[sealSize:], len(b.bytes)
+	binary.BigEndian.PutUint32(front, uint32(channel<<lengthBits|len(frame)))
+	if seal {
+		front = room[:]
+		binary.BigEndian.PutUint32(front, sealed<<lengthBits|uint32(len(frame)))
+	}
+	b.append(front, frame)
+	if seal {
+		binary.BigEndian.PutUint32(b.bytes[start+headerSize:], crc32.Checksum(b.bytes[start+sealSize:], castagnoli))
+	}
+	return len(b.bytes) - start
 }

@@ -19,14 +19,17 @@ func FuzzFraming(f *testing.F) {
 	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame), false)
 	f.Add(binary.BigEndian.AppendUint32(nil, shard.Channels<<lengthBits), false)
 	f.Add(binary.BigEndian.AppendUint32(nil, 3<<lengthBits), false)
+	f.Add(sealedStream(), true)
 	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
 		l, size := &link{transport: &Transport{}}, max(len(stream), 1)
 		if trickle {
 			size = 1
 		}
 		var rebuilt []byte
-		rebuild := func(channel int, frame []byte) error {
-			rebuilt = append(binary.BigEndian.AppendUint32(rebuilt, uint32(channel<<lengthBits|len(frame))), frame...)
+		rebuild := func(f framed) error {
+			var again buffer
+			again.appendFrame(f.channel, f.frame(), len(f.seal) > 0)
+			rebuilt = append(rebuilt, again.bytes...)
 			return nil
 		}
 		for piece := range slices.Chunk(stream, size) {
@@ -34,14 +37,14 @@ func FuzzFraming(f *testing.F) {
 			if room := cap(l.input.bytes); room > minBuffer+2*len(stream) {
 				t.Fatalf("a buffer of %d bytes for a stream of %d", room, len(stream))
 			}
-			whole, _, err := wholeFrames(l.input.bytes)
+			whole, _, err := l.wholeFrames()
 			_, _ = cutFrames(l.input.cut(whole).bytes, rebuild)
 			if err != nil {
 				break
 			}
 		}
 		rest, isStart := bytes.CutPrefix(stream, rebuilt)
-		if !isStart || startsWithFrame(rest) {
+		if !isStart || !l.peerSeals && startsWithFrame(rest) {
 			t.Fatalf("read %x from %x", rebuilt, stream)
 		}
 	})

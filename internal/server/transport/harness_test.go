@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,9 +31,13 @@ type directory struct {
 	cluster uint64
 	banned  engine.NodeID
 	addrs   sync.Map
+	// behind is by how many versions the cluster is.
+	behind atomic.Uint32
 }
 
-func (d *directory) Version() release.Version     { return release.Current }
+func (d *directory) Version() release.Version {
+	return release.Current - release.Version(d.behind.Load())
+}
 func (d *directory) ClusterID() uint64            { return d.cluster }
 func (d *directory) Admits(id engine.NodeID) bool { return id != d.banned }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 const (
@@ -48,19 +49,23 @@ type link struct {
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
 	queued  buffer
 	largest int
+	// seals is set once the upgrade is finished, which a link outlasts.
+	seals bool
 
 	// The socket's lock guards the rest.
 	worker *poll.Worker
 	// input is the start of a frame. It grows only as bytes arrive, so that a claimed
 	// length costs nothing.
 	input buffer
+	// peerSeals is set once a frame without a seal can only be a damaged one.
+	peerSeals bool
 	// output.bytes[sent:] waits for the kernel.
 	output buffer
 	sent   int
 }
 
 func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err error) {
-	l = &link{transport: t, peer: peer, addr: c.RemoteAddr(), dialled: dialled}
+	l = &link{transport: t, peer: peer, addr: c.RemoteAddr(), dialled: dialled, peerSeals: peer.version >= release.V5}
 	l.socket, err = c.Detach(linkDescriptors())
 	return l, err
 }
@@ -81,8 +86,10 @@ func (l *link) send(channel int, frame []byte) error {
 		return errBacklog
 	}
 	l.silence.spoke.Store(true)
-	l.backlog.Add(int64(headerSize + len(frame)))
-	l.queued.appendFrame(channel, frame)
+	l.seals = l.seals || l.transport.config.Directory.Version() >= release.V5
+	size := l.queued.appendFrame(channel, frame, l.seals)
+	l.backlog.Add(int64(size))
+	l.transport.sentBytes.Add(uint64(size))
 	return nil
 }
 
@@ -120,7 +127,7 @@ func (l *link) End() {
 
 // passFrames hands the whole frames of the input to the driver.
 func (l *link) passFrames() {
-	size, of, err := wholeFrames(l.input.bytes)
+	size, of, err := l.wholeFrames()
 	if err != nil {
 		l.fail(err)
 	} else if size > 0 {

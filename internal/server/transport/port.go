@@ -128,11 +128,11 @@ func (p *Port) Deliver(h Handler) {
 }
 
 func (p *Port) deliver(l *link, r *read, h Handler) {
-	_, err := cutFrames(r.frames.bytes, func(channel int, frame []byte) error {
-		if shard.Reader(channel) != p.shard || l.rejected.Load() {
+	_, err := cutFrames(r.frames.bytes, func(f framed) error {
+		if shard.Reader(f.channel) != p.shard || l.rejected.Load() {
 			return nil
 		}
-		return h.Receive(channel, l.peer.id, frame)
+		return h.Receive(f.channel, l.peer.id, f.frame())
 	})
 	if err != nil {
 		l.rejected.Store(true)
@@ -165,7 +165,6 @@ func (p *Port) Send(to engine.NodeID, channel int, frame []byte) {
 	}
 	p.unposted = append(p.unposted, l.socket)
 	t.sentFrames.Add(1)
-	t.sentBytes.Add(uint64(headerSize + len(frame)))
 }
 
 // Post has the workers write what has been sent. If several ports send and then post, their

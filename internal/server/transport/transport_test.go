@@ -256,7 +256,7 @@ func TestAPortCanKeepBehindAnother(t *testing.T) {
 	a.Port.Send(2, 0, []byte("first"))
 	a.Port.Send(2, 1, []byte("second"))
 	a.Post()
-	until(t, func() bool { a.serve(); b.serve(); return b.Stats().ReceivedBytes == 2*headerSize+11 })
+	until(t, func() bool { a.serve(); b.serve(); return b.Stats().ReceivedBytes == 2*(sealSize+headerSize)+11 })
 	var l listener
 	port := b.Transport.Port(1)
 	for _, want := range [][]string{{"up"}, {"up", "second"}} {
