@@ -87,3 +87,21 @@ func TestLeakedConnectionsMakeRoomForNewOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfSentRequestsMakeRoomForNewOnes(t *testing.T) {
+	var port connections
+	var clients []net.Conn
+	for range maxConnections + 1 {
+		client, server := net.Pipe()
+		defer client.Close()
+		port.note(server, http.StateNew)
+		port.note(server, http.StateActive)
+		clients = append(clients, client)
+	}
+	for i, client := range clients {
+		// A pipe refuses a deadline once either end is closed.
+		if closed := client.SetDeadline(time.Time{}) != nil; closed != (i == 0) {
+			t.Errorf("connection %d is closed: %t", i, closed)
+		}
+	}
+}

@@ -33,10 +33,21 @@ func ParseNumber(text string) (number float64, steps int, ok bool) {
 	}
 	number, err := strconv.ParseFloat(text, 64)
 	ok = err == nil || errors.Is(err, strconv.ErrRange)
-	if size := math.Abs(number); ok && (len(text) > 24 || strings.ContainsAny(text, "eE") && (size < 1e-300 || size > 1e300)) {
+	if size := math.Abs(number); ok && (significantDigits(text) > quickDigits || size < 1e-300 && significantDigits(text) > 0 || size > 1e300) {
 		steps += 1000 // the library may have fallen back on long arithmetic
 	}
 	return number, steps, ok
+}
+
+// quickDigits is as many as strconv keeps in an integer.
+const quickDigits = 19
+
+func significantDigits(numeral string) int {
+	if end := strings.IndexAny(numeral, "eE"); end >= 0 {
+		numeral = numeral[:end]
+	}
+	numeral = strings.TrimLeft(numeral, "+-0.")
+	return len(numeral) - strings.Count(numeral, ".")
 }
 
 func parseDigits(text string) (float64, bool) {
