@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/keeper"
+	"github.com/regrid/regrid/internal/logqueue"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/front"
 	"github.com/regrid/regrid/internal/server/memory"
@@ -62,15 +64,32 @@ func (c *serveCmd) Validate() error {
 	return nil
 }
 
+// logPatience is how long a node that has stopped waits for its log to be read.
+const logPatience = 2 * time.Second
+
 func (c *serveCmd) Run(ctx context.Context) error {
 	if err := memory.SpareAddresses(); err != nil {
 		return fmt.Errorf("cannot start anew within ulimit -v: %w", err)
 	}
+	lines := logqueue.New()
+	log := c.logger(lines)
+	go lines.Run(os.Stderr, func(dropped int) { log.Warn("the log was not read, so lines were dropped", "lines", dropped) })
+	err := c.serve(ctx, log)
+	flushing, cancel := context.WithTimeout(context.WithoutCancel(ctx), logPatience)
+	defer cancel()
+	if err != nil { // The caller prints it, which may wait for ever too.
+		time.AfterFunc(logPatience, func() { os.Exit(1) })
+	}
+	lines.Close(flushing)
+	return err
+}
+
+func (c *serveCmd) serve(ctx context.Context, log *slog.Logger) error {
 	// A node outlives its terminal, and whatever reads its log.
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE)
-	log, budget := c.logger(), c.budget()
+	budget := c.budget()
 	ports, err := c.Ports.resolve(c.Creds != "" || c.Insecure)
 	if err != nil {
 		return err
@@ -125,11 +144,11 @@ func (c *serveCmd) budget() memory.Budget {
 	return memory.Budget{Size: c.MaxMemory, Source: "--max-memory"}
 }
 
-func (c *serveCmd) logger() *slog.Logger {
+func (c *serveCmd) logger(out io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewTextHandler(out, options)
 	if c.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(out, options)
 	}
 	return slog.New(handler).With("node", c.Name)
 }

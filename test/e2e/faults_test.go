@@ -240,9 +240,10 @@ func TestDamagedFileIsSetAsideAndRefilled(t *testing.T) {
 	victim.Kill()
 	damage(t, victim, 0)
 	heal(t, grid)
-	if _, err := os.Stat(filepath.Join(victim.Dir, store.DamagedFile)); err != nil || !strings.Contains(victim.LogTail(100), "damaged") {
-		t.Errorf("the damage was not reported (%v)", err)
+	if _, err := os.Stat(filepath.Join(victim.Dir, store.DamagedFile)); err != nil {
+		t.Errorf("the damaged file was not kept: %v", err)
 	}
+	awaitLog(t, victim, "damaged")
 	grid.Nodes[1].Kill()
 	eventually(t, "the refilled node makes a majority", func() bool { return say(t, plain, victim.Addr, "GET k") == "v" })
 }

@@ -67,6 +67,12 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
+// awaitLog waits, since a node writes its log in the background.
+func awaitLog(t *testing.T, node *local.Node, words string) {
+	t.Helper()
+	eventually(t, "the log says "+words, func() bool { return strings.Contains(readFile(t, "", node.LogFile), words) })
+}
+
 // markerDir is on a tmpfs, since a marker counts nowhere else.
 func markerDir(t *testing.T) string {
 	t.Helper()

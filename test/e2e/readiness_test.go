@@ -62,9 +62,7 @@ func TestAVanishedFileIsReportedUntilItIsRefilled(t *testing.T) {
 		start(t, victim)
 		awaitProblem(t, grid, "On n1 the data file was missing")
 	}
-	if log := victim.LogTail(100); !strings.Contains(log, `level=ERROR msg="the data file is missing`) {
-		t.Errorf("its log has %s", log)
-	}
+	awaitLog(t, victim, `level=ERROR msg="the data file is missing`)
 	heal(t, grid)
 	eventually(t, "the file is up to date", func() bool {
 		_, metrics := get(t, victim, "/metrics")

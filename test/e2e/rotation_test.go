@@ -62,10 +62,10 @@ func TestCredentialsChangeWithoutARestart(t *testing.T) {
 	everywhere(anonymous.TLS, old, "PONG")
 	out, _ := grid.Run(t.Context(), "status")
 	_, metrics := fetch(t, "https://"+grid.Nodes[0].HTTPAddr+"/metrics", anonymous.TLS, "new")
-	if !strings.Contains(string(out), "writer.password is empty") || !strings.Contains(metrics, "\nregrid_credentials_refused 1\n") ||
-		!strings.Contains(readFile(t, "", grid.Nodes[0].LogFile), "writer.password is empty") {
-		t.Errorf("a bad file is not in the status, the metrics and the log:\n%s", out)
+	if !strings.Contains(string(out), "writer.password is empty") || !strings.Contains(metrics, "\nregrid_credentials_refused 1\n") {
+		t.Errorf("a bad file is not in the status and the metrics:\n%s", out)
 	}
+	awaitLog(t, grid.Nodes[0], "writer.password is empty")
 
 	writeFile(t, dir, creds.WriterFile, "new\n")
 	for _, addr := range grid.Addrs() {
@@ -119,6 +119,7 @@ func TestCertificateNearItsEndIsWarnedOf(t *testing.T) {
 		_, metrics := fetch(t, "https://"+node.HTTPAddr+"/metrics", secure, strings.TrimSpace(readFile(t, dir, creds.ReaderFile)))
 		return string(status) + metrics
 	}
+	awaitLog(t, node, "a certificate is near its end")
 	before := shown() + readFile(t, "", node.LogFile)
 	must(t, creds.Renew(dir, nil))
 	hangUp(t, grid)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -87,11 +88,9 @@ func TestServicesShareACluster(t *testing.T) {
 	stop()
 	callers.Wait()
 	expect(t, remote.Target{TLS: anonymous.TLS, Password: passwords.reader}, addr, "GET promo:hot", strconv.FormatInt(adds.Load(), 10))
-	var logs string
-	for _, node := range grid.Nodes {
-		logs += readFile(t, "", node.LogFile)
-	}
-	if !strings.Contains(logs, "password or rights were withdrawn") {
-		t.Error("no connection was ended")
-	}
+	eventually(t, "a connection was ended", func() bool {
+		return slices.ContainsFunc(grid.Nodes, func(node *local.Node) bool {
+			return strings.Contains(readFile(t, "", node.LogFile), "password or rights were withdrawn")
+		})
+	})
 }

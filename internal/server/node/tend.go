@@ -23,6 +23,9 @@ func (n *Node) tendDisk(ctx context.Context) error {
 	disk, log := n.data.disk, n.config.Cluster.Log
 	sign, markerFails := disk.Old(), false
 	for wait.For(ctx, tendEvery) {
+		if err := disk.change(disk.CheckPresent); err != nil {
+			return err
+		}
 		var renewed bool
 		var markerErr error
 		err := disk.change(func() error {

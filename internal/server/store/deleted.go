@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/regrid/regrid/internal/dirsync"
+)
+
+// CheckPresent fails if the data file has been deleted or replaced, and so do all later commits: they would
+// end with the process. The contents are then in the open file alone, so it first puts a copy back if the name is free.
+func (d *Disk) CheckPresent() error {
+	info, err := d.data.File.Stat()
+	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
+		return err
+	}
+	d.failed = errors.New("the data file was deleted while the node ran, and a copy has been put back")
+	if err := d.putBack(info.Size()); err != nil {
+		d.failed = fmt.Errorf("the data file was deleted while the node ran, and cannot be put back: %w", err)
+	}
+	return d.failed
+}
+
+func (d *Disk) putBack(size int64) error {
+	out, err := os.OpenFile(filepath.Join(d.path, DataFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	buf := alignedBuffer(DefaultExtentSize)
+	for at := int64(0); at < size; at += int64(len(buf)) {
+		n, err := d.data.ReadAt(buf[:min(int64(len(buf)), size-at)], at)
+		if err == nil && slices.ContainsFunc(buf[:n], func(b byte) bool { return b != 0 }) { // Holes stay holes.
+			_, err = out.WriteAt(buf[:n], at)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(out.Truncate(size), out.Sync(), dirsync.Sync(d.path))
+}
