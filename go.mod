@@ -2,6 +2,9 @@ module github.com/regrid/regrid
 
 go 1.26.0
 
+// Some npm packages hold Go files, and are installed while Go's tools walk the tree.
+ignore node_modules
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2

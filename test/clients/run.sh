@@ -63,7 +63,9 @@ check_node() {
 }
 
 test_node() {
-	(cd ../../clients/javascript && retry npm ci --silent && npm pack --silent --pack-destination "$work")
+	# The package is built in a copy, since lint.sh may be installing into the original.
+	tar -c -C ../../clients --exclude node_modules javascript | tar -x -C "$work"
+	(cd "$work/javascript" && retry npm ci --silent && npm pack --silent --pack-destination "$work")
 	cd node
 	retry npm ci --silent
 	npm install --silent --no-save --offline "$work"/regrid-redis-*.tgz
