@@ -264,19 +264,40 @@ func TestASlotIsFoundedThoughItsStepHasNoRoomLeft(t *testing.T) {
 // Other owners send the same members as much at the same time. If that took a majority to its brim
 // before they had heard, it would refuse states that had been proposed, and their slots would stop.
 func TestABurstLeavesRoomForThoseOfOtherOwners(t *testing.T) {
-	g, owner, _, _ := newSmallRig(t)
+	for _, size := range []int64{grownValue, 1000} {
+		g, owner, _, _ := newSmallRig(t)
+		for i := range g.nodes {
+			g.shrinkDisk(i)
+			g.stuck[i] = true
+		}
+		n := g.nodes[owner]
+		room, before := int64(n.disk.Room()), n.executor.Use().LiveBytes
+		for key := range grownKeys {
+			o := op.Op{Code: op.Set, Value: make([]byte, size)}
+			n.Submit(&Request{Kind: Write, Key: fmt.Append(nil, "ugrown", key), Op: o.Append(nil)})
+		}
+		g.runFor(20 * time.Millisecond)
+		if grown := n.executor.Use().LiveBytes - before; grown < size || grown > room/6+2*grownValue {
+			t.Errorf("it has proposed %d bytes in values of %d, of a room of %d", grown, size, room)
+		}
+	}
+}
+
+// Otherwise no new node would get a slot, and no lost copy would be rebuilt.
+func TestASlotMovesThoughAllItsDisksAreFull(t *testing.T) {
+	g, owner, member, _ := newSmallRig(t)
 	for i := range g.nodes {
 		g.shrinkDisk(i)
-		g.stuck[i] = true
 	}
-	n := g.nodes[owner]
-	room, before := int64(n.disk.Room()), n.executor.Use().LiveBytes
-	for key := range grownKeys {
-		o := setGrown(1)
-		n.Submit(&Request{Kind: Write, Key: fmt.Append(nil, "ugrown", key), Op: o.Append(nil)})
+	g.burst(owner, 0, grownKeys, setGrown(1))
+	for key := 0; g.burst(owner, key, key+1, setGrown(1)) == 1; key++ {
 	}
-	g.runFor(20 * time.Millisecond)
-	if grown := n.executor.Use().LiveBytes - before; grown < grownValue || grown > room/6+2*grownValue {
-		t.Errorf("it has proposed %d bytes, of a room of %d", grown, room)
+	wanted := []NodeID{NodeID(owner + 1), NodeID(member + 1)}
+	for _, n := range g.nodes {
+		if !n.links.Health.Retiring() {
+			t.Fatal("a disk is not full")
+		}
+		n.SetPlacement(func(uint16) []NodeID { return wanted })
 	}
+	g.until("the slot has moved", func() bool { return g.nodes[owner].paxos.Slot(0).Header().Is(wanted) })
 }

@@ -194,7 +194,7 @@ var ofExecution = []heuristic{
 	missed("cheap operations may overdraw it", engine, "TestACheapOperationDoesNotQueueBehindCostlyOnes",
 		never("engine/execute/backlog.go", "b.overdrawn < limit")),
 	missed("a window for costly operations", engine, "TestLargeWritesDoNotPileUpBeforeTheDisks",
-		never("engine/execute/backlog.go", "x.rounds.waitingBytes >= window")),
+		never("engine/execute/backlog.go", "x.rounds.waitingBytes >= x.Limits.CostlyWindow")),
 	missed("costly operations wait for a jam", engine, "TestLargeOperationsWaitForAJammedLink",
 		never("engine/execute/backlog.go", "x.Jams.Any() && x.jammed(t, o)")),
 	missed("large operations get half the room", engine, "TestLargeWritesLeaveRoomForSmallOnes",

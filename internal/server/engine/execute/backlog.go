@@ -60,7 +60,7 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 		x.putOff(t, o)
 	case b.worked < limit && !x.mustWait(t, o):
 		x.run(t, o)
-	case b.overdrawn < limit && !x.costly(t, o):
+	case b.overdrawn < limit && !x.costly(t, o) && !x.awaitsRoom(t, o):
 		before := b.worked
 		x.run(t, o)
 		b.overdrawn += b.worked - before
@@ -79,13 +79,14 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	window := x.Limits.CostlyWindow
-	if o.Kind.Writes() {
-		// Each member stores the writes of as many owners as it has fellows. Together they take half
-		// of its room, so that they hear that it is full before it reaches its brim.
-		window = min(window, x.Disk.Room()/(2*len(t.leader.Slot().Header().Members)))
-	}
-	return (x.rounds.waitingBytes >= window || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+	return x.awaitsRoom(t, o) || (x.rounds.waitingBytes >= x.Limits.CostlyWindow || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+}
+
+// awaitsRoom reports whether a write of any size must wait for those before it. Each member stores the
+// writes of as many owners as it has fellows. Together they take half of its room, so that they hear
+// that it is full before it reaches its brim.
+func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
+	return o.Kind.Writes() && x.rounds.waitingBytes > x.Disk.Room()/(2*len(t.leader.Slot().Header().Members))
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {

@@ -139,7 +139,7 @@ func (b *Balancer) markMisplaced(most int) {
 		b.signpost(s)
 		b.hurryIfShort(s)
 		switch {
-		case b.Links.Health.Retiring() || s.Header().Is(b.Placement(s.ID())):
+		case b.getsRidOf(s) || s.Header().Is(b.Placement(s.ID())):
 			b.toHandOver.add(s.ID())
 		case s.Leader().Moving():
 			b.redirect(s)
@@ -201,6 +201,13 @@ func (b *Balancer) inPlace(s *paxos.Slot) bool {
 	return !b.Links.Health.Retiring() && (len(wanted) == 0 || wanted[0] == b.Links.Self().ID && s.Header().Is(wanted))
 }
 
+// getsRidOf reports whether a hand-over comes before a move. If every member's disk is full, only a move
+// can bring a successor.
+func (b *Balancer) getsRidOf(s *paxos.Slot) bool {
+	own := &b.Links.Health.Own
+	return own.Draining || own.Stalled || b.Links.Health.Retiring() && b.Successor(s.Leader()) != nil
+}
+
 // redirect starts what a slot that is out of place needs next, and reports whether that is a hand-over.
 func (b *Balancer) redirect(s *paxos.Slot) bool {
 	l, h, wanted := s.Leader(), s.Header(), b.Placement(s.ID())
@@ -210,10 +217,10 @@ func (b *Balancer) redirect(s *paxos.Slot) bool {
 		return false
 	case !l.HeaderChosen() || h.Joint() || !h.Votes(b.Links.Self()):
 		return false
-	case retiring:
+	case b.getsRidOf(s):
 	case b.Clock.Awake-b.owned.At(int(s.ID())).startedAt < shortestTenure:
 		return false
-	case !h.Is(wanted):
+	case len(wanted) > 0 && !h.Is(wanted):
 		b.move(l, wanted)
 		return false
 	}
