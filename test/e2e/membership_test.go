@@ -9,12 +9,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/cluster"
-	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
@@ -173,22 +171,11 @@ func TestInitGoesOnAfterBeingCutShort(t *testing.T) {
 	awaitProblem(t, grid, "regrid init")
 	expectRefusal(t, grid, "at least 5 nodes", "init", "--replicas", "5")
 
-	var nodes []clustermap.Node
-	for _, addr := range grid.Addrs() {
-		hello, err := cluster.HelloCall.Call(t.Context(), plain, addr, patience, cluster.None{})
-		must(t, err)
-		nodes = append(nodes, hello.Node)
-	}
-	first, err := clustermap.Found(nodes, 3, time.Minute)
-	must(t, err)
-	for _, addr := range grid.Addrs() {
-		_, err = cluster.ClaimCall.Call(t.Context(), plain, addr, patience, first)
-		must(t, err)
-	}
+	first := claim(t, grid)
 	if out, err := regrid(t, nil, "init", "--addr", grid.Nodes[0].Addr); err == nil || !strings.Contains(out, "an earlier init") {
 		t.Errorf("an init of one claimed node: %v: %s", err, out)
 	}
-	_, err = cluster.FoundCall.Call(t.Context(), plain, grid.Nodes[1].Addr, patience, first.Cluster)
+	_, err := cluster.FoundCall.Call(t.Context(), plain, grid.Nodes[1].Addr, patience, first.Cluster)
 	must(t, err)
 	grid.Kill()
 

@@ -99,10 +99,10 @@ func (a *Agent) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// ClusterID is zero while the node must have no links: before it has a cluster,
+// ClusterID is zero while the node must have no links: before it has a map,
 // and while another process may have its place.
 func (a *Agent) ClusterID() uint64 {
-	if a.unvetted.Load() {
+	if a.unvetted.Load() || !a.Founded() {
 		return 0
 	}
 	return a.file.Record().Cluster

@@ -35,13 +35,15 @@ var (
 // edit is a change to the map that waits for its turn. It may be applied more
 // than once, to different editors.
 type edit struct {
-	apply func(*clustermap.Editor) error
-	done  chan error
+	// caller ends when nobody waits for the change any more. Its reasons may then be gone too.
+	caller context.Context
+	apply  func(*clustermap.Editor) error
+	done   chan error
 }
 
 // edit changes the map. After an error the change may still have been made.
 func (a *Agent) edit(ctx context.Context, apply func(*clustermap.Editor) error) error {
-	e := edit{apply, make(chan error, 1)}
+	e := edit{ctx, apply, make(chan error, 1)}
 	select {
 	case a.edits <- e:
 	default:
@@ -83,7 +85,9 @@ func (a *Agent) commit(ctx context.Context, batch []edit) (refusals []error, err
 		refusals = make([]error, len(batch))
 		err = a.swapMap(ctx, func(d *clustermap.Editor) {
 			for i, e := range batch {
-				refusals[i] = e.apply(d)
+				if refusals[i] = e.caller.Err(); refusals[i] == nil {
+					refusals[i] = e.apply(d)
+				}
 			}
 		})
 		passing := errors.Is(err, errMapUnavailable) || errors.Is(err, errMapChanged)

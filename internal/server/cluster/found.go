@@ -65,9 +65,9 @@ func (a *Agent) claimed(context.Context, None) (*clustermap.Map, error) {
 	return a.file.Record().Founding, nil
 }
 
-// found writes the first headers of this node's slots. A node never does so by
-// itself, nor twice: a disk that did it again after losing data would vouch for
-// slots being empty.
+// found writes the first headers of this node's slots, by which it vouches for their being empty.
+// That is true only of a node that has never had links. So it comes before the first map, whether
+// that is from init or from a node that init has reached, and never after.
 func (a *Agent) found(ctx context.Context, cluster uint64) (None, error) {
 	return None{}, a.remember(func(r *identity.Record) error {
 		if r.Cluster == 0 || r.Cluster != cluster {
@@ -76,15 +76,14 @@ func (a *Agent) found(ctx context.Context, cluster uint64) (None, error) {
 		if r.Founding == nil {
 			return errKnown
 		}
-		if r.Map == nil {
-			r.Map = r.Founding
+		if r.Map != nil { // Releases before 5 took a map and kept the claim.
+			r.Founding = nil
+			return nil
 		}
-		founding := r.Founding
-		r.Founding = nil
+		r.Map, r.Founding = r.Founding, nil
 		a.node.Do(func(core *shard.Set) {
-			core.SetPlacement(founding.Members)
-			core.Found()
 			core.SetPlacement(r.Map.Members)
+			core.Found()
 		})
 		return a.awaitDurable(ctx)
 	})

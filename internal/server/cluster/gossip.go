@@ -114,6 +114,9 @@ func (a *Agent) exchange(ctx context.Context, addr string) error {
 	if m := a.currentMap(); err == nil && m != nil && theirs.Overrides != nil && theirs.Revision.After(m.Revision()) {
 		theirs.Map, err = m.With(theirs.Overrides)
 	}
+	if err == nil && theirs.Map != nil && a.file.Record().Founding != nil {
+		_, err = a.found(ctx, theirs.Map.Cluster)
+	}
 	if err == nil && theirs.Map != nil {
 		if err = a.adopt(theirs.Map); err != nil && !errors.Is(err, errStranger) {
 			a.config.Log.Error("cannot keep the new cluster map", "error", err)
@@ -207,16 +210,19 @@ func (a *Agent) addresses(ids ...engine.NodeID) []string {
 	return addrs
 }
 
-// neighbours returns the addresses of the nodes that share slots with this one,
-// or did until it or they began to leave.
-func (a *Agent) neighbours() []string {
+func (a *Agent) neighbours() []string { return a.addresses(a.neighbourIDs()...) }
+
+// neighbourIDs returns the nodes that share slots with this one, by their headers or by the map.
+func (a *Agent) neighbourIDs() []engine.NodeID {
 	m := a.currentMap()
 	if m == nil {
 		return nil
 	}
 	var ids []engine.NodeID
 	a.node.Do(func(core *shard.Set) { ids = slices.Clone(core.Neighbours()) })
-	return a.addresses(append(ids, m.Layout.Neighbours(a.self.ID)...)...)
+	ids = append(ids, m.Layout.Neighbours(a.self.ID)...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // strangers returns the addresses of up to n nodes, chosen at random.

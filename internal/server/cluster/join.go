@@ -108,14 +108,14 @@ func (a *Agent) enrol(ctx context.Context) error {
 		return errNotFounded
 	}
 	if !a.Admits(a.self.ID) {
-		return fatalError{errors.New("this disk was declared lost, so it may not come back: empty the directory and start the node again")}
+		return fatalError{errors.New("this disk was declared lost, so it may not come back: start the node on an empty directory, and keep this one until the cluster is healthy")}
 	}
 	if m.WasRemoved(a.self.ID) {
 		a.unvetted.Store(false)
 		return errRemoved
 	}
 	entry, _ := m.Node(a.self.ID)
-	if entry == a.self || entry.State.Departing() && listed(m, a.self) {
+	if entry == a.self || entry.State.Departing() && listed(m, a.self) && !a.outlivesSuccessor(ctx, m) {
 		a.unvetted.Store(false)
 		return nil
 	}
@@ -134,7 +134,11 @@ func (a *Agent) enrol(ctx context.Context) error {
 // the steward, so that hundreds that start together share a few revisions.
 func (a *Agent) admit(ctx context.Context, n clustermap.Node) (*clustermap.Map, error) {
 	// The node has looked for itself, but its map may be behind this one.
-	silent, held := a.currentMap().Incumbent(n)
+	m := a.currentMap()
+	silent, held := m.Incumbent(n)
+	if !held {
+		silent, held = m.Successor(n)
+	}
 	if held {
 		if r := a.rivalFor(ctx, n, silent); r != nil {
 			return nil, r

@@ -277,3 +277,34 @@ func TestANodeThatWasOnlyCalledIsNotWaitingToJoin(t *testing.T) {
 		t.Errorf("once it has called, %v is joining", joining)
 	}
 }
+
+func TestAReplacedDiskTakesItsPlaceBackOnlyFromASilentSuccessor(t *testing.T) {
+	s := newStage(t)
+	sound := s.start("n", "sound:1", t.TempDir())
+	must(t, sound.try())
+	s.setReachable(sound, false, s.steward)
+	empty := s.start("n", "empty:1", t.TempDir())
+	must(t, empty.try())
+	s.setReachable(sound, true)
+	must(t, sound.try())
+	s.expectHolder(empty)
+
+	s.setReachable(empty, false, sound, s.steward)
+	must(t, sound.try())
+	s.expectHolder(sound)
+}
+
+// A join that waits for the map's slot is let through by the return of the very disk that it would replace.
+func TestAChangeIsDroppedOnceItsCallerHasGone(t *testing.T) {
+	s := newStage(t)
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	stopped := clustermap.Node{ID: 7, Name: "stopped", ClientAddr: "a:1", PeerAddr: "a:2"}
+	if _, err := s.steward.admit(gone, stopped); err == nil {
+		t.Error("it was admitted")
+	}
+	must(t, s.start("n", "next:1", t.TempDir()).try())
+	if _, listed := s.stewardsMap().Node(stopped.ID); listed {
+		t.Error("the map lists a node that had stopped asking")
+	}
+}

@@ -93,11 +93,14 @@ func (m peerMethod[In, Out]) call(ctx context.Context, a *Agent, to engine.NodeI
 
 // broadcast calls every node in the map, and returns the answers that came.
 func (m peerMethod[In, Out]) broadcast(ctx context.Context, a *Agent, timeout time.Duration, in In) map[engine.NodeID]Out {
-	var all []engine.NodeID
-	for _, n := range a.currentMap().Nodes {
-		all = append(all, n.ID)
+	return m.multicast(ctx, a, everyNode(a.currentMap()), timeout, in)
+}
+
+func everyNode(m *clustermap.Map) (ids []engine.NodeID) {
+	for _, n := range m.Nodes {
+		ids = append(ids, n.ID)
 	}
-	return m.multicast(ctx, a, all, timeout, in)
+	return ids
 }
 
 func (m peerMethod[In, Out]) multicast(ctx context.Context, a *Agent, to []engine.NodeID, timeout time.Duration, in In) map[engine.NodeID]Out {

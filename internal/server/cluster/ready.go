@@ -28,8 +28,20 @@ func (a *Agent) CaughtUp(ctx context.Context) error {
 	return survey.CaughtUp(a.self.ID)
 }
 
-// Settled returns nil if this node does its full part, so that another may go.
-func (a *Agent) Settled(ctx context.Context) error {
+// Settled returns nil if this node does its full part, so that another may go. One that has
+// replaced a disk, or whose data file lacked something, cannot tell which slots count on it.
+func (a *Agent) Settled(ctx context.Context, lacked bool) error {
+	m := a.currentMap()
+	if m == nil {
+		return errNotFounded
+	}
+	if lacked || len(status.Predecessors(m, a.self)) > 0 {
+		survey, err := a.surveySome(ctx, everyNode(m), probeTimeout)
+		if err != nil {
+			return err
+		}
+		return survey.Refilled(a.self)
+	}
 	survey, err := a.surveyNeighbours(ctx, probeTimeout)
 	if err != nil {
 		return err
@@ -37,9 +49,12 @@ func (a *Agent) Settled(ctx context.Context) error {
 	return survey.NextMayGo(a.self.ID)
 }
 
-// surveyNeighbours asks the nodes that share slots with this one. It spares them
-// while this node can tell by itself that it has not caught up.
 func (a *Agent) surveyNeighbours(ctx context.Context, timeout time.Duration) (status.Survey, error) {
+	return a.surveySome(ctx, a.neighbourIDs(), timeout)
+}
+
+// surveySome spares the others while this node can tell by itself that it has not caught up.
+func (a *Agent) surveySome(ctx context.Context, ids []engine.NodeID, timeout time.Duration) (status.Survey, error) {
 	if !a.Founded() {
 		return status.Survey{}, errNotFounded
 	}
@@ -59,7 +74,7 @@ func (a *Agent) surveyNeighbours(ctx context.Context, timeout time.Duration) (st
 	if err := own.Trusted(s.Map, a.self.ID); err != nil {
 		return s, err
 	}
-	s.Reports = reportCall.multicast(ctx, a, s.Map.Layout.Neighbours(a.self.ID), timeout, None{})
+	s.Reports = reportCall.multicast(ctx, a, slices.DeleteFunc(ids, func(id engine.NodeID) bool { return id == a.self.ID }), timeout, None{})
 	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
 	s.Reports[a.self.ID] = own
 	return s, nil

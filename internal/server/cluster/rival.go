@@ -97,6 +97,13 @@ func (a *Agent) vet(ctx context.Context, m *clustermap.Map) error {
 	return nil
 }
 
+// outlivesSuccessor reports whether this disk was replaced by one that is now silent. That
+// may have been a start on a volume that was not mounted, and will never be back.
+func (a *Agent) outlivesSuccessor(ctx context.Context, m *clustermap.Map) bool {
+	successor, replaced := m.Successor(a.self)
+	return replaced && a.rivalFor(ctx, a.self, successor) == nil
+}
+
 // runsElsewhere reports whether another process answers at addr with that id.
 func (a *Agent) runsElsewhere(ctx context.Context, id engine.NodeID, addr string) bool {
 	return a.rivalAt(ctx, a.self, id, addr) != nil

@@ -178,6 +178,8 @@ type SlotReport struct {
 	Trusted, OnceTrusted bool
 	// Moving is set while the members differ from the placement.
 	Moving bool
+	// Shedding is set while former members, which Members lacks, could count again after a crash.
+	Shedding bool
 	// Operations counts those run in this tenure.
 	Operations uint64
 	Members    []MemberReport
@@ -189,6 +191,8 @@ type MemberReport struct {
 	// Incarnation is the one that the header names.
 	Incarnation                         uint64
 	Voter, Reachable, Trusted, CaughtUp bool
+	// A move needs a majority of the voters before it, and one of those after it.
+	OnlyBefore, OnlyAfter bool
 	// Spared is set if it lags only because it has just been left out of a large change.
 	Spared bool
 	// Slow is set if its disk is slow and the owner's is not. Ready says that it

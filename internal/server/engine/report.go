@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 )
 
 // Stats returns the node's counters and gauges.
@@ -93,6 +94,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 	}
 	for _, m := range h.Members {
 		member := MemberReport{ID: m.Peer.ID, Incarnation: m.Incarnation, Voter: m.Roles != 0, Reachable: m.Peer.Alive}
+		member.OnlyBefore, member.OnlyAfter = m.Roles == quorum.InOld, m.Roles == quorum.InNew
 		if l != nil {
 			f := l.Follower(m.Peer)
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
@@ -103,7 +105,8 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 	}
 	if l != nil {
 		wanted := n.placement(s.ID())
-		report.Moving = h.Joint() || l.Shedding() || len(wanted) > 0 && !h.Is(wanted)
+		report.Shedding = l.Shedding()
+		report.Moving = h.Joint() || report.Shedding || len(wanted) > 0 && !h.Is(wanted)
 		report.Operations = n.executor.Operations(s.ID())
 	}
 }

@@ -21,6 +21,8 @@ type Data struct {
 	disk     *nodeDisk
 	core     *shard.Set
 	budget   memory.Budget
+	// lacked says that the data file was known to be out of date when it was loaded.
+	lacked bool
 }
 
 // Load opens a data directory, which may be new. A damaged data file is set aside, to be
@@ -47,6 +49,13 @@ func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data
 	if err != nil {
 		return nil, err
 	}
+	if d.disk.Old() != 0 && id.Record().Founding != nil {
+		// The directory may be a copy, from before its node held anything.
+		if err := id.Update(func(r *identity.Record) error { r.Founding = nil; return nil }); err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+	}
+	d.lacked = d.disk.Old() != 0
 	switch sign := d.disk.Old(); {
 	case sign == 0:
 	case d.onlyReplica():

@@ -21,7 +21,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err := n.Serving(ctx); err != nil || n.settled.Load() {
 		return err
 	}
-	if err := n.agent.Settled(ctx); err != nil {
+	if err := n.agent.Settled(ctx, n.data.lacked); err != nil {
 		return err
 	}
 	if sign := n.data.disk.Old(); sign != 0 {

@@ -125,6 +125,9 @@ func (c *Client) firstMap(ctx context.Context, founders []*founder, options Init
 	if i := slices.IndexFunc(taken, func(f *founder) bool { return f.Claimed }); i >= 0 {
 		return cluster.ClaimedCall.Call(ctx, c.Target, taken[i].addr, statusTimeout, cluster.None{})
 	}
+	if !slices.ContainsFunc(taken, func(f *founder) bool { return f.Founded }) {
+		return nil, fmt.Errorf("an earlier init claimed %s, whose data file has since been copied or changed: name a node of that cluster too, or if it never served, empty the directory", taken[0].addr)
+	}
 	return nil, nil
 }
 
@@ -164,7 +167,7 @@ func (c *Client) found(ctx context.Context, first *clustermap.Map, named []*foun
 func (c *Client) claim(ctx context.Context, first *clustermap.Map, founders []*founder) error {
 	for _, n := range first.Nodes {
 		if !slices.ContainsFunc(founders, func(f *founder) bool { return f.Node.ID == n.ID }) {
-			return fmt.Errorf("an earlier init claimed these nodes together with %s (%s): name it too, or empty the nodes' directories, which hold no data yet", n.Name, n.ClientAddr)
+			return fmt.Errorf("an earlier init claimed these nodes together with %s (%s): name it too, or if their cluster never served, empty the directories", n.Name, n.ClientAddr)
 		}
 	}
 	claim := func(f *founder) error {

@@ -76,9 +76,17 @@ func (c *Contents) Incumbent(n Node) (Node, bool) {
 	return c.Holder(n)
 }
 
+// Successor returns the disk that has taken n's name, for as long as n is not forgotten.
+func (c *Contents) Successor(n Node) (Node, bool) {
+	if entry := c.find(n.ID); entry == nil || entry.State != Replaced {
+		return Node{}, false
+	}
+	return c.Holder(n)
+}
+
 // Join adds a node, or brings its entry up to date. It takes the places of an
-// Incumbent only if that is the entry which the caller has found silent, so of two
-// processes that ask at once, one is refused.
+// Incumbent or a Successor only if that is the entry which the caller has found silent,
+// so of two processes that ask at once, one is refused.
 func (d *Editor) Join(n, silent Node) error {
 	if err := n.Validate(); err != nil {
 		return err
@@ -91,6 +99,7 @@ func (d *Editor) Join(n, silent Node) error {
 		return errors.New("this disk was removed from the cluster")
 	case entry != nil && entry.PeerAddr != n.PeerAddr && !isSilent(*entry):
 		return fmt.Errorf("this node's id belongs to the process at %s", entry.ClientAddr)
+	case entry != nil && entry.State == Replaced && taken && isSilent(holder): // It takes its name back.
 	case entry != nil && entry.State.Departing():
 		entry.ClientAddr, entry.PeerAddr = n.ClientAddr, n.PeerAddr
 		return nil
@@ -102,14 +111,14 @@ func (d *Editor) Join(n, silent Node) error {
 	n.State = Active
 	if entry != nil {
 		*entry = n
-		return nil
+	} else {
+		d.Nodes = append(d.Nodes, n)
 	}
 	if taken {
 		d.find(holder.ID).State = Replaced
 		d.Layout = d.Layout.Replace(holder.ID, n.ID)
 		d.SetDistance(n.ID, d.Distances[holder.ID])
 	}
-	d.Nodes = append(d.Nodes, n)
 	return nil
 }
 

@@ -101,8 +101,12 @@ func TestAnEmptyDiskTakesTheOldPlaces(t *testing.T) {
 			t.Fatalf("slot %d has %v, want %v", slot, next.Members(slot), want)
 		}
 	}
-	if back := edited(t, next, func(d *Editor) error { return d.Join(old, heir) }); back != next {
-		t.Error("the old disk took its name back")
+	if back := edited(t, next, func(d *Editor) error { return d.Join(old, Node{}) }); back != next {
+		t.Error("the old disk took its name back from one that runs")
+	}
+	back := edited(t, next, func(d *Editor) error { return d.Join(old, heir) })
+	if gone, _ := back.Node(heir.ID); gone.State != Replaced || !slices.Equal(back.Layout.Ring, m.Layout.Ring) {
+		t.Errorf("the silent heir is %q, and the ring %v", gone.State, back.Layout.Ring)
 	}
 }
 

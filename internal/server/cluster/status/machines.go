@@ -112,7 +112,7 @@ func (s Survey) causes(st *Status) problems {
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.Full }, "The disk is full on %s.",
 		"Make room, delete keys or add nodes. Writes that add data are refused where no majority has room.")
 	p.aboutMemory(st.Nodes, Memory.Full, "The memory is full on %s. Writes that add data to their slots are refused.")
-	p.about(st.Nodes, Node.slowDisk, "The disk is slow or stalled on %s.", "If this lasts, check or replace the disk.")
+	p.about(st.Nodes, Node.slowDisk, "The disk is slow or stalled on %s.", checkDisk)
 	p.add(st.Slots.Stalled, count(st.Slots.Stalled, "slot has", "slots have")+" too few disks that can save a write in time.",
 		"Look for what those disks share, such as a storage network or a quota.")
 	return p

@@ -14,6 +14,10 @@ const (
 	maxRangeText = 60
 
 	noAction = "Nothing: this passes by itself."
+	// keepDisk is for a node that may have the last copies of something.
+	keepDisk = "Start it again, and keep its disk."
+	// checkDisk does not say to replace it: other disks may be as slow, and each may be needed.
+	checkDisk = "If this lasts, check the disk. Before you replace it, move its slots away: regrid node remove NAME"
 )
 
 type problems []Problem
@@ -75,11 +79,12 @@ func (s Survey) problems(st *Status) []Problem {
 	}
 	switch {
 	case len(stalls) > 0:
-		// Wiping a disk now could lose the last copies of something.
-		restart, passes = "Start it again, and keep its disk.", "Nothing: this passes once every slot has an owner."
+		restart, passes = keepDisk, "Nothing: this passes once every slot has an owner."
 		p = append(p, stalls...)
 	case s.LargeOutage():
 		restart = "Start them again, and keep their disks."
+	case !s.sparesTheSilent():
+		restart = keepDisk
 	}
 	if len(stalls) == 0 {
 		p.add(st.Slots.Ownerless.Len(), noOwner(st.Slots.Ownerless)+" just now.", unexplained)
@@ -87,7 +92,13 @@ func (s Survey) problems(st *Status) []Problem {
 	p = append(p, oldDisks(st)...)
 	mixed := len(s.protocols()) > 1
 	otherwiseWell := func(n Node) bool { return n.Answers && !mixed && !n.Disk.Full && !n.Memory.Full() && !n.slowDisk() }
-	p.about(st.Nodes, func(n Node) bool { return n.State == Down }, "No answer from %s.", restart)
+	// Under one name there may be a disk that runs and is needed, and a successor that is down.
+	outlived := func(n Node) bool {
+		return slices.ContainsFunc(st.Nodes, func(other Node) bool { return other.Name == n.Name && other.Answers && other.Slots > 0 })
+	}
+	p.about(st.Nodes, func(n Node) bool { return n.State == Down && !outlived(n) }, "No answer from %s.", restart)
+	p.about(st.Nodes, func(n Node) bool { return n.State == Down && outlived(n) }, "No answer from the disk that replaced %s, whose earlier disk runs.",
+		"Keep the disk that runs: it takes its place back by itself, once every node has release 5.")
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
 		"Ask again. If this lasts, look for a shortage of processor time or memory, a disk that hangs, or a bad network.")
 	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Unreachable > 0 },
@@ -118,7 +129,7 @@ func (s Survey) notes(st *Status) []Problem {
 	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
-	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 }, "Given no slots while the disk is slow: %s.", "If this lasts, check or replace the disk.")
+	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 }, "Given no slots while the disk is slow: %s.", checkDisk)
 	if s.Map.PreferredZone != "" {
 		p.add(1, fmt.Sprintf("Zone %s is preferred, so its nodes own the slots that they hold.", s.Map.PreferredZone), "To end that: regrid prefer --none")
 	} else {

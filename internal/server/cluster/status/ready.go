@@ -37,8 +37,8 @@ func (s Survey) CaughtUp(id engine.NodeID) error {
 	return lacking(max(0, slots.Len()-m.Slots)+m.Unreachable+m.Untrusted+m.Behind, "still catching up here")
 }
 
-// NextMayGo returns nil if a node has caught up, and each of its slots has the
-// members that the map wants and can do without one of them.
+// NextMayGo returns nil if a node has caught up, its share has the members that the map wants,
+// and each slot of that, or that it holds, can do without one more voter.
 func (s Survey) NextMayGo(id engine.NodeID) error {
 	if s.outOfStep() > 0 {
 		return errors.New("a change to the cluster map is still spreading")
@@ -50,8 +50,44 @@ func (s Survey) NextMayGo(id engine.NodeID) error {
 	if err := lacking(s.moving().Without(others).Len(), "still moving"); err != nil {
 		return err
 	}
+	return s.canSpareOne(others.Without(s.Reports[id].Held).Complement())
+}
+
+// Predecessors returns the other disks that have had a node's name, and that slots may still need.
+func Predecessors(m *clustermap.Map, self clustermap.Node) (ids []engine.NodeID) {
+	for _, n := range m.Nodes {
+		if n.Name == self.Name && n.ID != self.ID {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// Refilled returns nil if the loss of a node's earlier data has been made good. Only all owners
+// together can tell, since the map may have given its slots to others, to which they cannot move.
+func (s Survey) Refilled(self clustermap.Node) error {
+	members := s.members()
+	for _, id := range Predecessors(s.Map, self) {
+		if err := lacking(members[id].Slots, "still counting on the disk that it replaced"); err != nil {
+			return err
+		}
+	}
+	if err := s.canSpareOne(slotset.Set{}.Complement()); err != nil {
+		return err
+	}
+	if !s.accountsForAll() {
+		return errors.New("slots are still moving")
+	}
+	return s.NextMayGo(self.ID)
+}
+
+// canSpareOne goes by the slots' headers. With one replica no node may ever go, so there is nothing to wait for.
+func (s Survey) canSpareOne(slots slotset.Set) error {
+	if err := lacking(slots.Without(s.serving()).Len(), "without an owner that answers"); err != nil || s.Map.Replicas == 1 {
+		return err
+	}
 	bare := s.union(func(r *Report) slotset.Set { return r.Bare })
-	return lacking(bare.Without(others).Len(), "down to a bare majority")
+	return lacking(bare.Without(slots.Complement()).Len(), "down to a bare majority")
 }
 
 func lacking(slots int, state string) error {

@@ -40,8 +40,12 @@ type Report struct {
 	Moving   slotset.Set               `json:"moving,omitzero"`
 	Degraded slotset.Set               `json:"degraded,omitzero"`
 	Members  map[engine.NodeID]*Member `json:"members,omitempty"`
-	// Bare holds the degraded ones that would stop if another member went.
-	Bare slotset.Set `json:"bare,omitzero"`
+	// Bare holds those that would stop if one more voter went, and Short those whose sound voters
+	// are no majority as it is. Releases before 5 leave out Short and Shedding.
+	Bare  slotset.Set `json:"bare,omitzero"`
+	Short slotset.Set `json:"short,omitzero"`
+	// Shedding says that a crash could make some slot count on a node again that Members lacks.
+	Shedding bool `json:"shedding,omitempty"`
 	// StandIn holds those whose preferred owner is another node, unless that one's disk is slow.
 	StandIn slotset.Set `json:"standIn,omitzero"`
 
@@ -125,23 +129,43 @@ func (t *Tally) addServing(r *engine.SlotReport) {
 		t.report.StandIn.Add(r.Slot)
 	}
 	moving := r.Moving || len(r.Members) != len(wanted)
-	sound := 0
+	var before, after voters
 	for _, m := range r.Members {
 		moving = moving || !m.Voter || !slices.Contains(wanted, m.ID)
-		if t.member(m.ID).count(m) {
-			sound++
+		sound := t.member(m.ID).count(m)
+		if !sound {
+			t.report.Degraded.Add(r.Slot)
 		}
+		before.count(m.Voter && !m.OnlyAfter, sound)
+		after.count(m.Voter && !m.OnlyBefore, sound)
 	}
-	if sound < len(r.Members) {
-		t.report.Degraded.Add(r.Slot)
-		if 2*(sound-1) <= len(r.Members) {
-			t.report.Bare.Add(r.Slot)
-		}
+	spare := min(before.spare(), after.spare())
+	if spare < 1 {
+		t.report.Bare.Add(r.Slot)
+	}
+	if spare < 0 {
+		t.report.Short.Add(r.Slot)
 	}
 	if moving {
 		t.report.Moving.Add(r.Slot)
 	}
+	t.report.Shedding = t.report.Shedding || r.Shedding
 }
+
+// voters is one of a header's sets.
+type voters struct{ all, sound int }
+
+func (v *voters) count(votes, sound bool) {
+	if votes {
+		v.all++
+	}
+	if votes && sound {
+		v.sound++
+	}
+}
+
+// spare is how many of the sound ones a majority can do without.
+func (v voters) spare() int { return v.sound - (v.all/2 + 1) }
 
 func (t *Tally) member(id engine.NodeID) *Member {
 	if t.report.Members[id] == nil {

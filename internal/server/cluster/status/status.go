@@ -115,7 +115,7 @@ func Unfounded(self clustermap.Node) *Status {
 		Nodes: []Node{line},
 		Problems: []Problem{{
 			self.Name + " is not part of a cluster yet.",
-			"For a new cluster: regrid init --addr ADDR,ADDR,... To join one, its --join must name a running node's peer address.",
+			"If it was part of one, check that its volume is mounted. For a new cluster: regrid init --addr ADDR,ADDR,... To join one, its --join must name a running node's peer address.",
 		}},
 		Notes:   []Problem{},
 		HotKeys: []HotKey{},

@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Survey is the answers of all nodes, taken at about one time.
@@ -82,10 +83,32 @@ func (s Survey) LargeOutage() bool {
 	return silent > max(1, len(s.Map.Nodes)/outageShare)
 }
 
+// accountsForAll reports whether the owners name every node that any slot may need.
+func (s Survey) accountsForAll() bool {
+	for _, r := range s.Reports {
+		if r.Shedding {
+			return false
+		}
+	}
+	return s.serving().Len() == engine.Slots
+}
+
+// sparesTheSilent reports whether every slot has a sound majority among the nodes that run.
+// Only then is it known that no other disk has the last copy of something.
+func (s Survey) sparesTheSilent() bool {
+	short := s.union(func(r *Report) slotset.Set {
+		if r.NewestProtocol < int(release.V5) {
+			return r.Bare
+		}
+		return r.Short
+	})
+	return s.accountsForAll() && short.IsZero()
+}
+
 // Drained returns the departing nodes that no slot needs any more. That is known
 // only while every slot has an owner, and each has heard that they are departing.
 func (s Survey) Drained() []engine.NodeID {
-	if s.outOfStep() > 0 || s.serving().Len() < engine.Slots {
+	if s.outOfStep() > 0 || !s.accountsForAll() {
 		return nil
 	}
 	members := s.members()
