@@ -12,7 +12,7 @@ import (
 // nameLength gives a client's name 65 random bits.
 const nameLength = 13
 
-// ids makes operation ids of the form client.lane@micros.
+// ids makes operation ids of the form ack~client.lane@micros.
 type ids struct {
 	name atomic.Pointer[string]
 	// Ids go by the monotonic time since origin, so that a jump of this machine's

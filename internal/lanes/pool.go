@@ -1,4 +1,4 @@
-// Package lanes is the caller's side of operation ids of the form lane@micros. Such
+// Package lanes is the caller's side of operation ids of the form ack~lane@micros. Such
 // an id tells the cluster that its lane's earlier ones are no longer awaited, so a lane
 // serves one operation at a time, and ends with one whose outcome is unknown.
 package lanes
@@ -8,6 +8,11 @@ import (
 	"strconv"
 	"time"
 )
+
+// Prefix starts the name of a lane that declares this rule, so that its receipts can go early: once
+// it has sent a later id, it sends no earlier one and heeds no reply to one; and once it has sent
+// an id as lane:micros, it sends no later one as lane@micros.
+const Prefix = "ack~"
 
 const (
 	// maxLead is how far ids may run ahead of the clock in order to keep rising.
@@ -28,12 +33,12 @@ type Lane struct {
 
 // Append appends the id. The name must differ between all pools that use a cluster.
 func (l Lane) Append(dst []byte, name string) []byte {
-	dst = strconv.AppendUint(append(dst, name...), l.Number, 36)
+	dst = strconv.AppendUint(append(append(dst, Prefix...), name...), l.Number, 36)
 	return strconv.AppendInt(append(dst, '@'), l.Time, 10)
 }
 
 // Lasting respells an id as lane:micros, in place. That is the same id, but no fence
-// refuses it. Its lane must not go back to the other spelling.
+// refuses it. Its lane must not go on in the other spelling.
 func Lasting(id []byte) []byte {
 	id[bytes.LastIndexByte(id, '@')] = ':'
 	return id

@@ -56,7 +56,7 @@ func TestAsManyLanesAsOperationsInFlight(t *testing.T) {
 		p.Give(first)
 		p.Give(second)
 	}
-	if got := string(p.Take(start+5000).Append(nil, "a.")); p.made != 2 || got != "a.1@1799152840005000" {
+	if got := string(p.Take(start+5000).Append(nil, "a.")); p.made != 2 || got != "ack~a.1@1799152840005000" {
 		t.Errorf("%d lanes were made, and the next id is %s", p.made, got)
 	}
 }

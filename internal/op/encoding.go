@@ -10,8 +10,7 @@ import (
 // that is not zero, behind a byte that names it. One operation has one
 // encoding, so a hash of the bytes after the id identifies the command.
 const (
-	acksMark  = 0xfe // starts an id with Acks
-	idMark    = 0xff // starts any other
+	idMark    = 0xff // less its form, starts an id
 	idSize    = 17
 	fixedSize = 6
 )
@@ -50,12 +49,21 @@ func (o *Op) Append(dst []byte) []byte {
 }
 
 func (id ID) append(dst []byte) []byte {
-	mark := byte(idMark)
-	if id.Acks {
-		mark = acksMark
-	}
-	dst = binary.LittleEndian.AppendUint64(append(dst, mark), id.Lane)
+	dst = binary.LittleEndian.AppendUint64(append(dst, idMark-byte(id.Form)), id.Lane)
 	return binary.LittleEndian.AppendUint64(dst, uint64(id.Time))
+}
+
+func hasID(encoded []byte) bool { return len(encoded) >= idSize && Form(idMark-encoded[0]) < formEnd }
+
+func readID(encoded []byte) ID {
+	return ID{binary.LittleEndian.Uint64(encoded[1:]), int64(binary.LittleEndian.Uint64(encoded[9:])), Form(idMark - encoded[0])}
+}
+
+// UseOldForm gives an encoded operation's id, if it has one, its form from before release.V5.
+func UseOldForm(encoded []byte) {
+	if hasID(encoded) {
+		encoded[0] = idMark - byte(readID(encoded).Form.Old())
+	}
 }
 
 // AppendWithID appends an encoded operation under the given id, in place of any that it has.
@@ -63,12 +71,13 @@ func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
 	return append(id.append(dst), Command(encoded)...)
 }
 
-// AckingLane returns the lane of an encoded operation's id, if that has Acks.
+// AckingLane returns the lane of an encoded operation's id, if that acknowledges.
 func AckingLane(encoded []byte) (lane uint64, acks bool) {
-	if len(encoded) < idSize || encoded[0] != acksMark {
+	if !hasID(encoded) {
 		return 0, false
 	}
-	return binary.LittleEndian.Uint64(encoded[1:]), true
+	id := readID(encoded)
+	return id.Lane, id.Acks()
 }
 
 func appendNumber(dst []byte, field byte, n int64) []byte {
@@ -87,7 +96,7 @@ func appendText(dst []byte, field byte, text []byte) []byte {
 
 // Command returns an encoded operation without its id.
 func Command(encoded []byte) []byte {
-	if len(encoded) >= idSize && encoded[0] >= acksMark {
+	if hasID(encoded) {
 		return encoded[idSize:]
 	}
 	return encoded
@@ -102,8 +111,7 @@ func (o *Op) Decode(encoded []byte) bool {
 		return false
 	}
 	if len(b) < len(encoded) {
-		o.ID.Lane, o.ID.Time = binary.LittleEndian.Uint64(encoded[1:]), int64(binary.LittleEndian.Uint64(encoded[9:]))
-		o.ID.Acks = encoded[0] == acksMark
+		o.ID = readID(encoded)
 		if o.ID.Time <= 0 {
 			return false
 		}

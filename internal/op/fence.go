@@ -6,7 +6,7 @@ import (
 	"github.com/regrid/regrid/internal/lanes"
 )
 
-// AppendFenced appends the refusal of an id with Acks that has no receipt and is no
+// AppendFenced appends the refusal of an id that acknowledges, has no receipt and is no
 // later than its register's fence. Unless its lane has moved on, it never ran and never will.
 func AppendFenced(dst []byte, fence int64) []byte {
 	var room [len(lanes.Fenced) + 19]byte

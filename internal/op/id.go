@@ -1,12 +1,15 @@
 package op
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/regrid/regrid/internal/lanes"
 )
 
 // MaxLane bounds the name of a lane.
@@ -19,10 +22,50 @@ type ID struct {
 	Lane uint64
 	// Time is when the id was made, in Unix microseconds. It is positive.
 	Time int64
-	// Acks is set for the form lane@micros. Such an id acknowledges its lane's earlier
-	// ones, on whatever key: no one awaits them any more. Without Acks it is still the
-	// same id, which no fence refuses, but after which its lane must end.
-	Acks bool
+	// Form says how it was written. Ids that differ only in this are the same id.
+	Form Form
+}
+
+// Form decides whether an id's receipt may be dropped early, and so which fence refuses it.
+type Form uint8
+
+// The forms. Those from Acking on are new in release.V5.
+const (
+	// Lasting is a single-use id, or lane:micros in a lane that declares lanes.Prefix. No fence refuses it.
+	Lasting Form = iota
+	// OldAcking is lane@micros before release.V5, where every lane is taken to acknowledge.
+	OldAcking
+	// Acking is lane@micros in a lane that declares lanes.Prefix. It acknowledges its lane's
+	// earlier ids, on whatever key: no one awaits them any more.
+	Acking
+	// Plain is lane:micros, and PlainAt lane@micros, in any other lane. They acknowledge
+	// nothing, and differ only in what they are before release.V5.
+	Plain
+	PlainAt
+	formEnd
+)
+
+// Acks reports whether the id acknowledges its lane's earlier ones.
+func (id ID) Acks() bool { return id.Form == Acking || id.Form == OldAcking }
+
+// Old returns the form that stands for f before release.V5.
+func (f Form) Old() Form {
+	if f == Lasting || f == Plain {
+		return Lasting
+	}
+	return OldAcking
+}
+
+func formOf(lane []byte, mark byte) Form {
+	switch declares := bytes.HasPrefix(lane, []byte(lanes.Prefix)); {
+	case declares && mark == '@':
+		return Acking
+	case declares:
+		return Lasting
+	case mark == '@':
+		return PlainAt
+	}
+	return Plain
 }
 
 // ErrBadID is the reply to an id of no known form.
@@ -38,7 +81,7 @@ func ParseID(text []byte) (ID, error) {
 	switch {
 	case mark > 0 && mark <= MaxLane:
 		if micros, ok := ParseInt(text[mark+1:]); ok {
-			id = ID{Lane: xxh3.Hash(text[:mark]), Time: micros, Acks: text[mark] == '@'}
+			id = ID{Lane: xxh3.Hash(text[:mark]), Time: micros, Form: formOf(text[:mark], text[mark])}
 		}
 	case len(text) == 36 && text[8] == '-' && text[13] == '-' && text[18] == '-' && text[23] == '-':
 		var digits [32]byte

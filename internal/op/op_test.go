@@ -64,10 +64,10 @@ func TestReplyRoundTrip(t *testing.T) {
 }
 
 func TestIDWithAcks(t *testing.T) {
-	acks, _ := ParseID([]byte("a:b@7"))
-	plain, _ := ParseID([]byte("a:b:7"))
-	mail, _ := ParseID([]byte("a@b:7"))
-	if !acks.Acks || acks.Time != 7 || plain.Acks || plain.Lane != acks.Lane || mail.Acks || mail.Time != 7 {
+	acks, _ := ParseID([]byte("ack~a:b@7"))
+	plain, _ := ParseID([]byte("ack~a:b:7"))
+	mail, _ := ParseID([]byte("ack~a@b:7"))
+	if !acks.Acks() || acks.Time != 7 || plain.Acks() || plain.Lane != acks.Lane || mail.Acks() || mail.Time != 7 {
 		t.Fatalf("got %+v, %+v and %+v", acks, plain, mail)
 	}
 	add := Op{Code: Add, Number: 1}
@@ -77,9 +77,30 @@ func TestIDWithAcks(t *testing.T) {
 	}
 }
 
+func TestOnlyALaneThatDeclaresItAcknowledges(t *testing.T) {
+	// The marks are the first bytes of ids that release.V4 knows.
+	for text, want := range map[string]struct {
+		form Form
+		mark byte
+	}{
+		"ack~a@7": {Acking, 0xfe}, "ack~a:7": {Lasting, 0xff}, "a@7": {PlainAt, 0xfe}, "a:7": {Plain, 0xff},
+		"ack@7": {PlainAt, 0xfe}, "pay.ack~@7": {PlainAt, 0xfe}, "017f22e279b07cc398c4dc0c0c07398f": {Lasting, 0xff},
+	} {
+		id, err := ParseID([]byte(text))
+		encoded := (&Op{Code: Resolve, ID: id}).Append(nil)
+		var got Op
+		if err != nil || id.Form != want.form || !got.Decode(encoded) || got.ID != id {
+			t.Errorf("%s is %+v (%v), and decoded %+v", text, id, err, got.ID)
+		}
+		if UseOldForm(encoded); encoded[0] != want.mark {
+			t.Errorf("%s has the old mark %x", text, encoded[0])
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	text := []byte("text")
-	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, ID{Lane: 1, Time: 2, Acks: true}, -3, -4, 5, 6, 8, 7, text, text, text, text, text}
+	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, ID{Lane: 1, Time: 2, Form: Acking}, -3, -4, 5, 6, 8, 7, text, text, text, text, text}
 	var decoded Op
 	if !decoded.Decode(full.Append(nil)) || !reflect.DeepEqual(decoded, full) {
 		f.Fatalf("got %+v, want %+v", decoded, full)

@@ -6,10 +6,13 @@ import (
 	"time"
 )
 
+// prefix declares that a lane never goes back to an earlier id, so that its receipts can go early.
+const prefix = "ack~"
+
 // grace is how far a register's fence stays behind the cluster's time, in microseconds.
 const grace = 100_000
 
-// ids makes one connection's ids, of the form lane@micros. It reads the wall clock once,
+// ids makes one connection's ids, of the form ack~lane@micros. It reads the wall clock once,
 // so a later step of that changes nothing.
 type ids struct {
 	name         string
@@ -26,7 +29,7 @@ func newIDs() *ids {
 func (s *ids) monotonic() int64 { return time.Since(s.origin).Microseconds() }
 
 // rename starts new lanes.
-func (s *ids) rename() { s.name, s.last = strings.ToLower(rand.Text()[:14]), 0 }
+func (s *ids) rename() { s.name, s.last = prefix+strings.ToLower(rand.Text()[:14]), 0 }
 
 func (s *ids) setClock(micros int64) {
 	s.offset = micros - s.monotonic()

@@ -1,11 +1,14 @@
 import { createHash, randomBytes } from "node:crypto";
 
+/** Declares that a lane never goes back to an earlier id, so that its receipts can go early. */
+const PREFIX = "ack~";
+
 /** How far a register's fence stays behind the cluster's time, in microseconds. */
 const GRACE = 100_000;
 
 const monotonic = () => Math.floor(performance.now() * 1000);
 
-/** Makes one connection's ids, of the form lane@micros. It reads the wall clock once, so a later step of that changes nothing. */
+/** Makes one connection's ids, of the form ack~lane@micros. It reads the wall clock once, so a later step of that changes nothing. */
 export class Ids {
   name = "";
   #last = 0;
@@ -18,7 +21,7 @@ export class Ids {
   /** Starts new lanes. The random generator is in the process's memory, so in copies of that only the clocks differ. */
   rename() {
     const clocks = `${process.hrtime.bigint()} ${Date.now()}`;
-    this.name = createHash("sha256").update(randomBytes(16)).update(clocks).digest("hex").slice(0, 16);
+    this.name = PREFIX + createHash("sha256").update(randomBytes(16)).update(clocks).digest("hex").slice(0, 16);
     this.#last = 0;
   }
 

@@ -1,8 +1,9 @@
-"""Makes one connection's ids, of the form lane@micros."""
+"""Makes one connection's ids, of the form ack~lane@micros."""
 
 import secrets
 import time
 
+_PREFIX = b"ack~"  # declares that a lane never goes back to an earlier id, so that its receipts can go early
 _GRACE = 100_000  # how far a register's fence stays behind the cluster's time, in microseconds
 
 
@@ -18,7 +19,7 @@ class Ids:
 
     def rename(self) -> None:
         """Start new lanes."""
-        self.name, self._last = secrets.token_hex(8).encode(), 0
+        self.name, self._last = _PREFIX + secrets.token_hex(8).encode(), 0
 
     def set_clock(self, micros: int) -> None:
         self._offset = micros - _monotonic()

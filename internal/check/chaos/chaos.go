@@ -108,6 +108,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	r.load = load.New(r.Load)
 	defer r.load.Close()
+	if r.PreviousBinary != "" {
+		r.load.AwaitUpgrade()
+	}
 	if len(r.Load.Target.Addrs) > 0 {
 		if _, err := r.Load.Target.Do(ctx, r.Load.Target.Addrs[0], "PING"); err != nil {
 			return nil, err

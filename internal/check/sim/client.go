@@ -40,9 +40,14 @@ type operation struct {
 type lane struct {
 	name   uint64
 	latest *operation
-	// ended is set once its last id has been sent without Acks, as after a caller gave up.
+	// ended is set once a lane that acknowledges has sent its last id as lane:micros, as after a caller gave up.
 	ended bool
 }
+
+// Half of the lanes declare that they acknowledge. Of the others, half spell each attempt as they please.
+var laneForms = [...]op.Form{op.Plain, op.PlainAt, op.Acking, op.Acking}
+
+func (l *lane) form() op.Form { return laneForms[l.name%uint64(len(laneForms))] }
 
 // client is a caller with one connection at a time.
 type client struct {
@@ -156,16 +161,28 @@ func (c *client) assignLane(o *operation) {
 		i, c.lanes = len(c.lanes), append(c.lanes, &lane{name: o.id.Lane, latest: o})
 	}
 	o.lane = c.lanes[i]
-	o.id = op.ID{Lane: o.lane.name, Time: max(o.id.Time, o.lane.latest.id.Time+1)}
-	o.id.Acks = o.lane.name%4 > 0
+	o.id = op.ID{Lane: o.lane.name, Time: max(o.id.Time, o.lane.latest.id.Time+1), Form: o.lane.form()}
 	o.lane.latest = o
+}
+
+func (c *client) spell(o *operation) {
+	switch {
+	case o.id.Form == op.Acking && o.doubtful && !o.settled && o.number%4 == 0:
+		o.id.Form, o.lane.ended = op.Lasting, true
+	case o.lane != nil && o.lane.form() == op.PlainAt && c.now >= c.upgrade.over():
+		o.id.Form = op.Plain + op.Form(c.conn.sent%2)
+	}
+}
+
+// acknowledged reports whether the operation's lane may have told an owner that no one awaits it.
+func (o *operation) acknowledged(w *world) bool {
+	form := o.lane.form()
+	return o.lane.latest != o && (form == op.Acking || form == op.PlainAt && o.made < w.upgrade.over())
 }
 
 // send attempts an operation, or with resolve asks what became of it.
 func (c *client) send(o *operation, resolve bool) *attempt {
-	if o.id.Acks && o.doubtful && !o.settled && o.number%4 == 0 {
-		o.id.Acks, o.lane.ended = false, true
-	}
+	c.spell(o)
 	conn := c.conn
 	if conn.inFlight == 0 {
 		conn.lastHeard = c.now
@@ -195,7 +212,7 @@ func (a *attempt) finish() {
 	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.request.Hold && w.profile.timely() {
 		w.failf("%v took %v to answer %v", a.conn.to, wait, a.record)
 	}
-	answer, err := a.answer(&a.request, a.sentSettled)
+	answer, err := a.answer(w, &a.request, a.sentSettled)
 	if err != nil {
 		w.failf("%s: %v: %v", a.key.name, a.record, err)
 	}
@@ -251,6 +268,9 @@ func (o *operation) conclude(answer history.Answer) {
 // mayExpire reports whether IDEXPIRED would be a lawful reply by now.
 func (a *attempt) mayExpire() bool {
 	w := a.client.world
+	if a.lane != nil && a.lane.form() != op.Acking && a.made < w.upgrade.over() && w.now >= w.upgrade.finished {
+		return true // A fence from before the upgrade may hide that it ran.
+	}
 	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || w.profile.outvoted() || !w.profile.timely() ||
 		float64(w.now-a.made) >= float64(w.profile.window)*(1-maxDrift)
 }

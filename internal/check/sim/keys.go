@@ -216,7 +216,7 @@ var faultOutcomes = map[error]history.Outcome{
 }
 
 // answer reads a finished request. sentSettled says that the outcome was known before it was sent.
-func (o *operation) answer(r *engine.Request, sentSettled bool) (history.Answer, error) {
+func (o *operation) answer(w *world, r *engine.Request, sentSettled bool) (history.Answer, error) {
 	switch r.Status {
 	case engine.Unavailable, engine.Overloaded:
 		return history.Answer{Outcome: history.Refused}, nil
@@ -224,15 +224,12 @@ func (o *operation) answer(r *engine.Request, sentSettled bool) (history.Answer,
 		return history.Answer{Outcome: history.Unknown}, nil
 	}
 	if _, fenced := op.Fenced(r.Reply); fenced {
-		if o.lane.latest != o && !sentSettled {
+		if o.acknowledged(w) && !sentSettled {
 			// This very attempt may have run, if its node sent it to the owner twice.
 			return history.Answer{Outcome: history.Unknown}, nil
 		}
-		if o.lane.latest != o {
+		if o.acknowledged(w) {
 			return history.Answer{Outcome: history.Expired}, nil // It says nothing of an id that was acknowledged.
-		}
-		if o.lane.ended {
-			return history.Answer{Outcome: history.Refused}, nil // The other spelling may yet run.
 		}
 		return history.Answer{Outcome: history.NotApplied}, nil
 	}

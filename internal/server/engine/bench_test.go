@@ -149,7 +149,7 @@ func (g *rig) drive(b *testing.B, count int, pick func() (register int, write bo
 		register, write := pick()
 		o := op.Op{Code: op.Get}
 		if write {
-			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: laneOf(i % rigLanes), Time: rigEpoch.Add(g.now).UnixMicro(), Acks: true}}
+			o = op.Op{Code: op.Add, Number: 1, ID: op.ID{Lane: laneOf(i % rigLanes), Time: rigEpoch.Add(g.now).UnixMicro(), Form: op.Acking}}
 		}
 		g.submit(register, o)
 		if (i+1)%g.rate == 0 {

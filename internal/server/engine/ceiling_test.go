@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/command"
 )
@@ -32,7 +33,7 @@ var (
 		"EVAL redis.call('DEL',KEYS[1])_return_ARGV[1] 1 $key $long", "EXPIRE $key -1",
 	}
 	// idForms are in the words of the manual. A write without an id gets a lent one if it is forwarded.
-	idForms = []string{"none", "lent", "new lane@", "same lane@", "new lane:", "same lane:", "uuid"}
+	idForms = []string{"none", "lent", "new ack~lane@", "same ack~lane@", "new lane:", "same lane:", "uuid"}
 )
 
 const (
@@ -117,13 +118,17 @@ func (f *flood) id(form string) string {
 	f.serial++
 	now := testEpoch.Add(f.now)
 	micros := now.UnixMicro() + f.serial%1000/floodBatch
+	prefix := ""
+	if strings.Contains(form, lanes.Prefix) {
+		prefix = lanes.Prefix
+	}
 	switch {
 	case form == "uuid":
 		return fmt.Sprintf("%012x70008000%012x", now.UnixMilli(), f.serial)
 	case strings.HasPrefix(form, "new"):
-		return fmt.Sprint("lane", f.serial, form[len(form)-1:], micros)
+		return fmt.Sprint(prefix, "lane", f.serial, form[len(form)-1:], micros)
 	case strings.HasPrefix(form, "same"):
-		return fmt.Sprint("same", f.serial%floodBatch, form[len(form)-1:], micros)
+		return fmt.Sprint(prefix, "same", f.serial%floodBatch, form[len(form)-1:], micros)
 	}
 	return ""
 }

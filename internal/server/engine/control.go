@@ -33,6 +33,7 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.paxos.Upgrading = n.cfg.Version < release.V4
+	n.router.OldIDs = n.cfg.Version < release.V5
 }
 
 // SetRetryWindow sets the served time for which receipts are kept.

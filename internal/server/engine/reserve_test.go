@@ -209,7 +209,7 @@ func TestAMajorityAtItsBrimTakesEveryDeleteThatTheOwnerAllows(t *testing.T) {
 		g, _, _, other := newSmallRig(t)
 		g.each(1, 1000, op.Op{Code: op.Set, Value: make([]byte, 100)})
 		for lane := range uint64(300) {
-			id := op.ID{Lane: 1 + lane%2, Time: testEpoch.Add(g.now).UnixMicro(), Acks: true}
+			id := op.ID{Lane: 1 + lane%2, Time: testEpoch.Add(g.now).UnixMicro(), Form: op.Acking}
 			g.each(0, 1, op.Op{Code: op.Set, Value: make([]byte, size), ID: id})
 		}
 		for _, n := range g.nodes {
@@ -238,7 +238,7 @@ func TestAMajorityAtItsBrimTakesDeletesWithIDsUntilTheirShareIsUsed(t *testing.T
 	}
 	deleted := 0
 	for ; deleted < keys; deleted++ {
-		id := op.ID{Lane: 1, Time: testEpoch.Add(g.now).UnixMicro(), Acks: true}
+		id := op.ID{Lane: 1, Time: testEpoch.Add(g.now).UnixMicro(), Form: op.Acking}
 		if g.burst(other, deleted, deleted+1, op.Op{Code: op.Delete, ID: id}) == 0 {
 			break
 		}

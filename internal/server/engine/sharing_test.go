@@ -110,7 +110,7 @@ func TestABusyRegistersReceiptsGoToAllMembers(t *testing.T) {
 	for range 100 {
 		var requests []*Request
 		for lane := range uint64(1000) {
-			id := op.ID{Lane: lane + 1, Time: testEpoch.Add(g.now).UnixMicro(), Acks: true}
+			id := op.ID{Lane: lane + 1, Time: testEpoch.Add(g.now).UnixMicro(), Form: op.Acking}
 			requests = append(requests, &Request{Kind: WriteOnce, Key: []byte("uk"), Op: op.AppendWithID(nil, id, addOne.Append(nil))})
 		}
 		g.nodes[g.owner()].SubmitAll(requests)

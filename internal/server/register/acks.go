@@ -46,7 +46,7 @@ func (b *receipts) successor(r receipt) *laneEntry {
 func (b *receipts) dropAcknowledged(packs int) {
 	for i := range b.held {
 		if r := &b.held[i]; b.mayDrop(r) {
-			b.fence = max(b.fence, r.time())
+			b.fences.cover(r.receipt)
 			r.dropped = true
 		}
 	}
@@ -101,19 +101,19 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 // over them. A receipt whose lane has a later one in this register needs neither the grace nor
 // the fence, since that later one refuses its id.
 func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
-	mayFence, fence := b.pastGrace(p.latest(), b.age(p.madeAt()), packGrace), b.fence
+	mayFence, raised := b.pastGrace(p.latest(), b.age(p.madeAt()), packGrace), b.fences
 	for _, r := range p.receipts().all {
 		switch next := b.successor(r); {
 		case next == nil:
 			return false
 		case next.home == home:
 		case mayFence:
-			fence = max(fence, r.time())
+			raised.cover(r)
 		default:
 			return false
 		}
 	}
-	b.fence = fence
+	b.fences = raised
 	b.packs.remove(p)
 	return true
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// acking returns an id of the form lane@micros, of the present time.
-func (o *owner) acking(lane any) string { return fmt.Sprintf("%v@%d", lane, o.env.Wall) }
+// acking returns an id of the form ack~lane@micros, of the present time.
+func (o *owner) acking(lane any) string { return fmt.Sprintf("ack~%v@%d", lane, o.env.Wall) }
 
 // elsewhere shows the owner an id that is meant for another key.
 func (o *owner) elsewhere(id string) {
@@ -53,7 +53,7 @@ func TestLateDuplicateMeetsTheFence(t *testing.T) {
 
 func TestOvertakenIDIsRefusedForGood(t *testing.T) {
 	o, _ := fenced(t)
-	slow := fmt.Sprint("slow@", startWall-5_000_000)
+	slow := fmt.Sprint("ack~slow@", startWall-5_000_000)
 	o.open()
 	write := o.encode("ONCE", slow, "INCR", "k")
 	reply := o.register.Apply(write, nil)
@@ -62,7 +62,7 @@ func TestOvertakenIDIsRefusedForGood(t *testing.T) {
 	}
 	o.expect(
 		`REG.RESOLVE k `+slow+` -> -NOTAPPLIED`,
-		fmt.Sprintf(`ONCE slow@%d INCR k -> 3`, startWall+1),
+		fmt.Sprintf(`ONCE ack~slow@%d INCR k -> 3`, startWall+1),
 		fmt.Sprintf(`ONCE other:%d INCR k -> 4`, startWall-5_000_000), // the fence is not for this form
 	)
 }
@@ -82,7 +82,7 @@ func TestBothSpellingsAreOneID(t *testing.T) {
 		}
 		o.open()
 		busy(100)
-		o.check("first", o.apply("ONCE", o.id("a"), "INCR", "k"), "1")
+		o.check("first", o.apply("ONCE", o.id("ack~a"), "INCR", "k"), "1")
 		late := o.acking("a")
 		busy(between)
 		o.check("late", o.apply("ONCE", late, "INCR", "k"), "1")
@@ -137,7 +137,7 @@ func TestFenceOutlivesTheRecord(t *testing.T) {
 	o.expect(`ONCE ` + first + ` INCR k -> 1`)
 	o.pass(time.Second)
 	o.elsewhere(o.acking("a"))
-	o.expect(fmt.Sprintf(`ONCE slow@%d DEL k -> 1`, startWall-1), `INCR k -> 1`, `DEL k -> 1`)
+	o.expect(fmt.Sprintf(`ONCE ack~slow@%d DEL k -> 1`, startWall-1), `INCR k -> 1`, `DEL k -> 1`)
 	o.expectReceipts(1)
 	o.pass(window)
 	o.tidy()
@@ -160,9 +160,9 @@ func TestOneWrongClockDoesNotLiftTheFence(t *testing.T) {
 		for i := range int64(100) {
 			o.pass(10 * time.Millisecond)
 			now := o.env.Wall - skew.owner
-			o.do("ONCE", fmt.Sprint("a", i%2, "@", now+skew.client), "INCR", "k")
-			o.elsewhere(fmt.Sprint("a", i%2, "@", now+skew.client+1))
-			o.check(name, o.do("ONCE", fmt.Sprint("b@", now-50e3), "INCR", "k"), fmt.Sprint(2*i+2))
+			o.do("ONCE", fmt.Sprint("ack~a", i%2, "@", now+skew.client), "INCR", "k")
+			o.elsewhere(fmt.Sprint("ack~a", i%2, "@", now+skew.client+1))
+			o.check(name, o.do("ONCE", fmt.Sprint("ack~b@", now-50e3), "INCR", "k"), fmt.Sprint(2*i+2))
 		}
 	}
 }
@@ -250,7 +250,7 @@ func (c *crowd) round() {
 			c.pursue(who)
 		default:
 			who.last = max(who.last+1, c.env.Wall-c.ownerSkew+who.skew)
-			who.id, who.ran, who.since = fmt.Sprint(who.name, "@", who.last), "", c.served
+			who.id, who.ran, who.since = fmt.Sprint(lanes.Prefix, who.name, "@", who.last), "", c.served
 			if c.random.IntN(3) == 0 {
 				c.elsewhere(who.id)
 				who.id = ""
@@ -273,9 +273,7 @@ func (c *crowd) pursue(who *caller) {
 	case c.random.IntN(10) == 0:
 		lost := *who
 		lost.ended = true
-		if lost.ran != "-NOTAPPLIED" {
-			c.lost = append(c.lost, lost)
-		}
+		c.lost = append(c.lost, lost)
 		who.name, who.id = fmt.Sprint(c.random.Uint64()), ""
 	}
 }
@@ -294,8 +292,6 @@ func (c *crowd) attempt(who *caller) string {
 	case strings.HasPrefix(reply, "-IDEXPIRED") && (who.ran == "" || c.served-who.since > c.env.Window):
 		return reply
 	case strings.HasPrefix(reply, "-"+op.IDAhead.Error()) && (who.ran == "" || who.ran == "-NOTAPPLIED"):
-		return reply
-	case strings.HasPrefix(reply, "-"+lanes.Fenced) && who.ended && who.ran == "" && id == who.id:
 		return reply
 	case who.ran == "-NOTAPPLIED" && reply[0] == '-':
 		return reply

@@ -32,7 +32,10 @@ type load struct {
 }
 
 func newLoad(tb testing.TB, t traffic) *load {
-	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Time: 1, Acks: t.acks}}
+	add := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1, ID: op.ID{Time: 1}}
+	if t.acks {
+		add.ID.Form = op.Acking
+	}
 	l := &load{owner: newOwner(tb), traffic: t, random: rand.New(rand.NewPCG(1, 1)), encoded: add.Append(nil)}
 	l.alone = true
 	return l
@@ -196,8 +199,8 @@ func coldRound(o *owner, words ...string) func() {
 }
 
 var coldCommands = map[string][]string{
-	"add":  {"ONCE", "a@1799152840000000", "REG.ADD", "k", "1", "MAX", "1000000"},
-	"set":  {"ONCE", "a@1799152840000000", "REG.SET", "k", "1.25", "PX", "5000"},
+	"add":  {"ONCE", "ack~a@1799152840000000", "REG.ADD", "k", "1", "MAX", "1000000"},
+	"set":  {"ONCE", "ack~a@1799152840000000", "REG.SET", "k", "1.25", "PX", "5000"},
 	"read": {"REG.GET", "k"},
 }
 
@@ -224,7 +227,7 @@ func BenchmarkCold(b *testing.B) {
 }
 
 func BenchmarkScript(b *testing.B) {
-	benchmarkRound(b, "ONCE", "a@1799152840000000", "EVAL", movingAverage, "1", "k", "1.37", "0.1")
+	benchmarkRound(b, "ONCE", "ack~a@1799152840000000", "EVAL", movingAverage, "1", "k", "1.37", "0.1")
 }
 
 // BenchmarkTakeover measures a new owner's first operation on a register with

@@ -22,7 +22,7 @@ func TestASealedStateSaysWhenToLookAgain(t *testing.T) {
 	} {
 		o.pass(c.after)
 		if c.command[0] == "ONCE" {
-			c.command[1] = fmt.Sprintf("1@%d", o.env.Wall)
+			c.command[1] = fmt.Sprintf("ack~1@%d", o.env.Wall)
 		}
 		o.open()
 		reply := o.apply(c.command...)

@@ -34,7 +34,7 @@ func (f *freshReceipts) reset() {
 func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
 	f.list = appendReceipt(f.list, id, hash, reply)
 	f.count++
-	if id.Acks {
+	if id.Acks() {
 		f.latestAcks = max(f.latestAcks, id.Time)
 	} else {
 		f.latestLasting = max(f.latestLasting, id.Time)

@@ -38,6 +38,8 @@ type owner struct {
 	sent int
 	// alone leaves the follower out, for benchmarks.
 	alone bool
+	// oldIDs gives ids the forms from before release.V5.
+	oldIDs bool
 }
 
 func newOwner(tb testing.TB) *owner {
@@ -46,6 +48,13 @@ func newOwner(tb testing.TB) *owner {
 		tb: tb, table: t, key: []byte("uk"), slot: new(t.NewSlot()), follower: newSlot(),
 		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, ballot: table.Ballot{Epoch: 1},
 	}
+}
+
+// startOver is quicker than a new owner, since it keeps the tables.
+func (o *owner) startOver() {
+	o.slot.Clear()
+	o.follower.Clear()
+	o.env, o.mono, o.served = Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, 0, 0
 }
 
 func newSlot() *table.Slot { return new((&table.Table{BucketRecords: 32}).NewSlot()) }
@@ -173,7 +182,11 @@ func (o *owner) parse(words ...string) (command.Parsed, error) {
 	if spec == nil {
 		return command.Parsed{}, errors.New("ERR unknown command")
 	}
-	return spec.Parse(args, nil, &o.scripts)
+	p, err := spec.Parse(args, nil, &o.scripts)
+	if o.oldIDs {
+		op.UseOldForm(p.Op)
+	}
+	return p, err
 }
 
 func (o *owner) encode(words ...string) []byte {

@@ -23,18 +23,20 @@ func (t ticks) duration() time.Duration { return time.Duration(t) * tick }
 // ledger is what a head says of the register's receipts. Two rules hold:
 //
 //   - For each id that has run, its lane has a receipt at least as late, or the horizon
-//     is at least as late, or it has Acks and the fence is. So no id runs twice.
+//     is at least as late, or it was acknowledged and a fence is. So no id runs twice.
 //   - An id that has run, and whose lane has not moved on, has its receipt, or the
-//     horizon is at least as late. So a refusal by the fence alone is definite.
+//     horizon is at least as late. So a fence's refusal is definite for a lane that has
+//     declared that it never goes back.
 type ledger struct {
-	// horizon covers the receipts that were dropped for their age, and fence those
-	// that were dropped for being acknowledged. There is a fence only beside receipts.
-	horizon, fence int64
+	// horizon covers the receipts that were dropped for their age, and fences those
+	// that were dropped for being acknowledged. There are fences only beside receipts.
+	horizon int64
+	fences  fences
 	// clock is what packs are dated by. It starts again when there are none.
 	clock ticks
 	packs packSummary
 	tail  tail
-	// origin is the time from which the encoded horizon and fence count back: that of the
+	// origin is the time from which the encoded horizon and fences count back: that of the
 	// tail's first receipt, or else the latest in the packs.
 	origin int64
 	// waited is how much older the tail's receipts are than it says.
@@ -112,19 +114,11 @@ func (l *ledger) append(dst []byte) []byte {
 	if l.horizon != 0 {
 		dst = binary.AppendVarint(dst, l.origin-l.horizon)
 	}
-	switch {
-	case l.empty():
+	if l.empty() {
 		return dst
-	case l.fence <= l.horizon:
-		dst = append(dst, noFence)
-	default:
-		dst = binary.AppendVarint(dst, (l.origin-l.fence)<<1|1)
 	}
-	return append(dst, l.tail...)
+	return append(l.fences.append(dst, l.origin, l.horizon), l.tail...)
 }
-
-// noFence is even, and the encoding of any fence is odd.
-const noFence = 0
 
 // read decodes the end of a head that has been served for some time. It overwrites
 // l, and reports whether the bytes were sound.
@@ -140,12 +134,14 @@ func (l *ledger) read(h *head, served time.Duration) bool {
 		l.packs = packSummary{count: int(r.Uint32()), receipts: int(r.Uint32()), bytes: int(r.Below(table.Capacity)), oldest: ticks(r.Uint32())}
 		l.clock, l.packs.latest = ticks(r.Uint32())+l.waited, int64(r.Uint64())
 	}
-	var toHorizon, toFence int64
+	var toHorizon int64
+	var toFences encodedFences
 	if h.flags&hasHorizon != 0 {
 		toHorizon = r.Varint()
 	}
 	if h.flags&hasReceipts != 0 {
-		toFence, l.tail = r.Varint(), r.Rest()
+		toFences.read(&r)
+		l.tail = r.Rest()
 	}
 	l.origin = l.packs.latest
 	if _, first, _ := l.tail.first(); first != nil {
@@ -154,8 +150,6 @@ func (l *ledger) read(h *head, served time.Duration) bool {
 	if h.flags&hasHorizon != 0 {
 		l.horizon = l.origin - toHorizon
 	}
-	if toFence != noFence {
-		l.fence = l.origin - toFence>>1
-	}
+	l.fences = toFences.from(l.origin)
 	return r.Err() == nil
 }

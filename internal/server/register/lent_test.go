@@ -13,7 +13,7 @@ import (
 func (o *owner) lend(id op.ID, again bool, line string) {
 	o.tb.Helper()
 	text, want, _ := strings.Cut(line, " -> ")
-	id.Acks = true
+	id.Form = op.Acking
 	o.open()
 	defer o.seal()
 	reply := o.register.ApplyLent(op.AppendWithID(nil, id, o.encode(strings.Fields(text)...)), nil, again)

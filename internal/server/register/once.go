@@ -25,7 +25,7 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	ahead := o.ID.Time > r.env.latestID()
 	var before int64
 	var novel bool
-	if o.ID.Acks && !ahead {
+	if o.ID.Acks() && !ahead {
 		before, novel = r.receipts.note(o.ID.Lane, o.ID.Time)
 	}
 	if before > o.ID.Time {
@@ -34,16 +34,18 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	hash := uint32(xxh3.Hash(command))
 	saved, fault := r.receipts.check(o.ID, novel)
 	switch {
-	case saved != nil && (saved.hash() == hash || o.Code == op.Resolve || bytes.Equal(saved.reply(), closedReply)):
+	case saved != nil && bytes.Equal(saved.reply(), closedReply):
+		return r.appendClosed(reply, o.ID)
+	case saved != nil && (saved.hash() == hash || o.Code == op.Resolve):
 		return append(reply, saved.reply()...)
 	case saved != nil:
 		return op.AppendFault(reply, op.IDReused)
-	case fault == op.NotApplied:
-		return op.AppendFenced(reply, r.receipts.fence)
-	case fault != 0:
+	case fault != 0 && fault != op.NotApplied:
 		return op.AppendFault(reply, fault)
 	case ahead:
 		return op.AppendFault(reply, op.IDAhead)
+	case fault == op.NotApplied:
+		return r.closeFenced(o.ID, reply)
 	}
 	start, c := len(reply), plainClaim
 	if before != 0 && before < o.ID.Time {
@@ -55,6 +57,30 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 		r.changed = true
 	}
 	return reply
+}
+
+// closeFenced refuses an id that a fence has passed. It needs a receipt, since no fence refuses its other spelling.
+func (r *Register) closeFenced(id op.ID, reply []byte) []byte {
+	if id.Form == op.OldAcking && id.Time <= r.receipts.fences.old {
+		// It may have run, in a lane that has declared nothing. A receipt would deny that after the upgrade too.
+		return r.appendClosed(reply, id)
+	}
+	start := len(reply)
+	reply, ran := r.runIfRoom(&op.Op{Code: op.Resolve, ID: id}, reply, closingClaim)
+	if !ran {
+		return reply
+	}
+	r.receipts.add(id, 0, closedReply)
+	r.changed = true
+	return r.appendClosed(reply[:start], id)
+}
+
+// appendClosed also tells an id that has been overtaken how late the next one must be.
+func (r *Register) appendClosed(reply []byte, id op.ID) []byte {
+	if passed := max(r.receipts.fences.latest(), r.receipts.horizon); id.Acks() && id.Time <= passed {
+		return op.AppendFenced(reply, passed)
+	}
+	return append(reply, closedReply...)
 }
 
 // latestID returns the latest time that an id may have now.

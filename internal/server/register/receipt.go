@@ -11,21 +11,25 @@ import (
 //	lane 8, form 1, id time 7, hash of the command 4, reply
 //
 // The form's top bit is op.ID.Acks, and the rest is the reply's length. If that is
-// longReply, the length is in three bytes before the reply.
+// longReply, the length is in three bytes before the reply. The time's top bit is set for op.Acking.
 type receipt []byte
 
 const (
 	receiptFixed = 20
 	formAcks     = 0x80
 	longReply    = 0x7f
-	// maxIDTime is in the year 4253.
-	maxIDTime = 1<<56 - 1
+	declared     = 1 << 63
+	// maxIDTime is in the year 3111.
+	maxIDTime = 1<<55 - 1
 )
 
 func appendReceipt(dst []byte, id op.ID, hash uint32, reply []byte) []byte {
 	form := uint64(min(len(reply), longReply))
-	if id.Acks {
+	if id.Acks() {
 		form |= formAcks
+	}
+	if id.Form == op.Acking {
+		form |= declared
 	}
 	dst = binary.LittleEndian.AppendUint64(dst, id.Lane)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(id.Time)<<8|form)
@@ -53,8 +57,10 @@ func firstReceipt(list []byte) receipt {
 
 func (r receipt) lane() uint64 { return binary.LittleEndian.Uint64(r) }
 func (r receipt) acks() bool   { return r[8]&formAcks != 0 }
-func (r receipt) time() int64  { return int64(binary.LittleEndian.Uint64(r[8:]) >> 8) }
+func (r receipt) time() int64  { return int64(binary.LittleEndian.Uint64(r[8:])>>8) & maxIDTime }
 func (r receipt) hash() uint32 { return binary.LittleEndian.Uint32(r[16:]) }
+
+func (r receipt) declared() bool { return binary.LittleEndian.Uint64(r[8:])&declared != 0 }
 
 func (r receipt) setShortLength(n int) { r[8] = r[8]&formAcks | byte(n) }
 

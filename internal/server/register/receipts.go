@@ -105,10 +105,8 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 		return nil, op.LaneMovedOn
 	case id.Time <= max(b.horizon, b.env.BaseHorizon):
 		return nil, op.IDExpired
-	case id.Time <= b.fence && id.Acks:
-		return nil, op.NotApplied
 	}
-	return nil, 0
+	return nil, b.fences.refusal(id)
 }
 
 // add saves the receipt of the id that was checked last.
@@ -145,7 +143,7 @@ func (b *receipts) dropOld(maxPacks int) {
 // only in a change that adds a receipt, so by then it too is a window old.
 func (b *receipts) foldFence() {
 	if b.empty() {
-		b.horizon, b.fence = max(b.horizon, b.fence), 0
+		b.horizon, b.fences = max(b.horizon, b.fences.latest()), fences{}
 	}
 }
 

@@ -44,6 +44,8 @@ const (
 	followingClaim
 	// lentClaim is that of an id of which the client knows nothing.
 	lentClaim
+	// closingClaim is that of an id that a fence refuses, whose caller must learn that in order to go on.
+	closingClaim
 )
 
 // runIfRoom runs an operation, unless there is no room for what it leaves.
@@ -88,6 +90,8 @@ func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool
 		return true
 	case level == ceiling.Reached:
 		return deleted && (receipt == 0 || receipt+packCost <= len(before.value))
+	case c == closingClaim:
+		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	case level == ceiling.DeletesOnly && !deleted:
 		return false
 	case level >= ceiling.Full && grew, level >= ceiling.Scarce && r.expiry.set && !before.expiry.set:
@@ -121,7 +125,7 @@ func (b *receipts) replacedBy(id op.ID) int {
 		return len(b.inTail.receipt)
 	}
 	for i := range b.held {
-		if r := &b.held[i]; id.Acks && b.fresh.count == 0 && b.mayDrop(r) {
+		if r := &b.held[i]; id.Acks() && b.fresh.count == 0 && b.mayDrop(r) {
 			return len(r.receipt)
 		}
 	}

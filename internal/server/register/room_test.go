@@ -39,10 +39,10 @@ func TestLargeRepliesLeaveRoomForOthers(t *testing.T) {
 
 func TestWhatGoesOnWhenMemoryIsFull(t *testing.T) {
 	o := newOwner(t)
-	o.expect(`ONCE a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`)
+	o.expect(`ONCE ack~a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`)
 	o.fill(ceiling.Full)
 	o.expect(
-		`ONCE a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`,
+		`ONCE ack~a@1 LEASE.ACQUIRE k me 5000 -> [1 1 "me"]`,
 		`ONCE b:1 LEASE.RENEW k 7 5000 -> -OOM`,
 		`ONCE b:1 LEASE.RENEW k 1 5000 -> [1 2]`,
 		`ONCE c:1 LEASE.RELEASE k 1 -> [1 3]`,
@@ -51,13 +51,13 @@ func TestWhatGoesOnWhenMemoryIsFull(t *testing.T) {
 	o.expect(`SET k 0 -> OK`)
 	o.fill(ceiling.Full)
 	o.expect(
-		`ONCE new@1 INCR k -> -OOM`,
-		`ONCE new@2 INCR k -> 1`, // It lets a receipt go, wherever that is.
+		`ONCE ack~new@1 INCR k -> -OOM`,
+		`ONCE ack~new@2 INCR k -> 1`, // It lets a receipt go, wherever that is.
 	)
 	o.fill(ceiling.Roomy)
 	o.do("SET", "k", strings.Repeat("x", 200))
 	o.fill(ceiling.Full)
-	o.expect(`ONCE new@3 GETSET k y -> -OOM`, `STRLEN k -> 200`)
+	o.expect(`ONCE ack~new@3 GETSET k y -> -OOM`, `STRLEN k -> 200`)
 }
 
 // fill sets how full the memory is.
@@ -75,7 +75,7 @@ func TestEachLevelAllowsLess(t *testing.T) {
 		value, command string
 		last           ceiling.Level
 	}{
-		{"", "ONCE a@1 DEL k", ceiling.Roomy},
+		{"", "ONCE ack~a@1 DEL k", ceiling.Roomy},
 		{"", "SET k 1 PXAT 1", ceiling.Roomy},
 		{"", "REG.RAISEFLOOR k 9", ceiling.Roomy},
 		{"1", "ONCE a:1 INCR k", ceiling.Roomy},

@@ -86,7 +86,7 @@ return n`
 	b.ReportAllocs()
 	o.open()
 	for i := int64(0); b.Loop(); i++ {
-		encoded = op.AppendWithID(encoded[:0], op.ID{Lane: uint64(i % 1024), Time: startWall + i, Acks: true}, parsed.Op)
+		encoded = op.AppendWithID(encoded[:0], op.ID{Lane: uint64(i % 1024), Time: startWall + i, Form: op.Acking}, parsed.Op)
 		reply = o.register.Apply(encoded, reply[:0])
 		if i%256 == 0 {
 			o.seal()

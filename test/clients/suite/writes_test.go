@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/client"
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -158,6 +159,9 @@ func newLanes(s *scene) {
 		return locked(s, func() string { return laneOf(s.ids[len(s.ids)-1]) })
 	}
 	first := lastLane()
+	if !strings.HasPrefix(first, lanes.Prefix) {
+		s.Errorf("the lane %s does not declare that it acknowledges", first)
+	}
 	s.cutAll()
 	s.want(s.send(s.get()), "ok")
 	if lastLane() == first {

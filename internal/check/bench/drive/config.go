@@ -17,8 +17,8 @@ import (
 
 // The ways to give writes an id.
 const (
-	IDsAcks = "acks" // lane@micros
-	IDsLane = "lane" // lane:micros
+	IDsAcks = "acks" // ack~lane@micros
+	IDsLane = "lane" // ack~lane:micros
 	IDsUUID = "uuid"
 	IDsNone = "none"
 )

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,6 +37,9 @@ type request struct {
 	// acknowledged is set on a repeat whose lane may have said that no one awaits it.
 	acknowledged bool
 }
+
+func (r *request) onLane() bool   { return r.id[len(r.id)-len("-0123456789ab")] != '-' }
+func (r *request) declares() bool { return strings.HasPrefix(r.id, lanes.Prefix) }
 
 // call is one attempt at a request.
 type call struct {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -24,6 +25,9 @@ const (
 	// Callers stay put so that a frozen node does not soon hold all of them.
 	moveEvery = 2000
 )
+
+// laneForms are the starts of ids, given a name.
+var laneForms = [...]string{lanes.Prefix + "%s@", "%s:", lanes.Prefix + "%s@", "%s@", "%s:", lanes.Prefix + "%s@"}
 
 // caller is one client: a goroutine with its own lanes, clock and home node.
 type caller struct {
@@ -50,7 +54,7 @@ func (l *Load) newCaller(ctx context.Context, stage string, number int) *caller 
 	rng := rand.New(rand.NewPCG(l.config.Seed, uint64(number)))
 	c := &caller{Load: l, ctx: ctx, rng: rng, unpipelined: number%8 == 7, due: l.Now()}
 	for i := 0; number%4 != 1 && i < maxBurst; i++ {
-		c.lanes = append(c.lanes, fmt.Sprintf("%s-%s%d.%d%c", l.prefix, stage, number, i, "@:@"[number%3]))
+		c.lanes = append(c.lanes, fmt.Sprintf(laneForms[number%len(laneForms)], fmt.Sprintf("%s-%s%d.%d", l.prefix, stage, number, i)))
 	}
 	switch number % 63 {
 	case 10:
@@ -180,7 +184,7 @@ func (c *caller) exchange(reg *register, calls []*call, rival *call) {
 	}
 	c.replies.Wait()
 	for _, call := range calls {
-		call.MayExpire = call.ID != 0 && c.config.mayExpire(call)
+		call.MayExpire = call.ID != 0 && (c.config.mayExpire(call) || c.underOldFence(call))
 		if call.watch != 0 {
 			call.Conn = 0
 		}
@@ -232,15 +236,14 @@ func (c *caller) backOff() {
 // repeatOld sends a duplicate of a write that ended a while ago, as a delayed
 // packet or a client that woke up would. A lane may have moved on since, unless
 // the write is the last of a register that the caller has to itself, and its id has
-// not the form lane@micros, which a write to any key acknowledges.
+// not been acknowledged by a write to another key.
 func (c *caller) repeatOld(reg *register, alone bool) {
 	old, ok := reg.recall(c.rng)
 	if !ok {
 		return
 	}
-	onLane := old.id[len(old.id)-len("-0123456789ab")] != '-'
-	old.acknowledged = strings.Contains(old.id, "@")
+	old.acknowledged = strings.Contains(old.id, "@") && (old.declares() || c.beforeUpgrade(&old))
 	isLast := alone && old.ID == reg.lastID && !old.acknowledged
-	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), onLane && !isLast, true
+	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), old.onLane() && !isLast, true
 	c.exchange(reg, []*call{{request: old, done: &c.replies}}, nil)
 }

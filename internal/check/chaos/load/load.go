@@ -59,6 +59,7 @@ type Load struct {
 	archive archive
 
 	endpoints             atomic.Pointer[[]*Endpoint]
+	upgrade               upgrade
 	nextID, nextKey       atomic.Uint64
 	nextConn, nextAddress atomic.Uint32
 }

@@ -22,6 +22,15 @@ var keepLostElectors = edit{"paxos/candidate.go", "case el == nil:", "case el ==
 // explorer is the package of the exhaustive search.
 const explorer = "../../explore"
 
+// registers is the package that tries every order of an id's attempts.
+const registers = "../../../server/register"
+
+// Both the simulator and that package must catch these.
+var (
+	everyLaneAcknowledges = edit{"../op/id.go", "id.Form == Acking ||", "id.Form == PlainAt || id.Form == Acking ||"}
+	ignoreOldFence        = edit{"register/fences.go", "id.Form != op.Lasting && id.Time <= f.old", "false"}
+)
+
 // Both the simulator and the search must catch these.
 var (
 	countLost = edit{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted:", `
@@ -170,7 +179,17 @@ var mistakes = []mistake{
 		{"paxos/acceptor.go", "hardState{promise: s.hard.promise,", "hardState{promise: s.hard.promise, floor: s.hard.floor, grant: s.hard.grant,"},
 	}},
 	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
-		{"register/acks.go", "b.fence = max(b.fence, r.time())", ""},
+		{"register/acks.go", "b.fences.cover(r.receipt)", ""},
+	}},
+	{name: "a plain lane that acknowledges", aim: "--faults=crash,move", edits: []edit{everyLaneAcknowledges}},
+	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},
+	{name: "an old fence that lets plain lanes pass", aim: "--faults=crash,move", edits: []edit{ignoreOldFence}},
+	{name: "an old fence that lets plain lanes pass, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{ignoreOldFence}},
+	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
+		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
+	}},
+	{name: "a receipt that denies what an old fence hides", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
+		{"register/once.go", "id.Form == op.OldAcking && id.Time <= r.receipts.fences.old", "false"},
 	}},
 	{name: "an id that acknowledges itself", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/acks.go", "e.time > r.time()", "e.time >= r.time()"},

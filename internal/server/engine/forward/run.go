@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -20,12 +21,12 @@ import (
 const maxSpareParts = 8192
 
 // Join adds a write with an id to a request of the kind WriteOnce, before it is submitted.
-func (req *Request) Join(op []byte) {
+func (req *Request) Join(write []byte) {
 	if req.Joined == 0 {
 		var length [binary.MaxVarintLen64]byte
 		req.Op = slices.Insert(req.Op, 0, binary.AppendUvarint(length[:0], uint64(len(req.Op)))...)
 	}
-	req.Op = wire.AppendBytes(req.Op, op)
+	req.Op = wire.AppendBytes(req.Op, write)
 	req.Joined++
 }
 
@@ -45,6 +46,16 @@ func Writes(run []byte) iter.Seq[[]byte] {
 	}
 }
 
+func (req *Request) useOldForms() {
+	if req.Joined == 0 {
+		op.UseOldForm(req.Op)
+		return
+	}
+	for write := range Writes(req.Op) {
+		op.UseOldForm(write)
+	}
+}
+
 // splitRun is a run that has been split, and whose parts have not all ended.
 type splitRun struct {
 	whole *Request
@@ -61,9 +72,9 @@ func (r *Router) runsHere(rt *route) bool {
 // split returns a request for each write of a run. They inherit its deadline and its doubt.
 func (r *Router) split(run *Request) []*Request {
 	s := &splitRun{whole: run, parts: make([]*Request, 0, run.Joined+1), open: run.Joined + 1}
-	for op := range Writes(run.Op) {
+	for write := range Writes(run.Op) {
 		part := r.newPart()
-		part.Slot, part.Kind, part.Key, part.Op, part.Session = run.Slot, WriteOnce, run.Key, op, run.Session
+		part.Slot, part.Kind, part.Key, part.Op, part.Session = run.Slot, WriteOnce, run.Key, write, run.Session
 		part.transit, part.partOf = run.transit, s
 		part.transit.previous, part.transit.next = nil, nil
 		s.parts = append(s.parts, part)
