@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -46,6 +47,8 @@ type call struct {
 	id   []byte
 	// givenID is set if the id is the caller's, and so may have been sent before.
 	givenID bool
+	// unfitting is set if it was given an option that it does not take.
+	unfitting bool
 	// script is set if the command runs one.
 	script bool
 	body   []byte // the command's words, encoded
@@ -54,6 +57,10 @@ type call struct {
 	mayHedge bool
 	// toOwner is set if the attempt goes straight to the slot's owner.
 	toOwner bool
+	// deadline, if set, counts from the client's birth. After it the attempt is not sent, nor awaited at a silent node.
+	deadline time.Duration
+	// silences counts the earlier attempts that were withdrawn from silent nodes.
+	silences int
 	// ctx, if set, lets the connection take over the watching of it.
 	ctx context.Context
 
@@ -88,6 +95,7 @@ func command(f form, name, key string) *call { return newCall(f, key).word(name)
 func (c *call) clone() *call {
 	twin := calls.Get().(*call)
 	twin.key, twin.slot, twin.form, twin.words, twin.mayHedge = c.key, c.slot, c.form, c.words, c.mayHedge
+	twin.deadline, twin.silences = c.deadline, c.silences
 	twin.id, twin.body = append(twin.id, c.id...), append(twin.body, c.body...)
 	return twin
 }
@@ -125,6 +133,8 @@ func (c *call) all(words []string) *call {
 func (c *call) check() error {
 	const envelopeWords, envelopeBytes = 2, 64
 	switch {
+	case c.unfitting:
+		return fmt.Errorf("%w: this call takes no option but WithID", ErrInvalid)
 	case c.givenID && len(c.id) == 0:
 		return fmt.Errorf("%w: an empty operation id", ErrInvalid)
 	case c.words+envelopeWords > resp.MaxArgs || len(c.body)+len(c.id)+envelopeBytes > resp.MaxCommand:
@@ -173,6 +183,8 @@ func (c *call) refusal() ServerError {
 	}
 	return ServerError(c.reply.Bytes)
 }
+
+func (c *call) isLate(now time.Duration) bool { return c.deadline != 0 && now > c.deadline }
 
 // finish ends an attempt. It accepts nil, which a withdrawn call leaves in its queue.
 func (c *call) finish(failure error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -21,13 +22,19 @@ type channels struct {
 
 	mu    sync.Mutex
 	byKey map[string]*channel
-	// changed are those that may need a command, and unconfirmed those that await its reply.
-	// Among those, nil stands for a probe or an UNSUBSCRIBE.
+	// changed are those that may need a command.
 	changed     map[*channel]struct{}
-	unconfirmed fifo.Queue[*channel]
+	unconfirmed fifo.Queue[question]
+	owed        debts
 	// trouble is why the last connection failed. alarm rings when a key may have been unseen for too long.
 	trouble error
 	alarm   *time.Timer
+}
+
+// question is a command that awaits its reply.
+type question struct {
+	command string
+	channel *channel
 }
 
 // channel is one key. A new watcher must not get a state from before it began, so it gets
@@ -40,6 +47,8 @@ type channel struct {
 	needed, sent, confirmed int
 	// asking is set from a SUBSCRIBE until the state that follows it.
 	asking bool
+	// refused is set if the node had no room for it.
+	refused bool
 	// blindSince is zero while the key's states are arriving, and otherwise when they last were.
 	blindSince time.Time
 }
@@ -107,52 +116,84 @@ func (cs *channels) appendCommands(b []byte) []byte {
 	defer cs.mu.Unlock()
 	for ch := range cs.changed {
 		switch {
+		case ch.asking && (!ch.refused || len(ch.interests) > 0):
+			// It stays even if nobody watches it any more, or short watches would never find a node out.
 		case len(ch.interests) == 0:
-			b = resp.AppendCommand(b, "UNSUBSCRIBE", ch.key)
+			b = cs.ask(b, "UNSUBSCRIBE", ch)
 			delete(cs.byKey, ch.key)
-			cs.unconfirmed.Push(nil)
-		case ch.sent < ch.needed && !ch.asking:
-			b = resp.AppendCommand(b, "SUBSCRIBE", ch.key)
+			cs.owed.forgive(ch)
+		case ch.sent < ch.needed:
+			b = cs.ask(b, "SUBSCRIBE", ch)
 			ch.sent, ch.asking = ch.sent+1, true
-			cs.unconfirmed.Push(ch)
 		}
 	}
 	clear(cs.changed)
 	return b
 }
 
+func (cs *channels) ask(b []byte, command string, ch *channel) []byte {
+	cs.unconfirmed.Push(question{command, ch})
+	return resp.AppendCommand(b, command, ch.key)
+}
+
 // appendProbe appends a read of any watched key.
 func (cs *channels) appendProbe(b []byte) []byte {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	var key string
-	for key = range cs.byKey {
-		break
+	for _, ch := range cs.byKey {
+		return cs.ask(b, "EXISTS", ch)
 	}
-	cs.unconfirmed.Push(nil)
-	return resp.AppendCommand(b, "EXISTS", key)
+	return b
 }
 
 // confirm takes the reply to the oldest command: its error, or nil. It fails if the node is of no more use.
-func (cs *channels) confirm(refusal error) error {
+func (cs *channels) confirm(refusal error, patience time.Duration) error {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.unconfirmed.Len() == 0 {
 		return errors.Join(errors.New("a reply to no command"), refusal)
 	}
-	ch := cs.unconfirmed.Pop()
-	switch {
-	case ch == nil && (errors.Is(refusal, ErrOverloaded) || errors.Is(refusal, ErrDenied)):
-		return nil // the node is not frozen, and one that is cut off closes the connection later
-	case ch == nil:
+	switch q := cs.unconfirmed.Pop(); {
+	case q.command == "SUBSCRIBE":
+		cs.confirmSubscription(q.channel, refusal, patience)
+	case !errors.Is(refusal, ErrOverloaded) && !errors.Is(refusal, ErrDenied):
 		return refusal
-	}
-	ch.confirmed++
-	if refusal != nil {
-		ch.asking = false
-		ch.fail(refusal)
+	case q.command == "EXISTS" && cs.byKey[q.channel.key] == q.channel:
+		// That proves nothing. Subscribing again does, and needs no other right, but has the value sent.
+		q.channel.needed = q.channel.sent + 1
+		cs.note(q.channel)
 	}
 	return nil
+}
+
+// confirmSubscription counts a refusal that another node might not give as a state that never
+// comes. So the node serves the other keys before it is left.
+func (cs *channels) confirmSubscription(ch *channel, refusal error, patience time.Duration) {
+	switch {
+	case refusal == nil:
+		ch.confirmed++
+		cs.owed.add(ch)
+	case errors.Is(refusal, ErrOverloaded) || errors.Is(refusal, ErrUnavailable):
+		ch.refused, cs.trouble = true, refusal
+		cs.owed.add(ch)
+		cs.note(ch)
+		if cs.owed.refusal == nil {
+			cs.owed.refusal = refusal
+			cs.failBlind(patience)
+		}
+	default:
+		ch.confirmed, ch.asking = ch.confirmed+1, false
+		ch.fail(refusal)
+		cs.note(ch)
+	}
+}
+
+// owedSince returns since when the node has given none of the states that it has owed longest,
+// or zero if it owes none. The error is the cause for leaving it.
+func (cs *channels) owedSince() (time.Time, error) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.owed.since, cmp.Or(cs.owed.refusal, errSilent)
 }
 
 func (ch *channel) fail(cause error) {
@@ -172,6 +213,7 @@ func (cs *channels) deliver(key []byte, stamp uint64, value Value) {
 	}
 	if ch.asking && ch.confirmed == ch.sent {
 		ch.asking, ch.blindSince = false, time.Time{}
+		cs.owed.pay(ch)
 		cs.note(ch)
 	}
 	for in := range ch.interests {
@@ -193,7 +235,7 @@ func (cs *channels) reset(cause error, lost, patience time.Duration) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	since := time.Now().Add(-min(lost, max(patience-leastPatience, 0)))
-	cs.unconfirmed, cs.trouble = fifo.Queue[*channel]{}, cause
+	cs.unconfirmed, cs.owed, cs.trouble = fifo.Queue[question]{}, debts{}, cause
 	clear(cs.changed)
 	for key, ch := range cs.byKey {
 		if len(ch.interests) == 0 {
@@ -203,7 +245,7 @@ func (cs *channels) reset(cause error, lost, patience time.Duration) {
 		if ch.blindSince.IsZero() {
 			ch.blindSince = since
 		}
-		ch.needed, ch.confirmed, ch.asking = ch.sent+1, ch.sent, false
+		ch.needed, ch.confirmed, ch.asking, ch.refused = ch.sent+1, ch.sent, false, false
 		cs.note(ch)
 	}
 	cs.failBlind(patience)

@@ -38,6 +38,7 @@ type Client struct {
 	ids          ids
 	folders      folders
 	channels     channels
+	errands      errands
 }
 
 // Dial connects to one of the nodes in config.Addrs and learns of the others.
@@ -53,6 +54,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.life, c.end = context.WithCancelCause(context.Background())
 	c.calls.most, c.waits.most = int64(config.MaxCalls), int64(config.MaxWaits)
 	c.channels.init()
+	c.errands.init()
 	c.ids.init(time.Now())
 	c.routes.Store(&routes{})
 	c.install(&routing.Table{})
@@ -73,7 +75,7 @@ func (c *Client) reach(ctx context.Context) error {
 	nodes := c.routes.Load().nodes
 	failures := make([]error, len(nodes))
 	for i := range 2 * len(nodes) {
-		err := c.refresh(ctx, nodes[i%len(nodes)])
+		err := c.refresh(ctx, nodes[i%len(nodes)], i/len(nodes))
 		if err == nil || errors.Is(err, ErrDenied) || ctx.Err() != nil {
 			return err
 		}
@@ -91,8 +93,12 @@ func isUnfounded(greeting error) bool {
 }
 
 // Close ends the calls in progress and closes the connections. Leases that are
-// still held signal their loss, and expire in their own time.
-func (c *Client) Close() { c.end(ErrClosed) }
+// still held signal their loss, and expire in their own time. First it gives
+// calls of Acquire up to a second to leave their lines.
+func (c *Client) Close() {
+	c.errands.finish()
+	c.end(ErrClosed)
+}
 
 // limit counts the users of something, and refuses those beyond a bound.
 type limit struct {

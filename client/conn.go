@@ -138,9 +138,15 @@ func (c *conn) withdraw(call *call, err error) {
 // evict fails every call. Replies that still arrive for them are dropped.
 // The caller holds mu.
 func (c *conn) evict(err error) {
+	c.evictIf(err, func(*call) bool { return true })
+}
+
+func (c *conn) evictIf(err error, due func(*call) bool) {
 	for place := range c.places {
-		(*place).finish(err)
-		*place = nil
+		if call := *place; call != nil && due(call) {
+			*place = nil
+			call.finish(err)
+		}
 	}
 }
 
@@ -175,6 +181,7 @@ func (c *conn) serve() error {
 	if err != nil {
 		return err
 	}
+	c.heard.Add(1)
 	reader := resp.NewReader(listener{socket, &c.heard})
 	if err := c.greet(socket, reader); err != nil {
 		return err
@@ -235,8 +242,12 @@ func (c *conn) write() {
 func (c *conn) fillBatch() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.unsent.Len() > 0 && len(c.batch) < batchBytes {
-		if call := c.unsent.Pop(); call != nil {
+	for now := time.Since(c.node.client.born); c.unsent.Len() > 0 && len(c.batch) < batchBytes; {
+		switch call := c.unsent.Pop(); {
+		case call == nil:
+		case call.isLate(now):
+			call.finish(c.node.unavailable(errUnsent))
+		default:
 			c.addToBatch(call)
 		}
 	}

@@ -71,7 +71,7 @@ func TestTheClientLearnsOfASlowOwnerFromItsReplies(t *testing.T) {
 	}
 	for range 2000 {
 		for _, key := range []string{keys[1], keys[1], keys[0]} {
-			must(t, c.run(t.Context(), command(plain, "GET", key)))
+			must(t, c.run(t.Context(), command(plain, "GET", key), func() bool { return true }))
 		}
 		f.mu.Lock()
 		last := f.log[len(f.log)-1]

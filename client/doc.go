@@ -28,7 +28,8 @@
 //   - [ErrNotApplied]: it did not take effect and never will.
 //   - [ErrUnknown]: it may have, or may yet. This needs time to run out after a
 //     write was sent. Make the same call [WithID] to finish it, or call
-//     [Client.Resolve] to stop it; either tells what happened.
+//     [Client.Resolve] to stop it; either tells what happened. An Update can only be
+//     stopped, and Acquire stops its own grant.
 //
 // Calls on one register are linearizable. Calls on different registers are not
 // ordered. The client keeps no slice that it is given, and those that it

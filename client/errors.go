@@ -40,8 +40,7 @@ type Error struct {
 	Key string
 	// Outcome is ErrNotApplied or ErrUnknown.
 	Outcome error
-	// ID is set if the outcome is unknown and can still be learned, with WithID
-	// or Client.Resolve.
+	// ID is set if the outcome is unknown. WithID and Client.Resolve take it.
 	ID    string
 	Cause error
 }
@@ -87,4 +86,18 @@ func causeOf(err error) error {
 		return e.Cause
 	}
 	return err
+}
+
+// idOf returns the id of a write in doubt, and "" for any other error or none.
+func idOf(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.ID
+	}
+	return ""
+}
+
+// isClosed reports whether the register has said that an id never ran, and never will.
+func isClosed(err error) bool {
+	refusal, ok := errors.AsType[ServerError](err)
+	return ok && routing.RefusalOf(string(refusal)) == routing.Closed
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type fakes struct {
 	ended  chan struct{}
 	// detours are off unless a test wants them, since a busy machine makes any node late.
 	detours bool
+	// delay is how long each answer is under way.
+	delay atomic.Int64
 
 	mu    sync.Mutex
 	owner func(slot int) int
@@ -103,6 +106,8 @@ func (f *fakes) accept(node int, listener net.Listener) {
 
 func (f *fakes) serve(node int, socket net.Conn) {
 	defer socket.Close()
+	last := make(chan struct{})
+	close(last)
 	for reader := resp.NewReader(socket); ; {
 		command, err := reader.Read()
 		if err != nil {
@@ -119,7 +124,14 @@ func (f *fakes) serve(node int, socket net.Conn) {
 			<-f.ended
 			return
 		default:
-			_, _ = socket.Write([]byte(answer + "\r\n")) // the next read fails too
+			write := func() { _, _ = socket.Write([]byte(answer + "\r\n")) } // the next read fails too
+			if delay := time.Duration(f.delay.Load()); delay > 0 {
+				earlier, written := last, make(chan struct{})
+				last = written
+				time.AfterFunc(delay, func() { <-earlier; write(); close(written) })
+			} else {
+				write()
+			}
 		}
 	}
 }

@@ -61,13 +61,16 @@ func (f *folder) attempt(ctx context.Context) (err error) {
 		}
 		f.known = true
 	}
-	next := f.state.Data
+	first, stop := context.WithCancel(ctx)
+	defer stop()
+	s := swap{key: f.key, version: f.state.Version, next: f.state.Data}
 	for _, u := range f.batch {
-		next = u.stage(next)
+		s.next = u.stage(s.next, stop)
+		s.deletes = s.deletes || s.next == nil && f.state.Exists()
 	}
-	switch changed := (next != nil) != f.state.Exists() || !bytes.Equal(next, f.state.Data); {
+	switch changed := s.deletes || (s.next != nil) != f.state.Exists() || !bytes.Equal(s.next, f.state.Data); {
 	case changed:
-		return f.swap(ctx, next)
+		return f.swap(ctx, first, s)
 	case fresh:
 		f.succeed(f.state.Version)
 	default:
@@ -76,16 +79,55 @@ func (f *folder) attempt(ctx context.Context) (err error) {
 	return nil
 }
 
-func (f *folder) swap(ctx context.Context, next []byte) error {
+// swap is the one write that does the work of a batch.
+type swap struct {
+	key     string
+	version uint64
+	next    []byte
+	// deletes is set if an update deleted the value. Its expiry ends there, whatever later ones make.
+	deletes bool
+}
+
+func (s swap) call(options ...Option) *call {
+	options = append(options, IfVersion(s.version))
+	if s.next == nil {
+		return command(once, "REG.DEL", s.key).with(options)
+	}
+	call := command(once, "REG.SET", s.key).data(s.next).with(options)
+	if !s.deletes {
+		call.word("KEEPTTL")
+	}
+	return call
+}
+
+// send makes attempts until first ends, which a caller that gives up sees to. That one takes
+// the id with it, so the others go on under no other. A swap that can no longer run counts as lost.
+func (f *folder) send(ctx, first context.Context, s swap) (Result, error) {
+	result, err := do(first, f.client, s.call(), decodeResult)
+	if !errors.Is(err, context.Canceled) {
+		return result, err
+	}
+	id := idOf(err)
+	if f.unstage(id); id == "" || len(f.batch) == 0 {
+		return Result{}, nil
+	}
+	result, err = do(ctx, f.client, s.call(WithID(id)), decodeResult)
+	if isClosed(err) {
+		return Result{}, nil
+	}
+	return result, err
+}
+
+func (f *folder) swap(ctx, first context.Context, s swap) error {
 	start, size := time.Now(), len(f.batch)
-	result, err := do(ctx, f.client, f.swapCall(next), decodeResult)
+	result, err := f.send(ctx, first, s)
 	if err != nil {
 		return err
 	}
 	if result.Applied {
 		f.state = Value{}
-		if next != nil {
-			f.state = Value{Version: result.Version, Data: next}
+		if s.next != nil {
+			f.state = Value{Version: result.Version, Data: s.next}
 		}
 		f.contention *= easing
 		f.succeed(result.Version)
@@ -95,14 +137,6 @@ func (f *folder) swap(ctx context.Context, next []byte) error {
 	}
 	f.giveWay(size, min(time.Since(start), longestTrip))
 	return nil
-}
-
-func (f *folder) swapCall(next []byte) *call {
-	condition := []Option{IfVersion(f.state.Version)}
-	if next == nil {
-		return command(once, "REG.DEL", f.key).with(condition)
-	}
-	return command(once, "REG.SET", f.key).data(next).with(condition).word("KEEPTTL")
 }
 
 // giveWay lets other processes have a turn at a contended key.
@@ -128,15 +162,17 @@ func (f *folder) succeed(version uint64) {
 // try on a fresh state.
 func (f *folder) retry() {
 	f.known = false
-	f.batch = slices.DeleteFunc(f.batch, (*update).unstage)
+	f.unstage("")
+}
+
+func (f *folder) unstage(id string) {
+	f.batch = slices.DeleteFunc(f.batch, func(u *update) bool { return u.unstage(id) })
 }
 
 func (f *folder) fail(err error) {
-	if !errors.Is(err, ErrUnknown) {
-		f.retry()
-	}
+	f.unstage(idOf(err))
 	for _, u := range f.batch {
-		u.abandon(causeOf(err))
+		u.giveUp(causeOf(err))
 	}
 	f.batch, f.known = nil, false
 }

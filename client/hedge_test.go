@@ -84,7 +84,7 @@ func TestHedgesAreFewUntilOneIsAnswered(t *testing.T) {
 	stuck.endSilence()
 	stuck.watchdog.quiet = time.Hour
 	stuck.node.lost()
-	stuck.hedge(false)
+	stuck.hedge()
 	stuck.mu.Unlock()
 	// An empty budget lets a probe through.
 	if got := waiting(stuck, hedged); got < budget || got > 2*budget {

@@ -19,6 +19,8 @@ const (
 	// earlyLoss is the share of its time by which a lease is given up early,
 	// since timers fire late and the holder needs a moment to stop.
 	earlyLoss = 10
+	// glance is the longest time between looks at the stopwatch, since timers stand still while the machine is suspended.
+	glance = 250 * time.Millisecond
 )
 
 // The reasons for which a lease is not held.
@@ -58,19 +60,24 @@ type Lease struct {
 	mu sync.Mutex
 	// since is the time just before the latest successful grant or renewal was
 	// first sent. The cluster keeps the lease for at least ttl from then.
-	since time.Time
+	since moment
 }
 
 // TryAcquire takes a lease, or fails with ErrLeaseHeld. holder is what others
 // are told. ttl is how long the key stays taken if this process dies. ctx bounds
-// only the acquiring.
-func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
+// only the acquiring. It takes WithID, which gives the lease of a call that ended in
+// ErrUnknown, or ErrLeaseLost if that is over by now.
+//
+// A grant that comes too late to use is released, and counts as not applied.
+func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Duration, options ...Option) (*Lease, error) {
 	if ttl < MinLease {
 		return nil, notApplied(key, fmt.Errorf("%w: a lease of %v is under %v", ErrInvalid, ttl, MinLease))
 	}
 	for {
-		l := &Lease{client: c, key: key, ttl: ttl, since: time.Now()}
-		g, err := do(ctx, c, command(once, "LEASE.ACQUIRE", key).word(holder).number(millis(ttl)), decodeGrant)
+		l := &Lease{client: c, key: key, ttl: ttl, since: thisMoment()}
+		call := command(once, "LEASE.ACQUIRE", key).word(holder).number(millis(ttl)).withIDOnly(options)
+		givenID := string(call.id)
+		g, err := do(ctx, c, call, decodeGrant)
 		if err != nil {
 			return nil, err
 		}
@@ -78,14 +85,18 @@ func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Du
 			return nil, notApplied(key, &HeldError{Holder: g.holder, Version: g.Version})
 		}
 		l.token = g.Version
-		held, err := l.freshen(ctx)
-		if err != nil {
-			return nil, &Error{Key: key, Outcome: ErrUnknown, Cause: causeOf(err)}
-		}
-		if held {
+		switch held, err := l.freshen(ctx, givenID != ""); {
+		case held:
 			l.life, l.end = context.WithCancelCause(c.life)
 			go l.keep()
 			return l, nil
+		case err != nil && givenID != "":
+			return nil, &Error{Key: key, Outcome: ErrUnknown, ID: givenID, Cause: causeOf(err)}
+		case err != nil:
+			c.errands.run(func() { _, _ = c.release(c.life, key, l.token) }) // or it expires
+			return nil, notApplied(key, causeOf(err))
+		case givenID != "":
+			return nil, notApplied(key, ErrLeaseLost)
 		}
 	}
 }
@@ -114,48 +125,54 @@ func (l *Lease) Context() context.Context { return l.life }
 func (l *Lease) Done() <-chan struct{} { return l.life.Done() }
 
 // Err is nil while the lease is held. It reads the clock, so it is right even
-// just after a pause of the process, when Done may not yet be closed.
+// just after a pause of the process or a suspend of its machine, when Done may not yet be closed.
 func (l *Lease) Err() error {
-	if time.Until(l.Deadline()) <= 0 {
+	if l.untilLoss() <= 0 {
 		l.end(fmt.Errorf("%w: not renewed in time", ErrLeaseLost))
 	}
 	return context.Cause(l.life)
 }
 
 // Deadline is the time at which the lease counts as lost, unless it is renewed.
-func (l *Lease) Deadline() time.Time { return l.after(l.ttl - l.ttl/earlyLoss) }
+func (l *Lease) Deadline() time.Time { return time.Now().Add(l.untilLoss()) }
 
-func (l *Lease) untilRenewal() time.Duration { return time.Until(l.after(l.ttl / renewals)) }
+func (l *Lease) untilLoss() time.Duration { return l.ttl - l.ttl/earlyLoss - l.age() }
 
-func (l *Lease) after(d time.Duration) time.Time {
+func (l *Lease) untilRenewal() time.Duration { return l.ttl/renewals - l.age() }
+
+func (l *Lease) age() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.since.Add(d)
+	return l.since.age()
 }
 
 // Release gives the lease up. It fails with ErrLeaseLost if the cluster no
 // longer had it. After any other error the lease expires by itself.
 func (l *Lease) Release(ctx context.Context) error {
 	l.end(ErrLeaseReleased)
-	result, err := do(ctx, l.client, command(once, "LEASE.RELEASE", l.key).number(int64(l.token)), decodeResult)
+	result, err := l.client.release(ctx, l.key, l.token)
 	if err == nil && !result.Applied {
 		return notApplied(l.key, ErrLeaseLost)
 	}
 	return err
 }
 
-// freshen renews a grant that was slow to arrive, and may be all but over. The
-// renewal may be as slow, so it goes on until one comes back with time left.
-func (l *Lease) freshen(ctx context.Context) (held bool, err error) {
+func (c *Client) release(ctx context.Context, key string, token uint64) (Result, error) {
+	return do(ctx, c, command(once, "LEASE.RELEASE", key).number(int64(token)), decodeResult)
+}
+
+// freshen renews a grant that was slow to arrive, or is of unknown age, and may be all but
+// over. The renewal may be as slow, so it goes on until one comes back with time left.
+func (l *Lease) freshen(ctx context.Context, unknownAge bool) (held bool, err error) {
 	held = true
-	for due := l.untilRenewal() <= 0; held && due; due = time.Until(l.Deadline()) <= 0 {
+	for due := unknownAge || l.untilRenewal() <= 0; held && due; due = l.untilLoss() <= 0 {
 		held, err = l.renew(ctx)
 	}
 	return held, err
 }
 
 func (l *Lease) renew(ctx context.Context) (held bool, err error) {
-	start := time.Now()
+	start := thisMoment()
 	call := command(once, "LEASE.RENEW", l.key).number(int64(l.token)).number(millis(l.ttl))
 	result, err := do(ctx, l.client, call, decodeResult)
 	if result.Applied {
@@ -166,22 +183,34 @@ func (l *Lease) renew(ctx context.Context) (held bool, err error) {
 	return result.Applied, err
 }
 
-// keep renews the lease until it ends. No step outlasts the deadline.
+// keep has the lease renewed, one renewal at a time, and ends it when its time is up.
 func (l *Lease) keep() {
+	var renewing chan struct{}
 	for l.Err() == nil {
-		ctx, cancel := context.WithDeadline(l.life, l.Deadline())
-		l.renewWhenDue(ctx)
-		cancel()
+		next := min(l.untilLoss(), glance)
+		switch left := l.untilRenewal(); {
+		case renewing != nil:
+		case left > 0:
+			next = min(next, left)
+		default:
+			renewing = make(chan struct{})
+			go l.renewOrEnd(renewing)
+		}
+		select {
+		case <-renewing:
+			renewing = nil
+		case <-time.After(next):
+		case <-l.life.Done():
+		}
 	}
 }
 
-func (l *Lease) renewWhenDue(ctx context.Context) {
-	// The least pause keeps a renewal that fails at once from spinning.
-	if l.client.pause(ctx, max(l.untilRenewal(), MinLease/earlyLoss)) != nil {
-		return
-	}
-	held, err := l.renew(ctx)
-	if err == nil && !held || errors.Is(err, ErrWrongType) {
+func (l *Lease) renewOrEnd(done chan<- struct{}) {
+	defer close(done)
+	switch held, err := l.renew(l.life); {
+	case err == nil && !held || errors.Is(err, ErrWrongType):
 		l.end(fmt.Errorf("%w: it was deleted or has expired", ErrLeaseLost))
+	case err != nil: // It may have failed at once, and must not spin.
+		_ = l.client.pause(l.life, MinLease/earlyLoss)
 	}
 }

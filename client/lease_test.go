@@ -59,9 +59,71 @@ func TestRenewalThatExpiredOnItsWayIsNotHandedOut(t *testing.T) {
 }
 
 func TestErrReadsTheClock(t *testing.T) {
-	lease := &Lease{ttl: time.Second, since: time.Now().Add(-time.Second)} // with no timer running
+	lease := &Lease{ttl: time.Second, since: moment{time.Now().Add(-time.Second), uptime()}} // with no timer running
 	lease.life, lease.end = context.WithCancelCause(t.Context())
 	if !errors.Is(lease.Err(), ErrLeaseLost) {
 		t.Errorf("got %v", lease.Err())
+	}
+}
+
+func TestAGrantInDoubtCanBeFinishedWithItsID(t *testing.T) {
+	for renewal, want := range map[string]error{integers(1, 10): nil, integers(0, 0): ErrLeaseLost} {
+		f := startFakes(t, 1, inTurn(granted, renewal))
+		lease, err := f.dial(t, Config{}).TryAcquire(t.Context(), "k", "me", time.Hour, WithID("mine:1"))
+		// The grant may be old, so only a renewal starts the stopwatch.
+		if sent := f.requests(); !errors.Is(err, want) || err == nil && lease.Token() != 9 || len(sent) != 2 || sent[0].id != "mine:1" {
+			t.Errorf("got %v after %v", err, sent)
+		}
+	}
+}
+
+func TestAGrantThatCannotBeRenewedIsReleased(t *testing.T) {
+	answers := inTurn(granted, "-OOM x", integers(1, 10))
+	f := startFakes(t, 1, func(r request) string { time.Sleep(MinLease / 2); return answers(r) })
+	if _, err := f.dial(t, Config{}).TryAcquire(t.Context(), "k", "me", MinLease); !errors.Is(err, ErrNotApplied) {
+		t.Errorf("got %v", err)
+	}
+	eventually(t, "it is released", func() bool { return f.count("LEASE.RELEASE") == 1 })
+}
+
+// heldByAnother is a node whose lease is held, and which answers the scripts of a line as it is told.
+func heldByAnother(scripts func(request) string) func(request) string {
+	return onlyFor("EVAL", scripts, onlyFor("REG.GET", inTurn(array(integer(5), bulk("other"))),
+		onSubscribe(func(r request) string { return subscribed(r.args[1], "5 other") })))
+}
+
+func onlyFor(name string, script, rest func(request) string) func(request) string {
+	return func(r request) string {
+		if r.args[0] == name {
+			return script(r)
+		}
+		return rest(r)
+	}
+}
+
+func TestCloseLetsWaitersLeaveTheLine(t *testing.T) {
+	f := startFakes(t, 1, heldByAnother(inTurn("$-1")))
+	c, failed := f.dial(t, Config{}), make(chan error)
+	go func() { _, err := c.Acquire(t.Context(), "k", "me", time.Hour); failed <- err }()
+	eventually(t, "it waits", func() bool { return f.count("SUBSCRIBE") == 1 })
+	began := time.Now()
+	c.Close()
+	if sent := f.count("EVAL"); sent != 2 && time.Since(began) < closePatience {
+		t.Errorf("%d scripts were run", sent)
+	}
+	if err := <-failed; !errors.Is(err, ErrClosed) || !errors.Is(err, ErrNotApplied) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAcquireReturnsWithoutWaitingToLeaveTheLine(t *testing.T) {
+	reads := inTurn(array(integer(5), bulk("ticket--")), array(integer(0), "$-1"))
+	f := startFakes(t, 1, onlyFor("EVAL", inTurn("$-1", freeze), onlyFor("REG.GET", reads, inTurn(granted))))
+	c := f.dial(t, Config{})
+	lease, err := c.Acquire(t.Context(), "k", "me", time.Hour)
+	must(t, err)
+	eventually(t, "it leaves", func() bool { return f.count("EVAL") == 2 })
+	if c.errands.running.Load() != 1 || lease.Token() != 9 {
+		t.Error("it waited for the line, while the lease ran out")
 	}
 }

@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
-	"math/bits"
 	"strings"
 	"time"
 )
@@ -14,30 +12,36 @@ import (
 // tickets. The line only decides who asks first. The lease alone decides who holds it,
 // so a line that is lost or wrong costs order and nothing else.
 
-const (
-	ticketSize = 8
-	// turn is how long a free lease is left to the first in line. A waiter with n before it
-	// waits about log2(n) turns, so a thousand dead waiters cost only a second.
-	turn = 100 * time.Millisecond
-	// leavePatience bounds an attempt to leave a line.
-	leavePatience = time.Second
-)
-
 // joinLine keeps the last 4,096 tickets, for a day after the last came.
 const joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
 
+const markTicket = `local line = redis.call('GET', KEYS[1]) or ''
+local at = line:find(ARGV[1], 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end`
+
 // leaveLine removes a ticket. A winner also removes those before it, as they missed their
-// turn.
+// turn, and all marks. Another may name a ticket, up to which all but the first go.
 const leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
-local from, to = line:find(ARGV[1], 1, true)
+local from, to = line:find(ARGV[1]:sub(2), 1, true)
 if not from then return end
-line = (ARGV[2] and '' or line:sub(1, from - 1)) .. line:sub(to + 1)
+local before, behind = line:sub(1, from - 2), line:sub(to + 1)
+if ARGV[2] == 'won' then
+  before, behind = '', behind:gsub('!', '.')
+elseif ARGV[2] ~= '' then
+  local _, missed = before:find(ARGV[2], 9, true)
+  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+end
+line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
 
 type waiter struct {
-	client              *Client
-	lease, line, ticket string
+	client      *Client
+	lease, line string
+	// ticket is set once it has tried to join, and joinID if that is in doubt.
+	ticket, joinID string
+	// parting is the last argument of leaveLine.
+	parting string
 }
 
 // lineOf names a register in the lease's own slot.
@@ -49,32 +53,46 @@ func lineOf(key string) string {
 }
 
 // Acquire is TryAcquire, but waits for as long as the lease is held. Callers of Acquire
-// are served in about the order in which they came, whatever process they are in.
-// TryAcquire does not stand in line.
+// are served in the order in which they came, whatever process they are in. One that lets
+// its turn go by is passed. TryAcquire does not stand in line.
+//
+// After an error there is nothing to settle: the client leaves the line, and releases any
+// grant that was under way.
 func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
+	c.errands.begin()
+	defer c.errands.end()
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(c.errands.closing, stop)()
 	w := &waiter{client: c, lease: key, line: lineOf(key)}
-	// A key near the limit has no room for a line, and a user may have no right to it.
-	line, err := c.Get(ctx, w.line)
-	if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrDenied) {
-		return nil, notApplied(key, causeOf(err))
+	lease, err := w.acquire(waiting, holder, ttl)
+	if failure, ok := errors.AsType[*Error](err); ok && waiting.Err() != nil && ctx.Err() == nil {
+		failure.Cause = ErrClosed
 	}
-	if !line.Exists() || ttl < MinLease {
-		if lease, err := c.TryAcquire(ctx, key, holder, ttl); !errors.Is(err, ErrLeaseHeld) {
-			return lease, err
-		}
+	if id := idOf(err); id != "" {
+		c.errands.run(func() { c.disown(key, id, ttl) })
 	}
-	w.ticket = rand.Text()[:ticketSize]
-	_, _ = c.Eval(ctx, joinLine, w.line, []string{w.ticket}) // without a place, it asks whenever it can
-	lease, err := w.acquire(ctx, holder, ttl)
-	if err != nil {
-		go w.leave()
-		return nil, err
+	if w.ticket != "" {
+		c.errands.run(w.leave)
 	}
-	w.leave("won")
-	return lease, nil
+	return lease, err
 }
 
 func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) (*Lease, error) {
+	c := w.client
+	// A key near the limit has no room for a line, and a user may have no right to it.
+	line, err := c.Get(ctx, w.line)
+	if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrDenied) {
+		return nil, notApplied(w.lease, causeOf(err))
+	}
+	if !line.Exists() || ttl < MinLease {
+		if lease, err := c.TryAcquire(ctx, w.lease, holder, ttl); !errors.Is(err, ErrLeaseHeld) {
+			return lease, err
+		}
+	}
+	w.ticket = unmarked + rand.Text()[:ticketSize-1]
+	_, err = c.Eval(ctx, joinLine, w.line, []string{w.ticket}) // without a place, it asks whenever it can
+	w.joinID = idOf(err)
 	for {
 		if err := w.awaitVacancy(ctx); err != nil {
 			return nil, err
@@ -82,7 +100,11 @@ func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) 
 		if !w.awaitTurn(ctx) {
 			continue
 		}
-		if lease, err := w.client.TryAcquire(ctx, w.lease, holder, ttl); !errors.Is(err, ErrLeaseHeld) {
+		lease, err := c.TryAcquire(ctx, w.lease, holder, ttl)
+		if err == nil {
+			w.parting = "won"
+		}
+		if !errors.Is(err, ErrLeaseHeld) {
 			return lease, err
 		}
 	}
@@ -96,29 +118,58 @@ func (w *waiter) awaitVacancy(ctx context.Context) error {
 	return err
 }
 
-// awaitTurn reports whether to ask for the lease. It is false if the line has moved up.
+// awaitTurn reports whether to ask for the lease. It is false if somebody has had it meanwhile.
 func (w *waiter) awaitTurn(ctx context.Context) bool {
-	line, err := w.client.Get(ctx, w.line)
-	before := w.place(line)
-	ctx, cancel := context.WithTimeout(ctx, turn*time.Duration(bits.Len(uint(before))))
-	defer cancel()
-	for err == nil && before > 0 {
-		line, err = w.client.Wait(ctx, w.line, line.Version)
-		if err == nil && w.place(line) != before {
+	began := time.Now()
+	line, _ := w.client.Get(ctx, w.line) // as if it were empty
+	t := turn{before: ticketsBefore(line.Data, w.ticket)}
+	if len(t.before) == 0 {
+		return true
+	}
+	changes := w.client.newWatcher()
+	defer changes.stop()
+	for err := changes.start(ctx, []string{w.lease, w.line}); err == nil; {
+		step, cancel := context.WithDeadline(ctx, began.Add(t.due()))
+		change, failure := changes.next(step)
+		timeUp := step.Err() != nil
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			w.parting = t.lastMissed(time.Since(began))
 			return false
+		case failure == nil:
+			if change.Key == w.lease && change.Exists() || change.Key == w.line && !t.follow(ticketsBefore(change.Data, w.ticket)) {
+				return false
+			}
+		case timeUp && t.markedAt == 0:
+			t.markedAt = time.Since(began)
+			_, _ = w.client.Eval(ctx, markTicket, w.line, []string{w.ticket})
+		default:
+			return true
 		}
 	}
 	return true
 }
 
-// place counts the tickets before this one. One that was passed over is owed a turn.
-func (w *waiter) place(line Value) int {
-	return max(bytes.Index(line.Data, []byte(w.ticket)), 0) / ticketSize
+// leave may fail, and the next winner then removes the ticket.
+func (w *waiter) leave() {
+	c := w.client
+	if w.joinID != "" {
+		_, _ = c.Resolve(c.life, w.line, w.joinID) // so that the ticket cannot come after this
+	}
+	_, _ = c.Eval(c.life, leaveLine, w.line, []string{w.ticket, w.parting})
 }
 
-// leave may fail, and the next winner then removes the ticket.
-func (w *waiter) leave(how ...string) {
-	ctx, cancel := context.WithTimeout(w.client.life, leavePatience)
-	defer cancel()
-	_, _ = w.client.Eval(ctx, leaveLine, w.line, append([]string{w.ticket}, how...))
+// disown stops a grant that is in doubt, or releases it. It goes on through an outage for as long as that could last.
+func (c *Client) disown(key, id string, ttl time.Duration) {
+	for began := time.Now(); ; {
+		g, err := do(c.life, c, newCall(resolve, key).with([]Option{WithID(id)}), decodeGrant)
+		if g.Applied {
+			_, err = c.release(c.life, key, g.Version)
+		}
+		passing := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
+		if !passing || time.Since(began) > ttl || c.pause(c.life, turnTime) != nil {
+			return
+		}
+	}
 }

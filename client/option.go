@@ -37,6 +37,17 @@ func (c *call) with(options []Option) *call {
 	return c
 }
 
+// withIDOnly is for a command whose further words are the caller's own, as a script's
+// are. The node would take an option for one of those.
+func (c *call) withIDOnly(options []Option) *call {
+	for _, o := range options {
+		if o.name != "" {
+			c.unfitting = true
+		}
+	}
+	return c.with(options)
+}
+
 // millis rounds up, so that nothing ends sooner than was asked.
 func millis(d time.Duration) int64 {
 	ms := d.Milliseconds()

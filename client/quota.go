@@ -71,13 +71,13 @@ func (q Quota) change(ctx context.Context, n, delta int64, bound Option, options
 	}
 	if q.ends {
 		call := newCall(once, q.key).word("EVAL").word(changeUntil).number(1).word(q.key).number(q.end.UnixMilli())
-		return do(ctx, q.client, call.number(delta).with([]Option{bound}).with(options), q.decode)
+		return do(ctx, q.client, call.number(delta).with([]Option{bound}).withIDOnly(options), q.decode)
 	}
 	call := command(once, "INCREX", q.key).word("BYINT").number(delta).with([]Option{bound})
 	if q.period > 0 {
 		call.word("PX").number(millis(q.period)).word("ENX")
 	}
-	return do(ctx, q.client, call.with(options), q.decode)
+	return do(ctx, q.client, call.withIDOnly(options), q.decode)
 }
 
 func (q Quota) decode(v resp.Value) (Usage, bool) {

@@ -10,13 +10,18 @@ import "context"
 func (c *Client) Eval(ctx context.Context, script, key string, args []string, options ...Option) (any, error) {
 	call := newCall(once, key).word("EVAL").word(script).number(1).word(key).all(args)
 	call.script = true
-	return do(ctx, c, call.with(options), decodeAny)
+	return do(ctx, c, call.withIDOnly(options), decodeAny)
 }
 
 // Exec runs any write command whose first argument is its key, at most once.
 // The reply is as for Eval.
 func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (any, error) {
-	return do(ctx, c, command(once, name, key).all(args), decodeAny)
+	return c.ExecWith(ctx, name, key, args)
+}
+
+// ExecWith is Exec, and takes WithID.
+func (c *Client) ExecWith(ctx context.Context, name, key string, args []string, options ...Option) (any, error) {
+	return do(ctx, c, command(once, name, key).all(args).withIDOnly(options), decodeAny)
 }
 
 // Query runs any command that is harmless to repeat and does not block, such as
@@ -34,7 +39,7 @@ func (c *Client) Query(ctx context.Context, name string, args ...string) (any, e
 // took effect or was refused by a condition, Resolve returns its reply, as for
 // Eval. Otherwise the error is ErrNotApplied, and the write can never run. The
 // error is ErrUnknown while the cluster is out of reach, and for good once the
-// id is older than the retry window.
+// id is older than the retry window, toward which the cluster's outages do not count.
 func (c *Client) Resolve(ctx context.Context, key, id string) (any, error) {
 	call := newCall(resolve, key)
 	call.script = true // as it may have been

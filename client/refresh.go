@@ -42,7 +42,7 @@ func (c *Client) keepRoutes() {
 		}
 		n := c.pick(rand.N[uint16](keyslot.Count), failed)
 		failed = nil
-		if c.refresh(c.life, n) != nil {
+		if c.refresh(c.life, n, 0) != nil {
 			failed = n
 		}
 		if c.pause(c.life, routing.Jitter(gap)) != nil {
@@ -53,9 +53,10 @@ func (c *Client) keepRoutes() {
 
 // refresh asks a node for the routes. A node that answers but knows none, as
 // before init, leaves them as they are.
-func (c *Client) refresh(ctx context.Context, n *node) error {
+func (c *Client) refresh(ctx context.Context, n *node, silences int) error {
 	call := newCall(plain, "")
 	defer call.free()
+	call.silences = silences
 	if c.config.NoDiscovery {
 		n.exchange(ctx, call.word("PING"))
 		return call.failure

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -36,19 +35,16 @@ type Count struct {
 // do runs a call, decodes its reply and frees it.
 func do[T any](ctx context.Context, c *Client, call *call, decode func(resp.Value) (T, bool)) (T, error) {
 	defer call.free()
-	var zero T
-	if err := c.run(ctx, call); err != nil {
+	var decoded T
+	err := c.run(ctx, call, func() (ok bool) {
+		decoded, ok = decode(call.reply)
+		return ok
+	})
+	if err != nil {
+		var zero T
 		return zero, err
 	}
-	decoded, ok := decode(call.reply)
-	if ok {
-		return decoded, nil
-	}
-	err := notApplied(call.key, fmt.Errorf("unexpected reply %.100s", call.reply))
-	if call.form != plain {
-		err.Outcome = ErrUnknown
-	}
-	return zero, err
+	return decoded, nil
 }
 
 // shaped reports whether v is an array of n elements that starts with that

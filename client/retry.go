@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/regrid/regrid/internal/lanes"
@@ -30,9 +31,9 @@ type operation struct {
 	scriptError ServerError
 }
 
-// run makes attempts until the call has a reply that is not an error, or fails
-// with an *Error.
-func (c *Client) run(ctx context.Context, call *call) error {
+// run makes attempts until the call has a reply that is not an error, and has that
+// decoded. It fails with an *Error.
+func (c *Client) run(ctx context.Context, call *call, decode func() bool) error {
 	op := operation{call: call, client: c, doubt: call.givenID, ownID: call.form == once && !call.givenID}
 	if err := c.admit(ctx, call); err != nil {
 		return op.failed(err)
@@ -42,6 +43,9 @@ func (c *Client) run(ctx context.Context, call *call) error {
 		op.useID(c.ids.take())
 	}
 	cause := op.persist(ctx)
+	if cause == nil && !decode() {
+		op.doubt, cause = call.form != plain, fmt.Errorf("unexpected reply %.100s", call.reply)
+	}
 	if op.ownID && !op.doubt {
 		c.ids.give(op.lane)
 	} else if op.ownID {
@@ -72,8 +76,10 @@ func (c *Client) admit(ctx context.Context, call *call) error {
 }
 
 func (op *operation) persist(ctx context.Context) error {
-	var first time.Time
 	var last error
+	config, began := &op.client.config, time.Since(op.client.born)
+	retryUntil := began + min(config.RetryFor, math.MaxInt64/2)
+	op.deadline = max(retryUntil, began+config.Silence)
 	for attempt := 0; ; attempt++ {
 		n := op.attempt(ctx, op.client.pick(op.slot, op.avoid))
 		passes := op.lane.Passes
@@ -82,20 +88,17 @@ func (op *operation) persist(ctx context.Context) error {
 			op.client.budget.Earn()
 			return cause
 		}
-		if attempt == 0 {
-			first = time.Now()
-		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && (last == nil || !errors.Is(cause, errUnsent)) {
 			last = cause
 		}
 		// The first retry goes at once, unless the trouble is load. So does an id that
 		// is dated to pass a fence, which a pause would let the fence overtake.
 		atOnce := attempt == 0 && !errors.Is(cause, ErrOverloaded) || passes < op.lane.Passes && passes < lanes.MaxPasses
-		switch allowed, err := op.awaitTurn(ctx, atOnce, first); {
+		switch allowed, err := op.awaitTurn(ctx, atOnce, retryUntil); {
 		case err != nil:
 			return interrupted(err, last)
 		case !allowed:
-			return cause
+			return last
 		}
 		// An id ages while its write is refused, and a busy register's fence would pass it. That
 		// would cost an overloaded cluster one more operation.
@@ -106,17 +109,18 @@ func (op *operation) persist(ctx context.Context) error {
 }
 
 // awaitTurn pauses until the client's budget allows a retry, or RetryFor is over.
-func (op *operation) awaitTurn(ctx context.Context, atOnce bool, first time.Time) (allowed bool, err error) {
+func (op *operation) awaitTurn(ctx context.Context, atOnce bool, until time.Duration) (allowed bool, err error) {
 	c := op.client
-	if atOnce {
-		return true, cmp.Or(ctx.Err(), context.Cause(c.life))
-	}
-	for !allowed && err == nil && time.Since(first) <= c.config.RetryFor {
-		err = c.pause(ctx, routing.Pause(op.pauses))
+	err = cmp.Or(ctx.Err(), context.Cause(c.life))
+	for err == nil && time.Since(c.born) < until {
+		if atOnce || allowed {
+			return true, nil
+		}
+		err = c.pause(ctx, min(routing.Pause(op.pauses), until-time.Since(c.born)))
 		op.pauses++
 		allowed = c.budget.Spend(time.Since(c.born))
 	}
-	return allowed, err
+	return false, err
 }
 
 func interrupted(reason, last error) error {
@@ -132,6 +136,9 @@ func (op *operation) judge(ctx context.Context, n *node) (again bool, cause erro
 	case op.failure != nil:
 		op.noteUnanswered(op.call)
 		op.avoid = n
+		if errors.Is(op.failure, errSilent) {
+			op.silences++
+		}
 		return true, op.failure
 	case op.reply.Kind == resp.Error:
 		refusal := op.refusal()
@@ -214,6 +221,7 @@ func (op *operation) followClock(ctx context.Context, n *node) bool {
 	op.clockSet = true
 	ask := command(plain, "REG.FLOOR", op.key).word("IDS")
 	defer ask.free()
+	ask.deadline, ask.silences = op.deadline, op.silences
 	n.exchange(ctx, ask)
 	if ask.failure != nil || !shaped(ask.reply, 4, 4) {
 		return false

@@ -80,6 +80,9 @@ func TestOutcomeOfAWrite(t *testing.T) {
 			if !errors.Is(err, test.outcome) || err == nil && count != (Count{Result{true, 7}, 42}) {
 				t.Errorf("got %v, %v; want outcome %v", count, err, test.outcome)
 			}
+			if errors.Is(err, ErrUnknown) && idOf(err) == "" {
+				t.Errorf("%v has no id", err)
+			}
 			if got := story(f.requests()); got != test.story {
 				t.Errorf("attempts were %q, want %q", got, test.story)
 			}
@@ -218,6 +221,12 @@ func TestBadArgumentsAreNotSent(t *testing.T) {
 		second(c.Add(ctx, "k", 1, WithID(""))),
 		second(c.Quota("k", 5, 0).Take(ctx, -1)),
 		second(c.TryAcquire(ctx, "k", "me", 0)),
+		second(c.TryAcquire(ctx, "k", "me", time.Second, IfVersion(1))),
+		second(c.Eval(ctx, "return 1", "k", nil, IfVersion(1))),
+		second(c.Eval(ctx, "return 1", "k", nil, WithID("mine:1"), TTL(time.Second))),
+		second(c.ExecWith(ctx, "SET", "k", []string{"v"}, Min(1))),
+		second(c.Quota("k", 5, 0).Take(ctx, 1, TTL(time.Second))),
+		second(c.QuotaUntil("k", 600, time.Now().Add(time.Hour)).Take(ctx, 500, Max(100))),
 		second(Dial(ctx, Config{})),
 		second(Dial(ctx, Config{Addrs: []string{"no port"}})),
 		second(Dial(ctx, Config{Addrs: f.addrs, MaxNodes: 256})),
@@ -261,4 +270,36 @@ func TestScriptsOwnErrorIsNotAppliedOnceTheRegisterConfirmsIt(t *testing.T) {
 			t.Errorf("with %q saved: %v after %q, want %v", saved, err, story(f.requests()), want)
 		}
 	}
+}
+
+// A connection to a frozen node is closed after deadAfter, which must not be what ends the call.
+func TestRetryForEndsAnAttemptAtAFrozenNode(t *testing.T) {
+	f := startFakes(t, 1, inTurn(freeze))
+	c := f.dial(t, Config{RetryFor: 100 * time.Millisecond, Silence: 30 * time.Millisecond})
+	first := c.routes.Load().nodes[0].connect()
+	if _, err := c.Add(t.Context(), "k", 1); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+	if first.life.Err() != nil || len(f.requests()) > 1 {
+		t.Errorf("it ended after %v, with its connection %v", f.requests(), context.Cause(first.life))
+	}
+}
+
+func TestNoAttemptBeginsAfterRetryFor(t *testing.T) {
+	const retryFor = 20 * time.Millisecond
+	f := startFakes(t, 2, func(request) string { time.Sleep(2 * retryFor); return hangUp })
+	if _, err := f.dial(t, Config{RetryFor: retryFor}).Add(t.Context(), "k", 1); !errors.Is(err, ErrUnknown) || len(f.requests()) != 1 {
+		t.Errorf("%v after %v", err, f.requests())
+	}
+}
+
+func TestSlowNetworkWithSeveralNodes(t *testing.T) {
+	t.Parallel()
+	f := startFakes(t, 3, inTurn(added))
+	f.delay.Store(int64(1600 * time.Millisecond))
+	c, err := Dial(t.Context(), Config{Addrs: f.addrs, NoDiscovery: true, RetryFor: time.Minute})
+	must(t, err)
+	defer c.Close()
+	_, err = c.Add(t.Context(), "k", 1)
+	must(t, err)
 }

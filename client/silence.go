@@ -19,7 +19,10 @@ const (
 	deadAfter = 3 * time.Second
 )
 
-var errSilent = errors.New("no answer")
+var (
+	errSilent = errors.New("no answer")
+	errUnsent = errors.New("the call could not be sent in time")
+)
 
 // watchdog measures a connection's silence while replies are owed. The connection's mu guards it.
 type watchdog struct {
@@ -100,17 +103,30 @@ func (c *conn) actOnSilence() {
 	case !c.watchdog.replaced:
 		c.node.lost()
 	}
-	routes := client.routes.Load()
+	routes, now := client.routes.Load(), time.Since(client.born)
 	if !routes.anyUp() && quiet >= replaceAfter*limit && c.mayBeBalanced(routes) {
 		c.watchdog.replaced = c.watchdog.replaced || c.node.replace(c)
 	}
-	switch {
-	case !routes.anyUp() && !c.watchdog.replaced:
-		// Waiting is what lets calls finish on a slow network or an overloaded cluster.
-	case quiet >= max(least, routing.LongestPatience):
-		c.evict(c.node.unavailable(errSilent))
+	// With nowhere to go, waiting is what lets calls finish on a slow network or an overloaded cluster.
+	elsewhere := routes.anyUp() || c.watchdog.replaced
+	c.evictIf(c.node.unavailable(errSilent), func(call *call) bool {
+		return call.isLate(now) || elsewhere && quiet >= call.patience(least)
+	})
+	if elsewhere {
+		c.hedge()
+	}
+}
+
+// patience returns the silence after which an attempt is withdrawn. A call that has met
+// one before may be on a slow network, and waits until the connection is dead.
+func (c *call) patience(least time.Duration) time.Duration {
+	switch usual := max(least, routing.LongestPatience); {
+	case c.silences > 0:
+		return least + deadAfter
+	case c.mayHedge:
+		return usual
 	default:
-		c.hedge(quiet >= withdrawAfter*least)
+		return min(withdrawAfter*least, usual)
 	}
 }
 
@@ -120,22 +136,16 @@ func (c *conn) mayBeBalanced(r *routes) bool {
 	return (c.greeted.Load() || c.replacement) && !r.belongsToOneNode(c.node.addr)
 }
 
-// hedge tells the callers that may hedge to do so, as far as the budget allows. If
-// withdraw is set, it fails the other calls.
-func (c *conn) hedge(withdraw bool) {
-	client, allowed := c.node.client, true
+// hedge tells the callers that may hedge to do so, as far as the budget allows.
+func (c *conn) hedge() {
+	client := c.node.client
 	for place := range c.places {
-		switch call := *place; {
-		case call == nil || call.overdue:
-		case call.mayHedge:
-			allowed = allowed && client.budget.SpendHedge(time.Since(client.born))
-			if allowed {
-				call.overdue = true
-				call.done <- overdue
+		if call := *place; call != nil && call.mayHedge && !call.overdue {
+			if !client.budget.SpendHedge(time.Since(client.born)) {
+				return
 			}
-		case withdraw:
-			*place = nil
-			call.finish(c.node.unavailable(errSilent))
+			call.overdue = true
+			call.done <- overdue
 		}
 	}
 }

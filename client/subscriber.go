@@ -18,8 +18,9 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// A connection that has been quiet for probeAfter must read a watched key, which a node that is cut off
-// cannot, though it answers PING. A working node does so within probePatience, besides the trip.
+// Only a state that was read through a majority proves a node: one that is cut off still answers PING, confirms
+// and refuses. After probeAfter without one it must read a watched key. A working node does so within
+// probePatience, besides the trip, and as soon gives the state of a new subscription.
 const (
 	probeAfter    = 750 * time.Millisecond
 	probePatience = time.Second
@@ -40,18 +41,19 @@ func (c *Client) keepSubscribed() {
 			}
 		}
 		n, began := c.pick(rand.N[uint16](keyslot.Count), failed), time.Now()
-		s := &subscriber{channels: &c.channels, probe: make(chan struct{}, 1), patience: probePatience + c.config.Silence, heardAt: began}
+		s := &subscriber{channels: &c.channels, probe: make(chan struct{}, 1), retryFor: c.config.RetryFor}
+		s.patience, s.provedAt = probePatience+c.config.Silence, began
 		opening := probeAfter + s.patience
 		if slow { // It may be the network, or a queue of handshakes.
 			opening = connectTimeout
 		}
 		err := n.unavailable(n.subscribe(s, opening))
-		slow = !s.opened && time.Since(began) >= opening
+		slow = s.openedAt.IsZero() && time.Since(began) >= opening
 		patience := c.config.RetryFor
 		if errors.Is(err, ErrDenied) {
 			patience = 0
 		}
-		lost := min(time.Since(s.heardAt), probeAfter+s.patience) // Any more is a pause of this process.
+		lost := min(time.Since(s.provedAt), probeAfter+s.patience) // Any more is a pause of this process.
 		c.channels.reset(err, lost, patience)
 		c.used.Store(true)
 		wait.Signal(c.stale)
@@ -71,9 +73,15 @@ type subscriber struct {
 	socket   net.Conn
 	probe    chan struct{}
 	patience time.Duration
-	opened   bool
-	// heardAt is when the node last sent anything but a refusal.
-	heardAt time.Time
+	retryFor time.Duration
+	// trip is how long the node took to answer HELLO, and until then to open.
+	openedAt time.Time
+	trip     time.Duration
+	// provedAt is when the node last gave a state. probedAt is zero unless it has been asked for one since.
+	provedAt, probedAt time.Time
+	// partial is set if bytes have come since the last whole reply. busyAt is when more came after that.
+	partial bool
+	busyAt  time.Time
 }
 
 // subscribe serves the watches until the connection fails, or takes too long to open.
@@ -83,6 +91,7 @@ func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 	defer writer.Wait()
 	defer end()
 	giveUp, reader := time.AfterFunc(opening, end), resp.NewReader(s)
+	began := time.Now()
 	var err error
 	if s.socket, err = n.open(life); err == nil {
 		err = n.client.greet(life, s.socket, reader)
@@ -92,15 +101,13 @@ func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 	} else if err != nil {
 		return err
 	}
-	s.opened = true
+	s.openedAt, s.trip = time.Now(), time.Since(began)
 	writer.Go(func() { s.write(life) })
 	for err == nil {
 		var reply resp.Value
+		s.partial = false
 		if reply, err = reader.Read(); err == nil {
 			err = s.receive(reply)
-		}
-		if err == nil {
-			s.heardAt = time.Now()
 		}
 	}
 	return err
@@ -123,41 +130,74 @@ func (s *subscriber) write(life context.Context) {
 	}
 }
 
-// Read fails if the node has gone silent while a key is watched.
+// Read fails if the node is overdue with a state.
 func (s *subscriber) Read(p []byte) (int, error) {
 	for {
-		n, err := s.readWithin(p, probeAfter)
-		if !errors.Is(err, errSilent) {
-			return n, err
+		next, err := s.check(time.Now())
+		if err != nil {
+			return 0, err
 		}
-		if !s.channels.empty() {
-			wait.Signal(s.probe)
-			return s.readWithin(p, s.patience)
+		if !s.openedAt.IsZero() { // The greeting has its own limit.
+			_ = s.socket.SetReadDeadline(next) // the read fails too
+		}
+		n, err := s.socket.Read(p)
+		if n > 0 && s.partial {
+			s.busyAt = time.Now()
+		}
+		if s.partial = s.partial || n > 0; !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
 		}
 	}
 }
 
-func (s *subscriber) readWithin(p []byte, limit time.Duration) (int, error) {
-	_ = s.socket.SetReadDeadline(time.Now().Add(limit)) // the read fails too
-	n, err := s.socket.Read(p)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return n, errSilent
+// check sends a probe if that is due, and returns when to check again.
+func (s *subscriber) check(now time.Time) (next time.Time, err error) {
+	switch {
+	case s.openedAt.IsZero():
+		return now, nil
+	case s.channels.empty():
+		s.prove()
+	case s.probedAt.IsZero() && now.Sub(s.provedAt) >= probeAfter:
+		s.probedAt = now
+		wait.Signal(s.probe)
 	}
-	return n, err
+	next = s.provedAt.Add(probeAfter)
+	if !s.probedAt.IsZero() {
+		next = now.Add(probeAfter)
+	}
+	owedSince, cause := s.channels.owedSince()
+	for _, since := range []time.Time{s.probedAt, owedSince} {
+		if since.IsZero() {
+			continue
+		}
+		if since.Before(s.busyAt) { // A long value is on its way.
+			since = s.busyAt
+		}
+		if due := since.Add(s.patience + s.trip); !now.Before(due) {
+			return now, cause
+		} else if due.Before(next) {
+			next = due
+		}
+	}
+	return next, nil
 }
+
+func (s *subscriber) prove() { s.provedAt, s.probedAt = time.Now(), time.Time{} }
 
 func (s *subscriber) receive(reply resp.Value) error {
 	switch {
 	case reply.Kind == resp.Error:
-		return s.channels.confirm(ServerError(resp.Unmask(reply.Bytes)))
+		return s.channels.confirm(ServerError(resp.Unmask(reply.Bytes)), s.retryFor)
 	case reply.Kind == resp.Integer: // a probe's
-		return s.channels.confirm(nil)
+		s.prove()
+		return s.channels.confirm(nil, s.retryFor)
 	case len(reply.Elems) != 3: // HELLO's
+		s.trip = time.Since(s.openedAt)
 		return nil
 	}
 	switch string(reply.Elems[0].Bytes) {
 	case "subscribe", "unsubscribe":
-		return s.channels.confirm(nil)
+		return s.channels.confirm(nil, s.retryFor)
 	case "message":
 		number, data, present := bytes.Cut(reply.Elems[2].Bytes, []byte(" "))
 		stamp, err := strconv.ParseUint(string(number), 10, 64)
@@ -168,6 +208,7 @@ func (s *subscriber) receive(reply resp.Value) error {
 		if present {
 			value = Value{Version: stamp, Data: bytes.Clone(data)}
 		}
+		s.prove()
 		s.channels.deliver(reply.Elems[1].Bytes, stamp, value)
 	}
 	return nil

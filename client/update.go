@@ -23,6 +23,9 @@ type UpdateFunc func(current []byte) (next []byte, err error)
 // A process's waiting updates of one key are applied in order and swapped in
 // together, so they may share a version. Different processes take turns, for as
 // long as ctx lasts; for a key that many of them write often, use Add or Eval.
+//
+// The ID of an ErrUnknown is that of the swap. The update took effect if and only if
+// Resolve gives a reply that starts with 1.
 func (c *Client) Update(ctx context.Context, key string, change UpdateFunc) (Value, error) {
 	if err := ctx.Err(); err != nil {
 		return Value{}, notApplied(key, err)
@@ -36,7 +39,8 @@ func (c *Client) Update(ctx context.Context, key string, change UpdateFunc) (Val
 	select {
 	case <-u.done:
 	case <-ctx.Done():
-		u.abandon(ctx.Err())
+		u.giveUp(ctx.Err())
+		<-u.done
 	}
 	if u.panicked != nil {
 		panic(u.panicked)
@@ -53,8 +57,12 @@ type update struct {
 	// mu is held while change runs. Once finished is set, nothing changes.
 	mu       sync.Mutex
 	finished bool
-	// staged is set while a swap that includes this update may take effect.
-	staged   bool
+	// A swap that includes this update may take effect while one of these is set. Its id
+	// can change until stop has ended its attempts.
+	stop context.CancelFunc
+	id   string
+	// gaveUp is why the caller waits no longer, but for that id.
+	gaveUp   error
 	value    Value
 	err      error
 	panicked any
@@ -62,7 +70,7 @@ type update struct {
 
 // stage runs the change on state, and returns the state after it. That is a copy,
 // since the caller may leave, and reuse its slice, while the swap is under way.
-func (u *update) stage(state []byte) []byte {
+func (u *update) stage(state []byte, stop context.CancelFunc) []byte {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.finished {
@@ -77,7 +85,7 @@ func (u *update) stage(state []byte) []byte {
 		u.value, u.err = Value{}, notApplied(u.key, err)
 		return state
 	}
-	u.value, u.err, u.staged = Value{Data: next}, nil, true
+	u.value, u.err, u.stop = Value{Data: next}, nil, stop
 	return bytes.Clone(next)
 }
 
@@ -92,41 +100,54 @@ func (u *update) try(current []byte) (next []byte, err error) {
 	return u.change(current)
 }
 
-// unstage notes that the swap did not take effect. It reports whether the
-// update is finished.
-func (u *update) unstage() bool {
+// unstage notes that the swap's attempts have ended: in doubt under id, or without
+// effect if that is empty. It reports whether the update is finished.
+func (u *update) unstage(id string) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.staged = false
+	if u.stop != nil || u.id != "" {
+		u.stop, u.id = nil, id
+	}
+	if u.gaveUp != nil {
+		u.fail(u.gaveUp)
+	}
 	return u.finished
 }
 
 // succeed makes the outcome of the last stage final.
 func (u *update) succeed(version uint64) {
-	u.finish(func() {
-		if u.value.Exists() {
-			u.value.Version = version
-		}
-	})
-}
-
-// abandon ends the update with no word from the register.
-func (u *update) abandon(cause error) {
-	u.finish(func() {
-		err := notApplied(u.key, cause)
-		if u.staged {
-			err.Outcome = ErrUnknown
-		}
-		u.value, u.err = Value{}, err
-	})
-}
-
-func (u *update) finish(setOutcome func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.value.Exists() {
+		u.finish(Value{Version: version, Data: u.value.Data}, nil)
+	} else {
+		u.finish(Value{}, u.err)
+	}
+}
+
+// giveUp ends the update with no word from the register, as soon as any swap has its last id.
+func (u *update) giveUp(cause error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.gaveUp = cause; u.stop != nil {
+		u.stop()
+	} else {
+		u.fail(cause)
+	}
+}
+
+// fail and finish need mu held.
+func (u *update) fail(cause error) {
+	err := notApplied(u.key, cause)
+	if u.id != "" {
+		err.Outcome, err.ID = ErrUnknown, u.id
+	}
+	u.finish(Value{}, err)
+}
+
+func (u *update) finish(value Value, err error) {
 	if !u.finished {
-		setOutcome()
-		u.finished = true
+		u.value, u.err, u.finished = value, err, true
 		close(u.done)
 	}
 }

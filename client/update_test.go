@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // cell is a fake register that knows REG.GET and REG.SET with IFVER.
@@ -189,5 +192,75 @@ func TestUpdateKeepsNoSliceOfACallerThatHasLeft(t *testing.T) {
 	close(register.gate)
 	if value := <-patient; string(value.Data) != "2" {
 		t.Errorf("one more than 1 is %q", value.Data)
+	}
+}
+
+func TestValueMadeAfterADeleteInOneSwapHasNoExpiry(t *testing.T) {
+	for _, made := range []string{"other", "1"} { // The second has the bytes that were deleted.
+		register := &cell{version: 1, value: "0", gate: make(chan struct{})}
+		f := startFakes(t, 1, register.answer)
+		c := f.dial(t, Config{})
+		var group sync.WaitGroup
+		for i, next := range [][]byte{[]byte("1"), nil, []byte(made)} {
+			group.Go(func() {
+				if _, err := c.Update(t.Context(), "k", func([]byte) ([]byte, error) { return next, nil }); err != nil {
+					t.Error(err)
+				}
+			})
+			eventually(t, "it waits", func() bool { return f.count("REG.SET") == 1 && waiting(c, "k") == i+1 })
+		}
+		close(register.gate)
+		group.Wait()
+		sent := f.requests()
+		if last := strings.Join(sent[len(sent)-1].args, " "); last != "REG.SET k "+made+" IFVER 2" || !slices.Contains(sent[1].args, "KEEPTTL") {
+			t.Errorf("sent %v", sent)
+		}
+	}
+}
+
+// The one that gives up shares its swap with one that stays.
+func TestUpdateInDoubtHasTheOnlyIDThatCanApplyIt(t *testing.T) {
+	for repeat, want := range map[string]string{integers(1, 3): "3", "-NOTAPPLIED closed": "2"} {
+		first, second := make(chan struct{}), make(chan struct{})
+		answers := inTurn(array(integer(1), bulk("0")), integers(1, 2), "-UNKNOWN x", repeat, array(integer(2), bulk("1")), integers(1, 3))
+		f := startFakes(t, 1, func(r request) string {
+			if gate := map[string]chan struct{}{"1": first, "3": second}[r.args[min(2, len(r.args)-1)]]; gate != nil {
+				<-gate
+			}
+			return answers(r)
+		})
+		c := f.dial(t, Config{})
+		ctx, cancel := context.WithCancel(t.Context())
+		left, stayed := make(chan error), make(chan Value, 2)
+		go func() { _, _ = c.Update(t.Context(), "k", increment) }()
+		eventually(t, "the first swap arrives", func() bool { return f.count("REG.SET") == 1 })
+		go func() { _, err := c.Update(ctx, "k", increment); left <- err }()
+		eventually(t, "two wait", func() bool { return waiting(c, "k") == 2 })
+		go func() { value, _ := c.Update(t.Context(), "k", increment); stayed <- value }()
+		eventually(t, "three wait", func() bool { return waiting(c, "k") == 3 })
+		close(first)
+		eventually(t, "the second swap arrives", func() bool { return f.count("REG.SET") == 2 })
+		cancel()
+		err := <-left
+		close(second)
+		if value := <-stayed; string(value.Data) != want {
+			t.Errorf("after %q the other made %q", repeat, value.Data)
+		}
+		if !errors.Is(err, ErrUnknown) || !errors.Is(err, context.Canceled) || idOf(err) == "" {
+			t.Fatalf("got %#v", err)
+		}
+		for _, r := range f.requests() {
+			if has := slices.Contains(r.args, "3"); has != (strings.Replace(r.id, "@", ":", 1) == strings.Replace(idOf(err), "@", ":", 1)) {
+				t.Errorf("the error names %s, and %v was sent", idOf(err), r)
+			}
+		}
+	}
+}
+
+func TestUpdateThatRunsOutOfTimeHasAnID(t *testing.T) {
+	f := startFakes(t, 1, inTurn(array(integer(1), bulk("0")), "-UNKNOWN x"))
+	_, err := f.dial(t, Config{RetryFor: 50 * time.Millisecond}).Update(t.Context(), "k", increment)
+	if !errors.Is(err, ErrUnknown) || idOf(err) == "" || laneOf(idOf(err)) != laneOf(f.requests()[1].id) {
+		t.Errorf("got %#v", err)
 	}
 }

@@ -25,7 +25,7 @@ type Change struct {
 func (c *Client) Watch(ctx context.Context, keys ...string) iter.Seq2[Change, error] {
 	keys = slices.Compact(slices.Sorted(slices.Values(keys)))
 	return func(yield func(Change, error) bool) {
-		w := &watcher{client: c, wake: make(chan struct{}, 1)}
+		w := c.newWatcher()
 		defer w.stop()
 		err := w.start(ctx, keys)
 		for err == nil {
@@ -59,6 +59,8 @@ type watcher struct {
 	news    fifo.Queue[*interest]
 	failure error
 }
+
+func (c *Client) newWatcher() *watcher { return &watcher{client: c, wake: make(chan struct{}, 1)} }
 
 func (w *watcher) start(ctx context.Context, keys []string) error {
 	if len(keys) == 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -149,5 +150,102 @@ func TestARefusedUnsubscribeFailsNoOtherWatch(t *testing.T) {
 	defer f.mu.Unlock()
 	if f.conns != 2 {
 		t.Errorf("%d connections", f.conns)
+	}
+}
+
+// cutOffOnce is a script whose first subscribed node gives no state of the lost keys. It answers
+// a probe with the given reply.
+func cutOffOnce(probe string, lost func(key string) bool) func(request) string {
+	var bad atomic.Int64
+	usual := onSubscribe(func(r request) string {
+		if bad.CompareAndSwap(0, int64(r.node+1)); bad.Load() == int64(r.node+1) && lost(r.args[1]) {
+			return subscribed(r.args[1])
+		}
+		return subscribed(r.args[1], fmt.Sprint(3+r.node, " v"))
+	})
+	return func(r request) string {
+		if r.args[0] == "EXISTS" && bad.Load() == int64(r.node+1) {
+			return probe
+		}
+		return usual(r)
+	}
+}
+
+func TestShortWaitsLeaveANodeThatOnlyConfirms(t *testing.T) {
+	t.Parallel()
+	f := startFakes(t, 2, cutOffOnce("-ERR CLUSTERDOWN x", func(string) bool { return true }))
+	c, keys := f.dial(t, Config{Silence: 50 * time.Millisecond}), 0
+	eventually(t, "a wait is served", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		keys++
+		_, err := c.Wait(ctx, fmt.Sprint(keys), 0)
+		return err == nil
+	})
+}
+
+func TestOtherKeysHideNoneThatANodeCannotRead(t *testing.T) {
+	t.Parallel()
+	f := startFakes(t, 2, cutOffOnce(integer(1), func(key string) bool { return key == "lost" }))
+	c := f.dial(t, Config{Silence: 50 * time.Millisecond})
+	var served atomic.Bool
+	go func() { _, err := c.Wait(t.Context(), "lost", 0); served.Store(err == nil) }()
+	eventually(t, "the lost key is served", func() bool {
+		_, err := c.Wait(t.Context(), "other", 0)
+		must(t, err)
+		return served.Load()
+	})
+}
+
+func TestARefusedProbeProvesNothing(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []string{"-NOPERM x", "-ERR TRYAGAIN x"} {
+		var cut atomic.Bool
+		f := startFakes(t, 2, cutOffOnce(refusal, func(string) bool { return cut.Load() }))
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		c := f.dial(t, Config{Silence: 50 * time.Millisecond})
+		var nodes atomic.Int64
+		go func() {
+			for _, err := range c.Watch(ctx, "k") {
+				cut.Store(err == nil)
+			}
+		}()
+		eventually(t, "another node is asked", func() bool {
+			for _, r := range f.requests() {
+				if r.args[0] == "SUBSCRIBE" {
+					nodes.Or(1 << r.node)
+				}
+			}
+			return nodes.Load() == 3
+		})
+	}
+}
+
+func TestWatchLeavesANodeWithNoRoom(t *testing.T) {
+	t.Parallel()
+	f := startFakes(t, 2, onSubscribe(inTurn("-ERR TRYAGAIN full", subscribed("k", "4 new"))))
+	if value, err := f.dial(t, Config{Silence: 50 * time.Millisecond}).Wait(t.Context(), "k", 3); err != nil || value.Version != 4 {
+		t.Errorf("got %v, %v", value, err)
+	}
+}
+
+func TestWatchOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	f := startFakes(t, 1, onSubscribe(inTurn(subscribed("k", "4 new"))))
+	c := f.dial(t, Config{Silence: 30 * time.Millisecond, RetryFor: time.Minute})
+	f.delay.Store(int64(2 * time.Second))
+	if value, err := c.Wait(t.Context(), "k", 3); err != nil || value.Version != 4 {
+		t.Errorf("got %v, %v", value, err)
+	}
+}
+
+// The greeting of a shared connection has connectTimeout, which is too long for a watch.
+func TestOpeningAWatchHasItsOwnLimit(t *testing.T) {
+	f := startFakes(t, 1, onSubscribe(inTurn(freeze)))
+	c := f.dial(t, Config{})
+	f.setCluster(0, freeze)
+	if err := c.routes.Load().nodes[0].subscribe(&subscriber{channels: &c.channels}, time.Millisecond); !errors.Is(err, errSilent) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -271,8 +271,11 @@ func deadWaitersArePassed(t *testing.T, grid *local.Cluster) {
 	awaitLine(t, c, "van", 21)
 	giveUp()
 	awaitLine(t, c, "van", 20)
-	doomed.Close() // its tickets stay, as after a crash
+	doomed.Close()
 	waiting.Wait()
+	awaitLine(t, c, "van", 0)
+	_, err = c.Set(ctx, "regrid-line:{van}", []byte(strings.Repeat(".crashed", 4096)))
+	must(t, err)
 	must(t, held.Release(ctx))
 	next, err := c.Acquire(ctx, "van", "next", time.Minute)
 	if err != nil || next.Token() <= held.Token() {
