@@ -88,9 +88,6 @@ func (s *Server) SetBufferLimit(bytes int64) {
 }
 
 // hold sets the session's part of the server's held bytes, or closes the session.
-//
-// Many connections can take memory faster than evictions free it. So at half as much again as
-// the limit, one that takes more than an equal share is closed at once.
 func (s *session) hold(bytes int) {
 	before, now := s.held.Load(), int64(bytes)
 	if before == now {
@@ -100,7 +97,15 @@ func (s *session) hold(bytes int) {
 	s.held.Store(max(before, now))
 	s.server.heldBytes.Add(now - before)
 	s.held.Store(now)
-	if q := s.server.heldQuota(); now > before && q.used >= q.limit+q.limit/2 && now*s.server.clients.Load() > q.limit {
+	if now > before {
+		s.holdsMore()
+	}
+}
+
+// holdsMore keeps the limit. Many connections can take memory faster than evictions free it. So at
+// half as much again, one that takes more than an equal share is closed at once.
+func (s *session) holdsMore() {
+	if q := s.server.heldQuota(); q.used >= q.limit+q.limit/2 && s.weight()*s.server.clients.Load() > q.limit {
 		s.evict()
 	}
 	s.server.enforceLimit()
@@ -127,7 +132,7 @@ func (s *Server) evictLargest() bool {
 	var largest *session
 	var most int64
 	for _, session := range s.sessions.list() {
-		if held := session.held.Load(); held > most {
+		if held := session.weight(); held > most {
 			largest, most = session, held
 		}
 	}
@@ -145,7 +150,7 @@ func (s *Server) evictLargest() bool {
 func (s *session) evict() {
 	if !s.closed {
 		s.server.config.Log.Warn("closing a client that holds much memory, in half-sent commands or unread replies",
-			"client", s.addr, "bytes", s.held.Load())
+			"client", s.addr, "bytes", s.weight())
 		s.server.evicted.Add(1)
 		s.close()
 	}

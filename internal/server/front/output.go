@@ -68,7 +68,7 @@ func (s *session) sendReplies() {
 	out := s.scratch()
 	for s.calls.length > 0 && s.calls.first.answered() && !s.keepsLastReply() {
 		if s.full && s.calls.first.state == sharedReply {
-			break // in the backlog it would count toward no limit
+			break // the backlog may have one already
 		}
 		c := s.calls.pop()
 		s.unsent -= len(c.request.Reply)
@@ -127,6 +127,7 @@ func (s *session) finishReply(out []byte, start int) []byte {
 
 // send writes p, and adds to the backlog whatever the socket does not take.
 func (s *session) send(p []byte, shared bool) {
+	whole := p
 	if len(p) > 0 && !s.full {
 		p = p[s.write(p):]
 	}
@@ -134,6 +135,7 @@ func (s *session) send(p []byte, shared bool) {
 	case len(p) == 0 || s.closed:
 	case shared:
 		s.backlog = append(s.backlog, chunk{data: p})
+		s.share(whole)
 	case last >= 0 && s.backlog[last].cost > 0 && s.backlog[last].cost+len(p) <= writeSize:
 		s.backlog[last] = chunk{append(s.backlog[last].data, p...), s.backlog[last].cost + len(p)}
 		s.unsent += len(p)
@@ -164,6 +166,9 @@ func (s *session) Writable() {
 		first.data = first.data[s.write(first.data):]
 		if len(first.data) == 0 && !s.closed {
 			s.unsent -= first.cost
+			if first.cost == 0 {
+				s.stopSharing()
+			}
 			*first, s.backlog = chunk{}, s.backlog[1:]
 		}
 	}

@@ -47,6 +47,7 @@ type Server struct {
 	load                   sharedLoad
 	pacing                 pacing
 	heldBytes, bufferLimit atomic.Int64
+	shared                 sharedValues
 	evicting               atomic.Bool
 
 	clients                     atomic.Int64
@@ -76,6 +77,7 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		compiler:  make(chan struct{}, 1),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
+	s.shared.byStart = map[*byte]*sharedValue{}
 	s.feeds = feed.New(feedHost{s})
 	s.logins = acl.NewLoginLog(s.config.Log)
 	if config.Users != nil {

@@ -20,9 +20,10 @@ type session struct {
 	// worker is set from Begin to End.
 	worker *worker
 
-	// These two need no lock. held is what counts toward the server's heldBytes.
+	// These need no lock. held is what counts toward the server's heldBytes, beside what it is sharing.
 	finished finishedCalls
 	held     atomic.Int64
+	sharing  atomic.Pointer[sharedValue]
 
 	input   []byte // received but not yet run
 	need    int    // the length of input at which its first command may be whole
@@ -139,7 +140,7 @@ func (s *session) advance() {
 func (s *session) account() {
 	held := cap(s.input) + s.unsent + s.socket.Held()
 	if s.transaction != nil {
-		held += s.transaction.bytes
+		held += s.transaction.held()
 	}
 	if s.subscriber != nil {
 		held += s.subscriber.bytes
@@ -213,6 +214,7 @@ func (s *session) close() {
 		s.calls.pop().next = nil // or one call in flight would keep all later ones
 	}
 	s.backlog = nil
+	s.stopSharing()
 	s.socket.Close()
 	s.hold(0)
 	s.server.returnFootprint(int(s.tlsBytes))

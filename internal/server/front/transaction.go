@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"fmt"
+	"unsafe"
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
@@ -18,6 +19,12 @@ type transaction struct {
 	doomed bool
 	// unopened is set if MULTI itself was. Clients send the steps without looking at its reply.
 	unopened bool
+}
+
+// held is the memory that it takes. Each step has two allocations, which are rounded up.
+func (t *transaction) held() int {
+	const rounding = 2 * 16
+	return t.bytes + t.bytes/8 + cap(t.steps)*int(unsafe.Sizeof(command.Parsed{})) + len(t.steps)*rounding
 }
 
 func (t *transaction) doom() { t.steps, t.bytes, t.doomed = nil, 0, true }

@@ -194,7 +194,7 @@ func TestSlowSubscriberCostsOneValue(t *testing.T) {
 		w.set(stamp, large)
 		prompt.do(fmt.Sprintf("REG.WAIT k %d 3600000", stamp-1)) // so the node has each version
 	}
-	r.await("little to be buffered", func(s Stats) bool { return s.BufferedBytes < op.MaxValue })
+	r.await("one value to be buffered at most", func(s Stats) bool { return s.BufferedBytes < op.MaxValue+largeReply })
 	messages := 0
 	for last := 0; last < changes; messages++ {
 		stamp, value, _ := strings.Cut(string(slow.read().Elems[2].Bytes), " ")
