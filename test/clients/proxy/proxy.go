@@ -68,9 +68,9 @@ type Conn struct {
 	deaf   atomic.Bool
 }
 
-// Start listens on loopback.
-func Start(node string, script Script) (*Proxy, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// Start listens on a free port of the host.
+func Start(host, node string, script Script) (*Proxy, error) {
+	listener, err := net.Listen("tcp", host+":0")
 	if err != nil {
 		return nil, err
 	}

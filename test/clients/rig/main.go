@@ -50,7 +50,7 @@ func run(options local.Options, work string) (err error) {
 		return err
 	}
 	defer r.Kill()
-	front, err := proxy.Start(r.Nodes[0].Addr, func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+	front, err := proxy.Start("127.0.0.1", r.Nodes[0].Addr, func(_ *proxy.Conn, command proxy.Command) proxy.Action {
 		return proxy.Action{Deafen: command.Is("ONCE") && r.deaf.Load()}
 	})
 	if err != nil {

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -29,8 +32,11 @@ type scene struct {
 	*testing.T
 	driver    *driver
 	kind, key string
-	nodes     []string
-	proxies   []*proxy.Proxy
+	// host is a loopback address of the scene's own. Ports are used again at once, and the client of
+	// a scene that has ended may go on dialling them.
+	host    string
+	nodes   []string
+	proxies []*proxy.Proxy
 	// direct is a client without proxies.
 	direct *client.Client
 	// ended releases what a script holds for good.
@@ -52,7 +58,7 @@ type scene struct {
 
 func newScene(t *testing.T, nodes []string, d *driver, kind string) *scene {
 	s := &scene{T: t, driver: d, kind: kind, key: rand.Text(), nodes: nodes, ended: make(chan struct{}), began: time.Now()}
-	s.unknowns = map[string]history.Op{}
+	s.unknowns, s.host = map[string]history.Op{}, newHost()
 	t.Cleanup(func() { close(s.ended) })
 	for _, node := range nodes {
 		p := s.startProxy(node, s.act)
@@ -65,8 +71,16 @@ func newScene(t *testing.T, nodes []string, d *driver, kind string) *scene {
 	return s
 }
 
+// hosts starts at random, since several suites run side by side.
+var hosts, firstHost = new(atomic.Uint32), mathrand.Uint32N(1 << 20)
+
+func newHost() string {
+	n := firstHost + hosts.Add(1)
+	return fmt.Sprintf("127.%d.%d.%d", 1+n>>14, n>>7&127, 1+n&127)
+}
+
 func (s *scene) startProxy(node string, script proxy.Script) *proxy.Proxy {
-	p, err := proxy.Start(node, script)
+	p, err := proxy.Start(s.host, node, script)
 	must(s.T, err)
 	s.Cleanup(p.Close)
 	return p
@@ -82,20 +96,28 @@ func (s *scene) act(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
 		a = s.script(c, command)
 	}
 	if command.Is("CLUSTER") && !command.Is("CLUSTER", "ID") {
-		a.Edit = s.readdress().Replace
+		a.Edit = s.readdress()
 	}
 	return a
 }
 
-// readdress swaps ports, which all have five digits, and lie above the numbers of slots.
-func (s *scene) readdress() *strings.Replacer {
-	var pairs []string
+// readdress gives the advertised addresses. Ports all have five digits, and lie above the numbers of slots.
+func (s *scene) readdress() func(reply string) string {
+	const own = "127.0.0.1"
+	pairs := []string{string(resp.AppendBulk(nil, own)), string(resp.AppendBulk(nil, s.host)), own, s.host}
 	for i, node := range s.nodes {
 		_, from, _ := net.SplitHostPort(node)
 		_, to, _ := net.SplitHostPort(s.advertised[i])
 		pairs = append(pairs, ":"+from, ":"+to)
 	}
-	return strings.NewReplacer(pairs...)
+	return func(reply string) string {
+		reply = strings.NewReplacer(pairs...).Replace(reply)
+		if strings.HasPrefix(reply, "$") || strings.HasPrefix(reply, "=") { // a text, whose length has changed
+			_, text, _ := strings.Cut(reply, "\r\n")
+			return fmt.Sprint(reply[:1], len(text)-2, "\r\n", text)
+		}
+		return reply
+	}
 }
 
 // isWrite allows for a transaction, whose EXEC does not name the key. A scene writes no other but a lease's line.
