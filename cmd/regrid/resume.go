@@ -6,11 +6,16 @@ import (
 
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 type resumeCmd struct {
 	remote.Flags
-	Automatic *string `env:"-" enum:"on,off,strict" placeholder:"on|off|strict" help:"Only change the cluster's setting of who serves unasked after reboots: a bare majority (on), four of five (off, as it starts), or only all (strict)."`
+	Automatic *string `env:"-" enum:"off,strict,four-of-five,on" placeholder:"off|strict|four-of-five|on" help:"Only change who serves unasked after reboots: only all members (off or strict, the default), four of five, or a bare majority (on). The last two can lose writes if volumes are reverted."`
+}
+
+var automatics = map[string]engine.Automatic{
+	"off": engine.Strict, "strict": engine.Strict, "four-of-five": engine.FourOfFive, "on": engine.BareMajority,
 }
 
 func (c *resumeCmd) Run(ctx context.Context) error {
@@ -21,12 +26,7 @@ func (c *resumeCmd) Run(ctx context.Context) error {
 	if c.Automatic == nil {
 		return failIfStuck(client.Resume(ctx, printResumption))
 	}
-	if *c.Automatic == "strict" {
-		err = client.SetStrict(ctx)
-	} else {
-		err = client.SetAutoResume(ctx, *c.Automatic == "on")
-	}
-	if err != nil {
+	if err := client.SetAutomatic(ctx, automatics[*c.Automatic]); err != nil {
 		return err
 	}
 	fmt.Printf("automatic resuming is %s\n", *c.Automatic)

@@ -5,8 +5,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -30,6 +32,7 @@ func snapshot(t *testing.T, node *local.Node, disguises ...func(image []byte)) (
 func TestFourOfFiveServeAfterAPowerCutThoughOneIsOld(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 5})
+	operate(t, grid, "resume", "--automatic", "four-of-five")
 	revert := snapshot(t, grid.Nodes[0], store.HideFromNotes)
 	heal(t, grid)
 	grid.Nodes[1].Kill() // With these two away, the writes reach a bare majority.
@@ -39,6 +42,58 @@ func TestFourOfFiveServeAfterAPowerCutThoughOneIsOld(t *testing.T) {
 	revert()
 	start(t, grid.Nodes[:4]...)
 	expectPlanted(t, grid.Nodes[0])
+}
+
+func TestFourOfFiveWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 5})
+	plant(t, grid.Nodes[0])
+	powerCut(t, grid)
+	start(t, grid.Nodes[:4]...)
+	awaitProblem(t, grid, "regrid resume")
+	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "ERR CLUSTERDOWN")
+	operate(t, grid, "resume")
+	expectPlanted(t, grid.Nodes[1])
+}
+
+func TestTwoRevertedVolumesLoseNothing(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 5})
+	var reverts []func()
+	for _, node := range grid.Nodes[:2] {
+		reverts = append(reverts, snapshot(t, node, store.HideFromNotes))
+		heal(t, grid)
+	}
+	grid.Nodes[2].Kill()
+	grid.Nodes[3].Kill()
+	plant(t, grid.Nodes[0])
+	powerCut(t, grid)
+	for _, revert := range reverts {
+		revert()
+	}
+	start(t, grid.Nodes[:4]...)
+	time.Sleep(engine.DefaultLimits().Grace + 2*time.Second) // A slow machine can only make this show less.
+	expect(t, plain, grid.Nodes[0].Addr, "REG.GET "+plantedKey(0), "ERR CLUSTERDOWN")
+	heal(t, grid)
+	expectPlanted(t, grid.Nodes[0])
+}
+
+func TestASaferSettingMustReachEveryNode(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	operate(t, grid, "resume", "--automatic", "on")
+	grid.Nodes[2].Kill()
+	for _, setting := range []string{"four-of-five", "strict", "off"} {
+		eventually(t, "the command names the absent node", func() bool {
+			_, err := grid.Run(t.Context(), "resume", "--automatic", setting)
+			if err == nil {
+				t.Fatalf("%s is set without n3", setting)
+			}
+			return strings.Contains(err.Error(), "n3 did not say so")
+		})
+	}
+	heal(t, grid)
+	operate(t, grid, "resume", "--automatic", "strict")
 }
 
 func TestABareMajorityResumesOnTheOperatorsWord(t *testing.T) {
@@ -59,9 +114,9 @@ func TestABareMajorityResumesOnTheOperatorsWord(t *testing.T) {
 	heal(t, grid) // The third disk is not barred.
 
 	expectRefusal(t, grid, "--automatic", "resume", "--automatic", "yes")
-	for _, setting := range []string{"strict", "on"} {
+	for _, setting := range []string{"strict", "four-of-five", "off", "on"} {
 		operate(t, grid, "resume", "--automatic", setting)
-		if st := awaitNodes(t, grid, 3); st.Strict != (setting == "strict") || st.AutoResume != (setting == "on") {
+		if st := awaitNodes(t, grid, 3); st.Strict != (setting == "strict" || setting == "off") || st.AutoResume != (setting == "on") {
 			t.Errorf("status does not show the setting %s", setting)
 		}
 	}

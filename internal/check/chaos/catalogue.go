@@ -71,8 +71,8 @@ var catalogue = []*kind{
 	{"reboot", one, handles | distrusts, (*fault).reboot},
 	{"reboot-majority", majority, handles | distrusts | single, (*fault).reboot},
 	{"reboot-all", everyone, handles | distrusts | single, (*fault).reboot},
-	{"reboot-all-but-one", everyone, handles | distrusts | hides | long | needsFive, (*fault).rebootAllButOne},
-	{"reboot-on-two-snapshots", everyone, handles | distrusts | long | needsFive | needsCurrent, (*fault).rebootOnTwoSnapshots},
+	{"reboot-all-but-one", everyone, handles | distrusts | hides | long | needsFive, withFourOfFive((*fault).rebootAllButOne)},
+	{"reboot-on-two-snapshots", everyone, handles | distrusts | long | needsFive | needsCurrent, withFourOfFive((*fault).rebootOnTwoSnapshots)},
 	{"reboot-bare-majority", everyone, handles | distrusts | vouches | long, (*fault).rebootBareMajority},
 
 	{"isolate", one, 0, (*fault).split},

@@ -73,21 +73,13 @@ func (f *fault) putBack(restore func(*member) error) error {
 func (m *member) restoreCopy() error { return copyDir(m.oldCopy(), m.Dir) }
 
 // restoreInPlace writes over the files that are there, as dd does. Only their change
-// times show it, and only if the copy is older than store.WriteLease. The pulse is
-// spared if the node ran for that long after the copy.
+// time shows it, and only if the copy is older than store.WriteLease.
 func (m *member) restoreInPlace() error {
 	info, err := os.Stat(m.oldCopy())
 	if err != nil {
 		return err
 	}
-	shows := info.ModTime().Add(store.WriteLease + 100*time.Millisecond)
-	time.Sleep(time.Until(shows))
-	path := filepath.Join(m.Dir, store.PulseFile)
-	if pulse, err := os.Stat(path); err == nil && pulse.ModTime().Before(shows) {
-		if err := errors.Join(os.WriteFile(path, nil, 0o600), syncPath(path)); err != nil {
-			return err
-		}
-	}
+	time.Sleep(time.Until(info.ModTime().Add(store.WriteLease + 100*time.Millisecond)))
 	return m.overwrite(func([]byte) {})
 }
 

@@ -76,6 +76,25 @@ func (g *grid) attend(ctx context.Context) (stop func() error) {
 	}
 }
 
+// withFourOfFive runs a fault in a cluster that has chosen to let four of five go on by themselves.
+func withFourOfFive(inject func(*fault) error) func(*fault) error {
+	return func(f *fault) error {
+		choose := func(setting string) error {
+			return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "resume", "--automatic", setting) })
+		}
+		if f.PreviousBinary != "" { // There is no such choice until the upgrade is finished.
+			return inject(f)
+		}
+		if err := choose("four-of-five"); err != nil {
+			return err
+		}
+		if err := inject(f); err != nil {
+			return err
+		}
+		return choose("strict")
+	}
+}
+
 // rebootAllButOne reboots every machine, and one stays down. The rest must serve by
 // themselves, although one of them is back on a snapshot that lacks recent writes,
 // and that nothing reveals.
@@ -97,7 +116,11 @@ func (f *fault) rebootAllButOne() error {
 	if err := f.startAll(rest[1:]); err != nil {
 		return err
 	}
-	return f.serveWithout(rest[:1])
+	if f.PreviousBinary == "" {
+		return f.serveWithout(rest[:1])
+	}
+	stop := f.grid.attend(f.ctx) // They are strict, and outvote one old disk on the operator's word too.
+	return errors.Join(f.serveWithout(rest[:1]), stop())
 }
 
 // rebootOnTwoSnapshots reboots every machine. Two are back on snapshots that show no sign, two

@@ -130,7 +130,7 @@ const (
 	throughout
 )
 
-// attendance allows an operator only where a bare majority may be all that is left.
+// attendance allows an operator only where a member never comes back, or a bare majority may be all that is left.
 // If a disk may hide a loss, the operator waits until every node is back.
 func (n *nemesis) attendance(faults []*fault) attendance {
 	var seen trait
@@ -142,7 +142,7 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 		}
 	}
 	switch {
-	case seen&distrusts == 0 || len(destroyed) < n.tolerated():
+	case seen&distrusts == 0 || len(destroyed) < n.tolerated() && seen&unseats == 0:
 		return never
 	case seen&hides != 0:
 		return atTheEnd

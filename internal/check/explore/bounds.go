@@ -12,7 +12,7 @@ type Bounds struct {
 	AnyOrder    bool `help:"Try every order of events."`
 	Preemptions int  `default:"1" help:"Otherwise, how many events may come out of turn."`
 	SlowDisks   bool `help:"Make each sync an event, so that a crash can lose what was not synced."`
-	Assume      int  `default:"1" help:"The hidden old disks that a takeover allows for: 0 as with automatic resuming, 1 as by default, 2 as in a strict cluster."`
+	Assume      int  `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
 	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`

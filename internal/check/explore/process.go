@@ -121,7 +121,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old boo
 	p.self.Incarnation, p.self.Alive = incarnation, true
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
-	p.node.Table.BucketRecords, p.node.AutoResume, p.node.Strict = 16, b.Assume == 0, b.Assume > 1
+	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
 	for r := wire.NewReader(disk); r.Len() > 0; {
 		var record paxos.Record
 		record.Read(&r)

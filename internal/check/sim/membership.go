@@ -118,8 +118,7 @@ func (w *world) brief(p *process) {
 	p.input(func() {
 		p.core.SetPlacement(w.placement.of)
 		p.core.SetTiers(w.tier)
-		p.core.SetAutoResume(w.profile.autoResume)
-		p.core.SetStrict(w.profile.strict)
+		p.core.SetAutomatic(w.profile.automatic)
 		p.core.SetRoster(slices.Clone(w.ids))
 		for _, id := range w.declared {
 			p.core.DeclareLost(id)

@@ -67,9 +67,9 @@ type profile struct {
 	raids int
 
 	// hiddenHarms is how many old disks that nothing reveals the cluster should survive
-	// at a time. It follows from the two settings.
-	hiddenHarms        int
-	autoResume, strict bool
+	// at a time. It follows from the setting.
+	hiddenHarms int
+	automatic   engine.Automatic
 	// notes lets peers reveal old disks. Without them, only the assumption protects.
 	notes bool
 }
@@ -144,12 +144,12 @@ func drawProfile(t *timeline, faults []fault, opts Options) profile {
 // drawAssumption decides what the cluster takes for granted once the grace has passed. No rule
 // depends on the grace's length, so it may be far shorter than the real one.
 func (p *profile) drawAssumption(t *timeline) {
-	p.limits.Grace, p.hiddenHarms = t.between(time.Millisecond, time.Second), 1
+	p.limits.Grace, p.automatic, p.hiddenHarms = t.between(time.Millisecond, time.Second), engine.FourOfFive, 1
 	switch t.rng.IntN(8) {
 	case 0:
-		p.autoResume, p.hiddenHarms = true, 0
+		p.automatic, p.hiddenHarms = engine.BareMajority, 0
 	case 1, 2, 3:
-		p.strict, p.hiddenHarms = true, p.replicas/2
+		p.automatic, p.hiddenHarms = engine.Strict, p.replicas/2
 	}
 }
 

@@ -14,6 +14,10 @@ import (
 
 var grace = engine.DefaultLimits().Grace
 
+func automatic(setting engine.Automatic) func(*profile) {
+	return func(p *profile) { p.automatic = setting }
+}
+
 // reboot cuts the power of all machines, and starts some again.
 func (w *world) reboot(back ...*machine) {
 	for _, m := range w.machines {
@@ -40,13 +44,24 @@ func (w *world) scrap(m *machine) {
 }
 
 func TestFourOfFiveServeAfterTheGrace(t *testing.T) {
-	tell(t, 5, 1, func(w *world) {
+	tellWith(t, 5, 1, automatic(engine.FourOfFive), func(w *world) {
 		snapshot := w.machines[1].file.Clone()
 		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
 		w.reboot()
 		w.machines[1].file = snapshot
 		w.reboot(w.machines[1:]...)
 		w.expectAfter(grace-time.Second, history.Refused)
+		w.expectAfter(2*time.Second, history.OK)
+	})
+}
+
+func TestFourOfFiveWaitForTheOperator(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+		w.reboot(w.machines[1:]...)
+		w.expectAfter(3*grace, history.Refused)
+		w.profile.latency = oneWay
+		w.machines[1].orderResume()
 		w.expectAfter(2*time.Second, history.OK)
 	})
 }
@@ -60,7 +75,7 @@ func TestAllFiveServeAtOnce(t *testing.T) {
 
 func TestABareMajorityWaitsForTheOperator(t *testing.T) {
 	for _, copies := range []int{3, 5} {
-		tell(t, copies, 1, func(w *world) {
+		tellWith(t, copies, 1, automatic(engine.FourOfFive), func(w *world) {
 			w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
 			back := w.machines[copies/2:]
 			w.reboot(back...)
@@ -76,7 +91,7 @@ func TestABareMajorityWaitsForTheOperator(t *testing.T) {
 }
 
 func TestABareMajorityResumesByItselfIfToldTo(t *testing.T) {
-	tellWith(t, 3, 1, func(p *profile) { p.autoResume = true }, func(w *world) {
+	tellWith(t, 3, 1, automatic(engine.BareMajority), func(w *world) {
 		w.reboot(w.machines[1:]...)
 		w.expectAfter(grace-time.Second, history.Refused)
 		w.expectAfter(2*time.Second, history.OK)
@@ -108,7 +123,7 @@ func (w *world) writeWithout(absent *machine) {
 }
 
 func TestOneOldDiskNeverDecides(t *testing.T) {
-	tell(t, 3, 1, func(w *world) {
+	tellWith(t, 3, 1, automatic(engine.FourOfFive), func(w *world) {
 		x, y := w.machines[0], w.machines[1]
 		snapshot := y.file.Clone()
 		w.writeWithout(x)
@@ -175,7 +190,7 @@ func TestAPermitGoesWithItsSlotToAnotherShard(t *testing.T) {
 
 // The operator's word is false, so data may go. But two tenures must not share their ballots.
 func TestAWrongAssumptionUsesNoEpochTwice(t *testing.T) {
-	tellWith(t, 3, 0, func(p *profile) { p.autoResume = true }, func(w *world) {
+	tellWith(t, 3, 0, automatic(engine.BareMajority), func(w *world) {
 		x, y, z := w.machines[0], w.machines[1], w.machines[2]
 		w.reboot()
 		snapshot := y.file.Clone()

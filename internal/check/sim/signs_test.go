@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
@@ -39,14 +40,14 @@ func (w *world) loseTwoOfThreeCopies(quiet time.Duration, spoil func(*machine)) 
 func revert(m *machine) { m.file = m.backups[len(m.backups)-1].file.Clone() }
 
 func TestDamageToTheLastCommitOfTwoDisksLosesNothing(t *testing.T) {
-	tell(t, 5, 1, func(w *world) {
+	tellWith(t, 5, 1, automatic(engine.FourOfFive), func(w *world) {
 		w.loseTwoOfThreeCopies(0, func(m *machine) { m.file.Flip(m.file.LastWritten()+100, 1) })
 	})
 }
 
 // Before they meet a peer, they make more commits than they have lost, and reboot again.
 func TestPeersRevealTwoOldDisks(t *testing.T) {
-	tellWith(t, 5, 1, func(p *profile) { p.notes = true }, func(w *world) {
+	tellWith(t, 5, 1, func(p *profile) { p.notes, p.automatic = true, engine.FourOfFive }, func(w *world) {
 		w.loseTwoOfThreeCopies(time.Second, func(m *machine) {
 			revert(m)
 			m.boot()
@@ -67,7 +68,7 @@ func TestPeersRevealTwoOldDisks(t *testing.T) {
 }
 
 func TestTheStrictRuleSurvivesTwoHiddenOldDisks(t *testing.T) {
-	tellWith(t, 5, 1, func(p *profile) { p.strict = true }, func(w *world) { w.loseTwoOfThreeCopies(0, revert) })
+	tell(t, 5, 1, func(w *world) { w.loseTwoOfThreeCopies(0, revert) })
 }
 
 // The node that has lost nothing is needed for a majority.

@@ -138,7 +138,7 @@ func TestLocksEndOnTimeThoughTheyWereTakenDuringAPause(t *testing.T) {
 
 // The four that serve have no age for the locks, and their wall clocks say that all have ended.
 func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
-	tell(t, 5, 0, func(w *world) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 		l, away := w.takeLocks(), w.follower()
 		w.runFor(time.Second)
 		away.paused = true

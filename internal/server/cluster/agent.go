@@ -93,7 +93,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.retryIdentity, a.spellOutStrict} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -184,8 +184,7 @@ func (a *Agent) advise(before *identity.Record) {
 		}
 		if rebased {
 			core.SetRetryWindow(now.Map.RetryWindow)
-			core.SetAutoResume(now.Map.AutoResume)
-			core.SetStrict(now.Map.Strict)
+			core.SetAutomatic(now.Map.Automatic())
 			core.SetRoster(roster)
 		}
 	})

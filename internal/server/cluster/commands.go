@@ -27,8 +27,7 @@ const (
 	RemoveCall        control.Method[Removal, []engine.NodeID] = "remove"
 	RecoverCall       control.Method[None, Recovery]           = "recover"
 	ResumeCall        control.Method[None, Recovery]           = "resume"
-	AutoResumeCall    control.Method[bool, None]               = "auto-resume"
-	StrictCall        control.Method[None, None]               = "strict"
+	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
 	ShardCall         control.Method[None, None]               = "shard"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
@@ -57,8 +56,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	RemoveCall.Handle(h, a.remove)
 	RecoverCall.Handle(h, a.recover)
 	ResumeCall.Handle(h, a.resume)
-	AutoResumeCall.Handle(h, a.setAutoResume)
-	StrictCall.Handle(h, a.setStrict)
+	AutomaticCall.Handle(h, a.setAutomatic)
 	PreferZoneCall.Handle(h, a.preferZone)
 	ShardCall.Handle(h, a.shard)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)

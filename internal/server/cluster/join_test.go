@@ -259,8 +259,22 @@ func TestAStewardThatCannotWriteItsDiskStillAdmitsNodes(t *testing.T) {
 	newcomer := s.start("n", "newcomer:1", t.TempDir())
 	must(t, newcomer.try())
 	s.expectHolder(newcomer)
-	if s.steward.learnLost([]engine.NodeID{7}) == nil || !s.steward.Admits(7) {
-		t.Error("a loss took effect without being stored")
+	if _, err := s.steward.declareLost(t.Context(), "gone", []engine.NodeID{7}); err == nil {
+		t.Error("a loss was confirmed without being stored")
+	}
+	if _, err := s.steward.store(t.Context(), s.stewardsMap()); err == nil {
+		t.Error("a map was confirmed without being stored")
+	}
+}
+
+func TestALostNodeThatCannotWriteItsDiskStillGivesUp(t *testing.T) {
+	s := newStage(t)
+	lost := s.start("n", "lost:1", t.TempDir())
+	must(t, lost.try())
+	must(t, os.RemoveAll(lost.dir))
+	_ = lost.learnLost([]engine.NodeID{lost.self.ID})
+	if err := lost.enrol(t.Context()); !isFatal(err) {
+		t.Errorf("it goes on, with %v", err)
 	}
 }
 

@@ -28,7 +28,7 @@ func (a *Agent) declareLost(ctx context.Context, name string, ids []engine.NodeI
 		return nil, err
 	}
 	lostCall.broadcast(ctx, a, callTimeout, ids)
-	return ids, nil
+	return ids, a.file.Flush()
 }
 
 func (a *Agent) learnLost(ids []engine.NodeID) error {

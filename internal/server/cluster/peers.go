@@ -41,6 +41,7 @@ const (
 	lostCall     peerMethod[[]engine.NodeID, None]               = "lost"
 	inspectCall  peerMethod[slotset.Set, inspection]             = "inspect"
 	allowCall    peerMethod[allowance, None]                     = "allow"
+	storeCall    peerMethod[*clustermap.Map, None]               = "store"
 )
 
 // errStranger answers a call that was meant for another node or cluster, which
@@ -59,6 +60,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) { return None{}, a.learnLost(ids) })
 	inspectCall.handle(a, h, a.answerInspection)
 	allowCall.handle(a, h, a.allow)
+	storeCall.handle(a, h, a.store)
 	return h
 }
 

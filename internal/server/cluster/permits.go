@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -83,29 +81,6 @@ func (a *Agent) resume(ctx context.Context, _ None) (Recovery, error) {
 	recovery := a.carryOut(ctx, survey.Resume())
 	a.config.Log.Warn("resumed slots on the operator's word", "resumed", recovery.Resumed.String(), "from_copies", recovery.Salvaged.String())
 	return recovery, nil
-}
-
-func (a *Agent) setAutoResume(ctx context.Context, on bool) (None, error) {
-	if !a.Founded() {
-		return None{}, errNotFounded
-	}
-	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
-		d.AutoResume, d.Strict = on, false
-		return nil
-	})
-}
-
-func (a *Agent) setStrict(ctx context.Context, _ None) (None, error) {
-	if !a.Founded() {
-		return None{}, errNotFounded
-	}
-	if a.Version() < release.V4 {
-		return None{}, errors.New("the previous release does not know this setting: run regrid upgrade finish first")
-	}
-	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
-		d.AutoResume, d.Strict = false, true
-		return nil
-	})
 }
 
 // recover gives up on the members that are lost or empty, even where they were a
@@ -219,6 +194,9 @@ func (a *Agent) allow(_ context.Context, in allowance) (None, error) {
 		return None{}, err
 	}
 	if err := a.learnLost(in.Lost); err != nil {
+		return None{}, err
+	}
+	if err := a.file.Flush(); err != nil {
 		return None{}, err
 	}
 	a.applyPermits(in.Permits)

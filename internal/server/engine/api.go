@@ -35,6 +35,7 @@ type (
 	Permit     = paxos.Permit
 	PermitKind = paxos.PermitKind
 	Voter      = paxos.Voter
+	Automatic  = paxos.Automatic
 	Tier       = elect.Tier
 )
 
@@ -49,6 +50,7 @@ const (
 	MaxHold                               = forward.MaxHold
 	ScanKeys, ScanCount, ScanDumps        = execute.ScanKeys, execute.ScanCount, execute.ScanDumps
 	Resume, Salvage, Refound, SalvageLeap = paxos.Resume, paxos.Salvage, paxos.Refound, paxos.SalvageLeap
+	Strict, FourOfFive, BareMajority      = paxos.Strict, paxos.FourOfFive, paxos.BareMajority
 )
 
 // DefaultLimits returns the limits of a Config that names none.

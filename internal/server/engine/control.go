@@ -39,12 +39,8 @@ func (n *Node) SetVersion(version release.Version) {
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }
 
-// SetAutoResume says whether a bare majority of once-trusted members serves after the grace,
-// on the operator's standing word that no disk is ever put back to an old copy.
-func (n *Node) SetAutoResume(on bool) { n.paxos.AutoResume = on }
-
-// SetStrict says whether takeovers allow for a whole minority of old disks after the grace too.
-func (n *Node) SetStrict(on bool) { n.paxos.Strict = on }
+// SetAutomatic says who serves unasked after reboots. Until then the node is strict.
+func (n *Node) SetAutomatic(a Automatic) { n.paxos.Automatic = a }
 
 // SetDiskLimit tells the node that its disk is down to its reserve, and for how much live data
 // it has room; or, with zero, that it has room again. A full node gives its slots to members with

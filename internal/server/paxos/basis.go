@@ -29,7 +29,7 @@ const (
 	// minority of the disks are old copies.
 	byAll
 	// byAssumption is a majority only if at most one disk is an old copy, or none is and a
-	// Permit or AutoResume vouches for that.
+	// Permit or BareMajority vouches for that.
 	byAssumption
 	// bySalvage is every copy that is left, and may lack saved writes.
 	bySalvage
@@ -41,6 +41,18 @@ const (
 	assumptionLeap = 1 << 12
 	// SalvageLeap keeps the epochs after a recovery clear of any that lost members used.
 	SalvageLeap = 1 << 16
+)
+
+// Automatic says who goes on after the grace without a Permit. The values are in order of safety, the safest first.
+type Automatic byte
+
+const (
+	// Strict allows for a whole minority of old disks, and so has no grace.
+	Strict Automatic = iota
+	// FourOfFive allows for one. Two reverted volumes can then lose a write.
+	FourOfFive
+	// BareMajority allows for none.
+	BareMajority
 )
 
 // leeway is what lets a takeover go ahead with a weaker quorum than byAll. It lasts until the
@@ -108,13 +120,13 @@ func (c *candidate) allowForFull() basis {
 }
 
 func (n *Node) oldDisksAssumed() int {
-	switch {
-	case n.Strict:
-		return quorum.MaxMembers
-	case n.AutoResume:
+	switch n.Automatic {
+	case FourOfFive:
+		return 1
+	case BareMajority:
 		return 0
 	}
-	return 1
+	return quorum.MaxMembers
 }
 
 // survives reports whether the once-trusted members that agree hold a majority of both

@@ -157,6 +157,7 @@ func TestACandidateWaitsForItsOwnPromiseToBeStored(t *testing.T) {
 func TestAnAssumptionWaitsForAllWhoAreHeardAndLeaps(t *testing.T) {
 	c := foundCluster(t, 5, 5)
 	candidate := c.nodes[1]
+	candidate.Automatic = FourOfFive
 	candidate.slot().EndGrace()
 	c.hold(5, 1)
 	c.expect(!c.campaign(1) && candidate.slot().Promise() == 1, "it has not waited for the fifth member")
@@ -182,13 +183,14 @@ func TestASalvageIsVoidOnceTheSlotHasHadAnotherOwner(t *testing.T) {
 
 func TestRebootedMembersNeedAllOrTheGraceOrAPermit(t *testing.T) {
 	for _, test := range []struct {
-		back          int
-		grace, permit bool
-		serves        bool
+		back           int
+		grace, permit  bool
+		strict, serves bool
 	}{
 		{back: 5, serves: true},
 		{back: 4},
 		{back: 4, grace: true, serves: true},
+		{back: 4, grace: true, strict: true},
 		{back: 3, grace: true},
 		{back: 3, permit: true, serves: true},
 		{back: 2, grace: true, permit: true},
@@ -201,6 +203,9 @@ func TestRebootedMembersNeedAllOrTheGraceOrAPermit(t *testing.T) {
 		}
 		for _, n := range c.nodes[1+test.back:] {
 			c.isolate(n.id)
+		}
+		if !test.strict {
+			c.nodes[1].Automatic = FourOfFive
 		}
 		if test.grace {
 			c.nodes[1].slot().EndGrace()

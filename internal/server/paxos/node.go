@@ -48,11 +48,8 @@ type Node struct {
 	DiskAtBrim, DiskTakesReceipts bool
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
 	HasValue func(head []byte) bool
-	// AutoResume lets a bare majority of once-trusted members serve after the grace, on the
-	// operator's standing word that no disk is ever put back to an old copy.
-	AutoResume bool
-	// Strict allows for a whole minority of old disks after the grace too. It overrules AutoResume.
-	Strict bool
+	// Automatic is the operator's standing word on old disks.
+	Automatic Automatic
 	// Upgrading says that members may run the previous release, which knows no patches.
 	Upgrading bool
 

@@ -39,11 +39,8 @@ func (s *Set) SetRetryWindow(window time.Duration) {
 	s.each(func(e *engine.Node) { e.SetRetryWindow(window) })
 }
 
-// SetAutoResume says whether a bare majority may serve after the grace.
-func (s *Set) SetAutoResume(on bool) { s.each(func(e *engine.Node) { e.SetAutoResume(on) }) }
-
-// SetStrict is that of each engine.
-func (s *Set) SetStrict(on bool) { s.each(func(e *engine.Node) { e.SetStrict(on) }) }
+// SetAutomatic says who serves unasked after reboots.
+func (s *Set) SetAutomatic(a engine.Automatic) { s.each(func(e *engine.Node) { e.SetAutomatic(a) }) }
 
 // SetDiskLimit says whether the disk is down to its reserve.
 func (s *Set) SetDiskLimit(live int64) { s.each(func(e *engine.Node) { e.SetDiskLimit(live) }) }

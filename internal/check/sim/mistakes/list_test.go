@@ -300,7 +300,7 @@ var mistakes = []mistake{
 		{"engine/notes.go", "n.paxos.DisownEarlierGrants()", ""},
 	}},
 	{name: "a strict rule that ends with the grace", story: "TestTheStrictRuleSurvivesTwoHiddenOldDisks", edits: []edit{
-		{"paxos/basis.go", "case n.Strict:", "case false:"},
+		{"paxos/basis.go", "\treturn quorum.MaxMembers\n", "\treturn 1\n"},
 	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},

@@ -58,14 +58,9 @@ func (c *Client) Resume(ctx context.Context, report func(cluster.Recovery)) (stu
 	return c.rescue(ctx, cluster.ResumeCall, report)
 }
 
-// SetAutoResume says whether a bare majority is to resume by itself.
-func (c *Client) SetAutoResume(ctx context.Context, on bool) error {
-	return set(ctx, c, cluster.AutoResumeCall, on)
-}
-
-// SetStrict has slots wait for all of their members after reboots, until SetAutoResume.
-func (c *Client) SetStrict(ctx context.Context) error {
-	return set(ctx, c, cluster.StrictCall, cluster.None{})
+// SetAutomatic says who serves unasked after reboots.
+func (c *Client) SetAutomatic(ctx context.Context, setting engine.Automatic) error {
+	return set(ctx, c, cluster.AutomaticCall, setting)
 }
 
 // PreferZone has a zone's nodes own the slots. The empty name ends that.

@@ -55,12 +55,10 @@ type Contents struct {
 	Replicas    int           `json:"replicas"`
 	RetryWindow time.Duration `json:"retryWindow"`
 	Nodes       []Node        `json:"nodes"`
-	// AutoResume is the operator's standing word that no disk is put back to an old copy.
+	// These three say who serves unasked after reboots; see Automatic.
 	AutoResume bool `json:"autoResume,omitempty"`
-	// Strict survives any minority of hidden old disks, where the default survives one. It is off
-	// because after a power cut it waits for every member, or for the operator. Turn it on where
-	// volumes are put back to snapshots. See journal/reboots.md. It needs release.V4.
-	Strict bool `json:"strict,omitempty"`
+	Strict     bool `json:"strict,omitempty"`
+	FourOfFive bool `json:"fourOfFive,omitempty"`
 	// Sharded says that each node spreads its slots over several engines. It is never cleared.
 	Sharded bool `json:"sharded,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.

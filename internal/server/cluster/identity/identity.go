@@ -36,8 +36,8 @@ const (
 // ErrDamaged means that the file is there but cannot be believed.
 var ErrDamaged = errors.New("the identity file is damaged")
 
-// ErrOnlyInMemory means that a newer map is in use, but could not be written.
-var ErrOnlyInMemory = errors.New("the new cluster map is kept only in memory")
+// ErrOnlyInMemory means that a newer map, or a loss, is in use, but could not be written.
+var ErrOnlyInMemory = errors.New("the news is kept only in memory, until the disk takes it")
 
 // Record is what a node knows of itself and its cluster.
 type Record struct {
@@ -71,6 +71,9 @@ type File struct {
 	dir     string
 	current atomic.Pointer[Record]
 	writing sync.Mutex
+	// The rest is under that lock. unsaved says that a write has failed since the last that did not.
+	unsaved bool
+	halves  halves
 }
 
 // Load reads a directory's identity. An empty directory is given a new one.
@@ -91,6 +94,7 @@ func Load(dir string) (*File, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	f.current.Store(record)
+	f.halves = halvesOf(data)
 	return f, nil
 }
 
@@ -101,20 +105,25 @@ func (f *File) create() error {
 		return err
 	}
 	record := &Record{Node: engine.NodeID(max(1, rand.Uint64()))}
-	return f.write(record, fmt.Sprintf(".%x", record.Node), os.Link)
+	framed, err := encode(record)
+	if err != nil {
+		return err
+	}
+	return f.replace(framed, fmt.Sprintf(".%x", record.Node), os.Link)
 }
 
 // NodeID names the directory for life.
 func (f *File) NodeID() engine.NodeID { return f.Record().Node }
 
-// Record returns what is on disk, or that with a newer map. The caller must not change it.
+// Record returns what is on disk, or that with a newer map or more losses. The caller must not change it.
 func (f *File) Record() *Record { return f.current.Load() }
 
 // Update makes a change durable, and then visible. The function must replace,
 // not alter, what the record points to.
 //
-// A newer map takes effect even if the disk is full, since that is when nodes must
-// be added. After a restart the node is then behind, as if it had been down.
+// A newer map or a loss takes effect even if the disk refuses it, since that is when nodes must
+// be added or given up. After a restart the node is then behind, as if it had been down. So
+// whoever promises that it is stored must call Flush.
 // A map that only has other overrides is seldom written: those follow the load of the
 // moment, and all nodes would sync at once for each.
 func (f *File) Update(change func(*Record) error) error {
@@ -124,13 +133,14 @@ func (f *File) Update(change func(*Record) error) error {
 	if err := change(&next); err != nil {
 		return err
 	}
-	if before := f.Record(); before.Map != next.Map && onlyMapDiffers(*before, next) && next.Map.MayBeForgotten(before.Map) {
+	before := f.Record()
+	if before.Map != next.Map && onlyNewsDiffers(*before, next) && len(before.Lost) == len(next.Lost) && next.Map.MayBeForgotten(before.Map) {
 		f.current.Store(&next)
 		return nil
 	}
-	err := f.write(&next, ".new", os.Rename)
-	if err != nil && !onlyMapDiffers(*f.Record(), next) {
-		return fmt.Errorf("writing the identity file: %w", err)
+	err := f.write(&next)
+	if err != nil && !onlyNewsDiffers(*before, next) {
+		return err
 	}
 	f.current.Store(&next)
 	if err != nil {
@@ -139,32 +149,47 @@ func (f *File) Update(change func(*Record) error) error {
 	return nil
 }
 
-func onlyMapDiffers(before, after Record) bool {
+func onlyNewsDiffers(before, after Record) bool {
 	hadMap := before.Map != nil
-	before.Map, after.Map = nil, nil
+	before.Map, after.Map, before.Lost, after.Lost = nil, nil, nil, nil
 	return hadMap && reflect.DeepEqual(before, after)
 }
 
-func (f *File) write(record *Record, suffix string, install func(from, to string) error) error {
+// Flush returns nil once nothing is only in memory, but for a map's overrides.
+func (f *File) Flush() error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if !f.unsaved {
+		return nil
+	}
+	return f.write(f.Record())
+}
+
+// Mend tries a write that has failed again, and gives room to a file from a release that took none.
+func (f *File) Mend() {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if f.unsaved || f.halves.size < leastRoom {
+		unsaved := f.unsaved
+		f.unsaved = f.write(f.Record()) != nil && unsaved
+	}
+}
+
+func (f *File) write(record *Record) error {
+	framed, err := encode(record)
+	if err == nil {
+		err = f.store(framed)
+	}
+	if f.unsaved = err != nil; f.unsaved {
+		return fmt.Errorf("writing the identity file: %w", err)
+	}
+	return nil
+}
+
+// encode gives the file the format of its map, so that an older release does not take that for damage.
+func encode(record *Record) ([]byte, error) {
 	body, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(f.dir, FileName)
-	file, err := os.OpenFile(path+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
-	// The file has the format of its map, so that an older release does not take that for damage.
-	_, err = file.Write(bytes.Repeat(frame(clustermap.FormatOf(record.Version()), body), 2))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := install(file.Name(), path); err != nil {
-		return err
-	}
-	return dirsync.Sync(f.dir)
+	return frame(clustermap.FormatOf(record.Version()), body), err
 }
 
 func frame(version int, body []byte) []byte {

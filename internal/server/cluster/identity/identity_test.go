@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -67,7 +69,11 @@ func TestDamageIsSurvivedOrReported(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	length := bytes.Index(good, []byte("\n\n")) + 1
 	for i := range 8 * len(good) {
+		if i/8%(len(good)/2) > length && i%997 != 0 { // Blank lines are all alike.
+			continue
+		}
 		bad := slices.Clone(good)
 		bad[i/8] ^= 1 << (i % 8)
 		if r, err := decode(bad); err != nil || r.Node != want {
@@ -75,7 +81,7 @@ func TestDamageIsSurvivedOrReported(t *testing.T) {
 		}
 	}
 	for size := range good {
-		oneCopy := size >= len(good)/2-1
+		oneCopy := size >= length-1
 		if _, err := decode(good[:size]); oneCopy && err != nil || !oneCopy && !errors.Is(err, ErrDamaged) {
 			t.Errorf("the first %d bytes gave %v", size, err)
 		}
@@ -86,5 +92,92 @@ func TestLaterFormatIsRefused(t *testing.T) {
 	_, err := decode(frame(clustermap.FormatOf(release.Current)+1, []byte(`{"node":1}`)))
 	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 4") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// refuseNewFiles stands for a full disk, on which only blocks that a file has already can be written.
+func refuseNewFiles(t *testing.T, dir string) (allow func()) {
+	t.Helper()
+	obstacle := filepath.Join(dir, FileName+".new")
+	if err := os.MkdirAll(filepath.Join(obstacle, "x"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return func() { _ = os.RemoveAll(obstacle) }
+}
+
+func founded(t *testing.T) (*File, string) {
+	t.Helper()
+	dir := t.TempDir()
+	f := mustLoad(t, dir)
+	m, err := clustermap.Found([]clustermap.Node{{ID: f.NodeID(), Name: "n1", ClientAddr: "a:1", PeerAddr: "a:2"}}, 1, time.Minute)
+	if err == nil {
+		err = f.Update(func(r *Record) error { r.Cluster, r.Map = m.Cluster, m; return nil })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f, dir
+}
+
+func lose(count int) func(*Record) error {
+	return func(r *Record) error {
+		r.Lost = slices.Repeat([]engine.NodeID{1 << 63}, count)
+		return nil
+	}
+}
+
+func TestAFullDiskTakesAChange(t *testing.T) {
+	_, dir := founded(t)
+	refuseNewFiles(t, dir)
+	for _, count := range []int{1, 700, 2} {
+		if err := mustLoad(t, dir).Update(lose(count)); err != nil {
+			t.Fatal(err)
+		}
+		if got := len(mustLoad(t, dir).Record().Lost); got != count {
+			t.Errorf("%d of %d losses are stored", got, count)
+		}
+	}
+}
+
+func TestWhatTheDiskRefusesCountsAndIsWrittenLater(t *testing.T) {
+	f, dir := founded(t)
+	allow := refuseNewFiles(t, dir)
+	if err := f.Update(lose(5000)); !errors.Is(err, ErrOnlyInMemory) || len(f.Record().Lost) != 5000 {
+		t.Fatalf("%d losses count, with %v", len(f.Record().Lost), err)
+	}
+	if f.Mend(); f.Flush() == nil {
+		t.Error("it passes for stored")
+	}
+	allow()
+	if f.Mend(); len(mustLoad(t, dir).Record().Lost) != 5000 {
+		t.Error("it is never stored")
+	}
+}
+
+func TestAFileWithoutRoomIsGivenSome(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, FileName), bytes.Repeat(frame(1, []byte(`{"node":1}`)), 2), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f := mustLoad(t, dir)
+	f.Mend()
+	refuseNewFiles(t, dir)
+	if err := f.Update(lose(1)); err != nil || len(mustLoad(t, dir).Record().Lost) != 1 {
+		t.Errorf("the loss is not stored: %v", err)
+	}
+}
+
+func TestTheSoundHalfIsWrittenLast(t *testing.T) {
+	_, dir := founded(t)
+	good, err := os.ReadFile(filepath.Join(dir, FileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for torn := range 2 {
+		data := slices.Clone(good)
+		data[torn*len(data)/2+50]++
+		if h := halvesOf(data); h.weaker != torn {
+			t.Errorf("with half %d torn, half %d is written first", torn, h.weaker)
+		}
 	}
 }

@@ -142,6 +142,9 @@ func (s Survey) notes(st *Status) []Problem {
 	if s.Map.AutoResume {
 		p.add(1, "A bare majority resumes by itself after reboots, so one reverted volume can lose writes.", "To end that: regrid resume --automatic off")
 	}
+	if s.Map.FourOfFive {
+		p.add(1, "Four of five resume by themselves after reboots, so two reverted volumes can lose writes.", "To end that: regrid resume --automatic off")
+	}
 	hosts, zones := map[string]bool{}, map[string]bool{}
 	for _, n := range s.Map.Nodes {
 		if n.State == clustermap.Active {

@@ -135,7 +135,7 @@ func (s Survey) diagnose(slot uint16, voters []engine.NodeID, unheld bool, silen
 // diagnoseReboots is for a slot that has most of its members, but too few that are trusted.
 func (s Survey) diagnoseReboots(r roll, oneToSpare, mayBeHidden bool) (cause, []engine.NodeID) {
 	switch {
-	case oneToSpare && !s.Map.Strict || s.Map.AutoResume:
+	case oneToSpare && s.Map.FourOfFive || s.Map.AutoResume:
 		return inGrace, r.silent
 	case len(r.silent) > 0:
 		return bareMajority, r.silent

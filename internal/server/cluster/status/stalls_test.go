@@ -35,6 +35,14 @@ func TestResumeIsAdvisedOnlyWhereItIsNeededAndEnough(t *testing.T) {
 	}
 	expect(t, moved, false, "the data on n1, n2, n3, n4, n5 is a copy", "regrid resume", "regrid recover")
 
+	expect(t, rebooted(m, 5), false, "after reboots, waiting for n5.", "regrid resume")
+
+	editor := m.Edit()
+	editor.SetAutomatic(engine.FourOfFive)
+	m, err := editor.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
 	declared := rebooted(m, 4, 5)
 	declared.Lost = []engine.NodeID{4, 5}
 	for want, s := range map[string]Survey{
@@ -42,7 +50,7 @@ func TestResumeIsAdvisedOnlyWhereItIsNeededAndEnough(t *testing.T) {
 		"waiting for n3, n4, n5.": rebooted(m, 3, 4, 5),
 		"just now":                declared,
 	} {
-		if out := expect(t, s, false, want); strings.Contains(out, "resume") {
+		if out := expect(t, s, false, want); strings.Contains(out, "'regrid resume'") || strings.Contains(out, ": regrid resume\n") {
 			t.Errorf("resume is advised in:\n%s", out)
 		}
 	}

@@ -137,7 +137,7 @@ func (s Survey) Status() *Status {
 		Copies:         Copies(s.Map),
 		Sharded:        s.Map.Sharded,
 		AutoResume:     s.Map.AutoResume,
-		Strict:         s.Map.Strict,
+		Strict:         s.Map.Automatic() == engine.Strict,
 		PreferredZone:  s.Map.PreferredZone,
 		RetryWindow:    s.Map.RetryWindow.String(),
 		Slots:          s.slots(),

@@ -1,0 +1,31 @@
+package clustermap
+
+import (
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// Automatic says who serves unasked after reboots. A map that does not say is strict. The other
+// two spare the operator a command while a member stays away, and lose writes if volumes are put
+// back to snapshots. See journal/bugs/two-reverted-volumes-lose-a-write.md.
+func (c *Contents) Automatic() engine.Automatic {
+	switch {
+	case c.AutoResume:
+		return engine.BareMajority
+	case c.FourOfFive:
+		return engine.FourOfFive
+	}
+	return engine.Strict
+}
+
+// SetAutomatic changes that. FourOfFive needs release.V5.
+func (d *Editor) SetAutomatic(a engine.Automatic) {
+	d.AutoResume, d.FourOfFive = a == engine.BareMajority, a == engine.FourOfFive
+	d.Strict = a == engine.Strict && d.Version() == release.V4
+}
+
+// StrictIsUnspoken reports whether nodes of release 4 would take this strict map for four of five.
+// They are the only ones that read Strict.
+func (c *Contents) StrictIsUnspoken() bool {
+	return c.Version() == release.V4 && c.Automatic() == engine.Strict && !c.Strict
+}
