@@ -6,6 +6,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -101,6 +102,8 @@ func (s *scene) act(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
 	return a
 }
 
+var wholeAddress = regexp.MustCompile(`\$\d+\r\n127\.[.\d]+:\d+\r\n`)
+
 // readdress gives the advertised addresses. Ports all have five digits, and lie above the numbers of slots.
 func (s *scene) readdress() func(reply string) string {
 	const own = "127.0.0.1"
@@ -112,6 +115,9 @@ func (s *scene) readdress() func(reply string) string {
 	}
 	return func(reply string) string {
 		reply = strings.NewReplacer(pairs...).Replace(reply)
+		reply = wholeAddress.ReplaceAllStringFunc(reply, func(bulk string) string {
+			return string(resp.AppendBulk(nil, strings.Fields(bulk)[1]))
+		})
 		if strings.HasPrefix(reply, "$") || strings.HasPrefix(reply, "=") { // a text, whose length has changed
 			_, text, _ := strings.Cut(reply, "\r\n")
 			return fmt.Sprint(reply[:1], len(text)-2, "\r\n", text)
