@@ -9,6 +9,9 @@ stage() {
 	stages+=("${*:2}")
 }
 
+# stage_alone COMMAND... adds a stage that has all cores, once the others have ended.
+stage_alone() { stage 0 "$@"; }
+
 usable_cpus() {
 	local range
 	for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do seq "${range%-*}" "${range#*-}"; done
@@ -31,10 +34,11 @@ run_stages() {
 	mapfile -t cpus < <(usable_cpus)
 	for i in "${stage_cores[@]}"; do wanted=$((wanted + i)); done
 	for i in "${!stages[@]}"; do
-		if [ ${#cpus[@]} -ge $wanted ]; then
+		if [ ${#cpus[@]} -ge $wanted ] && [ "${stage_cores[i]}" -gt 0 ]; then
 			run_stage "$i" "$(printf '%s\n' "${cpus[@]:next:stage_cores[i]}" | paste -sd,)" &
 			next=$((next + stage_cores[i]))
 		else
+			wait
 			run_stage "$i" "$(usable_cpus | paste -sd,)"
 		fi
 	done
