@@ -176,13 +176,8 @@ func (c *call) receive(v resp.Value) {
 	c.finish(nil)
 }
 
-// refusal returns an error reply in the words that regrid's own commands get.
-func (c *call) refusal() ServerError {
-	if c.form == plain {
-		return ServerError(resp.Unmask(c.reply.Bytes))
-	}
-	return ServerError(c.reply.Bytes)
-}
+// refusal returns an error reply with its code as the first word.
+func (c *call) refusal() ServerError { return ServerError(resp.Unmask(c.reply.Bytes)) }
 
 func (c *call) isLate(now time.Duration) bool { return c.deadline != 0 && now > c.deadline }
 

@@ -36,7 +36,7 @@ func (c *Client) greet(ctx context.Context, socket io.Writer, replies *resp.Read
 func readText(replies *resp.Reader) (string, error) {
 	reply, err := replies.Read()
 	if reply.Kind == resp.Error {
-		return "", ServerError(reply.Bytes)
+		return "", ServerError(resp.Unmask(reply.Bytes))
 	}
 	return string(reply.Bytes), err
 }

@@ -48,6 +48,7 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"answered":                     {[]string{added}, "A", nil},
 		"connection breaks":            {[]string{hangUp, added}, "A A", nil},
 		"unknown, then down":           {[]string{"-UNKNOWN x", "-CLUSTERDOWN x", added}, "A A A", nil},
+		"masked, in doubt":             {[]string{hangUp, "-ERR CLUSTERDOWN x", "-ERR TRYAGAIN x", added}, "A A A ?A", nil},
 		"overloaded":                   {[]string{"-TRYAGAIN x", added}, "A B", nil},
 		"in doubt and overloaded: ran": {[]string{hangUp, "-TRYAGAIN x", added}, "A A ?A", nil},
 		"in doubt and overloaded: not": {[]string{hangUp, "-TRYAGAIN x", "-NOTAPPLIED x", added}, "A A ?A B", nil},
