@@ -31,6 +31,8 @@ type folder struct {
 
 	// The rest belongs to run.
 	batch []*update
+	// deferred are left out of the attempt that is under way.
+	deferred []*update
 	// state is the last one seen, if known. It is only a guess at the current
 	// one: a swap or a fresh read has to confirm whatever is derived from it.
 	state      Value
@@ -49,6 +51,7 @@ func (f *folder) run() {
 		if err := f.attempt(ctx); err != nil {
 			f.fail(err)
 		}
+		f.batch, f.deferred = append(f.batch, f.deferred...), nil
 	}
 }
 
@@ -64,12 +67,20 @@ func (f *folder) attempt(ctx context.Context) (err error) {
 	first, stop := context.WithCancel(ctx)
 	defer stop()
 	s := swap{key: f.key, version: f.state.Version, next: f.state.Data}
-	for _, u := range f.batch {
-		s.next = u.stage(s.next, stop)
-		s.deletes = s.deletes || s.next == nil && f.state.Exists()
+	for i, u := range f.batch {
+		next := u.stage(s.next, stop)
+		if (next != nil) != (s.next != nil) || !bytes.Equal(next, s.next) {
+			s.changed, s.overwritten = true, f.batch[:i]
+		}
+		s.next, s.deletes = next, s.deletes || next == nil && s.next != nil
+		if s.changed && !f.state.Exists() { // There is no version to give if this is overwritten.
+			f.batch, f.deferred = f.batch[:i+1:i+1], f.batch[i+1:]
+			break
+		}
 	}
-	switch changed := s.deletes || (s.next != nil) != f.state.Exists() || !bytes.Equal(s.next, f.state.Data); {
-	case changed:
+	switch {
+	case s.changed:
+		s.overwritten = slices.Clone(s.overwritten) // the batch may shrink
 		return f.swap(ctx, first, s)
 	case fresh:
 		f.succeed(f.state.Version)
@@ -84,6 +95,9 @@ type swap struct {
 	key     string
 	version uint64
 	next    []byte
+	changed bool
+	// overwritten are the updates before the last that changed anything. What they made has no version of its own.
+	overwritten []*update
 	// deletes is set if an update deleted the value. Its expiry ends there, whatever later ones make.
 	deletes bool
 }
@@ -130,6 +144,9 @@ func (f *folder) swap(ctx, first context.Context, s swap) error {
 			f.state = Value{Version: result.Version, Data: s.next}
 		}
 		f.contention *= easing
+		for _, u := range s.overwritten {
+			u.succeed(s.version)
+		}
 		f.succeed(result.Version)
 	} else {
 		f.contention = max(1, min(2*f.contention, maxContention))

@@ -13,7 +13,7 @@ import (
 type UpdateFunc func(current []byte) (next []byte, err error)
 
 // Update changes a register atomically, at most once, and keeps its expiry. It
-// returns what change returned last, with the version that first included it.
+// returns what change returned last, with its version.
 //
 // change may run several times, on another goroutine, but never after Update
 // has returned. It must be quick, have no other effects, and not update the
@@ -21,7 +21,8 @@ type UpdateFunc func(current []byte) (next []byte, err error)
 // value that it saw was really the current one.
 //
 // A process's waiting updates of one key are applied in order and swapped in
-// together, so they may share a version. Different processes take turns, for as
+// together. One whose value the same swap overwrites gets the version from before the
+// swap, at which a CompareAndSwap fails, as it must. Different processes take turns, for as
 // long as ctx lasts; for a key that many of them write often, use Add or Eval.
 //
 // The ID of an ErrUnknown is that of the swap. The update took effect if and only if

@@ -27,6 +27,8 @@ func (c *cell) answer(r request) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
+	case r.args[0] == "REG.GET" && c.version == 0:
+		return array(integer(0), "$-1")
 	case r.args[0] == "REG.GET":
 		return array(integer(c.version), bulk(c.value))
 	case r.args[4] != strconv.Itoa(c.version):
@@ -262,5 +264,35 @@ func TestUpdateThatRunsOutOfTimeHasAnID(t *testing.T) {
 	_, err := f.dial(t, Config{RetryFor: 50 * time.Millisecond}).Update(t.Context(), "k", increment)
 	if !errors.Is(err, ErrUnknown) || idOf(err) == "" || laneOf(idOf(err)) != laneOf(f.requests()[1].id) {
 		t.Errorf("got %#v", err)
+	}
+}
+
+// Each adds a letter, or takes it away again.
+func TestOnlyTheLastValueOfASwapHasItsVersion(t *testing.T) {
+	for _, register := range []*cell{{}, {version: 1, value: "a"}} {
+		for _, changes := range []string{"+++", "+-", "++="} {
+			register, gate := &cell{version: register.version, value: register.value}, make(chan struct{})
+			f := startFakes(t, 1, func(r request) string { <-gate; return register.answer(r) })
+			c, results := f.dial(t, Config{}), make([]Value, len(changes)+1)
+			var group sync.WaitGroup
+			for i, change := range "=" + changes {
+				group.Go(func() {
+					results[i], _ = c.Update(t.Context(), "k", func(now []byte) ([]byte, error) {
+						return map[rune][]byte{'=': now, '+': append(slices.Clip(now), 'a'), '-': now[:max(len(now)-1, 0)]}[change], nil
+					})
+				})
+				eventually(t, "it waits", func() bool { return f.count("REG.GET") == 1 && waiting(c, "k") == i+1 })
+			}
+			close(gate)
+			group.Wait()
+			if last := results[len(changes)]; last.Version != uint64(register.version) {
+				t.Errorf("%s: the last has version %d of %d", changes, last.Version, register.version)
+			}
+			for _, got := range results {
+				if got.Version == uint64(register.version) && string(got.Data) != register.value || got.Exists() && got.Version == 0 {
+					t.Errorf("%s: %q has version %d, and the register is %q at %d", changes, got.Data, got.Version, register.value, register.version)
+				}
+			}
+		}
 	}
 }
