@@ -10,18 +10,22 @@ import (
 // ErrLeaseLost means that a lease ended before the work that it guarded.
 var ErrLeaseLost = errors.New("regridredis: the lease ended before its work")
 
+// glance is the longest time between looks at a stopwatch, since timers stand still while the machine is suspended.
+const glance = 250 * time.Millisecond
+
 // Acquire returns nil, and no error, if the lease is held. It is the caller's to renew and release.
 func (r Registers) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	until := time.Now().Add(ttl)
+	asked := thisMoment()
 	result, err := r.write(ctx, "LEASE.ACQUIRE", key, holder, millis(ttl))
 	if !result.Applied {
 		return nil, err
 	}
-	return &Lease{Token: result.Version, registers: r, key: key, until: until}, nil
+	return &Lease{Token: result.Version, registers: r, key: key, asked: asked, ttl: ttl}, nil
 }
 
 // WithLease waits in line for a lease, renews it during the work, and releases it. The work's
 // context ends before anyone else can have the lease, and the error is then ErrLeaseLost.
+// If it fails before the work, it leaves the line and releases any grant that was under way.
 func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.Duration, work func(context.Context, *Lease) error) (err error) {
 	lease, err := r.takeInTurn(ctx, key, holder, ttl)
 	if err != nil {
@@ -29,6 +33,11 @@ func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.D
 	}
 	guarded, end := context.WithCancelCause(ctx)
 	go lease.keep(guarded, ttl, end)
+	go func() { // It gives up a tenth early, since timers fire late.
+		if lease.awaitRemaining(guarded, ttl/10) {
+			end(ErrLeaseLost)
+		}
+	}()
 	defer func() {
 		end(nil)
 		held := lease.Remaining() > 0 && !errors.Is(context.Cause(guarded), ErrLeaseLost)
@@ -40,19 +49,29 @@ func (r Registers) WithLease(ctx context.Context, key, holder string, ttl time.D
 	return work(guarded, lease)
 }
 
-// keep renews three times within the ttl. It gives up a tenth early, since timers fire late.
+// keep renews three times within the ttl.
 func (l *Lease) keep(ctx context.Context, ttl time.Duration, end context.CancelCauseFunc) {
-	alarm := time.AfterFunc(l.Remaining()-ttl/10, func() { end(ErrLeaseLost) })
-	defer alarm.Stop()
-	for {
+	for l.awaitRemaining(ctx, ttl*2/3) {
+		if held, err := l.Renew(ctx, ttl); !held && err == nil { // after an error, the stopwatch says when it is too late
+			end(ErrLeaseLost)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// awaitRemaining returns true once no more than that remains, and false if ctx ends first.
+func (l *Lease) awaitRemaining(ctx context.Context, remaining time.Duration) bool {
+	for ctx.Err() == nil {
+		left := l.Remaining() - remaining
+		if left <= 0 {
+			return true
+		}
 		select {
 		case <-ctx.Done():
-			return
-		case <-time.After(max(l.Remaining()-ttl*2/3, 10*time.Millisecond)):
+		case <-time.After(min(left, glance)):
 		}
-		_, _ = l.Renew(ctx, ttl) // the stopwatch says when it is too late
-		alarm.Reset(l.Remaining() - ttl/10)
 	}
+	return false
 }
 
 // Lease is a granted lease. Its stopwatch starts before each request, so it runs out
@@ -63,8 +82,10 @@ type Lease struct {
 	registers Registers
 	key       string
 
-	mu    sync.Mutex
-	until time.Time
+	mu sync.Mutex
+	// The cluster keeps it for ttl from when that was asked for.
+	asked moment
+	ttl   time.Duration
 	ended bool
 }
 
@@ -75,12 +96,12 @@ func (l *Lease) Remaining() time.Duration {
 	if l.ended {
 		return 0
 	}
-	return max(time.Until(l.until), 0)
+	return max(l.ttl-l.asked.age(), 0)
 }
 
 // Renew reports false if the lease is lost.
 func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
-	until := time.Now().Add(ttl)
+	asked := thisMoment()
 	result, err := l.registers.write(ctx, "LEASE.RENEW", l.key, l.Token, millis(ttl))
 	if err != nil {
 		return false, err
@@ -88,8 +109,8 @@ func (l *Lease) Renew(ctx context.Context, ttl time.Duration) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ended = l.ended || !result.Applied
-	if until.After(l.until) {
-		l.until = until
+	if ttl-asked.age() > l.ttl-l.asked.age() {
+		l.asked, l.ttl = asked, ttl
 	}
 	return result.Applied, nil
 }

@@ -3,97 +3,238 @@ package regridredis
 import (
 	"context"
 	"crypto/rand"
-	"math/bits"
+	"errors"
 	"strings"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 )
 
 // Those who wait for a lease stand in a line, which all clients share: see clients/SPEC.md.
 // It only decides who asks first, so a line that is wrong costs order and nothing else.
 
 const (
-	ticketSize = 8
-	// turn is how long a free lease is left to the first in line.
-	turn = 100 * time.Millisecond
-
 	joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
+	markTicket = `local line = redis.call('GET', KEYS[1]) or ''
+local at = line:find(ARGV[1], 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end`
 	leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
-local from, to = line:find(ARGV[1], 1, true)
+local from, to = line:find(ARGV[1]:sub(2), 1, true)
 if not from then return end
-line = (ARGV[2] and '' or line:sub(1, from - 1)) .. line:sub(to + 1)
+local before, behind = line:sub(1, from - 2), line:sub(to + 1)
+if ARGV[2] == 'won' then
+  before, behind = '', behind:gsub('!', '.')
+elseif ARGV[2] ~= '' then
+  local _, missed = before:find(ARGV[2], 9, true)
+  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+end
+line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
+
+	// A waiter that fails keeps its caller for up to tidyPatience while it cleans up. It goes
+	// on through an outage for the lease's time, or for leastTidying.
+	tidyPatience, leastTidying = time.Second, 30 * time.Second
 )
 
+// waiter is one call's wait for a lease.
 type waiter struct {
 	Registers
-	lease, line, ticket string
+	key, holder, line string
+	ttl               time.Duration
+	// written is closed once its last write has ended. Until then the rest belongs to that.
+	written chan struct{}
+
+	// What it has started: a ticket, a grant, and the ids of a join and of a grant in doubt.
+	ticket          string
+	lease           *Lease
+	joinID, grantID string
+	// parting is the last argument of leaveLine.
+	parting string
 }
 
-// takeInTurn renews a grant that was slow to arrive, and may be all but over. The renewal may be as slow.
 func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
-	for {
-		lease, err := r.awaitGrant(ctx, key, holder, ttl)
-		if err == nil && lease.Remaining() < ttl*2/3 {
-			_, err = lease.Renew(ctx, ttl)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if lease.Remaining() > ttl/10 {
-			return lease, nil
-		}
-	}
-}
-
-func (r Registers) awaitGrant(ctx context.Context, key, holder string, ttl time.Duration) (lease *Lease, err error) {
-	w := waiter{Registers: r, lease: key, line: "regrid-line:{" + key + "}", ticket: rand.Text()[:ticketSize]}
+	w := &waiter{Registers: r, key: key, holder: holder, ttl: ttl, line: "regrid-line:{" + key + "}", written: make(chan struct{})}
 	if strings.ContainsAny(key, "{}") {
 		w.line = "regrid-line=" + key
 	}
-	if line, _ := r.Get(ctx, w.line); line.Version == 0 {
-		if lease, err = r.Acquire(ctx, key, holder, ttl); lease != nil || err != nil {
-			return lease, err
-		}
+	close(w.written)
+	err := w.take(ctx)
+	if err == nil {
+		return w.lease, nil
 	}
-	r.Client.Eval(ctx, joinLine, []string{w.line}, w.ticket)
-	for lease == nil && err == nil {
-		if err = w.awaitVacancy(ctx); err == nil && w.awaitTurn(ctx) {
-			lease, err = r.Acquire(ctx, key, holder, ttl)
-		}
+	tidied := make(chan struct{})
+	go func() {
+		defer close(tidied)
+		w.tidy(context.WithoutCancel(ctx))
+	}()
+	select {
+	case <-tidied:
+	case <-time.After(tidyPatience):
 	}
-	how := []any{w.ticket}
-	if lease != nil {
-		how = append(how, "won")
-	}
-	r.Client.Eval(context.WithoutCancel(ctx), leaveLine, []string{w.line}, how...)
-	return lease, err
+	return nil, err
 }
 
-func (w waiter) awaitVacancy(ctx context.Context) error {
-	value, err := w.Get(ctx, w.lease)
-	for err == nil && value.Version != 0 {
-		value, err = w.Wait(ctx, w.lease, value.Version)
+// shield lets a write go on if ctx ends, since cancelling it would leave no id to settle it by.
+func (w *waiter) shield(ctx context.Context, step func(context.Context) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var err error
+	written := make(chan struct{})
+	w.written = written
+	go func() {
+		defer close(written)
+		err = step(context.WithoutCancel(ctx))
+	}()
+	select {
+	case <-written:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// take renews a grant that was slow to arrive, and may be all but over. The renewal may be as slow.
+func (w *waiter) take(ctx context.Context) error {
+	for {
+		err := w.awaitGrant(ctx)
+		if err == nil && w.lease.Remaining() < w.ttl*2/3 {
+			_, err = w.lease.Renew(ctx, w.ttl)
+		}
+		if err != nil || w.lease.Remaining() > w.ttl/10 {
+			return err
+		}
+		if err := w.shield(ctx, w.giveBack); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *waiter) awaitGrant(ctx context.Context) error {
+	if line, _ := w.Get(ctx, w.line); line.Version == 0 {
+		if err := w.shield(ctx, w.ask); err != nil || w.lease != nil {
+			return err
+		}
+	}
+	if err := w.shield(ctx, w.join); err != nil {
+		return err
+	}
+	for w.lease == nil {
+		if _, err := w.await(ctx, w.key, func(version int64) bool { return version == 0 }); err != nil {
+			return err
+		}
+		if !w.awaitTurn(ctx) {
+			continue
+		}
+		if err := w.shield(ctx, w.ask); err != nil {
+			return err
+		}
+	}
+	return w.shield(ctx, func(ctx context.Context) error {
+		_ = w.leave(ctx) // or the next winner removes the ticket
+		return nil
+	})
+}
+
+func (w *waiter) ask(ctx context.Context) (err error) {
+	w.lease, err = w.Acquire(ctx, w.key, w.holder, w.ttl)
+	if w.grantID, _ = UnknownID(err); w.lease != nil {
+		w.parting = "won"
 	}
 	return err
 }
 
-// awaitTurn reports whether to ask for the lease. A waiter with n before it waits about
-// log2(n) turns, unless the line moves.
-func (w waiter) awaitTurn(ctx context.Context) bool {
-	line, err := w.Get(ctx, w.line)
-	before := w.place(line)
-	until := time.Now().Add(turn * time.Duration(bits.Len(uint(before))))
-	for err == nil && time.Now().Before(until) {
-		line, err = w.read(ctx, "REG.WAIT", w.line, line.Version, millis(min(max(time.Until(until), 0), longestPoll)))
-		if err == nil && w.place(line) != before {
-			return false
-		}
-	}
-	return true
+// join never fails: without a place, the waiter asks whenever it can.
+func (w *waiter) join(ctx context.Context) error {
+	w.ticket, w.parting = unmarked+rand.Text()[:ticketSize-1], ""
+	w.joinID, _ = UnknownID(w.Client.Eval(ctx, joinLine, []string{w.line}, w.ticket).Err())
+	return nil
 }
 
-// place counts the tickets before this one. One that was passed over is owed a turn.
-func (w waiter) place(line Result) int {
-	return max(strings.Index(line.Value, w.ticket), 0) / ticketSize
+// awaitTurn reports whether to ask for the lease. It is false if somebody has had it meanwhile.
+func (w *waiter) awaitTurn(ctx context.Context) bool {
+	began := time.Now()
+	line, _ := w.Get(ctx, w.line) // as if it were empty
+	t := turn{before: ticketsBefore(line.Value, w.ticket)}
+	if t.before == "" {
+		return true
+	}
+	changes := listen(w.Client, w.line)
+	defer changes.stop()
+	for {
+		changes.await(ctx, t.due()-time.Since(began))
+		timeUp := time.Since(began) >= t.due()
+		lease, _ := w.Get(ctx, w.key)
+		line, _ = w.Get(ctx, w.line)
+		switch {
+		case ctx.Err() != nil:
+			w.parting = t.lastMissed(time.Since(began))
+			return false
+		case lease.Version != 0 || !t.follow(ticketsBefore(line.Value, w.ticket)):
+			return false
+		case !timeUp || time.Since(began) < t.due():
+		case t.markedAt == 0:
+			t.markedAt = time.Since(began)
+			w.Client.Eval(ctx, markTicket, []string{w.line}, w.ticket)
+		default:
+			return true
+		}
+	}
+}
+
+func (w *waiter) tidy(ctx context.Context) {
+	<-w.written
+	until := time.Now().Add(max(w.ttl, leastTidying))
+	for _, step := range []func(context.Context) error{w.giveBack, w.leave} {
+		for mayPass(step(ctx)) && time.Now().Before(until) {
+			time.Sleep(turnTime)
+		}
+	}
+}
+
+// mayPass reports whether an error is that of an outage.
+func mayPass(err error) bool {
+	if reply, ok := errors.AsType[redis.Error](err); ok {
+		return hasCode(reply.Error(), "UNKNOWN", "CLUSTERDOWN", "TRYAGAIN")
+	}
+	return err != nil && !errors.Is(err, redis.ErrClosed)
+}
+
+// giveBack stops a grant that is in doubt, or releases it.
+func (w *waiter) giveBack(ctx context.Context) error {
+	if w.grantID != "" {
+		reply, _, err := w.Resolve(ctx, w.key, w.grantID)
+		if err != nil {
+			return err
+		}
+		if grant, _ := reply.([]any); len(grant) > 1 && grant[0] == int64(1) {
+			w.lease = &Lease{registers: w.Registers, key: w.key}
+			w.lease.Token, _ = grant[1].(int64)
+		}
+		w.grantID = ""
+	}
+	if w.lease != nil {
+		if _, err := w.lease.Release(ctx); err != nil {
+			return err
+		}
+		w.lease = nil
+	}
+	return nil
+}
+
+func (w *waiter) leave(ctx context.Context) error {
+	if w.joinID != "" { // The ticket must not come after this.
+		if _, _, err := w.Resolve(ctx, w.line, w.joinID); mayPass(err) {
+			return err
+		}
+		w.joinID = ""
+	}
+	if w.ticket != "" {
+		if err := w.Client.Eval(ctx, leaveLine, []string{w.line}, w.ticket, w.parting).Err(); mayPass(err) {
+			return err
+		}
+		w.ticket = ""
+	}
+	return nil
 }

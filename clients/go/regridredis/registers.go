@@ -21,22 +21,28 @@ type Result struct {
 	Value   string
 }
 
-// longestPoll keeps each step of a Wait within the client's ReadTimeout.
-const longestPoll = 400 * time.Millisecond
-
 // Get gives the version and the value.
 func (r Registers) Get(ctx context.Context, key string) (Result, error) {
 	return r.read(ctx, "REG.GET", key)
 }
 
-// Wait is Get, once the version is another. It ends with ctx.
+// Wait is Get, once the version is another. It ends with ctx, and holds no pooled connection meanwhile.
 func (r Registers) Wait(ctx context.Context, key string, version int64) (Result, error) {
-	for {
-		result, err := r.read(ctx, "REG.WAIT", key, version, millis(longestPoll))
-		if err != nil || result.Version != version {
-			return result, err
-		}
+	return r.await(ctx, key, func(present int64) bool { return present != version })
+}
+
+func (r Registers) await(ctx context.Context, key string, wanted func(version int64) bool) (Result, error) {
+	result, err := r.Get(ctx, key)
+	if err != nil || wanted(result.Version) {
+		return result, err
 	}
+	changes := listen(r.Client, key)
+	defer changes.stop()
+	for err == nil && !wanted(result.Version) {
+		changes.await(ctx, slowPoll)
+		result, err = r.Get(ctx, key)
+	}
+	return result, err
 }
 
 // Set takes IFVER and the options for an expiry.

@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// After probeAfter without a message the node must read a key, which one that is cut
-	// off cannot, though it answers PING.
+	// After probeAfter without a message the node must read a key. One that is cut off
+	// cannot, though it answers PING, confirms and refuses.
 	probeAfter     = 750 * time.Millisecond
 	probePatience  = time.Second
 	leastPatience  = 500 * time.Millisecond // for a node that is tried at the end of the timeout
 	keysPerCommand = 1000
+	nodesAsked     = 3 // for room for more keys
 )
 
 // subscriber keeps one connection's subscriptions on a node that can read their keys, so that
@@ -26,8 +27,8 @@ type subscriber struct {
 	link    *link
 	timeout time.Duration
 	keys    map[string]map[string]bool // by the prefix of their commands
-	unseen  map[string]bool            // the keys whose state the present node has yet to give
-	news    strings.Builder
+	unseen  map[string]time.Time       // the keys whose state the present node has yet to give, and since when
+	news    news
 
 	due      time.Time // when to probe, or to connect again
 	failures int
@@ -61,13 +62,20 @@ func (s *subscriber) run(c command) string {
 	if !s.active() {
 		s.servedAt = time.Now()
 	}
-	if refusal := s.try(c); refusal != "" {
-		return s.takeNews() + errorReply(masked(refusal))
-	}
 	var replies strings.Builder
-	held := s.keys[strings.TrimSuffix(name, "subscribe")]
+	family := strings.TrimSuffix(name, "subscribe")
+	held := s.keys[family]
+	added := slices.DeleteFunc(slices.Clone(c[1:]), func(key string) bool { return held[key] })
+	if refusal := s.subscribe(family, c[1:], added); refusal != "" {
+		replies.WriteString(s.takeNews() + errorReply(masked(refusal)))
+		for _, key := range added {
+			replies.WriteString(s.inProtocol(unreadable(channel{family, key}).push))
+		}
+		return replies.String()
+	}
 	for _, key := range c[1:] {
 		held[key] = true
+		s.news.forget(channel{family, key})
 		replies.WriteString(s.confirmation(name, bulk(key), len(held)))
 	}
 	return replies.String() + s.takeNews()
@@ -76,24 +84,29 @@ func (s *subscriber) run(c command) string {
 func (s *subscriber) unsubscribe(c command, family string) string {
 	held, counted, keys := s.keys[family], s.keys[strings.TrimPrefix(family, "p")], c[1:] // there are no patterns
 	if len(held) > 0 && s.link.wire != nil {
-		s.try(c)
+		if _, err := s.request(c[0], keys); err != nil {
+			s.fail(err)
+		}
 	}
+	var replies strings.Builder
+	replies.WriteString(s.takeNews())
 	if len(keys) == 0 {
 		keys = slices.Sorted(maps.Keys(held))
 	}
 	for _, key := range keys {
 		delete(held, key)
 		delete(s.unseen, key)
-		s.news.WriteString(s.confirmation(c.lower(0), bulk(key), len(counted)))
+		s.news.forget(channel{family, key})
+		replies.WriteString(s.confirmation(c.lower(0), bulk(key), len(counted)))
 	}
 	if len(keys) == 0 {
-		s.news.WriteString(s.confirmation(c.lower(0), "", len(counted)))
+		replies.WriteString(s.confirmation(c.lower(0), "", len(counted)))
 	}
 	if !s.active() {
 		s.link.drop()
 		s.failures = 0
 	}
-	return s.takeNews()
+	return replies.String()
 }
 
 // confirmation takes an encoded key, or "" for none.
@@ -116,8 +129,18 @@ func (s *subscriber) pong(c command) string {
 }
 
 func (s *subscriber) takeNews() string {
-	defer s.news.Reset()
-	return s.news.String()
+	var pushes strings.Builder
+	for push := range s.news.take(s.keys) {
+		pushes.WriteString(s.inProtocol(push))
+	}
+	return pushes.String()
+}
+
+func (s *subscriber) inProtocol(push string) string {
+	if s.link.greeting.resp3() {
+		return push
+	}
+	return "*" + push[1:]
 }
 
 // listen returns the messages that come in that time, or an error if no node has served for the whole timeout.
@@ -132,12 +155,21 @@ func (s *subscriber) listen(span time.Duration) string {
 		err = s.connect()
 	}
 	if err != nil {
-		if trouble := s.fail(err); s.failures > 1 && s.timeLeft() <= 0 {
-			s.servedAt = time.Now()
-			s.news.WriteString(errorReply(masked(trouble)))
+		if trouble := s.fail(err); s.failures > 1 && s.timeLeft() <= 0 || s.link.loginRefused {
+			return s.report(trouble)
 		}
 	}
 	return s.takeNews()
+}
+
+func (s *subscriber) report(trouble string) string {
+	s.servedAt = time.Now()
+	for family, held := range s.keys {
+		for key := range held {
+			s.news.add(unreadable(channel{family, key}))
+		}
+	}
+	return errorReply(masked(trouble)) + s.takeNews()
 }
 
 func (s *subscriber) hear(span time.Duration) error {
@@ -154,17 +186,15 @@ func (s *subscriber) hear(span time.Duration) error {
 }
 
 func (s *subscriber) note(push string) {
-	if !strings.HasPrefix(push, ">3\r\n$7\r\nmessage\r\n") && !strings.HasPrefix(push, ">3\r\n$8\r\nsmessage\r\n") {
+	if c, ok := parseConfirmation(push); ok { // What came before is older than the state that must follow ours.
+		delete(s.news.waiting, c)
+	}
+	m, ok := parseMessage(push)
+	if !ok {
 		return
 	}
-	key := wordsOf(push)[1]
-	awaited := len(s.unseen) == 0 || s.unseen[key] // Other keys' changes must not put the probe off.
-	delete(s.unseen, key)
-	if !s.link.greeting.resp3() {
-		push = "*" + push[1:]
-	}
-	s.news.WriteString(push)
-	if awaited {
+	s.news.add(m)
+	if delete(s.unseen, m.key); len(s.unseen) == 0 { // Other keys must not put the probe off.
 		s.succeed()
 	}
 }
@@ -186,22 +216,60 @@ func (s *subscriber) fail(err error) (trouble string) {
 	}
 	s.due = time.Now().Add(min(pauseAfter(s.failures), s.timeLeft()))
 	s.failures++
+	s.news.waiting = nil // They may be old by the time they are told, and the next node gives every state.
 	return s.link.broke(err)
 }
 
-// try returns a node's refusal. If none answers, the next one will be asked for whatever is subscribed by then.
-func (s *subscriber) try(c command) (refusal string) {
-	var err error
-	if s.link.wire == nil {
-		err = s.connect()
+// subscribe returns a refusal, and then has none of the added keys. If no node answers, the next will be asked for them.
+// So it will if a node has no room, unless that could crowd out other keys: then a few are asked at once.
+func (s *subscriber) subscribe(family string, keys, added []string) (refusal string) {
+	for asked := 1; ; asked++ {
+		answer, err := s.connectAndSubscribe(family, keys, added)
+		if err != nil {
+			s.fail(err)
+			return refusal
+		}
+		if refusal = answer; !hasCode(refusal, refused...) || asked == nodesAsked {
+			break
+		}
+		if s.fail(s.blame(refusal)); !s.active() {
+			return ""
+		}
 	}
-	if err == nil {
-		refusal, err = s.ask(c)
+	if refusal == "" {
+		return ""
 	}
-	if err != nil {
-		s.fail(err)
+	for _, key := range added {
+		delete(s.unseen, key)
+	}
+	if len(keys) > keysPerCommand { // the node may have taken some
+		s.link.drop()
+		s.due = time.Now()
 	}
 	return refusal
+}
+
+func (s *subscriber) connectAndSubscribe(family string, keys, added []string) (refusal string, err error) {
+	if s.link.wire == nil {
+		if err := s.connect(); err != nil {
+			return "", err
+		}
+	}
+	s.expect(added)
+	return s.request(family+"subscribe", keys)
+}
+
+func (s *subscriber) expect(keys []string) {
+	now := time.Now()
+	for _, key := range keys {
+		s.unseen[key] = now
+	}
+}
+
+// blame returns an error with which the node is left, as after a silence.
+func (s *subscriber) blame(refusal string) error {
+	s.link.proven = false
+	return errors.New(refusal)
 }
 
 func (s *subscriber) connect() error {
@@ -215,34 +283,83 @@ func (s *subscriber) connect() error {
 	if s.failures > 0 {
 		s.due = time.Now()
 	}
-	s.unseen = maps.Clone(s.keys[""])
-	maps.Copy(s.unseen, s.keys["s"])
+	s.unseen = map[string]time.Time{}
+	for _, held := range s.keys {
+		s.expect(slices.Collect(maps.Keys(held)))
+	}
 	for family, held := range s.keys {
-		for keys := range slices.Chunk(slices.Collect(maps.Keys(held)), keysPerCommand) {
-			if refusal, err := s.ask(append(command{family + "subscribe"}, keys...)); err != nil || refusal != "" {
-				return cmp.Or(err, errors.New(refusal))
-			}
+		if len(held) == 0 {
+			continue
+		}
+		if refusal, err := s.request(family+"subscribe", slices.Collect(maps.Keys(held))); err != nil || refusal != "" {
+			return cmp.Or(err, s.blame(refusal))
 		}
 	}
 	return nil
 }
 
 func (s *subscriber) probe() error {
-	var key string
-	for _, held := range []map[string]bool{s.keys["s"], s.keys[""], s.unseen} { // the last that has one
-		for key = range held {
-			break
-		}
+	key := s.keyToProbe()
+	refusal, err := s.ask(command{"EXISTS", key})
+	if hasCode(refusal, "TRYAGAIN", "NOPERM") {
+		refusal, err = s.subscribeAgain(key)
 	}
-	switch refusal, err := s.ask(command{"EXISTS", key}); {
+	switch {
 	case err != nil:
 		return err
-	case refusal != "" && !hasCode(refusal, "TRYAGAIN", "NOPERM"):
-		s.link.proven = false // the node is to blame
-		return errors.New(refusal)
+	case refusal != "":
+		return s.blame(refusal)
 	}
 	s.succeed()
 	return nil
+}
+
+// keyToProbe returns the one that has been owed longest, or else any.
+func (s *subscriber) keyToProbe() string {
+	if len(s.unseen) > 0 {
+		return slices.MinFunc(slices.Collect(maps.Keys(s.unseen)), func(a, b string) int { return s.unseen[a].Compare(s.unseen[b]) })
+	}
+	for _, held := range s.keys {
+		for key := range held {
+			return key
+		}
+	}
+	return ""
+}
+
+// subscribeAgain has the node give a key's state, or returns why not. Unlike EXISTS, this
+// needs no other right, but has the value sent.
+func (s *subscriber) subscribeAgain(key string) (refusal string, err error) {
+	name, until := "subscribe", s.patience().until(0)
+	if !s.keys[""][key] {
+		name = "ssubscribe"
+	}
+	s.expect([]string{key})
+	if refusal, err = s.ask(command{name, key}); refusal != "" || err != nil {
+		return refusal, err
+	}
+	for !s.unseen[key].IsZero() {
+		if time.Now().After(until) {
+			return "the node gave no state of a key", nil
+		}
+		owed := len(s.unseen)
+		replies, err := s.link.receive(1, 0, s.patience())
+		if err != nil {
+			return "", err
+		}
+		if s.note(replies[0]); len(s.unseen) < owed {
+			until = s.patience().until(0)
+		}
+	}
+	return "", nil
+}
+
+// request sends a command on any number of keys, and returns the first refusal.
+func (s *subscriber) request(name string, keys []string) (refusal string, err error) {
+	for at := 0; at < max(len(keys), 1) && refusal == "" && err == nil; at += keysPerCommand {
+		refusal, err = s.ask(append(command{name}, keys[at:min(at+keysPerCommand, len(keys))]...))
+	}
+	return refusal, err
 }
 
 // ask returns the command's error, if any. The PING marks the end of its replies.

@@ -1,6 +1,7 @@
 import { isUtf8 } from "node:buffer";
 import { codeOf, messageOf, unknownId } from "./errors.js";
-import { takeInTurn, tryAcquire } from "./leases.js";
+import { tryAcquire } from "./leases.js";
+import { takeInTurn } from "./line.js";
 
 /** @import { Lease } from "./leases.js" */
 /** @typedef {string | Buffer} Bytes */

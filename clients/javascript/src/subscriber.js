@@ -10,13 +10,15 @@ import { Silence } from "./wire.js";
 /** @import { Command } from "./resp.js" */
 /** @typedef {{ tell: (replies: Buffer) => void, fail: (error: Error) => void }} Audience */
 
-/** After so long without a message the node must read a key, which one that is cut off cannot, though it answers PING. */
+/** After so long without a message the node must read a key. One that is cut off cannot, though it answers PING, confirms and refuses. */
 const PROBE_AFTER = 750;
 const PATIENCE = 1000;
 /** For a node that is tried at the end of the timeout. */
 const LEAST_PATIENCE = 500;
 const KEYS_PER_COMMAND = 1000;
-const MESSAGE = /^>3\r\n\$\d\r\ns?message\r\n/;
+/** For room for more keys. */
+const NODES_ASKED = 3;
+const PUSH = /^>3\r\n\$\d+\r\n(s?)(message|subscribe)\r\n/;
 
 /**
  * Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change.
@@ -25,10 +27,12 @@ const MESSAGE = /^>3\r\n\$\d\r\ns?message\r\n/;
 export class Subscriber {
   /** By the prefix of their commands. @type {Record<string, Set<string>>} */
   #keys = { "": new Set(), s: new Set() };
-  /** The keys whose state the present node has yet to give. @type {Set<string>} */
+  /** The keys whose state the present node has yet to give, oldest first. @type {Set<string>} */
   #unseen = new Set();
-  /** @type {Buffer[]} */
-  #news = [];
+  /** The newest message, by family and key. @type {Map<string, { family: string, key: string, version: number, push: Buffer }>} */
+  #news = new Map();
+  /** The version that the caller has, by family and key. @type {Map<string, number>} */
+  #told = new Map();
   /** When to probe. */
   #due = 0;
   #failures = 0;
@@ -77,6 +81,7 @@ export class Subscriber {
   reset() {
     return this.#cutIn(async () => {
       this.#keys = { "": new Set(), s: new Set() };
+      this.#told.clear();
       this.#link.drop();
     });
   }
@@ -94,31 +99,39 @@ export class Subscriber {
     return (this.#turn = this.#turn.then(work).then(() => this.#tellNews()));
   }
 
+  /** Leaves out what the caller has already, or has not subscribed to. */
   #tellNews() {
-    for (const push of this.#news.splice(0)) {
+    for (const [channel, { family, key, version, push }] of this.#news) {
+      this.#news.delete(channel);
+      if (!this.#keys[family].has(key) || this.#told.get(channel) === version) continue;
+      this.#told.set(channel, version);
       this.#audience.tell(this.#greeting.resp3 ? push : Buffer.concat([Buffer.from("*"), push.subarray(1)]));
     }
   }
 
   /** @param {string} name @param {string[]} keys */
   async #subscribe(name, keys) {
-    const held = this.#keys[name.replace("subscribe", "")];
+    const family = name.replace("subscribe", "");
     if (!this.active) this.#servedAt = performance.now();
-    const refusal = await this.#try([name, ...keys]);
-    if (refusal) this.#audience.tell(errorReply(masked(refusal)));
-    else for (const key of keys) this.#confirm(name, key, held.add(key).size);
+    const refusal = await this.#try(family, keys);
+    if (refusal) return this.#audience.tell(errorReply(masked(refusal)));
+    for (const key of keys) {
+      this.#told.delete(`${family} ${key}`);
+      this.#confirm(name, key, this.#keys[family].add(key).size);
+    }
   }
 
   /** @param {string} name @param {string[]} keys */
   async #unsubscribe(name, keys) {
     const family = this.#keys[name.replace("unsubscribe", "")];
     const [held, counted] = [family ?? new Set(), family ?? this.#keys[""]]; // there are no patterns
-    if (held.size > 0 && this.#link.wire) await this.#try([name, ...keys]);
+    if (held.size > 0 && this.#link.wire) await this.#request(name, keys).catch((error) => this.#fail(error));
     this.#tellNews();
     if (keys.length + held.size === 0) this.#confirm(name, undefined, counted.size);
     for (const key of keys.length > 0 ? keys : [...held]) {
       held.delete(key);
       this.#unseen.delete(key);
+      this.#told.delete(`${name.replace("unsubscribe", "")} ${key}`);
       this.#confirm(name, key, counted.size);
     }
     if (!this.active) {
@@ -162,6 +175,7 @@ export class Subscriber {
       const trouble = this.#fail(error);
       if ((this.#failures > 1 && this.#timeLeft <= 0) || this.#link.loginRefused) {
         this.#servedAt = performance.now();
+        this.#told.clear();
         this.#audience.fail(new Error(trouble));
       }
     }
@@ -182,10 +196,14 @@ export class Subscriber {
 
   /** @param {Buffer} push */
   #note(push) {
-    if (!MESSAGE.test(push.toString("latin1", 0, 20))) return;
-    this.#news.push(push);
-    // Other keys' changes must not put the probe off.
-    if (this.#unseen.size === 0 || this.#unseen.delete(wordsOf(push)[1])) this.#succeed();
+    const [, family, kind] = PUSH.exec(push.toString("latin1", 0, 24)) ?? [];
+    // What came before a confirmation is older than the state that must follow ours.
+    if (kind === "subscribe") this.#news.delete(`${family} ${wordsOf(push.subarray(0, push.lastIndexOf(":")))[1]}`);
+    if (kind !== "message") return;
+    const [, key, state] = wordsOf(push);
+    this.#news.set(`${family} ${key}`, { family, key, version: Number(/^\d+ /.exec(state)?.[0] ?? 0), push });
+    this.#unseen.delete(key);
+    if (this.#unseen.size === 0) this.#succeed(); // other keys must not put the probe off
   }
 
   /** A node may read some keys and not others. It then closes the connection, and must not count as having served. */
@@ -200,18 +218,34 @@ export class Subscriber {
   #fail(error) {
     // A process that was kept from listening has lost no time.
     if (this.#failures++ === 0) this.#servedAt = Math.max(this.#servedAt, performance.now() - PROBE_AFTER - PATIENCE);
+    this.#news.clear(); // they may be old by the time they are told, and the next node gives every state
     return this.#link.broke(error);
   }
 
-  /** Gives a node's refusal. If none answers, the next one will be asked for whatever is subscribed by then. @param {Command} command */
-  async #try(command) {
-    try {
-      if (!this.#link.wire) await this.#connect();
-      return await this.#ask(command);
-    } catch (error) {
-      this.#fail(error);
-      return "";
+  /**
+   * Gives a refusal, and then has none of the keys. If no node answers, the next will be asked for them.
+   * So it will if a node has no room, unless that could crowd out other keys: then a few are asked at once.
+   * @param {string} family @param {string[]} keys
+   */
+  async #try(family, keys) {
+    const added = keys.filter((key) => !this.#keys[family].has(key));
+    let refusal = "";
+    for (let asked = 1; ; asked++) {
+      try {
+        if (!this.#link.wire) await this.#connect();
+        for (const key of added) this.#unseen.add(key);
+        refusal = await this.#request(`${family}subscribe`, keys);
+      } catch (error) {
+        this.#fail(error);
+        return refusal;
+      }
+      if (!["TRYAGAIN", "CLUSTERDOWN"].includes(codeOf(refusal)) || asked === NODES_ASKED) break;
+      this.#fail(new Silence(refusal));
+      if (!this.active) return "";
     }
+    if (refusal) for (const key of added) this.#unseen.delete(key);
+    if (refusal && keys.length > KEYS_PER_COMMAND) this.#link.drop(); // the node may have taken some
+    return refusal;
   }
 
   async #connect() {
@@ -220,18 +254,40 @@ export class Subscriber {
     this.#due = performance.now() + (this.#failures > 0 ? 0 : PROBE_AFTER);
     this.#unseen = new Set([...this.#keys[""], ...this.#keys.s]);
     for (const [family, held] of Object.entries(this.#keys)) {
-      for (const keys = [...held]; keys.length > 0; ) {
-        const refusal = await this.#ask([`${family}subscribe`, ...keys.splice(0, KEYS_PER_COMMAND)]);
-        if (refusal) throw new Error(refusal);
-      }
+      const refusal = held.size > 0 && (await this.#request(`${family}subscribe`, [...held]));
+      if (refusal) throw new Silence(refusal); // as with silence, the node is to blame
     }
   }
 
   async #probe() {
     const [key] = [this.#unseen, this.#keys[""]].find((keys) => keys.size > 0) ?? this.#keys.s;
-    const refusal = await this.#ask(["EXISTS", key]);
-    if (refusal && !["TRYAGAIN", "NOPERM"].includes(codeOf(refusal))) throw new Silence(refusal); // as with silence, the node is to blame
+    let refusal = await this.#ask(["EXISTS", key]);
+    if (["TRYAGAIN", "NOPERM"].includes(codeOf(refusal))) refusal = await this.#subscribeAgain(key);
+    if (refusal) throw new Silence(refusal);
     this.#succeed();
+  }
+
+  /** Has the node give a key's state, or tells why not. Unlike EXISTS, this needs no other right, but has the value sent. @param {string} key */
+  async #subscribeAgain(key) {
+    let until = performance.now() + this.#patience;
+    this.#unseen.add(key);
+    const refusal = await this.#ask([this.#keys[""].has(key) ? "subscribe" : "ssubscribe", key]);
+    while (!refusal && this.#unseen.has(key)) {
+      if (performance.now() > until) return "the node gave no state of a key";
+      const owed = this.#unseen.size;
+      this.#note((await this.#link.receive(1, this.#patience))[0]);
+      if (this.#unseen.size < owed) until = performance.now() + this.#patience;
+    }
+    return refusal;
+  }
+
+  /** Sends a command on any number of keys, and gives the first refusal. @param {string} name @param {string[]} keys */
+  async #request(name, keys) {
+    for (let at = 0; at < Math.max(keys.length, 1); at += KEYS_PER_COMMAND) {
+      const refusal = await this.#ask([name, ...keys.slice(at, at + KEYS_PER_COMMAND)]);
+      if (refusal) return refusal;
+    }
+    return "";
   }
 
   /** Gives the command's error, if any. The PING marks the end of its replies. @param {Command} command */

@@ -10,8 +10,9 @@ import redis
 import redis.asyncio
 
 from ._errors import code_of, unknown_id
-from ._leases import Hold, LeaseLost, Send, Text, millis, take_in_turn, try_acquire
+from ._leases import Hold, LeaseLost, Send, Text, millis, try_acquire
 from ._link import run_blocking
+from ._waiting import AsyncWait, BlockingWait
 
 
 class Register(NamedTuple):
@@ -88,6 +89,7 @@ class AsyncLease(_Granted):
 
 class Registers:
     def __init__(self, client: redis.Redis | redis.RedisCluster) -> None:
+        self._client = client
         self._send: Any = client.execute_command
 
     async def _send_blocking(self, *words: Any) -> Any:
@@ -133,7 +135,7 @@ class Registers:
 
         This raises TimeoutError if the lease is still held after wait seconds, and LeaseLost if it ended before the block.
         """
-        hold = run_blocking(take_in_turn(self._send_blocking, key, holder, ttl, wait))
+        hold = BlockingWait(self._client).take(key, holder, ttl, wait)
         done = threading.Event()
 
         async def pause(seconds: float) -> bool:
@@ -153,6 +155,7 @@ class AsyncRegisters:
     """The methods of regrid_redis.Registers, as coroutines."""
 
     def __init__(self, client: redis.asyncio.Redis | redis.asyncio.RedisCluster) -> None:
+        self._client = client
         self._send: Any = client.execute_command
 
     async def get(self, key: Text) -> Register:
@@ -183,7 +186,7 @@ class AsyncRegisters:
 
     @contextlib.asynccontextmanager
     async def lease(self, key: Text, holder: Text, ttl: float, *, wait: float | None = None) -> AsyncIterator[AsyncLease]:
-        hold = await take_in_turn(self._send, key, holder, ttl, wait)
+        hold = await AsyncWait(self._client).take(key, holder, ttl, wait)
         keeper = asyncio.create_task(hold.keep(ttl, asyncio.sleep))
         try:
             yield AsyncLease(hold)

@@ -9,11 +9,13 @@ from ._greeting import Greeting
 from ._link import Link, pause_after
 from ._resp import Command, bulk, error_of, error_reply, words_of
 
-# After so long without a message the node must read a key, which one that is cut off cannot, though it answers PING.
+# After so long without a message the node must read a key. One that is cut off cannot, though it answers PING, confirms and refuses.
 _PROBE_AFTER = 0.75
 _PATIENCE = 1.0
 _LEAST_PATIENCE = 0.5  # for a node that is tried at the end of the timeout
 _KEYS_PER_COMMAND = 1000
+_NODES_ASKED = 3  # for room for more keys
+_CONFIRMATIONS = (b">3\r\n$9\r\nsubscribe\r\n", b">3\r\n$10\r\nssubscribe\r\n")
 _MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
 
 
@@ -23,8 +25,10 @@ class Subscriber:
     def __init__(self, link: Link, greeting: Greeting, timeout: float) -> None:
         self._link, self._greeting, self._timeout = link, greeting, timeout
         self._keys: dict[bytes, dict[bytes, None]] = {b"": {}, b"s": {}}  # by the prefix of their commands
-        self._unseen: set[bytes] = set()  # the keys whose state the present node has yet to give
-        self._news: list[bytes] = []
+        self._unseen: dict[bytes, None] = {}  # the keys whose state the present node has yet to give, oldest first
+        # By family and key: the newest message with its version, and the version that the caller has.
+        self._news: dict[tuple[bytes, bytes], tuple[bytes, bytes]] = {}
+        self._told: dict[tuple[bytes, bytes], bytes] = {}
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
         self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
@@ -50,12 +54,14 @@ class Subscriber:
             return await self._unsubscribe(name, command[1:])
         if not self.active:
             self._served_at = time.monotonic()
-        held, earlier = self._keys[name.removesuffix(b"subscribe")], self._take_news()
-        if refusal := await self._try(command):
+        family = name.removesuffix(b"subscribe")
+        held, earlier = self._keys[family], self._take_news()
+        if refusal := await self._subscribe(family, command[1:]):
             return earlier + self._take_news() + error_reply(masked(refusal))
         confirmations = []
         for key in command[1:]:
             held[key] = None
+            self._told.pop((family, key), None)
             confirmations.append(self._confirmation(name, key, len(held)))
         return earlier + b"".join(confirmations) + self._take_news()
 
@@ -63,18 +69,22 @@ class Subscriber:
         family = name.removesuffix(b"unsubscribe")
         held = self._keys.get(family, {})  # there are no patterns
         if held and self._link.address:
-            await self._try([name, *keys])
-        confirmations = []
+            try:
+                await self._request(name, keys)
+            except OSError as error:
+                self._fail(error)
+        news, confirmations = self._take_news(), []
         counted = self._keys.get(family, self._keys[b""])
         for key in keys or list(held):
             held.pop(key, None)
-            self._unseen.discard(key)
+            self._unseen.pop(key, None)
+            self._told.pop((family, key), None)
             confirmations.append(self._confirmation(name, key, len(counted)))
         confirmations = confirmations or [self._confirmation(name, None, len(counted))]
         if not self.active:
             self._link.drop()
             self._failures = 0
-        return self._take_news() + b"".join(confirmations)
+        return news + b"".join(confirmations)
 
     def _confirmation(self, name: bytes, key: bytes | None, count: int) -> bytes:
         start, null = (b">", b"_\r\n") if self._greeting.resp3 else (b"*", b"$-1\r\n")
@@ -86,8 +96,13 @@ class Subscriber:
         return b"*2\r\n" + bulk(b"pong") + bulk(b"".join(arguments))
 
     def _take_news(self) -> bytes:
-        news, self._news = self._news, []
-        return b"".join(news)
+        """Leave out what the caller has already, or has not subscribed to."""
+        news, self._news, pushes = self._news, {}, []
+        for (family, key), (version, push) in news.items():
+            if key in self._keys[family] and self._told.get((family, key)) != version:
+                self._told[family, key] = version
+                pushes.append(push if self._greeting.resp3 else b"*" + push[1:])
+        return b"".join(pushes)
 
     async def listen(self, seconds: float) -> bytes:
         """Return the messages that come in that time, or an error if no node has served for the whole timeout."""
@@ -102,8 +117,8 @@ class Subscriber:
         except OSError as error:
             trouble = self._fail(error)
             if self._failures > 1 and self._time_left <= 0:
-                self._served_at = time.monotonic()
-                self._news.append(error_reply(masked(trouble)))
+                self._served_at, self._told = time.monotonic(), {}
+                return error_reply(masked(trouble))
         return self._take_news()
 
     async def _hear(self, seconds: float) -> None:
@@ -113,13 +128,16 @@ class Subscriber:
             await self._probe()
 
     def _note(self, push: bytes) -> None:
-        if push.startswith(_MESSAGES):
-            self._news.append(push if self._greeting.resp3 else b"*" + push[1:])
-            if self._unseen:
-                if (key := words_of(push)[1]) not in self._unseen:
-                    return  # other keys' changes must not put the probe off
-                self._unseen.remove(key)
-            self._succeed()
+        if push.startswith(_CONFIRMATIONS):  # what came before is older than the state that must follow ours
+            name, key = words_of(push[: push.rindex(b":")])
+            self._news.pop((name.removesuffix(b"subscribe"), key), None)
+        elif push.startswith(_MESSAGES):
+            name, key, state = words_of(push)
+            stamp, present, _ = state[:32].partition(b" ")
+            self._news[name.removesuffix(b"message"), key] = stamp if present else b"0", push
+            self._unseen.pop(key, None)
+            if not self._unseen:  # other keys must not put the probe off
+                self._succeed()
 
     def _succeed(self) -> None:
         """A node may read some keys and not others. It then closes the connection, and must not count as having served."""
@@ -133,34 +151,74 @@ class Subscriber:
             self._served_at = max(self._served_at, time.monotonic() - _PROBE_AFTER - _PATIENCE)
         self._due = time.monotonic() + min(pause_after(self._failures), self._time_left)
         self._failures += 1
+        self._news.clear()  # they may be old by the time they are told, and the next node gives every state
         return self._link.broke(error)
 
-    async def _try(self, command: Command) -> str:
-        """Return a node's refusal. If none answers, the next one will be asked for whatever is subscribed by then."""
-        try:
-            if not self._link.address:
-                await self._connect()
-            return await self._ask(command)
-        except OSError as error:
-            self._fail(error)
-            return ""
+    async def _subscribe(self, family: bytes, keys: Command) -> str:
+        """Return a refusal, and then have none of the keys. If no node answers, the next will be asked for them.
+
+        So it will if a node has no room, unless that could crowd out other keys: then a few are asked at once.
+        """
+        refusal, new = "", [key for key in keys if key not in self._keys[family]]
+        for asked in range(1, _NODES_ASKED + 1):
+            try:
+                if not self._link.address:
+                    await self._connect()
+                self._unseen.update(dict.fromkeys(new))
+                refusal = await self._request(family + b"subscribe", keys)
+            except OSError as error:
+                self._fail(error)
+                return refusal
+            if code_of(refusal) not in ("TRYAGAIN", "CLUSTERDOWN") or asked == _NODES_ASKED:
+                break
+            self._fail(TimeoutError(refusal))
+            if not self.active:
+                return ""
+        if refusal:
+            for key in new:
+                self._unseen.pop(key, None)
+            if len(keys) > _KEYS_PER_COMMAND:  # the node may have taken some
+                self._link.drop()
+                self._due = 0
+        return refusal
 
     async def _connect(self) -> None:
         await self._link.ready(self._patience)
         await self._link.ask([[b"HELLO", b"3"]], self._patience)
         self._due = time.monotonic() + (0 if self._failures else _PROBE_AFTER)
-        self._unseen = {key for held in self._keys.values() for key in held}
+        self._unseen = {key: None for held in self._keys.values() for key in held}
         for family, held in self._keys.items():
-            keys = list(held)
-            for at in range(0, len(keys), _KEYS_PER_COMMAND):
-                if refusal := await self._ask([family + b"subscribe", *keys[at : at + _KEYS_PER_COMMAND]]):
-                    raise ConnectionError(refusal)
+            if held and (refusal := await self._request(family + b"subscribe", list(held))):
+                raise TimeoutError(refusal)  # as with silence, the node is to blame
 
     async def _probe(self) -> None:
-        refusal = await self._ask([b"EXISTS", next(key for held in (self._unseen, *self._keys.values()) for key in held)])
-        if refusal and code_of(refusal) not in ("TRYAGAIN", "NOPERM"):
-            raise TimeoutError(refusal)  # as with silence, the node is to blame
+        key = next(key for held in (self._unseen, *self._keys.values()) for key in held)
+        refusal = await self._ask([b"EXISTS", key])
+        if code_of(refusal) in ("TRYAGAIN", "NOPERM"):
+            refusal = await self._subscribe_again(key)
+        if refusal:
+            raise TimeoutError(refusal)
         self._succeed()
+
+    async def _subscribe_again(self, key: bytes) -> str:
+        """Have the node give a key's state, or return why not. Unlike EXISTS, this needs no other right, but has the value sent."""
+        self._unseen[key], until = None, time.monotonic() + self._patience
+        refusal = await self._ask([b"subscribe" if key in self._keys[b""] else b"ssubscribe", key])
+        while not refusal and key in self._unseen:
+            if time.monotonic() > until:
+                return "the node gave no state of a key"
+            owed = len(self._unseen)
+            self._note(await self._link.receive(self._patience))
+            if len(self._unseen) < owed:
+                until = time.monotonic() + self._patience
+        return refusal
+
+    async def _request(self, name: bytes, keys: Command) -> str:
+        """Send a command on any number of keys, and return the first refusal."""
+        for at in range(0, max(len(keys), 1), _KEYS_PER_COMMAND):
+            if refusal := await self._ask([name, *keys[at : at + _KEYS_PER_COMMAND]]):
+                return refusal
+        return ""
 
     async def _ask(self, command: Command) -> str:
         """Return the command's error, if any. The PING marks the end of its replies."""

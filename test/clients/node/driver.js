@@ -22,7 +22,7 @@ function openIORedis({ kind, addr, password }, settings, natMap) {
     send: async (commands) =>
       (await commands.reduce((pipeline, command) => pipeline.call(...command), client.pipeline()).exec()).map(([error, value]) => error ?? value),
     async subscribe(keys, tell) {
-      client.on("message", (_, message) => tell(valueOf(message)));
+      client.on("message", (key, message) => tell(key, message));
       await client.subscribe(...keys);
     },
     close: () => client.disconnect(),
@@ -43,7 +43,7 @@ async function openNodeRedis({ kind, addr, password }, settings, nodeAddressMap)
     registers: forNodeRedis.registers(client),
     setPassword: (next) => (password = next),
     send: (commands) => Promise.all(commands.map((command) => sendOne(command).catch((error) => error))),
-    subscribe: (keys, tell) => client.subscribe(keys, (message) => tell(valueOf(message))),
+    subscribe: (keys, tell) => client.subscribe(keys, (message, key) => tell(key, message)),
     close: () => client.destroy(),
   };
 }
@@ -67,13 +67,15 @@ const operations = {
   wait: async (request, driven) => (await driven.registers.wait(request.key, request.version, 3_600_000)).value,
   async subscribe(request, driven, tell) {
     driven.onError = tell;
-    await driven.subscribe([request.otherKey, request.key].filter(Boolean), tell);
+    await driven.subscribe([...(request.otherKey?.split(" ") ?? []), request.key], (key, message) => key === request.key && tell(valueOf(message)));
   },
-  lease: (request, driven, tell) =>
-    driven.registers.withLease(request.key, request.client, request.ttl, (lease) => {
+  lease(request, driven, tell) {
+    const work = (lease) => {
       tell(lease.token);
-      return new Promise((resolve) => (driven.leave = resolve));
-    }),
+      return new Promise((resolve) => (request.hold ? setTimeout(resolve, request.hold) : (driven.leave = resolve)));
+    };
+    return driven.registers.withLease(request.key, request.client, request.ttl, work, { signal: request.wait && AbortSignal.timeout(request.wait) });
+  },
   leave: (_, driven) => driven.leave(),
   disconnect: (_, driven) => driven.client.disconnect(true),
   close: (_, driven) => driven.close(),

@@ -56,6 +56,9 @@ class Driven(redis.CredentialProvider):
             options["credential_provider"] = self
         if mapping := {split(hidden): split(shown) for hidden, shown in request.get("map", {}).items()}:
             options["address_remap"] = lambda address: mapping.get(address, address)
+        if "pool" in request and not self.cluster:  # a cluster client's pools do not queue
+            library = redis if self.blocking else redis.asyncio
+            options = {"connection_pool": library.BlockingConnectionPool(max_connections=request["pool"], **options)}
         package = regrid_redis if self.blocking else regrid_redis.asyncio
         stock = await asyncio.to_thread(KINDS[request["kind"]], **options) if self.blocking else KINDS[request["kind"]](**options)
         self.client = package.exactly_once(stock, discover=not request.get("noDiscovery"))
@@ -82,15 +85,18 @@ class Driven(redis.CredentialProvider):
 
     async def subscribe(self, request: Request, tell: Tell) -> None:
         subscription = self.client.pubsub(ignore_subscribe_messages=True)
-        await self.call(subscription.subscribe, *filter(None, [request.get("otherKey"), request["key"]]))
+        await self.call(subscription.subscribe, *request.get("otherKey", "").split(), request["key"])
         while not self.closed:
-            if message := await self.call(subscription.get_message, timeout=0.5):
+            if (message := await self.call(subscription.get_message, timeout=0.5)) and message["channel"] == request["key"]:
                 tell(message["data"].partition(" ")[2])
 
     async def lease(self, request: Request, tell: Tell) -> None:
-        block = self.registers.lease(request["key"], request["client"], request["ttl"] / 1000)
-        tell((await self.call(block.__enter__ if self.blocking else block.__aenter__)).token)
-        await self.left.wait()
+        wait = request["wait"] / 1000 if "wait" in request else None
+        block = self.registers.lease(
+            request["key"], request["client"], request["ttl"] / 1000, wait=wait if self.blocking else None
+        )
+        tell((await (self.call(block.__enter__) if self.blocking else asyncio.wait_for(block.__aenter__(), wait))).token)
+        await (asyncio.sleep(request["hold"] / 1000) if "hold" in request else self.left.wait())
         await self.call(block.__exit__ if self.blocking else block.__aexit__, None, None, None)
 
     async def leave(self, *_: object) -> None:

@@ -15,13 +15,15 @@ type request struct {
 	Client string `json:"client"`
 	// Op is one of these, and gets one answer unless it says otherwise.
 	//
-	//	open        makes a client of Kind, with Addr, Timeout, Password, Map and NoDiscovery
+	//	open        makes a client of Kind, with Addr, Timeout, Password, Map, NoDiscovery and a Pool of so many connections
 	//	password    changes what the client's provider gives
 	//	send        sends Commands, as a pipeline if there are several
 	//	resolve     settles ID on Key
 	//	wait        waits until Key has another Version, and gives the value
-	//	subscribe   answers with each value of Key, and of OtherKey if that is set, and each error
+	//	subscribe   answers with each value of Key, and each error. It also watches the keys in OtherKey, which has
+	//	            spaces between. With Stream, it reads as from go-redis's Channel.
 	//	lease       answers with the token once it holds Key for TTL, and again, perhaps with an error, after leave
+	//	            or Hold. It gives up after Wait.
 	//	leave       ends that block
 	//	disconnect  has the library close its connections
 	//	close       ends the client
@@ -29,7 +31,7 @@ type request struct {
 
 	Kind        string            `json:"kind,omitempty"`
 	Addr        string            `json:"addr,omitempty"`
-	Timeout     int64             `json:"timeout,omitempty"` // in milliseconds, as is TTL
+	Timeout     int64             `json:"timeout,omitempty"` // in milliseconds, as are TTL, Wait and Hold
 	Password    string            `json:"password,omitempty"`
 	Map         map[string]string `json:"map,omitempty"`
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
@@ -39,6 +41,10 @@ type request struct {
 	ID          string            `json:"id,omitempty"`
 	Version     uint64            `json:"version,omitempty"`
 	TTL         int64             `json:"ttl,omitempty"`
+	Wait        int64             `json:"wait,omitempty"`
+	Hold        int64             `json:"hold,omitempty"`
+	Pool        int               `json:"pool,omitempty"`
+	Stream      bool              `json:"stream,omitempty"`
 }
 
 // answer is a line of a driver's output.

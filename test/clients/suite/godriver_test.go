@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,8 +57,10 @@ func (d *goDriver) serve(r request) {
 		value, err := c.Wait(ctx, r.Key, r.Version)
 		tell(resultOf(string(value.Data), err))
 	case "subscribe":
-		for change, err := range c.Watch(ctx, cmp.Or(r.OtherKey, r.Key), r.Key) {
-			tell(resultOf(string(change.Data), err))
+		for change, err := range c.Watch(ctx, strings.Fields(r.OtherKey+" "+r.Key)...) {
+			if err != nil || change.Key == r.Key {
+				tell(resultOf(string(change.Data), err))
+			}
 		}
 	case "lease":
 		tell(resultOf(nil, c.hold(ctx, r, tell)))
@@ -101,11 +104,16 @@ func (c *driven) send(ctx context.Context, command []string) (any, error) {
 }
 
 func (c *driven) hold(ctx context.Context, r request, tell func(...result)) error {
-	lease, err := c.Acquire(ctx, r.Key, r.Client, time.Duration(r.TTL)*time.Millisecond)
+	waiting, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
+	defer cancel()
+	lease, err := c.Acquire(waiting, r.Key, r.Client, time.Duration(r.TTL)*time.Millisecond)
 	if err != nil {
 		return err
 	}
 	tell(result{Value: lease.Token()})
-	<-c.leave
+	select {
+	case <-c.leave:
+	case <-time.After(cmp.Or(time.Duration(r.Hold)*time.Millisecond, time.Hour)):
+	}
 	return errors.Join(lease.Err(), lease.Release(ctx))
 }

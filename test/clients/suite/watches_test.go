@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
-// This file has the cases on subscriptions and leases.
+// This file has the cases on subscriptions.
 
 func (s *scene) write(value string) (version uint64) {
 	result, err := s.direct.Set(s.Context(), s.key, []byte(value))
@@ -83,9 +84,12 @@ func frozenWait(s *scene) {
 	s.awaitValue(answers, "new")
 }
 
-func blindSubscriber(s *scene) {
+func blindSubscriber(s *scene) { s.goBlind(request{}) }
+func blindStream(s *scene)     { s.goBlind(request{Stream: true}) }
+
+func (s *scene) goBlind(r request) {
 	s.open(request{Timeout: brief.Milliseconds()})
-	answers, _ := s.subscribe(request{})
+	answers, _ := s.subscribe(r)
 	for _, p := range s.proxies {
 		p.Mute(s.key)
 	}
@@ -135,6 +139,11 @@ func keyBehindABusyOne(s *scene) {
 	})
 	node.CutAll()
 	s.write("new")
+	s.awaitBehind(busy, answers)
+}
+
+// awaitBehind keeps changing another key until the new value comes.
+func (s *scene) awaitBehind(busy string, answers <-chan []result) {
 	s.eventually("the value comes", func() bool {
 		_, err := s.direct.Add(s.Context(), busy, 1)
 		must(s.T, err)
@@ -171,89 +180,84 @@ func keyWithoutMajority(s *scene) {
 	s.awaitError(answers)
 }
 
-const leaseTime = 3 * time.Second
-
-func leaseRenews(s *scene) {
-	s.open(request{})
-	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
-	s.want(s.next(answers), "ok")
-	s.inTurn(pass, cutAfter)
-	time.Sleep(leaseTime + leaseTime/3)
-	s.wantValue(s.key)
-	s.do(request{Op: "leave"})
-	s.want(s.next(answers), "ok")
-	s.wantValue("")
-}
-
-// In leaseWaitsInLine seven stand before the client, and never take their turn.
-func leaseWaitsInLine(s *scene) {
-	const ticket, turns = "ticket--", 300 * time.Millisecond
-	ctx, line := s.Context(), "regrid-line:{"+s.key+"}"
-	readLine := func() string {
-		value, err := s.direct.Get(ctx, line)
-		must(s.T, err)
-		return string(value.Data)
-	}
-	first, err := s.direct.TryAcquire(ctx, s.key, "first", time.Hour)
-	must(s.T, err)
-	_, err = s.direct.Set(ctx, line, []byte(strings.Repeat(ticket, 7)))
-	must(s.T, err)
-	s.open(request{})
-	answers := s.start(request{Op: "lease", TTL: time.Minute.Milliseconds()})
-	s.eventually("it joins the line", func() bool { return len(readLine()) == 8*len(ticket) })
-	_, err = s.direct.Exec(ctx, "APPEND", line, "behind--")
-	must(s.T, err)
-
-	released := time.Now()
-	must(s.T, first.Release(ctx))
-	s.want(s.next(answers), "ok")
-	if waited := time.Since(released); waited < turns {
-		s.Errorf("it left those before it only %v", waited)
-	}
-	s.eventually("only the one behind it is left", func() bool { return readLine() == "behind--" })
-	s.do(request{Op: "leave"})
-	s.want(s.next(answers), "ok")
-}
-
-// holdsAfter has the first write with each word run at once, while its reply is withheld for so long.
-// The lease must be held when its block begins.
-func (s *scene) holdsAfter(delays map[string]time.Duration) {
-	_, err := s.direct.Set(s.Context(), "regrid-line:{"+s.key+"}", []byte("ticket--"))
-	must(s.T, err)
-	s.open(request{})
-	withheldUntil := map[string]time.Time{}
-	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
-		for _, word := range command {
-			if delay, ok := delays[word]; ok && s.isWrite(command) {
-				delete(delays, word)
-				withheldUntil[command[1]] = time.Now().Add(delay)
-				return cutAfter
-			}
+// atFirstSubscriber has the first node that gets a subscription to the key do that to each command from then on.
+func (s *scene) atFirstSubscriber(fault func(*proxy.Proxy, proxy.Command) proxy.Action) {
+	var node *proxy.Proxy
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if node == nil && command.Is("SUBSCRIBE") && slices.Contains(command, s.key) {
+			node = c.Proxy
 		}
-		if slices.ContainsFunc(command, func(id string) bool { return time.Now().Before(withheldUntil[id]) }) {
-			return proxy.Refuse("TRYAGAIN busy")
+		if c.Proxy == node {
+			return fault(node, command)
 		}
 		return pass
 	})
-	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
-	s.want(s.next(answers), "ok")
-	s.wantValue(s.key)
-	s.do(request{Op: "leave"})
-	s.want(s.next(answers), "ok")
 }
 
-func leaseComesLate(s *scene) {
-	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3})
-}
-
-func lineIsSlow(s *scene) { s.holdsAfter(map[string]time.Duration{"won": leaseTime * 4 / 3}) }
-
-func leaseLost(s *scene) {
+// In newKeyOutOfReach the node never gives the key's first state, and keeps the connection.
+func newKeyOutOfReach(s *scene) {
 	s.open(request{})
-	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
-	s.want(s.next(answers), "ok")
-	_, err := s.direct.Delete(s.Context(), s.key)
-	must(s.T, err)
-	s.do(request{Op: "leave"})
-	s.want(s.next(answers), "refused")
+	s.write("new")
+	s.atFirstSubscriber(func(node *proxy.Proxy, command proxy.Command) proxy.Action {
+		if node.Mute(s.key); command.Is("EXISTS", s.key) {
+			return cutOff(command)
+		}
+		return pass
+	})
+	busy := "other:" + s.key
+	s.awaitBehind(busy, s.start(request{Op: "subscribe", OtherKey: busy}))
+}
+
+func mayNotProbe(command proxy.Command) proxy.Action {
+	if command.Is("EXISTS") {
+		return proxy.Refuse("NOPERM this user has no right to that command")
+	}
+	return pass
+}
+
+func probeRefused(s *scene) { s.followsAfter(mayNotProbe) }
+
+func probeIsQuiet(s *scene) {
+	s.open(request{})
+	answers, _ := s.subscribe(request{})
+	again := 0
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("SUBSCRIBE") {
+			again++
+		}
+		return mayNotProbe(command)
+	})
+	s.eventually("it subscribes again, twice", func() bool { return locked(s, func() bool { return again >= 2 }) })
+	s.write("new")
+	s.eventually("the value comes", func() bool {
+		value := s.next(answers)[0].Value
+		if value == "old" {
+			s.Fatal("a state came twice")
+		}
+		return value == "new"
+	})
+}
+
+func noRoomToWatch(s *scene) {
+	s.open(request{})
+	s.write("new")
+	s.atFirstSubscriber(func(_ *proxy.Proxy, command proxy.Command) proxy.Action {
+		if command.Is("SUBSCRIBE") {
+			return proxy.Refuse("ERR TRYAGAIN this node watches as many keys as it can")
+		}
+		return pass
+	})
+	s.awaitValue(s.start(request{Op: "subscribe"}), "new")
+}
+
+// manyKeys names them all at once, as the libraries do when they connect anew.
+func manyKeys(s *scene) {
+	s.open(request{})
+	var others []string
+	for i := range 1100 {
+		others = append(others, fmt.Sprint("many:", i))
+	}
+	answers, _ := s.subscribe(request{OtherKey: strings.Join(others, " ")})
+	s.write("new")
+	s.awaitValue(answers, "new")
 }

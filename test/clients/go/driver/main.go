@@ -2,8 +2,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log"
 	"os"
 	"strings"
@@ -18,8 +20,9 @@ import (
 type request struct {
 	N                                                   int
 	Client, Op, Kind, Addr, Password, Key, OtherKey, ID string
-	Timeout, TTL, Version                               int64
-	NoDiscovery                                         bool
+	Timeout, TTL, Version, Wait, Hold                   int64
+	Pool                                                int
+	NoDiscovery, Stream                                 bool
 	Commands                                            [][]any
 }
 
@@ -64,7 +67,7 @@ func open(r request) *driven {
 	d.password.Store(r.Password)
 	d.Client = redis.NewUniversalClient(regridredis.ExactlyOnceWith(&redis.UniversalOptions{
 		Addrs: []string{r.Addr}, IsClusterMode: strings.HasSuffix(r.Kind, "cluster"), ReadTimeout: time.Duration(r.Timeout) * time.Millisecond,
-		CredentialsProvider: func() (string, string) { return "", d.password.Load().(string) },
+		PoolSize: r.Pool, CredentialsProvider: func() (string, string) { return "", d.password.Load().(string) },
 	}, regridredis.Settings{NoDiscovery: r.NoDiscovery}))
 	return d
 }
@@ -85,13 +88,9 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 		state, err := d.Wait(ctx, r.Key, r.Version)
 		tell(resultOf(state.Value, err))
 	case "subscribe":
-		tell(resultOf(nil, d.subscribe(ctx, strings.Fields(r.OtherKey+" "+r.Key), tell)))
+		tell(resultOf(nil, d.subscribe(ctx, r, tell)))
 	case "lease":
-		tell(resultOf(nil, d.WithLease(ctx, r.Key, r.Client, time.Duration(r.TTL)*time.Millisecond, func(_ context.Context, l *regridredis.Lease) error {
-			tell(result{Value: l.Token})
-			<-d.leave
-			return nil
-		})))
+		tell(resultOf(nil, d.hold(ctx, r, tell)))
 	case "leave":
 		close(d.leave)
 	case "close":
@@ -115,15 +114,39 @@ func (d *driven) send(ctx context.Context, commands [][]any) (results []result) 
 	return results
 }
 
-func (d *driven) subscribe(ctx context.Context, keys []string, tell func(...result)) error {
-	subscription := d.Client.Subscribe(ctx, keys...)
+func (d *driven) hold(ctx context.Context, r request, tell func(...result)) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
+	defer cancel()
+	return d.WithLease(ctx, r.Key, r.Client, time.Duration(r.TTL)*time.Millisecond, func(_ context.Context, l *regridredis.Lease) error {
+		tell(result{Value: l.Token})
+		select {
+		case <-d.leave:
+		case <-time.After(cmp.Or(time.Duration(r.Hold)*time.Millisecond, time.Hour)):
+		}
+		return nil
+	})
+}
+
+func (d *driven) subscribe(ctx context.Context, r request, tell func(...result)) error {
+	subscription := d.Client.Subscribe(ctx, strings.Fields(r.OtherKey+" "+r.Key)...)
 	defer subscription.Close()
 	for {
-		message, err := subscription.ReceiveMessage(ctx)
+		message, err := receive(ctx, subscription, r.Stream)
 		if err != nil {
 			return err
 		}
-		_, value, _ := strings.Cut(message.Payload, " ")
-		tell(result{Value: value})
+		if _, value, _ := strings.Cut(message.Payload, " "); message.Channel == r.Key {
+			tell(result{Value: value})
+		}
 	}
+}
+
+func receive(ctx context.Context, subscription *redis.PubSub, stream bool) (*redis.Message, error) {
+	if !stream {
+		return subscription.ReceiveMessage(ctx)
+	}
+	if message := <-subscription.Channel(); message != nil && message.Payload != regridredis.Unreadable {
+		return message, nil
+	}
+	return nil, errors.New("the channel has no state")
 }

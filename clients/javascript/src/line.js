@@ -1,0 +1,209 @@
+import { randomBytes } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { codeOf, messageOf, REFUSED, unknownId } from "./errors.js";
+import { Lease, tryAcquire } from "./leases.js";
+
+/** @import { Send } from "./registers.js" */
+
+// Those who wait for a lease stand in a line, which all clients share: see clients/SPEC.md. It only decides who asks first.
+const TICKET_SIZE = 8;
+/** A ticket starts with one of these. Its waiter marks it as present just before it passes others. */
+const [UNMARKED, MARKED] = [".", "!"];
+/** How long a free lease is left to the first in line. */
+const TURN_MS = 100;
+/** A waiter polls, since REG.WAIT would hold up the client's other commands, renewals included. */
+const POLL_MS = 25;
+/** A waiter that fails keeps its caller for up to so long while it cleans up. */
+const TIDY_PATIENCE_MS = 1000;
+/** It goes on through an outage for the lease's time, or for so long. */
+const LEAST_TIDYING_MS = 30_000;
+const JOIN = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
+redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`;
+const MARK = `local line = redis.call('GET', KEYS[1]) or ''
+local at = line:find(ARGV[1], 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end`;
+const LEAVE = `local line = redis.call('GET', KEYS[1]) or ''
+local from, to = line:find(ARGV[1]:sub(2), 1, true)
+if not from then return end
+local before, behind = line:sub(1, from - 2), line:sub(to + 1)
+if ARGV[2] == 'won' then
+  before, behind = '', behind:gsub('!', '.')
+elseif ARGV[2] ~= '' then
+  local _, missed = before:find(ARGV[2], 9, true)
+  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+end
+line = before .. behind
+if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`;
+
+/** A waiter with n before it waits about log2(n) turns. @param {number} tickets */
+const turnsFor = (tickets) => TURN_MS * (32 - Math.clz32(tickets));
+
+/** Tells whether an error is that of an outage. @param {unknown} error */
+const mayPass = (error) => ["UNKNOWN", ...REFUSED].includes(codeOf(messageOf(error)));
+
+/** @param {Send} send @param {string} key @param {string} holder @param {number} ttl @param {AbortSignal} [signal] */
+export async function takeInTurn(send, key, holder, ttl, signal) {
+  const waiter = new Waiter(send, key, holder, ttl, signal);
+  try {
+    return await waiter.take();
+  } catch (error) {
+    await Promise.race([waiter.tidy(), sleep(TIDY_PATIENCE_MS, undefined, { ref: false })]);
+    throw error;
+  }
+}
+
+class Waiter {
+  // What it has started: a ticket, a grant, and the ids of a join and of a grant in doubt.
+  #ticket = "";
+  /** @type {Lease | null} */
+  #lease = null;
+  /** @type {string | undefined} */
+  #joinId;
+  /** @type {string | undefined} */
+  #grantId;
+  /** The last argument of LEAVE. */
+  #parting = "";
+  #send;
+  #key;
+  #line;
+  #holder;
+  #ttl;
+  #signal;
+
+  /** @param {Send} send @param {string} key @param {string} holder @param {number} ttl @param {AbortSignal} [signal] */
+  constructor(send, key, holder, ttl, signal) {
+    this.#send = send;
+    this.#key = key;
+    this.#line = /[{}]/.test(key) ? `regrid-line=${key}` : `regrid-line:{${key}}`;
+    this.#holder = holder;
+    this.#ttl = ttl;
+    this.#signal = signal;
+  }
+
+  async take() {
+    for (;;) {
+      this.#signal?.throwIfAborted();
+      const lease = await this.#awaitGrant();
+      // A grant that was slow to arrive may be all but over, and its renewal may be as slow.
+      if (lease.remaining() < (this.#ttl * 2) / 3) await lease.renew(this.#ttl);
+      if (lease.remaining() > this.#ttl / 10) return lease;
+      await this.#giveBack();
+    }
+  }
+
+  async #awaitGrant() {
+    let lease = (await this.#readLine()) ? null : await this.#ask();
+    if (lease) return lease;
+    [this.#ticket, this.#parting] = [UNMARKED + randomBytes(6).toString("base64url").slice(1), ""];
+    await this.#changeLine(JOIN).catch((error) => (this.#joinId = unknownId(error))); // without a place, it asks whenever it can
+    while (!lease) {
+      while (await this.#isHeld()) await this.#pause(POLL_MS);
+      if (await this.#awaitTurn()) lease = await this.#ask();
+    }
+    this.#parting = "won";
+    await this.#leave().catch(() => {}); // or the next winner removes the ticket
+    return lease;
+  }
+
+  async #ask() {
+    try {
+      return (this.#lease = await tryAcquire(this.#send, this.#key, this.#holder, this.#ttl));
+    } catch (error) {
+      this.#grantId = unknownId(error);
+      throw error;
+    }
+  }
+
+  /** Tells whether to ask for the lease. It is false if somebody has had it meanwhile. */
+  async #awaitTurn() {
+    const began = performance.now();
+    let [before, markedAt] = [await this.#readBefore(), 0];
+    // Many waiters' time is up at once, and the marks tell them which of them came first.
+    const due = () => {
+      const missed = began + turnsFor(before.length / TICKET_SIZE);
+      return markedAt ? Math.max(missed, markedAt + TURN_MS / 2) + turnsFor(before.split(MARKED).length - 1) : missed - TURN_MS / 2;
+    };
+    while (before) {
+      await this.#pause(Math.min(due() - performance.now(), POLL_MS)).catch((error) => {
+        this.#parting = lastMissed(before, performance.now() - began);
+        throw error;
+      });
+      const [now, first] = [performance.now(), before.slice(1, TICKET_SIZE)];
+      const [held, tickets] = await Promise.all([this.#isHeld(), this.#readBefore()]);
+      // Each winner removes the first ticket, so that shows a hold that was too short to see. Nobody else's coming or going counts.
+      if (held || !tickets.startsWith(first, 1)) return false;
+      before = tickets;
+      if (now < due()) continue;
+      if (markedAt) break;
+      markedAt = performance.now();
+      await this.#changeLine(MARK).catch(() => {});
+    }
+    return true;
+  }
+
+  async #isHeld() {
+    return Number((await this.#send(this.#key, ["REG.GET", this.#key]))[0]) !== 0;
+  }
+
+  /** A key near the limit has no room for a line, and a user may have no right to it. */
+  async #readLine() {
+    const [, line] = await this.#send(this.#line, ["REG.GET", this.#line]).catch(() => []);
+    return String(line ?? "");
+  }
+
+  /** Gives the tickets before this one. One that was passed over has none, and is owed a turn. */
+  async #readBefore() {
+    const line = await this.#readLine();
+    return line.slice(0, Math.floor(Math.max(line.indexOf(this.#ticket.slice(1)), 0) / TICKET_SIZE) * TICKET_SIZE);
+  }
+
+  /** @param {string} script @param {string[]} more */
+  #changeLine(script, ...more) {
+    return this.#send(this.#line, ["EVAL", script, 1, this.#line, this.#ticket, ...more]);
+  }
+
+  /** @param {number} time */
+  #pause(time) {
+    return sleep(Math.max(time, 1), undefined, { signal: this.#signal });
+  }
+
+  async tidy() {
+    const until = performance.now() + Math.max(this.#ttl, LEAST_TIDYING_MS);
+    for (const step of [() => this.#giveBack(), () => this.#leave()]) {
+      while ((await step().then(() => false, mayPass)) && performance.now() < until) await sleep(TURN_MS, undefined, { ref: false });
+    }
+  }
+
+  /** Stops a grant that is in doubt, or releases it. */
+  async #giveBack() {
+    const [applied, token] = (this.#grantId && (await this.#settle(this.#key, this.#grantId))) || [];
+    if (Number(applied) === 1) this.#lease = new Lease(this.#send, this.#key, Number(token), () => 0);
+    this.#grantId = undefined;
+    await this.#lease?.release();
+    this.#lease = null;
+  }
+
+  async #leave() {
+    if (this.#joinId) await this.#settle(this.#line, this.#joinId); // the ticket must not come after this
+    this.#joinId = undefined;
+    if (this.#ticket) await this.#changeLine(LEAVE, this.#parting);
+    this.#ticket = "";
+  }
+
+  /** Gives a write's reply, if it has one. @param {string} key @param {string} id */
+  #settle(key, id) {
+    return this.#send(key, ["REG.RESOLVE", key, id]).catch((error) => {
+      if (mayPass(error)) throw error;
+    });
+  }
+}
+
+/**
+ * Gives the last ticket that has missed its turn after so long, but for the first, or "".
+ * A waiter that gives up takes those along, or waiters with little time would never pass them.
+ * @param {string} before @param {number} waited
+ */
+function lastMissed(before, waited) {
+  const place = Math.min(2 ** Math.floor(waited / TURN_MS), before.length / TICKET_SIZE) - 1;
+  return place < 1 || before.includes(MARKED) ? "" : before.slice(place * TICKET_SIZE, (place + 1) * TICKET_SIZE);
+}

@@ -1,0 +1,113 @@
+"""Runs a waiter for each kind of client, and has it clean up if it fails."""
+
+import asyncio
+import contextlib
+import threading
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+import redis
+import redis.asyncio
+
+from ._leases import Hold, Text
+from ._line import Waiter
+from ._link import run_blocking
+
+_TIDY_PATIENCE = 1.0  # how long a waiter that fails keeps its caller while it cleans up
+
+# The event loop keeps only weak references.
+_tasks: set[asyncio.Task[None]] = set()
+
+
+def _connection_like(source: Any) -> Any:
+    return source.connection_class(**source.connection_kwargs)
+
+
+class BlockingWait:
+    def __init__(self, client: redis.Redis | redis.RedisCluster) -> None:
+        self._client: Any = client
+        self._apart: Any = None
+
+    def take(self, key: Text, holder: Text, ttl: float, wait: float | None) -> Hold:
+        waiter = Waiter(self, key, holder, ttl, wait)
+        try:
+            return run_blocking(waiter.take())
+        except BaseException:
+            tidying = threading.Thread(target=lambda: run_blocking(waiter.tidy()), daemon=True)
+            tidying.start()
+            tidying.join(_TIDY_PATIENCE)
+            raise
+        finally:
+            if self._apart:
+                self._apart.disconnect()
+
+    async def send(self, *words: Any) -> Any:
+        return self._client.execute_command(*words)
+
+    async def send_apart(self, *words: Any) -> Any:
+        if self._apart is None:
+            client = self._client
+            if isinstance(client, redis.RedisCluster):
+                client = self._client.get_redis_connection(self._client.get_node_from_key(words[1]))
+            self._apart = _connection_like(client.connection_pool)
+        self._apart.send_command(*words)
+        return self._apart.read_response()
+
+    async def shield(self, write: Coroutine[Any, Any, None]) -> None:
+        await write
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251 - this client blocks
+
+
+class AsyncWait:
+    def __init__(self, client: redis.asyncio.Redis | redis.asyncio.RedisCluster) -> None:
+        self._client: Any = client
+        self._apart: Any = None
+        self._write: asyncio.Task[None] | None = None
+
+    async def take(self, key: Text, holder: Text, ttl: float, wait: float | None) -> Hold:
+        waiter = Waiter(self, key, holder, ttl, wait)
+        try:
+            hold = await waiter.take()
+            await self._hang_up()
+        except BaseException:
+            await asyncio.wait([_start(self._tidy(waiter))], timeout=_TIDY_PATIENCE)
+            raise
+        return hold
+
+    async def _tidy(self, waiter: Waiter) -> None:
+        await self._hang_up()
+        if self._write:
+            with contextlib.suppress(redis.RedisError):  # the waiter has noted what became of it
+                await self._write
+        await waiter.tidy()
+
+    async def _hang_up(self) -> None:
+        if self._apart:
+            await self._apart.disconnect(nowait=True)
+
+    async def send(self, *words: Any) -> Any:
+        return await self._client.execute_command(*words)
+
+    async def send_apart(self, *words: Any) -> Any:
+        if self._apart is None:
+            cluster = isinstance(self._client, redis.asyncio.RedisCluster)
+            self._apart = _connection_like(self._client.get_node_from_key(words[1]) if cluster else self._client.connection_pool)
+        await self._apart.send_command(*words)
+        return await self._apart.read_response()
+
+    async def shield(self, write: Coroutine[Any, Any, None]) -> None:
+        self._write = _start(write)
+        await asyncio.shield(self._write)
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+
+def _start(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    task = asyncio.create_task(work)
+    _tasks.add(task)
+    task.add_done_callback(_tasks.discard)
+    return task
