@@ -51,7 +51,10 @@ func expectWaits(t *testing.T, seeds uint64, target, limit time.Duration, play f
 }
 
 func tellSeeded(t *testing.T, seed uint64, nodes, keys int, adjust func(*profile), story func(w *world)) {
-	w := newWorld(seed, nil)
+	tellIn(t, newWorld(seed, nil), nodes, keys, adjust, story)
+}
+
+func tellIn(t *testing.T, w *world, nodes, keys int, adjust func(*profile), story func(w *world)) {
 	w.profile = profile{
 		nodes: nodes, replicas: nodes, slots: 1, limits: engine.DefaultLimits(), window: time.Minute,
 		latency: 20 * time.Microsecond, syncTime: 100 * time.Microsecond, batching: 10 * time.Microsecond,

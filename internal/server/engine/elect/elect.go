@@ -296,7 +296,11 @@ func (e *Elections) Stuck(s *paxos.Slot) bool { return s.Vacant() && e.of(s).stu
 func (e *Elections) Hopeless(s *paxos.Slot) bool {
 	v, h := e.of(s), s.Header()
 	return s.Vacant() && v.open && e.clock.Awake-v.since >= timing.CutOffAfter &&
-		(v.stuck || !h.Majority((*quorum.Member).Present) && !h.Everyone(heard))
+		(v.stuck || !h.Majority((*quorum.Member).Present) && !h.Everyone(heard) || !h.Majority(e.canPromise))
+}
+
+func (e *Elections) canPromise(m *quorum.Member) bool {
+	return m.Peer.Alive && !m.Peer.Stalled && (m.Peer != e.links.Self() || !e.links.Health.Own.Stalled)
 }
 
 func heard(m *quorum.Member) bool { return m.Peer.Heard() }
