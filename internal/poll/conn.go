@@ -33,9 +33,7 @@ func (c Conn) Handshake(ctx context.Context) error {
 	if c.secure == nil {
 		return nil
 	}
-	w := &c.secure.wire
-	w.shaking = true
-	defer func() { w.shaking, w.gathered = false, 0 }()
+	defer func() { c.secure.wire.gathered = 0 }()
 	return c.secure.conn.HandshakeContext(ctx)
 }
 

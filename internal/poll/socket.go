@@ -192,6 +192,11 @@ func (s *Socket) HungUp() bool { return s.ready&hungUp != 0 }
 // Behind reports whether the last read filled its buffer, and so may have left input in the kernel.
 func (s *Socket) Behind() bool { return s.behind }
 
+// InputPending reports whether input has arrived that the handler has yet to get: in the kernel, or as half a TLS record.
+func (s *Socket) InputPending() bool {
+	return s.secure != nil && s.secure.wire.records.midway() || s.Unread() > 0
+}
+
 // Unread asks the kernel how much input it holds.
 func (s *Socket) Unread() int {
 	if s.closed {

@@ -2,20 +2,15 @@ package poll
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"os"
 	"time"
 )
 
-const (
-	// maxRecord is the most plain text that one TLS record holds.
-	maxRecord = 16 << 10
-	// maxHandshake bounds what the other end sends in a handshake. A chain of several RSA certificates fits.
-	maxHandshake = 16 << 10
-)
-
-var errLongHandshake = errors.New("the TLS handshake is too long")
+// maxRecord is the most plain text that one TLS record holds.
+const maxRecord = 16 << 10
 
 // secure runs TLS on top of a socket that never blocks.
 type secure struct {
@@ -32,10 +27,9 @@ type wire struct {
 	input  []byte
 	// unsent is the end of the last records. A write cannot be cut short, since
 	// crypto/tls would not recover.
-	unsent []byte
-	full   bool
-	// shaking is set during Conn.Handshake.
-	shaking bool
+	unsent  []byte
+	full    bool
+	records records
 	// gathered is what crypto/tls has been given since it last gave plain text. room is the most
 	// that this has been, with the space that it offered for more. It never shrinks its buffers.
 	gathered, room int
@@ -74,8 +68,6 @@ func (t *secure) write(p []byte) (n int, full bool, err error) {
 func (w *wire) Read(p []byte) (n int, err error) {
 	w.room = max(w.room, w.gathered+len(p))
 	switch {
-	case w.shaking && w.gathered >= maxHandshake:
-		err = errLongHandshake
 	case w.socket == nil:
 		n, err = w.Conn.Read(p)
 	case len(w.input) == 0:
@@ -85,6 +77,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 		w.input = w.input[n:]
 	}
 	w.gathered += n
+	w.records.follow(p[:n])
 	return n, err
 }
 
@@ -120,3 +113,26 @@ func (w *wire) SetWriteDeadline(t time.Time) error {
 	}
 	return nil
 }
+
+// records follows the bounds of TLS's records in the input, since crypto/tls does not tell when it holds half of one.
+type records struct {
+	// header has so many bytes of the next record's. owed is what that record then lacks.
+	header      [5]byte
+	known, owed int
+}
+
+func (r *records) follow(input []byte) {
+	for len(input) > 0 {
+		n := min(r.owed, len(input))
+		r.owed -= n
+		if n == 0 {
+			n = copy(r.header[r.known:], input)
+			if r.known += n; r.known == len(r.header) {
+				r.known, r.owed = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+			}
+		}
+		input = input[n:]
+	}
+}
+
+func (r *records) midway() bool { return r.known+r.owed > 0 }

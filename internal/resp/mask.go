@@ -2,7 +2,7 @@ package resp
 
 import "bytes"
 
-// Mask goes before CLUSTERDOWN and TRYAGAIN in every reply.
+// Mask goes before CLUSTERDOWN and TRYAGAIN in every reply that a stock client may get.
 // At the bare words, stock clients send a whole pipeline again, with the writes
 // in it that ran.
 const Mask = "ERR "

@@ -7,7 +7,8 @@ Row 16. The manual admitted it, and a tester (a model) showed it with `refusal-m
 **Cause.** `ERR` was put before `TRYAGAIN` and `CLUSTERDOWN` only for plain Redis commands. regrid's own kept the bare words, on the guess that they are never in a stock client's pipeline.
 The answers to a run of writes, and early refusals, had code of their own that never masked.
 
-**Fix.** Every reply passes through `finishReply`, which masks both words. The flag that told commands apart is gone from calls and builtins. The operator's commands unmask `TRYAGAIN` too; the clients did already.
+**Fix.** Every reply passes through `finishReply`, which masks both words. The operator's commands unmask `TRYAGAIN` too.
+The one exception is regrid's own clients, since [the first version of this fix made them answer wrongly](released-clients-deny-a-write-that-ran.md).
 
 **Test.** `TestNoCommandGetsAnErrorThatClientsRetry` replaces a test that demanded the bare words. It failed before. The script then counted one `INCR` once in all three clients.
 

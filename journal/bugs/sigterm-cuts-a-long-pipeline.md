@@ -18,7 +18,7 @@ The same mistake stood in three more places, found by reading:
 - A subscriber whose key could not be read was closed with replies still owed. ioredis and node-redis send those commands again.
 - Once input was being dropped, a write that had been held behind a `REG.WAIT` still ran. That made the connection a pipelining one, so its input was taken again, with a hole in it.
 
-**Fix.** One rule (`front/shutdown.go`, `mayEndPipeline`): a connection that has ever sent a write without an id closes only after 200 ms of silence behind a whole command, with its last reply kept back, or after 20 s.
+**Fix.** One rule (`front/shutdown.go`, `mayEndPipeline`): a connection that has ever sent a write without an id closes only after 200 ms of silence behind a whole command, or after 20 s. If it pipelines, its last reply is kept back meanwhile.
 Shutdown and withdrawal share it. A write without an id does not start once input is dropped. The subscriber gets its replies first.
 
 **A trap.** Keeping the last reply back for the whole 20 s would have hung a client that sends `MULTI` and waits for `OK`, since an open transaction never counts as an end. So a reply is kept back only
@@ -27,7 +27,10 @@ while silence would end the connection. `TestShutdownLetsATransactionGoOnStepByS
 **Tests.** `TestShutdownDoesNotCutAPipelineThatArrivesSlowly`, `TestWithdrawalWaitsForTheEndOfASlowPipeline`, `TestASubscriberThatIsClosedGetsTheRepliesThatItIsOwed` and
 `TestAWriteThatWasHeldDoesNotRunOnceInputIsDropped` each failed before. Both scripts then had no write run twice.
 
-**Cost.** During a stop, one reply on each such connection is 200 ms late. A shared connection that never falls silent holds the stop up for 20 s, and if its password was withdrawn it gets `NOAUTH` for as long, where it was half a second.
+**Cost.** During a stop, one reply on each pipelining connection is 200 ms late. A connection that never falls silent holds the stop up for 20 s, and if its password was withdrawn it gets `NOAUTH` for as long, where it was half a second.
 Our own clients send ids, and see neither.
+
+**What its tester found.** Three more faults, two of them made by this fix: [a lone reply kept back](sigterm-holds-a-lone-reply.md), [20 s of errors for a lost right](lost-right-refuses-for-20-seconds.md),
+and [half a TLS record](sigterm-cuts-a-tls-pipeline.md).
 
 **What no server can do.** RESP does not mark a pipeline's end. A client that stalls for over 200 ms exactly between two commands looks like one that has finished. See [the stock client that resends](stock-client-resends-a-pipeline.md).

@@ -20,6 +20,7 @@ type call struct {
 	nextFinished *call
 	state        callState
 	resp3        bool // a later HELLO must not change this reply
+	bare         bool // its errors get no resp.Mask
 	joinable     bool // a write to which others may be joined
 	started      time.Duration
 	// expected counts toward the server's expectedBytes. It is zero if the reply holds no value.

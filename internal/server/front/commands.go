@@ -121,6 +121,7 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 		s.refuseUnknown(name, args[0])
 		return
 	}
+	s.native = name == "cluster"
 	rest := args[1:]
 	if b.subcommands != nil && len(rest) > 0 {
 		sub := lower(rest[0])

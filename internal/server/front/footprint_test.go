@@ -1,15 +1,14 @@
 package front
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/regrid/regrid/internal/poll"
 )
 
 func TestConnectionsStayWithinTheirMemory(t *testing.T) {
@@ -74,15 +73,20 @@ func TestUnfinishedHandshakesCount(t *testing.T) {
 }
 
 func TestAHandshakeHasALimit(t *testing.T) {
-	client, server := net.Pipe()
-	config, _ := selfSigned(t)
-	go func() {
-		_, _ = client.Write(longHello(8)) // The server stops reading.
-		client.Close()
-	}()
+	r := variants[1].start(t, Config{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer client.Close()
+	server, err := listener.Accept()
+	must(t, err)
 	defer server.Close()
-	must(t, server.SetWriteDeadline(time.Now())) // No one would read an alert.
-	if err := poll.Wrap(server, tls.Server, config).Handshake(t.Context()); err == nil || !strings.Contains(err.Error(), "too long") {
+	go func() { _, _ = client.Write(longHello(8)) }() // The server stops reading.
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if _, err := r.server.shakeHands(ctx, server); !errors.Is(err, errLongHandshake) {
 		t.Errorf("the handshake ended with %v", err)
 	}
 }

@@ -140,3 +140,13 @@ func TestTheStepsOfARefusedMultiDoNotRun(t *testing.T) {
 		INCR k        -> unguarded at 0`)
 	r.dial().converse("MULTI -> -NOAUTH ...\nAUTH w -> OK\nINCR k -> unguarded at 0")
 }
+
+// They take anything else for the command's own reply, and so for the end of a write's doubt.
+func TestRegridsOwnClientsGetTheBareWordsForItsOwnCommands(t *testing.T) {
+	startGuardRig(t, Config{}).dial().converse(`
+		CLUSTER ID         -> -CLUSTERDOWN ...
+		ONCE a:5 INCR down -> -CLUSTERDOWN ...
+		ONCE b:5 INCR down -> -CLUSTERDOWN ...
+		REG.GET busy       -> -TRYAGAIN ...
+		GET down           -> -ERR CLUSTERDOWN ...`)
+}

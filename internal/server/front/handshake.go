@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	errGaveUp = errors.New("the client left before its turn")
-	errNoRoom = errors.New("--max-memory has no room for another handshake")
+	errGaveUp        = errors.New("the client left before its turn")
+	errLongHandshake = errors.New("the TLS handshake is too long")
+	errNoRoom        = errors.New("--max-memory has no room for another handshake")
 )
 
 // admitTLS shakes hands off the workers, since that takes as long as thirty commands.
@@ -75,8 +76,9 @@ type greeter struct {
 	raw  syscall.RawConn
 	gate *handshakeGate
 	// gate.mu guards these until awaitTurn returns.
-	place   *list.Element
-	hasTurn bool
+	place    *list.Element
+	hasTurn  bool
+	received int
 }
 
 // awaitTurn watches the connection meanwhile, so that a client that leaves costs nothing more.
@@ -98,6 +100,9 @@ func (c *greeter) awaitTurn() error {
 }
 
 func (c *greeter) Read(p []byte) (int, error) {
+	if c.received >= maxHandshakeBytes {
+		return 0, errLongHandshake
+	}
 	if c.hasTurn {
 		input := false
 		_ = c.raw.Control(func(fd uintptr) { input, _ = poll.Peek(fd) }) // if it is closed, Read says so
@@ -105,7 +110,9 @@ func (c *greeter) Read(p []byte) (int, error) {
 			c.endTurn()
 		}
 	}
-	return c.TCPConn.Read(p)
+	n, err := c.TCPConn.Read(p)
+	c.received += n
+	return n, err
 }
 
 func (c *greeter) endTurn() {

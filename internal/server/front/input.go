@@ -13,7 +13,7 @@ func (s *session) Received(data []byte) {
 	if !s.takesInput() || len(data) == 0 {
 		return
 	}
-	s.heardAt = s.worker.now
+	s.heardAt, s.pipelines = s.worker.now, s.pipelines || s.unrepeatable && s.calls.length > 0
 	s.arrivals.received += uint64(len(data))
 	switch total := len(s.input) + len(data); {
 	case len(s.input) == 0:

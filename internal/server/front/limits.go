@@ -39,10 +39,11 @@ const (
 	maxNameBytes = 256
 
 	// A client that has not logged in gets little room and time.
-	maxGuestBytes    = 16 << 10
-	maxLoginFailures = 8
-	loginTimeout     = time.Minute
-	handshakeTimeout = 10 * time.Second
+	maxGuestBytes     = 16 << 10
+	maxLoginFailures  = 8
+	loginTimeout      = time.Minute
+	handshakeTimeout  = 10 * time.Second
+	maxHandshakeBytes = 16 << 10
 
 	// lingerTime is how long a closing connection's input is read and dropped.
 	// Closing with unread input would reset it, and could cost the last reply.

@@ -62,34 +62,34 @@ func (s *session) refuseLogin(name string) {
 
 // checkLoginAgain is called once the users have been replaced. New rights apply at once.
 func (s *session) checkLoginAgain() {
+	before := s.user
 	s.checkedUsers = s.server.config.Users.Users()
-	if user := s.checkedUsers.Authenticate(s.login.name, s.login.password); user != nil && user.Keeps(s.user) {
-		s.user = user
-		return
+	if s.user = s.checkedUsers.Authenticate(s.login.name, s.login.password); s.user == nil {
+		s.checkedUsers = nil
 	}
-	s.server.logins.Withdrawn(s.user.Name(), s.addr.String())
-	s.withdraw()
+	if s.user == nil || !s.user.Keeps(before) {
+		s.server.logins.Withdrawn(before.Name(), s.addr.String())
+		s.withdraw()
+	}
 }
 
 // withdraw ends a connection that has lost its password or a right. What has started
-// is answered, and nothing more runs.
+// is answered, and nothing more runs under the old rights.
 func (s *session) withdraw() {
 	if s.deferred != nil {
 		s.deferred = nil
 		s.replyError(errNoAuth)
 	}
-	s.user, s.checkedUsers = nil, nil
-	if !s.unrepeatable {
+	if !s.unrepeatable || s.subscriber != nil { // Only the close tells a subscriber that it hears no more.
 		s.leave()
 		return
 	}
 	// Cut in the middle of a pipeline, this client would send writes again that took
-	// effect. So it is refused instead, until it falls quiet.
+	// effect. So it goes on, with what rights it has left, until it falls quiet.
 	s.withdrawn = true
 	if s.transaction != nil {
 		s.transaction.doom()
 	}
-	s.endSubscriptions()
 	time.AfterFunc(PipelineTime, func() {
 		s.socket.Do(func() {
 			if s.withdrawn {

@@ -219,6 +219,20 @@ func TestWithdrawalWaitsForTheEndOfASlowPipeline(t *testing.T) {
 	c.expectEnd()
 }
 
+func TestAWriterThatLosesARightKeepsTheRestUntilItIsClosed(t *testing.T) {
+	config := withUsers(t, "user promo on >p ~promo:* ~other:* +@all")
+	r := startRig(t, config)
+	r.server.quietTime = 2 * patience
+	c := r.dial()
+	c.converse("AUTH promo p -> OK")
+	c.converse(`INCR other:1 -> "other:1"`)
+	config.Users.Replace(usersOf(t, promo))
+	c.converse(`INCR promo:1 -> "promo:1"`)
+	c.converse("INCR other:1 -> -NOPERM ...")
+	r.fallQuiet()
+	c.expectEnd()
+}
+
 func TestSubscriptionsDoNotPassToAUserWithFewerRights(t *testing.T) {
 	r := startRig(t, withUsers(t, promo))
 	watch(r, 1, "v")

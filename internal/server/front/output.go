@@ -18,6 +18,7 @@ type chunk struct {
 // enqueue gives c the next place in the line of replies.
 func (s *session) enqueue(c *call, state callState) {
 	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.worker.now
+	c.bare = s.native && s.ownClient
 	s.calls.push(c)
 }
 
@@ -39,6 +40,7 @@ func (s *session) reply(encoded []byte) {
 const (
 	errRefusedEarly = "TRYAGAIN overloaded; not run"
 	earlyRefusal    = "-" + resp.Mask + errRefusedEarly + "\r\n"
+	bareRefusal     = "-" + errRefusedEarly + "\r\n"
 )
 
 // refuseEarly refuses the current command. If others are ahead of it, that takes no
@@ -91,8 +93,12 @@ func (s *session) sendReplies() {
 func (s *session) sendRefusals(out []byte, c *call) []byte {
 	s.unsent -= c.refusals * len(earlyRefusal)
 	s.worker.counters.countErrors([]byte(errRefusedEarly), c.refusals)
+	refusal := earlyRefusal
+	if s.ownClient {
+		refusal = bareRefusal
+	}
 	for range c.refusals {
-		out = append(out, earlyRefusal...)
+		out = append(out, refusal...)
 		if len(out) >= writeSize {
 			s.send(out, false)
 			out = out[:0]
@@ -111,14 +117,14 @@ func (s *session) encode(out []byte, c *call) []byte {
 	} else {
 		out = append(out, c.request.Reply...)
 	}
-	return s.finishReply(out, start)
+	return s.finishReply(out, start, c)
 }
 
 // finishReply counts and masks the reply at out[start:], if it is an error.
-func (s *session) finishReply(out []byte, start int) []byte {
+func (s *session) finishReply(out []byte, start int, c *call) []byte {
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
 		s.worker.counters.countErrors(out[start+1:], 1)
-		if resp.InvitesRetry(out[start+1:]) {
+		if !c.bare && resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}
 	}

@@ -59,7 +59,7 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 			s.leave()
 			return
 		}
-		s.unrepeatable = true
+		s.unrepeatable, s.pipelines = true, s.pipelines || s.calls.length > 0 || s.arrivals.rest > 0
 	}
 	waited := s.arrivals.waited(s.worker.now)
 	if refusal := s.admit(parsed, waited); refusal != "" {

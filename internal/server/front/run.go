@@ -43,7 +43,7 @@ func (s *session) encodeRun(out []byte, c *call) []byte {
 		} else {
 			out = resp.AppendError(out, failure(status, req.Kind))
 		}
-		out = s.finishReply(out, start)
+		out = s.finishReply(out, start, c)
 	}
 	return out
 }

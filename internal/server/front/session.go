@@ -50,10 +50,14 @@ type session struct {
 	resp3        bool
 	// native is set while one of regrid's own commands runs.
 	native bool
-	opened bool
+	// ownClient is set by CLUSTER ID, with which regrid's clients greet a node. They repeat a command only under its id.
+	ownClient bool
+	opened    bool
 	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
-	// withdrawn is set while an unrepeatable session that has lost its login awaits the end of its pipeline.
+	// pipelines is set once such a write has been on its way together with another command.
+	pipelines bool
+	// withdrawn is set while an unrepeatable session that has lost its login or a right awaits the end of its pipeline.
 	withdrawn bool
 	// full is set from a short write until the socket is writable again.
 	full bool

@@ -75,7 +75,7 @@ func (s *session) mayEndPipeline() bool {
 // drain takes no more input once such a connection has fallen quiet. Nothing less shows the end
 // of a pipeline, since a node that is quicker than the link runs all its input after each packet.
 func (s *session) drain() {
-	if !s.mayEndPipeline() || s.socket.Unread() > 0 {
+	if !s.mayEndPipeline() || s.socket.InputPending() {
 		return
 	}
 	if left := s.heardAt + s.server.quietTime - s.worker.now; left > 0 {
@@ -87,9 +87,10 @@ func (s *session) drain() {
 }
 
 // keepsLastReply reports whether the client must go on waiting, so that it begins no
-// other pipeline before drain has seen this one end.
+// other pipeline before drain has seen this one end. One that sends a command at a time
+// is between pipelines wherever it is cut, and might give up on a reply that is late.
 func (s *session) keepsLastReply() bool {
-	return s.calls.length == 1 && s.mayEndPipeline() && !s.inputEnded
+	return s.calls.length == 1 && s.pipelines && s.mayEndPipeline() && !s.inputEnded
 }
 
 // expectsNothing reports whether the session should end once it owes no reply.

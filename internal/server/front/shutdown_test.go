@@ -2,10 +2,14 @@ package front
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/regrid/regrid/internal/resp"
 )
 
 func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
@@ -133,4 +137,56 @@ func TestAWriteThatWasHeldDoesNotRunOnceInputIsDropped(t *testing.T) {
 	r.server.enter(closing)
 	c.expect("-ERR TRYAGAIN ...")
 	c.expectEnd()
+}
+
+// A client with a short timeout would give up, and send the write again.
+func TestShutdownKeepsNoReplyFromAClientThatHasNeverPipelined(t *testing.T) {
+	r := startRig(t, Config{})
+	r.server.quietTime = 2 * patience
+	c := r.dial()
+	c.converse("PING -> PONG\nPING -> PONG")
+	c.converse(`INCR k -> "k"`)
+	r.server.enter(closing)
+	c.converse(`INCR k -> "k"`)
+	r.fallQuiet()
+	c.expectEnd()
+}
+
+// holdBack keeps the last byte of each write until the next.
+type holdBack struct {
+	net.Conn
+	on   bool
+	last []byte
+}
+
+func (h *holdBack) Write(p []byte) (int, error) {
+	all := append(h.last, p...)
+	if h.last = nil; h.on {
+		all, h.last = all[:len(all)-1], []byte{all[len(all)-1]}
+	}
+	_, err := h.Conn.Write(all)
+	return len(p), err
+}
+
+func TestHalfATLSRecordIsNoEndOfAPipeline(t *testing.T) {
+	r := variants[1].start(t, Config{})
+	c := r.dial()
+	link := &holdBack{Conn: c.Conn.(*tls.Conn).NetConn()}
+	c.Conn = tls.Client(link, r.clientTLS)
+	c.reader = resp.NewReader(c.Conn)
+	c.converse(`INCR a -> "a"`)
+	link.on = true
+	c.sendRaw(encode("SET b " + strings.Repeat("v", 10_000)))
+	r.await("the record to be read", func(Stats) bool { return r.server.ConnectionBytes() > tlsFootprint })
+	r.server.enter(closing)
+	r.fallQuiet()
+	r.server.eachSession(func(s *session) {
+		if !s.socket.InputPending() {
+			t.Error("no input seems to be on its way")
+		}
+	})
+	link.on = false
+	_, err := link.Write(nil)
+	must(t, err)
+	c.expect(`"b"`)
 }

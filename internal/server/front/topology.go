@@ -15,12 +15,17 @@ import (
 
 const errNotFounded = "CLUSTERDOWN this node is not part of a cluster yet: run regrid init, or check its --join"
 
+var clusterID = fromAnyView(func(v *clusterView) string { return fmt.Sprintf("%016x", v.topology.Cluster) })
+
 var clusterCommands = map[string]builtin{
 	"slots":  fromView(func(v *clusterView, _ bool) []byte { return v.slots() }),
 	"nodes":  fromView(func(v *clusterView, resp3 bool) []byte { return v.nodeLines.in(resp3) }),
 	"shards": fromView(func(v *clusterView, resp3 bool) []byte { return v.shards.in(resp3) }),
 	"myid":   fromAnyView(func(v *clusterView) string { return redisID(v.topology.Self) }),
-	"id":     fromAnyView(func(v *clusterView) string { return fmt.Sprintf("%016x", v.topology.Cluster) }),
+	"id": {arity: 2, run: func(s *session, args [][]byte) {
+		s.ownClient = true
+		clusterID.run(s, args)
+	}},
 	"routes": {arity: -2, run: (*session).clusterRoutes},
 	"info":   {arity: 2, run: (*session).clusterInfo},
 	"keyslot": {arity: 3, run: func(s *session, args [][]byte) {

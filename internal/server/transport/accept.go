@@ -16,6 +16,9 @@ const (
 	// maxHandshakes bounds the connections that have not yet said who they are, each of which
 	// may take 64 KiB. More wait in the kernel's accept queue.
 	maxHandshakes = 256
+	// A handshake goes on beyond shortHandshake bytes only as one of maxLongHandshakes. A certificate
+	// that names many hosts needs that, and crypto/tls gathers up to 256 KiB of one.
+	shortHandshake, maxLongHandshakes = 16 << 10, 8
 	// acceptPause follows a failed accept, such as when descriptors run out.
 	acceptPause = 50 * time.Millisecond
 	// crossingTicks is how long after its own dial a node assumes that a dial from the peer
@@ -61,10 +64,7 @@ func (t *Transport) accept(conn net.Conn) {
 }
 
 func (t *Transport) identify(conn net.Conn) error {
-	c, err := t.wrap(conn, tls.Server)
-	if err == nil {
-		err = c.Handshake(t.ctx)
-	}
+	c, err := t.shakeHands(conn)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
@@ -72,13 +74,14 @@ type Stats struct {
 
 // Transport is a node's end of its links.
 type Transport struct {
-	config   Config
-	listener net.Listener
-	control  *controlListener
-	names    *resolver
-	ctx      context.Context
-	cancel   context.CancelFunc
-	workers  sync.WaitGroup
+	config         Config
+	listener       net.Listener
+	control        *controlListener
+	names          *resolver
+	ctx            context.Context
+	cancel         context.CancelFunc
+	workers        sync.WaitGroup
+	longHandshakes *semaphore.Weighted
 
 	sentBytes, receivedBytes, sentFrames, resets atomic.Uint64
 
@@ -95,14 +98,15 @@ type Transport struct {
 func New(config Config, listener net.Listener) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	t := &Transport{
-		config:   config,
-		listener: listener,
-		control:  newControlListener(ctx, listener.Addr()),
-		names:    &resolver{ctx: ctx, lookup: net.DefaultResolver.LookupNetIP},
-		ctx:      ctx,
-		cancel:   cancel,
-		links:    map[engine.NodeID]*link{},
-		dials:    map[engine.NodeID]*dial{},
+		config:         config,
+		listener:       listener,
+		control:        newControlListener(ctx, listener.Addr()),
+		names:          &resolver{ctx: ctx, lookup: net.DefaultResolver.LookupNetIP},
+		ctx:            ctx,
+		cancel:         cancel,
+		longHandshakes: semaphore.NewWeighted(maxLongHandshakes),
+		links:          map[engine.NodeID]*link{},
+		dials:          map[engine.NodeID]*dial{},
 	}
 	for i := range t.ports {
 		p := &t.ports[i]
