@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	late = "TRYAGAIN the command reached its register too late, and did not take effect"
+	late = "TRYAGAIN the command did not reach its register in time, and did not take effect"
 	// waitStep cuts a REG.WAIT short enough to tell a frozen node from a key that does not change.
 	waitStep = 750 * time.Millisecond
 )
@@ -26,6 +26,8 @@ type call struct {
 	id      string
 	// lane counts from 1 if the call gets its id from the package.
 	lane int
+	// spareLane is for a read that may need an id, since a write of its key follows.
+	spareLane int
 	// setsUp is set if it may come before the login.
 	setsUp bool
 	// finish, if set, sees the reply before the client does.
@@ -103,7 +105,7 @@ func (c *call) attempt(resolving bool, name string, micros int64) []command {
 	if c.lane != 0 && c.id == "" {
 		c.id = name + "." + strconv.Itoa(c.lane) + "@" + strconv.FormatInt(micros, 10)
 	}
-	c.resolving, c.doubtBefore, c.doubt = resolving, c.doubt, c.id != ""
+	c.resolving, c.doubtBefore, c.doubt = resolving, c.doubt, c.id != "" || c.kind == flush
 	last := c.command
 	switch {
 	case resolving:
@@ -123,12 +125,15 @@ func (c *call) judge(replies []string) {
 		reply = replies[first]
 	}
 	text := errorOf(reply)
-	if !hasCode(text, "UNKNOWN") {
+	if !hasCode(text, "UNKNOWN") && (c.kind != flush || !hasCode(text, refused...)) {
 		c.doubt = c.doubtBefore
 	}
 	switch {
 	case hasCode(text, "UNKNOWN") || hasCode(text, refused...):
 		c.trouble = text
+		if !c.doubt && c.lane != 0 {
+			c.id = "" // which would age, until a fence refused it
+		}
 	case c.unchanged != "" && strings.HasPrefix(reply, c.unchanged) && time.Now().Before(c.waitUntil):
 		c.trouble = ""
 	case text == "" || c.id == "":
@@ -189,6 +194,8 @@ func (c *call) stop(text string) {
 
 func (c *call) giveUp(text string) {
 	switch {
+	case c.doubt && c.kind == flush:
+		text = unknownFlush
 	case c.doubt && c.kind == write && c.lane != 0:
 		text = unknown + strings.Replace(c.id, "@", ":", 1) // no fence refuses an id in this spelling
 	case c.doubt && c.kind == write:

@@ -18,6 +18,7 @@ const (
 	write kind = iota // also any unfamiliar command, which is the safe mistake
 	read
 	repeatable
+	flush // which can carry no id, and so is sent only once
 )
 
 var kinds = func() map[string]kind {
@@ -27,10 +28,11 @@ var kinds = func() map[string]kind {
 		byName[name] = read
 	}
 	for name := range strings.FieldsSeq(`hello auth quit reset ping echo select time info exec discard scan dbsize
-		flushall flushdb regrid client cluster config script command function asking readonly readwrite pubsub
+		acl regrid client cluster config script command function asking readonly readwrite pubsub
 		psubscribe reg.wait reg.resolve reg.raisefloor`) {
 		byName[name] = repeatable
 	}
+	byName["flushall"], byName["flushdb"] = flush, flush
 	return byName
 }()
 
@@ -80,6 +82,11 @@ func (c command) hold() time.Duration {
 		return walkTime
 	}
 	return 0
+}
+
+// asksForRoutes reports whether a cluster client learns from the reply where to send each key.
+func (c command) asksForRoutes() bool {
+	return len(c) == 2 && c.lower(0) == "cluster" && (c.lower(1) == "slots" || c.lower(1) == "shards")
 }
 
 // setsUp reports whether a command changes the state of its connection.

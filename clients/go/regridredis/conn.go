@@ -23,26 +23,30 @@ type conn struct {
 	local, remote net.Addr
 	inbox         *inbox
 	deadline      atomic.Pointer[time.Time]
-	// spent is set once the connection is over, and owes nothing.
-	spent atomic.Bool
 
 	reading    sync.Mutex
 	session    *session
 	courier    *courier
 	subscriber *subscriber
 	replies    bytes.Buffer
+	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
+	spent bool
 }
 
-func dialGrid(ctx context.Context, home string, g *grid) (net.Conn, error) {
+func (g *grid) dialConn(ctx context.Context, _, home string) (net.Conn, error) {
 	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
-	greeting := &greeting{provider: g.provider}
-	newLink := func() *link { return &link{life: life, home: home, nodes: g.nodes, greeting: greeting, dial: g.dial} }
+	greeting, known := &greeting{provider: g.provider}, g.at(home)
+	newLink := func() *link { return &link{life: life, home: home, nodes: known, greeting: greeting, dial: g.dial} }
 	c := &conn{life: life, close: cancel, inbox: newInbox()}
-	c.session = &session{inbox: c.inbox, scripts: &g.nodes.scripts, greeting: greeting}
+	c.session = &session{inbox: c.inbox, nodes: known, greeting: greeting}
+	if g.cluster {
+		c.session.entry = func() string { return g.entry(known.identity(), home) }
+	}
 	c.courier, c.subscriber = &courier{link: newLink(), ids: newIDs()}, newSubscriber(newLink(), g.timeout)
+	c.courier.link.hedges = true
 	c.deadline.Store(new(time.Time))
-	if err := c.open(2 * g.nodes.addSeed(home)); err != nil {
+	if err := c.open(known.addSeed(home)); err != nil {
 		cancel()
 		return nil, err
 	}
@@ -50,23 +54,27 @@ func dialGrid(ctx context.Context, home string, g *grid) (net.Conn, error) {
 	return c, nil
 }
 
-// open gives each known node a try, and fails as the last one did.
-func (c *conn) open(tries int) error {
-	deadline := time.Now().Add(defaultTimeout)
+// open gives each known node two tries, and fails as the last one did. The second is patient, since the network may be slow.
+func (c *conn) open(known int) error {
+	p := patienceFor(0, time.Now().Add(defaultTimeout))
 	for attempt := 0; ; attempt++ {
-		err := c.courier.link.connect(patienceFor(attempt, deadline))
+		if attempt >= known {
+			p.silence = time.Until(p.deadline) / time.Duration(2*known-attempt)
+		}
+		err := c.courier.link.connect(p)
 		if err == nil {
 			return nil
 		}
 		c.courier.link.leave()
-		if attempt+1 == tries || c.life.Err() != nil || time.Now().After(deadline) {
+		if attempt+1 == 2*known || c.life.Err() != nil || time.Now().After(p.deadline) {
 			return err
 		}
 	}
 }
 
+// Write does not fail for a connection that is over. go-redis would close it with replies unparsed, and send their commands again.
 func (c *conn) Write(p []byte) (int, error) {
-	if c.life.Err() != nil || c.spent.Load() {
+	if c.life.Err() != nil {
 		return 0, io.EOF
 	}
 	c.inbox.add(p)
@@ -76,13 +84,16 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
+	if c.spent {
+		return 0, io.EOF
+	}
 	for c.replies.Len() == 0 {
 		if err := c.work(*c.deadline.Load()); err != nil {
 			return 0, err
 		}
 	}
 	n, err := c.replies.Read(p)
-	c.spent.Store(c.over() && c.replies.Len() == 0 && c.inbox.peek() == nil)
+	c.spent = c.over() && c.replies.Len() == 0 && c.inbox.peek() == nil
 	return n, err
 }
 
@@ -131,7 +142,13 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 	return nil
 }
 
-func (c *conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
+// SetDeadline is called only as the pool hands the connection out. go-redis sends no UNWATCH after
+// a WATCH that was refused, and the refusal must not abort the next caller's transaction.
+func (c *conn) SetDeadline(t time.Time) error {
+	c.session.watchRefused.Store(false)
+	return c.SetReadDeadline(t)
+}
+
 func (c *conn) SetWriteDeadline(time.Time) error { return nil }
 func (c *conn) LocalAddr() net.Addr              { return c.local }
 func (c *conn) RemoteAddr() net.Addr             { return c.remote }

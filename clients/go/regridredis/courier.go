@@ -2,6 +2,7 @@ package regridredis
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -28,11 +29,12 @@ func (c *courier) deliver(batch []*call, given time.Time) {
 	calls, deadline := stillOpen(batch), deadlineFromNow()
 	c.passes, c.silences = 0, 0
 	for attempt := 0; len(calls) > 0 && c.link.life.Err() == nil && time.Now().Before(deadline); attempt++ {
-		c.attempt(calls, patienceFor(c.silences, deadline))
+		sent := due(batch)
+		c.attempt(sent, patienceFor(c.silences, deadline))
 		keepOrder(batch)
 		switch calls = stillOpen(batch); {
 		case len(calls) == 0:
-		case calls[0].waiting():
+		case calls[0].waiting() || len(stillOpen(sent)) == 0:
 			attempt, c.silences, deadline = -1, 0, deadlineFromNow()
 		default:
 			time.Sleep(min(pauseAfter(attempt), time.Until(deadline)))
@@ -44,6 +46,14 @@ func (c *courier) deliver(batch []*call, given time.Time) {
 	if slices.ContainsFunc(batch, func(c *call) bool { return c.doubt }) {
 		c.ids.rename() // a lane's next id would erase the only record of the outcome
 	}
+	if batch[0].setsUp && errorOf(batch[0].reply) == "" && c.link.nodes.stale() {
+		// The node may die before the first command.
+		if err := c.link.ready(patienceFor(0, deadline)); err != nil {
+			c.link.broke(err)
+		} else {
+			c.link.worked()
+		}
+	}
 }
 
 func stillOpen(batch []*call) []*call {
@@ -51,7 +61,11 @@ func stillOpen(batch []*call) []*call {
 }
 
 func (c *courier) attempt(calls []*call, p patience) {
-	switch sent, err := c.exchange(calls, p); {
+	sent, err := c.exchange(calls, p)
+	switch refusal, isRefusal := errors.AsType[refusedGreeting](err); {
+	case isRefusal && calls[0].setsUp: // which is part of the greeting already
+		c.link.drop()
+		calls[0].giveUp(string(refusal))
 	case err != nil:
 		if isSilence(err) {
 			c.silences++

@@ -26,6 +26,8 @@ var (
 // unknown quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand.
 const unknown = "UNKNOWN the write may or may not have taken effect; resolve id="
 
+const unknownFlush = "UNKNOWN the flush may have deleted keys, or may yet"
+
 func codeOf(text string) string {
 	// Nodes of the previous release give only the sentence.
 	if strings.HasSuffix(text, " (IDAHEAD)") || strings.HasPrefix(text, "ERR the operation id is dated ") {

@@ -16,6 +16,8 @@ type greeting struct {
 	provider provider
 	login    command // the arguments of AUTH
 	settings map[string]command
+	// provided is set if the login came from the provider, and fresh until that has been looked into.
+	provided, fresh bool
 }
 
 func (g *greeting) resp3() bool { return g.settings["hello"].word(1) == "3" }
@@ -29,15 +31,45 @@ func (g *greeting) note(c command) (undo func()) {
 	case name == "reset":
 		g.login, g.settings = nil, nil
 	case name == "auth":
-		g.login = c[1:]
+		g.login, g.fresh = c[1:], true
 	case name == "client":
 		g.settings[strings.Join(c[1:max(len(c)-1, 1)], " ")] = c
 	case c.lower(2) == "auth" && len(c) >= 5:
-		g.login, g.settings[name] = c[3:5], slices.Concat(c[:2], c[5:])
+		g.login, g.fresh, g.settings[name] = c[3:5], true, slices.Concat(c[:2], c[5:])
 	default:
 		g.settings[name] = c
 	}
 	return func() { *g = before }
+}
+
+// vet finds out whether a new login is the provider's. Any other must stay as it is, or a failover would change the user.
+func (g *greeting) vet(ctx context.Context) error {
+	if !g.fresh || g.provider == nil || len(g.login) == 0 {
+		return nil
+	}
+	present, err := g.provide(ctx)
+	if err == nil {
+		g.provided, g.fresh = slices.Equal(named(present), named(g.login)), false
+	}
+	return err
+}
+
+func named(login command) command {
+	if len(login) == 1 {
+		return command{"default", login[0]}
+	}
+	return login
+}
+
+func (g *greeting) provide(ctx context.Context) (login command, err error) {
+	switch username, password, err := g.provider(ctx); {
+	case err != nil:
+		return nil, fmt.Errorf("the credentials provider failed: %w", err)
+	case username == "":
+		return command{password}, nil
+	default:
+		return command{username, password}, nil
+	}
 }
 
 func (g *greeting) commands(ctx context.Context) ([]command, error) {
@@ -45,15 +77,12 @@ func (g *greeting) commands(ctx context.Context) ([]command, error) {
 	if len(g.login) == 0 {
 		return settings, nil
 	}
-	if g.provider != nil {
-		username, password, err := g.provider(ctx)
+	if g.provided {
+		login, err := g.provide(ctx)
 		if err != nil {
-			return nil, fmt.Errorf("the credentials provider failed: %w", err)
+			return nil, err
 		}
-		g.login = command{username, password}
-		if username == "" {
-			g.login = g.login[1:]
-		}
+		g.login = login
 	}
 	return append([]command{slices.Concat(command{"AUTH"}, g.login)}, settings...), nil
 }

@@ -1,10 +1,12 @@
 package regridredis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -21,10 +23,17 @@ type link struct {
 	wire         *wire
 	openings     int
 	loginRefused bool
-	checked      bool // whether the node is known to be of the right cluster
-	proven       bool // whether this socket has done its work before
-	astray       bool // whether the last address may be out of this client's reach
+	checked      bool  // whether the node is known to be of the right cluster
+	proven       bool  // whether this socket has done its work before
+	astray       bool  // whether the last address may be out of this client's reach
+	hedges       bool  // whether it leaves a silent node only for one that answers
+	relief       *link // a spare link that has answered, and takes over once this has broken
 }
+
+// refusedGreeting is a node's error to a command that sets a connection up.
+type refusedGreeting string
+
+func (r refusedGreeting) Error() string { return "the login was refused: " + string(r) }
 
 func pauseAfter(attempt int) time.Duration {
 	pause := min(5*time.Millisecond<<min(attempt, 7), 500*time.Millisecond)
@@ -32,8 +41,13 @@ func pauseAfter(attempt int) time.Duration {
 }
 
 // connect leads the wire to the best node, and sets that up as the client set up its connection.
-func (l *link) connect(p patience) error {
-	if err := l.life.Err(); err != nil {
+func (l *link) connect(p patience) error { return l.reach(false, p) }
+
+// ready is connect, and makes sure of the node's cluster.
+func (l *link) ready(p patience) error { return l.reach(true, p) }
+
+func (l *link) reach(check bool, p patience) error {
+	if err := cmp.Or(l.life.Err(), l.greeting.vet(l.life)); err != nil {
 		return err
 	}
 	addr := l.home
@@ -41,8 +55,12 @@ func (l *link) connect(p patience) error {
 		addr = l.nodes.choose(l.home, l.addr)
 	}
 	if addr == l.addr {
-		return nil
+		return l.greet(nil, check, p)
 	}
+	return l.open(addr, check, p)
+}
+
+func (l *link) open(addr string, check bool, p patience) error {
 	l.drop()
 	l.addr, l.astray = addr, !l.nodes.isReachable(addr)
 	l.openings++
@@ -50,32 +68,40 @@ func (l *link) connect(p patience) error {
 	if err != nil {
 		return err
 	}
-	if l.wire, err = openWire(l.life, l.dial, addr, p); err != nil {
+	began, dialling := time.Now(), p
+	if l.hedges {
+		dialling.silence = max(p.silence, time.Duration(l.nodes.dialTime.Load())*3/2)
+	}
+	if l.wire, err = openWire(l.life, l.dial, addr, dialling); err != nil {
 		return err
 	}
-	replies, err := l.ask(commands, p)
-	for _, reply := range replies {
-		if text := errorOf(reply); text != "" {
-			l.loginRefused = l.loginRefused || hasCode(text, "WRONGPASS")
-			return errors.New("the login was refused: " + text)
-		}
-	}
-	return err
+	l.nodes.dialTime.Store(int64(time.Since(began)))
+	return l.greet(commands, check, p)
 }
 
-// ready is connect, and makes sure of the node's cluster.
-func (l *link) ready(p patience) error {
-	if err := l.connect(p); err != nil {
+// greet takes one round trip at most.
+func (l *link) greet(greeting []command, check bool, p patience) error {
+	var questions []command
+	if check && l.nodes.stale() {
+		questions = []command{{"CLUSTER", "ID"}, {"CLUSTER", "NODES"}}
+	} else if check && !l.checked {
+		questions = []command{{"CLUSTER", "ID"}}
+	}
+	if err := l.wire.send(slices.Concat(greeting, questions), p); err != nil {
 		return err
 	}
-	questions := []command{{"CLUSTER", "ID"}}
-	if l.nodes.stale() {
-		questions = append(questions, command{"CLUSTER", "NODES"})
-	} else if l.checked {
-		return nil
+	for range greeting {
+		replies, err := l.receive(1, 0, p)
+		if err != nil {
+			return err
+		}
+		text := errorOf(replies[0])
+		if l.loginRefused = hasCode(text, "WRONGPASS"); text != "" {
+			return refusedGreeting(text)
+		}
 	}
-	switch replies, err := l.ask(questions, p); {
-	case err != nil:
+	switch replies, err := l.receive(len(questions), 0, p); {
+	case err != nil || len(replies) == 0:
 		return err
 	case hasCode(errorOf(replies[0]), "NOAUTH"):
 		return nil // the node will tell the client so
@@ -92,13 +118,16 @@ func (l *link) ready(p patience) error {
 
 func (l *link) receive(count int, hold time.Duration, p patience) (replies []string, err error) {
 	for range count {
-		reply, err := l.wire.receive(hold, p)
+		reply, err := l.await(hold, p)
 		if err != nil {
 			return nil, err
 		}
 		l.astray = false
 		if len(l.greeting.login) > 0 && strings.HasPrefix(reply, "-NOAUTH ") {
 			return nil, errors.New("the node has withdrawn the login")
+		}
+		if strings.HasPrefix(reply, "-ERR max number of clients") {
+			return nil, errors.New(errorOf(reply))
 		}
 		replies = append(replies, reply)
 	}
@@ -125,6 +154,11 @@ func (l *link) broke(err error) (trouble string) {
 		l.drop()
 	} else {
 		l.leave()
+	}
+	if next := l.relief; next != nil {
+		l.addr, l.wire, l.checked, l.astray, l.loginRefused, l.relief = next.addr, next.wire, next.checked, false, false, nil
+		l.openings++
+		l.nodes.answered(l.addr)
 	}
 	return trouble
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,7 @@ const (
 type nodes struct {
 	scripts  scripts
 	discover bool
+	dialTime atomic.Int64 // how long the last dial took
 
 	mu            sync.Mutex
 	seeds, listed []string
@@ -96,6 +98,12 @@ func (n *nodes) isOurs(cluster string) bool {
 		n.cluster = cluster
 	}
 	return cluster == n.cluster
+}
+
+func (n *nodes) identity() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.cluster
 }
 
 func (n *nodes) stale() bool {

@@ -13,7 +13,7 @@ import (
 	"context"
 	"net"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -29,11 +29,12 @@ type Options interface {
 type Settings struct {
 	// Nodes are more addresses, for when the client's own are down from the start.
 	Nodes []string
-	// NoDiscovery keeps to the addresses that the client is given, or that go-redis itself dials.
+	// NoDiscovery keeps to the addresses that the client is given.
 	NoDiscovery bool
 }
 
-// ExactlyOnce returns a copy of options, for one client. The nodes are those of Settings.
+// ExactlyOnce returns a copy of options. The nodes are those of Settings.
+// It panics at options for Sentinel or a Unix socket, with which it could not keep its promise.
 func ExactlyOnce[T Options](options *T, nodes ...string) *T {
 	return ExactlyOnceWith(options, Settings{Nodes: nodes})
 }
@@ -43,38 +44,41 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 	ours := *options
 	switch o := any(&ours).(type) {
 	case *redis.Options:
-		o.Dialer = divert(o, settings)
+		if o.Network == "unix" || strings.HasPrefix(o.Addr, "/") {
+			panic("regridredis: Unix sockets are not supported")
+		}
+		o.Dialer = newGrid(o, settings, strings.Fields(o.Addr), false).dialConn
 	case *redis.ClusterOptions:
-		settings.Nodes = slices.Concat(settings.Nodes, o.Addrs)
 		settings.NoDiscovery = settings.NoDiscovery || o.ClusterSlots != nil // which is how a program maps addresses
-		o.Dialer = divert(&redis.Options{
+		g := newGrid(&redis.Options{
 			Dialer: o.Dialer, TLSConfig: o.TLSConfig, ReadTimeout: o.ReadTimeout, CredentialsProvider: o.CredentialsProvider,
 			CredentialsProviderContext: o.CredentialsProviderContext, StreamingCredentialsProvider: o.StreamingCredentialsProvider,
-		}, settings)
+		}, settings, o.Addrs, true)
+		o.Dialer = g.dialConn
+		if o.ClusterSlots != nil {
+			o.ClusterSlots = g.oneNode(o.ClusterSlots)
+		}
 	case *redis.UniversalOptions:
-		settings.Nodes = slices.Concat(settings.Nodes, o.Addrs)
-		o.Dialer = divert(o.Simple(), settings)
+		if o.MasterName != "" {
+			panic("regridredis: Sentinel is not supported, so leave MasterName empty")
+		}
+		o.Dialer = newGrid(o.Simple(), settings, o.Addrs, o.IsClusterMode || len(o.Addrs) > 1).dialConn
 	}
 	return &ours
 }
 
-// grid is what all the connections of one client share.
-type grid struct {
-	nodes    *nodes
-	dial     dialer
-	provider provider
-	timeout  time.Duration
-}
-
-func divert(o *redis.Options, settings Settings) dialer {
-	g := &grid{nodes: newNodes(settings.Nodes, !settings.NoDiscovery), dial: o.Dialer, provider: providerOf(o), timeout: defaultTimeout}
+func newGrid(o *redis.Options, settings Settings, own []string, cluster bool) *grid {
+	g := &grid{
+		settings: settings, own: slices.Clone(own), cluster: cluster, dial: o.Dialer, provider: providerOf(o), timeout: defaultTimeout,
+		nodes: map[string]*nodes{}, entries: map[string]string{},
+	}
 	if g.dial == nil {
 		g.dial = redis.NewDialer(&redis.Options{TLSConfig: o.TLSConfig})
 	}
 	if o.ReadTimeout > 0 {
 		g.timeout = o.ReadTimeout
 	}
-	return func(ctx context.Context, _, addr string) (net.Conn, error) { return dialGrid(ctx, addr, g) }
+	return g
 }
 
 // providerOf chooses as go-redis does. A streaming provider sends its own AUTH.

@@ -6,7 +6,40 @@ import "slices"
 
 const overtaken = "TRYAGAIN a later command on the key went first, so this one did not take effect"
 
-// plan returns the open calls to send now: first those that are only to be resolved.
+// smallReply is the most that a register is asked to keep of a read.
+const smallReply = 1 << 10
+
+// due returns the open calls that need not wait for an earlier one of their key.
+//
+// A call under the caller's own id goes alone. If it were in doubt beside another, only resolving could keep their
+// order, and that would close an id for which there is no other.
+//
+// A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
+// takes an id instead, which makes the register keep its reply.
+func due(batch []*call) (calls []*call) {
+	type lookup struct{ key, name string }
+	small, busy, reading, shut := map[lookup]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, c := range batch {
+		given, like := c.id != "" && c.lane == 0, lookup{c.key, c.command.lower(0)}
+		switch {
+		case !c.open():
+			small[like] = c.served && len(c.reply) <= smallReply
+		case c.kind == repeatable || c.kind == flush:
+			calls = append(calls, c)
+		case shut[c.key] || given && busy[c.key] || c.kind == write && reading[c.key]:
+			shut[c.key] = true
+		default:
+			if c.spareLane != 0 && !c.ordered() && small[like] {
+				c.identify(c.spareLane)
+			}
+			calls = append(calls, c)
+			busy[c.key], shut[c.key], reading[c.key] = true, given, reading[c.key] || !c.ordered()
+		}
+	}
+	return calls
+}
+
+// plan returns which of those to send now: first those that are only to be resolved.
 //
 // A call in doubt may have run, or may yet run from a connection that was given up. So none of its key's
 // other calls is sent until it is resolved. The last goes first, which leaves the earlier ones their chance.
@@ -35,6 +68,8 @@ func keepOrder(batch []*call) {
 	for _, c := range slices.Backward(batch) {
 		switch {
 		case c.kind == repeatable:
+		case c.kind == flush && c.open() && c.doubt:
+			c.giveUp(c.trouble)
 		case c.open() && fixed[c.key]:
 			c.stop(overtaken)
 		case !c.open() && c.ordered() && (c.served || c.doubt):

@@ -3,6 +3,7 @@ package regridredis
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // A batch is written whole before its replies are read, so it must fit in the socket's buffers.
@@ -12,14 +13,16 @@ const maxBatch, maxBatchBytes = 1024, 64 << 10
 // the state that a node would.
 type session struct {
 	inbox    *inbox
-	scripts  *scripts
+	nodes    *nodes
 	greeting *greeting
+	// entry is set for a cluster client. It gives the one node that the client is to see.
+	entry func() string
 	// over is set if the connection should close once it owes no reply.
 	over bool
 
 	transaction  []command // MULTI and the steps so far
 	guards       command   // the keys and stamps of WATCH
-	watchRefused bool
+	watchRefused atomic.Bool
 }
 
 // nextBatch returns the calls to send together. The last batch must be settled, since
@@ -34,7 +37,7 @@ func (s *session) nextBatch() (batch []*call) {
 		if len(batch) > 0 && (size > maxBatchBytes || alone) {
 			break
 		}
-		s.scripts.spellOut(c)
+		s.nodes.scripts.spellOut(c)
 		batch = append(batch, s.translate(s.inbox.take()))
 		if alone {
 			break
@@ -44,17 +47,19 @@ func (s *session) nextBatch() (batch []*call) {
 	return batch
 }
 
-// identify gives a read an id too if a write of its key follows, which it would
-// otherwise see when sent again.
+// identify gives out the lanes.
 func (s *session) identify(batch []*call) {
 	written, lane := map[string]bool{}, 0
 	for _, c := range slices.Backward(batch) {
-		if c.kind == write {
-			written[c.key] = true
-		}
-		if c.kind != repeatable && written[c.key] && c.id == "" {
+		written[c.key] = written[c.key] || c.kind == write
+		switch {
+		case c.id != "" || !written[c.key]:
+		case c.kind == write:
 			lane++
 			c.identify(lane)
+		case c.kind == read:
+			lane++
+			c.spareLane = lane
 		}
 	}
 }
@@ -78,6 +83,8 @@ func (s *session) translate(c command) *call {
 		return newWait(c)
 	case c.setsUp():
 		return s.setUp(c)
+	case s.entry != nil && c.asksForRoutes():
+		return s.routes(c)
 	default:
 		return newCall(c)
 	}
@@ -99,10 +106,10 @@ func (s *session) setUp(c command) *call {
 
 // watch asks for a stamp, which unlike a WATCH outlives the connection.
 func (s *session) watch(c command) *call {
-	stamp := newCall(slices.Concat(command{"REG.STAMP"}, c[1:]))
+	stamp := newCall(slices.Concat(command{"REG.STAMP"}, slices.Compact(slices.Clone(c[1:]))))
 	stamp.finish = func(reply string) string {
 		if errorOf(reply) != "" {
-			s.watchRefused = true
+			s.watchRefused.Store(true)
 			return reply
 		}
 		s.guards = append(s.guards, c.word(1), strings.Trim(reply, ":\r\n"))
@@ -124,10 +131,13 @@ func (s *session) queue(c command) *call {
 	switch {
 	case name == "discard":
 		return answered("+OK")
-	case s.watchRefused:
+	case s.watchRefused.Load():
 		return answered("-EXECABORT Transaction discarded because its WATCH was refused.")
 	}
 	return newTransaction(s.transaction, slices.Concat(c, s.guards))
 }
 
-func (s *session) endTransaction() { s.transaction, s.guards, s.watchRefused = nil, nil, false }
+func (s *session) endTransaction() {
+	s.transaction, s.guards = nil, nil
+	s.watchRefused.Store(false)
+}

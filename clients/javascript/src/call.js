@@ -1,10 +1,10 @@
 import { holdOf, keyOf, kindOf, nameOf } from "./commands.js";
-import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown } from "./errors.js";
+import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown, UNKNOWN_FLUSH } from "./errors.js";
 import { errorOf, errorReply } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 
-const LATE = "TRYAGAIN the command reached its register too late, and did not take effect";
+const LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect";
 
 /** One command or transaction, through all its attempts. */
 export class Call {
@@ -27,6 +27,8 @@ export class Call {
   /** Whether it needs an id from the cluster's clock. */
   misdated = false;
   id = "";
+  /** For a read that may need an id, since a write of its key follows. @type {number | undefined} */
+  spareLane;
 
   #command;
   #steps;
@@ -45,6 +47,9 @@ export class Call {
     this.id = hasID ? (command[1] ?? "") : "";
     this.#command = hasID ? command.slice(2) : command;
     this.#steps = steps;
+    this.name = nameOf(this.#command);
+    /** Whether its id is the caller's own. */
+    this.given = this.id !== "";
     this.hold = holdOf(command);
     this.key = keyOf(steps?.[0] ?? command);
     const writes = steps?.some((step) => kindOf(step) === "write") || this.#command.length > 1;
@@ -83,7 +88,7 @@ export class Call {
    */
   attempt(resolving, name, micros) {
     if (this.#lane !== undefined) this.id ||= `${name}.${this.#lane}@${micros}`;
-    [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== ""];
+    [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const last = this.id ? ["ONCE", this.id, ...this.#command] : this.#command;
     return this.#steps ? [["MULTI"], ...this.#steps, last] : [last];
@@ -94,11 +99,17 @@ export class Call {
     const reply = replies.find(errorOf) ?? replies[replies.length - 1];
     const error = errorOf(reply);
     const code = codeOf(error);
-    if (code !== "UNKNOWN") this.doubt = this.#doubtBefore;
-    if (code === "UNKNOWN" || REFUSED.includes(code)) this.trouble = error;
+    if (code !== "UNKNOWN" && !(this.kind === "flush" && REFUSED.includes(code))) this.doubt = this.#doubtBefore;
+    if (code === "UNKNOWN" || REFUSED.includes(code)) this.#postpone(error);
     else if (!error || !this.id) this.#serve(reply);
     else if (code === "NOTAPPLIED") this.#renew(error);
     else this.#judgeFailure(reply, error, code);
+  }
+
+  /** @param {string} error */
+  #postpone(error) {
+    this.trouble = error;
+    if (!this.doubt && this.#lane !== undefined) this.id = ""; // which would age, until a fence refused it
   }
 
   /** The id is closed: no attempt with it has run, or will. @param {string} error */
@@ -143,8 +154,10 @@ export class Call {
   /** @param {string} error */
   giveUp(error) {
     // The caller may have sent an id of its own before, and a refusal says nothing of that.
-    const repeat = this.id !== "" && this.#lane === undefined && REFUSED.includes(codeOf(error));
-    if ((this.doubt || repeat) && this.kind === "write") {
+    const repeat = this.given && REFUSED.includes(codeOf(error));
+    if (this.doubt && this.kind === "flush") {
+      error = UNKNOWN_FLUSH;
+    } else if ((this.doubt || repeat) && this.kind === "write") {
       // No fence refuses an id in this spelling.
       error = unknown(this.#lane === undefined ? this.id : this.id.replace("@", ":"));
     } else if (nameOf(this.#command) === "reg.resolve") {

@@ -9,7 +9,7 @@ const READS = new Set(
 );
 
 const REPEATABLE = new Set(
-  `hello auth quit reset ping echo select time info exec discard scan dbsize flushall flushdb regrid client cluster config
+  `hello auth quit reset ping echo select time info exec discard scan dbsize acl regrid client cluster config
   script command function asking readonly readwrite pubsub psubscribe reg.wait reg.resolve reg.raisefloor`.split(/\s+/),
 );
 
@@ -23,6 +23,7 @@ export const nameOf = (command, position = 0) => (command[position] ?? "").toLow
 /** Takes a command that it does not know for a write, which is the safe mistake. @param {Command} command */
 export function kindOf(command) {
   const name = nameOf(command);
+  if (name === "flushall" || name === "flushdb") return "flush"; // which can carry no id, and so is sent only once
   if (REPEATABLE.has(name) || (name.startsWith("eval") && command[2] === "0")) return "repeatable";
   return READS.has(name) ? "read" : "write";
 }

@@ -1,8 +1,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { codeOf } from "./errors.js";
 import { Ids } from "./ids.js";
-import { patienceFor, pauseAfter } from "./link.js";
-import { keepOrder, plan } from "./order.js";
+import { patienceFor, pauseAfter, RefusedGreeting } from "./link.js";
+import { due, keepOrder, plan } from "./order.js";
+import { errorOf } from "./resp.js";
 import { Silence } from "./wire.js";
 
 /** @import { Call } from "./call.js" */
@@ -25,8 +26,11 @@ export class Courier {
     this.#timeout = timeout;
   }
 
-  /** Settles every call, and tells whether that was within the timeout since that moment. @param {Call[]} batch @param {number} since */
-  async deliver(batch, since) {
+  /**
+   * Settles every call, and tells whether that was within the timeout since that moment.
+   * @param {Call[]} batch @param {number} since @param {boolean} [strict] if set, replies to some calls give the others no more time
+   */
+  async deliver(batch, since, strict) {
     const allowed = this.#timeout + Math.max(...batch.map((call) => call.hold));
     let deadline = since + allowed;
     let open = batch.filter((call) => !call.reply);
@@ -34,15 +38,30 @@ export class Courier {
     for (let attempt = 0; open.length > 0; attempt++) {
       if (open.every((call) => call.waiting)) [attempt, this.#silences, deadline] = [0, 0, performance.now() + allowed];
       if (attempt > 0) await sleep(Math.max(Math.min(pauseAfter(attempt - 1), deadline - performance.now()), 0));
-      const left = attempt > 0 ? deadline - performance.now() : this.#timeout;
-      if (left <= 0 || (attempt > 0 && this.#link.closed)) break;
-      await this.#attempt(open, Math.min(patienceFor(this.#silences), left));
+      const left = deadline - performance.now();
+      if (left <= 0 || this.#link.closed) break;
+      this.#link.deadline = deadline;
+      const sent = due(batch);
+      await this.#attempt(sent, Math.min(patienceFor(this.#silences), left));
       keepOrder(batch);
       open = batch.filter((call) => !call.reply);
+      if (sent.every((call) => call.reply)) [attempt, deadline] = [-1, strict ? deadline : performance.now() + allowed];
     }
     for (const call of open) call.giveUp(call.trouble);
     if (batch.some((call) => call.doubt)) this.#ids.rename(); // a lane's next id would erase the only record of the outcome
+    if (batch[0].setsUp && batch[0].reply && !errorOf(batch[0].reply)) await this.survey();
     return open.length === 0;
+  }
+
+  /** Learns of the other nodes, since this one may die before the first command. */
+  async survey() {
+    if (!this.#link.stale) return;
+    try {
+      await this.#link.ready(patienceFor(0));
+      this.#link.worked();
+    } catch (error) {
+      this.#link.broke(error);
+    }
   }
 
   /** @param {Call[]} calls @param {number} patience */
@@ -52,6 +71,10 @@ export class Courier {
       if (sent.some((call) => !call.reply && ["CLUSTERDOWN", "UNKNOWN"].includes(codeOf(call.trouble)))) this.#link.leave();
       else this.#link.worked();
     } catch (error) {
+      if (error instanceof RefusedGreeting && calls[0].setsUp) {
+        this.#link.drop();
+        return calls[0].giveUp(String(error.cause)); // it is part of the greeting already
+      }
       if (error instanceof Silence) this.#silences++;
       const trouble = this.#link.broke(error);
       for (const call of calls) call.trouble = trouble;
@@ -71,7 +94,7 @@ export class Courier {
     const micros = this.#ids.date(this.#passes);
     const attempts = plan(calls).map(({ call, resolving }) => ({ call, commands: call.attempt(resolving, this.#ids.name, micros) }));
     link.send(attempts.flatMap(({ commands }) => commands));
-    for (const { call, commands } of attempts) call.judge(await link.receive(commands.length, patience + call.hold));
+    for (const { call, commands } of attempts) call.judge(await link.receive(commands.length, patience, call.hold));
     return attempts.map(({ call }) => call);
   }
 

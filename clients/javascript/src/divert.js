@@ -5,15 +5,15 @@ import tls from "node:tls";
 import { GridSocket } from "./socket.js";
 
 /** @import { Provider } from "./greeting.js" */
-/** @import { Nodes } from "./nodes.js" */
-/** @typedef {{ nodes: Nodes, provider?: Provider, family?: number }} Grid */
-/** @typedef {net.TcpNetConnectOpts & tls.ConnectionOptions & { connectTimeout?: number }} SocketOptions */
+/** @import { Grid } from "./grid.js" */
+/** @typedef {{ grid: Grid, provider?: Provider, family?: number, timeout?: number }} Diversion */
+/** @typedef {net.TcpNetConnectOpts & tls.ConnectionOptions & { connectTimeout?: number, socketTimeout?: number }} SocketOptions */
 
-/** Under this key, a socket's options or their family hold its Grid. Only exactlyOnce sets it. */
+/** Under this key, a socket's options or their family hold its Diversion. Only exactlyOnce sets it. */
 export const GRID = Symbol("regrid");
 
-/** @param {any} holder @returns {Grid | undefined} */
-export const gridOf = (holder) => holder?.[GRID];
+/** @param {any} holder @returns {Diversion | undefined} */
+export const diversionOf = (holder) => holder?.[GRID];
 
 // Calls whose options lack the key go through untouched.
 net.createConnection = divert(net.createConnection);
@@ -24,12 +24,12 @@ function divert(connect) {
   return new Proxy(connect, {
     apply(_target, self, args) {
       const options = /** @type {SocketOptions} */ (args[0]);
-      const grid = gridOf(options) ?? gridOf(options?.family);
-      if (!grid) return Reflect.apply(connect, self, args);
-      const plain = { ...options, family: gridOf(options) ? options.family : grid.family, [GRID]: undefined };
+      const diversion = diversionOf(options) ?? diversionOf(options?.family);
+      if (!diversion) return Reflect.apply(connect, self, args);
+      const plain = { ...options, family: diversionOf(options) ? options.family : diversion.family, [GRID]: undefined };
       const dial = (/** @type {string} */ host, /** @type {number} */ port) => connect({ ...plain, host, port });
-      const { provider, nodes } = grid;
-      return new GridSocket(options.host ?? "localhost", options.port, nodes, dial, { provider, connectTimeout: options.connectTimeout });
+      const final = { provider: diversion.provider, connectTimeout: options.connectTimeout, timeout: options.socketTimeout ?? diversion.timeout };
+      return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, final);
     },
   });
 }
@@ -39,16 +39,18 @@ const wrappers = new WeakSet();
 
 /**
  * Has a function stand around a method of a library's class, once. The class is taken from the copy of the library
- * that the program has loaded, which this package may not be able to import.
+ * that the program has loaded, which this package may not be able to import. Tells whether there is such a copy.
  * @param {RegExp} path of the module that exports the class
  * @param {string} name
  * @param {(self: any, method: (...args: unknown[]) => unknown, ...args: any[]) => unknown} around
  */
 export function wrapMethod(path, name, around) {
-  for (const [file, module] of Object.entries(createRequire(import.meta.url).cache)) {
-    const prototype = path.test(file.replaceAll("\\", "/")) && module?.exports.default.prototype;
-    if (!prototype || wrappers.has(prototype[name])) continue;
+  const modules = Object.entries(createRequire(import.meta.url).cache).filter(([file]) => path.test(file.replaceAll("\\", "/")));
+  for (const [, module] of modules) {
+    const prototype = module?.exports.default.prototype;
+    if (wrappers.has(prototype[name])) continue;
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);
   }
+  return modules.length > 0;
 }

@@ -12,6 +12,8 @@ export const FAILED = ["ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"];
 /** It quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand. */
 const UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id=";
 
+export const UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet";
+
 /** @param {string} error */
 export function codeOf(error) {
   // Nodes of the previous release give only the sentence.

@@ -12,6 +12,8 @@ export class Greeting {
   /** @type {Map<string, Command>} */
   #settings = new Map();
   #provider;
+  /** Whether the login came from the provider, once that has been looked into. @type {boolean | undefined} */
+  #provided = false;
 
   /** @param {Provider} [provider] */
   constructor(provider) {
@@ -27,30 +29,42 @@ export class Greeting {
    * @param {Command} command
    */
   note(command) {
-    const [login, settings] = [this.login, new Map(this.#settings)];
+    const [login, provided, settings] = [this.login, this.#provided, new Map(this.#settings)];
     const name = nameOf(command);
     if (name === "reset") {
       [this.login, this.#settings] = [[], new Map()];
     } else if (name === "auth") {
-      this.login = command.slice(1);
+      [this.login, this.#provided] = [command.slice(1), undefined];
     } else if (name === "client") {
       this.#settings.set(command.slice(1, -1).join(), command);
     } else if (nameOf(command, 2) === "auth") {
-      this.login = command.slice(3, 5);
+      [this.login, this.#provided] = [command.slice(3, 5), undefined];
       this.#settings.set(name, command.toSpliced(2, 3));
     } else {
       this.#settings.set(name, command);
     }
     return () => {
-      [this.login, this.#settings] = [login, settings];
+      [this.login, this.#provided, this.#settings] = [login, provided, settings];
     };
+  }
+
+  /** Finds out whether a new login is the provider's. Any other must stay as it is, or a failover would change the user. */
+  async vet() {
+    this.#provided ??= String(named(await this.#provide())) === String(named(this.login));
+  }
+
+  async #provide() {
+    const { username, password } = (await this.#provider?.()) ?? {};
+    return password ? (username ? [username, password] : [password]).map(wordOf) : undefined;
   }
 
   /** @returns {Promise<Command[]>} */
   async commands() {
     if (this.login.length === 0) return [...this.#settings.values()];
-    const { username, password } = (await this.#provider?.()) ?? {};
-    if (password) this.login = (username ? [username, password] : [password]).map(wordOf);
+    if (this.#provided) this.login = (await this.#provide()) ?? this.login;
     return [["AUTH", ...this.login], ...this.#settings.values()];
   }
 }
+
+/** @param {Command} [login] */
+const named = (login) => (login?.length === 1 ? ["default", ...login] : login);

@@ -1,7 +1,7 @@
 import net from "node:net";
 import tls from "node:tls";
-import { GRID, gridOf, wrapMethod } from "./divert.js";
-import { Nodes } from "./nodes.js";
+import { diversionOf, GRID, wrapMethod } from "./divert.js";
+import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
 
@@ -9,10 +9,9 @@ export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
 
 /** @import { Cluster, ClusterOptions, Redis, RedisOptions } from "ioredis" */
-/** @import { Settings } from "./nodes.js" */
-
-/** The share of a commandTimeout after which the package answers, so that the caller gets an error with an id. */
-const ANSWER_EARLY = 0.9;
+/** @import { Settings } from "./grid.js" */
+/** @import { Estate } from "./watch.js" */
+/** @typedef {{ regridTimeout?: { millis: number, fromArrival: boolean } }} Kept The client's timeout, where a duplicate inherits it. */
 
 /**
  * Gives options for `new Redis` or `new Cluster` with which every write runs once, through any node's failure.
@@ -23,47 +22,88 @@ const ANSWER_EARLY = 0.9;
  */
 export function exactlyOnce(options, settings = {}) {
   const { redisOptions, natMap } = /** @type {ClusterOptions} */ (options ?? {});
-  const { socketTimeout, commandTimeout } = /** @type {RedisOptions} */ ({ ...options, ...redisOptions });
-  const nodes = new Nodes(settings, socketTimeout || (commandTimeout && commandTimeout * ANSWER_EARLY), natMap);
-  reachIntoCluster();
-  return Object.assign({}, options, forConnection(nodes), { redisOptions: forCluster(redisOptions, nodes) });
+  reachIntoClients();
+  // The same options serve either sort of client.
+  const [plain, cluster] = [new Grid(settings, false, natMap), new Grid(settings, true, natMap)];
+  return Object.assign({}, options, { Connector: connectorFor(plain) }, forCluster(redisOptions, cluster, options));
 }
 
-function reachIntoCluster() {
-  // A duplicate's redisOptions would replace ours.
+function reachIntoClients() {
+  wrapMethod(/\/ioredis\/built\/Redis\.js$/, "sendCommand", limitWaiting);
+  // A duplicate's options would replace ours.
   wrapMethod(/\/ioredis\/built\/cluster\/index\.js$/, "duplicate", (original, duplicate, addresses, overrides) => {
-    const grid = overrides?.redisOptions && gridOf(original.options.redisOptions?.family);
-    return duplicate(addresses, grid ? { ...overrides, redisOptions: forCluster(overrides.redisOptions, grid.nodes) } : overrides);
+    const { redisOptions } = original.options;
+    let grid = diversionOf(redisOptions?.family)?.grid;
+    if (addresses?.length || overrides?.natMap) grid = grid?.elsewhere(overrides?.natMap);
+    return duplicate(addresses, grid ? { ...overrides, ...forCluster({ ...redisOptions, ...overrides?.redisOptions }, grid) } : overrides);
   });
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
   wrapMethod(/\/ioredis\/built\/cluster\/ClusterSubscriber\.js$/, "selectSubscriber", (owner, select, ...args) => {
     select(...args);
     const { host, port, family } = owner.subscriber?.options ?? {};
-    if (gridOf(family)) owner.subscriber.on("error", (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`));
+    if (diversionOf(family)) owner.subscriber.on("error", (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`));
   });
 }
 
-/** At its socketTimeout, ioredis would drop the socket and send the commands again. @param {Nodes} nodes */
-const forConnection = (nodes) => ({ Connector: connectorFor(nodes), socketTimeout: undefined });
+/**
+ * Keeps commandTimeout for commands that wait for a connection, and have not been sent.
+ * @param {any} client @param {(...args: unknown[]) => unknown} send @param {unknown} command @param {unknown[]} rest
+ */
+function limitWaiting(client, send, command, ...rest) {
+  const reply = send(command, ...rest);
+  const [queue, { millis, fromArrival } = {}] = [client.offlineQueue, client.options.regridTimeout];
+  if (fromArrival && queue.length === 1 && queue.peekFront().command === command) {
+    const expire = () => client.offlineQueue.peekFront()?.command === command && client.flushQueue(new Error("Command timed out"), { commandQueue: false });
+    setTimeout(expire, millis).unref();
+  }
+  return reply;
+}
 
 /**
- * A Cluster makes its subscriber from a few of these options. Connector is not among them, but family is.
- * @param {ClusterOptions["redisOptions"]} options @param {Nodes} nodes
+ * Takes the timers from ioredis. At socketTimeout it would send the commands again, and at commandTimeout it would fail writes
+ * that then take effect. Auto-pipelining would let other commands overtake its own, and the package sends batches anyway.
+ * @param {RedisOptions & Kept} options
  */
-const forCluster = (options, nodes) => ({ ...options, ...forConnection(nodes), family: { [GRID]: { nodes, family: familyOf(options) } } });
+function disarmed({ socketTimeout, commandTimeout, regridTimeout }) {
+  const millis = Number(commandTimeout || socketTimeout); // a URL gives strings
+  if (millis) regridTimeout = { millis, fromArrival: Boolean(commandTimeout) };
+  return { socketTimeout: undefined, commandTimeout: undefined, enableAutoPipelining: false, regridTimeout };
+}
+
+/**
+ * The one node that a Cluster is shown has its address mapped already.
+ * @param {RedisOptions | undefined} options @param {Grid} grid @param {object} [outer] the Cluster's own
+ */
+function forCluster(options, grid, outer) {
+  const safe = disarmed({ ...outer, ...options });
+  const redisOptions = {
+    ...options,
+    ...safe,
+    // A Cluster makes its subscriber from a few of these options. Connector is not among them, but family is.
+    family: { [GRID]: { grid, family: familyOf(options), timeout: safe.regridTimeout?.millis } },
+    // A Cluster reads this once. It replaces a node's client whose socket has closed, so it is the Cluster that inherits a WATCH.
+    get Connector() {
+      return connectorFor(grid, {});
+    },
+  };
+  return { redisOptions, natMap: undefined, enableAutoPipelining: false };
+}
 
 /** @param {{ family?: number } | undefined} options */
-const familyOf = (options) => (gridOf(options?.family) ?? options)?.family;
+const familyOf = (options) => (diversionOf(options?.family) ?? options)?.family;
 
-/** @param {Nodes} nodes */
-function connectorFor(nodes) {
+/** @param {Grid} grid @param {Estate} [shared] */
+function connectorFor(grid, shared) {
   return class {
     /** @type {GridSocket | undefined} */
     stream;
+    estate = shared ?? {};
 
-    /** @param {RedisOptions} options */
+    /** @param {RedisOptions & Kept} options the client's own, with whatever a duplicate has changed */
     constructor(options) {
-      this.options = options;
+      if (options.path || options.sentinels) throw new TypeError("regrid-redis supports neither Unix sockets nor Sentinel");
+      this.options = Object.assign(options, disarmed(options));
+      grid.at(`${options.host}:${options.port}`);
     }
 
     check() {
@@ -71,7 +111,7 @@ function connectorFor(nodes) {
     }
 
     async connect() {
-      const { host = "localhost", port = 6379, tls: security, keepAlive, connectTimeout, password } = this.options;
+      const { host = "localhost", port = 6379, tls: security, keepAlive, connectTimeout, regridTimeout } = this.options;
       const own = { family: familyOf(this.options), keepAlive: typeof keepAlive === "number", keepAliveInitialDelay: keepAlive };
       /** @param {string} host @param {number} port */
       const dial = (host, port) => {
@@ -79,8 +119,9 @@ function connectorFor(nodes) {
         return security ? tls.connect(Object.assign({}, security, address)) : net.connect(address);
       };
       // A program changes its password by changing the options.
-      const provider = () => (this.options.password === password ? undefined : this.options);
-      this.stream = new GridSocket(host, port, nodes, dial, { provider, connectTimeout });
+      const provider = () => this.options;
+      const final = { provider, connectTimeout, timeout: regridTimeout?.millis, fromArrival: regridTimeout?.fromArrival, estate: this.estate };
+      this.stream = new GridSocket(host, port, grid, dial, final);
       return this.stream;
     }
 

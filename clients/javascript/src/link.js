@@ -16,6 +16,12 @@ export const patienceFor = (silences) => 500 << Math.min(silences >> 1, 16);
 /** @param {number} attempt */
 export const pauseAfter = (attempt) => Math.min(5 * 2 ** attempt, 500) * (0.5 + Math.random());
 
+/** The longest hold for which a node's silence is simply waited out. */
+const BRIEF_HOLD = 750;
+
+/** Its cause is a node's error to a command that sets a connection up. */
+export class RefusedGreeting extends Error {}
+
 /** A real connection that moves from node to node. */
 export class Link {
   /** @type {Wire | undefined} */
@@ -23,6 +29,10 @@ export class Link {
   openings = 0;
   closed = false;
   loginRefused = false;
+  /** If set, a silent node is heard out until then, unless another answers. That tells a frozen node from a slow network. */
+  deadline = 0;
+  /** A spare link that has answered, and takes over once this has broken. @type {Link | undefined} */
+  #relief;
   /** Where the wire leads. @type {string | undefined} */
   #address;
   /** Whether the node is known to be of the right cluster. */
@@ -45,34 +55,43 @@ export class Link {
     nodes.seeds.add(home);
   }
 
-  /** Leads the wire to the best node, and sets it up as the client set up its connection. @param {number} patience */
-  async ready(patience, check = true) {
-    if (this.closed) throw new Error("the connection was closed");
-    const address = this.#astray ? this.#home : this.#nodes.choose(this.#home, this.#address);
-    if (address !== this.#address || this.wire?.broken) await this.#open(address, patience);
-    if (check && (!this.#checked || this.#nodes.stale)) await this.#check(patience);
+  /** Whether the list of nodes is due to be read. */
+  get stale() {
+    return this.#nodes.stale;
   }
 
-  /** @param {string} address @param {number} patience */
-  async #open(address, patience) {
+  /** Leads the wire to the best node, and sets it up as the client set up its connection. @param {number} patience */
+  async ready(patience, check = true) {
+    await this.#greeting.vet();
+    if (this.closed) throw new Error("the connection was closed");
+    const address = this.#astray ? this.#home : this.#nodes.choose(this.#home, this.#address);
+    if (address !== this.#address || this.wire?.broken) await this.#open(address, patience, check);
+    else await this.#greet([], patience, check);
+  }
+
+  /** @param {string} address @param {number} patience @param {boolean} check */
+  async #open(address, patience, check) {
     this.drop();
     [this.#address, this.#astray] = [address, !this.#nodes.isReachable(address)];
     this.openings++;
-    const colon = address.lastIndexOf(":");
+    const [colon, began] = [address.lastIndexOf(":"), performance.now()];
     this.wire = new Wire(this.#dial(address.slice(0, colon).replace(/^\[|\]$/g, ""), Number(address.slice(colon + 1))));
-    await this.wire.connected(patience);
-    const error = (await this.ask(await this.#greeting.commands(), patience)).map(errorOf).find(Boolean);
-    if (error) {
-      this.loginRefused ||= codeOf(error) === "WRONGPASS";
-      throw new Error(`the login was refused: ${error}`);
-    }
+    await this.wire.connected(Math.max(patience, Math.min(1.5 * this.#nodes.dialTime, this.deadline - began)));
+    this.#nodes.dialTime = performance.now() - began;
+    await this.#greet(await this.#greeting.commands(), patience, check);
   }
 
-  /** @param {number} patience */
-  async #check(patience) {
-    const questions = this.#nodes.stale ? ["ID", "NODES"] : ["ID"];
-    const [id, list] = await this.ask(questions.map((question) => ["CLUSTER", question]), patience);
-    if (codeOf(errorOf(id)) === "NOAUTH") return; // the node will tell the client so
+  /** Takes one round trip at most. @param {Command[]} greeting @param {number} patience @param {boolean} check */
+  async #greet(greeting, patience, check) {
+    const questions = !check ? [] : this.stale ? ["ID", "NODES"] : this.#checked ? [] : ["ID"];
+    this.send([...greeting, ...questions.map((question) => ["CLUSTER", question])]);
+    for (let left = greeting.length; left > 0; left--) {
+      const error = errorOf((await this.receive(1, patience))[0]);
+      this.loginRefused = codeOf(error) === "WRONGPASS";
+      if (error) throw new RefusedGreeting(`the login was refused: ${error}`, { cause: error });
+    }
+    const [id, list] = await this.receive(questions.length, patience);
+    if (!id || codeOf(errorOf(id)) === "NOAUTH") return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;
     if (list) this.#nodes.learn(String(list));
@@ -83,17 +102,73 @@ export class Link {
     this.wire?.send(commands);
   }
 
-  /** @param {number} count @param {number} patience */
-  async receive(count, patience) {
+  /** @param {number} count @param {number} patience @param {number} [hold] for how long a healthy node may hold a reply back */
+  async receive(count, patience, hold = 0) {
     const replies = [];
     while (replies.length < count) {
       if (!this.wire) throw new Error("the connection was closed");
-      const reply = await this.wire.receive(patience);
+      const reply = await (this.deadline ? this.#hearOut(this.wire, patience, hold) : this.wire.receive(patience));
       this.#astray = false;
       if (this.#greeting.login.length > 0 && errorOf(reply).startsWith("NOAUTH ")) throw new Error("the node has withdrawn the login");
+      if (errorOf(reply).startsWith("ERR max number of clients")) throw new Error(errorOf(reply));
       replies.push(reply);
     }
     return replies;
+  }
+
+  /** @param {Wire} wire @param {number} patience @param {number} hold */
+  async #hearOut(wire, patience, hold) {
+    const held = performance.now() + hold;
+    const within = (/** @type {number} */ span) => Math.max(Math.min(span, this.deadline - performance.now()), 1);
+    /** @type {Link | undefined} */
+    let other, witness;
+    try {
+      for (let silences = 0, wait = Math.min(hold, BRIEF_HOLD); ; wait = 0) {
+        try {
+          return await wire.receive(within(patience + wait));
+        } catch (error) {
+          const address = this.#address;
+          if (!(error instanceof Silence) || !address || performance.now() + 1 >= this.deadline) throw error;
+          if (performance.now() < held && (await (witness ??= this.#newSpare()).#vouches(address, within(patience)))) continue;
+          this.#nodes.failed(address);
+          if (await (other ??= this.#newSpare()).#answers(within(patience))) {
+            this.#relief = other;
+            throw error;
+          }
+          if (++silences % 2 === 0) patience *= 2;
+        }
+      }
+    } finally {
+      witness?.drop();
+    }
+  }
+
+  #newSpare() {
+    const spare = new Link(this.#home, this.#nodes, this.#greeting, this.#dial);
+    spare.#astray = this.#astray;
+    return spare;
+  }
+
+  /** @param {number} patience */
+  async #answers(patience) {
+    try {
+      await this.ready(patience);
+      return true;
+    } catch {
+      this.leave();
+      return false;
+    }
+  }
+
+  /** Tells whether a node that may hold a reply back for long still speaks on another connection. @param {string} address @param {number} patience */
+  async #vouches(address, patience) {
+    try {
+      await (this.wire ? this.ask([["PING"]], patience) : this.#open(address, patience, true));
+      return true;
+    } catch (error) {
+      this.drop();
+      return !(error instanceof Silence);
+    }
   }
 
   /** @param {Command[]} commands @param {number} patience */
@@ -115,7 +190,17 @@ export class Link {
     const trouble = `CLUSTERDOWN no node answered: ${messageOf(error)}, at ${this.#address}`;
     if (this.#proven && !(error instanceof Silence)) this.drop();
     else this.leave();
+    if (this.#relief) this.#takeOver(this.#relief);
     return trouble;
+  }
+
+  /** @param {Link} spare */
+  #takeOver(spare) {
+    [this.wire, this.#address, this.#checked] = [spare.wire, spare.#address, spare.#checked];
+    [this.#astray, this.loginRefused, this.#relief] = [false, false, undefined];
+    this.openings++;
+    if (this.#address) this.#nodes.answered(this.#address);
+    if (this.closed) this.drop();
   }
 
   leave() {

@@ -1,17 +1,22 @@
-import { GRID, gridOf, wrapMethod } from "./divert.js";
-import { Nodes } from "./nodes.js";
+import { diversionOf, GRID, wrapMethod } from "./divert.js";
+import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 
 export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
 
 /** @import { Credentials } from "./greeting.js" */
-/** @import { AddressMap, Settings } from "./nodes.js" */
+/** @import { Settings } from "./grid.js" */
+/** @import { AddressMap } from "./nodes.js" */
 /**
  * @typedef {object} ClientOptions
- * @property {{ socketTimeout?: number }} [socket]
+ * @property {string} [url]
+ * @property {{ host?: string, port?: number, path?: string }} [socket]
  * @property {{ credentials?: () => Promise<Credentials> }} [credentialsProvider]
+ * @property {{ rejectInFlight?: boolean }} [commandOptions]
+ * @property {unknown} [sentinelRootNodes]
  */
+/** @typedef {ClientOptions & { rootNodes?: ClientOptions[], defaults?: ClientOptions, nodeAddressMap?: AddressMap }} ClusterOptions */
 
 /** RESP's type of a string, for node-redis's typeMapping. */
 const BLOB_STRING = "$".charCodeAt(0);
@@ -24,33 +29,59 @@ const BLOB_STRING = "$".charCodeAt(0);
  * @returns {Options}
  */
 export function exactlyOnce(options, settings = {}) {
-  const own = /** @type {ClientOptions & { defaults?: ClientOptions, nodeAddressMap?: AddressMap }} */ (options ?? {});
-  const nodes = new Nodes(settings, (own.defaults ?? own).socket?.socketTimeout, own.nodeAddressMap);
   reachIntoDuplicates();
-  return Object.assign({}, options, {
-    socket: socketFor(own, nodes),
-    defaults: { ...own.defaults, socket: socketFor(own.defaults ?? {}, nodes) },
+  const own = /** @type {ClusterOptions} */ (options ?? {});
+  // The same options serve either sort of client.
+  return Object.assign({}, options, forClient(own, new Grid(settings, false, own.nodeAddressMap)), forCluster(own, new Grid(settings, true, own.nodeAddressMap)));
+}
+
+/** A duplicate's socket or defaults would replace ours, and its writes would have no ids. */
+function reachIntoDuplicates() {
+  const found = wrapMethod(/\/@redis\/client\/dist\/lib\/client\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
+    const grid = diversionOf(original.options?.socket)?.grid;
+    return duplicate(grid ? { ...overrides, ...forClient({ ...original.options, ...overrides }, grid) } : overrides);
+  });
+  if (!found) throw new Error("regrid-redis cannot find node-redis: import it before calling exactlyOnce, and keep it out of bundles");
+  wrapMethod(/\/@redis\/client\/dist\/lib\/cluster\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
+    let grid = diversionOf(original._options?.defaults?.socket)?.grid;
+    if (overrides?.rootNodes || overrides?.nodeAddressMap) grid = grid?.elsewhere(overrides.nodeAddressMap);
+    return duplicate(grid ? { ...overrides, ...forCluster({ ...original._options, ...overrides }, grid) } : overrides);
   });
 }
 
-/** A duplicate's socket or defaults would replace ours. */
-function reachIntoDuplicates() {
-  wrapMethod(/\/@redis\/client\/dist\/lib\/client\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
-    const grid = gridOf(original.options?.socket);
-    return duplicate(grid ? { ...overrides, socket: socketFor({ ...original.options, ...overrides }, grid.nodes) } : overrides);
-  });
-  wrapMethod(/\/@redis\/client\/dist\/lib\/cluster\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
-    const grid = overrides?.defaults && gridOf(original._options?.defaults?.socket);
-    return duplicate(grid ? { ...overrides, defaults: { ...overrides.defaults, socket: socketFor(overrides.defaults, grid.nodes) } } : overrides);
-  });
+/** @param {ClientOptions} options @param {Grid} grid */
+function forClient(options, grid) {
+  if (options.url || options.socket?.host || options.socket?.port) grid.at(addressOf(options));
+  return { socket: socketFor(options, grid) };
+}
+
+/** The one node that a cluster is shown has its address mapped already. @param {ClusterOptions} options @param {Grid} grid */
+function forCluster(options, grid) {
+  const { rootNodes = [], defaults = {} } = options;
+  for (const node of [options, ...rootNodes]) refuseUnsafe(node);
+  for (const node of rootNodes) grid.at(addressOf(node));
+  return { defaults: { ...defaults, socket: socketFor(defaults, grid) }, nodeAddressMap: undefined };
+}
+
+/** @param {ClientOptions} options */
+function addressOf({ url, socket }) {
+  const { hostname, port } = url ? new URL(url) : {};
+  return `${hostname?.replace(/^\[|\]$/g, "") || socket?.host || "localhost"}:${port || socket?.port || 6379}`;
 }
 
 /**
  * node-redis has no option for a socket of one's own, but passes these on. A streaming provider sends its own AUTH.
- * @param {ClientOptions} options @param {Nodes} nodes
+ * @param {ClientOptions} options @param {Grid} grid
  */
-function socketFor({ socket, credentialsProvider }, nodes) {
-  return { ...socket, [GRID]: { nodes, provider: () => credentialsProvider?.credentials?.() } };
+function socketFor(options, grid) {
+  refuseUnsafe(options);
+  return { ...options.socket, [GRID]: { grid, provider: () => options.credentialsProvider?.credentials?.() } };
+}
+
+/** @param {ClientOptions} options */
+function refuseUnsafe({ url, socket, commandOptions, sentinelRootNodes }) {
+  if (socket?.path || url?.startsWith("unix:") || sentinelRootNodes) throw new TypeError("regrid-redis supports neither Unix sockets nor Sentinel");
+  if (commandOptions?.rejectInFlight) throw new TypeError("rejectInFlight would fail writes that then take effect: use the timeout of exactlyOnce");
 }
 
 /**

@@ -3,19 +3,16 @@ import { Scripts } from "./commands.js";
 /** How long a node that failed is left alone, and how often the list of nodes is read. */
 const [AVOID_MS, LIST_MS] = [5000, 60_000];
 
-/**
- * @typedef {object} Settings
- * @property {number} [timeout] Milliseconds after which a command gets no further attempt. The default is the client's own, or 5,000.
- * @property {string[]} [nodes] More addresses, as host:port, for when the client's own is down from the start.
- * @property {boolean} [discover] If false, no address is learned from the cluster.
- */
-
 /** @typedef {{ host: string, port: number } | null | undefined} Mapped */
 /** @typedef {Record<string, Mapped> | ((address: string) => Mapped)} AddressMap */
 
-/** What all the connections of one client know about the cluster. */
+/** What the connections to one address know about its cluster. */
 export class Nodes {
   scripts = new Scripts();
+  /** The id of the cluster that was reached first. */
+  cluster = "";
+  /** How long the last dial took. */
+  dialTime = 0;
   /** @type {string[]} */
   #listed = [];
   #listedAt = -Infinity;
@@ -23,24 +20,23 @@ export class Nodes {
   #avoidUntil = new Map();
   /** @type {Set<string>} */
   #reached = new Set();
-  #cluster = "";
+  #siblings;
   #discover;
   #map;
 
-  /** @param {Settings} settings @param {number} [clientTimeout] @param {AddressMap} [map] */
-  constructor({ timeout, nodes = [], discover = true }, clientTimeout, map) {
-    timeout ??= clientTimeout || 5000;
-    if (!(timeout > 0 && timeout < 2 ** 30)) throw new RangeError(`timeout must be a positive number of milliseconds, not ${timeout}`);
-    const bad = nodes.find((address) => !/^.+:\d{1,5}$/.test(address));
-    if (bad !== undefined) throw new TypeError(`a node's address must be host:port, not "${bad}"`);
-    this.timeout = timeout;
-    this.seeds = new Set(nodes);
+  /**
+   * @param {string[]} seeds @param {boolean} discover @param {AddressMap | undefined} map
+   * @param {() => Iterable<string>} siblings may be of the same cluster, which can be checked once its id is known
+   */
+  constructor(seeds, discover, map, siblings) {
+    this.seeds = new Set(seeds);
     this.#discover = discover;
     this.#map = map;
+    this.#siblings = siblings;
   }
 
   get all() {
-    return [...new Set([...this.seeds, ...this.#listed])];
+    return [...new Set([...this.seeds, ...this.#listed, ...(this.cluster ? this.#siblings() : [])])];
   }
 
   /**
@@ -74,13 +70,13 @@ export class Nodes {
 
   /** The cluster's own addresses may lie behind a balancer, until one has answered. @param {string} address */
   isReachable(address) {
-    return this.seeds.has(address) || this.#reached.has(address);
+    return this.seeds.has(address) || this.#reached.has(address) || [...this.#siblings()].includes(address);
   }
 
   /** Tells whether an id is that of the cluster that was reached first. @param {string} id */
   isOurs(id) {
-    this.#cluster ||= id;
-    return id === this.#cluster;
+    this.cluster ||= id;
+    return id === this.cluster;
   }
 
   get stale() {

@@ -4,8 +4,40 @@
 
 const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one did not take effect";
 
+/** The most that a register is asked to keep of a read. */
+const SMALL_REPLY = 1 << 10;
+
 /**
- * Gives the open calls to send now, and whether each is only to be resolved.
+ * Gives the open calls that need not wait for an earlier one of their key.
+ *
+ * A call under the caller's own id goes alone. If it were in doubt beside another, only resolving could keep their
+ * order, and that would close an id for which there is no other.
+ *
+ * A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
+ * takes an id instead, which makes the register keep its reply.
+ * @param {Call[]} batch
+ */
+export function due(batch) {
+  const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
+  return batch.filter((call) => {
+    const { key, kind, given } = call;
+    if (call.reply) {
+      small.set(`${call.name} ${key}`, call.served && call.reply.length <= SMALL_REPLY);
+      return false;
+    }
+    if (kind === "repeatable" || kind === "flush") return true;
+    const waits = shut.has(key) || (given && busy.has(key)) || (kind === "write" && reading.has(key));
+    if (waits || given) shut.add(key);
+    if (waits) return false;
+    if (call.spareLane !== undefined && !call.ordered && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
+    if (!call.ordered) reading.add(key);
+    busy.add(key);
+    return true;
+  });
+}
+
+/**
+ * Gives which of those to send now, and whether each is only to be resolved.
  *
  * A call in doubt may have run, or may yet run from a connection that was given up. So none of its key's
  * other calls is sent until it is resolved. The last goes first, which leaves the earlier ones their chance.
@@ -29,7 +61,8 @@ export function keepOrder(batch) {
   const keyed = batch.filter((call) => call.kind !== "repeatable");
   const [fixed, unsettled] = [new Set(), new Set()];
   for (const call of keyed.toReversed()) {
-    if (!call.reply && fixed.has(call.key)) call.stop(OVERTAKEN);
+    if (!call.reply && call.kind === "flush" && call.doubt) call.giveUp(call.trouble);
+    else if (!call.reply && fixed.has(call.key)) call.stop(OVERTAKEN);
     else if (call.reply && call.ordered && (call.served || call.doubt)) fixed.add(call.key);
   }
   for (const call of keyed) {

@@ -1,67 +1,88 @@
 import { Call, Wait } from "./call.js";
 import { nameOf, setsUp, standsAlone } from "./commands.js";
 import { codeOf, REFUSED } from "./errors.js";
-import { errorOf, Splitter, wordsOf } from "./resp.js";
+import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
+import { Watch } from "./watch.js";
 
-/** @import { Scripts } from "./commands.js" */
 /** @import { Greeting } from "./greeting.js" */
+/** @import { Nodes } from "./nodes.js" */
 /** @import { Command } from "./resp.js" */
+/** @import { Estate } from "./watch.js" */
 
 /** A batch is written whole before its replies are read, so it must fit in the socket's buffers. */
 const [MAX_BATCH, MAX_BATCH_BYTES] = [1024, 64 << 10];
+
+/** Commands share a batch, and so a deadline, if they came within this share of the timeout. */
+const TOGETHER = 0.1;
 
 /** Turns one connection's commands into calls that any node can run, and keeps the state that a node would. */
 export class Session {
   /** Whether the connection should close once it owes no reply. */
   over = false;
 
-  #scripts;
+  #nodes;
   #greeting;
+  #estate;
+  #entry;
   #input = new Splitter();
-  /** The next command. @type {Command | undefined} */
-  #head;
+  /** The commands from #first on are waiting. @type {{ command: Command, arrived: number }[]} */
+  #commands = [];
+  #first = 0;
   /** @type {Command[] | undefined} */
   #transaction;
-  /** The keys and stamps of WATCH. @type {Command} */
-  #guards = [];
-  #watchRefused = false;
+  #watch = new Watch();
 
-  /** @param {Scripts} scripts @param {Greeting} greeting */
-  constructor(scripts, greeting) {
-    this.#scripts = scripts;
+  /**
+   * @param {Nodes} nodes @param {Greeting} greeting @param {Estate} estate
+   * @param {() => string} [entry] for a cluster client, gives the one node that it is to see
+   */
+  constructor(nodes, greeting, estate, entry) {
+    this.#nodes = nodes;
     this.#greeting = greeting;
+    this.#estate = estate;
+    this.#entry = entry;
   }
 
   /** @param {Buffer} bytes */
   add(bytes) {
     this.#input.add(bytes);
+    const arrived = performance.now();
+    for (let value; (value = this.#input.next()); ) this.#commands.push({ command: wordsOf(value), arrived });
+  }
+
+  close() {
+    if (this.#watch.armed) this.#estate.left = this.#watch;
   }
 
   get inTransaction() {
     return this.#transaction !== undefined;
   }
 
-  /** Gives the next command, until skip. */
+  /** When the next command came. */
+  get arrived() {
+    return this.#commands[this.#first].arrived;
+  }
+
+  /** Gives the next command, until skip. @returns {Command | undefined} */
   peek() {
-    const bytes = this.#head ? undefined : this.#input.next();
-    if (bytes) this.#head = wordsOf(bytes);
-    return this.#head;
+    return this.#commands[this.#first]?.command;
   }
 
   skip() {
-    this.#head = undefined;
+    if (2 * ++this.#first >= this.#commands.length) [this.#commands, this.#first] = [this.#commands.slice(this.#first), 0];
   }
 
-  /** Gives the calls to send together. The last batch must be settled, since this one uses its lanes again. */
-  nextBatch() {
+  /** Gives the calls to send together. The last batch must be settled, since this one uses its lanes again. @param {number} since @param {number} timeout */
+  nextBatch(since, timeout) {
     /** @type {Call[]} */
     const batch = [];
     let size = 0;
     for (let command = this.peek(); command && batch.length < MAX_BATCH; command = this.peek()) {
       size += command.reduce((sum, word) => sum + word.length, 0);
       const alone = standsAlone(command);
-      if (batch.length > 0 && (size > MAX_BATCH_BYTES || alone)) break;
-      batch.push(this.#translate(this.#scripts.spellOut(command)));
+      const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout;
+      if (batch.length > 0 && apart) break;
+      batch.push(this.#translate(this.#nodes.scripts.spellOut(command)));
       this.skip();
       if (alone) break;
     }
@@ -69,13 +90,15 @@ export class Session {
     return batch;
   }
 
-  /** A read gets an id too if a write of its key follows, which it would otherwise see when sent again. @param {Call[]} batch */
+  /** Gives out the lanes. @param {Call[]} batch */
   #identify(batch) {
     const written = new Set();
     let lane = 0;
     for (const call of batch.toReversed()) {
       if (call.kind === "write") written.add(call.key);
-      if (call.kind !== "repeatable" && written.has(call.key) && !call.id) call.identify(lane++);
+      if (call.id || !written.has(call.key)) continue;
+      if (call.kind === "write") call.identify(lane++);
+      else if (call.kind === "read") call.spareLane = lane++;
     }
   }
 
@@ -86,6 +109,7 @@ export class Session {
       this.over = true;
       return Call.answered("+OK");
     }
+    if (this.#estate.left && ["watch", "unwatch", "multi", "reset"].includes(name)) [this.#watch, this.#estate.left] = [this.#estate.left, undefined];
     if (name === "reset") this.#endTransaction();
     if (this.#transaction) return this.#queue(command, this.#transaction);
     if (name === "multi") {
@@ -96,7 +120,8 @@ export class Session {
       this.#endTransaction();
       return Call.answered("+OK");
     }
-    if (name === "watch") return this.#watch(command);
+    if (name === "watch") return this.#stamp(command);
+    if (this.#entry && name === "cluster" && nameOf(command, 1) === "slots") return this.#routes(this.#entry);
     if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command);
     return setsUp(command) ? this.#setUp(command) : new Call(command);
   }
@@ -114,13 +139,29 @@ export class Session {
     return call;
   }
 
+  /**
+   * A cluster client is shown one node, with every slot. It then has no choice of connection by which to
+   * reorder a key's commands, to part a WATCH from its EXEC, or to report on only a part of a pipeline.
+   * @param {() => string} entry is known as soon as a node has told which cluster it is of
+   */
+  #routes(entry) {
+    const render = () => {
+      const [, host, port] = /^(.*):(\d+)$/.exec(wordOf(entry())) ?? [];
+      return Buffer.from(`*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n${bulk(host)}:${port}\r\n${bulk("0".repeat(40))}`, "latin1");
+    };
+    const call = new Call(["CLUSTER", "ID"]);
+    if (this.#nodes.cluster) call.reply = render();
+    call.finish = (reply) => (errorOf(reply) ? reply : render());
+    return call;
+  }
+
   /** A stamp, unlike a WATCH, outlives the connection. @param {Command} command */
-  #watch(command) {
-    const call = new Call(["REG.STAMP", ...command.slice(1)]);
+  #stamp(command) {
+    const call = new Call(["REG.STAMP", ...new Set(command.slice(1))]);
     call.finish = (reply) => {
-      this.#watchRefused ||= errorOf(reply) !== "";
+      this.#watch.refused ||= errorOf(reply) !== "";
       if (errorOf(reply)) return reply;
-      this.#guards.push(command[1], String(reply).slice(1, -2));
+      this.#watch.guards.push(command[1], String(reply).slice(1, -2));
       return Buffer.from("+OK\r\n");
     };
     return call;
@@ -134,7 +175,7 @@ export class Session {
       steps.push(command);
       return Call.answered("+QUEUED");
     }
-    const [guards, refused] = [this.#guards, this.#watchRefused];
+    const { guards, refused } = this.#watch;
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
     if (refused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
@@ -142,6 +183,6 @@ export class Session {
   }
 
   #endTransaction() {
-    [this.#transaction, this.#guards, this.#watchRefused] = [undefined, [], false];
+    [this.#transaction, this.#watch] = [undefined, new Watch()];
   }
 }

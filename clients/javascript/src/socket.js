@@ -7,8 +7,17 @@ import { Session } from "./session.js";
 import { Subscriber } from "./subscriber.js";
 
 /** @import { Provider } from "./greeting.js" */
+/** @import { Grid } from "./grid.js" */
 /** @import { Dial } from "./link.js" */
-/** @import { Nodes } from "./nodes.js" */
+/** @import { Estate } from "./watch.js" */
+/**
+ * @typedef {object} Final What the connection's own options say.
+ * @property {Provider} [provider]
+ * @property {number} [connectTimeout]
+ * @property {number} [timeout]
+ * @property {boolean} [fromArrival] whether a command's time runs even while those ahead of it are being answered
+ * @property {Estate} [estate]
+ */
 
 /**
  * What a client takes for its socket. It answers every command and does not break while one is under way,
@@ -23,49 +32,58 @@ export class GridSocket extends Duplex {
   #subscriber;
   #busy = true;
   #referenced = true;
-  /** Since when commands have waited with no batch being answered in time. */
-  #waitingSince = 0;
-  /** When the first bytes came that the present batch does not hold. @type {number | undefined} */
-  #arrived;
+  #timeout;
+  #fromArrival;
+  /** When a batch was last answered in time. */
+  #servedAt = 0;
   /** Why the subscriptions cannot be kept. @type {Error | undefined} */
   #blindness;
 
-  /**
-   * @param {string} host @param {number} port @param {Nodes} nodes @param {Dial} dial
-   * @param {{ provider?: Provider, connectTimeout?: number }} options
-   */
-  constructor(host, port, nodes, dial, { provider, connectTimeout }) {
+  /** @param {string} host @param {number} port @param {Grid} grid @param {Dial} dial @param {Final} final */
+  constructor(host, port, grid, dial, { provider, connectTimeout, timeout, fromArrival, estate = {} }) {
     super({ allowHalfOpen: false });
     this.remoteAddress = host;
     this.remotePort = port;
+    this.#timeout = grid.timeoutFor(timeout);
+    this.#fromArrival = fromArrival;
+    const home = `${host}:${port}`;
+    const nodes = grid.at(home);
     const greeting = new Greeting(provider);
     /** @type {Dial} */
     const dialLikeThis = (...address) => (this.#referenced ? dial(...address) : dial(...address).unref());
-    this.#session = new Session(nodes.scripts, greeting);
-    this.#link = new Link(`${host}:${port}`, nodes, greeting, dialLikeThis);
-    this.#listeningLink = new Link(`${host}:${port}`, nodes, greeting, dialLikeThis);
-    this.#courier = new Courier(this.#link, nodes.timeout);
-    this.#subscriber = new Subscriber(this.#listeningLink, greeting, nodes.timeout, {
+    this.#session = new Session(nodes, greeting, estate, grid.isCluster ? () => grid.entry(home) : undefined);
+    this.#link = new Link(home, nodes, greeting, dialLikeThis);
+    this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
+    this.#courier = new Courier(this.#link, this.#timeout);
+    this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, {
       tell: (replies) => this.#tell(replies),
       fail: (error) => {
         this.#blindness = error;
         this.#schedule();
       },
     });
-    this.#open(2 * nodes.all.length, performance.now() + (connectTimeout || 5000)).catch((error) => this.destroy(error));
+    this.#open(nodes.all.length, performance.now() + (connectTimeout || 5000)).catch((error) => this.destroy(error));
   }
 
-  /** Gives each known node a try, and fails as the last one did. @param {number} tries @param {number} deadline */
-  async #open(tries, deadline) {
-    for (let attempt = 0; this.connecting; attempt++) {
+  /**
+   * Gives each known node two tries, and fails as the last one did. The second is patient, since the network may be slow.
+   * @param {number} known @param {number} deadline
+   */
+  async #open(known, deadline) {
+    this.#link.deadline = deadline;
+    for (let attempt = 0; ; attempt++) {
       try {
-        await this.#link.ready(Math.max(Math.min(patienceFor(attempt), deadline - performance.now()), 1), false);
-        this.connecting = false;
+        const left = Math.max(deadline - performance.now(), 1);
+        await this.#link.ready(attempt < known ? Math.min(patienceFor(0), left) : left / (2 * known - attempt), false);
+        break;
       } catch (error) {
         this.#link.leave();
-        if (attempt + 1 >= tries || performance.now() >= deadline || this.destroyed) throw error;
+        if (attempt + 1 >= 2 * known || performance.now() >= deadline || this.destroyed) throw error;
       }
     }
+    await this.#courier.survey();
+    if (this.destroyed) return;
+    this.connecting = false;
     this.emit("connect");
     this.emit("secureConnect");
     await this.#work();
@@ -74,7 +92,6 @@ export class GridSocket extends Duplex {
   /** @param {Buffer} chunk @param {string} _encoding @param {() => void} done */
   _write(chunk, _encoding, done) {
     this.#session.add(chunk);
-    this.#arrived ??= performance.now();
     this.#schedule();
     done();
   }
@@ -90,6 +107,7 @@ export class GridSocket extends Duplex {
 
   /** @param {Error | null} error @param {(error: Error | null) => void} done */
   _destroy(error, done) {
+    this.#session.close();
     this.#link.close();
     this.#listeningLink.close();
     done(error);
@@ -118,7 +136,9 @@ export class GridSocket extends Duplex {
         await this.#deliver();
       }
     }
-    if (this.#blindness) {
+    if (this.#session.inTransaction && !this.#session.over) {
+      this.#busy = false; // on a new connection, the remaining steps would run one by one
+    } else if (this.#blindness) {
       this.destroy(this.#blindness); // the client reports that, connects anew and subscribes again
     } else if (this.#session.over || this.#link.loginRefused) {
       this.#listeningLink.close();
@@ -129,10 +149,10 @@ export class GridSocket extends Duplex {
   }
 
   async #deliver() {
-    const batch = this.#session.nextBatch();
-    this.#waitingSince = Math.max(this.#waitingSince, this.#arrived ?? 0);
-    this.#arrived = undefined;
-    if (await this.#courier.deliver(batch, this.#waitingSince)) this.#waitingSince = performance.now();
+    const since = Math.max(this.#session.arrived, this.#fromArrival ? 0 : this.#servedAt);
+    const batch = this.#session.nextBatch(since, this.#timeout);
+    const needsNode = batch.some((call) => !call.reply);
+    if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) this.#servedAt = performance.now();
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import redis
 
 from ._channel import Channel
+from ._diverted import Guarded, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
 
@@ -26,16 +27,18 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     the cluster. Call it before other threads use the client.
     """
     if isinstance(client, redis.Redis):
-        _divert(client, Nodes(timeout_of(timeout, client.connection_pool.connection_kwargs), nodes, discover, None))
+        refuse_unsafe(client.connection_pool, redis.Connection)
+        _divert(client, Nodes(timeout_of(timeout, client.connection_pool.connection_kwargs), nodes, discover))
     elif isinstance(client, redis.RedisCluster):
         manager: Any = client.nodes_manager
-        known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover, manager.address_remap)
+        known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover)
+        known.route(manager)
         create = manager.create_redis_node
         manager.create_redis_node = lambda *args, **kwargs: _divert(create(*args, **kwargs), known)
         for node in [*manager.startup_nodes.values(), *manager.nodes_cache.values()]:
-            known.seeds.add((node.host, node.port))
             if node.redis_connection is not None:
                 _divert(node.redis_connection, known)
+        manager.initialize()
     else:
         raise TypeError(f"expected redis.Redis or redis.RedisCluster, not {type(client)}; see also regrid_redis.asyncio")
     return client
@@ -52,14 +55,13 @@ def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:
     return client
 
 
-class _Diverted(redis.Connection):
-    nodes: Nodes
+class _Diverted(Guarded, redis.Connection):
     _channel: Channel | None = None
 
     def _connect(self) -> "_GridSocket":
         self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
         provider = self._credentials if self.credential_provider else None
-        channel = Channel((self.host, self.port), self.nodes, provider, lambda: _Wire(self._dial))
+        channel = Channel((self.host, self.port), self.nodes, self._watch, provider, lambda: _Wire(self._dial))
         run_blocking(channel.connect(self.socket_connect_timeout))
         self._channel = channel
         return _GridSocket((self.host, self.port), channel)
@@ -79,6 +81,19 @@ class _Diverted(redis.Connection):
             raise ConnectionError(error) from error
         finally:
             self.host, self.port, self.socket_connect_timeout, self.socket_timeout = own
+
+    def can_read(self, *args: Any, **options: Any) -> Any:
+        """The pool calls this for the caller that takes the connection."""
+        self.hand_out()
+        return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
+
+    def send_command(self, *args: Any, **options: Any) -> None:
+        self._note_command(args[0])
+        super().send_command(*args, **options)  # type: ignore[no-untyped-call]
+
+    def send_packed_command(self, *args: Any, **options: Any) -> None:
+        with self._keeping_guards():
+            super().send_packed_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **options: Any) -> Any:
         channel = self._channel

@@ -4,10 +4,10 @@ import time
 from collections.abc import Callable
 
 from ._commands import Kind, hold_of, key_of, kind_of, name_of, word
-from ._errors import BARRED, FAILED, MISDATED, REFUSED, code_of, fence_of, masked, unknown
+from ._errors import BARRED, FAILED, MISDATED, REFUSED, UNKNOWN_FLUSH, code_of, fence_of, masked, unknown
 from ._resp import Command, error_of, error_reply
 
-_LATE = "TRYAGAIN the command reached its register too late, and did not take effect"
+_LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect"
 
 
 class Call:
@@ -17,6 +17,9 @@ class Call:
         self.id = word(command, 1) if has_id else b""
         self._command = command[2:] if has_id else command
         self._steps = steps
+        self.name = name_of(self._command)
+        self.given = bool(self.id)  # whether its id is the caller's own
+        self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.hold = hold_of(command)
         self.key = key_of(steps[0] if steps else command)
         self.kind = kind_of(command)
@@ -64,7 +67,7 @@ class Call:
         """Return the commands of one more attempt. A new id has that name and time."""
         if self._lane is not None and not self.id:
             self.id = b"%b.%d@%d" % (name, self._lane, micros)
-        self._resolving, self._doubt_before, self.doubt = resolving, self.doubt, bool(self.id)
+        self._resolving, self._doubt_before, self.doubt = resolving, self.doubt, bool(self.id) or self.kind is Kind.FLUSH
         if resolving:
             return [[b"REG.RESOLVE", self.key, self.id]]
         last = [b"ONCE", self.id, *self._command] if self.id else self._command
@@ -75,10 +78,12 @@ class Call:
         reply = next(filter(error_of, replies), replies[-1])
         error = error_of(reply)
         code = code_of(error)
-        if code != "UNKNOWN":
+        if code != "UNKNOWN" and not (self.kind is Kind.FLUSH and code in REFUSED):
             self.doubt = self._doubt_before
         if code == "UNKNOWN" or code in REFUSED:
             self.trouble = error
+            if not self.doubt and self._lane is not None:
+                self.id = b""  # which would age, until a fence refused it
         elif not error or not self.id:
             self._serve(reply)
         elif code == "NOTAPPLIED":
@@ -124,8 +129,10 @@ class Call:
 
     def give_up(self, error: str) -> None:
         # The caller may have sent an id of its own before, and a refusal says nothing of that.
-        repeat = bool(self.id) and self._lane is None and code_of(error) in REFUSED
-        if (self.doubt or repeat) and self.kind is Kind.WRITE:
+        repeat = self.given and code_of(error) in REFUSED
+        if self.doubt and self.kind is Kind.FLUSH:
+            error = UNKNOWN_FLUSH
+        elif (self.doubt or repeat) and self.kind is Kind.WRITE:
             # No fence refuses an id in this spelling.
             error = unknown(self.id if self._lane is None else self.id.replace(b"@", b":"))
         elif name_of(self._command) == b"reg.resolve":

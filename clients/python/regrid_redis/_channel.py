@@ -12,6 +12,7 @@ from ._link import Link, Wire, patience_for
 from ._nodes import Address, Nodes
 from ._session import Session
 from ._subscriber import Subscriber
+from ._watch import Watch
 
 # How long a subscriber listens before it looks for commands, which another thread or task may have added.
 _LISTEN_SECONDS = 0.05
@@ -19,11 +20,13 @@ _CONNECT_SECONDS = 5.0
 
 
 class Channel:
-    def __init__(self, home: Address, nodes: Nodes, provider: Credentials | None, new_wire: Callable[[], Wire]) -> None:
+    def __init__(
+        self, home: Address, nodes: Nodes, watch: Watch, provider: Credentials | None, new_wire: Callable[[], Wire]
+    ) -> None:
         greeting = Greeting(provider)
         self._nodes = nodes
-        self._session = Session(nodes.scripts, greeting)
-        self._link, self._listening_link = (Link(home, nodes, greeting, new_wire()) for _ in range(2))
+        self._session = Session(home, nodes, greeting, watch)
+        self._link, self._listening_link = (Link(home, nodes, greeting, new_wire) for _ in range(2))
         self._courier = Courier(self._link, nodes.timeout)
         self._subscriber = Subscriber(self._listening_link, greeting, nodes.timeout)
         self.listens = False  # whether it has ever subscribed, after which replies come unasked
@@ -34,15 +37,17 @@ class Channel:
         self._closing = False
 
     async def connect(self, seconds: float | None) -> None:
-        """Give each known node a try, and fail as the last one did."""
-        deadline = time.monotonic() + (seconds or _CONNECT_SECONDS)
-        tries = 2 * len(self._nodes.all)
-        for attempt in range(tries):
+        """Give each known node two tries, and fail as the last one did. The second is patient, since the network may be slow."""
+        deadline = self._link.deadline = time.monotonic() + (seconds or _CONNECT_SECONDS)
+        known = len(self._nodes.all)
+        for attempt in range(2 * known):
+            left = max(deadline - time.monotonic(), 0.001)
+            patience = min(patience_for(0), left) if attempt < known else left / (2 * known - attempt)
             try:
-                return await self._link.ready(max(min(patience_for(attempt), deadline - time.monotonic()), 0.001), check=False)
+                return await self._link.ready(patience, check=False)
             except OSError:
                 self._link.leave()
-                if attempt == tries - 1 or time.monotonic() >= deadline:
+                if attempt == 2 * known - 1 or time.monotonic() >= deadline:
                     raise
 
     @property

@@ -10,7 +10,7 @@ _READS = frozenset(
     eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor""".split()
 )
 _REPEATABLE = frozenset(
-    b"""hello auth quit reset ping echo select time info exec discard scan dbsize flushall flushdb regrid client cluster
+    b"""hello auth quit reset ping echo select time info exec discard scan dbsize acl regrid client cluster
     config script command function asking readonly readwrite pubsub psubscribe reg.wait reg.resolve
     reg.raisefloor""".split()
 )
@@ -22,6 +22,7 @@ class Kind(enum.Enum):
     REPEATABLE = enum.auto()
     READ = enum.auto()
     WRITE = enum.auto()
+    FLUSH = enum.auto()  # which can carry no id, and so is sent only once
 
 
 def word(command: Command, position: int) -> bytes:
@@ -35,6 +36,8 @@ def name_of(command: Command, position: int = 0) -> bytes:
 def kind_of(command: Command) -> Kind:
     """Take an unfamiliar command for a write, which is the safe mistake."""
     name = name_of(command)
+    if name in (b"flushall", b"flushdb"):
+        return Kind.FLUSH
     if name in _REPEATABLE or (name.startswith(b"eval") and word(command, 2) == b"0"):
         return Kind.REPEATABLE
     return Kind.READ if name in _READS else Kind.WRITE

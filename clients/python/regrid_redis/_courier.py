@@ -6,8 +6,9 @@ import time
 from ._call import Call
 from ._errors import code_of
 from ._ids import Ids
-from ._link import Link, patience_for, pause_after
-from ._order import keep_order, plan
+from ._link import Link, RefusedGreeting, patience_for, pause_after
+from ._order import due, keep_order, plan
+from ._resp import error_of
 
 
 class Courier:
@@ -27,22 +28,40 @@ class Courier:
                 attempt, self._silences, deadline = 0, 0, time.monotonic() + allowed
             if attempt > 0:
                 await self._link.wire.sleep(max(min(pause_after(attempt - 1), deadline - time.monotonic()), 0))
-            left = deadline - time.monotonic() if attempt > 0 else self._timeout
-            if left <= 0 or (attempt > 0 and self._link.closed):
+            left = deadline - time.monotonic()
+            if left <= 0 or self._link.closed:
                 break
-            await self._attempt(calls, min(patience_for(self._silences), left))
+            self._link.deadline = deadline
+            sent = due(batch)
+            await self._attempt(sent, min(patience_for(self._silences), left))
             attempt += 1
             keep_order(batch)
+            if all(call.reply for call in sent):
+                attempt, deadline = 0, time.monotonic() + allowed
         for call in calls:
             call.give_up(call.trouble)
         if any(call.doubt for call in batch):
             self._ids.rename()  # a lane's next id would erase the only record of the outcome
+        if batch and batch[0].sets_up and not error_of(batch[0].reply) and self._link.stale:
+            await self._survey()
         return not calls
+
+    async def _survey(self) -> None:
+        """Learn of the other nodes, since this one may die before the first command."""
+        try:
+            await self._link.ready(patience_for(0))
+            self._link.worked()
+        except OSError as error:
+            self._link.broke(error)
 
     async def _attempt(self, calls: list[Call], patience: float) -> None:
         try:
             sent = await self._exchange(calls, patience)
         except OSError as error:
+            if isinstance(error, RefusedGreeting) and calls[0].sets_up:  # which is part of the greeting already
+                self._link.drop()
+                calls[0].give_up(str(error))
+                return
             self._silences += isinstance(error, TimeoutError)
             trouble = self._link.broke(error)
             for call in calls:
@@ -65,7 +84,7 @@ class Courier:
         attempts = [(call, call.attempt(resolving, self._ids.name, micros)) for call, resolving in plan(calls)]
         await link.send([command for _, commands in attempts for command in commands], patience)
         for call, commands in attempts:
-            call.judge([await link.receive(patience + call.hold) for _ in commands])
+            call.judge([await link.receive(patience, call.hold) for _ in commands])
         return [call for call, _ in attempts]
 
     async def _correct_clock(self, calls: list[Call], patience: float) -> None:

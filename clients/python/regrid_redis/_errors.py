@@ -13,6 +13,7 @@ FAILED = ("ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT")
 
 # It quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand.
 _UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id="
+UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet"
 
 
 def code_of(error: str) -> str:

@@ -3,8 +3,10 @@
 This and what uses it are written once, as coroutines. With a Wire that blocks they never suspend, and need no event loop.
 """
 
+import contextlib
 import random
-from collections.abc import Coroutine
+import time
+from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
 from ._errors import code_of
@@ -13,6 +15,12 @@ from ._nodes import Address, Nodes
 from ._resp import Command, Splitter, encode, error_of
 
 _T = TypeVar("_T")
+
+_BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
+
+
+class RefusedGreeting(ConnectionError):
+    """Has a node's error to a command that sets a connection up."""
 
 
 class Wire(Protocol):
@@ -44,8 +52,11 @@ def pause_after(attempt: int) -> float:
 
 
 class Link:
-    def __init__(self, home: Address, nodes: Nodes, greeting: Greeting, wire: Wire) -> None:
-        self.wire = wire
+    def __init__(self, home: Address, nodes: Nodes, greeting: Greeting, new_wire: Callable[[], Wire]) -> None:
+        self.wire, self._new_wire = new_wire(), new_wire
+        # If set, a silent node is heard out until then, unless another answers. That tells a frozen node from a slow network.
+        self.deadline = 0.0
+        self._relief: Link | None = None  # a spare link that has answered, and takes over once this has broken
         self.address: Address | None = None  # where the wire leads
         self.openings = 0
         self.closed = False
@@ -57,28 +68,43 @@ class Link:
         self._astray = False  # whether the last address may be out of this client's reach
         nodes.seeds.add(home)
 
+    @property
+    def stale(self) -> bool:
+        """Whether the list of nodes is due to be read."""
+        return self._nodes.stale
+
     async def ready(self, patience: float, check: bool = True) -> None:
         """Lead the wire to the best node, and set it up as the client set up its connection."""
+        await self._greeting.vet()
         if self.closed:
             raise ConnectionError("the connection was closed")
         address = self._home if self._astray else self._nodes.choose(self._home, self.address)
         if address != self.address:
-            await self._open(address, patience)
-        if check and (not self._checked or self._nodes.stale):
-            await self._check(patience)
+            await self._open(address, patience, check)
+        else:
+            await self._greet([], patience, check)
 
-    async def _open(self, address: Address, patience: float) -> None:
+    async def _open(self, address: Address, patience: float, check: bool) -> None:
         self.drop()
         self.address, self._input, self._astray = address, Splitter(), not self._nodes.is_reachable(address)
         self.openings += 1
-        await self.wire.open(address, patience)
-        if error := next(filter(None, map(error_of, await self.ask(await self._greeting.commands(), patience))), ""):
-            self.login_refused = self.login_refused or code_of(error) == "WRONGPASS"
-            raise ConnectionError(f"the login was refused: {error}")
+        began = time.monotonic()
+        await self.wire.open(address, max(patience, min(1.5 * self._nodes.dial_time, self.deadline - began)))
+        self._nodes.dial_time = time.monotonic() - began
+        await self._greet(await self._greeting.commands(), patience, check)
 
-    async def _check(self, patience: float) -> None:
-        questions = [[b"CLUSTER", b"ID"], [b"CLUSTER", b"NODES"]]
-        cluster, *listing = await self.ask(questions if self._nodes.stale else questions[:1], patience)
+    async def _greet(self, greeting: list[Command], patience: float, check: bool) -> None:
+        """Take one round trip at most."""
+        subjects = [] if not check else [b"ID", b"NODES"] if self.stale else [] if self._checked else [b"ID"]
+        await self.send(greeting + [[b"CLUSTER", subject] for subject in subjects], patience)
+        for _ in greeting:
+            error = error_of(await self.receive(patience))
+            self.login_refused = code_of(error) == "WRONGPASS"
+            if error:
+                raise RefusedGreeting(error)
+        if not subjects:
+            return
+        cluster, *listing = [await self.receive(patience) for _ in subjects]
         if code_of(error_of(cluster)) == "NOAUTH":
             return  # the node will tell the client so
         if error_of(cluster) or not self._nodes.is_ours(cluster):
@@ -91,15 +117,65 @@ class Link:
         if commands:
             await self.wire.write(encode(commands), patience)
 
-    async def receive(self, patience: float) -> bytes:
+    async def receive(self, patience: float, hold: float = 0) -> bytes:
+        """A healthy node may hold the reply back for hold seconds."""
         while not (reply := self._input.next()):
-            if not (data := await self.wire.read(patience)):
+            if not (data := await (self._hear_out(patience, hold) if self.deadline else self.wire.read(patience))):
                 raise ConnectionError("the node closed the connection")
             self._input.held += data
             self._astray = False
         if self._greeting.login and reply.startswith(b"-NOAUTH "):
             raise ConnectionError("the node has withdrawn the login")
+        if reply.startswith(b"-ERR max number of clients"):
+            raise ConnectionError(error_of(reply))
         return reply
+
+    async def _hear_out(self, patience: float, hold: float) -> bytes:
+        def within(span: float) -> float:
+            return max(min(span, self.deadline - time.monotonic()), 0.001)
+
+        held, silences = time.monotonic() + hold, 0
+        with contextlib.suppress(TimeoutError):
+            return await self.wire.read(within(patience + min(hold, _BRIEF_HOLD)))
+        other, witness = self._new_spare(), self._new_spare()
+        try:
+            while self.address and time.monotonic() + 0.001 < self.deadline:
+                if time.monotonic() >= held or not await witness._vouches(self.address, within(patience)):
+                    self._nodes.failed(self.address)
+                    if await other._answers(within(patience)):
+                        self._relief = other
+                        break
+                    silences += 1
+                    patience *= 1 if silences % 2 else 2
+                with contextlib.suppress(TimeoutError):
+                    return await self.wire.read(within(patience))
+            raise TimeoutError("the node was silent")
+        finally:
+            witness.drop()
+            if other is not self._relief:
+                other.drop()
+
+    def _new_spare(self) -> "Link":
+        spare = Link(self._home, self._nodes, self._greeting, self._new_wire)
+        spare._astray = self._astray
+        return spare
+
+    async def _answers(self, patience: float) -> bool:
+        try:
+            await self.ready(patience)
+        except OSError:
+            self.leave()
+            return False
+        return True
+
+    async def _vouches(self, address: Address, patience: float) -> bool:
+        """Tell whether a node that may hold a reply back for long still speaks on another connection."""
+        try:
+            await (self.ask([[b"PING"]], patience) if self.address else self._open(address, patience, check=True))
+        except OSError as error:
+            self.drop()
+            return not isinstance(error, TimeoutError)
+        return True
 
     async def ask(self, commands: list[Command], patience: float) -> list[bytes]:
         await self.send(commands, patience)
@@ -117,7 +193,18 @@ class Link:
             self.drop()
         else:
             self.leave()
+        if self._relief:
+            self._take_over(self._relief)
         return trouble
+
+    def _take_over(self, spare: "Link") -> None:
+        self.wire, self.address, self._input, self._checked = spare.wire, spare.address, spare._input, spare._checked
+        self._astray, self.login_refused, self._relief = False, False, None
+        self.openings += 1
+        if self.address:
+            self._nodes.answered(self.address)
+        if self.closed:
+            self.drop()
 
     def leave(self) -> None:
         if self.address and not self.closed:

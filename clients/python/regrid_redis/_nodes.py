@@ -30,18 +30,29 @@ def _parse(address: str) -> Address:
 class Nodes:
     """Threads share it without a lock, which a fork could leave held. A race costs an attempt at most."""
 
-    def __init__(self, timeout: float, seeds: Iterable[str], discover: bool, remap: Remap | None) -> None:
+    def __init__(self, timeout: float, seeds: Iterable[str], discover: bool) -> None:
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
         self.timeout = timeout
         self.scripts = Scripts()
+        self.routed = False  # whether the client is a cluster client
+        self.entry: Address | None = None  # the one node that such a client is shown
+        self.dial_time = 0.0  # how long the last dial took
         self.seeds = {_parse(seed) for seed in seeds}
-        self._discover, self._remap = discover, remap
+        self._discover = discover
+        self._remap: Remap | None = None
         self._listed: set[Address] = set()
         self._listed_at = -math.inf
         self._reached: set[Address] = set()
         self._avoid_until: dict[Address, float] = {}
         self._cluster = b""
+
+    def route(self, manager: Any) -> None:
+        """Take over from a cluster client's manager of nodes. The node that it will be shown has its address mapped already."""
+        self.routed, self._remap, manager.address_remap = True, manager.address_remap, None
+        startup = list(manager.startup_nodes.items())
+        manager.startup_nodes = dict(random.sample(startup, len(startup)))  # so that a fleet of clients spreads out
+        self.seeds |= {(node.host, int(node.port)) for _, node in startup}
 
     @property
     def all(self) -> set[Address]:

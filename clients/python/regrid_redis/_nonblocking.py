@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import sys
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
@@ -10,6 +11,7 @@ import redis.asyncio
 from redis.asyncio.cluster import ClusterNode, NodesManager
 
 from ._channel import Channel
+from ._diverted import Guarded, refuse_unsafe
 from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
 
@@ -28,17 +30,18 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     if isinstance(client, redis.asyncio.Redis):
         pool: Any = client.connection_pool
         _require_unused(pool._available_connections or pool._in_use_connections)
-        known = Nodes(timeout_of(timeout, pool.connection_kwargs), nodes, discover, None)
+        refuse_unsafe(pool, redis.asyncio.Connection)
+        known = Nodes(timeout_of(timeout, pool.connection_kwargs), nodes, discover)
         pool.connection_class = _diverted(pool.connection_class, known)
     elif isinstance(client, redis.asyncio.RedisCluster):
         manager = client.nodes_manager
         _require_unused(manager.nodes_cache)
-        known = Nodes(timeout_of(timeout, client.connection_kwargs), nodes, discover, manager.address_remap)
+        known = Nodes(timeout_of(timeout, client.connection_kwargs), nodes, discover)
+        known.route(manager)
         diverted = _diverted(client.connection_kwargs["connection_class"], known)
         client.connection_kwargs["connection_class"] = diverted
         manager.__class__ = _Manager
         for node in manager.startup_nodes.values():
-            known.seeds.add((node.host, int(node.port)))
             node.__class__, node.connection_class = _Node, diverted
     else:
         raise TypeError(f"expected redis.asyncio.Redis or redis.asyncio.RedisCluster, not {type(client)}")
@@ -66,8 +69,13 @@ class _Manager(NodesManager):
 class _Node(ClusterNode):
     __slots__ = ()
 
+    def acquire_connection(self) -> Any:
+        connection: Any = super().acquire_connection()
+        connection.hand_out()
+        return connection
+
     async def execute_pipeline(self, commands: list[Any]) -> bool:
-        """If one node's share of a pipeline found no connection, redis-py would send the other nodes' shares again."""
+        """Wait for a free connection, and give each command its own error if there is none."""
         diverted: Any = self.connection_class
         deadline, attempt = time.monotonic() + diverted.nodes.timeout, 0
         while True:
@@ -82,14 +90,13 @@ class _Node(ClusterNode):
             attempt += 1
 
 
-class _Diverted(redis.asyncio.Connection):
-    nodes: Nodes
+class _Diverted(Guarded, redis.asyncio.Connection):
     _channel: Channel | None = None
 
     async def _connect(self) -> None:
         self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
         provider = self.credential_provider.get_credentials_async if self.credential_provider else None
-        channel = Channel((self.host, int(self.port)), self.nodes, provider, lambda: _Wire(self._dial))
+        channel = Channel((self.host, int(self.port)), self.nodes, self._watch, provider, lambda: _Wire(self._dial))
         await channel.connect(self.socket_connect_timeout)
         stream: Any = _GridStream(channel)
         self._channel, self._reader, self._writer = channel, stream, stream
@@ -104,9 +111,18 @@ class _Diverted(redis.asyncio.Connection):
 
     async def can_read_destructive(self) -> Any:
         """The pool calls this for the task that takes the connection."""
+        self.hand_out()
         if self._channel:
             self._channel.reader = asyncio.current_task()
         return await super().can_read_destructive()  # type: ignore[no-untyped-call]
+
+    async def send_command(self, *args: Any, **options: Any) -> None:
+        self._note_command(args[0])
+        await super().send_command(*args, **options)
+
+    async def send_packed_command(self, *args: Any, **options: Any) -> None:
+        with self._keeping_guards():
+            await super().send_packed_command(*args, **options)
 
     async def read_response(self, *args: Any, **options: Any) -> Any:
         if channel := self._channel:
@@ -159,7 +175,7 @@ class _GridStream(asyncio.StreamReader):
     _buffer: bytearray
 
     def __init__(self, channel: Channel) -> None:
-        super().__init__()
+        super().__init__(limit=sys.maxsize)  # or a write whose reply is one long line would raise, though it ran
         self._channel = channel
         self._written = bytearray()
         self._worker: asyncio.Task[None] | None = None

@@ -3,10 +3,12 @@
 from collections import deque
 
 from ._call import Call, Wait
-from ._commands import Kind, Scripts, is_subscription, name_of, sets_up, stands_alone
+from ._commands import Kind, is_subscription, name_of, sets_up, stands_alone
 from ._errors import REFUSED, code_of
 from ._greeting import Greeting
-from ._resp import Command, Splitter, error_of, words_of
+from ._nodes import Address, Nodes
+from ._resp import Command, Splitter, bulk, error_of, words_of
+from ._watch import Watch
 
 # A batch is written whole before its replies are read, so it must fit in the socket's buffers.
 _MAX_BATCH, _MAX_BATCH_BYTES = 1024, 64 << 10
@@ -15,14 +17,12 @@ _MAX_BATCH, _MAX_BATCH_BYTES = 1024, 64 << 10
 class Session:
     """One thread may add input while another takes it, as with a PubSub that runs in a thread."""
 
-    def __init__(self, scripts: Scripts, greeting: Greeting) -> None:
+    def __init__(self, home: Address, nodes: Nodes, greeting: Greeting, watch: Watch) -> None:
         self.over = False  # whether the connection should close once it owes no reply
         self.commands: deque[Command] = deque()
-        self._scripts, self._greeting = scripts, greeting
+        self._home, self._nodes, self._greeting, self._watch = home, nodes, greeting, watch
         self._input = Splitter()
         self._transaction: list[Command] | None = None
-        self._guards: Command = []  # the keys and stamps of WATCH
-        self._watch_refused = False
 
     def add(self, data: bytes) -> int:
         """Return the number of commands that are now whole."""
@@ -45,21 +45,25 @@ class Session:
             alone = stands_alone(self.commands[0])
             if batch and (size > _MAX_BATCH_BYTES or alone):
                 break
-            batch.append(self._translate(self._scripts.spell_out(self.commands.popleft())))
+            batch.append(self._translate(self._nodes.scripts.spell_out(self.commands.popleft())))
             if alone:
                 break
         self._identify(batch)
         return batch
 
     def _identify(self, batch: list[Call]) -> None:
-        """A read gets an id too if a write of its key follows, which it would otherwise see when sent again."""
+        """Give out the lanes."""
         written, lane = set(), 0
         for call in reversed(batch):
             if call.kind is Kind.WRITE:
                 written.add(call.key)
-            if call.kind is not Kind.REPEATABLE and call.key in written and not call.id:
+            if call.id or call.key not in written:
+                continue
+            if call.kind is Kind.WRITE:
                 call.identify(lane)
-                lane += 1
+            elif call.kind is Kind.READ:
+                call.spare_lane = lane
+            lane += 1
 
     def _translate(self, command: Command) -> Call:
         name = name_of(command)
@@ -77,7 +81,9 @@ class Session:
             self._end_transaction()
             return Call.answered(b"+OK")
         if name == b"watch":
-            return self._watch(command)
+            return self._stamp(command)
+        if self._nodes.routed and name == b"cluster" and name_of(command, 1) == b"slots":
+            return self._routes()
         if name == b"reg.wait" and len(command) == 4 and all(word.isdigit() and len(word) < 19 for word in command[2:]):
             return Wait(command)
         return self._set_up(command) if sets_up(command) else Call(command)
@@ -95,17 +101,33 @@ class Session:
         call.sets_up, call.finish = True, finish
         return call
 
-    def _watch(self, command: Command) -> Call:
+    def _routes(self) -> Call:
+        """Show a cluster client one node, with every slot.
+
+        It then has no choice of connection by which to reorder a key's commands, to part a WATCH from its EXEC,
+        or to report on only a part of a pipeline.
+        """
+
+        def render() -> bytes:
+            host, port = self._nodes.entry = self._nodes.entry or self._home
+            return b"*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n%b:%d\r\n%b" % (bulk(host.encode()), port, bulk(b"0" * 40))
+
+        call = Call([b"CLUSTER", b"ID"])
+        call.reply = render() if self._nodes.entry else b""
+        call.finish = lambda reply: reply if error_of(reply) else render()
+        return call
+
+    def _stamp(self, command: Command) -> Call:
         """A stamp, unlike a WATCH, outlives the connection."""
 
         def finish(reply: bytes) -> bytes:
             if error_of(reply):
-                self._watch_refused = True
+                self._watch.refused = True
                 return reply
-            self._guards += [command[1], reply[1:-2]]
+            self._watch.guards += [command[1], reply[1:-2]]
             return b"+OK\r\n"
 
-        call = Call([b"REG.STAMP", *command[1:]])
+        call = Call([b"REG.STAMP", *dict.fromkeys(command[1:])])
         call.finish = finish
         return call
 
@@ -116,7 +138,7 @@ class Session:
         if name not in (b"exec", b"discard"):
             steps.append(command)
             return Call.answered(b"+QUEUED")
-        guards, refused = self._guards, self._watch_refused
+        guards, refused = self._watch.guards, self._watch.refused
         self._end_transaction()
         if name == b"discard":
             return Call.answered(b"+OK")
@@ -125,4 +147,5 @@ class Session:
         return Call(command + guards, steps)
 
     def _end_transaction(self) -> None:
-        self._transaction, self._guards, self._watch_refused = None, [], False
+        self._transaction = None
+        self._watch.clear()

@@ -26,7 +26,11 @@ var catalog = sync.OnceValue(func() map[string][]byte {
 		entries[spec.Name] = encodeSpec(spec)
 	}
 	for name, b := range builtins {
-		entries[name] = encodeSpec(&command.Spec{Name: name, Arity: b.arity, Flags: []string{"noscript"}})
+		spec := command.Spec{Name: name, Arity: b.arity, Flags: []string{"noscript"}}
+		if name == "watch" {
+			spec.FirstKey, spec.LastKey, spec.KeyStep = 1, -1, 1
+		}
+		entries[name] = encodeSpec(&spec)
 	}
 	return entries
 })
@@ -74,6 +78,10 @@ func (s *session) commandInfo(names [][]byte) {
 
 func (s *session) commandKeys(args [][]byte) {
 	const errNoKey = "ERR The command has no key arguments"
+	if command.Is(args[0], "watch") && len(args) > 1 {
+		s.reply(resp.AppendCommand(s.scratch(), args[1:]...))
+		return
+	}
 	spec := command.Lookup(args[0])
 	if spec == nil {
 		s.replyError(errNoKey)

@@ -37,6 +37,7 @@ func TestBuiltins(t *testing.T) {
 		INFO persistence             -> "# Persistence\r\nloading:0\r\n"
 		COMMAND INFO once nope       -> [["once" -4 [write fast] 3 3 1 [] [] [] []] nil]
 		COMMAND GETKEYS SET k v      -> ["k"]
+		COMMAND GETKEYS WATCH k      -> ["k"]
 		CLUSTER KEYSLOT foo          -> 12182
 		CLUSTER SLOTS                -> -ERR CLUSTERDOWN this node is not part of a cluster yet...
 		CLUSTER INFO                 -> "cluster_state:fail...

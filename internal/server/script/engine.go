@@ -207,7 +207,10 @@ var reservedErrors = []string{
 }
 
 // reservedStarts are those that some stock clients act on even as the start of a longer word.
-var reservedStarts = []string{"MOVED", "ASK", "NOSCRIPT", "ERR max number of clients", "ERR invalid password"}
+var reservedStarts = []string{
+	"MOVED", "ASK", "NOSCRIPT", "ERR max number of clients", "ERR invalid password",
+	"ERR problem with LDAP service", "ERR AUTH <password> called without", "ERR Client sent AUTH",
+}
 
 func reserved(text string) bool {
 	code, _, _ := strings.Cut(text, " ")

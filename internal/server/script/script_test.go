@@ -98,6 +98,7 @@ var corners = map[string]string{
 	`local t = {} t[5] = "x" table.insert(t, "y") return t`:                                                 "[y]",
 	`return {bit.band(0xff, -2), bit.tohex(bit.lshift(1, 31)), bit.arshift(-8, 1)}`:                         "[254 80000000 -4]",
 	`return redis.error_reply("UNKNOWN_USER 7")`:                                                            "-UNKNOWN_USER 7",
+	`return redis.error_reply("ERR problem with LDAP service")`:                                             "-ERR ERR problem with LDAP service",
 	`return redis.error_reply("UNKNOWN user")`:                                                              "-ERR UNKNOWN user",
 	`return pcall(function() return cmsgpack end)`:                                                          "-ERR script uses cmsgpack, which regrid does not have",
 	`local t = {a = 1, b = 2, c = 3} return {select(2, pcall(rawset, t, nil, 1)), cjson.encode(t) ~= "{}"}`: "[table index is nil 1]",

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync"
@@ -141,7 +142,7 @@ func TestEachFaultOnItsOwn(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *rig, *redis.Client, string){
 		"lost replies": lostReplies, "lost script": lostScript, "watch": watchOutlivesItsNode,
 		"registers": registersAndLeases, "large": largePipeline,
-		"subscription": subscription,
+		"subscription": subscription, "spent": spentConnection, "own slots": ownSlots,
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer r.cause(t, "mend")
@@ -255,4 +256,59 @@ func largePipeline(t *testing.T, r *rig, _ *redis.Client, key string) {
 	must(t, err)
 	expect(t, old, large)
 	expect(t, sum, "3000")
+}
+
+// In full duplex, go-redis would take a failed Write for a reason to send again what it has not parsed yet.
+func spentConnection(t *testing.T, r *rig, c *redis.Client, key string) {
+	conn, err := c.Options().Dialer(t.Context(), "tcp", r.proxy)
+	must(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "*1\r\n$4\r\nQUIT\r\n")
+	must(t, err)
+	_, err = io.ReadFull(conn, make([]byte, len("+OK\r\n")))
+	must(t, err)
+	_, err = fmt.Fprintf(conn, "*2\r\n$4\r\nINCR\r\n$%d\r\n%s\r\n", len(key), key)
+	must(t, err)
+	if rest, err := io.ReadAll(conn); len(rest) > 0 || err != nil {
+		t.Errorf("got %q, %v", rest, err)
+	}
+	expect(t, c.Get(t.Context(), key), "redis: nil")
+	expect(t, c.Do(t.Context(), "ACL", "WHOAMI"), "default")
+	must(t, c.Watch(t.Context(), func(*redis.Tx) error { return nil }, key, key))
+}
+
+func ownSlots(t *testing.T, r *rig, _ *redis.Client, key string) {
+	c := redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{
+		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
+			return []redis.ClusterSlot{
+				{End: 8000, Nodes: []redis.ClusterNode{{Addr: r.addrs[0]}}},
+				{Start: 8001, End: 16383, Nodes: []redis.ClusterNode{{Addr: r.addrs[1]}}},
+			}, nil
+		},
+	}))
+	defer c.Close()
+	var masters atomic.Int32
+	must(t, c.ForEachMaster(t.Context(), func(ctx context.Context, node *redis.Client) error {
+		masters.Add(1)
+		return node.Incr(ctx, key).Err()
+	}))
+	if masters.Load() != 1 {
+		t.Errorf("it sees %d nodes", masters.Load())
+	}
+}
+
+func TestUnsafeModesAreRefused(t *testing.T) {
+	for name, wrap := range map[string]func(){
+		"Sentinel": func() { regridredis.ExactlyOnce(&redis.UniversalOptions{MasterName: "main"}) },
+		"Unix":     func() { regridredis.ExactlyOnce(&redis.Options{Network: "unix", Addr: "regrid.sock"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if text := fmt.Sprint(recover()); !strings.Contains(text, name) {
+					t.Errorf("got %s", text)
+				}
+			}()
+			wrap()
+		})
+	}
 }

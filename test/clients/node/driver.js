@@ -1,7 +1,7 @@
 // Makes a client's calls for ../suite, whose driver_test.go describes the lines that it reads and writes.
 import { createInterface } from "node:readline";
 import IORedis from "ioredis";
-import { createClient, createCluster } from "redis";
+import { createClient, createCluster, WatchError } from "redis";
 import * as forIORedis from "regrid-redis/ioredis";
 import * as forNodeRedis from "regrid-redis/node-redis";
 
@@ -9,18 +9,30 @@ const split = (address) => ({ host: address.split(":")[0], port: Number(address.
 const mapOf = (request) => Object.fromEntries(Object.entries(request.map ?? {}).map(([hidden, shown]) => [hidden, split(shown)]));
 const valueOf = (message) => message.split(" ")[1];
 
-function openIORedis({ kind, addr, password }, settings, natMap) {
+function openIORedis({ kind, addr, password, timeout }, settings, natMap) {
+  const options = { password, commandTimeout: timeout };
   const client =
     kind === "ioredis"
-      ? new IORedis(forIORedis.exactlyOnce({ ...split(addr), password }, settings))
-      : new IORedis.Cluster([split(addr)], forIORedis.exactlyOnce({ natMap }, settings));
+      ? new IORedis(forIORedis.exactlyOnce({ ...split(addr), ...options, natMap }, settings))
+      : new IORedis.Cluster([split(addr)], forIORedis.exactlyOnce({ natMap, redisOptions: options }, settings));
+  return driveIORedis(client);
+}
+
+function driveIORedis(client) {
   return {
     client,
     registers: forIORedis.registers(client),
-    setPassword: (password) => (client.options.password = password),
-    // Only a pipeline keeps a Cluster's commands on one connection, since it cannot find the keys of regrid's own.
-    send: async (commands) =>
-      (await commands.reduce((pipeline, command) => pipeline.call(...command), client.pipeline()).exec()).map(([error, value]) => error ?? value),
+    duplicate: ({ addr, password }) =>
+      driveIORedis(client.isCluster ? client.duplicate([split(addr)], { redisOptions: { password } }) : client.duplicate({ ...split(addr), password })),
+    setPassword(password) {
+      for (const node of client.isCluster ? client.nodes() : [client]) node.options.password = password;
+    },
+    send: (commands) => Promise.all(commands.map((command) => client.call(...command).catch((error) => error))),
+    async watch(key) {
+      await client.watch(key);
+      return async () => (await client.multi().set(key, 1000).exec()) !== null;
+    },
+    disconnect: () => client.disconnect(true),
     async subscribe(keys, tell) {
       client.on("message", (key, message) => tell(key, message));
       await client.subscribe(...keys);
@@ -29,20 +41,44 @@ function openIORedis({ kind, addr, password }, settings, natMap) {
   };
 }
 
-async function openNodeRedis({ kind, addr, password }, settings, nodeAddressMap) {
+async function openNodeRedis({ kind, addr, password, timeout }, settings, nodeAddressMap) {
   const credentialsProvider = password && { type: "async-credentials-provider", credentials: async () => ({ password }) };
-  const socket = split(addr);
+  const [socket, limit] = [split(addr), { socketTimeout: timeout }];
   const client =
     kind === "node-redis"
-      ? createClient(forNodeRedis.exactlyOnce({ socket, credentialsProvider }, settings))
-      : createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ socket }], defaults: { credentialsProvider }, nodeAddressMap }, settings));
+      ? createClient(forNodeRedis.exactlyOnce({ socket: { ...socket, ...limit }, credentialsProvider, nodeAddressMap }, settings))
+      : createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ socket }], defaults: { socket: limit, credentialsProvider }, nodeAddressMap }, settings));
+  return { ...(await driveNodeRedis(client, kind !== "node-redis")), setPassword: (next) => (password = next) };
+}
+
+async function driveNodeRedis(client, isCluster) {
   await client.connect();
-  const sendOne = (command) => (kind === "node-redis" ? client.sendCommand(command) : client.sendCommand(command[1], false, command));
+  const sendOne = (command) => (isCluster ? client.sendCommand(command[1], false, command) : client.sendCommand(command));
+  const connection = () => (isCluster ? client.nodeClient(client.masters[0]) : client);
+  let reconnected;
   return {
     client,
     registers: forNodeRedis.registers(client),
-    setPassword: (next) => (password = next),
-    send: (commands) => Promise.all(commands.map((command) => sendOne(command).catch((error) => error))),
+    duplicate({ addr, password }) {
+      const url = `redis://:${password}@${addr}`;
+      return driveNodeRedis(client.duplicate(isCluster ? { rootNodes: [{ url }], defaults: { password } } : { url }), isCluster);
+    },
+    async watch(key) {
+      const node = await connection();
+      await node.watch(key);
+      return async () => {
+        await reconnected;
+        return node.multi().set(key, "1000").exec().then(Boolean, (error) => (error instanceof WatchError ? false : error));
+      };
+    },
+    async disconnect() {
+      const node = await connection();
+      reconnected = node.close().then(() => node.connect());
+    },
+    async send(commands) {
+      await reconnected;
+      return Promise.all(commands.map((command) => sendOne(command).catch((error) => error)));
+    },
     subscribe: (keys, tell) => client.subscribe(keys, (message, key) => tell(key, message)),
     close: () => client.destroy(),
   };
@@ -50,14 +86,30 @@ async function openNodeRedis({ kind, addr, password }, settings, nodeAddressMap)
 
 const clients = new Map();
 
+function keep(request, driven) {
+  for (const event of ["error", "node error", "node-error"]) driven.client.on(event, (error) => driven.onError?.(error));
+  clients.set(request.client, driven);
+}
+
 /** Each gives the last answer, or tells its own. */
 const operations = {
   async open(request) {
-    const settings = { timeout: request.timeout, discover: !request.noDiscovery };
-    const driven = await (request.kind.startsWith("ioredis") ? openIORedis : openNodeRedis)(request, settings, mapOf(request));
-    for (const event of ["error", "node error", "node-error"]) driven.client.on(event, (error) => driven.onError?.(error));
-    clients.set(request.client, driven);
+    const settings = { discover: !request.noDiscovery };
+    keep(request, await (request.kind.startsWith("ioredis") ? openIORedis : openNodeRedis)(request, settings, mapOf(request)));
   },
+  async duplicate(request, driven) {
+    keep(request, await driven.duplicate(request));
+    driven.close();
+  },
+  async transact(request, driven, tell) {
+    const exec = await driven.watch(request.key);
+    await new Promise((resolve) => {
+      driven.commit = resolve;
+      tell(null);
+    });
+    return exec();
+  },
+  commit: (_, driven) => driven.commit(),
   password: (request, driven) => void driven.setPassword(request.password),
   send: async (request, driven, tell) => tell(...(await driven.send(request.commands))),
   async resolve(request, driven) {
@@ -77,7 +129,7 @@ const operations = {
     return driven.registers.withLease(request.key, request.client, request.ttl, work, { signal: request.wait && AbortSignal.timeout(request.wait) });
   },
   leave: (_, driven) => driven.leave(),
-  disconnect: (_, driven) => driven.client.disconnect(true),
+  disconnect: (_, driven) => driven.disconnect(),
   close: (_, driven) => driven.close(),
 };
 

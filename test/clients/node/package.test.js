@@ -1,5 +1,6 @@
 // Tests the package in clients/javascript, as installed. ../run.sh runs it.
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -207,6 +208,56 @@ test("each fault on its own", async (t) => {
     while (!(await client.exists(`regrid-line:{${keyPrefix}${key}}`))) await Promise.race([second, sleep(10)]);
     await first.release();
     assert.ok((await second) > first.token);
+  });
+
+  await check("ioredis's own timers and auto-pipelining stay out of the way", async (grid, key, t) => {
+    const original = onIORedis(t, new IORedis(rig.proxy, host, forIORedis.exactlyOnce({ enableAutoPipelining: true }, { timeout: 30_000 })));
+    await Promise.all([original.client.set(key, "1"), original.registers.set(key, "2")]);
+    assert.equal(await grid.client.get(key), "2");
+    const copy = onIORedis(t, original.client.duplicate({ socketTimeout: 100, commandTimeout: 200 })).client;
+    await once(copy, "ready");
+    await rig.cause("deafen");
+    assert.equal(await copy.incr(key), 3);
+    assert.equal(await copy.call("ACL", "WHOAMI"), "default");
+    assert.equal(await copy.watch(key, key), "OK");
+  });
+
+  await check("a cluster client sees one node", async (_, key, t) => {
+    const roots = rig.ports.map((port) => ({ host, port }));
+    const { client } = onIORedis(t, new IORedis.Cluster(roots, forIORedis.exactlyOnce()));
+    await client.incr(key);
+    assert.equal(client.nodes().length, 1);
+    const options = forNodeRedis.exactlyOnce({ rootNodes: roots.map((socket) => ({ socket })) });
+    const shown = new Set();
+    for (const root of options.rootNodes) {
+      const cluster = await onNodeRedis(t, createCluster({ ...options, rootNodes: [root] }));
+      for (const master of cluster.client.masters) shown.add(master.address);
+    }
+    assert.equal(shown.size, 1, "at another address, node-redis would destroy the client that has writes under way");
+  });
+
+  await check("a client knows other nodes once it has connected", async (_, key, t) => {
+    const quiet = { socket: { host, port: rig.ports[0] }, RESP: 2, disableClientInfo: true };
+    const { client } = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce(quiet, { timeout: 30_000 })));
+    await rig.cause("kill 0");
+    assert.equal(await client.incr(key), 1);
+
+    const waiting = new IORedis(rig.ports[0], host, forIORedis.exactlyOnce({ commandTimeout: 200, maxRetriesPerRequest: null }));
+    onIORedis(t, waiting.on("error", () => {}));
+    await assert.rejects(waiting.incr(key), /Command timed out/);
+    await rig.cause("mend");
+    if (waiting.status !== "ready") await new Promise((resolve) => waiting.once("ready", resolve));
+    await waiting.quit().catch(() => {});
+    assert.equal(await client.get(key), "1");
+  });
+
+  await t.test("unsafe modes are refused", () => {
+    assert.throws(() => new IORedis(forIORedis.exactlyOnce({ path: "regrid.sock", lazyConnect: true })), /Unix sockets/);
+    assert.throws(() => new IORedis(forIORedis.exactlyOnce({ sentinels: [], name: "main", lazyConnect: true })), /Sentinel/);
+    assert.throws(() => forNodeRedis.exactlyOnce({ socket: { path: "regrid.sock" } }), /Unix sockets/);
+    assert.throws(() => forNodeRedis.exactlyOnce({ commandOptions: { rejectInFlight: true } }), /rejectInFlight/);
+    const alone = 'import { exactlyOnce } from "regrid-redis/node-redis"; exactlyOnce();';
+    assert.match(spawnSync(process.execPath, ["--input-type=module", "-e", alone], { encoding: "utf8" }).stderr, /keep it out of bundles/);
   });
 
   await t.test("connections end as usual", async (t) => {

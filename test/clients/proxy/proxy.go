@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -56,6 +57,7 @@ type Proxy struct {
 	conns    map[*Conn]bool
 	accepted int
 	muted    string
+	delay    time.Duration
 }
 
 // Conn is a client's connection.
@@ -66,6 +68,8 @@ type Conn struct {
 
 	client net.Conn
 	deaf   atomic.Bool
+	// late is closed once the last delayed reply has been written. The proxy's mu guards it.
+	late chan struct{}
 }
 
 // Start listens on a free port of the host.
@@ -105,6 +109,13 @@ func (p *Proxy) mutes(push string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return strings.Contains(push, "message\r\n"+string(resp.AppendBulk(nil, p.muted)))
+}
+
+// Delay makes all replies late, as a long way does: each by that time, however many there are.
+func (p *Proxy) Delay(delay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.delay = delay
 }
 
 // CutAll closes the present connections.
@@ -208,9 +219,28 @@ func ask(command Command, node io.Writer, replies <-chan string) (reply string, 
 }
 
 func (c *Conn) tell(reply string) {
-	if !c.deaf.Load() {
-		_, _ = io.WriteString(c.client, reply) // a held command goes on without its client
+	if c.deaf.Load() {
+		return
 	}
+	write := func() { _, _ = io.WriteString(c.client, reply) } // a held command goes on without its client
+	c.Proxy.mu.Lock()
+	delay, before := c.Proxy.delay, c.late
+	if delay > 0 || before != nil {
+		c.late = make(chan struct{})
+	}
+	done := c.late
+	c.Proxy.mu.Unlock()
+	if done == nil {
+		write()
+		return
+	}
+	time.AfterFunc(delay, func() {
+		if before != nil {
+			<-before
+		}
+		write()
+		close(done)
+	})
 }
 
 func (c *Conn) readNode(node io.Reader, replies chan<- string) {

@@ -51,7 +51,9 @@ class Driven(redis.CredentialProvider):
         self.blocking, self.secret = request["kind"].startswith("redis-py"), request.get("password")
         self.cluster, self.left, self.closed = request["kind"].endswith("cluster"), asyncio.Event(), False
         host, port = split(request["addr"])
-        options = {"host": host, "port": port, "decode_responses": True, "socket_timeout": request["timeout"] / 1000}
+        options = {"host": host, "port": port, "decode_responses": True}
+        if "timeout" in request:
+            options["socket_timeout"] = request["timeout"] / 1000
         if self.secret:
             options["credential_provider"] = self
         if mapping := {split(hidden): split(shown) for hidden, shown in request.get("map", {}).items()}:
@@ -64,6 +66,29 @@ class Driven(redis.CredentialProvider):
         self.client = package.exactly_once(stock, discover=not request.get("noDiscovery"))
         self.registers = package.Registers(self.client)
 
+    async def duplicate(self, request: Request, tell: Tell) -> None:
+        await self.close()
+        await self.open(request, tell)
+
+    async def transact(self, request: Request, tell: Tell) -> bool:
+        pipeline, self.committed = self.client.pipeline(transaction=True), asyncio.Event()
+        try:
+            if not request.get("unguarded"):
+                await self.call(pipeline.watch, request["key"])
+                tell(None)
+                await self.committed.wait()
+                pipeline.multi()
+            pipeline.set(request["key"], 1000)
+            await self.call(pipeline.execute)
+        except redis.WatchError:
+            return False
+        finally:
+            await self.call(pipeline.reset)
+        return True
+
+    async def commit(self, *_: object) -> None:
+        self.committed.set()
+
     async def password(self, request: Request, _: Tell) -> None:
         self.secret = request["password"]
 
@@ -71,6 +96,9 @@ class Driven(redis.CredentialProvider):
         commands = request["commands"]
         if len(commands) == 1:
             return await self.call(self.client.execute_command, *commands[0])
+        if self.cluster and commands[0] == ["FLUSHALL"]:  # which its pipelines do not take
+            calls = [self.call(self.client.execute_command, *command) for command in commands]
+            return tell(*[(await asyncio.gather(call, return_exceptions=True))[0] for call in calls])
         pipeline = self.client.pipeline(transaction=False)
         for command in commands:
             pipeline.execute_command(*command)

@@ -219,6 +219,48 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), [0] * 30)
 
+    def test_nothing_is_first_sent_after_its_deadline(self) -> None:
+        client = self.connect(self.rig.ports[0], timeout=1)
+        for node in range(3):
+            self.rig.cause(f"freeze {node}")
+        large = "x" * (40 << 10)  # so that each has a batch of its own
+        first, second = client.pipeline(transaction=False).set(self.key, large).set(self.key, large).execute(raise_on_error=False)
+        self.assertIsInstance(first, redis.ResponseError)
+        self.assertIn("did not reach its register in time", str(second))
+
+    def test_a_cluster_transaction_does_not_go_on_without_its_watch(self) -> None:
+        client = self.enterContext(regrid_redis.exactly_once(redis.RedisCluster(HOST, self.rig.ports[0])))
+        pipeline = client.pipeline(transaction=True)
+        pipeline.watch(self.key, self.key)
+        self.client.set(self.key, 5)
+        client.disconnect_connection_pools()
+        connection = pipeline._execution_strategy._transaction_connection
+        with unittest.mock.patch.object(connection, "_connect", side_effect=ConnectionRefusedError):
+            pipeline.multi()
+            self.assertRaises(redis.WatchError, pipeline.set(self.key, 1000).execute)
+        self.assertEqual(self.client.get(self.key), b"5")
+
+    def test_an_asyncio_cluster_closes_under_its_writes(self) -> None:
+        async def run() -> list:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.RedisCluster(host=HOST, port=self.rig.proxy), timeout=30)
+            self.assertEqual(len(await client.eval("return redis.status_reply(string.rep('x', 100000))", 1, self.key)), 100000)
+            await client.get(self.key)
+            self.rig.cause("deafen")
+            writes = asyncio.gather(*(client.incr(self.key) for _ in range(5)), return_exceptions=True)
+            await asyncio.sleep(0.2)
+            await client.aclose()
+            try:
+                return await writes
+            finally:
+                await client.aclose()
+
+        self.assertCountEqual(asyncio.run(run()), [1, 2, 3, 4, 5])
+
+    def test_other_commands_and_modes(self) -> None:
+        self.assertIn(self.client.acl_whoami(), ("default", b"default"))
+        self.assertRaisesRegex(TypeError, "Unix sockets", regrid_redis.exactly_once, redis.Redis(unix_socket_path="regrid.sock"))
+        self.assertRaisesRegex(TypeError, "Sentinel", regrid_redis.exactly_once, redis.Sentinel([]).master_for("main"))
+
     def test_a_step_of_the_wall_clock_changes_nothing(self) -> None:
         with unittest.mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
             self.assertEqual(self.client.incr(self.key), 1)

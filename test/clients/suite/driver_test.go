@@ -15,7 +15,10 @@ type request struct {
 	Client string `json:"client"`
 	// Op is one of these, and gets one answer unless it says otherwise.
 	//
-	//	open        makes a client of Kind, with Addr, Timeout, Password, Map, NoDiscovery and a Pool of so many connections
+	//	open        makes a client of Kind, with Addr, Timeout (or its default), Password, OwnLogin, Map, NoDiscovery and a Pool of so many connections
+	//	duplicate   replaces the client with a copy that has another Addr and Password, by the library's means if it has any
+	//	transact    answers once it watches Key, and after commit with whether it has set Key to 1000; Unguarded, it only does the latter
+	//	commit      lets that go on
 	//	password    changes what the client's provider gives
 	//	send        sends Commands, as a pipeline if there are several
 	//	resolve     settles ID on Key
@@ -35,6 +38,8 @@ type request struct {
 	Password    string            `json:"password,omitempty"`
 	Map         map[string]string `json:"map,omitempty"`
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
+	OwnLogin    bool              `json:"ownLogin,omitempty"` // the program sends AUTH itself, if the library has a place for that
+	Unguarded   bool              `json:"unguarded,omitempty"`
 	Commands    [][]string        `json:"commands,omitempty"`
 	Key         string            `json:"key,omitempty"`
 	OtherKey    string            `json:"otherKey,omitempty"`

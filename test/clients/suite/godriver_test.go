@@ -28,16 +28,25 @@ func newGoDriver() *driver {
 type driven struct {
 	*client.Client
 	password atomic.Value
+	commit   chan struct{}
 	leave    chan struct{}
 }
 
 func (d *goDriver) serve(r request) {
 	tell := func(results ...result) { d.answer(answer{r.N, results}) }
-	stored, _ := d.clients.LoadOrStore(r.Client, &driven{leave: make(chan struct{})})
+	stored, _ := d.clients.LoadOrStore(r.Client, &driven{commit: make(chan struct{}), leave: make(chan struct{})})
 	c, ctx := stored.(*driven), context.Background()
 	switch r.Op {
 	case "open":
 		tell(resultOf(nil, c.open(ctx, r)))
+	case "duplicate":
+		c.Close()
+		tell(resultOf(nil, c.open(ctx, r)))
+	case "transact":
+		tell(resultOf(c.transact(ctx, r, tell)))
+	case "commit":
+		c.commit <- struct{}{}
+		tell(result{})
 	case "password":
 		c.password.Store(r.Password)
 		tell(result{})
@@ -66,6 +75,8 @@ func (d *goDriver) serve(r request) {
 		tell(resultOf(nil, c.hold(ctx, r, tell)))
 	case "leave":
 		close(c.leave)
+		tell(result{})
+	case "disconnect": // it has no such call
 		tell(result{})
 	case "close":
 		c.Close()
@@ -97,10 +108,28 @@ func (c *driven) send(ctx context.Context, command []string) (any, error) {
 	if command[0] == "REG.GET" {
 		return c.Query(ctx, command[0], command[1])
 	}
+	if command[0] == "ONCE" && command[2] == "REG.SET" {
+		return c.Set(ctx, command[3], []byte(command[4]), client.WithID(command[1]))
+	}
 	if command[0] == "ONCE" {
 		return c.Add(ctx, command[3], number(command[4]), client.WithID(command[1]))
 	}
 	return c.Exec(ctx, command[0], command[1], command[2:]...)
+}
+
+func (c *driven) transact(ctx context.Context, r request, tell func(...result)) (any, error) {
+	var guards []client.Option
+	if !r.Unguarded {
+		value, err := c.Get(ctx, r.Key)
+		if err != nil {
+			return nil, err
+		}
+		tell(result{})
+		<-c.commit
+		guards = append(guards, client.IfVersion(value.Version))
+	}
+	set, err := c.Set(ctx, r.Key, []byte("1000"), guards...)
+	return set.Applied, err
 }
 
 func (c *driven) hold(ctx context.Context, r request, tell func(...result)) error {

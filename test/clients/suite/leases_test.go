@@ -28,7 +28,7 @@ func leaseRenews(s *scene) {
 func (s *scene) holdsAfter(delays map[string]time.Duration) {
 	_, err := s.direct.Set(s.Context(), "regrid-line:{"+s.key+"}", []byte("ticket--"))
 	must(s.T, err)
-	s.open(request{})
+	s.open(request{Timeout: enough.Milliseconds()})
 	withheldUntil := map[string]time.Time{}
 	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
 		for _, word := range command {

@@ -22,9 +22,21 @@ func (s *scene) hide() (strayed func() int) {
 	return func() int { return locked(s, func() int { return len(conns) }) }
 }
 
+// toOwn gives a blocking RedisCluster, which connects before it is wrapped, the map that it needs for that.
+func (s *scene) toOwn() map[string]string {
+	if s.kind != "redis-py-cluster" {
+		return nil
+	}
+	mapping := map[string]string{}
+	for _, hidden := range s.advertised {
+		mapping[hidden] = s.proxies[0].Addr
+	}
+	return mapping
+}
+
 func balancer(s *scene) {
 	strayed := s.hide()
-	s.open(request{})
+	s.open(request{Map: s.toOwn()})
 	s.want(s.send(s.add()), "ok")
 	s.cutAll()
 	s.want(s.send(s.add()), "ok")
@@ -38,7 +50,7 @@ func balancer(s *scene) {
 
 func noDiscovery(s *scene) {
 	strayed := s.hide()
-	s.open(request{NoDiscovery: true})
+	s.open(request{NoDiscovery: true, Map: s.toOwn()})
 	s.inTurn(pass, deafen, proxy.Refuse(down))
 	s.want(s.send(s.add()), "ok")
 	if strayed() > 0 {
@@ -103,6 +115,65 @@ func newPassword(s *scene) {
 	s.requirePassword("new")
 	s.cutAll()
 	s.want(s.send(s.add()), "ok")
+}
+
+// In fullNode the library connects anew, to a node that takes no more clients.
+func fullNode(s *scene) {
+	s.open(request{})
+	s.play(func(c *proxy.Conn, _ proxy.Command) proxy.Action {
+		if c.Proxy == s.proxies[0] {
+			return proxy.Refuse("ERR max number of clients reached")
+		}
+		return pass
+	})
+	s.cutAll()
+	s.do(request{Op: "disconnect"})
+	s.want(s.send(s.add()), "ok")
+}
+
+// In retiredPassword the package may have no way to learn the new password but to have the library connect anew.
+func retiredPassword(s *scene) {
+	s.requirePassword("old")
+	s.open(request{Password: "old", OwnLogin: true, Timeout: brief.Milliseconds()})
+	s.do(request{Op: "password", Password: "new"})
+	s.requirePassword("new")
+	s.cutAll()
+	s.eventually("a write succeeds", func() bool { return s.send(s.add())[0].class() == "ok" })
+}
+
+// In duplicate the copy is for another cluster, and has another password.
+func duplicate(s *scene) {
+	var logins []string
+	var writes int
+	var other *proxy.Proxy
+	other = s.startProxy(s.nodes[0], func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		switch {
+		case command.Is("CLUSTER", "ID"):
+			a.Answer = "$6\r\nothers\r\n"
+		case command.Is("CLUSTER"):
+			a.Edit = s.readdress([]string{other.Addr, other.Addr, other.Addr})
+		case command.Is("AUTH"):
+			logins, a.Answer = append(logins, command[len(command)-1]), "+OK\r\n"
+		case command.Is("HELLO") && len(command) >= 5:
+			logins, a.Send = append(logins, command[4]), slices.Concat(command[:2], command[5:])
+		case s.isWrite(command):
+			writes++
+		}
+		return a
+	})
+	s.requirePassword("first")
+	s.open(request{Password: "first"})
+	s.do(request{Op: "duplicate", Kind: s.kind, Addr: other.Addr, Password: "second"})
+	s.want(s.send(s.add()), "ok")
+	other.CutAll()
+	s.want(s.send(s.add()), "ok")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.ids) > 0 || writes < 2 || slices.Contains(logins, "first") {
+		s.Errorf("the first cluster got %d writes, and the second %d, with the passwords %v", len(s.ids), writes, logins)
+	}
 }
 
 func otherCluster(s *scene) {

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// enough is the timeout of a client that is to succeed, and brief that of one that is to give up.
+	// A client has its default timeout, unless a case outlasts that and gives it enough, or wants it to give up.
 	enough = 30 * time.Second
 	brief  = 1500 * time.Millisecond
 
@@ -97,7 +97,7 @@ func (s *scene) act(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
 		a = s.script(c, command)
 	}
 	if command.Is("CLUSTER") && !command.Is("CLUSTER", "ID") {
-		a.Edit = s.readdress()
+		a.Edit = s.readdress(s.advertised)
 	}
 	return a
 }
@@ -105,12 +105,12 @@ func (s *scene) act(c *proxy.Conn, command proxy.Command) (a proxy.Action) {
 var wholeAddress = regexp.MustCompile(`\$\d+\r\n127\.[.\d]+:\d+\r\n`)
 
 // readdress gives the advertised addresses. Ports all have five digits, and lie above the numbers of slots.
-func (s *scene) readdress() func(reply string) string {
+func (s *scene) readdress(advertised []string) func(reply string) string {
 	const own = "127.0.0.1"
 	pairs := []string{string(resp.AppendBulk(nil, own)), string(resp.AppendBulk(nil, s.host)), own, s.host}
 	for i, node := range s.nodes {
 		_, from, _ := net.SplitHostPort(node)
-		_, to, _ := net.SplitHostPort(s.advertised[i])
+		_, to, _ := net.SplitHostPort(advertised[i])
 		pairs = append(pairs, ":"+from, ":"+to)
 	}
 	return func(reply string) string {
@@ -184,7 +184,6 @@ func (s *scene) do(r request) {
 func (s *scene) open(r request) {
 	s.Helper()
 	r.Op, r.Kind, r.Addr = "open", s.kind, cmp.Or(r.Addr, s.proxies[0].Addr)
-	r.Timeout = cmp.Or(r.Timeout, enough.Milliseconds())
 	s.do(r)
 	s.Cleanup(func() { s.next(s.start(request{Op: "close"})) })
 	s.eventually("the client reads", func() bool {

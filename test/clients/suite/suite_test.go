@@ -30,16 +30,19 @@ const (
 	patience = time.Minute
 )
 
-// A testCase applies to the kinds of client that match only, and do not match but.
+// A testCase applies to every kind of client, but those that match lacking: they have no call for what it does.
 type testCase struct {
-	run       func(*scene)
-	only, but string
+	run     func(*scene)
+	lacking string
 }
 
-// The kinds of client that lack something.
 const (
-	noPipelines     = "^go$"
 	noSubscriptions = "^asyncio-cluster$"
+	noMap           = "^(go|redis-py|asyncio)$"
+	noWalks         = "^go$"
+	noReconnect     = "^go"
+	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
+	noPool = "^ioredis|^node-redis"
 )
 
 var cases = map[string]testCase{
@@ -55,32 +58,43 @@ var cases = map[string]testCase{
 	"given-id":              {run: givenID},
 	"script-error-resolved": {run: scriptErrorResolved},
 	"new-lanes":             {run: newLanes},
-	"overtaken":             {run: overtaken, but: noPipelines},
-	"late-attempt":          {run: lateAttempt, but: noPipelines},
-	"reads-in-place":        {run: readsInPlace, but: noPipelines},
-	"flush-in-place":        {run: flushInPlace, but: noPipelines + "|cluster"},
+	"overtaken":             {run: overtaken},
+	"late-attempt":          {run: lateAttempt},
+	"reads-in-place":        {run: readsInPlace},
+	"flush-once":            {run: flushOnce, lacking: noWalks},
+	"frozen-walk":           {run: frozenWalk, lacking: noWalks},
+	"large-reads":           {run: largeReads},
+	"full-node":             {run: fullNode},
+	"hiccup":                {run: hiccup},
+	"lost-guard":            {run: lostGuard},
+	"refused-watch":         {run: refusedWatch, lacking: noPool},
+	"any-spelling":          {run: anySpelling},
+	"given-ids-stay-open":   {run: givenIDsStayOpen},
+	"duplicate":             {run: duplicate},
+	"retired-password":      {run: retiredPassword},
+	"slow-key":              {run: slowKey},
 	"slow-network":          {run: slowNetwork},
-	"closed-under-way":      {run: closedUnderWay, only: "redis-py|asyncio|ioredis$"},
+	"closed-under-way":      {run: closedUnderWay, lacking: noReconnect},
 	"storm":                 {run: storm},
 	"wrong-clock":           {run: wrongClock},
-	"balancer":              {run: balancer, but: "cluster"},
-	"no-discovery":          {run: noDiscovery, but: "cluster"},
-	"address-map":           {run: addressMap, only: "cluster", but: "go-redis"},
-	"new-password":          {run: newPassword, but: "ioredis-cluster"},
+	"balancer":              {run: balancer},
+	"no-discovery":          {run: noDiscovery},
+	"address-map":           {run: addressMap, lacking: noMap},
+	"new-password":          {run: newPassword},
 	"other-cluster":         {run: otherCluster},
-	"frozen-subscriber":     {run: frozenSubscriber, but: noSubscriptions},
-	"cut-off-subscriber":    {run: cutOffSubscriber, but: noSubscriptions},
-	"blind-subscriber":      {run: blindSubscriber, but: noSubscriptions},
-	"key-out-of-reach":      {run: keyOutOfReach, but: noSubscriptions},
-	"key-behind-a-busy-one": {run: keyBehindABusyOne, but: noSubscriptions},
-	"frozen-in-turn":        {run: frozenInTurn, but: noSubscriptions},
-	"key-without-majority":  {run: keyWithoutMajority, but: noSubscriptions},
-	"blind-stream":          {run: blindStream, but: noSubscriptions},
-	"new-key-out-of-reach":  {run: newKeyOutOfReach, but: noSubscriptions},
-	"probe-refused":         {run: probeRefused, but: noSubscriptions},
-	"probe-is-quiet":        {run: probeIsQuiet, but: noSubscriptions},
-	"no-room-to-watch":      {run: noRoomToWatch, but: noSubscriptions},
-	"many-keys":             {run: manyKeys, but: noSubscriptions},
+	"frozen-subscriber":     {run: frozenSubscriber, lacking: noSubscriptions},
+	"cut-off-subscriber":    {run: cutOffSubscriber, lacking: noSubscriptions},
+	"blind-subscriber":      {run: blindSubscriber, lacking: noSubscriptions},
+	"key-out-of-reach":      {run: keyOutOfReach, lacking: noSubscriptions},
+	"key-behind-a-busy-one": {run: keyBehindABusyOne, lacking: noSubscriptions},
+	"frozen-in-turn":        {run: frozenInTurn, lacking: noSubscriptions},
+	"key-without-majority":  {run: keyWithoutMajority, lacking: noSubscriptions},
+	"blind-stream":          {run: blindStream, lacking: noSubscriptions},
+	"new-key-out-of-reach":  {run: newKeyOutOfReach, lacking: noSubscriptions},
+	"probe-refused":         {run: probeRefused, lacking: noSubscriptions},
+	"probe-is-quiet":        {run: probeIsQuiet, lacking: noSubscriptions},
+	"no-room-to-watch":      {run: noRoomToWatch, lacking: noSubscriptions},
+	"many-keys":             {run: manyKeys, lacking: noSubscriptions},
 	"frozen-wait":           {run: frozenWait},
 	"lease-renews":          {run: leaseRenews},
 	"lease-waits-in-line":   {run: leaseWaitsInLine},
@@ -98,7 +112,7 @@ var cases = map[string]testCase{
 }
 
 func (c testCase) appliesTo(kind string) bool {
-	return regexp.MustCompile(c.only).MatchString(kind) && (c.but == "" || !regexp.MustCompile(c.but).MatchString(kind))
+	return c.lacking == "" || !regexp.MustCompile(c.lacking).MatchString(kind)
 }
 
 func TestTheSpecificationListsTheCases(t *testing.T) {

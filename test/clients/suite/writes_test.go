@@ -38,6 +38,9 @@ func refusals(s *scene) {
 	s.inTurn(pass, proxy.Refuse("TRYAGAIN busy"), proxy.Refuse(down), ranUnknown, proxy.Refuse(down))
 	s.want(s.send(s.add()), "ok")
 	s.wantValue("1")
+	if ids := locked(s, func() []string { return slices.Clone(s.ids) }); s.kind != goClient && ids[0] == ids[1] {
+		s.Errorf("the id of a refused write was left to age: %v", ids)
+	}
 }
 
 func fence(s *scene) {
@@ -208,28 +211,39 @@ func readsInPlace(s *scene) {
 	for _, faults := range [][]proxy.Action{{deafen}, {pass, cutAfter}, {cutBefore}} {
 		s.inTurn(pass, faults...)
 		s.want(s.send(s.get(), s.add(), s.get()), "ok", "ok", "ok")
+		s.inTurn(pass, faults...)
+		s.want(s.send(s.get(), s.add(), s.get(), s.add()), "ok", "ok", "ok", "ok")
 	}
+	lost := false
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("REG.GET") && !lost {
+			a.Deafen, lost = true, true
+		}
+		return a
+	})
+	s.want(s.send(s.get(), s.add()), "ok", "ok")
 	s.inTurn(pass, proxy.Refuse("TRYAGAIN busy"))
 	s.want(s.send(s.add(), s.get()), "ok", "ok")
 }
 
-// In flushInPlace the proxy plays FLUSHALL, since other cases share the cluster.
-func flushInPlace(s *scene) {
+// In largeReads an id on a read would have the register store and replicate its reply.
+func largeReads(s *scene) {
 	s.open(request{})
-	lost := false
-	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
-		if command.Is("FLUSHALL") {
-			a.Send = proxy.Command{"ONCE", fmt.Sprint("flush:", time.Now().UnixMicro()), "DEL", s.key}
-			a.Edit = func(string) string { return "+OK\r\n" }
-			if !lost {
-				a.Deafen, lost = true, true
-				time.AfterFunc(200*time.Millisecond, s.cutAll)
-			}
+	transactions := 0
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if command.Is("MULTI") {
+			transactions++
 		}
-		return a
+		return pass
 	})
-	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{{"FLUSHALL"}, s.add()}})), "ok", "ok")
-	s.wantValue("1")
+	s.write(strings.Repeat("x", 4<<10))
+	patch := []string{"REG.PATCH", s.key, "0", "y"}
+	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{s.get(), patch, s.get(), s.get(), patch}})), "ok", "ok", "ok", "ok", "ok")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if transactions > 0 {
+		s.Errorf("%d reads got an id", transactions)
+	}
 }
 
 func closedUnderWay(s *scene) {
@@ -247,6 +261,15 @@ func closedUnderWay(s *scene) {
 }
 
 func slowNetwork(s *scene) {
+	s.open(request{})
+	for _, p := range s.proxies {
+		p.Delay(2 * time.Second)
+	}
+	s.want(s.send(s.add()), "ok")
+	s.want(s.send(s.add()), "ok")
+}
+
+func slowKey(s *scene) {
 	s.open(request{Timeout: patience.Milliseconds()})
 	s.inTurn(proxy.Action{Edit: func(reply string) string { time.Sleep(2100 * time.Millisecond); return reply }})
 	s.want(s.send(s.add()), "ok")

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log"
+	"net"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -22,7 +23,8 @@ type request struct {
 	Client, Op, Kind, Addr, Password, Key, OtherKey, ID string
 	Timeout, TTL, Version, Wait, Hold                   int64
 	Pool                                                int
-	NoDiscovery, Stream                                 bool
+	Map                                                 map[string]string
+	NoDiscovery, Stream, OwnLogin, Unguarded            bool
 	Commands                                            [][]any
 }
 
@@ -42,6 +44,8 @@ func resultOf(value any, err error) result {
 type driven struct {
 	regridredis.Registers
 	password atomic.Value
+	options  *redis.UniversalOptions
+	commit   chan struct{}
 	leave    chan struct{}
 }
 
@@ -63,17 +67,40 @@ func main() {
 }
 
 func open(r request) *driven {
-	d := &driven{leave: make(chan struct{})}
+	d := &driven{commit: make(chan struct{}), leave: make(chan struct{})}
 	d.password.Store(r.Password)
-	d.Client = redis.NewUniversalClient(regridredis.ExactlyOnceWith(&redis.UniversalOptions{
+	options := &redis.UniversalOptions{
 		Addrs: []string{r.Addr}, IsClusterMode: strings.HasSuffix(r.Kind, "cluster"), ReadTimeout: time.Duration(r.Timeout) * time.Millisecond,
-		PoolSize: r.Pool, CredentialsProvider: func() (string, string) { return "", d.password.Load().(string) },
-	}, regridredis.Settings{NoDiscovery: r.NoDiscovery}))
+		PoolSize: r.Pool,
+	}
+	if r.OwnLogin {
+		options.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
+			return cmp.Or(conn.Auth(ctx, d.password.Load().(string)).Err(), conn.ClientSetName(ctx, "driven").Err())
+		}
+	} else if r.Password != "" {
+		options.CredentialsProvider = func() (string, string) { return "", d.password.Load().(string) }
+	}
+	if r.Map != nil {
+		options.Dialer = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, cmp.Or(r.Map[addr], addr))
+		}
+	}
+	d.options = regridredis.ExactlyOnceWith(options, regridredis.Settings{NoDiscovery: r.NoDiscovery})
+	d.Client = redis.NewUniversalClient(d.options)
 	return d
 }
 
 func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 	switch r.Op {
+	case "duplicate":
+		d.Client.Close()
+		options := *d.options
+		options.Addrs, options.Password, options.CredentialsProvider = []string{r.Addr}, r.Password, nil
+		d.Client = redis.NewUniversalClient(&options)
+	case "transact":
+		tell(resultOf(d.transact(ctx, r, tell)))
+	case "commit":
+		d.commit <- struct{}{}
 	case "password":
 		d.password.Store(r.Password)
 	case "send":
@@ -112,6 +139,24 @@ func (d *driven) send(ctx context.Context, commands [][]any) (results []result) 
 		results = append(results, resultOf(command.(*redis.Cmd).Result()))
 	}
 	return results
+}
+
+func (d *driven) transact(ctx context.Context, r request, tell func(...result)) (ran bool, err error) {
+	set := func(p redis.Pipeliner) error { return p.Set(ctx, r.Key, 1000, 0).Err() }
+	if r.Unguarded {
+		_, err = d.Client.TxPipelined(ctx, set)
+		return true, err
+	}
+	err = d.Client.Watch(ctx, func(tx *redis.Tx) error {
+		tell(result{})
+		<-d.commit
+		_, err := tx.TxPipelined(ctx, set)
+		return err
+	}, r.Key)
+	if errors.Is(err, redis.TxFailedErr) {
+		return false, nil
+	}
+	return true, err
 }
 
 func (d *driven) hold(ctx context.Context, r request, tell func(...result)) error {

@@ -1,0 +1,43 @@
+"""What the blocking and the asyncio connections share."""
+
+import contextlib
+import functools
+from collections.abc import Iterator
+from typing import Any
+
+import redis
+
+from ._nodes import Nodes
+from ._watch import Watch
+
+
+def refuse_unsafe(pool: Any, plain: type) -> None:
+    if not issubclass(pool.connection_class, plain) or hasattr(pool, "sentinel_manager"):
+        raise TypeError("regrid_redis supports neither Unix sockets nor Sentinel")
+
+
+class Guarded:
+    nodes: Nodes
+
+    @functools.cached_property
+    def _watch(self) -> Watch:
+        return Watch()
+
+    def hand_out(self) -> None:
+        """redis-py sends no UNWATCH after a WATCH that was refused, and that must not abort the next caller's transaction."""
+        self._watch.refused = False
+
+    def _note_command(self, name: object) -> None:
+        if name == "UNWATCH":  # which must work with no connection too
+            self._watch.clear()
+
+    @contextlib.contextmanager
+    def _keeping_guards(self) -> Iterator[None]:
+        """At any other error, a cluster client would take another connection and run its transaction unguarded."""
+        try:
+            yield
+        except (redis.ConnectionError, redis.TimeoutError) as error:
+            if not self._watch.armed:
+                raise
+            self._watch.guards, self._watch.refused = [], True
+            raise redis.WatchError(f"the connection was lost after WATCH: {error}") from error
