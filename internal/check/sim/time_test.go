@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,13 +24,22 @@ var lockNames = []string{"lease", "expiry", "deadline"}
 
 // doIn runs an operation that is in no history, and returns the reply.
 func (w *world) doIn(slot uint16, to *process, name string, kind engine.Kind, o op.Op) op.Reply {
+	reply := w.tryIn(slot, to, name, kind, o)
+	if reply.Err() != nil {
+		w.failf("%s: %v", name, reply.Err())
+	}
+	return reply
+}
+
+// tryIn is doIn for an operation that the register may refuse.
+func (w *world) tryIn(slot uint16, to *process, name string, kind engine.Kind, o op.Op) op.Reply {
 	request := &engine.Request{Slot: slot, Kind: kind, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil)}
 	request.Context = func() { w.inFlight-- }
 	w.inFlight++
 	to.submit(request)
 	w.awaitAnswers()
 	reply, err := op.ParseReply(request.Reply)
-	if request.Status != engine.OK || err != nil || reply.Err() != nil {
+	if request.Status != engine.OK || err != nil {
 		w.failf("%s: status %d, reply %q", name, request.Status, request.Reply)
 	}
 	return reply
@@ -37,10 +48,20 @@ func (w *world) doIn(slot uint16, to *process, name string, kind engine.Kind, o 
 func (w *world) takeLocks() locks { return w.takeLocksIn(0) }
 
 func (w *world) takeLocksIn(slot uint16) locks {
+	l := w.takeTimedLocks(slot)
+	w.doIn(slot, w.owners(slot)[0], lockNames[2], engine.Write, l.untilEnd())
+	return l
+}
+
+func (l locks) untilEnd() op.Op {
+	return op.Op{Code: op.Set, Value: []byte("holder"), Expiry: op.ExpireAt, Millis: epoch.Add(l.end).UnixMilli()}
+}
+
+// takeTimedLocks takes the two that need no time of day.
+func (w *world) takeTimedLocks(slot uint16) locks {
 	l, owner, holder := locks{w, slot, w.now + term}, w.owners(slot)[0], []byte("holder")
 	w.doIn(slot, owner, lockNames[0], engine.Write, op.Op{Code: op.Acquire, Value: holder, Millis: term.Milliseconds()})
 	w.doIn(slot, owner, lockNames[1], engine.Write, op.Op{Code: op.Set, Value: holder, Expiry: op.ExpireIn, Millis: term.Milliseconds()})
-	w.doIn(slot, owner, lockNames[2], engine.Write, op.Op{Code: op.Set, Value: holder, Expiry: op.ExpireAt, Millis: epoch.Add(l.end).UnixMilli()})
 	return l
 }
 
@@ -136,22 +157,126 @@ func TestLocksEndOnTimeThoughTheyWereTakenDuringAPause(t *testing.T) {
 	})
 }
 
-// The four that serve have no age for the locks, and their wall clocks say that all have ended.
+// The owner is back from a reboot long before it has asked about all of its keys, and every wall clock says that they have ended.
 func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
-	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
-		l, away := w.takeLocks(), w.follower()
-		w.runFor(time.Second)
-		away.paused = true
+	const keys = 1500
+	tellWith(t, 3, 0, func(p *profile) { p.limits.PageRecords = 1 }, func(w *world) {
+		owner := w.owner().machine
+		for i := range keys {
+			w.doIn(0, w.owner(), fmt.Sprint("lock", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: time.Hour.Milliseconds() / 2})
+		}
 		for _, m := range w.machines {
 			m.clock.skew = time.Hour
-			if m != away.machine {
-				m.powerOff()
-				w.after(2*time.Second, m.boot)
+		}
+		owner.powerOff()
+		w.runFor(time.Second)
+		owner.boot()
+		w.runWhile(recoveryTime, func() bool { return len(w.owners(0)) == 0 || w.owner().machine != owner })
+		for i := range 20 {
+			if !w.holds(fmt.Sprint("lock", i)) {
+				w.failf("%w: lock %d has ended early", ErrUnsafe, i)
 			}
 		}
-		l.expectAt(-term/2, true, true, true)
-		away.resume()
+	})
+}
+
+func (w *world) holds(name string) bool {
+	return w.doIn(0, w.owners(0)[0], name, engine.Read, op.Op{Code: op.Get, Shape: op.Versioned}).Items[0].Int != 0
+}
+
+// Four of five are back from a power cut, one of them with a wrong clock. Only the lease is late.
+func TestExpiriesEndOnTimeAfterAPowerCutThoughAMemberStaysAway(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			l, away := w.takeLocks(), w.follower().machine
+			w.owner().clock.skew = skew
+			for _, m := range w.machines {
+				if m.powerOff(); m != away {
+					w.after(10*time.Second, m.boot)
+				}
+			}
+			l.expectHeld()
+			l.expectAt(time.Second, true, false, false)
+		})
+	}
+}
+
+// Waiters keep writing. Their last writes wait in paused members, which outlive the owner.
+func TestAPauseMakesNoLockLate(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		l, owner := w.takeLocks(), w.owner()
+		others := slices.DeleteFunc(slices.Clone(w.running()), func(p *process) bool { return p == owner })
+		for _, p := range others {
+			p.paused = true
+		}
+		for i, name := range lockNames {
+			o := op.Op{Code: op.Resolve, ID: op.ID{Lane: uint64(i + 1), Time: epoch.Add(w.now).UnixMicro()}}
+			owner.submit(&engine.Request{Kind: engine.WriteOnce, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil), Context: func() {}})
+		}
+		w.runFor(6 * time.Second)
+		owner.kill(false)
+		for _, p := range others {
+			p.resume()
+		}
 		l.expectOnTime()
+	})
+}
+
+func TestALeaseCountsTheIdleTimeBeforeAPowerCut(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		l := w.takeLocks()
+		w.runFor(term / 2)
+		w.interrupt((*machine).powerOff, w.machines...)
+		l.expectHeld()
+		l.expectAt(4*time.Second, false, false, false) // The outage is 2 s.
+	})
+}
+
+func TestWritesDoNotLengthenAnExpiry(t *testing.T) {
+	tell(t, 1, 0, func(w *world) {
+		w.doIn(0, w.owner(), "hot", engine.Write, op.Op{Code: op.Set, Value: []byte("0"), Expiry: op.ExpireAt, Millis: epoch.Add(w.now + time.Hour).UnixMilli()})
+		end := w.now + time.Hour
+		for range 20_000 {
+			w.doIn(0, w.owner(), "hot", engine.Write, op.Op{Code: op.Add, Number: 1})
+		}
+		w.runFor(end + 2*time.Millisecond - w.now)
+		if w.holds("hot") {
+			w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
+		}
+	})
+}
+
+func TestAFastMonotonicClockEndsNoExpiryEarly(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		w.owner().clock.drift = maxDrift
+		l := w.takeLocks()
+		w.runFor(l.end - 3*oneWay - w.now)
+		if !w.holds("expiry") {
+			w.failf("%w: the key has expired early", ErrUnsafe)
+		}
+	})
+}
+
+// The owner's monotonic clock is fast, so the next owner would still give the key a little time.
+func TestAKeyThatAScanHasLeftOutStaysGone(t *testing.T) {
+	tell(t, 3, 0, func(w *world) {
+		owner := w.owner()
+		owner.clock.drift = maxDrift
+		// The owner tidies when the first key ends, and then rests.
+		w.doIn(0, owner, "first", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: (10*time.Minute - time.Second).Milliseconds()})
+		w.doIn(0, owner, "k", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: (10 * time.Minute).Milliseconds()})
+		w.runFor(10*time.Minute - 2200*time.Millisecond)
+		for listed := map[string]int{"k": 1}; listed["k"] > 0; {
+			var ok bool
+			if listed, ok = w.scan(0); !ok {
+				w.failf("the scan was refused")
+			}
+		}
+		owner.kill(false)
+		w.runWhile(recoveryTime, func() bool { return len(w.owners(0)) == 0 })
+		if w.holds("k") {
+			w.failf("%w: a read finds a key that a scan has left out", ErrUnsafe)
+		}
 	})
 }
 
@@ -218,6 +343,7 @@ func TestOneWrongClockEndsNoLockEarly(t *testing.T) {
 	}
 }
 
+// An expiry at a time of day is refused meanwhile, and the lock is taken once the third clock is back.
 func TestOfTwoClocksThatDisagreeNeitherEndsALockEarly(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		tell(t, 3, 0, func(w *world) {
@@ -225,9 +351,16 @@ func TestOfTwoClocksThatDisagreeNeitherEndsALockEarly(t *testing.T) {
 			away.powerOff()
 			w.owner().clock.skew = skew
 			w.runFor(time.Second)
-			l := w.takeLocks()
-			w.owner().clock.skew = 0
+			l := w.takeTimedLocks(0)
+			if reply := w.tryIn(0, w.owner(), lockNames[2], engine.Write, l.untilEnd()); reply.Err() == nil {
+				w.failf("%w: an expiry was set for a time of day that two clocks put an hour apart", ErrUnsafe)
+			}
 			away.boot()
+			w.awaitHealth()
+			w.doIn(0, w.owner(), lockNames[2], engine.Write, l.untilEnd())
+			for _, m := range w.machines {
+				m.clock.skew = 0
+			}
 			w.interrupt((*machine).powerOff, w.machines...)
 			l.expectHeld()
 		})

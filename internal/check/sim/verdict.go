@@ -102,15 +102,12 @@ func (w *world) checkPiledUpOrder(k *key) {
 
 // promised returns a key's history without what was not promised: unlike a
 // lease, a plain expiry may come early when most wall clocks are wrong, and neither
-// survives a monotonic clock that leaps. A plain expiry also has no margin for a
-// monotonic clock that runs fast, so it may be short by as much as that clock gains.
+// survives a monotonic clock that leaps.
 func (w *world) promised(k *key) []history.Op {
 	ops := slices.Clone(k.history)
 	for i := range ops {
 		if k.use != lease && w.profile.outvoted() || !w.profile.timely() {
 			ops[i].TTL = min(ops[i].TTL, 1)
-		} else if k.use != lease && w.profile.wrongClocks {
-			ops[i].TTL = time.Duration(float64(ops[i].TTL) / (1 + maxDrift))
 		}
 	}
 	return ops

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
@@ -94,7 +95,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	core := shard.New(shard.Config{Spread: d.identity.Record().Sharded(), Engine: engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
-		Version: version, Notes: notes, Old: notes != nil && notes.Old(),
+		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 	}})
 	core.SetMemory(coreMemory(shares))
 	if err := loadCore(disk, core); err != nil {
@@ -116,6 +117,15 @@ func (d *Data) onlyReplica() bool {
 	record := d.identity.Record()
 	known := cmp.Or(record.Map, record.Founding)
 	return known != nil && known.Replicas == 1
+}
+
+// retryWindow is needed from the start, since a slot may serve before the agent has run. Without a map, no receipt may go.
+func (d *Data) retryWindow() time.Duration {
+	record := d.identity.Record()
+	if known := cmp.Or(record.Map, record.Founding); known != nil {
+		return known.RetryWindow
+	}
+	return clustermap.MaxRetryWindow
 }
 
 // onlyNode reports whether this node must hold every slot. One of several may hold

@@ -57,7 +57,11 @@ func startSoloOn(t *testing.T, other disk) *solo {
 	if err := core.Start(0, 1); err != nil {
 		t.Fatal(err)
 	}
-	members := []engine.NodeID{1}
+	return startSoloWith(t, core, 1, other)
+}
+
+func startSoloWith(t *testing.T, core *shard.Set, id engine.NodeID, other disk) *solo {
+	members := []engine.NodeID{id}
 	core.SetPlacement(func(uint16) []engine.NodeID { return members })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -72,7 +72,11 @@ func (s *Slot) onAccept(from *quorum.Peer, m *msg.Accept) (inOrder bool) {
 	if !s.admit(from, ballot.Epoch) || !s.through.Less(ballot) {
 		return false
 	}
-	if s.accept(&m.State, m.Hash, true) && s.through == (table.Ballot{Epoch: ballot.Epoch, Seq: m.Previous}) {
+	how := proposed
+	if s.through == (table.Ballot{Epoch: ballot.Epoch, Seq: m.Previous}) {
+		how = proposedNext
+	}
+	if s.accept(&m.State, m.Hash, how) && how == proposedNext {
 		s.through = ballot
 		return true
 	}
@@ -84,7 +88,7 @@ func (s *Slot) onAccept(from *quorum.Peer, m *msg.Accept) (inOrder bool) {
 // accept stores one register's state, if its ballot is above the effective one, and
 // its difference leads from what is held, or drafted, to the state that it names.
 // The first is the basic rule of Paxos: a late message never replaces a newer state.
-func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
+func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 	c, n := &state.Change, s.node
 	place := s.registers.Find(c.Key, hash)
 	if !s.effective(place.Record()).Max(s.hard.droppedAt).Less(c.Ballot) {
@@ -93,10 +97,10 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, fresh bool) bool {
 	if len(n.Output.Records) > n.RecordLimit {
 		return false
 	}
-	if s.refusesGrowth(fresh) && c.Key[0] != HeaderSpace && s.grows(place.Record(), c) {
+	if s.refusesGrowth(how != copied) && c.Key[0] != HeaderSpace && s.grows(place.Record(), c) {
 		return false
 	}
-	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, fresh)
+	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, place.Record(), how)
 	if !s.registers.Applies(place.Record(), c) {
 		return drafted && s.amendDraft(state, when)
 	}
@@ -130,7 +134,7 @@ func (s *Slot) grows(held table.Record, c *table.Change) bool {
 // acceptAs stores a state that was not proposed just now, under the given ballot.
 func (s *Slot) acceptAs(c table.Change, ballot table.Ballot) bool {
 	c.Ballot = ballot
-	return s.accept(&msg.State{Change: c, Encoded: c.Append(nil)}, table.HashOf(c.Key), false)
+	return s.accept(&msg.State{Change: c, Encoded: c.Append(nil)}, table.HashOf(c.Key), copied)
 }
 
 func tombstone(key []byte) table.Change { return table.Change{Key: key, Removed: true} }

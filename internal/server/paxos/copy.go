@@ -55,7 +55,7 @@ func (s *Slot) onRepair(from *quorum.Peer, m *msg.Repair) {
 	if s.admit(from, ballot.Epoch) && s.through.Less(ballot) {
 		s.fallBehind()
 		s.notePage(&m.Page, ballot.Epoch)
-		s.accept(&m.State, table.HashOf(m.State.Key), false)
+		s.accept(&m.State, table.HashOf(m.State.Key), copied)
 	}
 }
 

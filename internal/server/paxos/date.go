@@ -38,16 +38,33 @@ func (n *Node) restoreDate(d date) table.When {
 	return table.WhenAt(d.millis, d.exactIn != 0 && d.exactIn == n.Boot)
 }
 
-// dateOf returns the date for a state from a peer. A fresh one has just been proposed, and any
-// other comes with its age.
-func (s *Slot) dateOf(c *table.Change, fresh bool) table.When {
+// arrival says how a state has come from a peer.
+type arrival uint8
+
+const (
+	// A state that is copied comes with its age.
+	copied arrival = iota
+	proposed
+	// proposedNext follows all that its owner proposed before, so it was derived from the state that is held.
+	proposedNext
+)
+
+// dateOf returns the date for a state from a peer. A proposal may have been long on its way. So if it
+// leaves a lease or an expiry as it was, its date makes that end no later than it did.
+func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.When {
 	when := s.When()
 	// Round up. Otherwise each change of owner could count a step of served time that had not passed.
 	when.Served++
-	if fresh {
-		return when
+	if how == copied {
+		return when.Before(c.Age)
 	}
-	return when.Before(c.Age)
+	if how == proposedNext && c.Timed && held.Timed() && s.node.Elapsed != nil {
+		if elapsed, same := s.node.Elapsed(held.Head(), c.Head); same {
+			before := held.When()
+			when.Stored, when.Exact = min(when.Stored, before.Stored+elapsed), when.Exact || before.Exact
+		}
+	}
+	return when
 }
 
 // noteDate reports a timed state that was stored without an exact date, so that the caller can

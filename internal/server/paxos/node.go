@@ -48,6 +48,8 @@ type Node struct {
 	DiskAtBrim, DiskTakesReceipts bool
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
 	HasValue func(head []byte) bool
+	// Elapsed may be nil.
+	Elapsed table.Elapsed
 	// Automatic is the operator's standing word on old disks.
 	Automatic Automatic
 	// Upgrading says that members may run the previous release, which knows no patches.

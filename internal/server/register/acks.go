@@ -23,7 +23,7 @@ const (
 // pastGrace reports whether a receipt's grace has passed on both clocks. The age may be up to
 // a tick too high.
 func (b *receipts) pastGrace(idTime int64, age, grace time.Duration) bool {
-	return age > grace && idTime <= b.env.Wall-grace.Microseconds()
+	return age > grace && idTime <= min(b.now(b.env), b.env.Wall)-grace.Microseconds()
 }
 
 // mayDrop reports whether a receipt in the tail has been acknowledged, and has had its grace.

@@ -25,7 +25,7 @@ func (r *Register) restore(o *op.Op) bool {
 // dropped receipts up to the given time. Removing its record then raises the slot's bases,
 // which hold for every key. A time in the future is refused, since it would shut out new ids.
 func (r *Register) raiseFloor(version uint64, unixMillis int64) bool {
-	if r.present || unixMillis > r.env.Wall/1000 {
+	if r.present || unixMillis > (r.env.Wall-r.env.MayLead)/1000 {
 		return false
 	}
 	r.version = max(r.version, r.env.BaseVersion)

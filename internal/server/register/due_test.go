@@ -17,7 +17,7 @@ func TestASealedStateSaysWhenToLookAgain(t *testing.T) {
 	}{
 		{0, []string{"SET", "k", "1"}, Never},
 		{time.Hour, []string{"ONCE", "ID", "INCR", "k"}, window + windowMargin},
-		{time.Second, []string{"PEXPIRE", "k", "5000"}, 5 * time.Second},
+		{time.Second, []string{"PEXPIRE", "k", "5000"}, 5051 * time.Millisecond},
 		{time.Second, []string{"PERSIST", "k"}, window + windowMargin - 2*time.Second},
 	} {
 		o.pass(c.after)

@@ -17,6 +17,8 @@ type expiry struct {
 	deadline int64
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
+	// margin is the part of left that clients are not shown. It is not stored.
+	margin int64
 }
 
 const (
@@ -26,6 +28,8 @@ const (
 	// may run slower than a node's. NTP slews a clock by at most 0.05%.
 	leaseMicrosPerMilli = 1010
 	leaseSlackMicros    = 1000
+	// An expiry after a given time has the same margin up to this much, so that it stays on time.
+	maxMarginMicros = 250_000
 	// A deadline counts as passed only this much later. It may have been set by one clock and
 	// be judged by another, and even clocks that are right differ. Status notes any that differ by more.
 	deadlineSlackMillis = 500
@@ -37,7 +41,12 @@ func clampMillis(millis int64) int64 { return max(-maxMillis, min(millis, maxMil
 func requestedExpiry(o *op.Op, env *Env) expiry {
 	switch o.Expiry {
 	case op.ExpireIn:
-		return expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: (env.Wall+env.MayLag)/1000 + clampMillis(o.Millis)}
+		e := expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: (env.Wall+env.MayLag)/1000 + clampMillis(o.Millis)}
+		if o.Millis > 0 {
+			e.margin = min(leaseExpiry(0, o.Millis).left-e.left, maxMarginMicros)
+			e.left += e.margin
+		}
+		return e
 	case op.ExpireAt:
 		return expiry{set: true, left: clampMillis(o.Millis)*1000 - (env.Wall - env.MayLead), deadline: o.Millis}
 	default:
@@ -54,6 +63,23 @@ func (e *expiry) age(s *Stored, env *Env) {
 	if s.AgeLost && e.token == 0 {
 		e.left = min(e.left, (clampMillis(e.deadline)+deadlineSlackMillis)*1000-(env.Wall-env.MayLead))
 	}
+	if e.token == 0 && e.left > 0 {
+		// The margin is what lies beyond the deadline, so an expiry at a time of day has none.
+		beyond := e.left - (clampMillis(e.deadline)*1000 - (env.Wall + env.MayLag))
+		e.margin = max(min(beyond, maxMarginMicros), 0)
+	}
+}
+
+// Elapsed compares the heads of a state and of the one that was derived from it. If their lease or
+// expiry is the same, it returns how much less the second has left.
+func Elapsed(earlier, later []byte) (_ time.Duration, same bool) {
+	var a, b head
+	if !Timed(earlier) || !Timed(later) || !a.readStored(earlier) || !b.readStored(later) {
+		return 0, false
+	}
+	same = a.expiry.token == b.expiry.token && a.expiry.deadline == b.expiry.deadline && (a.expiry.token == 0 || a.version == b.version)
+	elapsed := a.expiry.left - b.expiry.left
+	return time.Duration(elapsed) * time.Microsecond, same && elapsed >= 0 && elapsed < Never.Microseconds()/2
 }
 
 func (e *expiry) until() time.Duration {
@@ -68,7 +94,7 @@ func (e *expiry) millisLeft() int64 {
 	if !e.set {
 		return -1
 	}
-	return (e.left + 999) / 1000
+	return (max(e.left-e.margin, 1) + 999) / 1000
 }
 
 // unixMillis returns -1 if there is no expiry.
@@ -113,7 +139,27 @@ func (r *Register) setExpiry(o *op.Op) {
 		return
 	}
 	r.expiry = requestedExpiry(o, &r.env)
-	if r.expiry.set && r.expiry.left <= 0 {
+	switch e := &r.expiry; {
+	case !e.set:
+	case e.left <= 0:
 		r.clear()
+	case o.Expiry == op.ExpireAt && r.env.clocksDisagree():
+		r.undated = true
+	case e.deadline == r.sealedExpiry.deadline && e.left > r.sealedExpiry.left+tolerance(o.Expiry):
+		e.deadline++ // The wall clock has gone back, and Elapsed must not take this expiry for the last.
 	}
 }
+
+// tolerance is how far two expiries with one deadline may differ, and count as the same.
+func tolerance(kind op.Expiry) int64 {
+	if kind == op.ExpireAt {
+		return deadlineSlackMillis * 1000
+	}
+	return leaseSlackMicros
+}
+
+// clocksDisagree reports whether the time left until a time of day is too uncertain to count down.
+func (e *Env) clocksDisagree() bool { return e.MayLead+e.MayLag > deadlineSlackMillis*1000 }
+
+// undatedRefusal is no Fault, since a node of an earlier release may have to pass it on.
+const undatedRefusal = "TRYAGAIN no majority of the nodes' clocks agrees on the time of day, which this expiry needs"

@@ -95,7 +95,18 @@ func (h *head) read(s *Stored, env *Env) bool {
 		h.version, h.oldHorizon = env.BaseVersion, env.BaseHorizon
 		return true
 	}
-	flags, r := s.Head[0], wire.NewReader(s.Head[1:])
+	if !h.readStored(s.Head) {
+		return false
+	}
+	if h.expiry.set {
+		h.expiry.age(s, env)
+	}
+	return true
+}
+
+// readStored is read for a head that is not empty, with its clocks as they were sealed.
+func (h *head) readStored(encoded []byte) bool {
+	flags, r := encoded[0], wire.NewReader(encoded[1:])
 	h.version = r.Uvarint()
 	if flags&(hasHorizon|isFormat3) == hasHorizon {
 		h.oldHorizon = int64(r.Uint64())
@@ -115,9 +126,6 @@ func (h *head) read(s *Stored, env *Env) bool {
 	if r.Err() != nil {
 		*h = head{}
 		return false
-	}
-	if h.expiry.set {
-		h.expiry.age(s, env)
 	}
 	return true
 }

@@ -87,7 +87,7 @@ func (l *ledger) untilAged(env *Env, keep time.Duration) time.Duration {
 	age, _, _ := l.tail.first()
 	wait := keep - (age + l.waited).duration()
 	for _, r, rest := l.tail.first(); r != nil && wait <= 0; _, r, rest = rest.first() {
-		wait = env.untilWindowEnds(r.time())
+		wait = l.untilWindowEnds(env, r.time())
 	}
 	return wait
 }

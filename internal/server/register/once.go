@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -86,10 +87,17 @@ func (r *Register) appendClosed(reply []byte, id op.ID) []byte {
 // latestID returns the latest time that an id may have now.
 func (e *Env) latestID() int64 { return min(e.Wall+e.MayLag+e.Window.Microseconds()/4, maxIDTime) }
 
-// untilWindowEnds returns how long it is until an id's time is a window ago. Its receipt stays
-// until then, or an id from a fast clock would lift the horizon over others that are still in
-// their window. It goes by the latest time, so that a slow clock cannot make receipts pile up.
-func (e *Env) untilWindowEnds(idTime int64) time.Duration {
-	ahead := min(idTime-(e.Wall+e.MayLag), Never.Microseconds()/2)
-	return e.Window + time.Duration(ahead)*time.Microsecond
+// now returns the time by which receipts go. That is the earliest that it may be, since a fence or a horizon
+// in the future shuts out right ids. But a slow clock must not fill the memory, so the latest counts once room is short.
+func (l *ledger) now(env *Env) int64 {
+	if env.NoRoom != 0 || 2*int64(l.packs.bytes) > cmp.Or(env.ReceiptShare, largestShare) {
+		return env.Wall + env.MayLag
+	}
+	return env.Wall - env.MayLead
+}
+
+// untilWindowEnds returns how long it is at least until an id's time is a window ago. Its receipt stays
+// until then, or an id from a fast clock would lift the horizon over others that are still in their window.
+func (l *ledger) untilWindowEnds(env *Env, idTime int64) time.Duration {
+	return env.Window + time.Duration(min(idTime-l.now(env), env.Window.Microseconds()/4))*time.Microsecond
 }

@@ -128,7 +128,7 @@ func (b *receipts) dropOld(maxPacks int) {
 	// The oldest are last.
 	for len(b.held) > 0 {
 		last := &b.held[len(b.held)-1]
-		if last.age.duration() < keep || b.env.untilWindowEnds(last.time()) > 0 {
+		if last.age.duration() < keep || b.untilWindowEnds(b.env, last.time()) > 0 {
 			break
 		}
 		b.horizon, b.held = max(b.horizon, last.time()), b.held[:len(b.held)-1]
@@ -157,7 +157,7 @@ func (b *receipts) dropOldPacks(limit int) {
 		if len(b.leaving) == limit || b.age(p.madeAt()) < b.env.Window+windowMargin {
 			return false
 		}
-		if wait := b.env.untilWindowEnds(p.latest()); wait > 0 {
+		if wait := b.untilWindowEnds(b.env, p.latest()); wait > 0 {
 			b.packs.oldest = b.clock - ticks(max(b.env.Window+windowMargin-wait, 0)/tick)
 			return false
 		}

@@ -76,6 +76,7 @@ type Register struct {
 	chain         chain
 	sealedValue   []byte
 	sealedVersion uint64
+	sealedExpiry  expiry
 	// loaded is set once content.value is valid.
 	loaded, damaged bool
 	// recorded says that the table has a record of the register.
@@ -105,6 +106,8 @@ type content struct {
 	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
+	// undated says that an expiry was set for a time of day while the clocks disagree.
+	undated bool
 	// number is what value spells, if isNumber. It spares a round of additions the parsing.
 	isNumber bool
 	number   int64
@@ -126,7 +129,7 @@ func (r *Register) Open(s Stored, env Env) {
 		r.buffer, r.inline = r.inline[:0], r.buffer
 		r.sealedValue, r.owned = r.inline, false
 	}
-	r.chain, r.loaded, r.sealedVersion = h.chain, h.chain.size == 0, h.version
+	r.chain, r.loaded, r.sealedVersion, r.sealedExpiry = h.chain, h.chain.size == 0, h.version, h.expiry
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()

@@ -74,7 +74,7 @@ func TestRedis8Commands(t *testing.T) {
 func TestVersionOutlivesTheRecord(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`REG.SET k a -> [1 1]`, `REG.SET k b PX 50 -> [1 2]`)
-	o.pass(50 * time.Millisecond)
+	o.pass(52 * time.Millisecond)
 	o.tidy()
 	if o.stored().Head != nil {
 		t.Fatal("the expired register still has a record")
@@ -85,7 +85,7 @@ func TestVersionOutlivesTheRecord(t *testing.T) {
 func TestReadsChangeNothingUntilExpiry(t *testing.T) {
 	o := newOwner(t)
 	o.expect(`SET k a PX 1000 -> OK`)
-	o.pass(999 * time.Millisecond)
+	o.pass(1010 * time.Millisecond) // The margin is 11 ms.
 	wait := o.encode("REG.WAIT", "k", "1", "10")
 	o.expect(`GET k -> "a"`, `SET k b NX -> nil`, `PTTL k -> 1`)
 	if o.register.Changed() || !o.register.Unchanged(wait) || !Present(o.stored(), o.env) || Expires(o.stored(), o.env) != time.Millisecond {
@@ -126,7 +126,7 @@ func TestExpiryClocks(t *testing.T) {
 	o.env.Wall -= time.Hour.Microseconds()
 	o.passUnserved(30 * time.Second)
 	o.restart()
-	o.expect(`PTTL k -> 60500`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60500`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
+	o.expect(`PTTL k -> 60250`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60250`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
 }
 
 func TestAnExpiryOutlastsARebootOntoAClockThatIsALittleAhead(t *testing.T) {

@@ -48,19 +48,22 @@ const (
 	closingClaim
 )
 
-// runIfRoom runs an operation, unless there is no room for what it leaves.
+// runIfRoom runs an operation, unless there is no room for what it leaves, or no time of day for its expiry.
 func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran bool) {
 	defer r.returnHost()
-	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) {
+	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.clocksDisagree() {
 		return r.run(o, reply), true
 	}
 	start, before := len(reply), r.checkpoint()
 	r.changed = false
 	reply = r.run(o, reply)
-	ran = r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
+	undated := r.undated
+	ran = !undated && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
 	r.changed = r.changed || before.changed
 	r.finish(&before, ran)
-	if !ran {
+	if undated {
+		reply = op.AppendText(reply[:start], op.Error, undatedRefusal)
+	} else if !ran {
 		reply = op.AppendFault(reply[:start], cmp.Or(r.env.NoRoom, op.ReceiptsFull))
 	}
 	return reply, ran

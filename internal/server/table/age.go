@@ -7,7 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// Age is a lower bound on the time since a state was proposed. It stays true wherever
+// Age is a lower bound on how much of the time that a state had left has passed since it was proposed. It stays true wherever
 // and whenever it is told, so of two ages the greater is the better.
 type Age struct {
 	time.Duration
@@ -25,6 +25,10 @@ func ReadAge(r *wire.Reader) Age {
 	const centuryMicros = 100 * 365 * 24 * 3600 * 1e6
 	return Age{time.Duration(r.Below(centuryMicros)) * time.Microsecond, r.Bool()}
 }
+
+// Elapsed tells from the heads of a timed state and of its successor whether they end at the
+// same time, and how much less the successor has left.
+type Elapsed func(earlier, later []byte) (_ time.Duration, same bool)
 
 // Timed reports whether the state's meaning depends on its age.
 func (r Record) Timed() bool { return r.Live() && r.shape()&isTimed != 0 }

@@ -5,13 +5,14 @@ package table
 type Group []*Table
 
 // Usage is what some tables hold, in the terms of Table and Memory.
-type Usage struct{ Records, Bytes, Receipts, ReceiptBytes, Used int64 }
+type Usage struct{ Records, Timed, Bytes, Receipts, ReceiptBytes, Used int64 }
 
 // Usage adds the tables up.
 func (g Group) Usage() (sum Usage) {
 	for _, t := range g {
 		sum.Records += t.Records
 		sum.Bytes += t.Bytes
+		sum.Timed += t.Timed
 		sum.Receipts += t.Receipts
 		sum.ReceiptBytes += t.ReceiptBytes
 		sum.Used += t.arena.Used() + t.onHeap

@@ -180,6 +180,7 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	t.ReceiptBytes += int64(c.ReceiptBytes)
 
 	shape := shapeOf(c, when.Exact)
+	t.Timed += int64(flagIf(shape&isTimed != 0, 1))
 	if keepsCell(len(held), shape) {
 		held.fill(shape, c, partsPlace, when)
 	} else {
@@ -226,6 +227,7 @@ func (s *Slot) storeAfresh(p Place, shape shape, c *Change, partsPlace uint32, w
 func (t *Table) discount(r Record) {
 	receipts, receiptBytes := r.receipts()
 	t.Records--
+	t.Timed -= int64(flagIf(r.shape()&isTimed != 0, 1))
 	t.Bytes -= int64(r.shape().atReceipts() - atKey + recordOverhead)
 	t.Receipts -= int64(receipts)
 	t.ReceiptBytes -= int64(receiptBytes)

@@ -23,7 +23,7 @@ type Table struct {
 	// CacheBytes bounds the assembled values that are kept, beside the latest.
 	CacheBytes int64
 	// Totals over all slots. Bytes is roughly their size on disk.
-	Records, Bytes, Receipts, ReceiptBytes int64
+	Records, Timed, Bytes, Receipts, ReceiptBytes int64
 
 	arena arena.Arena
 	// annexes are referred to by place, since cells hold no pointers. onHeap is about what they take.

@@ -266,8 +266,29 @@ var mistakes = []mistake{
 	{name: "a deadline by the slower of two clocks", story: "TestOfTwoClocksThatDisagree", edits: []edit{
 		{"register/expiry.go", "(env.Wall+env.MayLag)/1000", "env.Wall/1000"},
 	}},
-	{name: "a time of day by the faster of two clocks", story: "TestOfTwoClocksThatDisagree", edits: []edit{
+	{name: "a time of day by the faster of two clocks", story: "TestAnExpiryAtATimeOfDayGoesByTheSlower", in: registers, symptom: "GET k: got nil", edits: []edit{
 		{"register/expiry.go", "*1000 - (env.Wall - env.MayLead), deadline", "*1000 - env.Wall, deadline"},
+	}},
+	{name: "a time of day on which no majority agrees", story: "TestOfTwoClocksThatDisagree", edits: []edit{
+		{"register/expiry.go", "r.undated = true", ""},
+	}},
+	{name: "an expiry without a margin", story: "TestAFastMonotonicClock", edits: []edit{
+		{"register/expiry.go", "e.left += e.margin", ""},
+	}},
+	{name: "a date with fractions of a microsecond", story: "TestWritesDoNotLengthenAnExpiry", edits: []edit{
+		{"engine/persist/disk.go", "date.Truncate(time.Microsecond)", "date"},
+	}},
+	{name: "a late proposal that dates an expiry anew", story: "TestAPauseMakesNoLockLate", edits: []edit{
+		{"paxos/date.go", "how == proposedNext &&", "false &&"},
+	}},
+	{name: "an expiry that waits for a member that is away", story: "ThoughAMemberStaysAway", edits: []edit{
+		{"engine/dating/dating.go", "|| st.look.minority", "|| st.look.partial"},
+	}},
+	{name: "an idle disk that does not learn the time", story: "TestALeaseCountsTheIdleTime", edits: []edit{
+		{"engine/persist/disk.go", "Usage().Timed > 0", "Usage().Timed < 0"},
+	}},
+	{name: "a scan that does not store an end", story: "TestAKeyThatAScanHasLeftOut", edits: []edit{
+		{"engine/execute/scan.go", "x.openKey(t, key)", "_ = key"},
 	}},
 	{name: "a monotonic clock that outlasts its boot", aim: "--faults=wide-power-loss", edits: []edit{
 		{"engine/persist/clock.go", "if boot == l.boot {", "if l.boot != 0 {"},

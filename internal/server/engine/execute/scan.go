@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/regrid/regrid/internal/server/engine/forward"
@@ -56,9 +57,14 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	s, request := t.leader.Slot(), wire.NewReader(o.Op)
 	cursor, detail := table.Position(request.Uint32()), ScanDetail(request.Byte())
 	var keys, dump []byte
+	var expired [][]byte
 	env, seen, count := x.env(s), 0, 0
 	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
-		if key := r.Key(); key[0] == forward.UserSpace && r.Live() && register.Present(x.stored(s, key, r), env) {
+		switch key := r.Key(); {
+		case key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()):
+		case !register.Present(x.stored(s, key, r), env):
+			expired = append(expired, bytes.Clone(key))
+		default:
 			count++
 			if detail != ScanCount {
 				keys = wire.AppendBytes(keys, key[1:])
@@ -71,6 +77,11 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 		seen++
 		return seen < x.Limits.PageRecords && len(keys) < x.Limits.PageBytes
 	})
+	// An end must be chosen before it is seen, or a later owner could serve the key again.
+	for _, key := range expired {
+		x.openKey(t, key)
+	}
+	x.sealAll()
 	r := x.openRound(t)
 	r.replies = append(binary.AppendUvarint(binary.AppendUvarint(r.replies, uint64(next)), uint64(count)), keys...)
 	x.rounds.await(r, o.From, len(keys))

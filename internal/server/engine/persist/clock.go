@@ -11,7 +11,7 @@ import (
 // lifetime is the clock by which states are dated. It starts with the disk, and never runs
 // faster than time. Within a boot it is the kernel's monotonic clock plus a constant, so it
 // runs on while no process does. After a reboot it goes on from the last commit, each of
-// which ends with a reading.
+// which ends with a reading. While any state is timed, there is one each readingEvery.
 type lifetime struct {
 	boot uint64
 	// now is the latest reading, at which the monotonic clock read mono.

@@ -20,6 +20,8 @@ const (
 	stalledAfter = time.Second
 	// After a commit that takes slowCommit, the disk counts as slow for slowLasts.
 	slowCommit, slowLasts = 40 * time.Millisecond, time.Second
+	// readingEvery is the most time before a reboot that leases and expiries do not count.
+	readingEvery = time.Second
 )
 
 // Disk is one engine's use of the File.
@@ -42,6 +44,8 @@ type Disk struct {
 	storingAt time.Duration
 	stalled   bool
 	slowUntil time.Duration
+	// storedAt is when the last commit was seen to be durable, on the monotonic clock.
+	storedAt time.Duration
 
 	carrier carrier
 	loader  loader
@@ -114,14 +118,15 @@ func (d *Disk) Advance(boot uint64) (date time.Duration) {
 	stored := d.view.stored
 	d.view, date = d.file.look(d.index, boot, d.clock.Now)
 	if d.view.stored > stored {
-		d.storing, d.stalled = false, false
+		d.storing, d.stalled, d.storedAt = false, false, d.clock.Now
 		d.release()
 	}
 	d.noteStoring(d.view.stored+1 < d.view.open || d.Waiting())
 	d.node.Date.Commit = d.carrier.ordinal(d.view.open)
 	d.node.DiskAtBrim, d.node.DiskTakesReceipts = d.view.brim.reached, d.view.brim.takesReceipts
 	d.limitRecords()
-	return date
+	// Heads count in microseconds, and would lose any fraction at each write.
+	return date.Truncate(time.Microsecond)
 }
 
 func (d *Disk) noteStoring(storing bool) {
@@ -196,4 +201,7 @@ func (d *Disk) Tick() {
 	}
 	d.limitRecords()
 	d.carrier.tick()
+	if !d.storing && d.clock.Now-d.storedAt >= readingEvery && d.unjoined() == 0 && !d.Backlogged() && d.node.Tables.Usage().Timed > 0 {
+		d.node.Output.Records = d.file.appendReading(d.node.Output.Records)
+	}
 }

@@ -176,6 +176,13 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	return v, f.lifetime.dateAt(boot, mono)
 }
 
+// appendReading appends a record that serves only to cause a commit, which ends with a later one.
+func (f *File) appendReading(dst []byte) []byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lifetime.appendRecord(dst)
+}
+
 func (f *File) total() (sum holdings) {
 	for _, p := range f.parts {
 		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes, sum.receiptBytes + p.receiptBytes}
