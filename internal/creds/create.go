@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -150,7 +151,22 @@ func issue(template *x509.Certificate, signer *tls.Certificate, certFile, keyFil
 // writeFile leaves the whole of the new file or of the old one after a power cut.
 func writeFile(path string, data []byte, mode os.FileMode) error {
 	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir)); err != nil {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(mode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	// A node must still be able to read a file that root has replaced. Nobody else may give a file away.
+	if old, err := os.Stat(path); err == nil && os.Geteuid() == 0 {
+		owner := old.Sys().(*syscall.Stat_t)
+		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return dirsync.Sync(dir) // renameio syncs only the file

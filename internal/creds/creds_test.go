@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/text/encoding"
@@ -162,6 +163,26 @@ func TestLoadRefusesBrokenDirectories(t *testing.T) {
 		}
 		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestRenewKeepsTheOwnerOfTheFiles(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can write another user's files")
+	}
+	const user, group = 65532, 65533
+	dir, _ := create(t)
+	files := []string{filepath.Join(dir, nodeKeyFile), filepath.Join(dir, nodeCertFile)}
+	for _, file := range files {
+		must(t, os.Chown(file, user, group))
+	}
+	must(t, Renew(dir, nil))
+	for _, file := range files {
+		info, err := os.Stat(file)
+		must(t, err)
+		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != user || owner.Gid != group {
+			t.Errorf("%s belongs to %d:%d", file, owner.Uid, owner.Gid)
 		}
 	}
 }
