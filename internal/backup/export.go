@@ -45,7 +45,8 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, progress Progres
 	// The median, since one wrong clock must not hold up an import.
 	slices.Sort(e.latestIDs[:])
 	e.contents.LatestID = e.latestIDs[keyslot.Count/2]
-	if err := e.write(&line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion, LatestID: e.contents.LatestID}, nil); err != nil {
+	end := &line{Registers: &e.contents.Registers, HighestVersion: e.contents.HighestVersion, LatestID: e.contents.LatestID}
+	if err := e.write(end.sealed(), nil); err != nil {
 		return Contents{}, err
 	}
 	return e.contents, e.out.Flush()

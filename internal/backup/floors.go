@@ -18,12 +18,15 @@ const (
 // now returns the cluster's time in Unix milliseconds. Ids are judged by it, whatever
 // this machine's clock says.
 func (im *importer) now(ctx context.Context) (int64, error) {
-	slot := 0
+	f, err := floorOf(ctx, im.client, im.firstSlot())
+	return f.now, err
+}
+
+func (im *importer) firstSlot() (slot int) {
 	for !im.covers(slot) {
 		slot++
 	}
-	f, err := floorOf(ctx, im.client, slot)
-	return f.now, err
+	return slot
 }
 
 // awaitTime returns once the cluster's time is past the given Unix millisecond.
@@ -75,7 +78,11 @@ func (im *importer) raiseFloors(ctx context.Context, phase string, want floor) e
 // reached the time. It has no id: a repeat is harmless, and a receipt would delay the raise by
 // the retry window.
 func (im *importer) askFloor(ctx context.Context, slot int, want floor) (bool, error) {
-	reply, err := im.client.Query(ctx, "REG.RAISEFLOOR", forced(want.version, slotKeys()[slot], decimal(want.version), "IDS", decimal(want.refusedIDs))...)
+	var reply any
+	err := im.receipts.retry(ctx, im.options.Progress, func() (err error) {
+		reply, err = im.client.Query(ctx, "REG.RAISEFLOOR", forced(want.version, slotKeys()[slot], decimal(want.version), "IDS", decimal(want.refusedIDs))...)
+		return err
+	})
 	var applied, version int64
 	if err == nil && !unpack(reply, &applied, &version) {
 		err = unexpected("REG.RAISEFLOOR", reply)
@@ -89,7 +96,7 @@ func (im *importer) patiently(ctx context.Context, want floor, try func(context.
 		if !im.covers(slot) {
 			return nil
 		}
-		for start := time.Now(); time.Since(start) < floorPatience; {
+		for range floorPatience / floorPoll {
 			if ok, err := try(ctx, slot, want); ok || err != nil {
 				return err
 			}

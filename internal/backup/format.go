@@ -7,6 +7,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"unicode/utf8"
 
@@ -17,14 +18,17 @@ import (
 const (
 	formatName = "regrid-export"
 	// formatVersion rises with each new field, since a reader refuses one that it does not know.
-	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too.
-	formatVersion = 2
+	// Version 2 added latest_id_unix_ms. Some files of version 1 have it too. Version 3 added crc32.
+	formatVersion = 3
 
 	// floorMargin is added to the highest exported version to get the one from
 	// which new keys count after an import. It covers the versions that the
 	// export could not see: keys deleted just before it, and changes after it.
 	floorMargin = 1 << 32
-	maxVersion  = op.MaxImportedVersion - floorMargin
+	// floorRate is added too, for each millisecond since the export. An earlier import of the same file has
+	// used the margin up, and this keeps ahead of the versions that a register can have had since then.
+	floorRate  = 1 << 12
+	maxVersion = op.MaxImportedVersion - floorMargin
 	// maxLeaseMillis is the largest integer that every JSON reader keeps exact.
 	maxLeaseMillis = 1<<53 - 1
 	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.
@@ -35,7 +39,7 @@ const (
 type line struct {
 	Format        string `json:"format,omitzero"`
 	FormatVersion int    `json:"format_version,omitzero"`
-	// Started is only for people, so any spelling of it will do.
+	// Started dates a file that lacks LatestID, if it is in RFC 3339. Any other spelling is only for people.
 	Started string `json:"started,omitzero"`
 
 	// A key or value is text if it is valid UTF-8, and base64 otherwise.
@@ -53,6 +57,39 @@ type line struct {
 	HighestVersion int64 `json:"highest_version,omitzero"`
 	// LatestID is a Unix time in milliseconds after which no id that has run is dated.
 	LatestID int64 `json:"latest_id_unix_ms,omitzero"`
+
+	// CRC32 is on each line of an export but the header. A line that has been edited goes without.
+	CRC32 *int64 `json:"crc32,omitzero"`
+}
+
+// checksum covers what a line means and not its text, which tools may spell in other ways.
+func (l *line) checksum() int64 {
+	sum, key := crc32.NewIEEE(), append([]byte(orZero(l.Key)), l.KeyBase64...)
+	if l.isEnd() {
+		fmt.Fprintf(sum, "%d,%d,%d", orZero(l.Registers), l.HighestVersion, l.LatestID)
+	} else {
+		fmt.Fprintf(sum, "%d,%d,%d,%d,%d,%s%s%s", l.Version, orZero(l.Expires), l.LeaseToken, l.LeaseTTL, len(key), key, orZero(l.Value), l.ValueBase64)
+	}
+	return int64(sum.Sum32())
+}
+
+func (l *line) sealed() *line {
+	l.CRC32 = new(l.checksum())
+	return l
+}
+
+func (l *line) verify() error {
+	if l.CRC32 != nil && *l.CRC32 != l.checksum() {
+		return errors.New(`the line does not match its "crc32", so the file is damaged; if the line was edited on purpose, remove that field from it`)
+	}
+	return nil
+}
+
+func orZero[T any](p *T) (value T) {
+	if p != nil {
+		value = *p
+	}
+	return value
 }
 
 // register is one key's state.
@@ -72,7 +109,7 @@ func (r *register) line() *line {
 	if r.expires != 0 {
 		l.Expires = &r.expires
 	}
-	return l
+	return l.sealed()
 }
 
 func spell(s *string) (text *string, binary []byte) {

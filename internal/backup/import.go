@@ -67,6 +67,9 @@ type importer struct {
 	options  ImportOptions
 	contents Contents
 	room     *semaphore.Weighted // for the bytes of values in flight
+	receipts receiptWait
+	// fence is a version that the floors will have reached when the import ends, or zero if every write needs an id.
+	fence int64
 	// reached is the floor that all slots of the import are known to have.
 	reached             floor
 	done, kept, outside atomic.Int64
@@ -75,10 +78,12 @@ type importer struct {
 // run shuts out old ids first, since one that ran on a restored value would count twice.
 // Versions come last, since a key cannot be restored at one below its slot's floor.
 func (im *importer) run(ctx context.Context) error {
-	now, err := im.now(ctx)
+	first, err := floorOf(ctx, im.client, im.firstSlot())
 	if err != nil {
 		return err
 	}
+	now := first.now
+	im.receipts.window = first.window()
 	// No retry window explains this, and the last step would wait for all of it.
 	if im.contents.LatestID > now+clustermap.MaxRetryWindow.Milliseconds() {
 		return errors.New(`the file's "latest_id_unix_ms" is over a day ahead of the cluster's clock; correct the clock, or remove that field`)
@@ -86,13 +91,17 @@ func (im *importer) run(ctx context.Context) error {
 	if err := im.raiseFloors(ctx, "refusing earlier ids", floor{refusedIDs: now + 1}); err != nil {
 		return err
 	}
+	im.prepareFence(ctx, now)
 	if err := inParallel(ctx, writers, im.read, im.restore); err != nil {
 		return err
 	}
 	if im.done.Load() != im.contents.Registers {
 		return errors.New("the file changed after it was checked")
 	}
-	if err := im.raiseFloors(ctx, "raising the versions of slots", floor{version: im.contents.HighestVersion + floorMargin}); err != nil {
+	if now, err = im.now(ctx); err != nil {
+		return err
+	}
+	if err := im.raiseFloors(ctx, "raising the versions of slots", floor{version: max(im.fence, im.contents.floor(now))}); err != nil {
 		return err
 	}
 	return im.raiseFloors(ctx, "refusing ids from fast clocks", floor{refusedIDs: im.contents.LatestID})
@@ -130,30 +139,17 @@ func (im *importer) read(ctx context.Context, send func(numbered) error) error {
 
 func (im *importer) restore(ctx context.Context, r numbered) error {
 	defer im.room.Release(int64(len(r.value)))
-	reply, err := im.client.Exec(ctx, "REG.RESTORE", r.key, im.arguments(&r.register)...)
-	var applied, version int64
-	if err == nil && !unpack(reply, &applied, &version) {
-		err = unexpected("REG.RESTORE", reply)
-	}
+	var applied int64
+	err := im.receipts.retry(ctx, im.options.Progress, func() (err error) {
+		applied, err = im.write(ctx, &r.register)
+		return err
+	})
 	if err != nil {
 		return atLine(r.line, err)
 	}
 	im.kept.Add(1 - applied)
 	im.options.Progress("importing", im.done.Add(1), im.contents.Registers)
 	return nil
-}
-
-func (im *importer) arguments(r *register) []string {
-	args := append(make([]string, 0, 6), decimal(r.version), r.value)
-	if r.token != 0 {
-		args = append(args, "LEASE", decimal(r.token), decimal(r.ttl))
-	} else if r.expires != 0 {
-		args = append(args, "PXAT", decimal(r.expires))
-	}
-	if !im.options.Overwrite {
-		args = append(args, "NX")
-	}
-	return forced(r.version, args...)
 }
 
 // forced ends the arguments with the word that the version needs, if any.

@@ -3,11 +3,13 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"reflect"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
@@ -41,6 +43,9 @@ func readLines(ctx context.Context, source io.Reader, visit func(number int, l *
 		}
 		l = line{}
 		err := explain(json.Unmarshal(text, &l, strictly), &l)
+		if err == nil && !l.isHeader() {
+			err = l.verify()
+		}
 		if err == nil {
 			err = visit(number, &l)
 		}
@@ -94,8 +99,16 @@ type Contents struct {
 	// Bytes counts keys and values.
 	Bytes          int64
 	HighestVersion int64
-	// LatestID is the end line's, or zero.
-	LatestID int64
+	// LatestID is the end line's, and Started the header's, in Unix milliseconds or zero.
+	LatestID, Started int64
+}
+
+// floor returns the version from which keys count after an import at the given Unix millisecond.
+func (c Contents) floor(now int64) int64 {
+	exported := cmp.Or(c.LatestID, c.Started, now)
+	age := now - min(max(exported, 0), now)
+	// However old the file is, it leaves room for the next backup.
+	return c.HighestVersion + floorMargin + min(age*floorRate, (maxVersion-c.HighestVersion)/2)
 }
 
 func (c *Contents) add(r *register) {
@@ -177,6 +190,9 @@ func (c *checker) visitHeader(number int, l *line) error {
 			l.Format, l.FormatVersion, formatName, formatVersion)
 	}
 	c.header = number
+	if started, err := time.Parse(time.RFC3339, l.Started); err == nil {
+		c.contents.Started = started.UnixMilli()
+	}
 	return nil
 }
 

@@ -2,11 +2,15 @@ package backup
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/regrid/regrid/internal/op"
 )
 
 const (
@@ -29,7 +33,7 @@ func TestFileMayBeSavedInOtherWays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := Contents{Registers: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12}
+	want := Contents{Registers: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12, Started: 1799157600000}
 	for name, text := range map[string]string{
 		"as written":       sample,
 		"CRLF":             strings.ReplaceAll(sample, "\n", "\r\n"),
@@ -102,8 +106,8 @@ func TestBadLineIsNamed(t *testing.T) {
 }
 
 func TestLaterFormatIsNamed(t *testing.T) {
-	_, err := check(t, `{"format":"regrid-export","format_version":3,"new":1}`, false)
-	if err == nil || !strings.Contains(err.Error(), "version 3") {
+	_, err := check(t, `{"format":"regrid-export","format_version":4,"new":1}`, false)
+	if err == nil || !strings.Contains(err.Error(), "version 4") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -133,5 +137,73 @@ func TestAFilterThatMatchedNothingIsAnError(t *testing.T) {
 	_, err := Check(t.Context(), strings.NewReader("\r\n"), true, func(string, int64, int64) {})
 	if err == nil || !strings.Contains(err.Error(), "empty") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// meaning is all that an import takes from a file, but for the header's date.
+func meaning(t *testing.T, text []byte) (string, error) {
+	contents, err := Check(t.Context(), bytes.NewReader(text), false, quiet)
+	if err != nil {
+		return "", err
+	}
+	all := fmt.Sprint(contents.HighestVersion, contents.LatestID)
+	return all, readLines(t.Context(), bytes.NewReader(text), func(_ int, l *line) error {
+		if r, _ := l.register(); l.isRegister() {
+			all += fmt.Sprintf("%#v", r)
+		}
+		return nil
+	})
+}
+
+func TestNoFlippedBitChangesWhatIsImported(t *testing.T) {
+	text := []byte(header)
+	for _, l := range []*line{
+		(&register{key: "balance:é", value: "1000", version: 3}).line(),
+		(&register{key: "\xff", value: "\xfe\x00", version: 9, expires: 1799157600000}).line(),
+		(&register{key: "lease", value: "north", version: 8, token: 7, ttl: 3000}).line(),
+		(&line{Registers: new(int64(3)), HighestVersion: 12, LatestID: 1799157639000}).sealed(),
+	} {
+		encoded, err := json.Marshal(l)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text = append(append(text, encoded...), '\n')
+	}
+	want, err := meaning(t, text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(text) {
+		text[bit/8] ^= 1 << (bit % 8)
+		if got, err := meaning(t, text); err == nil && got != want {
+			t.Fatalf("accepted\n%s", text)
+		}
+		text[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+// The sums are those of zlib's crc32, over what the manual says.
+func TestTheChecksumIsAsDocumentedAndCanBeLeftOut(t *testing.T) {
+	const lease = `{"value":"north","key":"dispatch:17","version":9,"lease_token":7,"lease_ttl_ms":2400,"crc32":1950774851}`
+	const end = `{"registers":4,"highest_version":311,"latest_id_unix_ms":1799157639000,"crc32":1619372040}`
+	edited := strings.Replace(lease, "north", "south", 1)
+	for text, sound := range map[string]bool{lease: true, end: true, edited: false, strings.Replace(edited, `,"crc32":1950774851`, "", 1): true} {
+		if _, err := check(t, text, true); (err == nil) != sound || err != nil && !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func TestTheFloorRisesWithTheAgeOfAFile(t *testing.T) {
+	const then, second = 1799157600000, 1000
+	for _, c := range []Contents{{HighestVersion: 5, LatestID: then}, {HighestVersion: 5, Started: then}} {
+		if early, first, next := c.floor(then-second), c.floor(then), c.floor(then+second); early != 5+1<<32 || first != early || next < first+4e6 {
+			t.Errorf("%+v: floors %d, %d and %d", c, early, first, next)
+		}
+	}
+	for _, c := range []Contents{{LatestID: math.MinInt64}, {HighestVersion: op.MaxForcedVersion, LatestID: 1}} {
+		if floor := c.floor(then); floor < c.HighestVersion+1<<32 || floor > maxVersion {
+			t.Errorf("%+v: floor %d leaves no room for a backup", c, floor)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/keyslot"
@@ -48,6 +49,9 @@ type floor struct {
 	// now is the owner's clock, in Unix milliseconds.
 	now int64
 }
+
+// window returns the retry window, a quarter of which an id may be dated ahead.
+func (f floor) window() time.Duration { return 4 * time.Duration(f.latestID-f.now) * time.Millisecond }
 
 func floorOf(ctx context.Context, c *client.Client, slot int) (f floor, _ error) {
 	reply, err := c.Query(ctx, "REG.FLOOR", slotKeys()[slot], "IDS")

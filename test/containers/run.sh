@@ -104,6 +104,10 @@ await 503 /readyz "${all[@]}"
 (contain 0 init --addr "$(printf 'regrid-%s.regrid-nodes:7400\n' "${all[@]}" | paste -sd,)")
 await 200 /readyz "${all[@]}"
 
+echo "-- a backup leaves and enters by a pipe"
+(contain 0 export --addr localhost:7400) | cat >"$work/backup"
+(contain 0 import --addr localhost:7400) < <(sed 's/,"latest_id_unix_ms.*/}/' "$work/backup") # without the wait for that time
+
 echo "-- a rolling update: each exits with 0, and returns at another address"
 for n in 4 3 2 1 0; do
 	stop TERM $n

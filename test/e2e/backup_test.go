@@ -3,17 +3,24 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
 // fillForBackup writes registers of every kind, and returns their keys.
@@ -188,4 +195,106 @@ func TestExportAndImport(t *testing.T) {
 	same(t, got(to.Number(ctx, "{tag}5")), int64(105))
 	runBackup(t, target, "restored 1207 and kept 1", "import", "--overwrite", file)
 	same(t, got(to.Number(ctx, "{tag}5")), int64(5))
+}
+
+func TestASecondRestoreOfOneBackupRepeatsNoToken(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	var last int64
+	for i := range 2 {
+		grid := layOut(t, local.Options{Nodes: 1})
+		must(t, grid.Start(t.Context()))
+		must(t, grid.Init(t.Context(), "--retry-window", "8s"))
+		if i == 0 {
+			runBackup(t, grid, "exported 0 registers", "export", file)
+		}
+		runBackup(t, grid, "restored 0", "import", file)
+		reply, err := plain.Do(t.Context(), grid.Nodes[0].Addr, "LEASE.ACQUIRE", "dispatch", "me", "60000")
+		must(t, err)
+		token := reply.Elems[1].Int
+		if token <= last {
+			t.Errorf("token %d follows %d", token, last)
+		}
+		last = token
+	}
+}
+
+func TestABackupFitsIntoAClusterLikeItsOwn(t *testing.T) {
+	// Registers that were written without ids are smaller. With ids, receipts do not fit beside them all at once.
+	for percent, flags := range map[int64][]string{90: nil, 70: {"--require-ids"}} {
+		launch := func(flags ...string) *local.Cluster {
+			grid := layOut(t, local.Options{Nodes: 1, Flags: append(flags, "--max-memory", "128MiB")})
+			must(t, grid.Start(t.Context()))
+			must(t, grid.Init(t.Context(), "--retry-window", "10s"))
+			return grid
+		}
+		source, keys, file := launch(), 0, filepath.Join(t.TempDir(), "backup.jsonl")
+		from := dialClient(t, source)
+		for memory := (status.Memory{}); 100*memory.UsedBytes <= percent*memory.LimitBytes; memory = statusOf(t, source).Nodes[0].Memory {
+			var writes errgroup.Group
+			writes.SetLimit(256)
+			for range 5000 {
+				key := fmt.Sprintf("key:%08d", keys)
+				keys++
+				writes.Go(func() error { _, err := from.Query(t.Context(), "SET", key, "12345678"); return err })
+			}
+			must(t, writes.Wait())
+		}
+		runBackup(t, source, fmt.Sprintf("exported %d registers", keys), "export", file)
+		source.Kill()
+		target := launch(flags...)
+		_, err := target.Run(t.Context(), "import", file)
+		must(t, err)
+		expect(t, plain, target.Nodes[0].Addr, "DBSIZE", strconv.Itoa(keys))
+		target.Kill()
+	}
+}
+
+// Every write of an import arrives once more after it has ended, as from a node that was paused.
+func TestALateWriteOfAnImportRevivesNothing(t *testing.T) {
+	t.Parallel()
+	grid, file := found(t, local.Options{Nodes: 1}), filepath.Join(t.TempDir(), "backup.jsonl")
+	must(t, os.WriteFile(file, []byte(`{"key":"done","version":1,"value":"restored"}`), 0o600))
+	tap, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer tap.Close()
+	node, writes := grid.Nodes[0], make(chan []string, 1000)
+	node.Kill()
+	node.Flags = append(node.Flags, "--advertise", tap.Addr().String())
+	start(t, node)
+	go func() {
+		for caller, err := tap.Accept(); err == nil; caller, err = tap.Accept() {
+			go relayNoting(caller, node.Addr, "restored", writes)
+		}
+	}()
+	if out, err := regrid(t, nil, "import", "--partial", "--addr", tap.Addr().String(), file); err != nil || len(writes) == 0 {
+		t.Fatalf("%d writes, %v\n%s", len(writes), err, out)
+	}
+	insist(t, node.Addr, "DEL done", "1")
+	for range len(writes) {
+		_, _ = plain.Do(t.Context(), node.Addr, <-writes...) // it may be refused in any way
+	}
+	insist(t, node.Addr, "EXISTS done", "0")
+}
+
+// relayNoting passes a connection on, and notes the commands that have a word.
+func relayNoting(caller net.Conn, addr, word string, noted chan<- []string) {
+	defer caller.Close()
+	node, err := net.Dial("tcp", addr)
+	if err != nil {
+		return
+	}
+	defer node.Close()
+	go func() { _, _ = io.Copy(caller, node) }()
+	commands := resp.NewReader(caller)
+	for command, err := commands.Read(); err == nil; command, err = commands.Read() {
+		var words []string
+		for _, w := range command.Elems {
+			words = append(words, string(w.Bytes))
+		}
+		if slices.Contains(words, word) {
+			noted <- words
+		}
+		_, _ = node.Write(resp.AppendCommand(nil, words...)) // if the node has gone, the import says so
+	}
 }

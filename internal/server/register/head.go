@@ -92,7 +92,7 @@ func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
 // present. It leaves h zero and returns false if the head is malformed.
 func (h *head) read(s *Stored, env *Env) bool {
 	if len(s.Head) == 0 {
-		h.version, h.oldHorizon = env.BaseVersion, env.BaseHorizon
+		h.version = env.BaseVersion // BaseHorizon holds for every register, so a copy would only take room.
 		return true
 	}
 	if !h.readStored(s.Head) {

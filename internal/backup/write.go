@@ -1,0 +1,47 @@
+package backup
+
+import "context"
+
+// An attempt to write that was held up must not undo what is written after the import. An id sees to
+// that, but makes a small register nearly twice as large for the retry window, and an eighth larger for good.
+// So where it can, the import goes without, and has its last step shut such attempts out.
+
+// belowFence restores a register unless its slot's floor has reached ARGV[1].
+const belowFence = `if redis.call('REG.FLOOR', KEYS[1]) < tonumber(ARGV[1]) then return redis.call('REG.RESTORE', KEYS[1], unpack(ARGV, 2)) end`
+
+// prepareFence sets none if the cluster demands ids, or the user may not run scripts.
+func (im *importer) prepareFence(ctx context.Context, now int64) {
+	if _, err := im.client.Query(ctx, "EVAL", belowFence, "1", slotKeys()[im.firstSlot()], "0"); err == nil {
+		im.fence = im.contents.floor(now)
+	}
+}
+
+// write returns 1 if it has restored the register, and 0 if it has kept the cluster's.
+func (im *importer) write(ctx context.Context, r *register) (applied int64, err error) {
+	var version int64
+	if im.fence != 0 {
+		// Any failure is met again below, unless it was the script's own.
+		reply, _ := im.client.Query(ctx, "EVAL", append([]string{belowFence, "1", r.key, decimal(im.fence)}, r.arguments(false)...)...)
+		if unpack(reply, &applied, &version) && (applied == 1 || !im.options.Overwrite) {
+			return applied, nil
+		}
+	}
+	reply, err := im.client.Exec(ctx, "REG.RESTORE", r.key, r.arguments(im.options.Overwrite)...)
+	if err == nil && !unpack(reply, &applied, &version) {
+		err = unexpected("REG.RESTORE", reply)
+	}
+	return applied, err
+}
+
+func (r *register) arguments(overwrite bool) []string {
+	args := append(make([]string, 0, 6), decimal(r.version), r.value)
+	if r.token != 0 {
+		args = append(args, "LEASE", decimal(r.token), decimal(r.ttl))
+	} else if r.expires != 0 {
+		args = append(args, "PXAT", decimal(r.expires))
+	}
+	if !overwrite {
+		args = append(args, "NX")
+	}
+	return forced(r.version, args...)
+}
