@@ -68,7 +68,7 @@ Version 1.17.0: `Value.Reset`, `DefaultEnvars`, the decoders and the check of `x
 | renameio 2.0.2 | `tempfile.go` | It syncs the file but not the directory, and stages in `$TMPDIR` unless told. `regrid creds` synced nothing; it now syncs both. |
 | `fdatasync`, `fallocate`, direct I/O | `internal/store`, read again | No mismatch: a failed sync is final, a start syncs what it loaded, buffers are aligned, and `EINTR` is retried. |
 | TCP | Go's defaults | Accepted and dialled sockets have `TCP_NODELAY`, and clients get keep-alives. A port that was only checked is not held; see below. |
-| Clocks across a suspend | Go reads `CLOCK_MONOTONIC`, which stops | On a node that only lengthens leases. In the client a lease can look held after it ended, as `docs/go-client.md` warns. Left: tokens cover it. |
+| Clocks across a suspend | Go reads `CLOCK_MONOTONIC`, which stops | On a node that only lengthens leases. The clients also read `CLOCK_BOOTTIME`: see [the bug](bugs/lease-outlives-a-suspend.md). |
 | The Redis protocol | Redis 8.8, byte for byte: 80 odd inputs in RESP2 and RESP3, and 30,000 random `INCREX`, `DELEX` and `SET IFNE` | `INCREX BYFLOAT` reported the step asked for, not what rounding left; mended. Error texts differ. `AUTH default x` on an open node and `DEL k k` are refused here. |
 
 ## Luck in the tests
