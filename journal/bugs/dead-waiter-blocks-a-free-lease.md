@@ -2,7 +2,7 @@
 
 **Found by** a tester, which was a model (row 33 of the known bugs).
 
-**How it showed.** Ten dead tickets, and 50 requests a second that each waited 2 s: no grant in 30 s. The first now comes 0.3 s after the dead holder's lease has ended.
+**How it showed.** Ten dead tickets, and 50 requests a second that each waited 2 s: no grant in 30 s. The first now comes 3.3 s after the kill, of which 3 s are the dead holder's lease.
 
 **Cause.** A waiter began its turn anew whenever its place changed, and somebody before it was always giving up. All four clients did so.
 
