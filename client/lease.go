@@ -19,6 +19,8 @@ const (
 	// earlyLoss is the share of its time by which a lease is given up early,
 	// since timers fire late and the holder needs a moment to stop.
 	earlyLoss = 10
+	// maxFreshenings bounds the renewals of grants that came too late, which may be too late in turn.
+	maxFreshenings = 3
 	// glance is the longest time between looks at the stopwatch, since timers stand still while the machine is suspended.
 	glance = 250 * time.Millisecond
 )
@@ -68,12 +70,13 @@ type Lease struct {
 // only the acquiring. It takes WithID, which gives the lease of a call that ended in
 // ErrUnknown, or ErrLeaseLost if that is over by now.
 //
-// A grant that comes too late to use is released, and counts as not applied.
+// A grant that comes too late to use is released, and counts as not applied. If that
+// keeps happening, as when ttl is too short for the network, the cause is ErrLeaseLost.
 func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Duration, options ...Option) (*Lease, error) {
 	if ttl < MinLease {
 		return nil, notApplied(key, fmt.Errorf("%w: a lease of %v is under %v", ErrInvalid, ttl, MinLease))
 	}
-	for {
+	for f := (freshening{until: time.Now().Add(c.config.RetryFor)}); ; {
 		l := &Lease{client: c, key: key, ttl: ttl, since: thisMoment()}
 		call := command(once, "LEASE.ACQUIRE", key).word(holder).number(millis(ttl)).withIDOnly(options)
 		givenID := string(call.id)
@@ -85,7 +88,7 @@ func (c *Client) TryAcquire(ctx context.Context, key, holder string, ttl time.Du
 			return nil, notApplied(key, &HeldError{Holder: g.holder, Version: g.Version})
 		}
 		l.token = g.Version
-		switch held, err := l.freshen(ctx, givenID != ""); {
+		switch held, err := f.freshen(ctx, l, givenID != ""); {
 		case held:
 			l.life, l.end = context.WithCancelCause(c.life)
 			go l.keep()
@@ -161,11 +164,20 @@ func (c *Client) release(ctx context.Context, key string, token uint64) (Result,
 	return do(ctx, c, command(once, "LEASE.RELEASE", key).number(int64(token)), decodeResult)
 }
 
+// freshening is one call's allowance for late grants, during which nobody else can have the lease.
+type freshening struct {
+	until    time.Time
+	renewals int
+}
+
 // freshen renews a grant that was slow to arrive, or is of unknown age, and may be all but
 // over. The renewal may be as slow, so it goes on until one comes back with time left.
-func (l *Lease) freshen(ctx context.Context, unknownAge bool) (held bool, err error) {
+func (f *freshening) freshen(ctx context.Context, l *Lease, unknownAge bool) (held bool, err error) {
 	held = true
 	for due := unknownAge || l.untilRenewal() <= 0; held && due; due = l.untilLoss() <= 0 {
+		if f.renewals++; f.renewals > maxFreshenings || f.renewals > 1 && time.Now().After(f.until) {
+			return false, fmt.Errorf("%w: replies take too long for a lease of %v", ErrLeaseLost, l.ttl)
+		}
 		held, err = l.renew(ctx)
 	}
 	return held, err

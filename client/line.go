@@ -56,8 +56,8 @@ func lineOf(key string) string {
 // are served in the order in which they came, whatever process they are in. One that lets
 // its turn go by is passed. TryAcquire does not stand in line.
 //
-// After an error there is nothing to settle: the client leaves the line, and releases any
-// grant that was under way.
+// Its errors are all ErrNotApplied, and leave nothing to settle: the client leaves the line,
+// and releases any grant that was under way.
 func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Duration) (*Lease, error) {
 	c.errands.begin()
 	defer c.errands.end()
@@ -71,6 +71,7 @@ func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Durat
 	}
 	if id := idOf(err); id != "" {
 		c.errands.run(func() { c.disown(key, id, ttl) })
+		err = notApplied(key, causeOf(err)) // With the id, the caller could get the lease that is being released.
 	}
 	if w.ticket != "" {
 		c.errands.run(w.leave)

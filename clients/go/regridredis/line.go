@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -32,10 +33,15 @@ end
 line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
 
+	// maxLateGrants bounds those that a waiter gives back, and so the time for which it keeps the lease from others.
+	maxLateGrants = 3
 	// A waiter that fails keeps its caller for up to tidyPatience while it cleans up. It goes
 	// on through an outage for the lease's time, or for leastTidying.
 	tidyPatience, leastTidying = time.Second, 30 * time.Second
 )
+
+// errNoGrant stands for an UNKNOWN, by whose id the caller could get the token of a lease that is being released.
+var errNoGrant = errors.New("regridredis: no node confirmed the lease")
 
 // waiter is one call's wait for a lease.
 type waiter struct {
@@ -62,6 +68,9 @@ func (r Registers) takeInTurn(ctx context.Context, key, holder string, ttl time.
 	err := w.take(ctx)
 	if err == nil {
 		return w.lease, nil
+	}
+	if _, ok := UnknownID(err); ok {
+		err = errNoGrant
 	}
 	tidied := make(chan struct{})
 	go func() {
@@ -97,7 +106,7 @@ func (w *waiter) shield(ctx context.Context, step func(context.Context) error) e
 
 // take renews a grant that was slow to arrive, and may be all but over. The renewal may be as slow.
 func (w *waiter) take(ctx context.Context) error {
-	for {
+	for range maxLateGrants {
 		err := w.awaitGrant(ctx)
 		if err == nil && w.lease.Remaining() < w.ttl*2/3 {
 			_, err = w.lease.Renew(ctx, w.ttl)
@@ -109,6 +118,7 @@ func (w *waiter) take(ctx context.Context) error {
 			return err
 		}
 	}
+	return fmt.Errorf("%w: replies take too long for a lease of %v", ErrLeaseLost, w.ttl)
 }
 
 func (w *waiter) awaitGrant(ctx context.Context) error {

@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { codeOf, messageOf, REFUSED, unknownId } from "./errors.js";
-import { Lease, tryAcquire } from "./leases.js";
+import { Lease, LeaseLost, tryAcquire } from "./leases.js";
 
 /** @import { Send } from "./registers.js" */
 
@@ -17,6 +17,8 @@ const POLL_MS = 25;
 const TIDY_PATIENCE_MS = 1000;
 /** It goes on through an outage for the lease's time, or for so long. */
 const LEAST_TIDYING_MS = 30_000;
+/** How many grants a waiter gives back as too late, during which it keeps the lease from others. */
+const MAX_LATE_GRANTS = 3;
 const JOIN = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`;
 const MARK = `local line = redis.call('GET', KEYS[1]) or ''
@@ -48,7 +50,8 @@ export async function takeInTurn(send, key, holder, ttl, signal) {
     return await waiter.take();
   } catch (error) {
     await Promise.race([waiter.tidy(), sleep(TIDY_PATIENCE_MS, undefined, { ref: false })]);
-    throw error;
+    // By an id, the caller could get the token of a lease that is being released.
+    throw unknownId(error) ? new Error(`ERR CLUSTERDOWN no node confirmed the lease "${key}"`) : error;
   }
 }
 
@@ -81,7 +84,7 @@ class Waiter {
   }
 
   async take() {
-    for (;;) {
+    for (let late = 0; late < MAX_LATE_GRANTS; late++) {
       this.#signal?.throwIfAborted();
       const lease = await this.#awaitGrant();
       // A grant that was slow to arrive may be all but over, and its renewal may be as slow.
@@ -89,6 +92,7 @@ class Waiter {
       if (lease.remaining() > this.#ttl / 10) return lease;
       await this.#giveBack();
     }
+    throw new LeaseLost(`the lease "${this.#key}" came too late to use`);
   }
 
   async #awaitGrant() {

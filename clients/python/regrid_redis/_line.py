@@ -16,6 +16,7 @@ _TICKET_SIZE = 8
 # A ticket starts with one of these. Its waiter marks it as present just before it passes others.
 _UNMARKED, _MARKED = b".", b"!"
 _TURN = 0.1  # how long a free lease is left to the first in line
+_MAX_LATE_GRANTS = 3  # that a waiter gives back, during which it keeps the lease from others
 _LEAST_TIDYING = 30  # a waiter that fails cleans up through an outage for the lease's time, or for so long
 _JOIN = """local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)"""
@@ -110,11 +111,18 @@ class Waiter:
 
     async def take(self) -> Hold:
         """Raise TimeoutError if the lease has not come in time."""
-        while not await (hold := await self._await_grant()).freshen(self._ttl):
-            if time.monotonic() >= self._deadline:
-                raise TimeoutError(f"the lease {self._key!r} came too late to use")
-            await self._means.shield(self._give_back())
-        return hold
+        try:
+            for _ in range(_MAX_LATE_GRANTS):
+                if await (hold := await self._await_grant()).freshen(self._ttl):
+                    return hold
+                if time.monotonic() >= self._deadline:
+                    break
+                await self._means.shield(self._give_back())
+        except redis.ResponseError as error:
+            if unknown_id(error):  # by which the caller could get the token of a lease that is being released
+                raise redis.ResponseError(f"CLUSTERDOWN no node confirmed the lease {self._key!r}") from None
+            raise
+        raise TimeoutError(f"the lease {self._key!r} came too late to use")
 
     async def _await_grant(self) -> Hold:
         if not await self._read_line():

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -54,6 +55,17 @@ func leaseComesLate(s *scene) {
 	s.holdsAfter(map[string]time.Duration{"LEASE.ACQUIRE": leaseTime / 3, "LEASE.RENEW": leaseTime * 4 / 3})
 }
 
+func leaseTooShort(s *scene) {
+	s.open(request{})
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if slices.Contains(command, "LEASE.ACQUIRE") || slices.Contains(command, "LEASE.RENEW") {
+			a.Edit = func(reply string) string { time.Sleep(client.MinLease); return reply }
+		}
+		return a
+	})
+	s.want(s.next(s.start(request{Op: "lease", TTL: client.MinLease.Milliseconds()})), "refused")
+}
+
 func lineIsSlow(s *scene) { s.holdsAfter(map[string]time.Duration{"won": leaseTime * 4 / 3}) }
 
 func leaseLost(s *scene) {
@@ -94,7 +106,7 @@ func grantUnderWay(s *scene) {
 
 func grantInDoubt(s *scene) {
 	s.open(request{Timeout: brief.Milliseconds()})
-	s.disownsAfter(request{}, func(answers <-chan []result) { s.want(s.next(answers), "unknown|refused") })
+	s.disownsAfter(request{}, func(answers <-chan []result) { s.want(s.next(answers), "refused") })
 }
 
 // In crowdOfWaiters the client has one pooled connection, if it has a pool, and others of its callers wait for another lease.

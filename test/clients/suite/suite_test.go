@@ -107,6 +107,7 @@ var cases = map[string]testCase{
 	"grant-in-doubt":        {run: grantInDoubt},
 	"crowd-of-waiters":      {run: crowdOfWaiters},
 	"lease-comes-late":      {run: leaseComesLate},
+	"lease-too-short":       {run: leaseTooShort},
 	"line-is-slow":          {run: lineIsSlow},
 	"lease-lost":            {run: leaseLost},
 }
