@@ -107,7 +107,7 @@ func Command(encoded []byte) []byte {
 func (o *Op) Decode(encoded []byte) bool {
 	*o = Op{}
 	b := Command(encoded)
-	if len(b) < fixedSize || len(encoded) > MaxSize {
+	if len(b) < fixedSize || len(b) > MaxSize {
 		return false
 	}
 	if len(b) < len(encoded) {

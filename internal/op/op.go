@@ -10,7 +10,7 @@ package op
 const (
 	MaxKey   = 1 << 10
 	MaxValue = 1 << 20
-	// MaxSize bounds an encoded operation. It has room for a value and for
+	// MaxSize bounds an encoded operation without its id. It has room for a value and for
 	// another to compare with.
 	MaxSize = 2*MaxValue + 1<<10
 	// MaxReply bounds the reply of a script or a transaction.

@@ -98,6 +98,17 @@ func TestOnlyALaneThatDeclaresItAcknowledges(t *testing.T) {
 	}
 }
 
+func TestTheLargestOperationHasRoomForAnID(t *testing.T) {
+	o := Op{Code: Multi, Items: make([]byte, MaxSize-100)}
+	o.Items = make([]byte, len(o.Items)+MaxSize-len(o.Append(nil)))
+	largest := o.Append(nil)
+	o.Items = append(o.Items, 0)
+	id := ID{Lane: 1, Time: 2, Form: Acking}
+	if tooLarge := o.Append(nil); len(largest) != MaxSize || !o.Decode(AppendWithID(nil, id, largest)) || o.Decode(tooLarge) {
+		t.Errorf("%d bytes should be the most, with or without an id", len(largest))
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	text := []byte("text")
 	full := Op{Restore, Dump, IfEqual, ExpireAt, NoKey, ID{Lane: 1, Time: 2, Form: Acking}, -3, -4, 5, 6, 8, 7, text, text, text, text, text}

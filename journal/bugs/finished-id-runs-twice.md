@@ -25,12 +25,13 @@ The simulator has lanes that respell each attempt, and no longer excuses a fence
 
 **Cost.**
 - Hand-written `lane@` ids, and clients of earlier releases, take a receipt for each pair of a lane and a key for the retry window, as `lane:` ids always did. So upgrade clients before `upgrade finish`.
-- The fix needs version 5. Until the finish a cluster behaves as release 4 does.
+- The fix needs version 5. Until the finish every `lane@` is forgotten early, as in release 4.
 - Once, at the finish: an id of a plain lane that is dated before it, has not run, and has been overtaken on its key gets `IDEXPIRED`, where it would have run or got `NOTAPPLIED`. The simulator's and the fault runs' checkers allow exactly that.
 - Four bytes more in each of our clients' ids, and a write for each refusal by a fence.
 
 **What failed, and what was not taken.**
-- My first version left a closing receipt under the old fence too. The test of all orders refused it at once: a late duplicate of a write that ran and was dropped got such a receipt, which after the upgrade denied the write to a caller who had declared nothing.
+- My first version believed a closing receipt that was made under the old fence. The test of all orders refused it at once: a late duplicate of a write that ran and was dropped got such a receipt, which after the upgrade denied the write to a caller who had declared nothing.
+  So I left none there, and a tester showed what that [cost](declared-id-runs-after-notapplied.md). It also found that the old fence [went on rising](old-fence-rises-past-the-finish.md).
 - Storing the time of the finish in the cluster's map, and treating earlier ids as before, would rest on clocks and on how soon each node hears of it. Two fences rest on neither.
 - Folding the old fence into the horizon needs no second field, but would give `IDEXPIRED` to UUIDs and to our own clients' unknown writes as well.
 - Letting the fence bind both spellings would make `WithID` unable to finish a write on a busy key.

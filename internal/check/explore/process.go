@@ -162,9 +162,9 @@ func (p *process) tidy(l *paxos.Leader) {
 	case !s.Registers().Get(registerKey).Live():
 		l.SweepTombstones()
 	case version != s.Header().Version:
-		l.Cover(version, 0)
+		l.Cover(quorum.Bases{Version: version})
 	default:
-		l.Remove(registerKey, version, 0)
+		l.Remove(registerKey, quorum.Bases{Version: version})
 	}
 }
 

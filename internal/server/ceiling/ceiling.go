@@ -11,7 +11,7 @@ type Level uint8
 const (
 	// Roomy allows everything.
 	Roomy Level = iota
-	// Full allows no new register and no longer value. Renewals, deletes and lanes that
+	// Full allows no new register and no longer value. Renewals, deletes, REG.RESOLVE and lanes that
 	// acknowledge their earlier receipts may still add receipts.
 	Full
 	// Scarce lets only deletes add anything.

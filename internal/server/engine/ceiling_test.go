@@ -79,7 +79,9 @@ func newFlood(t *testing.T, seed uint64) *flood {
 	}
 }
 
-func lacksRoom(reply []byte) bool { return op.IsFault(reply, op.MemoryFull, op.DiskFull) }
+func lacksRoom(reply []byte) bool {
+	return op.IsFault(reply, op.MemoryFull, op.DiskFull, op.ReceiptsFull)
+}
 
 func (f *flood) setLimits() {
 	for i, n := range f.nodes {
@@ -261,6 +263,41 @@ func TestNoCommandPassesTheCeiling(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The window is far too long to help. Afterwards each delete arrives once more, at owners that have forgotten the lane.
+func TestOneLaneEmptiesAFullNodeWithoutRunningAnIDTwice(t *testing.T) {
+	f := newFlood(t, 1)
+	longWindow := func() {
+		for _, n := range f.nodes {
+			n.SetRetryWindow(time.Hour)
+		}
+	}
+	longWindow()
+	var deletes []string
+	waits := 0
+	for key := 0; key < f.keys; {
+		line := fmt.Sprint("ONCE ", lanes.Prefix, "a@", testEpoch.Add(f.now).UnixMicro(), " DEL k", key)
+		switch reply := f.run(f.submit(line, "none"))[0]; {
+		case bytes.Equal(reply, op.AppendInt(nil, 1)):
+			deletes, key = append(deletes, line), key+1
+		case !op.IsFault(reply, op.ReceiptsFull) || waits == 100:
+			f.Fatalf("%s gives %q, after %d waits", line, reply, waits)
+		default:
+			waits++
+			f.runFor(time.Second)
+		}
+	}
+	f.restart()
+	longWindow()
+	for key, line := range deletes {
+		f.nodes[f.small].SetMemory(Memory{})
+		f.run(f.submit(fmt.Sprint("SET k", key, " 5"), "none"), f.submit(line, "none"))
+		if exists := f.run(f.submit(fmt.Sprint("EXISTS k", key), "none"))[0]; !bytes.Equal(exists, op.AppendInt(nil, 1)) {
+			f.Fatalf("unsafe: %s ran again", line)
+		}
+	}
+	t.Logf("%d deletes took %d waits", len(deletes), waits)
 }
 
 func TestTheFloodsHaveEveryWrite(t *testing.T) {

@@ -53,7 +53,7 @@ func TestNoReplyLeavesBeforeATakeoversSweepIsChosen(t *testing.T) {
 	owner.slot().Campaign(nil)
 	c.stopWhen(func() bool { return owner.leader() != nil }, 3)
 	c.expect(owner.leader().Serves(), "operations do not follow the sweep")
-	c.expect(!owner.leader().Remove(key("k"), 0, 0), "the header counts as chosen")
+	c.expect(!owner.leader().Remove(key("k"), quorum.Bases{}), "the header counts as chosen")
 	read := owner.read()
 	c.expect(!read(), "a read does not await the sweep")
 	written := owner.write("k", "v")
@@ -137,7 +137,7 @@ func TestAQuorumIsCountedByTheNewestHeader(t *testing.T) {
 func TestAQuorumMustHoldTheHeaderThatItWasCountedBy(t *testing.T) {
 	c := newCluster(t, 5, 5)
 	c.hold(1, 3, 4, 5)
-	c.nodes[1].leader().Cover(7, 0)
+	c.nodes[1].leader().Cover(quorum.Bases{Version: 7})
 	c.run()
 	for _, n := range c.nodes[3:] {
 		n.peers.Peer(1).Suspect = true

@@ -235,13 +235,13 @@ func TestATombstoneWaitsForAChosenHeaderThatCoversIt(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	owner, l := c.nodes[1], c.nodes[1].leader()
 	owner.mustWrite("k", "v")
-	c.expect(!l.Remove(key("k"), 7, 0) && !l.Remove(key("k"), 0, 9), "no header covers the register, and it is removed")
+	c.expect(!l.Remove(key("k"), quorum.Bases{Version: 7}) && !l.Remove(key("k"), quorum.Bases{Horizon: 9}), "no header covers the register, and it is removed")
 	c.hold(1, 2, 3)
-	l.Cover(7, 9)
+	l.Cover(quorum.Bases{Version: 7, Horizon: 9})
 	c.run()
-	c.expect(!l.Remove(key("k"), 7, 9), "the header is not chosen, and the register is removed")
+	c.expect(!l.Remove(key("k"), quorum.Bases{Version: 7, Horizon: 9}), "the header is not chosen, and the register is removed")
 	c.deliver(c.release(1, 2)...)
-	c.expect(l.Remove(key("k"), 7, 9), "the register is never removed")
+	c.expect(l.Remove(key("k"), quorum.Bases{Version: 7, Horizon: 9}), "the register is never removed")
 }
 
 func TestAnOwnerResignsOnlyWhenItsRepliesHaveLeft(t *testing.T) {

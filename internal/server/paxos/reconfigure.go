@@ -221,12 +221,12 @@ func (l *Leader) dismiss(p *quorum.Peer) {
 	}
 }
 
-// Remove proposes a tombstone, if a chosen header covers the register's version and
-// horizon. Any later register of that key starts from those two numbers, so it repeats no
+// Remove proposes a tombstone, if a chosen header covers what the register leaves
+// behind. Any later register of that key starts from those numbers, so it repeats no
 // version and runs no old id. A takeover could find the tombstone and not an unchosen header.
-func (l *Leader) Remove(key []byte, version uint64, horizon int64) bool {
+func (l *Leader) Remove(key []byte, left quorum.Bases) bool {
 	h := &l.slot.header
-	if version > h.Version || horizon > h.Horizon || !l.HeaderChosen() {
+	if h.Max(left) != h.Bases || !l.HeaderChosen() {
 		return false
 	}
 	c := tombstone(key)
@@ -234,11 +234,11 @@ func (l *Leader) Remove(key []byte, version uint64, horizon int64) bool {
 	return true
 }
 
-// Cover raises the header's version and horizon, for registers that are to be removed.
-func (l *Leader) Cover(version uint64, horizon int64) {
-	if old := &l.slot.header; version > old.Version || horizon > old.Horizon {
+// Cover raises the header's bases, for registers that are to be removed.
+func (l *Leader) Cover(left quorum.Bases) {
+	if old := &l.slot.header; old.Max(left) != old.Bases {
 		h := old.Clone()
-		h.Version, h.Horizon = max(h.Version, version), max(h.Horizon, horizon)
+		h.Bases = h.Max(left)
 		l.proposeHeader(h)
 	}
 }

@@ -346,7 +346,7 @@ func (n *node) mustWrite(name, value string) {
 // remove proposes the tombstone of a register that needs no header to cover it.
 func (n *node) remove(name string) {
 	n.cluster.Helper()
-	n.cluster.expect(n.leader().Remove(key(name), 0, 0), "%s cannot be removed", name)
+	n.cluster.expect(n.leader().Remove(key(name), quorum.Bases{}), "%s cannot be removed", name)
 	n.cluster.run()
 }
 

@@ -70,9 +70,9 @@ var stories = []story{
 	{"move", served, func(c *cluster) { c.nodes[1].moveTo(1, 2, 4) }},
 	{"removal", served, func(c *cluster) {
 		l := c.nodes[1].leader()
-		l.Cover(7, 0)
+		l.Cover(quorum.Bases{Version: 7})
 		c.run()
-		l.Remove(key("k"), 7, 0)
+		l.Remove(key("k"), quorum.Bases{Version: 7})
 		l.SweepTombstones()
 		c.run()
 	}},

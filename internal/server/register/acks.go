@@ -22,24 +22,45 @@ const (
 
 // pastGrace reports whether a receipt's grace has passed on both clocks. The age may be up to
 // a tick too high.
-func (b *receipts) pastGrace(idTime int64, age, grace time.Duration) bool {
-	return age > grace && idTime <= min(b.now(b.env), b.env.Wall)-grace.Microseconds()
+func (l *ledger) pastGrace(env *Env, idTime int64, age, grace time.Duration) bool {
+	return age > grace && idTime <= min(l.now(env), env.Wall)-grace.Microseconds()
 }
 
 // mayDrop reports whether a receipt in the tail has been acknowledged, and has had its grace.
 func (b *receipts) mayDrop(r *heldReceipt) bool {
-	return !r.dropped && b.pastGrace(r.time(), r.age.duration(), tailGrace) && b.successor(r.receipt) != nil
+	return !r.dropped && b.pastGrace(b.env, r.time(), r.age.duration(), tailGrace) && b.env.successor(r.receipt) != nil
 }
 
-// successor returns the later id that acknowledges a receipt, or nil.
-func (b *receipts) successor(r receipt) *laneEntry {
-	if !r.acks() {
+// successor returns the later id that acknowledges a receipt, or nil. From release.V5 on it takes
+// no word of a lane that may have declared nothing, so that the old fence stays before the upgrade.
+func (e *Env) successor(r receipt) *laneEntry {
+	if !r.acks() || !r.declared() && !e.OldIDs {
 		return nil
 	}
-	if e := b.env.Lanes.find(r.lane()); e != nil && e.time > r.time() {
-		return e
+	if next := e.Lanes.find(r.lane()); next != nil && next.time > r.time() {
+		return next
 	}
 	return nil
+}
+
+// dispensable reports whether the receipts may go with an absent register's record, and the fence
+// that must then pass to the slot. A deleted key takes no write that would drop them, so without
+// this, deletes would fill the room. But that fence binds every key, so it rises only while room is short.
+func (l *ledger) dispensable(env *Env) (fence int64, ok bool) {
+	if l.empty() {
+		return 0, true
+	}
+	if env.NoRoom == 0 || l.packs.count > 0 || l.fences.old > l.horizon {
+		return 0, false
+	}
+	fence = l.fences.declared
+	for age, r, rest := l.tail.first(); r != nil; age, r, rest = rest.first() {
+		if !r.declared() || env.successor(r) == nil || !l.pastGrace(env, r.time(), (age+l.waited).duration(), packGrace) {
+			return 0, false
+		}
+		fence = max(fence, r.time())
+	}
+	return fence, true
 }
 
 // dropAcknowledged looks at the tail, and at the next few packs.
@@ -101,9 +122,9 @@ func (b *receipts) dropAcknowledgedPacks(limit int) {
 // over them. A receipt whose lane has a later one in this register needs neither the grace nor
 // the fence, since that later one refuses its id.
 func (b *receipts) dropIfAcknowledged(p pack, home uint64) bool {
-	mayFence, raised := b.pastGrace(p.latest(), b.age(p.madeAt()), packGrace), b.fences
+	mayFence, raised := b.pastGrace(b.env, p.latest(), b.age(p.madeAt()), packGrace), b.fences
 	for _, r := range p.receipts().all {
-		switch next := b.successor(r); {
+		switch next := b.env.successor(r); {
 		case next == nil:
 			return false
 		case next.home == home:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/lanes"
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -330,4 +331,81 @@ func (c *crowd) disturb() {
 	case 10, 11:
 		c.do("ONCE", c.id(c.random.Uint64()), "INCRBY", "k", "0")
 	}
+}
+
+func TestTheOldFenceStaysBeforeTheUpgrade(t *testing.T) {
+	o := newOwner(t)
+	o.env.OldIDs = true
+	o.expect(fmt.Sprint(`ONCE fast@`, startWall+15_000_000, ` INCR k -> 1`))
+	o.elsewhere(fmt.Sprint("fast@", startWall+15_000_001))
+	o.env.OldIDs = false
+	o.pass(14 * time.Second)
+	lost := o.id("pay")
+	o.pass(2 * time.Second)
+	o.expect(`ONCE `+o.acking("b")+` INCR k -> 2`, `REG.RESOLVE k `+lost+` -> -NOTAPPLIED`)
+}
+
+func TestADeletedKeyLeavesItsFenceToTheSlotWhenRoomIsShort(t *testing.T) {
+	o := newOwner(t)
+	remove, unknown := `ONCE `+o.acking("a")+` DEL k -> `, o.id(lanes.Prefix+"lost")
+	o.expect(`SET k 1 -> OK`, remove+`1`)
+	o.pass(time.Second)
+	o.fill(ceiling.Reached)
+	o.tidy()
+	o.expect(remove + `1`) // Its lane has not gone on.
+	o.elsewhere(o.acking("a"))
+	o.fill(ceiling.Roomy)
+	o.tidy()
+	o.expectReceipts(1)
+	o.fill(ceiling.Reached)
+	if o.tidy(); o.stored().Head != nil {
+		t.Fatal("the record should be gone")
+	}
+	o.failOver()
+	o.fill(ceiling.Roomy)
+	o.expect(`SET k 2 -> OK`, remove+fmt.Sprint("-", lanes.Fenced, startWall), `ONCE `+unknown+` INCR k -> 3`, fmt.Sprint(`ONCE plain@`, startWall, ` INCR k -> 4`))
+}
+
+func TestSingleUseIDsKeepNoLaneReceiptAlive(t *testing.T) {
+	for _, prefix := range []string{"", lanes.Prefix} {
+		const rounds, perRound, singles = 1500, 64, 2
+		o := newOwner(t)
+		single := func(round, i int) string {
+			return fmt.Sprintf("%012x70008000%012x", startWall/1000+int64(round), i)
+		}
+		for round := range rounds {
+			o.open()
+			for i := range perRound {
+				id := fmt.Sprint(prefix, i, "@", o.env.Wall)
+				if i%(perRound/singles) == 0 {
+					id = single(round, i)
+				}
+				o.apply("ONCE", id, "INCR", "k")
+			}
+			o.seal()
+			o.pass(time.Millisecond)
+		}
+		if held := o.receipts(); held > rounds*singles+8*perRound {
+			t.Errorf("lanes named %q: %d receipts are held", prefix, held)
+		}
+		o.failOver()
+		for round := range rounds {
+			o.expect(fmt.Sprint(`ONCE `, single(round, 0), ` INCR k -> `, round*perRound+1))
+		}
+	}
+}
+
+// The lane's two ids belong in different packs, in the reverse of their order.
+func TestSortingReceiptsHidesNone(t *testing.T) {
+	o := newOwner(t)
+	o.open()
+	for lane := range 2 * fewestSorted {
+		o.apply("ONCE", o.acking(lane), "INCRBY", "k", "0")
+	}
+	last := fmt.Sprint(lanes.Prefix, "0:", startWall+1)
+	o.apply("ONCE", last, "INCR", "k")
+	o.apply("ONCE", fmt.Sprint(lanes.Prefix, "1@", startWall+2), "INCRBY", "k", "0")
+	o.seal()
+	o.failOver()
+	o.expect(`ONCE ` + last + ` INCR k -> 1`)
 }

@@ -26,10 +26,10 @@ func (f *fences) cover(r receipt) {
 	}
 }
 
-// refusal returns the fault for an id that has no receipt, or zero if it may run.
-func (f *fences) refusal(id op.ID) op.Fault {
+// refusal returns the fault for an id that has no receipt, or zero if it may run. The slot's fence is a declared one.
+func (f *fences) refusal(id op.ID, slots int64) op.Fault {
 	switch {
-	case id.Acks() && id.Time <= f.latest():
+	case id.Acks() && id.Time <= max(f.latest(), slots):
 		return op.NotApplied
 	case id.Form != op.Lasting && id.Time <= f.old:
 		return op.IDExpired

@@ -14,6 +14,8 @@ type freshReceipts struct {
 	count int
 	// These are the latest id times with and without Acks, or zero.
 	latestAcks, latestLasting int64
+	// lasting has the offsets of those whose ids are op.Lasting.
+	lasting []uint32
 	// slots is an open-addressed table of offsets into list, plus one. It covers the
 	// first indexed bytes.
 	slots   []uint32
@@ -27,11 +29,14 @@ const scannedBytes = 400
 func spread(lane uint64) uint64 { return lane * 0x9e3779b97f4a7c15 }
 
 func (f *freshReceipts) reset() {
-	f.list, f.slots = f.list[:0], f.slots[:0]
+	f.list, f.slots, f.lasting = f.list[:0], f.slots[:0], f.lasting[:0]
 	f.count, f.latestAcks, f.latestLasting, f.indexed = 0, 0, 0, 0
 }
 
 func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
+	if id.Form == op.Lasting {
+		f.lasting = append(f.lasting, uint32(len(f.list)))
+	}
 	f.list = appendReceipt(f.list, id, hash, reply)
 	f.count++
 	if id.Acks() {
@@ -39,6 +44,41 @@ func (f *freshReceipts) add(id op.ID, hash uint32, reply []byte) {
 	} else {
 		f.latestLasting = max(f.latestLasting, id.Time)
 	}
+}
+
+// fewestSorted is how many fresh receipts are worth two packs.
+const fewestSorted = 8
+
+// sortOut joins older receipts to these, which ends their use. It sets apart those that are likely
+// to last for the window, since each would keep a pack of the others alive.
+func (f *freshReceipts) sortOut(older receiptList) (lasting, rest receiptList) {
+	f.list = slices.Insert(f.list, 0, older...)
+	lasts := func(at int, r receipt) bool {
+		_, found := slices.BinarySearch(f.lasting, uint32(at-len(older)))
+		return found || at < len(older) && !r.acks()
+	}
+	some := len(f.lasting) > 0
+	for at, r := range older.all {
+		some = some || lasts(at, r)
+	}
+	if !some || len(f.lasting) == f.count || f.count < fewestSorted {
+		return nil, f.list
+	}
+	// A search stops at the newest pack that has the lane, so only a lane's latest receipt may change its place.
+	latest := make(map[uint64]int64, f.count)
+	for _, r := range f.list.all {
+		latest[r.lane()] = max(latest[r.lane()], r.time())
+	}
+	for at, r := range f.list.all {
+		switch {
+		case r.time() < latest[r.lane()]:
+		case lasts(at, r):
+			lasting = append(lasting, r...)
+		default:
+			rest = append(rest, r...)
+		}
+	}
+	return lasting, rest
 }
 
 // find returns a lane's latest receipt, or nil.

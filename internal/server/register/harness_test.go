@@ -38,8 +38,6 @@ type owner struct {
 	sent int
 	// alone leaves the follower out, for benchmarks.
 	alone bool
-	// oldIDs gives ids the forms from before release.V5.
-	oldIDs bool
 }
 
 func newOwner(tb testing.TB) *owner {
@@ -159,8 +157,9 @@ func (o *owner) tidy() {
 	for o.stored().Head != nil && Due(o.stored(), o.env) <= 0 {
 		o.open()
 		o.register.Tidy()
-		if version, horizon, ok := o.register.Removable(); ok {
-			o.env.BaseVersion, o.env.BaseHorizon = max(o.env.BaseVersion, version), max(o.env.BaseHorizon, horizon)
+		if left, ok := o.register.Removable(); ok {
+			o.env.BaseVersion, o.env.BaseHorizon = max(o.env.BaseVersion, left.Version), max(o.env.BaseHorizon, left.Horizon)
+			o.env.BaseFence = max(o.env.BaseFence, left.Fence)
 			o.change.Reset()
 			o.change.Removed = true
 			o.propose()
@@ -183,7 +182,7 @@ func (o *owner) parse(words ...string) (command.Parsed, error) {
 		return command.Parsed{}, errors.New("ERR unknown command")
 	}
 	p, err := spec.Parse(args, nil, &o.scripts)
-	if o.oldIDs {
+	if o.env.OldIDs {
 		op.UseOldForm(p.Op)
 	}
 	return p, err

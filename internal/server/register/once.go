@@ -35,6 +35,8 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 	hash := uint32(xxh3.Hash(command))
 	saved, fault := r.receipts.check(o.ID, novel)
 	switch {
+	case saved != nil && bytes.Equal(saved.reply(), closedReply) && r.receipts.mayHaveRun(o.ID, saved):
+		return op.AppendFault(reply, op.IDExpired)
 	case saved != nil && bytes.Equal(saved.reply(), closedReply):
 		return r.appendClosed(reply, o.ID)
 	case saved != nil && (saved.hash() == hash || o.Code == op.Resolve):
@@ -62,10 +64,6 @@ func (r *Register) runOnce(o *op.Op, command, reply []byte) []byte {
 
 // closeFenced refuses an id that a fence has passed. It needs a receipt, since no fence refuses its other spelling.
 func (r *Register) closeFenced(id op.ID, reply []byte) []byte {
-	if id.Form == op.OldAcking && id.Time <= r.receipts.fences.old {
-		// It may have run, in a lane that has declared nothing. A receipt would deny that after the upgrade too.
-		return r.appendClosed(reply, id)
-	}
 	start := len(reply)
 	reply, ran := r.runIfRoom(&op.Op{Code: op.Resolve, ID: id}, reply, closingClaim)
 	if !ran {
@@ -76,9 +74,14 @@ func (r *Register) closeFenced(id op.ID, reply []byte) []byte {
 	return r.appendClosed(reply[:start], id)
 }
 
+// mayHaveRun reports whether a plain lane's id was closed under the old fence, as if the lane had never gone on.
+func (l *ledger) mayHaveRun(id op.ID, closing receipt) bool {
+	return (id.Form == op.Plain || id.Form == op.PlainAt) && closing.acks() && id.Time <= max(l.fences.old, l.horizon)
+}
+
 // appendClosed also tells an id that has been overtaken how late the next one must be.
 func (r *Register) appendClosed(reply []byte, id op.ID) []byte {
-	if passed := max(r.receipts.fences.latest(), r.receipts.horizon); id.Acks() && id.Time <= passed {
+	if passed := max(r.receipts.fences.latest(), r.receipts.horizon, r.env.BaseFence); id.Acks() && id.Time <= passed {
 		return op.AppendFenced(reply, passed)
 	}
 	return append(reply, closedReply...)

@@ -115,7 +115,7 @@ func TestFullMemoryTakesNoNewReceipts(t *testing.T) {
 	o.expect(`ONCE a:1 INCR k -> 1`)
 	o.fill(ceiling.Full)
 	o.expect(
-		`ONCE b:1 INCR k -> -OOM`, `REG.RESOLVE k b:1 -> -OOM`,
+		`ONCE b:1 INCR k -> -OOM`,
 		`ONCE a:1 INCR k -> 1`, `ONCE a:2 INCR k -> 2`, `INCR k -> 3`,
 		`ONCE c:1 DEL k -> 1`, `ONCE d:1 DEL k -> -OOM`,
 	)

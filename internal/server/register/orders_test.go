@@ -38,11 +38,12 @@ func TestEveryOrderOfAttempts(t *testing.T) {
 		lane   string
 		events []event
 	}{
-		"a plain lane":               {"pay", []event{onceAt, onceColon, resolveAt, resolveColon, nextHere, nextElsewhere, others, failover}},
-		"a declared lane that ends":  {lanes.Prefix + "pay", []event{onceAt, onceAt, onceColon, resolveAt, resolveColon, others, failover}},
-		"a declared lane that moves": {lanes.Prefix + "pay", []event{onceAt, onceAt, resolveAt, nextHere, nextElsewhere, others, failover}},
-		"a plain lane, upgraded":     {"pay", []event{onceAt, onceAt, onceColon, resolveAt, nextElsewhere, others, failover, finish}},
-		"a declared lane, upgraded":  {lanes.Prefix + "pay", []event{onceAt, onceAt, nextElsewhere, others, others, failover, finish}},
+		"a plain lane":                        {"pay", []event{onceAt, onceColon, resolveAt, resolveColon, nextHere, nextElsewhere, others, failover}},
+		"a declared lane that ends":           {lanes.Prefix + "pay", []event{onceAt, onceAt, onceColon, resolveAt, resolveColon, others, failover}},
+		"a declared lane that moves":          {lanes.Prefix + "pay", []event{onceAt, onceAt, resolveAt, nextHere, nextElsewhere, others, failover}},
+		"a plain lane, upgraded":              {"pay", []event{onceAt, onceAt, onceColon, resolveAt, nextElsewhere, others, failover, finish}},
+		"a declared lane that ends, upgraded": {lanes.Prefix + "pay", []event{onceAt, onceColon, resolveAt, others, failover, finish}},
+		"a declared lane, upgraded":           {lanes.Prefix + "pay", []event{onceAt, onceAt, nextElsewhere, others, others, failover, finish}},
 	} {
 		for _, crowd := range []int{1, 6} {
 			t.Run(fmt.Sprint(name, " beside ", crowd), func(t *testing.T) {
@@ -80,7 +81,7 @@ func orders(events []event) func(yield func([]event) bool) {
 }
 
 func (s *story) play(order []event) (wrong string) {
-	s.oldIDs = s.spansUpgrade
+	s.env.OldIDs = s.spansUpgrade
 	for _, e := range order {
 		s.pass(time.Millisecond)
 		if reply := s.happen(e); strings.HasPrefix(reply, "-IDEXPIRED") && !s.mayExpire() {
@@ -100,17 +101,17 @@ func (s *story) play(order []event) (wrong string) {
 
 func (s *story) declares() bool { return strings.HasPrefix(s.lane, lanes.Prefix) }
 
-func (s *story) heedsReplies() bool { return !s.acknowledged || !s.oldIDs && !s.declares() }
+func (s *story) heedsReplies() bool { return !s.acknowledged || !s.env.OldIDs && !s.declares() }
 
 func (s *story) mayExpire() bool {
-	return s.superseded || s.acknowledged || s.spansUpgrade && !s.oldIDs && !s.declares()
+	return s.superseded || s.acknowledged || s.spansUpgrade && !s.env.OldIDs && !s.declares()
 }
 
 // happen returns the reply to an attempt.
 func (s *story) happen(e event) string {
 	switch id := fmt.Sprint(s.lane, e[len(e)-1:], startWall); e {
 	case onceAt, onceColon:
-		if e == onceColon && s.oldIDs {
+		if e == onceColon && s.env.OldIDs {
 			return "" // Only the finished upgrade makes this spelling safe.
 		}
 		return s.do("ONCE", id, "INCR", "k")
@@ -120,14 +121,14 @@ func (s *story) happen(e event) string {
 		s.superseded, s.acknowledged = true, s.acknowledged || s.declares()
 		s.do("ONCE", fmt.Sprint(s.lane, "@", startWall+2), "INCRBY", "k", "0")
 	case nextElsewhere:
-		s.acknowledged = s.acknowledged || s.declares() || s.oldIDs
+		s.acknowledged = s.acknowledged || s.declares() || s.env.OldIDs
 		s.elsewhere(fmt.Sprint(s.lane, "@", startWall+1))
 	case others:
 		s.othersWrite()
 	case failover:
 		s.failOver()
 	case finish:
-		s.oldIDs = false
+		s.env.OldIDs = false
 	}
 	return ""
 }

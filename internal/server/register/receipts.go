@@ -106,7 +106,7 @@ func (b *receipts) check(id op.ID, novel bool) (receipt, op.Fault) {
 	case id.Time <= max(b.horizon, b.env.BaseHorizon):
 		return nil, op.IDExpired
 	}
-	return nil, b.fences.refusal(id)
+	return nil, b.fences.refusal(id, b.env.BaseFence)
 }
 
 // add saves the receipt of the id that was checked last.
@@ -237,8 +237,13 @@ func (b *receipts) pack(c *table.Change, index *packIndex, nextID func() table.B
 	}
 	b.spare, b.tail = older, nil
 	b.adopt(older)
-	b.fresh.list = slices.Insert(b.fresh.list, 0, older...)
-	for rest := b.fresh.list; len(rest) > 0; {
+	lasting, rest := b.fresh.sortOut(older)
+	b.packList(c, index, nextID, lasting)
+	b.packList(c, index, nextID, rest)
+}
+
+func (b *receipts) packList(c *table.Change, index *packIndex, nextID func() table.Ballot, list receiptList) {
+	for rest := list; len(rest) > 0; {
 		p := newPack(c, rest, b.clock, b.packs.latest)
 		part := table.Part{ID: nextID(), Data: p}
 		c.Add = append(c.Add, part)

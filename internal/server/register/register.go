@@ -36,6 +36,10 @@ type Env struct {
 	// register runs an id as old as BaseHorizon.
 	BaseVersion uint64
 	BaseHorizon int64
+	// BaseFence covers the acknowledged receipts that were removed with their registers.
+	BaseFence int64
+	// OldIDs is set until the cluster is at release.V5.
+	OldIDs bool
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
 	Lanes *Lanes
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
@@ -208,18 +212,26 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 }
 
 // SoonestDue follows Seal. It returns a time within which Due cannot reach zero for the new
-// state, even if the slot's members run out of room.
+// state, even if the slot's members run out of room. Only a register that is deleted while
+// they have room may then be due sooner, and can wait.
 func (r *Register) SoonestDue() time.Duration {
-	if !r.present && r.receipts.empty() {
+	if !r.present && (r.receipts.empty() || r.env.NoRoom != 0) {
 		return 0
 	}
 	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))
 }
 
-// Removable reports whether the register is absent and has no receipts. Its
-// record may go once the slot's bases cover the version and the horizon.
-func (r *Register) Removable() (version uint64, horizon int64, ok bool) {
-	return r.version, r.receipts.horizon, !r.present && !r.damaged && r.receipts.empty()
+// Remains are what the slot's bases must cover before a register's record may go.
+type Remains struct {
+	Version uint64
+	Horizon int64
+	Fence   int64
+}
+
+// Removable reports whether the register is absent, and has no receipt that must stay.
+func (r *Register) Removable() (_ Remains, ok bool) {
+	fence, ok := r.receipts.dispensable(&r.env)
+	return Remains{r.version, r.receipts.horizon, fence}, ok && !r.present && !r.damaged && r.receipts.fresh.count == 0
 }
 
 // Due returns the time until Open and Tidy would change the register, or it is
@@ -233,8 +245,10 @@ func Due(s Stored, env Env) time.Duration {
 	if !h.read(&s, &env) || !l.read(&h, s.Served) {
 		return Never
 	}
-	if !h.present && l.empty() {
-		return 0
+	if !h.present {
+		if _, ok := l.dispensable(&env); ok {
+			return 0
+		}
 	}
 	return min(h.expiry.until(), l.untilTidy(&env))
 }

@@ -20,7 +20,7 @@ const (
 
 	// leastShare is what any register may hold until the memory is full.
 	leastShare = 1 << 10
-	// exemptShare is what a register may hold, whatever its share, for renewals and for lanes
+	// exemptShare is what a register may hold, whatever its share, for renewals, for REG.RESOLVE and for lanes
 	// that acknowledge one receipt as they ask for the next.
 	exemptShare = 64 << 20
 	// largestShare is what a register may hold however much memory there is. Deletes may take it
@@ -57,13 +57,17 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	start, before := len(reply), r.checkpoint()
 	r.changed = false
 	reply = r.run(o, reply)
-	undated := r.undated
+	undated, deleted := r.undated, before.present && !r.present
 	ran = !undated && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
 	r.changed = r.changed || before.changed
 	r.finish(&before, ran)
-	if undated {
+	switch {
+	case ran:
+	case undated:
 		reply = op.AppendText(reply[:start], op.Error, undatedRefusal)
-	} else if !ran {
+	case deleted && o.ID.Form == op.Acking && r.env.NoRoom == op.MemoryFull: // Earlier deletes are about to make room.
+		reply = op.AppendFault(reply[:start], op.ReceiptsFull)
+	default:
 		reply = op.AppendFault(reply[:start], cmp.Or(r.env.NoRoom, op.ReceiptsFull))
 	}
 	return reply, ran
@@ -87,7 +91,7 @@ func (r *Register) receiptSize(c claim, reply int) int {
 // hasRoom judges an operation that has just led from before to the present content.
 func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool {
 	level, deleted := r.env.Fullness, before.present && !r.present
-	grew := !r.recorded || len(r.value) > len(before.value) || r.present && !before.present
+	grew := !r.recorded && o.Code != op.Resolve || len(r.value) > len(before.value) || r.present && !before.present
 	switch {
 	case !r.changed && receipt == 0:
 		return true
@@ -117,7 +121,7 @@ func (r *Register) hasRoomForReceipt(o *op.Op, c claim, receipt int) bool {
 	case c == lentClaim: // Forwarders stop lending long before this.
 		return held < largestShare
 	}
-	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed
+	exempt := c == followingClaim || replaced > 0 || o.Code == op.Renew && r.changed || o.Code == op.Resolve
 	return exempt && receipt <= smallReceipt && held < exemptShare
 }
 

@@ -80,6 +80,8 @@ func TestEachLevelAllowsLess(t *testing.T) {
 		{"", "REG.RAISEFLOOR k 9", ceiling.Roomy},
 		{"1", "ONCE a:1 INCR k", ceiling.Roomy},
 		{"1", "EXPIRE k 9", ceiling.Full},
+		{"1", "REG.RESOLVE k a:1", ceiling.Full},
+		{"", "REG.RESOLVE k a:1", ceiling.Full},
 		{"1", "INCR k", ceiling.Scarce},
 		{"1", "ONCE a:1 DEL k", ceiling.DeletesOnly},
 		{large, "ONCE a:1 GETDEL k", ceiling.DeletesOnly},

@@ -36,6 +36,8 @@ type request struct {
 	receipted bool
 	// acknowledged is set on a repeat whose lane may have said that no one awaits it.
 	acknowledged bool
+	// underOldRules is set on a repeat that an owner of an earlier release may answer. That does not name its fence for an id that has a closing receipt.
+	underOldRules bool
 }
 
 func (r *request) onLane() bool   { return r.id[len(r.id)-len("-0123456789ab")] != '-' }
@@ -178,7 +180,7 @@ func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, boo
 	case "UNKNOWN":
 		return history.Unknown, r.Kind != history.Get
 	case "NOTAPPLIED":
-		if _, fenced := lanes.FenceOf(string(text)); fenced && r.acknowledged {
+		if _, fenced := lanes.FenceOf(string(text)); (fenced || r.underOldRules) && r.acknowledged {
 			return history.Expired, true
 		}
 		return history.NotApplied, r.ID != 0

@@ -128,7 +128,7 @@ var mistakes = []mistake{
 		{"paxos/reconfigure.go", " && !s.header.Has(p) && l.HeaderChosen() {", " && !s.header.Has(p) {"},
 	}},
 	{name: "a tombstone before its header is chosen", story: "TestVersionsRiseThoughTheHeaderOfARemovalIsLost", edits: []edit{
-		{"paxos/reconfigure.go", "horizon > h.Horizon || !l.HeaderChosen() {", "horizon > h.Horizon {"},
+		{"paxos/reconfigure.go", "h.Bases || !l.HeaderChosen() {", "h.Bases {"},
 	}},
 	{name: "a batch answer that hides a refusal", story: "TestSmallWorlds/any_order", in: explorer, edits: []edit{
 		{"paxos/batch.go", "Except: slices.Compact(r.refused)", "Except: nil"},
@@ -189,7 +189,10 @@ var mistakes = []mistake{
 		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
 	}},
 	{name: "a receipt that denies what an old fence hides", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
-		{"register/once.go", "id.Form == op.OldAcking && id.Time <= r.receipts.fences.old", "false"},
+		{"register/once.go", "&& r.receipts.mayHaveRun(o.ID, saved)", "&& false"},
+	}},
+	{name: "a deleted key whose fence is lost", story: "TestOneLaneEmptiesAFullNode", in: "../../../server/engine", edits: []edit{
+		{"paxos/quorum/header.go", "if h.Fence != 0 {", "if false {"},
 	}},
 	{name: "an id that acknowledges itself", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/acks.go", "e.time > r.time()", "e.time >= r.time()"},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -108,13 +109,12 @@ func (x *Executor) tidy(t *tenure, allowed int) (work int) {
 // collect tidies registers, and removes those that are left empty. Those that the
 // slot's header does not yet cover go at the next look.
 func (x *Executor) collect(t *tenure, keys [][]byte) {
-	var needVersion uint64
-	var needHorizon int64
+	var needed quorum.Bases
 	for _, key := range keys {
 		o := x.openKey(t, key)
 		o.register.Tidy()
-		version, horizon, empty := o.register.Removable()
-		if empty && t.leader.Remove(key, version, horizon) {
+		remains, empty := o.register.Removable()
+		if empty && t.leader.Remove(key, quorum.Bases(remains)) {
 			t.unswept = true
 			x.bench.free(o)
 			x.wakeWatches(t, key)
@@ -122,8 +122,8 @@ func (x *Executor) collect(t *tenure, keys [][]byte) {
 		}
 		x.seal(o)
 		if empty {
-			needVersion, needHorizon = max(needVersion, version), max(needHorizon, horizon)
+			needed = needed.Max(quorum.Bases(remains))
 		}
 	}
-	t.leader.Cover(needVersion, needHorizon)
+	t.leader.Cover(needed)
 }

@@ -127,7 +127,7 @@ func (x *Executor) env(s *paxos.Slot) register.Env {
 	fullness, noRoom := x.fullness(h)
 	return register.Env{
 		Wall: x.Clock.Wall, MayLead: x.Clock.Wall - x.Clock.Earliest, MayLag: x.Clock.Latest - x.Clock.Wall,
-		Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon,
+		Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon, BaseFence: h.Fence, OldIDs: x.Router.OldIDs,
 		Lanes: &x.bench.lanes, ReceiptShare: x.receiptShare(), Fullness: fullness, NoRoom: noRoom,
 	}
 }

@@ -44,9 +44,20 @@ func (m *Member) Trusts(grant table.Ballot) bool {
 // so is changed by Paxos like any other.
 type Header struct {
 	Members []Member
-	// Version and Horizon cover every register that has been removed.
+	Bases
+}
+
+// Bases cover every register that has been removed. Consensus only keeps them from falling.
+type Bases struct {
 	Version uint64
 	Horizon int64
+	// Fence is zero before release.V5.
+	Fence int64
+}
+
+// Max returns the least bases that cover both.
+func (b Bases) Max(other Bases) Bases {
+	return Bases{max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence)}
 }
 
 // Clone returns a header that can be edited.
@@ -141,13 +152,16 @@ func (h *Header) Append(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
 		dst = append(m.Named.Append(dst), byte(m.Roles))
 	}
+	if h.Fence != 0 {
+		dst = binary.AppendVarint(dst, h.Fence)
+	}
 	return dst
 }
 
 // ParseHeader decodes what Header.Append wrote.
 func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	r := wire.NewReader(data)
-	h := Header{Version: r.Uvarint(), Horizon: r.Varint()}
+	h := Header{Bases: Bases{Version: r.Uvarint(), Horizon: r.Varint()}}
 	h.Members = make([]Member, r.Below(MaxMembers+1))
 	for i := range h.Members {
 		id, incarnation, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
@@ -155,6 +169,9 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 			return Header{}, wire.ErrMalformed
 		}
 		h.Members[i] = Member{d.Peer(id), incarnation, named, roles}
+	}
+	if r.Len() > 0 {
+		h.Fence = r.Varint()
 	}
 	return h, r.Err()
 }
