@@ -16,6 +16,8 @@ func openDataFile(path string) (osFile, error) {
 
 func (f osFile) Allocate(offset, length int64) error { return f.writeZeros(offset, length) }
 
+func (f osFile) Secured(_, _ int64) bool { return false }
+
 func (f osFile) Release(_, _ int64) error { return errors.ErrUnsupported }
 
 func (f osFile) Stat() (id FileID, changed int64, err error) {

@@ -122,6 +122,9 @@ func (s *Store) Tend() error {
 	if err := s.tendRunRecord(); err != nil {
 		return err
 	}
+	if err := s.giveBack(); err != nil {
+		return err
+	}
 	s.measure()
 	return s.beat()
 }

@@ -87,6 +87,17 @@ func (sp *space) provide(n int) error {
 	return nil
 }
 
+// reclaim finds the reserve of an earlier run, which has no heads. Asking for it again would not do: on a
+// full disk, XFS refuses even room that the file has.
+func (sp *space) reclaim() {
+	for index, state := range sp.states {
+		if state == hole && sp.file.Secured(sp.offset(index), sp.extentSize) {
+			sp.states[index] = unwritten
+			sp.spare++
+		}
+	}
+}
+
 // take makes a spare extent the newest in use, and reports if it is unwritten.
 func (sp *space) take() (index int, isUnwritten bool) {
 	index = slices.IndexFunc(sp.states, extentState.spare)
@@ -135,13 +146,7 @@ func (sp *space) promise() int { return min(sp.durable, sp.needed()) }
 // the end of the file as far as the newest commit's promise allows. Errors are
 // ignored: they cost space, and no data.
 func (sp *space) shrink(promised int) {
-	excess := min(sp.spare-sp.reserve()-sp.margin(), maxReleases)
-	for index := len(sp.states) - 1; excess > 0; index-- {
-		if sp.states[index].spare() {
-			sp.release(index)
-			excess--
-		}
-	}
+	sp.releaseExcess()
 	// A spare extent at the end is swapped for a hole further forward.
 	if n := sp.needed(); sp.endsInSpareAfterHole() && sp.provide(sp.spare+1) == nil {
 		sp.release(n - 1)
@@ -150,6 +155,32 @@ func (sp *space) shrink(promised int) {
 		_ = sp.file.Truncate(sp.offset(n))
 		sp.states, sp.durable = sp.states[:n], n
 	}
+}
+
+func (sp *space) excess() int { return sp.spare - sp.reserve() - sp.margin() }
+
+func (sp *space) releaseExcess() {
+	excess := min(sp.excess(), maxReleases)
+	for index := len(sp.states) - 1; excess > 0; index-- {
+		if sp.states[index].spare() {
+			sp.release(index)
+			excess--
+		}
+	}
+}
+
+// giveBack goes on with what commits have left to release. It leaves the file's length to them, as their
+// headers record it. Before the first, the size of live data is not known.
+func (s *Store) giveBack() error {
+	if s.commits.Load() == 0 || s.space.excess() <= 0 {
+		return nil
+	}
+	if err := s.renewLease(); err != nil {
+		return err
+	}
+	s.space.releaseExcess()
+	s.publish(false)
+	return nil
 }
 
 func (sp *space) endsInSpareAfterHole() bool {

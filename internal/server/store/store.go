@@ -54,6 +54,8 @@ type File interface {
 	// Allocate secures room for a range that holds nothing needed, extending the
 	// file if it must. An error means only that the room is not there.
 	Allocate(offset, length int64) error
+	// Secured reports whether a range is known to have its room already.
+	Secured(offset, length int64) bool
 	// Release gives the room of a range back. Its contents become unspecified.
 	Release(offset, length int64) error
 	Truncate(size int64) error
@@ -195,6 +197,7 @@ func (s *Store) Load(load func(payload []byte) error) error {
 	s.failed, s.heads, s.badHeads = nil, nil, nil
 	s.notes.own.Store(s.position())
 	s.raiseLayout()
+	s.space.reclaim()
 	s.Replenish()
 	return nil
 }

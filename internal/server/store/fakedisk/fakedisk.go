@@ -38,6 +38,8 @@ type undo struct {
 type File struct {
 	// Capacity, unless zero, is the most bytes for which there is room.
 	Capacity int64
+	// RefusesAllWhenFull has Allocate fail at the Capacity even for a range that has its room, as on XFS.
+	RefusesAllWhenFull bool
 	// Fault, unless nil, is asked before each change and each sync. An error from
 	// it is returned instead of doing that.
 	Fault func() error
@@ -122,6 +124,9 @@ func (f *File) Size() (int64, error) { return int64(len(f.blocks)) * store.Block
 
 // Allocate fills the holes in a range.
 func (f *File) Allocate(offset, length int64) error {
+	if f.RefusesAllWhenFull && f.Allocated()+length > f.Capacity {
+		return syscall.ENOSPC
+	}
 	first, end := blockRange(offset, length)
 	if err := f.admit(first, end); err != nil {
 		return err
@@ -130,6 +135,12 @@ func (f *File) Allocate(offset, length int64) error {
 		f.set(index, f.at(index))
 	}
 	return nil
+}
+
+// Secured reports whether a range has no holes.
+func (f *File) Secured(offset, length int64) bool {
+	first, end := blockRange(offset, length)
+	return end <= len(f.blocks) && !slices.Contains(f.blocks[first:end], nil)
 }
 
 // Release makes a range a hole.
