@@ -301,3 +301,59 @@ func TestASlotMovesThoughAllItsDisksAreFull(t *testing.T) {
 	}
 	g.until("the slot has moved", func() bool { return g.nodes[owner].paxos.Slot(0).Header().Is(wanted) })
 }
+
+// A pass over many slots frees as it writes, so a full disk can have every write up to twice its limit.
+func TestAFullDiskTakesTheGrowthOnceItIsNeeded(t *testing.T) {
+	const slots, keys = 60, 128
+	for name, c := range map[string]struct {
+		lose   func(g *slotRig, other int)
+		within time.Duration
+	}{
+		"a member dies":    {func(g *slotRig, other int) { g.nodes.kill(other) }, suspectAfter},
+		"the owner dies":   {func(g *slotRig, _ int) { g.nodes.kill(g.owner()) }, suspectAfter},
+		"a disk is stuck":  {func(g *slotRig, other int) { g.stuck[other] = true }, 2 * timing.GiveUpAfter},
+		"a member reboots": {func(g *slotRig, other int) { g.nodes.kill(other); g.reboots[other]++; g.start(other) }, 2 * timing.GiveUpAfter},
+	} {
+		g, _, full, other := newSmallRig(t)
+		g.foundMore(slots)
+		g.shrinkDisk(full)
+		for key := range keys {
+			if !g.writeTo(other, uint16(key%slots), fmt.Sprint("ugrown", key), setGrown(1)) {
+				t.Fatalf("key %d is refused", key)
+			}
+		}
+		g.runFor(time.Second)
+		if limit := g.stores[full].LiveLimit(); limit == 0 || keys*grownValue < 2*limit {
+			t.Fatalf("its limit is %d", limit)
+		}
+		c.lose(g, other)
+		began, done := g.now, false
+		for !done && g.now-began <= c.within {
+			done = g.writeTo(full, slots-1, fmt.Sprint("ugrown", keys-1), op.Op{Code: op.Delete})
+		}
+		if !done || g.now-began > c.within {
+			t.Errorf("%s: after %v, a delete has been done: %t", name, g.now-began, done)
+		}
+		for slot := range uint16(slots) {
+			g.until("each slot takes deletes", func() bool { return g.writeTo(full, slot, fmt.Sprint("ugrown", slot), op.Op{Code: op.Delete}) })
+		}
+	}
+}
+
+// foundMore adds slots up to so many.
+func (g *slotRig) foundMore(slots uint16) {
+	for _, n := range g.nodes {
+		for slot := range slots {
+			n.paxos.Found(slot, trioIDs)
+		}
+		n.dispatch()
+	}
+	g.runFor(3 * time.Second)
+}
+
+func (g *slotRig) writeTo(via int, slot uint16, key string, o op.Op) (done bool) {
+	r := &Request{Kind: Write, Slot: slot, Key: []byte(key), Op: o.Append(nil)}
+	g.nodes[via].Submit(r)
+	g.until("the write ends", func() bool { return g.ended(r) })
+	return r.Status == OK && !lacksRoom(r.Reply)
+}

@@ -29,6 +29,7 @@ func (s *Slot) BeginDraft(key []byte) {
 // share the parts' data.
 func (s *Slot) ForkDraft(key []byte) {
 	s.BeginDraft(key)
+	defer s.reweigh(s.table.Bytes)
 	if held := s.Parts(s.Get(key)); held != nil {
 		s.DraftParts().fork(held)
 	}
@@ -37,12 +38,14 @@ func (s *Slot) ForkDraft(key []byte) {
 // AmendDraft applies c's difference to the draft, and reports whether that now has
 // just the parts of c's state.
 func (s *Slot) AmendDraft(c *Change) (complete bool) {
+	defer s.reweigh(s.table.Bytes)
 	s.draft.place = s.changeParts(s.draft.place, c, true)
 	return s.DraftParts().sum == c.Sum
 }
 
 // InstallDraft stores c's state with the draft's parts, and ends the draft.
 func (s *Slot) InstallDraft(c *Change, when When) {
+	defer s.reweigh(s.table.Bytes)
 	spot := s.locate(c.Key)
 	s.freeParts(spot.Record().partsPlace())
 	s.store(spot, c, s.draft.place, &when)
@@ -52,6 +55,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 // DropDraft forgets the slot's draft, if it has one.
 func (s *Slot) DropDraft() {
 	if s.draft != nil {
+		defer s.reweigh(s.table.Bytes)
 		s.freeParts(s.draft.place)
 		s.draft = nil
 	}

@@ -20,7 +20,14 @@ type Slot struct {
 
 	// listedAt is one more than the slot's place in Table.slots, or zero.
 	listedAt int
+	bytes    int64
 }
+
+// Bytes returns the slot's part of Table.Bytes.
+func (s *Slot) Bytes() int64 { return s.bytes }
+
+// reweigh ends a change of the slot, given Table.Bytes as it began.
+func (s *Slot) reweigh(before int64) { s.bytes += s.table.Bytes - before }
 
 // Digest returns the digest of the whole slot.
 func (s *Slot) Digest() Digest { return s.digest }
@@ -126,6 +133,7 @@ func (s *Slot) Propose(c *Change, when When) { s.ProposeAt(s.locate(c.Key), c, w
 
 // ProposeAt is Propose for a key that has been looked up.
 func (s *Slot) ProposeAt(p Place, c *Change, when When) {
+	defer s.reweigh(s.table.Bytes)
 	parts := p.Record().partsPlace()
 	switch {
 	case c.Removed || parts == 0 && len(c.Add) == 0:
@@ -144,6 +152,7 @@ func (s *Slot) Put(c *Change, when When) { s.PutAt(s.locate(c.Key), c, when) }
 
 // PutAt is Put for a key that has been looked up.
 func (s *Slot) PutAt(p Place, c *Change, when When) {
+	defer s.reweigh(s.table.Bytes)
 	parts := p.Record().partsPlace()
 	if c.Sum != 0 && !keepsParts(p.Record(), c) {
 		parts = s.changeParts(parts, c, true)
@@ -255,6 +264,7 @@ func (s *Slot) split(k int) {
 
 // DropTombstones forgets the tombstones at or below floor.
 func (s *Slot) DropTombstones(floor Ballot) {
+	defer s.reweigh(s.table.Bytes)
 	t, kept := s.table, 0
 	for k := range s.buckets {
 		b := &s.buckets[k]

@@ -80,6 +80,7 @@ func (m *modelled) check() {
 	var got Change
 	for i, s := range m.slots {
 		var digest Digest
+		before := size
 		for key, st := range m.models[i] {
 			r, c := s.Get([]byte(key)), st.change
 			r.Describe(&got)
@@ -94,6 +95,9 @@ func (m *modelled) check() {
 			records, size = records+1, size+int64(len(key)+len(c.Head)+recordOverhead+s.Parts(r).Bytes())
 			receipts, receiptBytes = receipts+int64(c.Receipts), receiptBytes+int64(c.ReceiptBytes)
 			digest = digest.plus(r.digest())
+		}
+		if s.Bytes() != size-before {
+			m.t.Fatalf("slot %d has %d bytes, want %d", i, s.Bytes(), size-before)
 		}
 		visited, last := 0, Position(0)
 		s.Walk(0, End, func(r Record) bool {

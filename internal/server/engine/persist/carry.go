@@ -43,6 +43,10 @@ type carrier struct {
 	// shrinking asks for a commit even without new states.
 	shrinking bool
 	change    table.Change
+
+	// stages and largest describe the turns, but only while the disk is tight.
+	stages  []stage
+	largest int64
 }
 
 // turn says that a slot needs no commit before the mark.
@@ -101,7 +105,10 @@ func (c *carrier) ordinal(commit uint64) uint32 { return uint32(commit + 1 - c.f
 // first has the oldest commit.
 func (c *carrier) part() part {
 	held := c.node.Tables.Usage()
-	p := part{holdings: holdings{int64(c.turns.Len()), held.Records, held.Bytes, held.ReceiptBytes}, keepFrom: needsNothing}
+	p := part{holdings: holdings{slots: int64(c.turns.Len()), records: held.Records, bytes: held.Bytes, receiptBytes: held.ReceiptBytes}, keepFrom: needsNothing}
+	if p.largest = p.live(); c.stages != nil {
+		p.stages, p.largest = c.stages, c.largest
+	}
 	if c.turns.Len() > 0 {
 		p.keepFrom, p.keepOffset = c.turns.Nth(0).commit, c.turns.Nth(0).offset
 	}
@@ -195,14 +202,19 @@ func (c *carrier) addToPass(payload []byte) (_ []byte, more bool) {
 	if c.file.openBytes < passStep {
 		least, more = max(least, c.limits.CarryBytes), true
 	}
-	for done := 0; c.passing() && len(payload) < most && (done < least || c.underWay.commit != 0); {
+	if order := c.file.order; order.step > 0 {
+		if least = min(least, order.step); int64(c.file.openBytes) >= order.stride {
+			least, more = 0, false
+		}
+	}
+	for done := 0; c.passing() && len(payload) < most && (done < least && c.hasItsTurn() || c.underWay.commit != 0); {
 		before := len(payload)
 		c.credit = c.limits.CarryBytes
 		payload = c.goOn(payload, c.turns.Nth(0).slot)
 		done += len(payload) - before
 	}
 	c.credit = 0
-	return payload, more && c.passing()
+	return payload, more && c.passing() && (c.hasItsTurn() || c.underWay.commit != 0)
 }
 
 // behind reports whether some slot needs a commit before the watermark.
@@ -324,5 +336,5 @@ func (c *carrier) forgetYielded() {
 			c.turns.Push(t)
 		}
 	}
-	c.underWay = mark{}
+	c.underWay, c.stages = mark{}, nil
 }

@@ -178,6 +178,7 @@ func (d *Disk) Flush() (more bool) {
 	records := &d.node.Output.Records
 	p := piece{fresh: len(*records), urgent: d.carrier.shrinking || d.carrier.passing()}
 	p.records, more = d.carrier.add(*records)
+	d.carrier.survey(len(p.records) > 0)
 	p.part = d.carrier.part()
 	if d.carrier.passing() {
 		d.clock.TickBy(d.clock.Awake + timing.BusyTick)

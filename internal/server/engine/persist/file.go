@@ -78,7 +78,11 @@ type mark struct {
 }
 
 // holdings is what an engine holds, or all of them.
-type holdings struct{ slots, records, bytes, receiptBytes int64 }
+type holdings struct {
+	slots, records, bytes, receiptBytes int64
+	// largest bounds the turns that are under way at once, one in each engine.
+	largest int64
+}
 
 // part is an engine's interest in the file.
 type part struct {
@@ -87,6 +91,8 @@ type part struct {
 	keepFrom uint64
 	// keepOffset is the size of all commits before that one.
 	keepOffset int64
+	// stages is what its turns will write. Without them, it counts as having a single slot.
+	stages []stage
 }
 
 // needsNothing is the keepFrom of an engine without slots.
@@ -112,6 +118,7 @@ type view struct {
 	// room is how many new bytes the step may add. passUntil is zero unless a pass is under way.
 	room      int
 	passUntil uint64
+	order     order
 
 	written, earned int64
 	watermark       mark
@@ -161,10 +168,11 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	total := f.total()
+	f.foresee(total)
 	f.planPass(total)
 	v := view{
 		open: f.number, stored: f.number - 1, full: f.full, brim: f.brim(total),
-		room: f.grant(engine, total), passUntil: f.pass.until,
+		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total),
 		written: f.written, earned: f.earned, watermark: f.watermark, total: total,
 	}
 	if f.storing {
@@ -185,7 +193,7 @@ func (f *File) appendReading(dst []byte) []byte {
 
 func (f *File) total() (sum holdings) {
 	for _, p := range f.parts {
-		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes, sum.receiptBytes + p.receiptBytes}
+		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes, sum.receiptBytes + p.receiptBytes, sum.largest + p.largest}
 	}
 	return sum
 }

@@ -6,14 +6,14 @@ import "math"
 // back, and no old commit is freed before its states have been written again. So a file that ran
 // out would stay so, whatever was deleted.
 //
-// The rule is that there is always room to write all live data once more. Engines take no more
-// records than that allows. Before they run short, the file makes a pass: every slot has its turn
-// without waiting for writes, which frees all earlier commits. Live data stops growing while it
-// still fits twice, so after a pass there is room for records again.
+// The rule is that there is always room for a pass: every slot has its turn without waiting for
+// writes, which frees all earlier commits. Engines take no more records than that allows, and before
+// they run short, the file makes one. Live data stops growing while it still fits beside the
+// headroom that a pass needs, so after a pass there is room for records again.
 
 const (
 	// recordCost is the room that a new byte can take: itself, what is carried beside it, and a
-	// byte more of live data.
+	// byte more of headroom.
 	recordCost = 3
 	// One part in cushionShare of the capacity is for what is not refused or not counted:
 	// promises, the record that passes a limit, and the error in the size of live data.
@@ -34,14 +34,20 @@ type room struct {
 	// kept is the oldest commit on disk, and keeping what it will be after the commit under way.
 	kept, keeping mark
 	pass          pass
+	// headroom is the most by which a pass that began now would add to the file, before that shrinks.
+	headroom int64
+	// excess is what the last pass left on disk beyond the size at which live data is reckoned.
+	excess int64
 }
 
 // pass writes again all that lies before a commit.
 type pass struct {
 	// until is that commit, or zero if there is no pass.
 	until uint64
-	// live and allowed are the live data and the allowance when it began. spent is the new bytes since.
-	live, allowed, spent int64
+	// total and allowed are the holdings and the allowance when it began. spent is the new bytes since.
+	total          holdings
+	allowed, spent int64
+	ended          bool
 }
 
 // SetCapacity says how many bytes of commits the disk has room for, those that are kept included.
@@ -66,20 +72,29 @@ type brim struct {
 func (f *File) brim(total holdings) brim {
 	share := f.capacity / receiptShare
 	return brim{
-		reached:         f.capacity > 0 && 5*total.live() >= 2*f.capacity,
+		reached:         f.capacity > 0 && 5*f.leastUse(total) >= 4*f.capacity,
 		invitesReceipts: total.receiptBytes <= share,
 		takesReceipts:   total.receiptBytes <= 2*share,
 	}
 }
 
-// slack is the room that is left once live data has been written again beside so many bytes.
-func (f *File) slack(used, live int64) int64 {
-	return f.capacity - f.capacity/cushionShare - max(used, live) - live
+// leastUse is the room that live data needs just after a pass, with the headroom for the next. That
+// is a second copy if one slot has it all, and little if it is spread.
+func (f *File) leastUse(total holdings) int64 {
+	return total.live() + min(total.live(), total.largest+f.excess+headroomStrides*f.stride())
+}
+
+// slack is the room that is left beside so many bytes.
+func (f *File) slack(used int64) int64 { return f.capacity - f.capacity/cushionShare - used }
+
+// slackInPass is the least room that a pass would leave if it began now.
+func (f *File) slackInPass(total holdings) int64 {
+	return f.slack(max(f.used(), total.live()) + f.headroom)
 }
 
 // allowanceBeforePass is how many new bytes leave room for a pass that begins now, and for the next.
 func (f *File) allowanceBeforePass(total holdings) int64 {
-	return max(f.slack(f.used(), total.live())/recordCost, f.capacity/leastShare, 1)
+	return max(f.slackInPass(total)/recordCost, f.capacity/leastShare, 1)
 }
 
 func (f *File) allowance(total holdings) int64 {
@@ -88,7 +103,7 @@ func (f *File) allowance(total holdings) int64 {
 		return f.allowanceBeforePass(total)
 	}
 	// A pass frees old commits as it goes, but what comes meanwhile stays until the next.
-	freed := min(f.slack(f.used(), total.live())/recordCost, f.slack(p.live, p.live)/recordCost-p.spent)
+	freed := min(f.slackInPass(total)/recordCost, f.slack(f.leastUse(p.total))/recordCost-p.spent)
 	return max(p.allowed-p.spent, freed)
 }
 
@@ -96,18 +111,25 @@ func (f *File) allowance(total holdings) int64 {
 // begins the turn of a very large slot again.
 func (f *File) passAbove(total holdings) int64 {
 	live, cushion := total.live(), f.capacity/cushionShare
-	return min(f.capacity/2, max(f.capacity-cushion-2*live, live+cushion))
+	return max(min(f.capacity/2, f.slack(2*live)), min(live+f.excess+cushion, f.slack(f.headroom+cushion)))
 }
 
 // planPass lets each pass run to its end. Another would gain nothing unless new bytes have come.
 func (f *File) planPass(total holdings) {
-	switch p := &f.pass; {
+	p := &f.pass
+	if p.until != 0 && f.kept.commit >= p.until && !p.ended {
+		p.ended, f.excess = true, max(f.used()-p.spent-max(p.total.live(), total.live()), 0)
+	}
+	switch {
 	case f.kept.commit < p.until:
 	case f.capacity == 0 || f.used() <= f.passAbove(total):
 		*p = pass{}
 	case p.until == 0 || p.spent > 0:
 		f.moveWatermark(0)
-		*p = pass{until: f.watermark.commit, live: total.live(), allowed: f.allowanceBeforePass(total)}
+		*p = pass{until: f.watermark.commit, total: total, allowed: f.allowanceBeforePass(total)}
+		if len(f.open) > 0 { // What the open commit has could not be freed if the turns went into it too.
+			p.until, f.due = f.number+1, true
+		}
 	}
 }
 
