@@ -11,3 +11,6 @@
 **Test.** `TestUpdateInDoubtHasTheOnlyIDThatCanApplyIt`, `TestUpdateThatRunsOutOfTimeHasAnID`, `TestAGrantInDoubtCanBeFinishedWithItsID`, `TestAGrantThatCannotBeRenewedIsReleased`, and a check in `TestOutcomeOfAWrite`.
 
 **What is left.** An `Update` is settled by `Resolve`, and not finished `WithID`: its function's result is gone with its caller.
+
+The godoc of `Resolve` also disagreed with the manual on whether outages count toward the retry window (the sixteenth contradiction). They do not: with a window of 4 s, ids were resolved after 15 s
+with all three nodes frozen, and with two. Only the godoc changed.

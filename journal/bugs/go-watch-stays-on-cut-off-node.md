@@ -15,3 +15,5 @@
 **What I rejected, and got wrong.** Counting only whole messages would cut off a large value on a narrow link for ever. So the clock stands still while one reply takes several reads. A fixed second also kept the Go client from watching at all when replies take 2 s, so it adds the trip that its `HELLO` took (`TestWatchOnASlowNetwork`).
 
 **Cost.** While a watched key has no majority anywhere, the client changes nodes every second, where it used to every three.
+
+**What is left.** By reading, the packages' subscribers keep the fixed second. Where every reply takes longer, they give errors and no states.

@@ -15,3 +15,5 @@
 **What I rejected, and got wrong.** Polling everywhere would be one mechanism, but costs 40 reads a second for each idle waiter.
 
 **Cost.** One more connection for a go-redis client while it waits. A Python waiter makes a connection whenever it finds the lease held.
+
+**What is left.** A caller's own `wait` is a blocking command in JavaScript and Python. It holds up that client's other commands, or takes a pooled connection, and so can delay a renewal.
