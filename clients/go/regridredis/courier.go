@@ -110,6 +110,9 @@ func (c *courier) prepare(calls []*call, p patience) error {
 	if calls[0].setsUp {
 		ready = c.link.connect
 	}
+	if calls[0].kind == flush {
+		c.link.checked = false // it has one try, so the node must answer first
+	}
 	if err := ready(p); err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ type grid struct {
 	settings Settings
 	// own are the addresses in the options. Only they are taken to be of one cluster with each other and with Settings.Nodes.
 	own      []string
-	cluster  bool
+	cluster  bool // whether a cluster client can be made from the options
 	dial     dialer
 	provider provider
 	timeout  time.Duration

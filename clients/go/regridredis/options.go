@@ -62,7 +62,7 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 		if o.MasterName != "" {
 			panic("regridredis: Sentinel is not supported, so leave MasterName empty")
 		}
-		o.Dialer = newGrid(o.Simple(), settings, o.Addrs, o.IsClusterMode || len(o.Addrs) > 1).dialConn
+		o.Dialer = newGrid(o.Simple(), settings, o.Addrs, true).dialConn
 	}
 	return &ours
 }

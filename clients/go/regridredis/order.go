@@ -29,7 +29,7 @@ func due(batch []*call) (calls []*call) {
 		case shut[c.key] || given && busy[c.key] || c.kind == write && reading[c.key]:
 			shut[c.key] = true
 		default:
-			if c.spareLane != 0 && !c.ordered() && small[like] {
+			if c.spareLane != 0 && !c.ordered() && small[like] && !reading[c.key] {
 				c.identify(c.spareLane)
 			}
 			calls = append(calls, c)

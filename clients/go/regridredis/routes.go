@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -54,7 +55,7 @@ func (g *grid) oneNode(own func(context.Context) ([]redis.ClusterSlot, error)) f
 		}
 		entry := g.entry("", addrs[rand.IntN(len(addrs))])
 		known := g.at(entry)
-		for _, addr := range addrs {
+		for _, addr := range slices.Concat(addrs, g.settings.Nodes) {
 			known.addSeed(addr)
 		}
 		return []redis.ClusterSlot{{End: lastSlot, Nodes: []redis.ClusterNode{{Addr: entry}}}}, nil

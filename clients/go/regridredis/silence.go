@@ -1,6 +1,9 @@
 package regridredis
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 // This file tells a node that is frozen from a network that is slow. The silent node is heard out until another has answered.
 
@@ -9,26 +12,29 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 	if !l.hedges {
 		return l.wire.receive(hold, p)
 	}
-	began, other, witness := time.Now(), l.newSpare(), l.newSpare()
+	held := time.Now().Add(hold)
+	if reply, err := l.wire.receive(min(hold, waitStep), p); !isSilence(err) {
+		return reply, err
+	}
+	other, witness := l.newSpare(), l.newSpare()
 	defer witness.drop()
-	for silences, wait := 0, min(hold, waitStep); ; wait = 0 {
-		reply, err := l.wire.receive(wait, p)
-		if !isSilence(err) || !time.Now().Before(p.deadline) {
+	for silences := 0; time.Now().Before(p.deadline); {
+		if time.Now().After(held) || !witness.vouches(l.addr, p) {
+			l.nodes.failed(l.addr)
+			if other.ready(p) == nil {
+				l.relief = other
+				break
+			}
+			other.leave()
+			if silences++; silences%2 == 0 {
+				p.silence *= 2
+			}
+		}
+		if reply, err := l.wire.receive(0, p); !isSilence(err) {
 			return reply, err
 		}
-		if time.Since(began) < hold && witness.vouches(l.addr, p) {
-			continue
-		}
-		l.nodes.failed(l.addr)
-		if other.ready(p) == nil {
-			l.relief = other
-			return "", err
-		}
-		other.leave()
-		if silences++; silences%2 == 0 {
-			p.silence *= 2
-		}
 	}
+	return "", os.ErrDeadlineExceeded
 }
 
 func (l *link) newSpare() *link {

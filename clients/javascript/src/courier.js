@@ -84,6 +84,7 @@ export class Courier {
   /** @param {Call[]} calls @param {number} patience */
   async #exchange(calls, patience) {
     const link = this.#link;
+    if (calls[0].kind === "flush") link.mistrust(); // it has one try, so the node must answer first
     await link.ready(patience, !calls[0].setsUp);
     if (this.#namedFor !== link.openings) {
       // Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.

@@ -55,7 +55,7 @@ export class Greeting {
 
   async #provide() {
     const { username, password } = (await this.#provider?.()) ?? {};
-    return password ? (username ? [username, password] : [password]).map(wordOf) : undefined;
+    return password ? (username ? [username, password] : [password]).map((word) => wordOf(String(word))) : undefined;
   }
 
   /** @returns {Promise<Command[]>} */

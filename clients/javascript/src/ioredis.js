@@ -1,6 +1,7 @@
 import net from "node:net";
 import tls from "node:tls";
 import { diversionOf, GRID, wrapMethod } from "./divert.js";
+import { codeOf } from "./errors.js";
 import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
@@ -89,6 +90,9 @@ function forCluster(options, grid, outer) {
   return { redisOptions, natMap: undefined, enableAutoPipelining: false };
 }
 
+/** At a 2, ioredis would send the command again. @param {(error: Error) => boolean | 1 | 2} own */
+const withoutRepeats = (own) => (/** @type {Error} */ error) => (codeOf(error.message) === "UNKNOWN" ? Boolean(own(error)) : own(error));
+
 /** @param {{ family?: number } | undefined} options */
 const familyOf = (options) => (diversionOf(options?.family) ?? options)?.family;
 
@@ -103,6 +107,8 @@ function connectorFor(grid, shared) {
     constructor(options) {
       if (options.path || options.sentinels) throw new TypeError("regrid-redis supports neither Unix sockets nor Sentinel");
       this.options = Object.assign(options, disarmed(options));
+      const { reconnectOnError } = options;
+      if (reconnectOnError) options.reconnectOnError = withoutRepeats(reconnectOnError);
       grid.at(`${options.host}:${options.port}`);
     }
 

@@ -177,6 +177,11 @@ export class Link {
     return this.receive(commands.length, patience);
   }
 
+  /** Has the next ready ask the node something. */
+  mistrust() {
+    this.#checked = false;
+  }
+
   worked() {
     if (this.#address) this.#nodes.answered(this.#address);
     this.#proven = true;

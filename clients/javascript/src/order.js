@@ -29,7 +29,7 @@ export function due(batch) {
     const waits = shut.has(key) || (given && busy.has(key)) || (kind === "write" && reading.has(key));
     if (waits || given) shut.add(key);
     if (waits) return false;
-    if (call.spareLane !== undefined && !call.ordered && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
+    if (call.spareLane !== undefined && !call.ordered && !reading.has(key) && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
     if (!call.ordered) reading.add(key);
     busy.add(key);
     return true;

@@ -31,6 +31,8 @@ export class Session {
   /** @type {Command[] | undefined} */
   #transaction;
   #watch = new Watch();
+  /** @type {Watch | undefined} */
+  #left;
 
   /**
    * @param {Nodes} nodes @param {Greeting} greeting @param {Estate} estate
@@ -50,8 +52,9 @@ export class Session {
     for (let value; (value = this.#input.next()); ) this.#commands.push({ command: wordsOf(value), arrived });
   }
 
+  /** Leaves any WATCH to the next connection, which may begin before this one has ended. */
   close() {
-    if (this.#watch.armed) this.#estate.left = this.#watch;
+    if (this.#watch.armed && this.#watch !== this.#left) this.#estate.left = this.#left = this.#watch;
   }
 
   get inTransaction() {

@@ -99,6 +99,7 @@ export class GridSocket extends Duplex {
   /** @param {() => void} done */
   _final(done) {
     this.#session.over = true;
+    this.#session.close();
     this.#schedule();
     done();
   }

@@ -27,8 +27,9 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     the cluster. Call it before other threads use the client.
     """
     if isinstance(client, redis.Redis):
-        refuse_unsafe(client.connection_pool, redis.Connection)
-        _divert(client, Nodes(timeout_of(timeout, client.connection_pool.connection_kwargs), nodes, discover))
+        pool = client.connection_pool
+        refuse_unsafe(pool, redis.Connection)
+        _divert(client, Nodes(timeout_of(timeout, pool.connection_kwargs), nodes, discover, pool))
     elif isinstance(client, redis.RedisCluster):
         manager: Any = client.nodes_manager
         known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover)

@@ -24,7 +24,7 @@ class Channel:
         self, home: Address, nodes: Nodes, watch: Watch, provider: Credentials | None, new_wire: Callable[[], Wire]
     ) -> None:
         greeting = Greeting(provider)
-        self._nodes = nodes
+        self._nodes = nodes = nodes.at(home)
         self._session = Session(home, nodes, greeting, watch)
         self._link, self._listening_link = (Link(home, nodes, greeting, new_wire) for _ in range(2))
         self._courier = Courier(self._link, nodes.timeout)

@@ -4,6 +4,7 @@ import re
 import time
 
 from ._call import Call
+from ._commands import Kind
 from ._errors import code_of
 from ._ids import Ids
 from ._link import Link, RefusedGreeting, patience_for, pause_after
@@ -74,6 +75,8 @@ class Courier:
 
     async def _exchange(self, calls: list[Call], patience: float) -> list[Call]:
         link = self._link
+        if calls[0].kind is Kind.FLUSH:
+            link.mistrust()  # it has one try, so the node must answer first
         await link.ready(patience, check=not calls[0].sets_up)
         if self._named_for != link.openings:
             # Copies of a process that are restored from one snapshot must connect anew, and must not share lanes.

@@ -181,6 +181,10 @@ class Link:
         await self.send(commands, patience)
         return [await self.receive(patience) for _ in commands]
 
+    def mistrust(self) -> None:
+        """Have the next ready ask the node something."""
+        self._checked = False
+
     def worked(self) -> None:
         if self.address:
             self._nodes.answered(self.address)

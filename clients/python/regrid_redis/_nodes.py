@@ -30,7 +30,7 @@ def _parse(address: str) -> Address:
 class Nodes:
     """Threads share it without a lock, which a fork could leave held. A race costs an attempt at most."""
 
-    def __init__(self, timeout: float, seeds: Iterable[str], discover: bool) -> None:
+    def __init__(self, timeout: float, seeds: Iterable[str], discover: bool, pool: Any = None) -> None:
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
         self.timeout = timeout
@@ -40,12 +40,20 @@ class Nodes:
         self.dial_time = 0.0  # how long the last dial took
         self.seeds = {_parse(seed) for seed in seeds}
         self._discover = discover
+        self._own = pool and (pool.connection_kwargs.get("host", "localhost"), int(pool.connection_kwargs.get("port", 6379)))
+        self._others: dict[Address, Nodes] = {}
         self._remap: Remap | None = None
         self._listed: set[Address] = set()
         self._listed_at = -math.inf
         self._reached: set[Address] = set()
         self._avoid_until: dict[Address, float] = {}
         self._cluster = b""
+
+    def at(self, address: Address) -> "Nodes":
+        """Return what is known of the cluster at an address. A copy of a pool's settings may name another than the original."""
+        if self.routed or address == self._own:
+            return self
+        return self._others.setdefault(address, Nodes(self.timeout, (), self._discover))
 
     def route(self, manager: Any) -> None:
         """Take over from a cluster client's manager of nodes. The node that it will be shown has its address mapped already."""

@@ -4,7 +4,7 @@ import asyncio
 import copy
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
 import redis.asyncio
@@ -31,7 +31,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         pool: Any = client.connection_pool
         _require_unused(pool._available_connections or pool._in_use_connections)
         refuse_unsafe(pool, redis.asyncio.Connection)
-        known = Nodes(timeout_of(timeout, pool.connection_kwargs), nodes, discover)
+        known = Nodes(timeout_of(timeout, pool.connection_kwargs), nodes, discover, pool)
         pool.connection_class = _diverted(pool.connection_class, known)
     elif isinstance(client, redis.asyncio.RedisCluster):
         manager = client.nodes_manager
@@ -100,6 +100,16 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         await channel.connect(self.socket_connect_timeout)
         stream: Any = _GridStream(channel)
         self._channel, self._reader, self._writer = channel, stream, stream
+        self._closer = self._close_with_loop(channel)
+        await anext(self._closer)
+
+    async def _close_with_loop(self, channel: Channel) -> AsyncIterator[None]:
+        """A loop finishes its generators as it ends. A cluster client whose first call is a transaction connects in a loop of its own."""
+        try:
+            yield
+        finally:
+            if channel is self._channel:
+                await self.disconnect(nowait=True)
 
     async def _dial(self, address: Address) -> _Streams:
         """Connect as the client's own class does, TLS included."""

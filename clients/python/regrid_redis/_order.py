@@ -29,7 +29,7 @@ def due(batch: list[Call]) -> list[Call]:
         elif key in shut or (call.given and key in busy) or (call.kind is Kind.WRITE and key in reading):
             shut.add(key)
         else:
-            if call.spare_lane is not None and not call.ordered and small.get((key, call.name)):
+            if call.spare_lane is not None and not call.ordered and key not in reading and small.get((key, call.name)):
                 call.identify(call.spare_lane)
             calls.append(call)
             busy.add(key)

@@ -222,6 +222,14 @@ test("each fault on its own", async (t) => {
     assert.equal(await copy.watch(key, key), "OK");
   });
 
+  await check("reconnectOnError does not send a write in doubt again", async (_, key, t) => {
+    const options = forIORedis.exactlyOnce({ reconnectOnError: () => 2 }, { timeout: 400 });
+    const { client } = onIORedis(t, new IORedis(rig.proxy, host, options).on("error", () => {}));
+    await new Promise((resolve) => client.once("ready", resolve));
+    await rig.cause("deafen");
+    await assert.rejects(client.incr(key), /UNKNOWN/);
+  });
+
   await check("a cluster client sees one node", async (_, key, t) => {
     const roots = rig.ports.map((port) => ({ host, port }));
     const { client } = onIORedis(t, new IORedis.Cluster(roots, forIORedis.exactlyOnce()));

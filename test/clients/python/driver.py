@@ -68,7 +68,13 @@ class Driven(redis.CredentialProvider):
 
     async def duplicate(self, request: Request, tell: Tell) -> None:
         await self.close()
-        await self.open(request, tell)
+        if self.cluster:
+            return await self.open(request, tell)
+        pool, (host, port) = self.client.connection_pool, split(request["addr"])
+        changes = {"host": host, "port": port, "password": request["password"], "credential_provider": None}
+        self.client = type(self.client)(
+            connection_pool=type(pool)(connection_class=pool.connection_class, **pool.connection_kwargs | changes)
+        )
 
     async def transact(self, request: Request, tell: Tell) -> bool:
         pipeline, self.committed = self.client.pipeline(transaction=True), asyncio.Event()

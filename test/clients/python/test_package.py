@@ -256,6 +256,16 @@ class EachFault(unittest.TestCase):
 
         self.assertCountEqual(asyncio.run(run()), [1, 2, 3, 4, 5])
 
+    def test_an_asyncio_cluster_may_begin_with_a_transaction(self) -> None:
+        async def run() -> list:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0]))
+            try:
+                return await client.pipeline(transaction=True).incr(self.key).execute()
+            finally:
+                await client.aclose()
+
+        self.assertEqual(asyncio.run(run()), [1])
+
     def test_other_commands_and_modes(self) -> None:
         self.assertIn(self.client.acl_whoami(), ("default", b"default"))
         self.assertRaisesRegex(TypeError, "Unix sockets", regrid_redis.exactly_once, redis.Redis(unix_socket_path="regrid.sock"))

@@ -17,7 +17,7 @@ func hiccup(s *scene) {
 	s.open(request{Timeout: brief.Milliseconds()})
 	release := make(chan struct{})
 	s.play(func(*proxy.Conn, proxy.Command) proxy.Action { return proxy.Action{Hold: release} })
-	time.AfterFunc(brief*5/4, func() { close(release) })
+	time.AfterFunc(brief*7/6, func() { close(release) })
 	answers := make([]<-chan []result, writes)
 	for i := range answers {
 		answers[i] = s.start(request{Op: "send", Commands: [][]string{s.add()}})
@@ -68,11 +68,19 @@ func lostGuard(s *scene) {
 
 func refusedWatch(s *scene) {
 	s.open(request{})
-	s.inTurn(proxy.Refuse("NOPERM no"))
-	s.want(s.next(s.start(request{Op: "transact"})), "refused")
-	s.play(nil)
-	s.want(s.next(s.start(request{Op: "transact", Unguarded: true})), "ok")
-	s.wantValue("1000")
+	for _, unguarded := range []bool{true, false} {
+		s.write("5")
+		s.inTurn(proxy.Refuse("NOPERM no"))
+		s.want(s.next(s.start(request{Op: "transact"})), "refused")
+		s.play(nil)
+		answers := s.start(request{Op: "transact", Unguarded: unguarded})
+		if !unguarded {
+			s.want(s.next(answers), "ok")
+			s.do(request{Op: "commit"})
+		}
+		s.want(s.next(answers), "ok")
+		s.wantValue("1000")
+	}
 }
 
 // In anySpelling a library that routes may find the key in some of the commands, and not in others.
@@ -127,6 +135,14 @@ func givenIDsStayOpen(s *scene) {
 // In flushOnce the proxy plays FLUSHALL, since other cases share the cluster.
 func flushOnce(s *scene) {
 	s.open(request{})
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("FLUSHALL") {
+			a.Answer = "+OK\r\n"
+		}
+		return a
+	})
+	s.cutAll()
+	s.do(request{Op: "send", Commands: [][]string{{"FLUSHALL"}}})
 	flushes := 0
 	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
 		if command.Is("FLUSHALL") {
