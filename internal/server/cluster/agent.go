@@ -52,6 +52,7 @@ type Agent struct {
 	surveys chan struct{} // one for each survey under way
 	news    chan struct{} // there is something to tell the neighbours
 	review  chan struct{} // the map may no longer describe this node
+	unsaved chan struct{} // the identity may have news for the disk
 	offers  chan offer
 	edits   chan edit
 }
@@ -68,6 +69,7 @@ func New(config Config, file *identity.File, node Node) *Agent {
 		surveys: make(chan struct{}, maxSurveys),
 		news:    make(chan struct{}, 1),
 		review:  make(chan struct{}, 1),
+		unsaved: make(chan struct{}, 1),
 		offers:  make(chan offer, maxOffers),
 		edits:   make(chan edit, clustermap.MaxNodes),
 	}
@@ -93,10 +95,20 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.retryIdentity, a.spellOutStrict} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.spellOutStrict} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	return group.Wait()
+	kept := make(chan struct{})
+	go func() {
+		defer close(kept)
+		a.keepIdentity(ctx)
+	}()
+	err := group.Wait()
+	select {
+	case <-kept:
+	case <-time.After(callTimeout): // A node that must stop does so even if its disk hangs.
+	}
+	return err
 }
 
 // ClusterID is zero while the node must have no links: before it has a map,
@@ -138,19 +150,18 @@ func (a *Agent) locate(id engine.NodeID) (clustermap.Node, bool) {
 // currentMap is nil until the node is part of a founded cluster.
 func (a *Agent) currentMap() *clustermap.Map { return a.file.Record().Map }
 
-// remember stores a change to the identity, and then passes it on to the core.
+// remember changes the identity, and then tells the core. News is stored in the background.
 func (a *Agent) remember(change func(*identity.Record) error) error {
 	a.advising.Lock()
 	defer a.advising.Unlock()
 	before := a.file.Record()
-	switch err := a.file.Update(change); {
+	switch err := a.file.Change(change); {
 	case errors.Is(err, errKnown):
 		return nil
-	case errors.Is(err, identity.ErrOnlyInMemory):
-		a.config.Log.Warn("cannot write the identity file", "error", err)
-	case err != nil:
+	case err != nil && !errors.Is(err, identity.ErrOnlyInMemory):
 		return err
 	}
+	wait.Signal(a.unsaved)
 	a.advise(before)
 	wait.Signal(a.review)
 	if before.Map != nil {
@@ -193,12 +204,15 @@ func (a *Agent) advise(before *identity.Record) {
 // adopt makes m the current map if it is newer, and spreads it. The first map
 // ties an unclaimed node to its cluster.
 func (a *Agent) adopt(m *clustermap.Map) error {
-	return a.remember(func(r *identity.Record) error {
+	return a.remember(func(r *identity.Record) (err error) {
 		if r.Cluster != 0 && r.Cluster != m.Cluster {
 			return errStranger
 		}
 		if !m.Revision().After(r.Map.Revision()) {
 			return errKnown
+		}
+		if m, err = m.AtLeast(r.Version()); err != nil {
+			return err
 		}
 		if addr := a.otherAddress(m); addr != "" && addr != a.otherAddress(r.Map) {
 			a.unvetted.Store(true)

@@ -151,6 +151,7 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	a.node.Do(func(core *shard.Set) { hot, err = slices.Clone(core.HotKeys()), nil })
 	report := tally.Report(hot)
 	a.node.Describe(report)
+	report.Finishing = a.file.Record().Finishing > m.Version()
 	_, report.Joining = a.contacts.unlisted(m)
 	return report, err
 }

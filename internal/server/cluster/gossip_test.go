@@ -44,6 +44,7 @@ func TestARevisionForLoadTravelsAsItsOverridesAndIsNotStored(t *testing.T) {
 		if !bytes.Equal(got.Bytes(), m.Bytes()) || !slices.Equal(got.Members(7), m.Members(7)) || !slices.Equal(got.Members(9), m.Members(9)) {
 			t.Fatalf("revision %d has arrived as another", m.Number)
 		}
+		must(t, behind.file.Flush())
 		file, err := identity.Load(behind.dir)
 		must(t, err)
 		return len(data), file.Record().Map.Number

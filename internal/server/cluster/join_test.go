@@ -28,6 +28,7 @@ type stage struct {
 
 	mu    sync.Mutex
 	core  *engine.Node
+	idle  *shard.Set // if set, it stands for every agent's core
 	now   time.Duration
 	ports map[string]string // of the peer addresses that can be reached
 }
@@ -59,7 +60,13 @@ func newStage(t *testing.T) *stage {
 	return s
 }
 
-func (s *stage) Do(func(*shard.Set)) {}
+func (s *stage) Do(f func(*shard.Set)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.idle != nil {
+		f(s.idle)
+	}
+}
 
 func (s *stage) Execute(_ context.Context, req *engine.Request) error {
 	s.mu.Lock()
@@ -87,7 +94,9 @@ func (s *stage) DialControl(ctx context.Context, addr string) (net.Conn, error) 
 	return new(net.Dialer).DialContext(ctx, "tcp", port)
 }
 
-func (*actor) Describe(*status.Report) {}
+func (p *actor) Describe(r *status.Report) {
+	r.Protocol, r.NewestProtocol = int(p.Version()), int(release.Current)
+}
 
 func (*actor) Effort() Effort { return Effort{} }
 
@@ -132,6 +141,7 @@ func (s *stage) setReachable(p *actor, reachable bool, callers ...*actor) {
 
 func (p *actor) copyOfDir() string {
 	dir := p.t.TempDir()
+	must(p.t, p.file.Flush())
 	must(p.t, os.CopyFS(dir, os.DirFS(p.dir)))
 	return dir
 }

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
-	"github.com/regrid/regrid/internal/wait"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // This file sees to it that what a node knows of its cluster is on its disk.
@@ -17,9 +18,13 @@ const storeTimeout = 10 * time.Second
 // storeEverywhere has every node store the current map, and names those that did not confirm it.
 func (a *Agent) storeEverywhere(ctx context.Context) (lacking []string) {
 	r := a.file.Record()
-	stored := storeCall.broadcast(ctx, a, storeTimeout, r.Map)
+	return unconfirmed(r, storeCall.broadcast(ctx, a, storeTimeout, r.Map))
+}
+
+// unconfirmed names the nodes that gave no answer, and are not lost.
+func unconfirmed(r *identity.Record, answers map[engine.NodeID]None) (lacking []string) {
 	for _, n := range r.Map.Nodes {
-		if _, ok := stored[n.ID]; !ok && !slices.Contains(r.Lost, n.ID) {
+		if _, ok := answers[n.ID]; !ok && !slices.Contains(r.Lost, n.ID) {
 			lacking = append(lacking, n.Name)
 		}
 	}
@@ -37,9 +42,21 @@ func (a *Agent) store(_ context.Context, m *clustermap.Map) (None, error) {
 	return None{}, a.file.Flush()
 }
 
-// retryIdentity writes what is only in memory, once the disk takes it.
-func (a *Agent) retryIdentity(ctx context.Context) {
-	for ok := true; ok; ok = wait.For(ctx, time.Second) {
-		a.file.Mend()
+// keepIdentity writes what is only in memory, as soon as the disk takes it.
+func (a *Agent) keepIdentity(ctx context.Context) {
+	for failing := false; ; {
+		last := ctx.Err() != nil
+		err := a.file.Mend()
+		if err != nil && !failing {
+			a.config.Log.Warn("cannot write the identity file", "error", err)
+		}
+		if failing = err != nil; last {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-a.unsaved:
+		case <-time.After(time.Second):
+		}
 	}
 }

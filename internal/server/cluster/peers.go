@@ -32,16 +32,17 @@ type None struct{}
 // Calls between nodes. Hello and gossip are for whoever has the address; the
 // others are for one node of one cluster.
 const (
-	gossipCall   control.Method[gossip, gossip]                  = "gossip"
-	joinCall     peerMethod[clustermap.Node, *clustermap.Map]    = "join"
-	reportCall   peerMethod[None, *status.Report]                = "report"
-	pulseCall    peerMethod[pulse, None]                         = "pulse"
-	loadCall     peerMethod[None, placement.Load]                = "load"
-	standInsCall peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
-	lostCall     peerMethod[[]engine.NodeID, None]               = "lost"
-	inspectCall  peerMethod[slotset.Set, inspection]             = "inspect"
-	allowCall    peerMethod[allowance, None]                     = "allow"
-	storeCall    peerMethod[*clustermap.Map, None]               = "store"
+	gossipCall    control.Method[gossip, gossip]                  = "gossip"
+	joinCall      peerMethod[clustermap.Node, *clustermap.Map]    = "join"
+	reportCall    peerMethod[None, *status.Report]                = "report"
+	pulseCall     peerMethod[pulse, None]                         = "pulse"
+	loadCall      peerMethod[None, placement.Load]                = "load"
+	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
+	lostCall      peerMethod[[]engine.NodeID, None]               = "lost"
+	finishingCall peerMethod[None, None]                          = "finishing"
+	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
+	allowCall     peerMethod[allowance, None]                     = "allow"
+	storeCall     peerMethod[*clustermap.Map, None]               = "store"
 )
 
 // errStranger answers a call that was meant for another node or cluster, which
@@ -57,7 +58,10 @@ func (a *Agent) peerHandlers() control.Handlers {
 	pulseCall.handle(a, h, a.board.post)
 	loadCall.handle(a, h, a.meter.answer)
 	standInsCall.handle(a, h, a.board.standIns)
-	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) { return None{}, a.learnLost(ids) })
+	lostCall.handle(a, h, func(_ context.Context, ids []engine.NodeID) (None, error) {
+		return None{}, errors.Join(a.learnLost(ids), a.file.Flush())
+	})
+	finishingCall.handle(a, h, a.finishing)
 	inspectCall.handle(a, h, a.answerInspection)
 	allowCall.handle(a, h, a.allow)
 	storeCall.handle(a, h, a.store)

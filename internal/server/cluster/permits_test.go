@@ -12,6 +12,7 @@ func TestTheRegisterDoesNotUndoARecoverysRevision(t *testing.T) {
 		s := newStage(t)
 		for range revisions {
 			must(t, s.steward.swapMap(t.Context(), func(d *clustermap.Editor) { d.Prefer(7, s.steward.self.ID) }))
+			must(t, s.steward.file.Flush())
 		}
 		s.steward = s.launch("steward", "steward:1", s.steward.copyOfDir())
 		newcomer := s.launch("newcomer", "newcomer:1", t.TempDir()).self

@@ -38,6 +38,8 @@ func TestRepairIsPacedAndHeldBackInAnOutage(t *testing.T) {
 		return s
 	}
 	calm := func(*status.Report) {}
+	hung := survey(10, func(r *status.Report) { r.Moving.Add(engine.Slots / 2) })
+	hung.Reports[m.Members(engine.Slots / 2)[0]].Disk.CommitSeconds = 60
 	for name, c := range map[string]struct {
 		survey status.Survey
 		want   []engine.NodeID
@@ -47,6 +49,7 @@ func TestRepairIsPacedAndHeldBackInAnOutage(t *testing.T) {
 		"a zone":                     {survey(66, calm), nil},
 		"a repair under way":         {survey(10, func(r *status.Report) { r.Moving.Add(engine.Slots / 2) }), nil},
 		"a move toward a dead node":  {survey(10, func(r *status.Report) { r.Moving.Add(1) }), []engine.NodeID{1, 2}},
+		"a move toward a hung disk":  {hung, []engine.NodeID{1, 2}},
 		"a slot without an owner":    {survey(10, func(r *status.Report) { r.Serving = r.Serving.Without(slotset.Of(9)) }), nil},
 	} {
 		if got := repairable(c.survey, []engine.NodeID{1, 2, 3}); !slices.Equal(got, c.want) {

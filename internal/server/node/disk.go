@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrid/regrid/internal/poll"
@@ -30,6 +31,8 @@ type nodeDisk struct {
 	workers *poll.Poller
 
 	changing sync.Mutex
+	// changeBegan is set during a change that is no commit, but holds commits up.
+	changeBegan atomic.Pointer[time.Time]
 
 	// mu guards when the latest commit began, and how long it took, which is zero while it is under way.
 	mu    sync.Mutex
@@ -117,6 +120,8 @@ func (d *nodeDisk) Replenish() {
 func (d *nodeDisk) change(do func() error) error {
 	d.changing.Lock()
 	defer d.unlock()
+	d.changeBegan.Store(new(time.Now()))
+	defer d.changeBegan.Store(nil)
 	return do()
 }
 
@@ -132,6 +137,9 @@ func (d *nodeDisk) report() status.Disk {
 	r.CommitSeconds = d.recentCommit().Seconds()
 	if !d.began.IsZero() && d.took == 0 {
 		r.CommitSeconds = max(time.Since(d.began), d.before).Seconds()
+	}
+	if began := d.changeBegan.Load(); began != nil {
+		r.CommitSeconds = max(r.CommitSeconds, time.Since(*began).Seconds())
 	}
 	return r
 }

@@ -19,5 +19,16 @@ func (c *Contents) Version() release.Version {
 	return 0
 }
 
+// AtLeast returns m, or if its version is lower, the next revision with that one. A revision
+// that has gone past the map's register may not know that an upgrade was finished.
+func (m *Map) AtLeast(version release.Version) (*Map, error) {
+	if m.Version() >= version {
+		return m, nil
+	}
+	d := m.Edit()
+	d.Format = formats[version]
+	return d.Finish()
+}
+
 // FinishUpgrade moves the cluster to release.Current, which shuts older releases out.
 func (d *Editor) FinishUpgrade() { d.Format = formats[release.Current] }

@@ -52,6 +52,8 @@ type Record struct {
 	Map *clustermap.Map `json:"map,omitempty"`
 	// Lost lists the disks that the operator has declared gone for good.
 	Lost []engine.NodeID `json:"lost,omitempty"`
+	// Finishing is the version to which an upgrade may have been finished, unknown to this node.
+	Finishing release.Version `json:"finishing,omitempty"`
 }
 
 // Version is what the node's cluster runs at. A node without one keeps to release.Oldest, since
@@ -70,9 +72,11 @@ func (r *Record) Sharded() bool { return r.Map != nil && r.Map.Sharded }
 type File struct {
 	dir     string
 	current atomic.Pointer[Record]
+	// changing comes before writing, and news does not wait for the latter: the disk may hang.
+	changing sync.Mutex
+	// unsaved says that the record has news for which no write has succeeded, or is under way.
+	unsaved atomic.Bool
 	writing sync.Mutex
-	// The rest is under that lock. unsaved says that a write has failed since the last that did not.
-	unsaved bool
 	halves  halves
 }
 
@@ -118,32 +122,48 @@ func (f *File) NodeID() engine.NodeID { return f.Record().Node }
 // Record returns what is on disk, or that with a newer map or more losses. The caller must not change it.
 func (f *File) Record() *Record { return f.current.Load() }
 
-// Update makes a change durable, and then visible. The function must replace,
+// Update is Change, and then Flush.
+func (f *File) Update(change func(*Record) error) error {
+	if err := f.Change(change); err != nil {
+		return err
+	}
+	if err := f.Flush(); err != nil {
+		return fmt.Errorf("%w: %w", ErrOnlyInMemory, err)
+	}
+	return nil
+}
+
+// Change makes a change durable, and then visible, unless it is only news. The function must replace,
 // not alter, what the record points to.
 //
-// A newer map or a loss takes effect even if the disk refuses it, since that is when nodes must
-// be added or given up. After a restart the node is then behind, as if it had been down. So
-// whoever promises that it is stored must call Flush.
+// A newer map or a loss takes effect at once, since a disk that is full or hangs is when nodes must
+// be added or given up. Until Flush or Mend has stored it, a restart leaves the node behind, as if it had been down.
 // A map that only has other overrides is seldom written: those follow the load of the
 // moment, and all nodes would sync at once for each.
-func (f *File) Update(change func(*Record) error) error {
-	f.writing.Lock()
-	defer f.writing.Unlock()
-	next := *f.Record()
+func (f *File) Change(change func(*Record) error) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	before := f.Record()
+	next := *before
 	if err := change(&next); err != nil {
 		return err
 	}
-	before := f.Record()
-	if before.Map != next.Map && onlyNewsDiffers(*before, next) && len(before.Lost) == len(next.Lost) && next.Map.MayBeForgotten(before.Map) {
+	news := onlyNewsDiffers(*before, next)
+	if news && next.Version() == before.Version() { // The data file's format must not get ahead of this one's.
 		f.current.Store(&next)
+		if before.Map == next.Map || len(before.Lost) != len(next.Lost) || !next.Map.MayBeForgotten(before.Map) {
+			f.unsaved.Store(true)
+		}
 		return nil
 	}
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	err := f.write(&next)
-	if err != nil && !onlyNewsDiffers(*before, next) {
+	if err != nil && !news {
 		return err
 	}
 	f.current.Store(&next)
-	if err != nil {
+	if f.unsaved.Store(err != nil); err != nil {
 		return fmt.Errorf("%w: %w", ErrOnlyInMemory, err)
 	}
 	return nil
@@ -159,20 +179,25 @@ func onlyNewsDiffers(before, after Record) bool {
 func (f *File) Flush() error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
-	if !f.unsaved {
+	if !f.unsaved.Swap(false) {
 		return nil
 	}
-	return f.write(f.Record())
+	err := f.write(f.Record())
+	if err != nil {
+		f.unsaved.Store(true)
+	}
+	return err
 }
 
-// Mend tries a write that has failed again, and gives room to a file from a release that took none.
-func (f *File) Mend() {
+// Mend is Flush, and also gives room to a file from a release that took none.
+func (f *File) Mend() error {
+	err := f.Flush()
 	f.writing.Lock()
 	defer f.writing.Unlock()
-	if f.unsaved || f.halves.size < leastRoom {
-		unsaved := f.unsaved
-		f.unsaved = f.write(f.Record()) != nil && unsaved
+	if err == nil && f.halves.size < leastRoom {
+		_ = f.write(f.Record()) // The record is stored already.
 	}
+	return err
 }
 
 func (f *File) write(record *Record) error {
@@ -180,16 +205,17 @@ func (f *File) write(record *Record) error {
 	if err == nil {
 		err = f.store(framed)
 	}
-	if f.unsaved = err != nil; f.unsaved {
+	if err != nil {
 		return fmt.Errorf("writing the identity file: %w", err)
 	}
 	return nil
 }
 
 // encode gives the file the format of its map, so that an older release does not take that for damage.
+// It also keeps that release from starting beside a map's register which it might not understand.
 func encode(record *Record) ([]byte, error) {
 	body, err := json.Marshal(record)
-	return frame(clustermap.FormatOf(record.Version()), body), err
+	return frame(clustermap.FormatOf(max(record.Version(), record.Finishing)), body), err
 }
 
 func frame(version int, body []byte) []byte {
@@ -213,7 +239,7 @@ func decodeCopy(framed []byte) (*Record, error) {
 	var version int
 	var sum uint64
 	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.HashSeed(body, uint64(version)) {
-		return nil, fmt.Errorf("%w: empty the directory and start the node again, and it will be refilled from the others", ErrDamaged)
+		return nil, fmt.Errorf("%w: start the node on an empty directory, to be refilled from the others, and keep this one until the cluster is healthy", ErrDamaged)
 	}
 	if first, last := clustermap.FormatOf(release.Oldest), clustermap.FormatOf(release.Current); version < first || version > last {
 		return nil, fmt.Errorf("the file has format %d, and this release reads %d to %d", version, first, last)

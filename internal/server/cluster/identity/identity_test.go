@@ -145,11 +145,11 @@ func TestWhatTheDiskRefusesCountsAndIsWrittenLater(t *testing.T) {
 	if err := f.Update(lose(5000)); !errors.Is(err, ErrOnlyInMemory) || len(f.Record().Lost) != 5000 {
 		t.Fatalf("%d losses count, with %v", len(f.Record().Lost), err)
 	}
-	if f.Mend(); f.Flush() == nil {
+	if f.Mend() == nil || f.Flush() == nil {
 		t.Error("it passes for stored")
 	}
 	allow()
-	if f.Mend(); len(mustLoad(t, dir).Record().Lost) != 5000 {
+	if f.Mend() != nil || len(mustLoad(t, dir).Record().Lost) != 5000 {
 		t.Error("it is never stored")
 	}
 }
@@ -160,7 +160,9 @@ func TestAFileWithoutRoomIsGivenSome(t *testing.T) {
 		t.Fatal(err)
 	}
 	f := mustLoad(t, dir)
-	f.Mend()
+	if err := f.Mend(); err != nil {
+		t.Fatal(err)
+	}
 	refuseNewFiles(t, dir)
 	if err := f.Update(lose(1)); err != nil || len(mustLoad(t, dir).Record().Lost) != 1 {
 		t.Errorf("the loss is not stored: %v", err)

@@ -26,6 +26,8 @@ type Report struct {
 	Disk           Disk        `json:"disk,omitzero"`
 	Memory         Memory      `json:"memory,omitzero"`
 	Credentials    Credentials `json:"credentials,omitzero"`
+	// Finishing says that an upgrade finish has begun here, so that the node cannot go back.
+	Finishing bool `json:"finishing,omitempty"`
 	// Shards is the number of engines over which all its slots are spread.
 	Shards int `json:"shards,omitempty"`
 	// SkewSeconds is how far its wall clock is ahead of the time that most of its neighbours keep.

@@ -82,6 +82,7 @@ type Node struct {
 	// The fields from Protocol to SkewSeconds are its own word.
 	Protocol       int         `json:"protocol,omitempty"`
 	NewestProtocol int         `json:"newestProtocol,omitempty"`
+	Finishing      bool        `json:"finishing,omitempty"`
 	Version        string      `json:"version,omitempty"`
 	Disk           Disk        `json:"disk,omitzero"`
 	Memory         Memory      `json:"memory,omitzero"`
@@ -198,7 +199,7 @@ func (s Survey) nodes() []Node {
 		line.DistanceMillis, line.Far = int(s.Map.Distances[n.ID]), far[n.ID] && !preferred[n.ID]
 		if r := s.Reports[n.ID]; r != nil {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
-			line.NewestProtocol = r.NewestProtocol
+			line.NewestProtocol, line.Finishing = r.NewestProtocol, r.Finishing
 			line.Memory, line.Credentials, line.Shards, line.SkewSeconds = r.Memory, r.Credentials, r.Shards, r.SkewSeconds
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)

@@ -59,11 +59,14 @@ func (s Survey) outOfStep() int {
 }
 
 // Settled reports whether every slot has an owner, and has moved as far as it can.
-// A move toward a node that does not answer cannot end until that node is taken out.
+// A move toward a node that does not answer, or cannot store, may not end until that node is taken out.
 func (s Survey) Settled() bool {
-	silent := func(id engine.NodeID) bool { return s.Reports[id] == nil }
+	unable := func(id engine.NodeID) bool {
+		r := s.Reports[id]
+		return r == nil || r.Disk.CommitSeconds >= stalledCommit
+	}
 	for slot := range s.moving().All() {
-		if !slices.ContainsFunc(s.Map.Members(slot), silent) {
+		if !slices.ContainsFunc(s.Map.Members(slot), unable) {
 			return false
 		}
 	}

@@ -8,7 +8,15 @@ import (
 	"github.com/regrid/regrid/internal/server/release"
 )
 
-const upgradeSteps = "Upgrade one node at a time, and wait in between: regrid status --wait 1m"
+const (
+	upgradeSteps = "Upgrade one node at a time, and wait in between: regrid status --wait 1m"
+	fullStop     = "Releases before 3 cannot run beside this one: stop every node, and then start all on the new release, with their disks."
+)
+
+// needsFullStop reports whether a node runs a release that does not name its protocol, or names too old a one.
+func (n Node) needsFullStop() bool {
+	return n.Answers && n.State != Joining && n.Protocol < int(release.Oldest)
+}
 
 // upgrading reports whether nodes of the previous release can still be in the cluster.
 func (s *Status) upgrading() bool { return s.Cluster != "" && s.Protocol < int(release.Current) }
@@ -32,6 +40,8 @@ func (s *Status) NotUpgraded() (old, silent []string) {
 func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 	old, silent := s.NotUpgraded()
 	switch {
+	case slices.ContainsFunc(s.Nodes, Node.needsFullStop):
+		return Problem{fmt.Sprintf("An older release still runs on %s.", list(old)), fullStop}, false
 	case len(old) > 0:
 		return Problem{fmt.Sprintf("The previous release still runs on %s.", list(old)), upgradeSteps}, false
 	case len(silent) > 0:
@@ -39,6 +49,15 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 			fmt.Sprintf("The upgrade is not finished, and the release of %s is not known.", list(silent)),
 			"Start each on the new release, or give it up: regrid node remove NAME",
 		}, false
+	}
+	var bound []string
+	for _, n := range s.Nodes {
+		if n.Finishing {
+			bound = append(bound, n.Name)
+		}
+	}
+	if len(bound) > 0 {
+		return Problem{fmt.Sprintf("A finish of the upgrade was cut short, and %s cannot go back.", list(bound)), "Run it again: regrid upgrade finish"}, true
 	}
 	return Problem{
 		"Every node runs the new release, and any can still go back.",
@@ -62,9 +81,14 @@ func (s *Status) FromOlderRelease() bool {
 
 // NoteOlderRelease adds the step that such a node cannot name.
 func (s *Status) NoteOlderRelease() {
-	if s.FromOlderRelease() {
-		s.Notes = append(s.Notes, Problem{"The node that answered runs an older release than this command.", upgradeSteps})
+	if !s.FromOlderRelease() {
+		return
 	}
+	steps := upgradeSteps
+	if slices.ContainsFunc(s.Nodes, Node.needsFullStop) {
+		steps = fullStop
+	}
+	s.Notes = append(s.Notes, Problem{"The node that answered runs an older release than this command.", steps})
 }
 
 // releaseCell is a cell of the nodes' table, which has the column only while it is of interest.

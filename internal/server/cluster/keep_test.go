@@ -1,0 +1,109 @@
+//go:build unix
+
+package cluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
+)
+
+func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
+	s := newStage(t)
+	path := filepath.Join(s.steward.dir, identity.FileName)
+	must(t, os.Remove(path))
+	must(t, syscall.Mkfifo(path, 0o600)) // To open it hangs, until it has a reader.
+	ctx, stop := context.WithCancel(t.Context())
+	var keeping sync.WaitGroup
+	keeping.Go(func() { s.steward.keepIdentity(ctx) })
+	thaw := sync.OnceFunc(func() {
+		reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		must(t, err)
+		must(t, os.Remove(path))
+		must(t, reader.Close())
+	})
+	defer keeping.Wait()
+	defer stop()
+	defer thaw()
+
+	for _, name := range []string{"first", "second"} {
+		newcomer := s.start(name, name+":1", t.TempDir())
+		must(t, newcomer.try())
+		s.expectHolder(newcomer)
+	}
+	must(t, s.steward.learnLost([]engine.NodeID{7}))
+
+	thaw()
+	stop()
+	keeping.Wait()
+	stored, err := identity.Load(s.steward.dir)
+	must(t, err)
+	if r := stored.Record(); len(r.Map.Nodes) != 3 || len(r.Lost) != 1 {
+		t.Errorf("the disk has %d nodes and %d losses", len(r.Map.Nodes), len(r.Lost))
+	}
+}
+
+// upgrading is a stage whose cluster runs at release 4.
+func upgrading(t *testing.T) *stage {
+	s := newStage(t)
+	s.idle = shard.New(shard.Config{Engine: engine.Config{ID: 2, Incarnation: 1, Run: 1}})
+	d := s.steward.currentMap().Edit()
+	d.Format = clustermap.FormatOf(release.V4)
+	m, err := d.Finish()
+	must(t, err)
+	must(t, s.steward.file.Update(func(r *identity.Record) error { r.Map = m; return nil }))
+	return s
+}
+
+// A recover goes past the map's register, so it may overtake a finish that it has not heard of.
+func TestALaterMapDoesNotLowerTheVersion(t *testing.T) {
+	s := upgrading(t)
+	recovering := s.steward.currentMap().Edit()
+	must(t, s.steward.edit(t.Context(), func(d *clustermap.Editor) error { d.FinishUpgrade(); return nil }))
+	must(t, recovering.Join(clustermap.Node{ID: 7, Name: "n", ClientAddr: "a:1", PeerAddr: "a:2"}, clustermap.Node{}))
+	overtaking, err := recovering.Overtake()
+	must(t, err)
+	must(t, s.steward.adopt(overtaking))
+	if m := s.steward.currentMap(); m.Version() != release.Current || len(m.Nodes) != 2 || !m.Revision().After(overtaking.Revision()) {
+		t.Errorf("revision %d has version %d and %d nodes", m.Number, m.Version(), len(m.Nodes))
+	}
+}
+
+// The register would hold a map that a node which has gone back can neither read nor replace.
+func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
+	s := upgrading(t)
+	other := s.start("n", "other:1", t.TempDir())
+	must(t, other.try())
+	must(t, other.file.Flush())
+	must(t, os.RemoveAll(other.dir))
+	if _, err := s.steward.finishUpgrade(t.Context(), None{}); err == nil || !strings.Contains(err.Error(), "n did not") {
+		t.Errorf("got %v", err)
+	}
+	if version := s.stewardsMap().Version(); version != release.V4 {
+		t.Fatalf("the register has version %d", version)
+	}
+	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 3 ") {
+		t.Errorf("an older release would start on %.20q (%v)", stored, err)
+	}
+	st, err := s.steward.Status(t.Context())
+	must(t, err)
+	if step, _ := st.NextUpgradeStep(); !strings.Contains(step.What, "steward cannot go back") {
+		t.Errorf("status says %q", step)
+	}
+
+	must(t, os.Mkdir(other.dir, 0o700))
+	_, err = s.steward.finishUpgrade(t.Context(), None{})
+	if err != nil || s.stewardsMap().Version() != release.Current {
+		t.Errorf("a second finish: %v", err)
+	}
+}
