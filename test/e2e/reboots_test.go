@@ -143,3 +143,36 @@ func TestDirectoriesThatWereAllMovedResume(t *testing.T) {
 	awaitNodes(t, grid, 3)
 	expectPlanted(t, grid.Nodes[1])
 }
+
+func TestResumeCountsADiskInDoubtOnlyIfToldTo(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	plant(t, grid.Nodes[0])
+	powerCut(t, grid)
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	must(t, os.Chmod(filepath.Join(grid.Nodes[0].Dir, store.DataFile), 0o600))
+	start(t, grid.Nodes[:2]...)
+	awaitProblem(t, grid, "regrid resume --accept-data-loss")
+	_, err := grid.Run(t.Context(), "resume")
+	for _, words := range []string{"do not resume without --accept-data-loss", "missing: n3", "in doubt: n1 (the data file may have"} {
+		if err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("resume should fail with %q, but gave %v", words, err)
+		}
+	}
+	operate(t, grid, "resume", "--accept-data-loss")
+	expectPlanted(t, grid.Nodes[1])
+}
+
+func TestFilesWhoseModeWasChangedServeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	plant(t, grid.Nodes[0])
+	must(t, grid.Stop())
+	removeMarkers(t, grid)
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	for _, node := range grid.Nodes {
+		must(t, os.Chmod(filepath.Join(node.Dir, store.DataFile), 0o600))
+	}
+	heal(t, grid)
+	expectPlanted(t, grid.Nodes[0])
+}

@@ -55,17 +55,19 @@ func (f *fault) needlessCommands() error {
 
 func (f *fault) resume() error { return f.grid.try(f.ctx, "resume") }
 
-// attend runs `regrid resume` whenever the status asks for it, until stop is called.
-func (g *grid) attend(ctx context.Context) (stop func() error) {
+// attend runs `regrid resume` whenever the status asks for it, until stop is called. It accepts disks in
+// doubt only if intact says that they have in fact lost nothing, as after a power cut.
+func (g *grid) attend(ctx context.Context, intact bool) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan error, 1)
 	go func() {
 		var err error
 		asks := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume") }
+		doubts := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume --accept-data-loss") }
 		for err == nil && wait.For(ctx, attendInterval) {
 			if st, _ := g.status(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
 				g.run.logf("the status asks for regrid resume")
-				err = g.try(ctx, "resume")
+				err = g.try(ctx, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
 			}
 		}
 		done <- err
@@ -119,7 +121,7 @@ func (f *fault) rebootAllButOne() error {
 	if f.PreviousBinary == "" {
 		return f.serveWithout(rest[:1])
 	}
-	stop := f.grid.attend(f.ctx) // They are strict, and outvote one old disk on the operator's word too.
+	stop := f.grid.attend(f.ctx, true) // They are strict, and outvote one old disk on the operator's word too.
 	return errors.Join(f.serveWithout(rest[:1]), stop())
 }
 
@@ -154,7 +156,7 @@ func (f *fault) rebootBareMajority() error {
 	if err := errors.Join(f.rebootAfterMissing(back[:f.tolerated()]), f.startAll(back)); err != nil {
 		return err
 	}
-	stop := f.grid.attend(f.ctx)
+	stop := f.grid.attend(f.ctx, true)
 	return errors.Join(f.serveWithout(down), stop())
 }
 

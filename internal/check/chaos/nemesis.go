@@ -81,7 +81,7 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) (er
 	attended, stopAttending := n.attendance(faults), func() error { return nil }
 	defer func() { err = errors.Join(err, stopAttending()) }()
 	if attended == throughout {
-		stopAttending = n.grid.attend(ctx)
+		stopAttending = n.grid.attend(ctx, !slices.ContainsFunc(faults, (*fault).mayLeaveDoubt))
 	}
 	if len(faults) == 0 {
 		time.Sleep(calmTime)
@@ -96,7 +96,7 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) (er
 		return err
 	}
 	if attended == atTheEnd {
-		stopAttending = n.grid.attend(ctx)
+		stopAttending = n.grid.attend(ctx, !slices.ContainsFunc(faults, (*fault).mayLeaveDoubt))
 	}
 	ended := time.Now()
 	if len(faults) == 1 && !faults[0].lifted.IsZero() {
@@ -149,6 +149,9 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 	}
 	return throughout
 }
+
+// mayLeaveDoubt reports whether its victim may lose data, and come back with no more than a doubt.
+func (f *fault) mayLeaveDoubt() bool { return f.has(hides) || f.name == "old-disk-in-place" }
 
 func (n *nemesis) alone(ctx context.Context) *fault {
 	if len(n.turns) == 0 {

@@ -91,25 +91,25 @@ func (w *world) move(m machine, target nodeSet) {
 func (w *world) strike(e event) {
 	switch m, l := e.at, w.machines[e.at]; e.kind {
 	case diskSnapshot:
-		w.snapshot = snapshot{l.id, l.disk}
+		w.snapshot = snapshot{l.id, l.disk, l.incarnation}
 	case crash:
 		w.restart(m, boot{id: l.id, incarnation: l.incarnation, disk: l.disk})
 	case reboot:
-		w.reboot(m, l.disk, false)
+		w.reboot(m, l.disk, l.incarnation, false)
 	case emptyDisk:
 		w.harm(m, false)
-		w.reboot(m, w.lib.diskOf(nil), false)
+		w.reboot(m, w.lib.diskOf(nil), 0, true)
 	case lostNode:
 		w.harm(m, false)
 		w.stop(m)
 		w.lost.add(l.id)
 	case oldDisk:
 		w.harm(m, !e.variant)
-		w.reboot(m, w.snapshot.disk, e.variant)
+		w.reboot(m, w.snapshot.disk, w.snapshot.ranAs, e.variant)
 		w.snapshot = snapshot{}
 	case diskCopy:
-		w.harm(m, true) // Once the copy is trusted, the original is an old disk that nothing reveals.
+		w.harm(m, !e.variant) // Once a copy is trusted, its original is an old disk. Only another line reveals that.
 		spare := machine(w.lib.bounds.nodes() + int(w.used[copies]) - 1)
-		w.machines[spare] = w.lib.start(boot{l.id, firstIncarnation(spare), l.disk, e.variant})
+		w.machines[spare] = w.lib.start(boot{l.id, drawn(l.incarnation, e.variant, firstNumber(spare)), l.disk, e.variant})
 	}
 }

@@ -1,6 +1,9 @@
 package explore
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Bounds say how large the world is, and how often each thing may happen on one path through it.
 // The search starts with the slot founded, and served by node 1.
@@ -13,6 +16,8 @@ type Bounds struct {
 	Preemptions int  `default:"1" help:"Otherwise, how many events may come out of turn."`
 	SlowDisks   bool `help:"Make each sync an event, so that a crash can lose what was not synced."`
 	Assume      int  `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
+	AnySize     bool `help:"Let a move change the number of members, down to one."`
+	Doubts      bool `help:"Have an old disk that is revealed be only in doubt."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
 	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`
@@ -44,6 +49,9 @@ const (
 func (b *Bounds) Validate() error {
 	if b.Members < 1 || b.Spares < 0 || b.Copies < 0 || b.nodes()+b.Copies > maxMachines {
 		return fmt.Errorf("there must be a member, and at most %d members, spares and copies", maxMachines)
+	}
+	if b.Doubts && b.Crashes+b.Reboots+b.Copies > 0 {
+		return errors.New("doubts do not last through crashes, reboots or copies here")
 	}
 	for _, limit := range b.limits() {
 		if limit < 0 || limit > maxBound {

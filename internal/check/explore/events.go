@@ -181,7 +181,7 @@ func (x *lister) listOwner(m machine) {
 		}
 	}
 	for target := allNodes(b); target > 0 && l.mayMove && x.may[moves]; target-- {
-		if target.size() == b.Members && target != l.members && target&x.lost == 0 {
+		if (target.size() == b.Members || b.AnySize && target.size() < b.Members) && target != l.members && target&x.lost == 0 {
 			x.add(move, m, uint8(target), false)
 		}
 	}

@@ -18,6 +18,9 @@ var smallWorlds = map[string]Bounds{
 	"a removal":       {Preemptions: 1, Writes: 2, Tidyings: 3, Campaigns: 1, Cuts: 1, Strays: 1},
 	"a full disk":     {Full: 1, Writes: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a recovery":      {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
+	"an original":     {Campaigns: 2, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
+	"a smaller past":  {AnySize: true, Moves: 2, Writes: 1, Campaigns: 1, OldDisks: 1},
+	"a doubt":         {Doubts: true, Preemptions: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, OldDisks: 1},
 }
 
 func TestSmallWorlds(t *testing.T) {

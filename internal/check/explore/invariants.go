@@ -122,7 +122,7 @@ func (w *world) decided() bool {
 
 // harms are the nodes whose disks have lost something. None is ever struck off.
 type harms struct {
-	// hidden have had an old disk that nothing revealed, or a copy beside them.
+	// hidden have had an old disk that nothing revealed, or such a copy beside them.
 	hidden, evident nodeSet
 }
 
@@ -130,7 +130,7 @@ type harms struct {
 func (h harms) bad() int { return (h.hidden | h.evident).size() }
 
 // harm notes a loss. The path is futile if nothing is promised after it: any number of evident
-// losses may only stop the slot, but with a hidden one, the bad disks must be a minority.
+// losses may only stop the slot, but with a hidden one, or one in doubt, the bad disks must be a minority.
 func (w *world) harm(m machine, hidden bool) {
 	l, b := w.machines[m], w.lib.bounds
 	switch {
@@ -139,7 +139,7 @@ func (w *world) harm(m machine, hidden bool) {
 	case l.holding.Held || l.holding.Voters == nil || w.placement.has(l.id): // A former member's disk is not the slot's.
 		w.evident.add(l.id)
 	}
-	if w.hidden != 0 && (w.hidden.size() > b.Assume || w.bad() > b.minority()) {
+	if (w.hidden != 0 || b.Doubts) && (w.hidden.size() > b.Assume || w.bad() > b.minority()) {
 		w.futile = true
 	}
 }

@@ -122,6 +122,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old boo
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
+	p.node.Replicas, p.node.InDoubt = b.Members, old && b.Doubts
 	for r := wire.NewReader(disk); r.Len() > 0; {
 		var record paxos.Record
 		record.Read(&r)
@@ -129,7 +130,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old boo
 		must(r.Err())
 		must(p.node.Restore(&record))
 	}
-	must(p.node.Start(old))
+	must(p.node.Start(old && !b.Doubts))
 	p.flush()
 	p.sync()
 	return p

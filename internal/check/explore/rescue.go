@@ -27,7 +27,7 @@ func (p *plan) permitFor(id quorum.NodeID) *paxos.Permit {
 
 // rescue surveys some machines, all at one moment, and has the real rules decide.
 func (w *world) rescue(decide func(rescue.Survey) rescue.Plan, answering machineSet) {
-	survey := rescue.Survey{Slots: theSlot, Answers: map[quorum.NodeID]rescue.Answer{}}
+	survey := rescue.Survey{Slots: theSlot, Answers: map[quorum.NodeID]rescue.Answer{}, Replicas: w.lib.bounds.Members}
 	survey.Placement = func(uint16) []quorum.NodeID { return w.placement.ids() }
 	silent, holders := allNodes(w.lib.bounds)&^w.lost, map[quorum.NodeID]*local{}
 	for m := range answering.all {

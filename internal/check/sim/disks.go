@@ -133,16 +133,12 @@ func (m *machine) restoreCopy() {
 	}
 }
 
-// overwriteFile writes a backup into the file that is there. If the node stopped soon after the
-// backup, only a pulse that is put back with it can show that.
+// overwriteFile writes a backup into the file that is there.
 func (m *machine) overwriteFile() {
 	b := pick(m.rng, m.backups...)
 	if m.mayImpair(m, m.now-b.at < changeShows || harm(m.profile.wrongClocks)) {
 		m.losePower()
 		m.file = b.file.Overwritten()
-		if at, _ := m.pulse.Changed(); at < m.clock.wall(b.at+changeShows).UnixNano() {
-			_ = m.pulse.Touch()
-		}
 	}
 }
 

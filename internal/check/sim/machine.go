@@ -92,7 +92,7 @@ func (m *machine) open() (*process, error) {
 	}
 	core := shard.New(shard.Config{Layout: m.layout(), Spread: m.spreads(m.id), Engine: engine.Config{
 		ID: m.id, Incarnation: s.Incarnation(), Run: s.Run(), Boot: m.bootID, Version: m.upgrade.versionAt(m.now, m.id),
-		Old: s.Old() != 0, Notes: m.notesOf(s), RetryWindow: m.profile.window, Limits: m.profile.limits,
+		Old: s.Notes().Old(), InDoubt: s.Doubt() != 0, Replicas: m.profile.replicas, Notes: m.notesOf(s), RetryWindow: m.profile.window, Limits: m.profile.limits,
 	}})
 	if err := m.load(s, core); err != nil {
 		return nil, err

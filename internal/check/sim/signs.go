@@ -34,9 +34,13 @@ func (p *process) tend() {
 	}
 }
 
-// clearSign notes that the disk lacks nothing once the node is trusted in all its slots.
+// clearSign heeds a sign once no slot counts on the disk's past, and ends it once the node is trusted in all its slots.
 func (p *process) clearSign() {
-	if p.dead || !p.store.MayBeOld() || !p.core.Durable() || p.stalls > 0 {
+	if p.dead || p.stalls > 0 || !p.store.MayBeOld() && p.store.Old() == 0 || !p.core.ShedItsPast() {
+		return
+	}
+	if p.store.MayBeOld() && p.store.Heed() != nil {
+		p.crash()
 		return
 	}
 	for slot, members := range p.placement {
@@ -44,15 +48,15 @@ func (p *process) clearSign() {
 			return
 		}
 	}
-	if p.store.ClearOld() != nil {
+	if p.store.Old() != 0 && p.store.ClearOld() != nil {
 		p.crash()
 	}
 }
 
 // landStalledWrites lets the kernel finish some of what a killed process had begun on a stalled disk. Those writes
-// are dated long after the process looked at the time. They may leave a sign in the previous format, or by a wrong clock.
+// are dated long after the process looked at the time. They may leave a sign by a wrong clock.
 func (p *process) landStalledWrites() {
-	if p.upgrade != (upgrade{}) || p.profile.wrongClocks {
+	if p.profile.wrongClocks {
 		return
 	}
 	p.file.Fault = fakedisk.FailAfter(int(p.commit.Number%4), fakedisk.ErrCrashed)

@@ -94,3 +94,41 @@ func TestAWriteThatStallsBeforeARebootCostsNoVote(t *testing.T) {
 		})
 	}
 }
+
+// The operator's word is true: no volume was reverted.
+func TestABlankSectorInTheLastCommitOfTwoDisksLosesNothing(t *testing.T) {
+	for _, setting := range []engine.Automatic{engine.Strict, engine.FourOfFive, engine.BareMajority} {
+		tellWith(t, 5, 1, automatic(setting), func(w *world) {
+			w.loseTwoOfThreeCopies(0, func(m *machine) {
+				m.file.Blank(m.file.LastWritten())
+				w.after(grace, func() {
+					w.profile.latency = oneWay
+					m.orderResume()
+				})
+			})
+		})
+	}
+}
+
+func TestTwoFilesThatAreOverwrittenJustAfterACrashLoseNothing(t *testing.T) {
+	tellWith(t, 5, 1, automatic(engine.BareMajority), func(w *world) {
+		w.loseTwoOfThreeCopies(0, func(m *machine) {
+			m.pulse = fakedisk.Pulse{Clock: m.file.Clock}
+			_ = m.pulse.Rewind() // It died within the lease of the copy.
+			w.runFor(2 * store.WriteLease)
+			m.file = m.backups[len(m.backups)-1].file.Overwritten()
+		})
+	})
+}
+
+func TestDisksInDoubtServeOnceAllAreBack(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		w.reboot()
+		w.runFor(2 * store.WriteLease)
+		for _, m := range w.machines {
+			m.file.Relabel()
+		}
+		w.reboot(w.machines...)
+		w.expectAfter(time.Second, history.OK)
+	})
+}

@@ -195,6 +195,7 @@ func (a *Agent) advise(before *identity.Record) {
 		}
 		if rebased {
 			core.SetRetryWindow(now.Map.RetryWindow)
+			core.SetReplicas(now.Map.Replicas)
 			core.SetAutomatic(now.Map.Automatic())
 			core.SetRoster(roster)
 		}

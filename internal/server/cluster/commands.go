@@ -26,7 +26,7 @@ const (
 	StatusCall        control.Method[None, *status.Status]     = "status"
 	RemoveCall        control.Method[Removal, []engine.NodeID] = "remove"
 	RecoverCall       control.Method[None, Recovery]           = "recover"
-	ResumeCall        control.Method[None, Recovery]           = "resume"
+	ResumeCall        control.Method[Resumption, Recovery]     = "resume"
 	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
 	ShardCall         control.Method[None, None]               = "shard"
@@ -96,6 +96,7 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 		survey = a.survey(ctx)
 	}
 	survey.Slow = a.findSlow(ctx, survey)
+	survey.Cases = a.dryRun(ctx, survey)
 	return survey.Status(), ctx.Err()
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,8 +10,10 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
@@ -37,6 +40,21 @@ type Recovery struct {
 	Emptied slotset.Set `json:"emptied"`
 	// Unconfirmed counts the nodes that did not say that they had done their part.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
+	// Cases says what resume found, and Nodes names those in them.
+	Cases []rescue.Case             `json:"cases,omitempty"`
+	Nodes map[engine.NodeID]Witness `json:"nodes,omitempty"`
+}
+
+// Witness is a node, and what it says against its data file.
+type Witness struct {
+	Name  string `json:"name"`
+	Doubt string `json:"doubt,omitempty"`
+}
+
+// Resumption is the operator's word that no volume was put back to an earlier state.
+type Resumption struct {
+	// AcceptDataLoss goes on with disks in doubt too.
+	AcceptDataLoss bool `json:"acceptDataLoss,omitempty"`
 }
 
 // inspection is one node's account of some slots.
@@ -69,17 +87,30 @@ func (a *Agent) confirmSlots(ctx context.Context) {
 	}
 }
 
-// resume takes the operator's word that no volume was put back to an earlier state.
-func (a *Agent) resume(ctx context.Context, _ None) (Recovery, error) {
+func (a *Agent) resume(ctx context.Context, word Resumption) (Recovery, error) {
 	if !a.Founded() {
 		return Recovery{}, errNotFounded
 	}
-	survey, err := a.inspectSteady(ctx, a.survey(ctx).Unserved())
+	state := a.survey(ctx)
+	survey, err := a.inspectSteady(ctx, state.Unserved())
 	if err != nil {
 		return Recovery{}, err
 	}
-	recovery := a.carryOut(ctx, survey.Resume())
-	a.config.Log.Warn("resumed slots on the operator's word", "resumed", recovery.Resumed.String(), "from_copies", recovery.Salvaged.String())
+	decide := survey.Resume
+	if word.AcceptDataLoss {
+		decide = survey.ResumeAtRisk
+	}
+	recovery := a.carryOut(ctx, decide())
+	recovery.Cases, recovery.Nodes = survey.Cases(), map[engine.NodeID]Witness{}
+	for _, n := range state.Map.Nodes {
+		witness := Witness{Name: n.Name}
+		if r := state.Reports[n.ID]; r != nil {
+			witness.Doubt = cmp.Or(r.Disk.Old, r.Disk.Doubt)
+		}
+		recovery.Nodes[n.ID] = witness
+	}
+	a.config.Log.Warn("resumed slots on the operator's word", "resumed", recovery.Resumed.String(), "from_copies", recovery.Salvaged.String(),
+		"accept_data_loss", word.AcceptDataLoss)
 	return recovery, nil
 }
 
@@ -146,8 +177,24 @@ func (a *Agent) inspectSteady(ctx context.Context, slots slotset.Set) (rescue.Su
 // inspect asks every node about some slots. It fails if one knows of nodes that were not asked.
 func (a *Agent) inspect(ctx context.Context, slots slotset.Set) (rescue.Survey, error) {
 	r := a.file.Record()
-	answers := inspectCall.broadcast(ctx, a, inspectTimeout, slots)
-	survey := rescue.Survey{Slots: slots, Answers: map[engine.NodeID]rescue.Answer{}, Placement: r.Map.Members}
+	return sumUp(ctx, r, slots, inspectCall.broadcast(ctx, a, inspectTimeout, slots))
+}
+
+// dryRun works out what the stalled slots need. It spares itself the wait for nodes that have just been silent.
+func (a *Agent) dryRun(ctx context.Context, state status.Survey) []rescue.Case {
+	r, slots := a.file.Record(), state.Stuck()
+	if slots.IsZero() {
+		return nil
+	}
+	survey, err := sumUp(ctx, r, slots, inspectCall.multicast(ctx, a, slices.Collect(maps.Keys(state.Reports)), inspectTimeout, slots))
+	if err != nil {
+		return nil
+	}
+	return survey.Cases()
+}
+
+func sumUp(ctx context.Context, r *identity.Record, slots slotset.Set, answers map[engine.NodeID]inspection) (rescue.Survey, error) {
+	survey := rescue.Survey{Slots: slots, Answers: map[engine.NodeID]rescue.Answer{}, Replicas: r.Map.Replicas, Placement: r.Map.Members}
 	for _, n := range r.Map.Nodes {
 		switch answer, answered := answers[n.ID]; {
 		case slices.Contains(r.Lost, n.ID):
@@ -163,7 +210,9 @@ func (a *Agent) inspect(ctx context.Context, slots slotset.Set) (rescue.Survey, 
 }
 
 func (a *Agent) answerInspection(_ context.Context, slots slotset.Set) (answer inspection, err error) {
-	answer.Revision = a.currentMap().Revision()
+	var own status.Report
+	a.node.Describe(&own)
+	answer.Revision, answer.Lacks = a.currentMap().Revision(), own.Disk.Old != "" && !own.Disk.Moved
 	for step := range slices.Chunk(slices.Collect(slots.All()), slotsInStep) {
 		ran := false
 		a.doGently(func(core *shard.Set) {
@@ -183,7 +232,7 @@ func (a *Agent) carryOut(ctx context.Context, plan rescue.Plan) Recovery {
 	confirmed := allowCall.callEach(ctx, a, slices.Collect(maps.Keys(plan.Permits)), allowTimeout, func(id engine.NodeID) allowance {
 		return allowance{r.Map, r.Lost, plan.Permits[id]}
 	})
-	return Recovery{plan.Resumed, plan.Salvaged, plan.Emptied, len(plan.Permits) - len(confirmed)}
+	return Recovery{Resumed: plan.Resumed, Salvaged: plan.Salvaged, Emptied: plan.Emptied, Unconfirmed: len(plan.Permits) - len(confirmed)}
 }
 
 func (a *Agent) allow(_ context.Context, in allowance) (None, error) {

@@ -53,6 +53,9 @@ const (
 	Strict, FourOfFive, BareMajority      = paxos.Strict, paxos.FourOfFive, paxos.BareMajority
 )
 
+// Small reports whether a slot's voters are too few to tell that their header is not from an old disk.
+func Small(voters, replicas int) bool { return quorum.Small(voters, replicas) }
+
 // DefaultLimits returns the limits of a Config that names none.
 func DefaultLimits() Limits { return limit.Default() }
 
@@ -84,6 +87,10 @@ type Config struct {
 	// Old says that the disk is known to be an old copy, or to have lost data. The node
 	// then counts in no takeover of a slot until it has been trusted in it again.
 	Old bool
+	// InDoubt says that it may have, though nothing proves it. No assumption then counts the node.
+	InDoubt bool
+	// Replicas is how many members the cluster gives a slot, or zero until SetReplicas.
+	Replicas int
 	// Notes may be nil, and then no peer can reveal that.
 	Notes Notes
 	// Version says what the node may send and store, until SetVersion. Zero means release.Current.

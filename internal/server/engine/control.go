@@ -43,6 +43,9 @@ func (n *Node) awaits(slot uint16) bool { return !n.cfg.Has(slot) && n.cfg.Home(
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }
 
+// SetReplicas says how many members the cluster gives a slot if it has the nodes.
+func (n *Node) SetReplicas(count int) { n.paxos.Replicas = count }
+
 // SetAutomatic says who serves unasked after reboots. Until then the node is strict.
 func (n *Node) SetAutomatic(a Automatic) { n.paxos.Automatic = a }
 

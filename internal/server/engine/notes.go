@@ -29,6 +29,9 @@ type noting struct {
 	old bool
 }
 
+// HasEarlierGrants reports whether some slot would count the disk for what it stored before this incarnation.
+func (n *Node) HasEarlierGrants() bool { return n.paxos.HasEarlierGrants() }
+
 func (n *Node) tickNotes() {
 	notes := n.cfg.Notes
 	if notes == nil {

@@ -66,6 +66,9 @@ func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data
 	default:
 		log.Warn(outOfDate, "sign", sign.String())
 	}
+	if doubt := d.disk.Doubt(); doubt != 0 && d.disk.Old() == 0 {
+		log.Warn("the data file is in doubt: plain regrid resume does not count this node until it has caught up", "doubt", doubt.String())
+	}
 	if d.disk.NoMarker != nil {
 		log.Warn("no marker: after any restart this node must be trusted anew", "error", d.disk.NoMarker)
 	}
@@ -96,6 +99,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
 		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
+		InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	}})
 	core.SetMemory(coreMemory(shares))
 	if err := loadCore(disk, core); err != nil {
@@ -113,10 +117,15 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	return nil
 }
 
-func (d *Data) onlyReplica() bool {
+func (d *Data) onlyReplica() bool { return d.replicas() == 1 }
+
+// replicas is zero for a node that has no cluster.
+func (d *Data) replicas() int {
 	record := d.identity.Record()
-	known := cmp.Or(record.Map, record.Founding)
-	return known != nil && known.Replicas == 1
+	if known := cmp.Or(record.Map, record.Founding); known != nil {
+		return known.Replicas
+	}
+	return 0
 }
 
 // retryWindow is needed from the start, since a slot may serve before the agent has run. Without a map, no receipt may go.

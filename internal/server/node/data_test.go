@@ -42,6 +42,7 @@ func TestALoadedCoreHasARetryWindow(t *testing.T) {
 			data = load()
 		}
 		t.Cleanup(func() { must(data.Close()) })
+		data.core.SetReplicas(1) // It is about to found its slots alone.
 		ask := &engine.Request{Kind: engine.Read, Key: []byte("uk"), Op: (&op.Op{Code: op.Get, Shape: op.FloorAndIDs}).Append(nil)}
 		for s := startSoloWith(t, data.core, id, nil); s.submit(ask) != engine.OK; {
 			s.awaitWrite(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
 
@@ -54,26 +55,32 @@ func (n *Node) tendDisk(ctx context.Context) error {
 
 const outOfDate = "the data file is out of date: this node has no vote until it has caught up"
 
-// clearOld notes that the data file lacks nothing, once the node has caught up.
+// clearOld lets go of what casts doubt on the data file's past, once no slot counts on that. A
+// sign is shown for longer, until the node has caught up.
 func (n *Node) clearOld(ctx context.Context) error {
-	for disk := n.data.disk; disk.MayBeOld(); {
-		old, pause := disk.Old() != 0, rebootedPoll
-		if old {
+	for disk := n.data.disk; disk.MayBeOld() || disk.Old() != 0; {
+		pause, shed := rebootedPoll, false
+		if disk.Old() != 0 || disk.Doubt() != 0 {
 			pause = trustPoll
 		}
 		if !wait.For(ctx, pause) {
 			return nil
 		}
-		if n.agent.CaughtUp(ctx) != nil {
+		if disk.MayBeOld() {
+			if n.driver.Do(func(core *shard.Set) { shed = core.ShedItsPast() }); !shed {
+				continue
+			}
+			if err := disk.change(disk.Heed); err != nil {
+				return fmt.Errorf("cannot note that the data file has no grant from its past: %w", err)
+			}
+		}
+		if disk.Old() == 0 || n.agent.CaughtUp(ctx) != nil {
 			continue
 		}
-		old = disk.Old() != 0
 		if err := disk.change(disk.ClearOld); err != nil {
 			return fmt.Errorf("cannot note that the data file is up to date: %w", err)
 		}
-		if old {
-			n.config.Cluster.Log.Info("the data file is up to date again")
-		}
+		n.config.Cluster.Log.Info("the data file is up to date again")
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 // it. One that is still trusted has forgotten nothing. Any other has restarted, and its
 // disk may be an old copy. A member that is lost, empty or shown to be old never
 // counts, because the header that names it may be long out of date, and its loss
-// would then hide the header that came next.
+// would then hide the header that came next. Nor does one that its copy has superseded.
 
 // basis is the kind of quorum that a campaign has. The real ones are in order of safety, the
 // safest first.
@@ -86,7 +86,7 @@ func (c *candidate) judge() basis {
 		return noQuorum
 	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit.Quorum):
 		return byAssumption
-	case !c.survives(s.node.oldDisksAssumed(), true):
+	case !c.survives(s.node.oldDisksAssumed()+c.inDoubt(), true):
 		return noQuorum
 	case !s.leeway.graceEnded:
 		return afterGrace
@@ -129,9 +129,26 @@ func (n *Node) oldDisksAssumed() int {
 	return quorum.MaxMembers
 }
 
+// inDoubt counts the electors that are taken for old, beside those that are assumed.
+func (c *candidate) inDoubt() (count int) {
+	for _, el := range c.electors {
+		if el.inDoubt {
+			count++
+		}
+	}
+	return count
+}
+
+// superseded reports whether the elector was trusted on another disk than the header names. That one
+// was named later, and may have stored writes in its place. Earlier releases draw a new line at
+// each reboot, so there this shows only while the elector can still quote its grant.
+func (c *candidate) superseded(m *quorum.Member, el *elector) bool {
+	return el.onceTrusted && m.InOtherLine() && el.grant.Less(m.Named) && (el.grant.Epoch != 0 || !c.slot.node.Upgrading)
+}
+
 // survives reports whether the once-trusted members that agree hold a majority of both
-// sets even if up to oldDisks of the restarted ones, and at most a minority of the
-// set, are old copies. Without withRestarted, only the trusted count.
+// sets even if up to oldDisks of the restarted ones, and at most quorum.OldDisks,
+// are old copies. Without withRestarted, only the trusted count.
 func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
 	for _, set := range [...]quorum.Roles{quorum.InOld, quorum.InNew} {
 		size, trusted, restarted := 0, 0, 0
@@ -142,14 +159,14 @@ func (c *candidate) survives(oldDisks int, withRestarted bool) bool {
 			}
 			size++
 			switch el := c.elector(m.Peer); {
-			case el == nil || !el.agrees || !el.onceTrusted:
+			case el == nil || !el.agrees || !el.onceTrusted || c.superseded(m, el):
 			case m.Trusts(el.grant):
 				trusted++
 			case withRestarted:
 				restarted++
 			}
 		}
-		if 2*(trusted+restarted-min(restarted, oldDisks, (size-1)/2)) <= size {
+		if 2*(trusted+restarted-min(restarted, oldDisks, quorum.OldDisks(size, c.slot.node.Replicas))) <= size {
 			return false
 		}
 	}
@@ -177,7 +194,7 @@ func (c *candidate) vouchedFor(voters []Voter) bool {
 	return c.header.Majority(func(m *quorum.Member) bool {
 		el := c.elector(m.Peer)
 		named := slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})
-		return el != nil && el.agrees && el.onceTrusted && (named || m.Trusts(el.grant))
+		return el != nil && el.agrees && el.onceTrusted && !c.superseded(m, el) && (named || m.Trusts(el.grant))
 	})
 }
 

@@ -51,10 +51,10 @@ type elector struct {
 	peer     *quorum.Peer
 	answered bool
 	// These are from its msg.Standing.
-	agrees, onceTrusted bool
-	grant               table.Ballot
-	copy                surveyedCopy
-	listing             delta.Listing
+	agrees, onceTrusted, inDoubt bool
+	grant                        table.Ballot
+	copy                         surveyedCopy
+	listing                      delta.Listing
 	// arrears is nil unless it lacks some register's latest state.
 	arrears *arrears
 }
@@ -191,7 +191,7 @@ func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
 
 func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	s := c.slot
-	el.answered, el.agrees, el.onceTrusted, el.grant = true, m.Agrees, m.OnceTrusted, m.Grant
+	el.answered, el.agrees, el.onceTrusted, el.inDoubt, el.grant = true, m.Agrees, m.OnceTrusted, m.InDoubt, m.Grant
 	s.highestPromise = max(s.highestPromise, m.Promise)
 	if len(m.Header) > 0 && c.headerBallot.Less(m.HeaderBallot) {
 		c.headerBallot = m.HeaderBallot

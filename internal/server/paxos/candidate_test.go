@@ -293,7 +293,7 @@ func TestAQuorumOfOnceTrustedMembersSurvivesItsOldDisks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	named, outcomes := table.Ballot{Epoch: 2, Seq: 2}, map[bool]int{}
 	for range 20_000 {
-		var c candidate
+		c := candidate{slot: &Slot{progress: progress{node: new(Node)}}}
 		var oldSet, newSet, trusted, restarted uint
 		for i := range 1 + random.IntN(7) {
 			p := &quorum.Peer{ID: quorum.NodeID(i + 1), Incarnation: 1}

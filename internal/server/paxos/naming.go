@@ -55,8 +55,8 @@ func (c *candidate) nameElectors() {
 	}
 }
 
-// namingHeader returns the header held, with each untrusted elector named afresh. After a
-// salvage its members are the nodes that had a copy.
+// namingHeader returns the header held, with each untrusted elector named afresh, but for one that
+// would then no longer show as superseded. After a salvage its members are the nodes that had a copy.
 func (c *candidate) namingHeader() quorum.Header {
 	h := c.slot.header.Clone()
 	if c.basis == bySalvage {
@@ -67,7 +67,7 @@ func (c *candidate) namingHeader() quorum.Header {
 	}
 	for i := range h.Members {
 		m := &h.Members[i]
-		if el := c.elector(m.Peer); el != nil && !m.Trusts(el.grant) {
+		if el := c.elector(m.Peer); el != nil && !m.Trusts(el.grant) && !c.superseded(m, el) {
 			m.Incarnation, m.Named = m.Peer.Incarnation, c.namingBallot()
 		}
 	}

@@ -52,7 +52,11 @@ type Node struct {
 	Elapsed table.Elapsed
 	// Automatic is the operator's standing word on old disks.
 	Automatic Automatic
-	// Upgrading says that members may run the previous release, which knows no patches.
+	// Replicas is how many members the cluster gives a slot if it has the nodes.
+	Replicas int
+	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.
+	InDoubt bool
+	// Upgrading says that members may run an earlier release. Such a one may know no patches, lines or doubts.
 	Upgrading bool
 
 	Output Output

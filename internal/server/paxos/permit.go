@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -25,7 +26,10 @@ type Holding struct {
 	// it, and OnceTrusted that it counts in a takeover.
 	Held, Whole bool
 	OnceTrusted bool `json:"Witness"` // as the previous release calls it
-	Serving     bool `json:",omitempty"`
+	// Trusted goes by the header held. InDoubt says that the disk may have lost something since its grant.
+	Serving, Trusted, InDoubt bool `json:",omitempty"`
+	// Lines has the line in which each of the Voters is named, or zero. It is empty before release.V5.
+	Lines [][]incarnation.Line `json:",omitempty"`
 }
 
 // Voter is one incarnation of a node.
@@ -75,11 +79,18 @@ func (s *Slot) Holding() Holding {
 	ballot, data := s.newestHeader()
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
-		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Voters: [][]quorum.NodeID{h.Voters(quorum.InOld)},
+		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
 		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
+	sets := []quorum.Roles{quorum.InOld}
 	if h.Joint() {
-		holding.Voters = append(holding.Voters, h.Voters(quorum.InNew))
+		sets = append(sets, quorum.InNew)
+	}
+	for _, set := range sets {
+		holding.Voters = append(holding.Voters, h.Voters(set))
+		if !s.node.Upgrading {
+			holding.Lines = append(holding.Lines, h.Lines(set))
+		}
 	}
 	return holding
 }
@@ -108,6 +119,8 @@ func (n *Node) Allow(p Permit) {
 		s.leeway.permit = &p
 	case p.Kind == Refound && !s.Held() && s.hard.promise < p.Epoch:
 		n.found(p.Slot, p.Epoch, members)
+		// Too few founders would pass for old disks from a smaller past.
+		s.leeway.permit = &Permit{Slot: p.Slot, Kind: Resume, Quorum: p.Quorum, Ballot: s.hard.floor}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/paxos/delta"
@@ -204,6 +205,11 @@ func (n *Node) DisownEarlierGrants() {
 		}
 	}
 }
+
+// HasEarlierGrants reports whether some slot would count the disk for what it stored before this incarnation.
+func (n *Node) HasEarlierGrants() bool { return slices.ContainsFunc(n.known, (*Slot).hasEarlierGrant) }
+
+func (s *Slot) inDoubt() bool { return s.node.InDoubt && s.hasEarlierGrant() }
 
 func (s *Slot) hasEarlierGrant() bool {
 	return s.OnceTrusted() && s.hard.grantee != s.node.self.Incarnation

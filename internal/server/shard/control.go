@@ -39,6 +39,9 @@ func (s *Set) SetRetryWindow(window time.Duration) {
 	s.each(func(e *engine.Node) { e.SetRetryWindow(window) })
 }
 
+// SetReplicas says how many members the cluster gives a slot.
+func (s *Set) SetReplicas(count int) { s.each(func(e *engine.Node) { e.SetReplicas(count) }) }
+
 // SetAutomatic says who serves unasked after reboots.
 func (s *Set) SetAutomatic(a engine.Automatic) { s.each(func(e *engine.Node) { e.SetAutomatic(a) }) }
 

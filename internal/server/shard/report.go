@@ -29,6 +29,12 @@ func (s *Set) Durable() bool {
 	return !slices.ContainsFunc(s.inUse(), func(e *engine.Node) bool { return !e.Durable() })
 }
 
+// ShedItsPast reports whether, even after a power cut, no slot would count the disk for what it stored
+// before this incarnation. It then no longer matters whether that was all there.
+func (s *Set) ShedItsPast() bool {
+	return s.Durable() && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)
+}
+
 // HotKeys returns the busiest registers of the last second, the busiest first.
 func (s *Set) HotKeys() (hot []engine.HotKey) {
 	for _, e := range s.inUse() {

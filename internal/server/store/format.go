@@ -103,11 +103,19 @@ type runRecord struct {
 	// writesUntil is a time after which the run did not change the file, in Unix nanoseconds.
 	writesUntil int64
 	sign        Sign
+	// These share the sign's word, of which builds before format 5 read only the sign, and blank the rest.
+	doubt Doubt
+	// heeded is a sign that is only shown.
+	heeded Sign
+	// seals says that the run left no blank sector where a checked commit could begin.
+	seals bool
 	// The last part is sealed apart too. Builds before format 4 leave zeros there.
 	// synced is a commit that was durable when the run record was written.
 	synced uint64
 	// base and held make up the file's position; see notes.go.
 	base, held uint64
+	// keepsPulse says that the record was read with that part, so that its run kept a pulse.
+	keepsPulse bool
 }
 
 func (s runRecord) encode(b []byte) {
@@ -118,7 +126,10 @@ func (s runRecord) encode(b []byte) {
 	le.PutUint64(rest, s.file.Inode)
 	le.PutUint64(rest[8:], uint64(s.file.Born))
 	le.PutUint64(rest[16:], uint64(s.writesUntil))
-	le.PutUint64(rest[24:], uint64(s.sign))
+	le.PutUint64(rest[24:], uint64(s.sign)|uint64(s.doubt)<<8|uint64(s.heeded)<<16)
+	if s.seals {
+		rest[27] = 1
+	}
 	seal(rest, runRecordOffset+runRecordSize)
 	last := b[runRecordSize+runRecordRestSize:][:runRecordLastSize]
 	le.PutUint64(last, s.synced)
@@ -128,7 +139,7 @@ func (s runRecord) encode(b []byte) {
 }
 
 func sealedOrBlank(record []byte, offset int64) bool {
-	return sealed(record, offset) || bytes.Count(record, []byte{0}) == len(record)
+	return sealed(record, offset) || allBlank(record)
 }
 
 // decodeRunRecord gives the zero run record, which matches no marker, for one that is not sound.
@@ -143,7 +154,11 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 		run:         le.Uint64(b[8:]),
 		file:        FileID{Inode: le.Uint64(rest), Born: int64(le.Uint64(rest[8:]))},
 		writesUntil: int64(le.Uint64(rest[16:])),
-		sign:        Sign(le.Uint64(rest[24:])),
+		sign:        Sign(rest[24]),
+		doubt:       Doubt(rest[25]),
+		heeded:      Sign(rest[26]),
+		seals:       rest[27] != 0,
+		keepsPulse:  sealed(last, runRecordOffset+runRecordSize+runRecordRestSize),
 		synced:      le.Uint64(last),
 		base:        le.Uint64(last[8:]),
 		held:        le.Uint64(last[16:]),

@@ -1,9 +1,13 @@
 package store
 
+import "github.com/regrid/regrid/internal/server/paxos/incarnation"
+
 // Mark is what a marker holds: the run that last used a node's id on this
 // machine, and the newest commit for which it may have vouched.
 type Mark struct {
 	Node, Run, Commit uint64
+	// Next is the run that is starting in Run's place, or zero.
+	Next uint64
 }
 
 // Marker is a note in memory that outlives the process but not the machine. A
@@ -26,15 +30,36 @@ func (noMarker) Write(Mark) error { return nil }
 func (noMarker) Advance(uint64)   {}
 func (noMarker) Delete()          {}
 
-// chooseRun keeps the incarnation only if the file is the very one that the
-// marker's run used, and has every commit for which that run may have vouched.
+// markerVouches reports whether the file is the very one that the marker's run used, and has
+// every commit for which that run may have vouched.
+func (s *Store) markerVouches() bool {
+	mark, run := s.marker.Read(), s.runRecord.run
+	return run != 0 && mark.Node == s.label.node && (mark.Run == run || mark.Next == run) && mark.Commit <= s.last
+}
+
+// chooseRun keeps the incarnation only if the marker vouches, and its line only if there is no sign.
 func (s *Store) chooseRun(random func() uint64) {
-	mark := s.marker.Read()
-	s.resumed = mark.Run != 0 && mark.Node == s.label.node && mark.Run == s.runRecord.run && mark.Commit <= s.last
 	if !s.resumed {
-		s.runRecord.incarnation = nonZero(random)
+		if s.runRecord.sign != 0 {
+			s.runRecord.incarnation = 0
+		}
+		s.runRecord.incarnation = incarnation.After(s.runRecord.incarnation, random())
 	}
-	s.runRecord.run = nonZero(random)
+	s.priorRun, s.runRecord.run = s.runRecord.run, nonZero(random)
+}
+
+// announceRun precedes every write of the run record, so that a kill before recordRun has ended
+// leaves a marker that vouches for either run. Neither makes a commit meanwhile.
+func (s *Store) announceRun() error {
+	if !s.resumed {
+		return nil
+	}
+	mark := s.marker.Read()
+	mark.Run, mark.Next = s.priorRun, s.runRecord.run
+	if err := s.marker.Write(mark); err != nil {
+		return s.fail(err)
+	}
+	return nil
 }
 
 // recordRun writes the run record. Its sync also covers what was just loaded, which

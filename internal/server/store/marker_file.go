@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,8 +17,9 @@ import (
 // DefaultMarkerDir is a tmpfs on Linux.
 const DefaultMarkerDir = "/dev/shm"
 
-// A marker file holds four words: the commit, the node, the run and the boot.
-const markerSize = 32
+// A marker file holds five words: the commit, the node, the run, the boot and the next run.
+// Earlier releases know only the first four.
+const markerSize = 40
 
 // fileMarker is a Marker in a mapped file. It is locked for as long as it is
 // open, so that a copy of a node cannot touch the marker of its live original.
@@ -44,7 +46,19 @@ func openMarker(parent, dataDir string, node uint64) (*fileMarker, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := takeRoom(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	return &fileMarker{file: file, boot: boot}, nil
+}
+
+// takeRoom fills the file up with zeros, so that a full tmpfs is a reason to go without a marker, and no failed write.
+func takeRoom(file *os.File) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err == nil && size < markerSize {
+		_, err = file.Write(make([]byte, markerSize-size))
+	}
+	return err
 }
 
 // checkApart refuses a place from which a marker could be copied or reverted
@@ -98,14 +112,14 @@ func (m *fileMarker) Read() Mark {
 	if _, err := m.file.ReadAt(b[:], 0); err != nil || le.Uint64(b[24:]) != m.boot {
 		return Mark{}
 	}
-	return Mark{Commit: le.Uint64(b[:]), Node: le.Uint64(b[8:]), Run: le.Uint64(b[16:])}
+	return Mark{Commit: le.Uint64(b[:]), Node: le.Uint64(b[8:]), Run: le.Uint64(b[16:]), Next: le.Uint64(b[32:])}
 }
 
 // Write goes through the file before mapping it, so that a full tmpfs is an
 // error here and not a signal in Advance.
 func (m *fileMarker) Write(mark Mark) error {
 	var b []byte
-	for _, word := range []uint64{mark.Commit, mark.Node, mark.Run, m.boot} {
+	for _, word := range []uint64{mark.Commit, mark.Node, mark.Run, m.boot, mark.Next} {
 		b = le.AppendUint64(b, word)
 	}
 	_, err := m.file.WriteAt(b, 0)

@@ -35,3 +35,20 @@ func TestAMappingThatIsLeftDoesNotLockTheMarker(t *testing.T) {
 		t.Errorf("the next run read %+v", got)
 	}
 }
+
+// A full tmpfs lets a file be made, and refuses its first byte.
+func TestAMarkerTakesItsRoomWhenItIsOpened(t *testing.T) {
+	memory, err := os.MkdirTemp(DefaultMarkerDir, "regrid-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(memory) })
+	marker, err := openMarker(memory, t.TempDir(), 7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer marker.Close()
+	if data, err := os.ReadFile(marker.file.Name()); err != nil || len(data) != markerSize || marker.Read() != (Mark{}) {
+		t.Errorf("it holds %x, with %v", data, err)
+	}
+}

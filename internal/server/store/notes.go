@@ -13,7 +13,7 @@ import (
 // in their run records' blocks. See journal/old-copies.md.
 //
 // A position rises by one with each commit. A file that no marker vouches for holds its position as
-// it was loaded, or new commits would soon hide what it lacks. Once the node has caught up, the
+// it was loaded, or new commits would soon hide what it lacks. Once no slot counts on its past, the
 // position leaps to the time of day in microseconds. No file makes commits that fast, so that is
 // above every note of its past, also at peers that are away. A wrong clock can cost only a false sign.
 
@@ -89,7 +89,7 @@ func (n *Notes) Contradict(position uint64) {
 	}
 }
 
-// Old reports whether the file is known to be an old copy.
+// Old reports whether the file is known to be an old copy, and may still have grants from before.
 func (n *Notes) Old() bool { return n.sign() != 0 }
 
 func (n *Notes) sign() Sign { return Sign(n.old.Load()) }
@@ -156,24 +156,37 @@ func (s *Store) position() uint64 {
 	return s.runRecord.base + s.last + 1
 }
 
-// MayBeOld reports that the file may lack commits, by a sign or because no marker has vouched for it.
+// MayBeOld reports that the file may lack commits, by a sign or because no marker has vouched for it,
+// and that Heed is still due.
 func (s *Store) MayBeOld() bool {
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
 	return s.notes.held || s.notes.Old()
 }
 
-// ClearOld durably notes that the file lacks nothing, once the node is trusted again in all of its slots.
-func (s *Store) ClearOld() error {
+// Heed durably notes that the file has no grant left from before this incarnation, so that whatever it
+// lacks can do no harm. A sign is still shown, but takes none of the later grants away.
+func (s *Store) Heed() error { return s.settle(s.Old()) }
+
+// ClearOld is Heed once the node is trusted again in all of its slots. It ends the sign too.
+func (s *Store) ClearOld() error { return s.settle(0) }
+
+func (s *Store) settle(shown Sign) error {
 	if s.failed != nil {
 		return s.failed
 	}
-	s.runRecord.sign, s.runRecord.held = 0, 0
+	s.runRecord.heeded, s.runRecord.sign, s.runRecord.doubt, s.runRecord.held = shown, 0, 0, 0
 	if err := s.leap(); err != nil {
 		return err
 	}
-	s.notes.publish(&s.runRecord)
+	s.publishSigns()
 	return nil
+}
+
+func (s *Store) publishSigns() {
+	s.heeded.Store(uint32(s.runRecord.heeded))
+	s.doubt.Store(uint32(s.runRecord.doubt))
+	s.notes.publish(&s.runRecord)
 }
 
 func (s *Store) leap() error {

@@ -1,6 +1,9 @@
 package store
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Sign is a reason to believe that a data file lacks commits that its node made.
 // Zero means that nothing shows it, which is no proof of the opposite.
@@ -14,7 +17,7 @@ const (
 	PeersKnowMore
 	// Copied means that the file is not the one that its run record was written to.
 	Copied
-	// Changed means that something touched the file after its node last did.
+	// Changed means that something wrote to the file after its node last did.
 	Changed
 	// Missing means that the file replaces one that had vanished.
 	Missing
@@ -33,6 +36,29 @@ var signTexts = map[Sign]string{
 
 func (s Sign) String() string { return signTexts[s] }
 
+// Doubt is a reason to fear that, which a sound file can show too. It erases nothing. It only keeps the
+// node from being counted on the assumption that few disks are old, or none.
+type Doubt uint8
+
+// The values are stored.
+const (
+	// Touched means that the file was changed late, as by chmod or cp -p, or by a write that stalled or failed.
+	Touched Doubt = iota + 1
+	// Unfinished means that a commit may have been torn by a power cut, or else damaged after it was acknowledged.
+	Unfinished
+)
+
+var doubtTexts = map[Doubt]string{
+	Touched:    "the data file may have been changed while the node was stopped",
+	Unfinished: "the data file may have lost its last commit",
+}
+
+func (d Doubt) String() string { return doubtTexts[d] }
+
+// FileTimes are those of a file's last change of any kind, and of its last write, in Unix nanoseconds. A
+// program can set the second back, but not the first.
+type FileTimes struct{ Changed, Written int64 }
+
 // FileID tells a file from its copies. Born is zero if the file system keeps no birth times.
 type FileID struct {
 	Inode uint64
@@ -44,7 +70,7 @@ type FileID struct {
 const WriteLease = 2 * time.Second
 
 // findSign looks at the file as it was found, before anything is written to it.
-func (s *Store) findSign(id FileID, changed int64) Sign {
+func (s *Store) findSign(id FileID, times FileTimes) Sign {
 	mark := s.marker.Read()
 	switch {
 	case s.runRecord.sign != 0 || s.resumed:
@@ -57,8 +83,21 @@ func (s *Store) findSign(id FileID, changed int64) Sign {
 		return 0
 	case s.runRecord.file != id:
 		return Copied
-	case changed > s.runRecord.writesUntil && !s.stoppedWithinLease():
+	case times.Written > s.runRecord.writesUntil && !s.stoppedWithinLease():
 		return Changed
+	}
+	return 0
+}
+
+// findDoubt does too.
+func (s *Store) findDoubt(times FileTimes) Doubt {
+	switch {
+	case s.runRecord.doubt != 0 || s.resumed:
+		return s.runRecord.doubt
+	case s.unfinished:
+		return Unfinished
+	case s.runRecord.writesUntil != 0 && times.Changed > s.runRecord.writesUntil:
+		return Touched
 	}
 	return 0
 }
@@ -72,8 +111,8 @@ func (s *Store) renewLease() error {
 }
 
 func (s *Store) changedLate() bool {
-	_, changed, err := s.file.Stat()
-	return err == nil && changed > s.runRecord.writesUntil
+	_, times, err := s.file.Stat()
+	return err == nil && times.Changed > s.runRecord.writesUntil
 }
 
 func (s *Store) leaseHolds() bool {
@@ -82,6 +121,9 @@ func (s *Store) leaseHolds() bool {
 }
 
 func (s *Store) writeRunRecord() error {
+	if err := s.rewindPulse(); err != nil {
+		return err
+	}
 	until := s.file.Now() + int64(WriteLease)
 	// After a step back of the clock, a power cut must not find the new lease beside an old change time.
 	if until < s.runRecord.writesUntil {
@@ -89,7 +131,7 @@ func (s *Store) writeRunRecord() error {
 			return s.fail(err)
 		}
 	}
-	s.runRecord.writesUntil = until
+	s.runRecord.writesUntil, s.runRecord.seals, s.runRecord.keepsPulse = until, true, true
 	if s.failed == nil { // Before that, the last commit may be only in a cache.
 		s.runRecord.synced = s.last
 	}
@@ -109,7 +151,10 @@ func (s *Store) syncRunRecord() error {
 
 // Old says why the file is known to be an old copy, if it is. A sign lasts,
 // through restarts, until ClearOld.
-func (s *Store) Old() Sign { return s.notes.sign() }
+func (s *Store) Old() Sign { return cmp.Or(s.notes.sign(), Sign(s.heeded.Load())) }
+
+// Doubt says why the file may be one, if it may. That lasts until Heed.
+func (s *Store) Doubt() Doubt { return Doubt(s.doubt.Load()) }
 
 // DamagedEnd reports that the newest commit may have been lost to damage, and not to a power cut.
 func (s *Store) DamagedEnd() bool { return s.damagedEnd && !s.resumed }
@@ -135,8 +180,8 @@ func (s *Store) tendRunRecord() error {
 	switch {
 	case s.runRecord.held == 0 && s.notes.Contradicted():
 		return s.leap()
-	case s.Old() != s.runRecord.sign:
-		s.runRecord.sign = s.Old()
+	case s.notes.sign() != s.runRecord.sign:
+		s.runRecord.sign = s.notes.sign()
 	case s.changedLate():
 		// A write was slow, or something else has touched the file, as a relabelling does.
 		// Had it written an old copy there, the run record's last commit would reveal that.

@@ -13,7 +13,11 @@ import (
 
 // clockedMachine has made a few commits. Its clock moves only by the returned function.
 func clockedMachine(t *testing.T) (m *machine, pass func(time.Duration)) {
-	m, now := newMachine(t, 1), int64(1000*time.Hour)
+	return clockedMachineAt(t, release.Current)
+}
+
+func clockedMachineAt(t *testing.T, format release.Version) (m *machine, pass func(time.Duration)) {
+	m, now := newMachineAt(t, 1, format), int64(1000*time.Hour)
 	m.file.Clock = func() int64 { return now }
 	m.pulse = &fakedisk.Pulse{Clock: m.file.Clock}
 	m.mustStart()

@@ -14,13 +14,16 @@ type stallingPulse struct {
 	m *machine
 }
 
-func (p stallingPulse) Touch() error {
+func (p stallingPulse) Touch() error  { return p.after(p.Pulse.Touch) }
+func (p stallingPulse) Rewind() error { return p.after(p.Pulse.Rewind) }
+
+func (p stallingPulse) after(change func() error) error {
 	if fault := p.m.file.Fault; fault != nil {
 		if err := fault(); err != nil {
 			return err
 		}
 	}
-	return p.Pulse.Touch()
+	return change()
 }
 
 // Each change of a node's life in turn waits for a minute, and the machine goes down at each of the next.

@@ -52,6 +52,7 @@ func (s *Store) readLabel(size int64, node uint64) error {
 	}
 	s.notes.decode(start[runRecordOffset:])
 	s.space.states = make([]extentState, (size-extentOffset)/s.space.extentSize)
+	s.ragged = size > s.space.offset(len(s.space.states))
 	if len(s.space.states) == 0 {
 		return damaged("it was cut to %d bytes", size)
 	}
@@ -117,24 +118,27 @@ func (s *Store) findLast() error {
 		}
 	}
 	// A missing piece of a commit would follow the piece before it, or else be an extent's head.
-	var whole, damagedInside, damagedBehind bool
+	var whole, damagedInside, damagedBehind, blankInside, blankBehind bool
 	next := cursor{number: newest.number}
 	for f, err := range s.scan(s.span(newest.number, newest.number), s.label.extentSize) {
 		if err != nil {
 			return err
 		}
 		if next.advance(f) && f.final() {
-			whole, damagedBehind = true, f.damagedNext
+			whole, damagedBehind, blankBehind = true, f.damagedNext, f.blankNext
 		}
 		if f.number == newest.number && f.damaged || f.number == newest.number-1 && f.final() && f.damagedNext {
 			damagedInside = true
 			s.space.unchecked[f.extent] = true
 		}
+		blankInside = blankInside || f.number == newest.number && f.blank || f.number == newest.number-1 && f.final() && f.blankNext
 	}
 	if whole {
 		s.last, s.keptFrom, s.damagedEnd = newest.number, newest.keepFrom, damagedBehind
+		s.unfinished = blankBehind && s.runRecord.seals
 	} else {
 		s.last, s.keptFrom, s.damagedEnd = newest.number-1, newest.priorKeepFrom, damagedInside
+		s.unfinished = blankInside || newest.layout == plain
 	}
 	return nil
 }
@@ -152,9 +156,12 @@ func (s *Store) checkHeadless() error {
 			}
 		}
 		s.space.unchecked[sc.extent] = !soundSectors(sc.buffer, s.space.offset(sc.extent))
-		if !blankSector(sc.buffer) {
-			s.damagedEnd, s.badHeads = true, append(s.badHeads, sc.extent)
+		if allBlank(sc.buffer) {
+			continue
 		}
+		s.badHeads = append(s.badHeads, sc.extent)
+		s.damagedEnd = s.damagedEnd || !blankSector(sc.buffer)
+		s.unfinished = s.unfinished || s.runRecord.seals
 	}
 	return nil
 }
@@ -222,8 +229,8 @@ func (s *Store) keep(f *fragment) {
 // The next commit has the same number, and must not meet them.
 func (s *Store) eraseTorn() error {
 	rest := min(s.label.extentSize-s.filled, BlockSize)
-	if s.damagedEnd {
-		// The sign must be on disk before its cause is gone.
+	if s.damagedEnd || s.unfinished {
+		// The sign or the doubt must be on disk before its cause is gone.
 		if err := s.syncRunRecord(); err != nil {
 			return err
 		}
@@ -233,8 +240,16 @@ func (s *Store) eraseTorn() error {
 		return err
 	}
 	if rest > 0 {
-		if err := s.blank(s.space.extend(s.last)+int64(s.filled), rest); err != nil {
+		offset := s.space.extend(s.last) + int64(s.filled)
+		s.layout.pad(s.buffer[:rest], offset)
+		if err := s.write(s.buffer[:rest], offset); err != nil {
 			return err
+		}
+		s.unwritten = s.layout == checked
+	}
+	if s.ragged { // Nothing has looked at that piece, and the file would grow over it as if it were blank.
+		if err := s.file.Truncate(s.space.offset(len(s.space.states))); err != nil {
+			return s.fail(err)
 		}
 	}
 	extents := s.badHeads
@@ -244,8 +259,11 @@ func (s *Store) eraseTorn() error {
 		}
 	}
 	for _, extent := range extents {
-		if err := s.blank(s.space.offset(extent), BlockSize); err != nil {
+		if err := s.blank(s.space.offset(extent), s.label.extentSize); err != nil {
 			return err
+		}
+		if s.space.unchecked[extent] = false; s.space.states[extent] == free {
+			s.space.states[extent] = unwritten
 		}
 	}
 	return nil

@@ -23,6 +23,8 @@ type fragment struct {
 	// damaged says that it is not intact, and has a sector that no write leaves. damagedNext
 	// says that such a sector follows it. Neither is known of a plain fragment.
 	damaged, damagedNext bool
+	// blank and blankNext say the same of a blank sector.
+	blank, blankNext bool
 }
 
 // scanned is what was found in the start of one extent, or in all of it.
@@ -102,6 +104,7 @@ func (s *Store) startScan(into *scanned, extent int) {
 func (s *Store) findFragments(sc *scanned) {
 	data, offset := sc.buffer, s.space.offset(sc.extent)
 	sound := func(from, to int) bool { return soundSectors(data[from:min(to, len(data))], offset+int64(from)) }
+	blank := func(from, to int) bool { return hasBlankSector(data[from:min(to, len(data))]) }
 	sc.fragments = sc.fragments[:0]
 	for at := 0; at < len(data); {
 		h, ok := decodeHeader(data[at:], &s.label, offset+int64(at))
@@ -115,6 +118,8 @@ func (s *Store) findFragments(sc *scanned) {
 			f.intact = xxh3.Hash(f.body) == h.bodySum
 			f.damaged = h.layout == checked && !f.intact && !sound(at, f.end)
 			f.damagedNext = h.layout == checked && !sound(f.end, f.end+sectorSize)
+			f.blank = h.layout == checked && !f.intact && blank(at, f.end)
+			f.blankNext = h.layout == checked && blank(f.end, f.end+sectorSize)
 		}
 		sc.fragments = append(sc.fragments, f)
 		at += BlockSize

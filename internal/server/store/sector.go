@@ -1,10 +1,16 @@
 package store
 
-import "hash/crc32"
+import (
+	"bytes"
+	"hash/crc32"
+)
 
 // A commit that fails its checksum was torn by a power cut, and never acknowledged, or else was
 // damaged since. A disk writes a sector whole or not at all. So if each sector has a checksum of
 // its own, a torn commit consists of sound sectors, old and new, and a damaged one does not.
+//
+// Only a blank sector may be either: one that a torn commit did not reach, or one that has been lost. It leaves a
+// Doubt. To keep that rare, padding has checksums too, and so has the block behind the newest commit.
 
 const (
 	sectorSize = 512
@@ -44,13 +50,18 @@ func (l layout) fill(out, body []byte, offset int64) {
 		clear(out[headerSize+copy(out[headerSize:], body):])
 		return
 	}
-	for from := headerSize; from > 0 || len(body) > 0; from = 0 {
+	for from := headerSize; len(out) > 0; from = 0 {
 		n := copy(out[from:sectorData], body)
 		clear(out[from+n : sectorData])
 		le.PutUint32(out[sectorData:], sectorSum(out, offset))
 		out, body, offset = out[sectorSize:], body[n:], offset+sectorSize
 	}
-	clear(out)
+}
+
+// pad fills out, which goes to that offset, with sectors that hold nothing.
+func (l layout) pad(out []byte, offset int64) {
+	clear(out[:headerSize])
+	l.fill(out, nil, offset)
 }
 
 // body returns that of the fragment which data starts with. It may put it together in scratch,
@@ -72,6 +83,17 @@ func sectorSum(sector []byte, offset int64) uint32 {
 }
 
 func blankSector(data []byte) bool { return [sectorSize]byte(data) == [sectorSize]byte{} }
+
+func hasBlankSector(data []byte) bool {
+	for ; len(data) > 0; data = data[sectorSize:] {
+		if blankSector(data) {
+			return true
+		}
+	}
+	return false
+}
+
+func allBlank(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
 
 // soundSectors reports whether each sector of data, which lies at that offset, is blank or
 // matches its checksum.

@@ -19,7 +19,7 @@ type extentState uint8
 const (
 	// hole may have no room on the disk behind it.
 	hole extentState = iota
-	// unwritten is free, and has room that was never written.
+	// unwritten is free, and has room that is blank.
 	unwritten
 	// free holds only commits that are no longer needed.
 	free

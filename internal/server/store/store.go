@@ -63,8 +63,7 @@ type File interface {
 	Free() (int64, error)
 	// Touch sets the time of the last change to the present, durably, which Sync need not do.
 	Touch() error
-	// Stat returns the file's identity, and when anything last changed it.
-	Stat() (id FileID, changed int64, err error)
+	Stat() (FileID, FileTimes, error)
 	// Now reads the clock by which changes are dated, in Unix nanoseconds.
 	Now() int64
 }
@@ -95,7 +94,7 @@ type Stats struct {
 	WrittenBytes, Commits uint64
 }
 
-// Store is an open data file. Full, Old, MayBeOld, Notes, SetLive, SetFormat and Stats may be called from any
+// Store is an open data file. Full, Old, Doubt, MayBeOld, Notes, SetLive, SetFormat and Stats may be called from any
 // goroutine, and the other methods from one at a time.
 type Store struct {
 	file      File
@@ -103,11 +102,16 @@ type Store struct {
 	marker    Marker
 	pulse     Pulse
 	runRecord runRecord
-	// resumed is set if the incarnation is that of the previous run.
-	resumed bool
+	// resumed is set if the incarnation is that of the previous run, which is then priorRun.
+	resumed  bool
+	priorRun uint64
 	// damagedEnd says that Open found damage where a commit after the last may have been.
 	damagedEnd bool
-	// heads, and the extents whose first sector is damaged, are what Open leaves for Load.
+	// unfinished says that it found what either damage or a power cut may have left there.
+	unfinished bool
+	// ragged says that the file ended in a piece of an extent.
+	ragged bool
+	// heads, and the extents that have something but no head, are what Open leaves for Load.
 	heads    []head
 	badHeads []int
 	notes    Notes
@@ -117,7 +121,7 @@ type Store struct {
 	last, keptFrom uint64
 	chain          uint64
 	space          space
-	// filled is how much of the newest extent is taken, and unwritten says that the rest has never been written.
+	// filled is how much of the newest extent is taken, and unwritten says that the rest may have blank sectors.
 	filled    int
 	unwritten bool
 	layout    layout
@@ -125,13 +129,15 @@ type Store struct {
 	failed    error
 	// unsynced says that something has been written since the last sync.
 	unsynced bool
-	begun    begun
+	// rewound says that the pulse waits for that sync.
+	rewound bool
+	begun   begun
 
-	full             atomic.Bool
-	format           atomic.Uint32
-	allocated, used  atomic.Int64
-	capacity         atomic.Int64
-	written, commits atomic.Uint64
+	full                  atomic.Bool
+	format, heeded, doubt atomic.Uint32
+	allocated, used       atomic.Int64
+	capacity              atomic.Int64
+	written, commits      atomic.Uint64
 }
 
 // Open finds the newest commit of a data file, or starts one if the file is
@@ -150,7 +156,7 @@ func Open(file File, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, changed, err := file.Stat()
+	id, times, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
@@ -167,13 +173,14 @@ func Open(file File, opts Options) (*Store, error) {
 	if s.last == 0 && s.runRecord.run == 0 { // the file is new, or a crash cut its making short
 		s.runRecord.sign = opts.IfEmpty
 	}
-	s.chooseRun(opts.Random)
-	s.runRecord.sign = s.findSign(id, changed)
+	s.resumed = s.markerVouches()
+	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, times), s.findDoubt(times)
 	s.runRecord.file = id
+	s.chooseRun(opts.Random)
 	if !s.resumed && s.runRecord.held == 0 {
 		s.runRecord.held = s.position()
 	}
-	s.notes.publish(&s.runRecord)
+	s.publishSigns()
 	return s, nil
 }
 
@@ -184,6 +191,9 @@ func Open(file File, opts Options) (*Store, error) {
 func (s *Store) Load(load func(payload []byte) error) error {
 	if err := s.loadKept(load); err != nil {
 		return s.distrust(err)
+	}
+	if err := s.announceRun(); err != nil {
+		return err
 	}
 	if err := s.beat(); err != nil {
 		return err
@@ -320,6 +330,8 @@ func (s *Store) writeFragment(h *header, rest []byte) error {
 		// The first write to allocated space changes the file's metadata, which slows the sync. Small commits
 		// pay for that once for the whole extent. Large ones would then write most bytes twice.
 		out, s.unwritten = s.buffer[:s.label.extentSize-s.filled], false
+	} else if s.unwritten && s.layout == checked { // Where the next commit will begin, no sector may be blank.
+		out = s.buffer[:min(len(out)+BlockSize, s.label.extentSize-s.filled)]
 	}
 	return s.write(out, s.layOut(out, h, body))
 }
@@ -350,6 +362,10 @@ func (s *Store) sync() error {
 	}
 	s.unsynced = false
 	s.space.synced()
+	if s.rewound {
+		s.rewound = false
+		return s.beat()
+	}
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (s *Store) prepareSectors(extent int) error {
 		s.space.unchecked[extent] = s.layout == plain
 		return nil
 	}
-	s.space.unchecked[extent] = false
+	s.space.unchecked[extent], s.unwritten = false, true
 	if err := s.blank(s.space.offset(extent), s.label.extentSize); err != nil {
 		return err
 	}

@@ -33,11 +33,11 @@ var (
 
 // Both the simulator and the search must catch these.
 var (
-	countLost = edit{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted:", `
+	countLost = edit{"paxos/basis.go", "case el == nil || !el.agrees || !el.onceTrusted ||", `
 			case m.Peer.Decommissioned && withRestarted:
 				restarted++
-			case el == nil || !el.agrees || !el.onceTrusted:`}
-	countEmpty   = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted:", " || !el.agrees:"}
+			case el == nil || !el.agrees || !el.onceTrusted ||`}
+	countEmpty   = edit{"paxos/basis.go", " || !el.agrees || !el.onceTrusted ||", " || !el.agrees ||"}
 	nameAlone    = edit{"paxos/naming.go", "el.answered = !h.Has(el.peer)", "el.answered = el.peer != s.node.self"}
 	recoverAlone = edit{"cluster/rescue/rescue.go", "p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})", `
 			for i := range quorum {
@@ -49,6 +49,15 @@ var anyIncarnation = []edit{
 	{"paxos/basis.go", " && el.peer.Incarnation == v.Incarnation", ""},
 	{"paxos/basis.go", "slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})", "true"},
 }
+
+var (
+	countSuperseded = []edit{
+		{"paxos/basis.go", "return el.onceTrusted && m.InOtherLine() &&", "return false &&"},
+		{"cluster/rescue/rescue.go", "; c.superseded(r) {", "; false {"},
+	}
+	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
+	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
+)
 
 var mistakes = []mistake{
 	{name: "a read without a confirm", aim: "--scenes --faults=link-reset", edits: []edit{
@@ -137,7 +146,7 @@ var mistakes = []mistake{
 		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},
 	}},
 	{name: "trusting a restarted node", aim: "--scenes --faults=old-disk", edits: []edit{
-		{"store/marker.go", "if !s.resumed {", "if s.runRecord.incarnation == 0 {"},
+		{"store/marker.go", "if !s.resumed {\n\t\tif", "if s.runRecord.incarnation == 0 {\n\t\tif"},
 	}},
 	{name: "distrust that is not on disk", aim: "--scenes --faults=old-disk,crash,wide-crash", edits: []edit{
 		{"store/old.go", "s.runRecord.encode(block)", `
@@ -159,7 +168,7 @@ var mistakes = []mistake{
 				next = cursor{number: f.number}
 			}
 			if f.number > s.last || !next.advance(f) {`},
-		{"store/marker.go", "s.resumed = mark.Run != 0", "s.resumed = false && mark.Run != 0"},
+		{"store/marker.go", "return run != 0 &&", "return false &&"},
 	}},
 	{name: "a grant before the header that names it is chosen", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
 		{"paxos/reconfigure.go", "(chosen || m.Named == l.electorsNamed)", "(chosen || true)"},
@@ -240,10 +249,12 @@ var mistakes = []mistake{
 		{"store/old.go", "case s.runRecord.file != id:", "case false:"},
 	}},
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
-		{"store/old.go", "case changed > s.runRecord.writesUntil && !s.stoppedWithinLease():", "case false:"},
+		{"store/old.go", "case times.Written > s.runRecord.writesUntil && !s.stoppedWithinLease():", "case false:"},
+		{"store/old.go", "return Touched", "return 0"},
 	}},
 	{name: "a pulse that excuses every late change", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
-		{"store/pulse.go", "exists && at <= s.runRecord.writesUntil &&", "exists && at != 0 &&"},
+		{"store/pulse.go", "exists && at <= s.runRecord.writesUntil &&", "exists && at >= 0 &&"},
+		{"store/old.go", "return Touched", "return 0"},
 	}},
 	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},
@@ -325,6 +336,36 @@ var mistakes = []mistake{
 	}},
 	{name: "a strict rule that ends with the grace", story: "TestTheStrictRuleSurvivesTwoHiddenOldDisks", edits: []edit{
 		{"paxos/basis.go", "\treturn quorum.MaxMembers\n", "\treturn 1\n"},
+	}},
+	{name: "a superseded original that counts", story: "TestASupersededOriginalNeverCountsAgain", edits: countSuperseded},
+	{name: "a superseded original that counts, by search", story: "TestSmallWorlds/an_original", in: explorer, edits: countSuperseded},
+	{name: "a copy in the line of its original", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{
+		{"store/marker.go", "if s.runRecord.sign != 0 {", "if false {"},
+	}},
+	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
+		{"paxos/reconfigure.go", "f.stored > 0 || !m.InOtherLine()", "true"},
+	}},
+	{name: "a superseded original that a takeover names", story: "TestATakeoverDoesNotName", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
+		{"paxos/naming.go", " && !c.superseded(m, el)", ""},
+	}},
+	{name: "a header from a smaller past", story: "TestASnapshotFromWhenTheSlotHadOneMember", edits: []edit{anySize}},
+	{name: "a header from a smaller past, by search", story: "TestSmallWorlds/a_smaller_past", in: explorer, edits: []edit{anySize}},
+	{name: "a permit for a header from a smaller past", story: "TestASnapshotFromWhenTheSlotHadOneMember", edits: []edit{
+		{"cluster/rescue/rescue.go", " && !s.small(c)", ""},
+	}},
+	{name: "a resume that counts a disk in doubt", story: "TestABlankSectorInTheLastCommit", edits: []edit{resumeDoubt}},
+	{name: "a resume that counts a disk in doubt, by search", story: "TestSmallWorlds/a_doubt", in: explorer, edits: []edit{resumeDoubt}},
+	{name: "an assumption that counts a disk in doubt", story: "TestABlankSectorInTheLastCommit", edits: []edit{
+		{"paxos/basis.go", "+c.inDoubt()", ""},
+	}},
+	{name: "a blank sector that passes for torn", story: "TestABlankSectorInTheLastCommit", edits: []edit{
+		{"store/old.go", "return Unfinished", "return 0"},
+	}},
+	{name: "a late write that leaves no doubt", story: "TestTwoFilesThatAreOverwritten", edits: []edit{
+		{"store/old.go", "return Touched", "return 0"},
+	}},
+	{name: "a sign that is heeded while grants are left", story: "TestPeersRevealTwoOldDisks", edits: []edit{
+		{"shard/report.go", " && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)", ""},
 	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},

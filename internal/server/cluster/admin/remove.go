@@ -50,12 +50,12 @@ func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *st
 // Recover lets slots that have lost their majority go on with what is left. It
 // calls report before it waits for them to serve, and returns as Remove does.
 func (c *Client) Recover(ctx context.Context, report func(cluster.Recovery)) (stuck *status.Status, err error) {
-	return c.rescue(ctx, cluster.RecoverCall, report)
+	return rescue(ctx, c, cluster.RecoverCall, cluster.None{}, report)
 }
 
-// Resume is like Recover, for slots of which a bare majority is back after reboots.
-func (c *Client) Resume(ctx context.Context, report func(cluster.Recovery)) (stuck *status.Status, err error) {
-	return c.rescue(ctx, cluster.ResumeCall, report)
+// Resume is like Recover, for slots of which a majority is back after reboots.
+func (c *Client) Resume(ctx context.Context, word cluster.Resumption, report func(cluster.Recovery)) (stuck *status.Status, err error) {
+	return rescue(ctx, c, cluster.ResumeCall, word, report)
 }
 
 // SetAutomatic says who serves unasked after reboots.
@@ -76,14 +76,14 @@ func set[T any](ctx context.Context, c *Client, setting control.Method[T, cluste
 	return err
 }
 
-func (c *Client) rescue(
-	ctx context.Context, call control.Method[cluster.None, cluster.Recovery], report func(cluster.Recovery),
+func rescue[T any](
+	ctx context.Context, c *Client, call control.Method[T, cluster.Recovery], word T, report func(cluster.Recovery),
 ) (stuck *status.Status, err error) {
 	addr, _, err := c.findNode(ctx)
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := call.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{})
+	recovery, err := call.Call(ctx, c.Target, addr, cluster.AdminTimeout, word)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -24,6 +25,8 @@ const (
 type Answer struct {
 	Incarnation uint64           `json:"incarnation"`
 	Holdings    []engine.Holding `json:"holdings"`
+	// Lacks says that the node's data file shows a loss, and not just that it is a copy.
+	Lacks bool `json:"lacks,omitempty"`
 }
 
 // Add notes what a core knows of some more slots.
@@ -42,6 +45,8 @@ type Survey struct {
 	Answers map[engine.NodeID]Answer
 	// Silent are the cluster's nodes that gave no answer, and are not declared lost.
 	Silent []engine.NodeID
+	// Replicas is how many members the cluster gives a slot if it has the nodes.
+	Replicas int
 	// Placement says where a slot should be.
 	Placement func(slot uint16) []engine.NodeID
 }
@@ -56,24 +61,39 @@ type Plan struct {
 
 // Confirm needs no operator. It lets a slot go on if most of its newest members were once
 // trusted and the rest are empty or lost: only a majority of bad disks can then lose a write.
-// Every node must have answered. Of the members that chose a newer header, all but a silent
-// one may be old disks.
 func (s Survey) Confirm() Plan {
 	return s.plan(func(p *Plan, c *copies) {
-		if len(s.Silent) == 0 && c.most(isOnceTrusted) {
+		if s.confirms(c) {
 			p.resume(c)
 		}
 	})
 }
 
-// Resume takes the operator's word that no disk is an old copy, so any majority of
-// once-trusted members will do. Disks that were copied whole have lost their grants. They are
+// confirms needs every node's answer. Of the members that chose a newer header, all but a silent one
+// may be old disks. A header from a smaller past comes with a map from then, which lacks nodes.
+func (s Survey) confirms(c *copies) bool {
+	return len(s.Silent) == 0 && c.most(isOnceTrusted) && !s.small(c)
+}
+
+func (s Survey) small(c *copies) bool {
+	return slices.ContainsFunc(c.newest.Voters, func(set []engine.NodeID) bool { return engine.Small(len(set), s.Replicas) })
+}
+
+// Resume takes the operator's word that no disk is an old copy, so any majority of once-trusted members
+// will do, but for those in doubt. Disks that were copied whole have lost their grants. They are
 // taken too, but only once every node has answered.
-func (s Survey) Resume() Plan {
+func (s Survey) Resume() Plan { return s.resumeUpTo(ResumeCopies) }
+
+// ResumeAtRisk also counts the disks that are in doubt, or that show a loss.
+func (s Survey) ResumeAtRisk() Plan { return s.resumeUpTo(ResumeDamaged) }
+
+func (s Survey) resumeUpTo(worst Remedy) Plan {
 	return s.plan(func(p *Plan, c *copies) {
-		if c.most(isOnceTrusted) {
+		switch remedy := s.remedy(c); {
+		case remedy > worst:
+		case remedy == Resume || remedy == ResumeInDoubt:
 			p.resume(c)
-		} else if len(s.Silent) == 0 && c.most(isWhole) {
+		default:
 			p.salvage(c)
 		}
 	})
@@ -89,7 +109,7 @@ func (s Survey) Recover() Plan {
 		case len(c.those(isHeld)) > 0:
 			p.salvage(c)
 		default:
-			p.refound(c, s.Placement(c.slot))
+			p.refound(c, s.Placement(c.slot), s.Answers)
 		}
 	})
 }
@@ -129,7 +149,7 @@ func (s Survey) bySlot() map[uint16][]replica {
 	for _, id := range slices.Sorted(maps.Keys(s.Answers)) {
 		answer := s.Answers[id]
 		for _, h := range answer.Holdings {
-			bySlot[h.Slot] = append(bySlot[h.Slot], replica{engine.Voter{ID: id, Incarnation: answer.Incarnation}, h})
+			bySlot[h.Slot] = append(bySlot[h.Slot], replica{engine.Voter{ID: id, Incarnation: answer.Incarnation}, h, answer.Lacks})
 		}
 	}
 	return bySlot
@@ -150,13 +170,13 @@ func (p *Plan) salvage(c *copies) {
 	p.give(quorum[:1], engine.Permit{Slot: c.slot, Kind: engine.Salvage, Quorum: quorum, Ballot: c.newest.Ballot})
 }
 
-func (p *Plan) refound(c *copies, members []engine.NodeID) {
+func (p *Plan) refound(c *copies, members []engine.NodeID, answers map[engine.NodeID]Answer) {
 	permit := engine.Permit{Slot: c.slot, Kind: engine.Refound, Epoch: leastRefoundEpoch}
 	for _, r := range c.all {
 		permit.Epoch = max(permit.Epoch, r.Promise+engine.SalvageLeap)
 	}
 	for _, id := range members {
-		permit.Quorum = append(permit.Quorum, engine.Voter{ID: id})
+		permit.Quorum = append(permit.Quorum, engine.Voter{ID: id, Incarnation: answers[id].Incarnation})
 	}
 	p.Emptied.Add(c.slot)
 	p.give(permit.Quorum, permit)
@@ -172,6 +192,7 @@ func (p *Plan) give(to []engine.Voter, permit engine.Permit) {
 type replica struct {
 	engine.Voter
 	engine.Holding
+	lacks bool
 }
 
 func isHeld(r replica) bool        { return r.Held }
@@ -201,7 +222,22 @@ func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 	if len(c.all) > 0 {
 		c.newest = c.all[0].Holding
 	}
+	for i := range c.all {
+		if r := &c.all[i]; c.superseded(r) {
+			r.OnceTrusted, r.Trusted, r.Whole = false, false, false
+		}
+	}
 	return c
+}
+
+// superseded reports whether a node was trusted on another disk than the newest header names.
+func (c *copies) superseded(r *replica) bool {
+	for set, lines := range c.newest.Lines[:min(len(c.newest.Lines), len(c.newest.Voters))] {
+		if i := slices.Index(c.newest.Voters[set], r.ID); i >= 0 && i < len(lines) && lines[i] != 0 {
+			return r.OnceTrusted && lines[i] != incarnation.LineOf(r.Incarnation)
+		}
+	}
+	return false
 }
 
 func (c *copies) those(match func(replica) bool) (voters []engine.Voter) {

@@ -31,6 +31,10 @@ type Disk struct {
 	CommitSeconds float64 `json:"commitSeconds"`
 	// Old says why the data file is known to be out of date, if it is.
 	Old string `json:"old,omitempty"`
+	// Moved says that this is only because it is a copy, which may lack nothing.
+	Moved bool `json:"moved,omitempty"`
+	// Doubt says why it may be out of date, though a sound file can show that too.
+	Doubt string `json:"doubt,omitempty"`
 	// SetAside counts the damaged data files in the directory.
 	SetAside int `json:"setAside,omitempty"`
 }
@@ -121,16 +125,28 @@ func (s Survey) causes(st *Status) problems {
 // oldDisks names the nodes whose data files are known to be out of date.
 func oldDisks(st *Status) problems {
 	p := problems{}
-	signs := map[string]bool{}
-	for _, n := range st.Nodes {
-		signs[n.Disk.Old] = true
-	}
-	delete(signs, "")
-	for _, sign := range slices.Sorted(maps.Keys(signs)) {
-		p.about(st.Nodes, func(n Node) bool { return n.State == Up && n.Disk.Old == sign }, "On %s "+strings.ReplaceAll(sign, "%", "%%")+".",
-			"It has no vote until the other nodes have brought it up to date.")
-	}
+	p.aboutFiles(st.Nodes, func(d Disk) string { return d.Old }, "It has no vote until the other nodes have brought it up to date.")
 	return p
+}
+
+// aboutFiles notes a problem for each thing that the nodes say of their data files.
+func (p *problems) aboutFiles(nodes []Node, says func(Disk) string, action string) {
+	texts := map[string]bool{}
+	for _, n := range nodes {
+		texts[says(n.Disk)] = true
+	}
+	delete(texts, "")
+	for _, text := range slices.Sorted(maps.Keys(texts)) {
+		p.about(nodes, func(n Node) bool { return n.State == Up && says(n.Disk) == text }, "On %s "+strings.ReplaceAll(text, "%", "%%")+".", action)
+	}
+}
+
+// openDoubt leaves out the doubt about a file that is known to be out of date.
+func (d Disk) openDoubt() string {
+	if d.Old != "" {
+		return ""
+	}
+	return d.Doubt
 }
 
 func machineNotes(st *Status) problems {
@@ -139,6 +155,7 @@ func machineNotes(st *Status) problems {
 		fmt.Sprintf("The data file takes over %.0f%%%% of the room that it can get on %%s.", 100*fillingShare), "Make room, or add nodes.")
 	p.aboutMemory(st.Nodes, Memory.filling, fmt.Sprintf("The memory is over %.0f%%%% full on %%s.", 100*fillingShare))
 	p.aboutCredentials(st.Nodes)
+	p.aboutFiles(st.Nodes, Disk.openDoubt, "Nothing: this passes once its slots have owners that have checked it.")
 	p.about(st.Nodes, Node.skewed, "The wall clock is wrong on %s, and the others' time is used there.", "Check NTP.")
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
 		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")

@@ -37,6 +37,10 @@ func TestResumeIsAdvisedOnlyWhereItIsNeededAndEnough(t *testing.T) {
 
 	expect(t, rebooted(m, 5), false, "after reboots, waiting for n5.", "regrid resume")
 
+	doubted := rebooted(m, 5)
+	doubted.Reports[1].Disk.Doubt, doubted.Reports[2].Disk.Doubt = "it is torn", "it is torn"
+	expect(t, doubted, false, "without the disk of n1, n2, which is in doubt", "may lack saved writes: regrid resume --accept-data-loss", "On n1, n2 it is torn.")
+
 	editor := m.Edit()
 	editor.SetAutomatic(engine.FourOfFive)
 	m, err := editor.Finish()

@@ -66,6 +66,7 @@ func surveyOf(actual, heard *clustermap.Map, down ...engine.NodeID) Survey {
 func expect(t *testing.T, s Survey, healthy bool, texts ...string) string {
 	t.Helper()
 	var out strings.Builder
+	s.Cases = rescueOf(s, s.Stuck()).Cases()
 	st := s.Status()
 	if err := st.Render(&out, false); err != nil || st.Healthy != healthy {
 		t.Errorf("healthy is %v, error %v:\n%s", st.Healthy, err, &out)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
@@ -18,6 +19,8 @@ type Survey struct {
 	Reports map[engine.NodeID]*Report
 	// Slow holds the nodes that gave no report in time, but are known to run.
 	Slow map[engine.NodeID]bool
+	// Cases is a dry run of a rescue for the slots that are Stuck.
+	Cases []rescue.Case
 	// Joining holds the surveyor, if the map lacks it.
 	Joining []clustermap.Node
 }
@@ -39,11 +42,6 @@ func (s Survey) Unserved() slotset.Set { return s.serving().Complement() }
 
 func (s Survey) moving() slotset.Set {
 	return s.union(func(r *Report) slotset.Set { return r.Moving })
-}
-
-// unheld returns the slots of which no node that answered has a copy.
-func (s Survey) unheld() slotset.Set {
-	return s.union(func(r *Report) slotset.Set { return r.Held }).Complement()
 }
 
 // outOfStep counts the nodes whose map is not the surveyor's. What such a node
@@ -139,9 +137,9 @@ func (s Survey) Silent() (heard map[engine.NodeID]bool) {
 
 // unreported returns the slots that a slow node may be serving.
 func (s Survey) unreported() (slots slotset.Set) {
-	stalled := s.stalledMembers()
+	stalled := s.foundStuck()
 	for slot := range s.serving().Complement().All() {
-		if len(stalled[slot]) == 0 && slices.ContainsFunc(s.Map.Members(slot), func(id engine.NodeID) bool { return s.Slow[id] }) {
+		if !stalled.Has(slot) && slices.ContainsFunc(s.Map.Members(slot), func(id engine.NodeID) bool { return s.Slow[id] }) {
 			slots.Add(slot)
 		}
 	}

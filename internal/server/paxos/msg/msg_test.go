@@ -30,7 +30,7 @@ func samples() []Body {
 	want := delta.Want{Key: key, Within: delta.AllIDs, Gap: ids, Held: []table.Ballot{ballot(1, 1), ballot(4, 7)}}
 	listing := delta.Listing{Span: span, Floor: ballot(4, 5), Entries: ballot(4, 6).Append(ballot(4, 7).Append(wire.AppendBytes(nil, key)))}
 	ranges := []table.Range{{To: 7, Digest: digest}, {To: table.End, Digest: digest}}
-	standing := Standing{true, true, math.MaxUint32, 1 << 63, ballot(5, 6), ballot(7, 8), []byte("header")}
+	standing := Standing{true, true, math.MaxUint32, 1 << 63, ballot(5, 6), ballot(7, 8), []byte("header"), true}
 	answer, packet := BatchAnswer{1 << 40, []uint16{0, 200, keyslot.Count - 1}}, Packet{1 << 62, []byte("packet")}
 	patches := (&Patch{timed, want.Held}).Append((&Patch{Change: change}).Append(nil))
 	return []Body{

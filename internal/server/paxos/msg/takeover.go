@@ -44,12 +44,17 @@ type Standing struct {
 	// Header is the latest that the acceptor knows, accepted at HeaderBallot.
 	HeaderBallot table.Ballot
 	Header       []byte
+	// InDoubt says that the disk may have lost something since that grant. It is new in release.V5.
+	InDoubt bool
 }
 
 func (m *Standing) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(dst, m.Agrees), m.OnceTrusted), uint64(m.Promise))
 	dst = m.Grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
-	return wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
+	if dst = wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header); !m.InDoubt {
+		return dst
+	}
+	return wire.AppendBool(dst, true)
 }
 
 func (m *Standing) Read(r *wire.Reader) {
@@ -57,6 +62,7 @@ func (m *Standing) Read(r *wire.Reader) {
 		Agrees: r.Bool(), OnceTrusted: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
 		Grant: table.ReadBallot(r), HeaderBallot: table.ReadBallot(r), Header: r.Bytes(),
 	}
+	m.InDoubt = r.Len() > 0 && r.Bool()
 }
 
 // Verdict answers a pre-vote.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -38,6 +39,25 @@ func (m *Member) Present() bool { return m.Peer.Alive && m.Peer.Incarnation == m
 // Trusts reports whether an answer that quotes this grant counts toward a majority.
 func (m *Member) Trusts(grant table.Ballot) bool {
 	return grant.Epoch != 0 && grant == m.Named && m.Peer.Incarnation == m.Incarnation
+}
+
+// InOtherLine reports whether the header names another disk than the one that the peer runs on.
+// A founder is named under no incarnation, and so in no line.
+func (m *Member) InOtherLine() bool {
+	return m.Incarnation != 0 && incarnation.LineOf(m.Incarnation) != incarnation.LineOf(m.Peer.Incarnation)
+}
+
+// Small reports whether a set of voters may consist of so few sound disks that they need not know
+// of the next header. An old disk from a time when the cluster was smaller has such a set.
+func Small(voters, replicas int) bool { return voters < replicas-1 }
+
+// OldDisks returns for how many hidden old disks a set must allow: a minority of it, or if
+// it is small, of the set that the slot may have had since.
+func OldDisks(voters, replicas int) int {
+	if Small(voters, replicas) {
+		return replicas / 2
+	}
+	return (voters - 1) / 2
 }
 
 // Header is a slot's configuration. It is the state of a register of the slot, and
@@ -88,6 +108,16 @@ func (h *Header) Voters(set Roles) (ids []NodeID) {
 		}
 	}
 	return ids
+}
+
+// Lines returns the line in which each of those is named.
+func (h *Header) Lines(set Roles) (lines []incarnation.Line) {
+	for _, m := range h.Members {
+		if m.Roles&set != 0 {
+			lines = append(lines, incarnation.LineOf(m.Incarnation))
+		}
+	}
+	return lines
 }
 
 // Joint reports whether the old and the new set differ.
@@ -164,11 +194,11 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	h := Header{Bases: Bases{Version: r.Uvarint(), Horizon: r.Varint()}}
 	h.Members = make([]Member, r.Below(MaxMembers+1))
 	for i := range h.Members {
-		id, incarnation, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
+		id, runsAs, named, roles := NodeID(r.Uint64()), r.Uint64(), table.ReadBallot(&r), Roles(r.Byte())
 		if id == 0 || roles > InBoth || r.Err() != nil || h.Has(d.Peer(id)) { // A member that is named twice would vote twice.
 			return Header{}, wire.ErrMalformed
 		}
-		h.Members[i] = Member{d.Peer(id), incarnation, named, roles}
+		h.Members[i] = Member{d.Peer(id), runsAs, named, roles}
 	}
 	if r.Len() > 0 {
 		h.Fence = r.Varint()

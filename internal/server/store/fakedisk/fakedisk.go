@@ -49,15 +49,15 @@ type File struct {
 	Lag int64
 
 	id          store.FileID
-	changed     int64
+	times       store.FileTimes
 	blocks      []block
 	lastWritten int64
 	// unflipped has what each block that Flip has made was before. Clones share it.
 	unflipped map[block]block
 	// unsynced and syncedLength lead back to what is surely on the disk.
-	unsynced      []undo
-	syncedLength  int
-	syncedChanged int64
+	unsynced     []undo
+	syncedLength int
+	syncedTimes  store.FileTimes
 }
 
 // FailAfter returns a Fault that lets n steps pass and fails all later ones.
@@ -109,15 +109,26 @@ func (f *File) Sync() error {
 	if err := f.fault(); err != nil {
 		return err
 	}
-	f.unsynced, f.syncedLength, f.syncedChanged = f.unsynced[:0], len(f.blocks), f.changed
+	f.unsynced, f.syncedLength, f.syncedTimes = f.unsynced[:0], len(f.blocks), f.times
 	return nil
 }
 
-// Touch changes nothing but the change time, and syncs.
+// Touch changes nothing but the times, and syncs.
 func (f *File) Touch() error {
-	f.changed = f.clock()
+	f.date()
 	return f.Sync()
 }
+
+// Relabel changes only the time of the last change, as chmod does.
+func (f *File) Relabel() { f.times.Changed, f.syncedTimes.Changed = f.clock(), f.clock() }
+
+// Scratch dates the file as a write does that then fails.
+func (f *File) Scratch() {
+	f.date()
+	f.syncedTimes = f.times
+}
+
+func (f *File) date() { f.times = store.FileTimes{Changed: f.clock(), Written: f.clock()} }
 
 // Size returns the length of the file.
 func (f *File) Size() (int64, error) { return int64(len(f.blocks)) * store.BlockSize, nil }
@@ -183,8 +194,8 @@ func (f *File) Free() (int64, error) {
 	return max(f.Capacity-f.Allocated(), 0), nil
 }
 
-// Stat returns the file's identity and the time of its last change.
-func (f *File) Stat() (store.FileID, int64, error) { return f.id, f.changed, nil }
+// Stat returns the file's identity and its times.
+func (f *File) Stat() (store.FileID, store.FileTimes, error) { return f.id, f.times, nil }
 
 // Now reads Clock, less Lag.
 func (f *File) Now() int64 { return f.clock() - f.Lag }
@@ -199,7 +210,7 @@ func (f *File) clock() int64 {
 // Clone returns a sound and synced image of what reads would see. It is like a
 // snapshot of the volume: nothing tells it from the file as it was.
 func (f *File) Clone() *File {
-	return &File{Clock: f.Clock, id: f.id, changed: f.changed, syncedChanged: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks), unflipped: f.unflipped}
+	return &File{Clock: f.Clock, id: f.id, times: f.times, syncedTimes: f.times, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks), unflipped: f.unflipped}
 }
 
 // Copy is Clone into a new file, as by cp.
@@ -212,7 +223,7 @@ func (f *File) Copy() *File {
 // Overwritten is Clone written back into the same file just now, as by dd.
 func (f *File) Overwritten() *File {
 	c := f.Clone()
-	c.changed, c.syncedChanged = f.clock(), f.clock()
+	c.Scratch()
 	return c
 }
 
@@ -228,7 +239,7 @@ func (f *File) PowerLoss(rng *rand.Rand) {
 		length = f.syncedLength
 	}
 	f.blocks = append(f.blocks, make([]block, max(0, length-len(f.blocks)))...)[:length]
-	f.unsynced, f.syncedLength, f.changed = nil, length, f.syncedChanged
+	f.unsynced, f.syncedLength, f.times = nil, length, f.syncedTimes
 }
 
 func tear(old, fresh block, lossRate float64, rng *rand.Rand) block {
@@ -259,6 +270,14 @@ func (f *File) Flip(offset int64, bits byte) {
 	f.unflipped[&changed] = cmp.Or(f.unflipped[before], before)
 }
 
+// Blank has the sector at an offset read as zeros, as a failing disk might.
+func (f *File) Blank(offset int64) {
+	offset -= offset % sectorSize
+	for at, b := range slices.Clone(f.at(int(offset / store.BlockSize))[offset%store.BlockSize:][:sectorSize]) {
+		f.Flip(offset+int64(at), b)
+	}
+}
+
 // Mend takes back the flips in blocks that have not been written since.
 func (f *File) Mend() {
 	for index, b := range f.blocks {
@@ -278,7 +297,8 @@ func (f *File) set(index int, b block) {
 		f.blocks = append(f.blocks, nil)
 	}
 	f.unsynced = append(f.unsynced, undo{index, f.blocks[index]})
-	f.blocks[index], f.changed = b, f.clock()
+	f.blocks[index] = b
+	f.date()
 }
 
 func (f *File) fault() error {
@@ -328,6 +348,12 @@ func (p *Pulse) Changed() (at int64, exists bool) { return p.changed, p.exists }
 // Touch is durable at once.
 func (p *Pulse) Touch() error {
 	p.changed, p.exists = p.Clock(), true
+	return nil
+}
+
+// Rewind is too.
+func (p *Pulse) Rewind() error {
+	p.changed, p.exists = 0, true
 	return nil
 }
 

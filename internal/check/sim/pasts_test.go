@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+// These stories bring back a disk that is sound, and that nothing on it shows to be from the slot's past.
+
+// A directory is copied to another machine, which takes its place and stores a write. Then the original is back.
+func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
+	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
+		for _, rebooted := range []bool{false, true} {
+			tellWith(t, 3, 1, automatic(setting), func(w *world) {
+				x, z := w.machines[0], w.machines[2]
+				x.kill(false)
+				original, marker := x.file, x.marker
+				x.file, x.marker, w.everImpaired[x.id] = original.Copy(), &fakedisk.Marker{}, true
+				x.boot()
+				w.awaitHealth()
+				w.writeWithout(z)
+
+				w.reboot()
+				if x.file = original; !rebooted {
+					x.marker = marker
+				}
+				x.boot()
+				z.boot()
+				w.runFor(3 * grace)
+				w.profile.latency = oneWay
+				z.orderResume()
+				w.runFor(3 * time.Second)
+				w.ask(z.process, w.keys[0], read)
+				w.awaitAnswers()
+			})
+		}
+	}
+}
+
+// shrinkTo leaves the slot with one member.
+func (w *world) shrinkTo(m *machine) {
+	w.placement = placement{{m.id}}
+	w.spread()
+	w.awaitHealth()
+}
+
+func TestASnapshotFromWhenTheSlotHadOneMemberDoesNotServe(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		x, all := w.machines[0], w.placement
+		w.shrinkTo(x)
+		snapshot := x.file.Clone()
+		w.placement = all
+		w.spread()
+		w.awaitHealth()
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+
+		x.powerOff()
+		ids := w.ids
+		x.file, w.ids = snapshot, ids[:1] // Its map is as old.
+		for _, m := range w.machines[1:] {
+			w.block(x, m)
+			w.block(m, x)
+		}
+		x.boot()
+		w.runFor(3 * grace)
+		w.ask(x.process, w.keys[0], read)
+		w.awaitAnswers()
+		w.ids = ids
+	})
+}
+
+func TestASlotOfOneMemberResumesOnTheOperatorsWord(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		w.shrinkTo(w.machines[0])
+		w.reboot(w.machines...)
+		w.expectAfter(3*grace, history.Refused)
+		w.profile.latency = oneWay
+		w.machines[0].orderResume()
+		w.expectAfter(2*time.Second, history.OK)
+	})
+}

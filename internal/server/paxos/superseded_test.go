@@ -1,0 +1,65 @@
+package paxos
+
+import "testing"
+
+// supersede has a copy of node 1 take its place. It returns the original's disk.
+func (c *cluster) supersede() (original []byte) {
+	const anotherLine = 1 << 60
+	original = c.nodes[1].disk
+	c.start(1, anotherLine, original, true)
+	c.elect(2)
+	c.expect(c.nodes[1].slot().Trusted(), "the copy is not trusted")
+	return original
+}
+
+func TestASupersededOriginalIsNamedOnlyOnceItLacksNothing(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	original := c.supersede()
+	owner := c.nodes[2]
+	owner.mustWrite("k", "v")
+	owner.peers.Peer(1).Stalled = true // This keeps the catch-up from starting by itself.
+	c.start(1, 1, original, false)
+	c.hold(1, 2)
+	owner.leader().CatchUp(owner.peers.Peer(1), false)
+	c.run()
+	c.expect(owner.slot().Header().Members[0].InOtherLine(), "it is named before it has caught up")
+}
+
+func TestATakeoverDoesNotNameASupersededOriginal(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	original := c.supersede()
+	voters := []Voter{{2, c.reboot(2, c.nodes[2].disk).self.Incarnation}, {3, c.reboot(3, c.nodes[3].disk).self.Incarnation}}
+	c.start(1, 1, original, false)
+	c.nodes[2].Allow(Permit{Quorum: voters})
+	c.expect(c.campaign(2), "the other two do not serve")
+	members := c.nodes[2].slot().Header().Members
+	c.expect(members[0].Named != members[1].Named, "it is named before it has caught up")
+}
+
+func TestBeforeVersion5OnlyAnOriginalThatStillRunsIsSuperseded(t *testing.T) {
+	for incarnation, serves := range map[uint64]bool{1: false, 2: true} {
+		c := newCluster(t, 3, 3)
+		original := c.supersede()
+		c.nodes[2].peers.Peer(1).Stalled = true
+		c.start(1, incarnation, original, false)
+		c.isolate(2)
+		c.nodes[3].Upgrading = true
+		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
+		c.expect(c.campaign(3) == serves, "as incarnation %d, the outcome is wrong", incarnation)
+	}
+}
+
+func TestADiskInDoubtIsCountedOnNoAssumption(t *testing.T) {
+	for _, beforeV5 := range []bool{false, true} {
+		for _, inDoubt := range []bool{false, true} {
+			c := newCluster(t, 3, 3)
+			c.isolate(1)
+			doubted := c.reboot(2, c.nodes[2].disk)
+			c.isolate(1)
+			doubted.InDoubt, doubted.Upgrading = inDoubt, beforeV5
+			doubted.Automatic, c.nodes[3].Automatic = BareMajority, BareMajority
+			c.nodes[3].slot().EndGrace()
+			c.expect(c.campaign(3) != inDoubt, "in doubt %t, before version 5 %t: the outcome is wrong", inDoubt, beforeV5)
+		}
+	}
+}

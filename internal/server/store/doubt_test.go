@@ -1,0 +1,160 @@
+package store_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/paxos/incarnation"
+	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/store"
+	"github.com/regrid/regrid/internal/server/store/fakedisk"
+)
+
+func TestNoBlankSectorHidesTheLossOfACommit(t *testing.T) {
+	for seed := range uint64(40) {
+		m := newMachine(t, seed)
+		for range 1 + m.rng.IntN(12) {
+			m.mustCommit(1, m.rng.IntN(100<<m.rng.IntN(9)), m.rng.Uint64N(9))
+		}
+		sound, last := m.file.Clone(), m.Last()
+		if m.reboot(); m.Doubt() != 0 {
+			t.Fatalf("seed %d: a sound file has the doubt %q", seed, m.Doubt())
+		}
+		size, _ := sound.Size()
+		for at := int64(2 * store.BlockSize); at < min(size, 12*extentSize); at += 512 {
+			if at%store.BlockSize > 512 && m.rng.IntN(8) > 0 {
+				continue
+			}
+			m.file, m.marker = sound.Clone(), &fakedisk.Marker{}
+			m.file.Blank(at)
+			if m.start() != nil || m.Last() == last {
+				continue
+			}
+			if m.reboot(); m.Doubt() == 0 && m.Old() == 0 {
+				t.Fatalf("seed %d: a blank sector at %d has cost commit %d, and nothing shows it", seed, at, last)
+			}
+		}
+	}
+}
+
+func TestAPowerCutInAFileThatHasStoppedGrowingLeavesNoDoubt(t *testing.T) {
+	m := newMachine(t, 1)
+	m.mustCommit(200, 1500, 4)
+	for round := range 100 {
+		m.mustCommit(m.rng.IntN(5), 1500, 4)
+		m.file.Fault = fakedisk.FailAfter(1, fakedisk.ErrCrashed)
+		_ = m.commit(1500, 4)
+		m.file.Fault = nil
+		if m.reboot(); m.Doubt() != 0 {
+			t.Fatalf("round %d: %q", round, m.Doubt())
+		}
+		m.mustCommit(12, 1500, 4) // An extent that was erased is blank until it is used again.
+	}
+}
+
+func TestABrokenLastCommitOfFormat3LeavesADoubt(t *testing.T) {
+	m := newMachineAt(t, 1, release.V3)
+	m.mustCommit(1, 1000, 9)
+	m.file.Flip(2*store.BlockSize+900, 1)
+	if m.reboot(); m.Doubt() != store.Unfinished {
+		t.Errorf("the doubt is %q", m.Doubt())
+	}
+}
+
+func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
+	failWrite := func(m *machine) {
+		m.file.Fault = func() error { m.file.Scratch(); return syscall.ENOSPC }
+	}
+	for name, change := range map[string]func(*machine){
+		"chmod": func(m *machine) { m.file.Relabel() },
+		"a write that fails": func(m *machine) {
+			m.mustTend()
+			failWrite(m)
+			_ = m.commit(10, 9)
+		},
+		"starts that fail": func(m *machine) {
+			failWrite(m)
+			for range 3 {
+				_ = m.start()
+			}
+		},
+	} {
+		for _, format := range []release.Version{release.V3, release.Current} {
+			m, pass := clockedMachineAt(t, format)
+			m.mustTend()
+			pass(time.Hour)
+			change(m)
+			m.file.Fault = nil
+			for _, next := range []func(){m.reboot, m.mustStart, m.reboot} {
+				if next(); m.Old() != 0 || m.Doubt() != store.Touched {
+					t.Fatalf("%s, in format %d: the sign is %q, and the doubt %q", name, format, m.Old(), m.Doubt())
+				}
+			}
+			if err := m.Heed(); err != nil {
+				t.Fatal(err)
+			}
+			if m.reboot(); m.Doubt() != 0 {
+				t.Errorf("%s: the doubt has outlived Heed", name)
+			}
+		}
+	}
+}
+
+func TestASignThatIsHeededIsOnlyShown(t *testing.T) {
+	m := newMachine(t, 1)
+	m.mustCommit(1, 10, 9)
+	lines := map[incarnation.Line]bool{incarnation.LineOf(m.Incarnation()): true}
+	for copies := 1; copies <= 2; copies++ {
+		m.file = m.file.Copy()
+		if m.reboot(); !m.Notes().Old() {
+			t.Fatalf("copy %d keeps its grants", copies)
+		}
+		lines[incarnation.LineOf(m.Incarnation())] = true
+		if err := m.Heed(); err != nil {
+			t.Fatal(err)
+		}
+		if m.reboot(); m.Notes().Old() || m.Old() != store.Copied {
+			t.Fatalf("it would lose its grants: %t; it shows %q", m.Notes().Old(), m.Old())
+		}
+		if lines[incarnation.LineOf(m.Incarnation())] = true; len(lines) != 1+copies {
+			t.Fatalf("%d copies have made %d lines", copies, len(lines))
+		}
+	}
+}
+
+func TestAKillDuringAStartCostsNoIncarnation(t *testing.T) {
+	for steps := range 8 {
+		m, pass := clockedMachine(t)
+		first := m.Incarnation()
+		for range 2 {
+			pass(time.Minute)
+			fault := fakedisk.FailAfter(steps, fakedisk.ErrCrashed)
+			m.file.Fault = func() error {
+				err := fault()
+				m.marker.Frozen = err != nil
+				return err
+			}
+			_ = m.start()
+			m.file.Fault, m.marker.Frozen = nil, false
+		}
+		if m.mustStart(); m.Incarnation() != first {
+			t.Errorf("after %d steps", steps)
+		}
+	}
+}
+
+func TestDamageInAPieceOfAnExtentIsNoSignLater(t *testing.T) {
+	m := newMachine(t, 1)
+	size, _ := m.file.Size()
+	if err := m.file.Truncate(size - store.BlockSize); err != nil {
+		t.Fatal(err)
+	}
+	m.file.Flip(size-extentSize, 1)
+	m.file = m.file.Clone()
+	m.reboot()
+	m.mustCommit(1, 10, 9)
+	if m.reboot(); m.Old() != 0 || m.Doubt() != 0 {
+		t.Errorf("the sign is %q, and the doubt %q", m.Old(), m.Doubt())
+	}
+}
