@@ -11,11 +11,12 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
-	mapSlot = 0
+	mapSlot = paxos.SystemSlot
 	mapKey  = string(engine.SystemSpace) + "map"
 
 	// editTimeout rides out a failover of the map's slot.

@@ -357,3 +357,30 @@ func (g *slotRig) writeTo(via int, slot uint16, key string, o op.Op) (done bool)
 	g.until("the write ends", func() bool { return g.ended(r) })
 	return r.Status == OK && !lacksRoom(r.Reply)
 }
+
+// Nodes are added and replaced through the map.
+func TestTheMapGrowsOnDisksAtTheirBrim(t *testing.T) {
+	g, _, _, other := newSmallRig(t)
+	g.each(0, 100, setGrown(1))
+	for _, n := range g.nodes {
+		n.File().SetCapacity(n.executor.Use().LiveBytes * 100 / 41)
+	}
+	g.runFor(time.Second)
+	if !g.nodes[other].disk.AtBrim() || !g.writeTo(other, 0, string(SystemSpace)+"map", setGrown(1)) || !g.whole() {
+		t.Error("the map has not grown")
+	}
+}
+
+func TestADiskAtItsBrimCanStandInForTheMapsSlot(t *testing.T) {
+	g, _, full, other := newSmallRig(t)
+	g.foundMore(2)
+	g.shrinkDisk(full)
+	for key := range 200 {
+		g.writeTo(other, 1, fmt.Sprint("ugrown", key), setGrown(1))
+	}
+	if !g.nodes[full].disk.AtBrim() || !g.writeTo(other, 0, "ubeside", setGrown(1)) {
+		t.Fatal("it is not at its brim, or the others have no room")
+	}
+	g.nodes.kill(other)
+	g.until("the map grows", func() bool { return g.writeTo(full, 0, string(SystemSpace)+"map", setGrown(1)) })
+}

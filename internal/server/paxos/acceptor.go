@@ -97,7 +97,7 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 	if len(n.Output.Records) > n.RecordLimit {
 		return false
 	}
-	if s.refusesGrowth(how != copied) && c.Key[0] != HeaderSpace && s.grows(place.Record(), c) {
+	if s.refusesGrowth(c.Key, how != copied) && s.grows(place.Record(), c) {
 		return false
 	}
 	drafted, when := s.registers.Draft().For(c.Key), s.dateOf(c, place.Record(), how)
@@ -115,9 +115,13 @@ func (s *Slot) accept(state *msg.State, hash table.Hash, how arrival) bool {
 	return true
 }
 
-// refusesGrowth reports whether a state that takes more room must be left to other members.
-func (s *Slot) refusesGrowth(fresh bool) bool {
-	return !fresh && s.node.outOfMemory() || s.node.DiskAtBrim
+// refusesGrowth reports whether a state that takes more room must be left to other members. Room is made
+// by changing headers and the cluster map, so those may grow. So may the map's slot while it is small, since
+// a member that is behind there has no part in such a change.
+func (s *Slot) refusesGrowth(key []byte, fresh bool) bool {
+	n := s.node
+	full := !fresh && n.outOfMemory() || n.DiskAtBrim && (s.id != SystemSlot || s.registers.Bytes() >= n.SystemSlotRoom)
+	return full && key[0] != HeaderSpace && key[0] != SystemSpace
 }
 
 // grows excuses what a state gains by losing its value: a few bytes, and a receipt while the disk has

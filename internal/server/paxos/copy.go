@@ -37,7 +37,7 @@ func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
 	answer := msg.Wants{Span: m.Page.Span}
 	for theirs := range m.Page.All {
 		held := s.registers.Get(theirs.Key)
-		hasRoom := held.Live() || theirs.Key[0] == HeaderSpace || !s.refusesGrowth(false)
+		hasRoom := held.Live() || !s.refusesGrowth(theirs.Key, false)
 		if theirs.FirstBallot.Epoch != 0 && theirs.FirstBallot != held.FirstBallot() && hasRoom {
 			answer.Wants = append(answer.Wants, s.want(theirs.Key, epoch))
 		}

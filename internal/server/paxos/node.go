@@ -46,6 +46,8 @@ type Node struct {
 	// DiskAtBrim says that it takes no growth but that of deletes, and DiskTakesReceipts that
 	// those may then add a receipt.
 	DiskAtBrim, DiskTakesReceipts bool
+	// SystemSlotRoom is the size up to which that slot grows all the same.
+	SystemSlotRoom int64
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
 	HasValue func(head []byte) bool
 	// Elapsed may be nil.

@@ -13,6 +13,9 @@ import (
 // HeaderSpace is the first byte of the key of a slot's header, and of no other.
 const HeaderSpace = 'h'
 
+// SystemSpace is the first byte of the cluster map's key, which is in SystemSlot.
+const SystemSpace, SystemSlot = 's', 0
+
 var headerKey = []byte{HeaderSpace}
 
 // ServedStepMillis is the unit of table.When.Served.

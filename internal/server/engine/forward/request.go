@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -12,7 +13,7 @@ import (
 // header or the cluster map.
 const (
 	UserSpace   = 'u'
-	SystemSpace = 's'
+	SystemSpace = paxos.SystemSpace
 )
 
 // Kind tells the engine how it may treat a request.

@@ -124,6 +124,7 @@ func (d *Disk) Advance(boot uint64) (date time.Duration) {
 	d.noteStoring(d.view.stored+1 < d.view.open || d.Waiting())
 	d.node.Date.Commit = d.carrier.ordinal(d.view.open)
 	d.node.DiskAtBrim, d.node.DiskTakesReceipts = d.view.brim.reached, d.view.brim.takesReceipts
+	d.node.SystemSlotRoom = d.view.brim.systemSlotRoom
 	d.limitRecords()
 	// Heads count in microseconds, and would lose any fraction at each write.
 	return date.Truncate(time.Microsecond)

@@ -23,6 +23,8 @@ const (
 	leastShare = 256
 	// At the brim, deletes may have ids until receipts take one part in receiptShare.
 	receiptShare = 100
+	// At the brim, the slot of the cluster map may still grow to one part in systemShare.
+	systemShare = 64
 	// slotBytes is about what a slot's turn writes beside its registers.
 	slotBytes = 32
 )
@@ -67,6 +69,7 @@ type brim struct {
 	// invitesReceipts lets owners propose such deletes. takesReceipts holds for as much again, so
 	// that those which are under way are not refused.
 	invitesReceipts, takesReceipts bool
+	systemSlotRoom                 int64
 }
 
 func (f *File) brim(total holdings) brim {
@@ -75,6 +78,7 @@ func (f *File) brim(total holdings) brim {
 		reached:         f.capacity > 0 && 5*f.leastUse(total) >= 4*f.capacity,
 		invitesReceipts: total.receiptBytes <= share,
 		takesReceipts:   total.receiptBytes <= 2*share,
+		systemSlotRoom:  f.capacity / systemShare,
 	}
 }
 
