@@ -37,3 +37,5 @@ Both fail with the old brim.
 
 **What is left.** A disk is finite. A member whose share is beyond its brim is behind in some slots, and cannot stand in there. If another member of three is then dead or has been emptied, those slots are down until that one returns with its data, the small disk gets more room,
 or keys in other slots are deleted. For the dead member no fix is possible, since a write needs two copies. For the emptied one it is, if the full member could vote for the new members without holding the data.
+
+With an emptied member and the 40 MB disk, one run each: 26 MB of values passed. With 45 MB the new member joined and 14,990 slots served, where 80ced39 served none.
