@@ -17,6 +17,8 @@ Row 15. Found by a tester (a model), with `deleted-data-file-goes-unnoticed`.
 
 I expected the copy to be taken for an old one, and to need `resume`. The marker shows that it lacks nothing, so the node resumes with its vote.
 
-**Test.** `TestANodeWhoseDataFileIsDeletedPutsItBackAndStops` failed before. The script then passed.
+The fix's tester pointed out that `rm DIR/*` takes the identity too, so that the copy was set aside as foreign. A deleted identity is now written again as well.
+
+**Test.** `TestANodeWhoseFilesAreDeletedPutsThemBackAndStops` failed before. The script then passed.
 
 **Cost.** One `fstat` each quarter second. The copy needs room for the file once more; without it, the node says so and counts as a lost disk.

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // payAndMoveOn adds 1 to a key in the lane "pay", which then writes to another key. It
@@ -45,7 +46,7 @@ func TestALaneThatDeclaresNothingKeepsItsReceipt(t *testing.T) {
 
 func TestAnIDThatThePreviousReleaseDroppedStaysShutOut(t *testing.T) {
 	t.Parallel()
-	previous.ForEach(t, func(t *testing.T, old string) {
+	previous.ForEach(t, func(t *testing.T, _ release.Version, old string) {
 		grid := layOut(t, local.Options{Nodes: 3, Binary: old})
 		must(t, grid.Start(t.Context()))
 		t.Cleanup(grid.Kill)

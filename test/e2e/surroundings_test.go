@@ -9,14 +9,16 @@ import (
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/remote"
+	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-func TestANodeWhoseDataFileIsDeletedPutsItBackAndStops(t *testing.T) {
+func TestANodeWhoseFilesAreDeletedPutsThemBackAndStops(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 1})
 	node := grid.Nodes[0]
 	expect(t, plain, node.Addr, "SET k acknowledged", "OK")
+	must(t, os.Remove(filepath.Join(node.Dir, identity.FileName)))
 	must(t, os.Remove(filepath.Join(node.Dir, store.DataFile)))
 	eventually(t, "the node stops", func() bool { return !node.Running() })
 	if log := node.LogTail(2); node.Wait() == nil || !strings.Contains(log, "the data file was deleted") {

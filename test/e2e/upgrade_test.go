@@ -49,7 +49,7 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	previous.ForEach(t, upgradeFrom)
 }
 
-func upgradeFrom(t *testing.T, old string) {
+func upgradeFrom(t *testing.T, from release.Version, old string) {
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
@@ -86,7 +86,7 @@ func upgradeFrom(t *testing.T, old string) {
 	must(t, last.Stop())
 	expectOutput(t, grid, "upgrade finish", false, "the release of n3 is not known")
 	restartOn(t, grid, last, binary)
-	if formatOf(readData(t, last)) < uint32(release.V4) {
+	if from < release.V4 {
 		expectOutput(t, grid, "shard", false, "upgrade finish")
 	}
 	for range 2 {

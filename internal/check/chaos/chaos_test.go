@@ -15,6 +15,7 @@ import (
 	"github.com/regrid/regrid/internal/check/chaos/load"
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -56,7 +57,7 @@ func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 
 func TestMixedReleasesKeepEveryPromise(t *testing.T) { previous.ForEach(t, runMixedReleases) }
 
-func runMixedReleases(t *testing.T, old string) {
+func runMixedReleases(t *testing.T, _ release.Version, old string) {
 	config := testConfig(t)
 	config.PreviousBinary, config.FaultCount = old, stormSize/2
 	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}

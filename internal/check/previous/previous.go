@@ -16,9 +16,9 @@ import (
 const noHistory = 3
 
 // ForEach runs a subtest with the binary of each release that upgrades to this one a node at a time.
-func ForEach(t *testing.T, test func(t *testing.T, binary string)) {
+func ForEach(t *testing.T, test func(t *testing.T, version release.Version, binary string)) {
 	for version := release.Oldest; version < release.Current; version++ {
-		t.Run(fmt.Sprint("release-", version), func(t *testing.T) { test(t, Binary(t, version)) })
+		t.Run(fmt.Sprint("release-", version), func(t *testing.T) { test(t, version, Binary(t, version)) })
 	}
 }
 

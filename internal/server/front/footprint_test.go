@@ -24,6 +24,7 @@ func TestConnectionsStayWithinTheirMemory(t *testing.T) {
 
 func TestTheBufferOfALongTLSRecordCounts(t *testing.T) {
 	r := variants[1].start(t, Config{})
+	r.clientTLS.DynamicRecordSizingDisabled = true
 	first, second := r.dial(), r.dial()
 	second.converse("PING -> PONG")
 	long := strings.Repeat("x", 10_000)

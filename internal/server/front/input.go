@@ -10,6 +10,7 @@ import (
 // are parsed where they lie.
 func (s *session) Received(data []byte) {
 	s.worker.counters.bytesRead += uint64(len(data))
+	s.countTLSBuffers()
 	if !s.takesInput() || len(data) == 0 {
 		return
 	}

@@ -90,7 +90,7 @@ func (s *session) withdraw() {
 	if s.transaction != nil {
 		s.transaction.doom()
 	}
-	time.AfterFunc(PipelineTime, func() {
+	time.AfterFunc(s.server.pipelineTime, func() {
 		s.socket.Do(func() {
 			if s.withdrawn {
 				s.leave()

@@ -219,6 +219,16 @@ func TestWithdrawalWaitsForTheEndOfASlowPipeline(t *testing.T) {
 	c.expectEnd()
 }
 
+func TestAWithdrawnWriterThatIsNeverQuietIsClosedInTheEnd(t *testing.T) {
+	config := withUsers(t, promo)
+	r := startRig(t, config)
+	r.server.quietTime, r.server.pipelineTime = 2*patience, time.Millisecond
+	c := r.dial()
+	c.converse("AUTH promo p -> OK\nINCR promo:1 -> \"promo:1\"")
+	config.Users.Replace(usersOf(t))
+	c.expectEnd()
+}
+
 func TestAWriterThatLosesARightKeepsTheRestUntilItIsClosed(t *testing.T) {
 	config := withUsers(t, "user promo on >p ~promo:* ~other:* +@all")
 	r := startRig(t, config)

@@ -24,25 +24,26 @@ const acceptPause = 100 * time.Millisecond
 
 // Server serves clients. Its methods are safe for concurrent use.
 type Server struct {
-	config     Config
-	backend    Backend
-	poller     *poll.Poller
-	drainTime  time.Duration
-	quietTime  time.Duration
-	maxWait    time.Duration
-	workers    [poll.MaxWorkers]*worker
-	sessions   sessionSet
-	started    time.Time
-	scripts    command.Scripts
-	view       atomic.Pointer[clusterView]
-	viewMu     sync.Mutex
-	jobs       chan struct{} // holds a token for each running job
-	compiler   chan struct{} // holds a token while a job compiles
-	handshakes handshakeGate
-	census     census
-	footprints footprints
-	feeds      *feed.Hub
-	logins     *acl.LoginLog
+	config       Config
+	backend      Backend
+	poller       *poll.Poller
+	drainTime    time.Duration
+	quietTime    time.Duration
+	pipelineTime time.Duration
+	maxWait      time.Duration
+	workers      [poll.MaxWorkers]*worker
+	sessions     sessionSet
+	started      time.Time
+	scripts      command.Scripts
+	view         atomic.Pointer[clusterView]
+	viewMu       sync.Mutex
+	jobs         chan struct{} // holds a token for each running job
+	compiler     chan struct{} // holds a token while a job compiles
+	handshakes   handshakeGate
+	census       census
+	footprints   footprints
+	feeds        *feed.Hub
+	logins       *acl.LoginLog
 
 	load                   sharedLoad
 	pacing                 pacing
@@ -66,15 +67,16 @@ type Server struct {
 // and does not call the backend.
 func New(config Config, backend Backend, poller *poll.Poller) *Server {
 	s := &Server{
-		config:    config.withDefaults(),
-		backend:   backend,
-		poller:    poller,
-		drainTime: drainTime,
-		quietTime: quietTime,
-		maxWait:   maxWait,
-		started:   time.Now(),
-		jobs:      make(chan struct{}, maxJobs),
-		compiler:  make(chan struct{}, 1),
+		config:       config.withDefaults(),
+		backend:      backend,
+		poller:       poller,
+		drainTime:    drainTime,
+		quietTime:    quietTime,
+		pipelineTime: PipelineTime,
+		maxWait:      maxWait,
+		started:      time.Now(),
+		jobs:         make(chan struct{}, maxJobs),
+		compiler:     make(chan struct{}, 1),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
 	s.shared.byStart = map[*byte]*sharedValue{}

@@ -112,6 +112,7 @@ func (s *session) waitsForItself() bool {
 // advance sends the replies that are ready, runs the commands for which that makes
 // room, and decides what to wait for.
 func (s *session) advance() {
+	s.countTLSBuffers() // They grow for half a record too.
 	s.runDeferred()
 	if s.wait != nil {
 		s.continueWait()
@@ -150,9 +151,6 @@ func (s *session) account() {
 		held += s.subscriber.bytes
 	}
 	s.hold(held)
-	if !s.closed {
-		s.countTLSBuffers()
-	}
 }
 
 func (s *session) updateWatch() {

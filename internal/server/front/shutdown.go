@@ -39,7 +39,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.beginClosing()
 	s.enter(draining)
 	defer time.AfterFunc(s.drainTime, func() { s.enter(closing) }).Stop()
-	defer time.AfterFunc(s.drainTime+PipelineTime, func() { s.enter(cutting) }).Stop()
+	defer time.AfterFunc(s.drainTime+s.pipelineTime, func() { s.enter(cutting) }).Stop()
 	stopCutting := context.AfterFunc(ctx, func() { s.enter(stopped) })
 	s.open.Wait()
 	inTime := stopCutting()

@@ -24,8 +24,12 @@ func (n *Node) tendDisk(ctx context.Context) error {
 	disk, log := n.data.disk, n.config.Cluster.Log
 	sign, markerFails := disk.Old(), false
 	for wait.For(ctx, tendEvery) {
-		if err := disk.change(disk.CheckPresent); err != nil {
-			return err
+		deleted := disk.change(disk.CheckPresent)
+		if n.data.identity.Renew() {
+			log.Warn("the identity file had been deleted, and has been written again")
+		}
+		if deleted != nil {
+			return deleted
 		}
 		var renewed bool
 		var markerErr error

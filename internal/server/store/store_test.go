@@ -137,6 +137,10 @@ func TestCommitsSurviveACrashAtAnyStep(t *testing.T) {
 	for seed := range uint64(150) {
 		m := newMachineAt(t, seed, release.V3)
 		for round := range uint64(25) {
+			if seed%2 == 1 && round == seed%30/2 && m.format < release.V4 {
+				m.format = release.V4
+				m.SetFormat(m.format)
+			}
 			if round == seed%30 {
 				m.format = release.Current
 				m.SetFormat(m.format)

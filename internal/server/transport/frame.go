@@ -60,7 +60,7 @@ func cutFrames(data []byte, use func(f framed) error) (rest []byte, err error) {
 			return data, nil
 		}
 		if err := use(framed{channel, end, data[:at], data[at:end:end]}); err != nil {
-			return nil, err
+			return data, err
 		}
 		data = data[end:]
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"net"
 	"slices"
@@ -26,10 +27,10 @@ func FuzzFraming(f *testing.F) {
 			size = 1
 		}
 		var rebuilt []byte
+		seals := false
 		rebuild := func(f framed) error {
-			var again buffer
-			again.appendFrame(f.channel, f.frame(), len(f.seal) > 0)
-			rebuilt = append(rebuilt, again.bytes...)
+			seals = seals || len(f.seal) > 0
+			rebuilt = append(rebuilt, spell(f.channel, f.frame(), seals)...)
 			return nil
 		}
 		for piece := range slices.Chunk(stream, size) {
@@ -44,10 +45,28 @@ func FuzzFraming(f *testing.F) {
 			}
 		}
 		rest, isStart := bytes.CutPrefix(stream, rebuilt)
-		if !isStart || !l.peerSeals && startsWithFrame(rest) {
+		if !isStart || !seals && startsWithFrame(rest) || startsWithSealedFrame(rest) {
 			t.Fatalf("read %x from %x", rebuilt, stream)
 		}
 	})
+}
+
+// spell shares no code with the transport.
+func spell(channel int, frame []byte, seal bool) []byte {
+	plain := append(binary.BigEndian.AppendUint32(nil, uint32(channel<<29|len(frame))), frame...)
+	if !seal {
+		return plain
+	}
+	front := binary.BigEndian.AppendUint32(nil, 7<<29|uint32(len(frame)))
+	return append(binary.BigEndian.AppendUint32(front, crc32.Checksum(plain, crc32.MakeTable(crc32.Castagnoli))), plain...)
+}
+
+func startsWithSealedFrame(data []byte) bool {
+	if len(data) < sealSize || !startsWithFrame(data[sealSize:]) {
+		return false
+	}
+	header := binary.BigEndian.Uint32(data[sealSize:])
+	return bytes.HasPrefix(data, spell(int(header>>lengthBits), data[sealSize+headerSize:][:header&MaxFrame], true))
 }
 
 func startsWithFrame(data []byte) bool {

@@ -94,3 +94,14 @@ func (f *File) replace(framed []byte, suffix string, install func(from, to strin
 	f.halves = halves{size: size, weaker: 1}
 	return dirsync.Sync(f.dir)
 }
+
+// Renew writes the file again if it has been deleted, since the data beside it is of no use without it.
+func (f *File) Renew() (renewed bool) {
+	if _, err := os.Stat(filepath.Join(f.dir, FileName)); !errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	framed, err := encode(f.Record())
+	return err == nil && f.replace(framed, ".new", os.Link) == nil
+}
