@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -99,7 +100,7 @@ func retryingCaller(t *testing.T, addrs []string, lane int) func(string) (int64,
 			if err == nil {
 				return reply.Int, true
 			}
-			if text := err.Error(); strings.HasPrefix(text, "ID") || strings.HasPrefix(text, "ERR") {
+			if text := string(resp.Unmask([]byte(err.Error()))); strings.HasPrefix(text, "ID") || strings.HasPrefix(text, "ERR") {
 				t.Errorf("%s: %v", id, err)
 				break
 			}
