@@ -49,6 +49,7 @@ func TestCommandRights(t *testing.T) {
 		"%R~* ~a* +@all":               "+dbsize -flushdb",
 		"~* +@all -@dangerous":         "+eval +reg.restore -info -flushall -config|get",
 		"~* +@read +client -client|id": "+get +reg.wait +scan +client|list -client|id -set -eval_ro",
+		"~* +@transaction":             "+watch +reg.stamp -get",
 		"%R~* +@read +@scripting":      "+eval +eval_ro -set",
 	} {
 		u := parseOne(t, rules)

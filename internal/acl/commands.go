@@ -39,7 +39,8 @@ var groups = []struct {
 	{"read blocking", callable, "reg.wait"},
 	{"read bitmap fast", callable, "getbit"},
 	{"read bitmap", callable, "bitcount bitpos"},
-	{"read keyspace fast", callable, "exists type ttl pttl expiretime pexpiretime reg.stamp reg.floor"},
+	{"read keyspace fast", callable, "exists type ttl pttl expiretime pexpiretime reg.floor"},
+	{"read keyspace transaction fast", callable, "reg.stamp"}, // which the packages send for WATCH
 	{"read keyspace", callable, "reg.dump"},
 	{"read keyspace", ordinary, "scan"},
 	{"read keyspace fast", readsAll, "dbsize"},

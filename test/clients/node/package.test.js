@@ -223,7 +223,7 @@ test("each fault on its own", async (t) => {
   });
 
   await check("reconnectOnError does not send a write in doubt again", async (_, key, t) => {
-    const options = forIORedis.exactlyOnce({ reconnectOnError: () => 2 }, { timeout: 400 });
+    const options = forIORedis.exactlyOnce({ reconnectOnError: () => 2 }, { timeout: 400, discover: false });
     const { client } = onIORedis(t, new IORedis(rig.proxy, host, options).on("error", () => {}));
     await new Promise((resolve) => client.once("ready", resolve));
     await rig.cause("deafen");

@@ -26,7 +26,7 @@ func hiccup(s *scene) {
 	ran := 1
 	for _, answer := range answers {
 		outcome := s.next(answer)[0]
-		for id := outcome.ID; outcome.ID != ""; {
+		for id := outcome.ID; id != "" && outcome.Error != ""; {
 			outcome = s.next(s.start(request{Op: "resolve", ID: id}))[0]
 		}
 		if outcome.class() == "ok" {

@@ -1,0 +1,7 @@
+# An asyncio cluster pipeline raised `CLUSTERDOWN`, and most of it ran
+
+**Found by** a tester, which was a model (row 28 of the known bugs).
+
+One node's `HELLO` failed, and `gather` raised while the other nodes' shares ran. Their results and ids were lost.
+
+A pipeline now has one share: see [goredis-cluster-reorders-once.md](goredis-cluster-reorders-once.md). No test repeats this very fault. The script passes, and the tests there show that the client has one node.
