@@ -25,10 +25,10 @@ const (
 	// which new keys count after an import. It covers the versions that the
 	// export could not see: keys deleted just before it, and changes after it.
 	floorMargin = 1 << 32
-	// floorRate is added too, for each millisecond since the export. An earlier import of the same file has
-	// used the margin up, and this keeps ahead of the versions that a register can have had since then.
-	floorRate  = 1 << 12
-	maxVersion = op.MaxImportedVersion - floorMargin
+	// No file knows of the imports that followed it. So the floor also rises by floorRate for each millisecond
+	// since floorEpoch, the start of 2027, which keeps it ahead of what any of them can have led to.
+	floorRate, floorEpoch = 1 << 12, 1798761600000
+	maxVersion            = op.MaxImportedVersion - floorMargin
 	// maxLeaseMillis is the largest integer that every JSON reader keeps exact.
 	maxLeaseMillis = 1<<53 - 1
 	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.
@@ -39,7 +39,7 @@ const (
 type line struct {
 	Format        string `json:"format,omitzero"`
 	FormatVersion int    `json:"format_version,omitzero"`
-	// Started dates a file that lacks LatestID, if it is in RFC 3339. Any other spelling is only for people.
+	// Started helps to date a file, if it is in RFC 3339. Any other spelling is only for people.
 	Started string `json:"started,omitzero"`
 
 	// A key or value is text if it is valid UTF-8, and base64 otherwise.

@@ -70,7 +70,7 @@ func explain(err error, partial *line) error {
 	case partial.FormatVersion > formatVersion:
 		return nil // the header's own check has more to say than "unknown field"
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		return errors.New("the JSON object is incomplete: the file was cut short, or has objects that span lines")
+		return errors.New("the JSON object is incomplete: the file has objects that span lines, or was cut short; in that case remove this line, and use --partial")
 	case !ok:
 		return fmt.Errorf("not one JSON object in UTF-8, ended by a line feed: %w", err)
 	case errors.Is(err, json.ErrUnknownName):
@@ -104,11 +104,13 @@ type Contents struct {
 }
 
 // floor returns the version from which keys count after an import at the given Unix millisecond.
+// If the file's versions were ahead of the clock, the floor keeps that lead.
 func (c Contents) floor(now int64) int64 {
-	exported := cmp.Or(c.LatestID, c.Started, now)
-	age := now - min(max(exported, 0), now)
-	// However old the file is, it leaves room for the next backup.
-	return c.HighestVersion + floorMargin + min(age*floorRate, (maxVersion-c.HighestVersion)/2)
+	byClock := func(at int64) int64 { return (max(at, floorEpoch) - floorEpoch) * floorRate }
+	least, exported := c.HighestVersion+floorMargin, min(cmp.Or(c.LatestID, now), cmp.Or(c.Started, now), now)
+	lead := max(0, least-byClock(exported))
+	// Whatever the date, there must be room for the next backup.
+	return min(byClock(now)+lead, least+(maxVersion-c.HighestVersion)/2)
 }
 
 func (c *Contents) add(r *register) {

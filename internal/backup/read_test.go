@@ -194,16 +194,37 @@ func TestTheChecksumIsAsDocumentedAndCanBeLeftOut(t *testing.T) {
 	}
 }
 
-func TestTheFloorRisesWithTheAgeOfAFile(t *testing.T) {
-	const then, second = 1799157600000, 1000
-	for _, c := range []Contents{{HighestVersion: 5, LatestID: then}, {HighestVersion: 5, Started: then}} {
-		if early, first, next := c.floor(then-second), c.floor(then), c.floor(then+second); early != 5+1<<32 || first != early || next < first+4e6 {
-			t.Errorf("%+v: floors %d, %d and %d", c, early, first, next)
+func TestALaterImportSetsAHigherFloor(t *testing.T) {
+	const then, second, day = 1799157600000, 1000, 86400000
+	exported := func(highest, at int64) Contents {
+		return Contents{HighestVersion: highest, Started: at, LatestID: at + 30*second}
+	}
+	older, newer, bare := exported(5, then-day), exported(900, then), Contents{HighestVersion: 3}
+	restored, forced := exported(older.floor(then-second), then), exported(op.MaxForcedVersion, then)
+	for name, files := range map[string][2]Contents{
+		"one file":                    {newer, newer},
+		"the older first":             {older, newer},
+		"the newer first":             {newer, older},
+		"a file of the first format":  {newer, {HighestVersion: 5, Started: then}},
+		"lines that were cut out":     {newer, bare},
+		"taken just after an import":  {restored, restored},
+		"with a version that is huge": {forced, forced},
+	} {
+		for _, now := range []int64{then + second, then + 400*day} {
+			first, next := files[0].floor(now), files[1].floor(now+second)
+			if first < files[0].HighestVersion+1<<32 || next < first+4e6 {
+				t.Errorf("%s: floor %d, and %d a second later", name, first, next)
+			}
 		}
 	}
-	for _, c := range []Contents{{LatestID: math.MinInt64}, {HighestVersion: op.MaxForcedVersion, LatestID: 1}} {
-		if floor := c.floor(then); floor < c.HighestVersion+1<<32 || floor > maxVersion {
-			t.Errorf("%+v: floor %d leaves no room for a backup", c, floor)
+}
+
+func TestNoDateSpoilsTheFloor(t *testing.T) {
+	for _, c := range []Contents{{LatestID: math.MinInt64}, {Started: 1 << 47}, {HighestVersion: op.MaxForcedVersion, LatestID: 1}} {
+		for _, now := range []int64{0, 1799157600000, 1 << 47} {
+			if floor := c.floor(now); floor < c.HighestVersion+1<<32 || floor > maxVersion {
+				t.Errorf("%+v at %d: floor %d", c, now, floor)
+			}
 		}
 	}
 }

@@ -12,27 +12,33 @@ The floor after an import was the file's highest version plus 2^32. That margin 
 
 ## Fix
 
-Time is all that two clusters share. The floor also rises by 4,096 for each millisecond from the export to the import, by the clusters' clocks. The export's time is the end line's
-`latest_id_unix_ms`, or in the oldest files the header's `started`. The addition stops at half of the room that is left below the highest version, so a wrong date cannot prevent the next backup.
+Time is all that two clusters share. The floor follows a line that rises by 4,096 for each millisecond since the start of 2027, by the cluster's clock. So a later import sets a higher floor, whatever its file.
+If the file's highest version plus 2^32 was above the line when it was exported, the floor keeps that lead. It stops at half of the room that is left below the highest version, so a wrong date cannot prevent the next backup.
 
-## Options
+## What failed
+
+The first fix added the file's *age* to the old floor, to keep versions small. A second tester, also a model, broke it in two ways within ten minutes.
+
+- An older file now gave a higher floor. Import yesterday's backup, lose the cluster, restore today's, and tokens fell, for a day. That order had been right before the fix. I had checked only newer before older.
+- The age counted from `latest_id_unix_ms`, which is a quarter of the retry window after the export, so imports within that time had the same floor. I had taken the tokens of that time for negligible. The export's time is now the earlier of that and `started`.
+
+Two other ways were thought through:
 
 | Floor | Trouble |
 |---|---|
-| The greater of the old floor and Unix microseconds, as the tester suggested | An export that follows a restore is at that line already. Its floor is then 2^32 above it for 71 minutes, in which two imports repeat again. Every version would also have 16 digits, and Lua prints 14. |
-| The line alone | Right for any order of imports, but it gives up the margin, and so trusts the new cluster's clock even in a first restore. |
-| **The old floor, plus the file's age** | See below. |
+| The greater of the old floor and the line, as the first tester suggested | An export that follows a restore is at the line already. Its floor is then flat until the line has risen by 2^32, and two imports in that time repeat again. Hence the lead. |
+| The line alone | It would be right in every order. But a restored register jumps to its slot's floor only if that is 2^31 above it, which is how a node tells an import from ordinary deletes. |
 
 ## What is left
 
-- One register would have to average over 4 million changes a second, from one import to the next.
-- Each import must add 2^32, and an older file cannot know how many imports have followed it. Time pays for one in 17.5 minutes. So import A, export B, import B, import A can still go back, if it all takes less than that.
-- Lines that are cut out of a file, with no header or end line, have no date. They lack its highest version too.
+- One register would have to average over 4 million changes a second, from one import to the next, or the later cluster's clock be behind by the time between them.
+- Each import must add 2^32, which the line takes 17.5 minutes to make up. So a file that was exported that soon after an import has a lead, and *another* file that is imported that soon after it may set a lower floor.
+  No file can know of another's lead, so only a wait could mend this. The same goes for versions that a writer has forced above the line.
 
 ## Cost
 
-Larger versions: 3.5 × 10^11 more for each day of a backup's age. After 280 days they pass 10^14, from where a script's `tostring` rounds them, as in Redis.
+Versions after an import are large: 1.3 × 10^14 for each year since the start of 2027. From 10^14 a script's `tostring` and `..` round a number, as in Redis, so scripts should pass tokens on as the text that they came as.
 
 ## Tests
 
-`TestASecondRestoreOfOneBackupRepeatsNoToken` ("token 4294967297 follows 4294967297" without the fix) and `TestTheFloorRisesWithTheAgeOfAFile`. The tester's script passes.
+`TestASecondRestoreOfOneBackupRepeatsNoToken` ("token 4294967297 follows 4294967297" without the fix), `TestALaterImportSetsAHigherFloor`, which fails on the first fix too, and `TestNoDateSpoilsTheFloor`. The testers' three scripts pass.
