@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 )
 
@@ -35,19 +37,29 @@ func failIfStuck(stuck *status.Status, err error) error {
 }
 
 func printRecovery(r cluster.Recovery) {
-	if r.Salvaged.IsZero() && r.Emptied.IsZero() {
-		fmt.Println("no slot has lost its majority, so nothing was recovered")
+	nothing := r.Salvaged.IsZero() && r.Emptied.IsZero()
+	if nothing {
+		fmt.Println("no slot lacks its majority, so this run has recovered nothing")
 	}
-	if !r.Salvaged.IsZero() {
-		fmt.Printf("%d slots go on from a minority, and may have lost recent writes: %s\n", r.Salvaged.Len(), r.Salvaged)
+	printLoss("", r.Salvaged, r.Emptied)
+	for _, loss := range r.Earlier {
+		printLoss(fmt.Sprintf("earlier, by %s: ", time.Unix(loss.At, 0).UTC().Format(time.RFC3339)), loss.Salvaged, loss.Emptied)
 	}
-	if !r.Emptied.IsZero() {
-		fmt.Printf("%d slots had no copy left, and start empty: %s\n", r.Emptied.Len(), r.Emptied)
-	}
-	if !r.Salvaged.IsZero() || !r.Emptied.IsZero() {
+	if nothing && len(r.Earlier) == 0 {
+		fmt.Println("what was recovered before 'regrid upgrade finish' is listed only in the log of the node that did it")
+	} else {
 		fmt.Println("to restore just their keys from a backup, pass a list to: regrid import --slots")
 	}
 	if r.Unconfirmed > 0 {
 		fmt.Printf("%d nodes did not confirm: keep these lists, and run recover again\n", r.Unconfirmed)
+	}
+}
+
+func printLoss(when string, salvaged, emptied slotset.Set) {
+	if !salvaged.IsZero() {
+		fmt.Printf("%s%d slots go on from a minority, and may have lost recent writes: %s\n", when, salvaged.Len(), salvaged)
+	}
+	if !emptied.IsZero() {
+		fmt.Printf("%s%d slots had no copy left, and start empty: %s\n", when, emptied.Len(), emptied)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"strings"
 	"time"
 )
 
@@ -130,9 +132,21 @@ func (f *fault) join() error {
 	})
 }
 
+// diskID finds the ids that --lost asks for, where a name has had several disks.
+var diskID = regexp.MustCompile(`\b([0-9a-f]{16}) \(`)
+
+// remove gives up every disk of a name.
 func (f *fault) remove(args ...string) error {
 	return f.insist(func(ctx context.Context) error {
-		return f.grid.command(ctx, append([]string{"node", "remove"}, args...)...)
+		err := f.grid.command(ctx, append([]string{"node", "remove"}, args...)...)
+		if err == nil || !strings.Contains(err.Error(), "several disks") {
+			return err
+		}
+		var errs []error
+		for _, id := range diskID.FindAllStringSubmatch(err.Error(), -1) {
+			errs = append(errs, f.grid.command(ctx, "node", "remove", id[1], "--lost"))
+		}
+		return errors.Join(errs...)
 	})
 }
 

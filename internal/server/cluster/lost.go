@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
@@ -23,6 +25,14 @@ func (a *Agent) declareLost(ctx context.Context, name string, ids []engine.NodeI
 	})
 	if len(ids) == 0 {
 		return nil, fmt.Errorf("%s is running, so its disk is not lost: remove it without --lost, or stop it first", name)
+	}
+	if len(ids) > 1 { // One of them may be only down, and have the last copies of something.
+		var disks []string
+		for _, id := range ids {
+			n, _ := a.currentMap().Node(id)
+			disks = append(disks, fmt.Sprintf("%s (%s)", clustermap.FormatID(id), cmp.Or(n.State, "the latest")))
+		}
+		return nil, fmt.Errorf("several disks of %s do not run: in place of the name, give the id of the one that is gone for good: %s", name, strings.Join(disks, ", "))
 	}
 	if err := a.learnLost(ids); err != nil {
 		return nil, err

@@ -3,10 +3,8 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
@@ -40,6 +38,8 @@ type Recovery struct {
 	Emptied slotset.Set `json:"emptied"`
 	// Unconfirmed counts the nodes that did not say that they had done their part.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
+	// Earlier is what earlier runs of recover have given up.
+	Earlier []clustermap.Loss `json:"earlier,omitempty"`
 	// Cases says what resume found, and Nodes names those in them.
 	Cases []rescue.Case             `json:"cases,omitempty"`
 	Nodes map[engine.NodeID]Witness `json:"nodes,omitempty"`
@@ -112,57 +112,6 @@ func (a *Agent) resume(ctx context.Context, word Resumption) (Recovery, error) {
 	a.config.Log.Warn("resumed slots on the operator's word", "resumed", recovery.Resumed.String(), "from_copies", recovery.Salvaged.String(),
 		"accept_data_loss", word.AcceptDataLoss)
 	return recovery, nil
-}
-
-// recover gives up on the members that are lost or empty, even where they were a
-// majority. It needs an answer from every other node, lest one that is merely down
-// holds a newer copy.
-func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
-	if !a.Founded() {
-		return Recovery{}, errNotFounded
-	}
-	state := a.survey(ctx)
-	survey, err := a.inspectSteady(ctx, state.Unserved())
-	if err != nil {
-		return Recovery{}, err
-	}
-	if len(survey.Silent) > 0 {
-		return Recovery{}, a.errSilent(survey.Silent)
-	}
-	next, err := a.reviseForRecovery(state.Waiting())
-	if err != nil {
-		return Recovery{}, err
-	}
-	survey.Placement = next.Members
-	recovery := a.carryOut(ctx, survey.Recover())
-	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
-	return recovery, nil
-}
-
-// reviseForRecovery goes straight to the nodes, since the map's own slot may be among those to
-// recover. The next ordinary change writes its revision to the register.
-func (a *Agent) reviseForRecovery(waiting []clustermap.Node) (*clustermap.Map, error) {
-	editor := a.currentMap().Edit()
-	a.removeLost(editor)
-	for _, n := range waiting {
-		// It could not join while the map was down, and the slots may as well be
-		// rebuilt on it at once. If it is refused, it hears why when it next asks.
-		_ = editor.Join(n, clustermap.Node{})
-	}
-	next, err := editor.Overtake()
-	if err != nil {
-		return nil, err
-	}
-	return next, a.adopt(next)
-}
-
-func (a *Agent) errSilent(ids []engine.NodeID) error {
-	var names []string
-	for _, id := range ids {
-		n, _ := a.locate(id)
-		names = append(names, n.Name)
-	}
-	return fmt.Errorf("no answer from %s: start each, or declare its disk gone with 'regrid node remove NAME --lost'", strings.Join(names, ", "))
 }
 
 func (a *Agent) inspectSteady(ctx context.Context, slots slotset.Set) (rescue.Survey, error) {

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // After a power cut no node remembers the revisions for load, but the salvaged register has the last.
@@ -16,10 +18,48 @@ func TestTheRegisterDoesNotUndoARecoverysRevision(t *testing.T) {
 		}
 		s.steward = s.launch("steward", "steward:1", s.steward.copyOfDir())
 		newcomer := s.launch("newcomer", "newcomer:1", t.TempDir()).self
-		_, err := s.steward.reviseForRecovery([]clustermap.Node{newcomer})
+		_, err := s.steward.reviseForRecovery(t.Context(), []clustermap.Node{newcomer})
 		must(t, err)
 		if _, listed := s.stewardsMap().Node(newcomer.ID); !listed {
 			t.Errorf("after %d revisions for load, a node that has been given slots is not in the map", revisions)
 		}
+	}
+}
+
+func TestARecoveryPlacesSlotsOnlyOnNodesThatRun(t *testing.T) {
+	for _, name := range []string{"lost", "other"} {
+		s := newStage(t)
+		lost := s.start("lost", "lost:1", t.TempDir())
+		must(t, lost.try())
+		must(t, s.steward.edit(t.Context(), func(d *clustermap.Editor) error { return d.Remove(s.steward.self.ID, true) }))
+		must(t, s.steward.learnLost([]engine.NodeID{lost.self.ID}))
+		newcomer := s.start(name, "newcomer:1", t.TempDir()).self
+		stopped := clustermap.Node{ID: 7, Name: "stopped", ClientAddr: "a:1", PeerAddr: "a:2"}
+		next, err := s.steward.reviseForRecovery(t.Context(), []clustermap.Node{newcomer, stopped})
+		must(t, err)
+		if ring := next.Layout.Ring; len(ring) != 1 || ring[0] != newcomer.ID {
+			t.Errorf("with a newcomer named %s, slots go to %v of %+v", name, ring, next.Nodes)
+		}
+	}
+}
+
+func TestANameOfTwoSilentDisksDeclaresNeitherLost(t *testing.T) {
+	s := newStage(t)
+	var disks []*actor
+	for _, addr := range []string{"old:1", "new:1"} {
+		disk := s.start("n", addr, t.TempDir())
+		must(t, disk.try())
+		s.setReachable(disk, false, s.steward)
+		disks = append(disks, disk)
+	}
+	old, successor := disks[0].self.ID, disks[1].self.ID
+	for _, name := range []string{"n", clustermap.FormatID(old), "n"} {
+		_, err := s.steward.remove(t.Context(), Removal{Name: name, Lost: true})
+		if byName := name == "n"; byName != (err != nil) || byName && !strings.Contains(err.Error(), clustermap.FormatID(old)+" (replaced)") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if s.steward.Admits(old) || !s.steward.Admits(successor) {
+		t.Errorf("%v are lost, and the old disk is %d", s.steward.file.Record().Lost, old)
 	}
 }

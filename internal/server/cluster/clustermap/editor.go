@@ -157,6 +157,16 @@ func (d *Editor) Evict(id engine.NodeID) bool {
 	return entry.State == Out
 }
 
+// Reinstate gives slots again to the nodes that are left, of each name the latest.
+func (d *Editor) Reinstate(isLeft func(engine.NodeID) bool) {
+	names := map[string]bool{}
+	for i, n := range slices.Backward(d.Nodes) {
+		if isLeft(n.ID) && !names[n.Name] {
+			d.Nodes[i].State, names[n.Name] = Active, true
+		}
+	}
+}
+
 // Forget drops a departing node, which must hold no slot any more.
 func (d *Editor) Forget(id engine.NodeID) {
 	if entry := d.find(id); entry == nil || !entry.State.Departing() {

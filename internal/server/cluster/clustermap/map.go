@@ -64,6 +64,8 @@ type Contents struct {
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
+	// Losses is what the latest recoveries have given up, oldest first. It needs release.V5.
+	Losses []Loss `json:"losses,omitempty"`
 	// PreferredZone is the operator's choice of where slots are owned. Within it, or
 	// without one, that goes by the Distances which nodes have measured.
 	PreferredZone string                               `json:"preferredZone,omitempty"`

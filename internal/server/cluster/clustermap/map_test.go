@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -198,4 +199,14 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLossesAreBoundedAndNoSlotIsForgotten(t *testing.T) {
+	m := founded(t, 5)
+	for slot := range uint16(maxLosses + 2) {
+		m = edited(t, m, func(d *Editor) error { d.NoteLoss(Loss{At: int64(slot), Emptied: slotset.Of(slot)}); return nil })
+	}
+	if got := fmt.Sprint(m.Losses); got != "[{2  0-2} {3  3} {4  4} {5  5}]" {
+		t.Errorf("the losses are %s", got)
+	}
 }

@@ -102,9 +102,9 @@ func (s Survey) stalls(st *Status) problems {
 	blame(copied, ": the data on %s is a copy, or out of date.",
 		"If it was moved on purpose and is the latest, run 'regrid resume'. If not, start the node on its latest disk, or "+lossAdvice+"recover --accept-data-loss")
 	blame(outOfDate, ": the data on %s is out of date.", "Start it on its latest disk, if there is one. Or "+lossAdvice+"recover --accept-data-loss")
-	blame(forgotten, ": no copy is left on %s.", "If init was cut short, run it again. If the data is gone, "+lossAdvice+"recover --accept-data-loss")
+	blame(forgotten, ": no copy is left on %s.", "If a volume is not mounted, start the node on it. If the data is gone, "+lossAdvice+"recover --accept-data-loss")
 	say(lostForGood, ": a majority of the members was declared lost.", "To "+lossAdvice+"recover --accept-data-loss")
-	say(uncopied, ", and no node has a copy.", "If init was cut short, run it again. If the data is gone, start them empty: regrid recover --accept-data-loss")
+	say(uncopied, ", and no node has a copy.", "If a volume is not mounted, start the node on it. If the data is gone, start them empty: regrid recover --accept-data-loss")
 	return p
 }
 
