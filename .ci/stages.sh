@@ -2,15 +2,14 @@
 # another on a machine that has too few. A failure stops no other stage, so one run shows all.
 
 stages=() stage_cores=()
+logs=$(mktemp -d)
+trap 'rm -rf "$logs"' EXIT
 
 # stage CORES COMMAND... adds a stage. No word of the command may hold a space.
 stage() {
 	stage_cores+=("$1")
 	stages+=("${*:2}")
 }
-
-# stage_alone COMMAND... adds a stage that has all cores, once the others have ended.
-stage_alone() { stage 0 "$@"; }
 
 usable_cpus() {
 	local range
@@ -27,22 +26,24 @@ run_stage() (
 	cat "$logs/$1"
 ) 9>"$logs/printing"
 
+# run_stages runs those that have been added since it last did.
 run_stages() {
 	local cpus i wanted=0 next=0
-	logs=$(mktemp -d)
-	trap 'rm -rf "$logs"' EXIT
 	mapfile -t cpus < <(usable_cpus)
 	for i in "${stage_cores[@]}"; do wanted=$((wanted + i)); done
 	for i in "${!stages[@]}"; do
-		if [ ${#cpus[@]} -ge $wanted ] && [ "${stage_cores[i]}" -gt 0 ]; then
+		if [ ${#cpus[@]} -ge $wanted ]; then
 			run_stage "$i" "$(printf '%s\n' "${cpus[@]:next:stage_cores[i]}" | paste -sd,)" &
 			next=$((next + stage_cores[i]))
 		else
-			wait
 			run_stage "$i" "$(usable_cpus | paste -sd,)"
 		fi
 	done
 	wait
+	stages=() stage_cores=()
+}
+
+verdict() {
 	echo
 	! cat "$logs/failed" 2>/dev/null && echo "== passed in $SECONDS s"
 }
