@@ -11,3 +11,5 @@ Part of row 51. Found by a tester (a model), with `script-numeral-stalls-the-clu
 **Test.** `TestNumeralsThatMayBeSlowCostMore` failed before. The script then took 22 to 58 ms on shared cores.
 
 **Cost.** A numeral of 20 digits or more takes 1,000 of a script's 300,000 steps.
+
+**Still open.** The same tester timed two more loops of this kind. `INCREX` parses its bounds before anyone pays for that: 241 ms, in `test/known`. `table.insert` on a list that lies in the hash part took 72 ms. No fix has been tried for either.
