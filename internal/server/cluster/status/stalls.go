@@ -105,6 +105,13 @@ func (s Survey) stalls(st *Status) problems {
 	blame(forgotten, ": no copy is left on %s.", "If a volume is not mounted, start the node on it. If the data is gone, "+lossAdvice+"recover --accept-data-loss")
 	say(lostForGood, ": a majority of the members was declared lost.", "To "+lossAdvice+"recover --accept-data-loss")
 	say(uncopied, ", and no node has a copy.", "If a volume is not mounted, start the node on it. If the data is gone, start them empty: regrid recover --accept-data-loss")
+	rest := st.Slots.Ownerless
+	for _, explained := range slots[choosing+1:] {
+		rest = rest.Without(explained)
+	}
+	if len(p) > 0 { // Otherwise the caller counts them.
+		p.add(rest.Len(), noOwner(rest)+" just now.", "Nothing, unless this outlasts the problems above.")
+	}
 	return p
 }
 

@@ -1,10 +1,12 @@
 package status
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -57,5 +59,19 @@ func TestResumeIsAdvisedOnlyWhereItIsNeededAndEnough(t *testing.T) {
 		if out := expect(t, s, false, want); strings.Contains(out, "'regrid resume'") || strings.Contains(out, ": regrid resume\n") {
 			t.Errorf("resume is advised in:\n%s", out)
 		}
+	}
+}
+
+// Campaigns take turns, so only some slots have been found stuck.
+func TestEverySlotWithoutAnOwnerIsCounted(t *testing.T) {
+	s := rebooted(founded(t, 5), 4, 5)
+	for _, r := range s.Reports {
+		r.Stalled[0].Slots = slotset.Of(0)
+	}
+	expect(t, s, false, "16384 slots have no owner (0-16383) after reboots")
+
+	s.Cases = rescueOf(s, slotset.Of(0)).Cases()
+	if problems := fmt.Sprint(s.Status().Problems); !strings.Contains(problems, "16383 slots have no owner (1-16383) just now") {
+		t.Errorf("with one slot explained: %s", problems)
 	}
 }
