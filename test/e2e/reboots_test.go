@@ -3,12 +3,16 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -83,7 +87,7 @@ func TestASaferSettingMustReachEveryNode(t *testing.T) {
 	grid := found(t, local.Options{Nodes: 3})
 	operate(t, grid, "resume", "--automatic", "on")
 	grid.Nodes[2].Kill()
-	for _, setting := range []string{"four-of-five", "strict", "off"} {
+	for _, setting := range []string{"four-of-five", "strict", "four-of-five", "off"} {
 		eventually(t, "the command names the absent node", func() bool {
 			_, err := grid.Run(t.Context(), "resume", "--automatic", setting)
 			if err == nil {
@@ -94,6 +98,48 @@ func TestASaferSettingMustReachEveryNode(t *testing.T) {
 	}
 	heal(t, grid)
 	operate(t, grid, "resume", "--automatic", "strict")
+	grid.Nodes[2].Kill()
+	eventually(t, "a less safe setting does without it", func() bool {
+		_, err := grid.Run(t.Context(), "resume", "--automatic", "four-of-five")
+		return err == nil
+	})
+}
+
+func TestOneUpgradedNodeMakesThoseOfRelease4Strict(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V4)
+	grid := found(t, local.Options{Nodes: 3, Binary: old})
+	restartOn(t, grid, grid.Nodes[0], binary)
+	eventually(t, "a node of release 4 is strict", func() bool {
+		st, err := cluster.StatusCall.Call(t.Context(), plain, grid.Nodes[2].Addr, patience, cluster.None{})
+		return err == nil && st.Strict
+	})
+}
+
+// Other slots of the node stay down, so it never catches up in all.
+func TestARefilledDiskKeepsItsVoteThroughAPowerCut(t *testing.T) {
+	t.Parallel()
+	grid := layOut(t, local.Options{Nodes: 6})
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context(), "--replicas", "3"))
+	moved, elsewhere := grid.Nodes[0], t.TempDir()
+	for _, node := range []*local.Node{grid.Nodes[4], grid.Nodes[5], moved} {
+		node.Kill()
+	}
+	moved.Flags = slices.Clone(moved.Flags)
+	moved.Flags[slices.Index(moved.Flags, "--marker-dir")+1] = markerDir(t)
+	must(t, os.CopyFS(elsewhere, os.DirFS(moved.Dir)))
+	moved.Dir = elsewhere
+	start(t, moved)
+	const heededSign = store.BlockSize + 50
+	eventually(t, "its sign is only shown", func() bool { return readData(t, moved)[heededSign] == byte(store.Copied) })
+	eventually(t, "it is trusted in some slots", func() bool {
+		st, err := cluster.StatusCall.Call(t.Context(), plain, moved.Addr, patience, cluster.None{})
+		return err == nil && st.Nodes[0].Answers && st.Nodes[0].Untrusted < st.Nodes[0].Holds*3/4
+	})
+	powerCut(t, grid)
+	start(t, grid.Nodes[:2]...)
+	awaitProblem(t, grid, "run 'regrid resume' if")
 }
 
 func TestABareMajorityResumesOnTheOperatorsWord(t *testing.T) {

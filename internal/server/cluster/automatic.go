@@ -16,8 +16,8 @@ import (
 // This file keeps the setting of who serves unasked after reboots. A candidate goes by the map on
 // its own node's disk, since the map's register cannot be read until slots serve.
 
-// setAutomatic succeeds at once only if it makes the cluster less safe. Even a setting that the
-// map has already may be unknown to some node, after a command that failed.
+// setAutomatic does without an absent node only if that cannot have a less safe setting. The map's own
+// does not show that, since a command that fails has changed it too.
 func (a *Agent) setAutomatic(ctx context.Context, wanted engine.Automatic) (None, error) {
 	switch {
 	case !a.Founded():
@@ -27,16 +27,23 @@ func (a *Agent) setAutomatic(ctx context.Context, wanted engine.Automatic) (None
 	case wanted == engine.FourOfFive && a.Version() < release.V5:
 		return None{}, errors.New("earlier releases do not know this setting: run regrid upgrade finish first")
 	}
-	laxer := false
 	err := a.edit(ctx, func(d *clustermap.Editor) error {
-		laxer = wanted > d.Automatic() || wanted == engine.BareMajority
 		d.SetAutomatic(wanted)
 		return nil
 	})
 	if err != nil {
 		return None{}, err
 	}
-	if lacking := a.storeEverywhere(ctx); len(lacking) > 0 && !laxer {
+	m := a.currentMap()
+	switch lacking := a.storeEverywhere(ctx, m); {
+	case len(lacking) == 0 && m.OnUntil != 0:
+		_ = a.edit(ctx, func(d *clustermap.Editor) error { // Without this, a later change only asks for more.
+			if d.OnUntil < m.Number {
+				d.OnUntil = 0
+			}
+			return nil
+		})
+	case len(lacking) > 0 && (wanted == engine.Strict || wanted == engine.FourOfFive && m.OnUntil != 0):
 		return None{}, fmt.Errorf("the setting is not safe until every node has stored it, and %s did not say so: "+
 			"start or upgrade each, or give its disk room, and run the command again", strings.Join(lacking, ", "))
 	}

@@ -15,10 +15,10 @@ import (
 // storeTimeout is for a call that waits for a node's disk.
 const storeTimeout = 10 * time.Second
 
-// storeEverywhere has every node store the current map, and names those that did not confirm it.
-func (a *Agent) storeEverywhere(ctx context.Context) (lacking []string) {
+// storeEverywhere has every node store a map, and names those that did not confirm it.
+func (a *Agent) storeEverywhere(ctx context.Context, m *clustermap.Map) (lacking []string) {
 	r := a.file.Record()
-	return unconfirmed(r, storeCall.broadcast(ctx, a, storeTimeout, r.Map))
+	return unconfirmed(r, storeCall.broadcast(ctx, a, storeTimeout, m))
 }
 
 // unconfirmed names the nodes that gave no answer, and are not lost.

@@ -67,7 +67,7 @@ func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data
 		log.Warn(outOfDate, "sign", sign.String())
 	}
 	if doubt := d.disk.Doubt(); doubt != 0 && d.disk.Old() == 0 {
-		log.Warn("the data file is in doubt: plain regrid resume does not count this node until it has caught up", "doubt", doubt.String())
+		log.Warn("the data file is in doubt: after reboots it counts only beside all other members, until they have checked it", "doubt", doubt.String())
 	}
 	if d.disk.NoMarker != nil {
 		log.Warn("no marker: after any restart this node must be trusted anew", "error", d.disk.NoMarker)

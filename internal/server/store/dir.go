@@ -159,10 +159,27 @@ func (d *Disk) setAside() error {
 	taken := d.SetAside()
 	for i := range maxSetAside {
 		if !slices.Contains(taken, d.asidePath(i)) {
+			releaseBlanks(filepath.Join(d.path, DataFile))
 			return os.Rename(filepath.Join(d.path, DataFile), d.asidePath(i))
 		}
 	}
 	return fmt.Errorf("%w, as were %d before it: replace the disk, or move the files named %s* away", ErrDamaged, maxSetAside, DamagedFile)
+}
+
+// releaseBlanks gives a damaged file's reserve back, which its successor needs. The file reads
+// the same afterwards, so an error costs only room.
+func releaseBlanks(path string) {
+	file, err := openDataFile(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	extent := alignedBuffer(DefaultExtentSize)
+	for offset := int64(extentOffset); err == nil; offset += DefaultExtentSize {
+		if _, err = file.ReadAt(extent, offset); err == nil && allBlank(extent) {
+			err = file.Release(offset, DefaultExtentSize)
+		}
+	}
 }
 
 // Free is the room that the file system has left for this user.

@@ -235,3 +235,23 @@ func TestThePulseLastsAsLongAsTheRun(t *testing.T) {
 		t.Errorf("after a clean stop: %v", err)
 	}
 }
+
+func TestAFileThatIsSetAsideGivesItsReserveBackAndReadsTheSame(t *testing.T) {
+	dir := newDir(t)
+	dir.Path = memoryDir(t) // It counts its blocks exactly.
+	d, _ := openDisk(t, store.OpenDir, dir)
+	d.SetLive(4 << 20)
+	must(t, d.Commit([]byte("something"), 1))
+	must(t, d.Close())
+	before, err := os.ReadFile(filepath.Join(dir.Path, store.DataFile))
+	must(t, err)
+	openDisk(t, store.ResetDir, dir)
+	aside := filepath.Join(dir.Path, store.DamagedFile)
+	after, err := os.ReadFile(aside)
+	must(t, err)
+	var stat unix.Stat_t
+	must(t, unix.Stat(aside, &stat))
+	if !bytes.Equal(before, after) || stat.Blocks*512 > 2*store.DefaultExtentSize {
+		t.Errorf("it takes %d bytes of %d; the same: %t", stat.Blocks*512, len(before), bytes.Equal(before, after))
+	}
+}

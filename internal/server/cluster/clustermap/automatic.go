@@ -20,6 +20,9 @@ func (c *Contents) Automatic() engine.Automatic {
 
 // SetAutomatic changes that. FourOfFive needs release.V5.
 func (d *Editor) SetAutomatic(a engine.Automatic) {
+	if d.AutoResume && a != engine.BareMajority && d.Version() >= release.V5 {
+		d.OnUntil = d.Number
+	}
 	d.AutoResume, d.FourOfFive = a == engine.BareMajority, a == engine.FourOfFive
 	d.Strict = a == engine.Strict && d.Version() == release.V4
 }

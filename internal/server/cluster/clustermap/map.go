@@ -59,6 +59,8 @@ type Contents struct {
 	AutoResume bool `json:"autoResume,omitempty"`
 	Strict     bool `json:"strict,omitempty"`
 	FourOfFive bool `json:"fourOfFive,omitempty"`
+	// OnUntil is the last revision that had AutoResume, until every node has stored a later one. It needs release.V5.
+	OnUntil uint64 `json:"onUntil,omitempty"`
 	// Sharded says that each node spreads its slots over several engines. It is never cleared.
 	Sharded bool `json:"sharded,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
