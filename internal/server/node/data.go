@@ -113,6 +113,9 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	}
 	disk.SetLive(core.Stats().LiveBytes)
 	disk.Replenish()
+	if disk.Full() && d.identity.Cramped() { // An earlier release has left it no block to grow into.
+		disk.Lend(func() { _ = d.identity.Mend() })
+	}
 	d.disk, d.core = &nodeDisk{Disk: disk}, core
 	return nil
 }

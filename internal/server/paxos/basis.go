@@ -141,9 +141,11 @@ func (c *candidate) inDoubt() (count int) {
 
 // superseded reports whether the elector was trusted on another disk than the header names. That one
 // was named later, and may have stored writes in its place. Earlier releases draw a new line at
-// each reboot, so there this shows only while the elector can still quote its grant.
+// each reboot, so there this shows only while the elector can still quote its grant. An only
+// replica keeps its grants when it is copied, as nobody could name it anew.
 func (c *candidate) superseded(m *quorum.Member, el *elector) bool {
-	return el.onceTrusted && m.InOtherLine() && el.grant.Less(m.Named) && (el.grant.Epoch != 0 || !c.slot.node.Upgrading)
+	n := c.slot.node
+	return el.onceTrusted && m.InOtherLine() && el.grant.Less(m.Named) && (el.grant.Epoch != 0 || !n.Upgrading) && n.Replicas != 1
 }
 
 // survives reports whether the once-trusted members that agree hold a majority of both

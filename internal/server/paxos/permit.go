@@ -28,7 +28,7 @@ type Holding struct {
 	OnceTrusted bool `json:"Witness"` // as the previous release calls it
 	// Trusted goes by the header held. InDoubt says that the disk may have lost something since its grant.
 	Serving, Trusted, InDoubt bool `json:",omitempty"`
-	// Lines has the line in which each of the Voters is named, or zero. It is empty before release.V5.
+	// Lines has the line in which each of the Voters is named, or zero. It is empty before release.V5, and with one replica.
 	Lines [][]incarnation.Line `json:",omitempty"`
 }
 
@@ -88,7 +88,7 @@ func (s *Slot) Holding() Holding {
 	}
 	for _, set := range sets {
 		holding.Voters = append(holding.Voters, h.Voters(set))
-		if !s.node.Upgrading {
+		if !s.node.Upgrading && s.node.Replicas != 1 {
 			holding.Lines = append(holding.Lines, h.Lines(set))
 		}
 	}

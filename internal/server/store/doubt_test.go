@@ -67,7 +67,10 @@ func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
 		m.file.Fault = func() error { m.file.Scratch(); return syscall.ENOSPC }
 	}
 	for name, change := range map[string]func(*machine){
-		"chmod": func(m *machine) { m.file.Relabel() },
+		"chmod": func(m *machine) {
+			m.mustTend()
+			m.file.Relabel()
+		},
 		"a write that fails": func(m *machine) {
 			m.mustTend()
 			failWrite(m)

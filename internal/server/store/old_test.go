@@ -240,3 +240,14 @@ func TestAFullDiskHasRoomToWriteAllDataAgain(t *testing.T) {
 		t.Error("still full after a quarter of the data has gone")
 	}
 }
+
+func TestAFullDiskLendsRoomFromItsReserve(t *testing.T) {
+	m := newMachine(t, 1)
+	m.mustCommit(1, 10, 9)
+	m.file.Capacity = m.file.Allocated()
+	var free int64
+	m.Lend(func() { free, _ = m.file.Free() })
+	if left, _ := m.file.Free(); free != extentSize || left != 0 {
+		t.Errorf("it lends %d bytes, and leaves %d", free, left)
+	}
+}

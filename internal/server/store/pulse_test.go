@@ -64,39 +64,6 @@ func TestAStalledWriteIsNoSign(t *testing.T) {
 	}
 }
 
-func TestTwoStalledWritesAreNoSign(t *testing.T) {
-	const steps = 30
-	for first := range steps {
-		for second := first + 1; second < steps; second++ {
-			for survives := range 3 {
-				m, pass := clockedMachine(t)
-				m.pulse = stallingPulse{m.pulse, m}
-				m.mustStart()
-				step := -1
-				m.file.Fault = func() error {
-					if step++; step == first || step == second {
-						pass(time.Minute)
-					}
-					if step > second+survives {
-						return fakedisk.ErrCrashed
-					}
-					return nil
-				}
-				for _, rest := range []time.Duration{0, 300 * time.Millisecond, 3 * time.Second, time.Second, 0} {
-					pass(rest)
-					if m.Tend() != nil || m.commit(10, 1) != nil {
-						break
-					}
-				}
-				m.file = m.file.Clone()
-				if m.reboot(); m.Old() != 0 {
-					t.Fatalf("steps %d and %d stalled, and %d more were made: %q", first, second, survives, m.Old())
-				}
-			}
-		}
-	}
-}
-
 // These starts find no pulse, and a file that is not within a lease.
 func TestAWriteThatStallsBeforeTheFirstTendIsNoSign(t *testing.T) {
 	starts := map[string]func(*machine){

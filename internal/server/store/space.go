@@ -169,6 +169,15 @@ func (sp *space) releaseExcess() {
 	}
 }
 
+// Lend gives a spare extent to the file system while do runs, and then takes back what room it can.
+func (s *Store) Lend(do func()) {
+	if index := slices.IndexFunc(s.space.states, extentState.spare); index >= 0 && s.failed == nil && s.renewLease() == nil {
+		s.space.release(index)
+	}
+	do()
+	s.Replenish()
+}
+
 // giveBack goes on with what commits have left to release. It leaves the file's length to them, as their
 // headers record it. Before the first, the size of live data is not known.
 func (s *Store) giveBack() error {

@@ -200,6 +200,13 @@ func (f *File) Mend() error {
 	return err
 }
 
+// Cramped reports whether the file has yet to be given room.
+func (f *File) Cramped() bool {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.halves.size < leastRoom
+}
+
 func (f *File) write(record *Record) error {
 	framed, err := encode(record)
 	if err == nil {
