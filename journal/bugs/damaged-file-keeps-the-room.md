@@ -7,3 +7,6 @@
 **Fix.** Its blank extents are given back first. It reads the same afterwards. A reserve that has been written is kept, since with a damaged file nothing says which extents are stale.
 
 **Test.** `TestAFileThatIsSetAsideGivesItsReserveBackAndReadsTheSame`.
+
+**The script still fails.** The file shrinks from 148 to 63 MiB, and the node is refilled and votes. But 200 MiB do not hold that beside a new file's reserve, so the disk counts as full and the node owns nothing.
+The rest may be the last copy of something, so only the operator may delete it. Status said to do that once the cluster was healthy, which it could not become. It says "once none is degraded".

@@ -194,8 +194,11 @@ func (a *Agent) allow(_ context.Context, in allowance) (None, error) {
 	if err := a.learnLost(in.Lost); err != nil {
 		return None{}, err
 	}
-	if err := a.file.Flush(); err != nil {
-		return None{}, err
+	// A slot that gives its members up must never meet them again. One that resumes gives nobody up.
+	if slices.ContainsFunc(in.Permits, func(p engine.Permit) bool { return p.Kind != engine.Resume }) {
+		if err := a.file.Flush(); err != nil {
+			return None{}, err
+		}
 	}
 	a.applyPermits(in.Permits)
 	return None{}, nil

@@ -158,6 +158,6 @@ func machineNotes(st *Status) problems {
 	p.aboutFiles(st.Nodes, Disk.openDoubt, "Nothing: this passes once its slots have owners that have checked it.")
 	p.about(st.Nodes, Node.skewed, "The wall clock is wrong on %s, and the others' time is used there.", "Check NTP.")
 	p.about(st.Nodes, func(n Node) bool { return n.Disk.SetAside > 0 }, "A damaged data file was set aside on %s.",
-		"Check the disk. Once the cluster is healthy, delete data.damaged* from the data directory.")
+		"Check the disk. Once every slot serves and none is degraded, delete data.damaged* from the data directory.")
 	return p
 }
