@@ -30,6 +30,8 @@ type operation struct {
 	made   time.Duration
 	// settled is set once an attempt has told the outcome, or that it is too late to.
 	settled bool
+	// ran is set once an attempt has had its result.
+	ran bool
 	// doubtful is set once an attempt has ended without telling.
 	doubtful bool
 	// pending counts the attempts in flight.
@@ -79,6 +81,8 @@ type attempt struct {
 	setAside bool
 	// sentSettled says that the operation's outcome was known before this attempt.
 	sentSettled bool
+	// sentAfterRun says that it was known to have run.
+	sentAfterRun bool
 }
 
 // work sends a few commands now and then, for as long as the storm lasts.
@@ -192,7 +196,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	o.pending++
 	o.key.inFlight++
 	c.inFlight++
-	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled}
+	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled, sentAfterRun: o.ran}
 	a.record = history.Op{Command: o.Command, Call: c.now, ID: o.number, Seq: conn.sent, Node: uint16(conn.to.id), Resolve: resolve}
 	a.request = o.request(c.world, resolve)
 	if a.request.Kind != engine.Watch { // A real connection sends nothing behind a watch.
@@ -255,7 +259,7 @@ func (a *attempt) end(answer history.Answer) {
 
 // conclude notes what an attempt's answer says about the operation.
 func (o *operation) conclude(answer history.Answer) {
-	o.doubtful = o.doubtful || answer.Open()
+	o.doubtful, o.ran = o.doubtful || answer.Open(), o.ran || answer.Outcome == history.OK
 	if o.settled || answer.Open() || answer.Outcome == history.Refused && o.number != 0 {
 		return
 	}
@@ -268,8 +272,8 @@ func (o *operation) conclude(answer history.Answer) {
 // mayExpire reports whether IDEXPIRED would be a lawful reply by now.
 func (a *attempt) mayExpire() bool {
 	w := a.client.world
-	if a.lane != nil && a.lane.form() != op.Acking && a.made < w.upgrade.over() && w.now >= w.upgrade.finished {
-		return true // A fence from before the upgrade may hide that it ran.
+	if a.lane != nil && a.lane.form() != op.Acking && !a.sentAfterRun && a.made < w.upgrade.over() && w.now >= w.upgrade.finished {
+		return true // A fence from before the upgrade may have passed it. One that ran has its receipt, unless its lane has moved on.
 	}
 	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || w.profile.outvoted() || !w.profile.timely() ||
 		float64(w.now-a.made) >= float64(w.profile.window)*(1-maxDrift)

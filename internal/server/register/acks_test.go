@@ -221,10 +221,11 @@ type crowd struct {
 }
 
 func TestAcknowledgementsAgainstModel(t *testing.T) {
-	for seed := range uint64(24) {
+	const seeds = 24
+	for seed := range uint64(seeds + seeds/2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := &crowd{owner: newOwner(t), random: rand.New(rand.NewPCG(seed, 1))}
-			c.env.Window = 20 * time.Second
+			c.env.Window, c.env.OldIDs = 20*time.Second, seed >= seeds
 			skews := [][]int64{{0}, {0, 0, 0, 4e6}, {-3e6, 0, 1e3, -2e5}}[seed%3]
 			for i := range []int{2, 9, 60, 900}[seed%4] {
 				c.callers = append(c.callers, &caller{name: fmt.Sprint(i, "/"), skew: skews[i%len(skews)]})
@@ -330,6 +331,18 @@ func (c *crowd) disturb() {
 		c.tidy()
 	case 10, 11:
 		c.do("ONCE", c.id(c.random.Uint64()), "INCRBY", "k", "0")
+	}
+}
+
+// Members that take only deletes would refuse the state, and stop the slot.
+func TestAFenceLeavesNoReceiptWhereOnlyDeletesMayWrite(t *testing.T) {
+	for level, want := range map[ceiling.Level]string{ceiling.Scarce: "-NOTAPPLIED", ceiling.DeletesOnly: "-TRYAGAIN", ceiling.Reached: "-TRYAGAIN"} {
+		o, _ := fenced(t)
+		o.fill(level)
+		o.expect(fmt.Sprint(`ONCE ack~slow@`, startWall, ` DEL k -> `, want))
+		if o.register.Changed() != (want == "-NOTAPPLIED") {
+			t.Errorf("at level %d the register has changed: %t", level, o.register.Changed())
+		}
 	}
 }
 

@@ -104,7 +104,7 @@ func (s *story) declares() bool { return strings.HasPrefix(s.lane, lanes.Prefix)
 func (s *story) heedsReplies() bool { return !s.acknowledged || !s.env.OldIDs && !s.declares() }
 
 func (s *story) mayExpire() bool {
-	return s.superseded || s.acknowledged || s.spansUpgrade && !s.env.OldIDs && !s.declares()
+	return s.superseded || s.acknowledged || s.spansUpgrade && !s.env.OldIDs && !s.declares() && s.do("GET", "k") != `"1"`
 }
 
 // happen returns the reply to an attempt.

@@ -65,7 +65,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 	case ran:
 	case undated:
 		reply = op.AppendText(reply[:start], op.Error, undatedRefusal)
-	case deleted && o.ID.Form == op.Acking && r.env.NoRoom == op.MemoryFull: // Earlier deletes are about to make room.
+	case (deleted || c == closingClaim) && o.ID.Form == op.Acking && r.env.NoRoom == op.MemoryFull: // Earlier deletes are about to make room.
 		reply = op.AppendFault(reply[:start], op.ReceiptsFull)
 	default:
 		reply = op.AppendFault(reply[:start], cmp.Or(r.env.NoRoom, op.ReceiptsFull))
@@ -97,10 +97,10 @@ func (r *Register) hasRoom(o *op.Op, before *content, c claim, receipt int) bool
 		return true
 	case level == ceiling.Reached:
 		return deleted && (receipt == 0 || receipt+packCost <= len(before.value))
-	case c == closingClaim:
-		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	case level == ceiling.DeletesOnly && !deleted:
 		return false
+	case c == closingClaim:
+		return r.receipts.bytes()+receipt <= maxReceiptBytes
 	case level >= ceiling.Full && grew, level >= ceiling.Scarce && r.expiry.set && !before.expiry.set:
 		return false
 	case receipt == 0:

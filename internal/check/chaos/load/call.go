@@ -34,6 +34,8 @@ type request struct {
 	born time.Duration
 	// receipted is set on a repeat of a write that is known to have an outcome.
 	receipted bool
+	// ran is set if that outcome is a result.
+	ran bool
 	// acknowledged is set on a repeat whose lane may have said that no one awaits it.
 	acknowledged bool
 	// underOldRules is set on a repeat that an owner of an earlier release may answer. That does not name its fence for an id that has a closing receipt.

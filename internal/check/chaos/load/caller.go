@@ -242,7 +242,7 @@ func (c *caller) repeatOld(reg *register, alone bool) {
 	if !ok {
 		return
 	}
-	old.underOldRules = c.beforeUpgrade(&old)
+	old.ran, old.underOldRules = old.Outcome == history.OK, c.beforeUpgrade(&old)
 	old.acknowledged = strings.Contains(old.id, "@") && (old.declares() || old.underOldRules)
 	isLast := alone && old.ID == reg.lastID && !old.acknowledged
 	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), old.onLane() && !isLast, true

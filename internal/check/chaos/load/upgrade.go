@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// gossipTime is ample for every node to hear that an upgrade is finished.
-const gossipTime = 10 * time.Second
+// followTime is for a node's core to follow its map. The command that finishes waits only for the map.
+const followTime = time.Second
 
 // upgrade says which ids the rules from before release.V5 may apply to. Under those, every
 // lane@micros acknowledges. The zero value is for a cluster that never had them.
@@ -25,7 +25,7 @@ func (l *Load) FinishUpgrade(finish func() error) error {
 	l.upgrade.finishing.Store(true)
 	err := finish()
 	if err == nil {
-		l.upgrade.over.Store(int64(l.Now() + gossipTime))
+		l.upgrade.over.Store(int64(l.Now() + followTime))
 	}
 	return err
 }
@@ -34,7 +34,8 @@ func (l *Load) beforeUpgrade(r *request) bool {
 	return r.born < time.Duration(l.upgrade.over.Load())
 }
 
-// underOldFence reports whether a register may be unable to tell if an id ran before the upgrade.
+// underOldFence reports whether a register may be unable to tell if an id ran before the upgrade. One that
+// did run has its receipt, unless it was acknowledged.
 func (l *Load) underOldFence(c *call) bool {
-	return l.upgrade.finishing.Load() && l.beforeUpgrade(&c.request) && c.onLane() && !c.declares()
+	return !c.ran && l.upgrade.finishing.Load() && l.beforeUpgrade(&c.request) && c.onLane() && !c.declares()
 }

@@ -200,6 +200,9 @@ var mistakes = []mistake{
 	{name: "a receipt that denies what an old fence hides", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
 		{"register/once.go", "&& r.receipts.mayHaveRun(o.ID, saved)", "&& false"},
 	}},
+	{name: "an old fence that hides a receipt", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{
+		{"register/receipts.go", "case latest != nil && latest.time() == id.Time:", "case latest != nil && latest.time() == id.Time && b.fences.refusal(id, 0) != op.IDExpired:"},
+	}},
 	{name: "a deleted key whose fence is lost", story: "TestOneLaneEmptiesAFullNode", in: "../../../server/engine", edits: []edit{
 		{"paxos/quorum/header.go", "if h.Fence != 0 {", "if false {"},
 	}},
