@@ -11,7 +11,7 @@
 - redis-py: to the connection object. Its cluster clients answer a connection error by taking another connection and running the transaction there, so with guards held that error becomes `WatchError`.
 - ioredis: a socket that closes leaves them to its client's next one. A `Cluster` replaces the whole node client, so there they are left to the `Cluster`. Nothing in a node's options tells which `Cluster` it is of,
   but each reads `redisOptions` once, so a getter gives each its own place. A session takes them at its first transaction command, since the connection that refreshes the slots would take them otherwise.
-- node-redis and go-redis notice a new socket themselves, and abort. Handing guards on in node-redis would abort the transaction after that too.
+- go-redis notices a new socket itself, and aborts. I thought so of node-redis too, [wrongly](node-redis-reconnects-without-its-guard.md).
 
 The JavaScript package also does not close inside `MULTI`, since the remaining steps would run one by one.
 

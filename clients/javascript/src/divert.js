@@ -6,6 +6,7 @@ import { GridSocket } from "./socket.js";
 
 /** @import { Provider } from "./greeting.js" */
 /** @import { Grid } from "./grid.js" */
+/** @import { Estate } from "./watch.js" */
 /** @typedef {{ grid: Grid, provider?: Provider, family?: number, timeout?: number }} Diversion */
 /** @typedef {net.TcpNetConnectOpts & tls.ConnectionOptions & { connectTimeout?: number, socketTimeout?: number }} SocketOptions */
 
@@ -14,6 +15,21 @@ export const GRID = Symbol("regrid");
 
 /** @param {any} holder @returns {Diversion | undefined} */
 export const diversionOf = (holder) => holder?.[GRID];
+
+/** By a client, and by the options that it gives for each of its sockets. @type {WeakMap<object, Estate>} */
+export const estates = new WeakMap();
+/** @type {Estate | undefined} */
+let connecting;
+
+/** Ties the socket that a call opens at once to its client. @param {object} client @param {() => unknown} connect */
+export function connectFor(client, connect) {
+  estates.set(client, (connecting = estates.get(client) ?? {}));
+  try {
+    return connect();
+  } finally {
+    connecting = undefined;
+  }
+}
 
 // Calls whose options lack the key go through untouched.
 net.createConnection = divert(net.createConnection);
@@ -29,7 +45,8 @@ function divert(connect) {
       const plain = { ...options, family: diversionOf(options) ? options.family : diversion.family, [GRID]: undefined };
       const dial = (/** @type {string} */ host, /** @type {number} */ port) => connect({ ...plain, host, port });
       const final = { provider: diversion.provider, connectTimeout: options.connectTimeout, timeout: options.socketTimeout ?? diversion.timeout };
-      return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, final);
+      if (connecting) estates.set(options, connecting);
+      return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, { ...final, estate: estates.get(options) });
     },
   });
 }

@@ -1,4 +1,4 @@
-import { diversionOf, GRID, wrapMethod } from "./divert.js";
+import { connectFor, diversionOf, estates, GRID, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 
@@ -18,6 +18,7 @@ export { LeaseLost } from "./leases.js";
  */
 /** @typedef {ClientOptions & { rootNodes?: ClientOptions[], defaults?: ClientOptions, nodeAddressMap?: AddressMap }} ClusterOptions */
 
+const CLIENT = /\/@redis\/client\/dist\/lib\/client\/index\.js$/;
 /** RESP's type of a string, for node-redis's typeMapping. */
 const BLOB_STRING = "$".charCodeAt(0);
 
@@ -30,6 +31,7 @@ const BLOB_STRING = "$".charCodeAt(0);
  */
 export function exactlyOnce(options, settings = {}) {
   reachIntoDuplicates();
+  keepGuards();
   const own = /** @type {ClusterOptions} */ (options ?? {});
   // The same options serve either sort of client.
   return Object.assign({}, options, forClient(own, new Grid(settings, false, own.nodeAddressMap)), forCluster(own, new Grid(settings, true, own.nodeAddressMap)));
@@ -37,7 +39,7 @@ export function exactlyOnce(options, settings = {}) {
 
 /** A duplicate's socket or defaults would replace ours, and its writes would have no ids. */
 function reachIntoDuplicates() {
-  const found = wrapMethod(/\/@redis\/client\/dist\/lib\/client\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
+  const found = wrapMethod(CLIENT, "duplicate", (original, duplicate, overrides) => {
     const grid = diversionOf(original.options?.socket)?.grid;
     return duplicate(grid ? { ...overrides, ...forClient({ ...original.options, ...overrides }, grid) } : overrides);
   });
@@ -46,6 +48,19 @@ function reachIntoDuplicates() {
     let grid = diversionOf(original._options?.defaults?.socket)?.grid;
     if (overrides?.rootNodes || overrides?.nodeAddressMap) grid = grid?.elsewhere(overrides.nodeAddressMap);
     return duplicate(grid ? { ...overrides, ...forCluster({ ...original._options, ...overrides }, grid) } : overrides);
+  });
+}
+
+/** node-redis notices only some of the new sockets between WATCH and EXEC. When it does, it sends no EXEC, and the guards are spent. */
+function keepGuards() {
+  wrapMethod(CLIENT, "connect", (client, connect, ...args) => connectFor(client._self, () => connect(...args)));
+  wrapMethod(CLIENT, "_executeMulti", async (client, execute, ...args) => {
+    try {
+      return await execute(...args);
+    } catch (error) {
+      if (error?.constructor.name === "WatchError") delete estates.get(client._self)?.left;
+      throw error;
+    }
   });
 }
 

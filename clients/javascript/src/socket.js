@@ -127,6 +127,7 @@ export class GridSocket extends Duplex {
 
   async #work() {
     for (let head; !this.destroyed && (head = this.#session.peek()); ) {
+      if (this.#blindness && !this.#session.inTransaction) break; // or a busy client would never be told; the rest has not run
       const name = nameOf(head);
       if (name === "reset") await this.#subscriber.reset();
       if (!this.#session.inTransaction && (isSubscription(head) || (name === "ping" && this.#subscriber.active))) {

@@ -89,8 +89,8 @@ class _Diverted(Guarded, redis.Connection):
         return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_command(self, *args: Any, **options: Any) -> None:
-        self._note_command(args[0])
-        super().send_command(*args, **options)  # type: ignore[no-untyped-call]
+        with self._sending(args[0]):
+            super().send_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_packed_command(self, *args: Any, **options: Any) -> None:
         with self._keeping_guards():
@@ -99,7 +99,8 @@ class _Diverted(Guarded, redis.Connection):
     def read_response(self, *args: Any, **options: Any) -> Any:
         channel = self._channel
         try:
-            return super().read_response(*args, **options)  # type: ignore[no-untyped-call]
+            with self._reading():
+                return super().read_response(*args, **options)  # type: ignore[no-untyped-call]
         finally:
             if channel and channel is self._channel and channel.note_read():
                 self.disconnect()

@@ -18,6 +18,7 @@ def refuse_unsafe(pool: Any, plain: type) -> None:
 
 class Guarded:
     nodes: Nodes
+    _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
     @functools.cached_property
     def _watch(self) -> Watch:
@@ -27,9 +28,24 @@ class Guarded:
         """redis-py sends no UNWATCH after a WATCH that was refused, and that must not abort the next caller's transaction."""
         self._watch.refused = False
 
-    def _note_command(self, name: object) -> None:
+    @contextlib.contextmanager
+    def _sending(self, name: object) -> Iterator[None]:
         if name == "UNWATCH":  # which must work with no connection too
             self._watch.clear()
+        guards = list(self._watch.guards)
+        yield
+        self._guards_before = guards if name == "WATCH" else None
+
+    @contextlib.contextmanager
+    def _reading(self) -> Iterator[None]:
+        """A WATCH whose caller is cancelled counts as refused, since redis-py will send no UNWATCH for it either."""
+        before, self._guards_before = self._guards_before, None
+        try:
+            yield
+        except BaseException:
+            if before is not None:
+                self._watch.guards, self._watch.refused = before, True
+            raise
 
     @contextlib.contextmanager
     def _keeping_guards(self) -> Iterator[None]:

@@ -127,8 +127,8 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         return await super().can_read_destructive()  # type: ignore[no-untyped-call]
 
     async def send_command(self, *args: Any, **options: Any) -> None:
-        self._note_command(args[0])
-        await super().send_command(*args, **options)
+        with self._sending(args[0]):
+            await super().send_command(*args, **options)
 
     async def send_packed_command(self, *args: Any, **options: Any) -> None:
         with self._keeping_guards():
@@ -138,7 +138,8 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         if channel := self._channel:
             channel.reader = asyncio.current_task()
         try:
-            return await super().read_response(*args, **options)
+            with self._reading():
+                return await super().read_response(*args, **options)
         finally:
             if channel and channel is self._channel and channel.note_read():
                 await self.disconnect(nowait=True)

@@ -147,6 +147,27 @@ test("each fault on its own", async (t) => {
     assert.equal(await grid.client.get(key), "2");
   });
 
+  await check("a watch outlives a socket that node-redis does not notice", async (grid, key) => {
+    await grid.client.sendCommand(["WATCH", key]);
+    await direct.client.incr(key);
+    await grid.client.close();
+    await grid.client.connect();
+    await assert.rejects(grid.transaction(key), WatchError);
+    assert.equal(await grid.client.get(key), "1");
+  });
+
+  await check("a subscriber that keeps sending commands is told of an outage", async (_, key, t) => {
+    const options = forNodeRedis.exactlyOnce({ socket: { host, port: rig.ports[0] } }, { timeout: 2000 });
+    const { client } = await onNodeRedis(t, createClient(options).on("error", () => {}));
+    await client.subscribe(key, () => {});
+    const told = once(client, "error", { signal: AbortSignal.timeout(60_000) });
+    const beats = setInterval(() => client.incr(key).catch(() => {}), 100);
+    t.after(() => clearInterval(beats));
+    await rig.cause("freeze 1");
+    await rig.cause("freeze 2");
+    assert.match(String(await told), /CLUSTERDOWN/);
+  });
+
   await check("registers and leases", async ({ registers }, key) => {
     const { version } = await registers.set(key, "10", { ifVersion: 0, ttl: 600_000 });
     assert.deepEqual(await registers.add(key, 5, { max: 12 }), { applied: false, version, number: 10 });

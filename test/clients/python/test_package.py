@@ -257,6 +257,27 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), [1])
 
+    def test_a_cancelled_watch_leaves_no_guard_in_the_pool(self) -> None:
+        async def run() -> list:
+            async with regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=self.rig.ports[0])) as client:
+                await client.ping()
+                parser = client.connection_pool._available_connections[0]._parser
+                read = type(parser).read_response
+
+                async def cancelled(*args: object, **options: object) -> None:
+                    await read(*args, **options)
+                    raise asyncio.CancelledError
+
+                with (
+                    unittest.mock.patch.object(type(parser), "read_response", cancelled),
+                    self.assertRaises(asyncio.CancelledError),
+                ):
+                    async with client.pipeline() as pipeline:
+                        await pipeline.watch(self.key + "other")
+                return await client.pipeline().incr(self.key).execute()
+
+        self.assertEqual(asyncio.run(run()), [1])
+
     def test_other_commands_and_modes(self) -> None:
         self.assertIn(self.client.acl_whoami(), ("default", b"default"))
         self.assertRaisesRegex(TypeError, "Unix sockets", regrid_redis.exactly_once, redis.Redis(unix_socket_path="regrid.sock"))

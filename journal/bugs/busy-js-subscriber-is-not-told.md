@@ -1,0 +1,7 @@
+# A JavaScript subscriber that kept sending commands was not told of an outage
+
+**Found by** a tester, which was a model, in the fixes of the last round.
+
+The error closes the socket, which waited until no command was left, and in an outage there always was one. Now it closes after the present batch, outside a transaction. The commands behind have not run, so ioredis may send them again, and node-redis fails them truthfully.
+
+The test is "a subscriber that keeps sending commands is told of an outage".
