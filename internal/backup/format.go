@@ -25,10 +25,7 @@ const (
 	// which new keys count after an import. It covers the versions that the
 	// export could not see: keys deleted just before it, and changes after it.
 	floorMargin = 1 << 32
-	// No file knows of the imports that followed it. So the floor also rises by floorRate for each millisecond
-	// since floorEpoch, the start of 2027, which keeps it ahead of what any of them can have led to.
-	floorRate, floorEpoch = 1 << 12, 1798761600000
-	maxVersion            = op.MaxImportedVersion - floorMargin
+	maxVersion  = op.MaxImportedVersion - floorMargin
 	// maxLeaseMillis is the largest integer that every JSON reader keeps exact.
 	maxLeaseMillis = 1<<53 - 1
 	// minExpiry, a time in 2001, is far above any date given in seconds by mistake.

@@ -88,6 +88,12 @@ func (im *importer) run(ctx context.Context) error {
 	if im.contents.LatestID > now+clustermap.MaxRetryWindow.Milliseconds() {
 		return errors.New(`the file's "latest_id_unix_ms" is over a day ahead of the cluster's clock; correct the clock, or remove that field`)
 	}
+	if due := im.contents.due(now); due >= now {
+		if err := im.awaitTime(ctx, "the file was exported just after an import, and tokens must not get ahead of the clock", due); err != nil {
+			return err
+		}
+		now = due + 1
+	}
 	if err := im.raiseFloors(ctx, "refusing earlier ids", floor{refusedIDs: now + 1}); err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,16 +100,6 @@ type Contents struct {
 	HighestVersion int64
 	// LatestID is the end line's, and Started the header's, in Unix milliseconds or zero.
 	LatestID, Started int64
-}
-
-// floor returns the version from which keys count after an import at the given Unix millisecond.
-// If the file's versions were ahead of the clock, the floor keeps that lead.
-func (c Contents) floor(now int64) int64 {
-	byClock := func(at int64) int64 { return (max(at, floorEpoch) - floorEpoch) * floorRate }
-	least, exported := c.HighestVersion+floorMargin, min(cmp.Or(c.LatestID, now), cmp.Or(c.Started, now), now)
-	lead := max(0, least-byClock(exported))
-	// Whatever the date, there must be room for the next backup.
-	return min(byClock(now)+lead, least+(maxVersion-c.HighestVersion)/2)
 }
 
 func (c *Contents) add(r *register) {

@@ -208,9 +208,11 @@ func TestALaterImportSetsAHigherFloor(t *testing.T) {
 		"a file of the first format":  {newer, {HighestVersion: 5, Started: then}},
 		"lines that were cut out":     {newer, bare},
 		"taken just after an import":  {restored, restored},
+		"and then an older one":       {restored, older},
 		"with a version that is huge": {forced, forced},
 	} {
 		for _, now := range []int64{then + second, then + 400*day} {
+			now = max(now, files[0].due(now)+1)
 			first, next := files[0].floor(now), files[1].floor(now+second)
 			if first < files[0].HighestVersion+1<<32 || next < first+4e6 {
 				t.Errorf("%s: floor %d, and %d a second later", name, first, next)
@@ -222,7 +224,7 @@ func TestALaterImportSetsAHigherFloor(t *testing.T) {
 func TestNoDateSpoilsTheFloor(t *testing.T) {
 	for _, c := range []Contents{{LatestID: math.MinInt64}, {Started: 1 << 47}, {HighestVersion: op.MaxForcedVersion, LatestID: 1}} {
 		for _, now := range []int64{0, 1799157600000, 1 << 47} {
-			if floor := c.floor(now); floor < c.HighestVersion+1<<32 || floor > maxVersion {
+			if floor := c.floor(now); floor < c.HighestVersion+1<<32 || floor > maxVersion || c.due(now) > now+1<<20 {
 				t.Errorf("%+v at %d: floor %d", c, now, floor)
 			}
 		}

@@ -13,7 +13,8 @@ The floor after an import was the file's highest version plus 2^32. That margin 
 ## Fix
 
 Time is all that two clusters share. The floor follows a line that rises by 4,096 for each millisecond since the start of 2027, by the cluster's clock. So a later import sets a higher floor, whatever its file.
-If the file's highest version plus 2^32 was above the line when it was exported, the floor keeps that lead. It stops at half of the room that is left below the highest version, so a wrong date cannot prevent the next backup.
+The floor must also be 2^32 above the file's highest version. Just after an earlier import the line is not that far yet, and the import waits for it, for 17.5 minutes at most.
+A file with versions that were forced above the line keeps its lead instead. The floor stops at half of the room that is left below the highest version, so a wrong date cannot prevent the next backup.
 
 ## What failed
 
@@ -22,23 +23,27 @@ The first fix added the file's *age* to the old floor, to keep versions small. A
 - An older file now gave a higher floor. Import yesterday's backup, lose the cluster, restore today's, and tokens fell, for a day. That order had been right before the fix. I had checked only newer before older.
 - The age counted from `latest_id_unix_ms`, which is a quarter of the retry window after the export, so imports within that time had the same floor. I had taken the tokens of that time for negligible. The export's time is now the earlier of that and `started`.
 
+The second fix had the line, and gave a lead to any file that needed one. I took what was left for a limit, and wrote a script to show it: import A, export B, import B, and then import A elsewhere, where tokens were lower by 2^32.
+But a wait mends that, and the rule of this round is to pay for right answers with time.
+
 Two other ways were thought through:
 
 | Floor | Trouble |
 |---|---|
-| The greater of the old floor and the line, as the first tester suggested | An export that follows a restore is at the line already. Its floor is then flat until the line has risen by 2^32, and two imports in that time repeat again. Hence the lead. |
+| The greater of the old floor and the line, as the first tester suggested | An export that follows a restore is at the line already. Its floor is then flat until the line has risen by 2^32, and two imports in that time repeat again. |
 | The line alone | It would be right in every order. But a restored register jumps to its slot's floor only if that is 2^31 above it, which is how a node tells an import from ordinary deletes. |
 
 ## What is left
 
 - One register would have to average over 4 million changes a second, from one import to the next, or the later cluster's clock be behind by the time between them.
-- Each import must add 2^32, which the line takes 17.5 minutes to make up. So a file that was exported that soon after an import has a lead, and *another* file that is imported that soon after it may set a lower floor.
-  No file can know of another's lead, so only a wait could mend this. The same goes for versions that a writer has forced above the line.
+- Versions that a writer has forced above the line are covered only by files that hold them. No other file can know of them.
 
 ## Cost
 
 Versions after an import are large: 1.3 × 10^14 for each year since the start of 2027. From 10^14 a script's `tostring` and `..` round a number, as in Redis, so scripts should pass tokens on as the text that they came as.
 
+A restore of a file that was exported after another restore starts no sooner than 17.5 minutes after that one, and says so. A drill that moves data through several clusters meets this.
+
 ## Tests
 
-`TestASecondRestoreOfOneBackupRepeatsNoToken` ("token 4294967297 follows 4294967297" without the fix), `TestALaterImportSetsAHigherFloor`, which fails on the first fix too, and `TestNoDateSpoilsTheFloor`. The testers' three scripts pass.
+`TestASecondRestoreOfOneBackupRepeatsNoToken` ("token 4294967297 follows 4294967297" without the fix), `TestALaterImportSetsAHigherFloor`, which fails on the first fix too, `TestAnImportSetsNoFloorThatALaterOneWouldBeBelow`, which fails on the second, and `TestNoDateSpoilsTheFloor`. The testers' three scripts pass.

@@ -298,3 +298,23 @@ func relayNoting(caller net.Conn, addr, word string, noted chan<- []string) {
 		_, _ = node.Write(resp.AppendCommand(nil, words...)) // if the node has gone, the import says so
 	}
 }
+
+// The first file was exported just after an import, nearly as long ago as the clock takes to make up the margin.
+func TestAnImportSetsNoFloorThatALaterOneWouldBeBelow(t *testing.T) {
+	t.Parallel()
+	exported := time.Now().Add(-(1<<20)*time.Millisecond + 10*time.Second)
+	highest := exported.Sub(time.Date(2027, 1, 1, 0, 0, 2, 0, time.UTC)).Milliseconds() << 12
+	var last int64
+	for _, version := range []int64{max(highest, 1), 1} {
+		grid, file := found(t, local.Options{Nodes: 1}), filepath.Join(t.TempDir(), "backup.jsonl")
+		must(t, os.WriteFile(file, fmt.Appendf(nil, `{"format":"regrid-export","format_version":2,"started":%q}`+"\n"+`{"registers":0,"highest_version":%d}`,
+			exported.Format(time.RFC3339), version), 0o600))
+		runBackup(t, grid, "restored 0", "import", file)
+		reply, err := plain.Do(t.Context(), grid.Nodes[0].Addr, "LEASE.ACQUIRE", "dispatch", "me", "60000")
+		must(t, err)
+		if token := reply.Elems[1].Int; token <= last || token < version+1<<32 {
+			t.Errorf("token %d follows %d, and version %d", token, last, version)
+		}
+		last = reply.Elems[1].Int
+	}
+}

@@ -1,0 +1,34 @@
+package backup
+
+import "cmp"
+
+// No file knows of the imports that followed it. So versions after an import follow a line that
+// rises with the clock, faster than any register can: floorRate for each millisecond since the start of 2027.
+const floorRate, floorEpoch = 1 << 12, 1798761600000
+
+// All times here are Unix milliseconds.
+func byClock(at int64) int64 { return (max(at, floorEpoch) - floorEpoch) * floorRate }
+
+// belowClock is false only if versions were forced, or a clock was wrong.
+func (c Contents) belowClock(now int64) bool {
+	return c.HighestVersion < byClock(min(cmp.Or(c.LatestID, c.Started, now), now))
+}
+
+// due returns the time from which the line is a margin above the file's versions. Only just after
+// an earlier import is that still to come. A floor above the line could be above that of the next import.
+func (c Contents) due(now int64) int64 {
+	if !c.belowClock(now) {
+		return 0
+	}
+	return floorEpoch + (c.HighestVersion+floorMargin)/floorRate
+}
+
+// floor returns the version from which keys count after an import. A file that is ahead of the line keeps its lead.
+func (c Contents) floor(now int64) int64 {
+	least, floor := c.HighestVersion+floorMargin, byClock(now)
+	if !c.belowClock(now) {
+		floor += least - byClock(min(cmp.Or(c.LatestID, now), cmp.Or(c.Started, now), now))
+	}
+	// Whatever the date, there must be room for the next backup.
+	return min(max(floor, least), least+(maxVersion-c.HighestVersion)/2)
+}
