@@ -88,6 +88,8 @@ The store asks the file system four times a second, and after each commit that c
 about four fifths of the disk if the data was spread, and beyond that it stuck. The test that had a member take five times its limit ran on a disk without an end, and now runs on a real store, within the brim.
 An owner that reaches its brim before it has handed its slots over refuses growth in them, though a majority has room: 1 to 43 of the 1,200 writes of 50 KB got `TRYAGAIN`.
 
+That price was too high, and [the brim was moved](bugs/full-member-cannot-stand-in.md) to about three quarters of the disk for data in many slots.
+
 ### What went wrong on the way
 
 | Found by | Fault | Mended by |
@@ -119,4 +121,4 @@ The old build, run beside them once, still had its long wait. Only large writes 
 
 - A burst larger than the reserve still waits for room if the file system's word was wrong: under a user's quota, or if another file took the space in the last quarter of a second.
 - A turn stays in one commit only up to a quarter of the queue for the disk, 32 MiB by default. For a larger slot there is room for one restart in mid-turn, and only up to the level at which the disk is full.
-- If a majority has small disks and the owner has not, it can propose growth before it hears that they are at the brim. That slot then waits for deletes in others. This is argued, not seen.
+- If a majority has small disks and the owner has not, it can propose growth before it hears that they are at the brim. That slot then waits for deletes in others. This was [later seen, and mended](bugs/bulk-load-wedges-full-disks.md#a-large-disk-beside-two-small-ones).

@@ -13,4 +13,16 @@ which begin at 8 KiB, because bursts of smaller values "had not shown the fault"
 
 **Cost.** On very small or nearly full disks, fewer writes are in flight.
 
-**Still open.** An owner goes by its own room. If its disk is large and a majority's are tiny, it can still overrun them (`UNEQUAL=1`: 600, 40 and 40 MB). To mend that, frames must carry each member's room.
+## A large disk beside two small ones
+
+With disks of 600, 40 and 40 MB (`UNEQUAL=1`), the slot was down for good. The owner went by its own room and proposed more than either member could hold. Every takeover must finish those writes, and could not. 80ced39 had that too.
+
+**Fix.** Two flags that frames had to spare say how much the sender's disk can take at once: 512 MiB or more, 32 MiB, 2 MiB, or less. The window must also fit a majority. Earlier releases ignore the flags and count as roomy, so no upgrade step is needed.
+
+Not built: a takeover that leaves out a tail which no majority can hold. It could not know that the tail was never chosen without the promises of all members.
+
+**Test.** `TestAnOwnerProposesNoMoreThanAMajorityHasRoomFor`, which failed before.
+
+**Cost.** The steps are coarse, so where a majority has little room, up to 16 times fewer writes are in flight than would fit. In the last step it is one at a time for each engine.
+
+**What is left.** The word is as old as the member's last frame. In the rig, a burst that came within 10 ms of two disks' shrinking from no limit to 2 MB still overran them. The slot then waits until one of them has more room.

@@ -201,6 +201,7 @@ func (n *Node) noteHealth() {
 	n.links.Liveness.Owner = n.paxos.Stats.OwnedSlots > 0
 	own := &n.links.Health.Own
 	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
+	own.Room = n.disk.Room()
 	own.AtBrim = n.paxos.Tables.Usage().Used >= n.paxos.MemoryLimit
 	n.noteRetiring()
 }

@@ -384,3 +384,15 @@ func TestADiskAtItsBrimCanStandInForTheMapsSlot(t *testing.T) {
 	g.nodes.kill(other)
 	g.until("the map grows", func() bool { return g.writeTo(full, 0, string(SystemSpace)+"map", setGrown(1)) })
 }
+
+// What the owner has proposed, every takeover must finish.
+func TestAnOwnerProposesNoMoreThanAMajorityHasRoomFor(t *testing.T) {
+	g, owner, member, other := newSmallRig(t)
+	g.shrinkDisk(member)
+	g.shrinkDisk(other)
+	g.runFor(time.Second)
+	for fill := range byte(4) {
+		g.burst(owner, 0, grownKeys, setGrown(fill))
+	}
+	g.expectComeback()
+}

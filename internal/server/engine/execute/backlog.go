@@ -84,9 +84,15 @@ func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
 
 // awaitsRoom reports whether a write of any size must wait for those before it. Each member stores the
 // writes of as many owners as it has fellows. Together they take half of its room, so that they hear
-// that it is full before it reaches its brim.
+// that it is full before it reaches its brim. That must hold for a majority too, or no takeover could
+// finish what this owner has proposed.
 func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
-	return o.Kind.Writes() && x.rounds.waitingBytes > x.Disk.Room()/(2*len(t.leader.Slot().Header().Members))
+	if !o.Kind.Writes() || x.rounds.waitingBytes == 0 {
+		return false
+	}
+	h := t.leader.Slot().Header()
+	needed := x.rounds.waitingBytes * 2 * len(h.Members)
+	return needed > x.Disk.Room() || !h.Majority(func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Health.Room(m.Peer) })
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {

@@ -79,6 +79,9 @@ const (
 	// ceiling.DeletesOnly, and both are ceiling.Reached.
 	Scarce
 	AtCeiling
+	// Narrow and Narrower are a number of two bits, which is the higher the less the sender's disk can take at once.
+	Narrow
+	Narrower
 )
 
 // Has reports whether any of the given flags is set.

@@ -2,6 +2,9 @@
 package health
 
 import (
+	"math"
+	"slices"
+
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
@@ -11,6 +14,20 @@ import (
 // lasting are the flags that change seldom enough to move slots by.
 const lasting = frame.Unfit | frame.Stalled | frame.DiskFull
 
+// leastRoom is what a disk can surely take at once, by the number in the flags Narrow and Narrower.
+var leastRoom = [...]int{math.MaxInt, 32 << 20, 2 << 20, 0}
+
+// ampleRoom is more than all owners could have on their way to one member.
+const ampleRoom = 512 << 20
+
+// narrowness returns those flags.
+func narrowness(room int) frame.Flags {
+	if room >= ampleRoom {
+		return 0
+	}
+	return frame.Narrow * frame.Flags(slices.IndexFunc(leastRoom[:], func(least int) bool { return least <= room }))
+}
+
 // Condition is a node's own health.
 type Condition struct {
 	// Draining says that it is about to stop.
@@ -18,6 +35,8 @@ type Condition struct {
 	// Disk and Memory say how full those are, and AtBrim that it has reached limit.Memory.Brim.
 	Disk, Memory ceiling.Level
 	AtBrim       bool
+	// Room is how many bytes of new records its disk can take at once.
+	Room int
 	// Tight says that receipts take more memory than is still free.
 	Tight bool
 	// Stalled says that its disk takes no writes, and Slow that commits take long.
@@ -36,7 +55,7 @@ type Board struct {
 }
 
 // NewBoard returns a board on which all nodes are well.
-func NewBoard(self *quorum.Peer) *Board { return &Board{self: self} }
+func NewBoard(self *quorum.Peer) *Board { return &Board{self: self, Own: Condition{Room: math.MaxInt}} }
 
 func (b *Board) says(p *quorum.Peer, some frame.Flags) bool { return b.said.At(p.Index).Has(some) }
 
@@ -54,7 +73,8 @@ func (b *Board) Flags() frame.Flags {
 		frame.MemoryFull.If(own.Memory >= ceiling.Full) |
 		frame.Scarce.If(fuller == ceiling.Scarce || fuller == ceiling.Reached) |
 		frame.AtCeiling.If(fuller >= ceiling.DeletesOnly) |
-		frame.Short.If(own.Tight || b.AnyFull())
+		frame.Short.If(own.Tight || b.AnyFull()) |
+		narrowness(own.Room)
 }
 
 // Read takes the flags of a peer's frame, and reports whether the peer may have become fit or unfit to own slots.
@@ -114,6 +134,14 @@ func (b *Board) DiskLevel(p *quorum.Peer) ceiling.Level {
 		return b.Own.Disk
 	}
 	return b.level(p, frame.DiskFull)
+}
+
+// Room returns how many bytes of new records a node's disk can surely take at once.
+func (b *Board) Room(p *quorum.Peer) int {
+	if p == b.self {
+		return b.Own.Room
+	}
+	return leastRoom[b.Said(p)/frame.Narrow]
 }
 
 // MemoryLevel returns how full a peer's memory is.
