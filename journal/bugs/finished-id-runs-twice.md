@@ -20,7 +20,7 @@ so for an arbitrary caller early forgetting, a true `NOTAPPLIED` and a late fini
 - The node that takes a request gives its id the old form until it hears of version 5. An owner needs no version: each id says which rule it is under. So it does not matter in what order nodes hear of the finish.
 
 **Tests.** `TestEveryOrderOfAttempts` plays every order of up to eight events (attempts and resolves in both spellings, the lane's next ids, other writers, a failover, the finish) on the real register code, with receipts in the tail and in packs.
-The simulator has lanes that respell each attempt, and no longer excuses a fence's refusal after a respelling. Six planted mistakes take the parts of the fix out, and are caught. `TestALaneThatDeclaresNothingKeepsItsReceipt` and
+The simulator has lanes that respell each attempt, and no longer excuses a fence's refusal after a respelling. Planted mistakes take the parts of the fix out, and are caught there and by two stories in the simulator. Random seeds caught two of them as well, but only after some 2,000 seeds each, which was too slow for every run. `TestALaneThatDeclaresNothingKeepsItsReceipt` and
 `TestAnIDThatThePreviousReleaseDroppedStaysShutOut` use real nodes, the second through an upgrade from each earlier release, and one step back.
 
 **Cost.**

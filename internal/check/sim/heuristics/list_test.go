@@ -417,7 +417,7 @@ var ofRegisters = []heuristic{
 	missed("a hot register's receipts get an index", register, "TestHotRegisterHoldsAboutOneReceiptALane",
 		never("register/packindex.go", "needed && b.packs.bytes >= indexedBytes")),
 	missed("acknowledged packs are dropped", register, "TestReceiptsFollowLanesAndNotTheRate",
-		never("register/acks.go", "b.pastGrace(p.latest(), b.age(p.madeAt()), packGrace)")),
+		never("register/acks.go", "b.pastGrace(b.env, p.latest(), b.age(p.madeAt()), packGrace)")),
 	missed("a second attempt at a diff", register, "TestSmallEditsMakeSmallChanges",
 		always("register/diff.go", "cost <= cheapEdits")),
 }

@@ -27,7 +27,7 @@ const registers = "../../../server/register"
 
 // Both the simulator and that package must catch these.
 var (
-	everyLaneAcknowledges = edit{"../op/id.go", "id.Form == Acking ||", "id.Form == PlainAt || id.Form == Acking ||"}
+	everyLaneAcknowledges = edit{"../op/encoding.go", "o.ID = readID(encoded)", "if o.ID = readID(encoded); o.ID.Form == PlainAt { o.ID.Form = Acking }"}
 	ignoreOldFence        = edit{"register/fences.go", "id.Form != op.Lasting && id.Time <= f.old", "false"}
 )
 
@@ -190,9 +190,9 @@ var mistakes = []mistake{
 	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.fences.cover(r.receipt)", ""},
 	}},
-	{name: "a plain lane that acknowledges", aim: "--faults=crash,move", edits: []edit{everyLaneAcknowledges}},
+	{name: "a plain lane that acknowledges", story: "TestAPlainLaneThatGoesOn", edits: []edit{everyLaneAcknowledges}},
 	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},
-	{name: "an old fence that lets plain lanes pass", aim: "--faults=crash,move", edits: []edit{ignoreOldFence}},
+	{name: "an old fence that lets plain lanes pass", story: "TestAnIDThatWasDroppedBefore", edits: []edit{ignoreOldFence}},
 	{name: "an old fence that lets plain lanes pass, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{ignoreOldFence}},
 	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
 		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
@@ -207,7 +207,7 @@ var mistakes = []mistake{
 		{"paxos/quorum/header.go", "if h.Fence != 0 {", "if false {"},
 	}},
 	{name: "an id that acknowledges itself", aim: "--faults=crash,link-reset", edits: []edit{
-		{"register/acks.go", "e.time > r.time()", "e.time >= r.time()"},
+		{"register/acks.go", "next.time > r.time()", "next.time >= r.time()"},
 	}},
 	{name: "a new owner that takes inherited ids for new", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.env.Lanes, b.sealedLatest", "b.env.Lanes, 0"},
