@@ -6,6 +6,8 @@ the commit and the day of each decision, and figures mostly from a shared machin
 The baselines for comparisons are the releases: `v0.1.0` (7b7b6a5), cc079a9, which was the last before the engine was rebuilt, and 8df9e75.
 For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [workers.md](workers.md). For what came after 8df9e75, start with [copies.md](copies.md), [rush.md](rush.md) and [shards.md](shards.md).
 
+[bugs/](bugs/README.md) has one file for each bug that was found after 80ced39, and the list of those that are open. [cost-of-fixes.md](cost-of-fixes.md) times the fixes.
+
 ## Consensus
 
 | File | Decision | Replaced, in whole or part, by |

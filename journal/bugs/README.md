@@ -1,0 +1,27 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix, the test and the cost. A file has the name of the script that showed it, and cites its row in
+[the list at 80ced39](list-at-80ced39.md), if it has one. Every tester was a model that had written none of the code that it tested.
+
+## Open
+
+The README's [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
+
+These reports have been neither reproduced nor ruled out, so they have no test:
+
+| Row | Report |
+|--:|---|
+| 54 | Late replies and slow refusals in storms. [Their traced causes](late-replies-in-pipelines.md) are mended; a pipeline of large reads can still take over a second, by reading. |
+| 57 | In an upgrade from release 3, damage to the header of a last commit is hidden until the finish. |
+| 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. The arena panics without memory. |
+| 64 | Large or crowded clusters do not settle; `status` costs a node of a fleet its slots; joins fail reads. |
+| 65 | Errors while sharding, on starved cores, as disks fill, under packet loss, behind large values, when a site is lost, or beside 60,000 idle watches. |
+| 66 | Light clients are not spared while memory grows fast. Data and connections can take the same room within a second. |
+| 67 | First versions and cursors tell a user a little of others' keys. A node cannot start on sectors of 16 KiB. Lua differs from Valkey in last digits. |
+| | By reading: the packages' subscribers get errors and no states when every reply takes over a second. |
+| | By reading: a caller's own `wait` can delay that client's renewals in JavaScript, and in Python when a bounded pool is full. |
+| | By reading: a cancelled call of a package leaves no id to resolve, and `DBSIZE` behind a balancer can stay on a frozen node for a minute. |
+| | In the engine's rig: two disks that lose their room within one heartbeat of a burst can be overrun. |
+| | Seen once: a node of release 4 that tries to join a cluster of version 5 stays `joining`, and status says that this passes. |
+
+Rows 69 and 70, the fault tests that had been loosened, have not been restored yet, but for the simulator's check of early expiries. Of row 72, the pages that disagree, only those that a fix touched have been made to agree.
