@@ -2,6 +2,6 @@
 
 **Found by** a tester, which was a model, in the fixes of the last round.
 
-The error closes the socket, which waited until no command was left, and in an outage there always was one. Now it closes after the present batch, outside a transaction. The commands behind have not run, so ioredis may send them again, and node-redis fails them truthfully.
+The error closes the socket, which waited until no command was left, and in an outage there always was one. Now it closes after the present batch, outside a transaction. The commands behind are [refused](ioredis-subscriber-sends-writes-past-their-deadline.md).
 
 The test is "a subscriber that keeps sending commands is told of an outage".

@@ -112,7 +112,9 @@ export class Session {
       this.over = true;
       return Call.answered("+OK");
     }
-    if (this.#estate.left && ["watch", "unwatch", "multi", "reset"].includes(name)) [this.#watch, this.#estate.left] = [this.#estate.left, undefined];
+    if (this.#estate.left && ["watch", "unwatch", "multi", "reset"].includes(name)) {
+      [this.#watch, this.#estate.left, this.#left] = [this.#estate.left, undefined, undefined];
+    }
     if (name === "reset") this.#endTransaction();
     if (this.#transaction) return this.#queue(command, this.#transaction);
     if (name === "multi") {

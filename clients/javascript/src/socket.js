@@ -127,7 +127,10 @@ export class GridSocket extends Duplex {
 
   async #work() {
     for (let head; !this.destroyed && (head = this.#session.peek()); ) {
-      if (this.#blindness && !this.#session.inTransaction) break; // or a busy client would never be told; the rest has not run
+      if (this.#blindness) {
+        this.#refuse(this.#blindness); // a busy client would otherwise never be told
+        continue;
+      }
       const name = nameOf(head);
       if (name === "reset") await this.#subscriber.reset();
       if (!this.#session.inTransaction && (isSubscription(head) || (name === "ping" && this.#subscriber.active))) {
@@ -148,6 +151,13 @@ export class GridSocket extends Duplex {
     } else {
       this.#busy = false;
     }
+  }
+
+  /** Answers a batch without sending it, or the library would send it on its next connection, however late. @param {Error} cause */
+  #refuse(cause) {
+    const batch = this.#session.nextBatch(Infinity, this.#timeout);
+    for (const call of batch) if (!call.reply) call.giveUp(`CLUSTERDOWN the command was not sent: ${cause.message}`);
+    this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 
   async #deliver() {

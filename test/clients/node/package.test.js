@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
 import { RateLimiterRedis } from "rate-limiter-flexible";
-import { createClient, createCluster, WatchError } from "redis";
+import { createClient, createCluster, ErrorReply, WatchError } from "redis";
 import { Mutex } from "redis-semaphore";
 import * as forIORedis from "regrid-redis/ioredis";
 import * as forNodeRedis from "regrid-redis/node-redis";
@@ -156,16 +156,29 @@ test("each fault on its own", async (t) => {
     assert.equal(await grid.client.get(key), "1");
   });
 
+  await check("a watch outlives a socket that ends during another", async (_, key, t) => {
+    const { client } = onIORedis(t, new IORedis(rig.ports[0], host, forIORedis.exactlyOnce()));
+    await client.watch(key);
+    const again = Promise.all([client.watch(key), once(client, "ready")]);
+    client.disconnect(true);
+    await again;
+    await direct.client.incr(key);
+    assert.equal(await client.multi().incr(key).exec(), null);
+  });
+
   await check("a subscriber that keeps sending commands is told of an outage", async (_, key, t) => {
     const options = forNodeRedis.exactlyOnce({ socket: { host, port: rig.ports[0] } }, { timeout: 2000 });
     const { client } = await onNodeRedis(t, createClient(options).on("error", () => {}));
     await client.subscribe(key, () => {});
     const told = once(client, "error", { signal: AbortSignal.timeout(60_000) });
-    const beats = setInterval(() => client.incr(key).catch(() => {}), 100);
+    const unanswered = [];
+    const beats = setInterval(() => client.incr(key).catch((error) => error instanceof ErrorReply || unanswered.push(error)), 100);
     t.after(() => clearInterval(beats));
     await rig.cause("freeze 1");
     await rig.cause("freeze 2");
     assert.match(String(await told), /CLUSTERDOWN/);
+    await sleep(0);
+    assert.deepEqual(unanswered, [], "ioredis would send these on its next connection");
   });
 
   await check("registers and leases", async ({ registers }, key) => {
