@@ -14,18 +14,21 @@ import (
 // A directory is copied to another machine, which takes its place and stores a write. Then the original is back.
 func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
-		for _, rebooted := range []bool{false, true} {
+		for _, how := range []struct{ rebooted, cloned bool }{{}, {rebooted: true}, {cloned: true}} {
 			tellWith(t, 3, 1, automatic(setting), func(w *world) {
 				x, z := w.machines[0], w.machines[2]
 				x.kill(false)
 				original, marker := x.file, x.marker
 				x.file, x.marker, w.everImpaired[x.id] = original.Copy(), &fakedisk.Marker{}, true
+				if how.cloned {
+					x.file = original.Clone()
+				}
 				x.boot()
 				w.awaitHealth()
 				w.writeWithout(z)
 
 				w.reboot()
-				if x.file = original; !rebooted {
+				if x.file = original; !how.rebooted {
 					x.marker = marker
 				}
 				x.boot()
@@ -39,6 +42,22 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestACopyThatIsNeverTrustedLeavesItsOriginalSound(t *testing.T) {
+	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
+		var originals []*fakedisk.File
+		w.reboot()
+		for _, m := range w.machines[:2] {
+			originals, m.file, w.everImpaired[m.id] = append(originals, m.file), m.file.Copy(), true
+		}
+		w.reboot(w.machines...)
+		w.runFor(3 * time.Second)
+		w.reboot()
+		w.machines[0].file, w.machines[1].file = originals[0], originals[1]
+		w.reboot(w.machines...)
+		w.expectAfter(time.Second, history.OK)
+	})
 }
 
 // shrinkTo leaves the slot with one member.

@@ -39,7 +39,7 @@ func (p *process) clearSign() {
 	if p.dead || p.stalls > 0 || !p.store.MayBeOld() && p.store.Old() == 0 || !p.core.ShedItsPast() {
 		return
 	}
-	if p.store.MayBeOld() && p.store.Heed() != nil {
+	if p.store.MayBeOld() && p.core.HasGrant() && p.store.Heed() != nil {
 		p.crash()
 		return
 	}

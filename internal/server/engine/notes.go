@@ -32,6 +32,9 @@ type noting struct {
 // HasEarlierGrants reports whether some slot would count the disk for what it stored before this incarnation.
 func (n *Node) HasEarlierGrants() bool { return n.paxos.HasEarlierGrants() }
 
+// HasGrant reports whether this incarnation has been trusted in some slot.
+func (n *Node) HasGrant() bool { return n.paxos.HasGrant() }
+
 func (n *Node) tickNotes() {
 	notes := n.cfg.Notes
 	if notes == nil {

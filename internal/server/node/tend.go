@@ -59,21 +59,21 @@ func (n *Node) tendDisk(ctx context.Context) error {
 
 const outOfDate = "the data file is out of date: this node has no vote until it has caught up"
 
-// clearOld lets go of what casts doubt on the data file's past, once no slot counts on that. A
-// sign is shown for longer, until the node has caught up.
+// clearOld lets go of what casts doubt on the data file's past, once no slot counts on that and one has trusted
+// the node. A sign is shown for longer, until the node has caught up.
 func (n *Node) clearOld(ctx context.Context) error {
 	for disk := n.data.disk; disk.MayBeOld() || disk.Old() != 0; {
-		pause, shed := rebootedPoll, false
+		pause, shed, trusted := rebootedPoll, false, false
 		if disk.Old() != 0 || disk.Doubt() != 0 {
 			pause = trustPoll
 		}
 		if !wait.For(ctx, pause) {
 			return nil
 		}
-		if disk.MayBeOld() {
-			if n.driver.Do(func(core *shard.Set) { shed = core.ShedItsPast() }); !shed {
-				continue
-			}
+		if n.driver.Do(func(core *shard.Set) { shed, trusted = core.ShedItsPast(), core.HasGrant() }); disk.MayBeOld() && !shed {
+			continue
+		}
+		if disk.MayBeOld() && trusted {
 			if err := disk.change(disk.Heed); err != nil {
 				return fmt.Errorf("cannot note that the data file has no grant from its past: %w", err)
 			}

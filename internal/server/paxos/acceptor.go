@@ -250,11 +250,7 @@ func (s *Slot) standing(agrees bool) msg.Standing {
 	if owner := s.Owner(); owner != nil {
 		m.Owner = owner.ID
 	}
-	if n := s.node; n.Upgrading { // It cannot say so, and must not be counted on an assumption.
-		m.OnceTrusted = m.OnceTrusted && (!s.inDoubt() || n.Automatic == Strict)
-	} else {
-		m.InDoubt = s.inDoubt()
-	}
+	m.InDoubt = s.inDoubt()
 	m.HeaderBallot, m.Header = s.newestHeader()
 	return m
 }

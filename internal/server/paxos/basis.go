@@ -139,14 +139,14 @@ func (c *candidate) inDoubt() (count int) {
 	return count
 }
 
-// superseded reports whether the elector was trusted on another disk than the header names. That one
-// was named later, and may have stored writes in its place. Earlier releases draw a new line at
-// each reboot, so there this shows only while the elector can still quote its grant. An only
-// replica keeps its grants when it is copied, as nobody could name it anew.
+// superseded reports whether the header names a copy of the elector's disk in its place.
 func (c *candidate) superseded(m *quorum.Member, el *elector) bool {
-	n := c.slot.node
-	return el.onceTrusted && m.InOtherLine() && el.grant.Less(m.Named) && (el.grant.Epoch != 0 || !n.Upgrading) && n.Replicas != 1
+	return el.onceTrusted && m.Naming().Supersedes(m.Peer.Incarnation, el.grant, c.slot.node.keepsLines())
 }
+
+// keepsLines is false beside earlier releases, which draw a new line at each reboot. It is also with one
+// replica, whose copy keeps its grants, as nobody could name it anew.
+func (n *Node) keepsLines() bool { return !n.Upgrading && n.Replicas != 1 }
 
 // survives reports whether the once-trusted members that agree hold a majority of both
 // sets even if up to oldDisks of the restarted ones, and at most quorum.OldDisks,

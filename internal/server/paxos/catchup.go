@@ -95,10 +95,6 @@ func (l *Leader) CatchUp(p *quorum.Peer, mayGuess bool) {
 		l.emit(PageDue, p, 0)
 	}
 	f.arrears = nil
-	if !l.member(f).Present() {
-		l.reconfiguring = true
-		l.proceed()
-	}
 }
 
 // sweep sends an accept of the whole slot at the present ballot, with a grant of trust if one is due.

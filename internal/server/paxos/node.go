@@ -58,7 +58,7 @@ type Node struct {
 	Replicas int
 	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.
 	InDoubt bool
-	// Upgrading says that members may run an earlier release. Such a one may know no patches, lines or doubts.
+	// Upgrading says that members may run an earlier release. Such a one may know no patches or lines.
 	Upgrading bool
 
 	Output Output

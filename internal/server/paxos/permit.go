@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -28,8 +27,11 @@ type Holding struct {
 	OnceTrusted bool `json:"Witness"` // as the previous release calls it
 	// Trusted goes by the header held. InDoubt says that the disk may have lost something since its grant.
 	Serving, Trusted, InDoubt bool `json:",omitempty"`
-	// Lines has the line in which each of the Voters is named, or zero. It is empty before release.V5, and with one replica.
-	Lines [][]incarnation.Line `json:",omitempty"`
+	// Namings are those of the Voters. With the Grant that the node can quote, and whether its
+	// cluster KeepsLines, they show who is superseded.
+	Namings    [][]quorum.Naming `json:",omitempty"`
+	Grant      table.Ballot      `json:",omitzero"`
+	KeepsLines bool              `json:",omitempty"`
 }
 
 // Voter is one incarnation of a node.
@@ -80,6 +82,7 @@ func (s *Slot) Holding() Holding {
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
+		Grant: s.grant(), KeepsLines: s.node.keepsLines(),
 		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
 	sets := []quorum.Roles{quorum.InOld}
@@ -88,9 +91,7 @@ func (s *Slot) Holding() Holding {
 	}
 	for _, set := range sets {
 		holding.Voters = append(holding.Voters, h.Voters(set))
-		if !s.node.Upgrading && s.node.Replicas != 1 {
-			holding.Lines = append(holding.Lines, h.Lines(set))
-		}
+		holding.Namings = append(holding.Namings, h.Namings(set))
 	}
 	return holding
 }

@@ -111,12 +111,11 @@ func (l *Leader) grantTrust() {
 }
 
 // nameIncarnations proposes a header that names the members that have restarted.
-// Each waits until its catch-up has begun, which paces the writes. A disk in another line waits until it
-// has ended: it may be a superseded original, which counts again from when it is named.
+// Each waits until its catch-up has ended: it may be a superseded original, which counts again from when it is named.
 func (l *Leader) nameIncarnations() (proposed bool) {
 	var h quorum.Header
 	for i, m := range l.slot.header.Members {
-		if f := &l.followers[i]; m.Peer.Alive && (!m.Present() || f.outranks) && f.state >= Syncing && (f.stored > 0 || !m.InOtherLine()) {
+		if f := &l.followers[i]; m.Peer.Alive && (!m.Present() || f.outranks) && f.state >= Syncing && f.stored > 0 {
 			if h.Members == nil {
 				h = l.slot.header.Clone()
 			}

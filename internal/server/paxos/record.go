@@ -209,6 +209,11 @@ func (n *Node) DisownEarlierGrants() {
 // HasEarlierGrants reports whether some slot would count the disk for what it stored before this incarnation.
 func (n *Node) HasEarlierGrants() bool { return slices.ContainsFunc(n.known, (*Slot).hasEarlierGrant) }
 
+// HasGrant reports whether this incarnation has been trusted in some slot.
+func (n *Node) HasGrant() bool {
+	return slices.ContainsFunc(n.known, func(s *Slot) bool { return s.grant().Epoch != 0 })
+}
+
 func (s *Slot) inDoubt() bool { return s.node.InDoubt && s.hasEarlierGrant() }
 
 func (s *Slot) hasEarlierGrant() bool {

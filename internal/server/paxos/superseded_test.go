@@ -22,7 +22,7 @@ func TestASupersededOriginalIsNamedOnlyOnceItLacksNothing(t *testing.T) {
 	c.hold(1, 2)
 	owner.leader().CatchUp(owner.peers.Peer(1), false)
 	c.run()
-	c.expect(owner.slot().Header().Members[0].InOtherLine(), "it is named before it has caught up")
+	c.expect(owner.slot().Header().Members[0].Incarnation != 1, "it is named before it has caught up")
 }
 
 func TestATakeoverDoesNotNameASupersededOriginal(t *testing.T) {
@@ -47,6 +47,16 @@ func TestBeforeVersion5OnlyAnOriginalThatStillRunsIsSuperseded(t *testing.T) {
 		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
 		c.expect(c.campaign(3) == serves, "as incarnation %d, the outcome is wrong", incarnation)
 	}
+}
+
+func TestDisksInDoubtServeTogetherDuringAnUpgrade(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.isolate(1)
+	for _, n := range c.nodes[1:] {
+		n = c.reboot(n.id, n.disk)
+		n.InDoubt, n.Upgrading, n.Automatic = true, true, BareMajority
+	}
+	c.expect(c.campaign(1), "they do not")
 }
 
 func TestADiskInDoubtIsCountedOnNoAssumption(t *testing.T) {

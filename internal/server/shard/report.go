@@ -35,6 +35,10 @@ func (s *Set) ShedItsPast() bool {
 	return s.Durable() && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)
 }
 
+// HasGrant reports whether this incarnation has been trusted in some slot. Until then a copy has
+// replaced nothing, and its original may be the one that goes on.
+func (s *Set) HasGrant() bool { return slices.ContainsFunc(s.inUse(), (*engine.Node).HasGrant) }
+
 // HotKeys returns the busiest registers of the last second, the busiest first.
 func (s *Set) HotKeys() (hot []engine.HotKey) {
 	for _, e := range s.inUse() {

@@ -90,7 +90,7 @@ func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
 			change(m)
 			m.file.Fault = nil
 			for _, next := range []func(){m.reboot, m.mustStart, m.reboot} {
-				if next(); m.Old() != 0 || m.Doubt() != store.Touched {
+				if next(); m.Old() != 0 || m.Doubt() != map[bool]store.Doubt{true: store.Touched, false: store.Late}[name == "chmod"] {
 					t.Fatalf("%s, in format %d: the sign is %q, and the doubt %q", name, format, m.Old(), m.Doubt())
 				}
 			}

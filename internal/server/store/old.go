@@ -42,14 +42,17 @@ type Doubt uint8
 
 // The values are stored.
 const (
-	// Touched means that the file was changed late, as by chmod or cp -p, or by a write that stalled or failed.
+	// Touched means that something else changed the file while its node was stopped, as chmod or cp -p do.
 	Touched Doubt = iota + 1
 	// Unfinished means that a commit may have been torn by a power cut, or else damaged after it was acknowledged.
 	Unfinished
+	// Late means that it was changed late, which a write of its own that stalled or failed would explain.
+	Late
 )
 
 var doubtTexts = map[Doubt]string{
-	Touched:    "the data file may have been changed while the node was stopped",
+	Touched:    "the data file may have been replaced while the node was stopped",
+	Late:       "the data file may have been changed while the node was stopped",
 	Unfinished: "the data file may have lost its last commit",
 }
 
@@ -91,13 +94,15 @@ func (s *Store) findSign(id FileID, times FileTimes) Sign {
 
 // findDoubt does too.
 func (s *Store) findDoubt(times FileTimes) Doubt {
-	switch {
+	switch late := !s.resumed && s.runRecord.writesUntil != 0 && times.Changed > s.runRecord.writesUntil; {
+	case late && !s.stoppedWithinLease():
+		return Touched
 	case s.runRecord.doubt != 0 || s.resumed:
 		return s.runRecord.doubt
 	case s.unfinished:
 		return Unfinished
-	case s.runRecord.writesUntil != 0 && times.Changed > s.runRecord.writesUntil:
-		return Touched
+	case late:
+		return Late
 	}
 	return 0
 }

@@ -52,7 +52,7 @@ var anyIncarnation = []edit{
 
 var (
 	countSuperseded = []edit{
-		{"paxos/basis.go", "return el.onceTrusted && m.InOtherLine() &&", "return false &&"},
+		{"paxos/basis.go", "return el.onceTrusted && m.Naming()", "return false && m.Naming()"},
 		{"cluster/rescue/rescue.go", "; c.superseded(r) {", "; false {"},
 	}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
@@ -222,7 +222,7 @@ var mistakes = []mistake{
 	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/empty_disks", in: explorer, edits: []edit{countEmpty}},
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
 	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
-		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
+		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(untouched)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(untouched)"},
 	}},
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
@@ -234,7 +234,7 @@ var mistakes = []mistake{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
 	}},
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
+		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(untouched)", "c.most(untouched)"},
 	}},
 	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: anyIncarnation},
 	{name: "a permit for any incarnation, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: anyIncarnation},
@@ -254,10 +254,11 @@ var mistakes = []mistake{
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
 		{"store/old.go", "case times.Written > s.runRecord.writesUntil && !s.stoppedWithinLease():", "case false:"},
 		{"store/old.go", "return Touched", "return 0"},
+		{"store/old.go", "return Late", "return 0"},
 	}},
 	{name: "a pulse that excuses every late change", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
 		{"store/pulse.go", "exists && at <= s.runRecord.writesUntil &&", "exists && at >= 0 &&"},
-		{"store/old.go", "return Touched", "return 0"},
+		{"store/old.go", "return Late", "return 0"},
 	}},
 	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},
@@ -346,7 +347,7 @@ var mistakes = []mistake{
 		{"store/marker.go", "if s.runRecord.sign != 0 {", "if false {"},
 	}},
 	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
-		{"paxos/reconfigure.go", "f.stored > 0 || !m.InOtherLine()", "true"},
+		{"paxos/reconfigure.go", " && f.stored > 0", ""},
 	}},
 	{name: "a superseded original that a takeover names", story: "TestATakeoverDoesNotName", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
 		{"paxos/naming.go", " && !c.superseded(m, el)", ""},
@@ -365,7 +366,13 @@ var mistakes = []mistake{
 		{"store/old.go", "return Unfinished", "return 0"},
 	}},
 	{name: "a late write that leaves no doubt", story: "TestTwoFilesThatAreOverwritten", edits: []edit{
-		{"store/old.go", "return Touched", "return 0"},
+		{"store/old.go", "return Late", "return 0"},
+	}},
+	{name: "an original that its clone does not supersede", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{
+		{"paxos/quorum/header.go", "return grant.Epoch != 0 || byLine", "return byLine"},
+	}},
+	{name: "a copy that passes its original before it is trusted", story: "TestACopyThatIsNeverTrusted", symptom: "--- FAIL", edits: []edit{
+		{"shard/report.go", "return slices.ContainsFunc(s.inUse(), (*engine.Node).HasGrant)", "return true"},
 	}},
 	{name: "a sign that is heeded while grants are left", story: "TestPeersRevealTwoOldDisks", edits: []edit{
 		{"shard/report.go", " && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)", ""},

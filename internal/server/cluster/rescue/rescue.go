@@ -10,7 +10,6 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -25,7 +24,8 @@ const (
 type Answer struct {
 	Incarnation uint64           `json:"incarnation"`
 	Holdings    []engine.Holding `json:"holdings"`
-	// Lacks says that the node's data file shows a loss, and not just that it is a copy.
+	// Lacks says that the node's data file shows a loss, and not just that it is a copy, or that
+	// something other than the node has changed it.
 	Lacks bool `json:"lacks,omitempty"`
 }
 
@@ -71,8 +71,10 @@ func (s Survey) Confirm() Plan {
 
 // confirms needs every node's answer. Of the members that chose a newer header, all but a silent one
 // may be old disks. A header from a smaller past comes with a map from then, which lacks nodes.
+// A doubt that the node may have caused itself is no obstacle, or a power cut could need an operator.
 func (s Survey) confirms(c *copies) bool {
-	return len(s.Silent) == 0 && c.most(isOnceTrusted) && !s.small(c)
+	untouched := func(r replica) bool { return r.OnceTrusted && (!r.InDoubt || !r.lacks) }
+	return len(s.Silent) == 0 && c.most(untouched) && !s.small(c)
 }
 
 func (s Survey) small(c *copies) bool {
@@ -230,11 +232,11 @@ func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 	return c
 }
 
-// superseded reports whether a node was trusted on another disk than the newest header names.
+// superseded reports whether the newest header names a copy of a node's disk in its place.
 func (c *copies) superseded(r *replica) bool {
-	for set, lines := range c.newest.Lines[:min(len(c.newest.Lines), len(c.newest.Voters))] {
-		if i := slices.Index(c.newest.Voters[set], r.ID); i >= 0 && i < len(lines) && lines[i] != 0 {
-			return r.OnceTrusted && lines[i] != incarnation.LineOf(r.Incarnation)
+	for set, namings := range c.newest.Namings[:min(len(c.newest.Namings), len(c.newest.Voters))] {
+		if i := slices.Index(c.newest.Voters[set], r.ID); i >= 0 && i < len(namings) {
+			return r.OnceTrusted && namings[i].Supersedes(r.Incarnation, r.Grant, r.KeepsLines)
 		}
 	}
 	return false

@@ -44,17 +44,21 @@ type Standing struct {
 	// Header is the latest that the acceptor knows, accepted at HeaderBallot.
 	HeaderBallot table.Ballot
 	Header       []byte
-	// InDoubt says that the disk may have lost something since that grant. It is new in release.V5.
+	// InDoubt says that the disk may have lost something since it was last trusted. There is then no Grant.
 	InDoubt bool
 }
 
+// doubtMark travels in a grant's place. It has no epoch, so earlier releases take it for none.
+var doubtMark = table.Ballot{Seq: 1}
+
 func (m *Standing) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(wire.AppendBool(wire.AppendBool(dst, m.Agrees), m.OnceTrusted), uint64(m.Promise))
-	dst = m.Grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
-	if dst = wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header); !m.InDoubt {
-		return dst
+	grant := m.Grant
+	if m.InDoubt {
+		grant = doubtMark
 	}
-	return wire.AppendBool(dst, true)
+	dst = grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
+	return wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
 }
 
 func (m *Standing) Read(r *wire.Reader) {
@@ -62,7 +66,9 @@ func (m *Standing) Read(r *wire.Reader) {
 		Agrees: r.Bool(), OnceTrusted: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
 		Grant: table.ReadBallot(r), HeaderBallot: table.ReadBallot(r), Header: r.Bytes(),
 	}
-	m.InDoubt = r.Len() > 0 && r.Bool()
+	if m.Grant == doubtMark {
+		m.Grant, m.InDoubt = table.Ballot{}, true
+	}
 }
 
 // Verdict answers a pre-vote.

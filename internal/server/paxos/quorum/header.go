@@ -41,10 +41,21 @@ func (m *Member) Trusts(grant table.Ballot) bool {
 	return grant.Epoch != 0 && grant == m.Named && m.Peer.Incarnation == m.Incarnation
 }
 
-// InOtherLine reports whether the header names another disk than the one that the peer runs on.
-// A founder is named under no incarnation, and so in no line.
-func (m *Member) InOtherLine() bool {
-	return m.Incarnation != 0 && incarnation.LineOf(m.Incarnation) != incarnation.LineOf(m.Peer.Incarnation)
+// Naming is the incarnation that a header names for a member, and the epoch and seq at which it did.
+// It is an array so that thousands of them are short in JSON.
+type Naming [3]uint64
+
+// Naming returns the member's.
+func (m *Member) Naming() Naming { return Naming{m.Incarnation, uint64(m.Named.Epoch), m.Named.Seq} }
+
+// Supersedes reports whether the naming is that of a copy, which may have stored writes in place of a
+// once-trusted member. That shows if the member still quotes an earlier grant, for it has then run as one
+// incarnation throughout. If all disks keep lines, it also shows by the line. A founder is named under none.
+func (n Naming) Supersedes(runsAs uint64, grant table.Ballot, byLine bool) bool {
+	if n[0] == 0 || n[0] == runsAs || !grant.Less(table.Ballot{Epoch: uint32(n[1]), Seq: n[2]}) {
+		return false
+	}
+	return grant.Epoch != 0 || byLine && incarnation.LineOf(n[0]) != incarnation.LineOf(runsAs)
 }
 
 // Small reports whether a set of voters may consist of so few sound disks that they need not know
@@ -110,14 +121,14 @@ func (h *Header) Voters(set Roles) (ids []NodeID) {
 	return ids
 }
 
-// Lines returns the line in which each of those is named.
-func (h *Header) Lines(set Roles) (lines []incarnation.Line) {
-	for _, m := range h.Members {
-		if m.Roles&set != 0 {
-			lines = append(lines, incarnation.LineOf(m.Incarnation))
+// Namings returns the naming of each of those.
+func (h *Header) Namings(set Roles) (namings []Naming) {
+	for i := range h.Members {
+		if m := &h.Members[i]; m.Roles&set != 0 {
+			namings = append(namings, m.Naming())
 		}
 	}
-	return lines
+	return namings
 }
 
 // Joint reports whether the old and the new set differ.
