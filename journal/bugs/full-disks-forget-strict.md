@@ -9,7 +9,7 @@
 **Fix.** The file has 16 KiB or more to spare in each of two halves, and is written in place, the half that may be unsound first. Earlier releases read it as it is. If a write fails all the same, maps and losses take effect, and the write is repeated until it succeeds.
 A command that promises either waits for that, or fails.
 
-**What it broke.** A tester, which was a model, upgraded nodes whose disks were full already. Their files never got room, and `resume` failed for good, because I had made every permit wait for the disk. The store lends an extent of its reserve at the start,
+**What it broke.** A tester, which was a model, upgraded nodes whose disks were full already. Their files never got room, and `resume` failed for good, because I had made every permit wait for the disk. Lost nodes among them also forgot their loss at a restart. The store lends an extent of its reserve at the start,
 and only a permit that gives members up waits.
 
 **Cost.** The file takes 64 KiB or more, and a change three syncs in place of two.

@@ -7,9 +7,9 @@
 **Cause.** Any member that had ever had a grant counted as restarted. The header named another incarnation for it, but so it does after every reboot.
 
 **Fix.** A disk keeps the upper 24 bits of its incarnation, its line, and one with a sign draws new ones. A once-trusted member that the header names in another line does not count, in a takeover or in `rescue`.
-The copy was named without its own vote, so every majority with the original has that header. Comparing grants, as was proposed, would have missed an original that has rebooted.
+The copy was named without its own vote, so every majority with the original has that header. Comparing grants, as was proposed, would have missed an original that has rebooted. Lines alone [missed a clone](cloned-volumes-original-counts-again.md), so both are used.
 
-An original that comes back is caught up and named again. Owners named a member as soon as its catch-up began, which would have ended its being superseded while it still lacked writes. One in another line waits until it has stored everything, and a takeover does not name it.
+An original that comes back is caught up and named again. Owners named a member as soon as its catch-up began, which would have ended its being superseded while it still lacked writes. A member waits until it has stored everything, and a takeover does not name a superseded one.
 
 Earlier releases draw all 64 bits at each reboot. So until `upgrade finish` the rule holds only for an original that can still quote its grant.
 

@@ -130,7 +130,7 @@ const (
 	throughout
 )
 
-// attendance allows an operator only where a member never comes back, or a bare majority may be all that is left.
+// attendance allows an operator only where a member stays away undeclared, or a bare majority may be all that is left.
 // If a disk may hide a loss, the operator waits until every node is back.
 func (n *nemesis) attendance(faults []*fault) attendance {
 	var seen trait
@@ -142,13 +142,16 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 		}
 	}
 	switch {
-	case seen&distrusts == 0 || len(destroyed) < n.tolerated() && seen&unseats == 0:
+	case seen&distrusts == 0 || len(destroyed) < n.tolerated() && !slices.ContainsFunc(faults, (*fault).leavesSilence):
 		return never
 	case seen&hides != 0:
 		return atTheEnd
 	}
 	return throughout
 }
+
+// leavesSilence reports whether its victim's id may never come back, and not be declared lost.
+func (f *fault) leavesSilence() bool { return f.has(unseats) && f.name != "replace-lost" }
 
 // mayLeaveDoubt reports whether its victim may lose data, and come back with no more than a doubt.
 func (f *fault) mayLeaveDoubt() bool { return f.has(hides) || f.name == "old-disk-in-place" }

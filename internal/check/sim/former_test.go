@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
@@ -39,7 +40,7 @@ func TestFormerMembersDoNotFoundASlotAgain(t *testing.T) {
 			func(m *machine) { m.giveNewDisk(); m.declareLosses() },
 			func(m *machine) { m.file = &fakedisk.File{} },
 		} {
-			tellWith(t, 2*copies, 1, replicas(copies), func(w *world) {
+			tellWith(t, 2*copies, 1, func(p *profile) { p.replicas, p.automatic = copies, engine.FourOfFive }, func(w *world) {
 				first, second := w.holders()
 				absent, ruined, reverted := first[:copies/2], first[copies/2:copies-1], first[copies-1]
 				snapshot := reverted.file.Clone()

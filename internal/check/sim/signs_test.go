@@ -132,3 +132,22 @@ func TestDisksInDoubtServeOnceAllAreBack(t *testing.T) {
 		w.expectAfter(time.Second, history.OK)
 	})
 }
+
+func TestADoubtLastsWhileOneSlotHasNotCheckedTheDisk(t *testing.T) {
+	tellWith(t, 5, 0, func(p *profile) { p.replicas, p.slots = 3, 2 }, func(w *world) {
+		x := w.machines[0]
+		w.placement = placement{{1, 2, 3}, {1, 4, 5}}
+		w.spread()
+		w.awaitHealth()
+		for _, m := range []*machine{x, w.machines[3], w.machines[4]} {
+			m.powerOff()
+		}
+		w.runFor(2 * store.WriteLease)
+		x.file.Relabel()
+		x.boot()
+		w.runFor(3 * time.Second)
+		if !x.process.seen[0].trusted || x.process.store.Doubt() == 0 {
+			w.failf("it is not trusted in the other, or the doubt has ended")
+		}
+	})
+}

@@ -1,6 +1,10 @@
 package paxos
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
 
 // supersede has a copy of node 1 take its place. It returns the original's disk.
 func (c *cluster) supersede() (original []byte) {
@@ -20,7 +24,9 @@ func TestASupersededOriginalIsNamedOnlyOnceItLacksNothing(t *testing.T) {
 	owner.peers.Peer(1).Stalled = true // This keeps the catch-up from starting by itself.
 	c.start(1, 1, original, false)
 	c.hold(1, 2)
+	owner.peers.Peer(1).Stalled = false
 	owner.leader().CatchUp(owner.peers.Peer(1), false)
+	owner.leader().Cover(quorum.Bases{Version: 7}) // Once a header is chosen, the owner looks for members to name.
 	c.run()
 	c.expect(owner.slot().Header().Members[0].Incarnation != 1, "it is named before it has caught up")
 }

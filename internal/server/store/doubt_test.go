@@ -89,6 +89,12 @@ func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
 			pass(time.Hour)
 			change(m)
 			m.file.Fault = nil
+			if name == "chmod" && format < release.V5 {
+				if m.reboot(); m.Old() != store.Changed {
+					t.Errorf("an earlier release would count the file, whose sign is %q", m.Old())
+				}
+				continue
+			}
 			for _, next := range []func(){m.reboot, m.mustStart, m.reboot} {
 				if next(); m.Old() != 0 || m.Doubt() != map[bool]store.Doubt{true: store.Touched, false: store.Late}[name == "chmod"] {
 					t.Fatalf("%s, in format %d: the sign is %q, and the doubt %q", name, format, m.Old(), m.Doubt())

@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Sign is a reason to believe that a data file lacks commits that its node made.
@@ -88,6 +90,8 @@ func (s *Store) findSign(id FileID, times FileTimes) Sign {
 		return Copied
 	case times.Written > s.runRecord.writesUntil && !s.stoppedWithinLease():
 		return Changed
+	case times.Changed > s.runRecord.writesUntil && !s.stoppedWithinLease() && s.label.version < uint32(release.V5):
+		return Changed // Earlier releases know no doubts, and would count the file.
 	}
 	return 0
 }

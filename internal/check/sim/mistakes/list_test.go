@@ -227,7 +227,7 @@ var mistakes = []mistake{
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
 	}},
-	{name: "a permit that outlasts its header", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
+	{name: "a permit that outlasts its header", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{
 		{"paxos/permit.go", "(p.Kind != Resume || p.Ballot.Epoch != 0)", "p.Kind != Resume"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
@@ -374,7 +374,7 @@ var mistakes = []mistake{
 	{name: "a copy that passes its original before it is trusted", story: "TestACopyThatIsNeverTrusted", symptom: "--- FAIL", edits: []edit{
 		{"shard/report.go", "return slices.ContainsFunc(s.inUse(), (*engine.Node).HasGrant)", "return true"},
 	}},
-	{name: "a sign that is heeded while grants are left", story: "TestPeersRevealTwoOldDisks", edits: []edit{
+	{name: "a sign that is heeded while grants are left", story: "TestADoubtLastsWhile", symptom: "has ended", edits: []edit{
 		{"shard/report.go", " && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)", ""},
 	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
