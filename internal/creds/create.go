@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -156,11 +157,13 @@ func writeFile(path string, data []byte, mode os.FileMode) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	// A node must still be able to read a file that root has replaced. Nobody else may give a file away.
-	if old, err := os.Stat(path); err == nil && os.Geteuid() == 0 {
+	// A node must still be able to read the file. Only a member may keep its group, and only root another's ownership.
+	if old, err := os.Stat(path); err == nil {
 		owner := old.Sys().(*syscall.Stat_t)
-		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
-			return err
+		for _, err := range []error{file.Chown(-1, int(owner.Gid)), file.Chown(int(owner.Uid), -1)} {
+			if err != nil && !errors.Is(err, os.ErrPermission) {
+				return err
+			}
 		}
 	}
 	if _, err := file.Write(data); err != nil {

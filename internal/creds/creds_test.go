@@ -2,6 +2,7 @@ package creds
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -184,5 +185,29 @@ func TestRenewKeepsTheOwnerOfTheFiles(t *testing.T) {
 		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != user || owner.Gid != group {
 			t.Errorf("%s belongs to %d:%d", file, owner.Uid, owner.Gid)
 		}
+	}
+}
+
+func TestRenewByTheFilesOwnerKeepsTheirGroup(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can become another user")
+	}
+	const user, group = 65532, 65533
+	dir, _ := create(t)
+	t.Chdir(dir) // The user need not be able to reach it.
+	files, err := filepath.Glob("*")
+	must(t, err)
+	for _, file := range append(files, ".") {
+		must(t, os.Chown(file, user, group))
+	}
+	groups, err := syscall.Getgroups()
+	must(t, err)
+	must(t, syscall.Setgroups([]int{group}))
+	must(t, syscall.Seteuid(user))
+	must(t, errors.Join(Renew(".", nil), syscall.Seteuid(0), syscall.Setgroups(groups)))
+	info, err := os.Stat(nodeKeyFile)
+	must(t, err)
+	if got := info.Sys().(*syscall.Stat_t).Gid; got != group {
+		t.Errorf("the key has group %d", got)
 	}
 }
