@@ -230,3 +230,15 @@ func TestNoDateSpoilsTheFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyLaterImportShutsOutTheWritesOfOneThatWasCutShort(t *testing.T) {
+	const now, day = 1799157600000, 86400000
+	files := []Contents{{HighestVersion: 1, LatestID: now - 2*day}, {HighestVersion: 1, LatestID: now - day}, {HighestVersion: op.MaxForcedVersion}}
+	for _, first := range files {
+		for _, next := range files {
+			if first.fence(now) > next.floor(now) {
+				t.Errorf("writes of %+v may land after %+v", first, next)
+			}
+		}
+	}
+}

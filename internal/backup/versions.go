@@ -32,3 +32,6 @@ func (c Contents) floor(now int64) int64 {
 	// Whatever the date, there must be room for the next backup.
 	return min(max(floor, least), least+(maxVersion-c.HighestVersion)/2)
 }
+
+// fence returns a version that this import's floor reaches, and that of any later one too, in case this one is cut short.
+func (c Contents) fence(now int64) int64 { return min(c.floor(now), byClock(now)) }
