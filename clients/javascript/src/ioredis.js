@@ -14,6 +14,9 @@ export { LeaseLost } from "./leases.js";
 /** @import { Estate } from "./watch.js" */
 /** @typedef {{ regridTimeout?: { millis: number, fromArrival: boolean } }} Kept The client's timeout, where a duplicate inherits it. */
 
+/** The slotsRefreshTimeout at which the package stops raising it. */
+const LONG_REFRESH = 30_000;
+
 /**
  * Gives options for `new Redis` or `new Cluster` with which every write runs once, through any node's failure.
  * @template {RedisOptions | ClusterOptions} [Options={}]
@@ -38,6 +41,14 @@ function reachIntoClients() {
     if (addresses?.length || overrides?.natMap) grid = grid?.elsewhere(overrides?.natMap);
     return duplicate(addresses, grid ? { ...overrides, ...forCluster({ ...redisOptions, ...overrides?.redisOptions }, grid) } : overrides);
   });
+  // A Cluster gives a new connection 1 s to tell the slots. That passes a frozen node quickly, but on a slow network it would never connect.
+  wrapMethod(/\/ioredis\/built\/cluster\/index\.js$/, "getInfoFromNode", ({ options }, ask, node, done) =>
+    ask(node, (/** @type {Error | undefined} */ error) => {
+      const outlasted = error?.message === "timeout" && diversionOf(options.redisOptions?.family);
+      if (outlasted && options.slotsRefreshTimeout < LONG_REFRESH) options.slotsRefreshTimeout *= 4;
+      done(error);
+    }),
+  );
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
   wrapMethod(/\/ioredis\/built\/cluster\/ClusterSubscriber\.js$/, "selectSubscriber", (owner, select, ...args) => {
     select(...args);

@@ -72,6 +72,7 @@ var cases = map[string]testCase{
 	"given-ids-stay-open":   {run: givenIDsStayOpen},
 	"duplicate":             {run: duplicate},
 	"retired-password":      {run: retiredPassword},
+	"slow-start":            {run: slowStart},
 	"slow-key":              {run: slowKey},
 	"slow-network":          {run: slowNetwork},
 	"closed-under-way":      {run: closedUnderWay, lacking: noReconnect},

@@ -269,6 +269,14 @@ func slowNetwork(s *scene) {
 	s.want(s.send(s.add()), "ok")
 }
 
+func slowStart(s *scene) {
+	for _, p := range s.proxies {
+		p.Delay(400 * time.Millisecond)
+	}
+	s.open(request{})
+	s.want(s.send(s.add()), "ok")
+}
+
 func slowKey(s *scene) {
 	s.open(request{Timeout: patience.Milliseconds()})
 	s.inTurn(proxy.Action{Edit: func(reply string) string { time.Sleep(2100 * time.Millisecond); return reply }})
