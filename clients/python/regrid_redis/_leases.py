@@ -12,6 +12,9 @@ import redis
 Text = str | bytes
 Send = Callable[..., Awaitable[Any]]
 
+# A cluster client that finds no node raises the second, which is no RedisError.
+CLIENT_ERRORS = (redis.RedisError, redis.exceptions.RedisClusterException)
+
 # The longest time between looks at a stopwatch, since sleeps stand still while the machine is suspended.
 _GLANCE = 0.25
 
@@ -69,13 +72,13 @@ class Hold:
         """Renew three times within the ttl, until the lease is lost or pause returns something true."""
         while self.remaining() > 0 and not await pause(min(max(self.remaining() - ttl * 2 / 3, 0.01), _GLANCE)):
             if self.remaining() <= ttl * 2 / 3:
-                with contextlib.suppress(redis.RedisError):  # the stopwatch says when it is too late
+                with contextlib.suppress(*CLIENT_ERRORS):  # the stopwatch says when it is too late
                     await self.renew(ttl)
 
     async def end(self) -> bool:
         """Release, and tell whether the lease was held until now."""
         held = self.remaining() > 0
-        with contextlib.suppress(redis.RedisError):  # it then expires by itself
+        with contextlib.suppress(*CLIENT_ERRORS):  # it then expires by itself
             held = await self.release() and held
         return held
 

@@ -10,7 +10,7 @@ from typing import Any, Protocol
 import redis
 
 from ._errors import REFUSED, code_of, unknown_id
-from ._leases import Hold, Send, Text, millis, try_acquire
+from ._leases import CLIENT_ERRORS, Hold, Send, Text, millis, try_acquire
 
 _TICKET_SIZE = 8
 # A ticket starts with one of these. Its waiter marks it as present just before it passes others.
@@ -59,7 +59,7 @@ def _turns_for(tickets: int) -> float:
     return _TURN * tickets.bit_length()
 
 
-def _may_pass(error: redis.RedisError) -> bool:
+def _may_pass(error: Exception) -> bool:
     """Tell whether an error is that of an outage."""
     return not isinstance(error, redis.ResponseError) or code_of(str(error)) in ("UNKNOWN", *REFUSED)
 
@@ -133,14 +133,14 @@ class Waiter:
             await self._await_vacancy()
             if await self._await_turn():
                 await self._means.shield(self._ask())
-        with contextlib.suppress(redis.RedisError):  # the next winner then removes the ticket
+        with contextlib.suppress(*CLIENT_ERRORS):  # the next winner then removes the ticket
             await self._means.shield(self._leave())
         return self._hold
 
     async def _ask(self) -> None:
         try:
             self._hold = await try_acquire(self._means.send, self._key, self._holder, self._ttl)
-        except redis.RedisError as error:
+        except CLIENT_ERRORS as error:
             self._grant_id = unknown_id(error)
             raise
         if self._hold:
@@ -150,7 +150,7 @@ class Waiter:
         self._ticket, self._parting = _UNMARKED + secrets.token_urlsafe(6)[1:].encode(), b""
         try:
             await self._change_line(_JOIN)
-        except redis.RedisError as error:  # without a place, it asks whenever it can
+        except CLIENT_ERRORS as error:  # without a place, it asks whenever it can
             self._join_id = unknown_id(error)
 
     async def _await_vacancy(self) -> None:
@@ -175,7 +175,7 @@ class Waiter:
                 if turn.marked_at:
                     return True
                 turn.marked_at = time.monotonic()
-                with contextlib.suppress(redis.RedisError):
+                with contextlib.suppress(*CLIENT_ERRORS):
                     await self._change_line(_MARK)
         except BaseException:
             self._parting = turn.last_missed()
@@ -229,7 +229,7 @@ async def _settle(send: Send, key: Text, operation: str) -> Any:
     """Return a write's reply, if it has one."""
     try:
         return await send("REG.RESOLVE", key, operation)
-    except redis.RedisError as error:
+    except CLIENT_ERRORS as error:
         if _may_pass(error):
             raise
         return None
@@ -238,6 +238,6 @@ async def _settle(send: Send, key: Text, operation: str) -> Any:
 async def _fails_for_now(step: Callable[[], Awaitable[None]]) -> bool:
     try:
         await step()
-    except redis.RedisError as error:
+    except CLIENT_ERRORS as error:
         return _may_pass(error)
     return False

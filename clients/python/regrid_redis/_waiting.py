@@ -10,7 +10,7 @@ from typing import Any
 import redis
 import redis.asyncio
 
-from ._leases import Hold, Text
+from ._leases import CLIENT_ERRORS, Hold, Text
 from ._line import Waiter
 from ._link import run_blocking
 
@@ -80,7 +80,7 @@ class AsyncWait:
     async def _tidy(self, waiter: Waiter) -> None:
         await self._hang_up()
         if self._write:
-            with contextlib.suppress(redis.RedisError):  # the waiter has noted what became of it
+            with contextlib.suppress(*CLIENT_ERRORS):  # the waiter has noted what became of it
                 await self._write
         await waiter.tidy()
 

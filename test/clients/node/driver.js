@@ -27,7 +27,10 @@ function driveIORedis(client) {
     setPassword(password) {
       for (const node of client.isCluster ? client.nodes() : [client]) node.options.password = password;
     },
-    send: (commands) => Promise.all(commands.map((command) => client.call(...command).catch((error) => error))),
+    async send(commands, unawaited) {
+      if (unawaited || commands.length === 1) return Promise.all(commands.map((command) => client.call(...command).catch((error) => error)));
+      return (await commands.reduce((pipeline, command) => pipeline.call(...command), client.pipeline()).exec()).map(([error, value]) => error ?? value);
+    },
     async watch(key) {
       await client.watch(key);
       return async () => (await client.multi().set(key, 1000).exec()) !== null;
@@ -55,7 +58,7 @@ async function driveNodeRedis(client, isCluster) {
   await client.connect();
   const sendOne = (command) => (isCluster ? client.sendCommand(command[1], false, command) : client.sendCommand(command));
   const connection = () => (isCluster ? client.nodeClient(client.masters[0]) : client);
-  let reconnected;
+  let closed; // once it is, the next connection is under way
   return {
     client,
     registers: forNodeRedis.registers(client),
@@ -67,16 +70,16 @@ async function driveNodeRedis(client, isCluster) {
       const node = await connection();
       await node.watch(key);
       return async () => {
-        await reconnected;
+        await closed;
         return node.multi().set(key, "1000").exec().then(Boolean, (error) => (error instanceof WatchError ? false : error));
       };
     },
     async disconnect() {
       const node = await connection();
-      reconnected = node.close().then(() => node.connect());
+      closed = node.close().then(() => void node.connect().catch(() => {}));
     },
     async send(commands) {
-      await reconnected;
+      await closed;
       return Promise.all(commands.map((command) => sendOne(command).catch((error) => error)));
     },
     subscribe: (keys, tell) => client.subscribe(keys, (message, key) => tell(key, message)),
@@ -111,7 +114,7 @@ const operations = {
   },
   commit: (_, driven) => driven.commit(),
   password: (request, driven) => void driven.setPassword(request.password),
-  send: async (request, driven, tell) => tell(...(await driven.send(request.commands))),
+  send: async (request, driven, tell) => tell(...(await driven.send(request.commands, request.unawaited))),
   async resolve(request, driven) {
     const { ran, reply } = await driven.registers.resolve(request.key, request.id);
     return ran && reply;

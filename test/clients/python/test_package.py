@@ -278,6 +278,41 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), [1])
 
+    def test_an_asyncio_cluster_closes_under_its_writes(self) -> None:
+        direct = self.connect(self.rig.ports[2])
+
+        async def run() -> list:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.RedisCluster(host=HOST, port=self.rig.proxy), timeout=30)
+            await client.initialize()
+            self.rig.cause("deafen")
+            writes = asyncio.gather(*(client.incr(self.key) for _ in range(5)), return_exceptions=True)
+            while direct.get(self.key) != b"5" and not writes.done():
+                await asyncio.sleep(0.01)
+            await client.aclose()
+            try:
+                return await writes
+            finally:
+                await client.aclose()
+
+        self.assertCountEqual(asyncio.run(run()), [1, 2, 3, 4, 5])
+
+    def test_a_lease_is_renewed_after_a_cluster_client_found_no_node(self) -> None:
+        renewals = []
+
+        def send(*words: object) -> object:
+            if words[0] == "LEASE.RENEW":
+                renewals.append(words)
+                if len(renewals) == 1:
+                    raise redis.exceptions.RedisClusterException("Redis Cluster cannot be connected")
+            return redis.Redis.execute_command(self.client, *words)
+
+        with unittest.mock.patch.object(self.client, "execute_command", send):
+            block = regrid_redis.Registers(self.client).lease(self.key, "me", 9)
+            with block as lease:
+                while len(renewals) < 2 and lease.remaining() > 0:
+                    time.sleep(0.01)
+        self.assertGreater(len(renewals), 1)
+
     def test_other_commands_and_modes(self) -> None:
         self.assertIn(self.client.acl_whoami(), ("default", b"default"))
         self.assertRaisesRegex(TypeError, "Unix sockets", regrid_redis.exactly_once, redis.Redis(unix_socket_path="regrid.sock"))

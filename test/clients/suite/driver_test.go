@@ -38,7 +38,8 @@ type request struct {
 	Password    string            `json:"password,omitempty"`
 	Map         map[string]string `json:"map,omitempty"`
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
-	OwnLogin    bool              `json:"ownLogin,omitempty"` // the program sends AUTH itself, if the library has a place for that
+	OwnLogin    bool              `json:"ownLogin,omitempty"`  // the program sends AUTH itself, if the library has a place for that
+	Unawaited   bool              `json:"unawaited,omitempty"` // in ioredis, separate calls take the pipeline's place
 	Unguarded   bool              `json:"unguarded,omitempty"`
 	Commands    [][]string        `json:"commands,omitempty"`
 	Key         string            `json:"key,omitempty"`

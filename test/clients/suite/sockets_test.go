@@ -109,7 +109,7 @@ func anySpelling(s *scene) {
 		}
 		return a
 	})
-	for _, r := range s.next(s.start(request{Op: "send", Commands: commands})) {
+	for _, r := range s.next(s.start(request{Op: "send", Commands: commands, Unawaited: true})) {
 		s.want([]result{r}, "ok")
 	}
 	s.wantValue("11")
