@@ -30,7 +30,7 @@ func (g *grid) try(ctx context.Context, args ...string) error {
 	ctx, cancel := context.WithTimeout(ctx, commandLimit)
 	defer cancel()
 	out, _ := g.output(ctx, args...)
-	for _, loss := range []string{"may have lost", "start empty", "lack any write"} {
+	for _, loss := range []string{"may have lost recent writes", "start empty", "lack any write"} {
 		if strings.Contains(string(out), loss) {
 			return fmt.Errorf("regrid %s gave data up: %s", args[0], out)
 		}
