@@ -210,6 +210,7 @@ func TestALaterImportSetsAHigherFloor(t *testing.T) {
 		"taken just after an import":  {restored, restored},
 		"and then an older one":       {restored, older},
 		"with a version that is huge": {forced, forced},
+		"the newer of two such":       {exported(then*1000, then-day), exported(then*1000, then)},
 	} {
 		for _, now := range []int64{then + second, then + 400*day} {
 			now = max(now, files[0].due(now)+1)

@@ -23,11 +23,12 @@ func (c Contents) due(now int64) int64 {
 	return floorEpoch + (c.HighestVersion+floorMargin)/floorRate
 }
 
-// floor returns the version from which keys count after an import. A file that is ahead of the line keeps its lead.
+// floor returns the version from which keys count after an import. For a file that is ahead of the line,
+// the line starts at its versions. Its date must not count, or an older file would get the higher floor.
 func (c Contents) floor(now int64) int64 {
 	least, floor := c.HighestVersion+floorMargin, byClock(now)
 	if !c.belowClock(now) {
-		floor += least - byClock(min(cmp.Or(c.LatestID, now), cmp.Or(c.Started, now), now))
+		floor += least
 	}
 	// Whatever the date, there must be room for the next backup.
 	return min(max(floor, least), least+(maxVersion-c.HighestVersion)/2)

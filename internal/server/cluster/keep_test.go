@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
@@ -40,6 +41,12 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 		newcomer := s.start(name, name+":1", t.TempDir())
 		must(t, newcomer.try())
 		s.expectHolder(newcomer)
+	}
+	keeping.Go(func() { _, _ = s.steward.finishing(ctx, None{}) }) // It waits for the disk.
+	for deadline := time.Now().Add(time.Minute); s.steward.file.Record().Finishing == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the first step of a finish holds up every change")
+		}
 	}
 	must(t, s.steward.learnLost([]engine.NodeID{7}))
 

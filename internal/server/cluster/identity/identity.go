@@ -136,7 +136,7 @@ func (f *File) Update(change func(*Record) error) error {
 // Change makes a change durable, and then visible, unless it is only news. The function must replace,
 // not alter, what the record points to.
 //
-// A newer map or a loss takes effect at once, since a disk that is full or hangs is when nodes must
+// A newer map, a loss or the start of a finish takes effect at once, since a disk that is full or hangs is when nodes must
 // be added or given up. Until Flush or Mend has stored it, a restart leaves the node behind, as if it had been down.
 // A map that only has other overrides is seldom written: those follow the load of the
 // moment, and all nodes would sync at once for each.
@@ -172,6 +172,7 @@ func (f *File) Change(change func(*Record) error) error {
 func onlyNewsDiffers(before, after Record) bool {
 	hadMap := before.Map != nil
 	before.Map, after.Map, before.Lost, after.Lost = nil, nil, nil, nil
+	before.Finishing, after.Finishing = 0, 0
 	return hadMap && reflect.DeepEqual(before, after)
 }
 
