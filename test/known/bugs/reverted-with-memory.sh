@@ -4,7 +4,6 @@
 # frozen and n3 is down. n1 and n2 acknowledge a write. Then n2 dies, and n1 gets both copies back. n1 and n3 must not serve the old value.
 # CONTROL=1 leaves the marker out, as a snapshot of the volume alone does.
 . "$(dirname "$0")/../lib.sh"
-await() { local end=$((SECONDS + $1)) got; shift; while got=$(ask "$@"); [[ -z $got || $got = -* ]] && ((SECONDS < end)); do sleep 0.3; done; echo "$got"; }
 cluster 3; [ "$(await 30 1 SET k old)" = +OK ] || broken SET
 stop n3 KILL; [ "$(await 30 1 SET k old)" = +OK ] || broken SET
 kill -STOP ${PID[n1]}; sleep 1; cp -a "$W/n1" "$W/disk"; cp -a "$M/n1" "$M/memory"; kill -CONT ${PID[n1]}
