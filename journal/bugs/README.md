@@ -22,6 +22,7 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 | | By reading: a caller's own `wait` can delay that client's renewals in JavaScript, and in Python when a bounded pool is full. |
 | | By reading: a cancelled call of a package leaves no id to resolve, and `DBSIZE` behind a balancer can stay on a frozen node for a minute. |
 | | In the engine's rig: two disks that lose their room within one heartbeat of a burst can be overrun. |
+| | Seen by the packages' author, with no script: with a login in go-redis's `OnConnect`, a change of password gives one `UNKNOWN` for each pooled connection. |
 | | Seen once: a node of release 4 that tries to join a cluster of version 5 stays `joining`, and status says that this passes. |
 
 Rows 69 and 70, the fault tests that had been loosened, have not been restored yet, but for the simulator's check of early expiries. Of row 72, the pages that disagree, only those that a fix touched have been made to agree.

@@ -158,7 +158,7 @@ func TestLocksEndOnTimeThoughTheyWereTakenDuringAPause(t *testing.T) {
 }
 
 // The owner is back from a reboot long before it has asked about all of its keys, and every wall clock says that they have ended.
-func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
+func TestNoLockGoesByTheWallClockBeforeTheOwnerHasAsked(t *testing.T) {
 	const keys = 1500
 	tellWith(t, 3, 0, func(p *profile) { p.limits.PageRecords = 1 }, func(w *world) {
 		owner := w.owner().machine
@@ -184,21 +184,23 @@ func (w *world) holds(name string) bool {
 	return w.doIn(0, w.owners(0)[0], name, engine.Read, op.Op{Code: op.Get, Shape: op.Versioned}).Items[0].Int != 0
 }
 
-// Four of five are back from a power cut, one of them with a wrong clock. Only the lease is late.
-func TestExpiriesEndOnTimeAfterAPowerCutThoughAMemberStaysAway(t *testing.T) {
-	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
-		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
-			l, away := w.takeLocks(), w.follower().machine
-			w.owner().clock.skew = skew
-			for _, m := range w.machines {
-				if m.powerOff(); m != away {
-					w.after(10*time.Second, m.boot)
-				}
+// The four that serve have no age for the locks, and their wall clocks say that all have ended.
+func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, away := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		away.paused = true
+		for _, m := range w.machines {
+			m.clock.skew = time.Hour
+			if m != away.machine {
+				m.powerOff()
+				w.after(2*time.Second, m.boot)
 			}
-			l.expectHeld()
-			l.expectAt(time.Second, true, false, false)
-		})
-	}
+		}
+		l.expectAt(-term/2, true, true, true)
+		away.resume()
+		l.expectOnTime()
+	})
 }
 
 // Waiters keep writing. Their last writes wait in paused members, which outlive the owner.

@@ -49,7 +49,7 @@ func (n *Node) onLinkEvent(e liveness.Event) {
 	case liveness.Regained:
 		if n.links.Liveness.Concerns(e.Peer) {
 			n.paxos.PeerRegained(e.Peer)
-			n.dater.PeerChanged(e.Peer)
+			n.dater.PeerRegained(e.Peer)
 			n.elections.RetryAll()
 			n.balancer.LookSoon()
 		}
@@ -68,7 +68,6 @@ func (n *Node) onLinkEvent(e liveness.Event) {
 		n.rerank(e)
 		n.paxos.PeerDisconnected(e.Peer)
 		n.repair.PeerLost(e.Peer)
-		n.dater.PeerChanged(e.Peer)
 	}
 	n.router.StirAll()
 }

@@ -69,9 +69,9 @@ func (n *Node) Yield(engines []*Node, slots int) {
 
 func (n *Node) yieldSlot(slot uint16, heir *Node) {
 	if s := n.paxos.Slot(slot); s != nil {
-		unsettled := n.dater.Unsettled(s)
+		doubtful := n.dater.Doubtful(s)
 		adopted := s.Yield(heir.paxos, func(p *quorum.Peer) bool { return heir.links.SameRun(n.links, p) })
-		if unsettled {
+		if doubtful {
 			heir.dater.Doubt(adopted)
 		}
 		n.dispatch()

@@ -299,9 +299,6 @@ var mistakes = []mistake{
 	{name: "a late proposal that dates an expiry anew", story: "TestAPauseMakesNoLockLate", edits: []edit{
 		{"paxos/date.go", "how == proposedNext &&", "false &&"},
 	}},
-	{name: "an expiry that waits for a member that is away", story: "ThoughAMemberStaysAway", edits: []edit{
-		{"engine/dating/dating.go", "|| st.look.minority", "|| st.look.partial"},
-	}},
 	{name: "an idle disk that does not learn the time", story: "TestALeaseCountsTheIdleTime", edits: []edit{
 		{"engine/persist/disk.go", "Usage().Timed > 0", "Usage().Timed < 0"},
 	}},

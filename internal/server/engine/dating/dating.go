@@ -2,8 +2,7 @@
 // tell by itself: after a reboot, or when their states were slow to arrive. It asks the
 // other members. Any of them may answer at any time, since an age is a lower bound.
 //
-// It also knows when all that can be heard have answered. Only then, and only if they are a
-// majority, may an expiry go by the time of day.
+// It also knows when all have answered. Only then may an expiry go by the time of day.
 package dating
 
 import (
@@ -21,7 +20,7 @@ import (
 )
 
 // Dater looks through one slot after another, a page at each tick. It repeats no question unasked:
-// an answer is lost only with its link, and the peer's loss and return each start another look.
+// an answer is lost only with its link, and the peer's return starts another look.
 type Dater struct {
 	node   *paxos.Node
 	outbox *frame.Outbox
@@ -36,7 +35,7 @@ type Dater struct {
 
 // standing is a slot's.
 type standing struct {
-	// doubtful says that some member that can be heard may know more about an age than is known here.
+	// doubtful says that some member may know more about an age than is known here.
 	doubtful bool
 	// due says that a new look is wanted, and queued that the slot is in the queue.
 	due, queued bool
@@ -49,10 +48,8 @@ type look struct {
 	number   uint32
 	underWay bool
 	position table.Position
-	// unanswered counts a question for each page and member that was asked.
+	// unanswered counts a question for each page and other member, whether it could be sent or not.
 	unanswered int
-	// partial says that some member could not be asked, and minority that half of them could not.
-	partial, minority bool
 	// members is the fingerprint of the header's members when the look began.
 	members quorum.NodeID
 }
@@ -70,9 +67,6 @@ func (d *Dater) standing(s *paxos.Slot) *standing { return d.slots.At(int(s.ID()
 // Doubtful reports whether another member might yet tell the age of one of the slot's states.
 func (d *Dater) Doubtful(s *paxos.Slot) bool { return d.standing(s).doubtful }
 
-// Unsettled is Doubtful, but also counts the members that cannot be heard.
-func (d *Dater) Unsettled(s *paxos.Slot) bool { return d.Doubtful(s) || d.standing(s).look.partial }
-
 // Doubt has a slot looked through.
 func (d *Dater) Doubt(s *paxos.Slot) {
 	st := d.standing(s)
@@ -82,10 +76,10 @@ func (d *Dater) Doubt(s *paxos.Slot) {
 	st.doubtful, st.due, st.queued = true, true, true
 }
 
-// PeerChanged asks again wherever a peer that is back may know more, or one that is lost was awaited.
-func (d *Dater) PeerChanged(p *quorum.Peer) {
+// PeerRegained asks again wherever the peer may know more.
+func (d *Dater) PeerRegained(p *quorum.Peer) {
 	for _, s := range d.node.Known() {
-		if (d.Doubtful(s) || p.Alive && d.Unsettled(s)) && s.Header().Has(p) {
+		if d.Doubtful(s) && s.Header().Has(p) {
 			d.Doubt(s)
 		}
 	}
@@ -93,7 +87,7 @@ func (d *Dater) PeerChanged(p *quorum.Peer) {
 
 // HeaderChanged asks again if the slot may be waiting for a node that is no longer a member.
 func (d *Dater) HeaderChanged(s *paxos.Slot) {
-	if st := d.standing(s); d.Unsettled(s) && st.look.members != fingerprint(s.Header()) {
+	if st := d.standing(s); st.doubtful && st.look.members != fingerprint(s.Header()) {
 		d.Doubt(s)
 	}
 }
@@ -144,10 +138,9 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 		s.ClearUndated()
 	}
 	if len(peers) == 0 {
-		st.look.position = table.End
-		st.look.noteAsked(0, others)
+		st.look.position, st.look.unanswered = table.End, st.look.unanswered+others
 	} else if d.list(s, &st.look, left); len(d.states) > 0 {
-		st.look.noteAsked(len(peers), others)
+		st.look.unanswered += others
 		for _, p := range peers {
 			d.outbox.Send(p, s.ID(), st.look.number, &msg.Ages{States: d.states})
 		}
@@ -157,13 +150,8 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 	return !st.look.underWay
 }
 
-func (l *look) noteAsked(asked, others int) {
-	l.unanswered += asked
-	l.partial, l.minority = l.partial || asked < others, l.minority || 2*(asked+1) <= others+1
-}
-
 func (st *standing) conclude() {
-	st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0 || st.look.minority
+	st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0
 }
 
 // reachable returns the other members that can be asked, how many there are in all, and

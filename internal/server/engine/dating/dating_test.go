@@ -85,36 +85,17 @@ func TestAMemberThatWasAwayIsAskedWhenItReturns(t *testing.T) {
 	r := newRig(t, 1)
 	r.Disconnect(r.others[1])
 	early := r.questions(r.others[0])[0]
-	if r.answer(r.others[0], early, table.Age{}); r.Doubtful(r.slot) || !r.Unsettled(r.slot) {
-		t.Fatal("the member that is away should be neither awaited nor forgotten")
+	if r.answer(r.others[0], early, table.Age{}); !r.Doubtful(r.slot) {
+		t.Fatal("the member that is away is taken to know nothing")
 	}
 	r.others[1] = r.Connect(3)
-	r.PeerChanged(r.others[1].Peer)
+	r.PeerRegained(r.others[1].Peer)
 	r.answer(r.others[0], r.questions(r.others[0])[0], table.Age{})
 	if r.answer(r.others[0], early, table.Age{}); !r.Doubtful(r.slot) {
 		t.Fatal("an answer to an earlier question is taken for that member's")
 	}
 	if r.answer(r.others[1], r.questions(r.others[1])[0], table.Age{}); r.Doubtful(r.slot) {
 		t.Error("the slot stays doubtful")
-	}
-}
-
-func TestASlotIsDoubtfulWhileOnlyAMinorityIsHeard(t *testing.T) {
-	r := newRig(t, 1)
-	r.answer(r.others[0], r.questions(r.others[0])[0], table.Age{})
-	for i, doubtful := range []bool{false, true} {
-		lost := r.others[1-i]
-		r.Disconnect(lost)
-		r.PeerChanged(lost.Peer)
-		if doubtful {
-			r.Doubt(r.slot)
-		}
-		for _, question := range r.questions(r.others[0]) {
-			r.answer(r.others[0], question, table.Age{})
-		}
-		if r.Doubtful(r.slot) != doubtful {
-			t.Errorf("with %d members lost, the slot is doubtful: %t", i+1, !doubtful)
-		}
 	}
 }
 
