@@ -4,7 +4,7 @@
 # No write may get an error but "the disk is full". CONTROL=1 gives them 16 GB. Needs root, and 8 GB of memory.
 . "$(dirname "$0")/../lib.sh"
 inside --mount; export GOMAXPROCS=2; trap 'umount -l "$W"/n? 2>/dev/null; cleanup' EXIT
-for i in 1 2 3; do mkdir $W/n$i; mount -t tmpfs -o size=$([ -n "${CONTROL:-}" ] && echo 16000 || echo ${MB:-2000})M,mode=700 tmpfs $W/n$i || broken mount; done
+for i in 1 2 3; do mkdir $W/n$i; mount -t tmpfs -o size="$([ -n "${CONTROL:-}" ] && echo 16000 || echo ${MB:-2000})M,mode=700" tmpfs $W/n$i || broken mount; done
 cluster 3
 python3 - $P <<'PY'
 import sys,os,time,collections
