@@ -11,6 +11,7 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 
 | Row | Report |
 |--:|---|
+| 9 | An original that has rebooted since a clone of its volume took its place is revealed only by its peers' notes, so it counts as a hidden old disk. |
 | 54 | Late replies and slow refusals in storms. [Their traced causes](late-replies-in-pipelines.md) are mended; a pipeline of large reads can still take over a second, by reading. |
 | 57 | In an upgrade from release 3, damage to the header of a last commit is hidden until the finish. |
 | 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. The arena panics without memory. |

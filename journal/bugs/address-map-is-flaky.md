@@ -1,6 +1,6 @@
 # The case `address-map` failed now and then
 
-**Found by** CI, which refused a submission for it (row 2 of the known bugs). A tester, which was a model, then found a way for it to fail.
+**Found by** CI, which failed on it (row 2 of the known bugs). A tester, which was a model, then found a way for it to fail.
 
 **How it showed.** `TestCases/node-redis-cluster/address-map` said that the client had dialled an address without mapping it. Alone, the case passed 300 of 300.
 Mixed with `blind-subscriber`, and with only 1,000 ephemeral ports, it failed 2 of 200.
