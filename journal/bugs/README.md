@@ -7,6 +7,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 The README's [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
+One more has been reproduced, and has no test yet: during an upgrade, [a node of release 4 counts a superseded original](old-node-counts-a-superseded-original.md).
+
 These reports have been neither reproduced nor ruled out, so they have no test:
 
 | Row | Report |
