@@ -38,3 +38,13 @@ func Make(path string) error {
 	}
 	return err
 }
+
+// MakeForData is Make for a directory whose files are overwritten in the room that they have taken. A file
+// system that copies on write would need new room for that, so it is asked not to, for new files.
+func MakeForData(path string) error {
+	if err := Make(path); err != nil {
+		return err
+	}
+	writeInPlace(path)
+	return nil
+}

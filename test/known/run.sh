@@ -3,12 +3,12 @@
 #
 #   test/known/run.sh [NAME...]      (default: all of bugs/)
 #
-# A test exits with 1 if its bug shows, 0 if it does not, and 2 if it could not run. Its second line says what is expected:
+# A test exits with 1 if its bug shows, 0 if it does not, 2 if it could not run, and 3 if the kernel lacks its file system. Its second line says what is expected:
 #
 #   # Expected to fail.    This run fails unless the bug shows in one of three tries. Then delete the test's entry from the README.
 #   # A race.              It is run once, and only reported.
 #
-# CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, Python, iproute2, nftables, strace and e2fsprogs.
+# CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, Python, iproute2, nftables, strace, e2fsprogs and btrfs-progs.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -18,11 +18,11 @@ judge() {
 	for ((try = 0; try < tries; try++)); do
 		# A network of its own gives each test the same ports.
 		output=$(timeout -k 20 600 unshare --net bash -c "ip link set lo up && exec bugs/$name.sh" 2>&1) && verdict='did not show' && continue
-		[ $? != 1 ] || { verdict='shows' && break; }
+		case $? in 1) verdict='shows' && break ;; 3) verdict='skipped' && break ;; esac
 	done
 	printf -- '-- %s: %s\n%s\n' "$name" "$verdict" "$(tail -n 4 <<<"$output" | cut -c1-200)"
 	grep -qF "/$name.sh" ../../README.md || { echo "the README does not list $name" && return 1; }
-	[ $tries = 1 ] || [ "$verdict" = shows ]
+	[ $tries = 1 ] || [[ $verdict = shows || $verdict = skipped ]]
 }
 export -f judge
 

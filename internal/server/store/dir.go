@@ -74,7 +74,7 @@ func openDir(dir Dir, reset bool) (*Disk, error) {
 }
 
 func (d *Disk) start(dir Dir, reset bool) error {
-	if err := dirsync.Make(dir.Path); err != nil {
+	if err := dirsync.MakeForData(dir.Path); err != nil {
 		return err
 	}
 	held, err := openLocked(filepath.Join(dir.Path, lockFile))

@@ -105,7 +105,7 @@ func Load(dir string) (*File, error) {
 // create links the file into place, which fails if it exists: the directory is
 // not locked yet, and of two processes that start on it only one may name it.
 func (f *File) create() error {
-	if err := dirsync.Make(f.dir); err != nil {
+	if err := dirsync.MakeForData(f.dir); err != nil {
 		return err
 	}
 	record := &Record{Node: engine.NodeID(max(1, rand.Uint64()))}
