@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 // Each of these stories fails without one of the heuristics that time takeovers and catch-ups.
@@ -108,6 +109,20 @@ func TestAMemberThatReturnsIsSentWhatHasChangedAndNoListing(t *testing.T) {
 		if w.net.tap = nil; w.ailment() != nil || bytes > 5*keys {
 			t.Errorf("%d bytes were sent, and then: %v", bytes, w.ailment())
 		}
+	})
+}
+
+// The queue grows to hundreds of milliseconds, so that fixed timers would end every tenure.
+func TestOwnersOutlastALongQueue(t *testing.T) {
+	const slots = 20
+	tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+		w.addKeys(slots)
+		w.net.frameCost = 2 * time.Millisecond
+		w.busy(w.running(), 2*time.Second)
+		if left := w.sum(func(s engine.Stats) uint64 { return uint64(s.OwnedSlots) }); left != slots {
+			t.Errorf("%d of %d slots have an owner", left, slots)
+		}
+		w.net.frameCost = 0
 	})
 }
 

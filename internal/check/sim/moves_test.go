@@ -19,7 +19,16 @@ func (w *world) placeAll(members ...*process) {
 	for _, p := range members {
 		ids = append(ids, p.id)
 	}
-	w.placement = slices.Repeat(placement{ids}, w.profile.slots)
+	w.placeAtOnce(slices.Repeat(placement{ids}, w.profile.slots))
+}
+
+// placeInTurn gives every slot the first two members, and the other two take turns.
+func (w *world) placeInTurn(owner, second, even, odd *process) {
+	w.placeAtOnce(slices.Repeat(placement{{owner.id, second.id, even.id}, {owner.id, second.id, odd.id}}, w.profile.slots/2))
+}
+
+func (w *world) placeAtOnce(next placement) {
+	w.placement = next
 	w.placements = append(w.placements, w.placement)
 	for _, p := range w.running() {
 		w.brief(p)
@@ -73,8 +82,45 @@ func TestMovesToASlowNewcomerDoNotPileUp(t *testing.T) {
 		n[3].stalls++
 		w.placeAll(n[0], n[1], n[3])
 		w.keepBusy(n[0], 3*time.Second, func() {})
-		if n[3].stalls--; heldBy(n[3]) > w.profile.limits.Moves {
+		if n[3].stalls--; heldBy(n[3]) > 8 {
 			t.Errorf("%d slots are on their way to a disk that stores nothing", heldBy(n[3]))
+		}
+	})
+}
+
+func TestAFarNewcomerGetsMoreMovesAsItTakesThem(t *testing.T) {
+	const slots = 200
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		w.setRoundTrip(150 * time.Millisecond)
+		w.placeAll(n[0], n[1], n[3])
+		if !w.runUntil(15*time.Second, 10*time.Millisecond, func() bool { return heldBy(n[2]) == 0 }) {
+			t.Errorf("%d of %d slots are still to move", heldBy(n[2]), slots)
+		}
+	})
+}
+
+func TestAHungNewcomerHoldsUpNoMoveToAnother(t *testing.T) {
+	const slots = 300
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		n[3].stalls++
+		w.placeInTurn(n[0], n[1], n[3], n[4])
+		w.runFor(10 * time.Second)
+		if n[3].stalls--; heldBy(n[4]) != slots/2 {
+			t.Errorf("the sound newcomer has %d of its %d slots", heldBy(n[4]), slots/2)
+		}
+	})
+}
+
+// It takes its first slots well, and so may have many on the way when it hangs.
+func TestANewcomerThatHangsLaterLeavesRoomForOthers(t *testing.T) {
+	const slots = 600
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		w.placeInTurn(n[0], n[1], n[3], n[4])
+		w.runUntil(10*time.Second, time.Millisecond, func() bool { return heldBy(n[3]) > slots/4 })
+		n[3].stalls++
+		w.runFor(10 * time.Second)
+		if n[3].stalls--; heldBy(n[4]) != slots/2 {
+			t.Errorf("the sound newcomer has %d of its %d slots", heldBy(n[4]), slots/2)
 		}
 	})
 }

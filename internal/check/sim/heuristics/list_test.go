@@ -278,6 +278,12 @@ var ofRepair = []heuristic{
 }
 
 var ofMoves = []heuristic{
+	missed("a newcomer starts with few moves", sim, "TestMovesToASlowNewcomerDoNotPileUp",
+		instead("engine/rebalance/moves.go", "firstMoves+in.ended", "limit")),
+	missed("a newcomer gets more moves as it takes them", sim, "TestAFarNewcomerGetsMoreMovesAsItTakesThem",
+		instead("engine/rebalance/moves.go", "m.intakes[id].ended + ended", "0")),
+	missed("a newcomer leaves room for other moves", sim, "TestANewcomerThatHangsLaterLeavesRoomForOthers",
+		instead("engine/rebalance/moves.go", "limit-len(m.list)", "limit")),
 	missed("moves are paced for clients", engine, "TestMovesArePacedOnlyForClients",
 		never("engine/rebalance/rebalance.go", "b.pace.applies()")),
 	missed("not so after a loss", engine, "TestMovesArePacedOnlyForClients",

@@ -53,7 +53,7 @@ type Balancer struct {
 	toMove, toHandOver slotQueue
 	// placedAt is when the placement last changed.
 	placedAt time.Duration
-	moving   []*paxos.Leader
+	moves    moves
 	pace     pace
 	strays   strays
 }
@@ -62,7 +62,9 @@ type Balancer struct {
 type ownedSlot struct{ startedAt, signpostedAt time.Duration }
 
 // New returns a balancer.
-func New(parts Parts) *Balancer { return &Balancer{Parts: parts, pace: pace{clock: parts.Clock}} }
+func New(parts Parts) *Balancer {
+	return &Balancer{Parts: parts, moves: moves{intakes: map[quorum.NodeID]intake{}}, pace: pace{clock: parts.Clock}}
+}
 
 // Serving notes the start of a tenure.
 func (b *Balancer) Serving(s *paxos.Slot) {
@@ -99,27 +101,52 @@ func (b *Balancer) Tick(operations uint64) {
 
 func (b *Balancer) step() {
 	b.pace.stepDue = b.next
-	b.moving = slices.DeleteFunc(b.moving, func(l *paxos.Leader) bool { return !l.Moving() })
+	b.moves.dropEnded()
 	most := lapStep
 	if !b.paced() {
 		most = keyslot.Count
 	}
 	b.markMisplaced(most)
 	b.startHandOvers(most)
-	for ; most > 0 && b.toMove.count > 0 && b.mayStartMove(); most-- {
-		b.redirect(b.Node.Slot(b.toMove.take()))
-	}
+	b.startMoves(most)
 	b.next = b.lapAt
 	if b.lapLeft+b.toMove.count+b.toHandOver.count > 0 {
 		b.next = b.Clock.Awake + stepEvery
 	}
 }
 
+// startMoves leaves a slot in the queue while one of its newcomers has enough on the way.
+func (b *Balancer) startMoves(most int) {
+	putOff := 0
+	for most = min(most, b.toMove.count); most > 0 && putOff < b.Limits.Moves && b.mayStartMove(); most-- {
+		s := b.Node.Slot(b.toMove.take())
+		if s.Leader().Serves() && !b.moves.admits(b.newcomers(s), b.Limits.Moves) {
+			b.toMove.add(s.ID())
+			putOff++
+		} else {
+			b.redirect(s)
+		}
+	}
+	if len(b.moves.list)+b.toMove.count == 0 {
+		clear(b.moves.intakes)
+	}
+}
+
+// newcomers returns the nodes that should have a vote in a slot, and have none.
+func (b *Balancer) newcomers(s *paxos.Slot) (ids []quorum.NodeID) {
+	for _, id := range b.Placement(s.ID()) {
+		if !s.Header().Votes(b.Links.Peer(id)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // paced reports whether work is spread over time, for the sake of clients.
 func (b *Balancer) paced() bool { return b.pace.applies() && !b.Links.Health.Retiring() }
 
 func (b *Balancer) mayStartMove() bool {
-	return len(b.moving) < b.Limits.Moves && (!b.paced() || b.pace.allows())
+	return len(b.moves.list) < b.Limits.Moves && (!b.paced() || b.pace.allows())
 }
 
 // markMisplaced goes on with the lap. A slot that cannot go on when its turn comes
@@ -244,14 +271,15 @@ func (b *Balancer) move(l *paxos.Leader, wanted []quorum.NodeID) {
 		l.MoveTo(wanted)
 		return
 	}
-	if !b.mayStartMove() {
+	newcomers := b.newcomers(l.Slot())
+	if !b.mayStartMove() || !b.moves.admits(newcomers, b.Limits.Moves) {
 		return
 	}
 	h := l.Slot().Header()
 	members := len(h.Members)
 	l.MoveTo(wanted)
 	if l.Moving() {
-		b.moving = append(b.moving, l)
+		b.moves.add(l, newcomers)
 		// The slot is taken to be of this node's average size.
 		copied := int64(max(len(h.Members)-members, 0)) * b.Node.Tables.Usage().Bytes / int64(max(b.Node.Stats.HeldSlots, 1))
 		b.spend(b.pace.moveCost(b.toMove.count, copied))
