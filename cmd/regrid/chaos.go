@@ -39,6 +39,7 @@ type chaosCmd struct {
 	NodeCPUs       string `name:"node-cpus" placeholder:"LIST" help:"Pin the nodes to these CPUs, such as 0-15."`
 	OwnDisks       bool   `help:"Give each node its own ext4 file system on a loop device, for the disk faults. Needs root."`
 	TLS            bool   `name:"tls" help:"Give the nodes credentials, so that clients and peers use TLS."`
+	FourOfFive     bool   `help:"Let four members of five go on by themselves after a power cut."`
 	Dir            string `type:"existingdir" help:"Where to make the run's directory, which is kept if the run fails. Default: the temporary directory."`
 	Keep           bool   `help:"Keep the run's directory even if it passes."`
 	JSON           bool   `help:"Print the report as JSON."`
@@ -82,7 +83,7 @@ func (c *chaosCmd) config() (config chaos.Config, err error) {
 			RetryWindow: c.RetryWindow, WrongClocks: c.WrongClocks,
 		},
 		Duration: c.Duration, Operations: c.Operations, FaultCount: c.FaultCount, Faults: c.Faults, Mode: c.Mode,
-		Binary: c.Binary, PreviousBinary: c.PreviousBinary, Nodes: c.Nodes, Replicas: c.Replicas, Port: c.Port, CPUs: c.NodeCPUs, OwnDisks: c.OwnDisks,
+		Binary: c.Binary, PreviousBinary: c.PreviousBinary, Nodes: c.Nodes, Replicas: c.Replicas, Port: c.Port, CPUs: c.NodeCPUs, OwnDisks: c.OwnDisks, FourOfFive: c.FourOfFive,
 		TLS: c.TLS, FaultNotes: c.FaultNotes, Progress: os.Stderr,
 	}
 	if c.Seed == 0 {

@@ -73,6 +73,7 @@ var catalogue = []*kind{
 	{"reboot-all", everyone, handles | distrusts | single, (*fault).reboot},
 	{"reboot-all-but-one", everyone, handles | distrusts | hides | long | needsFive, withFourOfFive((*fault).rebootAllButOne)},
 	{"reboot-on-two-snapshots", everyone, handles | distrusts | long | needsFive | needsCurrent, withFourOfFive((*fault).rebootOnTwoSnapshots)},
+	{"reboot-on-two-hidden-snapshots", everyone, handles | distrusts | long | needsFive | needsCurrent, (*fault).rebootOnTwoHiddenSnapshots},
 	{"reboot-bare-majority", everyone, handles | distrusts | vouches | long, (*fault).rebootBareMajority},
 
 	{"isolate", one, 0, (*fault).split},

@@ -60,6 +60,8 @@ type Config struct {
 	OwnDisks bool
 	// TLS gives the nodes credentials, and the clients the writer's password.
 	TLS bool
+	// FourOfFive lets four members of five go on by themselves after a power cut.
+	FourOfFive bool
 
 	// Progress receives a line for each fault, and the figures now and then.
 	Progress io.Writer
@@ -142,6 +144,8 @@ func (c *Config) validate() error {
 		return errors.New("--fault-notes needs --addr")
 	case len(c.Load.Target.Addrs) > 0 && c.TLS:
 		return errors.New("--tls is for a cluster that the run starts itself; with --addr, give --creds")
+	case c.FourOfFive && (len(c.Load.Target.Addrs) > 0 || c.PreviousBinary != ""):
+		return errors.New("--four-of-five is for a cluster that the run founds with this release")
 	case c.Nodes < 3 || c.Nodes > maxNodes || (c.Replicas != 3 && c.Replicas != 5) || c.Replicas > c.Nodes:
 		return fmt.Errorf("a run needs 3 or 5 replicas, and from that many to %d nodes", maxNodes)
 	}

@@ -41,6 +41,18 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	mustPass(t, config)
 }
 
+func TestAStormUnderFourOfFiveKeepsEveryPromise(t *testing.T) {
+	config := testConfig(t)
+	config.FaultCount, config.FourOfFive = stormSize/2, true
+	mustPass(t, config)
+}
+
+func TestTwoHiddenSnapshotsLoseNothing(t *testing.T) {
+	config := testConfig(t)
+	config.Mode, config.Faults, config.Load.Rate = Alone, []string{"reboot-on-two-hidden-snapshots"}, 400
+	mustPass(t, config)
+}
+
 func TestARunWithCredentialsKeepsEveryPromise(t *testing.T) {
 	config := testConfig(t)
 	config.TLS, config.Mode, config.Faults = true, Alone, []string{"kill"}

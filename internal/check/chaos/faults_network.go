@@ -45,7 +45,13 @@ func (f *fault) impose(rule proxy.Rule, cut load.Ways) error {
 	return nil
 }
 
-func (f *fault) split() error { return f.impose(around(f.victims), bothWays) }
+func (f *fault) split() error {
+	if len(f.victims) == 1 {
+		return f.impose(around(f.victims), bothWays)
+	}
+	// Nothing of theirs reaches the majority, but one may hear an answer that another had ready.
+	return f.impose(around(f.victims), load.Ways{Mute: true, Shared: true})
+}
 
 func (f *fault) shatter() error {
 	return f.impose(func(from, to proxy.Host) proxy.Effect { return proxy.Effect{Cut: from != to} }, bothWays)

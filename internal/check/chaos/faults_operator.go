@@ -56,8 +56,9 @@ func (f *fault) needlessCommands() error {
 func (f *fault) resume() error { return f.grid.try(f.ctx, "resume") }
 
 // attend runs `regrid resume` whenever the status asks for it, until stop is called. It accepts disks in
-// doubt only if intact says that they have in fact lost nothing, as after a power cut.
-func (g *grid) attend(ctx context.Context, intact bool) (stop func() error) {
+// doubt only if the faults can have put sound ones there, and no others. So a false doubt fails the run.
+func (g *grid) attend(ctx context.Context, faults ...*fault) (stop func() error) {
+	intact := slices.ContainsFunc(faults, (*fault).mayTear) && !slices.ContainsFunc(faults, (*fault).mayLeaveDoubt)
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan error, 1)
 	go func() {
@@ -81,20 +82,28 @@ func (g *grid) attend(ctx context.Context, intact bool) (stop func() error) {
 // withFourOfFive runs a fault in a cluster that has chosen to let four of five go on by themselves.
 func withFourOfFive(inject func(*fault) error) func(*fault) error {
 	return func(f *fault) error {
-		choose := func(setting string) error {
-			return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "resume", "--automatic", setting) })
-		}
 		if f.PreviousBinary != "" { // There is no such choice until the upgrade is finished.
 			return inject(f)
 		}
-		if err := choose("four-of-five"); err != nil {
-			return err
-		}
-		if err := inject(f); err != nil {
-			return err
-		}
-		return choose("strict")
+		return f.under("four-of-five", inject)
 	}
+}
+
+// under runs a fault with a setting of `resume --automatic`, and then goes back to the run's own.
+func (f *fault) under(setting string, inject func(*fault) error) error {
+	choose := func(setting string) error {
+		return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "resume", "--automatic", setting) })
+	}
+	if err := choose(setting); err != nil {
+		return err
+	}
+	if err := inject(f); err != nil {
+		return err
+	}
+	if f.FourOfFive {
+		return choose("four-of-five")
+	}
+	return choose("strict")
 }
 
 // rebootAllButOne reboots every machine, and one stays down. The rest must serve by
@@ -121,14 +130,21 @@ func (f *fault) rebootAllButOne() error {
 	if f.PreviousBinary == "" {
 		return f.serveWithout(rest[:1])
 	}
-	stop := f.grid.attend(f.ctx, true) // They are strict, and outvote one old disk on the operator's word too.
+	stop := f.grid.attend(f.ctx, f) // They are strict, and outvote one old disk on the operator's word too.
 	return errors.Join(f.serveWithout(rest[:1]), stop())
 }
 
 // rebootOnTwoSnapshots reboots every machine. Two are back on snapshots that show no sign, two
 // have missed the latest writes, and the one that has those comes late. Only the peers' notes
 // keep the four from serving without it.
-func (f *fault) rebootOnTwoSnapshots() error {
+func (f *fault) rebootOnTwoSnapshots() error { return f.rebootWithTwo((*member).restoreSnapshot) }
+
+// rebootOnTwoHiddenSnapshots does the same where no note reveals them, so that only waiting for the fifth keeps the writes.
+func (f *fault) rebootOnTwoHiddenSnapshots() error {
+	return f.under("strict", func(f *fault) error { return f.rebootWithTwo((*member).restoreUnnoticed) })
+}
+
+func (f *fault) rebootWithTwo(restore func(*member) error) error {
 	nodes := shuffled(f.rng, f.members)
 	reverted, behind, late := nodes[:2], nodes[2:4], nodes[4:]
 	for _, m := range reverted {
@@ -138,7 +154,7 @@ func (f *fault) rebootOnTwoSnapshots() error {
 		m.hasOldCopy, m.tampered = true, true
 	}
 	f.sleep(notesStoredWithin)
-	if err := errors.Join(f.rebootAfterMissing(behind), reverted[0].restoreSnapshot(), reverted[1].restoreSnapshot()); err != nil {
+	if err := errors.Join(f.rebootAfterMissing(behind), restore(reverted[0]), restore(reverted[1])); err != nil {
 		return err
 	}
 	if err := f.startAll(nodes[:4]); err != nil {
@@ -156,7 +172,7 @@ func (f *fault) rebootBareMajority() error {
 	if err := errors.Join(f.rebootAfterMissing(back[:f.tolerated()]), f.startAll(back)); err != nil {
 		return err
 	}
-	stop := f.grid.attend(f.ctx, true)
+	stop := f.grid.attend(f.ctx, f)
 	return errors.Join(f.serveWithout(down), stop())
 }
 

@@ -139,7 +139,7 @@ var diskID = regexp.MustCompile(`\b([0-9a-f]{16}) \(`)
 func (f *fault) remove(args ...string) error {
 	return f.insist(func(ctx context.Context) error {
 		err := f.grid.command(ctx, append([]string{"node", "remove"}, args...)...)
-		if err == nil || !strings.Contains(err.Error(), "several disks") {
+		if err == nil || !strings.Contains(err.Error(), "several disks") || !diskID.MatchString(err.Error()) {
 			return err
 		}
 		var errs []error

@@ -79,6 +79,11 @@ func (g *grid) found(ctx context.Context) error {
 	if err := founders.Init(ctx, "--replicas", strconv.Itoa(g.run.Replicas), "--retry-window", g.run.Load.RetryWindow.String()); err != nil {
 		return err
 	}
+	if g.run.FourOfFive {
+		if _, err := founders.Run(ctx, "resume", "--automatic", "four-of-five"); err != nil {
+			return err
+		}
+	}
 	if err := g.awaitHealth(ctx); err != nil || g.upgrade != nil || g.run.Load.Seed%2 == 0 {
 		return err
 	}

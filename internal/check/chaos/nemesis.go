@@ -81,7 +81,7 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) (er
 	attended, stopAttending := n.attendance(faults), func() error { return nil }
 	defer func() { err = errors.Join(err, stopAttending()) }()
 	if attended == throughout {
-		stopAttending = n.grid.attend(ctx, !slices.ContainsFunc(faults, (*fault).mayLeaveDoubt))
+		stopAttending = n.grid.attend(ctx, faults...)
 	}
 	if len(faults) == 0 {
 		time.Sleep(calmTime)
@@ -96,7 +96,7 @@ func (n *nemesis) episode(ctx context.Context, name string, faults []*fault) (er
 		return err
 	}
 	if attended == atTheEnd {
-		stopAttending = n.grid.attend(ctx, !slices.ContainsFunc(faults, (*fault).mayLeaveDoubt))
+		stopAttending = n.grid.attend(ctx, faults...)
 	}
 	ended := time.Now()
 	if len(faults) == 1 && !faults[0].lifted.IsZero() {
@@ -141,8 +141,9 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 			destroyed[f.victims[0]] = true
 		}
 	}
+	awaited := !n.FourOfFive && slices.ContainsFunc(faults, (*fault).leavesSilence)
 	switch {
-	case seen&distrusts == 0 || len(destroyed) < n.tolerated() && !slices.ContainsFunc(faults, (*fault).leavesSilence):
+	case seen&distrusts == 0 || len(destroyed) < n.tolerated() && !awaited:
 		return never
 	case seen&hides != 0:
 		return atTheEnd
@@ -152,6 +153,10 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 
 // leavesSilence reports whether its victim's id may never come back, and not be declared lost.
 func (f *fault) leavesSilence() bool { return f.has(unseats) && f.name != "replace-lost" }
+
+// mayTear reports whether it can leave a sound disk in doubt: by cutting a write short below the
+// node, or by killing a node that writes an earlier format.
+func (f *fault) mayTear() bool { return f.has(needsDisks) || f.PreviousBinary != "" }
 
 // mayLeaveDoubt reports whether its victim may lose data, and come back with no more than a doubt.
 func (f *fault) mayLeaveDoubt() bool { return f.has(hides) || f.name == "old-disk-in-place" }

@@ -36,7 +36,7 @@ type schedule struct {
 	// A preload or an audit moves its window up to widest; fastest is its shortest wait.
 	widest  int
 	fastest time.Duration
-	// progressAt is when it last got an answer.
+	// progressAt is when a preload last got an answer.
 	progressAt time.Duration
 	// behind says that the last turn has left operations that were due, so the next must not wait.
 	behind bool
@@ -70,7 +70,10 @@ func (l *loop) pace(wait time.Duration) {
 	if l.widest == 0 {
 		return
 	}
-	l.fastest, l.progressAt = min(l.fastest, wait), l.now
+	if l.phase.Stage == Preload {
+		l.progressAt = l.now
+	}
+	l.fastest = min(l.fastest, wait)
 	if wait-l.fastest < bulkDelay {
 		l.window = min(l.window+1, l.widest)
 	} else {

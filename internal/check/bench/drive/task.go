@@ -99,8 +99,8 @@ func (l *loop) dispatch() {
 	}
 }
 
-// gaveUp fails a task that is not in flight, if its time is up. In a preload or an audit that
-// counts from the last answer to any task. They fill the cluster, whose slowest node then refuses
+// gaveUp fails a task that is not in flight, if its time is up. In a preload, which judges nothing, that
+// counts from the last answer to any task. It fills the cluster, whose slowest node then refuses
 // some tasks many times over, and those get through once the rest are done.
 func (l *loop) gaveUp(t *task) bool {
 	if l.now-max(t.due, l.progressAt) <= l.cfg.Timeout {

@@ -7,18 +7,19 @@ import (
 	"time"
 )
 
-func TestOnlyABulkTaskOutlastsItsTimeoutWhileOthersAreAnswered(t *testing.T) {
-	for _, bulk := range []bool{true, false} {
+func TestOnlyAPreloadsTaskOutlastsItsTimeoutWhileOthersAreAnswered(t *testing.T) {
+	for _, stage := range []Stage{Preload, Load, Audit} {
+		patient := stage == Preload
 		l := &loop{cfg: Config{Timeout: 10 * time.Second}, now: 8 * time.Second}
-		if bulk {
+		if l.phase.Stage = stage; stage != Load {
 			l.widest = bulkOps
 		}
 		refused := &task{second: NewSecond(0, 1)}
 		l.pace(time.Millisecond) // Another task is answered.
-		if l.now = 15 * time.Second; l.gaveUp(refused) == bulk {
-			t.Errorf("after 15 s, in bulk %t, it is given up: %t", bulk, bulk)
+		if l.now = 15 * time.Second; l.gaveUp(refused) == patient {
+			t.Errorf("after 15 s in stage %v, it is given up: %t", stage, patient)
 		}
-		if l.now = 19 * time.Second; bulk && !l.gaveUp(refused) {
+		if l.now = 19 * time.Second; patient && !l.gaveUp(refused) {
 			t.Error("it is kept though nothing has been answered for 11 s")
 		}
 	}

@@ -242,8 +242,8 @@ func (c *caller) repeatOld(reg *register, alone bool) {
 	if !ok {
 		return
 	}
-	old.ran, old.underOldRules = old.Outcome == history.OK, c.beforeUpgrade(&old)
-	old.acknowledged = strings.Contains(old.id, "@") && (old.declares() || old.underOldRules)
+	old.ran, old.underOldRules = old.Outcome == history.OK, !c.upgraded(c.Now())
+	old.acknowledged = strings.Contains(old.id, "@") && (old.declares() || c.beforeUpgrade(&old))
 	isLast := alone && old.ID == reg.lastID && !old.acknowledged
 	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), old.onLane() && !isLast, true
 	c.exchange(reg, []*call{{request: old, done: &c.replies}}, nil)

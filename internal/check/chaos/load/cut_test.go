@@ -7,8 +7,9 @@ import (
 
 func TestOverlappingCutsExcuseOnlyARoundThatWasPossible(t *testing.T) {
 	mute, deaf, both := Ways{Mute: true}, Ways{Deaf: true}, Ways{Mute: true, Deaf: true}
-	for _, first := range []Ways{mute, deaf, both} {
-		for _, second := range []Ways{mute, deaf, both} {
+	shared := Ways{Mute: true, Shared: true}
+	for _, first := range []Ways{mute, deaf, both, shared} {
+		for _, second := range []Ways{mute, deaf, both, shared} {
 			l := New(Config{})
 			e := l.Add("unused")
 			tick := func() time.Duration {
@@ -21,7 +22,7 @@ func TestOverlappingCutsExcuseOnlyARoundThatWasPossible(t *testing.T) {
 			endSecond := l.Cut(e, second)
 			late := tick()
 			endFirst()
-			if possible := first == deaf && second == mute; e.mustRefuse(early, tick()) == possible {
+			if possible := (first == deaf || first == shared) && !second.Deaf; e.mustRefuse(early, tick()) == possible {
 				t.Errorf("%+v and then %+v: a command from before the second is misjudged", first, second)
 			}
 			if !e.mustRefuse(late, tick()) {

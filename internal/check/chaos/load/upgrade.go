@@ -30,9 +30,9 @@ func (l *Load) FinishUpgrade(finish func() error) error {
 	return err
 }
 
-func (l *Load) beforeUpgrade(r *request) bool {
-	return r.born < time.Duration(l.upgrade.over.Load())
-}
+func (l *Load) upgraded(at time.Duration) bool { return at >= time.Duration(l.upgrade.over.Load()) }
+
+func (l *Load) beforeUpgrade(r *request) bool { return !l.upgraded(r.born) }
 
 // underOldFence reports whether a register may be unable to tell if an id ran before the upgrade. One that
 // did run has its receipt, unless it was acknowledged.
