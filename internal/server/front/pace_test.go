@@ -260,6 +260,28 @@ func TestABulkLoadThatMovesIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestAPlainCommandWaitsNoLongerThanTheDeadlineFromTheLastSuccess(t *testing.T) {
+	const commands = 1000
+	for sinceSuccess, want := range map[time.Duration]string{time.Second: errClusterDown, 61 * time.Second: errOverloaded} {
+		r := startRig(t, Config{})
+		r.hold()
+		c := r.dial()
+		pipeline := strings.Repeat("SET a 1\r\n", commands)
+		c.sendRaw(pipeline)
+		r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+		r.age(2 * time.Minute)
+		r.locked(func() { r.complete(r.held[:1]); r.held = r.held[1:] })
+		c.expect(`"a"`)
+		r.age(sinceSuccess)
+		r.answerWith(func(req *engine.Request) { req.Status = engine.Unavailable })
+		r.release()
+		for range commands - 2 {
+			c.read()
+		}
+		c.expect("-ERR " + want)
+	}
+}
+
 // recordWaits answers every request, and notes by key how long it had waited.
 func (r *rig) recordWaits() func(key string) time.Duration {
 	waits := map[string]time.Duration{}
