@@ -13,6 +13,7 @@ var smallWorlds = map[string]Bounds{
 	"a duel":          {Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
 	"a copy":          {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a former member": {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
+	"a permit":        {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
 	"empty disks":     {Writes: 1, Campaigns: 2, Rescues: 1, Cuts: 1, EmptyDisks: 2},
 	"a late permit":   {Campaigns: 1, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"an old permit":   {Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},

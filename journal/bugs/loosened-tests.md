@@ -1,0 +1,35 @@
+# Fault tests that had been loosened
+
+**Found by** a tester, which was a model, in the history (rows 69 and 70), and by the testers who checked later changes of tests. Each was put back as it had been, and run.
+
+| Test | Had become | Put back, it |
+|---|---|---|
+| Moves toward a hung disk | 64 and not 8 | failed, and led to [a real bug](hung-newcomer-holds-up-other-moves.md). It has its 8 again. |
+| `TestOwnersOutlastALongQueue` | A failover in which 40% of reads may fail | passed, with eight seeds. Both tests are kept. |
+| The search's world "a permit" | Gone | passed: 811,221 states in 15 s. It is kept. |
+| The audit of `regrid bench` | A key could starve while others were answered | has its own time limit again. The preload keeps the longer one, since it judges nothing. |
+| The fault run's operator | It accepted any disk in doubt | does so only where a fault can tear a write, or an earlier format is written. So a false doubt fails the run. |
+| Storms under `four-of-five` | None, once strict was the default | `regrid chaos --four-of-five` runs them with the old rule for when an operator may step in. A new fault plays two hidden snapshots under the default. |
+| The fault run's `underOldRules` | Went by the id's age | goes by when the repeat is sent, so it ends with the upgrade. |
+| The fault run's `remove` | Passed if an error named no disk | fails then. |
+
+## Tests that were wrong
+
+**Three tests of the front's deadline** (4fd37d9) held plain commands behind successes, and expected them to be refused. Release 4 promises that such a bulk load is slowed and not refused, and
+`TestABulkLoadThatMovesIsNeverRefused` demands the opposite of one of them on the same input. So they cannot come back. What had no test was the limit that the manual states in their place.
+`TestAPlainCommandWaitsNoLongerThanTheDeadlineFromTheLastSuccess` has it, on both sides.
+
+**The simulator waits for a congestion's queue to drain** (256253f) before it demands results. Frames that are still two seconds from their goal are the fault going on, and the wait is within the same 15 s.
+
+**`regrid chaos` could fail a correct server** (by reading). It took a `split` of two nodes for mute and deaf. But one of them may pass a request to the other, which has it answered once the split ends, while
+the first is only mute. Such a split now counts as mute, and its end excuses what came before the next mute. `TestOverlappingCutsExcuseOnlyARoundThatWasPossible` has all sixteen pairs.
+
+These smaller ones were read and left, each for its reason:
+
+| Check | Why it is right |
+|---|---|
+| Scenes check no times | They freeze and jump monotonic clocks on purpose. Storms, sagas and raids check them. |
+| `bench` lets a burst excuse 64 adds | They count as issued some microseconds early. The excuse ends with the burst. |
+| The engine, paxos and the register are not run under the race detector | They have no goroutines. The node that drives them is. |
+| A stale seed of a planted mistake starts a search | The test still fails unless the mistake is caught. |
+| Tests that skip without Valkey, Chromium or the history | `.ci/run` installs the first two, and a clone has the third. |
