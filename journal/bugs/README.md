@@ -28,15 +28,12 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 | | Seen by the packages' author, with no script: with a login in go-redis's `OnConnect`, a change of password gives one `UNKNOWN` for each pooled connection. |
 | | Seen once: a node of release 4 that tries to join a cluster of version 5 stays `joining`, and status says that this passes. |
 
-Rows 69 and 70, the fault tests that had been loosened, have not been restored yet, but for the simulator's check of early expiries. Of row 72, the pages that disagree, only those that a fix touched have been made to agree.
-
 Testers judged these changed tests less strict than before, and they have not been replaced yet:
 
 | Test | How |
 |---|---|
 | `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | Twice the limit on a real store, where it had five times on a disk without an end |
-| The fault run's operator | It passes `--accept-data-loss` when status asks, so a false doubt does not fail a run. No storm runs under `four-of-five`. |
-| The fault run's `underOldRules`; `lacksRoom` in the engine's tests | Each excuses one more reply than it must. |
+| `lacksRoom` in the engine's tests | It excuses one more reply than it must. |
 | The exhaustive search's `Doubts` | It drops paths with a majority of bad disks. |
 | Two planted mistakes about change times | They take the doubt out too. The store's own tests catch each edit alone. |
 | The suite's driver for ioredis | Its fault cases no longer go through `pipeline()`. |
