@@ -82,6 +82,7 @@ type importCmd struct {
 	Partial      bool     `env:"-" help:"Accept a file that was filtered or cut short."`
 	Overwrite    bool     `env:"-" help:"Replace the values of keys that exist, instead of keeping them."`
 	Slots        slotList `env:"-" placeholder:"0-99,512" help:"Import only the keys of these slots, as 'regrid recover' lists them. May be repeated."`
+	After        *int64   `env:"-" placeholder:"VERSION" help:"Start later versions and tokens above this one too. A file whose versions are ahead of the clock needs it: give what the last import printed, or 0 if there has been none."`
 }
 
 // slotList gathers slots and ranges of them, in any order.
@@ -139,7 +140,7 @@ func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backu
 		}
 		defer file.Close()
 	}
-	options := backup.ImportOptions{Partial: cmd.Partial, Overwrite: cmd.Overwrite, Slots: cmd.Slots.set, Progress: progress}
+	options := backup.ImportOptions{Partial: cmd.Partial, Overwrite: cmd.Overwrite, Slots: cmd.Slots.set, After: cmd.After, Progress: progress}
 	imported, err := backup.Import(ctx, c, file, options)
 	if err != nil {
 		return err
@@ -148,6 +149,9 @@ func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backu
 		imported.Contents, imported.Registers-imported.Kept-imported.Outside, imported.Kept, time.Since(start).Seconds())
 	if !cmd.Slots.set.IsZero() {
 		fmt.Printf("left out %d that are not in the %d slots\n", imported.Outside, cmd.Slots.set.Len())
+	}
+	if imported.After != 0 {
+		fmt.Printf("versions are ahead of the clock: keep this number, and give the next import of any backup --after %d\n", imported.After)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ const (
 type line struct {
 	Format        string `json:"format,omitzero"`
 	FormatVersion int    `json:"format_version,omitzero"`
-	// Started helps to date a file, if it is in RFC 3339. Any other spelling is only for people.
+	// Started is only for people.
 	Started string `json:"started,omitzero"`
 
 	// A key or value is text if it is valid UTF-8, and base64 otherwise.

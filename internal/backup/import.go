@@ -30,7 +30,9 @@ type ImportOptions struct {
 	// Overwrite replaces the values of keys that exist. Held leases are kept even so.
 	Overwrite bool
 	// Slots, unless it is empty, confines the import to those slots.
-	Slots    slotset.Set
+	Slots slotset.Set
+	// After, unless nil, is a version that later ones must stay above, as they do above the file's.
+	After    *int64
 	Progress Progress
 }
 
@@ -41,6 +43,8 @@ type Imported struct {
 	Kept int64
 	// Outside counts the registers of other slots than those asked for.
 	Outside int64
+	// After, unless zero, is what the next import must be given, since this one's versions are ahead of the clock.
+	After int64
 }
 
 // Import checks the whole file, and only then restores it. Unless Overwrite is
@@ -58,7 +62,7 @@ func Import(ctx context.Context, c *client.Client, file io.ReadSeeker, options I
 	if err := im.run(ctx); err != nil {
 		return Imported{}, fmt.Errorf("%w (stopped after %d of %d registers; it is safe to import again)", err, im.done.Load(), contents.Registers)
 	}
-	return Imported{Contents: contents, Kept: im.kept.Load(), Outside: im.outside.Load()}, nil
+	return Imported{Contents: contents, Kept: im.kept.Load(), Outside: im.outside.Load(), After: im.after}, nil
 }
 
 type importer struct {
@@ -70,6 +74,8 @@ type importer struct {
 	receipts receiptWait
 	// fence is a version that the floors will have reached when the import ends, or zero if every write needs an id.
 	fence int64
+	// after is the floor that was set, if that is ahead of the clock.
+	after int64
 	// reached is the floor that all slots of the import are known to have.
 	reached             floor
 	done, kept, outside atomic.Int64
@@ -88,7 +94,11 @@ func (im *importer) run(ctx context.Context) error {
 	if im.contents.LatestID > now+clustermap.MaxRetryWindow.Milliseconds() {
 		return errors.New(`the file's "latest_id_unix_ms" is over a day ahead of the cluster's clock; correct the clock, or remove that field`)
 	}
-	if due := im.contents.due(now); due >= now {
+	highest, err := im.highest(now)
+	if err != nil {
+		return err
+	}
+	if due := due(highest); highest < byClock(now) && due >= now {
 		if err := im.awaitTime(ctx, "the file was exported just after an import, and tokens must not get ahead of the clock", due); err != nil {
 			return err
 		}
@@ -107,7 +117,11 @@ func (im *importer) run(ctx context.Context) error {
 	if now, err = im.now(ctx); err != nil {
 		return err
 	}
-	if err := im.raiseFloors(ctx, "raising the versions of slots", floor{version: max(im.fence, im.contents.floor(now))}); err != nil {
+	version := max(im.fence, floorAbove(highest, now))
+	if version > max(im.fence, byClock(now)) {
+		im.after = version
+	}
+	if err := im.raiseFloors(ctx, "raising the versions of slots", floor{version: version}); err != nil {
 		return err
 	}
 	return im.raiseFloors(ctx, "refusing ids from fast clocks", floor{refusedIDs: im.contents.LatestID})

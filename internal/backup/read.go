@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"reflect"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
@@ -98,8 +97,8 @@ type Contents struct {
 	// Bytes counts keys and values.
 	Bytes          int64
 	HighestVersion int64
-	// LatestID is the end line's, and Started the header's, in Unix milliseconds or zero.
-	LatestID, Started int64
+	// LatestID is the end line's, in Unix milliseconds or zero.
+	LatestID int64
 }
 
 func (c *Contents) add(r *register) {
@@ -181,9 +180,6 @@ func (c *checker) visitHeader(number int, l *line) error {
 			l.Format, l.FormatVersion, formatName, formatVersion)
 	}
 	c.header = number
-	if started, err := time.Parse(time.RFC3339, l.Started); err == nil {
-		c.contents.Started = started.UnixMilli()
-	}
 	return nil
 }
 

@@ -3,14 +3,11 @@ package backup
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/regrid/regrid/internal/op"
 )
 
 const (
@@ -33,7 +30,7 @@ func TestFileMayBeSavedInOtherWays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := Contents{Registers: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12, Started: 1799157600000}
+	want := Contents{Registers: 3, Leases: 1, Expiring: 1, Bytes: 21, HighestVersion: 12}
 	for name, text := range map[string]string{
 		"as written":       sample,
 		"CRLF":             strings.ReplaceAll(sample, "\n", "\r\n"),
@@ -190,56 +187,6 @@ func TestTheChecksumIsAsDocumentedAndCanBeLeftOut(t *testing.T) {
 	for text, sound := range map[string]bool{lease: true, end: true, edited: false, strings.Replace(edited, `,"crc32":1950774851`, "", 1): true} {
 		if _, err := check(t, text, true); (err == nil) != sound || err != nil && !strings.Contains(err.Error(), "damaged") {
 			t.Errorf("%s: %v", text, err)
-		}
-	}
-}
-
-func TestALaterImportSetsAHigherFloor(t *testing.T) {
-	const then, second, day = 1799157600000, 1000, 86400000
-	exported := func(highest, at int64) Contents {
-		return Contents{HighestVersion: highest, Started: at, LatestID: at + 30*second}
-	}
-	older, newer, bare := exported(5, then-day), exported(900, then), Contents{HighestVersion: 3}
-	restored, forced := exported(older.floor(then-second), then), exported(op.MaxForcedVersion, then)
-	for name, files := range map[string][2]Contents{
-		"one file":                    {newer, newer},
-		"the older first":             {older, newer},
-		"the newer first":             {newer, older},
-		"a file of the first format":  {newer, {HighestVersion: 5, Started: then}},
-		"lines that were cut out":     {newer, bare},
-		"taken just after an import":  {restored, restored},
-		"and then an older one":       {restored, older},
-		"with a version that is huge": {forced, forced},
-		"the newer of two such":       {exported(then*1000, then-day), exported(then*1000, then)},
-	} {
-		for _, now := range []int64{then + second, then + 400*day} {
-			now = max(now, files[0].due(now)+1)
-			first, next := files[0].floor(now), files[1].floor(now+second)
-			if first < files[0].HighestVersion+1<<32 || next < first+4e6 {
-				t.Errorf("%s: floor %d, and %d a second later", name, first, next)
-			}
-		}
-	}
-}
-
-func TestNoDateSpoilsTheFloor(t *testing.T) {
-	for _, c := range []Contents{{LatestID: math.MinInt64}, {Started: 1 << 47}, {HighestVersion: op.MaxForcedVersion, LatestID: 1}} {
-		for _, now := range []int64{0, 1799157600000, 1 << 47} {
-			if floor := c.floor(now); floor < c.HighestVersion+1<<32 || floor > maxVersion || c.due(now) > now+1<<20 {
-				t.Errorf("%+v at %d: floor %d", c, now, floor)
-			}
-		}
-	}
-}
-
-func TestAnyLaterImportShutsOutTheWritesOfOneThatWasCutShort(t *testing.T) {
-	const now, day = 1799157600000, 86400000
-	files := []Contents{{HighestVersion: 1, LatestID: now - 2*day}, {HighestVersion: 1, LatestID: now - day}, {HighestVersion: op.MaxForcedVersion}}
-	for _, first := range files {
-		for _, next := range files {
-			if first.fence(now) > next.floor(now) {
-				t.Errorf("writes of %+v may land after %+v", first, next)
-			}
 		}
 	}
 }

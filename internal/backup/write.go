@@ -12,7 +12,7 @@ const belowFence = `if redis.call('REG.FLOOR', KEYS[1]) < tonumber(ARGV[1]) then
 // prepareFence sets none if the cluster demands ids, or the user may not run scripts.
 func (im *importer) prepareFence(ctx context.Context, now int64) {
 	if _, err := im.client.Query(ctx, "EVAL", belowFence, "1", slotKeys()[im.firstSlot()], "0"); err == nil {
-		im.fence = im.contents.fence(now)
+		im.fence = byClock(now) // Any later import reaches it too, in case this one is cut short.
 	}
 }
 

@@ -11,3 +11,5 @@ Found by a tester (a model) in the last fix of [the second restore](second-resto
 **Test.** A new case of `TestALaterImportSetsAHigherFloor` failed before. The script then passed.
 
 **Cost.** Each generation of restores of such a cluster adds the whole line, 1.3e14 for each year since 2027, and never more than half of the versions that are left. Where that cap binds, two imports of one file get the same floor.
+
+**Replaced.** This left [two holes](high-versions-still-lower-tokens.md), and the lead is gone.

@@ -14,7 +14,7 @@ The floor after an import was the file's highest version plus 2^32. That margin 
 
 Time is all that two clusters share. The floor follows a line that rises by 4,096 for each millisecond since the start of 2027, by the cluster's clock. So a later import sets a higher floor, whatever its file.
 The floor must also be 2^32 above the file's highest version. Just after an earlier import the line is not that far yet, and the import waits for it, for 17.5 minutes at most.
-A file with versions that were forced above the line keeps its lead instead. The floor stops at half of the room that is left below the highest version, so a wrong date cannot prevent the next backup.
+A file with versions that were forced above the line is [refused, unless the operator says how high to start](high-versions-still-lower-tokens.md). The line stops well below the highest version, so a wrong date cannot prevent the next backup.
 
 ## What failed
 

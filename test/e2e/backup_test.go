@@ -96,7 +96,7 @@ func TestNothingThatAWriterDoesStopsBackups(t *testing.T) {
 	changed, err := from.Add(ctx, "k", 1)
 	must(t, err)
 	runBackup(t, source, "exported 3 registers", "export", file)
-	runBackup(t, target, "restored 3 and kept 0", "import", file)
+	runBackup(t, target, "restored 3 and kept 0", "import", "--after", "0", file)
 	if restored, err := to.Get(ctx, "k"); err != nil || restored.Version != changed.Version {
 		t.Errorf("version %d came back as %d (%v)", changed.Version, restored.Version, err)
 	}
@@ -216,6 +216,33 @@ func TestASecondRestoreOfOneBackupRepeatsNoToken(t *testing.T) {
 			t.Errorf("token %d follows %d", token, last)
 		}
 		last = token
+	}
+}
+
+// Two files are imported in turn into new clusters, the second with higher versions than the first.
+func TestVersionsAheadOfTheClockLowerNoToken(t *testing.T) {
+	t.Parallel()
+	file, first := filepath.Join(t.TempDir(), "backup.jsonl"), time.Now().UnixMicro()
+	after, last := "0", int64(0)
+	for _, version := range []int64{first, first + 1<<32, first} {
+		grid := found(t, local.Options{Nodes: 1})
+		addr := grid.Nodes[0].Addr
+		must(t, os.WriteFile(file, fmt.Appendf(nil, `{"key":"migrated","version":%d,"value":"v"}`, version), 0o600))
+		if out, err := regrid(t, nil, "import", "--partial", "--addr", addr, file); err == nil || !strings.Contains(out, "give --after") {
+			t.Fatalf("an import that cannot know how high to start: %v\n%s", err, out)
+		}
+		expect(t, plain, addr, "DBSIZE", "0")
+		out, err := regrid(t, nil, "import", "--partial", "--after", after, "--addr", addr, file)
+		must(t, err)
+		_, after, _ = strings.Cut(out, "--after ")
+		after = strings.TrimSpace(after)
+		reply, err := plain.Do(t.Context(), addr, "LEASE.ACQUIRE", "dispatch", "me", "60000")
+		must(t, err)
+		if token := reply.Elems[1].Int; token < max(last, version+1)+1<<32-1 {
+			t.Errorf("token %d follows %d, and version %d", token, last, version)
+		}
+		last = reply.Elems[1].Int
+		grid.Kill()
 	}
 }
 
