@@ -16,10 +16,10 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 | 9 | An original that has rebooted since a clone of its volume took its place is revealed only by its peers' notes, so it counts as a hidden old disk. |
 | 54 | Late replies and slow refusals in storms. [Their traced causes](late-replies-in-pipelines.md) are mended; a pipeline of large reads can still take over a second, by reading. |
 | 57 | In an upgrade from release 3, damage to the header of a last commit is hidden until the finish. |
-| 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. The arena panics without memory. |
+| 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. |
 | 64 | Large or crowded clusters do not settle; `status` costs a node of a fleet its slots; joins fail reads. |
 | 65 | Errors while sharding, on starved cores, as disks fill, under packet loss, behind large values, when a site is lost, or beside 60,000 idle watches. |
-| 66 | Light clients are not spared while memory grows fast. Data and connections can take the same room within a second. |
+| 66 | Light clients are not spared while memory grows fast. |
 | 67 | First versions and cursors tell a user a little of others' keys. A node cannot start on sectors of 16 KiB. Lua differs from Valkey in last digits. |
 | | By reading: the packages' subscribers get errors and no states when every reply takes over a second. |
 | | By reading: a caller's own `wait` can delay that client's renewals in JavaScript, and in Python when a bounded pool is full. |

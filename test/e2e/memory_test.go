@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,6 +183,38 @@ func TestAFullNodeRestartsWithinItsBudget(t *testing.T) {
 	insist(t, node.Addr, "STRLEN key0", "3000")
 	if peak := peakResident(t, node); peak > budget {
 		t.Errorf("the node took %d MiB, with a budget of %d", peak>>20, budget>>20)
+	}
+}
+
+func TestRewritesOfLargeValuesStayWithinTheBudget(t *testing.T) {
+	t.Parallel()
+	const budget, writers, rewrites = 256 << 20, 24, 20
+	grid := layOut(t, local.Options{Nodes: 3, Flags: []string{"--max-memory", "256MiB"}})
+	for _, node := range grid.Nodes {
+		node.Env = []string{"GOMAXPROCS=3"}
+	}
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context()))
+	fill(t, grid.Nodes[0].Addr, 270)
+	var all sync.WaitGroup
+	var done atomic.Int64
+	for i := range writers {
+		all.Go(func() {
+			s, value, random := session{addr: grid.Nodes[i%3].Addr}, make([]byte, 1<<20), rand.NewChaCha8([32]byte{byte(i)})
+			defer s.close()
+			for end := time.Now().Add(patience); done.Load() < writers*rewrites && time.Now().Before(end); {
+				_, _ = random.Read(value)
+				if _, err := s.do("SET", fmt.Sprint("large", i%8), string(value)); err == nil {
+					done.Add(1)
+				}
+			}
+		})
+	}
+	all.Wait()
+	for _, node := range grid.Nodes {
+		if peak := peakResident(t, node); peak > budget || done.Load() == 0 {
+			t.Errorf("after %d rewrites a node has taken %d MiB, with a budget of %d", done.Load(), peak>>20, budget>>20)
+		}
 	}
 }
 

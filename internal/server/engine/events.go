@@ -4,6 +4,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/elect"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 // dispatch passes on the mail and the events that calls have left, and whatever follows from
@@ -38,6 +39,7 @@ func (n *Node) dispatch() {
 		n.disk.SendAfterSync(m)
 	}
 	out.ClearMail()
+	out.LetGo(scratch.Keeps)
 }
 
 func (n *Node) hasEvents() bool { return len(n.paxos.Output.Events)+len(n.links.Liveness.Events) > 0 }

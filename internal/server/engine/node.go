@@ -141,6 +141,8 @@ func (n *Node) Flush() *Ready {
 		n.paxos.EndBatch()
 		n.dispatch()
 	}
+	n.router.LetGo()
+	n.inbox.letGo()
 	ready := &n.ready
 	unfinished = n.disk.Flush() || unfinished
 	ready.Storing, ready.Distance = n.disk.Waiting(), n.links.Pacer.Distance()

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -30,6 +31,14 @@ type inbox struct {
 	messages [groupSize]message
 	uses     [groupSize]use
 	targets  [groupSize]table.Target
+	// received is the size of the frames to which the decoded messages may still point.
+	received int
+}
+
+func (b *inbox) letGo() {
+	if !scratch.Keeps(b.received) {
+		*b = inbox{decoder: msg.NewDecoder()}
+	}
 }
 
 // use is what one input of a group concerns.
@@ -118,6 +127,7 @@ func (n *Node) prefetch(uses []use) {
 // Receive handles a frame from a peer, and keeps no reference to it. After an
 // error the caller should close the link.
 func (n *Node) Receive(from NodeID, data []byte) error {
+	n.inbox.received += len(data)
 	in, err := n.links.Receive(from, data)
 	if err == nil {
 		err = n.receive(&in)

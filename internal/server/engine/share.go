@@ -1,6 +1,11 @@
 package engine
 
-import "github.com/regrid/regrid/internal/server/paxos/quorum"
+import (
+	"cmp"
+	"math"
+
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
 
 // This file is for a node with several engines, each of which has some of the slots. Package
 // shard runs them.
@@ -27,6 +32,7 @@ func (n *Node) Share(engines int, others Use) {
 func (n *Node) shareMemory() {
 	m := n.memory
 	n.executor.MemoryLimit, n.paxos.MemoryLimit = m.Full, m.Brim-n.executor.Others.Memory
+	n.executor.Window = int(cmp.Or(m.Window, math.MaxInt))
 	for _, t := range n.paxos.Tables {
 		t.CacheBytes = m.Cache / int64(max(n.engines, len(n.paxos.Tables)))
 	}

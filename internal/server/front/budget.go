@@ -68,7 +68,7 @@ func (q quota) spent() bool     { return q.used >= q.limit }
 func (q quota) halfSpent() bool { return 2*q.used >= q.limit }
 
 func (s *session) requestQuota() quota {
-	return quota{s.server.load.requestBytes.Load() + int64(s.worker.change.requestBytes), s.server.bufferLimit.Load() / requestsPart}
+	return quota{s.server.load.requestBytes.Load() + int64(s.worker.change.requestBytes), s.server.requestLimit.Load()}
 }
 
 func (s *session) expectedQuota() quota {
@@ -83,8 +83,14 @@ func (s *Server) BufferedBytes() int64 { return s.load.requestBytes.Load() + s.h
 // SetBufferLimit bounds BufferedBytes. It may be called at any time.
 func (s *Server) SetBufferLimit(bytes int64) {
 	s.bufferLimit.Store(bytes)
+	s.LimitRequests(bytes)
 	s.feeds.SetLimit(bytes / feedsPart)
 	s.enforceLimit()
+}
+
+// LimitRequests bounds the requests in flight to so many bytes, if that is less than their part.
+func (s *Server) LimitRequests(bytes int64) {
+	s.requestLimit.Store(min(bytes, s.bufferLimit.Load()/requestsPart))
 }
 
 // hold sets the session's part of the server's held bytes, or closes the session.

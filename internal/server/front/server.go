@@ -45,11 +45,11 @@ type Server struct {
 	feeds        *feed.Hub
 	logins       *acl.LoginLog
 
-	load                   sharedLoad
-	pacing                 pacing
-	heldBytes, bufferLimit atomic.Int64
-	shared                 sharedValues
-	evicting               atomic.Bool
+	load                                 sharedLoad
+	pacing                               pacing
+	heldBytes, bufferLimit, requestLimit atomic.Int64
+	shared                               sharedValues
+	evicting                             atomic.Bool
 
 	clients                     atomic.Int64
 	accepted, rejected, evicted atomic.Uint64

@@ -3,6 +3,8 @@ package front
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 // Large commands borrow their buffers. Otherwise each leaves twice its size in garbage, and the
@@ -14,7 +16,7 @@ var spareBuffers [bits.UintSize]sync.Pool
 
 // borrow returns an empty buffer with room for size bytes, which is b if that will do.
 func borrow(b []byte, size int) []byte {
-	if size <= cap(b) || size < smallestSpare || size > largestSpare {
+	if size <= cap(b) || size < smallestSpare || size > largestSpare || !scratch.Keeps(size) {
 		return b[:0]
 	}
 	class := bits.Len(uint(size - 1))
@@ -26,7 +28,7 @@ func borrow(b []byte, size int) []byte {
 
 // giveBack is reuse for a buffer that may have been borrowed.
 func giveBack(b []byte, limit int) []byte {
-	if size := cap(b); size > limit && size >= smallestSpare && size <= largestSpare {
+	if size := cap(b); size > limit && size >= smallestSpare && size <= largestSpare && scratch.Keeps(size) {
 		spare := b[:0]
 		spareBuffers[bits.Len(uint(size))-1].Put(&spare)
 	}

@@ -41,6 +41,8 @@ type Budget struct {
 	Source string
 	// Connections is what clients' connections take of it at present.
 	Connections int64
+	// Excess is that of the Heap. It takes the room of data and of new connections.
+	Excess int64
 }
 
 // Default returns the tightest of the limits on this process. Call it at the start,

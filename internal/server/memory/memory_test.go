@@ -43,10 +43,10 @@ func TestSharesFitTheBudget(t *testing.T) {
 		if s.Full < 12<<20 || s.Full < last.Full || s.Full >= s.Brim || held > table.Capacity {
 			t.Fatalf("%v is shared out as %+v", size, s)
 		}
-		if heap := b.Heap(held, base); held+heap > int64(size) {
+		if heap := b.Heap(Use{Mapped: held, Live: base, Lasting: base}).Limit; held+heap > int64(size) {
 			t.Fatalf("of %v, the table may take %d and the heap %d", size, held, heap)
 		}
-		if heap := b.Heap(2*int64(size), int64(size)); heap <= int64(size) {
+		if heap := b.Heap(Use{Mapped: 2 * int64(size), Live: int64(size), Lasting: int64(size)}).Limit; heap <= int64(size) {
 			t.Fatalf("with twice the budget of %v loaded, the heap gets %d", size, heap)
 		}
 		last = s
@@ -70,6 +70,27 @@ func TestConnectionsAndDataFitTheBudgetTogether(t *testing.T) {
 		b.Connections = b.ConnectionLimit(0) / 2
 		if b.ConnectionLimit(b.Shares().Full/10*11) <= b.Connections {
 			t.Fatalf("a node of %v at its ceiling lets nobody in", size)
+		}
+	}
+}
+
+func TestAGrowingHeapSlowsClientsAndThenTakesTheRoomOfData(t *testing.T) {
+	for size := Least; size < 1<<36; size += size / 3 {
+		b := Budget{Size: size}
+		planned := b.Shares()
+		if h := b.Heap(Use{Mapped: 2 * int64(size), Live: base, Lasting: base}); h.Excess > 0 {
+			t.Fatalf("a node of %v that has loaded too much has an excess of %d at rest", size, h.Excess)
+		}
+		for live := int64(base); live < 2*int64(size); live += live / 8 {
+			h := b.Heap(Use{Mapped: planned.Full, Live: live, Lasting: live})
+			b.Excess = h.Excess
+			s, taken := b.Shares(), program+planned.Full+live
+			if taken >= int64(size) && (h.Spare > LeastSpare || s.Full >= planned.Full || b.ConnectionLimit(planned.Full) >= (Budget{Size: size}).ConnectionLimit(planned.Full)) {
+				t.Fatalf("with %d of %v taken, the heap is %+v and data may take %d", taken, size, h, s.Full)
+			}
+			if s.Full <= 0 || h.Excess > 0 && h.Spare > LeastSpare {
+				t.Fatalf("of %v, the heap is %+v and data may take %d", size, h, s.Full)
+			}
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package memory
 
-import "github.com/regrid/regrid/internal/server/table"
+import (
+	"github.com/regrid/regrid/internal/server/scratch"
+	"github.com/regrid/regrid/internal/server/table"
+)
 
 // Shares is a budget, shared out.
 type Shares struct {
@@ -9,6 +12,8 @@ type Shares struct {
 	Queue, Clients int64
 	// Cache is for large values that have been put together from their edits.
 	Cache int64
+	// Scratch is the largest buffer that is kept for another use.
+	Scratch int64
 	// Full is the size of values and receipts from which writes that add to them are
 	// refused. Brim is that from which the node takes no more from other nodes either.
 	Full, Brim int64
@@ -20,6 +25,8 @@ const (
 	base    = 40 << 20
 	// baseConnections is the part of base that is for connections. More take the room of data.
 	baseConnections = 4 << 20
+	// leastState leaves a limit, which zero would not be.
+	leastState = 1 << 20
 	// A queue holds at least a few of the largest values. With more than maxQueue in it,
 	// requests would miss their deadlines anyway.
 	minQueue, maxQueue = 4 << 20, 128 << 20
@@ -31,9 +38,9 @@ const (
 // Shares shares the budget out.
 func (b Budget) Shares() Shares {
 	total := int64(b.Size)
-	s := Shares{Queue: min(max(total/32, minQueue), maxQueue), Cache: total / 32}
+	s := Shares{Queue: min(max(total/32, minQueue), maxQueue), Cache: total / 32, Scratch: min(total/1024, scratch.Most)}
 	s.Clients = clientQueues * s.Queue
-	state := min(total-program-s.besideTable()-max(b.Connections-baseConnections, 0), table.Capacity)
+	state := min(max(total-program-s.besideTable()-b.beyondBase()-b.Excess, leastState), table.Capacity)
 	// Between compactions, the table may hold a quarter more than it uses.
 	s.Brim = state / 5 * 4
 	s.Full = s.Brim / 8 * 7
@@ -43,19 +50,11 @@ func (b Budget) Shares() Shares {
 // ConnectionLimit returns what connections may take beside so much data, whatever they take now. They leave the data a quarter
 // of its room, and keep it below Brim. They may take it past Full and its ceiling, so that a full node still lets clients in.
 func (b Budget) ConnectionLimit(used int64) int64 {
-	room := int64(b.Size) - program - b.Shares().besideTable()
+	room := int64(b.Size) - program - b.Shares().besideTable() - b.Excess
 	needed := used / 63 * 80 // Brim is four fifths of the room.
 	return baseConnections + max(room-max(needed, room/4), 0)
 }
 
-// mappedPerSecond is about the fastest that a table can grow.
-const mappedPerSecond = 1 << 30
-
-// Heap returns the limit for Go's runtime for the next second, given what the table has
-// mapped and what is live in the heap. That is what the table will leave of the budget,
-// but never so little that the collector would run all the time.
-func (b Budget) Heap(mapped, live int64) int64 {
-	return max(int64(b.Size)-program-mapped-mappedPerSecond, b.Shares().besideTable(), live+live/4)
-}
+func (b Budget) beyondBase() int64 { return max(b.Connections-baseConnections, 0) }
 
 func (s Shares) besideTable() int64 { return base + coreQueues*s.Queue + s.Clients + s.Cache }

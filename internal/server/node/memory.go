@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
@@ -10,10 +11,13 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 const (
-	watchMemoryEvery = time.Second
+	watchMemoryEvery, glanceEvery = time.Second, 20 * time.Millisecond
+	// connectionStep is by how much connections may grow before the limits are set anew.
+	connectionStep = 1 << 20
 	// warnFullEvery keeps a node that hovers at its limit from flooding the log.
 	warnFullEvery = time.Minute
 	// A node is idle if it did fewer than littleWork things in lookEvery.
@@ -24,24 +28,9 @@ const (
 
 // watchMemory keeps Go's heap and the connections within what the table leaves of the budget.
 func (n *Node) watchMemory(ctx context.Context) {
-	budget, limit := n.data.budget, int64(0)
-	var warnedAt time.Time
-	var trimmer trimmer
-	for ticks := time.Tick(watchMemoryEvery); ; {
-		stats := n.coreStats()
-		n.shareWithConnections(stats.Memory.Used)
-		// Setting the limit stops the world, so small changes wait.
-		want := budget.Heap(stats.Memory.Mapped, runtimeGauge("/gc/heap/live:bytes"))
-		if want < limit-limit/32 || want > limit+limit/32 {
-			limit = want
-			debug.SetMemoryLimit(limit)
-		}
-		if m := n.memoryReport(stats); m.Full() && time.Since(warnedAt) > warnFullEvery {
-			warnedAt = time.Now()
-			n.config.Cluster.Log.Warn("the memory is full: writes that add data are refused",
-				"used", memory.Size(m.UsedBytes), "limit", memory.Size(m.LimitBytes), "max_memory", budget.Size)
-		}
-		trimmer.look(stats)
+	w := memoryWatch{Node: n}
+	for ticks := time.Tick(glanceEvery); ; {
+		w.glance()
 		select {
 		case <-ctx.Done():
 			return
@@ -50,21 +39,78 @@ func (n *Node) watchMemory(ctx context.Context) {
 	}
 }
 
-// shareWithConnections tells connections and data what the other leaves.
-func (n *Node) shareWithConnections(used int64) {
-	n.front.SetConnectionLimit(n.data.budget.ConnectionLimit(used))
-	before := n.budget().Shares()
-	n.connectionBytes.Store(n.front.ConnectionBytes())
-	if shares := n.budget().Shares(); shares != before {
-		n.driver.Do(func(core *shard.Set) { core.SetMemory(coreMemory(shares)) })
+// memoryWatch has the last measurements, and the limits that were set from them.
+type memoryWatch struct {
+	*Node
+	table    table.Memory
+	warnedAt time.Time
+	// connections is what they took when the table was measured, and live what the heap held at tendedAt.
+	connections, live int64
+	tendedAt          time.Time
+	// least is the least that the heap has held since then, and leastBefore that of the second before.
+	least, leastBefore int64
+	trimmer            trimmer
+
+	heap    memory.Heap
+	goLimit int64
+	core    engine.Memory
+}
+
+// glance is cheap. It asks the core, which stops that, only once a second or when connections have
+// grown: they must not take the room that data has taken since.
+func (w *memoryWatch) glance() {
+	connections := w.front.ConnectionBytes()
+	if due := time.Since(w.tendedAt) >= watchMemoryEvery; due || connections >= w.connections+connectionStep {
+		stats := w.coreStats()
+		w.table, w.connections = stats.Memory, connections
+		if due {
+			w.tend(stats)
+		}
+	}
+	live, budget := liveHeap(), w.data.budget
+	w.least = min(w.least, live)
+	budget.Connections = w.connections
+	w.heap = budget.Heap(memory.Use{
+		Live: live, Lasting: min(w.least, w.leastBefore), Table: w.table.Held - w.table.Mapped, Mapped: w.table.Mapped,
+	})
+	budget.Excess = w.heap.Excess
+	w.share(budget)
+}
+
+// share tells each part what the others leave.
+func (w *memoryWatch) share(budget memory.Budget) {
+	w.front.SetConnectionLimit(budget.ConnectionLimit(w.table.Used))
+	w.front.LimitRequests(w.heap.Requests())
+	w.peers.LimitBacklogs(w.heap.Spare)
+	// Setting the limit stops the world, so small changes wait.
+	if want := w.heap.Limit; want < w.goLimit-w.goLimit/32 || want > w.goLimit+w.goLimit/32 {
+		w.goLimit = want
+		debug.SetMemoryLimit(want)
+	}
+	core := coreMemory(budget.Shares())
+	if core.Window = w.heap.Window(); core != w.core {
+		w.core = core
+		w.dataLimit.Store(core.Full)
+		w.driver.post(func(set *shard.Set) { set.SetMemory(core) })
 	}
 }
 
-func (n *Node) budget() memory.Budget {
-	b := n.data.budget
-	b.Connections = n.connectionBytes.Load()
-	return b
+// tend is for each second.
+func (w *memoryWatch) tend(stats engine.Stats) {
+	if w.heap.Spare == memory.LeastSpare && liveHeap() == w.live {
+		runtime.GC() // Only a collection shows that there is room again, and a node that refuses may make none.
+	}
+	w.tendedAt, w.live = time.Now(), liveHeap()
+	w.leastBefore, w.least = w.least, w.live
+	if m := w.memoryReport(stats); m.Full() && time.Since(w.warnedAt) > warnFullEvery {
+		w.warnedAt = time.Now()
+		w.config.Cluster.Log.Warn("the memory is full: writes that add data are refused",
+			"used", memory.Size(m.UsedBytes), "limit", memory.Size(m.LimitBytes), "max_memory", memory.Size(m.BudgetBytes))
+	}
+	w.trimmer.look(stats)
 }
+
+func liveHeap() int64 { return runtimeGauge("/gc/heap/live:bytes") }
 
 func coreMemory(s memory.Shares) engine.Memory {
 	return engine.Memory{Full: s.Full, Brim: s.Brim, Cache: s.Cache}
@@ -103,9 +149,8 @@ func runtimeGauge(name string) int64 {
 }
 
 func (n *Node) memoryReport(s engine.Stats) status.Memory {
-	budget := n.budget()
 	return status.Memory{
-		BudgetBytes: int64(budget.Size), LimitBytes: budget.Shares().Full, UsedBytes: s.Memory.Used, ReceiptBytes: s.ReceiptBytes,
+		BudgetBytes: int64(n.data.budget.Size), LimitBytes: n.dataLimit.Load(), UsedBytes: s.Memory.Used, ReceiptBytes: s.ReceiptBytes,
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
@@ -67,8 +68,8 @@ type Node struct {
 	commitSeconds prometheus.Histogram
 	// settled is set once this run has done its full part in the cluster.
 	stopping, settled atomic.Bool
-	// connectionBytes is what the core's limits on memory allow for.
-	connectionBytes atomic.Int64
+	// dataLimit is the core's limit for values and receipts.
+	dataLimit atomic.Int64
 }
 
 // New joins the parts, and starts nothing.
@@ -89,6 +90,8 @@ func New(config Config, data *Data) (*Node, error) {
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
 	n.front.SetBufferLimit(data.budget.Shares().Clients)
+	n.dataLimit.Store(data.budget.Shares().Full)
+	scratch.SetLimit(data.budget.Shares().Scratch)
 	var peerTLS func() *tls.Config
 	if config.Creds != nil {
 		peerTLS = config.Creds.PeerTLS

@@ -33,9 +33,12 @@ type Mail struct {
 
 // ClearMail empties Send and AfterSync, and reuses their memory.
 func (o *Output) ClearMail() {
-	const largestKept = 4 << 20
 	o.Send, o.AfterSync, o.data = o.Send[:0], o.AfterSync[:0], o.data[:0]
-	if cap(o.data) > largestKept {
+}
+
+// LetGo drops the memory of the cleared mail, unless the caller keeps a buffer of its size.
+func (o *Output) LetGo(keeps func(size int) bool) {
+	if !keeps(cap(o.data)) {
 		o.Send, o.AfterSync, o.data = nil, nil, nil
 	}
 }

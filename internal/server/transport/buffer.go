@@ -3,15 +3,11 @@ package transport
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
-const (
-	minBuffer = 4 << 10
-	// maxKeptBuffer is the largest buffer that is used more than once.
-	maxKeptBuffer = 4 << 20
-	// hugeSlack is room for the frames that follow a huge one.
-	hugeSlack = 1 << 20
-)
+const minBuffer = 4 << 10
 
 // spareBuffers holds the memory of released buffers, by the logarithm of its size.
 var spareBuffers [bits.UintSize]sync.Pool
@@ -42,8 +38,8 @@ func (b *buffer) append(parts ...[]byte) {
 }
 
 func newBuffer(need, outgrown int) buffer {
-	if need > maxKeptBuffer {
-		return buffer{bytes: make([]byte, 0, max(need, min(2*outgrown, MaxFrame))+hugeSlack)}
+	if !scratch.Keeps(need) { // The eighth is for the frames that follow a huge one.
+		return buffer{bytes: make([]byte, 0, max(need+need/8, outgrown+outgrown/2))}
 	}
 	class := bits.Len(uint(max(need, minBuffer) - 1))
 	if home, ok := spareBuffers[class].Get().(*[]byte); ok {

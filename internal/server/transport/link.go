@@ -82,7 +82,7 @@ func (l *link) send(channel int, frame []byte) error {
 		l.largest = 0
 	}
 	l.largest = max(l.largest, len(frame))
-	if backlog+len(frame)-l.largest > maxBacklog {
+	if backlog+len(frame)-l.largest > int(l.transport.backlogLimit.Load()) {
 		return errBacklog
 	}
 	l.silence.spoke.Store(true)

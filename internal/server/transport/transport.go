@@ -84,6 +84,7 @@ type Transport struct {
 	longHandshakes *semaphore.Weighted
 
 	sentBytes, receivedBytes, sentFrames, resets atomic.Uint64
+	backlogLimit                                 atomic.Int64
 
 	// mu orders changes of links with the events that report them.
 	mu    sync.Mutex
@@ -108,12 +109,16 @@ func New(config Config, listener net.Listener) *Transport {
 		links:          map[engine.NodeID]*link{},
 		dials:          map[engine.NodeID]*dial{},
 	}
+	t.LimitBacklogs(maxBacklog)
 	for i := range t.ports {
 		p := &t.ports[i]
 		p.transport, p.shard, p.announced = t, i, map[engine.NodeID]*link{}
 	}
 	return t
 }
+
+// LimitBacklogs bounds what waits for each peer to so many bytes, if that is less than usual.
+func (t *Transport) LimitBacklogs(bytes int64) { t.backlogLimit.Store(min(bytes, maxBacklog)) }
 
 // Start begins to accept connections.
 func (t *Transport) Start() {

@@ -1,16 +1,16 @@
 #!/bin/bash
 # A race.
-# The nodes hold about 80% of the data that they may. Twelve clients then replace eight values of 1 MiB, one SET at a time each,
+# The nodes have the least budget, and are half full. Twelve clients then replace eight values of 1 MiB, one SET at a time each,
 # so the data does not grow. Refusals are fine, but no node may pass --max-memory. CONTROL=1: the values have 1 KiB.
 . "$(dirname "$0")/../lib.sh"
 
-MB=${MB:-256}; FLAGS="--max-memory ${MB}MiB"; cluster 3
+MB=${MB:-128}; FLAGS="--max-memory ${MB}MiB"; cluster 3
 py "${CONTROL:-0}" "${CLIENTS:-12}" "$(mebibytes 1 memory_limit_bytes)" <<'PY' || broken "the clients"
 import collections, os, random, sys, threading, time
 from wire import Wire
 P, size, clients, limit = int(os.environ["P"]), 1024 if sys.argv[1] == "1" else 1 << 20, int(sys.argv[2]), int(sys.argv[3])
 w, small = Wire(P + 1), os.urandom(1000)
-for first in range(0, limit * 720, 200):
+for first in range(0, limit * 450, 200):
     for i in range(200):
         w.send("SET", f"small:{first + i}", small)
     for i in range(200):

@@ -79,7 +79,11 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	return x.awaitsRoom(t, o) || (x.rounds.waitingBytes >= x.Limits.CostlyWindow || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+	return x.awaitsRoom(t, o) || (x.windowFull() || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+}
+
+func (x *Executor) windowFull() bool {
+	return x.rounds.waitingBytes >= x.Limits.CostlyWindow || x.rounds.waitingBytes+x.Others.WaitingBytes >= x.Window
 }
 
 // awaitsRoom reports whether a write of any size must wait for those before it. Each member stores the

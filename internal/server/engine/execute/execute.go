@@ -5,6 +5,7 @@
 package execute
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -52,6 +53,8 @@ type Executor struct {
 	RetryWindow time.Duration
 	// MemoryLimit is the table's size from which growth is refused.
 	MemoryLimit int64
+	// Window is limit.Memory.Window.
+	Window int
 	// DiskLimit, unless zero, says that the disk is full, and for how much live data it has room.
 	DiskLimit int64
 	// Others is what the node's other engines use of those limits.
@@ -96,7 +99,7 @@ type stream struct {
 }
 
 // New returns an executor that serves no slot.
-func New(parts Parts) *Executor { return &Executor{Parts: parts} }
+func New(parts Parts) *Executor { return &Executor{Parts: parts, Window: math.MaxInt} }
 
 func (x *Executor) tenure(slot uint16) *tenure { return x.tenures.At(int(slot)) }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/forward"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/register"
+	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
 )
 
@@ -144,7 +145,6 @@ func (x *Executor) seal(o *opened) {
 		w.nextID = func() table.Ballot { return w.sealing.NextID() }
 	}
 	c := &w.change
-	c.Reset()
 	c.Key, w.sealing = o.key, l
 	o.register.Seal(c, w.nextID)
 	x.tidyAfter(t, o.register.SoonestDue())
@@ -155,6 +155,9 @@ func (x *Executor) seal(o *opened) {
 	}
 	x.Repair.BeforeProposal(l, c, size)
 	l.Propose(c, o.hash)
+	if c.Reset(); !scratch.Keeps(size) {
+		*c = table.Change{}
+	}
 	x.rounds.grow(t.open, size)
 	x.wakeWatches(t, o.key)
 }

@@ -3,6 +3,7 @@ package forward
 import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 // This file is the way to this node's own executor. Tries for it wait in a queue, as those for
@@ -37,4 +38,10 @@ func (r *Router) RunLocal(x Executor) {
 	}
 	clear(r.local.tries)
 	r.local = local{tries: r.local.tries[:0]}
+}
+
+// LetGo keeps the router's scratch space from holding large values between batches.
+func (r *Router) LetGo() {
+	r.withID, r.forward.Op, r.reply.Reply = scratch.Reuse(r.withID), nil, nil
+	r.operation.Key, r.operation.Op = nil, nil
 }

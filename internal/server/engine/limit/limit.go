@@ -106,4 +106,6 @@ type Memory struct {
 	Brim int64
 	// Cache is Table.CacheBytes.
 	Cache int64
+	// Window, unless zero, is what may await majorities in all engines before costly operations are put off.
+	Window int64
 }

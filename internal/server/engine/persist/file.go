@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/limit"
+	"github.com/regrid/regrid/internal/server/scratch"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	// fullShare is how many times its new bytes a commit carries while the disk is full.
 	// That shrinks what is kept to little more than what is live.
 	fullShare = 8
-	// largestKept is the largest buffer that is kept while little of it is used.
-	largestKept = 4 << 20
 )
 
 // Commit is a batch of records for the disk.
@@ -228,7 +227,7 @@ func earnings(fresh int, full bool) int64 {
 
 // emptied lets go of a buffer that a burst has left far too large.
 func emptied(buffer []byte) []byte {
-	if cap(buffer) > max(largestKept, 4*len(buffer)) {
+	if cap(buffer) > 4*len(buffer) && !scratch.Keeps(cap(buffer)) {
 		return nil
 	}
 	return buffer[:0]

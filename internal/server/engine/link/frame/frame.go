@@ -111,13 +111,5 @@ type Inbound struct {
 	Delay time.Duration
 }
 
-// Large is the size from which a frame takes no more large requests, and its memory is not kept.
+// Large is the size from which a frame takes no more large requests.
 const Large = 4 << 20
-
-// Reuse empties a buffer, or lets go of it if it has grown beyond Large.
-func Reuse(buffer []byte) []byte {
-	if cap(buffer) > Large {
-		return nil
-	}
-	return buffer[:0]
-}

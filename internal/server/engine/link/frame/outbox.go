@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -105,8 +106,9 @@ func (o *Outbox) Close(p *quorum.Peer) {
 
 // Send queues a message for the peer's next frame. Without a link it is lost.
 func (o *Outbox) Send(to *quorum.Peer, slot uint16, epoch uint32, body msg.Body) {
-	o.message = msg.Append(Reuse(o.message), slot, epoch, body)
+	o.message = msg.Append(o.message, slot, epoch, body)
 	o.SendEncoded(to, o.message)
+	o.message = scratch.Reuse(o.message)
 }
 
 // SendEncoded is Send for a message that is encoded already.
@@ -188,13 +190,13 @@ func tag(senderRun, receiverRun uint64) uint64 { return senderRun*3 + receiverRu
 func (o *Outbox) TakeOwn() Inbound {
 	l := o.of(o.self)
 	messages := l.out
-	l.out, o.spare = Reuse(o.spare), messages
+	l.out, o.spare = scratch.Reuse(o.spare), messages
 	return Inbound{From: o.self, Messages: messages}
 }
 
 // emptyFrame reuses a frame's memory without writing to it.
 func emptyFrame(frame []byte) []byte {
-	frame = Reuse(frame)
+	frame = scratch.Reuse(frame)
 	if frame == nil {
 		return make([]byte, PrefixSize)
 	}

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -66,7 +66,7 @@ func (ps *Paths) Relays(p *quorum.Peer) int {
 
 // beginPacket starts a packet in scratch space.
 func (ps *Paths) beginPacket(kind packetKind, id uint64) []byte {
-	return binary.LittleEndian.AppendUint64(append(frame.Reuse(ps.body), byte(kind)), id)
+	return binary.LittleEndian.AppendUint64(append(scratch.Reuse(ps.body), byte(kind)), id)
 }
 
 func (ps *Paths) greeting(kind packetKind, id uint64) []byte {
@@ -76,7 +76,7 @@ func (ps *Paths) greeting(kind packetKind, id uint64) []byte {
 
 // wrap returns a message with a packet to or from a far node. It lasts until the next.
 func (ps *Paths) wrap(kind msg.Kind, far *path, body []byte) []byte {
-	ps.message = (&msg.Packet{Far: far.ID, Data: body}).Append(msg.Envelope{Kind: kind}.Append(frame.Reuse(ps.message)))
+	ps.message = (&msg.Packet{Far: far.ID, Data: body}).Append(msg.Envelope{Kind: kind}.Append(scratch.Reuse(ps.message)))
 	return ps.message
 }
 
