@@ -10,3 +10,5 @@
 **Cost.** On such a network the first connection takes an extra second or more, and the client emits an error for each try.
 
 **Test.** The case `slow-start`.
+
+**Later.** That fix made two new bugs, and was [replaced](ioredis-cluster-waits-on-frozen-node.md).

@@ -18,3 +18,5 @@ The JavaScript package also does not close inside `MULTI`, since the remaining s
 **Cost.** A caller that abandons a `WATCH` and reconnects has its next transaction guarded by it, as on a connection that never broke.
 
 **Test.** The case `lost-guard`, which failed for both ioredis clients and all four of redis-py; `test_a_cluster_transaction_does_not_go_on_without_its_watch`.
+
+**Later.** In JavaScript, handing guards on had another hole, and was [replaced](ioredis-cluster-exec-unguarded.md).

@@ -6,4 +6,4 @@
 
 **Fix.** A node-redis client inherits its guards too. When the library does notice and throws `WatchError` by itself, the inherited guards are dropped, or they would abort the next transaction. Sending `UNWATCH` for that could have cleared another caller's new guard.
 
-**Test.** "a watch outlives a socket that node-redis does not notice", and `lost-guard` for the dropping.
+**Test.** "a watch outlives a socket that node-redis does not notice", and "node-redis's own WatchError spends the guards". `lost-guard` reaches that error only by timing.

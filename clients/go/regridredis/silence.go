@@ -20,7 +20,9 @@ func (l *link) await(hold time.Duration, p patience) (string, error) {
 	defer witness.drop()
 	for silences := 0; time.Now().Before(p.deadline); {
 		if time.Now().After(held) || !witness.vouches(l.addr, p) {
-			l.nodes.failed(l.addr)
+			if silences == 0 { // It gets its turn again, since only this socket may be dead.
+				l.nodes.failed(l.addr)
+			}
 			if other.ready(p) == nil {
 				l.relief = other
 				break

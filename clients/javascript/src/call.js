@@ -176,10 +176,12 @@ export class Wait extends Call {
   #start;
   #until;
   #unchanged;
+  #session;
 
-  /** @param {Command} command */
-  constructor(command) {
+  /** @param {Command} command @param {{ over: boolean }} session */
+  constructor(command, session) {
     super(command);
+    this.#session = session;
     this.hold = WAIT_STEP_MS;
     this.#start = command.slice(0, 3);
     this.#until = performance.now() + Number(command[3]);
@@ -194,7 +196,8 @@ export class Wait extends Call {
   /** @param {Buffer[]} replies */
   judge(replies) {
     const unchanged = replies[0].toString("latin1", 0, this.#unchanged.length) === this.#unchanged;
-    if (unchanged && performance.now() < this.#until) this.trouble = "";
-    else super.judge(replies);
+    if (!unchanged || performance.now() >= this.#until) super.judge(replies);
+    else if (this.#session.over) this.giveUp("TRYAGAIN the connection is closing"); // as a node does
+    else this.trouble = "";
   }
 }

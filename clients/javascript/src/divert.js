@@ -2,11 +2,12 @@
 import { createRequire } from "node:module";
 import net from "node:net";
 import tls from "node:tls";
+import { Estate } from "./estate.js";
 import { GridSocket } from "./socket.js";
 
+/** @import { EventEmitter } from "node:events" */
 /** @import { Provider } from "./greeting.js" */
 /** @import { Grid } from "./grid.js" */
-/** @import { Estate } from "./watch.js" */
 /** @typedef {{ grid: Grid, provider?: Provider, family?: number, timeout?: number }} Diversion */
 /** @typedef {net.TcpNetConnectOpts & tls.ConnectionOptions & { connectTimeout?: number, socketTimeout?: number }} SocketOptions */
 
@@ -16,14 +17,17 @@ export const GRID = Symbol("regrid");
 /** @param {any} holder @returns {Diversion | undefined} */
 export const diversionOf = (holder) => holder?.[GRID];
 
-/** By a client, and by the options that it gives for each of its sockets. @type {WeakMap<object, Estate>} */
+/** By a client. @type {WeakMap<object, Estate>} */
 export const estates = new WeakMap();
-/** @type {Estate | undefined} */
+/** By the options that a client gives for each of its sockets. @type {WeakMap<object, EventEmitter>} */
+const owners = new WeakMap();
+/** @type {EventEmitter | undefined} */
 let connecting;
 
-/** Ties the socket that a call opens at once to its client. @param {object} client @param {() => unknown} connect */
+/** Ties the socket that a call opens at once to its client. @param {EventEmitter} client @param {() => unknown} connect */
 export function connectFor(client, connect) {
-  estates.set(client, (connecting = estates.get(client) ?? {}));
+  if (!estates.has(client)) estates.set(client, new Estate());
+  connecting = client;
   try {
     return connect();
   } finally {
@@ -45,8 +49,10 @@ function divert(connect) {
       const plain = { ...options, family: diversionOf(options) ? options.family : diversion.family, [GRID]: undefined };
       const dial = (/** @type {string} */ host, /** @type {number} */ port) => connect({ ...plain, host, port });
       const final = { provider: diversion.provider, connectTimeout: options.connectTimeout, timeout: options.socketTimeout ?? diversion.timeout };
-      if (connecting) estates.set(options, connecting);
-      return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, { ...final, estate: estates.get(options) });
+      if (connecting) owners.set(options, connecting);
+      const owner = owners.get(options);
+      const own = owner && { estate: estates.get(owner), report: (/** @type {Error} */ error) => owner.emit("error", error) };
+      return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, { ...final, ...own });
     },
   });
 }

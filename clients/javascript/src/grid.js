@@ -41,6 +41,11 @@ export class Grid {
     return nodes;
   }
 
+  /** Lets the addresses that a cluster client starts from stand in for each other. @param {string[]} addresses */
+  join(addresses) {
+    for (const { seeds } of addresses.map((address) => this.at(address))) for (const address of addresses) seeds.add(address);
+  }
+
   /** Gives the address at which an address's cluster was reached first. @param {string} address */
   entry(address) {
     const { cluster } = this.at(address);

@@ -2,6 +2,7 @@ import net from "node:net";
 import tls from "node:tls";
 import { diversionOf, GRID, wrapMethod } from "./divert.js";
 import { codeOf } from "./errors.js";
+import { Estate } from "./estate.js";
 import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
@@ -11,11 +12,10 @@ export { LeaseLost } from "./leases.js";
 
 /** @import { Cluster, ClusterOptions, Redis, RedisOptions } from "ioredis" */
 /** @import { Settings } from "./grid.js" */
-/** @import { Estate } from "./watch.js" */
 /** @typedef {{ regridTimeout?: { millis: number, fromArrival: boolean } }} Kept The client's timeout, where a duplicate inherits it. */
 
-/** The slotsRefreshTimeout at which the package stops raising it. */
-const LONG_REFRESH = 30_000;
+/** The longest time that a timer takes. */
+const NEVER = 2 ** 31 - 1;
 
 /**
  * Gives options for `new Redis` or `new Cluster` with which every write runs once, through any node's failure.
@@ -41,19 +41,20 @@ function reachIntoClients() {
     if (addresses?.length || overrides?.natMap) grid = grid?.elsewhere(overrides?.natMap);
     return duplicate(addresses, grid ? { ...overrides, ...forCluster({ ...redisOptions, ...overrides?.redisOptions }, grid) } : overrides);
   });
-  // A Cluster gives a new connection 1 s to tell the slots. That passes a frozen node quickly, but on a slow network it would never connect.
-  wrapMethod(/\/ioredis\/built\/cluster\/index\.js$/, "getInfoFromNode", ({ options }, ask, node, done) =>
-    ask(node, (/** @type {Error | undefined} */ error) => {
-      const outlasted = error?.message === "timeout" && diversionOf(options.redisOptions?.family);
-      if (outlasted && options.slotsRefreshTimeout < LONG_REFRESH) options.slotsRefreshTimeout *= 4;
-      done(error);
-    }),
-  );
+  // A Cluster asks one address at a time for the slots. The socket tells a frozen node from a slow network, if it knows the others.
+  wrapMethod(/\/ioredis\/built\/cluster\/index\.js$/, "refreshSlotsCache", (/** @type {Cluster} */ cluster, refresh, ...args) => {
+    const addresses = cluster.nodes().map(({ options }) => `${options.host}:${options.port}`);
+    diversionOf(cluster.options.redisOptions?.family)?.grid.join(addresses);
+    return refresh(...args);
+  });
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
   wrapMethod(/\/ioredis\/built\/cluster\/ClusterSubscriber\.js$/, "selectSubscriber", (owner, select, ...args) => {
     select(...args);
-    const { host, port, family } = owner.subscriber?.options ?? {};
-    if (diversionOf(family)) owner.subscriber.on("error", (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`));
+    const { subscriber } = owner;
+    const { host, port, family } = subscriber?.options ?? {};
+    if (!diversionOf(family)) return;
+    const report = (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`);
+    subscriber.on("error", report).on("connect", () => (subscriber.stream.report = report));
   });
 }
 
@@ -93,12 +94,12 @@ function forCluster(options, grid, outer) {
     ...safe,
     // A Cluster makes its subscriber from a few of these options. Connector is not among them, but family is.
     family: { [GRID]: { grid, family: familyOf(options), timeout: safe.regridTimeout?.millis } },
-    // A Cluster reads this once. It replaces a node's client whose socket has closed, so it is the Cluster that inherits a WATCH.
+    // A Cluster reads this once. It replaces a node's client whose socket has closed, so it is the Cluster that has the estate.
     get Connector() {
-      return connectorFor(grid, {});
+      return connectorFor(grid, new Estate());
     },
   };
-  return { redisOptions, natMap: undefined, enableAutoPipelining: false };
+  return { redisOptions, natMap: undefined, enableAutoPipelining: false, slotsRefreshTimeout: NEVER };
 }
 
 /** At a 2, ioredis would send the command again. @param {(error: Error) => boolean | 1 | 2} own */
@@ -112,12 +113,13 @@ function connectorFor(grid, shared) {
   return class {
     /** @type {GridSocket | undefined} */
     stream;
-    estate = shared ?? {};
+    estate = shared ?? new Estate();
 
     /** @param {RedisOptions & Kept} options the client's own, with whatever a duplicate has changed */
     constructor(options) {
       if (options.path || options.sentinels) throw new TypeError("regrid-redis supports neither Unix sockets nor Sentinel");
       this.options = Object.assign(options, disarmed(options));
+      if (shared) Object.assign(options, { Connector: connectorFor(grid) }); // a duplicate of a node's client is a connection of its own
       const { reconnectOnError } = options;
       if (reconnectOnError) options.reconnectOnError = withoutRepeats(reconnectOnError);
       grid.at(`${options.host}:${options.port}`);
@@ -127,7 +129,8 @@ function connectorFor(grid, shared) {
       return true;
     }
 
-    async connect() {
+    /** @param {(event: string, error: Error) => void} emit */
+    async connect(emit) {
       const { host = "localhost", port = 6379, tls: security, keepAlive, connectTimeout, regridTimeout } = this.options;
       const own = { family: familyOf(this.options), keepAlive: typeof keepAlive === "number", keepAliveInitialDelay: keepAlive };
       /** @param {string} host @param {number} port */
@@ -137,8 +140,8 @@ function connectorFor(grid, shared) {
       };
       // A program changes its password by changing the options.
       const provider = () => this.options;
-      const final = { provider, connectTimeout, timeout: regridTimeout?.millis, fromArrival: regridTimeout?.fromArrival, estate: this.estate };
-      this.stream = new GridSocket(host, port, grid, dial, final);
+      const final = { provider, connectTimeout, timeout: regridTimeout?.millis, fromArrival: regridTimeout?.fromArrival };
+      this.stream = new GridSocket(host, port, grid, dial, { ...final, estate: this.estate, report: (error) => emit("error", error) });
       return this.stream;
     }
 

@@ -130,7 +130,7 @@ export class Link {
           const address = this.#address;
           if (!(error instanceof Silence) || !address || performance.now() + 1 >= this.deadline) throw error;
           if (performance.now() < held && (await (witness ??= this.#newSpare()).#vouches(address, within(patience)))) continue;
-          this.#nodes.failed(address);
+          if (silences === 0) this.#nodes.failed(address); // it gets its turn again, since only this socket may be dead
           if (await (other ??= this.#newSpare()).#answers(within(patience))) {
             this.#relief = other;
             throw error;

@@ -58,7 +58,8 @@ function keepGuards() {
     try {
       return await execute(...args);
     } catch (error) {
-      if (error?.constructor.name === "WatchError") delete estates.get(client._self)?.left;
+      const estate = estates.get(client._self);
+      if (error?.constructor.name === "WatchError" && estate?.watcher?.closed) estate.unwatch(); // a WATCH on the new socket is another's
       throw error;
     }
   });
@@ -74,7 +75,7 @@ function forClient(options, grid) {
 function forCluster(options, grid) {
   const { rootNodes = [], defaults = {} } = options;
   for (const node of [options, ...rootNodes]) refuseUnsafe(node);
-  for (const node of rootNodes) grid.at(addressOf(node));
+  grid.join(rootNodes.map(addressOf));
   return { defaults: { ...defaults, socket: socketFor(defaults, grid) }, nodeAddressMap: undefined };
 }
 

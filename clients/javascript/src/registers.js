@@ -1,4 +1,5 @@
 import { isUtf8 } from "node:buffer";
+import { setTimeout as sleep } from "node:timers/promises";
 import { codeOf, messageOf, unknownId } from "./errors.js";
 import { tryAcquire } from "./leases.js";
 import { takeInTurn } from "./line.js";
@@ -8,6 +9,9 @@ import { takeInTurn } from "./line.js";
 /** @typedef {Bytes | number | bigint} Word */
 /** @typedef {(key: string, command: Word[]) => Promise<any>} Send Keys have their prefix, and strings come back as Buffers. */
 /** @typedef {{ applied: boolean, version: number }} Verdict */
+
+/** A wait polls, since REG.WAIT would hold up the client's other commands, renewals included. */
+const POLL_MS = 50;
 
 /** @param {unknown[]} reply @returns {Verdict} */
 const verdict = ([applied, version]) => ({ applied: Number(applied) === 1, version: Number(version) });
@@ -52,7 +56,7 @@ export class Registers {
   }
 
   /**
-   * Reads once the version is another or the time is up. Meanwhile it holds up the client's other commands.
+   * Reads once the version is another or the time is up.
    * @param {string} key @param {number} version @param {number} timeout
    */
   async wait(key, version, timeout) {
@@ -61,7 +65,16 @@ export class Registers {
 
   /** @param {string} key @param {number} version @param {number} timeout */
   async waitBuffer(key, version, timeout) {
-    return register(await this.#call("REG.WAIT", key, version, timeout));
+    if (!(version >= 0 && timeout >= 0)) throw new RangeError(`a wait needs a version and a time, not ${version} and ${timeout}`);
+    const until = performance.now() + Number(timeout);
+    for (let seen; ; await sleep(Math.max(Math.min(POLL_MS, until - performance.now()), 0))) {
+      const due = performance.now() >= until;
+      const stamp = await this.#call("REG.STAMP", key); // which, unlike the value, is small
+      if (stamp === seen && !due) continue;
+      const state = await this.getBuffer(key);
+      if (state.version !== Number(version) || due) return state;
+      seen = stamp;
+    }
   }
 
   /** @param {string} key @param {Bytes} value @param {{ ifVersion?: number, ttl?: number }} [options] */

@@ -2,12 +2,11 @@ import { Call, Wait } from "./call.js";
 import { nameOf, setsUp, standsAlone } from "./commands.js";
 import { codeOf, REFUSED } from "./errors.js";
 import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
-import { Watch } from "./watch.js";
 
+/** @import { Estate } from "./estate.js" */
 /** @import { Greeting } from "./greeting.js" */
 /** @import { Nodes } from "./nodes.js" */
 /** @import { Command } from "./resp.js" */
-/** @import { Estate } from "./watch.js" */
 
 /** A batch is written whole before its replies are read, so it must fit in the socket's buffers. */
 const [MAX_BATCH, MAX_BATCH_BYTES] = [1024, 64 << 10];
@@ -19,6 +18,8 @@ const TOGETHER = 0.1;
 export class Session {
   /** Whether the connection should close once it owes no reply. */
   over = false;
+  /** Whether it has closed, so that no reply reaches the client. */
+  closed = false;
 
   #nodes;
   #greeting;
@@ -30,9 +31,6 @@ export class Session {
   #first = 0;
   /** @type {Command[] | undefined} */
   #transaction;
-  #watch = new Watch();
-  /** @type {Watch | undefined} */
-  #left;
 
   /**
    * @param {Nodes} nodes @param {Greeting} greeting @param {Estate} estate
@@ -50,11 +48,6 @@ export class Session {
     this.#input.add(bytes);
     const arrived = performance.now();
     for (let value; (value = this.#input.next()); ) this.#commands.push({ command: wordsOf(value), arrived });
-  }
-
-  /** Leaves any WATCH to the next connection, which may begin before this one has ended. */
-  close() {
-    if (this.#watch.armed && this.#watch !== this.#left) this.#estate.left = this.#left = this.#watch;
   }
 
   get inTransaction() {
@@ -112,9 +105,6 @@ export class Session {
       this.over = true;
       return Call.answered("+OK");
     }
-    if (this.#estate.left && ["watch", "unwatch", "multi", "reset"].includes(name)) {
-      [this.#watch, this.#estate.left, this.#left] = [this.#estate.left, undefined, undefined];
-    }
     if (name === "reset") this.#endTransaction();
     if (this.#transaction) return this.#queue(command, this.#transaction);
     if (name === "multi") {
@@ -127,7 +117,7 @@ export class Session {
     }
     if (name === "watch") return this.#stamp(command);
     if (this.#entry && name === "cluster" && nameOf(command, 1) === "slots") return this.#routes(this.#entry);
-    if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command);
+    if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command, this);
     return setsUp(command) ? this.#setUp(command) : new Call(command);
   }
 
@@ -164,9 +154,11 @@ export class Session {
   #stamp(command) {
     const call = new Call(["REG.STAMP", ...new Set(command.slice(1))]);
     call.finish = (reply) => {
-      this.#watch.refused ||= errorOf(reply) !== "";
+      if (this.closed) return reply; // the caller has the library's error, or the library sends it again
+      this.#estate.watcher = this;
+      this.#estate.watchRefused ||= errorOf(reply) !== "";
       if (errorOf(reply)) return reply;
-      this.#watch.guards.push(command[1], String(reply).slice(1, -2));
+      this.#estate.guards.push(command[1], String(reply).slice(1, -2));
       return Buffer.from("+OK\r\n");
     };
     return call;
@@ -180,14 +172,15 @@ export class Session {
       steps.push(command);
       return Call.answered("+QUEUED");
     }
-    const { guards, refused } = this.#watch;
+    const { guards, watchRefused } = this.#estate;
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
-    if (refused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
+    if (watchRefused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
     return new Call([...command, ...guards], steps);
   }
 
   #endTransaction() {
-    [this.#transaction, this.#watch] = [undefined, new Watch()];
+    this.#transaction = undefined;
+    this.#estate.unwatch();
   }
 }

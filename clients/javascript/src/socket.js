@@ -1,6 +1,7 @@
 import { Duplex } from "node:stream";
 import { isSubscription, nameOf } from "./commands.js";
 import { Courier } from "./courier.js";
+import { Estate } from "./estate.js";
 import { Greeting } from "./greeting.js";
 import { Link, patienceFor } from "./link.js";
 import { Session } from "./session.js";
@@ -9,7 +10,6 @@ import { Subscriber } from "./subscriber.js";
 /** @import { Provider } from "./greeting.js" */
 /** @import { Grid } from "./grid.js" */
 /** @import { Dial } from "./link.js" */
-/** @import { Estate } from "./watch.js" */
 /**
  * @typedef {object} Final What the connection's own options say.
  * @property {Provider} [provider]
@@ -17,6 +17,7 @@ import { Subscriber } from "./subscriber.js";
  * @property {number} [timeout]
  * @property {boolean} [fromArrival] whether a command's time runs even while those ahead of it are being answered
  * @property {Estate} [estate]
+ * @property {(error: Error) => void} [report] has the client emit an error
  */
 
 /**
@@ -25,6 +26,9 @@ import { Subscriber } from "./subscriber.js";
  */
 export class GridSocket extends Duplex {
   connecting = true;
+  /** Gets the error when no node serves the subscriptions. The socket stays open, since a library forgets much at a close. */
+  report;
+  #estate;
   #session;
   #link;
   #listeningLink;
@@ -36,14 +40,15 @@ export class GridSocket extends Duplex {
   #fromArrival;
   /** When a batch was last answered in time. */
   #servedAt = 0;
-  /** Why the subscriptions cannot be kept. @type {Error | undefined} */
-  #blindness;
 
   /** @param {string} host @param {number} port @param {Grid} grid @param {Dial} dial @param {Final} final */
-  constructor(host, port, grid, dial, { provider, connectTimeout, timeout, fromArrival, estate = {} }) {
+  constructor(host, port, grid, dial, { provider, connectTimeout, timeout, fromArrival, estate = new Estate(), report }) {
     super({ allowHalfOpen: false });
     this.remoteAddress = host;
     this.remotePort = port;
+    this.report = report;
+    this.#estate = estate;
+    estate.add(this);
     this.#timeout = grid.timeoutFor(timeout);
     this.#fromArrival = fromArrival;
     const home = `${host}:${port}`;
@@ -58,7 +63,7 @@ export class GridSocket extends Duplex {
     this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, {
       tell: (replies) => this.#tell(replies),
       fail: (error) => {
-        this.#blindness = error;
+        process.nextTick(() => this.destroyed || this.report?.(error));
         this.#schedule();
       },
     });
@@ -82,6 +87,7 @@ export class GridSocket extends Duplex {
       }
     }
     await this.#courier.survey();
+    await this.#estate.drained(); // or a command could overtake an earlier one, and an EXEC its WATCH
     if (this.destroyed) return;
     this.connecting = false;
     this.emit("connect");
@@ -99,7 +105,6 @@ export class GridSocket extends Duplex {
   /** @param {() => void} done */
   _final(done) {
     this.#session.over = true;
-    this.#session.close();
     this.#schedule();
     done();
   }
@@ -108,7 +113,7 @@ export class GridSocket extends Duplex {
 
   /** @param {Error | null} error @param {(error: Error | null) => void} done */
   _destroy(error, done) {
-    this.#session.close();
+    this.#session.closed = true;
     this.#link.close();
     this.#listeningLink.close();
     done(error);
@@ -127,10 +132,6 @@ export class GridSocket extends Duplex {
 
   async #work() {
     for (let head; !this.destroyed && (head = this.#session.peek()); ) {
-      if (this.#blindness) {
-        this.#refuse(this.#blindness); // a busy client would otherwise never be told
-        continue;
-      }
       const name = nameOf(head);
       if (name === "reset") await this.#subscriber.reset();
       if (!this.#session.inTransaction && (isSubscription(head) || (name === "ping" && this.#subscriber.active))) {
@@ -143,21 +144,12 @@ export class GridSocket extends Duplex {
     }
     if (this.#session.inTransaction && !this.#session.over) {
       this.#busy = false; // on a new connection, the remaining steps would run one by one
-    } else if (this.#blindness) {
-      this.destroy(this.#blindness); // the client reports that, connects anew and subscribes again
-    } else if (this.#session.over || this.#link.loginRefused) {
+    } else if (this.#session.over || this.#link.loginRefused || this.#listeningLink.loginRefused) {
       this.#listeningLink.close();
       this.push(null); // on a new connection the client may have a newer password
     } else {
       this.#busy = false;
     }
-  }
-
-  /** Answers a batch without sending it, or the library would send it on its next connection, however late. @param {Error} cause */
-  #refuse(cause) {
-    const batch = this.#session.nextBatch(Infinity, this.#timeout);
-    for (const call of batch) if (!call.reply) call.giveUp(`CLUSTERDOWN the command was not sent: ${cause.message}`);
-    this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
   }
 
   async #deliver() {

@@ -141,7 +141,8 @@ class Link:
         try:
             while self.address and time.monotonic() + 0.001 < self.deadline:
                 if time.monotonic() >= held or not await witness._vouches(self.address, within(patience)):
-                    self._nodes.failed(self.address)
+                    if silences == 0:  # it gets its turn again, since only this socket may be dead
+                        self._nodes.failed(self.address)
                     if await other._answers(within(patience)):
                         self._relief = other
                         break

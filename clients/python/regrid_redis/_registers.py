@@ -99,8 +99,8 @@ class Registers:
         return Register(*self._send("REG.GET", key))
 
     def wait(self, key: Text, version: int, timeout: float) -> Register:
-        """Read once the version is another or the time is up."""
-        return Register(*self._send("REG.WAIT", key, version, millis(timeout)))
+        """Read once the version is another or the time is up. It holds no pooled connection, which a renewal could need."""
+        return Register(*BlockingWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
 
     def set(self, key: Text, value: Text, *, if_version: int | None = None, ttl: float | None = None) -> Verdict:
         return _verdict(self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version)))
@@ -162,7 +162,7 @@ class AsyncRegisters:
         return Register(*await self._send("REG.GET", key))
 
     async def wait(self, key: Text, version: int, timeout: float) -> Register:
-        return Register(*await self._send("REG.WAIT", key, version, millis(timeout)))
+        return Register(*await AsyncWait(self._client).once("REG.WAIT", key, version, millis(timeout)))
 
     async def set(self, key: Text, value: Text, *, if_version: int | None = None, ttl: float | None = None) -> Verdict:
         return _verdict(await self._send("REG.SET", key, value, *_options(ttl, IFVER=if_version)))

@@ -1,4 +1,4 @@
-"""Runs a waiter for each kind of client, and has it clean up if it fails."""
+"""Runs a waiter for each kind of client, outside its pool, and has it clean up if it fails."""
 
 import asyncio
 import contextlib
@@ -39,8 +39,17 @@ class BlockingWait:
             tidying.join(_TIDY_PATIENCE)
             raise
         finally:
-            if self._apart:
-                self._apart.disconnect()
+            self._hang_up()
+
+    def once(self, *words: Any) -> Any:
+        try:
+            return run_blocking(self.send_apart(*words))
+        finally:
+            self._hang_up()
+
+    def _hang_up(self) -> None:
+        if self._apart:
+            self._apart.disconnect()
 
     async def send(self, *words: Any) -> Any:
         return self._client.execute_command(*words)
@@ -77,6 +86,12 @@ class AsyncWait:
             raise
         return hold
 
+    async def once(self, *words: Any) -> Any:
+        try:
+            return await self.send_apart(*words)
+        finally:
+            await self._hang_up()
+
     async def _tidy(self, waiter: Waiter) -> None:
         await self._hang_up()
         if self._write:
@@ -93,7 +108,8 @@ class AsyncWait:
 
     async def send_apart(self, *words: Any) -> Any:
         if self._apart is None:
-            cluster = isinstance(self._client, redis.asyncio.RedisCluster)
+            if cluster := isinstance(self._client, redis.asyncio.RedisCluster):
+                await self._client.initialize()
             self._apart = _connection_like(self._client.get_node_from_key(words[1]) if cluster else self._client.connection_pool)
         await self._apart.send_command(*words)
         return await self._apart.read_response()

@@ -109,6 +109,24 @@ func grantInDoubt(s *scene) {
 	s.disownsAfter(request{}, func(answers <-chan []result) { s.want(s.next(answers), "refused") })
 }
 
+// In waitBesideALease the client has one pooled connection, if it has a pool, and another caller waits for another key.
+func waitBesideALease(s *scene) {
+	other := "other:" + s.key
+	s.open(request{Pool: 1})
+	answers := s.start(request{Op: "lease", TTL: leaseTime.Milliseconds()})
+	s.want(s.next(answers), "ok")
+	old, err := s.direct.Set(s.Context(), other, []byte("old"))
+	must(s.T, err)
+	changed := s.driver.start(request{Op: "wait", Client: s.key, Key: other, Version: old.Version})
+	time.Sleep(leaseTime * 4 / 3)
+	s.wantValue(s.key)
+	_, err = s.direct.Set(s.Context(), other, []byte("new"))
+	must(s.T, err)
+	s.awaitValue(changed, "new")
+	s.do(request{Op: "leave"})
+	s.want(s.next(answers), "ok")
+}
+
 // In crowdOfWaiters the client has one pooled connection, if it has a pool, and others of its callers wait for another lease.
 func crowdOfWaiters(s *scene) {
 	const waiters = 12

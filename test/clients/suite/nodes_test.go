@@ -71,6 +71,34 @@ func addressMap(s *scene) {
 	}
 }
 
+// In deadSocket the client has reached the other nodes before, but they are frozen by the time that its connection goes silent.
+func deadSocket(s *scene) {
+	s.open(request{Timeout: patience.Milliseconds() / 2})
+	reached := map[*proxy.Proxy]bool{}
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && !reached[c.Proxy] {
+			reached[c.Proxy] = true
+			if len(reached) < len(s.proxies) {
+				return proxy.Refuse(down)
+			}
+		}
+		return pass
+	})
+	s.want(s.send(s.add()), "ok")
+	var last *proxy.Proxy
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		switch {
+		case last == nil && s.isWrite(command):
+			last = c.Proxy
+			return deafen
+		case last != nil && c.Proxy != last:
+			return s.frozen(command)
+		}
+		return pass
+	})
+	s.want(s.send(s.add()), "ok")
+}
+
 // freezeAt freezes the first node that gets such a command.
 func (s *scene) freezeAt(matches func(proxy.Command) bool) (isFrozen func() bool) {
 	var frozen *proxy.Proxy

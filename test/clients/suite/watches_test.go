@@ -75,9 +75,25 @@ func cutOff(command proxy.Command) proxy.Action {
 func frozenSubscriber(s *scene) { s.followsAfter(s.frozen) }
 func cutOffSubscriber(s *scene) { s.followsAfter(cutOff) }
 
+// awaitsChange reports whether a command is one by which some client's wait watches its key.
+func awaitsChange(command proxy.Command) bool {
+	return command.Is("SUBSCRIBE") || command.Is("REG.WAIT") || command.Is("REG.STAMP")
+}
+
+func frozenCommandWait(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	isFrozen := s.freezeAt(awaitsChange)
+	answers := s.start(request{Op: "send", Commands: [][]string{{"REG.WAIT", s.key, fmt.Sprint(s.write("old")), "3600000"}}})
+	s.eventually("the key is watched", isFrozen)
+	s.write("new")
+	if got := s.next(answers); !strings.HasSuffix(fmt.Sprint(got[0].Value), " new]") {
+		s.Errorf("got %+v", got)
+	}
+}
+
 func frozenWait(s *scene) {
 	s.open(request{})
-	isFrozen := s.freezeAt(func(command proxy.Command) bool { return command.Is("SUBSCRIBE") || command.Is("REG.WAIT") })
+	isFrozen := s.freezeAt(awaitsChange)
 	answers := s.start(request{Op: "wait", Version: s.write("old")})
 	s.eventually("the key is watched", isFrozen)
 	s.write("new")

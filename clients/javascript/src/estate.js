@@ -1,0 +1,28 @@
+/** @import { Duplex } from "node:stream" */
+/** @import { Command } from "./resp.js" */
+
+/** What belongs to a client, and not to one of its sockets. A library may connect anew without a word, and to its caller that is one connection. */
+export class Estate {
+  /** The keys and stamps of WATCH, for the next EXEC. @type {Command} */
+  guards = [];
+  watchRefused = false;
+  /** The session that made the last WATCH. @type {{ closed: boolean } | undefined} */
+  watcher;
+  /** @type {Map<Duplex, Promise<unknown>>} */
+  #closings = new Map();
+
+  unwatch() {
+    [this.guards, this.watchRefused, this.watcher] = [[], false, undefined];
+  }
+
+  /** @param {Duplex} socket */
+  add(socket) {
+    const closing = new Promise((resolve) => socket.once("close", resolve));
+    this.#closings.set(socket, closing.then(() => this.#closings.delete(socket)));
+  }
+
+  /** Waits until the sockets that the library has ended have answered all that they were given. */
+  async drained() {
+    for (const [socket, closing] of this.#closings) if (socket.writableEnded) await closing;
+  }
+}

@@ -1,0 +1,160 @@
+// Tests what the package keeps true while a library opens and closes its sockets. ../run.sh runs it.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import IORedis from "ioredis";
+import { createClient, createCluster, WatchError } from "redis";
+import * as forIORedis from "regrid-redis/ioredis";
+import * as forNodeRedis from "regrid-redis/node-redis";
+import { startRelay, startRig } from "./rig.js";
+
+const host = "127.0.0.1";
+const patient = { timeout: 60_000, discover: false };
+const never = new Promise(() => {});
+const next = (emitter, event) => new Promise((resolve) => emitter.once(event, resolve));
+
+async function until(holds) {
+  for (const deadline = Date.now() + 60_000; !(await holds()); await sleep(10)) assert.ok(Date.now() < deadline, `never ${holds}`);
+}
+
+function closing(t, client) {
+  t.after(() => (client.destroy ? client.isOpen && client.destroy() : client.disconnect()));
+  return client.on("error", () => {});
+}
+
+test("sockets", async (t) => {
+  const rig = await startRig(t);
+  const direct = closing(t, new IORedis(rig.ports[0], host, forIORedis.exactlyOnce({}, { timeout: 60_000 })));
+  const check = (name, body) =>
+    t.test(name, { timeout: 120_000 }, async (t) => {
+      const relay = await startRelay(t, rig.ports[0]);
+      await body(t, relay, { host, port: relay.port }, randomUUID());
+    });
+
+  /** Has a Cluster connect anew while its old socket waits for the reply to a command with that word. */
+  async function reconnectBehind(client, relay, word) {
+    relay.gate = (sent) => sent.includes(word) && sleep(300);
+    client.disconnect();
+    await client.connect();
+  }
+
+  await check("a Cluster's EXEC has the WATCH of a socket that is still draining", async (t, relay, address, key) => {
+    for (const watches of [1, 2]) {
+      const client = closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient)));
+      await client.set(key, 0);
+      if (watches === 2) await client.watch(key);
+      const [watched, slow] = [client.watch(key), client.strlen("slow")];
+      await reconnectBehind(client, relay, "slow");
+      await watched;
+      await direct.incrby(key, 100);
+      assert.equal(await client.multi().set(key, 1).exec(), null);
+      await slow;
+      assert.deepEqual(await client.multi().incr(`${key}:${watches}`).exec(), [[null, 1]]);
+    }
+  });
+
+  await check("a Cluster's writes keep their order across its sockets", async (t, relay, address, key) => {
+    const client = closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient)));
+    await client.ping();
+    const earlier = [client.call("REG.WAIT", "slow", 0, 1), client.set(key, "first")];
+    await reconnectBehind(client, relay, "slow");
+    await Promise.all([...earlier, client.set(key, "second")]);
+    assert.equal(await direct.get(key), "second");
+  });
+
+  await check("a long REG.WAIT ends with its socket", async (t, relay, address, key) => {
+    const client = closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient)));
+    await client.ping();
+    const waited = assert.rejects(client.call("REG.WAIT", key, 0, 3_600_000), /TRYAGAIN/);
+    await reconnectBehind(client, relay, "slow");
+    await waited;
+  });
+
+  await check("a duplicate of a Cluster's node has guards of its own", async (t, _, address, key) => {
+    const client = closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient)));
+    await client.watch(key);
+    await closing(t, client.nodes()[0].duplicate()).multi().incr(key).exec();
+    assert.equal(await client.multi().incr(key).exec(), null);
+  });
+
+  await check("a Cluster connects at its first try on a slow network", async (t, relay, address) => {
+    relay.gate = () => sleep(400);
+    await closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({ lazyConnect: true }, patient))).connect();
+  });
+
+  await check("a cluster client that starts in an outage leaves an address that stays silent", async (t, relay, address, key) => {
+    const other = await startRelay(t, rig.ports[1]);
+    const roots = [address, { host, port: other.port }];
+    relay.gate = other.gate = () => never;
+    const errors = [];
+    const clients = Array.from({ length: 8 }, () => closing(t, new IORedis.Cluster(roots, forIORedis.exactlyOnce({}, patient))));
+    clients.push(closing(t, createCluster(forNodeRedis.exactlyOnce({ rootNodes: roots.map((socket) => ({ socket })) }, patient))));
+    for (const client of clients) client.on("error", (error) => errors.push(error));
+    const connected = clients.at(-1).connect();
+    await sleep(2500);
+    other.gate = () => {};
+    await connected;
+    await Promise.all(clients.map((client) => client.incr(key)));
+    assert.deepEqual(errors, []);
+  });
+
+  await check("node-redis's own WatchError spends the guards", async (t, _, socket, key) => {
+    const client = await closing(t, createClient(forNodeRedis.exactlyOnce({ socket }, patient))).connect();
+    await client.watch(key);
+    await direct.incr(key);
+    await client.close();
+    await client.connect();
+    await assert.rejects(client.multi().incr(key).exec(), (error) => error instanceof WatchError && /reconnected/.test(error.message));
+    assert.deepEqual(await client.multi().incr(key).exec(), [2]);
+  });
+
+  await check("a WATCH that node-redis drops aborts no later transaction", async (t, relay, socket, key) => {
+    const client = await closing(t, createClient(forNodeRedis.exactlyOnce({ socket }, patient))).connect();
+    await client.sendCommand(["WATCH", key]);
+    relay.gate = (sent) => sent.includes("dropped") && never;
+    const dropped = assert.rejects(client.sendCommand(["WATCH", "dropped"]));
+    await until(() => relay.heard.includes("dropped"));
+    client.destroy();
+    await Promise.all([dropped, client.connect()]);
+    assert.deepEqual(await client.multi().incr(key).exec(), [1]);
+  });
+
+  /** Takes the majority from a subscriber's node until the subscriber has been told so. */
+  async function blind(client) {
+    await rig.cause("freeze 1");
+    await rig.cause("freeze 2");
+    assert.match(String(await next(client, "error")), /CLUSTERDOWN/);
+    await rig.cause("mend");
+  }
+  const subscriberAt = (t, address) => closing(t, new IORedis(forIORedis.exactlyOnce(address, { discover: false })));
+
+  await check("sharded subscriptions outlast slow replies and an outage", async (t, relay, address, key) => {
+    const [client, keys, told] = [subscriberAt(t, address), Array.from({ length: 20 }, (_, i) => `${key}:${i}`), new Set()];
+    client.on("smessage", (key, state) => state.endsWith("after") && told.add(key));
+    for (const key of keys) await client.ssubscribe(key);
+    relay.gate = (sent) => /subscribe/i.test(sent) && never;
+    await blind(client);
+    await next(client, "error");
+    relay.gate = () => {};
+    for (const key of keys) await direct.set(key, "after");
+    await until(() => told.size === keys.length);
+  });
+
+  await check("an open MULTI does not hide an outage from a subscriber, and stays whole", async (t, _, address, key) => {
+    const client = subscriberAt(t, address);
+    await client.subscribe(key);
+    await client.multi({ pipeline: false });
+    await blind(client);
+    assert.equal(await client.incr(key), "QUEUED");
+    await client.discard();
+  });
+
+  await check("a long REG.WAIT does not hide an outage from a subscriber", async (t, relay, address, key) => {
+    const client = subscriberAt(t, address);
+    await client.subscribe(key);
+    client.call("REG.WAIT", key, 0, 3_600_000).catch(() => {});
+    relay.gate = (sent) => /exists|subscribe/i.test(sent) && never;
+    assert.match(String(await next(client, "error")), /CLUSTERDOWN/);
+  });
+});
