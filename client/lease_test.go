@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -88,8 +89,16 @@ func TestAGrantThatCannotBeRenewedIsReleased(t *testing.T) {
 
 // heldByAnother is a node whose lease is held, and which answers the scripts of a line as it is told.
 func heldByAnother(scripts func(request) string) func(request) string {
-	return onlyFor("EVAL", scripts, onlyFor("REG.GET", inTurn(array(integer(5), bulk("other"))),
-		onSubscribe(func(r request) string { return subscribed(r.args[1], "5 other") })))
+	var ticket atomic.Value
+	ticket.Store("")
+	join := func(r request) string { ticket.Store(r.args[4]); return scripts(r) }
+	read := func(r request) string {
+		if r.args[1] == lineOf("k") {
+			return array(integer(5), bulk(".another"+ticket.Load().(string)))
+		}
+		return array(integer(5), bulk("other"))
+	}
+	return onlyFor("EVAL", join, onlyFor("REG.GET", read, onSubscribe(func(r request) string { return subscribed(r.args[1], "5 other") })))
 }
 
 func onlyFor(name string, script, rest func(request) string) func(request) string {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,12 +17,18 @@ import (
 const joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
 
+// returnToLine puts a ticket before all but those that have come back too.
+const returnToLine = `local line = redis.call('GET', KEYS[1]) or ''
+if #line >= 4096 * #ARGV[1] or line:find(ARGV[1]:sub(2), 1, true) then return end
+local at = line:find('[.!]') or #line + 1
+redis.call('SET', KEYS[1], line:sub(1, at - 1) .. ARGV[1] .. line:sub(at), 'EX', 86400)`
+
 const markTicket = `local line = redis.call('GET', KEYS[1]) or ''
-local at = line:find(ARGV[1], 1, true)
-if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end`
+local at = line:find(ARGV[1]:sub(2), 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 2) .. '!' .. line:sub(at), 'KEEPTTL') end`
 
 // leaveLine removes a ticket. A winner also removes those before it, as they missed their
-// turn, and all marks. Another may name a ticket, up to which all but the first go.
+// turn, and all marks. Another may name a ticket, up to which all but the first go, and the rest lose their extra time.
 const leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
 local from, to = line:find(ARGV[1]:sub(2), 1, true)
 if not from then return end
@@ -30,7 +37,7 @@ if ARGV[2] == 'won' then
   before, behind = '', behind:gsub('!', '.')
 elseif ARGV[2] ~= '' then
   local _, missed = before:find(ARGV[2], 9, true)
-  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+  before = (before:sub(1, 8) .. before:sub((missed or 8) + 1)):gsub('[#$%%&*+]', '.')
 end
 line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
@@ -40,6 +47,8 @@ type waiter struct {
 	lease, line string
 	// ticket is set once it has tried to join, and joinID if that is in doubt.
 	ticket, joinID string
+	// placed says that the ticket has been in the line, and that no write of it is in doubt.
+	placed bool
 	// parting is the last argument of leaveLine.
 	parting string
 }
@@ -54,7 +63,7 @@ func lineOf(key string) string {
 
 // Acquire is TryAcquire, but waits for as long as the lease is held. Callers of Acquire
 // are served in the order in which they came, whatever process they are in. One that lets
-// its turn go by is passed. TryAcquire does not stand in line.
+// its turn go by is passed, and then comes first. TryAcquire does not stand in line.
 //
 // Its errors are all ErrNotApplied, and leave nothing to settle: the client leaves the line,
 // and releases any grant that was under way.
@@ -93,7 +102,7 @@ func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) 
 	}
 	w.ticket = unmarked + rand.Text()[:ticketSize-1]
 	_, err = c.Eval(ctx, joinLine, w.line, []string{w.ticket}) // without a place, it asks whenever it can
-	w.joinID = idOf(err)
+	w.joinID, w.placed = idOf(err), err == nil
 	for {
 		if err := w.awaitVacancy(ctx); err != nil {
 			return nil, err
@@ -114,9 +123,21 @@ func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) 
 func (w *waiter) awaitVacancy(ctx context.Context) error {
 	value, err := w.client.Get(ctx, w.lease)
 	for err == nil && value.Exists() {
+		w.keepPlace(ctx)
 		value, err = w.client.Wait(ctx, w.lease, value.Version)
 	}
 	return err
+}
+
+// keepPlace puts the ticket back if a winner has removed it.
+func (w *waiter) keepPlace(ctx context.Context) {
+	if line, err := w.client.Get(ctx, w.line); !w.placed || err != nil || bytes.Contains(line.Data, []byte(w.ticket[1:])) {
+		return
+	}
+	w.ticket = comeBack(w.ticket)
+	_, err := w.client.Eval(ctx, returnToLine, w.line, []string{w.ticket})
+	w.joinID = idOf(err)
+	w.placed = w.joinID == ""
 }
 
 // awaitTurn reports whether to ask for the lease. It is false if somebody has had it meanwhile.

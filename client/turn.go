@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"math/bits"
+	"strings"
 	"time"
 )
 
@@ -10,6 +11,8 @@ const (
 	ticketSize = 8
 	// A ticket starts with one of these. Its waiter marks it as present just before it passes others.
 	unmarked, marked = ".", "!"
+	// One that was passed comes back with the next of these, and is left twice as much time with each.
+	returned = "#$%&*+"
 	// turnTime is how long a free lease is left to the first in line. A waiter with n before it
 	// waits about log2(n) turns, so a thousand dead waiters cost only a second.
 	turnTime = 100 * time.Millisecond
@@ -30,10 +33,25 @@ func ticketsBefore(line []byte, ticket string) []byte {
 
 func turnsFor(tickets int) time.Duration { return turnTime * time.Duration(bits.Len(uint(tickets))) }
 
+// comeBack returns the ticket of a waiter that has been passed once more.
+func comeBack(ticket string) string {
+	return string(returned[min(strings.IndexByte(returned, ticket[0])+1, len(returned)-1)]) + ticket[1:]
+}
+
+// extraTime is for those before the waiter that have come back. They are alive, and may be too far away for a turn.
+func (t *turn) extraTime() (extra time.Duration) {
+	for i := range len(returned) {
+		if bytes.IndexByte(t.before, returned[i]) >= 0 {
+			extra = 2 * turnTime << i
+		}
+	}
+	return extra
+}
+
 // due returns when to mark the ticket, and after that when to ask. Many waiters' time is
 // up at once, and the marks tell them which of them came first.
 func (t *turn) due() time.Duration {
-	missed := turnsFor(len(t.before) / ticketSize)
+	missed := turnsFor(len(t.before)/ticketSize) + t.extraTime()
 	if t.markedAt == 0 {
 		return missed - turnTime/2
 	}
@@ -50,11 +68,11 @@ func (t *turn) follow(before []byte) bool {
 	return true
 }
 
-// lastMissed returns the last ticket that has missed its turn after so long, but for the first, or "".
-// A waiter that gives up takes those along, or waiters with little time would never pass them.
+// lastMissed returns the last ticket that has missed its turn after so long, or "". A waiter that
+// gives up takes those along but for the first, and ends any extra time, or waiters with little time would never pass them.
 func (t *turn) lastMissed(waited time.Duration) string {
 	place := min(1<<min(waited/turnTime, 16), len(t.before)/ticketSize) - 1
-	if place < 1 || bytes.Contains(t.before, []byte(marked)) {
+	if waited < turnTime || bytes.Contains(t.before, []byte(marked)) {
 		return ""
 	}
 	return string(t.before[place*ticketSize:][:ticketSize])

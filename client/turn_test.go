@@ -23,6 +23,7 @@ func TestATurnComesAfterThoseBeforeAndThoseWhoArePresent(t *testing.T) {
 		{tickets(0, 1000), turnTime / 2, 10 * turnTime},
 		{tickets(0, 1), 5 * turnTime, 5*turnTime + turnTime/2},
 		{append(tickets(0, 4), "!present"...), turnTime, 4 * turnTime},
+		{[]byte("#once---%thrice-"), turnTime, (2 + 8) * turnTime},
 	} {
 		if got := (&turn{test.before, test.markedAt}).due(); got != test.want {
 			t.Errorf("%.40s, marked at %v: due at %v, want %v", test.before, test.markedAt, got, test.want)

@@ -1,6 +1,7 @@
 package regridredis
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,9 +18,13 @@ import (
 const (
 	joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
+	returnToLine = `local line = redis.call('GET', KEYS[1]) or ''
+if #line >= 4096 * #ARGV[1] or line:find(ARGV[1]:sub(2), 1, true) then return end
+local at = line:find('[.!]') or #line + 1
+redis.call('SET', KEYS[1], line:sub(1, at - 1) .. ARGV[1] .. line:sub(at), 'EX', 86400)`
 	markTicket = `local line = redis.call('GET', KEYS[1]) or ''
-local at = line:find(ARGV[1], 1, true)
-if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end`
+local at = line:find(ARGV[1]:sub(2), 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 2) .. '!' .. line:sub(at), 'KEEPTTL') end`
 	leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
 local from, to = line:find(ARGV[1]:sub(2), 1, true)
 if not from then return end
@@ -28,7 +33,7 @@ if ARGV[2] == 'won' then
   before, behind = '', behind:gsub('!', '.')
 elseif ARGV[2] ~= '' then
   local _, missed = before:find(ARGV[2], 9, true)
-  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+  before = (before:sub(1, 8) .. before:sub((missed or 8) + 1)):gsub('[#$%%&*+]', '.')
 end
 line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
@@ -55,6 +60,8 @@ type waiter struct {
 	ticket          string
 	lease           *Lease
 	joinID, grantID string
+	// placed says that the ticket has been in the line, and that no write of it is in doubt.
+	placed bool
 	// parting is the last argument of leaveLine.
 	parting string
 }
@@ -131,7 +138,7 @@ func (w *waiter) awaitGrant(ctx context.Context) error {
 		return err
 	}
 	for w.lease == nil {
-		if _, err := w.await(ctx, w.key, func(version int64) bool { return version == 0 }); err != nil {
+		if err := w.awaitVacancy(ctx); err != nil {
 			return err
 		}
 		if !w.awaitTurn(ctx) {
@@ -158,7 +165,31 @@ func (w *waiter) ask(ctx context.Context) (err error) {
 // join never fails: without a place, the waiter asks whenever it can.
 func (w *waiter) join(ctx context.Context) error {
 	w.ticket, w.parting = unmarked+rand.Text()[:ticketSize-1], ""
-	w.joinID, _ = UnknownID(w.Client.Eval(ctx, joinLine, []string{w.line}, w.ticket).Err())
+	err := w.Client.Eval(ctx, joinLine, []string{w.line}, w.ticket).Err()
+	w.joinID, _ = UnknownID(err)
+	w.placed = errors.Is(err, redis.Nil)
+	return nil
+}
+
+func (w *waiter) awaitVacancy(ctx context.Context) error {
+	var seen int64
+	var stopped error
+	_, err := w.await(ctx, w.key, func(version int64) bool {
+		if version != 0 && version != seen {
+			seen, stopped = version, w.shield(ctx, w.keepPlace)
+		}
+		return version == 0 || stopped != nil
+	})
+	return cmp.Or(stopped, err)
+}
+
+// keepPlace puts the ticket back if a winner has removed it. It never fails.
+func (w *waiter) keepPlace(ctx context.Context) error {
+	if line, err := w.Get(ctx, w.line); err == nil && w.placed && !strings.Contains(line.Value, w.ticket[1:]) {
+		w.ticket = comeBack(w.ticket)
+		w.joinID, _ = UnknownID(w.Client.Eval(ctx, returnToLine, []string{w.line}, w.ticket).Err())
+		w.placed = w.joinID == ""
+	}
 	return nil
 }
 

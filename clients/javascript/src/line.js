@@ -9,6 +9,8 @@ import { Lease, LeaseLost, tryAcquire } from "./leases.js";
 const TICKET_SIZE = 8;
 /** A ticket starts with one of these. Its waiter marks it as present just before it passes others. */
 const [UNMARKED, MARKED] = [".", "!"];
+/** One that was passed comes back with the next of these, and is left twice as much time with each. */
+const RETURNED = [..."#$%&*+"];
 /** How long a free lease is left to the first in line. */
 const TURN_MS = 100;
 /** A waiter polls, since REG.WAIT would hold up the client's other commands, renewals included. */
@@ -21,9 +23,13 @@ const LEAST_TIDYING_MS = 30_000;
 const MAX_LATE_GRANTS = 3;
 const JOIN = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`;
+const RETURN = `local line = redis.call('GET', KEYS[1]) or ''
+if #line >= 4096 * #ARGV[1] or line:find(ARGV[1]:sub(2), 1, true) then return end
+local at = line:find('[.!]') or #line + 1
+redis.call('SET', KEYS[1], line:sub(1, at - 1) .. ARGV[1] .. line:sub(at), 'EX', 86400)`;
 const MARK = `local line = redis.call('GET', KEYS[1]) or ''
-local at = line:find(ARGV[1], 1, true)
-if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end`;
+local at = line:find(ARGV[1]:sub(2), 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 2) .. '!' .. line:sub(at), 'KEEPTTL') end`;
 const LEAVE = `local line = redis.call('GET', KEYS[1]) or ''
 local from, to = line:find(ARGV[1]:sub(2), 1, true)
 if not from then return end
@@ -32,13 +38,16 @@ if ARGV[2] == 'won' then
   before, behind = '', behind:gsub('!', '.')
 elseif ARGV[2] ~= '' then
   local _, missed = before:find(ARGV[2], 9, true)
-  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+  before = (before:sub(1, 8) .. before:sub((missed or 8) + 1)):gsub('[#$%%&*+]', '.')
 end
 line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`;
 
 /** A waiter with n before it waits about log2(n) turns. @param {number} tickets */
 const turnsFor = (tickets) => TURN_MS * (32 - Math.clz32(tickets));
+
+/** For those before a waiter that have come back. They are alive, and may be too far away for a turn. @param {string} before */
+const extraTime = (before) => Math.max(0, ...RETURNED.map((sign, level) => (before.includes(sign) ? 2 * TURN_MS * 2 ** level : 0)));
 
 /** Tells whether an error is that of an outage. @param {unknown} error */
 const mayPass = (error) => ["UNKNOWN", ...REFUSED].includes(codeOf(messageOf(error)));
@@ -64,6 +73,8 @@ class Waiter {
   #joinId;
   /** @type {string | undefined} */
   #grantId;
+  /** The ticket has been in the line, and no write of it is in doubt. */
+  #placed = false;
   /** The last argument of LEAVE. */
   #parting = "";
   #send;
@@ -99,14 +110,30 @@ class Waiter {
     let lease = (await this.#readLine()) ? null : await this.#ask();
     if (lease) return lease;
     [this.#ticket, this.#parting] = [UNMARKED + randomBytes(6).toString("base64url").slice(1), ""];
-    await this.#changeLine(JOIN).catch((error) => (this.#joinId = unknownId(error))); // without a place, it asks whenever it can
+    this.#placed = true;
+    await this.#changeLine(JOIN).catch((error) => ([this.#joinId, this.#placed] = [unknownId(error), false])); // without a place, it asks whenever it can
     while (!lease) {
-      while (await this.#isHeld()) await this.#pause(POLL_MS);
+      await this.#awaitVacancy();
       if (await this.#awaitTurn()) lease = await this.#ask();
     }
     this.#parting = "won";
     await this.#leave().catch(() => {}); // or the next winner removes the ticket
     return lease;
+  }
+
+  async #awaitVacancy() {
+    for (let seen = 0, version; (version = await this.#readVersion()); seen = version) {
+      if (version !== seen) await this.#keepPlace();
+      await this.#pause(POLL_MS);
+    }
+  }
+
+  /** Puts the ticket back if a winner has removed it. */
+  async #keepPlace() {
+    if (!this.#placed || (await this.#readLine()).includes(this.#ticket.slice(1))) return;
+    this.#ticket = RETURNED[Math.min(RETURNED.indexOf(this.#ticket.charAt(0)) + 1, RETURNED.length - 1)] + this.#ticket.slice(1);
+    await this.#changeLine(RETURN).catch((error) => (this.#joinId = unknownId(error)));
+    this.#placed = !this.#joinId;
   }
 
   async #ask() {
@@ -124,7 +151,7 @@ class Waiter {
     let [before, markedAt] = [await this.#readBefore(), 0];
     // Many waiters' time is up at once, and the marks tell them which of them came first.
     const due = () => {
-      const missed = began + turnsFor(before.length / TICKET_SIZE);
+      const missed = began + turnsFor(before.length / TICKET_SIZE) + extraTime(before);
       return markedAt ? Math.max(missed, markedAt + TURN_MS / 2) + turnsFor(before.split(MARKED).length - 1) : missed - TURN_MS / 2;
     };
     while (before) {
@@ -133,7 +160,7 @@ class Waiter {
         throw error;
       });
       const [now, first] = [performance.now(), before.slice(1, TICKET_SIZE)];
-      const [held, tickets] = await Promise.all([this.#isHeld(), this.#readBefore()]);
+      const [held, tickets] = await Promise.all([this.#readVersion(), this.#readBefore()]);
       // Each winner removes the first ticket, so that shows a hold that was too short to see. Nobody else's coming or going counts.
       if (held || !tickets.startsWith(first, 1)) return false;
       before = tickets;
@@ -145,8 +172,9 @@ class Waiter {
     return true;
   }
 
-  async #isHeld() {
-    return Number((await this.#send(this.#key, ["REG.GET", this.#key]))[0]) !== 0;
+  /** It is 0 unless the lease is held. */
+  async #readVersion() {
+    return Number((await this.#send(this.#key, ["REG.GET", this.#key]))[0]);
   }
 
   /** A key near the limit has no room for a line, and a user may have no right to it. */
@@ -203,11 +231,11 @@ class Waiter {
 }
 
 /**
- * Gives the last ticket that has missed its turn after so long, but for the first, or "".
- * A waiter that gives up takes those along, or waiters with little time would never pass them.
+ * Gives the last ticket that has missed its turn after so long, or "".
+ * A waiter that gives up takes those along but for the first, and ends any extra time, or waiters with little time would never pass them.
  * @param {string} before @param {number} waited
  */
 function lastMissed(before, waited) {
   const place = Math.min(2 ** Math.floor(waited / TURN_MS), before.length / TICKET_SIZE) - 1;
-  return place < 1 || before.includes(MARKED) ? "" : before.slice(place * TICKET_SIZE, (place + 1) * TICKET_SIZE);
+  return waited < TURN_MS || before.includes(MARKED) ? "" : before.slice(place * TICKET_SIZE, (place + 1) * TICKET_SIZE);
 }

@@ -15,14 +15,19 @@ from ._leases import CLIENT_ERRORS, Hold, Send, Text, millis, try_acquire
 _TICKET_SIZE = 8
 # A ticket starts with one of these. Its waiter marks it as present just before it passes others.
 _UNMARKED, _MARKED = b".", b"!"
+_RETURNED = b"#$%&*+"  # one that was passed comes back with the next of these, and is left twice as much time with each
 _TURN = 0.1  # how long a free lease is left to the first in line
 _MAX_LATE_GRANTS = 3  # that a waiter gives back, during which it keeps the lease from others
 _LEAST_TIDYING = 30  # a waiter that fails cleans up through an outage for the lease's time, or for so long
 _JOIN = """local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
 redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)"""
+_RETURN = """local line = redis.call('GET', KEYS[1]) or ''
+if #line >= 4096 * #ARGV[1] or line:find(ARGV[1]:sub(2), 1, true) then return end
+local at = line:find('[.!]') or #line + 1
+redis.call('SET', KEYS[1], line:sub(1, at - 1) .. ARGV[1] .. line:sub(at), 'EX', 86400)"""
 _MARK = """local line = redis.call('GET', KEYS[1]) or ''
-local at = line:find(ARGV[1], 1, true)
-if at then redis.call('SET', KEYS[1], line:sub(1, at - 1) .. '!' .. line:sub(at + 1), 'KEEPTTL') end"""
+local at = line:find(ARGV[1]:sub(2), 1, true)
+if at then redis.call('SET', KEYS[1], line:sub(1, at - 2) .. '!' .. line:sub(at), 'KEEPTTL') end"""
 _LEAVE = """local line = redis.call('GET', KEYS[1]) or ''
 local from, to = line:find(ARGV[1]:sub(2), 1, true)
 if not from then return end
@@ -31,7 +36,7 @@ if ARGV[2] == 'won' then
   before, behind = '', behind:gsub('!', '.')
 elseif ARGV[2] ~= '' then
   local _, missed = before:find(ARGV[2], 9, true)
-  before = before:sub(1, 8) .. before:sub((missed or 8) + 1)
+  before = (before:sub(1, 8) .. before:sub((missed or 8) + 1)):gsub('[#$%%&*+]', '.')
 end
 line = before .. behind
 if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end"""
@@ -74,7 +79,8 @@ class _Turn:
     @property
     def due(self) -> float:
         """When to mark the ticket, and after that when to ask. Many waiters' time is up at once, and the marks tell who came first."""
-        missed = self._began + _turns_for(len(self._before) // _TICKET_SIZE)
+        extra = max((2 * _TURN * 2.0**level for level, sign in enumerate(_RETURNED) if sign in self._before), default=0)
+        missed = self._began + _turns_for(len(self._before) // _TICKET_SIZE) + extra
         if not self.marked_at:
             return missed - _TURN / 2
         return max(missed, self.marked_at + _TURN / 2) + _turns_for(self._before.count(_MARKED))
@@ -85,12 +91,13 @@ class _Turn:
         return before[1:_TICKET_SIZE] == first
 
     def last_missed(self) -> bytes:
-        """Return the last ticket that has missed its turn, but for the first.
+        """Return the last ticket that has missed its turn.
 
-        A waiter that gives up takes those along, or waiters with little time would never pass them.
+        A waiter that gives up takes those along but for the first, and ends any extra time, or waiters with little time would never pass them.
         """
-        place = min(1 << min(int((time.monotonic() - self._began) / _TURN), 16), len(self._before) // _TICKET_SIZE) - 1
-        return b"" if place < 1 or _MARKED in self._before else self._before[place * _TICKET_SIZE :][:_TICKET_SIZE]
+        turns = int((time.monotonic() - self._began) / _TURN)
+        place = min(1 << min(turns, 16), len(self._before) // _TICKET_SIZE) - 1
+        return b"" if turns < 1 or _MARKED in self._before else self._before[place * _TICKET_SIZE :][:_TICKET_SIZE]
 
 
 class Waiter:
@@ -107,6 +114,7 @@ class Waiter:
         self._hold: Hold | None = None
         self._join_id: str | None = None
         self._grant_id: str | None = None
+        self._placed = False  # the ticket has been in the line, and no write of it is in doubt
         self._parting = b""  # the last argument of _LEAVE
 
     async def take(self) -> Hold:
@@ -150,14 +158,26 @@ class Waiter:
         self._ticket, self._parting = _UNMARKED + secrets.token_urlsafe(6)[1:].encode(), b""
         try:
             await self._change_line(_JOIN)
+            self._placed = True
         except CLIENT_ERRORS as error:  # without a place, it asks whenever it can
+            self._join_id, self._placed = unknown_id(error), False
+
+    async def _come_back(self) -> None:
+        level = min(_RETURNED.find(self._ticket[0]) + 1, len(_RETURNED) - 1)
+        self._ticket = _RETURNED[level : level + 1] + self._ticket[1:]
+        try:
+            await self._change_line(_RETURN)
+        except CLIENT_ERRORS as error:
             self._join_id = unknown_id(error)
+            self._placed = not self._join_id
 
     async def _await_vacancy(self) -> None:
         version, _ = await self._means.send("REG.GET", self._key)
         while version != 0:
             if (left := self._deadline - time.monotonic()) <= 0:
                 raise TimeoutError(f"the lease {self._key!r} is held")
+            if self._placed and self._ticket[1:] not in await self._read_line():
+                await self._means.shield(self._come_back())
             version, _ = await self._means.send_apart("REG.WAIT", self._key, version, millis(min(left, 60)))
 
     async def _await_turn(self) -> bool:

@@ -1,8 +1,11 @@
 package suite
 
 import (
+	"os"
+	"regexp"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/regrid/regrid/client"
@@ -86,6 +89,27 @@ func lineHasMarks(s *scene) {
 	}
 }
 
+// In lineHasAReturner the first has been passed four times.
+func lineHasAReturner(s *scene) { s.passes("&far-off", 1+16) }
+
+// In passedWaiterReturns a rival wins twice, and removes the client's ticket each time.
+func passedWaiterReturns(s *scene) {
+	const handOver = `redis.call('DEL', KEYS[1]) redis.call('LEASE.ACQUIRE', KEYS[1], 'rival', 3600000)`
+	s.lineUp("")
+	answers := s.join(request{Hold: 1})
+	own := s.read(lineOf(s.key))[1:]
+	for _, sign := range []string{"#", "$"} {
+		_, err := s.direct.Set(s.Context(), lineOf(s.key), []byte("#earlier.behind-"))
+		must(s.T, err)
+		_, err = s.direct.Eval(s.Context(), handOver, s.key, nil)
+		must(s.T, err)
+		s.eventually("it is back before those who were never passed", func() bool { return s.read(lineOf(s.key)) == "#earlier"+sign+own+".behind-" })
+	}
+	_, err := s.direct.Delete(s.Context(), s.key)
+	must(s.T, err)
+	s.want(s.next(answers), "ok")
+}
+
 // In lineKeepsOrder only a waiter that has marked its ticket may pass another, which a busy machine may have held up.
 func lineKeepsOrder(s *scene) {
 	first, marks := s.lineUp(""), s.countMarks()
@@ -122,8 +146,12 @@ if line:sub(1, 8) == 'the dead' then redis.call('SET', KEYS[1], 'the dead' .. AR
 }
 
 // In hastyWaiters none has the time to pass all the dead.
-func hastyWaiters(s *scene) {
-	must(s.T, s.lineUp(strings.Repeat(ticket, 32)).Release(s.Context()))
+func hastyWaiters(s *scene) { s.hastyWaitersPass(strings.Repeat(ticket, 32)) }
+
+func deadReturner(s *scene) { s.hastyWaitersPass("+far-off") }
+
+func (s *scene) hastyWaitersPass(dead string) {
+	must(s.T, s.lineUp(dead).Release(s.Context()))
 	s.eventually("one gets the lease", func() bool {
 		return s.next(s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Wait: (5 * turn).Milliseconds(), Hold: 1}))[0].Error == ""
 	})
@@ -133,4 +161,23 @@ func waiterGivesUp(s *scene) {
 	s.lineUp(ticket)
 	s.want(s.next(s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Wait: (5 * turn).Milliseconds()})), "refused")
 	s.eventually("it has left the line", func() bool { return s.read(lineOf(s.key)) == ticket })
+}
+
+// The clients are installed apart, so each has its own copy.
+func TestEveryClientHasTheSameScriptsForTheLine(t *testing.T) {
+	script := regexp.MustCompile("(?s)(?:`|\"\"\")(local line = .*?)(?:`|\"\"\")")
+	var first []string
+	for _, path := range []string{"client/line.go", "clients/go/regridredis/line.go", "clients/javascript/src/line.js", "clients/python/regrid_redis/_line.py"} {
+		source, err := os.ReadFile("../../../" + path)
+		must(t, err)
+		scripts := script.FindAllStringSubmatch(string(source), -1)
+		if len(scripts) != 4 {
+			t.Fatalf("%s has %d scripts", path, len(scripts))
+		}
+		for i, match := range scripts {
+			if first = append(first, match[1]); match[1] != first[i] {
+				t.Errorf("%s differs in:\n%s", path, match[1])
+			}
+		}
+	}
 }
