@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "The p99 of commits on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
 
+      - alert: RegridDiskHung
+        expr: regrid_disk_wait_seconds > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has waited {{ $value | humanizeDuration }} for its disk, so its slots are a member short."
+
       - alert: RegridWrongClock
         expr: abs(regrid_clock_skew_seconds) > 0.5
         for: 5m

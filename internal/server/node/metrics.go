@@ -124,6 +124,7 @@ func (n *Node) collectDisk(out metrics) {
 	gauge(out, "disk_full", oneIf(n.data.disk.Full()), "1 while the disk refuses the data file more room.")
 	r := n.data.disk.report()
 	gauge(out, "disk_free_bytes", r.FreeBytes, "Space that the data file could still grow by.")
+	gauge(out, "disk_wait_seconds", r.CommitSeconds, "The time of the latest commit, or of a write that is still under way.")
 	gauge(out, "disk_old", oneIf(r.Old != "" || r.Doubt != ""), "1 while the data file is known to be out of date, or is in doubt.")
 	gauge(out, "disk_damaged_files", r.SetAside, "Damaged data files that were set aside.")
 	out <- n.commitSeconds
