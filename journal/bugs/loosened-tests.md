@@ -6,6 +6,7 @@
 |---|---|---|
 | Moves toward a hung disk | 64 and not 8 | failed, and led to [a real bug](hung-newcomer-holds-up-other-moves.md). It has its 8 again. |
 | `TestOwnersOutlastALongQueue` | A failover in which 40% of reads may fail | passed, with eight seeds. Both tests are kept. |
+| The simulator's last questions | A third try after `UNKNOWN` | passed 80,000 fresh seeds with two. The third is gone. The two seeds that had needed it were in two million, so it may show again. |
 | The search's world "a permit" | Gone | passed: 811,221 states in 15 s. It is kept. |
 | The audit of `regrid bench` | A key could starve while others were answered | has its own time limit again. The preload keeps the longer one, since it judges nothing. |
 | The fault run's operator | It accepted any disk in doubt | does so only where a fault can tear a write, or an earlier format is written. So a false doubt fails the run. |
@@ -20,6 +21,10 @@
 `TestAPlainCommandWaitsNoLongerThanTheDeadlineFromTheLastSuccess` has it, on both sides.
 
 **The simulator waits for a congestion's queue to drain** (256253f) before it demands results. Frames that are still two seconds from their goal are the fault going on, and the wait is within the same 15 s.
+
+**The simulator takes flipped bits back** (9ba09ef), but only as it counts a disk as sound in order to harm another. Without that, 80,000 fresh seeds passed, and one of 8,000 that were aimed at it did not (5002449).
+There a bit had been flipped in free space, and commits had since come up to it. At a power cut it lay just behind the last one, where it could have been an acknowledged commit. With another of the three disks wiped, the slot refused.
+That is right: two disks were damaged at once, and no node can know that one of them lost nothing. Until the next harm the bits stay, so their signs are played.
 
 **`regrid chaos` could fail a correct server** (by reading). It took a `split` of two nodes for mute and deaf. But one of them may pass a request to the other, which has it answered once the split ends, while
 the first is only mute. Such a split now counts as mute, and its end excuses what came before the next mute. `TestOverlappingCutsExcuseOnlyARoundThatWasPossible` has all sixteen pairs.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/engine/timing"
 )
 
 // This file ends a run: it asks a healed cluster about everything, and checks it.
@@ -35,15 +34,11 @@ func (w *world) readAll() {
 // insist demands the outcome of an operation from a whole cluster. The first try
 // at a node may still meet a link that is about to be reset, so the second goes to the same.
 func (w *world) insist(o *operation, resolve bool) history.Answer {
-	c, node, excused := &client{world: w}, pick(w.rng, w.running()...), false
+	c, node := &client{world: w}, pick(w.rng, w.running()...)
 	for range 2 {
 		c.connect(node)
 		a := c.send(o, resolve)
 		w.awaitAnswers()
-		if !excused && mayHaveBeenSentTwice(&a.record) {
-			a, excused = c.send(o, resolve), true // The link that the node has made for the second sending must now serve.
-			w.awaitAnswers()
-		}
 		if o.settled {
 			return a.record.Answer
 		}
@@ -51,12 +46,6 @@ func (w *world) insist(o *operation, resolve bool) history.Answer {
 	}
 	w.stuck(fmt.Errorf("%s gets no result for %+v", o.key.name, o.Command))
 	return history.Answer{}
-}
-
-// mayHaveBeenSentTwice reports whether UNKNOWN may be the owner's true answer: an id that has expired
-// cannot say what a first sending did. One that came because time ran out is not.
-func mayHaveBeenSentTwice(r *history.Op) bool {
-	return r.Outcome == history.Unknown && r.MayExpire && float64(r.Return-r.Call) < float64(timing.AnswerWithin)*(1-maxDrift)
 }
 
 func (w *world) awaitAnswers() {
