@@ -23,11 +23,12 @@ type link struct {
 	wire         *wire
 	openings     int
 	loginRefused bool
-	checked      bool  // whether the node is known to be of the right cluster
-	proven       bool  // whether this socket has done its work before
-	astray       bool  // whether the last address may be out of this client's reach
-	hedges       bool  // whether it leaves a silent node only for one that answers
-	relief       *link // a spare link that has answered, and takes over once this has broken
+	checked      bool      // whether the node is known to be of the right cluster
+	proven       bool      // whether this socket has done its work before
+	astray       bool      // whether the last address may be out of this client's reach
+	hedges       bool      // whether it leaves a silent node only for one that answers
+	hearUntil    time.Time // if set, it does so until then, with a patience that has no deadline
+	relief       *link     // a spare link that has answered, and takes over once this has broken
 }
 
 // refusedGreeting is a node's error to a command that sets a connection up.
@@ -69,7 +70,7 @@ func (l *link) open(addr string, check bool, p patience) error {
 		return err
 	}
 	began, dialling := time.Now(), p
-	if l.hedges {
+	if l.hedges || !l.hearUntil.IsZero() {
 		dialling.silence = max(p.silence, time.Duration(l.nodes.dialTime.Load())*3/2)
 	}
 	if l.wire, err = openWire(l.life, l.dial, addr, dialling); err != nil {

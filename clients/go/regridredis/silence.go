@@ -1,6 +1,7 @@
 package regridredis
 
 import (
+	"cmp"
 	"os"
 	"time"
 )
@@ -9,13 +10,14 @@ import (
 
 // await returns the next reply.
 func (l *link) await(hold time.Duration, p patience) (string, error) {
-	if !l.hedges {
+	if !l.hedges && l.hearUntil.IsZero() {
 		return l.wire.receive(hold, p)
 	}
 	held := time.Now().Add(hold)
 	if reply, err := l.wire.receive(min(hold, waitStep), p); !isSilence(err) {
 		return reply, err
 	}
+	p.deadline = cmp.Or(p.deadline, l.hearUntil)
 	other, witness := l.newSpare(), l.newSpare()
 	defer witness.drop()
 	for silences := 0; time.Now().Before(p.deadline); {

@@ -16,6 +16,7 @@ const (
 	probeAfter     = 750 * time.Millisecond
 	probePatience  = time.Second
 	leastPatience  = 500 * time.Millisecond // for a node that is tried at the end of the timeout
+	mostPatience   = 4 * time.Second        // for a node that is silent while no other answers, during which the caller is kept
 	keysPerCommand = 1000
 	nodesAsked     = 3 // for room for more keys
 )
@@ -32,6 +33,7 @@ type subscriber struct {
 
 	due      time.Time // when to probe, or to connect again
 	failures int
+	opening  int       // that of the link which has the subscriptions
 	servedAt time.Time // when silence last meant no change, or the caller was told otherwise
 }
 
@@ -40,6 +42,8 @@ func newSubscriber(l *link, timeout time.Duration) *subscriber {
 }
 
 func (s *subscriber) active() bool { return len(s.keys[""])+len(s.keys["s"]) > 0 }
+
+func (s *subscriber) connected() bool { return s.link.wire != nil && s.link.openings == s.opening }
 
 func (s *subscriber) timeLeft() time.Duration { return s.timeout - time.Since(s.servedAt) }
 
@@ -83,7 +87,7 @@ func (s *subscriber) run(c command) string {
 
 func (s *subscriber) unsubscribe(c command, family string) string {
 	held, counted, keys := s.keys[family], s.keys[strings.TrimPrefix(family, "p")], c[1:] // there are no patterns
-	if len(held) > 0 && s.link.wire != nil {
+	if len(held) > 0 && s.connected() {
 		if _, err := s.request(c[0], keys); err != nil {
 			s.fail(err)
 		}
@@ -147,7 +151,7 @@ func (s *subscriber) inProtocol(push string) string {
 func (s *subscriber) listen(span time.Duration) string {
 	var err error
 	switch {
-	case s.link.wire != nil:
+	case s.connected():
 		err = s.hear(span)
 	case time.Now().Before(s.due):
 		time.Sleep(span)
@@ -250,7 +254,7 @@ func (s *subscriber) subscribe(family string, keys, added []string) (refusal str
 }
 
 func (s *subscriber) connectAndSubscribe(family string, keys, added []string) (refusal string, err error) {
-	if s.link.wire == nil {
+	if !s.connected() {
 		if err := s.connect(); err != nil {
 			return "", err
 		}
@@ -273,10 +277,11 @@ func (s *subscriber) blame(refusal string) error {
 }
 
 func (s *subscriber) connect() error {
-	if err := s.link.ready(s.patience()); err != nil {
+	if err := s.hearingOut(s.link.ready); err != nil {
 		return err
 	}
-	if _, err := s.link.ask([]command{{"HELLO", "3"}}, s.patience()); err != nil {
+	s.opening = s.link.openings
+	if err := s.link.wire.send([]command{{"HELLO", "3"}}, s.patience()); err != nil { // Its reply goes with the next command's.
 		return err
 	}
 	s.due = time.Now().Add(probeAfter)
@@ -330,7 +335,7 @@ func (s *subscriber) keyToProbe() string {
 // subscribeAgain has the node give a key's state, or returns why not. Unlike EXISTS, this
 // needs no other right, but has the value sent.
 func (s *subscriber) subscribeAgain(key string) (refusal string, err error) {
-	name, until := "subscribe", s.patience().until(0)
+	name := "subscribe"
 	if !s.keys[""][key] {
 		name = "ssubscribe"
 	}
@@ -338,12 +343,12 @@ func (s *subscriber) subscribeAgain(key string) (refusal string, err error) {
 	if refusal, err = s.ask(command{name, key}); refusal != "" || err != nil {
 		return refusal, err
 	}
-	for !s.unseen[key].IsZero() {
+	for until := s.patience().until(0); !s.unseen[key].IsZero(); {
 		if time.Now().After(until) {
 			return "the node gave no state of a key", nil
 		}
 		owed := len(s.unseen)
-		replies, err := s.link.receive(1, 0, s.patience())
+		replies, err := s.receive()
 		if err != nil {
 			return "", err
 		}
@@ -368,7 +373,7 @@ func (s *subscriber) ask(c command) (refusal string, err error) {
 		return "", err
 	}
 	for {
-		replies, err := s.link.receive(1, 0, s.patience())
+		replies, err := s.receive()
 		if err != nil {
 			return "", err
 		}
@@ -381,4 +386,19 @@ func (s *subscriber) ask(c command) (refusal string, err error) {
 		}
 		s.note(replies[0])
 	}
+}
+
+func (s *subscriber) receive() (replies []string, err error) {
+	err = s.hearingOut(func(p patience) error {
+		replies, err = s.link.receive(1, 0, p)
+		return err
+	})
+	return replies, err
+}
+
+// hearingOut has the link leave a silent node only for one that answers, while there is time.
+func (s *subscriber) hearingOut(work func(patience) error) error {
+	s.link.hearUntil = time.Now().Add(min(s.timeLeft()-leastPatience, mostPatience))
+	defer func() { s.link.hearUntil = time.Time{} }()
+	return work(s.patience())
 }

@@ -31,6 +31,8 @@ export class Link {
   loginRefused = false;
   /** If set, a silent node is heard out until then, unless another answers. That tells a frozen node from a slow network. */
   deadline = 0;
+  /** The same, but it cuts no first patience short. */
+  hearUntil = 0;
   /** A spare link that has answered, and takes over once this has broken. @type {Link | undefined} */
   #relief;
   /** Where the wire leads. @type {string | undefined} */
@@ -60,6 +62,10 @@ export class Link {
     return this.#nodes.stale;
   }
 
+  get #end() {
+    return this.deadline || this.hearUntil;
+  }
+
   /** Leads the wire to the best node, and sets it up as the client set up its connection. @param {number} patience */
   async ready(patience, check = true) {
     await this.#greeting.vet();
@@ -76,7 +82,7 @@ export class Link {
     this.openings++;
     const [colon, began] = [address.lastIndexOf(":"), performance.now()];
     this.wire = new Wire(this.#dial(address.slice(0, colon).replace(/^\[|\]$/g, ""), Number(address.slice(colon + 1))));
-    await this.wire.connected(Math.max(patience, Math.min(1.5 * this.#nodes.dialTime, this.deadline - began)));
+    await this.wire.connected(Math.max(patience, Math.min(1.5 * this.#nodes.dialTime, this.#end - began)));
     this.#nodes.dialTime = performance.now() - began;
     await this.#greet(await this.#greeting.commands(), patience, check);
   }
@@ -107,7 +113,7 @@ export class Link {
     const replies = [];
     while (replies.length < count) {
       if (!this.wire) throw new Error("the connection was closed");
-      const reply = await (this.deadline ? this.#hearOut(this.wire, patience, hold) : this.wire.receive(patience));
+      const reply = await (this.#end ? this.#hearOut(this.wire, patience, hold) : this.wire.receive(patience));
       this.#astray = false;
       if (this.#greeting.login.length > 0 && errorOf(reply).startsWith("NOAUTH ")) throw new Error("the node has withdrawn the login");
       if (errorOf(reply).startsWith("ERR max number of clients")) throw new Error(errorOf(reply));
@@ -119,16 +125,16 @@ export class Link {
   /** @param {Wire} wire @param {number} patience @param {number} hold */
   async #hearOut(wire, patience, hold) {
     const held = performance.now() + hold;
-    const within = (/** @type {number} */ span) => Math.max(Math.min(span, this.deadline - performance.now()), 1);
+    const within = (/** @type {number} */ span) => Math.max(Math.min(span, this.#end - performance.now()), 1);
     /** @type {Link | undefined} */
     let other, witness;
     try {
-      for (let silences = 0, wait = Math.min(hold, BRIEF_HOLD); ; wait = 0) {
+      for (let silences = 0, wait = this.deadline ? within(patience + Math.min(hold, BRIEF_HOLD)) : patience; ; wait = within(patience)) {
         try {
-          return await wire.receive(within(patience + wait));
+          return await wire.receive(wait);
         } catch (error) {
           const address = this.#address;
-          if (!(error instanceof Silence) || !address || performance.now() + 1 >= this.deadline) throw error;
+          if (!(error instanceof Silence) || !address || performance.now() + 1 >= this.#end) throw error;
           if (performance.now() < held && (await (witness ??= this.#newSpare()).#vouches(address, within(patience)))) continue;
           if (silences === 0) this.#nodes.failed(address); // it gets its turn again, since only this socket may be dead
           if (await (other ??= this.#newSpare()).#answers(within(patience))) {

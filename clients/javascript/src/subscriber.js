@@ -15,6 +15,8 @@ const PROBE_AFTER = 750;
 const PATIENCE = 1000;
 /** For a node that is tried at the end of the timeout. */
 const LEAST_PATIENCE = 500;
+/** For a node that is silent while no other answers. A command may be waiting for its turn. */
+const MOST_PATIENCE = 4000;
 const KEYS_PER_COMMAND = 1000;
 /** For room for more keys. */
 const NODES_ASKED = 3;
@@ -36,6 +38,8 @@ export class Subscriber {
   /** When to probe. */
   #due = 0;
   #failures = 0;
+  /** The opening of the link that has the subscriptions. */
+  #opening = 0;
   /** When silence last meant no change, or the caller was told otherwise. */
   #servedAt = 0;
   /** Commands and listening take turns on the link. */
@@ -59,6 +63,10 @@ export class Subscriber {
 
   get active() {
     return this.#keys[""].size + this.#keys.s.size > 0;
+  }
+
+  get #connected() {
+    return this.#link.wire !== undefined && this.#link.openings === this.#opening;
   }
 
   get #timeLeft() {
@@ -125,7 +133,7 @@ export class Subscriber {
   async #unsubscribe(name, keys) {
     const family = this.#keys[name.replace("unsubscribe", "")];
     const [held, counted] = [family ?? new Set(), family ?? this.#keys[""]]; // there are no patterns
-    if (held.size > 0 && this.#link.wire) await this.#request(name, keys).catch((error) => this.#fail(error));
+    if (held.size > 0 && this.#connected) await this.#request(name, keys).catch((error) => this.#fail(error));
     this.#tellNews();
     if (keys.length + held.size === 0) this.#confirm(name, undefined, counted.size);
     for (const key of keys.length > 0 ? keys : [...held]) {
@@ -169,7 +177,7 @@ export class Subscriber {
   async #step() {
     if (this.#wanted || !this.active) return;
     try {
-      if (!this.#link.wire) await this.#connect();
+      if (!this.#connected) await this.#connect();
       else if ((!(await this.#hear()) || performance.now() >= this.#due) && !this.#wanted) await this.#probe();
     } catch (error) {
       const trouble = this.#fail(error);
@@ -232,7 +240,7 @@ export class Subscriber {
     let refusal = "";
     for (let asked = 1; ; asked++) {
       try {
-        if (!this.#link.wire) await this.#connect();
+        if (!this.#connected) await this.#connect();
         for (const key of added) this.#unseen.add(key);
         refusal = await this.#request(`${family}subscribe`, keys);
       } catch (error) {
@@ -249,8 +257,9 @@ export class Subscriber {
   }
 
   async #connect() {
-    await this.#link.ready(this.#patience);
-    await this.#link.ask([["HELLO", "3"]], this.#patience);
+    await this.#hearingOut(() => this.#link.ready(this.#patience));
+    this.#opening = this.#link.openings;
+    this.#link.send([["HELLO", "3"]]); // whose reply goes with the next command's
     this.#due = performance.now() + (this.#failures > 0 ? 0 : PROBE_AFTER);
     this.#unseen = new Set([...this.#keys[""], ...this.#keys.s]);
     for (const [family, held] of Object.entries(this.#keys)) {
@@ -269,13 +278,12 @@ export class Subscriber {
 
   /** Has the node give a key's state, or tells why not. Unlike EXISTS, this needs no other right, but has the value sent. @param {string} key */
   async #subscribeAgain(key) {
-    let until = performance.now() + this.#patience;
     this.#unseen.add(key);
     const refusal = await this.#ask([this.#keys[""].has(key) ? "subscribe" : "ssubscribe", key]);
-    while (!refusal && this.#unseen.has(key)) {
+    for (let until = performance.now() + this.#patience; !refusal && this.#unseen.has(key); ) {
       if (performance.now() > until) return "the node gave no state of a key";
       const owed = this.#unseen.size;
-      this.#note((await this.#link.receive(1, this.#patience))[0]);
+      this.#note(await this.#receive());
       if (this.#unseen.size < owed) until = performance.now() + this.#patience;
     }
     return refusal;
@@ -294,11 +302,25 @@ export class Subscriber {
   async #ask(command) {
     this.#link.send([command, ["PING"]]);
     for (let refusal = ""; ; ) {
-      const [reply] = await this.#link.receive(1, this.#patience);
+      const reply = await this.#receive();
       refusal ||= errorOf(reply);
       if (codeOf(refusal) === "NOAUTH") this.#link.drop(); // which the PING gets too
       if (!this.#link.wire || reply.toString("latin1", 0, 5) === "+PONG") return refusal;
       this.#note(reply);
+    }
+  }
+
+  async #receive() {
+    return (await this.#hearingOut(() => this.#link.receive(1, this.#patience)))[0];
+  }
+
+  /** Has the link leave a silent node only for one that answers, while there is time. @template T @param {() => Promise<T>} work */
+  async #hearingOut(work) {
+    this.#link.hearUntil = Math.max(performance.now() + Math.min(this.#timeLeft - LEAST_PATIENCE, MOST_PATIENCE), 0);
+    try {
+      return await work();
+    } finally {
+      this.#link.hearUntil = 0;
     }
   }
 }

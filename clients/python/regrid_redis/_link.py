@@ -56,6 +56,7 @@ class Link:
         self.wire, self._new_wire = new_wire(), new_wire
         # If set, a silent node is heard out until then, unless another answers. That tells a frozen node from a slow network.
         self.deadline = 0.0
+        self.hear_until = 0.0  # the same, but it cuts no first patience short
         self._relief: Link | None = None  # a spare link that has answered, and takes over once this has broken
         self.address: Address | None = None  # where the wire leads
         self.openings = 0
@@ -73,6 +74,10 @@ class Link:
         """Whether the list of nodes is due to be read."""
         return self._nodes.stale
 
+    @property
+    def _end(self) -> float:
+        return self.deadline or self.hear_until
+
     async def ready(self, patience: float, check: bool = True) -> None:
         """Lead the wire to the best node, and set it up as the client set up its connection."""
         await self._greeting.vet()
@@ -89,7 +94,7 @@ class Link:
         self.address, self._input, self._astray = address, Splitter(), not self._nodes.is_reachable(address)
         self.openings += 1
         began = time.monotonic()
-        await self.wire.open(address, max(patience, min(1.5 * self._nodes.dial_time, self.deadline - began)))
+        await self.wire.open(address, max(patience, min(1.5 * self._nodes.dial_time, self._end - began)))
         self._nodes.dial_time = time.monotonic() - began
         await self._greet(await self._greeting.commands(), patience, check)
 
@@ -120,7 +125,7 @@ class Link:
     async def receive(self, patience: float, hold: float = 0) -> bytes:
         """A healthy node may hold the reply back for hold seconds."""
         while not (reply := self._input.next()):
-            if not (data := await (self._hear_out(patience, hold) if self.deadline else self.wire.read(patience))):
+            if not (data := await (self._hear_out(patience, hold) if self._end else self.wire.read(patience))):
                 raise ConnectionError("the node closed the connection")
             self._input.held += data
             self._astray = False
@@ -132,14 +137,14 @@ class Link:
 
     async def _hear_out(self, patience: float, hold: float) -> bytes:
         def within(span: float) -> float:
-            return max(min(span, self.deadline - time.monotonic()), 0.001)
+            return max(min(span, self._end - time.monotonic()), 0.001)
 
         held, silences = time.monotonic() + hold, 0
         with contextlib.suppress(TimeoutError):
-            return await self.wire.read(within(patience + min(hold, _BRIEF_HOLD)))
+            return await self.wire.read(within(patience + min(hold, _BRIEF_HOLD)) if self.deadline else patience)
         other, witness = self._new_spare(), self._new_spare()
         try:
-            while self.address and time.monotonic() + 0.001 < self.deadline:
+            while self.address and time.monotonic() + 0.001 < self._end:
                 if time.monotonic() >= held or not await witness._vouches(self.address, within(patience)):
                     if silences == 0:  # it gets its turn again, since only this socket may be dead
                         self._nodes.failed(self.address)

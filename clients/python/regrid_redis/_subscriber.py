@@ -1,7 +1,8 @@
 """Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change."""
 
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from ._commands import name_of
 from ._errors import code_of, masked
@@ -13,6 +14,7 @@ from ._resp import Command, bulk, error_of, error_reply, words_of
 _PROBE_AFTER = 0.75
 _PATIENCE = 1.0
 _LEAST_PATIENCE = 0.5  # for a node that is tried at the end of the timeout
+_MOST_PATIENCE = 4.0  # for a node that is silent while no other answers, during which a caller that blocks is kept
 _KEYS_PER_COMMAND = 1000
 _NODES_ASKED = 3  # for room for more keys
 _CONFIRMATIONS = (b">3\r\n$9\r\nsubscribe\r\n", b">3\r\n$10\r\nssubscribe\r\n")
@@ -31,11 +33,16 @@ class Subscriber:
         self._told: dict[tuple[bytes, bytes], bytes] = {}
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
+        self._opening = 0  # that of the link which has the subscriptions
         self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
 
     @property
     def active(self) -> bool:
         return any(self._keys.values())
+
+    @property
+    def _connected(self) -> bool:
+        return self._link.address is not None and self._link.openings == self._opening
 
     @property
     def _time_left(self) -> float:
@@ -68,7 +75,7 @@ class Subscriber:
     async def _unsubscribe(self, name: bytes, keys: Command) -> bytes:
         family = name.removesuffix(b"unsubscribe")
         held = self._keys.get(family, {})  # there are no patterns
-        if held and self._link.address:
+        if held and self._connected:
             try:
                 await self._request(name, keys)
             except OSError as error:
@@ -110,7 +117,7 @@ class Subscriber:
             await self._link.wire.sleep(seconds)
             return b""
         try:
-            if not self._link.address:
+            if not self._connected:
                 await self._connect()
             else:
                 await self._hear(seconds)
@@ -162,7 +169,7 @@ class Subscriber:
         refusal, new = "", [key for key in keys if key not in self._keys[family]]
         for asked in range(1, _NODES_ASKED + 1):
             try:
-                if not self._link.address:
+                if not self._connected:
                     await self._connect()
                 self._unseen.update(dict.fromkeys(new))
                 refusal = await self._request(family + b"subscribe", keys)
@@ -183,8 +190,10 @@ class Subscriber:
         return refusal
 
     async def _connect(self) -> None:
-        await self._link.ready(self._patience)
-        await self._link.ask([[b"HELLO", b"3"]], self._patience)
+        with self._hearing_out():
+            await self._link.ready(self._patience)
+        self._opening = self._link.openings
+        await self._link.send([[b"HELLO", b"3"]], self._patience)  # whose reply goes with the next command's
         self._due = time.monotonic() + (0 if self._failures else _PROBE_AFTER)
         self._unseen = {key: None for held in self._keys.values() for key in held}
         for family, held in self._keys.items():
@@ -202,13 +211,14 @@ class Subscriber:
 
     async def _subscribe_again(self, key: bytes) -> str:
         """Have the node give a key's state, or return why not. Unlike EXISTS, this needs no other right, but has the value sent."""
-        self._unseen[key], until = None, time.monotonic() + self._patience
+        self._unseen[key] = None
         refusal = await self._ask([b"subscribe" if key in self._keys[b""] else b"ssubscribe", key])
+        until = time.monotonic() + self._patience
         while not refusal and key in self._unseen:
             if time.monotonic() > until:
                 return "the node gave no state of a key"
             owed = len(self._unseen)
-            self._note(await self._link.receive(self._patience))
+            self._note(await self._receive())
             if len(self._unseen) < owed:
                 until = time.monotonic() + self._patience
         return refusal
@@ -224,10 +234,23 @@ class Subscriber:
         """Return the command's error, if any. The PING marks the end of its replies."""
         await self._link.send([command, [b"PING"]], self._patience)
         refusal = ""
-        while (reply := await self._link.receive(self._patience)) != b"+PONG\r\n":
+        while (reply := await self._receive()) != b"+PONG\r\n":
             refusal = refusal or error_of(reply)
             if code_of(refusal) == "NOAUTH":  # which the PING gets too
                 self._link.drop()
                 break
             self._note(reply)
         return refusal
+
+    async def _receive(self) -> bytes:
+        with self._hearing_out():
+            return await self._link.receive(self._patience)
+
+    @contextmanager
+    def _hearing_out(self) -> Iterator[None]:
+        """Have the link leave a silent node only for one that answers, while there is time."""
+        self._link.hear_until = time.monotonic() + min(self._time_left - _LEAST_PATIENCE, _MOST_PATIENCE)
+        try:
+            yield
+        finally:
+            self._link.hear_until = 0

@@ -86,6 +86,7 @@ var cases = map[string]testCase{
 	"other-cluster":         {run: otherCluster},
 	"frozen-subscriber":     {run: frozenSubscriber, lacking: noSubscriptions},
 	"cut-off-subscriber":    {run: cutOffSubscriber, lacking: noSubscriptions},
+	"slow-states":           {run: slowStates, lacking: noSubscriptions},
 	"blind-subscriber":      {run: blindSubscriber, lacking: noSubscriptions},
 	"key-out-of-reach":      {run: keyOutOfReach, lacking: noSubscriptions},
 	"key-behind-a-busy-one": {run: keyBehindABusyOne, lacking: noSubscriptions},

@@ -100,6 +100,20 @@ func frozenWait(s *scene) {
 	s.awaitValue(answers, "new")
 }
 
+// In slowStates the subscriber must also subscribe anew, while every reply takes longer than a node's patience.
+func slowStates(s *scene) {
+	s.open(request{Timeout: enough.Milliseconds()})
+	answers, _ := s.subscribe(request{})
+	for _, p := range s.proxies {
+		p.Delay(1500 * time.Millisecond)
+	}
+	s.write("new")
+	s.awaitValue(answers, "new")
+	s.cutAll()
+	s.write("newer")
+	s.awaitValue(answers, "newer")
+}
+
 func blindSubscriber(s *scene) { s.goBlind(request{}) }
 func blindStream(s *scene)     { s.goBlind(request{Stream: true}) }
 
