@@ -208,7 +208,7 @@ class EachFault(unittest.TestCase):
             client = redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0], max_connections=1)
             async with regrid_redis.asyncio.exactly_once(client):
                 keys = [f"{self.key}{i}" for i in range(30)]
-                busy = asyncio.create_task(regrid_redis.asyncio.Registers(client).wait(keys[0], 0, 0.4))
+                busy = asyncio.create_task(client.execute_command("REG.WAIT", keys[0], 0, 400))
                 await asyncio.sleep(0.1)
                 pipeline = client.pipeline()
                 for key in keys:
