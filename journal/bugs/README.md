@@ -35,5 +35,4 @@ Testers judged these changed tests less strict than before, and they have not be
 | `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | Twice the limit on a real store, where it had five times on a disk without an end |
 | `lacksRoom` in the engine's tests | It excuses one more reply than it must. |
 | The exhaustive search's `Doubts` | It drops paths with a majority of bad disks. |
-| Two planted mistakes about change times | They take the doubt out too. The store's own tests catch each edit alone. |
 | The suite's driver for ioredis | Its fault cases no longer go through `pipeline()`. |

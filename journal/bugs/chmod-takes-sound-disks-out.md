@@ -6,6 +6,8 @@
 
 **Cause.** Any late change time was a sign, and a sign erases grants.
 
-**Fix.** Only a late *write* is a sign. Any other late change is a [doubt](overwritten-data-file-hides.md), with which all members go on.
+**First fix, undone.** Only a late *write* was a sign, and any other late change a [doubt](overwritten-data-file-hides.md). That let `cp -a` through, in four ways.
 
-**Tests.** `TestFilesWhoseModeWasChangedServeAfterAPowerCut`, `TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded`.
+**Fix.** A clean stop leaves [proof that the file is the latest](restored-in-place-everywhere.md). After a crash, `chown -R` cannot be told from a restore, and stays a sign.
+
+**Tests.** `TestFilesWhoseModeWasChangedServeAfterAPowerCut`, `TestOnlyTheLastCleanStopExcusesAChange`.

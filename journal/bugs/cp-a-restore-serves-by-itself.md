@@ -8,7 +8,4 @@
 
 **Fix.** It does not count a file that something else has surely changed. A doubt that the node may have caused itself still counts, as such a file did in release 4.
 
-**Left.** If *all* members of a slot are restored by `cp -a` over their files, and have rebooted, they serve the backup, with a warning in each log. Contents, inodes and times are then just those of a crash at the moment of the backup and a `chown -R`,
-which must serve. No disk has the later writes either way.
-
-**Test.** "one of two was touched" in `TestResumeTakesARiskOnlyIfToldTo`.
+That left [all members restored at once](restored-in-place-everywhere.md), whose fix has replaced this one, and has the tests.

@@ -1,11 +1,18 @@
-# After a failed write, a restore of any age is no sign
+# After a failed write, a restore of any age was no sign
 
-Made by [the fix for false signs after a failed write](failed-write-leaves-a-false-sign.md), and found by a tester (a model). **Open, and it loses a write; no fix has been tried.** It is in `test/known`. 80ced39 refuses in both forms.
+**Found by** a tester, which was a model, in [the fix for false signs after a failed write](failed-write-leaves-a-false-sign.md). 80ced39 did not have it.
 
-**How it shows.** One write of n1 gets `EIO`, and it exits. A backup from 13 s before is written over its data file with plain `cp`. It starts with only the doubt `Late`, and keeps its grants.
-If n2 has lost its file, the three serve the old value with no command. In the middle of an upgrade, a plain `resume` through a node of release 4 does the same with n2 merely down.
+**How it showed.** One write of n1 gets `EIO`, and it exits. A backup from 13 s before is written over its data file. It started with only a doubt, and kept its grants.
+If n2 had lost its file, the three served the old value with no command. In an upgrade, a plain `resume` through a node of release 4 did the same with n2 merely down. So did a first start that failed after a restore.
 
-**Cause.** `rewindPulse` sets the pulse's time to zero before the write that renews a lapsed lease, and only a successful sync ends that. So `stoppedWithinLease` holds for every run record, however old.
-The tester wrote a second script, for a first start that fails after the restore. By reading, a power cut or a kill during that write does the same.
+**Cause.** The pulse was set back to "never" before the write that renews a lapsed lease, and only a successful sync ended that. It then excused every run record, however old.
 
-**Left to try.** Let the rewound pulse name the lease that it excuses, since an older copy has another. And do not rewind it while a sign that this start has found is still unstored.
+**Fix.** Nothing sets the pulse back. That had been needed only because an idle node let its pulse pass the *stored* lease. To reveal a copy, it need only pass the lease under which the *last commit* was made.
+So an idle node renews its lease once more, touches the pulse, and leaves both. A copy that lacks a commit has an earlier lease than the pulse, and the node's own failed write leaves the pulse within the stored one. A start touches the pulse only once its own lease is durable.
+
+**What I decided against.** The tester proposed a rewound pulse that names the one lease that it excuses. That lease would have to be in the pulse's modification time, which `cp -a` brings back with a backup of the directory. Its access time is no place either, as a read can set it.
+
+**Cost.** One more block and sync each time that a node falls idle. A false sign, as at 80ced39, if a start fails after a clean stop and before the upgrade is finished, or if a commit takes over 2 s and the very next write fails.
+Sparing the latter would mean not touching the pulse on a disk that is so slow, which would then excuse any restore.
+
+**Tests.** `TestNoFailedWriteExcusesARestore`, of which only the first trigger failed before the fix: the second needed `cp -a`, and I saw it mended by the tester's script; `TestAWriteThatFailsAtAnyTimeAfterTheLastCommitIsNoSign`; `TestAnIdleFileComesToRest`.

@@ -6,7 +6,7 @@
 
 **Cause.** An idle node's pulse is past its lease. The write that renews the lease dates the file even if it fails, and then both are late, as after `dd`.
 
-**Fix.** The pulse is set to "never" before that write, and touched again after its sync. What is left is a [doubt](overwritten-data-file-hides.md). That takes no sync, as a journal stores the two times in order.
+**Fix.** The pulse stays within the stored lease, so what is left is a [doubt](overwritten-data-file-hides.md). The first fix set the pulse back before that write, which [excused any restore](failed-write-excuses-any-restore.md).
 
 The pulse also counts in a file of format 3, if the run record shows that the last run kept one. So a stalled write leaves no sign during an upgrade either, and the simulator plays that.
 

@@ -6,6 +6,6 @@
 
 **Cause.** That release took such a file for old. The new one had only a doubt, of which the old node knew nothing.
 
-**Fix.** It stays a sign until the file has format 5. So `chmod` costs a vote until the upgrade is finished, as it did before.
+**Fix.** It is [a sign in every format](restored-in-place-everywhere.md). So `chmod` costs a vote until the upgrade is finished, as it did before.
 
-**Test.** The case of format 3 in `TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded`.
+**Test.** "chmod in an upgrade" in `TestOnlyTheLastCleanStopExcusesAChange`.

@@ -14,6 +14,6 @@ to a takeover that assumes fewer bad disks than the promise allows: plain `resum
 - *Making every late change a doubt, and deleting the pulse.* That is 250 lines fewer. But `dd` over most of a slot's files would then be served, where it is refused today.
 - *Keeping doubted disks out of the permit that members give themselves.* That permit needs every node's answer, so waiting can bring nothing more, and it is safe for any minority of bad disks. One stalled write would also have needed an operator. That was [half wrong](cp-a-restore-serves-by-itself.md).
 
-**Cost.** A [mark](doubt-wedges-an-unfinished-upgrade.md) in the answer to a prepare. `cp -p` over all of a slot's files, which was a sign, is only a doubt: it cannot be told from `chmod`.
+**Cost.** A [mark](doubt-wedges-an-unfinished-upgrade.md) in the answer to a prepare.
 
 **Tests.** `TestTwoFilesThatAreOverwrittenJustAfterACrashLoseNothing`, the search's world "a doubt", `TestResumeCountsADiskInDoubtOnlyIfToldTo`, and four planted mistakes.

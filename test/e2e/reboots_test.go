@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -221,4 +222,28 @@ func TestFilesWhoseModeWasChangedServeAfterAPowerCut(t *testing.T) {
 	}
 	heal(t, grid)
 	expectPlanted(t, grid.Nodes[0])
+}
+
+func TestDirectoriesThatAreAllRestoredInPlaceWaitForTheOperator(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	expect(t, plain, grid.Nodes[0].Addr, "SET k old", "OK")
+	must(t, grid.Stop())
+	backups := map[*local.Node]string{}
+	for _, node := range grid.Nodes {
+		backups[node] = t.TempDir()
+		must(t, exec.Command("cp", "-a", node.Dir+"/.", backups[node]).Run())
+	}
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	heal(t, grid)
+	eventually(t, "a later write is saved", func() bool { return say(t, plain, grid.Nodes[0].Addr, "SET k acknowledged") == "OK" })
+	powerCut(t, grid)
+	for node, backup := range backups {
+		must(t, exec.Command("cp", "-a", backup+"/.", node.Dir).Run())
+	}
+	start(t, grid.Nodes...)
+	awaitProblem(t, grid, "is out of date")
+	expect(t, plain, grid.Nodes[0].Addr, "GET k", "ERR CLUSTERDOWN")
+	operate(t, grid, "resume", "--accept-data-loss")
+	eventually(t, "the backup serves", func() bool { return say(t, plain, grid.Nodes[0].Addr, "GET k") == "old" })
 }

@@ -37,6 +37,12 @@ func (w *world) loseTwoOfThreeCopies(quiet time.Duration, spoil func(*machine)) 
 	away.boot()
 }
 
+// diedWithinLease has the pulse show that the node never got beyond the lease of any copy.
+func (m *machine) diedWithinLease() {
+	m.pulse = fakedisk.Pulse{Clock: func() int64 { return 0 }}
+	_ = m.pulse.Touch()
+}
+
 func revert(m *machine) { m.file = m.backups[len(m.backups)-1].file.Clone() }
 
 func TestDamageToTheLastCommitOfTwoDisksLosesNothing(t *testing.T) {
@@ -113,11 +119,36 @@ func TestABlankSectorInTheLastCommitOfTwoDisksLosesNothing(t *testing.T) {
 func TestTwoFilesThatAreOverwrittenJustAfterACrashLoseNothing(t *testing.T) {
 	tellWith(t, 5, 1, automatic(engine.BareMajority), func(w *world) {
 		w.loseTwoOfThreeCopies(0, func(m *machine) {
-			m.pulse = fakedisk.Pulse{Clock: m.file.Clock}
-			_ = m.pulse.Rewind() // It died within the lease of the copy.
+			m.diedWithinLease()
 			w.runFor(2 * store.WriteLease)
 			m.file = m.backups[len(m.backups)-1].file.Overwritten()
 		})
+	})
+}
+
+// No disk has the last write, so the slot must wait for the operator.
+func TestFilesThatAreAllOverwrittenDoNotServe(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		for _, m := range w.machines {
+			m.backUp()
+			w.everImpaired[m.id] = true
+		}
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+		w.runFor(2 * store.WriteLease)
+		w.reboot()
+		whole := map[*machine]*fakedisk.File{}
+		for _, m := range w.machines {
+			whole[m], m.file = m.file, m.backups[len(m.backups)-1].file.Overwritten()
+		}
+		w.reboot(w.machines...)
+		w.runFor(3 * grace)
+		w.ask(w.machines[0].process, w.keys[0], read)
+		w.awaitAnswers()
+		w.reboot()
+		for _, m := range w.machines {
+			m.file = whole[m]
+		}
+		w.reboot(w.machines...)
 	})
 }
 
@@ -126,7 +157,7 @@ func TestDisksInDoubtServeOnceAllAreBack(t *testing.T) {
 		w.reboot()
 		w.runFor(2 * store.WriteLease)
 		for _, m := range w.machines {
-			m.file.Relabel()
+			m.file.Scratch()
 		}
 		w.reboot(w.machines...)
 		w.expectAfter(time.Second, history.OK)
@@ -143,7 +174,7 @@ func TestADoubtLastsWhileOneSlotHasNotCheckedTheDisk(t *testing.T) {
 			m.powerOff()
 		}
 		w.runFor(2 * store.WriteLease)
-		x.file.Relabel()
+		x.file.Scratch()
 		x.boot()
 		w.runFor(3 * time.Second)
 		if !x.process.seen[0].trusted || x.process.store.Doubt() == 0 {

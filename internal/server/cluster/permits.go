@@ -161,7 +161,7 @@ func sumUp(ctx context.Context, r *identity.Record, slots slotset.Set, answers m
 func (a *Agent) answerInspection(_ context.Context, slots slotset.Set) (answer inspection, err error) {
 	var own status.Report
 	a.node.Describe(&own)
-	answer.Revision, answer.Lacks = a.currentMap().Revision(), own.Disk.Old != "" && !own.Disk.Moved || own.Disk.Old == "" && own.Disk.Touched
+	answer.Revision, answer.Lacks = a.currentMap().Revision(), own.Disk.Old != "" && !own.Disk.Moved
 	for step := range slices.Chunk(slices.Collect(slots.All()), slotsInStep) {
 		ran := false
 		a.doGently(func(core *shard.Set) {

@@ -130,7 +130,7 @@ func (d *nodeDisk) report() status.Disk {
 	free, _ := d.Free() // a file system that cannot say has none to offer
 	r := status.Disk{
 		Full: d.Full(), Bytes: d.Stats().AllocatedBytes, FreeBytes: free,
-		Old: d.Old().String(), Moved: d.Old() == store.Copied, Doubt: d.Doubt().String(), Touched: d.Doubt() == store.Touched,
+		Old: d.Old().String(), Moved: d.Old() == store.Copied, Doubt: d.Doubt().String(),
 		SetAside: len(d.SetAside()),
 	}
 	d.mu.Lock()

@@ -21,6 +21,7 @@ const (
 	DataFile    = "data"
 	DamagedFile = "data.damaged"
 	PulseFile   = "pulse"
+	stopFile    = "stopped"
 	lockFile    = "lock"
 )
 
@@ -83,7 +84,7 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 	d.open = append(d.open, held)
 
-	opts := Options{Node: dir.Node, Pulse: &d.pulseFile}
+	opts := Options{Node: dir.Node, Pulse: &d.pulseFile, StopFile: d.stopFileID(os.O_RDONLY)}
 	if dir.Used {
 		opts.IfEmpty = Missing
 	}
@@ -194,6 +195,9 @@ func (d *Disk) Free() (int64, error) {
 func (d *Disk) Close() error {
 	var err error
 	if d.Store != nil {
+		if d.failed == nil {
+			err = d.noteStop()
+		}
 		if d.failed == nil && !d.changedLate() {
 			err = d.pulseFile.remove() // It has no late write to account for.
 		}

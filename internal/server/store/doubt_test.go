@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"syscall"
 	"testing"
 	"time"
 
@@ -63,21 +62,15 @@ func TestABrokenLastCommitOfFormat3LeavesADoubt(t *testing.T) {
 }
 
 func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
-	failWrite := func(m *machine) {
-		m.file.Fault = func() error { m.file.Scratch(); return syscall.ENOSPC }
-	}
 	for name, change := range map[string]func(*machine){
-		"chmod": func(m *machine) {
-			m.mustTend()
-			m.file.Relabel()
-		},
+		"chmod": func(m *machine) { m.file.Scratch() },
 		"a write that fails": func(m *machine) {
 			m.mustTend()
-			failWrite(m)
+			m.failWrites()
 			_ = m.commit(10, 9)
 		},
 		"starts that fail": func(m *machine) {
-			failWrite(m)
+			m.failWrites()
 			for range 3 {
 				_ = m.start()
 			}
@@ -85,18 +78,12 @@ func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
 	} {
 		for _, format := range []release.Version{release.V3, release.Current} {
 			m, pass := clockedMachineAt(t, format)
-			m.mustTend()
+			m.idle(pass)
 			pass(time.Hour)
 			change(m)
 			m.file.Fault = nil
-			if name == "chmod" && format < release.V5 {
-				if m.reboot(); m.Old() != store.Changed {
-					t.Errorf("an earlier release would count the file, whose sign is %q", m.Old())
-				}
-				continue
-			}
 			for _, next := range []func(){m.reboot, m.mustStart, m.reboot} {
-				if next(); m.Old() != 0 || m.Doubt() != map[bool]store.Doubt{true: store.Touched, false: store.Late}[name == "chmod"] {
+				if next(); m.Old() != 0 || m.Doubt() != store.Late {
 					t.Fatalf("%s, in format %d: the sign is %q, and the doubt %q", name, format, m.Old(), m.Doubt())
 				}
 			}

@@ -39,17 +39,17 @@ func (f osFile) fallocate(mode uint32, offset, length int64) error {
 	return f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, mode, offset, length) })
 }
 
-func (f osFile) Stat() (id FileID, _ FileTimes, err error) {
+func (f osFile) Stat() (id FileID, changed int64, err error) {
 	var stat unix.Statx_t
 	err = f.call("statx", func(fd int) error {
-		return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME|unix.STATX_MTIME, &stat)
+		return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &stat)
 	})
 	nanos := func(t unix.StatxTimestamp) int64 { return time.Unix(t.Sec, int64(t.Nsec)).UnixNano() }
 	id.Inode = stat.Ino
 	if stat.Mask&unix.STATX_BTIME != 0 {
 		id.Born = nanos(stat.Btime)
 	}
-	return id, FileTimes{Changed: nanos(stat.Ctime), Written: nanos(stat.Mtime)}, err
+	return id, nanos(stat.Ctime), err
 }
 
 // call repeats a system call that a signal cut short, as package os does.

@@ -20,10 +20,10 @@ func (f osFile) Secured(_, _ int64) bool { return false }
 
 func (f osFile) Release(_, _ int64) error { return errors.ErrUnsupported }
 
-func (f osFile) Stat() (FileID, FileTimes, error) {
+func (f osFile) Stat() (id FileID, changed int64, err error) {
 	var stat unix.Stat_t
-	err := unix.Fstat(int(f.Fd()), &stat)
-	return FileID{Inode: stat.Ino}, FileTimes{Changed: stat.Ctim.Nano(), Written: stat.Mtim.Nano()}, os.NewSyscallError("fstat", err)
+	err = unix.Fstat(int(f.Fd()), &stat)
+	return FileID{Inode: stat.Ino}, stat.Ctim.Nano(), os.NewSyscallError("fstat", err)
 }
 
 func inMemory(string) (bool, error) { return false, errors.ErrUnsupported }

@@ -36,6 +36,7 @@ const (
 	runRecordSize     = 24
 	runRecordRestSize = 40
 	runRecordLastSize = 32
+	stopFileAt        = runRecordSize + runRecordRestSize + runRecordLastSize
 	headerSize        = 88
 
 	// checkedFlag is set in the size of a fragment whose layout is checked.
@@ -116,6 +117,8 @@ type runRecord struct {
 	base, held uint64
 	// keepsPulse says that the record was read with that part, so that its run kept a pulse.
 	keepsPulse bool
+	// stopFile is set by a clean stop; see stop.go. It needs no seal, as damage can only make it match nothing.
+	stopFile FileID
 }
 
 func (s runRecord) encode(b []byte) {
@@ -123,8 +126,7 @@ func (s runRecord) encode(b []byte) {
 	le.PutUint64(b[8:], s.run)
 	seal(b[:runRecordSize], runRecordOffset)
 	rest := b[runRecordSize:][:runRecordRestSize]
-	le.PutUint64(rest, s.file.Inode)
-	le.PutUint64(rest[8:], uint64(s.file.Born))
+	s.file.encode(rest)
 	le.PutUint64(rest[16:], uint64(s.writesUntil))
 	le.PutUint64(rest[24:], uint64(s.sign)|uint64(s.doubt)<<8|uint64(s.heeded)<<16)
 	if s.seals {
@@ -136,7 +138,15 @@ func (s runRecord) encode(b []byte) {
 	le.PutUint64(last[8:], s.base)
 	le.PutUint64(last[16:], s.held)
 	seal(last, runRecordOffset+runRecordSize+runRecordRestSize)
+	s.stopFile.encode(b[stopFileAt:])
 }
+
+func (id FileID) encode(b []byte) {
+	le.PutUint64(b, id.Inode)
+	le.PutUint64(b[8:], uint64(id.Born))
+}
+
+func decodeFileID(b []byte) FileID { return FileID{Inode: le.Uint64(b), Born: int64(le.Uint64(b[8:]))} }
 
 func sealedOrBlank(record []byte, offset int64) bool {
 	return sealed(record, offset) || allBlank(record)
@@ -152,7 +162,7 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 	return runRecord{
 		incarnation: le.Uint64(b),
 		run:         le.Uint64(b[8:]),
-		file:        FileID{Inode: le.Uint64(rest), Born: int64(le.Uint64(rest[8:]))},
+		file:        decodeFileID(rest),
 		writesUntil: int64(le.Uint64(rest[16:])),
 		sign:        Sign(rest[24]),
 		doubt:       Doubt(rest[25]),
@@ -162,6 +172,7 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 		synced:      le.Uint64(last),
 		base:        le.Uint64(last[8:]),
 		held:        le.Uint64(last[16:]),
+		stopFile:    decodeFileID(b[stopFileAt:]),
 	}, true
 }
 

@@ -3,8 +3,6 @@ package store
 import (
 	"cmp"
 	"time"
-
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Sign is a reason to believe that a data file lacks commits that its node made.
@@ -19,7 +17,7 @@ const (
 	PeersKnowMore
 	// Copied means that the file is not the one that its run record was written to.
 	Copied
-	// Changed means that something wrote to the file after its node last did.
+	// Changed means that something changed the file after its node last did.
 	Changed
 	// Missing means that the file replaces one that had vanished.
 	Missing
@@ -44,25 +42,18 @@ type Doubt uint8
 
 // The values are stored.
 const (
-	// Touched means that something else changed the file while its node was stopped, as chmod or cp -p do.
-	Touched Doubt = iota + 1
 	// Unfinished means that a commit may have been torn by a power cut, or else damaged after it was acknowledged.
-	Unfinished
+	Unfinished Doubt = iota + 1
 	// Late means that it was changed late, which a write of its own that stalled or failed would explain.
 	Late
 )
 
 var doubtTexts = map[Doubt]string{
-	Touched:    "the data file may have been replaced while the node was stopped",
 	Late:       "the data file may have been changed while the node was stopped",
 	Unfinished: "the data file may have lost its last commit",
 }
 
 func (d Doubt) String() string { return doubtTexts[d] }
-
-// FileTimes are those of a file's last change of any kind, and of its last write, in Unix nanoseconds. A
-// program can set the second back, but not the first.
-type FileTimes struct{ Changed, Written int64 }
 
 // FileID tells a file from its copies. Born is zero if the file system keeps no birth times.
 type FileID struct {
@@ -74,8 +65,8 @@ type FileID struct {
 // It is renewed when half is left, so a busy node writes one more block a second.
 const WriteLease = 2 * time.Second
 
-// findSign looks at the file as it was found, before anything is written to it.
-func (s *Store) findSign(id FileID, times FileTimes) Sign {
+// findSign looks at the file as it was found, before anything is written to it. Late says that it was changed after its lease.
+func (s *Store) findSign(id FileID, late bool) Sign {
 	mark := s.marker.Read()
 	switch {
 	case s.runRecord.sign != 0 || s.resumed:
@@ -88,19 +79,15 @@ func (s *Store) findSign(id FileID, times FileTimes) Sign {
 		return 0
 	case s.runRecord.file != id:
 		return Copied
-	case times.Written > s.runRecord.writesUntil && !s.stoppedWithinLease():
+	case late && !s.stoppedWithinLease():
 		return Changed
-	case times.Changed > s.runRecord.writesUntil && !s.stoppedWithinLease() && s.label.version < uint32(release.V5):
-		return Changed // Earlier releases know no doubts, and would count the file.
 	}
 	return 0
 }
 
 // findDoubt does too.
-func (s *Store) findDoubt(times FileTimes) Doubt {
-	switch late := !s.resumed && s.runRecord.writesUntil != 0 && times.Changed > s.runRecord.writesUntil; {
-	case late && !s.stoppedWithinLease():
-		return Touched
+func (s *Store) findDoubt(late bool) Doubt {
+	switch {
 	case s.runRecord.doubt != 0 || s.resumed:
 		return s.runRecord.doubt
 	case s.unfinished:
@@ -120,8 +107,8 @@ func (s *Store) renewLease() error {
 }
 
 func (s *Store) changedLate() bool {
-	_, times, err := s.file.Stat()
-	return err == nil && times.Changed > s.runRecord.writesUntil
+	_, changed, err := s.file.Stat()
+	return err == nil && changed > s.runRecord.writesUntil
 }
 
 func (s *Store) leaseHolds() bool {
@@ -130,15 +117,13 @@ func (s *Store) leaseHolds() bool {
 }
 
 func (s *Store) writeRunRecord() error {
-	if err := s.rewindPulse(); err != nil {
-		return err
-	}
 	until := s.file.Now() + int64(WriteLease)
 	// After a step back of the clock, a power cut must not find the new lease beside an old change time.
 	if until < s.runRecord.writesUntil {
 		if err := s.file.Touch(); err != nil {
 			return s.fail(err)
 		}
+		s.committedUnder = min(s.committedUnder, until)
 	}
 	s.runRecord.writesUntil, s.runRecord.seals, s.runRecord.keepsPulse = until, true, true
 	if s.failed == nil { // Before that, the last commit may be only in a cache.
@@ -194,7 +179,7 @@ func (s *Store) tendRunRecord() error {
 	case s.changedLate():
 		// A write was slow, or something else has touched the file, as a relabelling does.
 		// Had it written an old copy there, the run record's last commit would reveal that.
-	case idle && (s.runRecord.synced != s.last || s.notes.unsaved()):
+	case idle && (s.runRecord.synced != s.last || s.notes.unsaved() || s.pulseNeedsLease()):
 	default:
 		return nil
 	}

@@ -20,21 +20,13 @@ type filePulse struct {
 func (p *filePulse) Changed() (at int64, exists bool) {
 	var stat unix.Stat_t
 	err := unix.Stat(p.path, &stat)
-	if stat.Mtim.Nano() == 0 {
-		return 0, err == nil
-	}
 	return stat.Ctim.Nano(), err == nil
 }
 
-func (p *filePulse) Touch() error { return p.setTimes(nil) }
-
-// Rewind needs no sync. A journal stores it no later than the data file's next change.
-func (p *filePulse) Rewind() error { return p.setTimes(make([]unix.Timeval, 2)) }
-
-func (p *filePulse) setTimes(times []unix.Timeval) error {
-	err := unix.Utimes(p.path, times)
-	if errors.Is(err, fs.ErrNotExist) && os.WriteFile(p.path, nil, 0o600) == nil {
-		err = unix.Utimes(p.path, times)
+func (p *filePulse) Touch() error {
+	err := unix.Utimes(p.path, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.WriteFile(p.path, nil, 0o600)
 	}
 	if err != nil { // Without a pulse, any late write is a sign.
 		return p.remove()

@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
@@ -14,16 +16,13 @@ type stallingPulse struct {
 	m *machine
 }
 
-func (p stallingPulse) Touch() error  { return p.after(p.Pulse.Touch) }
-func (p stallingPulse) Rewind() error { return p.after(p.Pulse.Rewind) }
-
-func (p stallingPulse) after(change func() error) error {
+func (p stallingPulse) Touch() error {
 	if fault := p.m.file.Fault; fault != nil {
 		if err := fault(); err != nil {
 			return err
 		}
 	}
-	return change()
+	return p.Pulse.Touch()
 }
 
 // Each change of a node's life in turn waits for a minute, and the machine goes down at each of the next.
@@ -129,6 +128,73 @@ func TestThePulseHidesNoCopyThatItsNodeOutlived(t *testing.T) {
 		m.reboot()
 		if m.Old() != store.Changed {
 			t.Errorf("%s: the sign is %q", name, m.Old())
+		}
+	}
+}
+
+// idle tends the store as a node does, until its pulse has come to rest.
+func (m *machine) idle(pass func(time.Duration)) {
+	for range 20 {
+		pass(store.WriteLease / 8)
+		if err := m.Tend(); err != nil {
+			m.t.Fatal(err)
+		}
+	}
+}
+
+func (m *machine) failWrites() {
+	m.file.Fault = func() error { m.file.Scratch(); return syscall.ENOSPC }
+}
+
+func TestNoFailedWriteExcusesARestore(t *testing.T) {
+	for _, format := range []release.Version{release.V4, release.Current} {
+		for _, failsBefore := range []bool{true, false} {
+			m, pass := clockedMachineAt(t, format)
+			backup := m.file.Clone()
+			m.mustCommit(1, 10, 9)
+			m.idle(pass)
+			pass(time.Hour)
+			if failsBefore {
+				m.failWrites()
+				_ = m.commit(10, 9)
+			}
+			if m.file, m.marker = backup.Overwritten(), new(fakedisk.Marker); !failsBefore {
+				m.failWrites()
+				_ = m.start()
+				m.file.Fault = nil
+			}
+			if m.reboot(); m.Old() != store.Changed {
+				t.Errorf("format %d, failing before the restore %t: the sign is %q", format, failsBefore, m.Old())
+			}
+		}
+	}
+}
+
+func TestAWriteThatFailsAtAnyTimeAfterTheLastCommitIsNoSign(t *testing.T) {
+	for tends := range 30 {
+		m, pass := clockedMachine(t)
+		for range tends {
+			pass(store.WriteLease / 8)
+			_ = m.Tend() // The start shows any harm.
+		}
+		pass(time.Hour)
+		m.failWrites()
+		_ = m.commit(10, 9)
+		m.file.Fault = nil
+		if m.reboot(); m.Old() != 0 {
+			t.Errorf("after %d tends: %q", tends, m.Old())
+		}
+	}
+}
+
+func TestAnIdleFileComesToRest(t *testing.T) {
+	for _, step := range []time.Duration{0, -time.Hour, time.Hour} {
+		m, pass := clockedMachine(t)
+		pass(step)
+		m.idle(pass)
+		written := m.Stats().WrittenBytes
+		if m.idle(pass); m.Stats().WrittenBytes != written {
+			t.Errorf("it is still written after the clock has stepped by %v", step)
 		}
 	}
 }

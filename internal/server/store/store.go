@@ -63,7 +63,8 @@ type File interface {
 	Free() (int64, error)
 	// Touch sets the time of the last change to the present, durably, which Sync need not do.
 	Touch() error
-	Stat() (FileID, FileTimes, error)
+	// Stat also returns the time of the last change, which no program can set back, in Unix nanoseconds.
+	Stat() (id FileID, changed int64, err error)
 	// Now reads the clock by which changes are dated, in Unix nanoseconds.
 	Now() int64
 }
@@ -76,6 +77,8 @@ type Options struct {
 	Marker Marker
 	// Pulse may be nil, and then a write that outlasts its lease can leave a false sign.
 	Pulse Pulse
+	// StopFile is that of a clean stop, if there is one. It must be gone before the first commit.
+	StopFile FileID
 	// IfEmpty is the sign that an empty file gets. It is zero only for a node
 	// that has never had data.
 	IfEmpty Sign
@@ -129,9 +132,9 @@ type Store struct {
 	failed    error
 	// unsynced says that something has been written since the last sync.
 	unsynced bool
-	// rewound says that the pulse waits for that sync.
-	rewound bool
-	begun   begun
+	// committedUnder is the end of the lease under which the last commit was made, or the run began.
+	committedUnder int64
+	begun          begun
 
 	full                  atomic.Bool
 	format, heeded, doubt atomic.Uint32
@@ -156,7 +159,7 @@ func Open(file File, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, times, err := file.Stat()
+	id, changed, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
@@ -174,8 +177,9 @@ func Open(file File, opts Options) (*Store, error) {
 		s.runRecord.sign = opts.IfEmpty
 	}
 	s.resumed = s.markerVouches()
-	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, times), s.findDoubt(times)
-	s.runRecord.file = id
+	late := s.runRecord.writesUntil != 0 && changed > s.runRecord.writesUntil && !s.provedLatest(opts.StopFile)
+	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, late), s.findDoubt(late)
+	s.runRecord.file, s.runRecord.stopFile = id, FileID{}
 	s.chooseRun(opts.Random)
 	if !s.resumed && s.runRecord.held == 0 {
 		s.runRecord.held = s.position()
@@ -195,13 +199,17 @@ func (s *Store) Load(load func(payload []byte) error) error {
 	if err := s.announceRun(); err != nil {
 		return err
 	}
-	if err := s.beat(); err != nil {
+	if err := s.makePulse(); err != nil {
 		return err
 	}
 	if err := s.eraseTorn(); err != nil {
 		return err
 	}
 	if err := s.recordRun(); err != nil {
+		return err
+	}
+	s.committedUnder = s.runRecord.writesUntil
+	if err := s.beat(); err != nil {
 		return err
 	}
 	s.failed, s.heads, s.badHeads = nil, nil, nil
@@ -292,7 +300,7 @@ func (s *Store) nextHeader(payload []byte, keepFrom uint64) header {
 
 // committed notes that a commit is durable.
 func (s *Store) committed(h *header) {
-	s.last, s.keptFrom = h.number, h.keepFrom
+	s.last, s.keptFrom, s.committedUnder = h.number, h.keepFrom, s.runRecord.writesUntil
 	s.marker.Advance(s.last)
 	s.notes.own.Store(s.position())
 	s.commits.Add(1)
@@ -362,10 +370,6 @@ func (s *Store) sync() error {
 	}
 	s.unsynced = false
 	s.space.synced()
-	if s.rewound {
-		s.rewound = false
-		return s.beat()
-	}
 	return nil
 }
 

@@ -222,7 +222,7 @@ var mistakes = []mistake{
 	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/empty_disks", in: explorer, edits: []edit{countEmpty}},
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
 	{name: "a permit although one other node is silent", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{
-		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(untouched)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(untouched)"},
+		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
@@ -234,7 +234,7 @@ var mistakes = []mistake{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
 	}},
 	{name: "a permit although nodes are silent", story: "TestFormerMembersDoNotFoundASlotAgain", edits: []edit{
-		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(untouched)", "c.most(untouched)"},
+		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit for any incarnation", story: "TestAPermitSaysNothingOfADiskThatIsPutBackLater", edits: anyIncarnation},
 	{name: "a permit for any incarnation, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: anyIncarnation},
@@ -252,13 +252,13 @@ var mistakes = []mistake{
 		{"store/old.go", "case s.runRecord.file != id:", "case false:"},
 	}},
 	{name: "a change time that is not compared", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
-		{"store/old.go", "case times.Written > s.runRecord.writesUntil && !s.stoppedWithinLease():", "case false:"},
-		{"store/old.go", "return Touched", "return 0"},
-		{"store/old.go", "return Late", "return 0"},
+		{"store/store.go", "&& changed > s.runRecord.writesUntil &&", "&& changed < 0 &&"},
 	}},
-	{name: "a pulse that excuses every late change", aim: "--scenes --faults=overwritten-disk,resume", edits: []edit{
+	{name: "a late change that is only a doubt", story: "TestFilesThatAreAllOverwritten", edits: []edit{
+		{"store/old.go", "case late && !s.stoppedWithinLease():", "case false:"},
+	}},
+	{name: "a pulse that excuses every late change", story: "TestFilesThatAreAllOverwritten", edits: []edit{
 		{"store/pulse.go", "exists && at <= s.runRecord.writesUntil &&", "exists && at >= 0 &&"},
-		{"store/old.go", "return Late", "return 0"},
 	}},
 	{name: "a lent id without a receipt", aim: "--faults=crash,link-reset", edits: []edit{
 		{"register/lent.go", "r.receipts.add(o.ID, 0, kept)", "_ = kept"},

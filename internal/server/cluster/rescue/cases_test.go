@@ -31,8 +31,6 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 	superseding.Namings = [][]quorum.Naming{{{5, 3, 2}, {}, {}}}
 	original := onceTrusted(2, three)
 	original.Grant = table.Ballot{Epoch: 2, Seq: 2}
-	touched := surveyOf(doubted(three))
-	touched.Answers[1] = Answer{Incarnation: 1, Holdings: touched.Answers[1].Holdings, Lacks: true}
 	alone := surveyOf(holdings{1: onceTrusted(2, ids{1})})
 	alone.Replicas = 3
 	for name, c := range map[string]struct {
@@ -49,8 +47,7 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 		"one of two may be torn, and the third is lost": {
 			surveyOf(doubted(three)), "resume[1 2] [1 2]", "-", "resume[1 2] [1 2]", Case{Remedy: ResumeInDoubt, Passes: true, InDoubt: ids{1}},
 		},
-		"one of two was touched, and the third is lost": {touched, "-", "-", "resume[1 2] [1 2]", Case{Remedy: ResumeInDoubt, InDoubt: ids{1}}},
-		"most copies show a loss":                       {damaged, "-", "-", "salvage[1 2 3] [1]", Case{Remedy: ResumeDamaged, Unfit: three}},
+		"most copies show a loss": {damaged, "-", "-", "salvage[1 2 3] [1]", Case{Remedy: ResumeDamaged, Unfit: three}},
 		"an original is back": {
 			surveyOf(holdings{1: original, 3: superseding}, 2), "-", "-", "-", Case{Remedy: Await, Silent: ids{2}, Unfit: ids{1}},
 		},

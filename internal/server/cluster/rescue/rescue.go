@@ -24,8 +24,7 @@ const (
 type Answer struct {
 	Incarnation uint64           `json:"incarnation"`
 	Holdings    []engine.Holding `json:"holdings"`
-	// Lacks says that the node's data file shows a loss, and not just that it is a copy, or that
-	// something other than the node has changed it.
+	// Lacks says that the node's data file shows a loss, and not just that it is a copy.
 	Lacks bool `json:"lacks,omitempty"`
 }
 
@@ -71,10 +70,9 @@ func (s Survey) Confirm() Plan {
 
 // confirms needs every node's answer. Of the members that chose a newer header, all but a silent one
 // may be old disks. A header from a smaller past comes with a map from then, which lacks nodes.
-// A doubt that the node may have caused itself is no obstacle, or a power cut could need an operator.
+// A doubt is no obstacle, or a power cut could need an operator.
 func (s Survey) confirms(c *copies) bool {
-	untouched := func(r replica) bool { return r.OnceTrusted && (!r.InDoubt || !r.lacks) }
-	return len(s.Silent) == 0 && c.most(untouched) && !s.small(c)
+	return len(s.Silent) == 0 && c.most(isOnceTrusted) && !s.small(c)
 }
 
 func (s Survey) small(c *copies) bool {

@@ -35,8 +35,6 @@ type Disk struct {
 	Moved bool `json:"moved,omitempty"`
 	// Doubt says why it may be out of date, though a sound file can show that too.
 	Doubt string `json:"doubt,omitempty"`
-	// Touched says that the node cannot have caused that itself.
-	Touched bool `json:"touched,omitempty"`
 	// SetAside counts the damaged data files in the directory.
 	SetAside int `json:"setAside,omitempty"`
 }

@@ -49,7 +49,7 @@ type File struct {
 	Lag int64
 
 	id          store.FileID
-	times       store.FileTimes
+	changed     int64
 	blocks      []block
 	lastWritten int64
 	// unflipped has what each block that Flip has made was before. Clones share it.
@@ -57,7 +57,7 @@ type File struct {
 	// unsynced and syncedLength lead back to what is surely on the disk.
 	unsynced     []undo
 	syncedLength int
-	syncedTimes  store.FileTimes
+	syncedChange int64
 }
 
 // FailAfter returns a Fault that lets n steps pass and fails all later ones.
@@ -109,26 +109,23 @@ func (f *File) Sync() error {
 	if err := f.fault(); err != nil {
 		return err
 	}
-	f.unsynced, f.syncedLength, f.syncedTimes = f.unsynced[:0], len(f.blocks), f.times
+	f.unsynced, f.syncedLength, f.syncedChange = f.unsynced[:0], len(f.blocks), f.changed
 	return nil
 }
 
-// Touch changes nothing but the times, and syncs.
+// Touch changes nothing but the change time, and syncs.
 func (f *File) Touch() error {
 	f.date()
 	return f.Sync()
 }
 
-// Relabel changes only the time of the last change, as chmod does.
-func (f *File) Relabel() { f.times.Changed, f.syncedTimes.Changed = f.clock(), f.clock() }
-
-// Scratch dates the file as a write does that then fails.
+// Scratch only dates the file, as chmod does, or a write that then fails.
 func (f *File) Scratch() {
 	f.date()
-	f.syncedTimes = f.times
+	f.syncedChange = f.changed
 }
 
-func (f *File) date() { f.times = store.FileTimes{Changed: f.clock(), Written: f.clock()} }
+func (f *File) date() { f.changed = f.clock() }
 
 // Size returns the length of the file.
 func (f *File) Size() (int64, error) { return int64(len(f.blocks)) * store.BlockSize, nil }
@@ -194,8 +191,8 @@ func (f *File) Free() (int64, error) {
 	return max(f.Capacity-f.Allocated(), 0), nil
 }
 
-// Stat returns the file's identity and its times.
-func (f *File) Stat() (store.FileID, store.FileTimes, error) { return f.id, f.times, nil }
+// Stat returns the file's identity and its change time.
+func (f *File) Stat() (store.FileID, int64, error) { return f.id, f.changed, nil }
 
 // Now reads Clock, less Lag.
 func (f *File) Now() int64 { return f.clock() - f.Lag }
@@ -210,7 +207,7 @@ func (f *File) clock() int64 {
 // Clone returns a sound and synced image of what reads would see. It is like a
 // snapshot of the volume: nothing tells it from the file as it was.
 func (f *File) Clone() *File {
-	return &File{Clock: f.Clock, id: f.id, times: f.times, syncedTimes: f.times, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks), unflipped: f.unflipped}
+	return &File{Clock: f.Clock, id: f.id, changed: f.changed, syncedChange: f.changed, blocks: slices.Clone(f.blocks), syncedLength: len(f.blocks), unflipped: f.unflipped}
 }
 
 // Copy is Clone into a new file, as by cp.
@@ -239,7 +236,7 @@ func (f *File) PowerLoss(rng *rand.Rand) {
 		length = f.syncedLength
 	}
 	f.blocks = append(f.blocks, make([]block, max(0, length-len(f.blocks)))...)[:length]
-	f.unsynced, f.syncedLength, f.times = nil, length, f.syncedTimes
+	f.unsynced, f.syncedLength, f.changed = nil, length, f.syncedChange
 }
 
 func tear(old, fresh block, lossRate float64, rng *rand.Rand) block {
@@ -348,12 +345,6 @@ func (p *Pulse) Changed() (at int64, exists bool) { return p.changed, p.exists }
 // Touch is durable at once.
 func (p *Pulse) Touch() error {
 	p.changed, p.exists = p.Clock(), true
-	return nil
-}
-
-// Rewind is too.
-func (p *Pulse) Rewind() error {
-	p.changed, p.exists = 0, true
 	return nil
 }
 

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/regrid/regrid/internal/dirsync"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// By its times, a file whose owner or mode has changed cannot be told from a copy that cp -a has written over it.
+// So a clean stop leaves proof: it makes an empty file, and names its inode and birth time in the run record. The next
+// run deletes it before any commit. No copy can bring those back, so a run record that still names the file is the last.
+
+// provedLatest reports whether no commit has been made since the run record was written.
+func (s *Store) provedLatest(stopFile FileID) bool {
+	return stopFile.Born != 0 && stopFile == s.runRecord.stopFile
+}
+
+func (d *Disk) stopPath() string { return filepath.Join(d.path, stopFile) }
+
+// stopFileID returns zero if the file cannot be opened, which costs only the proof.
+func (d *Disk) stopFileID(flags int) FileID {
+	file, err := os.OpenFile(d.stopPath(), flags, 0o600)
+	if err != nil {
+		return FileID{}
+	}
+	defer file.Close()
+	id, _, _ := osFile{file}.Stat()
+	return id
+}
+
+// noteStop makes the proof. Earlier releases would not delete it.
+func (d *Disk) noteStop() error {
+	if d.label.version < uint32(release.V5) {
+		return nil
+	}
+	d.runRecord.stopFile = d.stopFileID(os.O_CREATE | os.O_EXCL)
+	return d.syncRunRecord()
+}
+
+// Load does as Store.Load, and then ends the proof of a clean stop. A start that fails keeps it.
+func (d *Disk) Load(load func(payload []byte) error) error {
+	if err := d.Store.Load(load); err != nil {
+		return err
+	}
+	err := os.Remove(d.stopPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = dirsync.Sync(d.path)
+	}
+	if err != nil {
+		return d.fail(err)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package store_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/store"
+)
+
+func TestOnlyTheLastCleanStopExcusesAChange(t *testing.T) {
+	var stat unix.Statx_t
+	must(t, unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &stat))
+	if stat.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("the file system keeps no birth times")
+	}
+	for name, c := range map[string]struct {
+		format            release.Version
+		restored, crashed bool
+		want              store.Sign
+	}{
+		"chmod":                   {release.V5, false, false, 0},
+		"chmod in an upgrade":     {release.V4, false, false, store.Changed},
+		"a restore":               {release.V5, true, false, store.Changed},
+		"a restore after a crash": {release.V5, true, true, store.Changed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, backup := newDir(t), t.TempDir()
+			run := func() *store.Disk {
+				d, _ := openDisk(t, store.OpenDir, dir)
+				d.SetFormat(c.format)
+				must(t, d.Commit([]byte("a"), 1))
+				return d
+			}
+			must(t, run().Close())
+			must(t, exec.Command("cp", "-a", dir.Path+"/.", backup).Run())
+			time.Sleep(store.WriteLease + 100*time.Millisecond)
+			d := run()
+			if c.crashed {
+				d.Abandon()
+			}
+			must(t, d.Close())
+			time.Sleep(store.WriteLease + 100*time.Millisecond)
+			must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
+			if c.restored {
+				must(t, exec.Command("cp", "-a", backup+"/.", dir.Path).Run())
+			}
+			dir.MarkerDir = memoryDir(t)
+			unloaded, err := store.OpenDir(dir) // A start that fails changes nothing.
+			must(t, err)
+			must(t, unloaded.Close())
+			if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != c.want || c.want == 0 && d.Doubt() != 0 {
+				t.Errorf("the sign is %q, and the doubt %q", d.Old(), d.Doubt())
+			}
+		})
+	}
+}
