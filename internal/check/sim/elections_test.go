@@ -127,7 +127,7 @@ func TestOwnersOutlastALongQueue(t *testing.T) {
 }
 
 // The queue grows to hundreds of milliseconds, so that not all reads can be answered in time. With
-// timers that made no allowance for it, about half of them would fail.
+// timers that made no allowance for it, two in five would fail.
 func TestAFailoverOnAFullNetworkAnswersMostReads(t *testing.T) {
 	const slots, seeds = 20, 4
 	failed, all := 0, 0
@@ -145,7 +145,7 @@ func TestAFailoverOnAFullNetworkAnswersMostReads(t *testing.T) {
 			failed += len(slices.DeleteFunc(attempts, func(a *attempt) bool { return a.record.Outcome == history.OK }))
 		})
 	}
-	if 5*failed > 2*all {
+	if 3*failed > all {
 		t.Errorf("%d of %d reads failed", failed, all)
 	}
 }

@@ -197,7 +197,10 @@ func (m *machine) resetLinks() {
 func (m *machine) slowRoutes() {
 	for _, r := range m.routesWhere(func(r route) bool { return (r.from == m || r.to == m) && m.chance(0.6) }) {
 		m.net.lag[r] = m.between(5*time.Millisecond, 300*time.Millisecond)
-		m.later(func() { delete(m.net.lag, r) })
+		if m.net.lag[r]%3 == 0 { // A document then takes up to a second.
+			m.net.byteCost[r] = m.net.lag[r] / 1200
+		}
+		m.later(func() { delete(m.net.lag, r); delete(m.net.byteCost, r) })
 	}
 }
 

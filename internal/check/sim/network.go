@@ -9,8 +9,12 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link"
 )
 
-// longestQueue bounds the wait at the bottleneck.
-const longestQueue = 2 * time.Second
+const (
+	// longestQueue bounds the wait at the bottleneck.
+	longestQueue = 2 * time.Second
+	// trickleEvery is how often the receiver of a slow frame is told of its bytes.
+	trickleEvery = 20 * time.Millisecond
+)
 
 // end is one process's end of a link.
 type end struct {
@@ -47,6 +51,8 @@ type network struct {
 	cuts map[route]int
 	// lag is the extra delay of each route.
 	lag map[route]time.Duration
+	// byteCost is the time that each byte takes on the routes that are narrow.
+	byteCost map[route]time.Duration
 	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
 	// all routes share, and which is taken until busyUntil.
 	frameCost, busyUntil time.Duration
@@ -163,7 +169,23 @@ func (n *network) send(p *process, channel int, frame engine.Frame) {
 
 func (n *network) transmit(e *end, data packet) {
 	e.lastArrival = max(e.lastArrival, n.now+n.delay(e.owner, e.other.owner))
+	if len(n.byteCost) > 0 {
+		n.trickle(e, len(data.frame))
+	}
 	n.after(e.lastArrival-n.now, func() { n.arrive(e, data) })
+}
+
+// trickle makes a frame take its time on a narrow route, during which its bytes keep coming.
+func (n *network) trickle(e *end, size int) {
+	from, to, began := e.owner, e.other.owner, e.lastArrival
+	e.lastArrival += time.Duration(size) * n.byteCost[route{from.machine, to.machine}]
+	for at := began + trickleEvery; at < e.lastArrival; at += trickleEvery {
+		n.after(at-n.now, func() {
+			if !e.severed && !e.other.closed && !to.dead && !n.blocked(from, to) {
+				to.inputForEach(func(i int) { to.core.Arriving(i, from.id) })
+			}
+		})
+	}
 }
 
 func (n *network) arrive(e *end, data packet) {

@@ -204,7 +204,7 @@ type MemberReport struct {
 	OnlyBefore, OnlyAfter bool
 	// Spared is set if it lags only because it has just been left out of a large change.
 	Spared bool
-	// Slow is set if its disk is slow and the owner's is not. Ready says that it
+	// Slow is set if its disk or link is slow and the owner's is not. Ready says that it
 	// would be handed a slot now.
 	Slow, Ready bool
 }

@@ -85,7 +85,7 @@ func (n *Node) onEvent(e *paxos.Event) {
 	switch e.Kind {
 	case paxos.Advanced:
 		n.executor.Handle(e)
-	case paxos.Busy, paxos.Lagging, paxos.PageDue, paxos.CatchUpEnded:
+	case paxos.Busy, paxos.Lagging, paxos.PageDue, paxos.PagesSent, paxos.CatchUpEnded:
 		n.repair.Handle(e)
 	case paxos.Vacated, paxos.Followed, paxos.CampaignAdvanced, paxos.CampaignFailed:
 		if e.Reason == paxos.Disowned {

@@ -88,6 +88,7 @@ func New(cfg Config) *Node {
 	n.dater = dating.New(n.paxos, n.links.Outbox, n.links.Jams, n.disk, limits)
 	n.elections = elect.New(n.links, clock, limits, random, placement)
 	n.repair = repair.New(n.links, clock, limits)
+	n.repair.Wanted = n.elections.Wanted
 	n.balancer = rebalance.New(rebalance.Parts{
 		Node: n.paxos, Links: n.links, Elections: n.elections, Repair: n.repair, Clock: clock, Limits: limits, Placement: placement,
 	})
@@ -174,7 +175,7 @@ func (n *Node) tick() {
 	n.tickDisk()
 	n.tickNotes()
 	n.tickNeighbours()
-	n.links.Tick()
+	n.tickLinks()
 	n.dispatch()
 	n.elections.Tick()
 	n.dispatch()
@@ -188,6 +189,21 @@ func (n *Node) tick() {
 	n.dater.Tick()
 	if n.paxos.Tables.Compact() { // No register is open after the executor's tick, so bytes may move.
 		n.clock.TickBy(n.clock.Awake + timing.BusyTick)
+	}
+}
+
+// tickLinks has a node give up its slots when its links clog. It could not hand them over, since answers take too long.
+func (n *Node) tickLinks() {
+	own := &n.links.Health.Own
+	wasClogged := own.Clogged
+	n.links.Tick()
+	if wasClogged || !own.Clogged {
+		return
+	}
+	for _, s := range n.paxos.Known() {
+		if l := s.Leader(); l != nil {
+			l.StepDown()
+		}
 	}
 }
 
@@ -249,6 +265,10 @@ func (n *Node) PeerDown(id NodeID) {
 	n.links.Down(id)
 	n.dispatch()
 }
+
+// Arriving reports that bytes have come from a peer since the last frame that Receive was given. Call it at
+// least in each batch for which TickDue holds.
+func (n *Node) Arriving(id NodeID) { n.links.Arriving(id) }
 
 // SetJams names the peers whose links cannot take what they have been sent, until it is
 // called again. Large operations wait for them, so that the rest is not stuck behind.

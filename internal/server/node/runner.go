@@ -74,6 +74,11 @@ func (r *runner) take() {
 func (r *runner) step(now time.Time, out *results) {
 	r.core.SetJams(r.shard, r.port.Jams())
 	r.port.Deliver(r.core)
+	if r.core.TickDue(r.shard) {
+		for id := range r.port.Arriving {
+			r.core.Arriving(r.shard, id)
+		}
+	}
 	r.submit(now.Sub(r.started))
 	ready, notices := r.core.Flush(r.shard)
 

@@ -201,6 +201,7 @@ func (l *Leader) onWants(f *follower, m *msg.Wants) {
 		l.emit(PageDue, f.peer, 0)
 	} else {
 		l.sweep(f)
+		l.emit(PagesSent, f.peer, 0)
 	}
 }
 

@@ -18,6 +18,10 @@ import (
 // adoptionSeq is the seq at which a new owner holds what it has found.
 const adoptionSeq = 1
 
+// mostFetchers bounds a node's campaigns that await registers at a time. Nothing says how large those are,
+// and all else on their links waits behind them.
+const mostFetchers = 2
+
 type merge struct {
 	ranges []table.Range
 	differ delta.Marks
@@ -100,15 +104,45 @@ func (c *candidate) mergePage() {
 	}
 	keys, views := collate(c.electors, end)
 	c.todo, c.fetching = c.todo.After(end), map[string]*quorum.Peer{}
+	var lacking []string
 	for _, key := range keys {
 		if !c.resolve([]byte(key), views[key]) {
 			c.fail(Interrupted)
 			return
 		}
+		if c.fetching[key] != nil {
+			lacking = append(lacking, key)
+		}
 	}
-	if len(c.fetching) == 0 {
+	if len(lacking) == 0 {
 		c.mergeNext()
+	} else {
+		c.fetchAll(lacking)
 	}
+}
+
+// fetchAll asks for the registers that a page has shown to be missing here, unless too many campaigns do so.
+func (c *candidate) fetchAll(keys []string) {
+	n := c.slot.node
+	n.fetchers = slices.DeleteFunc(n.fetchers, func(f *candidate) bool { return f == c || f.slot.candidate != f || len(f.fetching) == 0 })
+	if holder := c.fetching[keys[0]]; len(n.fetchers) >= mostFetchers && c.header.Votes(holder) {
+		c.leaveTo(holder)
+		return
+	}
+	n.fetchers = append(n.fetchers, c)
+	for _, key := range keys {
+		c.fetch(key)
+	}
+}
+
+// Fetches reports whether the slot's campaign awaits a register from a peer of which something holds.
+func (s *Slot) Fetches(from func(*quorum.Peer) bool) bool {
+	for _, holder := range s.candidate.fetching {
+		if from(holder) {
+			return true
+		}
+	}
+	return false
 }
 
 // collate gives each listed key one entry for each elector. Where an elector has
@@ -135,7 +169,7 @@ func collate(electors []elector, end table.Position) (keys []string, views map[s
 	return keys, views
 }
 
-// resolve makes the register's latest state the one held here, or asks for it. That is the
+// resolve makes the register's latest state the one held here, or notes who has it. That is the
 // state with the highest ballot, as in Paxos: if any was chosen, it is that one or one derived
 // from it.
 func (c *candidate) resolve(key []byte, view []delta.Entry) bool {
@@ -156,7 +190,6 @@ func (c *candidate) resolve(key []byte, view []delta.Entry) bool {
 		return c.adopt(tombstone(key))
 	default:
 		c.fetching[string(key)] = c.electors[latest].peer
-		c.fetch(string(key))
 	}
 	return true
 }
@@ -231,7 +264,11 @@ func (c *candidate) giveWay(holder *quorum.Peer) bool {
 		return false
 	}
 	s.copying.gaveWay = true
-	c.abandon(holder)
-	s.vacate(holder, c.epoch, Resigned)
+	c.leaveTo(holder)
 	return true
+}
+
+func (c *candidate) leaveTo(holder *quorum.Peer) {
+	c.abandon(holder)
+	c.slot.vacate(holder, c.epoch, Resigned)
 }

@@ -77,6 +77,8 @@ type Node struct {
 	received receivedBatch
 	// unacked are the slots whose owners are owed an Accepted.
 	unacked []*Slot
+	// fetchers are the campaigns that await a register, and some that have done so.
+	fetchers []*candidate
 }
 
 // NewNode returns a node with no slots. Self has the node's own incarnation.
@@ -244,12 +246,13 @@ func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	}
 }
 
-// PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated.
+// PeerSuspected stops campaigns waiting for a peer, and reports its slots as vacated. One that
+// awaits a register goes on, since that may be the very frame that takes so long.
 func (n *Node) PeerSuspected(p *quorum.Peer) {
 	for s := range n.walk {
-		if s.candidate != nil {
-			s.candidate.loseElector(p)
-		} else if s.owner == p {
+		if c := s.candidate; c != nil && len(c.fetching) == 0 {
+			c.loseElector(p)
+		} else if c == nil && s.owner == p {
 			s.emit(Event{Kind: Vacated, Reason: OwnerSilent, Former: p.ID})
 		}
 	}

@@ -102,6 +102,8 @@ const (
 	Lagging
 	// PageDue says that Peer's catch-up goes on with Leader.Offer.
 	PageDue
+	// PagesSent says that Peer has been sent what it wanted of the last page, and a sweep.
+	PagesSent
 	// CatchUpEnded says that Peer is current, or no member any more.
 	CatchUpEnded
 )

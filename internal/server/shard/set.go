@@ -203,6 +203,12 @@ func (s *Set) Receive(channel int, from engine.NodeID, frame []byte) error {
 	return s.engines[channel].Receive(from, frame)
 }
 
+// TickDue is engine.Node.TickDue for one shard. One that has no slots yet has no timers.
+func (s *Set) TickDue(shard int) bool { return shard < s.InUse() && s.engines[shard].TickDue() }
+
+// Arriving is engine.Node.Arriving for one shard. The bytes may be of any channel.
+func (s *Set) Arriving(shard int, id engine.NodeID) { s.engines[shard].Arriving(id) }
+
 // SetJams is engine.Node.SetJams for one shard.
 func (s *Set) SetJams(shard int, ids []engine.NodeID) { s.engines[shard].SetJams(ids) }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 const (
@@ -39,6 +40,9 @@ type link struct {
 
 	// undelivered is the bytes that await Deliver, and backlog those that await the kernel.
 	undelivered, backlog atomic.Int64
+	// reads counts the times that bytes have come. Each port has in told the count that its shard knows of.
+	reads atomic.Uint64
+	told  [shard.Most]uint64
 	// behind is set while a write has left something over.
 	behind atomic.Bool
 
@@ -100,6 +104,7 @@ func (l *link) Begin(w *poll.Worker) { l.worker = w }
 // Received notes any byte as a sign of life, so that a huge frame is not silence.
 func (l *link) Received(data []byte) {
 	l.silence.heard.Store(true)
+	l.reads.Add(1)
 	l.transport.receivedBytes.Add(uint64(len(data)))
 	l.input.append(data)
 }

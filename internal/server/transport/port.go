@@ -128,6 +128,7 @@ func (p *Port) Deliver(h Handler) {
 }
 
 func (p *Port) deliver(l *link, r *read, h Handler) {
+	l.told[p.shard] = l.reads.Load()
 	_, err := cutFrames(r.frames.bytes, func(f framed) error {
 		if shard.Reader(f.channel) != p.shard || l.rejected.Load() {
 			return nil
@@ -146,6 +147,19 @@ func (p *Port) deliver(l *link, r *read, h Handler) {
 	spareReads.Put(r)
 	if before := l.undelivered.Add(-size) + size; before >= maxUndelivered {
 		l.transport.config.Poller.Schedule(l.socket) // to read again
+	}
+}
+
+// Arriving yields the peers from which bytes have come since the last that were delivered or yielded:
+// the start of a frame, or frames for other shards. This shard's own may wait long behind either.
+func (p *Port) Arriving(yield func(engine.NodeID) bool) {
+	for id, l := range p.announced {
+		if reads := l.reads.Load(); reads != l.told[p.shard] {
+			l.told[p.shard] = reads
+			if !yield(id) {
+				return
+			}
+		}
 	}
 }
 

@@ -250,6 +250,21 @@ func TestEachPortGetsItsOwnChannelsInItsOwnTime(t *testing.T) {
 	}
 }
 
+// A shard's own heartbeats may wait behind the frames of another.
+func TestAPortIsToldOfBytesThatAreNotForIt(t *testing.T) {
+	a, b := newPair(t, nil)
+	connect(t, a, b)
+	other := b.Transport.Port(1)
+	other.Take()
+	other.Deliver(&listener{})
+	a.Send(2, []byte("for the first"))
+	until(t, func() bool { return len(b.received) == 1 }, a, b)
+	first, second, again := slices.Collect(b.Arriving), slices.Collect(other.Arriving), slices.Collect(other.Arriving)
+	if len(first) != 0 || !slices.Equal(second, []engine.NodeID{1}) || len(again) != 0 {
+		t.Errorf("the first port is told of %v, and the second of %v and then %v", first, second, again)
+	}
+}
+
 func TestAPortCanKeepBehindAnother(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)

@@ -23,6 +23,8 @@ type Effect struct {
 	// delivered when the rule is lifted, if the connection still stands.
 	Cut   bool
 	Delay time.Duration
+	// ByteTime is how long each byte takes on each connection.
+	ByteTime time.Duration
 }
 
 // Rule gives the effect on each direction between two hosts.
@@ -45,7 +47,8 @@ type flow struct {
 }
 
 const (
-	chunkSize = 64 << 10
+	// A narrow link passes smaller chunks.
+	chunkSize, narrowChunk = 64 << 10, 4 << 10
 	// maxChunks bounds the bytes in flight; beyond it, the sender feels pressure.
 	maxChunks = 1024
 	// cutPoll is how often a cut flow looks at the rules.
@@ -102,7 +105,7 @@ func (n *Network) effect(f *flow) (sum Effect) {
 	defer n.mu.RUnlock()
 	for _, rule := range n.rules {
 		effect := (*rule)(f.from, f.to)
-		sum = Effect{Cut: sum.Cut || effect.Cut, Delay: sum.Delay + effect.Delay}
+		sum = Effect{Cut: sum.Cut || effect.Cut, Delay: sum.Delay + effect.Delay, ByteTime: max(sum.ByteTime, effect.ByteTime)}
 	}
 	return sum
 }
@@ -159,11 +162,17 @@ func (n *Network) collect(f *flow, chunks chan<- chunk) {
 	defer close(chunks)
 	buf := make([]byte, chunkSize)
 	for {
-		size, err := f.source.Read(buf)
+		room := buf
+		if n.effect(f).ByteTime > 0 {
+			room = buf[:narrowChunk]
+		}
+		size, err := f.source.Read(room)
 		if err != nil {
 			return
 		}
-		chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(n.effect(f).Delay)}
+		effect := n.effect(f)
+		time.Sleep(time.Duration(size) * effect.ByteTime)
+		chunks <- chunk{bytes.Clone(buf[:size]), time.Now().Add(effect.Delay)}
 	}
 }
 

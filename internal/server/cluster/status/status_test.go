@@ -197,5 +197,5 @@ func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
 		tally.Add(&r)
 	}
 	s.Reports[1], s.Reports[2] = tally.Report(nil), NewTally(m, 2).Report(nil)
-	expect(t, s, true, "Given no slots while the disk is slow: n2.")
+	expect(t, s, true, "Given no slots while the disk or a link is slow: n2.")
 }

@@ -98,6 +98,9 @@ func (e *Elections) campaign(s *paxos.Slot) {
 	resigned := v.resigned
 	v.resigned = 0
 	switch {
+	case s.Campaigning() && s.Fetches(func(p *quorum.Peer) bool { return e.links.Pacer.Answered(p) < v.advancedAt+timing.GiveUpAfter }):
+		// The register may be on its way. It would be thrown away, and the next campaign would ask again.
+		e.campaignAt(s, e.clock.Awake+timing.IdleTick)
 	case s.Campaigning():
 		s.GiveUp()
 	case resigned != 0 && h.Votes(e.links.Self()):

@@ -46,6 +46,8 @@ type vacancy struct {
 
 	// The first in rank may campaign at turnsBegin, and this node at retryAt.
 	since, turnsBegin, retryAt time.Duration
+	// advancedAt is when this node's campaign last began a step.
+	advancedAt time.Duration
 	// wantedUntil is set while requests await an owner.
 	wantedUntil time.Duration
 	// graceEnds is when missing members are no longer waited for, or zero.
@@ -111,6 +113,7 @@ func (e *Elections) Handle(event *paxos.Event) {
 	case paxos.Serving:
 		*v = vacancy{listed: v.listed, running: v.running}
 	case paxos.CampaignAdvanced:
+		v.advancedAt = e.clock.Awake
 		e.campaignAt(s, e.giveUpAt())
 	case paxos.Needed:
 		if s.Vacant() && !slices.Contains(v.strangers, event.Peer) {
@@ -244,6 +247,9 @@ func (e *Elections) Want(s *paxos.Slot) {
 	}
 	v.wantedUntil = now + e.links.Pacer.Slowed(wantLasts)
 }
+
+// Wanted reports whether Want has just been called for a slot.
+func (e *Elections) Wanted(s *paxos.Slot) bool { return e.clock.Awake < e.of(s).wantedUntil }
 
 // Retry starts a slot's waits afresh.
 func (e *Elections) Retry(s *paxos.Slot) {

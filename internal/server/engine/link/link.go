@@ -153,9 +153,9 @@ func (s *Set) Befriend(h *quorum.Header) {
 }
 
 // MayGiveTo reports whether the peer should be given a slot that this node could keep. A takeover
-// waits twice for the new owner's disk, so a slow one would hold up the slot's clients.
+// waits twice for the new owner's disk and links, so a slow one would hold up the slot's clients.
 func (s *Set) MayGiveTo(p *quorum.Peer) bool {
-	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Health.Slower(p)
+	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Health.Slower(p) && !s.Pacer.Backlogged(p)
 }
 
 // HasRoom reports whether the peer's link should be given a large request now.
@@ -180,6 +180,7 @@ func (s *Set) Tick() {
 		s.tickPeer(p)
 	}
 	s.Pacer.JudgeDistance(neighbours)
+	s.Health.Own.Narrow, s.Health.Own.Clogged = s.Liveness.Narrow(), s.Liveness.Clogged(neighbours)
 	s.Health.Survey(neighbours)
 	s.Time.Count(neighbours)
 	s.Liveness.EndTick()

@@ -22,6 +22,13 @@ func (s *Set) Receive(from quorum.NodeID, data []byte) (frame.Inbound, error) {
 	return s.unpack(p, data)
 }
 
+// Arriving reports bytes on a direct link, after its last frame.
+func (s *Set) Arriving(from quorum.NodeID) {
+	if p := s.directPeer(from); p != nil {
+		s.Liveness.Arriving(p)
+	}
+}
+
 // OpenPacket handles the next relayed packet of the frame that has just been dealt with, and
 // returns its messages, if any.
 func (s *Set) OpenPacket() (in frame.Inbound, found bool) {

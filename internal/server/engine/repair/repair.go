@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/limit"
 	"github.com/regrid/regrid/internal/server/engine/link"
@@ -34,13 +33,15 @@ type job struct {
 	// dueAt is when a job that rests or is spared is queued, and when one that runs is begun again.
 	dueAt time.Duration
 	timed bool
-	// urgent says that the slot's majority needs the member. Such a job does not take turns.
-	urgent bool
+	// askedAt is when one that runs last sent something that must be answered.
+	askedAt  time.Duration
+	priority priority
 	// noRoom says that the member has refused it for lack of room. Its pages are then no sign of
 	// progress, or a takeover could wait for good where another would find a member with room.
 	noRoom bool
-	// charged is what its last page takes of the peer's window.
-	charged int
+	// charged is what its last page takes of the peer's window, since offeredAt.
+	charged   int
+	offeredAt time.Duration
 	// excusedUntil is set if the member is behind only because it was spared.
 	excusedUntil time.Duration
 }
@@ -58,17 +59,11 @@ const (
 	paused
 )
 
-// window is the catch-ups of one peer. Its queues may hold jobs that have moved on.
-type window struct {
-	peer           *quorum.Peer
-	queued, paused fifo.Queue[*job]
-	// running counts the jobs that run or are paused, and charged their bytes.
-	running, charged int
-	listed           bool
-}
-
 // Scheduler has the catch-ups of the slots that a node owns.
 type Scheduler struct {
+	// Wanted reports whether a request awaits the end of a takeover.
+	Wanted func(*paxos.Slot) bool
+
 	links  *link.Set
 	clock  *timing.Clock
 	limits *limit.Limits
@@ -86,7 +81,8 @@ type Scheduler struct {
 
 // New returns a scheduler with nothing to do.
 func New(links *link.Set, clock *timing.Clock, limits *limit.Limits) *Scheduler {
-	return &Scheduler{links: links, clock: clock, limits: limits}
+	never := func(*paxos.Slot) bool { return false }
+	return &Scheduler{Wanted: never, links: links, clock: clock, limits: limits}
 }
 
 // Handle acts on an event of a tenure.
@@ -102,7 +98,7 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 	case paxos.Elected:
 		for _, m := range e.Slot.Header().Members {
 			if m.Peer != r.links.Self() && m.Present() {
-				r.start(r.jobFor(l, m.Peer), true)
+				r.start(r.jobFor(l, m.Peer), urgent)
 			} else if m.Peer != r.links.Self() && m.Peer.Alive {
 				r.queue(r.jobFor(l, m.Peer))
 			}
@@ -113,7 +109,14 @@ func (r *Scheduler) Handle(e *paxos.Event) {
 		r.lagging(l, e.Peer, e.Reason)
 	case paxos.PageDue:
 		r.pageDue(r.find(l, e.Peer))
+	case paxos.PagesSent:
+		if j := r.find(l, e.Peer); j != nil {
+			j.askedAt = r.clock.Awake
+		}
 	case paxos.CatchUpEnded:
+		if j := r.find(l, e.Peer); j != nil {
+			r.pageAnswered(j)
+		}
 		r.endJobs(e.Slot.ID(), func(j *job) bool { return j.peer == e.Peer })
 	}
 }
@@ -138,6 +141,7 @@ func (r *Scheduler) lagging(l *paxos.Leader, p *quorum.Peer, why paxos.Reason) {
 
 // PeerLost ends a peer's catch-ups. Any member that was spared may be needed in its place.
 func (r *Scheduler) PeerLost(p *quorum.Peer) {
+	r.windows.At(p.Index).widened = 0
 	for jobs := range r.jobs.Values {
 		if len(*jobs) == 0 {
 			continue
@@ -192,8 +196,8 @@ func (r *Scheduler) become(j *job, next state) *window {
 	if next.underWay() {
 		w.running++
 	}
-	w.peer, w.charged = j.peer, w.charged-j.charged
-	j.state, j.charged = next, 0
+	r.abandonPage(j, w)
+	w.peer, j.state = j.peer, next
 	if (next == queued || next == paused) && !w.listed {
 		w.listed, r.waiting = true, append(r.waiting, w)
 	}
@@ -215,13 +219,19 @@ func (r *Scheduler) rest(j *job, as state, wait time.Duration) {
 	}
 }
 
-func (r *Scheduler) start(j *job, urgent bool) {
+// await is for a job that is about to ask its member something.
+func (r *Scheduler) await(j *job) {
+	r.rest(j, running, timing.GiveUpAfter)
+	j.askedAt = r.clock.Awake
+}
+
+func (r *Scheduler) start(j *job, p priority) {
 	if j.leader.Ended() || !j.leader.Slot().Header().Has(j.peer) {
 		return // The event that ends the job is on its way.
 	}
-	r.rest(j, running, timing.GiveUpAfter)
-	j.urgent = urgent
-	j.leader.CatchUp(j.peer, !urgent)
+	r.await(j)
+	j.priority = p
+	j.leader.CatchUp(j.peer, p == ordinary)
 }
 
 func (r *Scheduler) pageDue(j *job) {
@@ -231,38 +241,25 @@ func (r *Scheduler) pageDue(j *job) {
 	if !j.noRoom {
 		r.noteProgress(j.leader)
 	}
-	w := r.become(j, running)
-	if !j.urgent && (w.paused.Len() > 0 || w.charged >= r.limits.CatchUpBytes) {
-		r.become(j, paused).paused.Push(j)
-		return
-	}
-	r.offer(j, w)
-}
-
-func (r *Scheduler) offer(j *job, w *window) {
-	r.rest(j, running, timing.GiveUpAfter)
-	size := j.leader.Offer(j.peer)
-	if !j.urgent { // Urgent pages could fill the window for good.
-		j.charged, w.charged = size, w.charged+size
-	}
+	r.pageAnswered(j)
+	r.offerOrPause(j)
 }
 
 // Pump sends the pages and starts the catch-ups for which peers have room.
 func (r *Scheduler) Pump() {
 	r.waiting = slices.DeleteFunc(r.waiting, func(w *window) bool {
-		for w.paused.Len() > 0 && w.charged < r.limits.CatchUpBytes {
-			if j := w.paused.Pop(); j.state == paused {
-				r.offer(j, w)
-			}
-		}
+		pagesLeft := r.resume(w)
 		room := min(w.running+startsInBatch, r.limits.CatchUps)
 		for w.queued.Len() > 0 && ((*w.queued.Nth(0)).state != queued || w.running < room && !w.peer.Stalled) {
 			if j := w.queued.Pop(); j.state == queued {
-				chosen, _ := j.leader.Progress()
-				r.start(j, chosen == 0)
+				if chosen, _ := j.leader.Progress(); chosen == 0 {
+					r.start(j, urgent)
+				} else {
+					r.start(j, ordinary)
+				}
 			}
 		}
-		w.listed = w.paused.Len()+w.queued.Len() > 0
+		w.listed = pagesLeft || w.queued.Len() > 0
 		return !w.listed
 	})
 }
@@ -282,6 +279,9 @@ func (r *Scheduler) Tick() {
 func (r *Scheduler) tickJobs() {
 	r.timed = slices.DeleteFunc(r.timed, func(j *job) bool {
 		waits := j.state == resting || j.state == spared || j.state == running
+		if j.state == running && r.links.Pacer.Answered(j.peer) < j.askedAt {
+			j.dueAt = r.clock.Awake + timing.GiveUpAfter // To ask again would only lengthen the queue in which the question waits.
+		}
 		if waits && r.clock.Awake >= j.dueAt {
 			r.queue(j)
 			waits = false

@@ -9,20 +9,20 @@ import (
 )
 
 func TestAnUrgentCatchUpLeavesTheWindowToOthers(t *testing.T) {
-	for _, urgent := range []bool{false, true} {
+	for p := range priorities {
 		rig := parttest.New(t)
 		r, node, learner := New(rig.Links, &rig.Clock, &rig.Limits), rig.Node, rig.Connect(2).Peer
 		l := rig.ServeAlone(0)
 		l.MoveTo([]quorum.NodeID{1, 2})
 
 		j := r.jobFor(l, learner)
-		r.start(j, urgent)
+		r.start(j, p)
 		if err := node.Step(learner, msg.Envelope{Epoch: l.Epoch()}, &msg.Differs{}); err != nil {
 			t.Fatal(err)
 		}
 		r.pageDue(j)
-		if charged := r.windows.At(learner.Index).charged; (charged == 0) != urgent {
-			t.Errorf("a page that is urgent (%t) takes %d bytes of the window", urgent, charged)
+		if charged := r.windows.At(learner.Index).lanes[ordinary].charged; (charged == 0) != (p != ordinary) {
+			t.Errorf("a page of priority %d takes %d bytes of the ordinary lane", p, charged)
 		}
 	}
 }

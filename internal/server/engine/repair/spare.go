@@ -30,6 +30,28 @@ func (r *Scheduler) BeforeProposal(l *paxos.Leader, c *table.Change, size int) {
 	case r.worthSkipping(c) && l.Steady():
 		r.spareMinority(l)
 	}
+	if size >= r.limits.LargeChange {
+		r.leaveOutBacklogged(l)
+	}
+}
+
+// leaveOutBacklogged sends no more to the members whose links are far behind, if a majority does without them.
+// Such a queue has no other bound in time, and would stop every slot once the member is needed.
+func (r *Scheduler) leaveOutBacklogged(l *paxos.Leader) {
+	h := l.Slot().Header()
+	backlogged := func(p *quorum.Peer) bool {
+		return p != r.links.Self() && r.links.Pacer.Backlogged(p)
+	}
+	keepsUp := func(m *quorum.Member) bool {
+		f := l.Follower(m.Peer)
+		return f.State == paxos.Current && f.Trusted && !backlogged(m.Peer)
+	}
+	for _, m := range h.Members {
+		if backlogged(m.Peer) && l.Follower(m.Peer).State != paxos.Behind && h.Majority(keepsUp) {
+			l.Spare(m.Peer)
+			r.queue(r.jobFor(l, m.Peer))
+		}
+	}
 }
 
 // droppedBytes returns the size of the parts that a change replaces.
@@ -99,7 +121,7 @@ func (r *Scheduler) behind(l *paxos.Leader, p, other *quorum.Peer) bool {
 func (r *Scheduler) recallSpared(l *paxos.Leader) {
 	for _, j := range *r.jobsOf(l) {
 		if j.state == spared {
-			r.start(j, true)
+			r.start(j, urgent)
 		}
 	}
 }

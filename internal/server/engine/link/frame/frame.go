@@ -65,7 +65,7 @@ const (
 	Crowded
 	// Unheard says that the receiver's frames do not arrive.
 	Unheard
-	// Slow says that the sender's commits take long.
+	// Slow says that the sender's commits take long, or the frames that it is sent.
 	Slow
 	// Brisk promises that the next frame follows within a few milliseconds.
 	Brisk

@@ -41,6 +41,8 @@ type Condition struct {
 	Tight bool
 	// Stalled says that its disk takes no writes, and Slow that commits take long.
 	Stalled, Slow bool
+	// Narrow says that frames from some neighbour take long, and Clogged that those from most do.
+	Narrow, Clogged bool
 }
 
 // Board has this node's health, and the last word of each peer on its own.
@@ -68,7 +70,7 @@ func (b *Board) Flags() frame.Flags {
 	fuller := max(own.Disk, own.Memory)
 	return frame.Unfit.If(!b.Fit(b.self) || b.isolated) |
 		frame.Stalled.If(own.Stalled) |
-		frame.Slow.If(own.Slow) |
+		frame.Slow.If(b.Slow(b.self)) |
 		frame.DiskFull.If(own.Disk >= ceiling.Full) |
 		frame.MemoryFull.If(own.Memory >= ceiling.Full) |
 		frame.Scarce.If(fuller == ceiling.Scarce || fuller == ceiling.Reached) |
@@ -109,21 +111,21 @@ func (b *Board) Retiring() bool { return b.Own.Draining || b.Own.Stalled || b.Ow
 // Fit reports whether a node could take a slot over.
 func (b *Board) Fit(p *quorum.Peer) bool {
 	if p == b.self {
-		return !b.Retiring() && !b.Own.AtBrim
+		return !b.Retiring() && !b.Own.AtBrim && !b.Own.Clogged
 	}
 	return p.Heard() && !b.says(p, frame.Unheard|frame.Unfit)
 }
 
-// Slow reports whether a node's disk has lately been slow.
+// Slow reports whether a node's disk, or a link to it, has lately been slow.
 func (b *Board) Slow(p *quorum.Peer) bool {
 	if p == b.self {
-		return b.Own.Slow
+		return b.Own.Slow || b.Own.Narrow
 	}
 	return b.says(p, frame.Slow)
 }
 
-// Slower reports whether the peer's disk is slow and this node's is not.
-func (b *Board) Slower(p *quorum.Peer) bool { return b.Slow(p) && !b.Own.Slow }
+// Slower reports whether the peer is slow and this node is not.
+func (b *Board) Slower(p *quorum.Peer) bool { return b.Slow(p) && !b.Slow(b.self) }
 
 // AnyFull reports whether this node's disk, or a neighbour's disk or memory, may be full.
 func (b *Board) AnyFull() bool { return b.Own.Disk >= ceiling.Full || b.anyFull }

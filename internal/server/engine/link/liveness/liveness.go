@@ -66,6 +66,8 @@ type Detector struct {
 	notAdriftAt time.Duration
 	// someStale is set while a peer may be alive and yet not in reach.
 	someStale bool
+	// narrowUntil is for Narrow.
+	narrowUntil time.Duration
 
 	neighbours []*quorum.Peer // scratch space
 }
@@ -86,12 +88,13 @@ type contact struct {
 	// freshAt is heardAt less the time for which the frames were held up, beyond what a standing queue explains.
 	// freshUptime is the same by Clock.Uptime.
 	freshAt, freshUptime time.Duration
-	// aliveAt is when it last became alive, and probation how long it must then stay so to be Steady.
-	aliveAt, probation time.Duration
+	// aliveAt is when it last became alive. To be Steady it must have been so, on a link that is not clogged, for its probation.
+	aliveAt, steadySince, probation time.Duration
 	// pause is the longest silence that it has come back from, as of pauseAt.
 	pause, pauseAt time.Duration
 
 	heartbeats
+	narrowness
 }
 
 // New returns a detector to which only the node itself is alive.

@@ -71,7 +71,8 @@ func (d *Detector) Read(from *quorum.Peer, flags frame.Flags, delay time.Duratio
 
 // Regain makes a peer alive. There must be a link to it.
 func (d *Detector) Regain(p *quorum.Peer) {
-	p.Alive, d.of(p).aliveAt = true, d.clock.Awake
+	c := d.of(p)
+	p.Alive, c.aliveAt, c.steadySince = true, d.clock.Awake, d.clock.Awake
 	d.watch(p)
 	d.emit(Regained, p)
 }
@@ -86,20 +87,24 @@ func (d *Detector) LinkBroken(p *quorum.Peer) { d.lose(p, Broken) }
 
 func (d *Detector) lose(p *quorum.Peer, how EventKind) {
 	if c := d.of(p); p.Alive && c.neighbour {
-		// A peer that gave notice, as in a clean shutdown, is not flapping.
-		if d.clock.Awake-c.aliveAt > calmSpell || c.flags.Has(frame.Unfit) {
-			c.probation = 0
-		}
-		c.probation = min(max(2*c.probation, shortestProbation), longestProbation)
+		d.prolongProbation(c)
 	}
 	p.Alive, p.Suspect = false, false
 	d.emit(how, p)
 }
 
+func (d *Detector) prolongProbation(c *contact) {
+	// A peer that gave notice, as in a clean shutdown, is not flapping.
+	if d.clock.Awake-c.steadySince > calmSpell || c.flags.Has(frame.Unfit) {
+		c.probation = 0
+	}
+	c.probation = min(max(2*c.probation, shortestProbation), longestProbation)
+}
+
 // Steady reports whether the peer has been alive for long enough, given how often it has been lost, to be given slots.
 func (d *Detector) Steady(p *quorum.Peer) bool {
 	c := d.of(p)
-	return d.clock.Awake-c.aliveAt >= c.probation
+	return d.clock.Awake-c.steadySince >= c.probation
 }
 
 func (c *contact) longestPause(now time.Duration) time.Duration {
@@ -124,10 +129,10 @@ func (d *Detector) patience(p *quorum.Peer) time.Duration {
 // direct link is given until loseAfter: to lose any other costs no catch-up, or may find a better relay.
 func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
 	c := d.of(p)
-	total := d.clock.Awake - c.heardAt
-	silent := total - d.pacer.Allowance(p, c.neighbour)
+	total, allowance := d.quiet(p), d.pacer.Allowance(p, c.neighbour)
+	silent := d.clock.Awake - c.heardAt - allowance
 	switch {
-	case silent >= UnheardAfter && (total >= loseAfter || !c.neighbour || !direct):
+	case total-allowance >= UnheardAfter && (total >= loseAfter || !c.neighbour || !direct):
 		d.lose(p, Silenced)
 	case p.Suspect:
 	case silent >= d.patience(p):
@@ -143,12 +148,16 @@ func (d *Detector) Judge(p *quorum.Peer, direct bool) (lost bool) {
 
 // Overdue reports whether a peer has been silent for so long that its link may be cut.
 func (d *Detector) Overdue(p *quorum.Peer) bool {
-	return !p.Alive || p.Suspect && d.clock.Awake-d.of(p).heardAt >= UnheardAfter
+	if c := d.of(p); !p.Alive {
+		return c.bytesAt <= c.arrivedAt || d.quiet(p) >= UnheardAfter
+	}
+	return p.Suspect && d.quiet(p) >= UnheardAfter
 }
 
 // unheard reports whether to tell the peer that its frames do not arrive. Any frame ends
 // that, also one that says the same, so two nodes cannot keep each other waiting.
 func (d *Detector) unheard(p *quorum.Peer) bool {
-	silent := d.clock.Awake - d.of(p).arrivedAt
+	c := d.of(p)
+	silent := d.clock.Awake - max(c.arrivedAt, c.bytesAt)
 	return d.Needs(p) && (d.Overdue(p) && silent >= UnheardAfter || silent >= loseAfter && d.Stale(p))
 }

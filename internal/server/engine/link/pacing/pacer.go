@@ -52,6 +52,7 @@ type Pacer struct {
 
 type link struct {
 	path
+	receipts receipts
 	// crowded says that the peer has asked for fewer frames.
 	crowded bool
 	// arrivedAt and sentAt are the times of the last frames, and nextFrame is when a paced link may send again.
@@ -75,6 +76,7 @@ func (pc *Pacer) of(p *quorum.Peer) *link { return pc.links.At(p.Index) }
 func (pc *Pacer) Reset(p *quorum.Peer) {
 	l := pc.of(p)
 	*l = link{path: path{base: l.base}, arrivedAt: pc.clock.Awake, sentAt: l.sentAt}
+	l.receipts.answered = pc.clock.Awake
 }
 
 // Write fills in the pacer's part of a frame that is about to leave.
@@ -91,6 +93,7 @@ func (pc *Pacer) Read(from *quorum.Peer, prefix *frame.Prefix) (trip, delay time
 	l := pc.of(from)
 	l.crowded, l.arrivedAt = prefix.Flags.Has(frame.Crowded), pc.clock.Awake
 	trip = l.read(prefix, pc.clock, pc.limits.Delay)
+	l.receipts.read(prefix, trip, pc.clock.Awake)
 	if trip == 0 {
 		return 0, 0
 	}

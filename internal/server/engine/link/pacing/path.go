@@ -34,6 +34,9 @@ type path struct {
 	// theirs is the peer's last timestamp less the time at which it came.
 	theirs    uint32
 	hasTheirs bool
+	// echoed is the same as frames give it. It changes just if one has been read since the last was written, which unechoed says.
+	echoed   uint32
+	unechoed bool
 	// lateness bounds how much longer than usual the last frame took, if hasLateness.
 	lateness    time.Duration
 	hasLateness bool
@@ -61,8 +64,13 @@ func timestamp(clock *timing.Clock) uint32 { return uint32(clock.Now.Microsecond
 // write sets the timestamps of a frame that is about to leave.
 func (d *path) write(prefix *frame.Prefix, clock *timing.Clock) {
 	prefix.Timestamp = timestamp(clock)
-	if d.hasTheirs {
-		prefix.Echo = d.theirs + timestamp(clock)
+	if d.unechoed && d.echoed == d.theirs {
+		d.echoed--
+	} else if d.unechoed {
+		d.echoed = d.theirs
+	}
+	if d.unechoed = false; d.hasTheirs {
+		prefix.Echo = d.echoed + timestamp(clock)
 	}
 }
 
@@ -71,7 +79,7 @@ func (d *path) write(prefix *frame.Prefix, clock *timing.Clock) {
 func (d *path) read(prefix *frame.Prefix, clock *timing.Clock, longest time.Duration) time.Duration {
 	theirs := prefix.Timestamp - timestamp(clock)
 	d.lateness += time.Duration(int32(d.theirs-theirs)) * time.Microsecond
-	d.theirs, d.hasTheirs = theirs, true
+	d.theirs, d.hasTheirs, d.unechoed = theirs, true, true
 	if prefix.Echo == 0 {
 		return 0
 	}

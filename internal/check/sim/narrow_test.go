@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// These stories are of a node behind links on which one value takes longer than a peer may be silent.
+
+const (
+	largeValue = 256 << 10
+	// narrowSlots have a counter each, and the first largeSlots a large value too.
+	narrowSlots, largeSlots = 48, 24
+)
+
+// narrow makes routes take so long over one large value, until the story ends.
+func (w *world) narrow(perValue time.Duration, matches func(route) bool) {
+	for _, r := range w.routesWhere(matches) {
+		w.net.byteCost[r] = perValue / largeValue
+	}
+	w.repairs = append(w.repairs, func() { clear(w.net.byteCost) })
+}
+
+// tellOfANarrowReturn plays a story from when the last of three nodes returns. It has missed the large values, and
+// a write to each counter. The first owns all slots.
+func tellOfANarrowReturn(t *testing.T, perValue time.Duration, story func(w *world, n []*process)) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = narrowSlots }, func(w *world) {
+		w.addKeys(narrowSlots)
+		w.setRoundTrip(time.Millisecond)
+		n := w.running()
+		w.placeAll(n...)
+		w.runFor(3 * time.Second)
+		late := n[2].machine
+		late.kill(false)
+		for slot := range uint16(largeSlots) {
+			w.setIn(slot, "large", largeValue)
+		}
+		w.expect(history.OK, w.askOfEach(n[0], w.keys, increment)...)
+		w.narrow(perValue, func(r route) bool { return r.to == late })
+		late.boot()
+		n[2] = late.process
+		story(w, n)
+	})
+}
+
+// expectEachValueOnce waits for the catch-up, which must take no more than twice the time that its bytes need.
+func (w *world) expectEachValueOnce(perValue time.Duration, late *process) {
+	values := 0
+	w.net.tap = func(from *end, frame []byte) bool {
+		if from.other.owner == late {
+			values += len(frame) / largeValue
+		}
+		return false
+	}
+	has := func() bool { return late.core.Stats().LiveBytes >= largeSlots*largeValue }
+	if !w.runUntil(2*largeSlots*perValue, 10*time.Millisecond, has) {
+		w.failf("%v has only %d bytes", late, late.core.Stats().LiveBytes)
+	}
+	w.runFor(3 * perValue)
+	if values != largeSlots {
+		w.failf("%d values were sent for %d", values, largeSlots)
+	}
+}
+
+func TestACatchUpOverANarrowLinkSendsEachValueOnce(t *testing.T) {
+	for _, perValue := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		tellOfANarrowReturn(t, perValue, func(w *world, n []*process) { w.expectEachValueOnce(perValue, n[2]) })
+	}
+}
+
+// Other traffic keeps the queue full, so that every answer takes longer than a catch-up would wait on a free link.
+func TestACatchUpEndsBehindALongQueue(t *testing.T) {
+	tellOfANarrowReturn(t, time.Millisecond, func(w *world, n []*process) {
+		for _, r := range w.routesWhere(func(r route) bool { return r.to == n[2].machine }) {
+			w.net.lag[r] = 1500 * time.Millisecond
+		}
+		w.expectEachValueOnce(3*time.Second, n[2])
+		w.setRoundTrip(time.Millisecond)
+	})
+}
+
+// When the owner dies, the heir must either send all values at once or fetch them.
+func TestATakeoverOverANarrowLinkSendsEachValueOnce(t *testing.T) {
+	for _, perValue := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		for heir := 1; heir <= 2; heir++ {
+			tellOfANarrowReturn(t, perValue, func(w *world, n []*process) {
+				w.placeAll(n[0], n[heir], n[3-heir])
+				n[0].kill(false)
+				w.expectEachValueOnce(perValue, n[2])
+			})
+		}
+	}
+}
+
+// Whichever of the others dies, the majority needs the narrow link, and catch-ups that are far back in the queue.
+func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
+	for dead := range 2 {
+		// An heir behind the narrow link also waits for what it fetches.
+		for heir, perValue := range map[int]time.Duration{1: 250 * time.Millisecond, 2: 150 * time.Millisecond} {
+			t.Run(fmt.Sprint(dead, heir), func(t *testing.T) {
+				tellOfANarrowReturn(t, perValue, func(w *world, n []*process) {
+					w.placeAll(n[0], n[heir], n[3-heir])
+					w.runFor(300 * time.Millisecond)
+					n[dead].kill(false)
+					for i := narrowSlots - 1; i >= largeSlots; i-- {
+						w.expect(history.OK, w.ask(n[1-dead], w.keys[i], increment))
+						w.runFor(50 * time.Millisecond)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong(t *testing.T) {
+	tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
+		w.placeAll(n[2], n[0], n[1])
+		for range 15 * 10 {
+			w.runFor(100 * time.Millisecond)
+			if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
+				w.failf("it owns %d slots", owned)
+			}
+		}
+	})
+}
+
+// writeLarge sends values that no one waits for through a node, each under a new key, at four times the pace of a narrow link.
+func (w *world) writeLarge(through *process, slot uint16, length time.Duration) {
+	for end := w.now + length; w.now < end; w.runFor(250 * time.Millisecond) {
+		w.setWithoutWaiting(through, slot, fmt.Sprint("at", w.now))
+	}
+}
+
+func (w *world) setWithoutWaiting(through *process, slot uint16, name string) {
+	o := op.Op{Code: op.Set, Value: make([]byte, largeValue)}
+	through.submit(&engine.Request{Slot: slot, Kind: engine.Write, Key: append([]byte{engine.UserSpace}, name...), Op: o.Append(nil), Context: func() {}})
+}
+
+func TestLargeWritesDoNotPileUpOnANarrowLink(t *testing.T) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = 2 }, func(w *world) {
+		w.addKeys(2)
+		n := w.running()
+		w.placeAll(n...)
+		w.runFor(3 * time.Second)
+		w.narrow(time.Second, func(r route) bool { return r.to == n[2].machine })
+		w.writeLarge(n[0], 0, 8*time.Second)
+		if queue := n[0].links[n[2].id].lastArrival - w.now; queue > 3*time.Second {
+			w.failf("the link's queue is %v long", queue)
+		}
+	})
+}
+
+// Its peers' frames are large, because they own other slots. So requests that are forwarded to it wait too long.
+func TestANodeWhoseLinksAreCloggedGivesUpItsSlots(t *testing.T) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = 3 }, func(w *world) {
+		w.addKeys(3)
+		n := w.running()
+		w.placement = placement{{n[0].id, n[1].id, n[2].id}, {n[1].id, n[0].id, n[2].id}, {n[2].id, n[0].id, n[1].id}}
+		w.placements = append(w.placements, w.placement)
+		for _, p := range n {
+			w.brief(p)
+		}
+		w.runFor(3 * time.Second)
+		w.narrow(2*time.Second, func(r route) bool { return r.to == n[2].machine })
+		for i := range 20 {
+			for slot := range uint16(2) {
+				w.setWithoutWaiting(n[slot], slot, fmt.Sprint(i))
+			}
+			if w.runFor(250 * time.Millisecond); i >= 4 {
+				w.expect(history.OK, w.ask(n[0], w.keys[2], increment))
+			}
+		}
+	})
+}
