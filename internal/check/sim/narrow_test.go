@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,8 +120,12 @@ func TestSmallWritesGoOnBesideACatchUpThatTheMajorityNeeds(t *testing.T) {
 
 func TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong(t *testing.T) {
 	tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
+		// The second is sent the slots without large values. So its own link to the third is free.
+		small := slices.Repeat(placement{{n[1].id, n[0].id, n[2].id}}, narrowSlots-largeSlots)
+		w.placeAtOnce(slices.Concat(w.placement[:largeSlots], small))
+		w.runFor(3 * time.Second)
 		w.placeAll(n[2], n[0], n[1])
-		for range 15 * 10 {
+		for range 100 {
 			w.runFor(100 * time.Millisecond)
 			if owned := n[2].core.Stats().OwnedSlots; owned > 0 {
 				w.failf("it owns %d slots", owned)
@@ -160,11 +165,7 @@ func TestANodeWhoseLinksAreCloggedGivesUpItsSlots(t *testing.T) {
 	tellWith(t, 3, 0, func(p *profile) { p.slots = 3 }, func(w *world) {
 		w.addKeys(3)
 		n := w.running()
-		w.placement = placement{{n[0].id, n[1].id, n[2].id}, {n[1].id, n[0].id, n[2].id}, {n[2].id, n[0].id, n[1].id}}
-		w.placements = append(w.placements, w.placement)
-		for _, p := range n {
-			w.brief(p)
-		}
+		w.placeAtOnce(placement{{n[0].id, n[1].id, n[2].id}, {n[1].id, n[0].id, n[2].id}, {n[2].id, n[0].id, n[1].id}})
 		w.runFor(3 * time.Second)
 		w.narrow(2*time.Second, func(r route) bool { return r.to == n[2].machine })
 		for i := range 20 {

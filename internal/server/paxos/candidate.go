@@ -83,6 +83,31 @@ func (s *Slot) Succeed(resigned uint32) {
 // GiveUp ends a campaign that has taken too long.
 func (s *Slot) GiveUp() { s.candidate.fail(Interrupted) }
 
+// Rivals returns the members that have promised to the slot's campaign, if they are a trusted majority and
+// only this node's own promise is not on disk yet. Any of them could do without it.
+func (s *Slot) Rivals() (rivals []*quorum.Member) {
+	c := s.candidate
+	if c.phase != preparing || c.elector(s.node.self).answered {
+		return nil
+	}
+	promised := func(m *quorum.Member) bool {
+		el := c.elector(m.Peer)
+		return el != nil && el.agrees && m.Trusts(el.grant)
+	}
+	if !c.header.Majority(promised) {
+		return nil
+	}
+	for i := range c.header.Members {
+		if m := &c.header.Members[i]; m.Roles != 0 && promised(m) {
+			rivals = append(rivals, m)
+		}
+	}
+	return rivals
+}
+
+// LeaveTo ends a campaign in another member's favour.
+func (s *Slot) LeaveTo(successor *quorum.Peer) { s.candidate.leaveTo(successor) }
+
 func (s *Slot) newCandidate() *candidate {
 	s.assert(s.Held() && s.leader == nil && s.candidate == nil, "a node has one role in a slot beside the acceptor's")
 	s.candidate = &candidate{slot: s, electors: make([]elector, 0, len(s.header.Members))}

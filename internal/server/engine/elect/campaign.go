@@ -1,6 +1,7 @@
 package elect
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,8 +56,6 @@ func (e *Elections) reviewLongWaits() {
 	for _, entry := range e.vacant {
 		switch s, v := entry.slot, entry.vacancy; {
 		case v.retryAt <= now+longestRetry || !s.Vacant():
-		case s.Campaigning():
-			e.campaignAt(s, min(v.retryAt, e.giveUpAt()))
 		default:
 			if v.spokenFor && v.tries == 0 {
 				v.turnsBegin = min(v.turnsBegin, now+e.successorsTime(s))
@@ -98,11 +97,8 @@ func (e *Elections) campaign(s *paxos.Slot) {
 	resigned := v.resigned
 	v.resigned = 0
 	switch {
-	case s.Campaigning() && s.Fetches(func(p *quorum.Peer) bool { return e.links.Pacer.Answered(p) < v.advancedAt+timing.GiveUpAfter }):
-		// The register may be on its way. It would be thrown away, and the next campaign would ask again.
-		e.campaignAt(s, e.clock.Awake+timing.IdleTick)
 	case s.Campaigning():
-		s.GiveUp()
+		e.review(s)
 	case resigned != 0 && h.Votes(e.links.Self()):
 		s.Succeed(resigned)
 	case v.tries == 0 && (s.Permitted() || h.Majority(heard) || h.Everyone(heard)):
@@ -116,6 +112,25 @@ func (e *Elections) campaign(s *paxos.Slot) {
 		}
 		// The slot may have moved on to members that the header here does not name.
 		s.Campaign(e.placement(s.ID()))
+	}
+}
+
+// review looks at a campaign whose step takes long.
+func (e *Elections) review(s *paxos.Slot) {
+	v, now := e.of(s), e.clock.Awake
+	giveUpAt := v.advancedAt + e.links.Pacer.Slowed(timing.GiveUpAfter)
+	// A register that is on its way would be thrown away, and the next campaign would ask again.
+	onItsWay := func(p *quorum.Peer) bool { return e.links.Pacer.Answered(p) < v.advancedAt+timing.GiveUpAfter }
+	switch rivals := s.Rivals(); {
+	case len(rivals) > 0 && !v.gaveWay: // Only once, since no other may be in touch with a majority.
+		v.gaveWay = true
+		s.LeaveTo(slices.MaxFunc(rivals, func(a, b *quorum.Member) int { return cmp.Compare(e.Claim(s, a), e.Claim(s, b)) }).Peer)
+	case now < giveUpAt:
+		e.campaignAt(s, min(giveUpAt, now+timing.IdleTick))
+	case s.Fetches(onItsWay):
+		e.campaignAt(s, now+timing.IdleTick)
+	default:
+		s.GiveUp()
 	}
 }
 

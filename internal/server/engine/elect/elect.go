@@ -25,6 +25,8 @@ const (
 	shortestRetry = 4 * time.Millisecond
 	longestRetry  = 2 * time.Second
 	maxTries      = 10
+	// ownDiskPatience is how long a campaign keeps a majority waiting for this node's disk alone.
+	ownDiskPatience = 200 * time.Millisecond
 	// ticksUnderWay bounds the campaigns of idle slots to those that so many ticks may start.
 	ticksUnderWay = 64
 )
@@ -37,6 +39,8 @@ type vacancy struct {
 	stuck bool
 	// spokenFor says that the last owner has named another node as its successor.
 	spokenFor bool
+	// gaveWay says that a campaign has ended for this node's slow disk, and that no node has served since.
+	gaveWay bool
 	// resigned is the epoch whose owner has named this node.
 	resigned uint32
 	tries    int
@@ -106,15 +110,15 @@ func (e *Elections) Handle(event *paxos.Event) {
 		if v.open && !v.spokenFor && !v.running && v.tries == 0 {
 			e.filledAt = e.clock.Awake
 		}
-		*v = vacancy{listed: v.listed, running: v.running, wantedUntil: v.wantedUntil, graceEnds: v.graceEnds}
+		*v = vacancy{listed: v.listed, running: v.running, wantedUntil: v.wantedUntil, graceEnds: v.graceEnds, gaveWay: v.gaveWay}
 		if s.Served() {
-			v.graceEnds = 0
+			v.graceEnds, v.gaveWay = 0, false
 		}
 	case paxos.Serving:
 		*v = vacancy{listed: v.listed, running: v.running}
 	case paxos.CampaignAdvanced:
 		v.advancedAt = e.clock.Awake
-		e.campaignAt(s, e.giveUpAt())
+		e.campaignAt(s, e.clock.Awake+ownDiskPatience)
 	case paxos.Needed:
 		if s.Vacant() && !slices.Contains(v.strangers, event.Peer) {
 			v.strangers = append(v.strangers, event.Peer)
@@ -157,11 +161,6 @@ func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 		e.schedule(s, e.successorsTime(s))
 		v.spokenFor = true
 	}
-}
-
-// giveUpAt is when a campaign that advances now ends, unless it advances again.
-func (e *Elections) giveUpAt() time.Duration {
-	return e.clock.Awake + e.links.Pacer.Slowed(timing.GiveUpAfter)
 }
 
 // successorsTime is how long the node that an owner has named has the slot to itself.
