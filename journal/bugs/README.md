@@ -21,11 +21,7 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 | 65 | Errors while sharding, on starved cores, as disks fill, under packet loss, behind large values, when a site is lost, or beside 60,000 idle watches. |
 | 66 | Light clients are not spared while memory grows fast. |
 | 67 | First versions and cursors tell a user a little of others' keys. A node cannot start on sectors of 16 KiB. Lua differs from Valkey in last digits. |
-| | By reading: the packages' subscribers get errors and no states when every reply takes over a second. |
-| | By reading: a caller's own `wait` can delay that client's renewals in JavaScript, and in Python when a bounded pool is full. |
-| | By reading: a cancelled call of a package leaves no id to resolve, and `DBSIZE` behind a balancer can stay on a frozen node for a minute. |
 | | In the engine's rig: two disks that lose their room within one heartbeat of a burst can be overrun. |
-| | Seen by the packages' author, with no script: with a login in go-redis's `OnConnect`, a change of password gives one `UNKNOWN` for each pooled connection. |
 | | Seen once: a node of release 4 that tries to join a cluster of version 5 stays `joining`, and status says that this passes. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced yet:
@@ -35,4 +31,3 @@ Testers judged these changed tests less strict than before, and they have not be
 | `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | Twice the limit on a real store, where it had five times on a disk without an end |
 | `lacksRoom` in the engine's tests | It excuses one more reply than it must. |
 | The exhaustive search's `Doubts` | It drops paths with a majority of bad disks. |
-| The suite's driver for ioredis | Its fault cases no longer go through `pipeline()`. |

@@ -4,4 +4,4 @@
 
 One node's `HELLO` failed, and `gather` raised while the other nodes' shares ran. Their results and ids were lost.
 
-A pipeline now has one share: see [goredis-cluster-reorders-once.md](goredis-cluster-reorders-once.md). No test repeats this very fault. The script passes, and the tests there show that the client has one node.
+A pipeline now has one share: see [goredis-cluster-reorders-once.md](goredis-cluster-reorders-once.md). The test is `test_a_pipeline_beside_a_frozen_node_hides_no_write`, which fails with the package of 80ced39.

@@ -10,4 +10,4 @@
 
 **Test.** `test_the_present_state_follows_a_second_confirmation`, and the same in Go, which failed too.
 
-**In the other clients.** JavaScript has the same code and fix, but no test: it listens all the time, so only a message on the wire can be overtaken. The Go client already waits for its own confirmation.
+**In the other clients.** JavaScript has the same code and fix. It listens all the time, so its test, "the present state follows a second confirmation", holds the messages on the wire. The Go client already waits for its own confirmation.

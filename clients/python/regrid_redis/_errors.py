@@ -39,7 +39,10 @@ def unknown(operation: bytes) -> str:
 
 
 def unknown_id(error: BaseException) -> str | None:
-    """Return the id of the write if an error says that its outcome is unknown. After any other error it is known."""
+    """Return the id of the write if an error says that its outcome is unknown.
+
+    After any other error of the client it is known. A call that was cancelled, as by asyncio.timeout, has no id and may have run.
+    """
     # A pipeline puts its own words around the error.
     found = re.findall(re.escape(_UNKNOWN) + r"""([^\s'"]+)""", str(error))
     return found[-1] if found else None

@@ -142,7 +142,7 @@ func TestEachFaultOnItsOwn(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *rig, *redis.Client, string){
 		"lost replies": lostReplies, "lost script": lostScript, "watch": watchOutlivesItsNode,
 		"registers": registersAndLeases, "large": largePipeline,
-		"subscription": subscription, "spent": spentConnection, "own slots": ownSlots,
+		"subscription": subscription, "spent": spentConnection, "own slots": ownSlots, "deadline": pipelineAtItsDeadline,
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer r.cause(t, "mend")
@@ -294,6 +294,28 @@ func ownSlots(t *testing.T, r *rig, _ *redis.Client, key string) {
 	}))
 	if masters.Load() != 1 {
 		t.Errorf("it sees %d nodes", masters.Load())
+	}
+}
+
+// pipelineAtItsDeadline has a frozen node, which owns some of the keys.
+func pipelineAtItsDeadline(t *testing.T, r *rig, direct *redis.Client, key string) {
+	c := redis.NewClusterClient(regridredis.ExactlyOnce(&redis.ClusterOptions{Addrs: r.addrs[:1], ContextTimeoutEnabled: true}))
+	defer c.Close()
+	must(t, c.Incr(t.Context(), key).Err())
+	r.cause(t, "freeze 1")
+	ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+	defer cancel()
+	writes, _ := c.Pipelined(ctx, func(p redis.Pipeliner) error { // each has its own error
+		for i := range 30 {
+			p.Incr(ctx, fmt.Sprint(key, i))
+		}
+		return nil
+	})
+	r.cause(t, "mend")
+	for i, write := range writes {
+		if _, unknown := regridredis.UnknownID(write.Err()); write.Err() != nil && !unknown {
+			expect(t, direct.Exists(t.Context(), fmt.Sprint(key, i)), "0")
+		}
 	}
 }
 

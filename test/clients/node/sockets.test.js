@@ -120,6 +120,24 @@ test("sockets", async (t) => {
     assert.deepEqual(await client.multi().incr(key).exec(), [1]);
   });
 
+  await check("the present state follows a second confirmation", async (t, relay, address, key) => {
+    const client = closing(t, new IORedis(forIORedis.exactlyOnce(address, patient)));
+    await Promise.all([next(client, "message"), client.subscribe(key)]);
+    let release;
+    const held = new Promise((resolve) => (release = resolve));
+    relay.gate = () => held;
+    for (const value of ["old", "new"]) await direct.set(key, value);
+    relay.heard = "";
+    const states = [];
+    const confirmed = client.subscribe(key);
+    client.stream.on("data", (bytes) => states.push(...(String(bytes).match(/subscribe|old|new/g) ?? [])));
+    await until(() => relay.heard !== "");
+    release();
+    await confirmed;
+    await until(() => states.includes("subscribe") && states.at(-1) !== "subscribe");
+    assert.equal(states[states.indexOf("subscribe") + 1], "new");
+  });
+
   /** Takes the majority from a subscriber's node until the subscriber has been told so. */
   async function blind(client) {
     await rig.cause("freeze 1");

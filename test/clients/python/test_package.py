@@ -219,6 +219,29 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), [0] * 30)
 
+    def test_a_pipeline_beside_a_frozen_node_hides_no_write(self) -> None:
+        keys = [f"{self.key}{i}" for i in range(30)]
+
+        async def run() -> list:
+            stock = redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0], protocol=3)
+            async with regrid_redis.asyncio.exactly_once(stock) as client:
+                client.connection_kwargs["connection_class"].nodes.timeout = 0.4  # once it knows the slots
+                self.rig.cause("freeze 1")
+                pipeline = client.pipeline()
+                for key in keys:
+                    pipeline.incr(key)
+                try:
+                    return await pipeline.execute(raise_on_error=False)
+                except redis.RedisError as error:
+                    await asyncio.sleep(1)  # for any part that goes on
+                    return [error] * len(keys)
+
+        results = asyncio.run(run())
+        self.rig.cause("mend")
+        for key, result in zip(keys, results, strict=True):
+            if isinstance(result, Exception) and not regrid_redis.unknown_id(result):
+                self.assertIsNone(self.client.get(key), result)
+
     def test_nothing_is_first_sent_after_its_deadline(self) -> None:
         client = self.connect(self.rig.ports[0], timeout=3)
         for node in range(3):
