@@ -10,7 +10,7 @@ Row 20 of the list of known bugs, found by a tester, which was a model.
 
 The hard part is "as it was", since a wrong yes ends a lock early:
 - The held state must be the one that the proposal was derived from. A stale member may hold another owner's renewal of the same version, which was never chosen. So the rule applies only to a proposal that follows its owner's last one without a gap.
-- A lease is the same if its token and version are. An expiry outlives versions, so it is known by its deadline. But a key that is refreshed each second gets the same deadline twice if the wall clock steps back by a second, as at a leap second. So a new expiry that meets the last one's deadline, and ends later, takes the next millisecond.
+- A lease is the same if its token and version are. An expiry outlives versions, so it is known by its deadline. But a key that is refreshed each second gets the same deadline twice if the wall clock steps back by a second, as at a leap second. So a new expiry that meets the last one's deadline, and ends later, took the next millisecond. That [was a bug](repeated-pxat-moves-the-deadline.md), and the owner says instead whether the end is the same.
 
 Slack for doubtful cases was dropped on paper: a pause queues hundreds of proposals, and each would add it again.
 

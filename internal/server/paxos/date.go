@@ -58,8 +58,8 @@ func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.Whe
 	if how == copied {
 		return when.Before(c.Age)
 	}
-	if how == proposedNext && c.Timed && held.Timed() && s.node.Elapsed != nil {
-		if elapsed, same := s.node.Elapsed(held.Head(), c.Head); same {
+	if how == proposedNext && c.SameEnd && held.Timed() && s.node.Elapsed != nil {
+		if elapsed, ok := s.node.Elapsed(held.Head(), c.Head); ok {
 			before := held.When()
 			when.Stored, when.Exact = min(when.Stored, before.Stored+elapsed), when.Exact || before.Exact
 		}

@@ -19,6 +19,8 @@ type expiry struct {
 	token uint64
 	// margin is the part of left that clients are not shown. It is not stored.
 	margin int64
+	// sameEnd says that it ends when the one that Open found does. It is not stored.
+	sameEnd bool
 }
 
 const (
@@ -59,7 +61,7 @@ func leaseExpiry(token uint64, millis int64) expiry {
 }
 
 func (e *expiry) age(s *Stored, env *Env) {
-	e.left -= s.Age.Microseconds()
+	e.left, e.sameEnd = e.left-s.Age.Microseconds(), true
 	if s.AgeLost && e.token == 0 {
 		e.left = min(e.left, (clampMillis(e.deadline)+deadlineSlackMillis)*1000-(env.Wall-env.MayLead))
 	}
@@ -70,16 +72,14 @@ func (e *expiry) age(s *Stored, env *Env) {
 	}
 }
 
-// Elapsed compares the heads of a state and of the one that was derived from it. If their lease or
-// expiry is the same, it returns how much less the second has left.
-func Elapsed(earlier, later []byte) (_ time.Duration, same bool) {
+// Elapsed is a table.Elapsed.
+func Elapsed(earlier, later []byte) (_ time.Duration, ok bool) {
 	var a, b head
 	if !Timed(earlier) || !Timed(later) || !a.readStored(earlier) || !b.readStored(later) {
 		return 0, false
 	}
-	same = a.expiry.token == b.expiry.token && a.expiry.deadline == b.expiry.deadline && (a.expiry.token == 0 || a.version == b.version)
 	elapsed := a.expiry.left - b.expiry.left
-	return time.Duration(elapsed) * time.Microsecond, same && elapsed >= 0 && elapsed < Never.Microseconds()/2
+	return time.Duration(elapsed) * time.Microsecond, elapsed >= 0 && elapsed < Never.Microseconds()/2
 }
 
 func (e *expiry) until() time.Duration {
@@ -145,17 +145,9 @@ func (r *Register) setExpiry(o *op.Op) {
 		r.clear()
 	case o.Expiry == op.ExpireAt && r.env.clocksDisagree():
 		r.undated = true
-	case e.deadline == r.sealedExpiry.deadline && e.left > r.sealedExpiry.left+tolerance(o.Expiry):
-		e.deadline++ // The wall clock has gone back, and Elapsed must not take this expiry for the last.
+	case o.Expiry == op.ExpireAt: // The same deadline is a later end if the clocks have gone back.
+		e.sameEnd = e.deadline == r.sealedExpiry.deadline && e.left <= r.sealedExpiry.left+deadlineSlackMillis*1000
 	}
-}
-
-// tolerance is how far two expiries with one deadline may differ, and count as the same.
-func tolerance(kind op.Expiry) int64 {
-	if kind == op.ExpireAt {
-		return deadlineSlackMillis * 1000
-	}
-	return leaseSlackMicros
 }
 
 // clocksDisagree reports whether the time left until a time of day is too uncertain to count down.

@@ -47,7 +47,15 @@ func TestAnExpiryAtATimeOfDayWaitsUntilTheClocksAgree(t *testing.T) {
 	o.expect(set+` -> OK`, `PTTL k -> 6000`)
 }
 
+func TestARepeatedDeadlineIsStoredAsGiven(t *testing.T) {
+	o, end := newOwner(t), fmt.Sprint(startWall/1000+60_000)
+	o.expect(`SET k a PXAT ` + end + ` -> OK`)
+	o.env.Wall -= time.Second.Microseconds()
+	o.expect(`SET k b PXAT `+end+` -> OK`, `PEXPIRETIME k -> `+end, `PTTL k -> 61000`)
+}
+
 func TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame(t *testing.T) {
+	setAt := fmt.Sprint(`SET k 1 PXAT `, startWall/1000+60_000, ` -> OK`)
 	for _, c := range []struct {
 		first, second string
 		stepBack      time.Duration
@@ -57,6 +65,9 @@ func TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame(t *testing.T) {
 		{`SET k 1 EX 10 -> OK`, `INCR k -> 2`, time.Hour, true},
 		{`SET k 1 EX 10 -> OK`, `EXPIRE k 10 -> 1`, 0, false},
 		{`SET k 1 EX 10 -> OK`, `SET k 1 EX 10 -> OK`, time.Second, false}, // a leap second
+		{setAt, setAt, 0, true},
+		{setAt, setAt, time.Second, false},
+		{setAt, `PERSIST k -> 1`, 0, false},
 		{`LEASE.ACQUIRE k ann 9000 -> [1 1 "ann"]`, `ONCE a:1 LEASE.ACQUIRE k bob 9000 -> [0 1 "ann"]`, 0, true},
 		{`LEASE.ACQUIRE k ann 9000 -> [1 1 "ann"]`, `LEASE.RENEW k 1 9000 -> [1 2]`, 0, false},
 	} {
@@ -66,7 +77,8 @@ func TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame(t *testing.T) {
 		o.pass(time.Second)
 		o.env.Wall -= c.stepBack.Microseconds()
 		o.expect(c.second)
-		if elapsed, same := Elapsed(before, o.stored().Head); same != c.same || same && elapsed != time.Second {
+		elapsed, ok := Elapsed(before, o.stored().Head)
+		if same := o.change.SameEnd; same != c.same || same && (!ok || elapsed != time.Second) {
 			t.Errorf("%+v: %v have elapsed, and it is the same: %t", c, elapsed, same)
 		}
 	}

@@ -25,6 +25,8 @@ func (r *Register) renew(o *op.Op) bool {
 		return false
 	}
 	r.touch()
-	r.expiry.left = max(r.expiry.left, leaseExpiry(o.Token, o.Millis).left)
+	if renewed := leaseExpiry(o.Token, o.Millis); renewed.left > r.expiry.left {
+		r.expiry = renewed
+	}
 	return true
 }

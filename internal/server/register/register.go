@@ -208,7 +208,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
-	c.Head, c.Timed = r.head, r.expiry.set
+	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
 }
 
 // SoonestDue follows Seal. It returns a time within which Due cannot reach zero for the new

@@ -26,9 +26,8 @@ func ReadAge(r *wire.Reader) Age {
 	return Age{time.Duration(r.Below(centuryMicros)) * time.Microsecond, r.Bool()}
 }
 
-// Elapsed tells from the heads of a timed state and of its successor whether they end at the
-// same time, and how much less the successor has left.
-type Elapsed func(earlier, later []byte) (_ time.Duration, same bool)
+// Elapsed tells from the heads of a timed state and of a successor with the same end how much less that has left.
+type Elapsed func(earlier, later []byte) (_ time.Duration, ok bool)
 
 // Timed reports whether the state's meaning depends on its age.
 func (r Record) Timed() bool { return r.Live() && r.shape()&isTimed != 0 }

@@ -27,6 +27,9 @@ type Change struct {
 	// encoding, and is set only for a state that was not proposed just now.
 	Timed bool
 	Age   Age
+	// SameEnd says that a proposal ends when the state from which it was derived does.
+	// Nodes before release.V5 neither set it nor look at it.
+	SameEnd bool
 
 	Head []byte
 	// Receipts and ReceiptBytes are the totals that the state holds.
@@ -45,13 +48,14 @@ const (
 	changeReproposed
 	changeHasParts
 	changeTimed
+	changeSameEnd
 )
 
 // Reset empties c and keeps its lists' memory.
 func (c *Change) Reset() {
 	// Field by field is quicker than assigning the whole.
 	c.Key, c.Head, c.Ballot, c.FirstBallot, c.Removed = nil, nil, Ballot{}, Ballot{}, false
-	c.Receipts, c.ReceiptBytes, c.Sum, c.Timed, c.Age = 0, 0, 0, false, Age{}
+	c.Receipts, c.ReceiptBytes, c.Sum, c.Timed, c.Age, c.SameEnd = 0, 0, 0, false, Age{}, false
 	if len(c.Add) > 0 {
 		clear(c.Add)
 	}
@@ -82,6 +86,9 @@ func (c *Change) flags() (flags byte) {
 	}
 	if c.Timed {
 		flags |= changeTimed
+	}
+	if c.SameEnd {
+		flags |= changeSameEnd
 	}
 	return flags
 }
@@ -134,7 +141,7 @@ func (c *Change) Read(r *wire.Reader) {
 }
 
 func (c *Change) readState(r *wire.Reader, flags byte) {
-	c.FirstBallot, c.Timed = c.Ballot, flags&changeTimed != 0
+	c.FirstBallot, c.Timed, c.SameEnd = c.Ballot, flags&changeTimed != 0, flags&changeSameEnd != 0
 	if flags&changeReproposed != 0 {
 		c.FirstBallot = ReadBallot(r)
 	}
