@@ -240,10 +240,17 @@ func (o *operation) answer(w *world, r *engine.Request, sentSettled bool) (histo
 	if outcome, ok := faultOutcomes[reply.Err()]; ok {
 		return history.Answer{Outcome: outcome}, nil
 	}
+	if toldToTryAgain(reply) {
+		return history.Answer{Outcome: history.Refused}, nil
+	}
 	if len(reply.Items) < 2 {
 		return history.Answer{}, errors.Join(errors.New("unexpected reply"), reply.Err())
 	}
 	return o.result(reply.Items)
+}
+
+func toldToTryAgain(reply op.Reply) bool {
+	return reply.Kind == op.Error && bytes.HasPrefix(reply.Text, []byte("TRYAGAIN "))
 }
 
 func (o *operation) result(items []op.Reply) (answer history.Answer, err error) {

@@ -69,7 +69,7 @@ func (w *world) takeTimedLocks(slot uint16) locks {
 func (l locks) expectAt(offset time.Duration, held ...bool) {
 	l.runFor(l.end + offset - l.now)
 	for i, name := range lockNames {
-		reply := l.doIn(l.slot, l.owners(l.slot)[0], name, engine.Read, op.Op{Code: op.Get, Shape: op.Versioned})
+		reply := l.doIn(l.slot, l.owners(l.slot)[0], name, engine.Read, versionedGet)
 		if got := reply.Items[0].Int != 0; got != held[i] {
 			l.failf("%w: %v from its end, the %s is held: %t", ErrUnsafe, offset, name, got)
 		}
@@ -173,6 +173,10 @@ func TestNoLockGoesByTheWallClockBeforeTheOwnerHasAsked(t *testing.T) {
 		owner.boot()
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(0)) == 0 || w.owner().machine != owner })
 		for i := range 20 {
+			w.expectHeldOrRefused(fmt.Sprint("lock", i))
+		}
+		w.runFor(term)
+		for i := range 20 {
 			if !w.holds(fmt.Sprint("lock", i)) {
 				w.failf("%w: lock %d has ended early", ErrUnsafe, i)
 			}
@@ -181,7 +185,15 @@ func TestNoLockGoesByTheWallClockBeforeTheOwnerHasAsked(t *testing.T) {
 }
 
 func (w *world) holds(name string) bool {
-	return w.doIn(0, w.owners(0)[0], name, engine.Read, op.Op{Code: op.Get, Shape: op.Versioned}).Items[0].Int != 0
+	return w.doIn(0, w.owners(0)[0], name, engine.Read, versionedGet).Items[0].Int != 0
+}
+
+var versionedGet = op.Op{Code: op.Get, Shape: op.Versioned}
+
+func (w *world) expectHeldOrRefused(name string) {
+	if !toldToTryAgain(w.tryIn(0, w.owners(0)[0], name, engine.Read, versionedGet)) && !w.holds(name) {
+		w.failf("%w: %s has ended early", ErrUnsafe, name)
+	}
 }
 
 // The four that serve have no age for the locks, and their wall clocks say that all have ended.
@@ -197,10 +209,55 @@ func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
 				w.after(2*time.Second, m.boot)
 			}
 		}
-		l.expectAt(-term/2, true, true, true)
+		w.runFor(l.end - term/2 - w.now)
+		if !w.holds("lease") {
+			w.failf("%w: the lease has ended early", ErrUnsafe)
+		}
+		w.expectHeldOrRefused("expiry")
+		w.expectHeldOrRefused("deadline")
 		away.resume()
 		l.expectOnTime()
 	})
+}
+
+// The same as above, to the four that serve. But the clocks are right, and the outage was long.
+func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
+	const outage = term / 2
+	for _, written := range []bool{false, true} {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			l, away := w.takeLocks(), w.follower().machine
+			for _, m := range w.machines {
+				m.powerOff()
+				if m != away {
+					w.after(outage, m.boot)
+				}
+			}
+			w.runFor(l.end - time.Second - w.now)
+			for _, name := range lockNames[1:] {
+				if !w.holds(name) {
+					w.failf("%w: the %s has ended early", ErrUnsafe, name)
+				}
+				if written {
+					w.doIn(0, w.owner(), name, engine.Write, op.Op{Code: op.Patch, Flags: op.AtEnd, Value: []byte("s")})
+				}
+			}
+			expectNoneServed := func(mayRefuse bool) {
+				for _, name := range lockNames[1:] {
+					if refused := toldToTryAgain(w.tryIn(0, w.owner(), name, engine.Read, versionedGet)); !(refused && mayRefuse) && w.holds(name) {
+						w.failf("%w: the %s has outlasted its deadline", ErrUnsafe, name)
+					}
+				}
+			}
+			w.runFor(2 * time.Second)
+			expectNoneServed(true)
+			away.boot()
+			w.awaitHealth()
+			w.runFor(time.Second)
+			expectNoneServed(written)
+			w.runFor(l.end + outage + 2*time.Second - w.now)
+			expectNoneServed(false)
+		})
+	}
 }
 
 // Waiters keep writing. Their last writes wait in paused members, which outlive the owner.
@@ -298,7 +355,7 @@ func TestTheFirstWriteAfterAPowerCutLengthensNoExpiry(t *testing.T) {
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
 		w.doIn(last, w.owners(last)[0], "quota", engine.Write, op.Op{Code: op.Add, Number: 1})
 		w.runFor(end + time.Second - w.now)
-		if reply := w.doIn(last, w.running()[0], "quota", engine.Read, op.Op{Code: op.Get, Shape: op.Versioned}); reply.Items[0].Int != 0 {
+		if reply := w.doIn(last, w.running()[0], "quota", engine.Read, versionedGet); reply.Items[0].Int != 0 {
 			w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
 		}
 	})

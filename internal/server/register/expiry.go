@@ -17,6 +17,8 @@ type expiry struct {
 	deadline int64
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
+	// disputed is explained in dispute.go.
+	disputed bool
 	// margin is the part of left that clients are not shown. It is not stored.
 	margin int64
 	// sameEnd says that it ends when the one that Open found does. It is not stored.
@@ -62,8 +64,8 @@ func leaseExpiry(token uint64, millis int64) expiry {
 
 func (e *expiry) age(s *Stored, env *Env) {
 	e.left, e.sameEnd = e.left-s.Age.Microseconds(), true
-	if s.AgeLost && e.token == 0 {
-		e.left = min(e.left, (clampMillis(e.deadline)+deadlineSlackMillis)*1000-(env.Wall-env.MayLead))
+	if e.token == 0 {
+		e.weigh(s, env)
 	}
 	if e.token == 0 && e.left > 0 {
 		// The margin is what lies beyond the deadline, so an expiry at a time of day has none.

@@ -34,6 +34,7 @@ type owner struct {
 	mono, served   time.Duration
 	ballot         table.Ballot
 	opened         table.When
+	memberAway     bool
 	// sent is the size of the last change on the wire.
 	sent int
 	// alone leaves the follower out, for benchmarks.
@@ -76,7 +77,7 @@ func (o *owner) stored() Stored {
 	if record := o.slot.Get(o.key); record.Live() {
 		then := record.When()
 		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
-		s.Age, s.AgeLost = o.mono-then.Stored, !then.Exact
+		s.Age, s.AgeLost, s.AgeAwaited = o.mono-then.Stored, !then.Exact && !o.memberAway, !then.Exact && o.memberAway
 		s.Served = time.Duration(o.when().Served-then.Served) * tick
 	}
 	return s

@@ -38,6 +38,9 @@ const (
 	isFormat3
 )
 
+// hasDisputed is a deadline that is disputed, since release.V5.
+const hasDisputed = hasDeadline | hasLease
+
 // The first byte of a part.
 const (
 	partOldPack = iota + 1
@@ -75,6 +78,9 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		dst = appendUvarints(dst, h.expiry.left, int64(h.expiry.token))
 	} else if h.expiry.set {
 		flags |= hasDeadline
+		if h.expiry.disputed {
+			flags |= hasDisputed
+		}
 		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
 	}
 	dst[start] = flags
@@ -117,10 +123,10 @@ func (h *head) readStored(encoded []byte) bool {
 	} else if flags&hasInline != 0 {
 		h.present, h.inline = true, r.Bytes()
 	}
-	if flags&hasLease != 0 {
+	if flags&hasDisputed == hasLease {
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint()}
 	} else if flags&hasDeadline != 0 {
-		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
+		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint()), disputed: flags&hasDisputed == hasDisputed}
 	}
 	h.flags, h.rest = flags, r.Rest()
 	if r.Err() != nil {

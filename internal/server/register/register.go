@@ -60,7 +60,8 @@ type Stored struct {
 	// Age is a lower bound on the time since the head was sealed, by monotonic clocks.
 	Age time.Duration
 	// AgeLost says that the head may be far older, and that no member can tell, as after all have rebooted.
-	AgeLost bool
+	// AgeAwaited says the same, but that a member which has not answered might tell.
+	AgeLost, AgeAwaited bool
 	// Served is the part of Age for which the slot was served, in steps of
 	// 100 ms. It ages receipts.
 	Served time.Duration
@@ -159,7 +160,7 @@ func (r *Register) Apply(encoded, reply []byte) []byte {
 // Unchanged reports whether the operation is a REG.WAIT that has no news yet.
 func (r *Register) Unchanged(encoded []byte) bool {
 	var o op.Op
-	return o.Decode(encoded) && o.Code == op.Wait && o.Version == r.visibleVersion()
+	return o.Decode(encoded) && o.Code == op.Wait && o.Version == r.visibleVersion() && !r.overdue()
 }
 
 // Fresh reports whether the operation is a write with an id that has surely not
@@ -207,6 +208,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
+	h.expiry.disputed = h.expiry.disputed && !r.env.OldIDs // Earlier releases would read that as a lease.
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
 }
@@ -253,11 +255,11 @@ func Due(s Stored, env Env) time.Duration {
 	return min(h.expiry.until(), l.untilTidy(&env))
 }
 
-// Expires returns the time until the value expires, or Never.
+// Expires returns the time until the value expires or is overdue, or Never.
 func Expires(s Stored, env Env) time.Duration {
 	var h head
 	h.read(&s, &env)
-	return h.expiry.until()
+	return min(h.expiry.until(), h.expiry.untilOverdue(&env))
 }
 
 // Present reports whether the register has a value that has not expired.

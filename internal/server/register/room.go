@@ -48,8 +48,12 @@ const (
 	closingClaim
 )
 
-// runIfRoom runs an operation, unless there is no room for what it leaves, or no time of day for its expiry.
+// runIfRoom runs an operation, unless there is no room for what it leaves, or no time of day for its expiry,
+// or the key is overdue.
 func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran bool) {
+	if r.overdue() && !rightEitherWay(o) {
+		return op.AppendText(reply, op.Error, overdueRefusal), false
+	}
 	defer r.returnHost()
 	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.clocksDisagree() {
 		return r.run(o, reply), true

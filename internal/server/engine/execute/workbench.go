@@ -117,7 +117,9 @@ func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.St
 	if r.Live() {
 		then, now := r.When(), s.When()
 		stored.Head, stored.Parts = r.Head(), s.Registers().Parts(r)
-		stored.Age, stored.AgeLost = now.Stored-then.Stored, !then.Exact && r.Timed() && !x.Dater.Doubtful(s)
+		inexact := !then.Exact && r.Timed()
+		stored.Age, stored.AgeLost = now.Stored-then.Stored, inexact && !x.Dater.Doubtful(s)
+		stored.AgeAwaited = inexact && !stored.AgeLost
 		stored.Served = time.Duration(max(int32(now.Served-then.Served), 0)) * paxos.ServedStepMillis * time.Millisecond
 	}
 	return stored

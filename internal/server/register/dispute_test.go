@@ -1,0 +1,67 @@
+package register
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+// afterOutage returns an owner whose key had a minute left, before an outage of 40 s from which a member has not returned.
+func afterOutage(t *testing.T) (_ *owner, earlier string) {
+	o := newOwner(t)
+	earlier = `ONCE ` + o.id("a") + ` SET k 1 EX 60 -> OK`
+	o.expect(earlier)
+	o.restart()
+	o.env.Wall, o.memberAway = o.env.Wall+40e6, true
+	return o, earlier
+}
+
+func TestAnOverdueKeyIsNeitherServedNorEnded(t *testing.T) {
+	for _, first := range []string{`GET k -> "1"`, `APPEND k 0 -> 2`} {
+		o, earlier := afterOutage(t)
+		o.expect(first)
+		o.failOver()
+		if first[0] == 'G' { // The harness dates the follower's copy exactly.
+			o.restart()
+		}
+		if wait := Expires(o.stored(), o.env); wait != 20500*time.Millisecond {
+			t.Errorf("a watch is held for %v", wait)
+		}
+		o.pass(21 * time.Second)
+		add := `ONCE ` + o.id("b") + ` INCR k`
+		for _, command := range []string{add, `GET k`, `EXISTS k`, `TTL k`, `REG.STAMP k`, `DEL k`, `PERSIST k`, `EXPIRE k 5`, `GETSET k 2`,
+			`SET k 2 NX`, `SET k 2 XX`, `SET k 2 KEEPTTL`, `LEASE.ACQUIRE k me 5`, `EVAL return(1) 1 k`} {
+			o.expect(command + ` -> -TRYAGAIN`)
+		}
+		o.check("a transaction", o.multi([]string{"GET", "k"}), "-TRYAGAIN")
+		o.expect(earlier, `REG.FLOOR k -> 0`, `REG.RESOLVE k `+o.id("c")+` -> -NOTAPPLIED`)
+		o.open()
+		if wait := (op.Op{Code: op.Wait, Version: o.register.version}); o.register.Unchanged(wait.Append(nil)) || !Present(o.stored(), o.env) {
+			t.Error("a watch is held, or a scan leaves the key out")
+		}
+		o.env.Wall -= 40e6 // There was no outage: the clocks were fast.
+		o.expect(`EXISTS k -> 1`)
+		o.env.Wall += 40e6
+		o.pass(40 * time.Second)
+		o.expect(`GET k -> nil`, add+` -> 1`)
+	}
+}
+
+func TestAnOverdueKeyCanBeOverwrittenAndBackedUp(t *testing.T) {
+	o, _ := afterOutage(t)
+	o.pass(21 * time.Second)
+	o.expect(fmt.Sprint(`REG.DUMP k -> [1 "1" 39000 `, startWall/1000+60_000, ` 0]`), `SET k 2 EX 5 -> OK`, `GET k -> "2"`)
+}
+
+func TestAChangeKeepsADisputeOnlyOnceAllNodesCanReadIt(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		o, _ := afterOutage(t)
+		o.env.OldIDs = upgrading
+		o.expect(`INCR k -> 2`)
+		if kept := o.stored().Head[0]&hasLease != 0; kept == upgrading {
+			t.Errorf("upgrading: %t, and the head has the mark: %t", upgrading, kept)
+		}
+	}
+}
