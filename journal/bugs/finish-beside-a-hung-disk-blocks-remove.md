@@ -12,4 +12,6 @@ Found by a tester (a model) where two fixes met, [the hung disk](hung-disk-block
 
 **Cost.** Status may say that a node cannot go back before it has stored that.
 
-**Left.** By reading, a disk that begins to hang between the two steps of a finish holds the lock in the same way: the data file's format must not get ahead of the identity's. That was not run.
+**The second step.** A disk that began to hang between the two steps held the lock in the same way, since a map of a new version was written before it was used: the data file's format must not get ahead of the identity's.
+But the first step has stored that format already. So a new version is news too, if the record on the disk has its format. `TestADiskThatHangsBetweenTheStepsOfAFinishHoldsUpNoMap` failed before.
+It was found by reading, and was not run on a frozen file system, where the steps are milliseconds apart.

@@ -39,11 +39,11 @@ func TestARepeatedRecoverListsWhatWasLost(t *testing.T) {
 	}
 }
 
-func TestRecoverGoesOnWithANodeThatWasLeaving(t *testing.T) {
-	t.Parallel()
+// loseAllButALeaver returns a cluster of which only the last node is left, and that was being removed.
+func loseAllButALeaver(t *testing.T) (_ *local.Cluster, survivor *local.Node) {
 	grid := found(t, local.Options{Nodes: 4})
 	awaitNodes(t, grid, 4)
-	survivor := grid.Nodes[3]
+	survivor = grid.Nodes[3]
 	grid.Nodes[2].Kill() // so that the removal cannot end
 	eventually(t, "the removal begins", func() bool {
 		_, err := cluster.RemoveCall.Call(t.Context(), plain, survivor.Addr, patience, cluster.Removal{Name: survivor.Name})
@@ -51,9 +51,27 @@ func TestRecoverGoesOnWithANodeThatWasLeaving(t *testing.T) {
 	})
 	declareLost(t, survivor, grid.Nodes[:3]...)
 	awaitProblem(t, grid, "regrid recover")
+	return grid, survivor
+}
+
+func TestRecoverGoesOnWithANodeThatWasLeaving(t *testing.T) {
+	t.Parallel()
+	grid, survivor := loseAllButALeaver(t)
 	operate(t, grid, "recover", "--accept-data-loss")
 	awaitNodes(t, grid, 1)
 	plant(t, survivor)
+}
+
+func TestRecoverStartsTheSlotsThatItFoundsOnANewcomer(t *testing.T) {
+	t.Parallel()
+	grid, survivor := loseAllButALeaver(t)
+	newcomer, err := grid.Add()
+	must(t, err)
+	newcomer.Join = []string{survivor.PeerAddr}
+	start(t, newcomer)
+	awaitProblem(t, grid, "Waiting to join")
+	operate(t, grid, "recover", "--accept-data-loss")
+	plant(t, newcomer)
 }
 
 // Nothing can bring back what only the emptied disks had. But nothing advises the step, or hides its cost.

@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -95,7 +96,7 @@ func (a *Agent) Status(ctx context.Context) (*Status, error) {
 	if slices.Contains(slices.Collect(maps.Values(survey.Silent())), true) {
 		survey = a.survey(ctx)
 	}
-	survey.Slow = a.findSlow(ctx, survey)
+	survey.Slow, survey.TooOld = a.findSlow(ctx, survey), a.findTooOld(ctx, survey)
 	survey.Cases = a.dryRun(ctx, survey)
 	return survey.Status(), ctx.Err()
 }
@@ -112,24 +113,44 @@ func (a *Agent) CopiesMissing() int {
 // findSlow tells the nodes that are merely slow from those that are down. A report
 // takes many turns of a node's core, but a greeting takes none.
 func (a *Agent) findSlow(ctx context.Context, survey status.Survey) map[engine.NodeID]bool {
+	return askEach(ctx, survey.Silent(), func(ctx context.Context, id engine.NodeID, heard bool) bool {
+		addr, ok := a.PeerAddr(id)
+		return heard || ok && a.runsElsewhere(ctx, id, addr)
+	})
+}
+
+// findTooOld returns the nodes that wait to join, and whose release cannot read the map.
+func (a *Agent) findTooOld(ctx context.Context, survey status.Survey) map[engine.NodeID]bool {
+	addrs := map[engine.NodeID]string{}
+	for _, n := range survey.Waiting() {
+		addrs[n.ID] = n.PeerAddr
+	}
+	return askEach(ctx, addrs, func(ctx context.Context, id engine.NodeID, addr string) bool {
+		hello, err := HelloCall.Call(ctx, a.peers, addr, callTimeout, None{})
+		return err == nil && hello.Node.ID == id && max(hello.NewestProtocol, release.V3) < survey.Map.Version()
+	})
+}
+
+// askEach puts a question about all nodes at once, and returns those for which the answer is yes.
+func askEach[T any](ctx context.Context, nodes map[engine.NodeID]T, ask func(context.Context, engine.NodeID, T) bool) map[engine.NodeID]bool {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var mu sync.Mutex
-	slow := map[engine.NodeID]bool{}
+	yes := map[engine.NodeID]bool{}
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
-	for id, heard := range survey.Silent() {
+	for id, known := range nodes {
 		calls.Go(func() error {
-			if addr, ok := a.PeerAddr(id); heard || ok && a.runsElsewhere(ctx, id, addr) {
+			if ask(ctx, id, known) {
 				mu.Lock()
 				defer mu.Unlock()
-				slow[id] = true
+				yes[id] = true
 			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // no call returns an error
-	return slow
+	return yes
 }
 
 func (a *Agent) survey(ctx context.Context) status.Survey {

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,22 +20,53 @@ import (
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
-func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
-	s := newStage(t)
-	path := filepath.Join(s.steward.dir, identity.FileName)
+// hangDisk makes the steward's disk hang until thaw, which then waits for what was started on keeping.
+func (s *stage) hangDisk() (keeping *sync.WaitGroup, thaw func()) {
+	t, path := s.t, filepath.Join(s.steward.dir, identity.FileName)
 	must(t, os.Remove(path))
 	must(t, syscall.Mkfifo(path, 0o600)) // To open it hangs, until it has a reader.
 	ctx, stop := context.WithCancel(t.Context())
-	var keeping sync.WaitGroup
+	keeping = new(sync.WaitGroup)
 	keeping.Go(func() { s.steward.keepIdentity(ctx) })
-	thaw := sync.OnceFunc(func() {
+	return keeping, sync.OnceFunc(func() {
 		reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		must(t, err)
 		must(t, os.Remove(path))
 		must(t, reader.Close())
+		stop()
+		keeping.Wait()
 	})
-	defer keeping.Wait()
-	defer stop()
+}
+
+func TestADiskThatHangsBetweenTheStepsOfAFinishHoldsUpNoMap(t *testing.T) {
+	s := upgrading(t)
+	_, err := s.steward.finishing(t.Context(), None{})
+	must(t, err)
+	keeping, thaw := s.hangDisk()
+	defer thaw()
+	d := s.steward.currentMap().Edit()
+	d.FinishUpgrade()
+	finished, err := d.Finish()
+	must(t, err)
+	followed := make(chan error, 1)
+	keeping.Go(func() { followed <- errors.Join(s.steward.adopt(finished), s.steward.learnLost([]engine.NodeID{7})) })
+	select {
+	case err := <-followed:
+		must(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("the second step of a finish holds up every change")
+	}
+	thaw()
+	stored, err := identity.Load(s.steward.dir)
+	must(t, err)
+	if r := stored.Record(); r.Version() != release.Current || len(r.Lost) != 1 {
+		t.Errorf("the disk has version %d and %d losses", r.Version(), len(r.Lost))
+	}
+}
+
+func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
+	s := newStage(t)
+	keeping, thaw := s.hangDisk()
 	defer thaw()
 
 	for _, name := range []string{"first", "second"} {
@@ -42,7 +74,7 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 		must(t, newcomer.try())
 		s.expectHolder(newcomer)
 	}
-	keeping.Go(func() { _, _ = s.steward.finishing(ctx, None{}) }) // It waits for the disk.
+	keeping.Go(func() { _, _ = s.steward.finishing(t.Context(), None{}) }) // It waits for the disk.
 	for deadline := time.Now().Add(time.Minute); s.steward.file.Record().Finishing == 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the first step of a finish holds up every change")
@@ -51,8 +83,6 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 	must(t, s.steward.learnLost([]engine.NodeID{7}))
 
 	thaw()
-	stop()
-	keeping.Wait()
 	stored, err := identity.Load(s.steward.dir)
 	must(t, err)
 	if r := stored.Record(); len(r.Map.Nodes) != 3 || len(r.Lost) != 1 {

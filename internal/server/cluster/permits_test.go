@@ -1,11 +1,19 @@
 package cluster
 
 import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // After a power cut no node remembers the revisions for load, but the salvaged register has the last.
@@ -61,5 +69,32 @@ func TestANameOfTwoSilentDisksDeclaresNeitherLost(t *testing.T) {
 	}
 	if s.steward.Admits(old) || !s.steward.Admits(successor) {
 		t.Errorf("%v are lost, and the old disk is %d", s.steward.file.Record().Lost, old)
+	}
+}
+
+func TestANodeOfAnOlderReleaseIsNeitherAwaitedNorGivenSlots(t *testing.T) {
+	s := newStage(t)
+	s.idle = shard.New(shard.Config{Engine: engine.Config{ID: 2, Incarnation: 1, Run: 1}})
+	old := clustermap.Node{ID: 7, Name: "old", ClientAddr: "old:1", PeerAddr: "old:2"}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	greeter := control.Handlers{}
+	HelloCall.Handle(greeter, func(context.Context, None) (Hello, error) { return Hello{Node: old, NewestProtocol: release.V4}, nil })
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = control.Serve(t.Context(), listener, greeter, slog.New(slog.DiscardHandler)) })
+	t.Cleanup(serving.Wait)
+	s.ports[old.PeerAddr] = listener.Addr().String()
+	knock := func() { must(t, s.steward.hear(gossip{Contacts: []contact{{Node: old}}})) }
+
+	knock()
+	st, err := s.steward.Status(t.Context())
+	must(t, err)
+	if said := fmt.Sprint(st.Problems); !strings.Contains(said, "Cannot join") || strings.Contains(said, "Waiting to join") {
+		t.Errorf("status says %s", said)
+	}
+	knock()
+	_, err = s.steward.recover(t.Context(), None{})
+	if _, listed := s.steward.currentMap().Node(old.ID); listed || err != nil {
+		t.Errorf("after recover the node is in the map: %t (%v)", listed, err)
 	}
 }

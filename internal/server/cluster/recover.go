@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/rescue"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
@@ -19,14 +21,16 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 		return Recovery{}, errNotFounded
 	}
 	state := a.survey(ctx)
-	survey, err := a.inspectSteady(ctx, state.Unserved())
+	state.TooOld = a.findTooOld(ctx, state)
+	survey, err := a.inspectEveryone(ctx, state.Unserved())
 	if err != nil {
 		return Recovery{}, err
 	}
-	if len(survey.Silent) > 0 {
-		return Recovery{}, a.errSilent(survey.Silent)
+	waiting := slices.DeleteFunc(state.Waiting(), func(n clustermap.Node) bool { return state.TooOld[n.ID] })
+	next, err := a.reviseForRecovery(ctx, waiting)
+	if err == nil && len(waiting) > 0 { // A permit names its nodes' incarnations, and these have only just become members.
+		survey, err = a.inspectEveryone(ctx, state.Unserved())
 	}
-	next, err := a.reviseForRecovery(ctx, state.Waiting())
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -42,6 +46,14 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	recovery.Earlier = next.Losses
 	a.config.Log.Warn("recovered slots, which may have lost data", "salvaged", recovery.Salvaged.String(), "emptied", recovery.Emptied.String())
 	return recovery, nil
+}
+
+func (a *Agent) inspectEveryone(ctx context.Context, slots slotset.Set) (rescue.Survey, error) {
+	survey, err := a.inspectSteady(ctx, slots)
+	if err == nil && len(survey.Silent) > 0 {
+		err = a.errSilent(survey.Silent)
+	}
+	return survey, err
 }
 
 // reviseForRecovery goes straight to the nodes, since the map's own slot may be among those to

@@ -65,6 +65,9 @@ func (r *Record) Version() release.Version {
 	return release.Oldest
 }
 
+// format is the version that a release must understand to start on the directory.
+func (r *Record) format() release.Version { return max(r.Version(), r.Finishing) }
+
 // Sharded reports whether the node's cluster runs several shards on each node.
 func (r *Record) Sharded() bool { return r.Map != nil && r.Map.Sharded }
 
@@ -78,6 +81,8 @@ type File struct {
 	unsaved atomic.Bool
 	writing sync.Mutex
 	halves  halves
+	// stored is the record that was last read from the disk or written to it.
+	stored atomic.Pointer[Record]
 }
 
 // Load reads a directory's identity. An empty directory is given a new one.
@@ -98,6 +103,7 @@ func Load(dir string) (*File, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	f.current.Store(record)
+	f.stored.Store(record)
 	f.halves = halvesOf(data)
 	return f, nil
 }
@@ -149,7 +155,7 @@ func (f *File) Change(change func(*Record) error) error {
 		return err
 	}
 	news := onlyNewsDiffers(*before, next)
-	if news && next.Version() == before.Version() { // The data file's format must not get ahead of this one's.
+	if news && next.Version() <= max(before.Version(), f.stored.Load().format()) { // The data file's format must not get ahead of this one's.
 		f.current.Store(&next)
 		if before.Map == next.Map || len(before.Lost) != len(next.Lost) || !next.Map.MayBeForgotten(before.Map) {
 			f.unsaved.Store(true)
@@ -216,6 +222,7 @@ func (f *File) write(record *Record) error {
 	if err != nil {
 		return fmt.Errorf("writing the identity file: %w", err)
 	}
+	f.stored.Store(record)
 	return nil
 }
 
@@ -223,7 +230,7 @@ func (f *File) write(record *Record) error {
 // It also keeps that release from starting beside a map's register which it might not understand.
 func encode(record *Record) ([]byte, error) {
 	body, err := json.Marshal(record)
-	return frame(clustermap.FormatOf(max(record.Version(), record.Finishing)), body), err
+	return frame(clustermap.FormatOf(record.format()), body), err
 }
 
 func frame(version int, body []byte) []byte {

@@ -104,8 +104,11 @@ func (s Survey) Recover() Plan {
 	return s.plan(func(p *Plan, c *copies) {
 		switch {
 		case len(s.Silent) > 0:
-		case c.most(isOnceTrusted):
+		case c.most(isSound):
 			p.resume(c)
+		case c.most(isOnceTrusted): // The disks that are not in doubt are a minority.
+			p.permitResume(c)
+			p.Salvaged.Add(c.slot)
 		case len(c.those(isHeld)) > 0:
 			p.salvage(c)
 		default:
@@ -156,8 +159,12 @@ func (s Survey) bySlot() map[uint16][]replica {
 }
 
 func (p *Plan) resume(c *copies) {
-	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
 	p.Resumed.Add(c.slot)
+	p.permitResume(c)
+}
+
+func (p *Plan) permitResume(c *copies) {
+	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
 	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot})
 }
 

@@ -106,7 +106,9 @@ func (s Survey) problems(st *Status) []Problem {
 		"If this lasts, check the network between the peer addresses.")
 	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Untrusted+n.Behind > 0 },
 		"Catching up, or not trusted yet: %s.", passes)
-	p.about(st.Nodes, func(n Node) bool { return n.State == Joining }, "Waiting to join: %s.", passes)
+	p.about(st.Nodes, func(n Node) bool { return s.TooOld[n.id] }, "Cannot join, since the release is older than the cluster's: %s.",
+		"Start it on the new release, or stop it.")
+	p.about(st.Nodes, func(n Node) bool { return n.State == Joining && !s.TooOld[n.id] }, "Waiting to join: %s.", passes)
 	p.add(st.Slots.Moving, count(st.Slots.Moving, "slot is", "slots are")+" moving to other nodes.", passes)
 	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", passes)
 	p.add(s.outOfStep(), "A change to the cluster map has not reached every node yet.", noAction)

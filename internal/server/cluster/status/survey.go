@@ -19,6 +19,8 @@ type Survey struct {
 	Reports map[engine.NodeID]*Report
 	// Slow holds the nodes that gave no report in time, but are known to run.
 	Slow map[engine.NodeID]bool
+	// TooOld holds the nodes that wait to join, and whose release cannot read the map.
+	TooOld map[engine.NodeID]bool
 	// Cases is a dry run of a rescue for the slots that are Stuck.
 	Cases []rescue.Case
 	// Joining holds the surveyor, if the map lacks it.
