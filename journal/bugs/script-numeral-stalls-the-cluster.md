@@ -12,4 +12,4 @@ Part of row 51. Found by a tester (a model), with `script-numeral-stalls-the-clu
 
 **Cost.** A numeral of 20 digits or more takes 1,000 of a script's 300,000 steps.
 
-**Still open.** The same tester timed two more loops of this kind. `INCREX` parses its bounds before anyone pays for that: 241 ms, in `test/known`. `table.insert` on a list that lies in the hash part took 72 ms. No fix has been tried for either.
+The same tester timed [two more loops of this kind](script-work-is-undercharged.md).

@@ -91,3 +91,13 @@ func checkFloatBounds(o *op.Op) error {
 	}
 	return nil
 }
+
+// ParsedDigits bounds the digits of floats that the parsing of a command converts, which is slow even if it then fails.
+func ParsedDigits(args [][]byte) (digits int) {
+	for i := 1; i < len(args) && Is(args[0], "increx"); i++ {
+		if Is(args[i-1], "lbound") || Is(args[i-1], "ubound") {
+			digits += min(len(args[i]), op.MaxFloatText)
+		}
+	}
+	return digits
+}

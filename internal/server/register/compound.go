@@ -111,18 +111,19 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 		return h.reply, 0, nil
 	}
 	var o op.Op
+	parsing := digitWork(command.ParsedDigits(args))
 	if err := h.parse(args, &o); err != nil {
 		if _, fatal := errors.AsType[command.Unsupported](err); fatal {
 			return nil, 0, err
 		}
 		h.reply = op.AppendText(h.reply[:0], op.Error, err.Error())
-		return h.reply, 0, nil
+		return h.reply, parsing, nil
 	}
 	h.reply, work = r.runCounted(&o, h.reply[:0])
 	if op.IsFault(h.reply, op.TooLong) { // Redis's limit is higher
 		return nil, 0, op.TooLong
 	}
-	return h.reply, work, nil
+	return h.reply, parsing + work, nil
 }
 
 func (h *host) parse(args [][]byte, o *op.Op) error {

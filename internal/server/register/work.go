@@ -22,7 +22,9 @@ func copyWork(bytes int) time.Duration { return time.Duration(bytes / 2) }
 func scanWork(bytes int) time.Duration { return time.Duration(bytes / 16) }
 
 // floatWork is for an addition of floats that reads and writes so many digits.
-func floatWork(digits int) time.Duration { return time.Duration(3000 + 32*digits) }
+func floatWork(digits int) time.Duration { return 3000 + digitWork(digits) }
+
+func digitWork(digits int) time.Duration { return time.Duration(32 * digits) }
 
 // Costly reports whether the operation may take many times as long as most do.
 func (r *Register) Costly(encoded []byte) bool {

@@ -143,6 +143,21 @@ func nested(before, inner, after string) string {
 	return strings.Repeat(before, 190) + inner + strings.Repeat(after, 190)
 }
 
+// hashedList makes a list whose items lie outside the table's array.
+const hashedList = `local t = {} for i = 1, 4097 do t[-i] = 1 end for i = 1, 4000 do t[i] = 1 end `
+
+// To look a number up outside the array takes as long as a step, in whichever function.
+func TestAListOutsideTheArrayCostsAStepForEachItem(t *testing.T) {
+	e := NewEngine()
+	run(t, e, hashedList)
+	before := e.Work()
+	for _, use := range []string{`table.insert(t, 1, 0)`, `table.remove(t, 1)`, `unpack(t)`} {
+		if run(t, e, hashedList+use); e.Work()-before < 4000*stepTime {
+			t.Errorf("%s counts as %v", use, e.Work()-before)
+		}
+	}
+}
+
 var runaways = map[string]string{
 	"loop":          `while true do end`,
 	"caught loop":   `while true do pcall(function() while true do end end) end`,
@@ -154,6 +169,8 @@ var runaways = map[string]string{
 	"tables":        `local all = {} while true do all[#all+1] = {} all[#all].x = 1 end`,
 	"sparse tables": `local all = {} while true do all = {all, [65000] = 1} end`,
 	"collisions":    `local t = {} for i = 1, 1e6 do t[2^52 + i * (2^32 - 1)] = 1 end`,
+	"hashed list":   hashedList + `while true do table.insert(t, 1, 0) table.remove(t, 1) end`,
+	"hashed unpack": hashedList + `while true do unpack(t) end`,
 	"rehashing":     `local t = {} for i = 1, 8192 do t[i] = i end while true do t.a = 1 t.a = nil t.b = 1 t.b = nil end`,
 	"emptied table": `local t = {} for i = 1, 8192 do t[-i] = i end for i = 1, 8192 do t[-i] = nil end while true do next(t) end`,
 	"hard numerals": `while true do tonumber("4.9e-324") end`,

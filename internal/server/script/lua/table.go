@@ -114,6 +114,9 @@ func (t *Thread) findNode(table *Table, key Value) int32 {
 	if len(table.nodes) == 0 || key.IsNil() {
 		return -1
 	}
+	if key.kind == KindNumber { // Whoever runs through a list pays only for items in the array.
+		t.Spend(1)
+	}
 	at := table.home(key)
 	for passed := 0; at >= 0; passed++ {
 		n := &table.nodes[at]
@@ -151,6 +154,16 @@ func (t *Thread) Get(table *Table, key Value) Value {
 func (t *Thread) Set(table *Table, key, value Value) {
 	t.CheckWritable(table)
 	*t.cell(table, key) = value
+}
+
+// Move sets one item of a list to another, without metamethods.
+func (t *Thread) Move(table *Table, from, to int) {
+	t.CheckWritable(table)
+	if min(from, to) >= 1 && max(from, to) <= len(table.array) {
+		table.array[to-1] = table.array[from-1]
+	} else {
+		t.Set(table, Int(to), t.Get(table, Int(from)))
+	}
 }
 
 // Replace changes a key of a table that may be frozen.

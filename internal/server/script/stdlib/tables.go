@@ -23,12 +23,12 @@ func (l list) get(i int) lua.Value { return l.Get(l.table, lua.Int(i)) }
 
 func (l list) set(i int, v lua.Value) { l.Set(l.table, lua.Int(i), v) }
 
-// move pays a step for every few items, and for each that cannot be in the table's array.
+// move pays a step for every few items.
 func (l list) move(from, to int) {
-	if from%4 == 0 || from < 1 {
+	if from%4 == 0 {
 		l.Spend(1)
 	}
-	l.set(to, l.get(from))
+	l.Move(l.table, from, to)
 }
 
 func unpack(t *lua.Thread) int {
