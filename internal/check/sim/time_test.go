@@ -243,7 +243,7 @@ func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
 			}
 			expectNoneServed := func(mayRefuse bool) {
 				for _, name := range lockNames[1:] {
-					if refused := toldToTryAgain(w.tryIn(0, w.owner(), name, engine.Read, versionedGet)); !(refused && mayRefuse) && w.holds(name) {
+					if refused := toldToTryAgain(w.tryIn(0, w.owner(), name, engine.Read, versionedGet)); (!refused || !mayRefuse) && w.holds(name) {
 						w.failf("%w: the %s has outlasted its deadline", ErrUnsafe, name)
 					}
 				}
