@@ -17,8 +17,11 @@ The first alone would not do: an `EXEC` could overtake a `WATCH` that is still q
 
 Two things had to follow. An hour's `REG.WAIT` on the old socket would have kept the new one shut, so it ends with `TRYAGAIN`, as on a node. And a duplicate of a node's client would have shared the `Cluster`'s guards, and spent them, so it gets its own.
 
+**What I got wrong.** A `Cluster` got its place from a getter in `redisOptions`. A program that copies those reads the getter itself, so two `Cluster`s from one copy shared their guards, and one's `EXEC` left the other's unguarded.
+I found that by reading, a quarter of an hour after it landed. The place is tied to the `Cluster`'s pool. The getter stays for a bundle, where the pool cannot be reached, and where such a copy must not be shared.
+
 **In the other clients.** redis-py and go-redis give each caller a connection of its own. Plain ioredis and node-redis connect only after the close.
 
 **Cost.** `connect()` after `disconnect()` waits for the commands under way, in an outage until their timeout.
 
-**Tests.** In `sockets.test.js`, "a Cluster's EXEC has the WATCH of a socket that is still draining" and "a Cluster's writes keep their order across its sockets". The next two there hold what had to follow.
+**Tests.** In `sockets.test.js`, "a Cluster's EXEC has the WATCH of a socket that is still draining" and "a Cluster's writes keep their order across its sockets". Three more there hold what had to follow.

@@ -17,16 +17,22 @@ export const GRID = Symbol("regrid");
 /** @param {any} holder @returns {Diversion | undefined} */
 export const diversionOf = (holder) => holder?.[GRID];
 
-/** By a client. @type {WeakMap<object, Estate>} */
-export const estates = new WeakMap();
+/** @type {WeakMap<object, Estate>} */
+const estates = new WeakMap();
 /** By the options that a client gives for each of its sockets. @type {WeakMap<object, EventEmitter>} */
 const owners = new WeakMap();
 /** @type {EventEmitter | undefined} */
 let connecting;
 
+/** @param {object} client */
+export function estateOf(client) {
+  const estate = estates.get(client) ?? new Estate();
+  estates.set(client, estate);
+  return estate;
+}
+
 /** Ties the socket that a call opens at once to its client. @param {EventEmitter} client @param {() => unknown} connect */
 export function connectFor(client, connect) {
-  if (!estates.has(client)) estates.set(client, new Estate());
   connecting = client;
   try {
     return connect();
@@ -51,7 +57,7 @@ function divert(connect) {
       const final = { provider: diversion.provider, connectTimeout: options.connectTimeout, timeout: options.socketTimeout ?? diversion.timeout };
       if (connecting) owners.set(options, connecting);
       const owner = owners.get(options);
-      const own = owner && { estate: estates.get(owner), report: (/** @type {Error} */ error) => owner.emit("error", error) };
+      const own = owner && { estate: estateOf(owner), report: (/** @type {Error} */ error) => owner.emit("error", error) };
       return new GridSocket(options.host ?? "localhost", options.port, diversion.grid, dial, { ...final, ...own });
     },
   });

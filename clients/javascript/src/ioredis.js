@@ -1,6 +1,6 @@
 import net from "node:net";
 import tls from "node:tls";
-import { diversionOf, GRID, wrapMethod } from "./divert.js";
+import { diversionOf, estateOf, GRID, wrapMethod } from "./divert.js";
 import { codeOf } from "./errors.js";
 import { Estate } from "./estate.js";
 import { Grid } from "./grid.js";
@@ -46,6 +46,12 @@ function reachIntoClients() {
     const addresses = cluster.nodes().map(({ options }) => `${options.host}:${options.port}`);
     diversionOf(cluster.options.redisOptions?.family)?.grid.join(addresses);
     return refresh(...args);
+  });
+  // Clusters that are made from one copy of redisOptions have one Connector, and must not spend each other's guards.
+  wrapMethod(/\/ioredis\/built\/cluster\/ConnectionPool\.js$/, "createRedisFromOptions", (pool, create, ...args) => {
+    const node = /** @type {any} */ (create(...args));
+    if (node.connector.estate) node.connector.estate = estateOf(pool);
+    return node;
   });
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
   wrapMethod(/\/ioredis\/built\/cluster\/ClusterSubscriber\.js$/, "selectSubscriber", (owner, select, ...args) => {
@@ -94,7 +100,7 @@ function forCluster(options, grid, outer) {
     ...safe,
     // A Cluster makes its subscriber from a few of these options. Connector is not among them, but family is.
     family: { [GRID]: { grid, family: familyOf(options), timeout: safe.regridTimeout?.millis } },
-    // A Cluster reads this once. It replaces a node's client whose socket has closed, so it is the Cluster that has the estate.
+    // A Cluster reads this once. It replaces a node's client whose socket has closed, so it is the Cluster that has the estate, in a bundle too.
     get Connector() {
       return connectorFor(grid, new Estate());
     },

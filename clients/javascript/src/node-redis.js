@@ -1,4 +1,4 @@
-import { connectFor, diversionOf, estates, GRID, wrapMethod } from "./divert.js";
+import { connectFor, diversionOf, estateOf, GRID, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 
@@ -58,8 +58,8 @@ function keepGuards() {
     try {
       return await execute(...args);
     } catch (error) {
-      const estate = estates.get(client._self);
-      if (error?.constructor.name === "WatchError" && estate?.watcher?.closed) estate.unwatch(); // a WATCH on the new socket is another's
+      const estate = estateOf(client._self);
+      if (error?.constructor.name === "WatchError" && estate.watcher?.closed) estate.unwatch(); // a WATCH on the new socket is another's
       throw error;
     }
   });

@@ -78,6 +78,26 @@ test("sockets", async (t) => {
     assert.equal(await client.multi().incr(key).exec(), null);
   });
 
+  await check("Clusters that are made from one copy of the options have guards of their own", async (t, _, address, key) => {
+    const options = forIORedis.exactlyOnce({}, patient);
+    const copy = { ...options, redisOptions: { ...options.redisOptions } };
+    const [one, other] = [1, 2].map(() => closing(t, new IORedis.Cluster([address], copy)));
+    await one.watch(key);
+    await other.multi().incr(key).exec();
+    assert.equal(await one.multi().incr(key).exec(), null);
+  });
+
+  await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {
+    const registers = forIORedis.registers(direct);
+    const { version } = await registers.set(key, "1");
+    const began = performance.now();
+    assert.deepEqual(await registers.wait(key, version, 200), { version, value: "1" });
+    assert.ok(performance.now() - began >= 200);
+    const expiring = await registers.set(key, "2", { ttl: 500 });
+    assert.deepEqual(await registers.wait(key, expiring.version, 3_600_000), { version: 0, value: null });
+    await assert.rejects(registers.wait(key, undefined, 1), RangeError);
+  });
+
   await check("a Cluster connects at its first try on a slow network", async (t, relay, address) => {
     relay.gate = () => sleep(400);
     await closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce({ lazyConnect: true }, patient))).connect();
