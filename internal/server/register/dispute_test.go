@@ -21,7 +21,7 @@ func afterOutage(t *testing.T) (_ *owner, earlier string) {
 func TestAnOverdueKeyIsNeitherServedNorEnded(t *testing.T) {
 	for _, first := range []string{`GET k -> "1"`, `APPEND k 0 -> 2`} {
 		o, earlier := afterOutage(t)
-		o.expect(first)
+		o.expect(first, `PTTL k -> 20000`)
 		o.failOver()
 		if first[0] == 'G' { // The harness dates the follower's copy exactly.
 			o.restart()
@@ -52,7 +52,7 @@ func TestAnOverdueKeyIsNeitherServedNorEnded(t *testing.T) {
 func TestAnOverdueKeyCanBeOverwrittenAndBackedUp(t *testing.T) {
 	o, _ := afterOutage(t)
 	o.pass(21 * time.Second)
-	o.expect(fmt.Sprint(`REG.DUMP k -> [1 "1" 39000 `, startWall/1000+60_000, ` 0]`), `SET k 2 EX 5 -> OK`, `GET k -> "2"`)
+	o.expect(fmt.Sprint(`REG.DUMP k -> [1 "1" 1 `, startWall/1000+60_000, ` 0]`), `SET k 2 EX 5 -> OK`, `GET k -> "2"`)
 }
 
 func TestAChangeKeepsADisputeOnlyOnceAllNodesCanReadIt(t *testing.T) {

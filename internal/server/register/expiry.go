@@ -70,7 +70,10 @@ func (e *expiry) age(s *Stored, env *Env) {
 	if e.token == 0 && e.left > 0 {
 		// The margin is what lies beyond the deadline, so an expiry at a time of day has none.
 		beyond := e.left - (clampMillis(e.deadline)*1000 - (env.Wall + env.MayLag))
-		e.margin = max(min(beyond, maxMarginMicros), 0)
+		if !e.disputed { // Of two ends, clients are shown the sooner.
+			beyond = min(beyond, maxMarginMicros)
+		}
+		e.margin = max(beyond, 0)
 	}
 }
 
