@@ -9,6 +9,8 @@ The README's [known issues](../../README.md#known-issues) are the open bugs that
 
 One more has been reproduced, and has no test yet: during an upgrade, [a node of release 4 counts a superseded original](old-node-counts-a-superseded-original.md).
 
+Two were reproduced, and break no promise: [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
+
 These reports have been neither reproduced nor ruled out, so they have no test:
 
 | Row | Report |
@@ -20,9 +22,8 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 | 64 | Large or crowded clusters do not settle; `status` costs a node of a fleet its slots; joins fail reads. |
 | 65 | Errors while sharding, on starved cores, as disks fill, under packet loss, behind large values, when a site is lost, or beside 60,000 idle watches. |
 | 66 | Light clients are not spared while memory grows fast. |
-| 67 | First versions and cursors tell a user a little of others' keys. A node cannot start on sectors of 16 KiB. Lua differs from Valkey in last digits. |
+| 67 | A node cannot start on sectors of 16 KiB. |
 | | In the engine's rig: two disks that lose their room within one heartbeat of a burst can be overrun. |
-| | Seen once: a node of release 4 that tries to join a cluster of version 5 stays `joining`, and status says that this passes. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced yet:
 

@@ -44,6 +44,9 @@ A tester [found the same](write-makes-an-expiry-late-for-good.md) meanwhile. Thr
 | The new state inherits the inexact date | The absent member can date only the old state. It would answer that it knows no better, and fast clocks would end the key early. |
 | **Mark the head** | The key stays overdue until its countdown ends, even once all are back. It needs format 5. |
 
+**What I missed.** Before the deadline, `PTTL` still counted the outage as time left. The script `returning-member-lengthens-expiries` showed that. It gives the sooner end, which is how long the key is sure to be served.
+That of `clock-jump-ends-expiries-beside-an-absent-member` stops at the refusals; once the member is back, all 200 keys are there.
+
 **Tests.** `TestNoExpiredKeyIsServedWhileAMemberIsAway` fails without the refusal, and without the mark. `TestAnOverdueKeyIsNeitherServedNorEnded` has the commands. The three testers' scripts pass.
 The two tests `TestNoLockGoesByTheWallClock...` demanded the value where the clocks are an hour fast. They now take the value or a refusal, never an absence, and demand the value once the members have answered.
 No rule could pass both them and the new test, whose histories look the same from inside.
