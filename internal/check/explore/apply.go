@@ -91,14 +91,14 @@ func (w *world) move(m machine, target nodeSet) {
 func (w *world) strike(e event) {
 	switch m, l := e.at, w.machines[e.at]; e.kind {
 	case diskSnapshot:
-		w.snapshot = snapshot{l.id, l.disk, l.incarnation}
+		w.snapshot = snapshot{l.id, l.disk, l.ranAs()}
 	case crash:
-		w.restart(m, boot{id: l.id, incarnation: l.incarnation, disk: l.disk})
+		w.restart(m, boot{id: l.id, incarnation: l.incarnation, past: l.past, disk: l.disk})
 	case reboot:
-		w.reboot(m, l.disk, l.incarnation, false)
+		w.reboot(m, l.disk, l.ranAs(), false)
 	case emptyDisk:
 		w.harm(m, false)
-		w.reboot(m, w.lib.diskOf(nil), 0, true)
+		w.reboot(m, w.lib.diskOf(nil), "", true)
 	case lostNode:
 		w.harm(m, false)
 		w.stop(m)
@@ -108,8 +108,8 @@ func (w *world) strike(e event) {
 		w.reboot(m, w.snapshot.disk, w.snapshot.ranAs, e.variant)
 		w.snapshot = snapshot{}
 	case diskCopy:
-		w.harm(m, !e.variant) // Once a copy is trusted, its original is an old disk. Only another line reveals that.
+		w.harm(m, !e.variant) // Until a copy is trusted, it is an old disk beside its original.
 		spare := machine(w.lib.bounds.nodes() + int(w.used[copies]) - 1)
-		w.machines[spare] = w.lib.start(boot{l.id, drawn(l.incarnation, e.variant, firstNumber(spare)), l.disk, e.variant})
+		w.machines[spare] = w.lib.start(boot{l.id, firstIncarnation(spare), l.ranAs(), l.disk, e.variant})
 	}
 }

@@ -34,6 +34,7 @@ type origin struct {
 type view struct {
 	id          quorum.NodeID
 	incarnation uint64
+	past        past
 	holding     paxos.Holding
 	// members are those of the header held. doubted are the owner that it follows, and its suspects.
 	members, doubted nodeSet
@@ -78,9 +79,23 @@ type disk struct {
 	loaded  fingerprint
 }
 
+// past has a disk's earlier incarnations, oldest first, each as one rune.
+type past string
+
+func (p past) incarnations() (list []uint64) {
+	for _, incarnation := range p {
+		list = append(list, uint64(incarnation))
+	}
+	return list
+}
+
+// ranAs is the past that the disk has at its next reboot.
+func (v *view) ranAs() past { return v.past + past(rune(v.incarnation)) }
+
 type boot struct {
 	id          quorum.NodeID
 	incarnation uint64
+	past        past
 	disk        *disk
 	old         bool
 }
@@ -115,7 +130,7 @@ func (c *catalogue[K, V]) get(key K, create func() *V) *V {
 
 func (lib *library) diskOf(records []byte) *disk {
 	return lib.files.get(string(records), func() *disk {
-		loaded := start(lib.bounds, 1, 0, records, false).fingerprint(nil)
+		loaded := start(lib.bounds, 1, 0, "", records, false).fingerprint(nil)
 		return lib.disks.get(loaded, func() *disk { return &disk{lib.numbers.Add(1), records, loaded} })
 	})
 }
@@ -125,7 +140,7 @@ func (lib *library) start(b boot) *local {
 }
 
 func (b *boot) start(bounds *Bounds) *process {
-	return start(bounds, b.id, b.incarnation, b.disk.records, b.old)
+	return start(bounds, b.id, b.incarnation, b.past, b.disk.records, b.old)
 }
 
 func (lib *library) localOf(p *process, from origin) *local {
@@ -180,7 +195,7 @@ func (lib *library) replay(to *local) *process {
 }
 
 func (p *process) view() view {
-	v := view{id: p.self.ID, incarnation: p.self.Incarnation, reading: p.read != nil, unsynced: len(p.node.Output.Records) > 0}
+	v := view{id: p.self.ID, incarnation: p.self.Incarnation, past: p.past, reading: p.read != nil, unsynced: len(p.node.Output.Records) > 0}
 	for _, peer := range p.peers {
 		if peer.Suspect {
 			v.doubted.add(peer.ID)

@@ -55,6 +55,7 @@ type process struct {
 	node   *paxos.Node
 	self   *quorum.Peer
 	peers  []*quorum.Peer
+	past   past
 	driver
 	// disk has the records that are synced.
 	disk []byte
@@ -111,8 +112,8 @@ type sameJump struct{}
 func (sameJump) Uint64() uint64 { return 0 }
 
 // start loads a disk. Old says that the node knows it for an old copy.
-func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old bool) *process {
-	p, directory := &process{bounds: b, disk: disk}, new(quorum.Directory)
+func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []byte, old bool) *process {
+	p, directory := &process{bounds: b, past: ranAs, disk: disk}, new(quorum.Directory)
 	p.peers = directory.Peers(allNodes(b).ids())
 	for i, peer := range p.peers {
 		peer.DiskFull = i < b.Full
@@ -122,7 +123,7 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, disk []byte, old boo
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
 	p.node = paxos.NewNode(p.self, directory, limits, rand.New(sameJump{}))
 	p.node.Table.BucketRecords, p.node.Automatic = 16, paxos.BareMajority-paxos.Automatic(min(b.Assume, 2))
-	p.node.Replicas, p.node.InDoubt = b.Members, old && b.Doubts
+	p.node.Replicas, p.node.InDoubt, p.node.Past = b.Members, old && b.Doubts, ranAs.incarnations()
 	for r := wire.NewReader(disk); r.Len() > 0; {
 		var record paxos.Record
 		record.Read(&r)

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/wire"
 )
 
 // nodeSet has bit i for the node with id i+1.
@@ -83,7 +83,7 @@ type stray struct {
 type snapshot struct {
 	id    quorum.NodeID
 	disk  *disk
-	ranAs uint64
+	ranAs past
 }
 
 // copyFrom reuses the world's memory.
@@ -114,7 +114,7 @@ func (w *world) encode(dst []byte) []byte {
 	dst = append(dst, w.used[:]...)
 	dst = append(dst, byte(w.placement), byte(w.involved), byte(w.lost), byte(w.hidden), byte(w.evident), byte(w.snapshot.id))
 	if w.snapshot.id != 0 {
-		dst = number(number(dst, w.snapshot.disk.number), uint32(incarnation.LineOf(w.snapshot.ranAs)))
+		dst = wire.AppendBytes(number(dst, w.snapshot.disk.number), []byte(w.snapshot.ranAs))
 	}
 	var plan uint32
 	if w.plan != nil {
@@ -213,19 +213,9 @@ func (w *world) restart(m machine, b boot) {
 	w.machines[m] = w.lib.start(b)
 }
 
-// reboot draws a new incarnation: each machine counts up in a range of its own. It is in the line of the
-// one that the disk last ran as, unless the disk is known to be old.
-func (w *world) reboot(m machine, d *disk, ranAs uint64, old bool) {
-	w.restart(m, boot{w.machines[m].id, drawn(ranAs, old && !w.lib.bounds.Doubts, incarnation.After(1, w.machines[m].incarnation)+1), d, old})
+// reboot draws a new incarnation: each machine counts up in a range of its own.
+func (w *world) reboot(m machine, d *disk, ranAs past, old bool) {
+	w.restart(m, boot{w.machines[m].id, w.machines[m].incarnation + 1, ranAs, d, old})
 }
 
-func drawn(ranAs uint64, old bool, number uint64) uint64 {
-	if old {
-		return incarnation.After(number<<48, number)
-	}
-	return incarnation.After(ranAs, number)
-}
-
-func firstIncarnation(m machine) uint64 { return drawn(0, true, firstNumber(m)) }
-
-func firstNumber(m machine) uint64 { return 100 * (uint64(m) + 1) }
+func firstIncarnation(m machine) uint64 { return 100 * (uint64(m) + 1) }

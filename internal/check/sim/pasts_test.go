@@ -14,7 +14,7 @@ import (
 // A directory is copied to another machine, which takes its place and stores a write. Then the original is back.
 func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
-		for _, how := range []struct{ rebooted, cloned bool }{{}, {rebooted: true}, {cloned: true}} {
+		for _, how := range []struct{ rebooted, cloned bool }{{}, {rebooted: true}, {cloned: true}, {true, true}} {
 			tellWith(t, 3, 1, automatic(setting), func(w *world) {
 				x, z := w.machines[0], w.machines[2]
 				x.kill(false)

@@ -78,6 +78,8 @@ type Config struct {
 	// Incarnation is new whenever the node may have forgotten something. It is
 	// never zero, and must be on disk before the node sends anything.
 	Incarnation uint64
+	// Past has the disk's last incarnations before that, oldest first.
+	Past []uint64
 	// Run is new at every start of the process, and never zero. It also seeds
 	// the jitter of retries.
 	Run uint64

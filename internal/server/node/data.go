@@ -97,7 +97,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	disk.SetFormat(version)
 	core := shard.New(shard.Config{Spread: d.identity.Record().Sharded(), Engine: engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
-		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Run: disk.Run(), Boot: kernelClockID(),
+		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: kernelClockID(),
 		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 		InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	}})

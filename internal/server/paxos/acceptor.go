@@ -250,7 +250,9 @@ func (s *Slot) standing(agrees bool) msg.Standing {
 	if owner := s.Owner(); owner != nil {
 		m.Owner = owner.ID
 	}
-	m.InDoubt = s.inDoubt()
+	if m.InDoubt = s.inDoubt(); !s.node.Upgrading {
+		m.RanAs = s.ranAs()
+	}
 	m.HeaderBallot, m.Header = s.newestHeader()
 	return m
 }
@@ -286,6 +288,7 @@ func (n *Node) onPreVote(from *quorum.Peer, id uint16) {
 func (s *Slot) onPrepare(from *quorum.Peer, epoch uint32, m *msg.Prepare) {
 	agrees := epoch > s.hard.promise && (s.welcomes(from) || s.hard.promise == m.Resigned)
 	if agrees {
+		agrees = !s.mustCheckPlace(epoch, m)
 		s.promiseTo(from, epoch, m.Salvage)
 	}
 	s.sendAfterSync(from, epoch, &msg.Promise{Standing: s.standing(agrees)})

@@ -114,7 +114,7 @@ func TestADropLeavesOnlyThePromiseAndTheWayOn(t *testing.T) {
 	owner.mustWrite("k", "v")
 	owner.moveTo(1, 3, 4)
 	l := owner.leader()
-	want := Holding{Promise: l.Epoch(), Ballot: l.ballot(), Voters: owner.slot().Holding().Voters, Namings: owner.slot().Holding().Namings, KeepsLines: true}
+	want := Holding{Promise: l.Epoch(), Ballot: l.ballot(), Voters: owner.slot().Holding().Voters, Namings: owner.slot().Holding().Namings}
 	for _, former := range []*node{c.nodes[2], c.reboot(2, c.nodes[2].disk)} {
 		former.expectValue("k", "")
 		got := former.slot().Holding()

@@ -62,6 +62,8 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
+	// placeChecked says that a majority has shown no copy in this node's place, since it last lost touch with a peer.
+	placeChecked bool
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.
@@ -138,15 +140,6 @@ func (c *candidate) inDoubt() (count int) {
 	}
 	return count
 }
-
-// superseded reports whether the header names a copy of the elector's disk in its place.
-func (c *candidate) superseded(m *quorum.Member, el *elector) bool {
-	return el.onceTrusted && m.Naming().Supersedes(m.Peer.Incarnation, el.grant, c.slot.node.keepsLines())
-}
-
-// keepsLines is false beside earlier releases, which draw a new line at each reboot. It is also with one
-// replica, whose copy keeps its grants, as nobody could name it anew.
-func (n *Node) keepsLines() bool { return !n.Upgrading && n.Replicas != 1 }
 
 // survives reports whether the once-trusted members that agree hold a majority of both
 // sets even if up to oldDisks of the restarted ones, and at most quorum.OldDisks,

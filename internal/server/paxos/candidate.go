@@ -53,6 +53,7 @@ type elector struct {
 	// These are from its msg.Standing.
 	agrees, onceTrusted, inDoubt bool
 	grant                        table.Ballot
+	ranAs                        []uint64
 	copy                         surveyedCopy
 	listing                      delta.Listing
 	// arrears is nil unless it lacks some register's latest state.
@@ -217,6 +218,7 @@ func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
 func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	s := c.slot
 	el.answered, el.agrees, el.onceTrusted, el.inDoubt, el.grant = true, m.Agrees, m.OnceTrusted, m.InDoubt, m.Grant
+	el.ranAs = m.RanAs
 	s.highestPromise = max(s.highestPromise, m.Promise)
 	if len(m.Header) > 0 && c.headerBallot.Less(m.HeaderBallot) {
 		c.headerBallot = m.HeaderBallot
@@ -228,6 +230,10 @@ func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 			c.header, c.headerData = h, bytes.Clone(m.Header)
 			c.askMembers(&c.header)
 		}
+	}
+	if c.checkOwnPlace() {
+		c.fail(Interrupted)
+		return nil
 	}
 	if c.phase == preVoting && m.Owner != 0 {
 		c.ask(s.node.peers.Peer(m.Owner))

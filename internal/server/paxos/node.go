@@ -58,7 +58,9 @@ type Node struct {
 	Replicas int
 	// InDoubt says that the disk may have lost something before this incarnation, though nothing proves it.
 	InDoubt bool
-	// Upgrading says that members may run an earlier release. Such a one may know no patches or lines.
+	// Past has the last incarnations of the disk before this one, oldest first.
+	Past []uint64
+	// Upgrading says that the cluster's version is below release.V5, so that members may run an earlier release.
 	Upgrading bool
 
 	Output Output
@@ -235,6 +237,7 @@ func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	n.sent.forget(p)
 	for s := range n.walk {
+		s.forgetPlace()
 		if s.owner == p {
 			s.vacate(nil, 0, OwnerLost)
 		}
@@ -250,6 +253,7 @@ func (n *Node) PeerDisconnected(p *quorum.Peer) {
 // awaits a register goes on, since that may be the very frame that takes so long.
 func (n *Node) PeerSuspected(p *quorum.Peer) {
 	for s := range n.walk {
+		s.forgetPlace()
 		if c := s.candidate; c != nil && len(c.fetching) == 0 {
 			c.loseElector(p)
 		} else if c == nil && s.owner == p {

@@ -27,11 +27,11 @@ type Holding struct {
 	OnceTrusted bool `json:"Witness"` // as the previous release calls it
 	// Trusted goes by the header held. InDoubt says that the disk may have lost something since its grant.
 	Serving, Trusted, InDoubt bool `json:",omitempty"`
-	// Namings are those of the Voters. With the Grant that the node can quote, and whether its
-	// cluster KeepsLines, they show who is superseded.
-	Namings    [][]quorum.Naming `json:",omitempty"`
-	Grant      table.Ballot      `json:",omitzero"`
-	KeepsLines bool              `json:",omitempty"`
+	// Namings are those of the Voters. With the Grant that the node can quote, or else the
+	// incarnations that it RanAs since its grant, they show who is superseded.
+	Namings [][]quorum.Naming `json:",omitempty"`
+	Grant   table.Ballot      `json:",omitzero"`
+	RanAs   []uint64          `json:",omitempty"`
 }
 
 // Voter is one incarnation of a node.
@@ -82,7 +82,7 @@ func (s *Slot) Holding() Holding {
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
-		Grant: s.grant(), KeepsLines: s.node.keepsLines(),
+		Grant: s.grant(), RanAs: s.ranAs(),
 		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
 	sets := []quorum.Roles{quorum.InOld}

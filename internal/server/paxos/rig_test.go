@@ -89,7 +89,10 @@ func (c *cluster) start(id quorum.NodeID, incarnation uint64, disk []byte, old b
 
 // reboot restarts a node under a new incarnation.
 func (c *cluster) reboot(id quorum.NodeID, disk []byte) *node {
-	return c.start(id, c.nodes[id].self.Incarnation+100, disk, false)
+	before := c.nodes[id]
+	n := c.start(id, before.self.Incarnation+100, disk, false)
+	n.Past = append(slices.Clone(before.Past), before.self.Incarnation)
+	return n
 }
 
 func (c *cluster) must(err error) {

@@ -1,10 +1,10 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
@@ -100,21 +100,28 @@ func TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded(t *testing.T) {
 func TestASignThatIsHeededIsOnlyShown(t *testing.T) {
 	m := newMachine(t, 1)
 	m.mustCommit(1, 10, 9)
-	lines := map[incarnation.Line]bool{incarnation.LineOf(m.Incarnation()): true}
 	for copies := 1; copies <= 2; copies++ {
 		m.file = m.file.Copy()
 		if m.reboot(); !m.Notes().Old() {
 			t.Fatalf("copy %d keeps its grants", copies)
 		}
-		lines[incarnation.LineOf(m.Incarnation())] = true
 		if err := m.Heed(); err != nil {
 			t.Fatal(err)
 		}
 		if m.reboot(); m.Notes().Old() || m.Old() != store.Copied {
 			t.Fatalf("it would lose its grants: %t; it shows %q", m.Notes().Old(), m.Old())
 		}
-		if lines[incarnation.LineOf(m.Incarnation())] = true; len(lines) != 1+copies {
-			t.Fatalf("%d copies have made %d lines", copies, len(lines))
+	}
+}
+
+func TestAFileRemembersItsLastIncarnations(t *testing.T) {
+	m := newMachine(t, 1)
+	var past []uint64
+	for range 20 {
+		past = append(past, m.Incarnation())
+		m.reboot()
+		if m.mustStart(); !slices.Equal(m.Past(), past[max(len(past)-16, 0):]) {
+			t.Fatalf("after %x it has %x", past, m.Past())
 		}
 	}
 }

@@ -36,8 +36,13 @@ const (
 	runRecordSize     = 24
 	runRecordRestSize = 40
 	runRecordLastSize = 32
-	stopFileAt        = runRecordSize + runRecordRestSize + runRecordLastSize
+	runRecordTailAt   = runRecordSize + runRecordRestSize + runRecordLastSize
+	runRecordTailSize = 16 + 8*maxPast + 8
 	headerSize        = 88
+
+	// maxPast is how many earlier incarnations a file remembers. One that a header has named just
+	// before a reboot, and that so many more have followed, passes for that of a copy.
+	maxPast = 16
 
 	// checkedFlag is set in the size of a fragment whose layout is checked.
 	checkedFlag = 1 << 31
@@ -117,8 +122,11 @@ type runRecord struct {
 	base, held uint64
 	// keepsPulse says that the record was read with that part, so that its run kept a pulse.
 	keepsPulse bool
-	// stopFile is set by a clean stop; see stop.go. It needs no seal, as damage can only make it match nothing.
+	// The tail is sealed apart too. Builds before format 5 leave zeros there.
+	// stopFile is set by a clean stop; see stop.go.
 	stopFile FileID
+	// past has the last earlier incarnations, oldest first, behind any zeros.
+	past [maxPast]uint64
 }
 
 func (s runRecord) encode(b []byte) {
@@ -138,7 +146,12 @@ func (s runRecord) encode(b []byte) {
 	le.PutUint64(last[8:], s.base)
 	le.PutUint64(last[16:], s.held)
 	seal(last, runRecordOffset+runRecordSize+runRecordRestSize)
-	s.stopFile.encode(b[stopFileAt:])
+	tail := b[runRecordTailAt:][:runRecordTailSize]
+	s.stopFile.encode(tail)
+	for i, incarnation := range s.past {
+		le.PutUint64(tail[16+8*i:], incarnation)
+	}
+	seal(tail, runRecordOffset+runRecordTailAt)
 }
 
 func (id FileID) encode(b []byte) {
@@ -155,9 +168,14 @@ func sealedOrBlank(record []byte, offset int64) bool {
 // decodeRunRecord gives the zero run record, which matches no marker, for one that is not sound.
 func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 	rest, last := b[runRecordSize:][:runRecordRestSize], b[runRecordSize+runRecordRestSize:][:runRecordLastSize]
+	tail := b[runRecordTailAt:][:runRecordTailSize]
 	if !sealed(b[:runRecordSize], runRecordOffset) || !sealedOrBlank(rest, runRecordOffset+runRecordSize) ||
-		!sealedOrBlank(last, runRecordOffset+runRecordSize+runRecordRestSize) {
+		!sealedOrBlank(last, runRecordOffset+runRecordSize+runRecordRestSize) || !sealedOrBlank(tail, runRecordOffset+runRecordTailAt) {
 		return runRecord{}, false
+	}
+	var past [maxPast]uint64
+	for i := range past {
+		past[i] = le.Uint64(tail[16+8*i:])
 	}
 	return runRecord{
 		incarnation: le.Uint64(b),
@@ -172,7 +190,8 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 		synced:      le.Uint64(last),
 		base:        le.Uint64(last[8:]),
 		held:        le.Uint64(last[16:]),
-		stopFile:    decodeFileID(b[stopFileAt:]),
+		stopFile:    decodeFileID(tail),
+		past:        past,
 	}, true
 }
 

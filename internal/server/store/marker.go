@@ -1,6 +1,6 @@
 package store
 
-import "github.com/regrid/regrid/internal/server/paxos/incarnation"
+import "slices"
 
 // Mark is what a marker holds: the run that last used a node's id on this
 // machine, and the newest commit for which it may have vouched.
@@ -37,13 +37,12 @@ func (s *Store) markerVouches() bool {
 	return run != 0 && mark.Node == s.label.node && (mark.Run == run || mark.Next == run) && mark.Commit <= s.last
 }
 
-// chooseRun keeps the incarnation only if the marker vouches, and its line only if there is no sign.
+// chooseRun keeps the incarnation only if the marker vouches.
 func (s *Store) chooseRun(random func() uint64) {
 	if !s.resumed {
-		if s.runRecord.sign != 0 {
-			s.runRecord.incarnation = 0
-		}
-		s.runRecord.incarnation = incarnation.After(s.runRecord.incarnation, random())
+		past := &s.runRecord.past
+		copy(past[:], past[1:])
+		past[len(past)-1], s.runRecord.incarnation = s.runRecord.incarnation, nonZero(random)
 	}
 	s.priorRun, s.runRecord.run = s.runRecord.run, nonZero(random)
 }
@@ -81,6 +80,11 @@ func nonZero(random func() uint64) uint64 { return max(random(), 1) }
 
 // Incarnation is new whenever the node may have forgotten something.
 func (s *Store) Incarnation() uint64 { return s.runRecord.incarnation }
+
+// Past returns the last incarnations that the file had before that, oldest first.
+func (s *Store) Past() []uint64 {
+	return slices.DeleteFunc(slices.Clone(s.runRecord.past[:]), func(incarnation uint64) bool { return incarnation == 0 })
+}
 
 // Run is new at every Open.
 func (s *Store) Run() uint64 { return s.runRecord.run }

@@ -52,9 +52,10 @@ var anyIncarnation = []edit{
 
 var (
 	countSuperseded = []edit{
-		{"paxos/basis.go", "return el.onceTrusted && m.Naming()", "return false && m.Naming()"},
+		{"paxos/superseded.go", "return el.onceTrusted && m.Naming()", "return false && m.Naming()"},
 		{"cluster/rescue/rescue.go", "; c.superseded(r) {", "; false {"},
 	}
+	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if s != nil {"}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
 	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
 )
@@ -340,8 +341,16 @@ var mistakes = []mistake{
 	}},
 	{name: "a superseded original that counts", story: "TestASupersededOriginalNeverCountsAgain", edits: countSuperseded},
 	{name: "a superseded original that counts, by search", story: "TestSmallWorlds/an_original", in: explorer, edits: countSuperseded},
-	{name: "a copy in the line of its original", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{
-		{"store/marker.go", "if s.runRecord.sign != 0 {", "if false {"},
+	{name: "an original that a reboot excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{noPast}},
+	{name: "an original that a reboot excuses, by search", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{noPast}},
+	{name: "an original that does not look for its copy in an upgrade", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
+		{"paxos/superseded.go", "s.disownGrant()\n\t\treturn true", "_ = self"},
+	}},
+	{name: "an original that promises before it has looked", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
+		{"paxos/acceptor.go", "agrees = !s.mustCheckPlace(epoch, m)", ""},
+	}},
+	{name: "an original that has looked only before it lost touch", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
+		{"paxos/superseded.go", "s.leeway.placeChecked = false", "_ = s"},
 	}},
 	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
 		{"paxos/reconfigure.go", " && f.stored > 0", ""},
@@ -366,7 +375,7 @@ var mistakes = []mistake{
 		{"store/old.go", "return Late", "return 0"},
 	}},
 	{name: "an original that its clone does not supersede", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{
-		{"paxos/quorum/header.go", "return grant.Epoch != 0 || byLine", "return byLine"},
+		{"paxos/quorum/header.go", "return grant.Epoch != 0 || len(ranAs)", "return len(ranAs)"},
 	}},
 	{name: "a copy that passes its original before it is trusted", story: "TestACopyThatIsNeverTrusted", symptom: "--- FAIL", edits: []edit{
 		{"shard/report.go", "return slices.ContainsFunc(s.inUse(), (*engine.Node).HasGrant)", "return true"},

@@ -241,7 +241,7 @@ func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 func (c *copies) superseded(r *replica) bool {
 	for set, namings := range c.newest.Namings[:min(len(c.newest.Namings), len(c.newest.Voters))] {
 		if i := slices.Index(c.newest.Voters[set], r.ID); i >= 0 && i < len(namings) {
-			return r.OnceTrusted && namings[i].Supersedes(r.Incarnation, r.Grant, r.KeepsLines)
+			return r.OnceTrusted && namings[i].Supersedes(r.Incarnation, r.Grant, r.RanAs)
 		}
 	}
 	return false

@@ -46,6 +46,8 @@ type Standing struct {
 	Header       []byte
 	// InDoubt says that the disk may have lost something since it was last trusted. There is then no Grant.
 	InDoubt bool
+	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them. It is new in release.V5.
+	RanAs []uint64
 }
 
 // doubtMark travels in a grant's place. It has no epoch, so earlier releases take it for none.
@@ -58,13 +60,20 @@ func (m *Standing) Append(dst []byte) []byte {
 		grant = doubtMark
 	}
 	dst = grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
-	return wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
+	dst = wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
+	for _, incarnation := range m.RanAs {
+		dst = binary.LittleEndian.AppendUint64(dst, incarnation)
+	}
+	return dst
 }
 
 func (m *Standing) Read(r *wire.Reader) {
 	*m = Standing{
 		Agrees: r.Bool(), OnceTrusted: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
 		Grant: table.ReadBallot(r), HeaderBallot: table.ReadBallot(r), Header: r.Bytes(),
+	}
+	for r.Len() > 0 {
+		m.RanAs = append(m.RanAs, r.Uint64())
 	}
 	if m.Grant == doubtMark {
 		m.Grant, m.InDoubt = table.Ballot{}, true

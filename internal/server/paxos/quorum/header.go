@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/regrid/regrid/internal/server/paxos/incarnation"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -50,12 +49,13 @@ func (m *Member) Naming() Naming { return Naming{m.Incarnation, uint64(m.Named.E
 
 // Supersedes reports whether the naming is that of a copy, which may have stored writes in place of a
 // once-trusted member. That shows if the member still quotes an earlier grant, for it has then run as one
-// incarnation throughout. If all disks keep lines, it also shows by the line. A founder is named under none.
-func (n Naming) Supersedes(runsAs uint64, grant table.Ballot, byLine bool) bool {
+// incarnation throughout. Otherwise it shows if the member says as which it has run since its grant, and
+// the one named is none of them. A founder is named under none.
+func (n Naming) Supersedes(runsAs uint64, grant table.Ballot, ranAs []uint64) bool {
 	if n[0] == 0 || n[0] == runsAs || !grant.Less(table.Ballot{Epoch: uint32(n[1]), Seq: n[2]}) {
 		return false
 	}
-	return grant.Epoch != 0 || byLine && incarnation.LineOf(n[0]) != incarnation.LineOf(runsAs)
+	return grant.Epoch != 0 || len(ranAs) > 0 && !slices.Contains(ranAs, n[0])
 }
 
 // Small reports whether a set of voters may consist of so few sound disks that they need not know
