@@ -276,3 +276,22 @@ func TestAnOriginalDoesNotCountBesideANodeOfRelease4(t *testing.T) {
 	start(t, other)
 	eventually(t, "the write is read", func() bool { return say(t, plain, old.Addr, "GET k") == "acknowledged" })
 }
+
+func TestADoubtOutlastsARunOfRelease4(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V4)
+	grid := found(t, local.Options{Nodes: 3, Binary: old})
+	node := grid.Nodes[0]
+	restartOn(t, grid, node, binary)
+	powerCut(t, grid)
+	start(t, node) // Alone, it comes to rest.
+	time.Sleep(2 * store.WriteLease)
+	powerCut(t, grid)
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	must(t, os.Chmod(filepath.Join(node.Dir, store.DataFile), 0o600))
+	for _, node.Binary = range []string{binary, old, binary} {
+		node.Kill()
+		start(t, node)
+	}
+	eventually(t, "it is still in doubt", func() bool { return strings.Contains(node.LogTail(10), "in doubt before an earlier release") })
+}

@@ -50,6 +50,7 @@ type Disk struct {
 	// safe, but starts untrusted now and next time.
 	NoMarker  error
 	path      string
+	dir       *os.File
 	data      osFile
 	pulseFile filePulse
 	// openMarker makes the marker, if this run has one.
@@ -67,7 +68,7 @@ func OpenDir(dir Dir) (*Disk, error) { return openDir(dir, false) }
 func ResetDir(dir Dir) (*Disk, error) { return openDir(dir, true) }
 
 func openDir(dir Dir, reset bool) (*Disk, error) {
-	d := &Disk{path: dir.Path, pulseFile: filePulse{path: filepath.Join(dir.Path, PulseFile)}}
+	d := &Disk{path: dir.Path}
 	if err := d.start(dir, reset); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dir.Path, err), d.Close())
 	}
@@ -83,6 +84,10 @@ func (d *Disk) start(dir Dir, reset bool) error {
 		return err
 	}
 	d.open = append(d.open, held)
+	if d.dir, err = os.Open(dir.Path); err != nil {
+		return err
+	}
+	d.pulseFile.dir, d.open = d.dir, append(d.open, d.dir)
 
 	opts := Options{Node: dir.Node, Pulse: &d.pulseFile, StopFile: d.stopFileID(os.O_RDONLY)}
 	if dir.Used {
@@ -208,6 +213,14 @@ func (d *Disk) Close() error {
 	}
 	d.open = nil
 	return err
+}
+
+func openIn(dir *os.File, name string, flags int) (*os.File, error) {
+	fd, err := unix.Openat(int(dir.Fd()), name, flags|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: err}
+	}
+	return os.NewFile(uintptr(fd), name), nil
 }
 
 func openLocked(path string) (*os.File, error) {

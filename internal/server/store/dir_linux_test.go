@@ -236,6 +236,16 @@ func TestThePulseLastsAsLongAsTheRun(t *testing.T) {
 	}
 }
 
+func TestThePulseFollowsARenamedDirectory(t *testing.T) {
+	dir := newDir(t)
+	d, _ := openDisk(t, store.OpenDir, dir)
+	must(t, errors.Join(os.Rename(dir.Path, dir.Path+"-renamed"), os.Mkdir(dir.Path, 0o700)))
+	must(t, d.Tend())
+	if strays, err := os.ReadDir(dir.Path); err != nil || len(strays) > 0 {
+		t.Errorf("the directory that took its path has %v: %v", strays, err)
+	}
+}
+
 func TestAFileThatIsSetAsideGivesItsReserveBackAndReadsTheSame(t *testing.T) {
 	dir := newDir(t)
 	dir.Path = memoryDir(t) // It counts its blocks exactly.

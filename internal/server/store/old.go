@@ -46,10 +46,13 @@ const (
 	Unfinished Doubt = iota + 1
 	// Late means that it was changed late, which a write of its own that stalled or failed would explain.
 	Late
+	// Earlier means that one of those was found before release 4 ran on the file, which keeps only that there was one.
+	Earlier
 )
 
 var doubtTexts = map[Doubt]string{
 	Late:       "the data file may have been changed while the node was stopped",
+	Earlier:    "the data file was in doubt before an earlier release ran on it",
 	Unfinished: "the data file may have lost its last commit",
 }
 
@@ -88,8 +91,12 @@ func (s *Store) findSign(id FileID, late bool) Sign {
 // findDoubt does too.
 func (s *Store) findDoubt(late bool) Doubt {
 	switch {
-	case s.runRecord.doubt != 0 || s.resumed:
+	case s.runRecord.doubt != 0:
 		return s.runRecord.doubt
+	case s.runRecord.held != 0 && s.notes.peers[s.label.node].position == s.runRecord.held:
+		return Earlier
+	case s.resumed:
+		return 0
 	case s.unfinished:
 		return Unfinished
 	case late:

@@ -11,7 +11,8 @@ import (
 
 // filePulse is a Pulse in a data directory.
 type filePulse struct {
-	path string
+	// dir is held open, since it may be renamed while the node runs.
+	dir *os.File
 	// synced is the change time as of the last sync, which was at syncedAt.
 	synced   int64
 	syncedAt time.Time
@@ -19,14 +20,17 @@ type filePulse struct {
 
 func (p *filePulse) Changed() (at int64, exists bool) {
 	var stat unix.Stat_t
-	err := unix.Stat(p.path, &stat)
+	err := unix.Fstatat(int(p.dir.Fd()), PulseFile, &stat, 0)
 	return stat.Ctim.Nano(), err == nil
 }
 
 func (p *filePulse) Touch() error {
-	err := unix.Utimes(p.path, nil)
+	err := unix.UtimesNanoAt(int(p.dir.Fd()), PulseFile, nil, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = os.WriteFile(p.path, nil, 0o600)
+		var file *os.File
+		if file, err = openIn(p.dir, PulseFile, os.O_CREATE); err == nil {
+			err = file.Close()
+		}
 	}
 	if err != nil { // Without a pulse, any late write is a sign.
 		return p.remove()
@@ -35,8 +39,8 @@ func (p *filePulse) Touch() error {
 }
 
 func (p *filePulse) remove() error {
-	if err := os.Remove(p.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if err := unix.Unlinkat(int(p.dir.Fd()), PulseFile, 0); !errors.Is(err, fs.ErrNotExist) {
+		return os.NewSyscallError("unlink "+PulseFile, err)
 	}
 	return nil
 }
@@ -49,7 +53,7 @@ func (d *Disk) SyncPulse() error {
 	if !exists || at == p.synced || time.Since(p.syncedAt) < WriteLease/2 {
 		return nil
 	}
-	file, err := os.Open(p.path)
+	file, err := openIn(p.dir, PulseFile, os.O_RDONLY)
 	if err != nil {
 		return nil //nolint:nilerr // It has been deleted, or no descriptor is free just now.
 	}

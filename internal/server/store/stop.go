@@ -4,9 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 
-	"github.com/regrid/regrid/internal/dirsync"
+	"golang.org/x/sys/unix"
+
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -19,11 +19,9 @@ func (s *Store) provedLatest(stopFile FileID) bool {
 	return stopFile.Born != 0 && stopFile == s.runRecord.stopFile
 }
 
-func (d *Disk) stopPath() string { return filepath.Join(d.path, stopFile) }
-
 // stopFileID returns zero if the file cannot be opened, which costs only the proof.
 func (d *Disk) stopFileID(flags int) FileID {
-	file, err := os.OpenFile(d.stopPath(), flags, 0o600)
+	file, err := openIn(d.dir, stopFile, flags)
 	if err != nil {
 		return FileID{}
 	}
@@ -46,12 +44,12 @@ func (d *Disk) Load(load func(payload []byte) error) error {
 	if err := d.Store.Load(load); err != nil {
 		return err
 	}
-	err := os.Remove(d.stopPath())
+	err := os.NewSyscallError("unlink "+stopFile, unix.Unlinkat(int(d.dir.Fd()), stopFile, 0))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
-		err = dirsync.Sync(d.path)
+		err = d.dir.Sync()
 	}
 	if err != nil {
 		return d.fail(err)

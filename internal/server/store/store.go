@@ -184,6 +184,9 @@ func Open(file File, opts Options) (*Store, error) {
 	if !s.resumed && s.runRecord.held == 0 {
 		s.runRecord.held = s.position()
 	}
+	if s.runRecord.doubt != 0 { // Release 4 blanks the doubt, but keeps a note, and holds the position until it has caught up.
+		s.notes.Note(s.label.node, s.runRecord.held)
+	}
 	s.publishSigns()
 	return s, nil
 }
