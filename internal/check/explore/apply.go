@@ -50,6 +50,9 @@ func (w *world) apply(e event) {
 	default:
 		w.strike(e)
 	}
+	if w.mostInDoubt() && (e.kind == confirm || e.kind == recovery || w.allMayElect()) {
+		w.futile = true
+	}
 }
 
 // campaign has a machine stand with links to just some others, which have tired of their owner.

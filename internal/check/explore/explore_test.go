@@ -9,20 +9,22 @@ import (
 
 // These worlds take a few seconds each. Package mistakes shows that they notice a broken rule.
 var smallWorlds = map[string]Bounds{
-	"any order":       {AnyOrder: true, SlowDisks: true, Writes: 1, Campaigns: 1, Crashes: 1},
-	"a duel":          {Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
-	"a copy":          {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
-	"a former member": {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
-	"a permit":        {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
-	"empty disks":     {Writes: 1, Campaigns: 2, Rescues: 1, Cuts: 1, EmptyDisks: 2},
-	"a late permit":   {Campaigns: 1, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
-	"an old permit":   {Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
-	"a removal":       {Preemptions: 1, Writes: 2, Tidyings: 3, Campaigns: 1, Cuts: 1, Strays: 1},
-	"a full disk":     {Full: 1, Writes: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
-	"a recovery":      {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
-	"an original":     {Campaigns: 2, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
-	"a smaller past":  {AnySize: true, Moves: 2, Writes: 1, Campaigns: 1, OldDisks: 1},
-	"a doubt":         {Doubts: true, Preemptions: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, OldDisks: 1},
+	"any order":           {AnyOrder: true, SlowDisks: true, Writes: 1, Campaigns: 1, Crashes: 1},
+	"a duel":              {Preemptions: 2, Writes: 1, Campaigns: 2, Cuts: 1},
+	"a copy":              {Preemptions: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
+	"a former member":     {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, LostNodes: 1, OldDisks: 1},
+	"a permit":            {Spares: 1, Moves: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, EmptyDisks: 1, OldDisks: 1},
+	"empty disks":         {Writes: 1, Campaigns: 2, Rescues: 1, Cuts: 1, EmptyDisks: 2},
+	"a late permit":       {Campaigns: 1, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
+	"an old permit":       {Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
+	"a removal":           {Preemptions: 1, Writes: 2, Tidyings: 3, Campaigns: 1, Cuts: 1, Strays: 1},
+	"a full disk":         {Full: 1, Writes: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
+	"a recovery":          {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},
+	"an original":         {Campaigns: 2, Rescues: 1, Copies: 1, Reconnections: 1, Cuts: 1, Writes: 1},
+	"a permit and a move": {Spares: 1, Moves: 1, Copies: 1, Rescues: 1, Campaigns: 1, Writes: 1, Cuts: 1},
+	"a smaller past":      {AnySize: true, Moves: 2, Writes: 1, Campaigns: 1, OldDisks: 1},
+	"a doubt":             {Doubts: true, Preemptions: 1, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, OldDisks: 1},
+	"two doubts":          {Doubts: true, Writes: 1, Campaigns: 1, Rescues: 1, Cuts: 1, OldDisks: 2, EmptyDisks: 1},
 }
 
 func TestSmallWorlds(t *testing.T) {

@@ -130,7 +130,7 @@ type harms struct {
 func (h harms) bad() int { return (h.hidden | h.evident).size() }
 
 // harm notes a loss. The path is futile if nothing is promised after it: any number of evident
-// losses may only stop the slot, but with a hidden one, or one in doubt, the bad disks must be a minority.
+// losses may only stop the slot, but with a hidden one the bad disks must be a minority.
 func (w *world) harm(m machine, hidden bool) {
 	l, b := w.machines[m], w.lib.bounds
 	switch {
@@ -139,9 +139,29 @@ func (w *world) harm(m machine, hidden bool) {
 	case l.holding.Held || l.holding.Voters == nil || w.placement.has(l.id): // A former member's disk is not the slot's.
 		w.evident.add(l.id)
 	}
-	if (w.hidden != 0 || b.Doubts) && (w.hidden.size() > b.Assume || w.bad() > b.minority()) {
+	if w.hidden != 0 && (w.hidden.size() > b.Assume || w.bad() > b.minority()) {
 		w.futile = true
 	}
+}
+
+// mostInDoubt reports whether doubts may hide the loss of a majority. No assumption may count them even then. But a
+// slot that has all its members goes on, as does one that has heard from every node, and nothing is promised of those.
+func (w *world) mostInDoubt() bool { return w.lib.bounds.Doubts && w.bad() > w.lib.bounds.minority() }
+
+// allMayElect reports whether some candidate has links to as many nodes as the slot has other members.
+func (w *world) allMayElect() bool {
+	for m, l := range w.machines {
+		links := 0
+		for _, e := range w.ends[m] {
+			if e != noLink {
+				links++
+			}
+		}
+		if l != nil && l.campaigning && links >= w.lib.bounds.Members-1 {
+			return true
+		}
+	}
+	return false
 }
 
 // forgive lowers what is saved to the most of it that some nodes still have, as a salvage may.

@@ -147,7 +147,7 @@ var mistakes = []mistake{
 		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},
 	}},
 	{name: "trusting a restarted node", aim: "--scenes --faults=old-disk", edits: []edit{
-		{"store/marker.go", "if !s.resumed {\n\t\tif", "if s.runRecord.incarnation == 0 {\n\t\tif"},
+		{"store/marker.go", "if !s.resumed {\n\t\tpast", "if s.runRecord.incarnation == 0 {\n\t\tpast"},
 	}},
 	{name: "distrust that is not on disk", aim: "--scenes --faults=old-disk,crash,wide-crash", edits: []edit{
 		{"store/old.go", "s.runRecord.encode(block)", `
@@ -228,7 +228,7 @@ var mistakes = []mistake{
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
 	}},
-	{name: "a permit that outlasts its header", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{
+	{name: "a permit that outlasts its header", story: "TestSmallWorlds/a_permit_and_a_move", in: explorer, edits: []edit{
 		{"paxos/permit.go", "(p.Kind != Resume || p.Ballot.Epoch != 0)", "p.Kind != Resume"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
@@ -365,6 +365,9 @@ var mistakes = []mistake{
 	}},
 	{name: "a resume that counts a disk in doubt", story: "TestABlankSectorInTheLastCommit", edits: []edit{resumeDoubt}},
 	{name: "a resume that counts a disk in doubt, by search", story: "TestSmallWorlds/a_doubt", in: explorer, edits: []edit{resumeDoubt}},
+	{name: "a resume that counts a majority in doubt", story: "TestSmallWorlds/two_doubts", in: explorer, edits: []edit{
+		{"cluster/rescue/cases.go", "case c.most(isSound):", "case c.most(isSound) || c.most(func(r replica) bool { return r.InDoubt }):"},
+	}},
 	{name: "an assumption that counts a disk in doubt", story: "TestABlankSectorInTheLastCommit", edits: []edit{
 		{"paxos/basis.go", "+c.inDoubt()", ""},
 	}},
