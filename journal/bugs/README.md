@@ -7,15 +7,12 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 The README's [known issues](../../README.md#known-issues) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
-One more has been reproduced, and has no test yet: during an upgrade, [a node of release 4 counts a superseded original](old-node-counts-a-superseded-original.md).
-
 Two were reproduced, and break no promise: [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
 
 These reports have been neither reproduced nor ruled out, so they have no test:
 
 | Row | Report |
 |--:|---|
-| 9 | An original that has rebooted since a clone of its volume took its place is revealed only by its peers' notes, so it counts as a hidden old disk. |
 | 54 | Late replies and slow refusals in storms. [Their traced causes](late-replies-in-pipelines.md) are mended; a pipeline of large reads can still take over a second, by reading. |
 | 57 | In an upgrade from release 3, damage to the header of a last commit is hidden until the finish. |
 | 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. |
@@ -31,4 +28,3 @@ Testers judged these changed tests less strict than before, and they have not be
 |---|---|
 | `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | Twice the limit on a real store, where it had five times on a disk without an end |
 | `lacksRoom` in the engine's tests | It excuses one more reply than it must. |
-| The exhaustive search's `Doubts` | It drops paths with a majority of bad disks. |

@@ -11,9 +11,7 @@ The copy was named without its own vote, so every majority with the original has
 
 An original that comes back is caught up and named again. Owners named a member as soon as its catch-up began, which would have ended its being superseded while it still lacked writes. A member waits until it has stored everything, and a takeover does not name a superseded one.
 
-Earlier releases draw all 64 bits at each reboot. So until `upgrade finish` the rule holds only for an original that can still quote its grant.
-
-**Left.** A copy on the same machine, for which the marker vouches, keeps the incarnation. After a reboot its original is a hidden old disk, which only the peers' notes reveal. `resume` names that assumption.
+Lines have since given way to [each disk's list of its incarnations](rebooted-original-of-a-clone-counts.md), which also covers what they left.
 
 **What it broke.** CI found that a copied directory of a cluster with one replica never served: it keeps its grants, had a new line, and so had superseded itself. One replica has no lines.
 

@@ -1,0 +1,17 @@
+# An original that had rebooted counted again after its clone had replaced it
+
+**Found by** reading (row 9 of the known bugs), as what [the fix for clones](cloned-volumes-original-counts-again.md) left. I reproduced it.
+
+**How it showed.** A node moves by a clone of its volume. The clone and n2 save a write, and die. The original starts beside n3, and its position leaps over n3's note. It reboots, and plain `resume` serves the old value, for good.
+
+**Cause.** A clone keeps its original's line, and a rebooted original quotes no grant. The header named an incarnation that was not the present one, as it does after any reboot.
+
+**Fix.** The run record keeps the disk's last 16 incarnations. A member tells a candidate, and `rescue`, as which it has run since its grant. If the header names another, some other disk has had its place. That is the fact for which lines were a guess, so they are gone,
+with their exception for one replica, and an incarnation has 64 fresh bits again. It also reveals a volume that was reverted to before a reboot.
+
+**What I decided against.** Comparing the stored grant with the naming. A power cut between a naming and its grant would then supersede sound disks, and all of a slot's at once.
+
+**Cost.** 8 bytes or more in each answer of a rebooted member, from format 5 on. A disk that is named, and then reboots 16 times without a grant, loses its vote until it is refilled.
+
+**Tests.** The fourth case of `TestASupersededOriginalNeverCountsAgain`; `TestADiskThatRebootsBeforeItsGrantIsNotSuperseded`; `TestAFileRemembersItsLastIncarnations`; a planted mistake, by story and by search.
+The rule covered for the mistake "a permit that outlasts its header", which the world "a permit and a move" catches.
