@@ -32,9 +32,9 @@ func (s *stage) hangDisk() (keeping *sync.WaitGroup, thaw func()) {
 		reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		must(t, err)
 		must(t, os.Remove(path))
-		must(t, reader.Close())
 		stop()
 		keeping.Wait()
+		must(t, reader.Close())
 	})
 }
 

@@ -318,6 +318,12 @@ var mistakes = []mistake{
 	{name: "a rebooted member that asks for no ages", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
+	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
+		{"register/dispute.go", "e.disputed = true", ""},
+	}},
+	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
+		{"register/head.go", "flags |= hasDisputed", ""},
+	}},
 	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
 	}},
