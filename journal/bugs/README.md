@@ -27,4 +27,3 @@ Testers judged these changed tests less strict than before, and they have not be
 | Test | How |
 |---|---|
 | `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | Twice the limit on a real store, where it had five times on a disk without an end |
-| `lacksRoom` in the engine's tests | It excuses one more reply than it must. |

@@ -8,4 +8,4 @@ Found by CI, once, beside other load. [An earlier reading](../fault-checking.md#
 
 **Fix.** That case is left out of the run under the race detector. It runs unchanged without it, and the case of many slots runs in both. To retry the write would have excused a real stall.
 
-The tester who checked this change judged it slightly weaker, and showed [the same stall in the shipped binary](pass-over-a-large-tag-fails-writes.md).
+The tester who checked this change judged it slightly weaker, and showed [the same stall in the shipped binary](pass-over-a-large-tag-fails-writes.md). Since that was mended, the case runs under the race detector again.

@@ -1,9 +1,15 @@
-# A small disk that returns under a load can wedge a slot
+# A small disk that returned under a load wedged a slot
 
-Found by a tester (a model), in 3 of 4 runs; 80ced39 does it too. **Open; no fix has been tried.** It is in `test/known`.
+Found by a tester (a model), in 3 of 4 runs; 80ced39 did it too.
 
-**How it shows.** Disks of 60, 60 and 600 MB, and one hash tag. One small node is away while the other fills, and returns under the load. The slot then has no owner, so its keys can be neither read nor deleted.
+**How it showed.** Disks of 60, 60 and 600 MB, and one hash tag. One small node was away while the other filled, and returned under the load. The slot then had no owner, so its keys could be neither read nor deleted.
 
-**Cause, by reading.** A member's level says what it holds, and not what it has yet to catch up on. So the owner goes on growing, and both small disks reach their brim with writes on their way.
+**Cause.** A member's level says what it holds, and not what it has yet to catch up on. So the owner saw a roomy majority and went on growing, and both small disks reached their brim with writes on their way.
 
-**Left to try.** Do not count a member that is behind as roomy, or let a takeover finish a tail beyond the brim.
+**Fix.** An owner allows growth only if a majority both has room and has the slot. A member that is behind there counts as full (`execute/room.go`, `diskLevel`). That is asked only while some disk is full.
+
+Not built: letting a takeover finish a tail beyond the brim. A member cannot tell a tail from the whole of what it has missed, so any change of owner would use that room up.
+
+**Test.** `TestAReturningSmallDiskDoesNotCountAsRoomy`, which failed before.
+
+**Cost.** Beside a full disk, a slot's growth gets `TRYAGAIN` until a member that was away has caught up in it, and not just until it is back.

@@ -79,9 +79,7 @@ func newFlood(t *testing.T, seed uint64) *flood {
 	}
 }
 
-func lacksRoom(reply []byte) bool {
-	return op.IsFault(reply, op.MemoryFull, op.DiskFull, op.ReceiptsFull)
-}
+func lacksRoom(reply []byte) bool { return op.IsFault(reply, op.MemoryFull, op.DiskFull) }
 
 func (f *flood) setLimits() {
 	for i, n := range f.nodes {
@@ -212,7 +210,9 @@ func (f *flood) restart() {
 func (f *flood) remove(key int, form string) bool {
 	replies := f.run(f.submit(fmt.Sprint("DEL k", key), form))
 	exists := f.run(f.submit(fmt.Sprint("EXISTS k", key), "none"))[0]
-	if !lacksRoom(replies[0]) && !bytes.Equal(exists, op.AppendInt(nil, 0)) {
+	// With full memory, the receipts of an acknowledging lane's deletes are about to go, so it is told to try again.
+	waits := !f.ofDisk && strings.Contains(form, "ack~") && op.IsFault(replies[0], op.ReceiptsFull)
+	if !lacksRoom(replies[0]) && !waits && !bytes.Equal(exists, op.AppendInt(nil, 0)) {
 		f.Fatalf("DEL k%d gives %q, and EXISTS then %q", key, replies[0], exists)
 	}
 	return bytes.Equal(exists, op.AppendInt(nil, 0))

@@ -33,7 +33,6 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.paxos.Upgrading = n.cfg.Version < release.V5
-	n.executor.Awaits = n.awaits
 	n.router.OldIDs = n.cfg.Version < release.V5
 }
 

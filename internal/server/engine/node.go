@@ -101,7 +101,7 @@ func New(cfg Config) *Node {
 		Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random,
 	})
-	n.executor.RetryWindow = cfg.RetryWindow
+	n.executor.RetryWindow, n.executor.Awaits = cfg.RetryWindow, n.awaits
 	n.SetMemory(Memory{})
 	n.SetVersion(cfg.Version)
 	return n
@@ -219,7 +219,7 @@ func (n *Node) noteHealth() {
 	n.links.Liveness.Owner = n.paxos.Stats.OwnedSlots > 0
 	own := &n.links.Health.Own
 	own.Disk, own.Memory, own.Tight = n.executor.DiskLevel(), n.executor.MemoryLevel(), n.executor.Tight()
-	own.Room = n.disk.Room()
+	own.Room = n.disk.ToBrim() / n.engines
 	own.AtBrim = n.paxos.Tables.Usage().Used >= n.paxos.MemoryLimit
 	n.noteRetiring()
 }

@@ -396,3 +396,33 @@ func TestAnOwnerProposesNoMoreThanAMajorityHasRoomFor(t *testing.T) {
 	}
 	g.expectComeback()
 }
+
+// A member that has been away says that it has room, until it has caught up.
+func TestAReturningSmallDiskDoesNotCountAsRoomy(t *testing.T) {
+	g, owner, member, other := newSmallRig(t)
+	g.shrinkDisk(member)
+	g.shrinkDisk(other)
+	g.nodes.kill(other)
+	g.runFor(time.Second)
+	key := 0
+	for g.burst(owner, key, key+1, setGrown(1)) == 1 {
+		key++
+	}
+	g.start(other)
+	for range 2 * grownKeys {
+		key += g.burst(owner, key, key+1, setGrown(1))
+	}
+	g.expectComeback()
+}
+
+func TestSmallDisksTakeABurstThatFits(t *testing.T) {
+	const keys = 2000
+	g, _, _, other := newSmallRig(t)
+	for i := range g.nodes {
+		g.shrinkDisk(i)
+	}
+	g.runFor(time.Second)
+	if done := g.burst(other, 0, keys, op.Op{Code: op.Set, Value: make([]byte, 40)}); done < keys {
+		t.Errorf("%d of %d writes were done", done, keys)
+	}
+}

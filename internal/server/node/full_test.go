@@ -16,9 +16,6 @@ import (
 func TestDeletesWorkOnAFullDiskAfterAnyNumberOfOverwrites(t *testing.T) {
 	for _, slots := range []int{1, engine.Slots} {
 		t.Run(fmt.Sprint(slots, " slots"), func(t *testing.T) {
-			if slots == 1 && testing.Short() {
-				t.Skip("one write awaits a pass over all data, which under the race detector can outlast its deadline")
-			}
 			file, err := store.Open(&fakedisk.File{Capacity: 64 << 20}, store.Options{ExtentSize: 128 << 10})
 			if err == nil {
 				err = file.Load(func([]byte) error { return nil })

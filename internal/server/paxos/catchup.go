@@ -41,6 +41,12 @@ func (l *Leader) Follower(p *quorum.Peer) Follower {
 	return Follower{}
 }
 
+// Lacks reports whether a member is behind, or its catch-up has found a difference.
+func (l *Leader) Lacks(p *quorum.Peer) bool {
+	f := l.follower(p)
+	return f.state == Behind || f.catchUp != nil && (f.catchUp.guessing || f.catchUp.listedAll)
+}
+
 type catchUp struct {
 	// sweptAt and ranges describe the last sweep, while it is unanswered.
 	sweptAt uint64

@@ -21,7 +21,7 @@ func (s *Store) Capacity() int64 { return s.capacity.Load() }
 
 func (s *Store) measure() {
 	var free int64
-	if !s.Full() { // A refusal counts for more than the file system's word, which leaves out quotas.
+	if !s.Full() && !s.refused { // A refusal counts for more than the file system's word, which leaves out quotas.
 		var err error
 		if free, err = s.file.Free(); err != nil {
 			s.capacity.Store(0)

@@ -241,6 +241,21 @@ func TestAFullDiskHasRoomToWriteAllDataAgain(t *testing.T) {
 	}
 }
 
+func TestACopyUnderWayDoesNotMakeADiskFull(t *testing.T) {
+	const size, live = extentSize/512*508 - 88, 100
+	m := newMachine(t, 1)
+	m.file.Capacity = 350 * extentSize
+	m.SetLive(live * size)
+	m.mustCommit(live*11/4, size, 1000)
+	if m.Full() {
+		t.Error("it is full, though it has room for its data three times and a quarter")
+	}
+	m.SetLive(live * size * 11 / 10)
+	if m.Replenish(); !m.Full() {
+		t.Error("it is not full with a tenth more")
+	}
+}
+
 func TestAFullDiskLendsRoomFromItsReserve(t *testing.T) {
 	m := newMachine(t, 1)
 	m.mustCommit(1, 10, 9)

@@ -67,6 +67,13 @@ func (sp *space) margin() int { return minMargin + sp.window()/marginShare }
 // to write all live data once more.
 func (sp *space) reserve() int { return sp.window() - len(sp.kept) + sp.liveExtents() + sp.margin() }
 
+// swell is the part of the reserve that is for a window beyond twice the live data. That does not make a disk
+// full: it is mostly the copy that is being written, and goes when that is whole.
+func (sp *space) swell() int {
+	copied := min(sp.window()-2*sp.liveExtents(), sp.liveExtents())
+	return copied + copied/marginShare
+}
+
 func (sp *space) synced() { sp.durable = len(sp.states) }
 
 // provide allocates until n extents are spare.
@@ -188,6 +195,7 @@ func (s *Store) giveBack() error {
 		return err
 	}
 	s.space.releaseExcess()
+	s.refused = false
 	s.publish(false)
 	return nil
 }

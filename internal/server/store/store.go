@@ -130,6 +130,8 @@ type Store struct {
 	layout    layout
 	buffer    []byte
 	failed    error
+	// refused says that the file lacks some of the reserve that it last asked for.
+	refused bool
 	// unsynced says that something has been written since the last sync.
 	unsynced bool
 	// committedUnder is the end of the lease under which the last commit was made, or the run began.
@@ -394,7 +396,8 @@ func (s *Store) Replenish() {
 	if s.Full() {
 		wanted += s.space.margin() // or each extent that a commit frees would count as room
 	}
-	s.publish(s.space.provide(wanted) != nil)
+	s.refused = s.space.provide(wanted) != nil
+	s.publish(s.refused && s.space.spare < wanted-s.space.swell())
 }
 
 func (s *Store) publish(full bool) {

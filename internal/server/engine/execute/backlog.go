@@ -56,11 +56,11 @@ func sizeOf(o *forward.Operation) int {
 func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	b, limit := &x.backlog, x.Limits.StepWork
 	switch {
-	case len(t.deferred) > 0 && t.deferred[string(o.Key)] != nil:
+	case len(t.deferred) > 0 && t.deferred[string(o.Key)] != nil, x.awaitsRoom(t, o):
 		x.putOff(t, o)
 	case b.worked < limit && !x.mustWait(t, o):
 		x.run(t, o)
-	case b.overdrawn < limit && !x.costly(t, o) && !x.awaitsRoom(t, o):
+	case b.overdrawn < limit && !x.costly(t, o):
 		before := b.worked
 		x.run(t, o)
 		b.overdrawn += b.worked - before
@@ -79,24 +79,11 @@ func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
 // mustWait reports whether an operation could add much to a queue for the disks or the
 // network, which would hold up every other.
 func (x *Executor) mustWait(t *tenure, o *forward.Operation) bool {
-	return x.awaitsRoom(t, o) || (x.windowFull() || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
+	return (x.windowFull() || x.Jams.Any() && x.jammed(t, o)) && x.costly(t, o)
 }
 
 func (x *Executor) windowFull() bool {
 	return x.rounds.waitingBytes >= x.Limits.CostlyWindow || x.rounds.waitingBytes+x.Others.WaitingBytes >= x.Window
-}
-
-// awaitsRoom reports whether a write of any size must wait for those before it. Each member stores the
-// writes of as many owners as it has fellows. Together they take half of its room, so that they hear
-// that it is full before it reaches its brim. That must hold for a majority too, or no takeover could
-// finish what this owner has proposed.
-func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
-	if !o.Kind.Writes() || x.rounds.waitingBytes == 0 {
-		return false
-	}
-	h := t.leader.Slot().Header()
-	needed := x.rounds.waitingBytes * 2 * len(h.Members)
-	return needed > x.Disk.Room() || !h.Majority(func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Health.Room(m.Peer) })
 }
 
 func (x *Executor) jammed(t *tenure, o *forward.Operation) bool {
@@ -152,7 +139,7 @@ func (x *Executor) RunDeferred() (unfinished bool) {
 		x.refuseOverdue(q)
 		switch {
 		case q.Len() == 0:
-		case !q.tenure.leader.Serves() || x.mustWait(q.tenure, q.Nth(0)):
+		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.Nth(0)) || x.mustWait(q.tenure, q.Nth(0)):
 			passed++
 		default:
 			x.run(q.tenure, q.Nth(0))

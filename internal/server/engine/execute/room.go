@@ -3,6 +3,8 @@ package execute
 import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/ceiling"
+	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/register"
 )
@@ -47,21 +49,42 @@ func (x *Executor) receiptShare() int64 {
 	return register.Share(x.MemoryLimit-max(use.Total-use.Receipts, 0), use.Receipts)
 }
 
+// awaitsRoom reports whether a write of any size must wait for those before it. A member at its brim refuses
+// growth for good, so no takeover could finish what had taken a majority there. Each member stores the writes of
+// as many owners as it has fellows, and together they have at most half of its way to the brim under way.
+// Less than one large change is always allowed, as one write of any size is.
+func (x *Executor) awaitsRoom(t *tenure, o *forward.Operation) bool {
+	waiting := x.rounds.waitingBytes
+	switch {
+	case !o.Kind.Writes():
+		return false
+	case waiting >= x.Disk.Room():
+		return true
+	case waiting < x.Limits.LargeChange:
+		return false
+	}
+	h := t.leader.Slot().Header()
+	needed := waiting * 2 * len(h.Members)
+	hasRoom := func(m *quorum.Member) bool { return m.Peer.Alive && needed <= x.Health.Room(m.Peer) }
+	return needed > x.Disk.Room() || !h.Majority(hasRoom)
+}
+
 // fullness returns how full a slot's members are and, unless they are roomy, with what to refuse.
 //
 // A disk can be filled by something else, so only a majority need have room there. The
 // owner's own is not special: it is about to hand the slot over, and would store the same
 // growth as a member, up to its brim. Memory is filled by data alone, and a member that fell ever
 // further behind would be a copy lost for good, so every member that is alive must have room.
-func (x *Executor) fullness(h *quorum.Header) (ceiling.Level, op.Fault) {
+func (x *Executor) fullness(l *paxos.Leader) (ceiling.Level, op.Fault) {
 	memory, disk := x.MemoryLevel(), x.Disk.BrimLevel()
 	if x.Health.AnyFull() {
+		h := l.Slot().Header()
 		for _, m := range h.Members {
 			if m.Peer.Alive {
 				memory = max(memory, x.Health.MemoryLevel(m.Peer))
 			}
 		}
-		noFuller := func(m *quorum.Member) bool { return m.Peer.Alive && x.Health.DiskLevel(m.Peer) <= disk }
+		noFuller := func(m *quorum.Member) bool { return m.Peer.Alive && x.diskLevel(l, m.Peer) <= disk }
 		for disk < ceiling.Reached && !h.Majority(noFuller) {
 			disk++
 		}
@@ -73,4 +96,12 @@ func (x *Executor) fullness(h *quorum.Header) (ceiling.Level, op.Fault) {
 		return disk, op.DiskFull
 	}
 	return ceiling.Roomy, 0
+}
+
+// diskLevel counts a member that lacks some of the slot as full, since its word leaves out what it has yet to store.
+func (x *Executor) diskLevel(l *paxos.Leader, p *quorum.Peer) ceiling.Level {
+	if level := x.Health.DiskLevel(p); level > ceiling.Roomy || !l.Lacks(p) || x.Repair.Excused(l, p) {
+		return level
+	}
+	return ceiling.Full
 }

@@ -58,7 +58,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	cursor, detail := table.Position(request.Uint32()), ScanDetail(request.Byte())
 	var keys, dump []byte
 	var expired [][]byte
-	env, seen, count := x.env(s), 0, 0
+	env, seen, count := x.env(t.leader), 0, 0
 	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
 		switch key := r.Key(); {
 		case key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()):

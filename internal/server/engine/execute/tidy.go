@@ -87,7 +87,7 @@ func (x *Executor) tidy(t *tenure, allowed int) (work int) {
 		t.tidyAt = timing.Never
 	}
 	var due [][]byte
-	env, soonest := x.env(s), register.Never
+	env, soonest := x.env(t.leader), register.Never
 	pass.position = s.Registers().Walk(pass.position, table.End, func(r table.Record) bool {
 		work++
 		if !r.Live() {

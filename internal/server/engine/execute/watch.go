@@ -43,7 +43,7 @@ func (x *Executor) holdWatch(t *tenure, o *forward.Operation) {
 		x.refuse(o.From)
 		return
 	}
-	expires := register.Expires(x.stored(s, o.Key, s.Registers().Get(o.Key)), x.env(s))
+	expires := register.Expires(x.stored(s, o.Key, s.Registers().Get(o.Key)), x.env(t.leader))
 	w := &watch{Operation: *o, due: x.Clock.Now + min(x.holdLeft(o), expires)}
 	w.Key, w.Op, w.ResentBy = bytes.Clone(o.Key), bytes.Clone(o.Op), 0
 	if t.watches == nil {

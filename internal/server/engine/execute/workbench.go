@@ -104,7 +104,7 @@ func (x *Executor) open(t *tenure, key []byte, hash table.Hash) *opened {
 	}
 	o, s := w.take(hash), t.leader.Slot()
 	o.leader, o.tenure, o.key = t.leader, t, append(o.key[:0], key...)
-	env := x.env(s)
+	env := x.env(t.leader)
 	if key[0] == forward.SystemSpace { // The cluster map must be able to grow, since that is how nodes are added.
 		env.Fullness, env.NoRoom, env.ReceiptShare = ceiling.Roomy, 0, 0
 	}
@@ -125,9 +125,9 @@ func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.St
 	return stored
 }
 
-func (x *Executor) env(s *paxos.Slot) register.Env {
-	h := s.Header()
-	fullness, noRoom := x.fullness(h)
+func (x *Executor) env(l *paxos.Leader) register.Env {
+	h := l.Slot().Header()
+	fullness, noRoom := x.fullness(l)
 	return register.Env{
 		Wall: x.Clock.Wall, MayLead: x.Clock.Wall - x.Clock.Earliest, MayLag: x.Clock.Latest - x.Clock.Wall,
 		Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon, BaseFence: h.Fence, OldIDs: x.Router.OldIDs,

@@ -71,7 +71,7 @@ const (
 	shrinkStep = 256 << 10
 	// passStep is the size to which a pass fills each commit.
 	passStep = 1 << 20
-	// wholeShare is the part of Limits.UnstoredBytes up to which a pass keeps a turn in one commit.
+	// wholeShare is the part of Limits.UnstoredBytes that one step of a pass may carry.
 	wholeShare = 4
 	// skipCost is the credit that it takes to skip a record. It is about twice a small
 	// record's size, since looking at one costs the processor as much as storing it.
@@ -192,13 +192,14 @@ func (c *carrier) earn(earned int64) {
 func (c *carrier) passing() bool { return c.needsBefore(c.file.passUntil) }
 
 // addToPass is add in a pass, which has room for one turn of each slot and no more. A turn from
-// before it would not count. Each goes into one commit if it can, so that a restart wastes none.
+// before it would not count. A restart begins a turn again, so once there is no room
+// for that, the rest of it goes into one commit, unless the slot is too large for one step.
 func (c *carrier) addToPass(payload []byte) (_ []byte, more bool) {
 	if c.passing() && c.underWay.commit < c.file.passUntil {
 		c.underWay = mark{}
 	}
 	// New records may not outrun it, or they would use their allowance up.
-	least, most := int(earnings(len(payload), true)), len(payload)+c.limits.UnstoredBytes/wholeShare
+	least, most := int(earnings(len(payload), true)), c.limits.UnstoredBytes/wholeShare
 	if c.file.openBytes < passStep {
 		least, more = max(least, c.limits.CarryBytes), true
 	}
@@ -207,14 +208,21 @@ func (c *carrier) addToPass(payload []byte) (_ []byte, more bool) {
 			least, more = 0, false
 		}
 	}
-	for done := 0; c.passing() && len(payload) < most && (done < least && c.hasItsTurn() || c.underWay.commit != 0); {
+	for done := 0; c.passing() && done < most && (done < least && c.mayGoOn() || c.mustFinish(done, most)); {
 		before := len(payload)
 		c.credit = c.limits.CarryBytes
 		payload = c.goOn(payload, c.turns.Nth(0).slot)
 		done += len(payload) - before
 	}
 	c.credit = 0
-	return payload, more && c.passing() && (c.hasItsTurn() || c.underWay.commit != 0)
+	return payload, more && c.passing() && c.mayGoOn()
+}
+
+func (c *carrier) mayGoOn() bool { return c.underWay.commit != 0 || c.hasItsTurn() }
+
+// mustFinish reports whether the turn under way is to end in a step that has carried so much, and may carry no more than most.
+func (c *carrier) mustFinish(done, most int) bool {
+	return c.underWay.commit != 0 && int64(done) >= c.file.wasteable && c.turns.Nth(0).slot.Registers().Bytes() <= int64(most)
 }
 
 // behind reports whether some slot needs a commit before the watermark.

@@ -71,7 +71,7 @@ const unjoined = math.MaxUint64
 func New(file *File, node *paxos.Node, outbox *frame.Outbox, clock *timing.Clock, limits *limit.Limits) *Disk {
 	node.RecordLimit = limits.UnstoredBytes
 	d := &Disk{node: node, outbox: outbox, clock: clock, limits: limits, file: file, index: file.join(), loader: loader{node: node}}
-	d.view.room = math.MaxInt
+	d.view.room, d.view.brim.distance = math.MaxInt, math.MaxInt
 	d.carrier = carrier{node: node, limits: limits, file: &d.view}
 	return d
 }
@@ -89,8 +89,11 @@ func (d *Disk) Backlogged() bool {
 	return d.view.openBytes+d.unjoined() > d.limits.UnstoredBytes || d.unjoined() >= d.view.room
 }
 
-// Room returns how many bytes of new records the disk has room for in this step.
-func (d *Disk) Room() int { return d.view.room }
+// Room returns for how many more bytes of new records the disk has room in this step.
+func (d *Disk) Room() int { return d.view.room - d.unjoined() }
+
+// ToBrim returns by how many bytes live data can surely grow before the brim.
+func (d *Disk) ToBrim() int { return int(d.view.brim.distance) }
 
 // AtBrim reports whether the disk could not write more live data anew, as it must to free any.
 func (d *Disk) AtBrim() bool { return d.view.brim.reached }

@@ -118,6 +118,8 @@ type view struct {
 	room      int
 	passUntil uint64
 	order     order
+	// wasteable is how much of a turn each engine may commit, and leave room for a restart to begin it again.
+	wasteable int64
 
 	written, earned int64
 	watermark       mark
@@ -171,7 +173,7 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	f.planPass(total)
 	v := view{
 		open: f.number, stored: f.number - 1, full: f.full, brim: f.brim(total),
-		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total),
+		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total), wasteable: f.slackInPass(total) / int64(len(f.parts)),
 		written: f.written, earned: f.earned, watermark: f.watermark, total: total,
 	}
 	if f.storing {

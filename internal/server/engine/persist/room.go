@@ -70,12 +70,18 @@ type brim struct {
 	// that those which are under way are not refused.
 	invitesReceipts, takesReceipts bool
 	systemSlotRoom                 int64
+	// distance is by how much live data can surely grow before it is reached.
+	distance int64
 }
 
 func (f *File) brim(total holdings) brim {
-	share := f.capacity / receiptShare
+	share, left := f.capacity/receiptShare, int64(math.MaxInt64)
+	if f.capacity > 0 {
+		left = f.capacity*4/5 - f.leastUse(total)
+	}
 	return brim{
-		reached:         f.capacity > 0 && 5*f.leastUse(total) >= 4*f.capacity,
+		reached:         left <= 0,
+		distance:        max(left, 0) / 2,
 		invitesReceipts: total.receiptBytes <= share,
 		takesReceipts:   total.receiptBytes <= 2*share,
 		systemSlotRoom:  f.capacity / systemShare,

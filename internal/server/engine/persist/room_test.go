@@ -142,3 +142,24 @@ func TestDataInManySlotsFillsMostOfTheDisk(t *testing.T) {
 		}
 	}
 }
+
+// A long step silences the node, and a large commit holds every write up.
+func TestAPassOverOneLargeSlotTakesSmallSteps(t *testing.T) {
+	const registers, size = 8000, 2000
+	for _, unstored := range []int{16 << 20, 128 << 20} {
+		m, e := serveAlone(t)
+		e.Limits.UnstoredBytes = unstored
+		m.file.SetCapacity(registers * size * 100 / 25)
+		passes := map[uint64]bool{}
+		for i := range 4 * registers {
+			parttest.Write(e.leader, fmt.Sprint("u", i%registers), bytes.Repeat([]byte{byte(i / registers)}, size))
+			if i%20 == 0 {
+				e.Pass(parttest.Step)
+				passes[m.file.pass.until] = true
+			}
+		}
+		if len(passes) < 3 || m.largest > 2*passStep {
+			t.Errorf("in %d passes, a commit had %d bytes", len(passes)-1, m.largest)
+		}
+	}
+}

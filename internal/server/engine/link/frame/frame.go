@@ -79,7 +79,7 @@ const (
 	// ceiling.DeletesOnly, and both are ceiling.Reached.
 	Scarce
 	AtCeiling
-	// Narrow and Narrower are a number of two bits, which is the higher the less the sender's disk can take at once.
+	// Narrow and Narrower are a number of two bits, which is the higher the nearer the sender's disk is to its brim.
 	Narrow
 	Narrower
 )

@@ -14,7 +14,7 @@ import (
 // lasting are the flags that change seldom enough to move slots by.
 const lasting = frame.Unfit | frame.Stalled | frame.DiskFull
 
-// leastRoom is what a disk can surely take at once, by the number in the flags Narrow and Narrower.
+// leastRoom is the least Condition.Room, by the number in the flags Narrow and Narrower.
 var leastRoom = [...]int{math.MaxInt, 32 << 20, 2 << 20, 0}
 
 // ampleRoom is more than all owners could have on their way to one member.
@@ -35,7 +35,7 @@ type Condition struct {
 	// Disk and Memory say how full those are, and AtBrim that it has reached limit.Memory.Brim.
 	Disk, Memory ceiling.Level
 	AtBrim       bool
-	// Room is how many bytes of new records its disk can take at once.
+	// Room is this engine's share of the growth that its disk can take before the brim.
 	Room int
 	// Tight says that receipts take more memory than is still free.
 	Tight bool
@@ -138,7 +138,7 @@ func (b *Board) DiskLevel(p *quorum.Peer) ceiling.Level {
 	return b.level(p, frame.DiskFull)
 }
 
-// Room returns how many bytes of new records a node's disk can surely take at once.
+// Room returns the least that a node's Condition.Room can be.
 func (b *Board) Room(p *quorum.Peer) int {
 	if p == b.self {
 		return b.Own.Room
