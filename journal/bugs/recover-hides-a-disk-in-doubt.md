@@ -10,4 +10,6 @@ Found by a tester (a model).
 
 **Test.** `TestResumeTakesARiskOnlyIfToldTo` also asks `Recover` about each of its cases, and failed on two. The script then passed.
 
+**What failed.** I first filed such slots as salvaged in the plan itself, and did not run the simulator. It holds that a needless `recover` salvages nothing, and a sound disk can be in doubt, so seed 905772 failed. They are only listed so.
+
 **Cost.** A slot may be listed that has lost nothing.

@@ -36,6 +36,9 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	}
 	survey.Placement = next.Members
 	plan := survey.Recover()
+	// Without its disks in doubt a slot has a minority, and the operator must hear of it as such.
+	plan.Salvaged.AddAll(plan.Doubted)
+	plan.Resumed = plan.Resumed.Without(plan.Doubted)
 	// The lists reach each node's disk with its permits, since the answer may not reach the operator.
 	editor := a.currentMap().Edit()
 	editor.NoteLoss(clustermap.Loss{At: time.Now().Unix(), Salvaged: plan.Salvaged, Emptied: plan.Emptied})

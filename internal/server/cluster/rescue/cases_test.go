@@ -58,8 +58,8 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 		if want := [...]string{c.confirm, c.resume, c.atRisk}; got != want {
 			t.Errorf("%s: got %q, want %q", name, got, want)
 		}
-		if plan := s.Recover(); len(s.Silent) == 0 && plan.Salvaged.Has(0) != (c.found.Remedy != Resume) || plan.Salvaged.Has(0) && plan.Resumed.Has(0) {
-			t.Errorf("%s: recover lists slots %q as at risk, and %q as whole", name, plan.Salvaged, plan.Resumed)
+		if plan := s.Recover(); plan.Doubted.Has(0) != (len(s.Silent) == 0 && c.found.Remedy == ResumeInDoubt) {
+			t.Errorf("%s: recover takes slots %q for doubted", name, plan.Doubted)
 		}
 		if c.found.Slots = slotset.Of(0); !reflect.DeepEqual(s.Cases(), []Case{c.found}) {
 			t.Errorf("%s: the dry run finds %+v", name, s.Cases())

@@ -56,6 +56,8 @@ type Plan struct {
 	// Resumed slots lose nothing. Salvaged ones go on from the copies that are left,
 	// and Emptied ones have none.
 	Resumed, Salvaged, Emptied slotset.Set
+	// Doubted are the slots that Recover resumes with a disk in doubt, so that they may lose writes after all.
+	Doubted slotset.Set
 }
 
 // Confirm needs no operator. It lets a slot go on if most of its newest members were once
@@ -104,11 +106,11 @@ func (s Survey) Recover() Plan {
 	return s.plan(func(p *Plan, c *copies) {
 		switch {
 		case len(s.Silent) > 0:
-		case c.most(isSound):
+		case c.most(isOnceTrusted):
 			p.resume(c)
-		case c.most(isOnceTrusted): // The disks that are not in doubt are a minority.
-			p.permitResume(c)
-			p.Salvaged.Add(c.slot)
+			if !c.most(isSound) {
+				p.Doubted.Add(c.slot)
+			}
 		case len(c.those(isHeld)) > 0:
 			p.salvage(c)
 		default:
@@ -159,12 +161,8 @@ func (s Survey) bySlot() map[uint16][]replica {
 }
 
 func (p *Plan) resume(c *copies) {
-	p.Resumed.Add(c.slot)
-	p.permitResume(c)
-}
-
-func (p *Plan) permitResume(c *copies) {
 	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
+	p.Resumed.Add(c.slot)
 	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot})
 }
 
