@@ -13,4 +13,6 @@ Keeping the sealed expiry for a repeated deadline, as the report suggested, is w
 
 **Tests.** `TestARepeatedDeadlineIsStoredAsGiven` failed before. `TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame` reads the bit, and has three more cases. The script then passed.
 
-**Cost.** None. While an owner runs release 4, a pause makes its leases late as it did.
+**What failed.** At first it said so too for [a renewal that added nothing](short-renewal-ends-early.md).
+
+**Cost.** While an owner runs release 4, a pause makes its leases late as it did.

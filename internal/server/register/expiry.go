@@ -21,7 +21,7 @@ type expiry struct {
 	disputed bool
 	// margin is the part of left that clients are not shown. It is not stored.
 	margin int64
-	// sameEnd says that it ends when the one that Open found does. It is not stored.
+	// sameEnd says that no command has set or renewed it since Open. It is not stored.
 	sameEnd bool
 }
 
@@ -150,8 +150,6 @@ func (r *Register) setExpiry(o *op.Op) {
 		r.clear()
 	case o.Expiry == op.ExpireAt && r.env.clocksDisagree():
 		r.undated = true
-	case o.Expiry == op.ExpireAt: // The same deadline is a later end if the clocks have gone back.
-		e.sameEnd = e.deadline == r.sealedExpiry.deadline && e.left <= r.sealedExpiry.left+deadlineSlackMillis*1000
 	}
 }
 

@@ -65,11 +65,13 @@ func TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame(t *testing.T) {
 		{`SET k 1 EX 10 -> OK`, `INCR k -> 2`, time.Hour, true},
 		{`SET k 1 EX 10 -> OK`, `EXPIRE k 10 -> 1`, 0, false},
 		{`SET k 1 EX 10 -> OK`, `SET k 1 EX 10 -> OK`, time.Second, false}, // a leap second
-		{setAt, setAt, 0, true},
+		{setAt, setAt, 0, false},
 		{setAt, setAt, time.Second, false},
 		{setAt, `PERSIST k -> 1`, 0, false},
 		{`LEASE.ACQUIRE k ann 9000 -> [1 1 "ann"]`, `ONCE a:1 LEASE.ACQUIRE k bob 9000 -> [0 1 "ann"]`, 0, true},
 		{`LEASE.ACQUIRE k ann 9000 -> [1 1 "ann"]`, `LEASE.RENEW k 1 9000 -> [1 2]`, 0, false},
+		// The owner may overestimate what is left, and a member that knows better must still honour the renewal.
+		{`LEASE.ACQUIRE k ann 9000 -> [1 1 "ann"]`, `LEASE.RENEW k 1 5000 -> [1 2]`, 0, false},
 	} {
 		o := newOwner(t)
 		o.expect(c.first)

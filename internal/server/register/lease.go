@@ -25,8 +25,7 @@ func (r *Register) renew(o *op.Op) bool {
 		return false
 	}
 	r.touch()
-	if renewed := leaseExpiry(o.Token, o.Millis); renewed.left > r.expiry.left {
-		r.expiry = renewed
-	}
+	// Even if it seems to add nothing, it is a new end: a member may know that less was left.
+	r.expiry.left, r.expiry.sameEnd = max(r.expiry.left, leaseExpiry(o.Token, o.Millis).left), false
 	return true
 }

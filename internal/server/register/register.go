@@ -81,7 +81,6 @@ type Register struct {
 	chain         chain
 	sealedValue   []byte
 	sealedVersion uint64
-	sealedExpiry  expiry
 	// loaded is set once content.value is valid.
 	loaded, damaged bool
 	// recorded says that the table has a record of the register.
@@ -134,7 +133,7 @@ func (r *Register) Open(s Stored, env Env) {
 		r.buffer, r.inline = r.inline[:0], r.buffer
 		r.sealedValue, r.owned = r.inline, false
 	}
-	r.chain, r.loaded, r.sealedVersion, r.sealedExpiry = h.chain, h.chain.size == 0, h.version, h.expiry
+	r.chain, r.loaded, r.sealedVersion = h.chain, h.chain.size == 0, h.version
 	r.receipts.open(&r.content, s.Parts, &r.env)
 	if h.expired() {
 		r.remove()

@@ -327,7 +327,7 @@ var mistakes = []mistake{
 	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
 	}},
-	{name: "a takeover that leaves its questions for later", story: "TestTheFirstWriteAfterAPowerCut", edits: []edit{
+	{name: "a takeover that leaves its questions for later", story: "TestTheFirstWriteAfterAPowerCut", symptom: "quota: TRYAGAIN", edits: []edit{
 		{"engine/events.go", "n.dater.Elected(s)", ""},
 	}},
 	{name: "a damaged commit that passes for torn", story: "TestDamageToTheLastCommitOfTwoDisks", edits: []edit{
