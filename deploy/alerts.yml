@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hears no owner for {{ $value }} slots. regrid status names the nodes that they wait for."
 
+      - alert: RegridSlotsMissing
+        expr: 16384 - sum(regrid_slots_owned) > 0 and on () min(up{job="regrid"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Every node answers, but none owns {{ $value }} of the slots. Run regrid status."
+
       - alert: RegridRequestsFailing
         expr: sum(rate(regrid_errors_total{prefix=~"CLUSTERDOWN|UNKNOWN"}[1m])) > 1
         for: 1m

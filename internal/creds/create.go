@@ -3,6 +3,7 @@
 package creds
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -88,8 +89,22 @@ func loadCertificate(file string) (*x509.Certificate, error) {
 	return x509.ParseCertificate(block.Bytes)
 }
 
+// loadAuthority finds the certificate that goes with the key. During a change of authority the file has two.
+func loadAuthority(dir string) (authority tls.Certificate, err error) {
+	certs, certErr := trust.ReadText(filepath.Join(dir, CAFile))
+	key, keyErr := trust.ReadText(filepath.Join(dir, caKeyFile))
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return authority, err
+	}
+	authority, err = tls.X509KeyPair(certs, key) // which tries only the first
+	for block, rest := pem.Decode(certs); err != nil && block != nil; block, rest = pem.Decode(rest) {
+		authority, err = tls.X509KeyPair(pem.EncodeToMemory(block), key)
+	}
+	return authority, err
+}
+
 func issueNode(dir string, node *x509.Certificate) error {
-	authority, err := loadKeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	authority, err := loadAuthority(dir)
 	if err != nil {
 		return fmt.Errorf("certificate authority in %s: %w", dir, err)
 	}

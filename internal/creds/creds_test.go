@@ -106,6 +106,26 @@ func TestRenewKeepsTheHostsUnlessToldOthers(t *testing.T) {
 	}
 }
 
+func TestRenewFindsItsAuthorityAmongSeveral(t *testing.T) {
+	dir, own := create(t)
+	other, _ := create(t)
+	first, err := os.ReadFile(filepath.Join(other, CAFile))
+	must(t, err)
+	second, err := os.ReadFile(filepath.Join(dir, CAFile))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, CAFile), append(first, second...), 0o600))
+	must(t, Renew(dir, nil))
+	renewed, err := Load(dir)
+	must(t, err)
+	if issuer := renewed.node.Leaf.Issuer.String(); issuer != own.node.Leaf.Issuer.String() {
+		t.Errorf("it is issued by %s", issuer)
+	}
+	must(t, os.WriteFile(filepath.Join(dir, CAFile), first, 0o600))
+	if Renew(dir, nil) == nil {
+		t.Error("it was renewed without its authority")
+	}
+}
+
 func TestFilesSavedOnWindows(t *testing.T) {
 	for _, encoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
 		dir, _ := create(t)

@@ -9,4 +9,4 @@ whose rule waits 15 minutes and names no node.
 
 **Fix.** `regrid_disk_wait_seconds` exports the figure that status goes by, which includes a write that is under way. `RegridDiskHung` fires after a minute above 1 s.
 
-**Test.** `TestADiskThatHangsShowsInTheMetrics` fails without the gauge. The tester's script reads only the histogram, so it still fails as written. Pointed at the gauge, it saw it rise by 20 s in 20 s. The rule itself was not run in Prometheus.
+**Test.** `TestADiskThatHangsShowsInTheMetrics` fails without the gauge. The tester's script reads only the histogram, so it still fails as written. Pointed at the gauge, it saw it rise by 20 s in 20 s. `test/alerts.yml` runs the rule in `promtool`.

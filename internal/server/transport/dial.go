@@ -24,7 +24,10 @@ const (
 	maxBackoff = 400 * time.Millisecond
 )
 
-var errNoAddress = errors.New("the peer's address is not known yet")
+var (
+	errNoAddress   = errors.New("the peer's address is not known yet")
+	errCertificate = errors.New("the peer's certificate is not accepted")
+)
 
 // dial is the state of the attempts to reach one peer. Transport.mu guards it.
 type dial struct {
@@ -33,7 +36,7 @@ type dial struct {
 	busy, greeting bool
 	backoff        time.Duration
 	// refusal is the last one logged, so that each is logged once.
-	refusal verdict
+	refusal error
 }
 
 // Dial makes one attempt, in the background, at a link to a peer. It does
@@ -73,14 +76,25 @@ func (t *Transport) attempt(id engine.NodeID, d *dial) {
 func (t *Transport) failed(id engine.NodeID, d *dial, err error) time.Duration {
 	t.mu.Lock()
 	level := slog.LevelDebug
-	if v, ok := errors.AsType[verdict](err); ok && v != crossed && v != unclaimed && v != d.refusal {
-		level, d.refusal = slog.LevelWarn, v
+	if refusal := lasting(err); refusal != nil && !errors.Is(refusal, d.refusal) {
+		level, d.refusal = slog.LevelWarn, refusal
 	}
 	d.greeting, d.backoff = false, min(max(2*d.backoff, minBackoff), maxBackoff)
 	pause := d.backoff/2 + rand.N(d.backoff/2)
 	t.mu.Unlock()
 	t.config.Log.Log(t.ctx, level, "no link to a peer", "peer", hexID(id), "error", err)
 	return pause
+}
+
+// lasting returns the kind of a failure that only an operator can end, or nil.
+func lasting(err error) error {
+	if v, ok := errors.AsType[verdict](err); ok && v != crossed && v != unclaimed {
+		return v
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return errCertificate
+	}
+	return nil
 }
 
 // open installs a link, or says why not.

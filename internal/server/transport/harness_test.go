@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -64,7 +65,7 @@ func newEnd(t testing.TB, config Config) *end {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	config.Incarnation, config.Run = 1, max(config.Run, 1)
-	config.Log = slog.New(slog.DiscardHandler)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	config.Poller, err = poll.New()
 	must(t, err)
 	t.Cleanup(config.Poller.Close)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -196,6 +198,19 @@ func TestPeerWithoutTheClustersCertificateIsRefused(t *testing.T) {
 		if err := newEnd(t, config).tryLink(2); err == nil || b.Stats().Links != 0 {
 			t.Errorf("the %s peer got a link", name)
 		}
+	}
+}
+
+func TestAPeersCertificateFromAnotherAuthorityIsLoggedOnce(t *testing.T) {
+	var log strings.Builder
+	d := &directory{cluster: 7}
+	newEnd(t, Config{ID: 2, Directory: d, TLS: peerTLS(t)})
+	a, state := newEnd(t, Config{ID: 1, Directory: d, TLS: peerTLS(t), Log: slog.New(slog.NewTextHandler(&log, nil))}), &dial{}
+	for range 2 {
+		a.failed(2, state, a.tryLink(2))
+	}
+	if strings.Count(log.String(), "unknown authority") != 1 {
+		t.Errorf("the log has: %s", &log)
 	}
 }
 
