@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,7 +68,7 @@ func (c *chaosCmd) Run(ctx context.Context) error {
 	} else {
 		report.Render(os.Stdout)
 	}
-	if failure := report.Err(); failure != nil {
+	if failure := cmp.Or(report.Err(), report.LateErr()); failure != nil {
 		return fmt.Errorf("%w; logs and evidence are in %s", failure, config.Dir)
 	}
 	if err != nil || c.Keep {

@@ -13,11 +13,10 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 
 | Row | Report |
 |--:|---|
-| 54 | Late replies and slow refusals in storms. [Their traced causes](late-replies-in-pipelines.md) are mended; a pipeline of large reads can still take over a second, by reading. |
 | 57 | In an upgrade from release 3, damage to the header of a last commit is hidden until the finish. |
 | 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. |
-| 64 | Large or crowded clusters do not settle; `status` costs a node of a fleet its slots; joins fail reads. |
-| 65 | Errors while sharding, on starved cores, as disks fill, under packet loss, behind large values, when a site is lost, or beside 60,000 idle watches. |
+| 64 | `status` costs a node of a fleet its slots; joins fail reads. [Neither showed](errors-without-a-script.md) with 30 nodes. |
+| 65 | Errors while sharding, on starved cores, as disks fill, with wrong clocks, behind large values, or when a site is lost. [Those that were run](errors-without-a-script.md) did not show under a light load. |
 | 66 | Light clients are not spared while memory grows fast. |
 | 67 | A node cannot start on sectors of 16 KiB. |
 | | In the engine's rig: two disks that lose their room within one heartbeat of a burst can be overrun. |

@@ -158,6 +158,9 @@ func (r *run) exercise(ctx context.Context, disturb func(context.Context) error)
 	calls, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
 	go r.showProgress(calls)
+	if r.grid != nil { // Nothing is known of the machines of someone else's cluster.
+		go r.watchCPUs(calls)
+	}
 	r.load.Preload(ctx)
 
 	visits, stop := context.WithCancel(ctx)

@@ -29,6 +29,8 @@ type Report struct {
 	Faultless bool
 	// Episodes are keyed by the name of their phase.
 	Episodes map[string]*Episodes
+	// LateUnstarved counts the late commands during which neither the load nor a node was short of CPU.
+	LateUnstarved int64
 	// Failure says why the run was cut short or the cluster did not recover.
 	Failure string `json:",omitempty"`
 }
@@ -55,7 +57,7 @@ func (e *Episodes) add(healing time.Duration, risen counts) {
 
 func (r *run) report(failure error) *Report {
 	report := &Report{Totals: r.load.Totals(), Seed: r.Load.Seed, Elapsed: r.load.Now(), Injected: r.injected, Episodes: r.episodes}
-	report.Faultless = r.faultless()
+	report.Faultless, report.LateUnstarved = r.faultless(), r.load.LateUnstarved()
 	if failure != nil {
 		report.Failure = failure.Error()
 	}
@@ -63,7 +65,7 @@ func (r *run) report(failure error) *Report {
 }
 
 // Err is nil if every answer was found right under the faults that were asked for,
-// and the cluster recovered. Slow answers do not count, since they depend on the machine.
+// and the cluster recovered. Slow answers are left to LateErr.
 func (r *Report) Err() error {
 	switch {
 	case r.Breached > 0:
@@ -76,6 +78,15 @@ func (r *Report) Err() error {
 		return fmt.Errorf("the checker reached no verdict on %d commands with seed %d", r.Undecided, r.Seed)
 	case len(r.Injected) == 0 && !r.Faultless:
 		return errors.New("no fault was injected")
+	}
+	return nil
+}
+
+// LateErr is nil unless a command was late though the machine was not starved. That is
+// a measurement, so the project's own tests do not go by it.
+func (r *Report) LateErr() error {
+	if r.LateUnstarved > 0 {
+		return fmt.Errorf("%d commands took over a second with seed %d, with no lack of CPU", r.LateUnstarved, r.Seed)
 	}
 	return nil
 }
@@ -94,7 +105,7 @@ func (r *Report) Render(w io.Writer) {
 		r.Seed, faults, r.Elapsed.Round(time.Second), r.Checked, r.Undecided, r.ReadBack, r.Unread)
 	fmt.Fprintf(w, "%d scripts, transactions and Redis spellings; %d commands at cut-off nodes; %d scans and %d exports checked, %d gave up\n",
 		r.Spelled, r.WhileCutOff, r.Scans, r.Exports, r.Unlisted)
-	fmt.Fprintf(w, "late (over 1 s from a running node): %d\nbreaches: %d\n", late, r.Breached)
+	fmt.Fprintf(w, "late (over 1 s from a running node): %d, of which %d with no lack of CPU\nbreaches: %d\n", late, r.LateUnstarved, r.Breached)
 	for _, breach := range r.Breaches {
 		fmt.Fprintf(w, "\n%s\n", breach)
 	}

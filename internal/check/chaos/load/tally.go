@@ -59,6 +59,7 @@ type Tally struct {
 	phases   []*Phase
 	breaches []string
 	breached int
+	lateness
 }
 
 // Phase gathers the commands that were answered under one condition, such as a kind
@@ -119,6 +120,7 @@ type Totals struct {
 
 func newTally(config Config) *Tally {
 	t := &Tally{evidenceDir: config.EvidenceDir, troubles: config.Troubles}
+	t.late = map[stretch]int64{}
 	t.Enter("start")
 	return t
 }
@@ -152,6 +154,10 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 		t.Breach(fmt.Sprintf("node %d was cut off from the majority, yet gave a result for a %s of %s from %v to %v", e.number, c.Kind, c.key, c.Call, now))
 	}
 	p, wait := t.phase.Load(), now-c.Call
+	timed := c.watch == 0 && !e.Frozen.touches(c.Call)
+	if timed && wait > answerLimit {
+		t.noteLate(c.Call, now)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	failed := (outcome == history.Refused || outcome == history.Unknown) && c.dated < c.Call+fastClock
@@ -172,7 +178,7 @@ func (t *Tally) observe(e *Endpoint, c *call, outcome history.Outcome, problem [
 	if !victim && (failed || wait > longWait) {
 		t.sample(errorOrWait, e, c, problem, wait)
 	}
-	if c.watch != 0 || e.Frozen.touches(c.Call) {
+	if !timed {
 		return
 	}
 	if wait > answerLimit {
