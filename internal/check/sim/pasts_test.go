@@ -14,7 +14,9 @@ import (
 // A directory is copied to another machine, which takes its place and stores a write. Then the original is back.
 func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
-		for _, how := range []struct{ rebooted, cloned bool }{{}, {rebooted: true}, {cloned: true}, {true, true}} {
+		for _, how := range []struct{ rebooted, cloned, sameMachine bool }{
+			{}, {rebooted: true}, {cloned: true}, {rebooted: true, cloned: true}, {rebooted: true, sameMachine: true},
+		} {
 			tellWith(t, 3, 1, automatic(setting), func(w *world) {
 				x, z := w.machines[0], w.machines[2]
 				x.kill(false)
@@ -22,6 +24,9 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 				x.file, x.marker, w.everImpaired[x.id] = original.Copy(), &fakedisk.Marker{}, true
 				if how.cloned {
 					x.file = original.Clone()
+				}
+				if how.sameMachine {
+					x.marker = marker
 				}
 				x.boot()
 				w.awaitHealth()

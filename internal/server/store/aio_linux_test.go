@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -16,6 +17,7 @@ import (
 func TestAsyncCommitsSignalTheirEndAndAreLoaded(t *testing.T) {
 	dir := newDir(t)
 	d, _ := openDisk(t, store.OpenDir, dir)
+	d.SetFormat(release.Current)
 	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	must(t, err)
 	signals := os.NewFile(uintptr(eventfd), "eventfd")

@@ -43,7 +43,7 @@ func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 // needsOneWrite reports whether Commit would write one fragment, and make no other change
 // to the file, nor find an earlier one to sync.
 func (s *Store) needsOneWrite(h *header) bool {
-	return s.failed == nil && !s.unsynced && !s.unwritten && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
+	return s.failed == nil && s.layout == checked && !s.unsynced && !s.unwritten && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
 		s.extentsFor(int(h.total)) == 0 && s.space.steady(h.keepFrom)
 }
 

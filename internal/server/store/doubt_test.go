@@ -53,11 +53,18 @@ func TestAPowerCutInAFileThatHasStoppedGrowingLeavesNoDoubt(t *testing.T) {
 }
 
 func TestABrokenLastCommitOfFormat3LeavesADoubt(t *testing.T) {
-	m := newMachineAt(t, 1, release.V3)
-	m.mustCommit(1, 1000, 9)
-	m.file.Flip(2*store.BlockSize+900, 1)
-	if m.reboot(); m.Doubt() != store.Unfinished {
-		t.Errorf("the doubt is %q", m.Doubt())
+	const second = 3 * store.BlockSize
+	for name, damage := range map[string]func(*fakedisk.File){
+		"its payload":      func(f *fakedisk.File) { f.Flip(second+900, 1) },
+		"its header":       func(f *fakedisk.File) { f.Flip(second+20, 1) },
+		"its first sector": func(f *fakedisk.File) { f.Blank(second) },
+	} {
+		m := newMachineAt(t, 1, release.V3)
+		m.mustCommit(2, 1000, 9)
+		damage(m.file)
+		if m.reboot(); m.Last() != 1 || m.Doubt() != store.Unfinished {
+			t.Errorf("%s: %d commits are left, and nothing shows it", name, m.Last())
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ const (
 	runRecordRestSize = 40
 	runRecordLastSize = 32
 	runRecordTailAt   = runRecordSize + runRecordRestSize + runRecordLastSize
-	runRecordTailSize = 16 + 8*maxPast + 8
+	runRecordTailSize = 24 + 8*maxPast + 8
 	headerSize        = 88
 
 	// maxPast is how many earlier incarnations a file remembers. One that a header has named just
@@ -125,6 +125,8 @@ type runRecord struct {
 	// The tail is sealed apart too. Builds before format 5 leave zeros there.
 	// stopFile is set by a clean stop; see stop.go.
 	stopFile FileID
+	// begun is the last commit that was written in the plain layout, where nothing else would show a damaged header.
+	begun uint64
 	// past has the last earlier incarnations, oldest first, behind any zeros.
 	past [maxPast]uint64
 }
@@ -148,8 +150,9 @@ func (s runRecord) encode(b []byte) {
 	seal(last, runRecordOffset+runRecordSize+runRecordRestSize)
 	tail := b[runRecordTailAt:][:runRecordTailSize]
 	s.stopFile.encode(tail)
+	le.PutUint64(tail[16:], s.begun)
 	for i, incarnation := range s.past {
-		le.PutUint64(tail[16+8*i:], incarnation)
+		le.PutUint64(tail[24+8*i:], incarnation)
 	}
 	seal(tail, runRecordOffset+runRecordTailAt)
 }
@@ -175,7 +178,7 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 	}
 	var past [maxPast]uint64
 	for i := range past {
-		past[i] = le.Uint64(tail[16+8*i:])
+		past[i] = le.Uint64(tail[24+8*i:])
 	}
 	return runRecord{
 		incarnation: le.Uint64(b),
@@ -191,6 +194,7 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 		base:        le.Uint64(last[8:]),
 		held:        le.Uint64(last[16:]),
 		stopFile:    decodeFileID(tail),
+		begun:       le.Uint64(tail[16:]),
 		past:        past,
 	}, true
 }

@@ -37,9 +37,8 @@ func (s *Store) markerVouches() bool {
 	return run != 0 && mark.Node == s.label.node && (mark.Run == run || mark.Next == run) && mark.Commit <= s.last
 }
 
-// chooseRun keeps the incarnation only if the marker vouches.
-func (s *Store) chooseRun(random func() uint64) {
-	if !s.resumed {
+func (s *Store) chooseRun(keepIncarnation bool, random func() uint64) {
+	if !keepIncarnation {
 		past := &s.runRecord.past
 		copy(past[:], past[1:])
 		past[len(past)-1], s.runRecord.incarnation = s.runRecord.incarnation, nonZero(random)
@@ -90,5 +89,5 @@ func (s *Store) Past() []uint64 {
 func (s *Store) Run() uint64 { return s.runRecord.run }
 
 // Resumed reports that the marker vouched for the file, so that the incarnation
-// is that of the previous run.
+// is that of the previous run, unless the file is a copy.
 func (s *Store) Resumed() bool { return s.resumed }

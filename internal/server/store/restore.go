@@ -26,6 +26,9 @@ func (s *Store) survey(size int64, node uint64) error {
 	if s.runRecord.synced > s.last {
 		s.damagedEnd, s.runRecord.synced = true, s.last
 	}
+	if s.runRecord.begun > s.last {
+		s.unfinished, s.runRecord.begun = true, s.last
+	}
 	return s.checkHeadless()
 }
 

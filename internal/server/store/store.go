@@ -105,7 +105,7 @@ type Store struct {
 	marker    Marker
 	pulse     Pulse
 	runRecord runRecord
-	// resumed is set if the incarnation is that of the previous run, which is then priorRun.
+	// resumed is set if the marker vouches that the file lacks nothing of the previous run, which is then priorRun.
 	resumed  bool
 	priorRun uint64
 	// damagedEnd says that Open found damage where a commit after the last may have been.
@@ -181,9 +181,11 @@ func Open(file File, opts Options) (*Store, error) {
 	s.resumed = s.markerVouches()
 	late := s.runRecord.writesUntil != 0 && changed > s.runRecord.writesUntil && !s.provedLatest(opts.StopFile)
 	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, late), s.findDoubt(late)
+	// A copy that lacks nothing shows no sign. But its original may come back, and must be told from it.
+	kept := s.resumed && (s.runRecord.writesUntil == 0 || s.runRecord.file == id)
 	s.runRecord.file, s.runRecord.stopFile = id, FileID{}
-	s.chooseRun(opts.Random)
-	if !s.resumed && s.runRecord.held == 0 {
+	s.chooseRun(kept, opts.Random)
+	if !kept && s.runRecord.held == 0 {
 		s.runRecord.held = s.position()
 	}
 	if s.runRecord.doubt != 0 { // Release 4 blanks the doubt, but keeps a note, and holds the position until it has caught up.
@@ -282,6 +284,12 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 			return err
 		}
 		h.start += uint64(h.size)
+	}
+	if s.layout == plain {
+		s.runRecord.begun = h.number
+		if err := s.writeRunRecord(); err != nil {
+			return err
+		}
 	}
 	if err := s.sync(); err != nil {
 		return err

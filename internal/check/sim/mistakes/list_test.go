@@ -147,7 +147,7 @@ var mistakes = []mistake{
 		{"paxos/batch.go", "out.AfterSync = append(out.AfterSync, Mail{to,", "out.Send = append(out.Send, Mail{to,"},
 	}},
 	{name: "trusting a restarted node", aim: "--scenes --faults=old-disk", edits: []edit{
-		{"store/marker.go", "if !s.resumed {\n\t\tpast", "if s.runRecord.incarnation == 0 {\n\t\tpast"},
+		{"store/marker.go", "if !keepIncarnation {", "if s.runRecord.incarnation == 0 {"},
 	}},
 	{name: "distrust that is not on disk", aim: "--scenes --faults=old-disk,crash,wide-crash", edits: []edit{
 		{"store/old.go", "s.runRecord.encode(block)", `
@@ -348,6 +348,9 @@ var mistakes = []mistake{
 	{name: "a superseded original that counts", story: "TestASupersededOriginalNeverCountsAgain", edits: countSuperseded},
 	{name: "a superseded original that counts, by search", story: "TestSmallWorlds/an_original", in: explorer, edits: countSuperseded},
 	{name: "an original that a reboot excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{noPast}},
+	{name: "a copy that runs as its original", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{
+		{"store/store.go", "s.runRecord.file == id)", "true)"},
+	}},
 	{name: "an original that a reboot excuses, by search", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{noPast}},
 	{name: "an original that does not look for its copy in an upgrade", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
 		{"paxos/superseded.go", "s.disownGrant()\n\t\treturn true", "_ = self"},

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"path/filepath"
-
-	"github.com/regrid/regrid/internal/dirsync"
+	"syscall"
 )
 
 // A node's own data may take the last block of its disk, and a new file then has no room. So the
@@ -45,20 +43,21 @@ func padded(framed []byte, size int) []byte {
 
 // store moves to a larger file while the disk allows it, well before the record has outgrown this one.
 func (f *File) store(framed []byte) error {
+	f.followDeletion()
 	if len(framed)+leastRoom > f.halves.size {
-		if err := f.replace(framed, ".new", os.Rename); err == nil || len(framed) > f.halves.size {
+		if err := f.replace(framed, ".new", f.dir.Rename); err == nil || len(framed) > f.halves.size {
 			return err
 		}
 	}
 	err := f.overwrite(padded(framed, f.halves.size))
 	if errors.Is(err, os.ErrNotExist) {
-		return f.replace(framed, ".new", os.Rename)
+		return f.replace(framed, ".new", f.dir.Rename)
 	}
 	return err
 }
 
 func (f *File) overwrite(half []byte) (err error) {
-	file, err := os.OpenFile(filepath.Join(f.dir, FileName), os.O_WRONLY, 0)
+	file, err := f.dir.OpenFile(FileName, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -72,36 +71,57 @@ func (f *File) overwrite(half []byte) (err error) {
 		}
 		f.halves.weaker ^= 1
 	}
-	return dirsync.Sync(f.dir) // The run that gave the file its name may have failed at this.
+	return f.syncDir() // The run that gave the file its name may have failed at this.
 }
 
 // replace writes a new file, with room for the record to double, and installs it.
 func (f *File) replace(framed []byte, suffix string, install func(from, to string) error) error {
-	path := filepath.Join(f.dir, FileName)
-	file, err := os.OpenFile(path+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := f.dir.OpenFile(FileName+suffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = os.Remove(file.Name()) }() // gone already after a rename
+	defer func() { _ = f.dir.Remove(FileName + suffix) }() // gone already after a rename
 	size := 2 * (len(framed) + leastRoom) / blockSize * blockSize
 	_, err = file.Write(bytes.Repeat(padded(framed, size), 2))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := install(file.Name(), path); err != nil {
+	if err := install(FileName+suffix, FileName); err != nil {
 		return err
 	}
 	f.halves = halves{size: size, weaker: 1}
-	return dirsync.Sync(f.dir)
+	return f.syncDir()
+}
+
+func (f *File) syncDir() error {
+	dir, err := f.dir.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// followDeletion goes on in a directory that was made in place of a deleted one, where the data file is put back too.
+func (f *File) followDeletion() {
+	if info, err := f.dir.Stat("."); err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
+		return
+	}
+	if made, err := os.OpenRoot(f.dir.Name()); err == nil {
+		_ = f.dir.Close()
+		f.dir = made
+	}
 }
 
 // Renew writes the file again if it has been deleted, since the data beside it is of no use without it.
 func (f *File) Renew() (renewed bool) {
-	if _, err := os.Stat(filepath.Join(f.dir, FileName)); !errors.Is(err, os.ErrNotExist) {
+	if !f.writing.TryLock() { // That write makes the file too, and its disk may hang.
 		return false
 	}
-	f.writing.Lock()
 	defer f.writing.Unlock()
+	f.followDeletion()
+	if _, err := f.dir.Stat(FileName); !errors.Is(err, os.ErrNotExist) {
+		return false
+	}
 	framed, err := encode(f.Record())
-	return err == nil && f.replace(framed, ".new", os.Link) == nil
+	return err == nil && f.replace(framed, ".new", f.dir.Link) == nil
 }

@@ -73,7 +73,8 @@ func (r *Record) Sharded() bool { return r.Map != nil && r.Map.Sharded }
 
 // File is a Record on disk. It is safe for concurrent use.
 type File struct {
-	dir     string
+	// dir is held open, since another directory may take its path while the node runs.
+	dir     *os.Root
 	current atomic.Pointer[Record]
 	// changing comes before writing, and news does not wait for the latter: the disk may hang.
 	changing sync.Mutex
@@ -87,7 +88,14 @@ type File struct {
 
 // Load reads a directory's identity. An empty directory is given a new one.
 func Load(dir string) (*File, error) {
-	f := &File{dir: dir}
+	if err := dirsync.MakeForData(dir); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{dir: root}
 	path := filepath.Join(dir, FileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -111,15 +119,12 @@ func Load(dir string) (*File, error) {
 // create links the file into place, which fails if it exists: the directory is
 // not locked yet, and of two processes that start on it only one may name it.
 func (f *File) create() error {
-	if err := dirsync.MakeForData(f.dir); err != nil {
-		return err
-	}
 	record := &Record{Node: engine.NodeID(max(1, rand.Uint64()))}
 	framed, err := encode(record)
 	if err != nil {
 		return err
 	}
-	return f.replace(framed, fmt.Sprintf(".%x", record.Node), os.Link)
+	return f.replace(framed, fmt.Sprintf(".%x", record.Node), f.dir.Link)
 }
 
 // NodeID names the directory for life.

@@ -183,3 +183,25 @@ func TestTheSoundHalfIsWrittenLast(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFileStaysInItsOwnDirectory(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir := filepath.Join(t.TempDir(), "node")
+	f := mustLoad(t, dir)
+	must(errors.Join(os.Rename(dir, dir+"-renamed"), os.Mkdir(dir, 0o700)))
+	f.Renew()
+	other := mustLoad(t, dir).NodeID()
+	must(f.Update(func(r *Record) error { r.Cluster = 7; return nil }))
+	if got := mustLoad(t, dir).NodeID(); got != other || got == f.NodeID() || mustLoad(t, dir+"-renamed").Record().Cluster != 7 {
+		t.Error("it was written to the directory that took its path")
+	}
+	must(errors.Join(os.RemoveAll(dir+"-renamed"), os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
+	if !f.Renew() || mustLoad(t, dir).NodeID() != f.NodeID() {
+		t.Error("it is not put back with its directory deleted and made again")
+	}
+}
