@@ -26,7 +26,15 @@ func (p stallingPulse) Touch() error {
 }
 
 // Each change of a node's life in turn waits for a minute, and the machine goes down at each of the next.
-func TestAStalledWriteIsNoSign(t *testing.T) {
+func TestAStalledWriteIsNoSign(t *testing.T) { expectNoSignAfter(t, time.Minute) }
+
+func TestAStepOfTheClockIsNoSign(t *testing.T) {
+	expectNoSignAfter(t, 24*time.Hour)
+	expectNoSignAfter(t, -24*time.Hour)
+}
+
+// expectNoSignAfter moves the clock at each change in turn.
+func expectNoSignAfter(t *testing.T, jump time.Duration) {
 	for stallAt, reached := 0, true; reached; stallAt++ {
 		for survives := range 8 {
 			m, pass := clockedMachine(t)
@@ -36,7 +44,7 @@ func TestAStalledWriteIsNoSign(t *testing.T) {
 			m.file.Fault = func() error {
 				step++
 				if step == stallAt {
-					pass(time.Minute)
+					pass(jump)
 				}
 				if step > stallAt+survives {
 					return fakedisk.ErrCrashed
@@ -57,7 +65,7 @@ func TestAStalledWriteIsNoSign(t *testing.T) {
 			m.file = m.file.Clone() // The change time reaches the disk, with the writes.
 			m.reboot()
 			if m.Old() != 0 {
-				t.Fatalf("step %d stalled, and %d more were made: %q", stallAt, survives, m.Old())
+				t.Fatalf("step %d took %v, and %d more were made: %q", stallAt, jump, survives, m.Old())
 			}
 		}
 	}
