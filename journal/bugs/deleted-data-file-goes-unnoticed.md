@@ -15,7 +15,7 @@ Row 15. Found by a tester (a model), with `deleted-data-file-goes-unnoticed`.
 | Copy back, and go on with the new file | An asynchronous write may be under way on the old one, and the run record names the inode. A restart does all that already. |
 | Look at each commit | A write that is acknowledged in the quarter second after the `rm` is in the copy, and if there is no copy it is lost with all the earlier ones. |
 
-I expected the copy to be taken for an old one, and to need `resume`. The marker shows that it lacks nothing, so the node resumes with its vote.
+I expected the copy to be taken for an old one, and to need `resume`. The marker shows that it lacks nothing, so the node keeps its grants, [as after a reboot](copy-on-the-same-machine-runs-as-its-original.md).
 
 The fix's tester pointed out that `rm DIR/*` takes the identity too, so that the copy was set aside as foreign. A deleted identity is now written again as well.
 

@@ -12,7 +12,6 @@ So an idle node renews its lease once more, touches the pulse, and leaves both. 
 
 **What I decided against.** The tester proposed a rewound pulse that names the one lease that it excuses. That lease would have to be in the pulse's modification time, which `cp -a` brings back with a backup of the directory. Its access time is no place either, as a read can set it.
 
-**Cost.** One more block and sync each time that a node falls idle. A false sign, as at 80ced39, if a start fails after a clean stop and before the upgrade is finished, or if a commit takes over 2 s and the very next write fails.
-Sparing the latter would mean not touching the pulse on a disk that is so slow, which would then excuse any restore.
+**Cost.** One more block and sync each time that a node falls idle. A false sign, as at 80ced39, if a start fails after a clean stop and before the upgrade is finished, or [after a stall and a failure in a row](false-sign-after-two-stalls.md).
 
 **Tests.** `TestNoFailedWriteExcusesARestore`, of which only the first trigger failed before the fix: the second needed `cp -a`, and I saw it mended by the tester's script; `TestAWriteThatFailsAtAnyTimeAfterTheLastCommitIsNoSign`; `TestAnIdleFileComesToRest`.

@@ -10,6 +10,6 @@
 
 The pulse also counts in a file of format 3, if the run record shows that the last run kept one. So a stalled write leaves no sign during an upgrade either, and the simulator plays that.
 
-Row 63 names a sign after two stalls. I played every pair of stalled steps in the store, with and without this fix, and got none. The fake disk does not date a write that it drops, so that shows little, and I did not keep the test.
+Row 63 names [a sign after two stalls](false-sign-after-two-stalls.md).
 
 **Test.** `TestALateChangeThatMayBeHarmlessLeavesADoubtUntilItIsHeeded`, in formats 3 and 5.

@@ -12,7 +12,7 @@ so padding gets checksums too, and a commit into fresh space writes one such blo
 This needs no new format: release 4 takes such sectors for sound. A bit in the run record, which that release blanks, says that the last run wrote them. Filling and syncing each fresh extent before use would have made a blank sector
 a certain sign, at the price of writing a growing file twice.
 
-In format 3, which has no checksums in sectors, any incomplete commit is a doubt. A damaged *header* there still shows only by the run record's last synced commit, until the upgrade is finished: stale bytes are what normally lies behind the last commit.
+In format 3, which has no checksums in sectors, any incomplete commit is a doubt. A damaged *header* there took [another fix](damaged-header-hides-in-format-3.md).
 
 **Cost.** A block more for each large commit while the file grows, and the rest of one extent at each start. A power cut while the file grows can leave a needless doubt.
 

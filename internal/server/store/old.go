@@ -186,7 +186,8 @@ func (s *Store) tendRunRecord() error {
 	case s.changedLate():
 		// A write was slow, or something else has touched the file, as a relabelling does.
 		// Had it written an old copy there, the run record's last commit would reveal that.
-	case idle && (s.runRecord.synced != s.last || s.notes.unsaved() || s.pulseNeedsLease()):
+	case s.pulseNeedsLease():
+	case idle && (s.runRecord.synced != s.last || s.notes.unsaved()):
 	default:
 		return nil
 	}

@@ -195,6 +195,21 @@ func TestAWriteThatFailsAtAnyTimeAfterTheLastCommitIsNoSign(t *testing.T) {
 	}
 }
 
+func TestAWriteThatFailsAfterAPauseIsNoSign(t *testing.T) {
+	m, pass := clockedMachine(t)
+	pass(2 * store.WriteLease)
+	if err := m.Tend(); err != nil {
+		t.Fatal(err)
+	}
+	pass(time.Minute)
+	m.failWrites()
+	_ = m.commit(10, 9)
+	m.file.Fault = nil
+	if m.reboot(); m.Old() != 0 {
+		t.Error(m.Old())
+	}
+}
+
 func TestAnIdleFileComesToRest(t *testing.T) {
 	for _, step := range []time.Duration{0, -time.Hour, time.Hour} {
 		m, pass := clockedMachine(t)
