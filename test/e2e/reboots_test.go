@@ -248,35 +248,6 @@ func TestDirectoriesThatAreAllRestoredInPlaceWaitForTheOperator(t *testing.T) {
 	eventually(t, "the backup serves", func() bool { return say(t, plain, grid.Nodes[0].Addr, "GET k") == "old" })
 }
 
-// The node moves by a clone of its volume, which stores a write. Then the original is back, beside a node that has missed that.
-func TestAnOriginalDoesNotCountBesideANodeOfRelease4(t *testing.T) {
-	t.Parallel()
-	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)})
-	moved, other, old := grid.Nodes[0], grid.Nodes[1], grid.Nodes[2]
-	restartOn(t, grid, moved, binary)
-	restartOn(t, grid, other, binary)
-	eventually(t, "a write is saved", func() bool { return say(t, plain, other.Addr, "SET k old") == "OK" })
-	revert, machine := snapshot(t, moved), moved.Flags
-	moved.Flags = slices.Clone(machine)
-	moved.Flags[slices.Index(machine, "--marker-dir")+1] = markerDir(t)
-	heal(t, grid)
-	old.Kill()
-	eventually(t, "a later one is", func() bool { return say(t, plain, other.Addr, "SET k acknowledged") == "OK" })
-	other.Kill()
-	revert()
-	moved.Flags = machine
-	start(t, moved, old)
-	awaitProblem(t, grid, "no owner")
-	_, _ = cluster.ResumeCall.Call(t.Context(), plain, old.Addr, patience, cluster.Resumption{}) // It may give a permit, in vain.
-	for began := time.Now(); time.Since(began) < 5*time.Second; {                                // A slow machine can only make this show less.
-		if say(t, plain, old.Addr, "GET k") == "old" {
-			t.Fatal("the write is lost")
-		}
-	}
-	start(t, other)
-	eventually(t, "the write is read", func() bool { return say(t, plain, old.Addr, "GET k") == "acknowledged" })
-}
-
 func TestADoubtOutlastsARunOfRelease4(t *testing.T) {
 	t.Parallel()
 	old := previous.Binary(t, release.V4)

@@ -250,9 +250,7 @@ func (s *Slot) standing(agrees bool) msg.Standing {
 	if owner := s.Owner(); owner != nil {
 		m.Owner = owner.ID
 	}
-	if m.InDoubt = s.inDoubt(); !s.node.Upgrading {
-		m.RanAs = s.ranAs()
-	}
+	m.InDoubt, m.RanAs = s.inDoubt(), s.ranAs()
 	m.HeaderBallot, m.Header = s.newestHeader()
 	return m
 }
@@ -288,7 +286,6 @@ func (n *Node) onPreVote(from *quorum.Peer, id uint16) {
 func (s *Slot) onPrepare(from *quorum.Peer, epoch uint32, m *msg.Prepare) {
 	agrees := epoch > s.hard.promise && (s.welcomes(from) || s.hard.promise == m.Resigned)
 	if agrees {
-		agrees = !s.mustCheckPlace(epoch, m)
 		s.promiseTo(from, epoch, m.Salvage)
 	}
 	s.sendAfterSync(from, epoch, &msg.Promise{Standing: s.standing(agrees)})

@@ -62,8 +62,6 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
-	// placeChecked says that a majority has shown no copy in this node's place, since it last lost touch with a peer.
-	placeChecked bool
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.

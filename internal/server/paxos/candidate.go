@@ -231,10 +231,6 @@ func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 			c.askMembers(&c.header)
 		}
 	}
-	if c.checkOwnPlace() {
-		c.fail(Interrupted)
-		return nil
-	}
 	if c.phase == preVoting && m.Owner != 0 {
 		c.ask(s.node.peers.Peer(m.Owner))
 	}

@@ -237,7 +237,6 @@ func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	n.sent.forget(p)
 	for s := range n.walk {
-		s.forgetPlace()
 		if s.owner == p {
 			s.vacate(nil, 0, OwnerLost)
 		}
@@ -253,7 +252,6 @@ func (n *Node) PeerDisconnected(p *quorum.Peer) {
 // awaits a register goes on, since that may be the very frame that takes so long.
 func (n *Node) PeerSuspected(p *quorum.Peer) {
 	for s := range n.walk {
-		s.forgetPlace()
 		if c := s.candidate; c != nil && len(c.fetching) == 0 {
 			c.loseElector(p)
 		} else if c == nil && s.owner == p {

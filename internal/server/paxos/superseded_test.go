@@ -44,58 +44,37 @@ func TestATakeoverDoesNotNameASupersededOriginal(t *testing.T) {
 
 // The header names it after its first reboot, and the second comes before its grant.
 func TestADiskThatRebootsBeforeItsGrantIsNotSuperseded(t *testing.T) {
-	c := newCluster(t, 3, 3)
-	var named []byte
-	c.onMail = func(_ route, _ msg.Envelope, body msg.Body) {
-		if sweep, ok := body.(*msg.Sweep); ok && sweep.Grant.Epoch != 0 && named == nil {
-			named = c.nodes[2].disk
-		}
-	}
-	c.reboot(2, c.nodes[2].disk)
-	c.expect(named != nil, "it has not been named")
-	c.isolate(1)
-	c.nodes[1] = nil
-	voters := []Voter{{2, c.reboot(2, named).self.Incarnation}, {3, 3}}
-	c.nodes[3].Allow(Permit{Quorum: voters})
-	c.expect(c.campaign(3), "it does not count")
-}
-
-// countsForAnEarlierRelease sends a prepare that skips epochs, as a takeover on an assumption does.
-func (c *cluster) countsForAnEarlierRelease(from, to quorum.NodeID, skipped uint32) bool {
-	epoch := c.nodes[to].slot().Promise() + 1 + skipped
-	answers := c.tell(from, to, epoch, &msg.Prepare{})
-	c.tell(from, to, epoch, &msg.Resign{})
-	promise := answers[0].(*msg.Promise)
-	return promise.Agrees && promise.OnceTrusted
-}
-
-func TestInAnUpgradeAnOriginalLooksForItsCopy(t *testing.T) {
-	for _, rebooted := range []bool{false, true} {
+	for _, erased := range []bool{false, true} {
 		c := newCluster(t, 3, 3)
-		c.nodes[1].Upgrading = true
-		c.nodes[1].leader().Resign(nil)
-		c.hold(1, 2)
-		c.nodes[3].stuck = true // So the campaign gets no further than its pre-vote.
-		c.campaign(1)
-		c.nodes[1].slot().GiveUp()
-		c.nodes[3].stuck = false
-		c.run()
-		c.expect(c.countsForAnEarlierRelease(3, 1, 5), "a member that has found no copy does not count")
-
-		original := c.nodes[1]
-		c.supersede()
-		c.isolate(2)
-		c.nodes[2] = nil
-		c.isolate(1)
-		if c.nodes[1] = original; rebooted {
-			c.reboot(1, original.disk).Upgrading = true
-		} else {
-			c.rejoin(1)
+		var named []byte
+		c.onMail = func(_ route, _ msg.Envelope, body msg.Body) {
+			if sweep, ok := body.(*msg.Sweep); ok && sweep.Grant.Epoch != 0 && named == nil {
+				named = c.nodes[2].disk
+			}
 		}
-		c.expect(!c.countsForAnEarlierRelease(3, 1, 5), "it has counted before it has looked")
-		c.expect(c.countsForAnEarlierRelease(3, 1, 0), "it holds up a takeover that assumes nothing")
-		c.campaign(1)
-		c.expect(!c.nodes[1].slot().Holding().OnceTrusted && !c.countsForAnEarlierRelease(3, 1, 5), "it has counted beside its copy's header")
+		c.reboot(2, c.nodes[2].disk)
+		c.expect(named != nil, "it has not been named")
+		c.isolate(1)
+		c.nodes[1] = nil
+		voters := []Voter{{2, c.reboot(2, named).self.Incarnation}, {3, 3}}
+		if erased {
+			c.nodes[2].Past = []uint64{Forgotten}
+		}
+		c.nodes[3].Allow(Permit{Quorum: voters})
+		c.expect(c.campaign(3), "with its past erased %t, it does not count", erased)
+	}
+}
+
+func TestBeforeVersion5OnlyAnOriginalThatStillRunsIsSuperseded(t *testing.T) {
+	for incarnation, serves := range map[uint64]bool{1: false, 2: true} {
+		c := newCluster(t, 3, 3)
+		original := c.supersede()
+		c.nodes[2].peers.Peer(1).Stalled = true
+		c.start(1, incarnation, original, false).Upgrading = true
+		c.isolate(2)
+		c.nodes[3].Upgrading = true
+		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
+		c.expect(c.campaign(3) == serves, "as incarnation %d, the outcome is wrong", incarnation)
 	}
 }
 
@@ -118,7 +97,6 @@ func TestADiskInDoubtIsCountedOnNoAssumption(t *testing.T) {
 			c.isolate(1)
 			doubted.InDoubt, doubted.Upgrading = inDoubt, beforeV5
 			doubted.Automatic, c.nodes[3].Automatic = BareMajority, BareMajority
-			c.campaign(2) // Its own grace has not ended, so it only looks for a copy.
 			c.nodes[3].slot().EndGrace()
 			c.expect(c.campaign(3) != inDoubt, "in doubt %t, before version 5 %t: the outcome is wrong", inDoubt, beforeV5)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
@@ -121,15 +122,30 @@ func TestASignThatIsHeededIsOnlyShown(t *testing.T) {
 	}
 }
 
-func TestAFileRemembersItsLastIncarnations(t *testing.T) {
+func TestAFileRemembersItsLastIncarnationsThatMadeACommit(t *testing.T) {
 	m := newMachine(t, 1)
 	var past []uint64
-	for range 20 {
+	for range 50 {
+		m.mustCommit(1, 10, 9)
 		past = append(past, m.Incarnation())
 		m.reboot()
-		if m.mustStart(); !slices.Equal(m.Past(), past[max(len(past)-16, 0):]) {
+		m.reboot()
+		if m.mustStart(); !slices.Equal(m.Past(), past[max(len(past)-40, 0):]) {
 			t.Fatalf("after %x it has %x", past, m.Past())
 		}
+	}
+}
+
+func TestAFileShowsThatAnEarlierReleaseHasErasedItsPast(t *testing.T) {
+	m := newMachine(t, 1)
+	m.mustCommit(1, 10, 9)
+	last, record := m.Incarnation(), make([]byte, store.BlockSize)
+	_, _ = m.file.ReadAt(record, store.BlockSize)
+	clear(record[96:512])
+	_, _ = m.file.WriteAt(record, store.BlockSize)
+	m.file = m.file.Clone()
+	if m.reboot(); !slices.Equal(m.Past(), []uint64{paxos.Forgotten, last}) {
+		t.Errorf("it has %x", m.Past())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -37,12 +38,14 @@ const (
 	runRecordRestSize = 40
 	runRecordLastSize = 32
 	runRecordTailAt   = runRecordSize + runRecordRestSize + runRecordLastSize
-	runRecordTailSize = 24 + 8*maxPast + 8
+	runRecordTailSize = 32 + 8*maxPast + 8
 	headerSize        = 88
 
 	// maxPast is how many earlier incarnations a file remembers. One that a header has named just
 	// before a reboot, and that so many more have followed, passes for that of a copy.
-	maxPast = 16
+	maxPast = 40
+	// forgotten stands for those of which an earlier release has erased the record. It is paxos.Forgotten.
+	forgotten = math.MaxUint64
 
 	// checkedFlag is set in the size of a fragment whose layout is checked.
 	checkedFlag = 1 << 31
@@ -127,7 +130,9 @@ type runRecord struct {
 	stopFile FileID
 	// begun is the last commit that was written in the plain layout, where nothing else would show a damaged header.
 	begun uint64
-	// past has the last earlier incarnations, oldest first, behind any zeros.
+	// drawnAt is the last commit from before this incarnation.
+	drawnAt uint64
+	// past has the last earlier incarnations that made a commit, oldest first, behind any zeros.
 	past [maxPast]uint64
 }
 
@@ -151,8 +156,9 @@ func (s runRecord) encode(b []byte) {
 	tail := b[runRecordTailAt:][:runRecordTailSize]
 	s.stopFile.encode(tail)
 	le.PutUint64(tail[16:], s.begun)
+	le.PutUint64(tail[24:], s.drawnAt)
 	for i, incarnation := range s.past {
-		le.PutUint64(tail[24+8*i:], incarnation)
+		le.PutUint64(tail[32+8*i:], incarnation)
 	}
 	seal(tail, runRecordOffset+runRecordTailAt)
 }
@@ -178,7 +184,10 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 	}
 	var past [maxPast]uint64
 	for i := range past {
-		past[i] = le.Uint64(tail[24+8*i:])
+		past[i] = le.Uint64(tail[32+8*i:])
+	}
+	if allBlank(tail) {
+		past[maxPast-1] = forgotten
 	}
 	return runRecord{
 		incarnation: le.Uint64(b),
@@ -195,6 +204,7 @@ func decodeRunRecord(b []byte) (_ runRecord, sound bool) {
 		held:        le.Uint64(last[16:]),
 		stopFile:    decodeFileID(tail),
 		begun:       le.Uint64(tail[16:]),
+		drawnAt:     le.Uint64(tail[24:]),
 		past:        past,
 	}, true
 }

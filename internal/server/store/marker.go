@@ -39,9 +39,11 @@ func (s *Store) markerVouches() bool {
 
 func (s *Store) chooseRun(keepIncarnation bool, random func() uint64) {
 	if !keepIncarnation {
-		past := &s.runRecord.past
-		copy(past[:], past[1:])
-		past[len(past)-1], s.runRecord.incarnation = s.runRecord.incarnation, nonZero(random)
+		if past := &s.runRecord.past; s.last != s.runRecord.drawnAt { // No voter is named before it has stored something.
+			copy(past[:], past[1:])
+			past[len(past)-1] = s.runRecord.incarnation
+		}
+		s.runRecord.incarnation, s.runRecord.drawnAt = nonZero(random), s.last
 	}
 	s.priorRun, s.runRecord.run = s.runRecord.run, nonZero(random)
 }
@@ -80,7 +82,7 @@ func nonZero(random func() uint64) uint64 { return max(random(), 1) }
 // Incarnation is new whenever the node may have forgotten something.
 func (s *Store) Incarnation() uint64 { return s.runRecord.incarnation }
 
-// Past returns the last incarnations that the file had before that, oldest first.
+// Past returns the last incarnations that made commits before that, oldest first.
 func (s *Store) Past() []uint64 {
 	return slices.DeleteFunc(slices.Clone(s.runRecord.past[:]), func(incarnation uint64) bool { return incarnation == 0 })
 }

@@ -55,7 +55,7 @@ var (
 		{"paxos/superseded.go", "return el.onceTrusted && m.Naming()", "return false && m.Naming()"},
 		{"cluster/rescue/rescue.go", "; c.superseded(r) {", "; false {"},
 	}
-	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if s != nil {"}
+	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() ||", "if s != nil ||"}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
 	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
 )
@@ -352,15 +352,6 @@ var mistakes = []mistake{
 		{"store/store.go", "s.runRecord.file == id)", "true)"},
 	}},
 	{name: "an original that a reboot excuses, by search", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{noPast}},
-	{name: "an original that does not look for its copy in an upgrade", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
-		{"paxos/superseded.go", "s.disownGrant()\n\t\treturn true", "_ = self"},
-	}},
-	{name: "an original that promises before it has looked", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
-		{"paxos/acceptor.go", "agrees = !s.mustCheckPlace(epoch, m)", ""},
-	}},
-	{name: "an original that has looked only before it lost touch", story: "TestInAnUpgradeAnOriginal", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
-		{"paxos/superseded.go", "s.leeway.placeChecked = false", "_ = s"},
-	}},
 	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
 		{"paxos/reconfigure.go", " && f.stored > 0", ""},
 	}},
