@@ -13,8 +13,6 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 
 | Row | Report |
 |--:|---|
-| 57 | In an upgrade from release 3, damage to the header of a last commit is hidden until the finish. |
-| 63 | A sound disk loses its vote after two stalls or a wrong clock. Slots that need a permit wait while any node is down. `resume` is blocked by an emptied directory. |
 | 64 | `status` costs a node of a fleet its slots; joins fail reads. [Neither showed](errors-without-a-script.md) with 30 nodes. |
 | 65 | Errors while sharding, on starved cores, as disks fill, with wrong clocks, behind large values, or when a site is lost. [Those that were run](errors-without-a-script.md) did not show under a light load. |
 | 66 | Light clients are not spared while memory grows fast. |

@@ -1,13 +1,17 @@
-# During an upgrade, a node of release 4 counted a superseded original
+# During an upgrade, a node of release 4 counts a superseded original
 
-**Found by** a tester, which was a model. It is release 4's own [fault](superseded-original-counts-again.md).
+**Found by** a tester, which was a model. **Open until the upgrade is finished; one fix was made, and undone.** It is release 4's own [fault](superseded-original-counts-again.md), and is in `test/known`.
 
-**How it showed.** An upgraded node moves by a clone of its volume. The clone and another acknowledge a write, and die. The original starts beside a node that still runs release 4, and a plain `resume` through that one served the old value.
+**How it shows.** An upgraded node moves by a copy of its disk. The copy and another acknowledge a write, and die. The original starts beside a node that still runs release 4, and a plain `resume` through that one serves the old value.
+Until the finish, an original that has also rebooted counts at upgraded nodes too, since [its past](rebooted-original-of-a-clone-counts.md) cannot be sent.
 
-**Cause.** Release 4 knows no supersession, and the upgraded original told it that it was once trusted.
+**Cause.** Release 4 knows no supersession, and the upgraded original tells it that it was once trusted.
 
-**Fix.** Until the upgrade is finished, a member looks for itself. If one of its own pre-votes finds a header that supersedes it, it erases its grant. That alone would race with the old node's campaign. So it also refuses a prepare that skips epochs,
-as each on an assumption does, until its own pre-vote has heard a majority since it last lost a peer. It promises that epoch all the same, so an ordinary takeover that skipped some passes at its next try.
+**What I tried.** During an upgrade each member looked for itself. If one of its own pre-votes found a header that superseded it, it erased its grant. Since that alone races with the old node's campaign, it also refused a prepare that skipped epochs,
+as each on an assumption does, until its own pre-vote had heard a majority. That mended the tester's script in three forms, and passed 3,000 seeds and the tests of upgrades. It made two worse bugs:
+
+- The fault run of mixed releases never settled after its storm. I had not run it. The likely cause, not traced: nodes there change release at each restart, the old one erases the disk's past, and sound disks then erased their grants.
+- [`resume` salvaged from the original](upgrade-takes-an-original-for-a-copy.md).
 
 | Also considered | Why not |
 |---|---|
@@ -15,8 +19,4 @@ as each on an assumption does, until its own pre-vote has heard a majority since
 | Answer each pre-vote with one | Two upgraded nodes would never stop, and of five members the candidate need not be the one with the header. |
 | Hide the grant, and not erase it | The member would be named at the next takeover, and count from then on without its writes. |
 
-**Cost.** During an upgrade, a resume waits for each member's own pre-vote, and a failover that needs a member with a stale promise takes a second try.
-
-**Left.** An original that itself still runs release 4 has that release's fault. No code of this release runs on either side then.
-
-**Tests.** `TestAnOriginalDoesNotCountBesideANodeOfRelease4`, with that release's binary; `TestInAnUpgradeAnOriginalLooksForItsCopy`, and three planted mistakes. The exhaustive search has no earlier release, so it does not cover this. A third of the simulator's seeds start in an upgrade.
+**Left to try.** The same check, only for a member that still quotes its grant, and with a stored mark in the grant's place that also keeps it from counting as whole. No fix can cover an original that itself runs release 4.

@@ -6,12 +6,15 @@
 
 **Cause.** A clone keeps its original's line, and a rebooted original quotes no grant. The header named an incarnation that was not the present one, as it does after any reboot.
 
-**Fix.** The run record keeps the disk's last 16 incarnations. A member tells a candidate, and `rescue`, as which it has run since its grant. If the header names another, some other disk has had its place. That is the fact for which lines were a guess, so they are gone,
+**Fix.** The run record keeps the disk's last incarnations. A member tells a candidate, and `rescue`, as which it has run since its grant. If the header names another, some other disk has had its place. That is the fact for which lines were a guess, so they are gone,
 with their exception for one replica, and an incarnation has 64 fresh bits again. It also reveals a volume that was reverted to before a reboot.
 
 **What I decided against.** Comparing the stored grant with the naming. A power cut between a naming and its grant would then supersede sound disks, and all of a slot's at once.
 
-**Cost.** 8 bytes or more in each answer of a rebooted member, from format 5 on. A disk that is named, and then reboots 16 times without a grant, loses its vote until it is refilled.
+**What it broke.** The list had the last 16 of all incarnations. In two seeds (903899, 901184189) a disk was named, and rebooted that often before its grant, so it passed for superseded and the slot stayed down.
+It has the last 40 that made a commit, since no other can be named as a voter. Where an earlier release has erased the list, a mark says so, and nothing is concluded from it.
 
-**Tests.** The fourth case of `TestASupersededOriginalNeverCountsAgain`; `TestADiskThatRebootsBeforeItsGrantIsNotSuperseded`; `TestAFileRemembersItsLastIncarnations`; a planted mistake, by story and by search.
+**Cost.** 8 bytes or more in each answer of a rebooted member. A disk that is named, and then commits under 40 more incarnations without a grant, loses its vote until it is refilled. The rule waits for `upgrade finish`.
+
+**Tests.** The fourth case of `TestASupersededOriginalNeverCountsAgain`; `TestADiskThatRebootsBeforeItsGrantIsNotSuperseded`; `TestAFileRemembersItsLastIncarnationsThatMadeACommit`; a planted mistake, by story and by search.
 The rule covered for the mistake "a permit that outlasts its header", which the world "a permit and a move" catches.
