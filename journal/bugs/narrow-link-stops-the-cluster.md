@@ -34,14 +34,14 @@ Three nodes on three cores, one run each. Four clients write small keys at a sou
 
 | Link, and data missed | Others | Result |
 |---|---|---|
-| 8 Mbit/s, 12 MiB | up | Caught up after 16 s and 14 MiB. No errors. |
+| 8 Mbit/s, 12 MiB | up | Caught up after 19 s and 17 MiB, with no errors. The slots that it is then handed back fill the link again: waits of up to 0.8 s, and 1 error in two runs. |
 | 100 Mbit/s, 150 values of 1 MiB | one killed | Done in 15 s. 1 error. |
 | 30 Mbit/s, 640 values of 64 KiB | one killed | No errors. |
 | 30 Mbit/s, 40 values of 1 MiB | one killed | Done in 12 s. 6 errors among 460 writes. |
 | 8 Mbit/s, 12 values of 1 MiB | one killed | Most writes fail for the 15 s that the values take, and none afterwards. |
 
 **What is left.** A value is sent whole, so a majority that needs the link waits for one value in each round trip. Where a value takes most of a second, as a client's own write of it would, requests fail until the catch-up is done.
-To cut values into pieces needs a new message, and a sender that keeps the queue short on any link. It was not built.
+To cut values into pieces needs a new message, and a sender that keeps the queue short on any link. It was not built, so this part is **open**, as `small-writes-wait-behind-a-value` in `test/known`.
 
 **Cost.** Urgent pages start with 256 KiB in flight, and double that in each round trip. A third campaign that must fetch costs one more prepare.
 
