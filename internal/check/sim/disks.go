@@ -47,7 +47,7 @@ func (w *world) forgive() {
 	unsound := func(m *machine) bool {
 		_, impaired := w.impaired[m.id]
 		p := m.process
-		return p == nil || impaired && (!p.core.Durable() || len(p.inputs) > 0 || p.store.Old() != 0 || w.belowANote(p))
+		return p == nil || impaired && (!p.core.Durable() || len(p.inputs) > 0 || p.store.Old() != 0)
 	}
 	if w.twins == 0 && w.ailment() == nil && !slices.ContainsFunc(w.machines, unsound) {
 		for _, m := range w.machines {
@@ -57,19 +57,6 @@ func (w *world) forgive() {
 			return h == evident || !slices.ContainsFunc(w.away, func(m *machine) bool { return m.id == id })
 		})
 	}
-}
-
-// belowANote reports whether a reboot would get a node's disk taken for an old copy, because its
-// own copy has been further. The node goes above such a note once a neighbour's word of it arrives.
-func (w *world) belowANote(p *process) bool {
-	own := p.store.Notes()
-	return own.Contradicted() || slices.ContainsFunc(w.running(), func(peer *process) bool {
-		sharesASlot := slices.ContainsFunc(w.placement, func(members []engine.NodeID) bool {
-			return slices.Contains(members, p.id) && slices.Contains(members, peer.id)
-		})
-		// A position of zero tells the peer nothing.
-		return peer != p && sharesASlot && peer.store.Notes().Note(uint64(p.id), 0) > own.Position()
-	})
 }
 
 func (w *world) hiddenHarms(except engine.NodeID) (count int) {

@@ -100,8 +100,8 @@ func (n *Notes) highestClaim() uint64 {
 	return n.claimed
 }
 
-// Contradicted reports that a peer has noted a higher position, over which the file has yet to leap.
-func (n *Notes) Contradicted() bool { return n.highestClaim() > n.Position() }
+// contradicted reports that a peer has noted a higher position, over which the file has yet to leap.
+func (n *Notes) contradicted() bool { return n.highestClaim() > n.Position() }
 
 func (n *Notes) unsaved() bool {
 	n.mu.Lock()

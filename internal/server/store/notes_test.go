@@ -99,6 +99,19 @@ func TestATrustedFileGoesAboveANoteOfItsCopy(t *testing.T) {
 	}
 }
 
+// The commit may hold a grant, after which the node counts as sound.
+func TestNoCommitIsMadeBelowANoteOfACopy(t *testing.T) {
+	m, peer := newMachine(t, 1), newMachine(t, 2)
+	m.catchUp()
+	m.Notes().Contradict(peer.Notes().Note(7, 5*m.Notes().Position()))
+	m.mustCommit(1, 10, 9)
+	m.reboot()
+	m.meet(peer)
+	if m.Old() != 0 {
+		t.Errorf("the sign is %q", m.Old())
+	}
+}
+
 func TestNotesOfPeersThatAreGoneMakeRoom(t *testing.T) {
 	const fit = 217
 	m := newMachine(t, 1)

@@ -175,11 +175,15 @@ func (s *Store) Tend() error {
 	return s.beat()
 }
 
+// mustLeap reports that a copy of the file has been further. A commit may hold a grant, after which
+// the node counts as sound, so it waits for the leap: a reboot must not then find that note above it.
+func (s *Store) mustLeap() bool { return s.runRecord.held == 0 && s.notes.contradicted() }
+
 func (s *Store) tendRunRecord() error {
 	idle := s.last == s.tended
 	s.tended = s.last
 	switch {
-	case s.runRecord.held == 0 && s.notes.Contradicted():
+	case s.mustLeap():
 		return s.leap()
 	case s.notes.sign() != s.runRecord.sign:
 		s.runRecord.sign = s.notes.sign()

@@ -268,6 +268,11 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 	if s.failed != nil {
 		return s.failed
 	}
+	if s.mustLeap() {
+		if err := s.leap(); err != nil {
+			return err
+		}
+	}
 	if err := s.renewLease(); err != nil {
 		return err
 	}
