@@ -8,7 +8,8 @@ import (
 )
 
 // AssignScript keeps "token ride", and refuses a token below the one that it has.
-const AssignScript = `local highest = tonumber((redis.call('GET', KEYS[1]) or '0'):match('^%d+'))
+const AssignScript = `if not ARGV[1]:match('^%d+$') then return redis.error_reply('ERR the token is a number from 0') end
+local highest = tonumber((redis.call('GET', KEYS[1]) or '0'):match('^%d+'))
 if tonumber(ARGV[1]) < highest then return 0 end
 redis.call('SET', KEYS[1], ARGV[1] .. ' ' .. ARGV[2])
 return 1`

@@ -295,5 +295,10 @@ func lateDispatcherIsFenced(t *testing.T, grid *local.Cluster) {
 	must(t, err)
 	same(t, got(recipes.Assign(ctx, c, "cab:ride", lease.Token(), "airport")), true)
 	same(t, got(recipes.Assign(ctx, c, "cab:ride", old.Token(), "stadium")), false)
+	for _, token := range []string{"nan", "inf", "1e30", " 99999999999999999999", ""} {
+		if _, err := c.Eval(ctx, recipes.AssignScript, "cab:ride", []string{token, "nowhere"}); err == nil {
+			t.Errorf("the token %q was taken", token)
+		}
+	}
 	same(t, got(c.Query(ctx, "GET", "cab:ride")), fmt.Sprint(lease.Token(), " airport"))
 }

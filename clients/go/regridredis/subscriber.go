@@ -19,6 +19,8 @@ const (
 	mostPatience   = 4 * time.Second        // for a node that is silent while no other answers, during which the caller is kept
 	keysPerCommand = 1000
 	nodesAsked     = 3 // for room for more keys
+	// Messages pile up in the socket while the caller is away. After skipAfter away in all, they are read until there is a gap.
+	skipAfter, gap = 10 * time.Millisecond, time.Millisecond
 )
 
 // subscriber keeps one connection's subscriptions on a node that can read their keys, so that
@@ -35,6 +37,9 @@ type subscriber struct {
 	failures int
 	opening  int       // that of the link which has the subscriptions
 	servedAt time.Time // when silence last meant no change, or the caller was told otherwise
+
+	leftAt time.Time     // when the caller last listened
+	behind time.Duration // for how long it has been away since the socket was last emptied
 }
 
 func newSubscriber(l *link, timeout time.Duration) *subscriber {
@@ -64,7 +69,7 @@ func (s *subscriber) run(c command) string {
 		return s.unsubscribe(c, family)
 	}
 	if !s.active() {
-		s.servedAt = time.Now()
+		s.servedAt, s.leftAt = time.Now(), time.Now()
 	}
 	var replies strings.Builder
 	family := strings.TrimSuffix(name, "subscribe")
@@ -148,7 +153,24 @@ func (s *subscriber) inProtocol(push string) string {
 }
 
 // listen returns the messages that come in that time, or an error if no node has served for the whole timeout.
+// Nothing is done while the caller is away. So one that comes seldom is kept until a node serves, and has the whole timeout for that.
 func (s *subscriber) listen(span time.Duration) string {
+	away := time.Since(s.leftAt)
+	defer func() { s.leftAt = time.Now() }()
+	s.behind += min(away, probePatience)
+	seldom := away > probeAfter
+	if seldom && s.failures > 0 {
+		s.servedAt = s.servedAt.Add(min(away, time.Since(s.servedAt)))
+	}
+	for {
+		replies := s.step(span)
+		if replies != "" || !seldom || s.failures == 0 || s.link.life.Err() != nil || s.connected() && s.timeLeft() <= 0 {
+			return replies
+		}
+	}
+}
+
+func (s *subscriber) step(span time.Duration) string {
 	var err error
 	switch {
 	case s.connected():
@@ -177,16 +199,28 @@ func (s *subscriber) report(trouble string) string {
 }
 
 func (s *subscriber) hear(span time.Duration) error {
-	replies, err := s.link.receive(1, 0, patience{silence: span})
-	if err == nil {
-		s.note(replies[0])
-	} else if !isSilence(err) {
+	err := s.hearOne(span)
+	if err == nil && s.behind > skipAfter {
+		until := time.Now().Add(min(s.behind, probePatience))
+		for s.behind = 0; err == nil && time.Now().Before(until); {
+			err = s.hearOne(gap)
+		}
+	}
+	if err != nil && !isSilence(err) {
 		return err
 	}
 	if time.Now().After(s.due) {
 		return s.probe()
 	}
 	return nil
+}
+
+func (s *subscriber) hearOne(span time.Duration) error {
+	replies, err := s.link.receive(1, 0, patience{silence: span})
+	if err == nil {
+		s.note(replies[0])
+	}
+	return err
 }
 
 func (s *subscriber) note(push string) {

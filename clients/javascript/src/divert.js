@@ -14,6 +14,9 @@ import { GridSocket } from "./socket.js";
 /** Under this key, a socket's options or their family hold its Diversion. Only exactlyOnce sets it. */
 export const GRID = Symbol("regrid");
 
+/** What JSON makes of the part of the options that it cannot hold. No library connects with it, as it would without ids. */
+export const LOST = "regrid-redis: call exactlyOnce after options have been through JSON";
+
 /** @param {any} holder @returns {Diversion | undefined} */
 export const diversionOf = (holder) => holder?.[GRID];
 
@@ -76,7 +79,7 @@ const wrappers = new WeakSet();
 export function wrapMethod(path, name, around) {
   const modules = Object.entries(createRequire(import.meta.url).cache).filter(([file]) => path.test(file.replaceAll("\\", "/")));
   for (const [, module] of modules) {
-    const prototype = module?.exports.default.prototype;
+    const prototype = (module?.exports.default ?? module?.exports.RedisClientPool)?.prototype;
     if (wrappers.has(prototype[name])) continue;
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);

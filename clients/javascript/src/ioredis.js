@@ -1,6 +1,6 @@
 import net from "node:net";
 import tls from "node:tls";
-import { diversionOf, estateOf, GRID, wrapMethod } from "./divert.js";
+import { diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
 import { codeOf } from "./errors.js";
 import { Estate } from "./estate.js";
 import { Grid } from "./grid.js";
@@ -117,6 +117,8 @@ const familyOf = (options) => (diversionOf(options?.family) ?? options)?.family;
 /** @param {Grid} grid @param {Estate} [shared] */
 function connectorFor(grid, shared) {
   return class {
+    static toJSON = () => LOST;
+
     /** @type {GridSocket | undefined} */
     stream;
     estate = shared ?? new Estate();
@@ -147,6 +149,8 @@ function connectorFor(grid, shared) {
       // A program changes its password by changing the options.
       const provider = () => this.options;
       const final = { provider, connectTimeout, timeout: regridTimeout?.millis, fromArrival: regridTimeout?.fromArrival };
+      // Only in a bundle does a Cluster's node keep the estate from its options. One Cluster has one such client for an address.
+      if (this.estate === shared) shared.contested ||= shared.isOpenAt(host, port);
       this.stream = new GridSocket(host, port, grid, dial, { ...final, estate: this.estate, report: (error) => emit("error", error) });
       return this.stream;
     }

@@ -1,4 +1,4 @@
-import { connectFor, diversionOf, estateOf, GRID, wrapMethod } from "./divert.js";
+import { connectFor, diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
 import { Registers } from "./registers.js";
 
@@ -11,7 +11,7 @@ export { LeaseLost } from "./leases.js";
 /**
  * @typedef {object} ClientOptions
  * @property {string} [url]
- * @property {{ host?: string, port?: number, path?: string }} [socket]
+ * @property {{ host?: string, port?: number, path?: string, localAddress?: string }} [socket]
  * @property {{ credentials?: () => Promise<Credentials> }} [credentialsProvider]
  * @property {{ rejectInFlight?: boolean }} [commandOptions]
  * @property {unknown} [sentinelRootNodes]
@@ -54,6 +54,13 @@ function reachIntoDuplicates() {
 /** node-redis notices only some of the new sockets between WATCH and EXEC. When it does, it sends no EXEC, and the guards are spent. */
 function keepGuards() {
   wrapMethod(CLIENT, "connect", (client, connect, ...args) => connectFor(client._self, () => connect(...args)));
+  // No UNWATCH follows a WATCH that was refused, and that must not abort the next borrower's transaction.
+  wrapMethod(/\/@redis\/client\/dist\/lib\/client\/pool\.js$/, "execute", (_pool, execute, task) =>
+    execute((/** @type {{ _self: object }} */ client) => {
+      estateOf(client._self).watchRefused = false;
+      return task(client);
+    }),
+  );
   wrapMethod(CLIENT, "_executeMulti", async (client, execute, ...args) => {
     try {
       return await execute(...args);
@@ -91,7 +98,11 @@ function addressOf({ url, socket }) {
  */
 function socketFor(options, grid) {
   refuseUnsafe(options);
-  return { ...options.socket, [GRID]: { grid, provider: () => options.credentialsProvider?.credentials?.() } };
+  const socket = { ...options.socket };
+  if (socket.localAddress === LOST) delete socket.localAddress;
+  // A structured clone would drop the symbol too, but throws at a function.
+  const toJSON = () => ({ ...socket, toJSON: undefined, localAddress: LOST });
+  return { ...socket, toJSON, [GRID]: { grid, provider: () => options.credentialsProvider?.credentials?.() } };
 }
 
 /** @param {ClientOptions} options */

@@ -1,4 +1,4 @@
-import { setTimeout as sleep } from "node:timers/promises";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { nameOf } from "./commands.js";
 import { codeOf, masked } from "./errors.js";
 import { pauseAfter } from "./link.js";
@@ -193,6 +193,8 @@ export class Subscriber {
     this.#idle = true;
     try {
       this.#note((await this.#link.receive(1, Math.max(this.#due - performance.now(), 1)))[0]);
+      await setImmediate(); // for all that has piled up in the socket behind a slow handler
+      for (let push; (push = this.#link.wire?.next()); ) this.#note(push);
       return true;
     } catch (error) {
       if (error instanceof Silence) return false;

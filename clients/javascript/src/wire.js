@@ -54,6 +54,11 @@ export class Wire {
     return reply;
   }
 
+  /** Gives a reply that has come already, if any. */
+  next() {
+    return this.#input.next();
+  }
+
   /** Ends the patience of a receive that is under way. */
   interrupt() {
     this.#wake(false);

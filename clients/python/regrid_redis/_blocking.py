@@ -15,6 +15,7 @@ from ._channel import Channel
 from ._diverted import Guarded, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
+from ._retries import restrain
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
@@ -34,6 +35,8 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         manager: Any = client.nodes_manager
         known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover)
         known.route(manager)
+        restrain(client)
+        _route_watches(client.commands_parser)
         create = manager.create_redis_node
         manager.create_redis_node = lambda *args, **kwargs: _divert(create(*args, **kwargs), known)
         for node in [*manager.startup_nodes.values(), *manager.nodes_cache.values()]:
@@ -43,6 +46,12 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     else:
         raise TypeError(f"expected redis.Redis or redis.RedisCluster, not {type(client)}; see also regrid_redis.asyncio")
     return client
+
+
+def _route_watches(parser: Any) -> None:
+    """Nodes of the previous release list WATCH without keys, and redis-py keeps that list."""
+    get_keys = parser.get_keys
+    parser.get_keys = lambda node, name, *words: list(words) if name == "WATCH" else get_keys(node, name, *words)
 
 
 def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:
@@ -86,6 +95,8 @@ class _Diverted(Guarded, redis.Connection):
     def can_read(self, *args: Any, **options: Any) -> Any:
         """The pool calls this for the caller that takes the connection."""
         self.hand_out()
+        if self._channel and not (args or options):  # a PubSub gives a timeout
+            self._channel.hand_to(threading.get_ident())
         return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_command(self, *args: Any, **options: Any) -> None:

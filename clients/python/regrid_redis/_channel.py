@@ -6,6 +6,8 @@ It answers every command and does not break while one is under way, so redis-py 
 import time
 from collections.abc import Callable
 
+import redis
+
 from ._courier import Courier
 from ._greeting import Credentials, Greeting
 from ._link import Link, Wire, patience_for
@@ -67,10 +69,10 @@ class Channel:
         if idle and self._closing:
             raise ConnectionError("the connection was closed")
 
-    async def next_replies(self, seconds: float = _LISTEN_SECONDS) -> bytes:
-        """Return the replies to the next batch of commands. If there is none, listen for up to so long."""
+    async def next_replies(self, seconds: float = _LISTEN_SECONDS, wanted: Callable[[], bool] = lambda: True) -> bytes:
+        """Return the replies to the next batch of commands. If there is none, listen for up to so long, and return any news if wanted."""
         if not self.has_commands:
-            return await self._subscriber.listen(min(seconds, _LISTEN_SECONDS))
+            return await self._subscriber.listen(min(seconds, _LISTEN_SECONDS), wanted)
         if command := self._session.take_for_subscriber(self._subscriber.active):
             self.listens = True
             self._link.drop()
@@ -79,6 +81,12 @@ class Channel:
         if await self._courier.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
         return b"".join(call.reply for call in batch)
+
+    def hand_to(self, reader: object) -> None:
+        """Have the pool connect anew if the last caller left replies unread. Under RESP3 it would give them to the next."""
+        self.reader = reader
+        if self._owed:
+            raise redis.ConnectionError("the last caller left replies unread")
 
     def may_close(self, closer: object) -> bool:
         """Tell whether the connection may close now. A reader that lost its replies would send its commands again."""

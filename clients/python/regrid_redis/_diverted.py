@@ -8,6 +8,7 @@ from typing import Any
 import redis
 
 from ._nodes import Nodes
+from ._retries import SafeRetry
 from ._watch import Watch
 
 
@@ -18,6 +19,7 @@ def refuse_unsafe(pool: Any, plain: type) -> None:
 
 class Guarded:
     nodes: Nodes
+    retry: Any = SafeRetry()
     _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
     @functools.cached_property

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import sys
 import time
 from collections.abc import Awaitable, Callable
@@ -47,6 +48,12 @@ class Hold:
         self.token = token
         self._send, self._key, self._left = send, key, left
         self._ended = False
+        self._process = os.getpid()
+
+    @property
+    def inherited(self) -> bool:
+        """Whether this process is a fork of the one that took it."""
+        return os.getpid() != self._process
 
     def remaining(self) -> float:
         return 0 if self._ended else max(self._left(), 0)
@@ -76,8 +83,10 @@ class Hold:
                     await self.renew(ttl)
 
     async def end(self) -> bool:
-        """Release, and tell whether the lease was held until now."""
+        """Release, and tell whether the lease was held until now. A forked child leaves it to its parent, whose block goes on."""
         held = self.remaining() > 0
+        if self.inherited:
+            return held
         with contextlib.suppress(*CLIENT_ERRORS):  # it then expires by itself
             held = await self.release() and held
         return held

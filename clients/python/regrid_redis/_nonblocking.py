@@ -14,11 +14,12 @@ from ._channel import Channel
 from ._diverted import Guarded, refuse_unsafe
 from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
+from ._retries import restrain
 
 _Client = TypeVar("_Client", bound=redis.asyncio.Redis | redis.asyncio.RedisCluster)
 _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
-# A subscriber that has this many bytes unread stops listening, so that it gets the newest states and builds no queue.
+# A subscriber that has this many bytes unread stops listening, so that errors build no queue.
 _MAX_UNREAD = 64 << 10
 
 
@@ -38,6 +39,8 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         _require_unused(manager.nodes_cache)
         known = Nodes(timeout_of(timeout, client.connection_kwargs), nodes, discover)
         known.route(manager)
+        restrain(client)
+        _route_watches(client.commands_parser)
         diverted = _diverted(client.connection_kwargs["connection_class"], known)
         client.connection_kwargs["connection_class"] = diverted
         manager.__class__ = _Manager
@@ -51,6 +54,16 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
 def _require_unused(connections: object) -> None:
     if connections:
         raise ValueError("call exactly_once before the client's first command")
+
+
+def _route_watches(parser: Any) -> None:
+    """Nodes of the previous release list WATCH without keys, and redis-py keeps that list."""
+    get_keys = parser.get_keys
+
+    async def keys_of(name: str, *words: Any) -> Any:
+        return words if name == "WATCH" else await get_keys(name, *words)
+
+    parser.get_keys = keys_of
 
 
 def _diverted(own: type, nodes: Nodes) -> type:
@@ -123,7 +136,7 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         """The pool calls this for the task that takes the connection."""
         self.hand_out()
         if self._channel:
-            self._channel.reader = asyncio.current_task()
+            self._channel.hand_to(asyncio.current_task())
         return await super().can_read_destructive()  # type: ignore[no-untyped-call]
 
     async def send_command(self, *args: Any, **options: Any) -> None:
@@ -161,7 +174,7 @@ class _Wire:
             self._reader, self._writer = await self._dial(address)
 
     async def write(self, data: bytes, patience: float) -> None:
-        if self._writer is None:
+        if self._writer is None or self._writer.is_closing():  # at which uvloop would raise RuntimeError
             raise ConnectionError("the connection was closed")
         self._writer.write(data)
         async with asyncio.timeout(patience):
@@ -210,7 +223,9 @@ class _GridStream(asyncio.StreamReader):
                 if not channel.has_commands and len(self._buffer) > _MAX_UNREAD:
                     await asyncio.sleep(0.05)
                 else:
-                    self.feed_data(await channel.next_replies())
+                    self.feed_data(await channel.next_replies(wanted=lambda: not self._buffer))
+                    if channel.listens:
+                        await asyncio.sleep(0)  # for the reader to take that
         except Exception as error:  # noqa: BLE001 - the reader of the stream gets it
             self.set_exception(error)
         if channel.over:

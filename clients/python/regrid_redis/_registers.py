@@ -145,7 +145,8 @@ class Registers:
         try:
             yield Lease(hold)
         finally:
-            done.set()
+            if not hold.inherited:  # a child has no such thread, and may have its lock held
+                done.set()
             held = run_blocking(hold.end())
         if not held:
             raise LeaseLost(f"the lease {key!r} ended before its block")

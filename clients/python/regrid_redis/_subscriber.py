@@ -1,7 +1,7 @@
 """Keeps one connection's subscriptions on a node that can read their keys, so that silence means no change."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from ._commands import name_of
@@ -16,6 +16,8 @@ _PATIENCE = 1.0
 _LEAST_PATIENCE = 0.5  # for a node that is tried at the end of the timeout
 _MOST_PATIENCE = 4.0  # for a node that is silent while no other answers, during which a caller that blocks is kept
 _KEYS_PER_COMMAND = 1000
+# Messages pile up in the socket while the caller is away. After so long away in all, they are read until there is a gap.
+_SKIP_AFTER, _GAP = 0.01, 0.001
 _NODES_ASKED = 3  # for room for more keys
 _CONFIRMATIONS = (b">3\r\n$9\r\nsubscribe\r\n", b">3\r\n$10\r\nssubscribe\r\n")
 _MESSAGES = (b">3\r\n$7\r\nmessage\r\n", b">3\r\n$8\r\nsmessage\r\n")
@@ -35,6 +37,8 @@ class Subscriber:
         self._failures = 0
         self._opening = 0  # that of the link which has the subscriptions
         self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
+        self._left_at = time.monotonic()  # when the caller last listened
+        self._behind = 0.0  # for how long it has been away since the socket was last emptied
 
     @property
     def active(self) -> bool:
@@ -60,7 +64,7 @@ class Subscriber:
         if name.endswith(b"unsubscribe"):
             return await self._unsubscribe(name, command[1:])
         if not self.active:
-            self._served_at = time.monotonic()
+            self._served_at = self._left_at = time.monotonic()
         family = name.removesuffix(b"subscribe")
         held, earlier = self._keys[family], self._take_news()
         if refusal := await self._subscribe(family, command[1:]):
@@ -111,8 +115,24 @@ class Subscriber:
                 pushes.append(push if self._greeting.resp3 else b"*" + push[1:])
         return b"".join(pushes)
 
-    async def listen(self, seconds: float) -> bytes:
-        """Return the messages that come in that time, or an error if no node has served for the whole timeout."""
+    async def listen(self, seconds: float, wanted: Callable[[], bool]) -> bytes:
+        """Return the messages that come in that time, or an error if no node has served for the whole timeout.
+
+        Nothing is done while the caller is away. So one that comes seldom is kept until a node serves, and has the whole timeout for that.
+        """
+        away = time.monotonic() - self._left_at
+        self._behind += away
+        if (seldom := away > _PROBE_AFTER) and self._failures:
+            self._served_at = min(self._served_at + away, time.monotonic())
+        error = await self._step(seconds)
+        while seldom and self.active and self._failures and not (error or self._news or self._link.closed):
+            if self._connected and self._time_left <= 0:
+                break
+            error = await self._step(seconds)
+        self._left_at = time.monotonic()
+        return error or (self._take_news() if wanted() else b"")
+
+    async def _step(self, seconds: float) -> bytes:
         if not self.active or (not self._link.address and time.monotonic() < self._due):
             await self._link.wire.sleep(seconds)
             return b""
@@ -126,11 +146,15 @@ class Subscriber:
             if self._failures > 1 and self._time_left <= 0:
                 self._served_at, self._told = time.monotonic(), {}
                 return error_reply(masked(trouble))
-        return self._take_news()
+        return b""
 
     async def _hear(self, seconds: float) -> None:
         with suppress(TimeoutError):
             self._note(await self._link.receive(seconds))
+            if self._behind > _SKIP_AFTER:
+                until, self._behind = time.monotonic() + min(self._behind, _PATIENCE), 0
+                while time.monotonic() < until:
+                    self._note(await self._link.receive(_GAP))
         if time.monotonic() >= self._due:
             await self._probe()
 

@@ -33,6 +33,40 @@ func TestSubscribe(t *testing.T) {
 	})
 }
 
+func TestASubscriberThatComesSeldomGetsTheNewest(t *testing.T) {
+	r, ctx := startRig(t), t.Context()
+	dial := func(node int) *redis.Client {
+		c := redis.NewClient(regridredis.ExactlyOnce(&redis.Options{Addr: r.addrs[node], ReadTimeout: time.Minute}))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	writer, sub := dial(2), dial(0).Subscribe(ctx, "zone")
+	defer sub.Close()
+	_, err := sub.ReceiveMessage(ctx)
+	must(t, err)
+	for value := range 101 {
+		expect(t, writer.Set(ctx, "zone", value, 0), "OK")
+	}
+	for heard := 0; ; heard++ {
+		time.Sleep(20 * time.Millisecond) // the caller is slow
+		message, err := sub.ReceiveMessage(ctx)
+		must(t, err)
+		if strings.HasSuffix(message.Payload, " 100") {
+			break
+		} else if heard == 20 {
+			t.Fatal("it has not skipped, and is at", message.Payload)
+		}
+	}
+	r.cause(t, "kill 0")
+	expect(t, writer.Set(ctx, "zone", "new", 0), "OK")
+	time.Sleep(time.Second) // the caller is away
+	// The timeout must not end before the package has looked at all, as it could on a busy machine.
+	got, err := sub.ReceiveTimeout(ctx, 500*time.Millisecond)
+	if message, ok := got.(*redis.Message); !ok || !strings.HasSuffix(message.Payload, " new") {
+		t.Fatal("got", got, err)
+	}
+}
+
 // A stock cluster client subscribes again by itself, wherever it can.
 func TestSubscriberGoesOnThroughKills(t *testing.T) {
 	const keys = 20

@@ -1,10 +1,11 @@
 // Tests what the package keeps true while a library opens and closes its sockets. ../run.sh runs it.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { createRequire } from "node:module";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
-import { createClient, createCluster, WatchError } from "redis";
+import { createClient, createClientPool, createCluster, WatchError } from "redis";
 import * as forIORedis from "regrid-redis/ioredis";
 import * as forNodeRedis from "regrid-redis/node-redis";
 import { startRelay, startRig } from "./rig.js";
@@ -85,6 +86,64 @@ test("sockets", async (t) => {
     await one.watch(key);
     await other.multi().incr(key).exec();
     assert.equal(await one.multi().incr(key).exec(), null);
+  });
+
+  await check("in a bundle such Clusters are refused transactions, and others are not", async (t, _, address, key) => {
+    // This copy of ioredis is out of the package's reach, as a bundle's is.
+    const require = createRequire(import.meta.url);
+    const loaded = Object.entries(require.cache).filter(([file]) => file.includes("/ioredis/"));
+    for (const [file] of loaded) delete require.cache[file];
+    const { Cluster } = require("ioredis");
+    Object.assign(require.cache, Object.fromEntries(loaded));
+    const options = forIORedis.exactlyOnce({}, patient);
+    const copy = { ...options, redisOptions: { ...options.redisOptions } };
+    const one = closing(t, new Cluster([address], copy));
+    await one.watch(key);
+    await assert.rejects(closing(t, new Cluster([address], copy)).multi().incr(key).exec(), /call exactlyOnce for each/);
+    await assert.rejects(one.multi().incr(key).exec(), /call exactlyOnce for each/);
+
+    const [own, other] = [1, 2].map(() => closing(t, new Cluster([address], options)));
+    await own.watch(key);
+    own.disconnect();
+    await own.connect();
+    assert.deepEqual(await other.multi().incr(key).exec(), [[null, 1]]);
+    assert.equal(await own.multi().incr(key).exec(), null);
+  });
+
+  await check("a refused WATCH does not outlast a return to node-redis's pool", async (t, _, address, key) => {
+    const pool = await closing(t, createClientPool(forNodeRedis.exactlyOnce({ socket: address }, patient), { maximum: 1 })).connect();
+    await pool.execute(async (client) => {
+      await assert.rejects(client.watch([key, "other"]));
+      await assert.rejects(client.multi().incr(key).exec(), /EXECABORT/);
+      await assert.rejects(client.watch([key, "other"]));
+    });
+    assert.deepEqual(await pool.multi().incr(key).exec(), [1]);
+  });
+
+  await check("options that have lost the package make no client without it", async (t, _, address, key) => {
+    const throughJSON = (options) => JSON.parse(JSON.stringify(options));
+    const plain = forIORedis.exactlyOnce(address);
+    const node = forNodeRedis.exactlyOnce({ socket: { ...address, reconnectStrategy: false } }, patient);
+    for (const options of [plain, node, { defaults: node.defaults }]) assert.throws(() => structuredClone(options), /could not be cloned/);
+    assert.throws(() => closing(t, new IORedis(throughJSON(plain))), /Connector/);
+    assert.match(throughJSON(plain).redisOptions.Connector, /call exactlyOnce/);
+    await assert.rejects(closing(t, createClient(throughJSON(node))).connect(), /call exactlyOnce/);
+    assert.match(throughJSON(node).defaults.socket.localAddress, /call exactlyOnce/);
+    const again = await closing(t, createClient(forNodeRedis.exactlyOnce(throughJSON(node), patient))).connect();
+    assert.equal(await again.incr(key), 1);
+    assert.equal(await closing(t, new IORedis(forIORedis.exactlyOnce(throughJSON(plain), patient))).incr(key), 2);
+  });
+
+  await check("a subscriber skips the states that have piled up", async (t, relay, address, key) => {
+    const [client, heard] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, patient))), []];
+    await client.on("message", (_, state) => heard.push(state)).subscribe(key);
+    await until(() => heard.length > 0);
+    const written = (async () => {
+      for (let value = 0; value <= 100; value++) await direct.set(key, value);
+    })();
+    relay.gate = () => written;
+    await until(() => heard.at(-1).endsWith(" 100"));
+    assert.ok(heard.length < 20, `${heard.length} states came`);
   });
 
   await check("a wait ends with its time, and with its key's", async (_t, _relay, _address, key) => {

@@ -1,5 +1,6 @@
 """Tests what ../suite cannot see of the package's leases and subscribers. ../run.sh runs it."""
 
+import asyncio
 import os
 import time
 import unittest
@@ -7,7 +8,9 @@ import unittest.mock
 import uuid
 
 import redis
+import redis.asyncio
 import regrid_redis
+import regrid_redis.asyncio
 
 
 class LeasesAndSubscribers(unittest.TestCase):
@@ -23,6 +26,47 @@ class LeasesAndSubscribers(unittest.TestCase):
         with unittest.mock.patch("time.monotonic", return_value=stopped):
             time.sleep(0.2)
             self.assertEqual(lease.remaining(), 0)
+
+    def test_a_forked_child_leaves_the_lease_to_its_parent(self) -> None:
+        registers, child = regrid_redis.Registers(self.client), None
+        try:
+            with registers.lease(self.key, "parent", 600):
+                if (child := os.fork()) == 0:
+                    raise SystemExit
+                os.waitpid(child, 0)
+                self.assertIsNone(registers.acquire(self.key, "other", 600))
+        finally:
+            if child == 0:
+                os._exit(0)
+
+    def test_a_slow_subscriber_skips_to_the_newest(self) -> None:
+        def write() -> None:
+            for value in range(101):
+                self.client.set(self.key, value)
+
+        async def run() -> int:
+            stock = redis.asyncio.Redis(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]))
+            async with regrid_redis.asyncio.exactly_once(stock, timeout=60) as client, client.pubsub() as subscription:
+                await subscription.subscribe(self.key)
+                news, heard = subscription.listen(), 0
+                await anext(news), await anext(news)
+                await asyncio.to_thread(write)
+                while not (await anext(news))["data"].endswith(b" 100"):
+                    heard += 1
+                    await asyncio.sleep(0.02)
+                return heard
+
+        self.assertLess(asyncio.run(run()), 20)
+        self.client.delete(self.key)
+        subscription = self.enterContext(self.client.pubsub())
+        subscription.subscribe(self.key)
+        news, heard = subscription.listen(), 0
+        next(news), next(news)
+        write()
+        while not next(news)["data"].endswith(b" 100"):
+            heard += 1
+            time.sleep(0.02)
+        self.assertLess(heard, 20)
 
     def test_the_present_state_follows_a_second_confirmation(self) -> None:
         subscription = self.enterContext(self.client.pubsub())

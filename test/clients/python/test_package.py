@@ -336,6 +336,109 @@ class EachFault(unittest.TestCase):
                     time.sleep(0.01)
         self.assertGreater(len(renewals), 1)
 
+    def test_no_retry_setting_sends_a_write_again(self) -> None:
+        def settings(kind: type) -> dict:
+            return {"host": HOST, "port": self.rig.ports[0], "retry": kind(redis.backoff.NoBackoff(), 2, (redis.RedisError,))}
+
+        def failing(client: redis.Redis, key: str, transaction: bool) -> redis.client.Pipeline:
+            """Its write runs, and then it raises, as it does at an UNKNOWN."""
+            return client.pipeline(transaction=transaction).incr(key).get(key)
+
+        def refuse(*_: object, **_options: object) -> None:
+            raise redis.ResponseError("UNKNOWN")
+
+        async def run(kind: type, key: str, transaction: bool) -> None:
+            stock = kind(**settings(redis.asyncio.retry.Retry), retry_on_error=[redis.ResponseError])
+            async with regrid_redis.asyncio.exactly_once(stock) as client:
+                client.set_response_callback("GET", refuse)
+                await failing(client, key, transaction).execute()
+
+        for kind in redis.Redis, redis.RedisCluster, redis.asyncio.Redis, redis.asyncio.RedisCluster:
+            for transaction in False, True:
+                with self.subTest(kind=kind, transaction=transaction):
+                    key = uuid.uuid4().hex
+                    with self.assertRaisesRegex(redis.ResponseError, "UNKNOWN"):
+                        if "asyncio" in kind.__module__:
+                            asyncio.run(run(kind, key, transaction))
+                        else:
+                            client = self.enterContext(regrid_redis.exactly_once(kind(**settings(redis.retry.Retry))))
+                            client.set_response_callback("GET", refuse)
+                            client.cluster_response_callbacks = {"GET": refuse}
+                            failing(client, key, transaction).execute()
+                    self.assertEqual(self.client.get(key), b"1")
+
+    def test_an_unknown_write_is_not_retried(self) -> None:
+        stock = redis.Redis(HOST, self.rig.proxy, retry_on_error=[redis.ResponseError])
+        client = self.enterContext(regrid_redis.exactly_once(stock))
+        client.ping()
+        judge, outcomes = regrid_redis._call.Call.judge, iter([True])
+
+        def lose(call: regrid_redis._call.Call, replies: list) -> None:
+            if call.id and not replies[-1].startswith(b"-") and next(outcomes, False):
+                return call.give_up("CLUSTERDOWN")
+            return judge(call, replies)
+
+        with unittest.mock.patch.object(regrid_redis._call.Call, "judge", lose):
+            self.assertRaisesRegex(redis.ResponseError, "UNKNOWN", client.incr, self.key)
+        self.assertEqual(self.client.get(self.key), b"1")
+
+    def test_a_pipeline_that_raises_between_replies_leaves_the_pool_whole(self) -> None:
+        self.client.set_response_callback("GET", int)
+        self.assertRaises(TypeError, self.client.pipeline(transaction=False).get(self.key).get(self.key).execute)
+        with ThreadPoolExecutor(1) as other:
+            self.assertEqual(other.submit(self.client.incr, self.key).result(), 1)
+
+        async def run(protocol: int) -> int:
+            stock = redis.asyncio.Redis(host=HOST, port=self.rig.ports[0], protocol=protocol)
+            async with regrid_redis.asyncio.exactly_once(stock) as client:
+                client.set_response_callback("GET", int)
+                with self.assertRaises(TypeError):
+                    await client.pipeline(transaction=False).get(self.key + "absent").get(self.key).execute()
+                return await asyncio.create_task(client.incr(self.key))
+
+        self.assertEqual([asyncio.run(run(2)), asyncio.run(run(3))], [2, 3])
+
+    def test_a_cluster_client_watches_though_nodes_list_no_keys_for_it(self) -> None:
+        keyless = {"first_key_pos": 0, "last_key_pos": 0, "step_count": 0}
+        client = self.enterContext(regrid_redis.exactly_once(redis.RedisCluster(HOST, self.rig.ports[0])))
+        client.commands_parser.commands["watch"].update(keyless)
+        with client.pipeline(transaction=True) as pipeline:
+            pipeline.watch(self.key)
+            self.client.incr(self.key)
+            pipeline.multi()
+            self.assertRaises(redis.WatchError, pipeline.incr(self.key).execute)
+
+        async def run() -> list:
+            async with regrid_redis.asyncio.exactly_once(redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0])) as client:
+                client.commands_parser.commands["watch"].update(keyless)
+                async with client.pipeline(transaction=True) as pipeline:
+                    await pipeline.watch(self.key)
+                    pipeline.multi()
+                    return await pipeline.incr(self.key).execute()
+
+        self.assertEqual(asyncio.run(run()), [2])
+
+    def test_a_loop_may_refuse_writes_to_a_closed_transport_as_uvloop_does(self) -> None:
+        async def run() -> int:
+            async with regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=self.rig.ports[0])) as client:
+                await client.ping()
+                transport = client.connection_pool._available_connections[0]._channel._link.wire._writer.transport
+                transport.abort()
+                transport.write = unittest.mock.Mock(side_effect=RuntimeError("the handler is closed"))
+                return await client.incr(self.key)
+
+        self.assertEqual(asyncio.run(run()), 1)
+
+    def test_a_subscriber_that_polls_seldom_leaves_a_dead_node(self) -> None:
+        writer = self.connect(self.rig.ports[2], timeout=60)
+        subscription = self.enterContext(self.connect(self.rig.ports[0], timeout=60).pubsub())
+        subscription.subscribe(self.key)
+        self.assertEqual([subscription.get_message(timeout=60)["type"] for _ in range(2)], ["subscribe", "message"])
+        self.rig.cause("kill 0")
+        writer.set(self.key, "new")
+        time.sleep(1)  # the caller is away
+        self.assertRegex(subscription.get_message()["data"], b" new$")
+
     def test_other_commands_and_modes(self) -> None:
         self.assertIn(self.client.acl_whoami(), ("default", b"default"))
         self.assertRaisesRegex(TypeError, "Unix sockets", regrid_redis.exactly_once, redis.Redis(unix_socket_path="regrid.sock"))
