@@ -14,13 +14,4 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 | Row | Report |
 |--:|---|
 | 64 | `status` costs a node of a fleet its slots; joins fail reads. [Neither showed](errors-without-a-script.md) with 30 nodes. |
-| 65 | Errors while sharding, on starved cores, as disks fill, with wrong clocks, behind large values, or when a site is lost. [Those that were run](errors-without-a-script.md) did not show under a light load. |
-| 66 | Light clients are not spared while memory grows fast. |
-| 67 | A node cannot start on sectors of 16 KiB. |
-| | In the engine's rig: two disks that lose their room within one heartbeat of a burst can be overrun. |
-
-Testers judged these changed tests less strict than before, and they have not been replaced yet:
-
-| Test | How |
-|---|---|
-| `TestAFullDiskTakesTheGrowthOnceItIsNeeded` | Twice the limit on a real store, where it had five times on a disk without an end |
+| 65 | Errors while sharding, on starved cores, with wrong clocks, behind large values, or when a site is lost. [Those that were run](errors-without-a-script.md) did not show under a light load. |

@@ -25,4 +25,4 @@ Not built: a takeover that leaves out a tail which no majority can hold. It coul
 
 **Cost.** The steps are coarse, so where a majority has little room, up to 16 times fewer writes are in flight than would fit. In the last step it is one at a time for each engine.
 
-**What is left.** The word is as old as the member's last frame. In the rig, a burst that came within 10 ms of two disks' shrinking from no limit to 2 MB still overran them. The slot then waits until one of them has more room.
+**What is left.** The word is as old as the member's last frame. In the rig, a burst that came within 10 ms of two disks' shrinking from no limit to 2 MB still overran them. The slot then waits until one of them has more room. It has since been [shown on real nodes](two-disks-filled-at-once.md).

@@ -1,10 +1,15 @@
-# Open: at the memory limit, a replaced disk is not refilled whole
+# At the memory limit, a replaced disk was not refilled whole
 
-Found by a tester, which was a model, in this round.
+Found by a tester, which was a model.
 
-Three equal nodes are filled until `OOM`, and one is replaced. It takes 99% of its slots, and about 160 stay at two copies of three. No data is lost: `/readyz` stays 503, and status names the full memory and its remedies.
+**How it showed.** Three equal nodes were filled until `OOM`, and one was replaced. It took 99% of its slots, and about 160 stayed at two copies of three.
 
-By reading, `Leader.MoveTo` starts no move toward a node at its limit, and a full cluster's data is a little over that limit.
+**Cause.** `Leader.MoveTo` starts no move toward a node at its limit, and a full cluster's data is a little over that limit.
 
-No fix was built. The one that suggests itself lets a move that replaces a dead voter go on into the reserve above the limit. But the owner cannot tell a replaced disk, which had room for these slots, from a repair onto nodes that are full of their own.
-That would use up the room that deletes and renewals need, and its moves would never end. Telling them apart takes advice from the map to consensus, and there was no time left to simulate that.
+**Fix.** The map tells consensus which disk has taken which one's name. A slot of the old disk moves to that one for as long as its memory is at no higher level than the owner's.
+
+Each half is needed. By level alone, a repair onto nodes that are full of their own would raise all of them in turn, and use up the room that deletes and renewals need. By name alone, so would a replacement with less memory.
+
+**Test.** `TestAReplacementIsRefilledUntilItIsFullerThanTheOwner`.
+
+**Cost.** None.

@@ -170,7 +170,8 @@ func (m *machine) replaceDisk() {
 func (m *machine) giveNewDisk() {
 	m.gone = append(m.gone, m.id)
 	m.ids = slices.DeleteFunc(m.ids, m.isGone)
-	m.id, m.file, m.backups = m.newID(), &fakedisk.File{}, nil
+	m.successors[m.id] = m.newID()
+	m.id, m.file, m.backups = m.successors[m.id], &fakedisk.File{}, nil
 	m.name = nodeName(m.id)
 	m.backUp()
 }

@@ -53,3 +53,56 @@ func TestAMemberAtItsBrimIsCaughtUpOnlyOnceItHasRoom(t *testing.T) {
 		m.memory = engine.Memory{}
 	})
 }
+
+// takeNewDisk gives a machine an empty disk, under a new id.
+func (m *machine) takeNewDisk() {
+	m.powerOff()
+	m.giveNewDisk()
+	m.boot()
+	m.runFor(100 * time.Millisecond)
+	m.replace(m.isGone)
+}
+
+// The owner and the full member are the only majority, and cannot both store the slot.
+func TestAReplacementStandsInBesideAMemberWithoutRoom(t *testing.T) {
+	tell(t, 3, 8, func(w *world) {
+		owner, full := w.owner(), w.follower().machine
+		full.kill(false)
+		w.expect(history.OK, w.askOfEach(owner, w.keys, increment)...)
+		full.memory = engine.Memory{Full: 1, Brim: 1}
+		full.boot()
+		w.runFor(time.Second)
+		for _, m := range w.machines {
+			if m != full && m != owner.machine {
+				m.takeNewDisk()
+			}
+		}
+		w.runFor(5 * time.Second)
+		w.expect(history.OK, w.askOfEach(owner, w.keys, read)...)
+		full.memory = engine.Memory{}
+	})
+}
+
+func TestAReplacementIsRefilledUntilItIsFullerThanTheOwner(t *testing.T) {
+	const slots = 30
+	for _, smaller := range []bool{false, true} {
+		tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.Moves = slots, 1 }, func(w *world) {
+			w.addKeys(slots)
+			replaced := w.follower().machine
+			for _, m := range w.machines {
+				if m == replaced || !smaller {
+					m.memory = engine.Memory{Full: -1, Brim: 1 << 30} // Even an empty table is over that.
+				}
+			}
+			replaced.takeNewDisk()
+			w.runFor(5 * time.Second)
+			// Each owner can begin one move before it has heard from the new disk.
+			if held := replaced.process.core.Stats().HeldSlots; smaller && held > 2 || !smaller && held < slots {
+				t.Errorf("it is smaller: %t, and holds %d slots", smaller, held)
+			}
+			for _, m := range w.machines {
+				m.memory = engine.Memory{}
+			}
+		})
+	}
+}

@@ -32,6 +32,8 @@ type membership struct {
 	lastID         engine.NodeID
 	// declared are the gone nodes that the operator has called lost.
 	declared []engine.NodeID
+	// successors has the disk that has replaced each of those that are gone.
+	successors map[engine.NodeID]engine.NodeID
 	// far are the nodes that should own slots only while no other can.
 	far []engine.NodeID
 }
@@ -63,7 +65,7 @@ func (w *world) newID() engine.NodeID {
 
 // found starts the nodes as init does, and waits until every slot serves.
 func (w *world) found() {
-	w.size = w.profile.replicas
+	w.size, w.successors = w.profile.replicas, map[engine.NodeID]engine.NodeID{}
 	for range w.profile.nodes {
 		w.addMachine(w.newID(), &fakedisk.File{})
 	}
@@ -120,6 +122,7 @@ func (w *world) brief(p *process) {
 		p.core.SetTiers(w.tier)
 		p.core.SetAutomatic(w.profile.automatic)
 		p.core.SetRoster(slices.Clone(w.ids))
+		p.core.SetSuccessors(w.successors)
 		for _, id := range w.declared {
 			p.core.DeclareLost(id)
 		}

@@ -198,6 +198,7 @@ func (a *Agent) advise(before *identity.Record) {
 			core.SetReplicas(now.Map.Replicas)
 			core.SetAutomatic(now.Map.Automatic())
 			core.SetRoster(roster)
+			core.SetSuccessors(now.Map.Successors())
 		}
 	})
 }

@@ -24,6 +24,9 @@ func (n *Node) SetTiers(tier func(slot uint16, id NodeID) Tier) {
 	n.balancer.LookSoon()
 }
 
+// SetSuccessors names, for each disk that has been replaced, the one that has taken its name.
+func (n *Node) SetSuccessors(successors map[NodeID]NodeID) { n.peers.SetSuccessors(successors) }
+
 // SetRoster names the cluster's nodes, those that are near each other together,
 // and keeps the slice. It is advice, on which nodes need not agree.
 func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }

@@ -175,17 +175,20 @@ func TestAFullDiskCanRestartWhileItMakesRoom(t *testing.T) {
 	g.expectComeback()
 }
 
+// needsOfAFullDisk are the faults after which a slot needs it, and how soon the slot must serve.
+var needsOfAFullDisk = map[string]struct {
+	lose   func(g *slotRig, other int)
+	within time.Duration
+}{
+	"a member dies":    {func(g *slotRig, other int) { g.nodes.kill(other) }, suspectAfter},
+	"the owner dies":   {func(g *slotRig, _ int) { g.nodes.kill(g.owner()) }, suspectAfter},
+	"a disk is stuck":  {func(g *slotRig, other int) { g.stuck[other] = true }, 2 * timing.GiveUpAfter},
+	"a member reboots": {func(g *slotRig, other int) { g.nodes.kill(other); g.reboots[other]++; g.start(other) }, 2 * timing.GiveUpAfter},
+}
+
 // Up to its brim a full disk has every write, so it can stand in for another at once.
 func TestAFullDiskServesWhenItIsNeeded(t *testing.T) {
-	for name, c := range map[string]struct {
-		lose   func(g *slotRig, other int)
-		within time.Duration
-	}{
-		"a member dies":    {func(g *slotRig, other int) { g.nodes.kill(other) }, suspectAfter},
-		"the owner dies":   {func(g *slotRig, _ int) { g.nodes.kill(g.owner()) }, suspectAfter},
-		"a disk is stuck":  {func(g *slotRig, other int) { g.stuck[other] = true }, 2 * timing.GiveUpAfter},
-		"a member reboots": {func(g *slotRig, other int) { g.nodes.kill(other); g.reboots[other]++; g.start(other) }, 2 * timing.GiveUpAfter},
-	} {
+	for name, c := range needsOfAFullDisk {
 		g, _, full, other := newSmallRig(t)
 		g.shrinkDisk(full)
 		g.each(0, 78, setGrown(1))
@@ -304,16 +307,8 @@ func TestASlotMovesThoughAllItsDisksAreFull(t *testing.T) {
 
 // A pass over many slots frees as it writes, so a full disk can have every write up to twice its limit.
 func TestAFullDiskTakesTheGrowthOnceItIsNeeded(t *testing.T) {
-	const slots, keys = 60, 128
-	for name, c := range map[string]struct {
-		lose   func(g *slotRig, other int)
-		within time.Duration
-	}{
-		"a member dies":    {func(g *slotRig, other int) { g.nodes.kill(other) }, suspectAfter},
-		"the owner dies":   {func(g *slotRig, _ int) { g.nodes.kill(g.owner()) }, suspectAfter},
-		"a disk is stuck":  {func(g *slotRig, other int) { g.stuck[other] = true }, 2 * timing.GiveUpAfter},
-		"a member reboots": {func(g *slotRig, other int) { g.nodes.kill(other); g.reboots[other]++; g.start(other) }, 2 * timing.GiveUpAfter},
-	} {
+	const slots, keys = 60, 136
+	for name, c := range needsOfAFullDisk {
 		g, _, full, other := newSmallRig(t)
 		g.foundMore(slots)
 		g.shrinkDisk(full)
@@ -336,6 +331,27 @@ func TestAFullDiskTakesTheGrowthOnceItIsNeeded(t *testing.T) {
 		}
 		for slot := range uint16(slots) {
 			g.until("each slot takes deletes", func() bool { return g.writeTo(full, slot, fmt.Sprint("ugrown", slot), op.Op{Code: op.Delete}) })
+		}
+	}
+}
+
+// No disk holds five times its limit. The slot then needs both other members, and must be back as soon as they are.
+func TestASlotThatHasOutgrownADiskIsServedSoonAfterAReboot(t *testing.T) {
+	for _, ofOwner := range []bool{false, true} {
+		g, full, rebooted := outgrow(t)
+		if limit := g.stores[full].LiveLimit(); limit == 0 || grownKeys*grownValue < 5*limit {
+			t.Fatalf("its limit is %d", limit)
+		}
+		if ofOwner {
+			rebooted = g.owner()
+		}
+		g.nodes.kill(rebooted)
+		g.reboots[rebooted]++
+		g.start(rebooted)
+		began := g.now
+		g.until("a delete is done", func() bool { return g.burst(full, 0, 1, op.Op{Code: op.Delete}) == 1 })
+		if took := g.now - began; took > 2*timing.GiveUpAfter {
+			t.Errorf("it is the owner's: %t, and a delete took %v", ofOwner, took)
 		}
 	}
 }

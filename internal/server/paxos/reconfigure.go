@@ -135,9 +135,13 @@ func (l *Leader) MoveTo(wanted []quorum.NodeID) {
 	if !l.Serves() || !l.HeaderChosen() || s.header.Joint() {
 		return
 	}
+	if l.needsStandIn() {
+		l.HandOver(s.node.self)
+		return
+	}
 	var learners []quorum.Member
 	for _, p := range s.node.peers.Peers(wanted) {
-		if !s.header.Votes(p) && (!p.Alive || p.MemoryFull) {
+		if !s.header.Votes(p) && (!p.Alive || !s.hasRoomAt(p)) {
 			l.target = nil
 			s.emit(Event{Kind: Needed, Peer: p})
 			return
@@ -159,6 +163,12 @@ func (l *Leader) MoveTo(wanted []quorum.NodeID) {
 		l.Announce(m.Peer)
 		l.leaveBehind(l.follower(m.Peer), Interrupted)
 	}
+}
+
+// hasRoomAt reports whether the slot may move to a peer. The data of a full cluster is over the limit, so
+// the successor of a member takes that one's slots for as long as it is no fuller than this node.
+func (s *Slot) hasRoomAt(p *quorum.Peer) bool {
+	return !p.MemoryFull || !p.Fuller && slices.ContainsFunc(s.header.Members, func(m quorum.Member) bool { return m.Peer.Successor == p })
 }
 
 // stepMove goes from trusted learners to the joint header, and from there to the new

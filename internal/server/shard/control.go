@@ -28,6 +28,11 @@ func (s *Set) SetTiers(tier func(slot uint16, id engine.NodeID) engine.Tier) {
 	s.each(func(e *engine.Node) { e.SetTiers(tier) })
 }
 
+// SetSuccessors names the disks that replace others.
+func (s *Set) SetSuccessors(successors map[engine.NodeID]engine.NodeID) {
+	s.each(func(e *engine.Node) { e.SetSuccessors(successors) })
+}
+
 // SetRoster names the cluster's nodes.
 func (s *Set) SetRoster(ids []engine.NodeID) { s.each(func(e *engine.Node) { e.SetRoster(ids) }) }
 

@@ -13,10 +13,21 @@ import (
 // are served from memory, so the cache would only hold a second copy.
 func openDataFile(path string) (osFile, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DIRECT, 0o600)
+	if err == nil && hasLargeSectors(file) {
+		_ = file.Close() // Nothing has been written.
+		err = unix.EINVAL
+	}
 	if errors.Is(err, unix.EINVAL) {
 		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	}
 	return osFile{file}, err
+}
+
+// hasLargeSectors reports whether direct writes must be larger than a block. A kernel that cannot say has no such disks.
+func hasLargeSectors(file *os.File) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat)
+	return err == nil && max(stat.Dio_offset_align, stat.Dio_mem_align) > BlockSize
 }
 
 func (f osFile) Sync() error {

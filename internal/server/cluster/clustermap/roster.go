@@ -21,3 +21,17 @@ func (m *Map) Roster() []engine.NodeID {
 	}
 	return ids
 }
+
+// Successors has the Successor of each node that has one.
+func (m *Map) Successors() map[engine.NodeID]engine.NodeID {
+	successors := map[engine.NodeID]engine.NodeID{}
+	for _, n := range m.Nodes {
+		if n.State != Replaced {
+			continue
+		}
+		if successor, found := m.Holder(n); found {
+			successors[n.ID] = successor.ID
+		}
+	}
+	return successors
+}

@@ -1,6 +1,11 @@
 // Package quorum says who a slot's members are, and which sets of them decide.
 package quorum
 
+import (
+	"maps"
+	"slices"
+)
+
 // NodeID names a data directory for life. It is random and never zero.
 type NodeID uint64
 
@@ -28,6 +33,11 @@ type Peer struct {
 	Stalled bool
 	// MemoryFull says that it has no room for more registers, and DiskFull that its disk is down to its reserve.
 	MemoryFull, DiskFull bool
+	// Fuller says that its memory is at a higher level than this node's.
+	Fuller bool
+
+	// Successor is the cluster map's advice: the empty disk that has taken this one's name, or nil.
+	Successor *Peer
 }
 
 // Full reports whether the peer may refuse growth.
@@ -54,6 +64,16 @@ func (d *Directory) Peer(id NodeID) *Peer {
 
 // Find returns the node's entry, or nil.
 func (d *Directory) Find(id NodeID) *Peer { return d.peers[id] }
+
+// SetSuccessors gives each node its successor, and all others none.
+func (d *Directory) SetSuccessors(successors map[NodeID]NodeID) {
+	for _, p := range d.peers {
+		p.Successor = nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(successors)) { // in an order that can be replayed
+		d.Peer(id).Successor = d.Peer(successors[id])
+	}
+}
 
 // Peers returns the entries of several nodes, in their order.
 func (d *Directory) Peers(ids []NodeID) []*Peer {

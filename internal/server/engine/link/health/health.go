@@ -84,7 +84,7 @@ func (b *Board) Read(from *quorum.Peer, flags frame.Flags) (changed bool) {
 	said := b.said.At(from.Index)
 	changed = (flags ^ *said).Has(lasting)
 	*said, from.Stalled, from.MemoryFull = flags, flags.Has(frame.Stalled), flags.Has(frame.MemoryFull)
-	from.DiskFull = flags.Has(frame.DiskFull)
+	from.DiskFull, from.Fuller = flags.Has(frame.DiskFull), b.MemoryLevel(from) > b.Own.Memory
 	b.anyFull = b.anyFull || from.MemoryFull
 	return changed
 }
