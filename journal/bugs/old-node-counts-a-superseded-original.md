@@ -8,9 +8,9 @@ Until the finish, an original that has also rebooted counts at upgraded nodes to
 **Cause.** Release 4 knows no supersession, and the upgraded original tells it that it was once trusted.
 
 **What I tried.** During an upgrade each member looked for itself. If one of its own pre-votes found a header that superseded it, it erased its grant. Since that alone races with the old node's campaign, it also refused a prepare that skipped epochs,
-as each on an assumption does, until its own pre-vote had heard a majority. That mended the tester's script in three forms, and passed 3,000 seeds and the tests of upgrades. It made two worse bugs:
+as each on an assumption does, until its own pre-vote had heard a majority. That mended the tester's script in three forms, and passed 3,000 seeds and the tests of upgrades. It made worse bugs:
 
-- The fault run of mixed releases never settled after its storm. I had not run it. The likely cause, not traced: nodes there change release at each restart, the old one erases the disk's past, and sound disks then erased their grants.
+- The fault run of mixed releases never settled after its storm. I had not run it. A tester then found two outages that fit: [takeovers that waited for good](resume-stalls-before-finish.md), and [sound disks that erased their grants](upgrade-erases-sound-grants.md).
 - [`resume` salvaged from the original](upgrade-takes-an-original-for-a-copy.md).
 
 | Also considered | Why not |

@@ -150,9 +150,9 @@ func holdUpAPermit(t *testing.T, edit func(*engine.Permit)) {
 		var plan rescue.Plan
 		x.process.inspect(w.allSlots(), func(s rescue.Survey) { plan = s.Resume() })
 		w.runFor(time.Second)
-		snapshot := y.file.Clone()
 		z.boot()
 		w.awaitHealth()
+		snapshot := y.file.Clone() // One from before its naming would show as superseded.
 		w.writeWithout(x)
 
 		w.reboot()
