@@ -40,6 +40,8 @@ type subscriber struct {
 
 	leftAt time.Time     // when the caller last listened
 	behind time.Duration // for how long it has been away since the socket was last emptied
+
+	heardOut time.Duration // for how long the last silence was put up with
 }
 
 func newSubscriber(l *link, timeout time.Duration) *subscriber {
@@ -249,7 +251,7 @@ func (s *subscriber) succeed() {
 
 func (s *subscriber) fail(err error) (trouble string) {
 	// A caller that has not listened for a while has lost no time.
-	if earliest := time.Now().Add(-probeAfter - probePatience); s.failures == 0 && s.servedAt.Before(earliest) {
+	if earliest := time.Now().Add(-probeAfter - max(probePatience, s.heardOut)); s.failures == 0 && s.servedAt.Before(earliest) {
 		s.servedAt = earliest
 	}
 	s.due = time.Now().Add(min(pauseAfter(s.failures), s.timeLeft()))
@@ -432,7 +434,8 @@ func (s *subscriber) receive() (replies []string, err error) {
 
 // hearingOut has the link leave a silent node only for one that answers, while there is time.
 func (s *subscriber) hearingOut(work func(patience) error) error {
-	s.link.hearUntil = time.Now().Add(min(s.timeLeft()-leastPatience, mostPatience))
-	defer func() { s.link.hearUntil = time.Time{} }()
+	began, allowed := time.Now(), min(s.timeLeft()-leastPatience, mostPatience)
+	s.link.hearUntil = began.Add(allowed)
+	defer func() { s.heardOut, s.link.hearUntil = min(time.Since(began), allowed), time.Time{} }()
 	return work(s.patience())
 }

@@ -61,7 +61,16 @@ export class GridSocket extends Duplex {
     this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
     this.#courier = new Courier(this.#link, this.#timeout);
     this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, {
-      tell: (replies) => this.#tell(replies),
+      tell: (replies) => {
+        try {
+          this.#tell(replies);
+        } catch (error) {
+          // It is from a listener of the caller's. As on a real socket, it is uncaught, and the subscriptions go on.
+          process.nextTick(() => {
+            throw error;
+          });
+        }
+      },
       fail: (error) => {
         process.nextTick(() => this.destroyed || this.report?.(error));
         this.#schedule();

@@ -42,6 +42,8 @@ export class Subscriber {
   #opening = 0;
   /** When silence last meant no change, or the caller was told otherwise. */
   #servedAt = 0;
+  /** For how long the last silence was put up with. */
+  #heardOut = 0;
   /** Commands and listening take turns on the link. */
   #turn = Promise.resolve();
   #listening = false;
@@ -227,7 +229,7 @@ export class Subscriber {
   /** @param {unknown} error */
   #fail(error) {
     // A process that was kept from listening has lost no time.
-    if (this.#failures++ === 0) this.#servedAt = Math.max(this.#servedAt, performance.now() - PROBE_AFTER - PATIENCE);
+    if (this.#failures++ === 0) this.#servedAt = Math.max(this.#servedAt, performance.now() - PROBE_AFTER - Math.max(PATIENCE, this.#heardOut));
     this.#news.clear(); // they may be old by the time they are told, and the next node gives every state
     return this.#link.broke(error);
   }
@@ -318,10 +320,12 @@ export class Subscriber {
 
   /** Has the link leave a silent node only for one that answers, while there is time. @template T @param {() => Promise<T>} work */
   async #hearingOut(work) {
-    this.#link.hearUntil = Math.max(performance.now() + Math.min(this.#timeLeft - LEAST_PATIENCE, MOST_PATIENCE), 0);
+    const began = performance.now();
+    this.#link.hearUntil = Math.max(began + Math.min(this.#timeLeft - LEAST_PATIENCE, MOST_PATIENCE), 0);
     try {
       return await work();
     } finally {
+      this.#heardOut = Math.min(performance.now(), this.#link.hearUntil) - began;
       this.#link.hearUntil = 0;
     }
   }

@@ -25,7 +25,7 @@ class Channel:
     def __init__(
         self, home: Address, nodes: Nodes, watch: Watch, provider: Credentials | None, new_wire: Callable[[], Wire]
     ) -> None:
-        greeting = Greeting(provider)
+        self.greeting = greeting = Greeting(provider)
         self._nodes = nodes = nodes.at(home)
         self._session = Session(home, nodes, greeting, watch)
         self._link, self._listening_link = (Link(home, nodes, greeting, new_wire) for _ in range(2))

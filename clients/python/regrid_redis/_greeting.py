@@ -23,6 +23,11 @@ class Greeting:
     def resp3(self) -> bool:
         return name_of(self.settings.get(b"hello", []), 1) == b"3"
 
+    @property
+    def own_login(self) -> Command:
+        """The user and the password, if there are any and they are not the provider's."""
+        return [] if self._provided else _named(self.login)
+
     def note(self, command: Command) -> Callable[[], None]:
         """Take in a command before it is sent, since it may replace a password that no longer works. Return the undoing."""
         before = self.login, self._provided, dict(self.settings)

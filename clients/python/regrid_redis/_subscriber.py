@@ -37,6 +37,7 @@ class Subscriber:
         self._failures = 0
         self._opening = 0  # that of the link which has the subscriptions
         self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
+        self._heard_out = 0.0  # for how long the last silence was put up with
         self._left_at = time.monotonic()  # when the caller last listened
         self._behind = 0.0  # for how long it has been away since the socket was last emptied
 
@@ -179,7 +180,7 @@ class Subscriber:
 
     def _fail(self, error: OSError) -> str:
         if self._failures == 0:  # a caller that has not listened for a while has lost no time
-            self._served_at = max(self._served_at, time.monotonic() - _PROBE_AFTER - _PATIENCE)
+            self._served_at = max(self._served_at, time.monotonic() - _PROBE_AFTER - max(_PATIENCE, self._heard_out))
         self._due = time.monotonic() + min(pause_after(self._failures), self._time_left)
         self._failures += 1
         self._news.clear()  # they may be old by the time they are told, and the next node gives every state
@@ -273,8 +274,9 @@ class Subscriber:
     @contextmanager
     def _hearing_out(self) -> Iterator[None]:
         """Have the link leave a silent node only for one that answers, while there is time."""
-        self._link.hear_until = time.monotonic() + min(self._time_left - _LEAST_PATIENCE, _MOST_PATIENCE)
+        began = time.monotonic()
+        self._link.hear_until = began + min(self._time_left - _LEAST_PATIENCE, _MOST_PATIENCE)
         try:
             yield
         finally:
-            self._link.hear_until = 0
+            self._heard_out, self._link.hear_until = min(time.monotonic(), self._link.hear_until) - began, 0

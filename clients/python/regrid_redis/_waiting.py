@@ -20,8 +20,13 @@ _TIDY_PATIENCE = 1.0  # how long a waiter that fails keeps its caller while it c
 _tasks: set[asyncio.Task[None]] = set()
 
 
-def _connection_like(source: Any) -> Any:
-    return source.connection_class(**source.connection_kwargs)
+def _connection_like(source: Any, client: Any) -> Any:
+    """A client with a single connection may have logged in by itself."""
+    options = dict(source.connection_kwargs)
+    channel = getattr(getattr(client, "connection", None), "_channel", None)
+    if channel and (login := channel.greeting.own_login):
+        options.update(credential_provider=None, username=login[0], password=login[1])
+    return source.connection_class(**options)
 
 
 class BlockingWait:
@@ -59,7 +64,7 @@ class BlockingWait:
             client = self._client
             if isinstance(client, redis.RedisCluster):
                 client = self._client.get_redis_connection(self._client.get_node_from_key(words[1]))
-            self._apart = _connection_like(client.connection_pool)
+            self._apart = _connection_like(client.connection_pool, self._client)
         self._apart.send_command(*words)
         return self._apart.read_response()
 
@@ -110,7 +115,8 @@ class AsyncWait:
         if self._apart is None:
             if cluster := isinstance(self._client, redis.asyncio.RedisCluster):
                 await self._client.initialize()
-            self._apart = _connection_like(self._client.get_node_from_key(words[1]) if cluster else self._client.connection_pool)
+            source = self._client.get_node_from_key(words[1]) if cluster else self._client.connection_pool
+            self._apart = _connection_like(source, self._client)
         await self._apart.send_command(*words)
         return await self._apart.read_response()
 

@@ -134,6 +134,23 @@ test("sockets", async (t) => {
     assert.equal(await closing(t, new IORedis(forIORedis.exactlyOnce(throughJSON(plain), patient))).incr(key), 2);
   });
 
+  await check("a listener that throws ends no subscription", async (t, _, address, key) => {
+    const [client, heard, uncaught] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, patient))), [], []];
+    process.setUncaughtExceptionCaptureCallback((error) => uncaught.push(error.message));
+    t.after(() => process.setUncaughtExceptionCaptureCallback(null));
+    client.on("message", (_, state) => {
+      heard.push(state);
+      if (state.endsWith(" 1")) throw new Error("the listener's own");
+    });
+    await client.subscribe(key);
+    await until(() => heard.length > 0);
+    for (const value of [1, 2]) {
+      await direct.set(key, value);
+      await until(() => heard.at(-1)?.endsWith(` ${value}`));
+    }
+    assert.equal(uncaught[0], "the listener's own");
+  });
+
   await check("a subscriber skips the states that have piled up", async (t, relay, address, key) => {
     const [client, heard] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, patient))), []];
     await client.on("message", (_, state) => heard.push(state)).subscribe(key);

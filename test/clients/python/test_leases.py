@@ -27,6 +27,33 @@ class LeasesAndSubscribers(unittest.TestCase):
             time.sleep(0.2)
             self.assertEqual(lease.remaining(), 0)
 
+    def test_a_wait_has_the_login_that_the_program_made(self) -> None:
+        secure = {"ssl": True, "ssl_ca_certs": os.environ["SECURE_CA"], "single_connection_client": True}
+        secure["password"] = os.environ["SECURE_PASSWORD"]
+        client = self.enterContext(
+            regrid_redis.exactly_once(redis.Redis("127.0.0.1", int(os.environ["SECURE_PORT"]), **secure), timeout=60)
+        )
+        client.connection_pool.connection_kwargs["password"] = "retired"
+        client.auth(os.environ["SECURE_PASSWORD"])
+        client.set(self.key, 1)
+        self.assertEqual(regrid_redis.Registers(client).wait(self.key, 0, 60).value, b"1")
+
+    def test_the_time_for_which_a_silent_node_is_heard_out_counts(self) -> None:
+        link, now = unittest.mock.AsyncMock(openings=0, hear_until=0), [100.0]
+        link.broke = unittest.mock.Mock(return_value="CLUSTERDOWN")
+
+        def silence(patience: float) -> None:
+            now[0] = max(now[0] + patience, link.hear_until)
+            raise TimeoutError
+
+        link.receive.side_effect = silence
+        with unittest.mock.patch("time.monotonic", lambda: now[0]):
+            subscriber = regrid_redis._subscriber.Subscriber(link, unittest.mock.Mock(), 5)
+            subscriber._keys[b""][b"key"], subscriber._served_at, subscriber._due = None, 100, 100.75
+            while not regrid_redis._link.run_blocking(subscriber.listen(0.05, lambda: True)):
+                self.assertLess(now[0], 106)
+        self.assertLess(now[0], 106)
+
     def test_a_forked_child_leaves_the_lease_to_its_parent(self) -> None:
         registers, child = regrid_redis.Registers(self.client), None
         try:
