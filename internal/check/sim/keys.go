@@ -240,7 +240,7 @@ func (o *operation) answer(w *world, r *engine.Request, sentSettled bool) (histo
 	if outcome, ok := faultOutcomes[reply.Err()]; ok {
 		return history.Answer{Outcome: outcome}, nil
 	}
-	if toldToTryAgain(reply) {
+	if o.key.use == setting && isOverdue(reply) {
 		return history.Answer{Outcome: history.Refused}, nil
 	}
 	if len(reply.Items) < 2 {
@@ -249,8 +249,8 @@ func (o *operation) answer(w *world, r *engine.Request, sentSettled bool) (histo
 	return o.result(reply.Items)
 }
 
-func toldToTryAgain(reply op.Reply) bool {
-	return reply.Kind == op.Error && bytes.HasPrefix(reply.Text, []byte("TRYAGAIN "))
+func isOverdue(reply op.Reply) bool {
+	return reply.Kind == op.Error && bytes.HasPrefix(reply.Text, []byte("TRYAGAIN the key has expired by the time of day"))
 }
 
 func (o *operation) result(items []op.Reply) (answer history.Answer, err error) {

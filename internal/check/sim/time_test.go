@@ -191,7 +191,7 @@ func (w *world) holds(name string) bool {
 var versionedGet = op.Op{Code: op.Get, Shape: op.Versioned}
 
 func (w *world) expectHeldOrRefused(name string) {
-	if !toldToTryAgain(w.tryIn(0, w.owners(0)[0], name, engine.Read, versionedGet)) && !w.holds(name) {
+	if !isOverdue(w.tryIn(0, w.owners(0)[0], name, engine.Read, versionedGet)) && !w.holds(name) {
 		w.failf("%w: %s has ended early", ErrUnsafe, name)
 	}
 }
@@ -243,7 +243,7 @@ func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
 			}
 			expectNoneServed := func(mayRefuse bool) {
 				for _, name := range lockNames[1:] {
-					if refused := toldToTryAgain(w.tryIn(0, w.owner(), name, engine.Read, versionedGet)); (!refused || !mayRefuse) && w.holds(name) {
+					if refused := isOverdue(w.tryIn(0, w.owner(), name, engine.Read, versionedGet)); (!refused || !mayRefuse) && w.holds(name) {
 						w.failf("%w: the %s has outlasted its deadline", ErrUnsafe, name)
 					}
 				}

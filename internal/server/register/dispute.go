@@ -15,6 +15,13 @@ import (
 // overdueRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const overdueRefusal = "TRYAGAIN the key has expired by the time of day, but not by its countdown, which may have missed an outage"
 
+const disputedRefusal = "TRYAGAIN the key ends before that by the time of day, but after it by its countdown, which may have missed an outage"
+
+// mayEndEitherSide reports whether a time from now, in milliseconds, lies between a disputed expiry's two ends.
+func (e *expiry) mayEndEitherSide(millis int64) bool {
+	return e.disputed && e.millisLeft() <= millis && millis <= e.left/1000
+}
+
 // byTimeOfDay returns the microseconds until a plain expiry's deadline has surely passed.
 func (e *expiry) byTimeOfDay(env *Env) int64 {
 	return (clampMillis(e.deadline)+deadlineSlackMillis)*1000 - (env.Wall - env.MayLead)

@@ -55,6 +55,13 @@ func TestAnOverdueKeyCanBeOverwrittenAndBackedUp(t *testing.T) {
 	o.expect(fmt.Sprint(`REG.DUMP k -> [1 "1" 1 `, startWall/1000+60_000, ` 0]`), `SET k 2 EX 5 -> OK`, `GET k -> "2"`)
 }
 
+// The key has 20 s left if there was an outage, and 60 s if the clocks are fast.
+func TestAnExpiryIsComparedWithADisputedOneOnlyIfBothEndsAgree(t *testing.T) {
+	o, _ := afterOutage(t)
+	o.expect(`EXPIRE k 40 GT -> -TRYAGAIN`, `EXPIRE k 40 LT -> -TRYAGAIN`, `EVAL return(redis.call('EXPIRE',KEYS[1],40,'GT')) 1 k -> -TRYAGAIN`,
+		`EXPIRE k 10 GT -> 0`, `EXPIRE k 70 LT -> 0`, `PTTL k -> 20000`, `EXPIRE k 70 GT -> 1`)
+}
+
 func TestAChangeKeepsADisputeOnlyOnceAllNodesCanReadIt(t *testing.T) {
 	for _, upgrading := range []bool{false, true} {
 		o, _ := afterOutage(t)

@@ -134,6 +134,9 @@ func (r *Register) takesExpiry(o *op.Op) bool {
 	next, now := o.Millis, r.expiry.deadline
 	if o.Expiry == op.ExpireIn {
 		now = r.expiry.millisLeft()
+		if o.Flags&(op.IfLater|op.IfSooner) != 0 && r.expiry.mayEndEitherSide(next) {
+			r.undated = disputedRefusal
+		}
 	}
 	return o.Flags&op.IfLasting == 0 && (o.Flags&op.IfLater == 0 || next > now) && (o.Flags&op.IfSooner == 0 || next < now)
 }
@@ -149,7 +152,7 @@ func (r *Register) setExpiry(o *op.Op) {
 	case e.left <= 0:
 		r.clear()
 	case o.Expiry == op.ExpireAt && r.env.clocksDisagree():
-		r.undated = true
+		r.undated = undatedRefusal
 	}
 }
 

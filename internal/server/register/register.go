@@ -110,8 +110,8 @@ type content struct {
 	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
-	// undated says that an expiry was set for a time of day while the clocks disagree.
-	undated bool
+	// undated is the refusal of an operation that has needed a time which is not known.
+	undated string
 	// number is what value spells, if isNumber. It spares a round of additions the parsing.
 	isNumber bool
 	number   int64

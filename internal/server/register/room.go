@@ -55,20 +55,20 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
 	defer r.returnHost()
-	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.clocksDisagree() {
+	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.clocksDisagree() && !r.expiry.disputed {
 		return r.run(o, reply), true
 	}
 	start, before := len(reply), r.checkpoint()
 	r.changed = false
 	reply = r.run(o, reply)
 	undated, deleted := r.undated, before.present && !r.present
-	ran = !undated && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
+	ran = undated == "" && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))
 	r.changed = r.changed || before.changed
 	r.finish(&before, ran)
 	switch {
 	case ran:
-	case undated:
-		reply = op.AppendText(reply[:start], op.Error, undatedRefusal)
+	case undated != "":
+		reply = op.AppendText(reply[:start], op.Error, undated)
 	case (deleted || c == closingClaim) && o.ID.Form == op.Acking && r.env.NoRoom == op.MemoryFull: // Earlier deletes are about to make room.
 		reply = op.AppendFault(reply[:start], op.ReceiptsFull)
 	default:

@@ -294,7 +294,7 @@ var mistakes = []mistake{
 		{"register/expiry.go", "*1000 - (env.Wall - env.MayLead), deadline", "*1000 - env.Wall, deadline"},
 	}},
 	{name: "a time of day on which no majority agrees", story: "TestOfTwoClocksThatDisagree", edits: []edit{
-		{"register/expiry.go", "r.undated = true", ""},
+		{"register/expiry.go", "r.undated = undatedRefusal", ""},
 	}},
 	{name: "an expiry without a margin", story: "TestAFastMonotonicClock", edits: []edit{
 		{"register/expiry.go", "e.left += e.margin", ""},
