@@ -1,9 +1,9 @@
-# An ioredis listener that threw ended its client's subscriptions
+# Ruled out: a listener that throws would end its client's subscriptions
 
-**Found by** a tester, which was a model. After one bad value made a `message` listener throw, no later change came, though the client was ready and answered `PING`.
+**Suspected by** a tester, which was a model. A stream calls its listeners inside `push`, so their exception could pass through the subscriber's loop and end it.
 
-**Cause.** A stream calls its listeners inside `push`. So the exception went through the subscriber's loop, and left its chain of turns rejected for good.
+**It does not.** ioredis catches it and throws it again on the next tick, and node-redis emits it as an error. The tester's script passes for both.
 
-**Fix.** It is caught there, and thrown again outside, where it is uncaught as on a real socket. Python and Go never call the caller's code from that loop.
+**A wrong step.** A `catch` was added before the script had been run on the old code. Its test then passed without it too, so it was taken out again.
 
-**Test.** "a listener that throws ends no subscription", in `sockets.test.js`.
+**Test.** "a listener that throws ends no subscription", in `sockets.test.js`, keeps watch on the library.

@@ -61,16 +61,7 @@ export class GridSocket extends Duplex {
     this.#listeningLink = new Link(home, nodes, greeting, dialLikeThis);
     this.#courier = new Courier(this.#link, this.#timeout);
     this.#subscriber = new Subscriber(this.#listeningLink, greeting, this.#timeout, {
-      tell: (replies) => {
-        try {
-          this.#tell(replies);
-        } catch (error) {
-          // It is from a listener of the caller's. As on a real socket, it is uncaught, and the subscriptions go on.
-          process.nextTick(() => {
-            throw error;
-          });
-        }
-      },
+      tell: (replies) => this.#tell(replies),
       fail: (error) => {
         process.nextTick(() => this.destroyed || this.report?.(error));
         this.#schedule();
