@@ -71,6 +71,7 @@ test_node() {
 	npm install --silent --no-save --offline "$work"/regrid-redis-*.tgz
 	with_clusters check_node
 	cases -driver "node driver.js" -clients ioredis,ioredis-cluster,node-redis,node-redis-cluster
+	cases -driver "node driver.js --plain" -clients ioredis,ioredis-cluster # single commands, in no pipeline
 }
 
 check_python() {

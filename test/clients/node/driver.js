@@ -28,7 +28,7 @@ function driveIORedis(client) {
       for (const node of client.isCluster ? client.nodes() : [client]) node.options.password = password;
     },
     async send(commands, unawaited) {
-      if (unawaited) return Promise.all(commands.map((command) => client.call(...command).catch((error) => error)));
+      if (unawaited || (commands.length === 1 && process.argv.includes("--plain"))) return Promise.all(commands.map((command) => client.call(...command).catch((error) => error)));
       return (await commands.reduce((pipeline, command) => pipeline.call(...command), client.pipeline()).exec()).map(([error, value]) => error ?? value);
     },
     async watch(key) {
