@@ -9,6 +9,6 @@ JavaScript lets the event loop turn once, and takes all that has come. asyncio p
 
 **Left.** A node cannot know what a stock client has read, so for those the manual says when skipping starts. The tester's script still fails for its stock client. go-redis's `Channel` has a queue of its own.
 
-**Cost.** A message in Python or Go can be 1 ms later. In asyncio, one that comes while the caller is busy can be 50 ms later.
+**Cost.** A message in Python or Go can be 1 ms later.
 
 **Tests.** `test_a_slow_subscriber_skips_to_the_newest`, `TestASubscriberThatComesSeldomGetsTheNewest`, and "a subscriber skips the states that have piled up". The suite has no case, since its drivers read at once.

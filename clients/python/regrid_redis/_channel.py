@@ -82,6 +82,9 @@ class Channel:
             self._waiting_since = time.monotonic()
         return b"".join(call.reply for call in batch)
 
+    def held_news(self) -> bytes:
+        return self._subscriber.held_news()
+
     def hand_to(self, reader: object) -> None:
         """Have the pool connect anew if the last caller left replies unread. Under RESP3 it would give them to the next."""
         self.reader = reader

@@ -205,6 +205,19 @@ class _GridStream(asyncio.StreamReader):
         self._worker: asyncio.Task[None] | None = None
         self._ended = False
 
+    def _catch_up(self) -> None:
+        """A reader that has read all else gets the newest states at once, or it would take their absence for no change."""
+        if not self._buffer and not self._ended:
+            self.feed_data(self._channel.held_news())
+
+    async def readline(self) -> bytes:
+        self._catch_up()
+        return await super().readline()
+
+    async def read(self, n: int = -1) -> bytes:
+        self._catch_up()
+        return await super().read(n)
+
     def writelines(self, chunks: Iterable[bytes]) -> None:
         self._written += b"".join(chunks)
 

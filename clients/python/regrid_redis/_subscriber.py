@@ -35,6 +35,7 @@ class Subscriber:
         self._told: dict[tuple[bytes, bytes], bytes] = {}
         self._due = 0.0  # when to probe, or to connect again
         self._failures = 0
+        self._running = False
         self._opening = 0  # that of the link which has the subscriptions
         self._served_at = 0.0  # when silence last meant no change, or the caller was told otherwise
         self._heard_out = 0.0  # for how long the last silence was put up with
@@ -59,6 +60,13 @@ class Subscriber:
 
     async def run(self, command: Command) -> bytes:
         """Return the replies to a command that subscribes or unsubscribes, or to a PING."""
+        self._running = True
+        try:
+            return await self._run(command)
+        finally:
+            self._running = False
+
+    async def _run(self, command: Command) -> bytes:
         name = name_of(command)
         if name == b"ping":
             return self._pong(command[1:])
@@ -106,6 +114,10 @@ class Subscriber:
         if self._greeting.resp3:
             return bulk(arguments[0]) if arguments else b"+PONG\r\n"
         return b"*2\r\n" + bulk(b"pong") + bulk(b"".join(arguments))
+
+    def held_news(self) -> bytes:
+        """Return what listen has kept back. While a command runs, the news must follow its confirmations."""
+        return b"" if self._running else self._take_news()
 
     def _take_news(self) -> bytes:
         """Leave out what the caller has already, or has not subscribed to."""

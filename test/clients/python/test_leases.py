@@ -95,6 +95,23 @@ class LeasesAndSubscribers(unittest.TestCase):
             time.sleep(0.02)
         self.assertLess(heard, 20)
 
+    def test_an_asyncio_poller_ends_on_the_newest(self) -> None:
+        async def run() -> bytes:
+            stock = redis.asyncio.Redis(host="127.0.0.1", port=int(os.environ["OPEN_PORT"]))
+            async with regrid_redis.asyncio.exactly_once(stock, timeout=60) as client, client.pubsub() as subscription:
+                await subscription.subscribe(self.key)  # and its confirmation stays unread
+                stream, subscriber = subscription.connection._reader, subscription.connection._channel._subscriber
+                while not stream._buffer:
+                    await asyncio.sleep(0.01)
+                await client.set(self.key, "newest")
+                while b"newest" not in bytes(stream._buffer) and "newest" not in str(subscriber._news):
+                    await asyncio.sleep(0.01)
+                while message := await subscription.get_message():
+                    last = message["data"]
+                return last
+
+        self.assertIn("newest", str(asyncio.run(run())))
+
     def test_the_present_state_follows_a_second_confirmation(self) -> None:
         subscription = self.enterContext(self.client.pubsub())
         subscription.subscribe(self.key)
