@@ -100,9 +100,12 @@ function socketFor(options, grid) {
   refuseUnsafe(options);
   const socket = { ...options.socket };
   if (socket.localAddress === LOST) delete socket.localAddress;
-  // A structured clone would drop the symbol too, but throws at a function.
-  const toJSON = () => ({ ...socket, toJSON: undefined, localAddress: LOST });
   return { ...socket, toJSON, [GRID]: { grid, provider: () => options.credentialsProvider?.credentials?.() } };
+}
+
+/** JSON drops the symbol. So would a structured clone, but that throws at a function. @this {object} */
+function toJSON() {
+  return { ...this, toJSON: undefined, localAddress: LOST };
 }
 
 /** @param {ClientOptions} options */

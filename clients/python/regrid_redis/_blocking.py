@@ -66,8 +66,6 @@ def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:
 
 
 class _Diverted(Guarded, redis.Connection):
-    _channel: Channel | None = None
-
     def _connect(self) -> "_GridSocket":
         self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
         provider = self._credentials if self.credential_provider else None
@@ -110,7 +108,7 @@ class _Diverted(Guarded, redis.Connection):
     def read_response(self, *args: Any, **options: Any) -> Any:
         channel = self._channel
         try:
-            with self._reading():
+            with self._reading(), self._sparing_writes():
                 return super().read_response(*args, **options)  # type: ignore[no-untyped-call]
         finally:
             if channel and channel is self._channel and channel.note_read():

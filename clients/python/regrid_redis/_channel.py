@@ -61,6 +61,11 @@ class Channel:
     def has_commands(self) -> bool:
         return bool(self._session.commands)
 
+    @property
+    def owes(self) -> bool:
+        """Whether the client has yet to read the reply to a command that may have run."""
+        return self._owed > 0 and not self.listens
+
     def accept(self, data: bytes, reader: object) -> None:
         idle = self._owed == 0
         # This counts before it looks, and may_close marks before it looks, so one of the two sees the other.

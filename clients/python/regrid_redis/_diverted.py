@@ -7,6 +7,7 @@ from typing import Any
 
 import redis
 
+from ._channel import Channel
 from ._nodes import Nodes
 from ._retries import SafeRetry
 from ._watch import Watch
@@ -20,6 +21,7 @@ def refuse_unsafe(pool: Any, plain: type) -> None:
 class Guarded:
     nodes: Nodes
     retry: Any = SafeRetry()
+    _channel: Channel | None = None
     _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
     @functools.cached_property
@@ -47,6 +49,17 @@ class Guarded:
         except BaseException:
             if before is not None:
                 self._watch.guards, self._watch.refused = before, True
+            raise
+
+    @contextlib.contextmanager
+    def _sparing_writes(self) -> Iterator[None]:
+        """An OSError while a reply is owed is the program's own, as from an alarm. redis-py takes it for the socket's, and would retry."""
+        owes = self._channel and self._channel.owes
+        try:
+            yield
+        except (redis.ConnectionError, redis.TimeoutError) as error:
+            if owes and isinstance(error.__context__, OSError) and type(error) in (redis.ConnectionError, redis.TimeoutError):
+                raise error.__context__ from None
             raise
 
     @contextlib.contextmanager

@@ -104,8 +104,6 @@ class _Node(ClusterNode):
 
 
 class _Diverted(Guarded, redis.asyncio.Connection):
-    _channel: Channel | None = None
-
     async def _connect(self) -> None:
         self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
         provider = self.credential_provider.get_credentials_async if self.credential_provider else None
@@ -151,7 +149,7 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         if channel := self._channel:
             channel.reader = asyncio.current_task()
         try:
-            with self._reading():
+            with self._reading(), self._sparing_writes():
                 return await super().read_response(*args, **options)
         finally:
             if channel and channel is self._channel and channel.note_read():

@@ -8,8 +8,8 @@ import redis
 
 _Errors = tuple[type[Exception], ...]
 
-# A channel gives these only while no command is under way.
-_UNSENT: _Errors = (redis.ConnectionError, redis.TimeoutError, OSError)
+# A channel gives these only while no command is under way. An OSError may come at any time, from a signal's handler.
+_UNSENT: _Errors = (redis.ConnectionError, redis.TimeoutError)
 
 
 @functools.cache

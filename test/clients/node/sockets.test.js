@@ -129,6 +129,7 @@ test("sockets", async (t) => {
     assert.match(throughJSON(plain).redisOptions.Connector, /call exactlyOnce/);
     await assert.rejects(closing(t, createClient(throughJSON(node))).connect(), /call exactlyOnce/);
     assert.match(throughJSON(node).defaults.socket.localAddress, /call exactlyOnce/);
+    assert.equal(throughJSON({ ...node.socket, port: 1 }).port, 1);
     const again = await closing(t, createClient(forNodeRedis.exactlyOnce(throughJSON(node), patient))).connect();
     assert.equal(await again.incr(key), 1);
     assert.equal(await closing(t, new IORedis(forIORedis.exactlyOnce(throughJSON(plain), patient))).incr(key), 2);

@@ -367,6 +367,33 @@ class EachFault(unittest.TestCase):
                             failing(client, key, transaction).execute()
                     self.assertEqual(self.client.get(key), b"1")
 
+    def test_an_alarm_that_raises_an_os_error_sends_no_write_again(self) -> None:
+        def alarm_after(owner: type, name: str, kind: type) -> object:
+            method, alarms = getattr(owner, name), iter([True])
+
+            def interrupted(*args: object, **options: object) -> object:
+                result = method(*args, **options)
+                if reader.get(key) == b"1" and next(alarms, False):
+                    raise kind("too slow")
+                return result
+
+            return unittest.mock.patch.object(owner, name, interrupted)
+
+        reader = self.enterContext(redis.Redis(HOST, self.rig.ports[2]))
+        for sort in redis.Redis, redis.RedisCluster:
+            client = self.enterContext(regrid_redis.exactly_once(sort(HOST, self.rig.ports[0]), timeout=60))
+            for place in (regrid_redis._blocking._GridSocket, "recv"), (regrid_redis._blocking._Diverted, "read_response"):
+                for kind in TimeoutError, InterruptedError, OSError:
+                    for transaction in None, False, True:
+                        with self.subTest(sort=sort, place=place, kind=kind, transaction=transaction):
+                            key = uuid.uuid4().hex
+                            with alarm_after(*place, kind), self.assertRaisesRegex(kind, "too slow"):
+                                if transaction is None:
+                                    client.incr(key)
+                                else:
+                                    client.pipeline(transaction=transaction).incr(key).execute()
+                            self.assertEqual(client.get(key), b"1")
+
     def test_an_unknown_write_is_not_retried(self) -> None:
         stock = redis.Redis(HOST, self.rig.proxy, retry_on_error=[redis.ResponseError])
         client = self.enterContext(regrid_redis.exactly_once(stock))
