@@ -186,8 +186,8 @@ func TestAFullNodeRestartsWithinItsBudget(t *testing.T) {
 	}
 }
 
+// It runs alone, since a collector that is starved of CPU lets the heap pass its limit.
 func TestRewritesOfLargeValuesStayWithinTheBudget(t *testing.T) {
-	t.Parallel()
 	const budget, writers, rewrites = 256 << 20, 24, 20
 	grid := layOut(t, local.Options{Nodes: 3, Flags: []string{"--max-memory", "256MiB"}})
 	for _, node := range grid.Nodes {

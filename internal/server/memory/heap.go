@@ -42,7 +42,8 @@ func (b Budget) Heap(u Use) Heap {
 	// A node can have loaded more than its budget. Its heap needs its share all the same.
 	left := size - resident - min(u.Mapped+u.Table, s.Brim+s.Brim/4) + u.Table
 	share := max(size-resident-u.Mapped-mappedPerSecond, min(s.besideTable()+u.Table+b.beyondBase(), left))
-	spare := max(share-u.Live-u.Live/4, LeastSpare)
+	// Requests end within the second, so they may have most of the room that the table has yet to take.
+	spare := max(max(share, left-size/8)-u.Live-u.Live/4, LeastSpare)
 	return Heap{
 		Limit:  max(share-overshoot, u.Lasting+u.Lasting/8),
 		Spare:  1 << (bits.Len64(uint64(spare)) - 1),

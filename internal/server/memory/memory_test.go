@@ -94,3 +94,11 @@ func TestAGrowingHeapSlowsClientsAndThenTakesTheRoomOfData(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsMayUseTheRoomThatDataHasNotTaken(t *testing.T) {
+	b := Budget{Size: 256 << 20}
+	spare := func(data int64) int64 { return b.Heap(Use{Mapped: data, Live: 70 << 20}).Spare }
+	if roomy, full := spare(b.Shares().Full/3), spare(b.Shares().Full); roomy < 2*b.Shares().Clients || full >= roomy {
+		t.Errorf("requests have %d beside a third of the data, and %d beside all", roomy, full)
+	}
+}
