@@ -178,3 +178,19 @@ func TestANodeWhoseLinksAreCloggedGivesUpItsSlots(t *testing.T) {
 		}
 	})
 }
+
+func TestAPathThatHasGrownLongerIsNoBacklog(t *testing.T) {
+	const slots = 8
+	tellOfOneOwner(t, slots, func(w *world, n []*process) {
+		for range 5 { // in steps, so that no link is taken for a silent one
+			for r := range w.net.lag {
+				w.net.lag[r] += 30 * time.Millisecond
+			}
+			w.runFor(200 * time.Millisecond)
+		}
+		w.placeAll(n[1], n[0], n[2])
+		if !w.runUntil(15*time.Second, 10*time.Millisecond, func() bool { return owned(n[1]) == slots }) {
+			w.failf("%d of %d slots were handed over", owned(n[1]), slots)
+		}
+	})
+}

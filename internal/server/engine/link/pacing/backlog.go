@@ -41,5 +41,9 @@ func (pc *Pacer) Backlogged(p *quorum.Peer) bool {
 	return pc.clock.Awake-pc.Answered(p)-pc.Shortest(p) >= 3*timing.IdleTick
 }
 
-// Shortest returns the least round trip that the link has had. Unlike RoundTrip, it never takes a full queue for the path.
-func (pc *Pacer) Shortest(p *quorum.Peer) time.Duration { return pc.of(p).shortest }
+// Shortest returns the least round trip that the link has had of late. Unlike RoundTrip, it takes a full queue for
+// the path only if that has not drained once in all that time.
+func (pc *Pacer) Shortest(p *quorum.Peer) time.Duration {
+	lately := &pc.of(p).lately
+	return min(lately[0], lately[1])
+}

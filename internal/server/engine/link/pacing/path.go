@@ -27,6 +27,8 @@ const (
 	fewestSteady = 2
 	mostSteady   = 128
 	provenSteady = 30
+	// A delay that no frame has beaten in two spans of pathSpan is the path's length.
+	pathSpan = 5 * time.Second
 )
 
 // path is what a link's timestamps have shown.
@@ -51,6 +53,9 @@ type path struct {
 	// shortest is the least round trip that the link has ever had. On a busy one base is more,
 	// since every frame waits for a step at each end.
 	shortest time.Duration
+	// lately has the least round trips of the span that ends at spanEnd, and of the one before.
+	lately  [2]time.Duration
+	spanEnd time.Duration
 	// level is where the least round trip has stayed for steady windows. extraSteady is
 	// what failed trials have added to the wait for the next.
 	level               time.Duration
@@ -95,6 +100,10 @@ func (d *path) read(prefix *frame.Prefix, clock *timing.Clock, longest time.Dura
 		d.base = trip
 	}
 	d.shortest = min(cmp.Or(d.shortest, trip), trip)
+	if clock.Awake >= d.spanEnd {
+		d.lately, d.spanEnd = [2]time.Duration{trip, cmp.Or(d.lately[0], trip)}, clock.Awake+pathSpan
+	}
+	d.lately[0] = min(d.lately[0], trip)
 	d.boundLateness(trip - d.base)
 	return trip
 }
