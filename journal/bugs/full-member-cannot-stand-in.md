@@ -37,6 +37,6 @@ A tester judged that looser. It has since been raised to 136 values, or two thir
 **Cost.** A word for each slot, and an addition for each write. On a tight disk, each step that writes looks at all of its engine's slots. Near the brim a pass follows each sixteenth of the disk, so a byte is written about 13 times, and writes that outrun a pass wait for it.
 
 **What is left.** A disk is finite. A member whose share is beyond its brim is behind in some slots, and cannot stand in there. If another member of three is then dead or has been emptied, those slots are down until that one returns with its data, the small disk gets more room,
-or keys in other slots are deleted. For the dead member no fix is possible, since a write needs two copies. For the emptied one it is, and [one was built later](overfull-member-beside-an-empty-disk.md).
+or keys in other slots are deleted. For the dead member no fix is possible, since a write needs two copies. For the emptied one it is, and [one was built and undone](overfull-member-beside-an-empty-disk.md).
 
 With an emptied member and the 40 MB disk, one run each: 26 MB of values passed. With 45 MB the new member joined and 14,990 slots served, where 80ced39 served none.

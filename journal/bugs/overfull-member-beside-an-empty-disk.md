@@ -2,6 +2,8 @@
 
 What was left of [a disk that could not stand in](full-member-cannot-stand-in.md), which two testers (models) had found.
 
+**Open. The fix below was built, and [taken out again](#why-it-was-undone).** `test/known/bugs/overfull-member-beside-an-empty-disk.sh` shows the bug.
+
 **How it showed.** One disk of three had 40 MB, and 45 MB of values were written. Another node then came back with an empty disk. All three were up and one had every key, but some slots stayed down.
 
 **Cause.** An empty disk is a new node, and only a move takes that in. A move needs a chosen header, and so a majority of the old members that stores the whole slot. The small one could promise, but could not store it.
@@ -25,3 +27,14 @@ An owner that sees this takes the slot over again at once. The refill then took 
 **Cost.** Such a slot is down while it is copied, and for a second more if a write gets there first.
 
 **What is left.** A disk is finite. With another member dead and not replaced, a write has no second copy, so those slots wait for it.
+
+## Why it was undone
+
+Its tester, a model, showed two things within ten minutes.
+
+- **A new outage.** The replaced node ran on an empty directory for a while, as when its volume is not mounted, and then came back on its own disk. Up to 1,495 slots stayed down, though two sound nodes had every key.
+  By reading, the original still had its grant, so it could not stand in for its stand-in. Before the fix, all was served 10 s after its return.
+- **The old one after a reboot.** A member without room never gets a new grant, so once it has rebooted there is no trusted majority, and no stand-in. About 1,640 slots stayed down.
+
+So it traded one outage for another, and added a rule to consensus whose safety was only argued. The code is in cdcb733. What is kept of that commit is the map's advice on successors, which [the refill](full-memory-leaves-replacement-short.md) uses.
+A next attempt must let a member without room be granted again, and cope with an original that returns.

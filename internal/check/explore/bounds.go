@@ -8,10 +8,9 @@ import (
 // Bounds say how large the world is, and how often each thing may happen on one path through it.
 // The search starts with the slot founded, and served by node 1.
 type Bounds struct {
-	Members int  `default:"3" help:"The slot's members."`
-	Spares  int  `help:"Further nodes, to which it can move."`
-	Full    int  `help:"Nodes, from the first on, that say that their disks are full."`
-	StandIn bool `help:"Let the first spare stand in for the last member, as if it had replaced that and the full ones had lacked room."`
+	Members int `default:"3" help:"The slot's members."`
+	Spares  int `help:"Further nodes, to which it can move."`
+	Full    int `help:"Nodes, from the first on, that say that their disks are full."`
 
 	AnyOrder    bool `help:"Try every order of events."`
 	Preemptions int  `default:"1" help:"Otherwise, how many events may come out of turn."`
@@ -50,9 +49,6 @@ const (
 func (b *Bounds) Validate() error {
 	if b.Members < 1 || b.Spares < 0 || b.Copies < 0 || b.nodes()+b.Copies > maxMachines {
 		return fmt.Errorf("there must be a member, and at most %d members, spares and copies", maxMachines)
-	}
-	if b.StandIn && b.Spares == 0 {
-		return errors.New("a stand-in must be a spare")
 	}
 	if b.Doubts && b.Crashes+b.Reboots+b.Copies > 0 {
 		return errors.New("doubts do not last through crashes, reboots or copies here")

@@ -118,9 +118,6 @@ func start(b *Bounds, id quorum.NodeID, incarnation uint64, ranAs past, disk []b
 	for i, peer := range p.peers {
 		peer.DiskFull = i < b.Full
 	}
-	if b.StandIn {
-		p.peers[b.Members-1].Successor = p.peers[b.Members]
-	}
 	p.self = directory.Peer(id)
 	p.self.Incarnation, p.self.Alive = incarnation, true
 	limits := paxos.Limits{Page: delta.Limits{Records: 64, Bytes: 1 << 16, Parts: 64}, FetchPages: 8}
@@ -255,9 +252,6 @@ func (p *process) campaign(lost nodeSet) {
 	}
 	s, resigned := p.slot(), p.resigned
 	s.EndGrace() // Before that, a campaign can only do less.
-	if p.bounds.StandIn {
-		s.LackRoom()
-	}
 	p.resigned = 0
 	if resigned != 0 && s.Header().Votes(p.self) {
 		s.Succeed(resigned)

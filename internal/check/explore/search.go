@@ -93,9 +93,6 @@ func (s *search) found() error {
 		w.tell(m, input{kind: inFound, number: uint64(members)})
 	}
 	w.campaign(0, machineSet(members)&^1, false)
-	if b.StandIn {
-		w.involved.add(quorum.NodeID(b.Members + 1))
-	}
 	for e, found := w.due(); found; e, found = w.due() {
 		w.apply(e)
 	}

@@ -63,26 +63,6 @@ func (m *machine) takeNewDisk() {
 	m.replace(m.isGone)
 }
 
-// The owner and the full member are the only majority, and cannot both store the slot.
-func TestAReplacementStandsInBesideAMemberWithoutRoom(t *testing.T) {
-	tell(t, 3, 8, func(w *world) {
-		owner, full := w.owner(), w.follower().machine
-		full.kill(false)
-		w.expect(history.OK, w.askOfEach(owner, w.keys, increment)...)
-		full.memory = engine.Memory{Full: 1, Brim: 1}
-		full.boot()
-		w.runFor(time.Second)
-		for _, m := range w.machines {
-			if m != full && m != owner.machine {
-				m.takeNewDisk()
-			}
-		}
-		w.runFor(5 * time.Second)
-		w.expect(history.OK, w.askOfEach(owner, w.keys, read)...)
-		full.memory = engine.Memory{}
-	})
-}
-
 func TestAReplacementIsRefilledUntilItIsFullerThanTheOwner(t *testing.T) {
 	const slots = 30
 	for _, smaller := range []bool{false, true} {

@@ -1,7 +1,6 @@
 package paxos
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
@@ -63,8 +62,6 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
-	// lackedRoom lets a replaced member's successor stand in for it.
-	lackedRoom bool
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.
@@ -111,8 +108,8 @@ func (c *candidate) allowForFull() basis {
 	found := byTrust
 	for i := range c.header.Members {
 		m := &c.header.Members[i]
-		switch el := cmp.Or(c.elector(m.Peer), c.standIn(m)); {
-		case el == nil || m.Roles == 0 || el.peer.Full() || el.peer.Stalled || trusted(m):
+		switch el := c.elector(m.Peer); {
+		case el == nil || m.Roles == 0 || m.Peer.Full() || m.Peer.Stalled || trusted(m):
 		case el.agrees:
 			return byAll
 		case !el.answered:

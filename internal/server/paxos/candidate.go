@@ -140,17 +140,12 @@ func (c *candidate) prepare() {
 	c.askMembers(&found)
 }
 
-// askMembers asks a header's voters, those who may stand in for them, and those whom a permit names.
+// askMembers asks a header's voters, and those whom a permit names.
 func (c *candidate) askMembers(h *quorum.Header) {
 	n := c.slot.node
 	for _, m := range h.Members {
 		if m.Roles != 0 || m.Peer == n.self {
 			c.ask(m.Peer)
-		}
-	}
-	for i := range h.Members {
-		if p := c.successor(&h.Members[i]); p != nil {
-			c.ask(p)
 		}
 	}
 	if permit := c.slot.leeway.permit; permit != nil {

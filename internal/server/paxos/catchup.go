@@ -155,9 +155,6 @@ func (l *Leader) onDiffers(f *follower, m *msg.Differs) {
 	marks.Add(m.Marks)
 	noRoom, guess := c.listedAll && f.peer.Full(), c.mayGuess && !f.peer.Full()
 	*c = catchUp{todo: marks.Spans(c.ranges), guessing: guess, listedAll: !guess, since: m.Since}
-	if noRoom {
-		l.slot.LackRoom()
-	}
 	if len(c.todo) == 0 || noRoom {
 		l.leaveBehind(f, Refused)
 		return

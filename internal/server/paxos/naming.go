@@ -58,7 +58,7 @@ func (c *candidate) nameElectors() {
 // namingHeader returns the header held, with each untrusted elector named afresh, but for one that
 // would then no longer show as superseded. After a salvage its members are the nodes that had a copy.
 func (c *candidate) namingHeader() quorum.Header {
-	h := c.withStandIns()
+	h := c.slot.header.Clone()
 	if c.basis == bySalvage {
 		h.Members = nil
 		for _, v := range c.salvagers {

@@ -135,10 +135,6 @@ func (l *Leader) MoveTo(wanted []quorum.NodeID) {
 	if !l.Serves() || !l.HeaderChosen() || s.header.Joint() {
 		return
 	}
-	if l.needsStandIn() {
-		l.HandOver(s.node.self)
-		return
-	}
 	var learners []quorum.Member
 	for _, p := range s.node.peers.Peers(wanted) {
 		if !s.header.Votes(p) && (!p.Alive || !s.hasRoomAt(p)) {

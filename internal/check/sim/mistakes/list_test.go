@@ -219,11 +219,6 @@ var mistakes = []mistake{
 	{name: "a naming that only the named have stored", story: "TestACopyAndItsOriginalNeverBothCount", edits: []edit{nameAlone}},
 	{name: "a naming that only the named have stored in raids", aim: "--raids", edits: []edit{nameAlone}},
 	{name: "a naming that only the named have stored, by search", story: "TestSmallWorlds/a_copy", in: explorer, edits: []edit{nameAlone}},
-	{name: "a stand-in for a member that is an elector, by search", story: "TestSmallWorlds/a_stand-in", in: explorer, edits: []edit{
-		{"paxos/standin.go", " || c.elector(m.Peer) != nil {", " {"},
-		{"paxos/basis.go", "cmp.Or(c.elector(m.Peer), c.standIn(m))", "cmp.Or(c.standIn(m), c.elector(m.Peer))"},
-		{"paxos/basis.go", "el.peer.Stalled || trusted(m):", "el.peer.Stalled || el.peer == m.Peer && trusted(m):"},
-	}},
 	{name: "a lost member that counts as present, by search", story: "TestSmallWorlds/a_former_member", in: explorer, edits: []edit{countLost}},
 	{name: "an empty member that counts as present, by search", story: "TestSmallWorlds/empty_disks", in: explorer, edits: []edit{countEmpty}},
 	{name: "a recovery by each holder alone, by search", story: "TestSmallWorlds/a_recovery", in: explorer, edits: []edit{recoverAlone}},
