@@ -8,7 +8,7 @@
 #   # Expected to fail.    This run fails unless the bug shows in one of three tries. Then delete the test's entry from the README.
 #   # A race.              It is run once, and only reported.
 #
-# CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, Python, iproute2, nftables, strace, e2fsprogs and btrfs-progs.
+# CONTROL=1 leaves the trigger out of a test that is run by itself. Needs root, Python, iproute2, nftables, strace, btrfs-progs and xfsprogs.
 set -euo pipefail
 cd "$(dirname "$0")"
 

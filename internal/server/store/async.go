@@ -44,7 +44,7 @@ func (s *Store) Begin(w AsyncWriter, payload []byte, keepFrom uint64) bool {
 // to the file, nor find an earlier one to sync.
 func (s *Store) needsOneWrite(h *header) bool {
 	return s.failed == nil && s.layout == checked && !s.unsynced && !s.unwritten && !s.Full() && s.labelIsCurrent() && s.leaseHolds() &&
-		!s.mustLeap() && s.extentsFor(int(h.total)) == 0 && s.space.steady(h.keepFrom)
+		!s.mustLeap() && !s.pulseRests() && s.extentsFor(int(h.total)) == 0 && s.space.steady(h.keepFrom)
 }
 
 // End finishes the commit that Begin started, with the outcome that Commit would have had.

@@ -17,12 +17,15 @@ type Pulse interface {
 	Changed() (at int64, exists bool)
 	// Touch sets the change time to the present, or else removes the pulse. An error means that it could do neither.
 	Touch() error
+	// Sync makes that time durable.
+	Sync() error
 }
 
 type noPulse struct{}
 
 func (noPulse) Changed() (int64, bool) { return 0, false }
 func (noPulse) Touch() error           { return nil }
+func (noPulse) Sync() error            { return nil }
 
 // stoppedWithinLease reports whether the pulse shows that the node never got beyond the lease in this file.
 // Release 3 may have run on it since, which keeps no pulse.
@@ -43,6 +46,29 @@ func (s *Store) beat() error {
 	if exists && s.committedUnder < at && at <= s.file.Now() {
 		return nil
 	}
+	return s.touchPulse(exists)
+}
+
+// pulseRests reports that this run has not touched the pulse for the length of a lease.
+func (s *Store) pulseRests() bool { return s.file.Now()-s.touchedAt > int64(WriteLease) }
+
+// wakePulse precedes a commit. While a node idles its pulse rests within the lease, which every copy
+// of that time has. It must not be found there after a commit, however soon the power fails.
+func (s *Store) wakePulse() error {
+	if !s.pulseRests() {
+		return nil
+	}
+	_, exists := s.pulse.Changed()
+	if err := s.touchPulse(exists); err != nil {
+		return err
+	}
+	if err := s.pulse.Sync(); err != nil {
+		return s.fail(err)
+	}
+	return s.renewLease()
+}
+
+func (s *Store) touchPulse(exists bool) error {
 	if exists && s.changedLate() { // A missing pulse counts as late already, so making one can only help.
 		return nil
 	}
@@ -54,6 +80,7 @@ func (s *Store) beat() error {
 	if err := s.pulse.Touch(); err != nil {
 		return s.fail(err)
 	}
+	s.touchedAt = s.file.Now()
 	return nil
 }
 

@@ -53,10 +53,14 @@ func (d *Disk) SyncPulse() error {
 	if !exists || at == p.synced || time.Since(p.syncedAt) < WriteLease/2 {
 		return nil
 	}
+	p.synced, p.syncedAt = at, time.Now()
+	return p.Sync()
+}
+
+func (p *filePulse) Sync() error {
 	file, err := openIn(p.dir, PulseFile, os.O_RDONLY)
 	if err != nil {
 		return nil //nolint:nilerr // It has been deleted, or no descriptor is free just now.
 	}
-	p.synced, p.syncedAt = at, time.Now()
 	return errors.Join(file.Sync(), file.Close())
 }

@@ -140,6 +140,19 @@ func TestThePulseHidesNoCopyThatItsNodeOutlived(t *testing.T) {
 	}
 }
 
+func TestACopyOfAnIdleFileIsASignFromTheNextCommitOn(t *testing.T) {
+	m, pass := clockedMachine(t)
+	m.idle(pass)
+	backup := m.file.Clone()
+	m.idle(pass)
+	m.mustCommit(1, 10, 9)
+	pass(time.Hour)
+	m.file = backup.Overwritten()
+	if m.reboot(); m.Old() != store.Changed {
+		t.Errorf("the sign is %q", m.Old())
+	}
+}
+
 // idle tends the store as a node does, until its pulse has come to rest.
 func (m *machine) idle(pass func(time.Duration)) {
 	for range 20 {

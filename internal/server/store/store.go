@@ -136,7 +136,9 @@ type Store struct {
 	unsynced bool
 	// committedUnder is the end of the lease under which the last commit was made, or the run began.
 	committedUnder int64
-	begun          begun
+	// touchedAt is when this run last touched the pulse.
+	touchedAt int64
+	begun     begun
 
 	full                  atomic.Bool
 	format, heeded, doubt atomic.Uint32
@@ -274,6 +276,9 @@ func (s *Store) Commit(payload []byte, keepFrom uint64) error {
 		}
 	}
 	if err := s.renewLease(); err != nil {
+		return err
+	}
+	if err := s.wakePulse(); err != nil {
 		return err
 	}
 	if err := s.upgradeLabel(); err != nil {

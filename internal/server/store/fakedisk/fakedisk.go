@@ -374,3 +374,6 @@ func (m *Marker) Advance(commit uint64) {
 
 // Delete clears the mark.
 func (m *Marker) Delete() { _ = m.Write(store.Mark{}) }
+
+// Sync does nothing, since no touch is ever lost.
+func (p *Pulse) Sync() error { return nil }
