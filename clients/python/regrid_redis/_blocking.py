@@ -106,13 +106,20 @@ class _Diverted(Guarded, redis.Connection):
             super().send_packed_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **options: Any) -> Any:
+        """A signal's handler can raise before the reply is read, so any other error leaves it owed."""
         channel = self._channel
         try:
             with self._reading(), self._sparing_writes():
-                return super().read_response(*args, **options)  # type: ignore[no-untyped-call]
-        finally:
-            if channel and channel is self._channel and channel.note_read():
-                self.disconnect()
+                reply = super().read_response(*args, **options)  # type: ignore[no-untyped-call]
+        except redis.ResponseError:
+            self._note_read(channel)
+            raise
+        self._note_read(channel)
+        return reply
+
+    def _note_read(self, channel: Channel | None) -> None:
+        if channel and channel is self._channel and channel.note_read():
+            self.disconnect()
 
     def disconnect(self, *args: Any, **options: Any) -> None:
         """While another thread is owed replies, leave the closing to it."""

@@ -27,7 +27,8 @@ class SafeRetry:
         if owner is None:
             return self
         retry = owner.__dict__["retry"]
-        retry._supported_errors = _unsent_among(retry._supported_errors)
+        errors = retry._supported_errors
+        retry._supported_errors = _unsent_among((errors,) if isinstance(errors, type) else tuple(errors))
         return retry
 
 

@@ -425,6 +425,19 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual([asyncio.run(run(2)), asyncio.run(run(3))], [2, 3])
 
+    def test_a_call_that_is_interrupted_before_its_read_leaves_no_reply_behind(self) -> None:
+        client = self.enterContext(regrid_redis.exactly_once(redis.Redis(HOST, self.rig.ports[0], protocol=3)))
+        client.set(self.key, 5)
+        with unittest.mock.patch.object(redis.connection.AbstractConnection, "read_response", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, client.get, self.key)
+        self.assertEqual(client.incr(self.key), 6)
+
+    def test_a_retry_may_name_its_errors_in_any_form(self) -> None:
+        for errors in redis.ConnectionError, [redis.ConnectionError]:
+            retry = redis.retry.Retry(redis.backoff.NoBackoff(), 2, errors)
+            with regrid_redis.exactly_once(redis.Redis(HOST, self.rig.ports[0], retry=retry)) as client:
+                self.assertTrue(client.set(self.key, 1))
+
     def test_a_cluster_client_watches_though_nodes_list_no_keys_for_it(self) -> None:
         keyless = {"first_key_pos": 0, "last_key_pos": 0, "step_count": 0}
         client = self.enterContext(regrid_redis.exactly_once(redis.RedisCluster(HOST, self.rig.ports[0])))
