@@ -13,4 +13,18 @@ On the request's path, 8a9eeec adds a checksum to each frame, the window for a d
 | Stolen by the host | 1.4%, 0.2%, 0.8% | 0.5%, 1.0%, 0.3% |
 
 The tail follows the stolen time in both, and CPU differs by under 1%. The largest node takes about 30 MB more; why was not looked into.
+
+The next fixes put more on that path: receipts on each link, the backstop on the heap, and two checks before each commit. ed6bd44 and 87dd2c8 ran in turn, in the same way, and no answer was wrong.
+
+| In the order of the runs | ed6bd44 | 87dd2c8 |
+|---|---|---|
+| p50, ms | 2.75, 1.93, 1.73 | 2.61, 1.84, 1.67 |
+| p99, ms | 7.55, 3.57, 3.07 | 6.62, 3.28, 2.78 |
+| Longest wait, ms | 63, 12, 14 | 17, 17, 6 |
+| Servers' CPU, µs an operation | 38.8, 39.6, 38.9 | 39.0, 39.6, 38.7 |
+| Largest node's peak, MB | 328, 385, 405 | 396, 344, 344 |
+| Stolen by the host | 8.7%, 0.7%, 0.1% | 6.9%, 0.5%, 0.1% |
+
+No cost shows.
+
 The costs in availability and in round trips are in each [bug's file](bugs/README.md), and the [changelog](../CHANGELOG.md) sums them up.

@@ -15,3 +15,25 @@ These reports have been neither reproduced nor ruled out, so they have no test:
 |--:|---|
 | 64 | `status` costs a node of a fleet its slots; joins fail reads. [Neither showed](errors-without-a-script.md) with 30 nodes. |
 | 65 | Errors while sharding, on starved cores, with wrong clocks, behind large values, or when a site is lost. [Those that were run](errors-without-a-script.md) did not show under a light load. |
+
+Testers and developers left these leads, by reading or seen once. Nobody has tried to reproduce them yet:
+
+| Part | Lead |
+|---|---|
+| Expiries | One slow clock with a member away may hide a dispute, and a write would then make the key late for good. |
+| Disks | After `upgrade finish` an idle data file keeps its old label, so a clean stop leaves no proof. A stall and a failed write in a row can cost a sound disk its vote. |
+| Import | `--after` at its maximum makes a cluster whose exports cannot be imported. `--check` passes a file that needs `--after`. `resume --accept-data-loss` lists no slots for `import --slots`. |
+| Containers | If the three pods that `--join` names all lose their volumes, they may never rejoin, and status offers `init`. |
+| Links | Bytes count as a sign of life only on direct links, and not through a relay. |
+| Leases' lines | A waiter whose join was refused or in doubt never gets a place, so a far one could starve. |
+| Python | An alarm that lands while the package waits for a node is swallowed. With `single_connection_client`, an interrupted call may leave its reply for the next. |
+| JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. A JSON copy of the options loses `natMap`, and a `Cluster` made from one hangs with no error. |
+
+Testers judged these changed tests less strict than before, and they have not been replaced:
+
+| Test | How |
+|---|---|
+| `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. |
+| `TestALaterImportSetsAHigherFloor` | It does not check that an import's fence goes by the clock, as a test that it replaced did. |
+| The two `TestNoLockGoesByTheWallClock...`, and the simulator | They take the refusal of an overdue key, which that rule needs. The simulator does not check that a member is away. |
+| `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
