@@ -22,6 +22,8 @@ Testers and developers left these leads, by reading or seen once. Nobody has tri
 |---|---|
 | Expiries | One slow clock with a member away may hide a dispute, and a write would then make the key late for good. |
 | Disks | After `upgrade finish` an idle data file keeps its old label, so a clean stop leaves no proof. A stall and a failed write in a row can cost a sound disk its vote. |
+| Upgrade | A node of release 4 may count a disk in doubt under plain `resume`, so that a copy from the last 3 s could lose a write. |
+| Scripts | `ipairs`, `pairs` and `cjson.encode` over a list outside a table's array took 40 to 50 ms on loaded cores. |
 | Import | `--after` at its maximum makes a cluster whose exports cannot be imported. `--check` passes a file that needs `--after`. `resume --accept-data-loss` lists no slots for `import --slots`. |
 | Containers | If the three pods that `--join` names all lose their volumes, they may never rejoin, and status offers `init`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |
@@ -37,3 +39,5 @@ Testers judged these changed tests less strict than before, and they have not be
 | `TestALaterImportSetsAHigherFloor` | It does not check that an import's fence goes by the clock, as a test that it replaced did. |
 | The two `TestNoLockGoesByTheWallClock...`, and the simulator | They take the refusal of an overdue key, which that rule needs. The simulator does not check that a member is away. |
 | `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
+| `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
+| `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |

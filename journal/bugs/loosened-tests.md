@@ -7,6 +7,7 @@
 | Moves toward a hung disk | 64 and not 8 | failed, and led to [a real bug](hung-newcomer-holds-up-other-moves.md). It has its 8 again. |
 | `TestOwnersOutlastALongQueue` | A failover in which 40% of reads may fail | passed, with eight seeds. Both tests are kept. |
 | The simulator's last questions | A third try after `UNKNOWN` | passed 80,000 fresh seeds with two. The third is gone. The two seeds that had needed it were in two million, so it may show again. |
+| The simulator's wait for a disk to go above its copy's note | No further harm until then | failed 3 of 20,000 seeds. [The system is mended](original-reboots-below-a-note.md), and the wait is gone. |
 | The search's world "a permit" | Gone | passed: 811,221 states in 15 s. It is kept. |
 | The audit of `regrid bench` | A key could starve while others were answered | has its own time limit again. The preload keeps the longer one, since it judges nothing. |
 | The fault run's operator | It accepted any disk in doubt | does so only where a fault can tear a write, or an earlier format is written. So a false doubt fails the run. |
@@ -17,7 +18,7 @@
 ## Tests that were wrong
 
 **Three tests of the front's deadline** (4fd37d9) held plain commands behind successes, and expected them to be refused. Release 4 promises that such a bulk load is slowed and not refused, and
-`TestABulkLoadThatMovesIsNeverRefused` demands the opposite of one of them on the same input. So they cannot come back. What had no test was the limit that the manual states in their place.
+`TestABulkLoadThatMovesIsNeverRefused` demands the opposite of one of them on the same input. So they cannot come back, and nor can `TestPausesAddUpExceptInABulkLoad`, which went with its mechanism. What had no test was the limit that the manual states in their place.
 `TestAPlainCommandWaitsNoLongerThanTheDeadlineFromTheLastSuccess` has it, on both sides.
 
 **The simulator waits for a congestion's queue to drain** (256253f) before it demands results. Frames that are still two seconds from their goal are the fault going on, and the wait is within the same 15 s.
@@ -38,3 +39,5 @@ These smaller ones were read and left, each for its reason:
 | The engine, paxos and the register are not run under the race detector | They have no goroutines. The node that drives them is. |
 | A stale seed of a planted mistake starts a search | The test still fails unless the mistake is caught. |
 | Tests that skip without Valkey, Chromium or the history | `.ci/run` installs the first two, and a clone has the third. |
+
+A model that had written none of this checked the changed tests by reading, and agreed about those that were wrong.

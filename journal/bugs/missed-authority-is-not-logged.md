@@ -6,4 +6,4 @@
 
 **Fix.** It is a warning too, once for each run of failures. The node that does the dialling logs it, and of two nodes with different authorities at least one refuses the other's certificate.
 
-**Test.** `TestAPeersCertificateFromAnotherAuthorityIsLoggedOnce` found an empty log before. I did not repeat it with real nodes. Status still calls such a node down, as it cannot ask it.
+**Test.** `TestAPeersCertificateFromAnotherAuthorityIsLoggedOnce` found an empty log before. A tester saw it on real nodes, only in the log of the one that refuses. Status still calls such a node down, as it cannot ask it.

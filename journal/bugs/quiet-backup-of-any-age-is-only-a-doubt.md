@@ -10,6 +10,10 @@ Release 4 and ed6bd44 refused.
 **Fix.** No commit is made while the pulse is older than a lease. The node stores its new lease, touches the pulse and syncs that, and only then commits.
 
 **Test.** `TestACopyOfAnIdleFileIsASignFromTheNextCommitOn` failed before. My first version of it passed without the fix, since its node had not idled long enough for the pulse to come to rest.
-The fake pulse never loses a touch, so no test shows that its sync is needed.
 
-**Cost.** Two more syncs for the first commit after about 2 s without one.
+In a half-upgraded cluster, one such disk and a plain `resume` lost the write. The tester then cut real ext4 volumes 19 times at the waking write, and saw no false sign.
+
+**The fix had a gap,** which the same tester found by reading and showed three of three times (`restart-leaves-the-pulse-unsynced`). A start touches the pulse without a sync, and I had counted any touch as waking it.
+So a write just after a restart skipped the sync. Only a touch that has been synced ends the rest. The test has a pulse that loses other touches, and failed for that case; the script passes three of three times.
+
+**Cost.** Two more syncs for the first commit of a run, and after about 2 s without one.

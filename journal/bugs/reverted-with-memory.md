@@ -2,7 +2,7 @@
 
 **Found by** reading; the manual warned of it (row 60 of the known bugs). **It is open, and no rule among the nodes can mend it.**
 
-**How it shows.** `test/known/bugs/reverted-with-memory.sh` has no virtual machine. It puts a node's directory and marker back together, which is what such a snapshot leaves once the process has restarted. The node and the member that missed a write serve the old value.
+**How it shows.** `test/known/bugs/reverted-with-memory.sh` has no virtual machine. It puts a node's directory and marker back together, in the same files, which is what such a snapshot leaves once the process has restarted. It first put them back as new files, and stopped showing the bug once the marker knew its file. The node and the member that missed a write serve the old value.
 
 **Why there is no fix.** Of three members, n3 is down, and n1 is snapshotted. Take two histories:
 

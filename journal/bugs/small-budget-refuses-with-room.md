@@ -13,4 +13,5 @@ That test now runs by itself, since a collector that is starved lets the heap pa
 
 **Test.** `TestRequestsMayUseTheRoomThatDataHasNotTaken`. In three runs of the tester's script none of the 9,600 single writes was refused. Of the 1,800 pipelined ones, 2 were.
 
-**What is left.** Those two: a connection with under 16 requests in flight is refused, and not held back, when the node's requests take half of their room. And at this budget writes of 64 KiB run at under half their earlier rate, since fewer buffers are kept.
+**What is left.** Those two: a connection with under 16 requests in flight is refused, and not held back, when the node's requests take half of their room. And at this budget writes of 64 KiB run at a quarter to a half of their earlier rate. The tester counted 224 collections against 58: the heap's limit still assumes a full table.
+It judged the test weaker for running alone, so the README's known issue names starved cores too.

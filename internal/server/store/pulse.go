@@ -49,7 +49,7 @@ func (s *Store) beat() error {
 	return s.touchPulse(exists)
 }
 
-// pulseRests reports that this run has not touched the pulse for the length of a lease.
+// pulseRests holds from a start, or a lease's length without a touch, until wakePulse has made one durable.
 func (s *Store) pulseRests() bool { return s.file.Now()-s.touchedAt > int64(WriteLease) }
 
 // wakePulse precedes a commit. While a node idles its pulse rests within the lease, which every copy
@@ -65,6 +65,7 @@ func (s *Store) wakePulse() error {
 	if err := s.pulse.Sync(); err != nil {
 		return s.fail(err)
 	}
+	s.touchedAt = s.file.Now()
 	return s.renewLease()
 }
 
@@ -80,7 +81,9 @@ func (s *Store) touchPulse(exists bool) error {
 	if err := s.pulse.Touch(); err != nil {
 		return s.fail(err)
 	}
-	s.touchedAt = s.file.Now()
+	if !s.pulseRests() {
+		s.touchedAt = s.file.Now()
+	}
 	return nil
 }
 

@@ -140,16 +140,37 @@ func TestThePulseHidesNoCopyThatItsNodeOutlived(t *testing.T) {
 	}
 }
 
+// cachedPulse has the time to which a power cut would take it back.
+type cachedPulse struct {
+	store.Pulse
+	synced int64
+}
+
+func (p *cachedPulse) Sync() error {
+	p.synced, _ = p.Changed()
+	return nil
+}
+
 func TestACopyOfAnIdleFileIsASignFromTheNextCommitOn(t *testing.T) {
-	m, pass := clockedMachine(t)
-	m.idle(pass)
-	backup := m.file.Clone()
-	m.idle(pass)
-	m.mustCommit(1, 10, 9)
-	pass(time.Hour)
-	m.file = backup.Overwritten()
-	if m.reboot(); m.Old() != store.Changed {
-		t.Errorf("the sign is %q", m.Old())
+	for _, restarts := range []bool{false, true} {
+		m, pass := clockedMachine(t)
+		pulse := &cachedPulse{Pulse: m.pulse}
+		m.pulse = pulse
+		m.mustStart()
+		m.idle(pass)
+		_ = pulse.Sync()
+		backup := m.file.Clone()
+		m.idle(pass)
+		if restarts {
+			m.mustStart()
+		}
+		m.mustCommit(1, 10, 9)
+		pass(time.Hour)
+		m.file, m.pulse = backup.Overwritten(), &fakedisk.Pulse{Clock: func() int64 { return pulse.synced }}
+		_ = m.pulse.Touch()
+		if m.reboot(); m.Old() != store.Changed {
+			t.Errorf("it restarted: %t, and the sign is %q", restarts, m.Old())
+		}
 	}
 }
 

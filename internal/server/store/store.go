@@ -136,7 +136,7 @@ type Store struct {
 	unsynced bool
 	// committedUnder is the end of the lease under which the last commit was made, or the run began.
 	committedUnder int64
-	// touchedAt is when this run last touched the pulse.
+	// touchedAt is when this run last touched the pulse while that was awake.
 	touchedAt int64
 	begun     begun
 
