@@ -17,7 +17,7 @@ type Pulse interface {
 	Changed() (at int64, exists bool)
 	// Touch sets the change time to the present, or else removes the pulse. An error means that it could do neither.
 	Touch() error
-	// Sync makes that time durable.
+	// Sync makes that time durable, or else the pulse's removal.
 	Sync() error
 }
 
@@ -58,14 +58,19 @@ func (s *Store) wakePulse() error {
 	if !s.pulseRests() {
 		return nil
 	}
+	for s.changedLate() && !s.leaseHolds() { // The lease's own write has stalled, and the pulse may not pass it.
+		if err := s.writeRunRecord(); err != nil {
+			return err
+		}
+	}
 	_, exists := s.pulse.Changed()
 	if err := s.touchPulse(exists); err != nil {
 		return err
 	}
+	s.touchedAt = s.file.Now()
 	if err := s.pulse.Sync(); err != nil {
 		return s.fail(err)
 	}
-	s.touchedAt = s.file.Now()
 	return s.renewLease()
 }
 

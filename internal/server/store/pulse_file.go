@@ -60,7 +60,7 @@ func (d *Disk) SyncPulse() error {
 func (p *filePulse) Sync() error {
 	file, err := openIn(p.dir, PulseFile, os.O_RDONLY)
 	if err != nil {
-		return nil //nolint:nilerr // It has been deleted, or no descriptor is free just now.
+		return errors.Join(p.remove(), p.dir.Sync()) // It has been deleted, or no descriptor is free just now.
 	}
 	return errors.Join(file.Sync(), file.Close())
 }

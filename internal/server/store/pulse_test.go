@@ -152,7 +152,15 @@ func (p *cachedPulse) Sync() error {
 }
 
 func TestACopyOfAnIdleFileIsASignFromTheNextCommitOn(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
+	for name, c := range map[string]struct {
+		restarts bool
+		stalls   int
+	}{
+		"at once":                    {},
+		"after a restart":            {restarts: true},
+		"after a write that stalls":  {stalls: 1},
+		"after several such in turn": {stalls: 3},
+	} {
 		m, pass := clockedMachine(t)
 		pulse := &cachedPulse{Pulse: m.pulse}
 		m.pulse = pulse
@@ -161,15 +169,21 @@ func TestACopyOfAnIdleFileIsASignFromTheNextCommitOn(t *testing.T) {
 		_ = pulse.Sync()
 		backup := m.file.Clone()
 		m.idle(pass)
-		if restarts {
+		if c.restarts {
 			m.mustStart()
+		}
+		m.file.Fault = func() error {
+			if c.stalls--; c.stalls >= 0 {
+				pass(time.Minute)
+			}
+			return nil
 		}
 		m.mustCommit(1, 10, 9)
 		pass(time.Hour)
 		m.file, m.pulse = backup.Overwritten(), &fakedisk.Pulse{Clock: func() int64 { return pulse.synced }}
 		_ = m.pulse.Touch()
 		if m.reboot(); m.Old() != store.Changed {
-			t.Errorf("it restarted: %t, and the sign is %q", restarts, m.Old())
+			t.Errorf("%s: the sign is %q", name, m.Old())
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (d *Disk) noteStop() error {
 	if d.label.version < uint32(release.V5) {
 		return nil
 	}
-	d.runRecord.stopFile = d.stopFileID(os.O_CREATE | os.O_EXCL)
+	d.Lend(func() { d.runRecord.stopFile = d.stopFileID(os.O_CREATE | os.O_EXCL) }) // A full XFS makes no file.
 	return d.syncRunRecord()
 }
 

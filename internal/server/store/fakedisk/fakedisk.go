@@ -348,6 +348,9 @@ func (p *Pulse) Touch() error {
 	return nil
 }
 
+// Sync does nothing, since no touch is ever lost.
+func (p *Pulse) Sync() error { return nil }
+
 // Marker is the memory of a machine. The zero value is one that has just booted.
 type Marker struct {
 	// Frozen makes it ignore changes, as when the process that makes them is
@@ -374,6 +377,3 @@ func (m *Marker) Advance(commit uint64) {
 
 // Delete clears the mark.
 func (m *Marker) Delete() { _ = m.Write(store.Mark{}) }
-
-// Sync does nothing, since no touch is ever lost.
-func (p *Pulse) Sync() error { return nil }
