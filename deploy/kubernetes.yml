@@ -84,7 +84,8 @@ spec:
             - {name: REGRID_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: REGRID_ADVERTISE, value: "$(REGRID_NAME).regrid-nodes.$(NAMESPACE).svc:7400"}
             - {name: REGRID_PEER_ADVERTISE, value: "$(REGRID_NAME).regrid-nodes.$(NAMESPACE).svc:8400"}
-            - {name: REGRID_JOIN, value: "regrid-0.regrid-nodes:8400,regrid-1.regrid-nodes:8400,regrid-2.regrid-nodes:8400"}
+            # A pod that has lost its volume finds the cluster only through these, so they are as many as the replicas.
+            - {name: REGRID_JOIN, value: "regrid-0.regrid-nodes:8400,regrid-1.regrid-nodes:8400,regrid-2.regrid-nodes:8400,regrid-3.regrid-nodes:8400,regrid-4.regrid-nodes:8400"}
             - {name: REGRID_CREDS, value: /creds}
             - {name: REGRID_MARKER_DIR, value: /markers}
             - {name: REGRID_LOG_FORMAT, value: json}

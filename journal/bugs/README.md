@@ -25,7 +25,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Upgrade | A node of release 4 may count a disk in doubt under plain `resume`, so that a copy from the last 3 s could lose a write. |
 | Scripts | `ipairs`, `pairs` and `cjson.encode` over a list outside a table's array took 40 to 50 ms on loaded cores. |
 | Import | `--after` at its maximum makes a cluster whose exports cannot be imported. `--check` passes a file that needs `--after`. `resume --accept-data-loss` lists no slots for `import --slots`. |
-| Containers | If the three pods that `--join` names all lose their volumes, they may never rejoin, and status offers `init`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |
 | Leases' lines | A waiter whose join was refused or in doubt never gets a place, so a far one could starve. |
 | Python | An alarm that lands while the package waits for a node is swallowed. |

@@ -116,7 +116,7 @@ func Unfounded(self clustermap.Node) *Status {
 		Nodes: []Node{line},
 		Problems: []Problem{{
 			self.Name + " is not part of a cluster yet.",
-			"If it was part of one, check that its volume is mounted. For a new cluster: regrid init --addr ADDR,ADDR,... To join one, its --join must name a running node's peer address.",
+			"If it was part of one, check that its volume is mounted. To join one, its --join must name the peer address of a running node that is part of it. For a new, empty cluster: regrid init --addr ADDR,ADDR,...",
 		}},
 		Notes:   []Problem{},
 		HotKeys: []HotKey{},
