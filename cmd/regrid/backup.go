@@ -120,10 +120,14 @@ func (cmd *importCmd) Run(ctx context.Context) error {
 		return cmd.restore(ctx, file, progress)
 	}
 	contents, err := backup.Check(ctx, file, cmd.Partial, progress)
-	if err == nil {
-		fmt.Printf("the file holds %v\n", contents)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("the file holds %v\n", contents)
+	if contents.NeedsAfter(time.Now().UnixMilli()) {
+		fmt.Println("its versions are ahead of this machine's clock, so its import needs --after")
+	}
+	return nil
 }
 
 func (cmd *importCmd) restore(ctx context.Context, file *os.File, progress backup.Progress) error {

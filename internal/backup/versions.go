@@ -7,11 +7,14 @@ import "fmt"
 // Unasked, no import leaves that line, or the next one could not know how high to start.
 const floorRate, floorEpoch = 1 << 12, 1798761600000
 
+// maxFloor leaves room for the next backup, whatever the date is, or the operator asks for.
+const maxFloor = maxVersion - 1<<49
+
 // All times here are Unix milliseconds.
-func byClock(at int64) int64 {
-	// Whatever the date, there must be room for the next backup.
-	return min((max(at, floorEpoch)-floorEpoch)*floorRate, maxVersion-1<<49)
-}
+func byClock(at int64) int64 { return min((max(at, floorEpoch)-floorEpoch)*floorRate, maxFloor) }
+
+// NeedsAfter reports whether the file's versions are ahead of the clock at that time.
+func (c Contents) NeedsAfter(at int64) bool { return c.HighestVersion >= byClock(at) }
 
 // floorAbove returns the version from which keys count after an import.
 func floorAbove(highest, now int64) int64 { return max(byClock(now), highest+floorMargin) }
@@ -24,9 +27,9 @@ func due(highest int64) int64 { return floorEpoch + (highest+floorMargin)/floorR
 func (im *importer) highest(now int64) (int64, error) {
 	highest, after := im.contents.HighestVersion, im.options.After
 	if after != nil {
-		return max(highest, *after), within("--after", *after, 0, maxVersion)
+		return max(highest, *after), within("--after", *after, 0, maxFloor)
 	}
-	if highest >= byClock(now) {
+	if im.contents.NeedsAfter(now) {
 		return 0, fmt.Errorf("the file has version %d, and the cluster's clock orders imports only up to %d, so fencing tokens could fall; "+
 			"check that clock, or give --after the number that the last import printed, or 0 if there has been none", highest, byClock(now))
 	}

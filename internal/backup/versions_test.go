@@ -53,3 +53,17 @@ func TestNoDateSpoilsTheFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyAfterThatIsTakenLeavesRoomForTheNextBackup(t *testing.T) {
+	const now = 1799157600000
+	for after := int64(maxVersion); ; after -= 1 << 40 {
+		highest, err := (&importer{options: ImportOptions{After: &after}}).highest(now)
+		if err != nil {
+			continue
+		}
+		if floor := floorAbove(highest, now); floor > maxVersion-1<<48 || after < op.MaxForcedVersion+1<<48 {
+			t.Errorf("the most that --after takes is %d, which gives floor %d", after, floor)
+		}
+		return
+	}
+}

@@ -21,8 +21,12 @@ func (im *importer) write(ctx context.Context, r *register) (applied int64, err 
 	var version int64
 	if im.fence != 0 {
 		// Any failure is met again below, unless it was the script's own.
+		had, _ := im.client.Query(ctx, "EXISTS", r.key)
 		reply, _ := im.client.Query(ctx, "EVAL", append([]string{belowFence, "1", r.key, decimal(im.fence)}, r.arguments(false)...)...)
 		if unpack(reply, &applied, &version) && (applied == 1 || !im.options.Overwrite) {
+			if applied == 0 && had == int64(0) && im.holds(ctx, r) { // It was sent twice, and has found its own register.
+				return 1, nil
+			}
 			return applied, nil
 		}
 	}
@@ -31,6 +35,11 @@ func (im *importer) write(ctx context.Context, r *register) (applied int64, err 
 		err = unexpected("REG.RESTORE", reply)
 	}
 	return applied, err
+}
+
+func (im *importer) holds(ctx context.Context, r *register) bool {
+	value, _ := im.client.Query(ctx, "GET", r.key)
+	return value == r.value
 }
 
 func (r *register) arguments(overwrite bool) []string {

@@ -96,6 +96,7 @@ func TestNothingThatAWriterDoesStopsBackups(t *testing.T) {
 	changed, err := from.Add(ctx, "k", 1)
 	must(t, err)
 	runBackup(t, source, "exported 3 registers", "export", file)
+	runBackup(t, target, "needs --after", "import", "--check", file)
 	runBackup(t, target, "restored 3 and kept 0", "import", "--after", "0", file)
 	if restored, err := to.Get(ctx, "k"); err != nil || restored.Version != changed.Version {
 		t.Errorf("version %d came back as %d (%v)", changed.Version, restored.Version, err)
@@ -277,25 +278,58 @@ func TestABackupFitsIntoAClusterLikeItsOwn(t *testing.T) {
 	}
 }
 
-// Every write of an import arrives once more after it has ended, as from a node that was paused.
-func TestALateWriteOfAnImportRevivesNothing(t *testing.T) {
-	t.Parallel()
-	grid, file := found(t, local.Options{Nodes: 1}), filepath.Join(t.TempDir(), "backup.jsonl")
-	must(t, os.WriteFile(file, []byte(`{"key":"done","version":1,"value":"restored"}`), 0o600))
+// tapped returns a node, and the address by which it is known. Commands that pass there and have the word "restored" are first given to note.
+func tapped(t *testing.T, note func(node *local.Node, command []string)) (_ *local.Node, addr string) {
+	node := found(t, local.Options{Nodes: 1}).Nodes[0]
 	tap, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	defer tap.Close()
-	node, writes := grid.Nodes[0], make(chan []string, 1000)
+	t.Cleanup(func() { tap.Close() })
 	node.Kill()
 	node.Flags = append(node.Flags, "--advertise", tap.Addr().String())
 	start(t, node)
 	go func() {
 		for caller, err := tap.Accept(); err == nil; caller, err = tap.Accept() {
-			go relayNoting(caller, node.Addr, "restored", writes)
+			go relayNoting(caller, node.Addr, "restored", func(command []string) { note(node, command) })
 		}
 	}()
-	if out, err := regrid(t, nil, "import", "--partial", "--addr", tap.Addr().String(), file); err != nil || len(writes) == 0 {
-		t.Fatalf("%d writes, %v\n%s", len(writes), err, out)
+	return node, tap.Addr().String()
+}
+
+func importOne(t *testing.T, addr string, version int64, flags ...string) string {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	must(t, os.WriteFile(file, fmt.Appendf(nil, `{"key":"done","version":%d,"value":"restored"}`, version), 0o600))
+	out, err := regrid(t, nil, append([]string{"import", "--partial", "--addr", addr, file}, flags...)...)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return out
+}
+
+// Every write of an import arrives once more after it has ended, as from a node that was paused.
+func TestALateWriteOfAnImportRevivesNothing(t *testing.T) {
+	t.Parallel()
+	writes := make(chan []string, 1000)
+	node, addr := tapped(t, func(_ *local.Node, write []string) { writes <- write })
+	importOne(t, addr, 1)
+	expectNoRevival(t, node, writes)
+}
+
+// The first import's file is ahead of the clock. Only its writes reach the cluster of the second, and late.
+func TestAnyLaterImportShutsOutTheWritesOfOneThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	writes := make(chan []string, 1000)
+	_, addr := tapped(t, func(_ *local.Node, write []string) { writes <- write })
+	importOne(t, addr, time.Now().UnixMicro(), "--after", "0")
+	node := found(t, local.Options{Nodes: 1}).Nodes[0]
+	importOne(t, node.Addr, 1)
+	expectNoRevival(t, node, writes)
+}
+
+func expectNoRevival(t *testing.T, node *local.Node, writes chan []string) {
+	t.Helper()
+	if len(writes) == 0 {
+		t.Fatal("no write was seen")
 	}
 	insist(t, node.Addr, "DEL done", "1")
 	for range len(writes) {
@@ -304,8 +338,21 @@ func TestALateWriteOfAnImportRevivesNothing(t *testing.T) {
 	insist(t, node.Addr, "EXISTS done", "0")
 }
 
+func TestAnImportCountsOnlyOthersRegistersAsKept(t *testing.T) {
+	t.Parallel()
+	// Each write has run already, as if its first reply had been lost.
+	_, addr := tapped(t, func(node *local.Node, write []string) { _, _ = plain.Do(t.Context(), node.Addr, write...) })
+	// An application is just ahead of the import.
+	_, raced := tapped(t, func(node *local.Node, _ []string) { insist(t, node.Addr, "SET done newer", "OK") })
+	for _, c := range [][2]string{{addr, "restored 1 and kept 0"}, {addr, "restored 0 and kept 1"}, {raced, "restored 0 and kept 1"}} {
+		if out := importOne(t, c[0], 1); !strings.Contains(out, c[1]) {
+			t.Errorf("it should have %s:\n%s", c[1], out)
+		}
+	}
+}
+
 // relayNoting passes a connection on, and notes the commands that have a word.
-func relayNoting(caller net.Conn, addr, word string, noted chan<- []string) {
+func relayNoting(caller net.Conn, addr, word string, note func([]string)) {
 	defer caller.Close()
 	node, err := net.Dial("tcp", addr)
 	if err != nil {
@@ -320,7 +367,7 @@ func relayNoting(caller net.Conn, addr, word string, noted chan<- []string) {
 			words = append(words, string(w.Bytes))
 		}
 		if slices.Contains(words, word) {
-			noted <- words
+			note(words)
 		}
 		_, _ = node.Write(resp.AppendCommand(nil, words...)) // if the node has gone, the import says so
 	}
