@@ -24,7 +24,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Disks | After `upgrade finish` an idle data file keeps its old label, so a clean stop leaves no proof. A stall and a failed write in a row can cost a sound disk its vote. |
 | Upgrade | A node of release 4 may count a disk in doubt under plain `resume`, so that a copy from the last 3 s could lose a write. |
 | Scripts | `ipairs`, `pairs` and `cjson.encode` over a list outside a table's array took 40 to 50 ms on loaded cores. |
-| Import | `--after` at its maximum makes a cluster whose exports cannot be imported. `--check` passes a file that needs `--after`. `resume --accept-data-loss` lists no slots for `import --slots`. |
+| Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |
 | Leases' lines | A waiter whose join was refused or in doubt never gets a place, so a far one could starve. |
 | Python | An alarm that lands while the package waits for a node is swallowed. |
@@ -35,7 +35,6 @@ Testers judged these changed tests less strict than before, and they have not be
 | Test | How |
 |---|---|
 | `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. |
-| `TestALaterImportSetsAHigherFloor` | It does not check that an import's fence goes by the clock, as a test that it replaced did. |
 | The two `TestNoLockGoesByTheWallClock...`, and the simulator | They take the refusal of an overdue key, which that rule needs. The simulator does not check that a member is away. |
 | `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |

@@ -8,4 +8,4 @@ An import's writes have no id, and run only while the slot's floor is below the 
 
 The floor has followed the clock since then. That left files with versions forced above the clock's line, so the writes' bound is now never above that line, which every later import reaches.
 
-`TestAnyLaterImportShutsOutTheWritesOfOneThatWasCutShort` fails for such a file without the bound. The tester's script passed in three runs. It was not run here on the build that had the bug.
+`TestAnyLaterImportShutsOutTheWritesOfOneThatWasCutShort` fails for such a file without the bound. A later change had dropped that test, which a tester noticed; it now runs on real nodes. The tester's script passed in three runs. It was not run here on the build that had the bug.

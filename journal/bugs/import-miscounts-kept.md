@@ -1,12 +1,17 @@
-# An import can count its own registers as the cluster's
+# An import counted its own registers as the cluster's
 
-**Found by** a tester, which was a model. **Open.** No data is wrong.
+**Found by** a tester, which was a model. No data was wrong.
 
-**How it shows.** 30,000 keys are imported into an empty cluster while its nodes are killed in turn. The import says that it "kept" 1,273 to 2,127 "that the cluster already had", in three of three runs. All 30,000 are there.
+**How it showed.** 30,000 keys were imported into an empty cluster while its nodes were killed in turn. The import said that it "kept" 918 to 2,127 "that the cluster already had", in four of four runs.
 
-**Cause, by reading.** An import writes without ids where it can, so that its receipts take no memory. A write whose reply is lost is sent again, and finds its own register.
+**Cause.** An import writes without ids where it can, so that its receipts take no memory. A write whose reply is lost is sent again, and finds its own register.
 
-**Considered, and not built.** Ids would make the count exact, but [a backup then does not fit](backup-does-not-fit-its-own-cluster.md) a cluster like its own. Counting a register that equals the file's as restored would
-make a second import of the same file claim to have restored everything.
+**Fix.** The import looks whether the key exists before it writes. If it did not, and the write then finds the file's value there, that counts as restored.
 
-**Test.** `test/known/bugs/import-miscounts-kept.sh`, a race.
+**Not taken.** Ids would make the count exact, but [a backup then does not fit](backup-does-not-fit-its-own-cluster.md) a cluster like its own. To count every register that equals the file's as restored would
+make a second import of the same file claim to have restored everything. I had stopped at those two, and missed that a look beforehand tells them apart.
+
+**Test.** `TestAnImportCountsOnlyOthersRegistersAsKept` failed before. The tester's script passed five times of five.
+
+**Cost.** One more read for each register. The script's import without kills took 6.0 s before and after, in one run each on two cores.
+A register that an application changes between the two attempts is still counted as kept, and the application's value is indeed what stays.
