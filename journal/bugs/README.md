@@ -22,7 +22,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 |---|---|
 | Expiries | One slow clock with a member away may hide a dispute, and a write would then make the key late for good. |
 | Disks | After `upgrade finish` an idle data file keeps its old label, so a clean stop leaves no proof. A stall and a failed write in a row can cost a sound disk its vote. |
-| Upgrade | A node of release 4 may count a disk in doubt under plain `resume`, so that a copy from the last 3 s could lose a write. |
 | Scripts | `ipairs`, `pairs` and `cjson.encode` over a list outside a table's array took 40 to 50 ms on loaded cores. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |

@@ -14,7 +14,7 @@ with their exception for one replica, and an incarnation has 64 fresh bits again
 **What it broke.** The list had the last 16 of all incarnations. In two seeds (903899, 901184189) a disk was named, and rebooted that often before its grant, so it passed for superseded and the slot stayed down.
 It has the last 40 that made a commit, since no other can be named as a voter. Where an earlier release has erased the list, a mark says so, and nothing is concluded from it.
 
-**Cost.** 8 bytes or more in each answer of a rebooted member. A disk that is named, and then commits under 40 more incarnations without a grant, loses its vote until it is refilled. The rule waits for `upgrade finish`.
+**Cost.** 8 bytes or more in each answer of a rebooted member. A disk that is named, and then commits under 40 more incarnations without a grant, loses its vote until it is refilled. At first the rule [waited for `upgrade finish`](upgrade-names-an-original-too-soon.md).
 
 **Tests.** The fourth case of `TestASupersededOriginalNeverCountsAgain`; `TestADiskThatRebootsBeforeItsGrantIsNotSuperseded`; `TestAFileRemembersItsLastIncarnationsThatMadeACommit`; a planted mistake, by story and by search.
 The rule covered for the mistake "a permit that outlasts its header", which the world "a permit and a move" catches.

@@ -8,4 +8,4 @@
 
 **Fix.** That fix is undone, so the grant stays, and shows the supersession.
 
-**Test.** "an original is back" in `TestResumeTakesARiskOnlyIfToldTo` has the rule, and `TestBeforeVersion5OnlyAnOriginalThatStillRunsIsSuperseded` the takeover. Neither was seen to fail with the undone fix; the tester's script was.
+**Test.** "an original is back" in `TestResumeTakesARiskOnlyIfToldTo` has the rule, and `TestAnOriginalIsSupersededDuringAnUpgradeToo` the takeover. Neither was seen to fail with the undone fix; the tester's script was.

@@ -66,7 +66,7 @@ func (g *grid) attend(ctx context.Context, faults ...*fault) (stop func() error)
 		asks := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume") }
 		doubts := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume --accept-data-loss") }
 		for err == nil && wait.For(ctx, attendInterval) {
-			if st, _ := g.status(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
+			if st := g.advice(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
 				g.run.logf("the status asks for regrid resume")
 				err = g.try(ctx, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
 			}

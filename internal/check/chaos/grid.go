@@ -196,6 +196,24 @@ func (g *grid) status(ctx context.Context) (*status.Status, error) {
 	return cluster.StatusCall.Call(ctx, g.run.Load.Target, asked.Addr, cluster.AdminTimeout, cluster.None{})
 }
 
+// advice is the status of an upgraded member, if one answers. An earlier release cannot say which disks are in doubt.
+func (g *grid) advice(ctx context.Context) *status.Status {
+	st, _ := g.status(ctx)
+	if st == nil || !st.FromOlderRelease() {
+		return st
+	}
+	for _, m := range g.current() {
+		if !m.Running() {
+			continue
+		}
+		other, err := cluster.StatusCall.Call(ctx, g.run.Load.Target, m.Addr, cluster.AdminTimeout, cluster.None{})
+		if err == nil && other.Cluster != "" && !other.FromOlderRelease() {
+			return other
+		}
+	}
+	return st
+}
+
 func (g *grid) close() {
 	for _, m := range g.all {
 		if err := m.discard(); err != nil {

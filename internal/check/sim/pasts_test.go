@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
@@ -14,10 +15,15 @@ import (
 // A directory is copied to another machine, which takes its place and stores a write. Then the original is back.
 func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
-		for _, how := range []struct{ rebooted, cloned, sameMachine bool }{
+		for _, how := range []struct{ rebooted, cloned, sameMachine, upgrading bool }{
 			{}, {rebooted: true}, {cloned: true}, {rebooted: true, cloned: true}, {rebooted: true, sameMachine: true},
+			{upgrading: true}, {rebooted: true, upgrading: true},
 		} {
-			tellWith(t, 3, 1, automatic(setting), func(w *world) {
+			w := newWorld(1, nil)
+			if how.upgrading {
+				w.upgrade = upgrade{from: release.V4, finished: 40 * time.Second}
+			}
+			tellIn(t, w, 3, 1, automatic(setting), func(w *world) {
 				x, z := w.machines[0], w.machines[2]
 				x.kill(false)
 				original, marker := x.file, x.marker

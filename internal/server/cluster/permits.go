@@ -61,6 +61,8 @@ type Resumption struct {
 type inspection struct {
 	rescue.Answer
 	Revision clustermap.Revision `json:"revision"`
+	// Reserved are the slots that it only claims to serve; see reserve.go.
+	Reserved slotset.Set `json:"reserved,omitzero"`
 }
 
 // allowance is one node's part in a rescue.
@@ -152,6 +154,7 @@ func sumUp(ctx context.Context, r *identity.Record, slots slotset.Set, answers m
 		case answer.Revision.After(r.Map.Revision()):
 			return survey, errMapChanged
 		default:
+			answer.unreserve()
 			survey.Answers[n.ID] = answer.Answer
 		}
 	}
@@ -172,6 +175,7 @@ func (a *Agent) answerInspection(_ context.Context, slots slotset.Set) (answer i
 			return answer, errStopping
 		}
 	}
+	answer.reserve()
 	return answer, nil
 }
 

@@ -62,6 +62,8 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
+	// superseded says that it found this node so.
+	superseded bool
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.

@@ -280,6 +280,7 @@ func (c *candidate) loseElector(p *quorum.Peer) {
 
 func (c *candidate) fail(why Reason) {
 	s := c.slot
+	c.noteOwnStanding()
 	c.abandon(nil)
 	if s.owner == s.node.self {
 		s.owner = nil

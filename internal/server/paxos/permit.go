@@ -32,6 +32,8 @@ type Holding struct {
 	Namings [][]quorum.Naming `json:",omitempty"`
 	Grant   table.Ballot      `json:",omitzero"`
 	RanAs   []uint64          `json:",omitempty"`
+	// Superseded is what the node's last campaign has found, until an upgrade is finished.
+	Superseded bool `json:",omitempty"`
 }
 
 // Voter is one incarnation of a node.
@@ -82,7 +84,7 @@ func (s *Slot) Holding() Holding {
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
-		Grant: s.grant(), RanAs: s.ranAs(),
+		Grant: s.grant(), RanAs: s.ranAs(), Superseded: s.leeway.superseded,
 		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
 	sets := []quorum.Roles{quorum.InOld}

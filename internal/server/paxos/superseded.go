@@ -15,7 +15,7 @@ const Forgotten uint64 = math.MaxUint64
 
 // ranAs returns the earlier incarnations of this disk from its grant on, if that is for one of them and none is forgotten.
 func (s *Slot) ranAs() []uint64 {
-	if !s.hasEarlierGrant() || s.node.Upgrading { // Earlier releases cannot be sent them.
+	if !s.hasEarlierGrant() {
 		return nil
 	}
 	since := s.node.Past[slices.Index(s.node.Past, s.hard.grantee)+1:]
@@ -28,4 +28,13 @@ func (s *Slot) ranAs() []uint64 {
 // superseded reports whether the header names a copy of the elector's disk in its place.
 func (c *candidate) superseded(m *quorum.Member, el *elector) bool {
 	return el.onceTrusted && m.Naming().Supersedes(m.Peer.Incarnation, el.grant, el.ranAs)
+}
+
+// noteOwnStanding keeps for this node's Holding whether it is superseded. The header that shows
+// it may be only at nodes of an earlier release, whose Holdings have no Namings.
+func (c *candidate) noteOwnStanding() {
+	s := c.slot
+	if i, own := c.header.Index(s.node.self), c.elector(s.node.self); s.node.Upgrading && i >= 0 && own != nil {
+		s.leeway.superseded = c.superseded(&c.header.Members[i], own)
+	}
 }

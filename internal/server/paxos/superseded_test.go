@@ -65,8 +65,8 @@ func TestADiskThatRebootsBeforeItsGrantIsNotSuperseded(t *testing.T) {
 	}
 }
 
-func TestBeforeVersion5OnlyAnOriginalThatStillRunsIsSuperseded(t *testing.T) {
-	for incarnation, serves := range map[uint64]bool{1: false, 2: true} {
+func TestAnOriginalIsSupersededDuringAnUpgradeToo(t *testing.T) {
+	for _, incarnation := range []uint64{1, 2} {
 		c := newCluster(t, 3, 3)
 		original := c.supersede()
 		c.nodes[2].peers.Peer(1).Stalled = true
@@ -74,7 +74,9 @@ func TestBeforeVersion5OnlyAnOriginalThatStillRunsIsSuperseded(t *testing.T) {
 		c.isolate(2)
 		c.nodes[3].Upgrading = true
 		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
-		c.expect(c.campaign(3) == serves, "as incarnation %d, the outcome is wrong", incarnation)
+		c.expect(!c.campaign(3), "as incarnation %d, it counts", incarnation)
+		c.expect(!c.campaign(1) && c.nodes[1].slot().Holding().Superseded, "as incarnation %d, it does not know", incarnation)
+		c.expect(!c.nodes[3].slot().Holding().Superseded, "a sound member takes itself for superseded")
 	}
 }
 

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/release"
+)
 
 // Mark is what a marker holds: the run that last used a node's id on this
 // machine, and the newest commit for which it may have vouched.
@@ -39,7 +43,8 @@ func (s *Store) markerVouches() bool {
 
 func (s *Store) chooseRun(keepIncarnation bool, random func() uint64) {
 	if !keepIncarnation {
-		if past := &s.runRecord.past; s.last != s.runRecord.drawnAt { // No voter is named before it has stored something.
+		// Only earlier releases name a voter before it has stored something.
+		if past := &s.runRecord.past; s.last != s.runRecord.drawnAt || s.label.version < uint32(release.V5) {
 			copy(past[:], past[1:])
 			past[len(past)-1] = s.runRecord.incarnation
 		}
@@ -82,7 +87,7 @@ func nonZero(random func() uint64) uint64 { return max(random(), 1) }
 // Incarnation is new whenever the node may have forgotten something.
 func (s *Store) Incarnation() uint64 { return s.runRecord.incarnation }
 
-// Past returns the last incarnations that made commits before that, oldest first.
+// Past returns the last incarnations before that which a header may name, oldest first.
 func (s *Store) Past() []uint64 {
 	return slices.DeleteFunc(slices.Clone(s.runRecord.past[:]), func(incarnation uint64) bool { return incarnation == 0 })
 }

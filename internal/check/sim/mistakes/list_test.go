@@ -55,7 +55,8 @@ var (
 		{"paxos/superseded.go", "return el.onceTrusted && m.Naming()", "return false && m.Naming()"},
 		{"cluster/rescue/rescue.go", "; c.superseded(r) {", "; false {"},
 	}
-	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() ||", "if s != nil ||"}
+	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if s != nil {"}
+	latePast    = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if !s.hasEarlierGrant() || s.node.Upgrading {"}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
 	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
 )
@@ -352,6 +353,8 @@ var mistakes = []mistake{
 		{"store/store.go", "s.runRecord.file == id)", "true)"},
 	}},
 	{name: "an original that a reboot excuses, by search", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{noPast}},
+	{name: "an original that an upgrade excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{latePast}},
+	{name: "an original that an upgrade excuses, by search", story: "TestSmallWorlds/an_upgrade", in: explorer, edits: []edit{latePast}},
 	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
 		{"paxos/reconfigure.go", " && f.stored > 0", ""},
 	}},

@@ -160,10 +160,17 @@ func (s Survey) bySlot() map[uint16][]replica {
 	return bySlot
 }
 
+// resume leaves it to the upgraded members if the newest header is known only from an earlier release.
+// That does not tell whom it names, and its candidates would count one that is superseded.
 func (p *Plan) resume(c *copies) {
-	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
+	counts := func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) }
+	quorum := c.those(counts)
+	candidates := c.those(func(r replica) bool { return counts(r) && r.Namings != nil })
+	if c.newest.Namings != nil || len(candidates) == 0 {
+		candidates = quorum
+	}
 	p.Resumed.Add(c.slot)
-	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot})
+	p.give(candidates, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot})
 }
 
 // salvage merges every copy, so that the newest state of each register wins. Only
@@ -224,8 +231,10 @@ type copies struct {
 func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 	c := copies{slot: slot, all: bySlot[slot]}
 	slices.SortStableFunc(c.all, newestFirst)
-	if len(c.all) > 0 {
-		c.newest = c.all[0].Holding
+	for i, r := range c.all {
+		if i == 0 || r.Ballot == c.newest.Ballot && c.newest.Namings == nil && r.Namings != nil {
+			c.newest = r.Holding
+		}
 	}
 	for i := range c.all {
 		if r := &c.all[i]; c.superseded(r) {
@@ -242,7 +251,7 @@ func (c *copies) superseded(r *replica) bool {
 			return r.OnceTrusted && namings[i].Supersedes(r.Incarnation, r.Grant, r.RanAs)
 		}
 	}
-	return false
+	return r.Superseded
 }
 
 func (c *copies) those(match func(replica) bool) (voters []engine.Voter) {

@@ -46,7 +46,7 @@ type Standing struct {
 	Header       []byte
 	// InDoubt says that the disk may have lost something since it was last trusted. There is then no Grant.
 	InDoubt bool
-	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them. It is new in release.V5.
+	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them. Releases before release.V5 skip it.
 	RanAs []uint64
 }
 

@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/store"
+)
+
+// This file has resume in a cluster of three, of which only n3 still runs release 4.
+
+func partlyUpgraded(t *testing.T) *local.Cluster {
+	t.Helper()
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)}).With(binary)
+	for _, node := range grid.Nodes[:2] {
+		restartOn(t, grid, node, binary)
+	}
+	heal(t, grid)
+	return grid
+}
+
+// resumeThrough does what the command of any release does.
+func resumeThrough(t *testing.T, node *local.Node) (r cluster.Recovery) {
+	t.Helper()
+	eventually(t, "resume is taken", func() bool {
+		var err error
+		r, err = cluster.ResumeCall.Call(t.Context(), plain, node.Addr, patience, cluster.Resumption{})
+		return err == nil
+	})
+	return r
+}
+
+func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
+	t.Parallel()
+	grid := partlyUpgraded(t)
+	moved, witness, old := grid.Nodes[0], grid.Nodes[1], grid.Nodes[2]
+	eventually(t, "a write is saved", func() bool { return say(t, plain, witness.Addr, "SET k old") == "OK" })
+	must(t, moved.Stop())
+	dir, flags := moved.Dir, moved.Flags
+	moved.Dir, moved.Flags = t.TempDir(), slices.Clone(flags)
+	moved.Flags[slices.Index(flags, "--marker-dir")+1] = markerDir(t)
+	must(t, os.CopyFS(moved.Dir, os.DirFS(dir)))
+	heal(t, grid)
+	must(t, old.Stop())
+	eventually(t, "a later write is saved", func() bool { return say(t, plain, witness.Addr, "SET k acknowledged") == "OK" })
+	grid.Kill()
+
+	moved.Dir, moved.Flags = dir, flags
+	start(t, moved, old)
+	awaitProblem(t, grid, "n2")
+	if r := resumeThrough(t, old); !r.Resumed.IsZero() {
+		t.Errorf("release 4 resumes %d slots", r.Resumed.Len())
+	}
+	eventually(t, "the original has found that it is superseded", func() bool {
+		resumed := resumeThrough(t, moved).Resumed
+		say(t, plain, moved.Addr, "GET k") // A slot that is asked for campaigns first.
+		return !resumed.Has(keyslot.Of([]byte("k")))
+	})
+	expect(t, plain, old.Addr, "GET k", "ERR CLUSTERDOWN")
+	heal(t, grid)
+	eventually(t, "the write is there", func() bool { return say(t, plain, old.Addr, "GET k") == "acknowledged" })
+}
+
+func TestANodeOfRelease4CountsNoUpgradedDiskInDoubt(t *testing.T) {
+	t.Parallel()
+	grid := partlyUpgraded(t)
+	doubted, old := grid.Nodes[0], grid.Nodes[2]
+	plant(t, doubted)
+	powerCut(t, grid)
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	must(t, os.Chmod(filepath.Join(doubted.Dir, store.DataFile), 0o600))
+	start(t, doubted, old)
+	awaitProblem(t, grid, "regrid resume --accept-data-loss")
+	if r := resumeThrough(t, old); !r.Resumed.IsZero() {
+		t.Errorf("release 4 resumes %d slots", r.Resumed.Len())
+	}
+	operate(t, grid, "resume", "--accept-data-loss")
+	expectPlanted(t, doubted)
+}
+
+func TestResumeFindsAnUpgradedNode(t *testing.T) {
+	t.Parallel()
+	grid := partlyUpgraded(t)
+	upgraded, old := grid.Nodes[1], grid.Nodes[2]
+	plant(t, upgraded)
+	powerCut(t, grid)
+	start(t, upgraded, old)
+	awaitProblem(t, grid, "regrid resume")
+	eventually(t, "the command names an upgraded node", func() bool {
+		out, err := regrid(t, nil, "resume", "--addr", old.Addr)
+		return err != nil && strings.Contains(out, "such as n2")
+	})
+	if out, err := regrid(t, nil, "resume", "--addr", old.Addr+","+upgraded.Addr); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	expectPlanted(t, upgraded)
+}
