@@ -10,6 +10,6 @@
 
 **Test.** `test_a_call_that_is_interrupted_before_its_read_leaves_no_reply_behind` failed before. The tester's script had no wrong reply after 3,025 alarms.
 
-**What is left.** A client made with `single_connection_client` [has no pool to notice it](single-connection-shifts-replies.md).
+A client made with `single_connection_client` [had no pool to notice it](single-connection-shifts-replies.md).
 
 The same tester saw that a `Retry` whose errors were a list or one class, and no tuple, raised `TypeError` since [retries were restrained](retry-on-error-doubles-a-write.md). `test_a_retry_may_name_its_errors_in_any_form` has that.

@@ -1,12 +1,14 @@
 """Puts a channel in the place of each socket of a blocking client."""
 
+import contextlib
 import errno
 import io
 import math
 import socket
+import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import redis
@@ -16,6 +18,7 @@ from ._diverted import Guarded, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
 from ._retries import restrain
+from ._trouble import Trouble, is_in_a_handler, trouble_from
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
@@ -65,13 +68,54 @@ def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:
     return client
 
 
+class _Interruption(BaseException):
+    """Takes the program's own OSError past redis-py, which would take it for the socket's."""
+
+
+@contextlib.contextmanager
+def _hiding_interruptions() -> Iterator[None]:
+    try:
+        yield
+    except Trouble:
+        raise
+    except OSError as error:
+        raise _Interruption(error) from None
+
+
+@contextlib.contextmanager
+def _showing_interruptions() -> Iterator[None]:
+    try:
+        yield
+    except _Interruption as interruption:
+        raise interruption.args[0] from None
+
+
 class _Diverted(Guarded, redis.Connection):
+    @property
+    def _is_half_closed(self) -> bool:
+        """Whether a disconnect was interrupted."""
+        return self._sock is not None and self._channel is None
+
+    def connect_check_health(self, *args: Any, **options: Any) -> None:
+        """redis-py would keep a connection whose greeting was interrupted, perhaps before its login."""
+        if self._is_half_closed:
+            self.disconnect()
+        if self._sock:
+            return
+        try:
+            with _showing_interruptions():
+                super().connect_check_health(*args, **options)
+        except BaseException:
+            self.disconnect()
+            raise
+
     def _connect(self) -> "_GridSocket":
         self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
         provider = self._credentials if self.credential_provider else None
         channel = Channel((self.host, self.port), self.nodes, self._watch, provider, lambda: _Wire(self._dial))
-        run_blocking(channel.connect(self.socket_connect_timeout))
-        self._channel = channel
+        with _hiding_interruptions():
+            run_blocking(channel.connect(self.socket_connect_timeout))
+        self._channel, self._cut_off = channel, False
         return _GridSocket((self.host, self.port), channel)
 
     async def _credentials(self) -> Sequence[str]:
@@ -81,12 +125,12 @@ class _Diverted(Guarded, redis.Connection):
     def _dial(self, address: Address, patience: float) -> socket.socket:
         """Connect as the client's own class does, TLS included."""
         own = self.host, self.port, self.socket_connect_timeout, self.socket_timeout
-        self.host, self.port, self.socket_connect_timeout, self.socket_timeout = *address, patience, patience
         try:
+            self.host, self.port, self.socket_connect_timeout, self.socket_timeout = *address, patience, patience
             connected: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
             return connected
         except redis.RedisError as error:  # from a check of the certificate
-            raise ConnectionError(error) from error
+            raise Trouble(error) from error
         finally:
             self.host, self.port, self.socket_connect_timeout, self.socket_timeout = own
 
@@ -94,14 +138,19 @@ class _Diverted(Guarded, redis.Connection):
         """The pool calls this for the caller that takes the connection."""
         self.hand_out()
         if self._channel and not (args or options):  # a PubSub gives a timeout
-            self._channel.hand_to(threading.get_ident())
-        return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
+            self._channel.hand_out()
+        with _showing_interruptions():
+            return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_command(self, *args: Any, **options: Any) -> None:
+        if self._is_half_closed or self._is_abandoned(sys._getframe(1)):
+            self.disconnect()
         with self._sending(args[0]):
             super().send_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_packed_command(self, *args: Any, **options: Any) -> None:
+        if self._is_half_closed or self._is_abandoned(sys._getframe(1)):
+            self.disconnect()
         with self._keeping_guards():
             super().send_packed_command(*args, **options)  # type: ignore[no-untyped-call]
 
@@ -109,7 +158,7 @@ class _Diverted(Guarded, redis.Connection):
         """A signal's handler can raise before the reply is read, so any other error leaves it owed."""
         channel = self._channel
         try:
-            with self._reading(), self._sparing_writes():
+            with _showing_interruptions(), self._reading(), self._sparing_writes():
                 reply = super().read_response(*args, **options)  # type: ignore[no-untyped-call]
         except redis.ResponseError:
             self._note_read(channel)
@@ -122,9 +171,9 @@ class _Diverted(Guarded, redis.Connection):
             self.disconnect()
 
     def disconnect(self, *args: Any, **options: Any) -> None:
-        """While another thread is owed replies, leave the closing to it."""
-        if self._channel is None or self._channel.may_close(threading.get_ident()):
-            self._channel = None
+        """While another thread is owed replies, leave the closing to it. A signal's handler is like one to the call that it interrupts."""
+        interrupts = self._channel and self._channel.owes and is_in_a_handler()
+        if self._lets_go(None if interrupts else threading.get_ident()):
             super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
 
 
@@ -135,18 +184,27 @@ class _Wire:
 
     def _within(self, patience: float) -> socket.socket:
         if (connected := self._socket) is None:
-            raise ConnectionError("the connection was closed")
+            raise Trouble("the connection was closed")
         connected.settimeout(patience)
         return connected
 
     async def open(self, address: Address, patience: float) -> None:
-        self._socket = self._dial(address, patience)
+        try:
+            self._socket = self._dial(address, patience)
+        except OSError as error:
+            raise trouble_from(error) from None
 
     async def write(self, data: bytes, patience: float) -> None:
-        self._within(patience).sendall(data)
+        try:
+            self._within(patience).sendall(data)
+        except OSError as error:
+            raise trouble_from(error) from None
 
     async def read(self, patience: float) -> bytes:
-        return self._within(patience).recv(1 << 16)
+        try:
+            return self._within(patience).recv(1 << 16)
+        except OSError as error:
+            raise trouble_from(error) from None
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251 - this wire blocks
@@ -180,7 +238,8 @@ class _GridSocket:
                 break
             if not channel.has_commands and not channel.listens:
                 raise BlockingIOError(errno.EWOULDBLOCK, "no reply is owed")
-            replies = run_blocking(channel.next_replies(max(deadline - time.monotonic(), 0.001)))
+            with _hiding_interruptions():
+                replies = run_blocking(channel.next_replies(max(deadline - time.monotonic(), 0.001)))
             if not replies and time.monotonic() >= deadline:
                 raise TimeoutError("no message came")
             self._replies = io.BytesIO(replies)

@@ -14,6 +14,7 @@ from ._link import Link, Wire, patience_for
 from ._nodes import Address, Nodes
 from ._session import Session
 from ._subscriber import Subscriber
+from ._trouble import Trouble
 from ._watch import Watch
 
 # How long a subscriber listens before it looks for commands, which another thread or task may have added.
@@ -36,7 +37,8 @@ class Channel:
 
         self.reader: object = None  # the thread or task that is to read the replies
         self._owed = 0
-        self._closing = False
+        self._torn = False  # whether it holds input that has not been counted, as when a sender is interrupted
+        self._closing = self._let_go = False
 
     async def connect(self, seconds: float | None) -> None:
         """Give each known node two tries, and fail as the last one did. The second is patient, since the network may be slow."""
@@ -47,7 +49,7 @@ class Channel:
             patience = min(patience_for(0), left) if attempt < known else left / (2 * known - attempt)
             try:
                 return await self._link.ready(patience, check=False)
-            except OSError:
+            except Trouble:
                 self._link.leave()
                 if attempt == 2 * known - 1 or time.monotonic() >= deadline:
                     raise
@@ -64,24 +66,26 @@ class Channel:
     @property
     def owes(self) -> bool:
         """Whether the client has yet to read the reply to a command that may have run."""
-        return self._owed > 0 and not self.listens
+        return (self._owed > 0 or self._torn) and not self.listens
 
     def accept(self, data: bytes, reader: object) -> None:
-        idle = self._owed == 0
+        idle, self._torn = self._owed == 0, True
         # This counts before it looks, and may_close marks before it looks, so one of the two sees the other.
         self._owed += self._session.add(data)
-        self.reader, self._waiting_since = reader, time.monotonic()
-        if idle and self._closing:
+        self.reader, self._waiting_since, self._torn = reader, time.monotonic(), self._session.in_a_command
+        if self._closing and (idle or self._let_go):
             raise ConnectionError("the connection was closed")
 
     async def next_replies(self, seconds: float = _LISTEN_SECONDS, wanted: Callable[[], bool] = lambda: True) -> bytes:
         """Return the replies to the next batch of commands. If there is none, listen for up to so long, and return any news if wanted."""
         if not self.has_commands:
             return await self._subscriber.listen(min(seconds, _LISTEN_SECONDS), wanted)
-        if command := self._session.take_for_subscriber(self._subscriber.active):
+        if command := self._session.next_for_subscriber(self._subscriber.active):
             self.listens = True
             self._link.drop()
-            return await self._subscriber.run(command)
+            replies = await self._subscriber.run(command)
+            self._session.commands.popleft()  # only now, since a subscriber goes on after a signal's handler has raised
+            return replies
         batch = self._session.next_batch()
         if await self._courier.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
@@ -90,16 +94,21 @@ class Channel:
     def held_news(self) -> bytes:
         return self._subscriber.held_news()
 
-    def hand_to(self, reader: object) -> None:
+    def hand_out(self) -> None:
         """Have the pool connect anew if the last caller left replies unread. Under RESP3 it would give them to the next."""
-        self.reader = reader
-        if self._owed:
+        if self._owed or self._torn:
+            self.abandon()
             raise redis.ConnectionError("the last caller left replies unread")
+
+    def abandon(self) -> None:
+        """Let anyone close it, since nobody will read its replies."""
+        self._closing = self._let_go = True
 
     def may_close(self, closer: object) -> bool:
         """Tell whether the connection may close now. A reader that lost its replies would send its commands again."""
         self._closing = True
-        return self._owed == 0 or self.listens or closer == self.reader
+        self._let_go = self._let_go or self._owed == 0 or self.listens or closer == self.reader
+        return self._let_go
 
     def note_read(self) -> bool:
         """Count a reply that the client has read, and tell whether a close has waited for it."""

@@ -10,6 +10,7 @@ from ._ids import Ids
 from ._link import Link, RefusedGreeting, patience_for, pause_after
 from ._order import due, keep_order, plan
 from ._resp import error_of
+from ._trouble import Silence, Trouble
 
 
 class Courier:
@@ -52,18 +53,18 @@ class Courier:
         try:
             await self._link.ready(patience_for(0))
             self._link.worked()
-        except OSError as error:
+        except Trouble as error:
             self._link.broke(error)
 
     async def _attempt(self, calls: list[Call], patience: float) -> None:
         try:
             sent = await self._exchange(calls, patience)
-        except OSError as error:
+        except Trouble as error:
             if isinstance(error, RefusedGreeting) and calls[0].sets_up:  # which is part of the greeting already
                 self._link.drop()
                 calls[0].give_up(str(error))
                 return
-            self._silences += isinstance(error, TimeoutError)
+            self._silences += isinstance(error, Silence)
             trouble = self._link.broke(error)
             for call in calls:
                 call.trouble = trouble
@@ -95,7 +96,7 @@ class Courier:
             # This gives the time that ids are judged by. Most nodes agree on that, unlike on TIME.
             (reply,) = await self._link.ask([[b"REG.FLOOR", misdated.key, b"IDS"]], patience)
             if not (millis := re.fullmatch(rb"\*4\r\n.*:(\d+)\r\n", reply, re.DOTALL)):
-                raise ConnectionError(f"the node did not give the time: {reply!r}")
+                raise Trouble(f"the node did not give the time: {reply!r}")
             self._ids.set_clock(int(millis[1]) * 1000)
         if fence := max(call.fence for call in calls):
             self._ids.move_past(fence)

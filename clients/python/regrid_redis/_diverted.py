@@ -3,6 +3,7 @@
 import contextlib
 import functools
 from collections.abc import Iterator
+from types import FrameType
 from typing import Any
 
 import redis
@@ -11,6 +12,10 @@ from ._channel import Channel
 from ._nodes import Nodes
 from ._retries import SafeRetry
 from ._watch import Watch
+
+# These classes of redis-py read all of a call's replies before their next call. A PubSub, a greeting or the program may send ahead.
+_TAKING_TURNS = ("Redis.", "Pipeline.", "ClusterNode.", "TransactionStrategy.")
+_CUT_OFF = "UNKNOWN the connection was closed under the command, which may have taken effect"
 
 
 def refuse_unsafe(pool: Any, plain: type) -> None:
@@ -22,6 +27,7 @@ class Guarded:
     nodes: Nodes
     retry: Any = SafeRetry()
     _channel: Channel | None = None
+    _cut_off = False  # whether the last channel was closed while it owed replies
     _guards_before: list[bytes] | None = None  # set while the caller has yet to read the reply to a WATCH
 
     @functools.cached_property
@@ -32,9 +38,29 @@ class Guarded:
         """redis-py sends no UNWATCH after a WATCH that was refused, and that must not abort the next caller's transaction."""
         self._watch.refused = False
 
+    def _is_abandoned(self, sender: FrameType) -> bool:
+        """Tell whether a new call would get the replies of one that was interrupted. It must then close the connection."""
+        if not (channel := self._channel) or not channel.owes:
+            return False
+        if not (
+            sender.f_globals.get("__name__", "").startswith("redis.") and sender.f_code.co_qualname.startswith(_TAKING_TURNS)
+        ):
+            return False
+        channel.abandon()
+        return True
+
+    def _lets_go(self, closer: object) -> bool:
+        """Give the channel up, unless another than the closer is still to read its replies."""
+        if channel := self._channel:
+            if not channel.may_close(closer):
+                return False
+            self._cut_off, self._channel = channel.owes, None
+        return True
+
     @contextlib.contextmanager
     def _sending(self, name: object) -> Iterator[None]:
-        if name == "UNWATCH":  # which must work with no connection too
+        # It must work with no connection too, but must not take the guards from an EXEC that is ahead of it.
+        if name == "UNWATCH" and not (self._channel and self._channel.owes):
             self._watch.clear()
         guards = list(self._watch.guards)
         yield
@@ -53,14 +79,21 @@ class Guarded:
 
     @contextlib.contextmanager
     def _sparing_writes(self) -> Iterator[None]:
-        """An OSError while a reply is owed is the program's own, as from an alarm. redis-py takes it for the socket's, and would retry."""
+        """Give no connection error in place of a reply, since redis-py would send the command again.
+
+        An OSError here is the program's own, as from an alarm, though redis-py takes it for the socket's.
+        """
+        if self._cut_off:
+            raise redis.RedisError(_CUT_OFF)
         owes = self._channel and self._channel.owes
         try:
             yield
         except (redis.ConnectionError, redis.TimeoutError) as error:
-            if owes and isinstance(error.__context__, OSError) and type(error) in (redis.ConnectionError, redis.TimeoutError):
+            if not owes or type(error) not in (redis.ConnectionError, redis.TimeoutError):
+                raise
+            if isinstance(error.__context__, OSError):
                 raise error.__context__ from None
-            raise
+            raise redis.RedisError(_CUT_OFF) from error
 
     @contextlib.contextmanager
     def _keeping_guards(self) -> Iterator[None]:

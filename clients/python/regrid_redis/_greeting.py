@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from ._commands import name_of
 from ._resp import Command
+from ._trouble import Trouble, is_from_a_handler
 
 Credentials = Callable[[], Awaitable[Sequence[str | bytes]]]
 
@@ -57,7 +58,9 @@ class Greeting:
         try:
             return [word.encode() if isinstance(word, str) else word for word in await self._provider()] if self._provider else []
         except Exception as error:
-            raise ConnectionError(f"the credential provider failed: {error!r}") from error
+            if is_from_a_handler(error):
+                raise
+            raise Trouble(f"the credential provider failed: {error!r}") from error
 
     async def commands(self) -> list[Command]:
         if self.login and self._provided:

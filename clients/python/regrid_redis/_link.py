@@ -13,18 +13,19 @@ from ._errors import code_of
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
 from ._resp import Command, Splitter, encode, error_of
+from ._trouble import Silence, Trouble
 
 _T = TypeVar("_T")
 
 _BRIEF_HOLD = 0.75  # the longest hold for which a node's silence is simply waited out
 
 
-class RefusedGreeting(ConnectionError):
+class RefusedGreeting(Trouble):
     """Has a node's error to a command that sets a connection up."""
 
 
 class Wire(Protocol):
-    """A socket. It raises OSError if it breaks, and TimeoutError if it is silent for its patience."""
+    """A socket. It raises Trouble if it breaks, and Silence if it is silent for its patience."""
 
     async def open(self, address: Address, patience: float) -> None: ...
     async def write(self, data: bytes, patience: float) -> None: ...
@@ -82,7 +83,7 @@ class Link:
         """Lead the wire to the best node, and set it up as the client set up its connection."""
         await self._greeting.vet()
         if self.closed:
-            raise ConnectionError("the connection was closed")
+            raise Trouble("the connection was closed")
         address = self._home if self._astray else self._nodes.choose(self._home, self.address)
         if address != self.address:
             await self._open(address, patience, check)
@@ -113,7 +114,7 @@ class Link:
         if code_of(error_of(cluster)) == "NOAUTH":
             return  # the node will tell the client so
         if error_of(cluster) or not self._nodes.is_ours(cluster):
-            raise ConnectionError(error_of(cluster) or "the node is of another cluster")
+            raise Trouble(error_of(cluster) or "the node is of another cluster")
         self._checked = True
         if listing:
             self._nodes.learn(listing[0])
@@ -126,13 +127,13 @@ class Link:
         """A healthy node may hold the reply back for hold seconds."""
         while not (reply := self._input.next()):
             if not (data := await (self._hear_out(patience, hold) if self._end else self.wire.read(patience))):
-                raise ConnectionError("the node closed the connection")
+                raise Trouble("the node closed the connection")
             self._input.held += data
             self._astray = False
         if self._greeting.login and reply.startswith(b"-NOAUTH "):
-            raise ConnectionError("the node has withdrawn the login")
+            raise Trouble("the node has withdrawn the login")
         if reply.startswith(b"-ERR max number of clients"):
-            raise ConnectionError(error_of(reply))
+            raise Trouble(error_of(reply))
         return reply
 
     async def _hear_out(self, patience: float, hold: float) -> bytes:
@@ -140,7 +141,7 @@ class Link:
             return max(min(span, self._end - time.monotonic()), 0.001)
 
         held, silences = time.monotonic() + hold, 0
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(Silence):
             return await self.wire.read(within(patience + min(hold, _BRIEF_HOLD)) if self.deadline else patience)
         other, witness = self._new_spare(), self._new_spare()
         try:
@@ -153,9 +154,9 @@ class Link:
                         break
                     silences += 1
                     patience *= 1 if silences % 2 else 2
-                with contextlib.suppress(TimeoutError):
+                with contextlib.suppress(Silence):
                     return await self.wire.read(within(patience))
-            raise TimeoutError("the node was silent")
+            raise Silence("the node was silent")
         finally:
             witness.drop()
             if other is not self._relief:
@@ -169,7 +170,7 @@ class Link:
     async def _answers(self, patience: float) -> bool:
         try:
             await self.ready(patience)
-        except OSError:
+        except Trouble:
             self.leave()
             return False
         return True
@@ -178,9 +179,9 @@ class Link:
         """Tell whether a node that may hold a reply back for long still speaks on another connection."""
         try:
             await (self.ask([[b"PING"]], patience) if self.address else self._open(address, patience, check=True))
-        except OSError as error:
+        except Trouble as error:
             self.drop()
-            return not isinstance(error, TimeoutError)
+            return not isinstance(error, Silence)
         return True
 
     async def ask(self, commands: list[Command], patience: float) -> list[bytes]:
@@ -196,10 +197,10 @@ class Link:
             self._nodes.answered(self.address)
         self._proven = True
 
-    def broke(self, error: OSError) -> str:
+    def broke(self, error: Trouble) -> str:
         """Return the trouble. A socket that merely closes after good work is no sign of a bad address: balancers do that."""
         trouble = f"CLUSTERDOWN no node answered: {error!r}, at {self.address}"
-        if self._proven and not isinstance(error, TimeoutError):
+        if self._proven and not isinstance(error, Silence):
             self.drop()
         else:
             self.leave()

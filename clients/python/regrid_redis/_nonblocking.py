@@ -1,6 +1,7 @@
 """Puts a channel in the place of each stream of an asyncio client."""
 
 import asyncio
+import contextlib
 import copy
 import sys
 import time
@@ -15,6 +16,7 @@ from ._diverted import Guarded, refuse_unsafe
 from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
 from ._retries import restrain
+from ._trouble import Trouble, trouble_from
 
 _Client = TypeVar("_Client", bound=redis.asyncio.Redis | redis.asyncio.RedisCluster)
 _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -104,13 +106,23 @@ class _Node(ClusterNode):
 
 
 class _Diverted(Guarded, redis.asyncio.Connection):
+    async def connect_check_health(self, *args: Any, **options: Any) -> None:
+        """redis-py would keep a connection whose greeting was cancelled, perhaps before its login."""
+        if self.is_connected:
+            return
+        try:
+            await super().connect_check_health(*args, **options)
+        except BaseException:
+            await self.disconnect(nowait=True)
+            raise
+
     async def _connect(self) -> None:
         self.socket_timeout = None  # at which redis-py would drop the stream, and send the command again
         provider = self.credential_provider.get_credentials_async if self.credential_provider else None
         channel = Channel((self.host, int(self.port)), self.nodes, self._watch, provider, lambda: _Wire(self._dial))
         await channel.connect(self.socket_connect_timeout)
         stream: Any = _GridStream(channel)
-        self._channel, self._reader, self._writer = channel, stream, stream
+        self._channel, self._cut_off, self._reader, self._writer = channel, False, stream, stream
         self._closer = self._close_with_loop(channel)
         await anext(self._closer)
 
@@ -134,14 +146,18 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         """The pool calls this for the task that takes the connection."""
         self.hand_out()
         if self._channel:
-            self._channel.hand_to(asyncio.current_task())
+            self._channel.hand_out()
         return await super().can_read_destructive()  # type: ignore[no-untyped-call]
 
     async def send_command(self, *args: Any, **options: Any) -> None:
+        if self._is_abandoned(sys._getframe(1)):
+            await self.disconnect(nowait=True)
         with self._sending(args[0]):
             await super().send_command(*args, **options)
 
     async def send_packed_command(self, *args: Any, **options: Any) -> None:
+        if self._is_abandoned(sys._getframe(1)):
+            await self.disconnect(nowait=True)
         with self._keeping_guards():
             await super().send_packed_command(*args, **options)
 
@@ -157,9 +173,17 @@ class _Diverted(Guarded, redis.asyncio.Connection):
 
     async def disconnect(self, *args: Any, **options: Any) -> None:
         """While another task is owed replies, leave the closing to it."""
-        if self._channel is None or self._channel.may_close(asyncio.current_task()):
-            self._channel = None
+        if self._lets_go(asyncio.current_task()):
             await super().disconnect(*args, **options)
+
+
+@contextlib.asynccontextmanager
+async def _within(patience: float) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(patience):
+            yield
+    except OSError as error:
+        raise trouble_from(error) from None
 
 
 class _Wire:
@@ -168,18 +192,18 @@ class _Wire:
         self._writer: asyncio.StreamWriter | None = None
 
     async def open(self, address: Address, patience: float) -> None:
-        async with asyncio.timeout(patience):
+        async with _within(patience):
             self._reader, self._writer = await self._dial(address)
 
     async def write(self, data: bytes, patience: float) -> None:
         if self._writer is None or self._writer.is_closing():  # at which uvloop would raise RuntimeError
-            raise ConnectionError("the connection was closed")
-        self._writer.write(data)
-        async with asyncio.timeout(patience):
+            raise Trouble("the connection was closed")
+        async with _within(patience):
+            self._writer.write(data)
             await self._writer.drain()
 
     async def read(self, patience: float) -> bytes:
-        async with asyncio.timeout(patience):
+        async with _within(patience):
             return await self._reader.read(1 << 16)
 
     async def sleep(self, seconds: float) -> None:

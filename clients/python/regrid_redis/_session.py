@@ -31,10 +31,14 @@ class Session:
         self.commands.extend(commands)
         return len(commands)
 
-    def take_for_subscriber(self, subscribed: bool) -> Command | None:
+    @property
+    def in_a_command(self) -> bool:
+        return bool(self._input.held)
+
+    def next_for_subscriber(self, subscribed: bool) -> Command | None:
         head = self.commands[0]
         wanted = is_subscription(head) or (subscribed and name_of(head) == b"ping")
-        return self.commands.popleft() if wanted and self._transaction is None else None
+        return head if wanted and self._transaction is None else None
 
     def next_batch(self) -> list[Call]:
         """Return the calls to send together. The last batch must be settled, since this one uses its lanes again."""

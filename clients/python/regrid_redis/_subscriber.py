@@ -9,6 +9,7 @@ from ._errors import code_of, masked
 from ._greeting import Greeting
 from ._link import Link, pause_after
 from ._resp import Command, bulk, error_of, error_reply, words_of
+from ._trouble import Silence, Trouble
 
 # After so long without a message the node must read a key. One that is cut off cannot, though it answers PING, confirms and refuses.
 _PROBE_AFTER = 0.75
@@ -91,7 +92,7 @@ class Subscriber:
         if held and self._connected:
             try:
                 await self._request(name, keys)
-            except OSError as error:
+            except Trouble as error:
                 self._fail(error)
         news, confirmations = self._take_news(), []
         counted = self._keys.get(family, self._keys[b""])
@@ -154,7 +155,7 @@ class Subscriber:
                 await self._connect()
             else:
                 await self._hear(seconds)
-        except OSError as error:
+        except Trouble as error:
             trouble = self._fail(error)
             if self._failures > 1 and self._time_left <= 0:
                 self._served_at, self._told = time.monotonic(), {}
@@ -162,7 +163,7 @@ class Subscriber:
         return b""
 
     async def _hear(self, seconds: float) -> None:
-        with suppress(TimeoutError):
+        with suppress(Silence):
             self._note(await self._link.receive(seconds))
             if self._behind > _SKIP_AFTER:
                 until, self._behind = time.monotonic() + min(self._behind, _PATIENCE), 0
@@ -190,7 +191,7 @@ class Subscriber:
             self._link.worked()
             self._failures, self._served_at = 0, time.monotonic()
 
-    def _fail(self, error: OSError) -> str:
+    def _fail(self, error: Trouble) -> str:
         if self._failures == 0:  # a caller that has not listened for a while has lost no time
             self._served_at = max(self._served_at, time.monotonic() - _PROBE_AFTER - max(_PATIENCE, self._heard_out))
         self._due = time.monotonic() + min(pause_after(self._failures), self._time_left)
@@ -210,12 +211,12 @@ class Subscriber:
                     await self._connect()
                 self._unseen.update(dict.fromkeys(new))
                 refusal = await self._request(family + b"subscribe", keys)
-            except OSError as error:
+            except Trouble as error:
                 self._fail(error)
                 return refusal
             if code_of(refusal) not in ("TRYAGAIN", "CLUSTERDOWN") or asked == _NODES_ASKED:
                 break
-            self._fail(TimeoutError(refusal))
+            self._fail(Silence(refusal))
             if not self.active:
                 return ""
         if refusal:
@@ -235,7 +236,7 @@ class Subscriber:
         self._unseen = {key: None for held in self._keys.values() for key in held}
         for family, held in self._keys.items():
             if held and (refusal := await self._request(family + b"subscribe", list(held))):
-                raise TimeoutError(refusal)  # as with silence, the node is to blame
+                raise Silence(refusal)  # as with silence, the node is to blame
 
     async def _probe(self) -> None:
         key = next(key for held in (self._unseen, *self._keys.values()) for key in held)
@@ -243,7 +244,7 @@ class Subscriber:
         if code_of(refusal) in ("TRYAGAIN", "NOPERM"):
             refusal = await self._subscribe_again(key)
         if refusal:
-            raise TimeoutError(refusal)
+            raise Silence(refusal)
         self._succeed()
 
     async def _subscribe_again(self, key: bytes) -> str:
@@ -290,5 +291,10 @@ class Subscriber:
         self._link.hear_until = began + min(self._time_left - _LEAST_PATIENCE, _MOST_PATIENCE)
         try:
             yield
+        except Trouble:
+            raise
+        except BaseException:  # from a signal's handler, which has left the link half set up
+            self._link.drop()
+            raise
         finally:
             self._heard_out, self._link.hear_until = min(time.monotonic(), self._link.hear_until) - began, 0

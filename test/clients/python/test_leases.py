@@ -44,7 +44,7 @@ class LeasesAndSubscribers(unittest.TestCase):
 
         def silence(patience: float) -> None:
             now[0] = max(now[0] + patience, link.hear_until)
-            raise TimeoutError
+            raise regrid_redis._trouble.Silence
 
         link.receive.side_effect = silence
         with unittest.mock.patch("time.monotonic", lambda: now[0]):
