@@ -26,7 +26,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |
 | Leases' lines | A waiter whose join was refused or in doubt never gets a place, so a far one could starve. |
-| Python | An alarm that lands while the package waits for a node is swallowed. |
 | JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. A JSON copy of the options loses `natMap`, and a `Cluster` made from one hangs with no error. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced:
