@@ -42,7 +42,7 @@ A tester [found the same](write-makes-an-expiry-late-for-good.md) meanwhile. Thr
 |---|---|
 | Refuse changes while the two clocks differ | Every counter with an expiry stops until the member is back. |
 | The new state inherits the inexact date | The absent member can date only the old state. It would answer that it knows no better, and fast clocks would end the key early. |
-| **Mark the head** | The key stays overdue until its countdown ends, even once all are back. It needs format 5. |
+| **Mark the head** | The key stays overdue until its countdown ends, even once all are back. [That was mended later](settled-expiry-is-disputed-again.md). It needs format 5. |
 
 **What I missed.** Before the deadline, `PTTL` still counted the outage as time left. The script `returning-member-lengthens-expiries` showed that. It gives the sooner end, which is how long the key is sure to be served.
 That of `clock-jump-ends-expiries-beside-an-absent-member` stops at the refusals; once the member is back, all 200 keys are there.

@@ -1,13 +1,29 @@
-# After a power cut, keys can be refused as overdue though every member has been back
+# After a power cut, keys were refused as overdue though every member had been back
 
-**Found by** a tester, which was a model, in two forms. **Open; no fix has been built.** No answer is wrong. Before [overdue keys were refused](expired-key-served-while-one-is-away.md#the-second-fix), the same keys were served late.
+**Found by** a tester, which was a model, in two forms. No answer was wrong. Before [overdue keys were refused](expired-key-served-while-one-is-away.md#the-second-fix), the same keys were served late.
 
-| Script | How it shows | Cause, by reading |
+| Script | How it showed | Cause |
 |---|---|---|
-| `settled-expiry-is-disputed-again` | All five are back and healthy. Later one dies and another's process restarts. A fifth of the keys get `TRYAGAIN` past their deadline, and those written meanwhile still do with all five back. | That every member has answered is kept only in memory. |
-| `first-writes-make-keys-overdue-with-all-back` | All five return while clients write. 122 to 14,024 of 400,000 keys of one hash tag are refused past their deadline, in three of four runs. | A slot serves while it is still asking for its keys' ages, and a write then marks the head for good. |
+| `settled-expiry-is-disputed-again` | All five are back and healthy. Later one dies and another's process restarts. A fifth of the keys got `TRYAGAIN` past their deadline, and those written meanwhile still did with all five back. | That every member had answered was kept only in memory. |
+| `first-writes-make-keys-overdue-with-all-back` | All five return while clients write. 122 to 14,024 of 400,000 keys of one hash tag were refused past their deadline. | A slot serves while it is still asking for its keys' ages, and a write then marked the head for good. |
 
-**Considered.** For the first, the owner could write each such key anew once all have answered. But that makes the verdict of the wall clocks final: if most are fast at that moment, keys end early even after they have been put right.
-For the second, a change that would set the mark could be refused while every member is heard and the asking is under way.
+**Fix.** Both lacked a lasting fact about the slot, where there were only answers about single states. Each answer now also says what its member had accepted when its process started, and the earliest state that it has dated exactly since.
+If all of the second lie above all of the first, the members were down together, and nobody can date a state up to that ballot. The owner stores the ballot in the header.
+A marked head names the state whose age was unknown, so it is settled by the same ballot. That also covers keys that are written before the last member is back.
 
-**Tests.** Both scripts are in `test/known/bugs`, as races.
+**Why it ends nothing sooner than the rule for unwritten keys.** A member that could date the replaced state has an exact date below the ballot, and says so. If it has restarted since it took the write, it has loaded a ballot above the write's, which others have dated.
+No verdict of the wall clocks is stored, only that nobody knows better.
+
+| Not built | Why |
+|---|---|
+| Write each key anew once all have answered | That makes the wall clocks' verdict final: if most are fast just then, keys end early even after they are put right. |
+| Refuse writes until the asking has ended | It takes a page for each tick, so a large node would refuse for many seconds, and a member that is a moment late is not covered. |
+| Let marked states be born without an exact date | Each write would start the asking again, so a busy slot would never conclude. |
+| Go by exact dates alone, without the loaded ballot | A member that ran on forgets at its restart that it did. |
+
+**Tests.** `TestAnOutageThatAllHaveConfirmedStaysSettled` and `TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue` fail without it. `TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock` guards the other side, with planted mistakes.
+`TestNoExpiredKeyIsServedWhileAMemberIsAway` no longer takes a refusal of a written key once all are back. Both scripts pass.
+
+**Cost.** Format and protocol 5 change: a ballot in the header, in a marked head and in each answer. After an outage of all members a written key now goes by the time of day like any other, so most clocks being fast ends it early, where it was refused.
+
+**What is left.** If the members were not all down together, or one restarted again before the last was back, no outage is stored, and a key that was written while its age was unknown stays overdue until its countdown ends.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/server/paxos"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
@@ -22,7 +23,7 @@ type fingerprint [16]byte
 var ignored = map[reflect.Type]bool{
 	reflect.TypeFor[paxos.Stats](): true, reflect.TypeFor[paxos.Output](): true, reflect.TypeFor[paxos.Limits](): true,
 	reflect.TypeFor[table.Table](): true, reflect.TypeFor[table.Slot](): true, reflect.TypeFor[paxos.Borrowing](): true,
-	reflect.TypeFor[rand.Rand](): true, reflect.TypeFor[quorum.Directory](): true,
+	reflect.TypeFor[rand.Rand](): true, reflect.TypeFor[quorum.Directory](): true, reflect.TypeFor[msg.Recall](): true,
 }
 
 // fingerprint covers all of the process but its disk, for which the caller gives a name.

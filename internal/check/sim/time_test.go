@@ -213,16 +213,15 @@ func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {
 		if !w.holds("lease") {
 			w.failf("%w: the lease has ended early", ErrUnsafe)
 		}
-		w.expectHeldOrRefused("expiry")
-		w.expectHeldOrRefused("deadline")
+		l.expectExpiriesRefused() // To serve them would be wrong in the next story.
 		away.resume()
+		l.expectAt(time.Second-term/2, true, true, true)
 		l.expectOnTime()
 	})
 }
 
 // The same as above, to the four that serve. But the clocks are right, and the outage was long.
 func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
-	const outage = term / 2
 	for _, written := range []bool{false, true} {
 		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 			l, away := w.takeLocks(), w.follower().machine
@@ -253,8 +252,6 @@ func TestNoExpiredKeyIsServedWhileAMemberIsAway(t *testing.T) {
 			away.boot()
 			w.awaitHealth()
 			w.runFor(time.Second)
-			expectNoneServed(written)
-			w.runFor(l.end + outage + 2*time.Second - w.now)
 			expectNoneServed(false)
 		})
 	}

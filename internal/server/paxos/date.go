@@ -3,6 +3,7 @@ package paxos
 import (
 	"encoding/binary"
 
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -70,10 +71,25 @@ func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.Whe
 // noteDate reports a timed state that was stored without an exact date, so that the caller can
 // ask for a better one.
 func (s *Slot) noteDate(c *table.Change, when table.When) {
-	if c.Timed && !when.Exact && !s.undated {
+	switch {
+	case !c.Timed:
+	case when.Exact:
+		s.recall.Date(c.FirstBallot)
+	case !s.undated:
 		s.undated = true
 		s.emit(Event{Kind: Undated})
 	}
+}
+
+// Recall returns how far back the slot's exact dates have gone. The caller adds what other members say.
+func (s *Slot) Recall() *msg.Recall { return &s.recall }
+
+// mergeDate reports whether the record's date has changed.
+func (s *Slot) mergeDate(r table.Record, when table.When) bool {
+	if when.Exact {
+		s.recall.Date(r.FirstBallot())
+	}
+	return r.Backdate(when)
 }
 
 // ClearUndated allows the event Undated to be emitted again.
@@ -81,7 +97,7 @@ func (s *Slot) ClearUndated() { s.undated = false }
 
 // Backdate takes a peer's word for the age of a record that is held, and stores what that adds.
 func (s *Slot) Backdate(r table.Record, age table.Age) {
-	if r.Backdate(s.When().Before(age)) {
+	if s.mergeDate(r, s.When().Before(age)) {
 		record := r.FirstBallot().Append(wire.AppendBytes(s.beginRecord(recordDate), r.Key()))
 		s.node.Output.Records = s.node.appendDate(record, r.When())
 	}

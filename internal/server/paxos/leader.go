@@ -131,6 +131,7 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	when := s.When()
 	when.Exact = true
 	s.registers.ProposeAt(s.registers.Find(c.Key, hash), c, when)
+	s.noteDate(c, when)
 	s.highest, s.through = c.Ballot, c.Ballot
 
 	out := &n.Output

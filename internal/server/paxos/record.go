@@ -140,7 +140,7 @@ func (n *Node) Restore(d *Record) error {
 		return s.put(s.registers.Find(c.Key, d.Hash), c, n.restoreDate(d.date))
 	case recordDate:
 		if held := s.registers.Get(c.Key); held.Timed() && held.FirstBallot() == c.FirstBallot {
-			held.Backdate(n.restoreDate(d.date))
+			s.mergeDate(held, n.restoreDate(d.date))
 		}
 	case recordHardState:
 		s.hard, s.hard.pointer = d.hard, bytes.Clone(d.hard.pointer)
@@ -185,6 +185,7 @@ func (s *Slot) start(old bool) error {
 	if old && s.hasEarlierGrant() {
 		s.disownGrant()
 	}
+	s.recall.Loaded = s.highest
 	if s.undated {
 		s.emit(Event{Kind: Undated})
 	}

@@ -105,6 +105,7 @@ func (r *Register) runScript(o *op.Op, reply []byte) []byte {
 func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error) {
 	r := h.register
 	if len(args) == 1 && command.Is(args[0], "time") {
+		r.needTimeOfDay()
 		var digits [20]byte
 		h.reply = op.AppendText(op.AppendArray(h.reply[:0], 2), op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall/1e6, 10))
 		h.reply = op.AppendText(h.reply, op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall%1e6, 10))

@@ -10,7 +10,8 @@ import (
 // missed the outage, or the wall clocks are wrong. While a member is away that might tell which, the expiry is disputed.
 // Between its two ends the key is then overdue: it is neither served nor ended, and commands that must know are refused.
 //
-// A change takes the place of the state that the absent member could have dated, so its head keeps the dispute for good.
+// A change takes the place of the state that the absent member could have dated, so its head says that the countdown
+// is unsure, whatever the wall clocks say just then. That is settled if all members turn out to have been down together.
 
 // overdueRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const overdueRefusal = "TRYAGAIN the key has expired by the time of day, but not by its countdown, which may have missed an outage"
@@ -22,20 +23,22 @@ func (e *expiry) mayEndEitherSide(millis int64) bool {
 	return e.disputed && e.millisLeft() <= millis && millis <= e.left/1000
 }
 
-// byTimeOfDay returns the microseconds until a plain expiry's deadline has surely passed.
-func (e *expiry) byTimeOfDay(env *Env) int64 {
-	return (clampMillis(e.deadline)+deadlineSlackMillis)*1000 - (env.Wall - env.MayLead)
+// byTimeOfDay returns the microseconds until a plain expiry's deadline may have passed, and until it surely has.
+func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
+	left := (clampMillis(e.deadline)+deadlineSlackMillis)*1000 - env.Wall
+	return left - env.MayLag - e.spread*1000, left + env.MayLead
 }
 
 // weigh compares a plain expiry's countdown with the time of day, if the state's age is not known.
 func (e *expiry) weigh(s *Stored, env *Env) {
-	switch byDay := e.byTimeOfDay(env); {
-	case e.left <= byDay:
-	case s.AgeLost:
-		e.left, e.disputed = byDay, false
-	case s.AgeAwaited:
-		e.disputed = true
+	if !e.unsure {
+		e.unsure, e.since = s.AgeLost || s.AgeAwaited, s.FirstBallot
 	}
+	soonest, latest := e.byTimeOfDay(env)
+	if e.unsure && (s.AgeLost || !env.Outage.Less(e.since)) {
+		e.left, e.unsure = min(e.left, latest), env.ClocksDisagree() || e.spread > 0
+	}
+	e.disputed = e.unsure && e.left > soonest
 }
 
 // untilOverdue returns Never if there is no dispute.
@@ -43,7 +46,8 @@ func (e *expiry) untilOverdue(env *Env) time.Duration {
 	if !e.disputed {
 		return Never
 	}
-	return (&expiry{set: true, left: e.byTimeOfDay(env)}).until()
+	soonest, _ := e.byTimeOfDay(env)
+	return (&expiry{set: true, left: soonest}).until()
 }
 
 func (r *Register) overdue() bool { return r.expiry.untilOverdue(&r.env) == 0 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 // expiry counts down on the monotonic clock: a head holds the time that was
@@ -15,10 +16,16 @@ type expiry struct {
 	// deadline, in Unix milliseconds, stands in for the time that no member could
 	// count because all were rebooted. A lease has none, and so ends late instead.
 	deadline int64
+	// spread is how many milliseconds too late the deadline may be, and narrowed, which is not stored,
+	// says that the head still has one. See timeofday.go.
+	spread   int64
+	narrowed bool
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
-	// disputed is explained in dispute.go.
-	disputed bool
+	// unsure says that left may have missed an outage, at the state whose first ballot is since. Disputed,
+	// which is not stored, says that the time of day then gives it less. See dispute.go.
+	unsure, disputed bool
+	since            table.Ballot
 	// margin is the part of left that clients are not shown. It is not stored.
 	margin int64
 	// sameEnd says that no command has set or renewed it since Open. It is not stored.
@@ -46,6 +53,9 @@ func requestedExpiry(o *op.Op, env *Env) expiry {
 	switch o.Expiry {
 	case op.ExpireIn:
 		e := expiry{set: true, left: clampMillis(o.Millis) * 1000, deadline: (env.Wall+env.MayLag)/1000 + clampMillis(o.Millis)}
+		if env.ClocksDisagree() {
+			e.spread = (env.MayLead + env.MayLag) / 1000
+		}
 		if o.Millis > 0 {
 			e.margin = min(leaseExpiry(0, o.Millis).left-e.left, maxMarginMicros)
 			e.left += e.margin
@@ -66,11 +76,14 @@ func (e *expiry) age(s *Stored, env *Env) {
 	e.left, e.sameEnd = e.left-s.Age.Microseconds(), true
 	if e.token == 0 {
 		e.weigh(s, env)
+		e.narrow(env)
 	}
 	if e.token == 0 && e.left > 0 {
 		// The margin is what lies beyond the deadline, so an expiry at a time of day has none.
 		beyond := e.left - (clampMillis(e.deadline)*1000 - (env.Wall + env.MayLag))
-		if !e.disputed { // Of two ends, clients are shown the sooner.
+		if e.disputed { // Of two ends, clients are shown the sooner.
+			beyond += e.spread * 1000
+		} else {
 			beyond = min(beyond, maxMarginMicros)
 		}
 		e.margin = max(beyond, 0)
@@ -131,12 +144,13 @@ func (r *Register) takesExpiry(o *op.Op) bool {
 		return o.Expiry != op.NoExpiry && o.Flags&(op.IfExpiring|op.IfLater) == 0
 	}
 	// Compare on the clock that the client used, so that equal times are equal.
-	next, now := o.Millis, r.expiry.deadline
-	if o.Expiry == op.ExpireIn {
-		now = r.expiry.millisLeft()
-		if o.Flags&(op.IfLater|op.IfSooner) != 0 && r.expiry.mayEndEitherSide(next) {
-			r.undated = disputedRefusal
-		}
+	next, now := o.Millis, r.expiry.millisLeft()
+	switch {
+	case o.Flags&(op.IfLater|op.IfSooner) == 0:
+	case o.Expiry != op.ExpireIn:
+		now = r.deadline()
+	case r.expiry.mayEndEitherSide(next):
+		r.undated = disputedRefusal
 	}
 	return o.Flags&op.IfLasting == 0 && (o.Flags&op.IfLater == 0 || next > now) && (o.Flags&op.IfSooner == 0 || next < now)
 }
@@ -151,13 +165,7 @@ func (r *Register) setExpiry(o *op.Op) {
 	case !e.set:
 	case e.left <= 0:
 		r.clear()
-	case o.Expiry == op.ExpireAt && r.env.clocksDisagree():
-		r.undated = undatedRefusal
+	case o.Expiry == op.ExpireAt:
+		r.needTimeOfDay()
 	}
 }
-
-// clocksDisagree reports whether the time left until a time of day is too uncertain to count down.
-func (e *Env) clocksDisagree() bool { return e.MayLead+e.MayLag > deadlineSlackMillis*1000 }
-
-// undatedRefusal is no Fault, since a node of an earlier release may have to pass it on.
-const undatedRefusal = "TRYAGAIN no majority of the nodes' clocks agrees on the time of day, which this expiry needs"

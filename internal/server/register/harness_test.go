@@ -78,6 +78,7 @@ func (o *owner) stored() Stored {
 		then := record.When()
 		s.Head, s.Parts = record.Head(), o.slot.Parts(record)
 		s.Age, s.AgeLost, s.AgeAwaited = o.mono-then.Stored, !then.Exact && !o.memberAway, !then.Exact && o.memberAway
+		s.FirstBallot = record.FirstBallot()
 		s.Served = time.Duration(o.when().Served-then.Served) * tick
 	}
 	return s

@@ -38,8 +38,8 @@ const (
 	isFormat3
 )
 
-// hasDisputed is a deadline that is disputed, since release.V5.
-const hasDisputed = hasDeadline | hasLease
+// hasDoubts is a deadline that has a spread, or whose countdown is unsure, since release.V5.
+const hasDoubts = hasDeadline | hasLease
 
 // The first byte of a part.
 const (
@@ -78,10 +78,11 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		dst = appendUvarints(dst, h.expiry.left, int64(h.expiry.token))
 	} else if h.expiry.set {
 		flags |= hasDeadline
-		if h.expiry.disputed {
-			flags |= hasDisputed
-		}
 		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
+		if h.expiry.unsure || h.expiry.spread > 0 {
+			flags |= hasDoubts
+			dst = h.expiry.since.Append(appendUvarints(wire.AppendBool(dst, h.expiry.unsure), h.expiry.spread))
+		}
 	}
 	dst[start] = flags
 	return l.append(dst)
@@ -123,10 +124,13 @@ func (h *head) readStored(encoded []byte) bool {
 	} else if flags&hasInline != 0 {
 		h.present, h.inline = true, r.Bytes()
 	}
-	if flags&hasDisputed == hasLease {
+	if flags&hasDoubts == hasLease {
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint()}
 	} else if flags&hasDeadline != 0 {
-		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint()), disputed: flags&hasDisputed == hasDisputed}
+		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
+		if flags&hasDoubts == hasDoubts {
+			h.expiry.unsure, h.expiry.spread, h.expiry.since = r.Bool(), int64(r.Below(maxMillis)), table.ReadBallot(&r)
+		}
 	}
 	h.flags, h.rest = flags, r.Rest()
 	if r.Err() != nil {

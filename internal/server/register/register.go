@@ -38,6 +38,8 @@ type Env struct {
 	BaseHorizon int64
 	// BaseFence covers the acknowledged receipts that were removed with their registers.
 	BaseFence int64
+	// Outage is a ballot up to which no member can date any state.
+	Outage table.Ballot
 	// OldIDs is set until the cluster is at release.V5.
 	OldIDs bool
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
@@ -62,6 +64,7 @@ type Stored struct {
 	// AgeLost says that the head may be far older, and that no member can tell, as after all have rebooted.
 	// AgeAwaited says the same, but that a member which has not answered might tell.
 	AgeLost, AgeAwaited bool
+	FirstBallot         table.Ballot
 	// Served is the part of Age for which the slot was served, in steps of
 	// 100 ms. It ages receipts.
 	Served time.Duration
@@ -98,6 +101,8 @@ type Register struct {
 	// how much of a rewritten value has been counted since Open.
 	work    time.Duration
 	counted int
+	// undated is the refusal of an operation that has needed a time which is not known. No checkpoint undoes it.
+	undated string
 }
 
 // content is the part of the state that a failed script must not change.
@@ -110,8 +115,6 @@ type content struct {
 	// owned is false while value is the sealed one.
 	owned            bool
 	changed, rewrote bool
-	// undated is the refusal of an operation that has needed a time which is not known.
-	undated string
 	// number is what value spells, if isNumber. It spares a round of additions the parsing.
 	isNumber bool
 	number   int64
@@ -173,13 +176,14 @@ func (r *Register) Fresh(encoded []byte) bool {
 	return saved == nil && fault == 0
 }
 
-// Tidy drops receipts that no write has come to drop. It acts only once Due
+// Tidy drops receipts that no write has come to drop, and stores a narrowed deadline. It acts only once Due
 // says so, and its work is bounded, so it may be due again at once.
 func (r *Register) Tidy() {
 	if r.receipts.untilTidy(&r.env) <= 0 {
 		r.receipts.dropOld(packsPerTidy)
 		r.changed = true
 	}
+	r.changed = r.changed || r.expiry.narrowed
 }
 
 // Changed reports whether there is anything to seal.
@@ -207,7 +211,9 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
-	h.expiry.disputed = h.expiry.disputed && !r.env.OldIDs // Earlier releases would read that as a lease.
+	if r.env.OldIDs { // Earlier releases would read these as a lease.
+		h.expiry.unsure, h.expiry.spread = false, 0
+	}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
 }
@@ -250,6 +256,9 @@ func Due(s Stored, env Env) time.Duration {
 		if _, ok := l.dispensable(&env); ok {
 			return 0
 		}
+	}
+	if h.expiry.narrowed {
+		return 0
 	}
 	return min(h.expiry.until(), l.untilTidy(&env))
 }

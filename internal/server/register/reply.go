@@ -44,7 +44,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.TTLSeconds, op.TTLMillis:
 		return r.appendTime(reply, r.expiry.millisLeft(), o.Shape == op.TTLSeconds)
 	case op.DeadlineSeconds, op.DeadlineMillis:
-		return r.appendTime(reply, r.expiry.unixMillis(r.env.Wall), o.Shape == op.DeadlineSeconds)
+		return r.appendTime(reply, r.deadline(), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
 		return r.appendDump(reply, r.env.Wall)
 	case op.Stamp:

@@ -55,11 +55,11 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
 	defer r.returnHost()
-	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.clocksDisagree() && !r.expiry.disputed {
+	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.unsure {
 		return r.run(o, reply), true
 	}
 	start, before := len(reply), r.checkpoint()
-	r.changed = false
+	r.changed, r.undated = false, ""
 	reply = r.run(o, reply)
 	undated, deleted := r.undated, before.present && !r.present
 	ran = undated == "" && r.hasRoom(o, &before.content, c, r.receiptSize(c, len(reply)-start))

@@ -290,7 +290,7 @@ var mistakes = []mistake{
 		{"register/expiry.go", "*1000 - (env.Wall - env.MayLead), deadline", "*1000 - env.Wall, deadline"},
 	}},
 	{name: "a time of day on which no majority agrees", story: "TestOfTwoClocksThatDisagree", edits: []edit{
-		{"register/expiry.go", "r.undated = undatedRefusal", ""},
+		{"register/expiry.go", "r.needTimeOfDay()", ""},
 	}},
 	{name: "an expiry without a margin", story: "TestAFastMonotonicClock", edits: []edit{
 		{"register/expiry.go", "e.left += e.margin", ""},
@@ -320,15 +320,37 @@ var mistakes = []mistake{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
 	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/dispute.go", "e.disputed = true", ""},
+		{"register/dispute.go", "e.disputed = e.unsure && ", "_ = "},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/head.go", "flags |= hasDisputed", ""},
+		{"register/head.go", "h.expiry.unsure || h.expiry.spread > 0", "h.expiry.spread > 0"},
+	}},
+	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
+		{"register/dispute.go", "left - env.MayLag - ", "left - "},
+	}},
+	{name: "a write that settles an expiry while clocks disagree", story: "TestOneSlowClockOfTwo", edits: []edit{
+		{"register/dispute.go", "env.ClocksDisagree() || e.spread > 0", "e.spread > 0"},
+	}},
+	{name: "an outage that is not stored", story: "TestAnOutageThatAllHaveConfirmed", symptom: "TRYAGAIN", edits: []edit{
+		{"paxos/quorum/header.go", "if h.Outage.Epoch != 0 {", "if false {"},
+	}},
+	{name: "an outage beside a member that ran on", story: "TestAMemberThatRanOn", edits: []edit{
+		{"engine/dating/outage.go", "s.Recall().Date(m.Recall.Dated)", ""},
+	}},
+	{name: "an outage that is put before a member's restart", story: "TestAnOutageLiesAbove", in: "../../../server/engine/dating", symptom: "an outage: true", edits: []edit{
+		{"engine/dating/outage.go", "l.loaded = l.loaded.Max(m.Recall.Loaded)", ""},
+	}},
+	{name: "an outage that a member has not confirmed", story: "TestNoLockGoesByTheWallClock", edits: []edit{
+		{"engine/dating/outage.go", "!st.doubtful && ", ""},
+		{"engine/dating/dating.go", "; !st.doubtful {", "; true {"},
+	}},
+	{name: "a deadline that waits for the next tidying", story: "TestOfTwoClocksThatDisagree", symptom: "TRYAGAIN", edits: []edit{
+		{"engine/execute/tidy.go", "x.tidyBy(t, x.Clock.Now)\n", ""},
 	}},
 	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
 	}},
-	{name: "a takeover that leaves its questions for later", story: "TestTheFirstWriteAfterAPowerCut", symptom: "quota: TRYAGAIN", edits: []edit{
+	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadAfterAPowerCut", symptom: "quota: TRYAGAIN", edits: []edit{
 		{"engine/events.go", "n.dater.Elected(s)", ""},
 	}},
 	{name: "a damaged commit that passes for torn", story: "TestDamageToTheLastCommitOfTwoDisks", edits: []edit{
@@ -390,7 +412,7 @@ var mistakes = []mistake{
 		{"shard/report.go", " && !slices.ContainsFunc(s.inUse(), (*engine.Node).HasEarlierGrants)", ""},
 	}},
 	{name: "a learned age that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
-		{"paxos/record.go", "held.Backdate(n.restoreDate(d.date))", ""},
+		{"paxos/record.go", "s.mergeDate(held, n.restoreDate(d.date))", ""},
 	}},
 	{name: "a commit that keeps only what its own shards need", aim: "--faults=wide-crash", edits: []edit{
 		{"engine/persist/file.go", "f.parts[engine] = p.part", "if len(p.records) > 0 { f.parts[engine] = p.part }"},

@@ -3,6 +3,7 @@
 // other members. Any of them may answer at any time, since an age is a lower bound.
 //
 // It also knows when all have answered. Only then may an expiry go by the time of day.
+// If their answers show that all were down together, the slot's header keeps that; see outage.go.
 package dating
 
 import (
@@ -52,6 +53,9 @@ type look struct {
 	unanswered int
 	// members is the fingerprint of the header's members when the look began.
 	members quorum.NodeID
+	// loaded is the highest msg.Recall.Loaded of the answers, and recalled says that all of them have one.
+	loaded   table.Ballot
+	recalled bool
 }
 
 // budget is what is left of a page.
@@ -134,24 +138,27 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 		return false
 	}
 	if !st.look.underWay {
-		st.due, st.look = false, look{number: st.look.number + 1, underWay: true, members: fingerprint(s.Header())}
+		st.due, st.look = false, look{number: st.look.number + 1, underWay: true, members: fingerprint(s.Header()), recalled: !d.node.Upgrading}
 		s.ClearUndated()
 	}
 	if len(peers) == 0 {
 		st.look.position, st.look.unanswered = table.End, st.look.unanswered+others
-	} else if d.list(s, &st.look, left); len(d.states) > 0 {
+	} else if d.list(s, &st.look, left); len(d.states) > 0 || st.look.position == table.End && d.mayShowOutage(s) {
 		st.look.unanswered += others
 		for _, p := range peers {
 			d.outbox.Send(p, s.ID(), st.look.number, &msg.Ages{States: d.states})
 		}
 	}
 	st.look.underWay = st.look.position != table.End
-	st.conclude()
+	d.conclude(s)
 	return !st.look.underWay
 }
 
-func (st *standing) conclude() {
-	st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0
+func (d *Dater) conclude(s *paxos.Slot) {
+	st := d.standing(s)
+	if st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0; !st.doubtful {
+		d.StoreOutage(s)
+	}
 }
 
 // reachable returns the other members that can be asked, how many there are in all, and
@@ -207,10 +214,13 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		}
 	}
 	if !m.Answer {
-		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states})
-	} else if st := d.slots.At(int(e.Slot)); e.Epoch == st.look.number && !in.Late {
-		st.look.unanswered--
-		st.conclude()
+		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states, HasRecall: !d.node.Upgrading, Recall: recall(s)})
+	} else if s != nil {
+		d.hear(s, m)
+		if st := d.standing(s); e.Epoch == st.look.number && !in.Late {
+			st.look.unanswered--
+			d.conclude(s)
+		}
 	}
 	return nil
 }

@@ -123,3 +123,20 @@ func TestOnlyAnAgeThatIsBetterKnownHereIsGivenInAnswer(t *testing.T) {
 		}
 	}
 }
+
+// One member has dated a write. The other may have restarted since it took that, and forgotten what it knew before.
+func TestAnOutageLiesAboveAllThatAnyMemberHasLoaded(t *testing.T) {
+	before, write := table.Ballot{Epoch: 2, Seq: 1}, table.Ballot{Epoch: 3, Seq: 1}
+	for loaded, outage := range map[table.Ballot]bool{before: true, write: false} {
+		r := newRig(t, 1)
+		for i, recall := range []msg.Recall{{Loaded: before, Dated: write}, {Loaded: loaded}} {
+			answer := &msg.Ages{Answer: true, HasRecall: true, Recall: recall}
+			if err := r.OnAges(&frame.Inbound{From: r.others[i].Peer}, r.questions(r.others[i])[0].Envelope, answer); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if shown := r.mayShowOutage(r.slot); shown != outage {
+			t.Errorf("a member has loaded %v, and there was an outage: %t", loaded, shown)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type tidier struct {
 	// hand is an index among the known slots, and position how far that slot has been seen.
 	hand     int
 	position table.Position
+	// awaitsClocks says that a register has been looked at while the clocks disagreed.
+	awaitsClocks bool
 }
 
 func (x *Executor) tidyBy(t *tenure, at time.Duration) {
@@ -49,13 +51,27 @@ func (x *Executor) TidySoon(slot uint16) {
 	}
 }
 
+// tidyOnceClocksAgree stores the deadlines that can then be narrowed, before a power cut makes that impossible.
+func (x *Executor) tidyOnceClocksAgree() {
+	if now := x.timeOfDay(); !x.tidier.awaitsClocks || now.ClocksDisagree() {
+		return
+	}
+	x.tidier.awaitsClocks = false
+	for _, s := range x.Node.Known() {
+		if t := x.tenure(s.ID()); t.leader != nil {
+			x.tidyBy(t, x.Clock.Now)
+		}
+	}
+}
+
 func (x *Executor) tickTidy() {
+	x.tidyOnceClocksAgree()
 	pass, known := &x.tidier, x.Node.Known()
 	if !pass.passing && x.Clock.Now < pass.next || x.Disk.Backlogged() {
 		return
 	}
 	if !pass.passing {
-		*pass = tidier{next: timing.Never, passing: true}
+		pass.next, pass.passing, pass.hand, pass.position = timing.Never, true, 0, 0
 	}
 	for work := x.Limits.TidyRecords; work > 0; {
 		if pass.hand == len(known) {
@@ -114,7 +130,8 @@ func (x *Executor) collect(t *tenure, keys [][]byte) {
 		o := x.openKey(t, key)
 		o.register.Tidy()
 		remains, empty := o.register.Removable()
-		if empty && t.leader.Remove(key, quorum.Bases(remains)) {
+		left := quorum.Bases{Version: remains.Version, Horizon: remains.Horizon, Fence: remains.Fence}
+		if empty && t.leader.Remove(key, left) {
 			t.unswept = true
 			x.bench.free(o)
 			x.wakeWatches(t, key)
@@ -122,7 +139,7 @@ func (x *Executor) collect(t *tenure, keys [][]byte) {
 		}
 		x.seal(o)
 		if empty {
-			needed = needed.Max(quorum.Bases(remains))
+			needed = needed.Max(left)
 		}
 	}
 	t.leader.Cover(needed)

@@ -119,20 +119,23 @@ func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.St
 		stored.Head, stored.Parts = r.Head(), s.Registers().Parts(r)
 		inexact := !then.Exact && r.Timed()
 		stored.Age, stored.AgeLost = now.Stored-then.Stored, inexact && !x.Dater.Doubtful(s)
-		stored.AgeAwaited = inexact && !stored.AgeLost
+		stored.AgeAwaited, stored.FirstBallot = inexact && !stored.AgeLost, r.FirstBallot()
 		stored.Served = time.Duration(max(int32(now.Served-then.Served), 0)) * paxos.ServedStepMillis * time.Millisecond
 	}
 	return stored
 }
 
 func (x *Executor) env(l *paxos.Leader) register.Env {
-	h := l.Slot().Header()
-	fullness, noRoom := x.fullness(l)
-	return register.Env{
-		Wall: x.Clock.Wall, MayLead: x.Clock.Wall - x.Clock.Earliest, MayLag: x.Clock.Latest - x.Clock.Wall,
-		Window: x.RetryWindow, BaseVersion: h.Version, BaseHorizon: h.Horizon, BaseFence: h.Fence, OldIDs: x.Router.OldIDs,
-		Lanes: &x.bench.lanes, ReceiptShare: x.receiptShare(), Fullness: fullness, NoRoom: noRoom,
-	}
+	h, env := l.Slot().Header(), x.timeOfDay()
+	x.tidier.awaitsClocks = x.tidier.awaitsClocks || env.ClocksDisagree()
+	env.Window, env.OldIDs, env.Lanes, env.ReceiptShare = x.RetryWindow, x.Router.OldIDs, &x.bench.lanes, x.receiptShare()
+	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
+	env.Fullness, env.NoRoom = x.fullness(l)
+	return env
+}
+
+func (x *Executor) timeOfDay() register.Env {
+	return register.Env{Wall: x.Clock.Wall, MayLead: x.Clock.Wall - x.Clock.Earliest, MayLag: x.Clock.Latest - x.Clock.Wall}
 }
 
 // seal proposes what has become of an open register, and frees its place. If the tenure

@@ -11,11 +11,52 @@ type Ages struct {
 	Answer bool
 	// States is a series of StateAge.
 	States []byte
+	// HasRecall is set in each answer, since release.V5.
+	HasRecall bool
+	Recall    Recall
 }
 
-func (*Ages) Kind() Kind                 { return KindAges }
-func (m *Ages) Append(dst []byte) []byte { return append(wire.AppendBool(dst, m.Answer), m.States...) }
-func (m *Ages) Read(r *wire.Reader)      { *m = Ages{r.Bool(), r.Take(r.Len())} }
+// answerWithRecall takes the place of the byte for Ages.Answer.
+const answerWithRecall = 2
+
+func (*Ages) Kind() Kind { return KindAges }
+
+func (m *Ages) Append(dst []byte) []byte {
+	if !m.HasRecall {
+		return append(wire.AppendBool(dst, m.Answer), m.States...)
+	}
+	return append(m.Recall.Dated.Append(m.Recall.Loaded.Append(append(dst, answerWithRecall))), m.States...)
+}
+
+func (m *Ages) Read(r *wire.Reader) {
+	form := r.Below(answerWithRecall + 1)
+	*m = Ages{Answer: form != 0}
+	if form == answerWithRecall {
+		m.HasRecall, m.Recall = true, Recall{table.ReadBallot(r), table.ReadBallot(r)}
+	}
+	m.States = r.Take(r.Len())
+}
+
+// Recall says how far back a member's knowledge of a slot's time goes.
+type Recall struct {
+	// Loaded is the highest ballot that the member had accepted when its process started.
+	Loaded table.Ballot
+	// Dated is the first ballot of the earliest timed state for which that process has had an exact date,
+	// or has heard that another member has. It is zero if there is none.
+	Dated table.Ballot
+}
+
+// Date takes note of a state with an exact date, unless the ballot is zero.
+func (r *Recall) Date(first table.Ballot) {
+	if first.Epoch != 0 && (r.Dated.Epoch == 0 || first.Less(r.Dated)) {
+		r.Dated = first
+	}
+}
+
+// Dates reports whether some state up to that ballot has had an exact date.
+func (r *Recall) Dates(through table.Ballot) bool {
+	return r.Dated.Epoch != 0 && !through.Less(r.Dated)
+}
 
 // AskAgain answers a question of Ages that has reached the wrong shard, while slots are being spread.
 type AskAgain struct{ empty }

@@ -84,11 +84,14 @@ type Bases struct {
 	Horizon int64
 	// Fence is zero before release.V5.
 	Fence int64
+	// Outage is the last ballot before all members were down together, so that none can date a state up to it.
+	// It has nothing to do with removals, and is also zero before release.V5.
+	Outage table.Ballot
 }
 
 // Max returns the least bases that cover both.
 func (b Bases) Max(other Bases) Bases {
-	return Bases{max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence)}
+	return Bases{max(b.Version, other.Version), max(b.Horizon, other.Horizon), max(b.Fence, other.Fence), b.Outage.Max(other.Outage)}
 }
 
 // Clone returns a header that can be edited.
@@ -193,6 +196,9 @@ func (h *Header) Append(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint64(dst, m.Incarnation)
 		dst = append(m.Named.Append(dst), byte(m.Roles))
 	}
+	if h.Outage.Epoch != 0 {
+		return h.Outage.Append(binary.AppendVarint(dst, h.Fence))
+	}
 	if h.Fence != 0 {
 		dst = binary.AppendVarint(dst, h.Fence)
 	}
@@ -213,6 +219,9 @@ func (d *Directory) ParseHeader(data []byte) (Header, error) {
 	}
 	if r.Len() > 0 {
 		h.Fence = r.Varint()
+	}
+	if r.Len() > 0 {
+		h.Outage = table.ReadBallot(&r)
 	}
 	return h, r.Err()
 }

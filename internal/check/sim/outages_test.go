@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// These stories are about expiries whose countdown has missed a power cut.
+
+const outage = term / 2
+
+// cutPower brings all machines back after the outage, but for those that stay away.
+func (w *world) cutPower(away ...*machine) {
+	w.reboot()
+	w.runFor(outage)
+	for _, m := range w.machines {
+		if !slices.Contains(away, m) {
+			m.boot()
+		}
+	}
+	w.awaitOwner()
+}
+
+func (w *world) awaitOwner() {
+	w.runFor(time.Second)
+	w.runWhile(recoveryTime, func() bool { return len(w.owners(0)) == 0 })
+}
+
+func (w *world) setClocks(skew time.Duration) {
+	for _, m := range w.machines {
+		m.clock.skew = skew
+	}
+}
+
+// writeExpiries changes their values, and leaves their ends alone.
+func (l locks) writeExpiries() {
+	for _, name := range lockNames[1:] {
+		l.doIn(0, l.owner(), name, engine.Write, op.Op{Code: op.Patch, Flags: op.AtEnd, Value: []byte("s")})
+	}
+}
+
+func (l locks) expectExpiriesRefused() {
+	for _, name := range lockNames[1:] {
+		if reply := l.tryIn(0, l.owners(0)[0], name, engine.Read, versionedGet); !isOverdue(reply) {
+			l.failf("%w: nobody who is heard knows if the %s has ended, and the reply is %v", ErrUnsafe, name, reply)
+		}
+	}
+}
+
+// expectExpiriesOnTime leaves out the lease, which has missed the outage.
+func (l locks) expectExpiriesOnTime() {
+	l.expectHeld()
+	l.expectAt(time.Second, true, false, false)
+}
+
+func TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			l, last := w.takeLocks(), w.follower().machine
+			w.cutPower(last)
+			w.setClocks(skew) // as before a time service has been reached
+			w.runFor(time.Second)
+			l.writeExpiries()
+			w.setClocks(0)
+			last.boot()
+			w.awaitHealth()
+			l.expectExpiriesOnTime()
+		})
+	}
+}
+
+func TestAnOutageThatAllHaveConfirmedStaysSettled(t *testing.T) {
+	for _, written := range []bool{false, true} {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			l := w.takeLocks()
+			w.cutPower()
+			w.awaitHealth()
+			w.runFor(time.Second)
+			dead := w.follower().machine
+			dead.powerOff()
+			for _, p := range w.running() {
+				p.kill(false)
+				p.boot()
+			}
+			w.awaitOwner()
+			if written {
+				l.writeExpiries()
+			}
+			l.expectExpiriesOnTime()
+		})
+	}
+}
+
+func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
+	for _, c := range []struct {
+		slow    func(*world) *process
+		written bool
+	}{{(*world).owner, false}, {(*world).owner, true}, {(*world).follower, false}, {(*world).follower, true}} {
+		tell(t, 3, 0, func(w *world) {
+			l := w.takeLocks()
+			w.cutPower()
+			w.awaitHealth()
+			w.runFor(time.Second)
+			away := w.follower().machine
+			away.kill(false)
+			c.slow(w).clock.skew = -time.Hour
+			if w.runFor(time.Second); c.written {
+				l.writeExpiries()
+			}
+			w.runFor(l.end + time.Second - w.now)
+			l.expectExpiriesRefused()
+			away.boot()
+			w.awaitHealth()
+			l.expectAt(w.now-l.end, true, false, false)
+		})
+	}
+}
+
+// The slots take their turns at asking, but one that is elected must not wait for its own.
+func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
+	const last = manySlots - 1
+	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = manySlots, 2 }, func(w *world) {
+		for slot := range uint16(manySlots) {
+			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: outage.Milliseconds() / 2})
+		}
+		w.reboot()
+		w.runFor(outage)
+		w.reboot(w.machines...)
+		w.runWhile(recoveryTime, func() bool { return len(w.owners(last)) == 0 })
+		if reply := w.doIn(last, w.owners(last)[0], "quota", engine.Read, versionedGet); reply.Items[0].Int != 0 {
+			w.failf("%w: the key has outlasted its deadline", ErrUnsafe)
+		}
+	})
+}
+
+// Four have rebooted, and their keys were written before the fifth could tell their age. Whatever then
+// becomes of that member, they were never all down together, so fast clocks must not end those keys.
+func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
+	afterwards := map[string]func(w *world, witness *machine){
+		"it stays":    func(*world, *machine) {},
+		"it restarts": func(w *world, witness *machine) { w.interrupt(kill, witness) },
+		"it reboots":  func(w *world, witness *machine) { w.interrupt((*machine).powerOff, witness) },
+		"all restart": func(w *world, _ *machine) { w.interrupt(kill, w.machines...) },
+		"all reboot in turn": func(w *world, _ *machine) {
+			for _, m := range w.machines {
+				m.powerOff()
+				m.boot()
+				w.awaitHealth()
+				w.runFor(time.Second)
+			}
+		},
+	}
+	for name, story := range afterwards {
+		t.Run(name, func(t *testing.T) {
+			tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+				l, witness := w.takeLocks(), w.follower()
+				w.doIn(0, w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Delete}) // All would learn its age.
+				w.runFor(time.Second)
+				witness.paused = true
+				for _, m := range w.machines {
+					if m != witness.machine {
+						m.powerOff()
+						w.after(2*time.Second, m.boot)
+					}
+				}
+				w.runFor(2 * time.Second)
+				w.awaitOwner()
+				l.writeExpiries()
+				w.setClocks(time.Hour)
+				witness.resume()
+				w.awaitHealth()
+				story(w, witness.machine)
+				w.runFor(time.Second)
+				l.expectExpiriesRefused()
+				w.setClocks(0)
+				l.expectAt(-500*time.Millisecond, false, true, true)
+			})
+		})
+	}
+}

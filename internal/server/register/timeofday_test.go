@@ -1,0 +1,66 @@
+package register
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// disagree has the owner hear one other clock, which is right. Its own is an hour fast or slow.
+func (o *owner) disagree(skew time.Duration) (mend func()) {
+	off := skew.Microseconds()
+	o.env.Wall, o.env.MayLead, o.env.MayLag = o.env.Wall+off, max(off, 0), max(-off, 0)
+	return func() { o.env.Wall, o.env.MayLead, o.env.MayLag = o.env.Wall-off, 0, 0 }
+}
+
+var anHourOff = []time.Duration{time.Hour, -time.Hour}
+
+func TestNoReplyGoesByATimeOfDayOnWhichClocksDisagree(t *testing.T) {
+	for _, skew := range anHourOff {
+		o := newOwner(t)
+		once := `ONCE ` + o.id("a") + ` EVAL return(redis.call('TIME')[1]+0) 1 k`
+		fails := `return({err=redis.call('TIME')[1]})`
+		mend := o.disagree(skew)
+		o.expect(once+` -> -TRYAGAIN`, `EVAL `+fails+` 1 k -> -TRYAGAIN`)
+		o.check("a transaction", o.multi([]string{"SET", "k", "a"}, []string{"EVAL", fails, "1", "k"}), "-TRYAGAIN")
+		o.expect(`GET k -> nil`, `LEASE.ACQUIRE k me 9000 -> [1 1 "me"]`, `PEXPIRETIME k -> -TRYAGAIN`)
+		mend()
+		o.expect(fmt.Sprint(once, ` -> `, startWall/1_000_000))
+	}
+}
+
+func TestADeadlineLosesTheErrorOfAWrongClock(t *testing.T) {
+	for _, skew := range anHourOff {
+		o, end := newOwner(t), startWall/1000+10_000
+		mend := o.disagree(skew)
+		o.expect(`SET k a EX 10 -> OK`, `PTTL k -> 10000`, `EXPIRETIME k -> -TRYAGAIN`, fmt.Sprint(`PEXPIREAT k `, end+5000, ` GT -> -TRYAGAIN`))
+		o.pass(time.Second)
+		mend()
+		o.tidy()
+		o.restart()
+		o.env.Wall += 8e6 // an outage
+		o.expect(`GET k -> "a"`, fmt.Sprint(`EXPIRETIME k -> `, end/1000))
+		o.pass(2 * time.Second)
+		o.expect(`GET k -> nil`)
+	}
+}
+
+func TestADeadlineThatAPowerCutLeavesWideNeitherServesNorEndsAKey(t *testing.T) {
+	for _, skew := range anHourOff {
+		o := newOwner(t)
+		mend := o.disagree(skew)
+		o.expect(`SET k a EX 10 -> OK`)
+		mend()
+		o.restart()
+		o.env.Wall += 8e6
+		if o.pass(time.Second); !Present(o.stored(), o.env) {
+			t.Error("the key has ended early")
+		}
+		o.pass(2 * time.Second)
+		if got := o.do("GET", "k"); got == `"a"` {
+			t.Error("the key has outlasted its deadline")
+		}
+		o.pass(8 * time.Second)
+		o.expect(`GET k -> nil`)
+	}
+}
