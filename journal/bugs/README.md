@@ -20,7 +20,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 
 | Part | Lead |
 |---|---|
-| Disks | After `upgrade finish` an idle data file keeps its old label, so a clean stop leaves no proof. A stall and a failed write in a row can cost a sound disk its vote. |
+| Disks | A stall and a failed write in a row can cost a sound disk its vote. |
 | Scripts | `ipairs`, `pairs` and `cjson.encode` over a list outside a table's array took 40 to 50 ms on loaded cores. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |

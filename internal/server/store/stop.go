@@ -32,8 +32,16 @@ func (d *Disk) stopFileID(flags int) FileID {
 
 // noteStop makes the proof. Earlier releases would not delete it.
 func (d *Disk) noteStop() error {
-	if d.label.version < uint32(release.V5) {
+	if max(d.label.version, d.wantedFormat()) < uint32(release.V5) {
 		return nil
+	}
+	if !d.labelIsCurrent() { // No commit has followed the finish of the upgrade.
+		if err := d.renewLease(); err != nil {
+			return err
+		}
+		if err := d.upgradeLabel(); err != nil {
+			return err
+		}
 	}
 	d.Lend(func() { d.runRecord.stopFile = d.stopFileID(os.O_CREATE | os.O_EXCL) }) // A full XFS makes no file.
 	return d.syncRunRecord()

@@ -13,12 +13,17 @@ import (
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-func TestOnlyTheLastCleanStopExcusesAChange(t *testing.T) {
+func needBirthTimes(t *testing.T) {
+	t.Helper()
 	var stat unix.Statx_t
 	must(t, unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &stat))
 	if stat.Mask&unix.STATX_BTIME == 0 {
 		t.Skip("the file system keeps no birth times")
 	}
+}
+
+func TestOnlyTheLastCleanStopExcusesAChange(t *testing.T) {
+	needBirthTimes(t)
 	for name, c := range map[string]struct {
 		format            release.Version
 		restored, crashed bool
@@ -59,5 +64,23 @@ func TestOnlyTheLastCleanStopExcusesAChange(t *testing.T) {
 				t.Errorf("the sign is %q, and the doubt %q", d.Old(), d.Doubt())
 			}
 		})
+	}
+}
+
+func TestACleanStopLeavesProofThoughNoCommitFollowedTheUpgrade(t *testing.T) {
+	needBirthTimes(t)
+	for _, from := range []release.Version{release.V3, release.V4} {
+		dir := newDir(t)
+		d, _ := openDisk(t, store.OpenDir, dir)
+		d.SetFormat(from)
+		must(t, d.Commit([]byte("a"), 1))
+		d.SetFormat(release.V5)
+		must(t, d.Close())
+		time.Sleep(store.WriteLease + 100*time.Millisecond)
+		must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
+		dir.MarkerDir = memoryDir(t)
+		if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 || d.Last() != 1 {
+			t.Errorf("from format %d the sign is %q, the doubt %q, and the last commit %d", from, d.Old(), d.Doubt(), d.Last())
+		}
 	}
 }

@@ -3,7 +3,7 @@ package store
 import "github.com/regrid/regrid/internal/server/release"
 
 // SetFormat says which format later commits may have. Without it, that is release.Oldest.
-// The file's label is raised to it before the next commit, and never falls.
+// The file's label is raised to it before the next commit or clean stop, and never falls.
 func (s *Store) SetFormat(version release.Version) { s.format.Store(uint32(version)) }
 
 // Outdated reports that the file still has a format from before release.Oldest, so
