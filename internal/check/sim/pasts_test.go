@@ -55,6 +55,35 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 	}
 }
 
+// The original and the member that is away would be a majority that knows nothing of the copy.
+func TestACopyHasNoPartInABareMajority(t *testing.T) {
+	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
+		tellWith(t, 3, 1, automatic(setting), func(w *world) {
+			x, z := w.machines[0], w.machines[2]
+			tryToServe := func() {
+				w.runFor(3 * grace)
+				x.orderResume()
+				w.runFor(3 * time.Second)
+				w.ask(x.process, w.keys[0], increment)
+				w.awaitAnswers()
+			}
+			w.profile.latency = oneWay
+			z.kill(false)
+			x.kill(false)
+			original := x.file
+			x.file, w.everImpaired[x.id] = original.Copy(), true
+			x.boot()
+			tryToServe()
+
+			w.reboot()
+			x.file = original
+			x.boot()
+			z.boot()
+			tryToServe()
+		})
+	}
+}
+
 func TestACopyThatIsNeverTrustedLeavesItsOriginalSound(t *testing.T) {
 	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
 		var originals []*fakedisk.File

@@ -48,11 +48,15 @@ const (
 	Late
 	// Earlier means that one of those was found before release 4 ran on the file, which keeps only that there was one.
 	Earlier
+	// Twin means that it is a copy which lacks nothing. But if a bare majority went on with it, its
+	// original and the absent members would be another, which knew nothing of that.
+	Twin
 )
 
 var doubtTexts = map[Doubt]string{
 	Late:       "the data file may have been changed while the node was stopped",
 	Earlier:    "the data file was in doubt before an earlier release ran on it",
+	Twin:       "the data file is a copy, and absent members would still count its original",
 	Unfinished: "the data file may have lost its last commit",
 }
 
@@ -88,13 +92,15 @@ func (s *Store) findSign(id FileID, late bool) Sign {
 	return 0
 }
 
-// findDoubt does too.
-func (s *Store) findDoubt(late bool) Doubt {
+// findDoubt does too. Kept says that it keeps its incarnation.
+func (s *Store) findDoubt(kept, late bool) Doubt {
 	switch {
 	case s.runRecord.doubt != 0:
 		return s.runRecord.doubt
 	case s.runRecord.held != 0 && s.notes.peers[s.label.node].position == s.runRecord.held:
 		return Earlier
+	case s.resumed && !kept:
+		return Twin
 	case s.resumed:
 		return 0
 	case s.unfinished:

@@ -182,9 +182,9 @@ func Open(file File, opts Options) (*Store, error) {
 	}
 	s.resumed = s.markerVouches()
 	late := s.runRecord.writesUntil != 0 && changed > s.runRecord.writesUntil && !s.provedLatest(opts.StopFile)
-	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, late), s.findDoubt(late)
 	// A copy that lacks nothing shows no sign. But its original may come back, and must be told from it.
 	kept := s.resumed && (s.runRecord.writesUntil == 0 || s.runRecord.file == id)
+	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, late), s.findDoubt(kept, late)
 	s.runRecord.file, s.runRecord.stopFile = id, FileID{}
 	s.chooseRun(kept, opts.Random)
 	if !kept && s.runRecord.held == 0 {
