@@ -45,7 +45,7 @@ func (l locks) writeExpiries() {
 
 func (l locks) expectExpiriesRefused() {
 	for _, name := range lockNames[1:] {
-		if reply := l.tryIn(0, l.owners(0)[0], name, engine.Read, versionedGet); !isOverdue(reply) {
+		if reply := l.tryIn(0, l.find(func(p *process) bool { return !p.paused }), name, engine.Read, versionedGet); !isOverdue(reply) {
 			l.failf("%w: nobody who is heard knows if the %s has ended, and the reply is %v", ErrUnsafe, name, reply)
 		}
 	}
@@ -179,6 +179,27 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 				w.setClocks(0)
 				l.expectAt(-500*time.Millisecond, false, true, true)
 			})
+		})
+	}
+}
+
+// Each story has the clocks' errors when the keys are set, then in turn, and after the power cut.
+func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
+	const h = time.Hour
+	for _, skews := range [][]time.Duration{{-h, 0, 0}, {0, h, h}, {0, h, 0, 0}, {0, h, 0}, {0, -h, 0}} {
+		tell(t, 3, 0, func(w *world) {
+			w.setClocks(skews[0])
+			w.runFor(time.Second)
+			l := w.takeTimedLocks(0)
+			w.doIn(0, w.owner(), lockNames[2], engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireAt, Millis: epoch.Add(l.end + skews[0]).UnixMilli()})
+			for _, skew := range skews[1 : len(skews)-1] {
+				w.setClocks(skew)
+				w.runFor(time.Second)
+			}
+			w.reboot()
+			w.setClocks(skews[len(skews)-1])
+			w.cutPower()
+			l.expectExpiriesOnTime()
 		})
 	}
 }

@@ -55,6 +55,6 @@ func (c *content) appendDump(reply []byte, wall int64) []byte {
 	}
 	reply = op.AppendText(op.AppendInt(op.AppendArray(reply, 5), int64(c.version)), op.Bulk, c.value)
 	reply = op.AppendInt(reply, c.expiry.millisLeft())
-	reply = op.AppendInt(reply, c.expiry.unixMillis(wall))
+	reply = op.AppendInt(reply, c.expiry.unixMillis(wall)+c.expiry.shift)
 	return op.AppendInt(reply, int64(c.expiry.token))
 }

@@ -25,17 +25,17 @@ func (e *expiry) mayEndEitherSide(millis int64) bool {
 
 // byTimeOfDay returns the microseconds until a plain expiry's deadline may have passed, and until it surely has.
 func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
-	left := (clampMillis(e.deadline)+deadlineSlackMillis)*1000 - env.Wall
+	left := (clampMillis(e.deadline)+e.shiftInForce(env)+deadlineSlackMillis)*1000 - env.Wall
 	return left - env.MayLag - e.spread*1000, left + env.MayLead
 }
 
-// weigh compares a plain expiry's countdown with the time of day, if the state's age is not known.
+// weigh compares a plain expiry's countdown, which may have missed an outage, with the time of day.
 func (e *expiry) weigh(s *Stored, env *Env) {
 	if !e.unsure {
-		e.unsure, e.since = s.AgeLost || s.AgeAwaited, s.FirstBallot
+		e.unsure, e.since = true, s.FirstBallot
 	}
 	soonest, latest := e.byTimeOfDay(env)
-	if e.unsure && (s.AgeLost || !env.Outage.Less(e.since)) {
+	if s.AgeLost || !env.Outage.Less(e.since) {
 		e.left, e.unsure = min(e.left, latest), env.ClocksDisagree() || e.spread > 0
 	}
 	e.disputed = e.unsure && e.left > soonest

@@ -16,10 +16,10 @@ type expiry struct {
 	// deadline, in Unix milliseconds, stands in for the time that no member could
 	// count because all were rebooted. A lease has none, and so ends late instead.
 	deadline int64
-	// spread is how many milliseconds too late the deadline may be, and narrowed, which is not stored,
-	// says that the head still has one. See timeofday.go.
-	spread   int64
-	narrowed bool
+	// spread is how many milliseconds too late the deadline may be, and shift how many it is too early. Redated,
+	// which is not stored, says that the head has other values for these. See timeofday.go.
+	spread, shift int64
+	redated       bool
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
 	// unsure says that left may have missed an outage, at the state whose first ballot is since. Disputed,
@@ -74,15 +74,18 @@ func leaseExpiry(token uint64, millis int64) expiry {
 
 func (e *expiry) age(s *Stored, env *Env) {
 	e.left, e.sameEnd = e.left-s.Age.Microseconds(), true
-	if e.token == 0 {
+	switch {
+	case e.token != 0:
+	case e.unsure || s.AgeLost || s.AgeAwaited:
 		e.weigh(s, env)
-		e.narrow(env)
+	case !env.ClocksDisagree():
+		e.redate(env)
 	}
 	if e.token == 0 && e.left > 0 {
 		// The margin is what lies beyond the deadline, so an expiry at a time of day has none.
 		beyond := e.left - (clampMillis(e.deadline)*1000 - (env.Wall + env.MayLag))
 		if e.disputed { // Of two ends, clients are shown the sooner.
-			beyond += e.spread * 1000
+			beyond += (e.spread - e.shiftInForce(env)) * 1000
 		} else {
 			beyond = min(beyond, maxMarginMicros)
 		}

@@ -38,7 +38,7 @@ const (
 	isFormat3
 )
 
-// hasDoubts is a deadline that has a spread, or whose countdown is unsure, since release.V5.
+// hasDoubts is a deadline that has a spread or a shift, or whose countdown is unsure, since release.V5.
 const hasDoubts = hasDeadline | hasLease
 
 // The first byte of a part.
@@ -79,9 +79,9 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 	} else if h.expiry.set {
 		flags |= hasDeadline
 		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
-		if h.expiry.unsure || h.expiry.spread > 0 {
+		if h.expiry.unsure || h.expiry.spread > 0 || h.expiry.shift > 0 {
 			flags |= hasDoubts
-			dst = h.expiry.since.Append(appendUvarints(wire.AppendBool(dst, h.expiry.unsure), h.expiry.spread))
+			dst = h.expiry.since.Append(appendUvarints(wire.AppendBool(dst, h.expiry.unsure), h.expiry.spread, h.expiry.shift))
 		}
 	}
 	dst[start] = flags
@@ -129,7 +129,8 @@ func (h *head) readStored(encoded []byte) bool {
 	} else if flags&hasDeadline != 0 {
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
 		if flags&hasDoubts == hasDoubts {
-			h.expiry.unsure, h.expiry.spread, h.expiry.since = r.Bool(), int64(r.Below(maxMillis)), table.ReadBallot(&r)
+			e := &h.expiry
+			e.unsure, e.spread, e.shift, e.since = r.Bool(), int64(r.Uvarint()), int64(r.Uvarint()), table.ReadBallot(&r)
 		}
 	}
 	h.flags, h.rest = flags, r.Rest()

@@ -176,14 +176,14 @@ func (r *Register) Fresh(encoded []byte) bool {
 	return saved == nil && fault == 0
 }
 
-// Tidy drops receipts that no write has come to drop, and stores a narrowed deadline. It acts only once Due
+// Tidy drops receipts that no write has come to drop, and stores a better deadline. It acts only once Due
 // says so, and its work is bounded, so it may be due again at once.
 func (r *Register) Tidy() {
 	if r.receipts.untilTidy(&r.env) <= 0 {
 		r.receipts.dropOld(packsPerTidy)
 		r.changed = true
 	}
-	r.changed = r.changed || r.expiry.narrowed
+	r.changed = r.changed || r.expiry.mustBeStored(&r.env)
 }
 
 // Changed reports whether there is anything to seal.
@@ -212,7 +212,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
 	if r.env.OldIDs { // Earlier releases would read these as a lease.
-		h.expiry.unsure, h.expiry.spread = false, 0
+		h.expiry.unsure, h.expiry.spread, h.expiry.shift = false, 0, 0
 	}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
@@ -257,7 +257,7 @@ func Due(s Stored, env Env) time.Duration {
 			return 0
 		}
 	}
-	if h.expiry.narrowed {
+	if h.expiry.mustBeStored(&env) {
 		return 0
 	}
 	return min(h.expiry.until(), l.untilTidy(&env))

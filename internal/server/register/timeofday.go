@@ -2,6 +2,9 @@ package register
 
 // While no majority of clocks agrees, whatever needs the time of day is refused. An expiry after a given time does not need it
 // yet, so it gets the latest deadline that may be right, and a spread. Once the clocks agree, its countdown narrows that down.
+//
+// If the clocks then step forward, a deadline would cut its countdown short after a power cut or in a backup. So it gets a shift,
+// which clients are not shown. That goes again if they step back, but is never negative, since they may be wrong this time.
 
 // undatedRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const undatedRefusal = "TRYAGAIN no majority of the nodes' clocks agrees on the time of day that this command needs"
@@ -26,9 +29,26 @@ func (r *Register) deadline() int64 {
 	return r.expiry.unixMillis(r.env.Wall)
 }
 
-func (e *expiry) narrow(env *Env) {
-	if e.spread > 0 && !e.unsure && !env.ClocksDisagree() {
-		byCountdown := (env.Wall + env.MayLag + e.left) / 1000
-		e.deadline, e.spread, e.narrowed = min(max(byCountdown, e.deadline-e.spread), e.deadline), 0, true
+// redate follows a countdown that is sure.
+func (e *expiry) redate(env *Env) {
+	const toleranceMillis = deadlineSlackMillis + maxMarginMicros/1000
+	if e.spread > 0 {
+		latest := (env.Wall + env.MayLag + e.left) / 1000
+		e.deadline, e.spread, e.redated = min(max(latest, e.deadline-e.spread), e.deadline), 0, true
+	}
+	shift := max((env.Wall+e.left)/1000-clampMillis(e.deadline), 0)
+	if max(shift-e.shift, e.shift-shift) > toleranceMillis {
+		e.shift, e.redated = clampMillis(shift), true
 	}
 }
+
+// shiftInForce leaves the shift out if the countdown is nearer to the deadline without it, as when a reboot has undone the step.
+func (e *expiry) shiftInForce(env *Env) int64 {
+	if (env.Wall+e.left)/1000-clampMillis(e.deadline) < e.shift/2 {
+		return 0
+	}
+	return e.shift
+}
+
+// mustBeStored reports whether the owner should seal the state for the sake of its deadline alone.
+func (e *expiry) mustBeStored(env *Env) bool { return e.redated && !env.OldIDs && env.NoRoom == 0 }

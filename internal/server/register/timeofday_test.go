@@ -2,6 +2,7 @@ package register
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -62,5 +63,18 @@ func TestADeadlineThatAPowerCutLeavesWideNeitherServesNorEndsAKey(t *testing.T) 
 		}
 		o.pass(8 * time.Second)
 		o.expect(`GET k -> nil`)
+	}
+}
+
+func TestABackupHasTheEndThatTheCountdownGives(t *testing.T) {
+	o, end := newOwner(t), int64(startWall/1000+60_000)
+	o.expect(fmt.Sprint(`SET k a PXAT `, end, ` -> OK`))
+	for _, step := range []struct{ by, shift int64 }{{3600e3, 3600e3}, {-3600e3, 0}, {-3600e3, 0}} {
+		o.env.Wall += step.by * 1000
+		o.tidy()
+		o.expect(fmt.Sprint(`PEXPIRETIME k -> `, end))
+		if got, want := o.do("REG.DUMP", "k"), fmt.Sprint(" ", end+step.shift, " 0]"); !strings.HasSuffix(got, want) {
+			t.Errorf("after a step of %d ms the dump is %s, and should end in%s", step.by, got, want)
+		}
 	}
 }

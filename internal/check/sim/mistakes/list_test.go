@@ -283,7 +283,7 @@ var mistakes = []mistake{
 	{name: "an expiry by the own wall clock", story: "TestOneWrongClockEndsNoLockEarly", edits: []edit{
 		{"engine/link/timeofday/vote.go", "v.clock; v.held {", "v.clock; false {"},
 	}},
-	{name: "a deadline by the slower of two clocks", story: "TestOfTwoClocksThatDisagree", edits: []edit{
+	{name: "a deadline by the slower of two clocks", story: "TestADeadlineThatAPowerCutLeavesWide", in: registers, symptom: "ended early", edits: []edit{
 		{"register/expiry.go", "(env.Wall+env.MayLag)/1000", "env.Wall/1000"},
 	}},
 	{name: "a time of day by the faster of two clocks", story: "TestAnExpiryAtATimeOfDayGoesByTheSlower", in: registers, symptom: "GET k: got nil", edits: []edit{
@@ -323,7 +323,7 @@ var mistakes = []mistake{
 		{"register/dispute.go", "e.disputed = e.unsure && ", "_ = "},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/head.go", "h.expiry.unsure || h.expiry.spread > 0", "h.expiry.spread > 0"},
+		{"register/head.go", "if h.expiry.unsure || ", "if "},
 	}},
 	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
 		{"register/dispute.go", "left - env.MayLag - ", "left - "},
@@ -346,6 +346,12 @@ var mistakes = []mistake{
 	}},
 	{name: "a deadline that waits for the next tidying", story: "TestOfTwoClocksThatDisagree", symptom: "TRYAGAIN", edits: []edit{
 		{"engine/execute/tidy.go", "x.tidyBy(t, x.Clock.Now)\n", ""},
+	}},
+	{name: "a deadline that stays behind a step of the clocks", story: "TestStepsOfAllClocks", edits: []edit{
+		{"register/timeofday.go", "e.shift, e.redated = clampMillis(shift), true", ""},
+	}},
+	{name: "a shift that outlasts its step", story: "TestStepsOfAllClocks", edits: []edit{
+		{"register/timeofday.go", "< e.shift/2 {", "< -maxMillis {"},
 	}},
 	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},

@@ -20,6 +20,8 @@ const (
 	tidyRest = 2 * time.Second
 	// tidyChange is what a change counts toward Limits.TidyRecords.
 	tidyChange = 4
+	// clockStep is the change in the time of day for which deadlines are looked at.
+	clockStep = 250 * time.Millisecond
 )
 
 type tidier struct {
@@ -31,6 +33,8 @@ type tidier struct {
 	position table.Position
 	// awaitsClocks says that a register has been looked at while the clocks disagreed.
 	awaitsClocks bool
+	// clocksAt is the time of day less the monotonic clock, as of its last step.
+	clocksAt time.Duration
 }
 
 func (x *Executor) tidyBy(t *tenure, at time.Duration) {
@@ -51,12 +55,14 @@ func (x *Executor) TidySoon(slot uint16) {
 	}
 }
 
-// tidyOnceClocksAgree stores the deadlines that can then be narrowed, before a power cut makes that impossible.
-func (x *Executor) tidyOnceClocksAgree() {
-	if now := x.timeOfDay(); !x.tidier.awaitsClocks || now.ClocksDisagree() {
+// followClocks has better deadlines stored once the clocks have stepped or have come to agree, before a power cut makes that impossible.
+func (x *Executor) followClocks() {
+	now, pass := x.timeOfDay(), &x.tidier
+	at := time.Duration(now.Wall)*time.Microsecond - x.Clock.Now
+	if now.ClocksDisagree() || !pass.awaitsClocks && (at-pass.clocksAt).Abs() < clockStep {
 		return
 	}
-	x.tidier.awaitsClocks = false
+	pass.awaitsClocks, pass.clocksAt = false, at
 	for _, s := range x.Node.Known() {
 		if t := x.tenure(s.ID()); t.leader != nil {
 			x.tidyBy(t, x.Clock.Now)
@@ -65,7 +71,7 @@ func (x *Executor) tidyOnceClocksAgree() {
 }
 
 func (x *Executor) tickTidy() {
-	x.tidyOnceClocksAgree()
+	x.followClocks()
 	pass, known := &x.tidier, x.Node.Known()
 	if !pass.passing && x.Clock.Now < pass.next || x.Disk.Backlogged() {
 		return
