@@ -47,7 +47,7 @@ type waiter struct {
 	lease, line string
 	// ticket is set once it has tried to join, and joinID if that is in doubt.
 	ticket, joinID string
-	// placed says that the ticket has been in the line, and that no write of it is in doubt.
+	// placed says that the ticket has been in the line.
 	placed bool
 	// parting is the last argument of leaveLine.
 	parting string
@@ -101,8 +101,7 @@ func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) 
 		}
 	}
 	w.ticket = unmarked + rand.Text()[:ticketSize-1]
-	_, err = c.Eval(ctx, joinLine, w.line, []string{w.ticket}) // without a place, it asks whenever it can
-	w.joinID, w.placed = idOf(err), err == nil
+	w.enter(ctx)
 	for {
 		if err := w.awaitVacancy(ctx); err != nil {
 			return nil, err
@@ -129,16 +128,33 @@ func (w *waiter) awaitVacancy(ctx context.Context) error {
 	return err
 }
 
-// keepPlace puts the ticket back if a winner has removed it.
-func (w *waiter) keepPlace(ctx context.Context) {
-	if line, err := w.client.Get(ctx, w.line); !w.placed || err != nil || bytes.Contains(line.Data, []byte(w.ticket[1:])) {
-		return
+// enter joins the line, or comes back to it. It never fails: without a place, the waiter asks whenever it can.
+func (w *waiter) enter(ctx context.Context) {
+	script := joinLine
+	if w.placed {
+		script, w.ticket = returnToLine, comeBack(w.ticket)
 	}
-	w.ticket = comeBack(w.ticket)
-	_, err := w.client.Eval(ctx, returnToLine, w.line, []string{w.ticket})
-	w.joinID = idOf(err)
-	w.placed = w.joinID == ""
+	_, err := w.client.Eval(ctx, script, w.line, []string{w.ticket})
+	w.joinID, w.placed = idOf(err), w.placed || err == nil
 }
+
+// keepPlace enters the line again if a winner has removed the ticket, or it never got there.
+func (w *waiter) keepPlace(ctx context.Context) {
+	if w.joinID != "" {
+		if _, err := w.client.Resolve(ctx, w.line, w.joinID); mayPass(err) || ctx.Err() != nil {
+			return
+		}
+		w.joinID = ""
+	}
+	if line, err := w.client.Get(ctx, w.line); bytes.Contains(line.Data, []byte(w.ticket[1:])) {
+		w.placed = true
+	} else if err == nil {
+		w.enter(ctx)
+	}
+}
+
+// mayPass reports whether an error is that of an outage.
+func mayPass(err error) bool { return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded) }
 
 // awaitTurn reports whether to ask for the lease. It is false if somebody has had it meanwhile.
 func (w *waiter) awaitTurn(ctx context.Context) bool {
@@ -189,8 +205,7 @@ func (c *Client) disown(key, id string, ttl time.Duration) {
 		if g.Applied {
 			_, err = c.release(c.life, key, g.Version)
 		}
-		passing := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded)
-		if !passing || time.Since(began) > ttl || c.pause(c.life, turnTime) != nil {
+		if !mayPass(err) || time.Since(began) > ttl || c.pause(c.life, turnTime) != nil {
 			return
 		}
 	}

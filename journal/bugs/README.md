@@ -24,7 +24,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Scripts | `ipairs`, `pairs` and `cjson.encode` over a list outside a table's array took 40 to 50 ms on loaded cores. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | Links | Bytes count as a sign of life only on direct links, and not through a relay. |
-| Leases' lines | A waiter whose join was refused or in doubt never gets a place, so a far one could starve. |
 | JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. A JSON copy of the options loses `natMap`, and a `Cluster` made from one hangs with no error. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced:

@@ -60,7 +60,7 @@ type waiter struct {
 	ticket          string
 	lease           *Lease
 	joinID, grantID string
-	// placed says that the ticket has been in the line, and that no write of it is in doubt.
+	// placed says that the ticket has been in the line.
 	placed bool
 	// parting is the last argument of leaveLine.
 	parting string
@@ -162,13 +162,21 @@ func (w *waiter) ask(ctx context.Context) (err error) {
 	return err
 }
 
-// join never fails: without a place, the waiter asks whenever it can.
 func (w *waiter) join(ctx context.Context) error {
-	w.ticket, w.parting = unmarked+rand.Text()[:ticketSize-1], ""
-	err := w.Client.Eval(ctx, joinLine, []string{w.line}, w.ticket).Err()
-	w.joinID, _ = UnknownID(err)
-	w.placed = errors.Is(err, redis.Nil)
+	w.ticket, w.parting, w.placed = unmarked+rand.Text()[:ticketSize-1], "", false
+	w.enter(ctx)
 	return nil
+}
+
+// enter joins the line, or comes back to it. It never fails: without a place, the waiter asks whenever it can.
+func (w *waiter) enter(ctx context.Context) {
+	script := joinLine
+	if w.placed {
+		script, w.ticket = returnToLine, comeBack(w.ticket)
+	}
+	err := w.Client.Eval(ctx, script, []string{w.line}, w.ticket).Err()
+	w.joinID, _ = UnknownID(err)
+	w.placed = w.placed || errors.Is(err, redis.Nil)
 }
 
 func (w *waiter) awaitVacancy(ctx context.Context) error {
@@ -183,12 +191,25 @@ func (w *waiter) awaitVacancy(ctx context.Context) error {
 	return cmp.Or(stopped, err)
 }
 
-// keepPlace puts the ticket back if a winner has removed it. It never fails.
+// keepPlace enters the line again if a winner has removed the ticket, or it never got there. It never fails.
 func (w *waiter) keepPlace(ctx context.Context) error {
-	if line, err := w.Get(ctx, w.line); err == nil && w.placed && !strings.Contains(line.Value, w.ticket[1:]) {
-		w.ticket = comeBack(w.ticket)
-		w.joinID, _ = UnknownID(w.Client.Eval(ctx, returnToLine, []string{w.line}, w.ticket).Err())
-		w.placed = w.joinID == ""
+	if w.settleJoin(ctx) == nil {
+		if line, err := w.Get(ctx, w.line); strings.Contains(line.Value, w.ticket[1:]) {
+			w.placed = true
+		} else if err == nil {
+			w.enter(ctx)
+		}
+	}
+	return nil
+}
+
+// settleJoin sees to it that the ticket cannot come later.
+func (w *waiter) settleJoin(ctx context.Context) error {
+	if w.joinID != "" {
+		if _, _, err := w.Resolve(ctx, w.line, w.joinID); mayPass(err) {
+			return err
+		}
+		w.joinID = ""
 	}
 	return nil
 }
@@ -265,11 +286,8 @@ func (w *waiter) giveBack(ctx context.Context) error {
 }
 
 func (w *waiter) leave(ctx context.Context) error {
-	if w.joinID != "" { // The ticket must not come after this.
-		if _, _, err := w.Resolve(ctx, w.line, w.joinID); mayPass(err) {
-			return err
-		}
-		w.joinID = ""
+	if err := w.settleJoin(ctx); err != nil {
+		return err
 	}
 	if w.ticket != "" {
 		if err := w.Client.Eval(ctx, leaveLine, []string{w.line}, w.ticket, w.parting).Err(); mayPass(err) {

@@ -73,7 +73,7 @@ class Waiter {
   #joinId;
   /** @type {string | undefined} */
   #grantId;
-  /** The ticket has been in the line, and no write of it is in doubt. */
+  /** The ticket has been in the line. */
   #placed = false;
   /** The last argument of LEAVE. */
   #parting = "";
@@ -109,9 +109,8 @@ class Waiter {
   async #awaitGrant() {
     let lease = (await this.#readLine()) ? null : await this.#ask();
     if (lease) return lease;
-    [this.#ticket, this.#parting] = [UNMARKED + randomBytes(6).toString("base64url").slice(1), ""];
-    this.#placed = true;
-    await this.#changeLine(JOIN).catch((error) => ([this.#joinId, this.#placed] = [unknownId(error), false])); // without a place, it asks whenever it can
+    [this.#ticket, this.#parting, this.#placed] = [UNMARKED + randomBytes(6).toString("base64url").slice(1), "", false];
+    await this.#enter();
     while (!lease) {
       await this.#awaitVacancy();
       if (await this.#awaitTurn()) lease = await this.#ask();
@@ -123,17 +122,32 @@ class Waiter {
 
   async #awaitVacancy() {
     for (let seen = 0, version; (version = await this.#readVersion()); seen = version) {
-      if (version !== seen) await this.#keepPlace();
+      if (version !== seen) await this.#keepPlace().catch(() => {});
       await this.#pause(POLL_MS);
     }
   }
 
-  /** Puts the ticket back if a winner has removed it. */
+  /** Joins the line, or comes back to it. It never fails: without a place, the waiter asks whenever it can. */
+  async #enter() {
+    if (this.#placed) this.#ticket = RETURNED[Math.min(RETURNED.indexOf(this.#ticket.charAt(0)) + 1, RETURNED.length - 1)] + this.#ticket.slice(1);
+    await this.#changeLine(this.#placed ? RETURN : JOIN).then(
+      () => (this.#placed = true),
+      (error) => (this.#joinId = unknownId(error)),
+    );
+  }
+
+  /** Enters the line again if a winner has removed the ticket, or it never got there. */
   async #keepPlace() {
-    if (!this.#placed || (await this.#readLine()).includes(this.#ticket.slice(1))) return;
-    this.#ticket = RETURNED[Math.min(RETURNED.indexOf(this.#ticket.charAt(0)) + 1, RETURNED.length - 1)] + this.#ticket.slice(1);
-    await this.#changeLine(RETURN).catch((error) => (this.#joinId = unknownId(error)));
-    this.#placed = !this.#joinId;
+    await this.#settleJoin();
+    const [, line] = await this.#send(this.#line, ["REG.GET", this.#line]);
+    if (String(line ?? "").includes(this.#ticket.slice(1))) this.#placed = true;
+    else await this.#enter();
+  }
+
+  /** Sees to it that the ticket cannot come later. */
+  async #settleJoin() {
+    if (this.#joinId) await this.#settle(this.#line, this.#joinId);
+    this.#joinId = undefined;
   }
 
   async #ask() {
@@ -216,8 +230,7 @@ class Waiter {
   }
 
   async #leave() {
-    if (this.#joinId) await this.#settle(this.#line, this.#joinId); // the ticket must not come after this
-    this.#joinId = undefined;
+    await this.#settleJoin();
     if (this.#ticket) await this.#changeLine(LEAVE, this.#parting);
     this.#ticket = "";
   }

@@ -114,7 +114,7 @@ class Waiter:
         self._hold: Hold | None = None
         self._join_id: str | None = None
         self._grant_id: str | None = None
-        self._placed = False  # the ticket has been in the line, and no write of it is in doubt
+        self._placed = False  # the ticket has been in the line
         self._parting = b""  # the last argument of _LEAVE
 
     async def take(self) -> Hold:
@@ -155,29 +155,42 @@ class Waiter:
             self._parting = b"won"
 
     async def _join(self) -> None:
-        self._ticket, self._parting = _UNMARKED + secrets.token_urlsafe(6)[1:].encode(), b""
-        try:
-            await self._change_line(_JOIN)
-            self._placed = True
-        except CLIENT_ERRORS as error:  # without a place, it asks whenever it can
-            self._join_id, self._placed = unknown_id(error), False
+        self._ticket, self._parting, self._placed = _UNMARKED + secrets.token_urlsafe(6)[1:].encode(), b"", False
+        await self._enter()
 
-    async def _come_back(self) -> None:
-        level = min(_RETURNED.find(self._ticket[0]) + 1, len(_RETURNED) - 1)
-        self._ticket = _RETURNED[level : level + 1] + self._ticket[1:]
+    async def _enter(self) -> None:
+        """Join the line, or come back to it. Without a place, the waiter asks whenever it can."""
+        if self._placed:
+            level = min(_RETURNED.find(self._ticket[0]) + 1, len(_RETURNED) - 1)
+            self._ticket = _RETURNED[level : level + 1] + self._ticket[1:]
         try:
-            await self._change_line(_RETURN)
+            await self._change_line(_RETURN if self._placed else _JOIN)
+            self._placed = True
         except CLIENT_ERRORS as error:
             self._join_id = unknown_id(error)
-            self._placed = not self._join_id
+
+    async def _keep_place(self) -> None:
+        """Enter the line again if a winner has removed the ticket, or it never got there."""
+        await self._settle_join()
+        _, line = await self._means.send("REG.GET", self._line)
+        if self._ticket[1:] in _bytes(line):
+            self._placed = True
+        else:
+            await self._means.shield(self._enter())
+
+    async def _settle_join(self) -> None:
+        """See to it that the ticket cannot come later."""
+        if self._join_id:
+            await _settle(self._means.send, self._line, self._join_id)
+        self._join_id = None
 
     async def _await_vacancy(self) -> None:
         version, _ = await self._means.send("REG.GET", self._key)
         while version != 0:
             if (left := self._deadline - time.monotonic()) <= 0:
                 raise TimeoutError(f"the lease {self._key!r} is held")
-            if self._placed and self._ticket[1:] not in await self._read_line():
-                await self._means.shield(self._come_back())
+            with contextlib.suppress(redis.ResponseError):
+                await self._keep_place()
             version, _ = await self._means.send_apart("REG.WAIT", self._key, version, millis(min(left, 60)))
 
     async def _await_turn(self) -> bool:
@@ -237,9 +250,7 @@ class Waiter:
         self._hold = None
 
     async def _leave(self) -> None:
-        if self._join_id:  # the ticket must not come after this
-            await _settle(self._means.send, self._line, self._join_id)
-        self._join_id = None
+        await self._settle_join()
         if self._ticket:
             await self._change_line(_LEAVE, self._parting)
         self._ticket = b""

@@ -17,6 +17,8 @@ import (
 const (
 	ticket = "ticket--"
 	turn   = 100 * time.Millisecond
+
+	handOver = `redis.call('DEL', KEYS[1]) redis.call('LEASE.ACQUIRE', KEYS[1], 'rival', 3600000)`
 )
 
 func lineOf(key string) string { return "regrid-line:{" + key + "}" }
@@ -94,7 +96,6 @@ func lineHasAReturner(s *scene) { s.passes("&far-off", 1+16) }
 
 // In passedWaiterReturns a rival wins twice, and removes the client's ticket each time.
 func passedWaiterReturns(s *scene) {
-	const handOver = `redis.call('DEL', KEYS[1]) redis.call('LEASE.ACQUIRE', KEYS[1], 'rival', 3600000)`
 	s.lineUp("")
 	answers := s.join(request{Hold: 1})
 	own := s.read(lineOf(s.key))[1:]
@@ -106,6 +107,43 @@ func passedWaiterReturns(s *scene) {
 		s.eventually("it is back before those who were never passed", func() bool { return s.read(lineOf(s.key)) == "#earlier"+sign+own+".behind-" })
 	}
 	_, err := s.direct.Delete(s.Context(), s.key)
+	must(s.T, err)
+	s.want(s.next(answers), "ok")
+}
+
+func joinRefused(s *scene) { s.joinsAfter(proxy.Refuse("OOM the memory is full")) }
+
+func joinInDoubt(s *scene) { s.joinsAfter(cutBefore) }
+
+// joinsAfter does that to the first attempt of each join, and ends its repeats. Later the lease changes hands.
+func (s *scene) joinsAfter(first proxy.Action) {
+	s.lineUp(ticket)
+	tried := map[string]bool{}
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if !s.isWrite(command) || !slices.Contains(command, lineOf(s.key)) {
+			return pass
+		}
+		if tried[command[1]] {
+			return proxy.Refuse("IDEXPIRED the id is too old")
+		}
+		tried[command[1]] = true
+		return first
+	})
+	answers := s.start(request{Op: "lease", TTL: time.Hour.Milliseconds(), Hold: 1})
+	s.eventually("it tries to join", func() bool { return locked(s, func() bool { return len(tried) > 0 }) })
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && tried[command[1]] {
+			return proxy.Refuse("IDEXPIRED the id is too old")
+		}
+		return pass
+	})
+	_, err := s.direct.Eval(s.Context(), handOver, s.key, nil)
+	must(s.T, err)
+	s.eventually("it is last in the line", func() bool {
+		line := s.read(lineOf(s.key))
+		return len(line) == 2*len(ticket) && strings.HasPrefix(line, ticket+".")
+	})
+	_, err = s.direct.Delete(s.Context(), s.key)
 	must(s.T, err)
 	s.want(s.next(answers), "ok")
 }

@@ -108,6 +108,8 @@ var cases = map[string]testCase{
 	"line-keeps-moving":     {run: lineKeepsMoving},
 	"line-has-a-returner":   {run: lineHasAReturner},
 	"passed-waiter-returns": {run: passedWaiterReturns},
+	"join-refused":          {run: joinRefused},
+	"join-in-doubt":         {run: joinInDoubt},
 	"dead-returner":         {run: deadReturner},
 	"hasty-waiters":         {run: hastyWaiters},
 	"waiter-gives-up":       {run: waiterGivesUp},
