@@ -1,6 +1,6 @@
 # Three pods that lost their volumes never found the other two
 
-**Found by** a tester, which was a model, by reading the manifest. I reproduced it with five processes. Release 4 has it too.
+**Found by** a tester, which was a model, by reading the manifest. I reproduced it with five processes, and so did a second tester, also after `recover`. Release 4 has it too.
 
 **How it showed.** Every node's `--join` named the first three, as the manifest and the manual had it. Those three came back empty, and waited for good. Status through the survivors said that they did not answer.
 Status through one of them offered `init`, which founded a second, empty cluster at the same addresses.

@@ -20,3 +20,5 @@ awkward arguments on awkward states, as `BenchmarkEveryStep` does for Lua's func
 **Tests.** `TestAScriptPaysForBoundsThatAreParsedInVain` and `TestAListOutsideTheArrayCostsAStepForEachItem` failed before. They count steps, not time.
 
 **Cost.** A script that indexes a table by sparse numbers takes a step more for each access, and so may meet the limit sooner.
+
+**A lead that did not hold.** The same tester saw endless loops of `ipairs`, `pairs` and `cjson.encode` over such a list take 40 to 50 ms on loaded cores. On free ones, the best of nine runs took 8, 7 and 4 ms, beside 3 for an empty loop.
