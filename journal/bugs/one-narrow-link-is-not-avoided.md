@@ -1,13 +1,25 @@
-# One narrow link between two nodes is kept, though a third could relay
+# One narrow link between two nodes was kept, though a third could relay
 
-**Found by** a tester, which was a model. **Open; no fix has been built.** It is a regression of [the fix for narrow links](narrow-link-stops-the-cluster.md), which is kept because that bug stopped every slot.
+**Found by** a tester, which was a model. It was a regression of [the fix for narrow links](narrow-link-stops-the-cluster.md).
 
-**How it shows.** Only the link between n1 and n2 is narrow, at 1 Mbit/s, and clients of n3 write values of 64 KiB. Of the small writes through n1 and n2, 15 to 30% get `UNKNOWN` for as long as that lasts, in five of five runs.
+**How it showed.** Only the link between n1 and n2 is narrow, at 1 Mbit/s, and clients of n3 write values of 64 KiB. Of the small writes through n1 and n2, 15 to 30% got `UNKNOWN` for as long as that lasted, in five of five runs.
 ed6bd44 gave none, though it did with values of 8 KB at 500 kbit/s.
 
-**Cause, by reading.** A node looks for a relay only when a peer is silent, and bytes that trickle in now count as a sign of life. Forwarded requests wait behind the catch-up.
+**Cause.** A node looked for a relay only when a peer was silent, and bytes that trickle in had become a sign of life. Forwarded requests waited behind the catch-up.
 
-**Why not simply look for one again.** If the narrow place is at the node itself, every relay is as narrow. The change of link then cuts the frame off, and the same value is sent again for good, which was the earlier bug.
-A fix must tell the two cases apart, or send forwarded requests by a relay while the catch-up keeps the link.
+**Fix.** If the narrow place is at either node, every relay is as narrow, and a change of link would cut the frame off and have it sent again for good. So **a relay must win a race**.
+When a frame has trickled for 200 ms, its receiver asks the sender for padding through a relay, twice as much each time, until that takes 25 ms or is as large as the frame.
+The two change to the tunnel only if it would carry the frame in 100 ms, and the frame has still not come. They try the direct link again after 2 s, and after twice as long each time, up to a minute.
 
-**Test.** `test/known/bugs/one-narrow-link-is-not-avoided.sh`, a race.
+The direct connection is left open meanwhile. A node's shards share it, and each runs its own race: to hang up would make the others dial, and a direct link replaces any tunnel.
+
+**The same mistake elsewhere.** Bytes kept only direct links. A tunnel with a narrow hop was lost after 200 ms, so a catch-up through it never ended.
+Now a relay's bytes keep the tunnels through it, and a relay says when a frame for one is trickling in.
+
+**Tests**, in the simulator: `TestANarrowLinkIsGoneRound`, `TestADetourEndsWithItsRelay`, `TestACatchUpFromARelayBehindANarrowLinkSendsEachValueOnce` and `TestATunnelOutlastsAFrameThatIsSlowToReachItsRelay`.
+`sim/heuristics` switches each rule off. Without the race, the earlier fix's test sees 35 values sent for 24.
+
+The tester's script had 92 errors among 372 small writes before, and none among 4,000 in each run after. So it was with values of 1 MB, and with four shards.
+
+**Cost.** Each return to a link that is still narrow holds requests up for 0.3 to 0.4 s. A lost race costs the narrow place up to 0.1 s, and the rest before the next doubles up to 16 s.
+Five kinds of packet are new. Release 4 relays them and otherwise ignores them, so a detour needs both its ends upgraded.

@@ -194,3 +194,82 @@ func TestAPathThatHasGrownLongerIsNoBacklog(t *testing.T) {
 		}
 	})
 }
+
+// tellOfThreeOwners plays a story of three nodes, each of which owns the slot of its number.
+func tellOfThreeOwners(t *testing.T, story func(w *world, n []*process)) {
+	tellWith(t, 3, 0, func(p *profile) { p.slots = 3 }, func(w *world) {
+		w.addKeys(3)
+		w.setRoundTrip(time.Millisecond)
+		n := w.running()
+		w.placeAtOnce(placement{{n[0].id, n[1].id, n[2].id}, {n[1].id, n[0].id, n[2].id}, {n[2].id, n[0].id, n[1].id}})
+		w.runFor(3 * time.Second)
+		story(w, n)
+	})
+}
+
+func between(a, b *process) func(route) bool {
+	return func(r route) bool { return r == route{a.machine, b.machine} || r == route{b.machine, a.machine} }
+}
+
+// The direct link is tried again several times in this story, and is taken for good once it is wide.
+func TestANarrowLinkIsGoneRound(t *testing.T) {
+	for writers := 1; writers <= 2; writers++ {
+		tellOfThreeOwners(t, func(w *world, n []*process) {
+			w.narrow(2*time.Second, between(n[0], n[1]))
+			for i := range 40 {
+				for slot := range uint16(writers) {
+					w.setWithoutWaiting(n[slot], slot, fmt.Sprint(i))
+				}
+				w.expect(history.OK, w.ask(n[1], w.keys[0], increment), w.ask(n[0], w.keys[1], increment))
+				w.runFor(250 * time.Millisecond)
+			}
+			clear(w.net.byteCost)
+			w.runFor(time.Minute)
+			before := w.sum(relayed)
+			if w.runFor(time.Second); w.sum(relayed) != before {
+				w.failf("the relay is still used")
+			}
+		})
+	}
+}
+
+func TestADetourEndsWithItsRelay(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.narrow(2*time.Second, between(n[0], n[1]))
+		w.setWithoutWaiting(n[0], 0, "large")
+		w.runFor(time.Second)
+		if w.sum(relayed) == 0 {
+			w.failf("there is no detour")
+		}
+		n[2].kill(false)
+		w.expect(history.OK, w.ask(n[1], w.keys[0], increment), w.ask(n[0], w.keys[1], increment))
+	})
+}
+
+// cutBetween leaves two nodes only the way through a relay, until the story ends.
+func (w *world) cutBetween(a, b *process) {
+	routes := w.routesWhere(between(a, b))
+	w.repairs = append(w.repairs, w.net.cut(routes))
+	w.net.timeOut(routes)
+}
+
+func TestACatchUpFromARelayBehindANarrowLinkSendsEachValueOnce(t *testing.T) {
+	tellOfANarrowReturn(t, time.Second, func(w *world, n []*process) {
+		w.cutBetween(n[0], n[2])
+		w.expectEachValueOnce(time.Second, n[2])
+	})
+}
+
+func TestATunnelOutlastsAFrameThatIsSlowToReachItsRelay(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.placeAll(n[2], n[1], n[0])
+		w.cutBetween(n[0], n[2])
+		w.runFor(5 * time.Second)
+		w.narrow(400*time.Millisecond, func(r route) bool { return r == route{n[0].machine, n[1].machine} })
+		stored := func() bool { return n[2].core.Stats().LiveBytes >= largeValue }
+		w.setWithoutWaiting(n[0], 0, "large")
+		if !w.runUntil(time.Second, time.Millisecond, func() bool { return !n[2].core.Hears(n[0].id) || stored() }) || !stored() {
+			w.failf("the tunnel has ended")
+		}
+	})
+}

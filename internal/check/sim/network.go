@@ -182,7 +182,7 @@ func (n *network) trickle(e *end, size int) {
 	for at := began + trickleEvery; at < e.lastArrival; at += trickleEvery {
 		n.after(at-n.now, func() {
 			if !e.severed && !e.other.closed && !to.dead && !n.blocked(from, to) {
-				to.inputForEach(func(i int) { to.core.Arriving(i, from.id) })
+				to.inputForEach(func(i int) { to.core.Arriving(i, from.id, size) })
 			}
 		})
 	}

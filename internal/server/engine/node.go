@@ -267,8 +267,8 @@ func (n *Node) PeerDown(id NodeID) {
 }
 
 // Arriving reports that bytes have come from a peer since the last frame that Receive was given. Call it at
-// least in each batch for which TickDue holds.
-func (n *Node) Arriving(id NodeID) { n.links.Arriving(id) }
+// least in each batch for which TickDue holds. Ahead is how many are known to lie between that frame and the end of the next.
+func (n *Node) Arriving(id NodeID, ahead int) { n.links.Arriving(id, ahead) }
 
 // SetJams names the peers whose links cannot take what they have been sent, until it is
 // called again. Large operations wait for them, so that the rest is not stuck behind.

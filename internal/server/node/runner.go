@@ -76,7 +76,7 @@ func (r *runner) step(now time.Time, out *results) {
 	r.port.Deliver(r.core)
 	if r.core.TickDue(r.shard) {
 		for id := range r.port.Arriving {
-			r.core.Arriving(r.shard, id)
+			r.core.Arriving(r.shard, id, r.port.Ahead(id))
 		}
 	}
 	r.submit(now.Sub(r.started))

@@ -207,7 +207,7 @@ func (s *Set) Receive(channel int, from engine.NodeID, frame []byte) error {
 func (s *Set) TickDue(shard int) bool { return shard < s.InUse() && s.engines[shard].TickDue() }
 
 // Arriving is engine.Node.Arriving for one shard. The bytes may be of any channel.
-func (s *Set) Arriving(shard int, id engine.NodeID) { s.engines[shard].Arriving(id) }
+func (s *Set) Arriving(shard int, id engine.NodeID, ahead int) { s.engines[shard].Arriving(id, ahead) }
 
 // SetJams is engine.Node.SetJams for one shard.
 func (s *Set) SetJams(shard int, ids []engine.NodeID) { s.engines[shard].SetJams(ids) }

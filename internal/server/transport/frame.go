@@ -82,7 +82,16 @@ func (l *link) wholeFrames() (size int, of shares, err error) {
 		of[shard.Reader(f.channel)] += f.size
 		return nil
 	})
+	l.missing.Store(int64(missingBytes(rest)))
 	return len(l.input.bytes) - len(rest), of, err
+}
+
+// missingBytes returns about how many the start of a frame lacks.
+func missingBytes(start []byte) int {
+	if len(start) < headerSize {
+		return 0
+	}
+	return max(int(binary.BigEndian.Uint32(start)&MaxFrame)-len(start), 0)
 }
 
 // appendFrame returns how many bytes it has added.

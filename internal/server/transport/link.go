@@ -40,9 +40,12 @@ type link struct {
 
 	// undelivered is the bytes that await Deliver, and backlog those that await the kernel.
 	undelivered, backlog atomic.Int64
-	// reads counts the times that bytes have come. Each port has in told the count that its shard knows of.
-	reads atomic.Uint64
-	told  [shard.Most]uint64
+	// reads counts the bytes that have come. Each port has in told the count that its shard knows of,
+	// and in delivered the count at its last frame.
+	reads           atomic.Uint64
+	told, delivered [shard.Most]uint64
+	// missing is the bytes that the frame which has begun to come still lacks.
+	missing atomic.Int64
 	// behind is set while a write has left something over.
 	behind atomic.Bool
 
@@ -104,7 +107,7 @@ func (l *link) Begin(w *poll.Worker) { l.worker = w }
 // Received notes any byte as a sign of life, so that a huge frame is not silence.
 func (l *link) Received(data []byte) {
 	l.silence.heard.Store(true)
-	l.reads.Add(1)
+	l.reads.Add(uint64(len(data)))
 	l.transport.receivedBytes.Add(uint64(len(data)))
 	l.input.append(data)
 }

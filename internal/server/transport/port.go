@@ -129,6 +129,7 @@ func (p *Port) Deliver(h Handler) {
 
 func (p *Port) deliver(l *link, r *read, h Handler) {
 	l.told[p.shard] = l.reads.Load()
+	l.delivered[p.shard] = l.told[p.shard]
 	_, err := cutFrames(r.frames.bytes, func(f framed) error {
 		if shard.Reader(f.channel) != p.shard || l.rejected.Load() {
 			return nil
@@ -161,6 +162,13 @@ func (p *Port) Arriving(yield func(engine.NodeID) bool) {
 			}
 		}
 	}
+}
+
+// Ahead returns the bytes that are known to lie between this shard's last frame from a peer that Arriving
+// has yielded, and the end of its next.
+func (p *Port) Ahead(id engine.NodeID) int {
+	l := p.announced[id]
+	return int(l.told[p.shard]-l.delivered[p.shard]) + int(l.missing.Load())
 }
 
 // Send queues a frame on the link that the Handler knows, or drops it if there is

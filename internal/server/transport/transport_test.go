@@ -280,6 +280,19 @@ func TestAPortIsToldOfBytesThatAreNotForIt(t *testing.T) {
 	}
 }
 
+func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
+	const size = 1 << 20
+	var whole buffer
+	whole.appendFrame(0, make([]byte, size), true)
+	l := &link{transport: &Transport{}}
+	p := Port{announced: map[engine.NodeID]*link{1: l}}
+	l.Received(whole.bytes[:100])
+	l.passFrames()
+	if arriving := slices.Collect(p.Arriving); len(arriving) != 1 || p.Ahead(1) != size {
+		t.Errorf("it is told of %v, with %d bytes", arriving, p.Ahead(1))
+	}
+}
+
 func TestAPortCanKeepBehindAnother(t *testing.T) {
 	a, b := newPair(t, nil)
 	connect(t, a, b)

@@ -111,6 +111,8 @@ func (s *Set) connect(p *quorum.Peer, incarnation, run uint64) {
 func (s *Set) Down(id quorum.NodeID) {
 	if p := s.directPeer(id); p != nil {
 		s.Paths.DirectDown(p)
+	} else if p := s.peers.Find(id); p != nil {
+		s.Paths.BypassedDown(p)
 	}
 }
 

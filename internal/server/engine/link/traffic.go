@@ -23,9 +23,10 @@ func (s *Set) Receive(from quorum.NodeID, data []byte) (frame.Inbound, error) {
 }
 
 // Arriving reports bytes on a direct link, after its last frame.
-func (s *Set) Arriving(from quorum.NodeID) {
+func (s *Set) Arriving(from quorum.NodeID, ahead int) {
 	if p := s.directPeer(from); p != nil {
-		s.Liveness.Arriving(p)
+		s.Liveness.Arriving(p, ahead)
+		s.Paths.Arriving(p)
 	}
 }
 

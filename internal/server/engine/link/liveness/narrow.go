@@ -14,17 +14,21 @@ import (
 type narrowness struct {
 	// bytesAt is when bytes last came that ended no frame, and bytesSince when those began.
 	bytesAt, bytesSince time.Duration
+	// ahead is how many lie between the peer's last frame and the end of its next, at least.
+	ahead int
+	// carriedAt is when a frame that comes through a relay last may have been on its way.
+	carriedAt time.Duration
 	// cloggedUntil is set if only they have lately kept the peer from being lost.
 	cloggedUntil time.Duration
 }
 
 // Arriving is for bytes that have come since the peer's last frame.
-func (d *Detector) Arriving(from *quorum.Peer) {
+func (d *Detector) Arriving(from *quorum.Peer, ahead int) {
 	c, now := d.of(from), d.clock.Awake
 	if c.bytesAt <= c.arrivedAt {
 		c.bytesSince = now
 	}
-	c.bytesAt = now
+	c.bytesAt, c.ahead = now, ahead
 	if !c.neighbour || now-c.bytesSince < UnheardAfter {
 		return
 	}
@@ -37,13 +41,32 @@ func (d *Detector) Arriving(from *quorum.Peer) {
 	}
 }
 
+// Trickle returns for how long bytes have been coming from a peer with no frame, and how many that frame takes.
+// Both are zero if they have stopped.
+func (d *Detector) Trickle(p *quorum.Peer) (lasted time.Duration, ahead int) {
+	c := d.of(p)
+	if c.bytesAt <= c.arrivedAt || d.clock.Awake-c.bytesAt >= UnheardAfter {
+		return 0, 0
+	}
+	return c.bytesAt - c.bytesSince, c.ahead
+}
+
+// HeldUp reports whether a peer's heartbeat is overdue while its bytes come.
+func (d *Detector) HeldUp(p *quorum.Peer) bool {
+	_, ahead := d.Trickle(p)
+	return ahead > 0 && d.clock.Awake-d.of(p).arrivedAt >= 2*heartbeatAfter
+}
+
+// Carried is for a peer behind a relay, when either hop is held up. The peer's frame may be the one that takes so long.
+func (d *Detector) Carried(p *quorum.Peer) { d.of(p).carriedAt = d.clock.Awake }
+
 // quiet returns for how long a peer has been silent, if bytes count too.
 func (d *Detector) quiet(p *quorum.Peer) time.Duration {
 	c := d.of(p)
 	if d.Deaf(p) {
 		return d.clock.Awake - c.heardAt
 	}
-	return d.clock.Awake - max(c.heardAt, c.bytesAt)
+	return d.clock.Awake - max(c.heardAt, c.bytesAt, c.carriedAt)
 }
 
 // Narrow reports whether a neighbour's frame has lately taken long to come in.

@@ -158,6 +158,6 @@ func (d *Detector) Overdue(p *quorum.Peer) bool {
 // that, also one that says the same, so two nodes cannot keep each other waiting.
 func (d *Detector) unheard(p *quorum.Peer) bool {
 	c := d.of(p)
-	silent := d.clock.Awake - max(c.arrivedAt, c.bytesAt)
+	silent := d.clock.Awake - max(c.arrivedAt, c.bytesAt, c.carriedAt)
 	return d.Needs(p) && (d.Overdue(p) && silent >= UnheardAfter || silent >= loseAfter && d.Stale(p))
 }

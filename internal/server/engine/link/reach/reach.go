@@ -59,6 +59,7 @@ type path struct {
 
 	tunnel
 	knocking
+	detouring
 	relaying
 }
 
@@ -93,9 +94,12 @@ func (ps *Paths) mayDial(l *path) bool {
 	return ps.parts.Liveness.Concerns(l.Peer) || ps.grid.inLine(ps.self.ID, l.ID)
 }
 
-// DialDirect asks for a direct link, unless it has just done so.
+// DialDirect asks for a direct link, unless it has just done so, or keeps to a detour.
 func (ps *Paths) DialDirect(p *quorum.Peer) {
-	if l := ps.of(p); ps.now() >= l.dialAt && !p.Decommissioned {
+	if l := ps.of(p); ps.now() >= l.dialAt && !p.Decommissioned && !ps.onDetour(l) {
+		if l.bypassed {
+			ps.HangUp, l.bypassed = append(ps.HangUp, p.ID), false
+		}
 		ps.Dial, l.dialAt = append(ps.Dial, p.ID), ps.now()+redialAfter
 	}
 }
@@ -103,7 +107,7 @@ func (ps *Paths) DialDirect(p *quorum.Peer) {
 // DirectUp follows the opening of a direct link.
 func (ps *Paths) DirectUp(p *quorum.Peer) {
 	l := ps.of(p)
-	l.offer = 0
+	l.offer, l.bypassed = 0, false
 	ps.sendParked(l)
 }
 
@@ -147,5 +151,7 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 		ps.DialDirect(p)
 	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
 		ps.Seek(p)
+	case l.via == nil:
+		ps.tickProbe(l)
 	}
 }

@@ -92,6 +92,22 @@ func (ps *Paths) OnRelay(from *quorum.Peer, m *msg.Relay) {
 	}
 	l.relayingUntil, next.relayingUntil = ps.now()+onItsWayFor, ps.now()+onItsWayFor
 	ps.Relayed++
+	if ps.parts.Liveness.HeldUp(next.Peer) {
+		ps.parts.Outbox.SendEncoded(from, ps.wrap(msg.KindRelayed, next, ps.beginPacket(coming, 0)))
+	}
+}
+
+// Arriving follows bytes on a direct link that have ended no frame.
+func (ps *Paths) Arriving(from *quorum.Peer) {
+	relay := ps.of(from)
+	if !ps.parts.Liveness.HeldUp(from) {
+		return
+	}
+	for _, p := range ps.parts.Liveness.Watched() {
+		if ps.of(p).via == relay {
+			ps.parts.Liveness.Carried(p)
+		}
+	}
 }
 
 // reportBreak tells those with a tunnel through here to a peer that packets may be lost.

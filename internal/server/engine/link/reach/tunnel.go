@@ -13,7 +13,7 @@ import (
 // A tunnel is a link through a relay. It carries the same frames as a direct link,
 // and keeps the same contract by numbering them and ending at the first gap. Nodes
 // of a large cluster forward through tunnels, and any two nodes use one while they
-// cannot reach each other. A direct link always replaces it.
+// cannot reach each other, or as a detour. A direct link always replaces it.
 //
 // A forwarder that neither corner can take to an owner goes through another member of the slot.
 // That tunnel is nested in the forwarder's tunnel to the member, so it adds no link anywhere.
@@ -27,6 +27,12 @@ const (
 	carry                     // number, frame
 	hangUp                    // nothing
 	broken                    // nothing, and no id: it is the relay's own word
+	// Release 4 ignores the rest.
+	coming   // nothing, and no id: it is the relay's word that a frame trickles in
+	probe    // size
+	padding  // as many bytes as the probe has asked for
+	detour   // as knock
+	detoured // as welcome
 )
 
 type tunnel struct {
@@ -125,7 +131,7 @@ func (ps *Paths) OnRelayed(from *quorum.Peer, m *msg.Relayed) {
 }
 
 // OpenPacket handles the next packet that has been kept. A bad one is no fault of the relay's, and counts as lost.
-func (ps *Paths) OpenPacket() (_ Arrival, found bool) {
+func (ps *Paths) OpenPacket() (arrival Arrival, found bool) {
 	if ps.opened == len(ps.packets) {
 		clear(ps.packets)
 		ps.packets, ps.opened = ps.packets[:0], 0
@@ -136,6 +142,8 @@ func (ps *Paths) OpenPacket() (_ Arrival, found bool) {
 	switch {
 	case k.from.Decommissioned || k.from == k.via || !ps.canCarry(k.via) || k.via.via == k.from:
 		return Arrival{}, true
+	case ps.openDetourPacket(k.from, k.via, k.body, &arrival):
+		return arrival, true
 	case ps.direct(k.from) && !ps.parts.Liveness.Overdue(k.from.Peer):
 		return Arrival{}, true // No tunnel is wanted while the direct link works, as far as this end knows.
 	}
@@ -157,6 +165,8 @@ func (ps *Paths) openPacket(l, via *path, r *wire.Reader) Arrival {
 		ps.unlink(l)
 	case kind == broken && l.via == via:
 		ps.failTunnel(l)
+	case kind == coming && l.via == via:
+		ps.parts.Liveness.Carried(l.Peer)
 	case kind == carry && current && l.via == via:
 		return ps.receiveThroughTunnel(l, r)
 	case kind == carry:
@@ -176,6 +186,10 @@ func (ps *Paths) openTunnel(l, via *path, kind packetKind, id uint64) {
 	} else {
 		l.offer = 0
 	}
+	ps.beginTunnel(l, via, id)
+}
+
+func (ps *Paths) beginTunnel(l, via *path, id uint64) {
 	l.id, l.sent, l.received = id, 0, 0
 	l.via, l.nested = via, !ps.direct(via)
 	if l.nested && !slices.Contains(via.inner, l) {
