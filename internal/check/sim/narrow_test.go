@@ -273,3 +273,43 @@ func TestATunnelOutlastsAFrameThatIsSlowToReachItsRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeWithANarrowUplinkGetsNoSlotsUntilThatIsWide(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.narrow(time.Second, func(r route) bool { return r.from == n[0].machine })
+		w.setWithoutWaiting(n[1], 0, "large")
+		w.runFor(3 * time.Second)
+		if w.runUntil(time.Minute, 10*time.Millisecond, func() bool { return owned(n[0]) > 0 }) {
+			w.failf("it owns %d slots", owned(n[0]))
+		}
+		clear(w.net.byteCost)
+		if !w.runUntil(20*time.Second, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
+			w.failf("it has not got its slot back")
+		}
+	})
+}
+
+// Its peers take idle slots over only a few at a time, and stop when the frame has come.
+func TestANodeWithANarrowUplinkGivesUpItsSlots(t *testing.T) {
+	tellWith(t, 3, 1, func(p *profile) { p.limits.Campaigns, p.slots = 1, 1024 }, func(w *world) {
+		w.setRoundTrip(time.Millisecond)
+		n := w.running()
+		w.placeAll(n...)
+		w.runFor(10 * time.Second)
+		w.narrow(time.Second, func(r route) bool { return r.from == n[0].machine })
+		w.setWithoutWaiting(n[1], 0, "large")
+		if w.runFor(2 * time.Second); owned(n[0]) > 0 {
+			w.failf("it owns %d slots", owned(n[0]))
+		}
+	})
+}
+
+func TestNoNodeIsPassedOverIfAllLinksAreNarrow(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.narrow(time.Second, func(route) bool { return true })
+		w.setWithoutWaiting(n[0], 0, "large")
+		if w.runFor(20 * time.Second); owned(n[0]) != 1 {
+			w.failf("it owns %d slots", owned(n[0]))
+		}
+	})
+}

@@ -99,7 +99,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 			f := l.Follower(m.Peer)
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
-			member.Slow, member.Ready = n.links.Health.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
+			member.Slow, member.Ready = n.links.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
 		}
 		report.Members = append(report.Members, member)
 	}

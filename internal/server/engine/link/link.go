@@ -157,8 +157,11 @@ func (s *Set) Befriend(h *quorum.Header) {
 // MayGiveTo reports whether the peer should be given a slot that this node could keep. A takeover
 // waits twice for the new owner's disk and links, so a slow one would hold up the slot's clients.
 func (s *Set) MayGiveTo(p *quorum.Peer) bool {
-	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Health.Slower(p) && !s.Pacer.Backlogged(p)
+	return s.Health.Fit(p) && s.Liveness.Steady(p) && !s.Slower(p) && !s.Pacer.Backlogged(p)
 }
+
+// Slower reports whether the peer's disk or links are slow, and this node's are not.
+func (s *Set) Slower(p *quorum.Peer) bool { return s.Health.Slower(p) || s.Paths.Narrower(p) }
 
 // HasRoom reports whether the peer's link should be given a large request now.
 func (s *Set) HasRoom(p *quorum.Peer) bool {

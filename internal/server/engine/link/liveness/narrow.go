@@ -18,7 +18,7 @@ type narrowness struct {
 	ahead int
 	// carriedAt is when a frame that comes through a relay last may have been on its way.
 	carriedAt time.Duration
-	// cloggedUntil is set if only they have lately kept the peer from being lost.
+	// cloggedUntil is set if only they have lately kept either end from being lost.
 	cloggedUntil time.Duration
 }
 
@@ -40,6 +40,9 @@ func (d *Detector) Arriving(from *quorum.Peer, ahead int) {
 		c.cloggedUntil, c.steadySince = now+shortestProbation, now
 	}
 }
+
+// Clogs takes a peer's word that this node's frames take that long, and another's would not.
+func (d *Detector) Clogs(to *quorum.Peer) { d.of(to).cloggedUntil = d.clock.Awake + shortestProbation }
 
 // Trickle returns for how long bytes have been coming from a peer with no frame, and how many that frame takes.
 // Both are zero if they have stopped.
@@ -72,7 +75,7 @@ func (d *Detector) quiet(p *quorum.Peer) time.Duration {
 // Narrow reports whether a neighbour's frame has lately taken long to come in.
 func (d *Detector) Narrow() bool { return d.clock.Awake < d.narrowUntil }
 
-// Clogged reports whether only bytes have lately kept most neighbours alive. The narrow place is then at this node.
+// Clogged reports whether only bytes have lately kept the links to most neighbours. The narrow place is then at this node.
 func (d *Detector) Clogged(neighbours []*quorum.Peer) bool {
 	clogged := 0
 	for _, p := range neighbours {

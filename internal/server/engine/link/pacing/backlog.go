@@ -41,6 +41,9 @@ func (pc *Pacer) Backlogged(p *quorum.Peer) bool {
 	return pc.clock.Awake-pc.Answered(p)-pc.Shortest(p) >= 3*timing.IdleTick
 }
 
+// Length returns the least round trip that the link has ever had.
+func (pc *Pacer) Length(p *quorum.Peer) time.Duration { return pc.of(p).shortest }
+
 // Shortest returns the least round trip that the link has had of late. Unlike RoundTrip, it takes a full queue for
 // the path only if that has not drained once in all that time.
 func (pc *Pacer) Shortest(p *quorum.Peer) time.Duration {

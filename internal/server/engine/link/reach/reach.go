@@ -59,6 +59,7 @@ type path struct {
 
 	tunnel
 	knocking
+	racing
 	detouring
 	relaying
 }
@@ -107,7 +108,7 @@ func (ps *Paths) DialDirect(p *quorum.Peer) {
 // DirectUp follows the opening of a direct link.
 func (ps *Paths) DirectUp(p *quorum.Peer) {
 	l := ps.of(p)
-	l.offer, l.bypassed = 0, false
+	l.offer, l.bypassed, l.race = 0, false, race{}
 	ps.sendParked(l)
 }
 
@@ -152,6 +153,6 @@ func (ps *Paths) Improve(p *quorum.Peer) {
 	case l.via == nil && ps.parts.Liveness.Overdue(p) && ps.parts.Pacer.Calm():
 		ps.Seek(p)
 	case l.via == nil:
-		ps.tickProbe(l)
+		ps.tickRace(l)
 	}
 }

@@ -31,6 +31,7 @@ const (
 	coming   // nothing, and no id: it is the relay's word that a frame trickles in
 	probe    // size
 	padding  // as many bytes as the probe has asked for
+	clogs    // nothing, and no id
 	detour   // as knock
 	detoured // as welcome
 )
@@ -86,9 +87,14 @@ func (ps *Paths) wrap(kind msg.Kind, far *path, body []byte) []byte {
 	return ps.message
 }
 
-// sendPacket gives a packet to a relay, on a direct link unless it is nested.
+// sendPacket gives a packet to a relay, on a direct link unless it is nested. One for the relay itself
+// goes as if that had passed it on.
 func (ps *Paths) sendPacket(to, via *path, nested bool, body []byte) {
 	ps.body = body
+	if to == via {
+		ps.parts.Outbox.SendEncoded(to.Peer, ps.wrap(msg.KindRelayed, ps.of(ps.self), body))
+		return
+	}
 	message := ps.wrap(msg.KindRelay, to, body)
 	if !nested {
 		ps.sendDirect(via, message)
@@ -139,22 +145,26 @@ func (ps *Paths) OpenPacket() (arrival Arrival, found bool) {
 	}
 	k := &ps.packets[ps.opened]
 	ps.opened++
+	kind, id := packetKind(k.body.Byte()), k.body.Uint64()
 	switch {
-	case k.from.Decommissioned || k.from == k.via || !ps.canCarry(k.via) || k.via.via == k.from:
-		return Arrival{}, true
-	case ps.openDetourPacket(k.from, k.via, k.body, &arrival):
-		return arrival, true
+	case k.body.Err() != nil || k.from.Decommissioned || !ps.canCarry(k.via) || k.via.via == k.from:
+	case kind >= probe && !ps.direct(k.via):
+	case kind == detour || kind == detoured:
+		arrival = ps.onDetourPacket(k.from, k.via, kind, id, &k.body)
+	case kind >= probe:
+		ps.onRacePacket(k.from, k.via, kind, id, &k.body)
+	case k.from == k.via:
 	case ps.direct(k.from) && !ps.parts.Liveness.Overdue(k.from.Peer):
-		return Arrival{}, true // No tunnel is wanted while the direct link works, as far as this end knows.
+		// No tunnel is wanted while the direct link works, as far as this end knows.
+	default:
+		arrival = ps.openPacket(k.from, k.via, kind, id, &k.body)
 	}
-	return ps.openPacket(k.from, k.via, &k.body), true
+	return arrival, true
 }
 
-func (ps *Paths) openPacket(l, via *path, r *wire.Reader) Arrival {
-	kind, id := packetKind(r.Byte()), r.Uint64()
+func (ps *Paths) openPacket(l, via *path, kind packetKind, id uint64, r *wire.Reader) Arrival {
 	current := l.via != nil && l.id == id
 	switch {
-	case r.Err() != nil:
 	case kind == knock || kind == welcome:
 		incarnation, run := r.Uint64(), r.Uint64()
 		if r.Err() == nil && !current && ps.admits(l, via, kind, id) {

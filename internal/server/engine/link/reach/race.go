@@ -1,0 +1,172 @@
+package reach
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/engine/link/frame"
+	"github.com/regrid/regrid/internal/server/engine/link/liveness"
+	"github.com/regrid/regrid/internal/server/engine/timing"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file finds out where the narrow place is, when a frame on a direct link takes too long. The receiver
+// asks for padding, which wins a race if as much as that frame comes promptly.
+//
+//   - If the sender's padding wins through a relay, only the link is narrow, and they take a detour. Without
+//     that proof a change of link would cut the frame off, and have it sent again for good.
+//   - Otherwise, if the relay's own wins, the sender is narrower than its fellows. It is given no slots until
+//     its padding wins on the direct link, and it is told whenever a frame takes longer than a request can wait.
+//   - If neither wins, the narrow place is here, or everywhere.
+
+const (
+	// promptWithin is the time in which a winner would carry the frame, beyond two round trips.
+	promptWithin = liveness.UnheardAfter / 2
+	// The padding doubles from firstPadding until it takes measurable time, so that it clogs no link itself.
+	firstPadding = 4 << 10
+	measurable   = promptWithin / 4
+	// The rest between races doubles from timing.IdleTick up to longestRest.
+	longestRest = 16 * time.Second
+	// wideningTrips is how many round trips TCP may take over a large frame, on a wide link that has been idle.
+	wideningTrips = 10
+)
+
+type racing struct {
+	race race
+	// rest precedes a race against a frame, and retrial one on the direct link.
+	rest, retrial spell
+	// unproven, unless zero, is the size of a frame that took too long from this peer, and would not have from another.
+	unproven int
+}
+
+// race is under way if from is set. The padding comes from that peer through via, which may be the same.
+type race struct {
+	from, via *path
+	// ahead is the size to beat.
+	ahead int
+	// The last probe has asked for size bytes at askedAt, and the quickest has taken roundTrip.
+	id                 uint64
+	size               int
+	askedAt, roundTrip time.Duration
+}
+
+// spell is a wait that doubles each time, unless the last is long past.
+type spell struct{ length, until time.Duration }
+
+func (s *spell) begin(now, shortest, longest time.Duration) {
+	if now-s.until > 2*longest {
+		s.length = 0
+	}
+	s.length = min(max(2*s.length, shortest), longest)
+	s.until = now + s.length
+}
+
+// Narrower reports whether a peer has been too slow to send a frame that another would have sent in time.
+func (ps *Paths) Narrower(p *quorum.Peer) bool { return ps.of(p).unproven > 0 && ps.Direct(p) }
+
+// overdue returns for how long a frame has been trickling in, beyond what the link's length explains, and its size.
+func (ps *Paths) overdue(l *path) (lasted time.Duration, ahead int) {
+	lasted, ahead = ps.parts.Liveness.Trickle(l.Peer)
+	return lasted - wideningTrips*ps.parts.Pacer.Length(l.Peer), ahead
+}
+
+// tickRace is for a direct link. It starts the race that is due, and ends one that is not answered.
+func (ps *Paths) tickRace(l *path) {
+	r, now := &l.race, ps.now()
+	lasted, ahead := ps.overdue(l)
+	if l.unproven > 0 && lasted >= timing.CutOffAfter-timing.IdleTick {
+		ps.sendPacket(l, l, false, ps.beginPacket(clogs, 0))
+	}
+	switch {
+	case lasted < liveness.UnheardAfter:
+		ps.tickRetrial(l)
+	case r.from != nil && r.via != l:
+		if now-r.askedAt >= liveness.UnheardAfter {
+			ps.endRace(l, false)
+		}
+	case now >= l.rest.until:
+		if relay := ps.nextNeighbour(l); relay != nil && relay != l {
+			ps.beginRace(l, l, relay, ahead)
+		}
+	}
+}
+
+func (ps *Paths) tickRetrial(l *path) {
+	switch r := &l.race; {
+	case r.via == l:
+		if ps.parts.Pacer.Answered(l.Peer) > r.askedAt+liveness.UnheardAfter {
+			ps.endRace(l, true) // It has read the probe, so it runs release 4, and could never win.
+		}
+	case l.unproven > 0 && l.Heard() && ps.now() >= l.retrial.until:
+		ps.beginRace(l, l, l, l.unproven)
+	default:
+		*r = race{}
+	}
+}
+
+func (ps *Paths) beginRace(l, from, via *path, ahead int) {
+	l.race = race{from: from, via: via, ahead: ahead, roundTrip: timing.Never}
+	ps.sendProbe(&l.race, 0)
+}
+
+func (ps *Paths) sendProbe(r *race, size int) {
+	r.id, r.size, r.askedAt = ps.newTunnelID(), size, ps.now()
+	ps.sendPacket(r.from, r.via, false, binary.AppendUvarint(ps.beginPacket(probe, r.id), uint64(size)))
+}
+
+// onPadding asks for more, or decides a peer's race.
+func (ps *Paths) onPadding(l *path) {
+	r := &l.race
+	elapsed := ps.now() - r.askedAt
+	r.roundTrip = min(r.roundTrip, elapsed)
+	took := elapsed - 2*r.roundTrip
+	switch lasted, _ := ps.overdue(l); {
+	case r.via != l && lasted < liveness.UnheardAfter: // The frame has won.
+		*r = race{}
+	case elapsed >= liveness.UnheardAfter+2*ps.parts.Pacer.Length(r.from.Peer):
+		ps.endRace(l, false)
+	case took < measurable && r.size < min(r.ahead, frame.Large):
+		ps.sendProbe(r, max(2*r.size, firstPadding))
+	default:
+		ps.endRace(l, took.Seconds()*float64(r.ahead) <= promptWithin.Seconds()*float64(r.size))
+	}
+}
+
+func (ps *Paths) endRace(l *path, won bool) {
+	r := l.race
+	l.race = race{}
+	switch {
+	case r.via == l && won:
+		l.unproven = 0
+	case r.via == l:
+		l.retrial.begin(ps.now(), timing.IdleTick, longestRest)
+	case r.from == l && !won:
+		ps.beginRace(l, r.via, r.via, r.ahead)
+	default:
+		l.rest.begin(ps.now(), timing.IdleTick, longestRest)
+		if r.from == l {
+			ps.proposeDetour(l, r.via)
+		} else if won {
+			l.unproven = max(l.unproven, r.ahead)
+		}
+	}
+}
+
+// onRacePacket takes one that has come on a direct link, from that peer or through it.
+func (ps *Paths) onRacePacket(from, via *path, kind packetKind, id uint64, r *wire.Reader) {
+	switch kind {
+	case probe:
+		if size := r.Uvarint(); size <= frame.Large {
+			ps.sendPacket(from, via, false, append(ps.beginPacket(padding, id), make([]byte, size)...))
+		}
+	case padding:
+		for _, p := range ps.parts.Liveness.Watched() {
+			if l := ps.of(p); l.race.id == id && l.race.from == from && ps.direct(l) {
+				ps.onPadding(l)
+			}
+		}
+	case clogs:
+		ps.parts.Liveness.Clogs(from.Peer)
+	}
+}
