@@ -7,6 +7,7 @@ import { Nodes } from "./nodes.js";
  * @property {string[]} [nodes] More addresses, as host:port, for when the client's own is down from the start.
  * @property {boolean} [discover] If false, no address is learned from the cluster.
  */
+/** @typedef {{ regridMap?: AddressMap }} Wrapped The map that was taken from the library, for when a copy of the options is wrapped again. */
 
 /** What all the connections share that are made from one set of options. A duplicate of those may name another cluster. */
 export class Grid {

@@ -11,7 +11,7 @@ export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
 
 /** @import { Cluster, ClusterOptions, Redis, RedisOptions } from "ioredis" */
-/** @import { Settings } from "./grid.js" */
+/** @import { Settings, Wrapped } from "./grid.js" */
 /** @typedef {{ regridTimeout?: { millis: number, fromArrival: boolean } }} Kept The client's timeout, where a duplicate inherits it. */
 
 /** The longest time that a timer takes. */
@@ -25,11 +25,19 @@ const NEVER = 2 ** 31 - 1;
  * @returns {Options}
  */
 export function exactlyOnce(options, settings = {}) {
-  const { redisOptions, natMap } = /** @type {ClusterOptions} */ (options ?? {});
+  const { redisOptions, regridMap, natMap = regridMap } = /** @type {ClusterOptions & Wrapped} */ (options ?? {});
   reachIntoClients();
   // The same options serve either sort of client.
   const [plain, cluster] = [new Grid(settings, false, natMap), new Grid(settings, true, natMap)];
-  return Object.assign({}, options, { Connector: connectorFor(plain) }, forCluster(redisOptions, cluster, options));
+  /** @type {Options & { scaleReads?: unknown }} */
+  const wrapped = Object.assign({}, options, { Connector: connectorFor(plain), regridMap: natMap, toJSON }, forCluster(redisOptions, cluster, options));
+  if (wrapped.scaleReads === LOST) delete wrapped.scaleReads;
+  return wrapped;
+}
+
+/** A Cluster would try a lost Connector for good, in silence. At this option it throws. @this {object} */
+function toJSON() {
+  return { ...this, toJSON: undefined, scaleReads: LOST };
 }
 
 function reachIntoClients() {

@@ -6,7 +6,7 @@ export { unknownId } from "./errors.js";
 export { LeaseLost } from "./leases.js";
 
 /** @import { Credentials } from "./greeting.js" */
-/** @import { Settings } from "./grid.js" */
+/** @import { Settings, Wrapped } from "./grid.js" */
 /** @import { AddressMap } from "./nodes.js" */
 /**
  * @typedef {object} ClientOptions
@@ -32,9 +32,10 @@ const BLOB_STRING = "$".charCodeAt(0);
 export function exactlyOnce(options, settings = {}) {
   reachIntoDuplicates();
   keepGuards();
-  const own = /** @type {ClusterOptions} */ (options ?? {});
+  const own = /** @type {ClusterOptions & Wrapped} */ (options ?? {});
+  const regridMap = own.nodeAddressMap ?? own.regridMap;
   // The same options serve either sort of client.
-  return Object.assign({}, options, forClient(own, new Grid(settings, false, own.nodeAddressMap)), forCluster(own, new Grid(settings, true, own.nodeAddressMap)));
+  return Object.assign({}, options, { regridMap }, forClient(own, new Grid(settings, false, regridMap)), forCluster(own, new Grid(settings, true, regridMap)));
 }
 
 /** A duplicate's socket or defaults would replace ours, and its writes would have no ids. */

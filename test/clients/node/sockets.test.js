@@ -133,7 +133,26 @@ test("sockets", async (t) => {
     const again = await closing(t, createClient(forNodeRedis.exactlyOnce(throughJSON(node), patient))).connect();
     assert.equal(await again.incr(key), 1);
     assert.equal(await closing(t, new IORedis(forIORedis.exactlyOnce(throughJSON(plain), patient))).incr(key), 2);
+    assert.throws(() => closing(t, new IORedis.Cluster([address], throughJSON(plain))), /call exactlyOnce/);
+    assert.equal(await closing(t, new IORedis.Cluster([address], forIORedis.exactlyOnce(throughJSON(plain), patient))).incr(key), 3);
   });
+
+  const libraries = {
+    natMap: (t, address, options) => closing(t, new IORedis(forIORedis.exactlyOnce(JSON.parse(JSON.stringify(forIORedis.exactlyOnce({ ...address, ...options }))), { timeout: 60_000 }))),
+    nodeAddressMap: (t, socket, options) => closing(t, createClient(forNodeRedis.exactlyOnce({ ...forNodeRedis.exactlyOnce({ socket, ...options }) }, { timeout: 60_000 }))).connect(),
+  };
+  for (const [name, open] of Object.entries(libraries)) {
+    await check(`options that are wrapped again keep their ${name}`, async (t, relay, address, key) => {
+      const others = await Promise.all(rig.ports.map((port) => startRelay(t, port)));
+      let mapped = false;
+      for (const other of others) other.gate = (sent) => void (mapped ||= sent.includes(key));
+      const client = await open(t, address, { [name]: Object.fromEntries(others.map(({ port }, i) => [`${host}:${rig.ports[i]}`, { host, port }])) });
+      await client.ping();
+      relay.gate = (sent) => sent.includes(key) && never;
+      assert.equal(await client.incr(key), 1);
+      assert.ok(mapped, "it went to an address without mapping it");
+    });
+  }
 
   await check("a listener that throws ends no subscription", async (t, _, address, key) => {
     const [client, heard, uncaught] = [closing(t, new IORedis(forIORedis.exactlyOnce(address, patient))), [], []];
