@@ -29,9 +29,8 @@ export function exactlyOnce(options, settings = {}) {
   reachIntoClients();
   // The same options serve either sort of client.
   const [plain, cluster] = [new Grid(settings, false, natMap), new Grid(settings, true, natMap)];
-  /** @type {Options & { scaleReads?: unknown }} */
   const wrapped = Object.assign({}, options, { Connector: connectorFor(plain), regridMap: natMap, toJSON }, forCluster(redisOptions, cluster, options));
-  if (wrapped.scaleReads === LOST) delete wrapped.scaleReads;
+  if (Reflect.get(wrapped, "scaleReads") === /** @type {unknown} */ (LOST)) Reflect.deleteProperty(wrapped, "scaleReads");
   return wrapped;
 }
 
