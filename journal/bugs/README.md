@@ -22,7 +22,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 |---|---|
 | Disks | A stall and a failed write in a row can cost a sound disk its vote. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
-| JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. A JSON copy of the options loses `natMap`, and a `Cluster` made from one hangs with no error. |
+| JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced:
 
