@@ -160,15 +160,7 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 				l, witness := w.takeLocks(), w.follower()
 				w.doIn(0, w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Delete}) // All would learn its age.
 				w.runFor(time.Second)
-				witness.paused = true
-				for _, m := range w.machines {
-					if m != witness.machine {
-						m.powerOff()
-						w.after(2*time.Second, m.boot)
-					}
-				}
-				w.runFor(2 * time.Second)
-				w.awaitOwner()
+				w.rebootBeside(witness, 2*time.Second)
 				l.writeExpiries()
 				w.setClocks(time.Hour)
 				witness.resume()
@@ -202,4 +194,52 @@ func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
 			l.expectExpiriesOnTime()
 		})
 	}
+}
+
+func TestAMemberThatRanOnDatesWhatWasWrittenWithoutIt(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, witness := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		w.rebootBeside(witness, outage)
+		for range 3 {
+			l.writeExpiries()
+			l.refuseRival()
+			w.runFor(time.Second)
+		}
+		witness.resume()
+		w.awaitHealth()
+		l.expectOnTime()
+	})
+}
+
+func TestAMemberThatRanOnShortensNoRenewal(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, witness := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		w.rebootBeside(witness, outage)
+		l.refuseRival()
+		l.end = w.now + 3*term/4 // less than the owner thinks is left
+		w.doIn(0, w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Renew, Token: 1, Millis: 3 * term.Milliseconds() / 4})
+		witness.resume()
+		l.expectAt(-500*time.Millisecond, true, false, false)
+	})
+}
+
+// rebootBeside pauses one process, and cuts the power of all others for a while.
+func (w *world) rebootBeside(witness *process, length time.Duration) {
+	witness.paused = true
+	for _, m := range w.machines {
+		if m != witness.machine {
+			m.powerOff()
+			w.after(length, m.boot)
+		}
+	}
+	w.runFor(length)
+	w.awaitOwner()
+}
+
+// refuseRival leaves a receipt with the lease.
+func (l locks) refuseRival() {
+	id := op.ID{Lane: 1, Time: epoch.Add(l.now).UnixMicro()}
+	l.doIn(0, l.owner(), lockNames[0], engine.WriteOnce, op.Op{Code: op.Acquire, Value: []byte("rival"), Millis: 1, ID: id})
 }

@@ -81,7 +81,7 @@ func New(cfg Config) *Node {
 	page := delta.Limits{Records: limits.PageRecords, Bytes: limits.PageBytes, Parts: limits.PageParts}
 	n.paxos = paxos.NewNode(self, &n.peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
-	n.paxos.Home, n.paxos.HasValue, n.paxos.Elapsed = cfg.Home, register.HasValue, register.Elapsed
+	n.paxos.Home, n.paxos.HasValue, n.paxos.Elapsed, n.paxos.Origin = cfg.Home, register.HasValue, register.Elapsed, register.Origin
 	n.paxos.Boot = uint32(cfg.Boot) | 1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
 	n.disk = persist.New(cfg.File, n.paxos, n.links.Outbox, clock, limits)

@@ -50,22 +50,45 @@ const (
 	proposedNext
 )
 
-// dateOf returns the date for a state from a peer. A proposal may have been long on its way. So if it
-// leaves a lease or an expiry as it was, its date makes that end no later than it did.
+// dateOf returns the date for a state from a peer. A proposal may have been long on its way, and its owner may not have known
+// the age of the state before. So if it leaves a lease or an expiry as it was, its date makes that end no later than it did.
 func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.When {
 	when := s.When()
 	// Round up. Otherwise each change of owner could count a step of served time that had not passed.
 	when.Served++
 	if how == copied {
-		return when.Before(c.Age)
+		when = when.Before(c.Age)
 	}
-	if how == proposedNext && c.SameEnd && held.Timed() && s.node.Elapsed != nil {
+	if !c.Timed || !held.Timed() || s.node.Elapsed == nil {
+		return when
+	}
+	origin := s.originOf(c.Head)
+	descends := origin.Epoch != 0 && (origin == held.FirstBallot() || origin == s.originOf(held.Head()))
+	if descends || how == proposedNext && c.SameEnd {
 		if elapsed, ok := s.node.Elapsed(held.Head(), c.Head); ok {
 			before := held.When()
+			if descends && (when.Stored-before.Stored-elapsed).Milliseconds() > worthTellingMillis {
+				s.noteUndated()
+			}
 			when.Stored, when.Exact = min(when.Stored, before.Stored+elapsed), when.Exact || before.Exact
 		}
 	}
 	return when
+}
+
+// worthTellingMillis is by how much a member must know a state to be older than its sender does, to tell the others.
+const worthTellingMillis = 250
+
+func (s *Slot) originOf(head []byte) table.Ballot {
+	if s.node.Origin == nil {
+		return table.Ballot{}
+	}
+	return s.node.Origin(head)
+}
+
+// AgeInQuestion reports whether members may know the age of a state differently.
+func (s *Slot) AgeInQuestion(r table.Record) bool {
+	return r.Timed() && (!r.When().Exact || s.originOf(r.Head()).Epoch != 0)
 }
 
 // noteDate reports a timed state that was stored without an exact date, so that the caller can
@@ -75,7 +98,13 @@ func (s *Slot) noteDate(c *table.Change, when table.When) {
 	case !c.Timed:
 	case when.Exact:
 		s.recall.Date(c.FirstBallot)
-	case !s.undated:
+	default:
+		s.noteUndated()
+	}
+}
+
+func (s *Slot) noteUndated() {
+	if !s.undated {
 		s.undated = true
 		s.emit(Event{Kind: Undated})
 	}

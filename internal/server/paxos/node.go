@@ -50,8 +50,9 @@ type Node struct {
 	SystemSlotRoom int64
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
 	HasValue func(head []byte) bool
-	// Elapsed may be nil.
+	// Elapsed and Origin may be nil.
 	Elapsed table.Elapsed
+	Origin  table.Origin
 	// Automatic is the operator's standing word on old disks.
 	Automatic Automatic
 	// Replicas is how many members the cluster gives a slot if it has the nodes.

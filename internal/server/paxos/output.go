@@ -77,7 +77,7 @@ const (
 	HeaderChanged
 	// Needed asks for a link to Peer, which shares no slot with this node.
 	Needed
-	// Undated says that a timed state has been stored with no exact date. It comes once, until Slot.ClearUndated.
+	// Undated says that a timed state has been stored with no exact date, or with a better one than its sender had. It comes once, until Slot.ClearUndated.
 	Undated
 	// CampaignAdvanced says that a campaign has begun a step.
 	CampaignAdvanced

@@ -12,6 +12,7 @@ import (
 //
 // A change takes the place of the state that the absent member could have dated, so its head says that the countdown
 // is unsure, whatever the wall clocks say just then. That is settled if all members turn out to have been down together.
+// The head, also a lease's, names that state, so that a member who holds it can date the new one.
 
 // overdueRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const overdueRefusal = "TRYAGAIN the key has expired by the time of day, but not by its countdown, which may have missed an outage"
@@ -29,13 +30,18 @@ func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
 	return left - env.MayLag - e.spread*1000, left + env.MayLead
 }
 
-// weigh compares a plain expiry's countdown, which may have missed an outage, with the time of day.
+// weigh takes a countdown that may have missed an outage, and compares it with the time of day, unless it is a lease's.
 func (e *expiry) weigh(s *Stored, env *Env) {
 	if !e.unsure {
 		e.unsure, e.since = true, s.FirstBallot
 	}
+	lost := s.AgeLost || !env.Outage.Less(e.since)
+	if e.token != 0 {
+		e.unsure = !lost
+		return
+	}
 	soonest, latest := e.byTimeOfDay(env)
-	if s.AgeLost || !env.Outage.Less(e.since) {
+	if lost {
 		e.left, e.unsure = min(e.left, latest), env.ClocksDisagree() || e.spread > 0
 	}
 	e.disputed = e.unsure && e.left > soonest

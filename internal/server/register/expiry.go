@@ -75,10 +75,9 @@ func leaseExpiry(token uint64, millis int64) expiry {
 func (e *expiry) age(s *Stored, env *Env) {
 	e.left, e.sameEnd = e.left-s.Age.Microseconds(), true
 	switch {
-	case e.token != 0:
 	case e.unsure || s.AgeLost || s.AgeAwaited:
 		e.weigh(s, env)
-	case !env.ClocksDisagree():
+	case e.token == 0 && !env.ClocksDisagree():
 		e.redate(env)
 	}
 	if e.token == 0 && e.left > 0 {
@@ -101,6 +100,15 @@ func Elapsed(earlier, later []byte) (_ time.Duration, ok bool) {
 	}
 	elapsed := a.expiry.left - b.expiry.left
 	return time.Duration(elapsed) * time.Microsecond, elapsed >= 0 && elapsed < Never.Microseconds()/2
+}
+
+// Origin is a table.Origin.
+func Origin(encoded []byte) table.Ballot {
+	var h head
+	if len(encoded) == 0 || encoded[0]&hasDoubts != hasDoubts || !h.readStored(encoded) {
+		return table.Ballot{}
+	}
+	return h.expiry.since
 }
 
 func (e *expiry) until() time.Duration {

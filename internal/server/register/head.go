@@ -38,7 +38,7 @@ const (
 	isFormat3
 )
 
-// hasDoubts is a deadline that has a spread or a shift, or whose countdown is unsure, since release.V5.
+// hasDoubts is an expiry or a lease whose countdown is unsure, or a deadline with a spread or a shift, since release.V5.
 const hasDoubts = hasDeadline | hasLease
 
 // The first byte of a part.
@@ -73,19 +73,34 @@ func (h *head) append(dst []byte, l *ledger) []byte {
 		flags |= hasInline
 		dst = wire.AppendBytes(dst, h.inline)
 	}
-	if h.expiry.token != 0 {
+	switch e := &h.expiry; {
+	case e.unsure || e.spread > 0 || e.shift > 0:
+		flags |= hasDoubts
+		dst = e.appendWithDoubts(dst)
+	case e.token != 0:
 		flags |= hasLease
-		dst = appendUvarints(dst, h.expiry.left, int64(h.expiry.token))
-	} else if h.expiry.set {
+		dst = appendUvarints(dst, e.left, int64(e.token))
+	case e.set:
 		flags |= hasDeadline
-		dst = appendUvarints(dst, h.expiry.left, h.expiry.deadline)
-		if h.expiry.unsure || h.expiry.spread > 0 || h.expiry.shift > 0 {
-			flags |= hasDoubts
-			dst = h.expiry.since.Append(appendUvarints(wire.AppendBool(dst, h.expiry.unsure), h.expiry.spread, h.expiry.shift))
-		}
+		dst = appendUvarints(dst, e.left, e.deadline)
 	}
 	dst[start] = flags
 	return l.append(dst)
+}
+
+func (e *expiry) appendWithDoubts(dst []byte) []byte {
+	dst = appendUvarints(dst, e.left, int64(e.token), e.deadline, e.spread, e.shift)
+	if dst = wire.AppendBool(dst, e.unsure); e.unsure {
+		return e.since.Append(dst)
+	}
+	return dst
+}
+
+func (e *expiry) readWithDoubts(r *wire.Reader) {
+	*e = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint(), deadline: int64(r.Uvarint()), spread: int64(r.Uvarint()), shift: int64(r.Uvarint())}
+	if e.unsure = r.Bool(); e.unsure {
+		e.since = table.ReadBallot(r)
+	}
 }
 
 func appendUvarints[T int | int64](dst []byte, numbers ...T) []byte {
@@ -124,14 +139,13 @@ func (h *head) readStored(encoded []byte) bool {
 	} else if flags&hasInline != 0 {
 		h.present, h.inline = true, r.Bytes()
 	}
-	if flags&hasDoubts == hasLease {
+	switch flags & hasDoubts {
+	case hasLease:
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint()}
-	} else if flags&hasDeadline != 0 {
+	case hasDeadline:
 		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
-		if flags&hasDoubts == hasDoubts {
-			e := &h.expiry
-			e.unsure, e.spread, e.shift, e.since = r.Bool(), int64(r.Uvarint()), int64(r.Uvarint()), table.ReadBallot(&r)
-		}
+	case hasDoubts:
+		h.expiry.readWithDoubts(&r)
 	}
 	h.flags, h.rest = flags, r.Rest()
 	if r.Err() != nil {

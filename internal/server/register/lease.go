@@ -27,5 +27,6 @@ func (r *Register) renew(o *op.Op) bool {
 	r.touch()
 	// Even if it seems to add nothing, it is a new end: a member may know that less was left.
 	r.expiry.left, r.expiry.sameEnd = max(r.expiry.left, leaseExpiry(o.Token, o.Millis).left), false
+	r.expiry.unsure = false
 	return true
 }

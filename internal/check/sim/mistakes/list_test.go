@@ -323,7 +323,7 @@ var mistakes = []mistake{
 		{"register/dispute.go", "e.disputed = e.unsure && ", "_ = "},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/head.go", "if h.expiry.unsure || ", "if "},
+		{"register/head.go", "case e.unsure || ", "case "},
 	}},
 	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
 		{"register/dispute.go", "left - env.MayLag - ", "left - "},
@@ -352,6 +352,12 @@ var mistakes = []mistake{
 	}},
 	{name: "a shift that outlasts its step", story: "TestStepsOfAllClocks", edits: []edit{
 		{"register/timeofday.go", "< e.shift/2 {", "< -maxMillis {"},
+	}},
+	{name: "a member that keeps a better date to itself", story: "TestAMemberThatRanOnDates", edits: []edit{
+		{"engine/dating/dating.go", "m.Answer || theirs.Age.Exact", "m.Answer"}, {"paxos/date.go", " || s.originOf(r.Head()).Epoch != 0", ""},
+	}},
+	{name: "a renewal that is dated as the grant", story: "TestAMemberThatRanOnShortensNoRenewal", edits: []edit{
+		{"register/lease.go", "r.expiry.unsure = false", ""},
 	}},
 	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},

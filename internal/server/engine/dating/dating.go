@@ -176,11 +176,11 @@ func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jamm
 	return peers, others, jammed
 }
 
-// list puts the slot's next inexact ages in d.states.
+// list puts the slot's next ages that are in question in d.states.
 func (d *Dater) list(s *paxos.Slot, l *look, left *budget) {
 	d.states = d.states[:0]
 	l.position = s.Registers().Walk(l.position, table.End, func(r table.Record) bool {
-		if r.Timed() && !r.When().Exact {
+		if s.AgeInQuestion(r) {
 			d.states = d.ageOf(r).Append(d.states)
 		}
 		left.records--
@@ -207,10 +207,11 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		if !held.Timed() || held.FirstBallot() != theirs.FirstBallot {
 			continue
 		}
-		if m.Answer {
-			s.Backdate(held, theirs.Age)
-		} else if ours := d.ageOf(held); ours.Age.Exact || ours.Age.Duration > theirs.Age.Duration {
+		if ours := d.ageOf(held); !m.Answer && (ours.Age.Exact || ours.Age.Duration > theirs.Age.Duration) {
 			d.states = ours.Append(d.states)
+		}
+		if m.Answer || theirs.Age.Exact { // One who is sure asks only in order to tell.
+			s.Backdate(held, theirs.Age)
 		}
 	}
 	if !m.Answer {
