@@ -53,3 +53,12 @@ No rule could pass both them and the new test, whose histories look the same fro
 
 **Cost.** After a power cut with a member away, a key is refused for up to the outage's length from its deadline, where it was served. So is one whose age is in question while most clocks are fast, for up to its term.
 `FLUSHALL` stops at such a key. Until `upgrade finish`, a key that is changed meanwhile is late as before.
+
+## The two tests, made strict again
+
+Testers judged both `TestNoLockGoesByTheWallClock...` looser for taking a refusal.
+
+| Test | Now |
+|---|---|
+| `...BeforeTheOwnerHasAsked` | It is as it was, and demands the value. Where some member has run on, an operation that would be refused as overdue waits while the owner asks about its key out of turn. |
+| `...WhileAMemberMayKnowItsAge` | It demands the refusal, since the value would be wrong in the history that looks the same, and the value within a second of the member's return. |

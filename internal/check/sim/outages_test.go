@@ -243,3 +243,28 @@ func (l locks) refuseRival() {
 	id := op.ID{Lane: 1, Time: epoch.Add(l.now).UnixMicro()}
 	l.doIn(0, l.owner(), lockNames[0], engine.WriteOnce, op.Op{Code: op.Acquire, Value: []byte("rival"), Millis: 1, ID: id})
 }
+
+// A member gets the locks late, and then also the answers to its question about them. No machine has rebooted.
+func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
+	for between := time.Duration(0); between <= 3*oneWay; between += oneWay / 2 {
+		tell(t, 3, 0, func(w *world) {
+			slow := w.follower()
+			others := slices.DeleteFunc(w.running(), func(p *process) bool { return p == slow })
+			slow.paused = true
+			l := w.takeLocks()
+			w.runFor(280 * time.Millisecond)
+			slow.resume()
+			w.runFor(between)
+			slow.paused = true
+			w.runFor(300 * time.Millisecond)
+			slow.resume()
+			w.runFor(time.Second)
+			w.setClocks(time.Hour)
+			w.placeAll(slow, others[0], others[1])
+			if w.runFor(term / 4); w.owner() != slow {
+				w.failf("the slot has not been handed over")
+			}
+			l.expectOnTime()
+		})
+	}
+}

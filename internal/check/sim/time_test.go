@@ -173,10 +173,6 @@ func TestNoLockGoesByTheWallClockBeforeTheOwnerHasAsked(t *testing.T) {
 		owner.boot()
 		w.runWhile(recoveryTime, func() bool { return len(w.owners(0)) == 0 || w.owner().machine != owner })
 		for i := range 20 {
-			w.expectHeldOrRefused(fmt.Sprint("lock", i))
-		}
-		w.runFor(term)
-		for i := range 20 {
 			if !w.holds(fmt.Sprint("lock", i)) {
 				w.failf("%w: lock %d has ended early", ErrUnsafe, i)
 			}
@@ -189,12 +185,6 @@ func (w *world) holds(name string) bool {
 }
 
 var versionedGet = op.Op{Code: op.Get, Shape: op.Versioned}
-
-func (w *world) expectHeldOrRefused(name string) {
-	if !isOverdue(w.tryIn(0, w.owners(0)[0], name, engine.Read, versionedGet)) && !w.holds(name) {
-		w.failf("%w: %s has ended early", ErrUnsafe, name)
-	}
-}
 
 // The four that serve have no age for the locks, and their wall clocks say that all have ended.
 func TestNoLockGoesByTheWallClockWhileAMemberMayKnowItsAge(t *testing.T) {

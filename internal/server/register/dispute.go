@@ -56,6 +56,12 @@ func (e *expiry) untilOverdue(env *Env) time.Duration {
 	return (&expiry{set: true, left: soonest}).until()
 }
 
+// Overdue reports whether nobody here knows if the register has expired.
+func Overdue(s Stored, env Env) bool {
+	var h head
+	return h.read(&s, &env) && !h.expired() && h.expiry.untilOverdue(&env) == 0
+}
+
 func (r *Register) overdue() bool { return r.expiry.untilOverdue(&r.env) == 0 }
 
 // rightEitherWay reports whether an operation may run on a key of which nobody knows if it has expired.

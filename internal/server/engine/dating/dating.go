@@ -107,6 +107,21 @@ func fingerprint(h *quorum.Header) (sum quorum.NodeID) {
 // A write fixes the time that its register has left, by the age that is known then.
 func (d *Dater) Elected(s *paxos.Slot) { d.ask(s, d.page()) }
 
+// MayLearn reports whether a state has yet to be asked about, while some member has been running since before it.
+func (d *Dater) MayLearn(s *paxos.Slot, r table.Record) bool {
+	return d.standing(s).look.underWay && r.Timed() && !r.When().Exact && s.Recall().Dates(r.FirstBallot())
+}
+
+// AskAbout adds one state to the look that is under way, out of turn.
+func (d *Dater) AskAbout(s *paxos.Slot, r table.Record) {
+	peers, _, _ := d.reachable(s)
+	l := &d.standing(s).look
+	d.states, l.unanswered = d.ageOf(r).Append(d.states[:0]), l.unanswered+len(peers)
+	for _, p := range peers {
+		d.outbox.Send(p, s.ID(), l.number, &msg.Ages{States: d.states})
+	}
+}
+
 func (d *Dater) page() *budget { return &budget{d.limits.PageRecords, d.limits.PageBytes} }
 
 // Busy reports whether Tick has work.
@@ -212,6 +227,9 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		}
 		if m.Answer || theirs.Age.Exact { // One who is sure asks only in order to tell.
 			s.Backdate(held, theirs.Age)
+		}
+		if theirs.Age.Exact && !held.When().Exact { // The member knows, but its word was slow to come.
+			d.Doubt(s)
 		}
 	}
 	if !m.Answer {

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
+	"github.com/regrid/regrid/internal/server/register"
 )
 
 // This file keeps an owner's steps short when operations come faster than it can run them. A
@@ -58,6 +59,10 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	switch {
 	case len(t.deferred) > 0 && t.deferred[string(o.Key)] != nil, x.awaitsRoom(t, o):
 		x.putOff(t, o)
+	case x.awaitsAge(t, o):
+		s := t.leader.Slot()
+		x.Dater.AskAbout(s, s.Registers().Get(o.Key))
+		x.putOff(t, o)
 	case b.worked < limit && !x.mustWait(t, o):
 		x.run(t, o)
 	case b.overdrawn < limit && !x.costly(t, o):
@@ -67,6 +72,16 @@ func (x *Executor) schedule(t *tenure, o *forward.Operation) {
 	default:
 		x.putOff(t, o)
 	}
+}
+
+// awaitsAge reports whether an operation would be refused as overdue, though one question may settle that.
+func (x *Executor) awaitsAge(t *tenure, o *forward.Operation) bool {
+	s := t.leader.Slot()
+	if !x.Dater.Doubtful(s) || o.Kind == forward.Scan {
+		return false
+	}
+	r := s.Registers().Get(o.Key)
+	return x.Dater.MayLearn(s, r) && register.Overdue(x.stored(s, o.Key, r), x.env(t.leader))
 }
 
 func (x *Executor) costly(t *tenure, o *forward.Operation) bool {
@@ -139,7 +154,7 @@ func (x *Executor) RunDeferred() (unfinished bool) {
 		x.refuseOverdue(q)
 		switch {
 		case q.Len() == 0:
-		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.Nth(0)) || x.mustWait(q.tenure, q.Nth(0)):
+		case !q.tenure.leader.Serves() || x.awaitsRoom(q.tenure, q.Nth(0)) || x.awaitsAge(q.tenure, q.Nth(0)) || x.mustWait(q.tenure, q.Nth(0)):
 			passed++
 		default:
 			x.run(q.tenure, q.Nth(0))
