@@ -198,6 +198,8 @@ func (c *call) giveUp(text string) {
 		text = unknownFlush
 	case c.doubt && c.kind == write && c.lane != 0:
 		text = unknown + strings.Replace(c.id, "@", ":", 1) // no fence refuses an id in this spelling
+	case c.id != "" && c.lane == 0 && hasCode(text, barred...) && !hasCode(text, "IDREUSED"):
+		text = unknown + c.id + " (this try got " + text + ")"
 	case c.doubt && c.kind == write:
 		text = unknown + c.id
 	case c.id != "" && c.lane == 0 && hasCode(cmp.Or(text, late), refused...):

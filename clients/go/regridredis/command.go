@@ -129,6 +129,19 @@ func (s *scripts) spellOut(c command) {
 	}
 }
 
+// vouch corrects the reply to SCRIPT EXISTS. A script whose source is not held here may be missing at the next node.
+func (s *scripts) vouch(digests command, reply string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lines := strings.Split(reply, "\r\n")
+	for i, line := range lines[1:] {
+		if _, held := s.sources[digests.lower(i)]; line == ":1" && !held {
+			lines[i+1] = ":0"
+		}
+	}
+	return strings.Join(lines, "\r\n")
+}
+
 func (s *scripts) remember(source string) {
 	digest := sha1.Sum([]byte(source))
 	s.mu.Lock()

@@ -13,6 +13,9 @@ import (
 // defaultTimeout is for a client that has no timeout of its own.
 const defaultTimeout = 5 * time.Second
 
+// largeWord is the length above which a sound link may take more time to carry one than a node is given.
+const largeWord = 64 << 10
+
 // courier gets one connection's calls answered, by whichever node can.
 type courier struct {
 	link     *link
@@ -91,7 +94,12 @@ func (c *courier) exchange(calls []*call, p patience) (sent []*call, err error) 
 	for i, call := range sent {
 		attempts[i] = call.attempt(i < len(resolve), c.ids.name, micros)
 	}
-	if err := c.link.wire.send(slices.Concat(attempts...), p); err != nil {
+	upload := slices.Concat(attempts...)
+	if c.silences > 0 && slices.ContainsFunc(slices.Concat(upload...), func(word string) bool { return len(word) > largeWord }) {
+		// This node has just answered, and starting again elsewhere would be as slow.
+		p.silence = max(p.silence, time.Until(p.deadline))
+	}
+	if err := c.link.wire.send(upload, p); err != nil {
 		return nil, err
 	}
 	for i, call := range sent {
@@ -109,6 +117,9 @@ func (c *courier) prepare(calls []*call, p patience) error {
 	ready := c.link.ready
 	if calls[0].setsUp {
 		ready = c.link.connect
+	}
+	if calls[0].kind == read || calls[0].kind == write {
+		c.link.key = calls[0].key
 	}
 	if calls[0].kind == flush {
 		c.link.checked = false // it has one try, so the node must answer first

@@ -23,7 +23,7 @@ var (
 	failed = []string{"ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"}
 )
 
-// unknown quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand.
+// unknown quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
 const unknown = "UNKNOWN the write may or may not have taken effect; resolve id="
 
 const unknownFlush = "UNKNOWN the flush may have deleted keys, or may yet"
@@ -58,7 +58,8 @@ func masked(text string) string {
 // UnknownID returns the id of the write, for Registers.Resolve, if an error says that its outcome is unknown.
 func UnknownID(err error) (id string, ok bool) {
 	if reply, isReply := errors.AsType[redis.Error](err); isReply && strings.HasPrefix(reply.Error(), unknown) {
-		return reply.Error()[len(unknown):], true
+		id, _, _ = strings.Cut(reply.Error()[len(unknown):], " (")
+		return id, true
 	}
 	return "", false
 }

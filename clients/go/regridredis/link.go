@@ -20,6 +20,7 @@ type link struct {
 	dial     dialer
 
 	addr         string // where the wire leads, if anywhere
+	key          string // the last that it has carried, which a scout reads
 	wire         *wire
 	openings     int
 	loginRefused bool
@@ -51,8 +52,12 @@ func (l *link) reach(check bool, p patience) error {
 	if err := cmp.Or(l.life.Err(), l.greeting.vet(l.life)); err != nil {
 		return err
 	}
+	if l.nodes.isDue(l.home) {
+		l.doubt(l.home)
+	}
+	l.nodes.startVisits()
 	addr := l.home
-	if !l.astray {
+	if !l.astray || l.addr != "" {
 		addr = l.nodes.choose(l.home, l.addr)
 	}
 	if addr == l.addr {
@@ -111,7 +116,7 @@ func (l *link) greet(greeting []command, check bool, p patience) error {
 	case !l.nodes.isOurs(replies[0]):
 		return errors.New("the node is of another cluster")
 	case len(replies) > 1:
-		l.nodes.learn(replies[1])
+		l.nodes.learn(replies[1], l.addr)
 	}
 	l.checked = true
 	return nil
@@ -164,8 +169,11 @@ func (l *link) broke(err error) (trouble string) {
 	return trouble
 }
 
+// leave allows for go-redis having given up too soon for silence to show.
 func (l *link) leave() {
-	if l.addr != "" && l.life.Err() == nil {
+	if l.addr != "" && l.life.Err() != nil {
+		l.doubt(l.addr)
+	} else if l.addr != "" {
 		l.nodes.failed(l.addr)
 	}
 	l.drop()

@@ -1,6 +1,7 @@
 package regridredis
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net"
 	"regexp"
@@ -14,6 +15,8 @@ import (
 const (
 	avoidTime = 5 * time.Second // how long a node that failed is left alone
 	listTime  = time.Minute     // how often the list of nodes is read
+	// visitTime is the least between two scouts to one address.
+	visitTime = 500 * time.Millisecond
 )
 
 // nodes is what all the connections of one client know about the cluster.
@@ -27,11 +30,17 @@ type nodes struct {
 	listedAt      time.Time
 	avoidUntil    map[string]time.Time
 	reached       map[string]bool
+	listedAs      map[string]string // what the node at an address last called itself
+	doubts        map[string]*link  // the scouts that are to come
+	visitAfter    map[string]time.Time
 	cluster       string
 }
 
 func newNodes(seeds []string, discover bool) *nodes {
-	return &nodes{discover: discover, seeds: slices.Clone(seeds), reached: map[string]bool{}, avoidUntil: map[string]time.Time{}}
+	return &nodes{
+		discover: discover, seeds: slices.Clone(seeds), reached: map[string]bool{}, avoidUntil: map[string]time.Time{},
+		listedAs: map[string]string{}, doubts: map[string]*link{}, visitAfter: map[string]time.Time{},
+	}
 }
 
 // addSeed returns how many addresses are known.
@@ -44,19 +53,16 @@ func (n *nodes) addSeed(addr string) int {
 	return len(n.seeds) + len(n.listed)
 }
 
-// choose prefers home, the node that the client asked for. When that is due for
-// another try, only one connection makes it.
+// choose prefers home, the node that the client asked for. Once that has failed,
+// it is the last resort until it has answered.
 func (n *nodes) choose(home, current string) string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	now := time.Now()
-	avoided := func(addr string) bool { return n.avoidUntil[addr].After(now) }
-	if !avoided(home) {
-		if _, failed := n.avoidUntil[home]; failed {
-			n.avoidUntil[home] = now.Add(avoidTime)
-		}
+	if _, failed := n.avoidUntil[home]; !failed {
 		return home
 	}
+	now := time.Now()
+	avoided := func(addr string) bool { return addr == home || n.avoidUntil[addr].After(now) }
 	if current != "" && !avoided(current) {
 		return current
 	}
@@ -73,7 +79,42 @@ func (n *nodes) choose(home, current string) string {
 func (n *nodes) failed(addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.avoidUntil[addr] = time.Now().Add(avoidTime)
+	n.avoid(addr)
+}
+
+func (n *nodes) avoid(addr string) {
+	until := time.Now().Add(avoidTime)
+	n.avoidUntil[addr], n.avoidUntil[cmp.Or(n.listedAs[addr], addr)] = until, until
+}
+
+// isDue tells one caller that a failed home should have another try.
+func (n *nodes) isDue(home string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	until, failed := n.avoidUntil[home]
+	due := failed && !until.After(time.Now())
+	if due {
+		n.avoid(home)
+	}
+	return due
+}
+
+func (n *nodes) doubt(addr string, scout *link) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.doubts[addr] = cmp.Or(n.doubts[addr], scout)
+}
+
+func (n *nodes) startVisits() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for addr, scout := range n.doubts {
+		if now := time.Now(); !n.visitAfter[addr].After(now) {
+			delete(n.doubts, addr)
+			n.visitAfter[addr] = now.Add(visitTime)
+			go scout.visit(addr)
+		}
+	}
 }
 
 func (n *nodes) answered(addr string) {
@@ -112,16 +153,19 @@ func (n *nodes) stale() bool {
 	return n.discover && time.Since(n.listedAt) > listTime
 }
 
-var listedAddr = regexp.MustCompile(` (\S+):(\d+)@`)
+var listedAddr = regexp.MustCompile(` (\S+):(\d+)@\S* (myself)?`)
 
 // learn takes the reply to CLUSTER NODES, which may be an error.
-func (n *nodes) learn(reply string) {
+func (n *nodes) learn(reply, source string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	var listed []string
 	for _, match := range listedAddr.FindAllStringSubmatch(reply, -1) {
 		listed = append(listed, net.JoinHostPort(strings.Trim(match[1], "[]"), match[2]))
+		if match[3] != "" {
+			n.listedAs[source] = listed[len(listed)-1]
+		}
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	n.listedAt = time.Now()
 	if len(listed) > 0 {
 		n.listed = listed

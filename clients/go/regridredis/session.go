@@ -81,6 +81,10 @@ func (s *session) translate(c command) *call {
 		return s.watch(c)
 	case name == "reg.wait":
 		return newWait(c)
+	case name == "script" && c.lower(1) == "exists":
+		question := newCall(c)
+		question.finish = func(reply string) string { return s.nodes.scripts.vouch(c[2:], reply) }
+		return question
 	case c.setsUp():
 		return s.setUp(c)
 	case s.entry != nil && c.asksForRoutes():

@@ -157,6 +157,8 @@ export class Call {
     const repeat = this.given && REFUSED.includes(codeOf(error));
     if (this.doubt && this.kind === "flush") {
       error = UNKNOWN_FLUSH;
+    } else if (this.given && this.kind === "write" && BARRED.includes(codeOf(error)) && codeOf(error) !== "IDREUSED") {
+      error = `${unknown(this.id)} (this try got ${error})`;
     } else if ((this.doubt || repeat) && this.kind === "write") {
       // No fence refuses an id in this spelling.
       error = unknown(this.#lane === undefined ? this.id : this.id.replace("@", ":"));

@@ -65,6 +65,16 @@ export class Scripts {
     return source ? [name.replace("sha", ""), source, ...command.slice(2)] : command;
   }
 
+  /**
+   * Corrects the reply to SCRIPT EXISTS. A script whose source is not held here may be missing at the next node.
+   * @param {Command} digests @param {Buffer} reply
+   */
+  vouch(digests, reply) {
+    let at = 0;
+    const correct = (/** @type {string} */ answer) => (this.#sources.has(nameOf(digests, at++)) ? answer : ":0");
+    return Buffer.from(reply.toString("latin1").replace(/^:\d$/gm, correct), "latin1");
+  }
+
   #remember(source = "") {
     if (this.#sources.size >= MAX_SCRIPTS) this.#sources.clear();
     this.#sources.set(createHash("sha1").update(source, "latin1").digest("hex"), source);

@@ -9,6 +9,9 @@ import { Silence } from "./wire.js";
 /** @import { Call } from "./call.js" */
 /** @import { Link } from "./link.js" */
 
+/** A longer word may take a sound link more time to carry than a node is given. */
+const LARGE_WORD = 64 << 10;
+
 /** Gets one connection's calls answered, by whichever node can. */
 export class Courier {
   #ids = new Ids();
@@ -84,6 +87,7 @@ export class Courier {
   /** @param {Call[]} calls @param {number} patience */
   async #exchange(calls, patience) {
     const link = this.#link;
+    if (calls[0].kind === "read" || calls[0].kind === "write") link.key = calls[0].key;
     if (calls[0].kind === "flush") link.mistrust(); // it has one try, so the node must answer first
     await link.ready(patience, !calls[0].setsUp);
     if (this.#namedFor !== link.openings) {
@@ -94,7 +98,12 @@ export class Courier {
     await this.#correctClock(calls, patience);
     const micros = this.#ids.date(this.#passes);
     const attempts = plan(calls).map(({ call, resolving }) => ({ call, commands: call.attempt(resolving, this.#ids.name, micros) }));
-    link.send(attempts.flatMap(({ commands }) => commands));
+    const upload = attempts.flatMap(({ commands }) => commands);
+    if (this.#silences > 0 && upload.some((command) => command.some((word) => word.length > LARGE_WORD))) {
+      // This node has just answered, and starting again elsewhere would be as slow.
+      patience = Math.max(patience, link.deadline - performance.now());
+    }
+    link.send(upload);
     for (const { call, commands } of attempts) call.judge(await link.receive(commands.length, patience, call.hold));
     return attempts.map(({ call }) => call);
   }

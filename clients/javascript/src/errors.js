@@ -9,7 +9,7 @@ export const BARRED = [...MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", 
 /** The command's own failure, which changed nothing. */
 export const FAILED = ["ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"];
 
-/** It quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand. */
+/** It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand. */
 const UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id=";
 
 export const UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet";
@@ -37,5 +37,5 @@ export const messageOf = (error) => (error instanceof Error ? error.message : St
 /** Gives the id of the write if an error says that its outcome is unknown. @param {unknown} error */
 export function unknownId(error) {
   const message = messageOf(error);
-  return message.startsWith(UNKNOWN) ? message.slice(UNKNOWN.length) : undefined;
+  return message.startsWith(UNKNOWN) ? message.slice(UNKNOWN.length).split(" (", 1)[0] : undefined;
 }

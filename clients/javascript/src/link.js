@@ -1,4 +1,4 @@
-import { codeOf, messageOf } from "./errors.js";
+import { codeOf, messageOf, REFUSED } from "./errors.js";
 import { errorOf } from "./resp.js";
 import { Silence, Wire } from "./wire.js";
 
@@ -26,6 +26,8 @@ export class RefusedGreeting extends Error {}
 export class Link {
   /** @type {Wire | undefined} */
   wire;
+  /** The last that it has carried, which a scout reads. */
+  key = "";
   openings = 0;
   closed = false;
   loginRefused = false;
@@ -70,7 +72,9 @@ export class Link {
   async ready(patience, check = true) {
     await this.#greeting.vet();
     if (this.closed) throw new Error("the connection was closed");
-    const address = this.#astray ? this.#home : this.#nodes.choose(this.#home, this.#address);
+    if (this.#nodes.isDue(this.#home)) this.#doubt(this.#home);
+    this.#nodes.startVisits();
+    const address = this.#astray && !this.#address ? this.#home : this.#nodes.choose(this.#home, this.#address);
     if (address !== this.#address || this.wire?.broken) await this.#open(address, patience, check);
     else await this.#greet([], patience, check);
   }
@@ -100,7 +104,7 @@ export class Link {
     if (!id || codeOf(errorOf(id)) === "NOAUTH") return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;
-    if (list) this.#nodes.learn(String(list));
+    if (list && this.#address) this.#nodes.learn(String(list), this.#address);
   }
 
   /** @param {Command[]} commands */
@@ -177,6 +181,35 @@ export class Link {
     }
   }
 
+  /** @param {string} address */
+  #doubt(address) {
+    const scout = new Link(this.#home, this.#nodes, this.#greeting, (host, port) => this.#dial(host, port).unref());
+    scout.key = this.key;
+    this.#nodes.doubt(address, () => scout.#visit(address));
+  }
+
+  /** Tries a node in no caller's time. If it is out of this client's reach, home may be the only way. @param {string} address */
+  async #visit(address) {
+    if (!(await this.#serves(address)) && !this.#nodes.isReachable(address)) await this.#serves(this.#home);
+  }
+
+  /** @param {string} address */
+  async #serves(address) {
+    try {
+      await this.#open(address, patienceFor(0), true);
+      // A node that is cut off answers all else.
+      const [reply] = this.key && this.#checked ? await this.ask([["EXISTS", this.key]], patienceFor(0)) : [];
+      if (reply && REFUSED.includes(codeOf(errorOf(reply)))) throw new Error(errorOf(reply));
+      this.worked();
+      return true;
+    } catch {
+      this.leave();
+      return false;
+    } finally {
+      this.drop();
+    }
+  }
+
   /** @param {Command[]} commands @param {number} patience */
   ask(commands, patience) {
     this.send(commands);
@@ -214,8 +247,10 @@ export class Link {
     if (this.closed) this.drop();
   }
 
+  /** A library that has closed the connection may have given up too soon for silence to show. */
   leave() {
-    if (this.#address && !this.closed) this.#nodes.failed(this.#address);
+    if (this.#address && this.closed) this.#doubt(this.#address);
+    else if (this.#address) this.#nodes.failed(this.#address);
     this.drop();
   }
 

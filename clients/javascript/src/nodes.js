@@ -2,6 +2,8 @@ import { Scripts } from "./commands.js";
 
 /** How long a node that failed is left alone, and how often the list of nodes is read. */
 const [AVOID_MS, LIST_MS] = [5000, 60_000];
+/** The least time between two scouts to one address. */
+const VISIT_MS = 500;
 
 /** @typedef {{ host: string, port: number } | null | undefined} Mapped */
 /** @typedef {Record<string, Mapped> | ((address: string) => Mapped)} AddressMap */
@@ -20,6 +22,12 @@ export class Nodes {
   #avoidUntil = new Map();
   /** @type {Set<string>} */
   #reached = new Set();
+  /** What the node at an address last called itself. @type {Map<string, string>} */
+  #listedAs = new Map();
+  /** By address, a scout's visit that is to come. @type {Map<string, () => void>} */
+  #doubts = new Map();
+  /** @type {Map<string, number>} */
+  #visitAfter = new Map();
   #siblings;
   #discover;
   #map;
@@ -40,26 +48,45 @@ export class Nodes {
   }
 
   /**
-   * Gives the node to use. When a failed home is due for another try, only one connection makes it.
+   * Gives the node to use. Once home has failed, it is the last resort until it has answered.
    * @param {string} home the node that the client asked for
    * @param {string | undefined} current
    */
   choose(home, current) {
+    if (!this.#avoidUntil.has(home)) return home;
     const now = performance.now();
     /** @param {string} address */
     const until = (address) => this.#avoidUntil.get(address) ?? 0;
-    if (until(home) <= now) {
-      if (this.#avoidUntil.has(home)) this.failed(home);
-      return home;
-    }
-    if (current !== undefined && until(current) <= now) return current;
-    const good = this.all.filter((address) => until(address) <= now);
+    if (current !== undefined && current !== home && until(current) <= now) return current;
+    const good = this.all.filter((address) => address !== home && until(address) <= now);
     return good[Math.floor(Math.random() * good.length)] ?? current ?? this.all.reduce((a, b) => (until(a) <= until(b) ? a : b));
   }
 
   /** @param {string} address */
   failed(address) {
-    this.#avoidUntil.set(address, performance.now() + AVOID_MS);
+    const until = performance.now() + AVOID_MS;
+    this.#avoidUntil.set(address, until).set(this.#listedAs.get(address) ?? address, until);
+  }
+
+  /** Tells one caller that a failed home should have another try. @param {string} home */
+  isDue(home) {
+    const due = (this.#avoidUntil.get(home) ?? Infinity) <= performance.now();
+    if (due) this.failed(home);
+    return due;
+  }
+
+  /** @param {string} address @param {() => void} visit */
+  doubt(address, visit) {
+    if (!this.#doubts.has(address)) this.#doubts.set(address, visit);
+  }
+
+  startVisits() {
+    for (const [address, visit] of this.#doubts) {
+      if ((this.#visitAfter.get(address) ?? 0) > performance.now()) continue;
+      this.#doubts.delete(address);
+      this.#visitAfter.set(address, performance.now() + VISIT_MS);
+      visit();
+    }
   }
 
   /** @param {string} address */
@@ -83,11 +110,13 @@ export class Nodes {
     return this.#discover && performance.now() - this.#listedAt > LIST_MS;
   }
 
-  /** @param {string} reply to CLUSTER NODES, which may be an error */
-  learn(reply) {
-    const listed = [...reply.matchAll(/ (\S+:\d+)@/g)].map(([, address]) => {
-      const mapped = typeof this.#map === "function" ? this.#map(address) : this.#map?.[address];
-      return mapped ? `${mapped.host}:${mapped.port}` : address;
+  /** @param {string} reply to CLUSTER NODES, which may be an error @param {string} source */
+  learn(reply, source) {
+    const listed = [...reply.matchAll(/ (\S+:\d+)@\S* (myself)?/g)].map(([, text, myself]) => {
+      const mapped = typeof this.#map === "function" ? this.#map(text) : this.#map?.[text];
+      const address = mapped ? `${mapped.host}:${mapped.port}` : text;
+      if (myself) this.#listedAs.set(source, address);
+      return address;
     });
     if (listed.length > 0) this.#listed = listed;
     this.#listedAt = performance.now();

@@ -119,6 +119,9 @@ export class Session {
     if (name === "watch") return this.#estate.contested ? Call.answered(`-ERR ${CONTESTED}`) : this.#stamp(command);
     if (this.#entry && name === "cluster" && nameOf(command, 1) === "slots") return this.#routes(this.#entry);
     if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command, this);
+    if (name === "script" && nameOf(command, 1) === "exists") {
+      return Object.assign(new Call(command), { finish: (/** @type {Buffer} */ reply) => this.#nodes.scripts.vouch(command.slice(2), reply) });
+    }
     return setsUp(command) ? this.#setUp(command) : new Call(command);
   }
 

@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import redis
@@ -18,7 +18,7 @@ from ._diverted import Guarded, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
 from ._retries import restrain
-from ._trouble import Trouble, is_in_a_handler, trouble_from
+from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
 
@@ -124,15 +124,14 @@ class _Diverted(Guarded, redis.Connection):
 
     def _dial(self, address: Address, patience: float) -> socket.socket:
         """Connect as the client's own class does, TLS included."""
-        own = self.host, self.port, self.socket_connect_timeout, self.socket_timeout
+        twin = object.__new__(type(self))  # since a scout dials from another thread
+        twin.__dict__ = vars(self) | {"disconnect": lambda: None}  # its finalizer must not close what it shares
+        twin.host, twin.port, twin.socket_connect_timeout, twin.socket_timeout = *address, patience, patience
         try:
-            self.host, self.port, self.socket_connect_timeout, self.socket_timeout = *address, patience, patience
-            connected: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
+            connected: socket.socket = super(_Diverted, twin)._connect()  # type: ignore[no-untyped-call]
             return connected
         except redis.RedisError as error:  # from a check of the certificate
             raise Trouble(error) from error
-        finally:
-            self.host, self.port, self.socket_connect_timeout, self.socket_timeout = own
 
     def can_read(self, *args: Any, **options: Any) -> Any:
         """The pool calls this for the caller that takes the connection."""
@@ -208,6 +207,14 @@ class _Wire:
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251 - this wire blocks
+
+    def start(self, work: Coroutine[Any, Any, None]) -> None:
+        try:
+            threading.Thread(target=run_blocking, args=[work], daemon=True).start()
+        except RuntimeError as error:  # the process is ending, or may have no more threads
+            if is_from_a_handler(error):
+                raise
+            work.close()
 
     def close(self) -> None:
         connected, self._socket = self._socket, None

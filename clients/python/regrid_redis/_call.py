@@ -132,6 +132,8 @@ class Call:
         repeat = self.given and code_of(error) in REFUSED
         if self.doubt and self.kind is Kind.FLUSH:
             error = UNKNOWN_FLUSH
+        elif self.given and self.kind is Kind.WRITE and code_of(error) in BARRED and code_of(error) != "IDREUSED":
+            error = f"{unknown(self.id)} (this try got {error})"
         elif (self.doubt or repeat) and self.kind is Kind.WRITE:
             # No fence refuses an id in this spelling.
             error = unknown(self.id if self._lane is None else self.id.replace(b"@", b":"))

@@ -53,6 +53,10 @@ class Channel:
                 self._link.leave()
                 if attempt == 2 * known - 1 or time.monotonic() >= deadline:
                     raise
+            except BaseException:
+                self._link.abandon()
+                self.close()
+                raise
 
     @property
     def over(self) -> bool:
@@ -116,5 +120,7 @@ class Channel:
         return self._closing and self._owed == 0
 
     def close(self) -> None:
+        if self.owes:
+            self._link.abandon()
         self._link.close()
         self._listening_link.close()

@@ -86,6 +86,15 @@ class Scripts:
         source = self._sources.get(name_of(command, 1)) if name.startswith(b"evalsha") else None
         return [name.replace(b"sha", b""), source, *command[2:]] if source else command
 
+    def vouch(self, digests: Command, reply: bytes) -> bytes:
+        """Correct the reply to SCRIPT EXISTS. A script whose source is not held here may be missing at the next node."""
+        head, *answers = reply.splitlines(keepends=True)
+        if len(answers) != len(digests):
+            return reply
+        return head + b"".join(
+            answer if digest.lower() in self._sources else b":0\r\n" for digest, answer in zip(digests, answers, strict=True)
+        )
+
     def _remember(self, source: bytes) -> None:
         if len(self._sources) >= _MAX_SCRIPTS:
             self._sources.clear()

@@ -12,6 +12,8 @@ from ._order import due, keep_order, plan
 from ._resp import error_of
 from ._trouble import Silence, Trouble
 
+_LARGE_WORD = 64 << 10  # a longer one may take a sound link more time to carry than a node is given
+
 
 class Courier:
     def __init__(self, link: Link, timeout: float) -> None:
@@ -76,6 +78,8 @@ class Courier:
 
     async def _exchange(self, calls: list[Call], patience: float) -> list[Call]:
         link = self._link
+        if calls[0].kind in (Kind.READ, Kind.WRITE):
+            link.key = calls[0].key
         if calls[0].kind is Kind.FLUSH:
             link.mistrust()  # it has one try, so the node must answer first
         await link.ready(patience, check=not calls[0].sets_up)
@@ -86,7 +90,11 @@ class Courier:
         await self._correct_clock(calls, patience)
         micros = self._ids.date(self._passes)
         attempts = [(call, call.attempt(resolving, self._ids.name, micros)) for call, resolving in plan(calls)]
-        await link.send([command for _, commands in attempts for command in commands], patience)
+        upload = [command for _, commands in attempts for command in commands]
+        if self._silences and any(len(word) > _LARGE_WORD for command in upload for word in command):
+            # This node has just answered, and starting again elsewhere would be as slow.
+            patience = max(patience, link.deadline - time.monotonic())
+        await link.send(upload, patience)
         for call, commands in attempts:
             call.judge([await link.receive(patience, call.hold) for _ in commands])
         return [call for call, _ in attempts]

@@ -11,7 +11,7 @@ BARRED = (*MISDATED, "IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED
 # The command's own failure, which changed nothing.
 FAILED = ("ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT")
 
-# It quotes no other error, since libraries act on words such as NOSCRIPT wherever they stand.
+# It quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
 _UNKNOWN = "UNKNOWN the write may or may not have taken effect; resolve id="
 UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet"
 

@@ -4,12 +4,14 @@ This and what uses it are written once, as coroutines. With a Wire that blocks t
 """
 
 import contextlib
+import copy
+import functools
 import random
 import time
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol, TypeVar
 
-from ._errors import code_of
+from ._errors import REFUSED, code_of
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
 from ._resp import Command, Splitter, encode, error_of
@@ -32,6 +34,9 @@ class Wire(Protocol):
     async def read(self, patience: float) -> bytes: ...
     async def sleep(self, seconds: float) -> None: ...
     def close(self) -> None: ...
+
+    def start(self, work: Coroutine[Any, Any, None]) -> None:
+        """Run it beside the caller."""
 
 
 def run_blocking(work: Coroutine[Any, Any, _T]) -> _T:
@@ -60,6 +65,7 @@ class Link:
         self.hear_until = 0.0  # the same, but it cuts no first patience short
         self._relief: Link | None = None  # a spare link that has answered, and takes over once this has broken
         self.address: Address | None = None  # where the wire leads
+        self.key = b""  # the last that it has carried, which a scout reads
         self.openings = 0
         self.closed = False
         self.login_refused = False
@@ -84,7 +90,11 @@ class Link:
         await self._greeting.vet()
         if self.closed:
             raise Trouble("the connection was closed")
-        address = self._home if self._astray else self._nodes.choose(self._home, self.address)
+        if self._nodes.is_due(self._home):
+            self._doubt(self._home)
+        for visit in self._nodes.take_visits():
+            self.wire.start(visit())
+        address = self._home if self._astray and not self.address else self._nodes.choose(self._home, self.address)
         if address != self.address:
             await self._open(address, patience, check)
         else:
@@ -116,8 +126,8 @@ class Link:
         if error_of(cluster) or not self._nodes.is_ours(cluster):
             raise Trouble(error_of(cluster) or "the node is of another cluster")
         self._checked = True
-        if listing:
-            self._nodes.learn(listing[0])
+        if listing and self.address:
+            self._nodes.learn(listing[0], self.address)
 
     async def send(self, commands: list[Command], patience: float) -> None:
         if commands:
@@ -183,6 +193,37 @@ class Link:
             self.drop()
             return not isinstance(error, Silence)
         return True
+
+    def abandon(self) -> None:
+        """Note that the caller has given up waiting, perhaps too soon for silence to show."""
+        if self.address:
+            self._doubt(self.address)
+
+    def _doubt(self, address: Address) -> None:
+        scout = Link(self._home, self._nodes, copy.copy(self._greeting), self._new_wire)
+        scout.key = self.key
+        self._nodes.doubt(address, functools.partial(scout._visit, address))
+
+    async def _visit(self, address: Address) -> None:
+        """Try a node in no caller's time. If it is out of this client's reach, home may be the only way."""
+        if not await self._serves(address) and not self._nodes.is_reachable(address):
+            await self._serves(self._home)
+
+    async def _serves(self, address: Address) -> bool:
+        try:
+            await self._open(address, patience_for(0), check=True)
+            if self.key and self._checked:  # a node that is cut off answers all else
+                (reply,) = await self.ask([[b"EXISTS", self.key]], patience_for(0))
+                if code_of(error_of(reply)) in REFUSED:
+                    raise Trouble(error_of(reply))
+        except Trouble:
+            self.leave()
+            return False
+        else:
+            self.worked()
+            return True
+        finally:
+            self.drop()
 
     async def ask(self, commands: list[Command], patience: float) -> list[bytes]:
         await self.send(commands, patience)

@@ -4,15 +4,17 @@ import math
 import random
 import re
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Any
 
 from ._commands import Scripts
 
 Address = tuple[str, int]
 Remap = Callable[[Address], Address]
+Visit = Callable[[], Coroutine[Any, Any, None]]  # a scout's
 
 _AVOID_SECONDS = 5  # how long a node that failed is left alone
+_VISIT_SECONDS = 0.5  # the least time between two scouts to one address
 _LIST_SECONDS = 60  # how often the list of nodes is read
 
 
@@ -47,6 +49,9 @@ class Nodes:
         self._listed_at = -math.inf
         self._reached: set[Address] = set()
         self._avoid_until: dict[Address, float] = {}
+        self._listed_as: dict[Address, Address] = {}  # what the node at an address last called itself
+        self._doubts: dict[Address, Visit] = {}
+        self._visit_after: dict[Address, float] = {}
         self._cluster = b""
 
     def at(self, address: Address) -> "Nodes":
@@ -67,22 +72,39 @@ class Nodes:
         return self.seeds | self._listed
 
     def choose(self, home: Address, current: Address | None) -> Address:
-        """Prefer home, the node that the client asked for. When it is due for another try, one connection makes it."""
-        now = time.monotonic()
-        if self._until(home) <= now:
-            if home in self._avoid_until:
-                self.failed(home)
+        """Prefer home, the node that the client asked for. Once it has failed, it is the last resort until it has answered."""
+        if home not in self._avoid_until:
             return home
-        if current and self._until(current) <= now:
+        now = time.monotonic()
+        if current and current != home and self._until(current) <= now:
             return current
-        good = [address for address in self.all if self._until(address) <= now]
+        good = [address for address in self.all if address != home and self._until(address) <= now]
         return random.choice(good) if good else current or min(self.all, key=self._until)
 
     def _until(self, address: Address) -> float:
         return self._avoid_until.get(address, -math.inf)
 
     def failed(self, address: Address) -> None:
-        self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS
+        self._avoid_until[address] = until = time.monotonic() + _AVOID_SECONDS
+        self._avoid_until[self._listed_as.get(address, address)] = until
+
+    def is_due(self, home: Address) -> bool:
+        """Tell one caller that a failed home should have another try."""
+        due = self._avoid_until.get(home, math.inf) <= time.monotonic()
+        if due:
+            self.failed(home)
+        return due
+
+    def doubt(self, address: Address, visit: Visit) -> None:
+        self._doubts.setdefault(address, visit)
+
+    def take_visits(self) -> list[Visit]:
+        visits, now = [], time.monotonic()
+        for address in list(self._doubts):
+            if self._visit_after.get(address, now) <= now and (visit := self._doubts.pop(address, None)):
+                self._visit_after[address] = now + _VISIT_SECONDS
+                visits.append(visit)
+        return visits
 
     def answered(self, address: Address) -> None:
         self._avoid_until.pop(address, None)
@@ -101,9 +123,12 @@ class Nodes:
     def stale(self) -> bool:
         return self._discover and time.monotonic() - self._listed_at > _LIST_SECONDS
 
-    def learn(self, reply: bytes) -> None:
+    def learn(self, reply: bytes, source: Address) -> None:
         """Take the reply to CLUSTER NODES, which may be an error."""
-        listed = {_parse(address) for address in re.findall(r" (\S+:\d+)@", reply.decode())}
-        if listed:
-            self._listed = set(map(self._remap, listed)) if self._remap else listed
+        listed = set()
+        for text, myself in re.findall(r" (\S+:\d+)@\S* (myself)?", reply.decode()):
+            listed.add(address := self._remap(_parse(text)) if self._remap else _parse(text))
+            if myself:
+                self._listed_as[source] = address
+        self._listed = listed or self._listed
         self._listed_at = time.monotonic()

@@ -5,11 +5,11 @@ import contextlib
 import copy
 import sys
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 import redis.asyncio
-from redis.asyncio.cluster import ClusterNode, NodesManager
+from redis.asyncio.cluster import AbstractStrategy, ClusterNode, NodesManager, TransactionStrategy
 
 from ._channel import Channel
 from ._diverted import Guarded, refuse_unsafe
@@ -17,6 +17,7 @@ from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
 from ._retries import restrain
 from ._trouble import Trouble, trouble_from
+from ._waiting import start_task
 
 _Client = TypeVar("_Client", bound=redis.asyncio.Redis | redis.asyncio.RedisCluster)
 _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
@@ -43,6 +44,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         known.route(manager)
         restrain(client)
         _route_watches(client.commands_parser)
+        _keep_transactions_in_the_loop(client)
         diverted = _diverted(client.connection_kwargs["connection_class"], known)
         client.connection_kwargs["connection_class"] = diverted
         manager.__class__ = _Manager
@@ -66,6 +68,18 @@ def _route_watches(parser: Any) -> None:
         return words if name == "WATCH" else await get_keys(name, *words)
 
     parser.get_keys = keys_of
+
+
+def _keep_transactions_in_the_loop(client: Any) -> None:
+    make = client.pipeline
+
+    def pipeline(*args: Any, **options: Any) -> Any:
+        made = make(*args, **options)
+        if type(made._execution_strategy) is TransactionStrategy:
+            made._execution_strategy.__class__ = _Transaction
+        return made
+
+    client.pipeline = pipeline
 
 
 def _diverted(own: type, nodes: Nodes) -> type:
@@ -105,6 +119,23 @@ class _Node(ClusterNode):
             attempt += 1
 
 
+class _Transaction(TransactionStrategy):
+    """redis-py finds each command's slot in another thread and loop, and blocks this loop meanwhile, which may hold the lock for that."""
+
+    def execute_command(self, *args: Any, **options: Any) -> Any:
+        if (self._watching or args[0] in self.IMMEDIATE_EXECUTE_COMMANDS) and not self._explicit_transaction:
+            return self._execute_now(*args, **options)
+        self._pipeline_slots = self._pipeline_slots or {0}  # the client is shown one node
+        return AbstractStrategy.execute_command(self, *args, **options)
+
+    async def _execute_now(self, *args: Any, **options: Any) -> Any:
+        return await (await self._execute_command(*args, **options))
+
+    async def execute(self, *args: Any, **options: Any) -> list[Any]:
+        await self._pipe.cluster_client.initialize()
+        return await super().execute(*args, **options)
+
+
 class _Diverted(Guarded, redis.asyncio.Connection):
     async def connect_check_health(self, *args: Any, **options: Any) -> None:
         """redis-py would keep a connection whose greeting was cancelled, perhaps before its login."""
@@ -127,7 +158,7 @@ class _Diverted(Guarded, redis.asyncio.Connection):
         await anext(self._closer)
 
     async def _close_with_loop(self, channel: Channel) -> AsyncIterator[None]:
-        """A loop finishes its generators as it ends. A cluster client whose first call is a transaction connects in a loop of its own."""
+        """A loop finishes its generators as it ends. The client may go on in another."""
         try:
             yield
         finally:
@@ -208,6 +239,9 @@ class _Wire:
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
+
+    def start(self, work: Coroutine[Any, Any, None]) -> None:
+        start_task(work)
 
     def close(self) -> None:
         if self._writer is not None:

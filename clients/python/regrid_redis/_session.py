@@ -90,6 +90,10 @@ class Session:
             return self._routes()
         if name == b"reg.wait" and len(command) == 4 and all(word.isdigit() and len(word) < 19 for word in command[2:]):
             return Wait(command)
+        if name == b"script" and name_of(command, 1) == b"exists":
+            call = Call(command)
+            call.finish = lambda reply: self._nodes.scripts.vouch(command[2:], reply)
+            return call
         return self._set_up(command) if sets_up(command) else Call(command)
 
     def _set_up(self, command: Command) -> Call:

@@ -87,7 +87,7 @@ class AsyncWait:
             hold = await waiter.take()
             await self._hang_up()
         except BaseException:
-            await asyncio.wait([_start(self._tidy(waiter))], timeout=_TIDY_PATIENCE)
+            await asyncio.wait([start_task(self._tidy(waiter))], timeout=_TIDY_PATIENCE)
             raise
         return hold
 
@@ -121,14 +121,14 @@ class AsyncWait:
         return await self._apart.read_response()
 
     async def shield(self, write: Coroutine[Any, Any, None]) -> None:
-        self._write = _start(write)
+        self._write = start_task(write)
         await asyncio.shield(self._write)
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
 
-def _start(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+def start_task(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
     task = asyncio.create_task(work)
     _tasks.add(task)
     task.add_done_callback(_tasks.discard)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strings"
 	"sync"
@@ -332,5 +333,24 @@ func TestUnsafeModesAreRefused(t *testing.T) {
 			}()
 			wrap()
 		})
+	}
+}
+
+func TestAShortDialTimeoutStillReachesTheOtherNodes(t *testing.T) {
+	const dead = "127.0.0.1:1"
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if addr == dead {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	options := &redis.Options{Addr: dead, Dialer: dial, DialTimeout: 400 * time.Millisecond}
+	c := redis.NewClient(regridredis.ExactlyOnce(options, "127.0.0.1:"+os.Getenv("OPEN_PORT")))
+	defer c.Close()
+	for began := time.Now(); c.Ping(t.Context()).Err() != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it never left its own address")
+		}
 	}
 }

@@ -4,6 +4,7 @@ import { spawnSync } from "node:child_process";
 import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import net from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import IORedis from "ioredis";
@@ -319,4 +320,14 @@ test("each fault on its own", async (t) => {
     const seeded = await onNodeRedis(t, createClient(forNodeRedis.exactlyOnce(options, { nodes: [`${host}:${rig.ports[1]}`] })));
     assert.equal(await seeded.client.get(key), "3000");
   });
+});
+
+test("a short connectTimeout still reaches the other nodes", { timeout: 60_000 }, async (t) => {
+  const frozen = net.createServer((socket) => socket.on("error", () => {}).resume());
+  await once(frozen.listen(0, host), "listening");
+  t.after(() => frozen.close());
+  const options = { host, port: frozen.address().port, connectTimeout: 400, maxRetriesPerRequest: null, retryStrategy: () => 10 };
+  const client = new IORedis(forIORedis.exactlyOnce(options, { nodes: [`${host}:${process.env.OPEN_PORT}`] })).on("error", () => {});
+  t.after(() => client.disconnect());
+  assert.equal(await client.ping(), "PONG");
 });

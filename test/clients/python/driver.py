@@ -100,6 +100,10 @@ class Driven(redis.CredentialProvider):
 
     async def send(self, request: Request, tell: Tell) -> Any:
         commands = request["commands"]
+        if "wait" in request and not self.blocking:
+            return await asyncio.wait_for(self.client.execute_command(*commands[0]), request["wait"] / 1000)
+        if commands[0][:2] == ["SCRIPT", "EXISTS"]:  # which a cluster client routes only by this name
+            return await self.call(self.client.script_exists, *commands[0][2:])
         if len(commands) == 1:
             return await self.call(self.client.execute_command, *commands[0])
         if self.cluster and commands[0] == ["FLUSHALL"]:  # which its pipelines do not take

@@ -280,6 +280,20 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), [1])
 
+    def test_an_asyncio_clusters_transaction_does_not_stop_the_loop_that_is_connecting(self) -> None:
+        async def run() -> list:
+            client = regrid_redis.asyncio.exactly_once(redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0]), timeout=60)
+            try:
+                connecting = asyncio.create_task(client.incr(self.key + "other"))
+                await asyncio.sleep(0)
+                with unittest.mock.patch("threading.Thread.join", side_effect=AssertionError("it blocks the loop")):
+                    transaction = client.pipeline(transaction=True).incr(self.key)
+                return [await transaction.execute(), await connecting]
+            finally:
+                await client.aclose()
+
+        self.assertEqual(asyncio.run(run()), [[1], 1])
+
     def test_a_cancelled_watch_leaves_no_guard_in_the_pool(self) -> None:
         async def run() -> list:
             async with regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=self.rig.ports[0])) as client:

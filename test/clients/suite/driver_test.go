@@ -20,7 +20,7 @@ type request struct {
 	//	transact    answers once it watches Key, and after commit with whether it has set Key to 1000; Unguarded, it only does the latter
 	//	commit      lets that go on
 	//	password    changes what the client's provider gives
-	//	send        sends Commands, as a pipeline if there are several, and in ioredis always
+	//	send        sends Commands, as a pipeline if there are several, and in ioredis always. A caller that can cancel does so after Wait.
 	//	resolve     settles ID on Key
 	//	wait        waits until Key has another Version, and gives the value
 	//	subscribe   answers with each value of Key, and each error. It also watches the keys in OtherKey, which has

@@ -51,6 +51,8 @@ func (d *goDriver) serve(r request) {
 		c.password.Store(r.Password)
 		tell(result{})
 	case "send":
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
+		defer cancel()
 		var results []result
 		for _, command := range r.Commands {
 			results = append(results, resultOf(c.send(ctx, command)))

@@ -146,6 +146,19 @@ func givenID(s *scene) {
 	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{append([]string{"ONCE", id}, s.add()...)}})), "unknown")
 }
 
+func givenIDBarred(s *scene) {
+	s.open(request{})
+	write := s.given(0, s.add())
+	for _, code := range []string{"IDEXPIRED", "NOSCRIPT", "OOM"} {
+		s.inTurn(proxy.Refuse(code + " no"))
+		if got := s.next(s.start(request{Op: "send", Commands: [][]string{write}}))[0]; got.ID != write[1] {
+			s.Errorf("after %s it got %+v", code, got)
+		}
+	}
+	s.play(nil)
+	s.do(request{Op: "send", Commands: [][]string{write}})
+}
+
 func scriptErrorResolved(s *scene) {
 	id := fmt.Sprint("given:", time.Now().UnixMicro())
 	if _, err := s.direct.Eval(s.Context(), "return redis.error_reply('SOLDOUT today')", s.key, nil, client.WithID(id)); err == nil {

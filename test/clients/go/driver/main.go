@@ -104,6 +104,8 @@ func (d *driven) serve(ctx context.Context, r request, tell func(...result)) {
 	case "password":
 		d.password.Store(r.Password)
 	case "send":
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
+		defer cancel()
 		tell(d.send(ctx, r.Commands)...)
 	case "resolve":
 		reply, ran, err := d.Resolve(ctx, r.Key, r.ID)
