@@ -19,6 +19,6 @@ The new cases showed one more mistake. A link that had dialled a learned address
 
 **Test.** `way-home` failed before in every package, and `hasty-caller` and `hasty-caller-cut-off` in both asyncio clients.
 So did `TestAShortDialTimeoutStillReachesTheOtherNodes`. The same test of ioredis's `connectTimeout` passed before, against a guess that it would not.
-The Go client is unchanged. It passes `way-home` without the check on who makes the try, since it hedges. The tester's three scripts pass.
+The Go client passed as it was, and has no home. The tester's three scripts pass.
 
 **Cost.** One more connection and one `EXISTS` after a cancelled call, at most twice a second for an address. In blocking redis-py a scout is a thread, which may call the credential provider.

@@ -1,5 +1,6 @@
 """Puts a channel in the place of each socket of a blocking client."""
 
+import _thread
 import contextlib
 import errno
 import io
@@ -210,7 +211,7 @@ class _Wire:
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
         try:
-            threading.Thread(target=run_blocking, args=[work], daemon=True).start()
+            _thread.start_new_thread(run_blocking, (work,))  # in one step, which no handler can tear
         except RuntimeError as error:  # the process is ending, or may have no more threads
             if is_from_a_handler(error):
                 raise

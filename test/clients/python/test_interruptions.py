@@ -6,6 +6,7 @@ import itertools
 import signal
 import socket
 import sys
+import threading
 import unittest
 import unittest.mock
 import uuid
@@ -57,7 +58,7 @@ def alarm_in(owner: type, name: str, handler: Callable[..., None]) -> Iterator[N
     method, signals = getattr(owner, name), [signal.SIGUSR1]
 
     def signalled(*args: object, **options: object) -> object:
-        if signals:
+        if signals and threading.get_ident() == threading.main_thread().ident:  # and not in a scout
             signal.raise_signal(signals.pop())
         return method(*args, **options)
 

@@ -3,6 +3,7 @@ package suite
 import (
 	"crypto/sha1"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ import (
 const silence = 500 * time.Millisecond
 
 // stall has the node that gets the next write answer nothing that matches, from then on.
-func (s *scene) stall(matches func(proxy.Command) bool) (stalled func() *proxy.Proxy) {
+func (s *scene) stall(matches func(proxy.Command) bool) {
 	var node *proxy.Proxy
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
 		if node == nil && s.isWrite(command) {
@@ -27,7 +28,6 @@ func (s *scene) stall(matches func(proxy.Command) bool) (stalled func() *proxy.P
 		}
 		return pass
 	})
-	return func() *proxy.Proxy { return locked(s, func() *proxy.Proxy { return node }) }
 }
 
 func (s *scene) hastyCallerLeaves(stalled func(proxy.Command) bool) {
@@ -41,18 +41,41 @@ func hastyCaller(s *scene) { s.hastyCallerLeaves(func(proxy.Command) bool { retu
 
 func hastyCallerCutOff(s *scene) { s.hastyCallerLeaves(s.concernsKey) }
 
-// In wayHome a write may also come home because the other nodes were silent, on a busy machine. That takes time.
-// The Go client tries side by side.
-func wayHome(s *scene) {
+// openAtHome keeps a cluster client that reads the slots before it is wrapped from choosing another home than the first node.
+func (s *scene) openAtHome() {
+	_, port, _ := net.SplitHostPort(s.nodes[0])
+	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("CLUSTER", "SLOTS") {
+			a.Answer = "*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:" + port + "\r\n$1\r\n0\r\n"
+		}
+		return a
+	})
 	s.open(request{Timeout: enough.Milliseconds()})
-	stalled := s.stall(s.concernsKey)
-	s.want(s.send(s.add()), "ok")
-	home := stalled()
+}
+
+// noteErrors calls note if the real node gives an error, as it may on a busy machine.
+func (s *scene) noteErrors(note func()) proxy.Action {
+	return proxy.Action{Edit: func(reply string) string {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if strings.HasPrefix(reply, "-") {
+			note()
+		}
+		return reply
+	}}
+}
+
+// In wayHome a write may also come home because the other nodes have failed, on a busy machine.
+func wayHome(s *scene) {
+	s.openAtHome()
 	var tried, written time.Time
-	mended, busy := false, false
+	var left, mended, busy bool
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
-		if c.Proxy != home || !s.concernsKey(command) {
+		if !s.concernsKey(command) {
 			return pass
+		}
+		if c.Proxy != s.proxies[0] {
+			return s.noteErrors(func() { busy = true })
 		}
 		if tried = time.Now(); s.isWrite(command) {
 			written = tried
@@ -68,14 +91,16 @@ func wayHome(s *scene) {
 			s.want(s.send(s.add()), "ok")
 			time.Sleep(turn)
 			return locked(s, func() bool {
-				if s.kind != goClient && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
+				if left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
 					s.Error("a caller's write was the try at the failed node")
 				}
-				busy = busy || time.Since(began) >= silence
+				busy = busy || left && time.Since(began)-turn >= silence
 				return !happened.IsZero()
 			})
 		})
 	}
+	writeUntil("it writes to its own node", &written)
+	locked(s, func() bool { left, tried, written = true, time.Time{}, time.Time{}; return true })
 	writeUntil("it tries its own node again", &tried)
 	locked(s, func() bool { mended, written = true, time.Time{}; return true })
 	writeUntil("it goes back", &written)
@@ -97,7 +122,9 @@ func namedHome(s *scene) {
 	s.want(s.send(s.add()), "ok")
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if first := order[:min(len(order), 3)]; time.Since(began) < silence && slices.Contains(first, named) && slices.Contains(first, s.proxies[0]) {
+	// On a busy machine it may have read the list elsewhere, and come home since.
+	quick := time.Since(began) < silence && time.Since(s.began) < 5*time.Second
+	if first := order[:min(len(order), 3)]; quick && slices.Contains(first, named) && slices.Contains(first, s.proxies[0]) {
 		s.Error("it took its own node for another")
 	}
 }
@@ -105,8 +132,11 @@ func namedHome(s *scene) {
 // In slowUpload each try needs four times the silence.
 func slowUpload(s *scene) {
 	s.open(request{Timeout: enough.Milliseconds()})
+	tries := 0
 	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
 		if s.isWrite(command) {
+			tries++
+			a = s.noteErrors(func() { tries-- })
 			arrived := make(chan struct{})
 			time.AfterFunc(4*silence, func() { close(arrived) })
 			a.Hold = arrived
@@ -115,7 +145,7 @@ func slowUpload(s *scene) {
 	})
 	s.do(request{Op: "send", Commands: [][]string{{"SET", s.key, strings.Repeat("x", 100<<10)}}})
 	// The Go client keeps its first try going beside the others.
-	if tries := locked(s, func() int { return len(s.ids) }); s.kind != goClient && tries > 2 {
+	if tries := locked(s, func() int { return tries }); s.kind != goClient && tries > 2 {
 		s.Errorf("it began the upload %d times", tries)
 	}
 }

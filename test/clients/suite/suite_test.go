@@ -40,6 +40,7 @@ const (
 	noSubscriptions = "^asyncio-cluster$"
 	noMap           = "^(go|redis-py|asyncio)$"
 	noWalks         = "^go$"
+	noHome          = "^go$"
 	noReconnect     = "^go"
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
@@ -81,7 +82,7 @@ var cases = map[string]testCase{
 	"balancer":              {run: balancer},
 	"hasty-caller":          {run: hastyCaller},
 	"hasty-caller-cut-off":  {run: hastyCallerCutOff},
-	"way-home":              {run: wayHome},
+	"way-home":              {run: wayHome, lacking: noHome},
 	"named-home":            {run: namedHome},
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
