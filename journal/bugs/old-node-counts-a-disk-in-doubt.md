@@ -6,6 +6,6 @@
 
 **Cause.** Release 4 knows no doubts, and the upgraded node told it that it was once trusted.
 
-**Fix.** That of [the superseded original](old-node-counts-a-superseded-original.md), with its cost: a node of an earlier release plans no rescue of a slot in which an upgraded one was once trusted.
+**Fix.** That of [the superseded original](old-node-counts-a-superseded-original.md), with its cost: a node of an earlier release plans no rescue of a slot in which an upgraded one was once trusted. `--automatic on` took [another](old-node-resumes-by-itself-with-an-original.md).
 
 **Test.** `TestANodeOfRelease4CountsNoUpgradedDiskInDoubt`.

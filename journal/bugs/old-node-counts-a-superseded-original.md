@@ -1,6 +1,6 @@
 # During an upgrade, a node of release 4 counts a superseded original
 
-**Found by** a tester, which was a model. **Mended for `resume` with an upgraded original; [the rest](#what-is-left) is open.** It is release 4's own [fault](superseded-original-counts-again.md), and is in `test/known`.
+**Found by** a tester, which was a model. **Mended, but for [an original that itself runs an earlier release](#what-is-left).** It is release 4's own [fault](superseded-original-counts-again.md), and is in `test/known`.
 
 **How it shows.** An upgraded node moves by a copy of its disk. The copy and another acknowledge a write, and die. The original starts beside a node that still runs release 4, and a plain `resume` through that one serves the old value.
 An original that had also rebooted [counted at upgraded nodes too](upgrade-names-an-original-too-soon.md).
@@ -19,11 +19,11 @@ as each on an assumption does, until its own pre-vote had heard a majority. That
 | Answer each pre-vote with one | Two upgraded nodes would never stop, and of five members the candidate need not be the one with the header. |
 | Hide the grant, and not erase it | The member would be named at the next takeover, and count from then on without its writes. |
 
-**Fix.** Consensus stays as it is, and no permit that could count an upgraded original reaches a node of an earlier release.
+**Fix.** No permit that could count an upgraded original reaches a node of an earlier release.
 
 - Such a node plans nothing for a slot that some node says it serves. An upgraded node says so of each slot in which it was once trusted, and lists those in a field that only this release reads. The commands look for an upgraded node among their addresses, or name one.
 - An upgraded node could still hand out a bad permit, since release 4's account of a slot does not say whom the header names. If only such nodes have the newest header, the permit goes to the upgraded members alone, whose campaigns read the header itself.
-- A member that finds itself superseded in that way says so in its account, so that `status`, `resume` and `recover` stop counting it.
+- A member puts the naming that its campaign has found into its account, so that `status`, `resume` and `recover` stop counting it.
 
 I first meant to hide the grant from the old node. Its `recover` would then have salvaged slots whose majority was intact.
 
@@ -31,10 +31,13 @@ I first meant to hide the grant from the old node. Its `recover` would then have
 
 **Tests.** `TestNoResumeCountsAnUpgradedOriginal` and `TestResumeFindsAnUpgradedNode`, with the real release 4; three cases of `TestResumeTakesARiskOnlyIfToldTo`.
 
+Two more forms took fixes of their own: an old node [that needs no permit](old-node-resumes-by-itself-with-an-original.md), and one that [names the original too soon](old-node-names-an-original-too-soon.md).
+
 ## What is left
 
-| A node of an earlier release | Why |
-|---|---|
-| is the original, beside others of its release | No code of this release runs in that majority, so no fix is possible. `test/known` has this form. |
-| goes on under `--automatic on` | It needs no permit. By reading. |
-| names the original before it has caught up | From then on no header tells of the copy. By reading. |
+If the original and the rest of a majority run release 4, and the upgraded nodes are down, no code of this release runs at all. Nothing that it could have left in their files helps either:
+the original's is from before the copy, and the other's has the header that names the copy, which release 4 ignores. So no fix is possible. `test/known` has this form.
+
+With an upgraded node in the majority, such an original is found only if it has not rebooted, and only by an upgraded candidate, since release 4 tells nobody of its grant from an earlier incarnation.
+
+Under `--automatic on`, an old node can also count an upgraded original that has run throughout, cut off, while a clone of its volume took over. By reading: until it has seen the header, it looks like any member that has just lost its owner.

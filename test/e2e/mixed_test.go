@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
@@ -39,9 +40,9 @@ func resumeThrough(t *testing.T, node *local.Node) (r cluster.Recovery) {
 	return r
 }
 
-func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
-	t.Parallel()
-	grid := partlyUpgraded(t)
+// bringBackAnOriginal moves n1 by a copy, which saves a write with n2. Then only the original and n3 run.
+func bringBackAnOriginal(t *testing.T, grid *local.Cluster) (original, old *local.Node) {
+	t.Helper()
 	moved, witness, old := grid.Nodes[0], grid.Nodes[1], grid.Nodes[2]
 	eventually(t, "a write is saved", func() bool { return say(t, plain, witness.Addr, "SET k old") == "OK" })
 	must(t, moved.Stop())
@@ -56,6 +57,13 @@ func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
 
 	moved.Dir, moved.Flags = dir, flags
 	start(t, moved, old)
+	return moved, old
+}
+
+func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
+	t.Parallel()
+	grid := partlyUpgraded(t)
+	moved, old := bringBackAnOriginal(t, grid)
 	awaitProblem(t, grid, "n2")
 	if r := resumeThrough(t, old); !r.Resumed.IsZero() {
 		t.Errorf("release 4 resumes %d slots", r.Resumed.Len())
@@ -68,6 +76,24 @@ func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
 	expect(t, plain, old.Addr, "GET k", "ERR CLUSTERDOWN")
 	heal(t, grid)
 	eventually(t, "the write is there", func() bool { return say(t, plain, old.Addr, "GET k") == "acknowledged" })
+}
+
+func TestRelease4ResumesByItselfWithNoUpgradedOriginal(t *testing.T) {
+	t.Parallel()
+	grid := partlyUpgraded(t)
+	operate(t, grid, "resume", "--automatic", "on")
+	_, old := bringBackAnOriginal(t, grid)
+	for end := time.Now().Add(2 * engine.DefaultLimits().Grace); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if say(t, plain, old.Addr, "GET k") == "old" { // A slow machine can only make this show less.
+			t.Fatal("the write is lost")
+		}
+	}
+	heal(t, grid)
+	eventually(t, "the write is there", func() bool { return say(t, plain, old.Addr, "GET k") == "acknowledged" })
+
+	powerCut(t, grid)
+	start(t, grid.Nodes[1:]...)
+	eventually(t, "a sound majority serves unasked", func() bool { return say(t, plain, old.Addr, "GET k") == "acknowledged" })
 }
 
 func TestANodeOfRelease4CountsNoUpgradedDiskInDoubt(t *testing.T) {

@@ -19,6 +19,7 @@ type Bounds struct {
 	AnySize     bool `help:"Let a move change the number of members, down to one."`
 	Doubts      bool `help:"Have an old disk that is revealed be only in doubt."`
 	Upgrading   bool `help:"Leave an upgrade unfinished."`
+	NoPasts     bool `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`
 	Tidyings      int `help:"Steps toward removing the register: cover it, propose its tombstone, and sweep."`

@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
+	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
@@ -15,9 +16,9 @@ import (
 // A directory is copied to another machine, which takes its place and stores a write. Then the original is back.
 func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 	for _, setting := range []engine.Automatic{engine.Strict, engine.BareMajority} {
-		for _, how := range []struct{ rebooted, cloned, sameMachine, upgrading bool }{
+		for _, how := range []struct{ rebooted, cloned, sameMachine, upgrading, erased bool }{
 			{}, {rebooted: true}, {cloned: true}, {rebooted: true, cloned: true}, {rebooted: true, sameMachine: true},
-			{upgrading: true}, {rebooted: true, upgrading: true},
+			{upgrading: true}, {rebooted: true, upgrading: true}, {rebooted: true, upgrading: true, erased: true},
 		} {
 			w := newWorld(1, nil)
 			if how.upgrading {
@@ -42,6 +43,9 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 				if x.file = original; !how.rebooted {
 					x.marker = marker
 				}
+				if how.erased {
+					x.erasePast()
+				}
 				x.boot()
 				z.boot()
 				w.runFor(3 * grace)
@@ -53,6 +57,18 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// erasePast leaves the disk as a reboot under release 4 would.
+func (m *machine) erasePast() {
+	m.boot()
+	m.powerOff()
+	const tailAt, sector = 96, 512
+	record := make([]byte, store.BlockSize)
+	_, _ = m.file.ReadAt(record, store.BlockSize) // A sound fake disk does not fail.
+	clear(record[tailAt:sector])
+	_, _ = m.file.WriteAt(record, store.BlockSize)
+	m.file = m.file.Clone()
 }
 
 // The original and the member that is away would be a majority that knows nothing of the copy.

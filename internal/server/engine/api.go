@@ -35,6 +35,7 @@ type (
 	Permit     = paxos.Permit
 	PermitKind = paxos.PermitKind
 	Voter      = paxos.Voter
+	Naming     = quorum.Naming
 	Automatic  = paxos.Automatic
 	Tier       = elect.Tier
 )

@@ -246,11 +246,11 @@ func (s *Slot) clear() {
 
 // standing describes this acceptor to a candidate.
 func (s *Slot) standing(agrees bool) msg.Standing {
-	m := msg.Standing{Agrees: agrees, OnceTrusted: s.OnceTrusted(), Promise: s.hard.promise, Grant: s.grant()}
+	m := msg.Standing{Agrees: agrees, OnceTrusted: s.OnceTrusted() && !s.hidesTrust(), Promise: s.hard.promise, Grant: s.grant()}
 	if owner := s.Owner(); owner != nil {
 		m.Owner = owner.ID
 	}
-	m.InDoubt, m.RanAs = s.inDoubt(), s.ranAs()
+	m.InDoubt, m.LastGrant, m.RanAs = s.inDoubt(), s.lastGrant(), s.ranAs()
 	m.HeaderBallot, m.Header = s.newestHeader()
 	return m
 }

@@ -62,8 +62,8 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
-	// superseded says that it found this node so.
-	superseded bool
+	// naming is this node's, as that campaign found it during an upgrade.
+	naming quorum.Naming
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.
@@ -86,7 +86,7 @@ func (c *candidate) judge() basis {
 		return byAll
 	case !c.unopposed():
 		return noQuorum
-	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit.Quorum):
+	case permit != nil && permit.Kind == Resume && c.includes(permit.Quorum) && c.vouchedFor(permit.Quorum, permit.Wary):
 		return byAssumption
 	case !c.survives(s.node.oldDisksAssumed()+c.inDoubt(), true):
 		return noQuorum
@@ -133,8 +133,8 @@ func (n *Node) oldDisksAssumed() int {
 
 // inDoubt counts the electors that are taken for old, beside those that are assumed.
 func (c *candidate) inDoubt() (count int) {
-	for _, el := range c.electors {
-		if el.inDoubt {
+	for i := range c.electors {
+		if el := &c.electors[i]; el.inDoubt || c.doubtedByHeader(el) {
 			count++
 		}
 	}
@@ -185,9 +185,12 @@ func (c *candidate) includes(voters []Voter) bool {
 
 // vouchedFor reports whether the trusted and a permit's voters are a majority. Any other member
 // may have been put back to an old disk since the permit was given.
-func (c *candidate) vouchedFor(voters []Voter) bool {
+func (c *candidate) vouchedFor(voters []Voter, wary bool) bool {
 	return c.header.Majority(func(m *quorum.Member) bool {
 		el := c.elector(m.Peer)
+		if wary && el != nil && c.doubtedByHeader(el) {
+			return false
+		}
 		named := slices.Contains(voters, Voter{m.Peer.ID, m.Peer.Incarnation})
 		return el != nil && el.agrees && el.onceTrusted && !c.superseded(m, el) && (named || m.Trusts(el.grant))
 	})

@@ -52,7 +52,7 @@ type elector struct {
 	answered bool
 	// These are from its msg.Standing.
 	agrees, onceTrusted, inDoubt bool
-	grant                        table.Ballot
+	grant, lastGrant             table.Ballot
 	ranAs                        []uint64
 	copy                         surveyedCopy
 	listing                      delta.Listing
@@ -218,7 +218,7 @@ func (c *candidate) step(from *quorum.Peer, body msg.Body) error {
 func (c *candidate) onStanding(el *elector, m *msg.Standing) error {
 	s := c.slot
 	el.answered, el.agrees, el.onceTrusted, el.inDoubt, el.grant = true, m.Agrees, m.OnceTrusted, m.InDoubt, m.Grant
-	el.ranAs = m.RanAs
+	el.onceTrusted, el.lastGrant, el.ranAs = el.onceTrusted || m.LastGrant.Epoch != 0, m.LastGrant, m.RanAs
 	s.highestPromise = max(s.highestPromise, m.Promise)
 	if len(m.Header) > 0 && c.headerBallot.Less(m.HeaderBallot) {
 		c.headerBallot = m.HeaderBallot
@@ -280,7 +280,7 @@ func (c *candidate) loseElector(p *quorum.Peer) {
 
 func (c *candidate) fail(why Reason) {
 	s := c.slot
-	c.noteOwnStanding()
+	c.noteOwnNaming()
 	c.abandon(nil)
 	if s.owner == s.node.self {
 		s.owner = nil

@@ -68,7 +68,7 @@ func (c *candidate) namingHeader() quorum.Header {
 	for i := range h.Members {
 		m := &h.Members[i]
 		if el := c.elector(m.Peer); el != nil && !m.Trusts(el.grant) && !c.superseded(m, el) {
-			m.Incarnation, m.Named = m.Peer.Incarnation, c.namingBallot()
+			m.Incarnation, m.Named = m.Peer.Incarnation, c.namingOf(el)
 		}
 	}
 	return h

@@ -32,8 +32,10 @@ type Holding struct {
 	Namings [][]quorum.Naming `json:",omitempty"`
 	Grant   table.Ballot      `json:",omitzero"`
 	RanAs   []uint64          `json:",omitempty"`
-	// Superseded is what the node's last campaign has found, until an upgrade is finished.
-	Superseded bool `json:",omitempty"`
+	// Until an upgrade is finished, LastGrant is the grant for whichever incarnation, and
+	// Naming the node's own, as its last campaign has found it.
+	LastGrant table.Ballot  `json:",omitzero"`
+	Naming    quorum.Naming `json:",omitzero"`
 }
 
 // Voter is one incarnation of a node.
@@ -66,6 +68,8 @@ type Permit struct {
 	Ballot table.Ballot
 	// Epoch is the first of a slot that is refounded.
 	Epoch uint32 `json:",omitempty"`
+	// Wary does not vouch for a member that the header puts in doubt, which the node that gave it may not have seen.
+	Wary bool `json:",omitempty"`
 }
 
 // permit returns the one that applies to the campaign, or nil. It may have been long on its way, and
@@ -84,7 +88,7 @@ func (s *Slot) Holding() Holding {
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
-		Grant: s.grant(), RanAs: s.ranAs(), Superseded: s.leeway.superseded,
+		Grant: s.grant(), RanAs: s.ranAs(), LastGrant: s.lastGrant(), Naming: s.leeway.naming,
 		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
 	sets := []quorum.Roles{quorum.InOld}

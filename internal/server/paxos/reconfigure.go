@@ -97,7 +97,8 @@ func (l *Leader) reconfigure() {
 // was still current after the member's restart, whatever promise the member has forgotten.
 func (l *Leader) mayTrust(m *quorum.Member) bool {
 	chosen := l.chosen > 0 && !(table.Ballot{Epoch: l.epoch, Seq: l.chosen}).Less(m.Named)
-	return m.Named.Epoch != 0 && m.Present() && (chosen || m.Named == l.electorsNamed)
+	elector := m.Named.Epoch == l.electorsNamed.Epoch && m.Named.Seq <= l.electorsNamed.Seq
+	return m.Named.Epoch != 0 && m.Present() && (chosen || elector)
 }
 
 // grantTrust sweeps, with a grant, each member whose naming has been chosen.

@@ -29,12 +29,3 @@ func (s *Slot) ranAs() []uint64 {
 func (c *candidate) superseded(m *quorum.Member, el *elector) bool {
 	return el.onceTrusted && m.Naming().Supersedes(m.Peer.Incarnation, el.grant, el.ranAs)
 }
-
-// noteOwnStanding keeps for this node's Holding whether it is superseded. The header that shows
-// it may be only at nodes of an earlier release, whose Holdings have no Namings.
-func (c *candidate) noteOwnStanding() {
-	s := c.slot
-	if i, own := c.header.Index(s.node.self), c.elector(s.node.self); s.node.Upgrading && i >= 0 && own != nil {
-		s.leeway.superseded = c.superseded(&c.header.Members[i], own)
-	}
-}

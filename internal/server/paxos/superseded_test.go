@@ -75,8 +75,7 @@ func TestAnOriginalIsSupersededDuringAnUpgradeToo(t *testing.T) {
 		c.nodes[3].Upgrading = true
 		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
 		c.expect(!c.campaign(3), "as incarnation %d, it counts", incarnation)
-		c.expect(!c.campaign(1) && c.nodes[1].slot().Holding().Superseded, "as incarnation %d, it does not know", incarnation)
-		c.expect(!c.nodes[3].slot().Holding().Superseded, "a sound member takes itself for superseded")
+		c.expect(!c.campaign(1) && c.nodes[1].slot().Holding().Naming[0] == 50, "as incarnation %d, it does not know", incarnation)
 	}
 }
 

@@ -57,6 +57,7 @@ var (
 	}
 	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if s != nil {"}
 	latePast    = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if !s.hasEarlierGrant() || s.node.Upgrading {"}
+	noRenaming  = edit{"paxos/quorum/doubt.go", "&& !checked", "&& !checked && false"}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
 	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
 )
@@ -173,7 +174,7 @@ var mistakes = []mistake{
 		{"store/marker.go", "return run != 0 &&", "return false &&"},
 	}},
 	{name: "a grant before the header that names it is chosen", story: "TestSmallWorlds/a_late_permit", in: explorer, edits: []edit{
-		{"paxos/reconfigure.go", "(chosen || m.Named == l.electorsNamed)", "(chosen || true)"},
+		{"paxos/reconfigure.go", "(chosen || elector)", "(chosen || elector || true)"},
 		{"paxos/reconfigure.go", "\treturn h.Members != nil", "l.grantTrust(); return h.Members != nil"},
 	}},
 	{name: "a move without the joint phase", aim: "--scenes --faults=move", edits: []edit{
@@ -227,7 +228,7 @@ var mistakes = []mistake{
 		{"cluster/rescue/rescue.go", "len(s.Silent) == 0 && c.most(isOnceTrusted)", "len(s.Silent) <= 1 && !slices.ContainsFunc(s.Silent, c.votes) && c.most(isOnceTrusted)"},
 	}},
 	{name: "a permit that vouches for those it does not name", story: "TestAPermitVouchesForNoMember", in: "../../../server/paxos", symptom: "has counted", edits: []edit{
-		{"paxos/basis.go", "c.vouchedFor(permit.Quorum):", "c.survives(0, true):"},
+		{"paxos/basis.go", "c.vouchedFor(permit.Quorum, permit.Wary):", "c.survives(0, true):"},
 	}},
 	{name: "a permit that outlasts its header", story: "TestSmallWorlds/a_permit_and_a_move", in: explorer, edits: []edit{
 		{"paxos/permit.go", "(p.Kind != Resume || p.Ballot.Epoch != 0)", "p.Kind != Resume"},
@@ -387,8 +388,14 @@ var mistakes = []mistake{
 		{"store/store.go", "s.runRecord.file == id)", "true)"},
 	}},
 	{name: "an original that a reboot excuses, by search", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{noPast}},
-	{name: "an original that an upgrade excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{latePast}},
-	{name: "an original that an upgrade excuses, by search", story: "TestSmallWorlds/an_upgrade", in: explorer, edits: []edit{latePast}},
+	{name: "a copy that counts in a bare majority", story: "TestACopyHasNoPart", edits: []edit{{"store/old.go", "return Twin", "return 0"}}},
+	{name: "an original that an upgrade excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{latePast, noRenaming}},
+	{name: "an original that an upgrade excuses, by search", story: "TestSmallWorlds/an_upgrade", in: explorer, edits: []edit{latePast, noRenaming}},
+	{name: "an original that an erased past excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{noRenaming}},
+	{name: "an original that an erased past excuses, by search", story: "TestSmallWorlds/an_erased_past", in: explorer, edits: []edit{noRenaming}},
+	{name: "a takeover that ends a doubt", story: "TestATakeoverLeaves", in: "../../../server/paxos", symptom: "is not in doubt", edits: []edit{
+		{"paxos/upgrade.go", " && !c.doubtedByHeader(el)", ""},
+	}},
 	{name: "a superseded original that is named too soon", story: "TestASupersededOriginalIsNamedOnly", in: "../../../server/paxos", symptom: "is named before", edits: []edit{
 		{"paxos/reconfigure.go", " && f.stored > 0", ""},
 	}},

@@ -34,7 +34,9 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 	upgraded := onceTrusted(2, three)
 	upgraded.Namings = [][]quorum.Naming{{{}, {}, {}}}
 	aware := upgraded
-	aware.Superseded = true
+	aware.Grant, aware.Naming = original.Grant, superseding.Namings[0][0]
+	renamed, renaming := upgraded, onceTrusted(3, three)
+	renamed.LastGrant, renaming.Namings = original.Grant, [][]quorum.Naming{{{1, 3, 2}, {}, {}}}
 	alone := surveyOf(holdings{1: onceTrusted(2, ids{1})})
 	alone.Replicas = 3
 	for name, c := range map[string]struct {
@@ -64,12 +66,20 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 		"an original has heard of it": {
 			surveyOf(holdings{1: aware, 3: onceTrusted(3, three)}, 2), "-", "-", "-", Case{Remedy: Await, Silent: ids{2}, Unfit: ids{1}},
 		},
+		"a member may have been named too soon": {
+			surveyOf(holdings{1: renamed, 3: renaming}, 2), "-", "-", "resume[3 1] [1 3]", Case{Remedy: ResumeInDoubt, Silent: ids{2}, InDoubt: ids{1}},
+		},
 		"the header is from a smaller past": {alone, "-", "resume[1] [1]", "resume[1] [1]", Case{Small: true}},
 	} {
 		s := c.survey
 		got := [...]string{describe(s.Confirm()), describe(s.Resume()), describe(s.ResumeAtRisk())}
 		if want := [...]string{c.confirm, c.resume, c.atRisk}; got != want {
 			t.Errorf("%s: got %q, want %q", name, got, want)
+		}
+		for _, permits := range s.Resume().Permits {
+			if !permits[0].Wary {
+				t.Errorf("%s: plain resume takes a risk", name)
+			}
 		}
 		if plan := s.Recover(); plan.Doubted.Has(0) != (len(s.Silent) == 0 && c.found.Remedy == ResumeInDoubt) {
 			t.Errorf("%s: recover takes slots %q for doubted", name, plan.Doubted)

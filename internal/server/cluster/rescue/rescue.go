@@ -65,7 +65,7 @@ type Plan struct {
 func (s Survey) Confirm() Plan {
 	return s.plan(func(p *Plan, c *copies) {
 		if s.confirms(c) {
-			p.resume(c)
+			p.resume(c, false)
 		}
 	})
 }
@@ -94,7 +94,7 @@ func (s Survey) resumeUpTo(worst Remedy) Plan {
 		switch remedy := s.remedy(c); {
 		case remedy > worst:
 		case remedy == Resume || remedy == ResumeInDoubt:
-			p.resume(c)
+			p.resume(c, worst < ResumeInDoubt)
 		default:
 			p.salvage(c)
 		}
@@ -107,7 +107,7 @@ func (s Survey) Recover() Plan {
 		switch {
 		case len(s.Silent) > 0:
 		case c.most(isOnceTrusted):
-			p.resume(c)
+			p.resume(c, false)
 			if !c.most(isSound) {
 				p.Doubted.Add(c.slot)
 			}
@@ -162,7 +162,7 @@ func (s Survey) bySlot() map[uint16][]replica {
 
 // resume leaves it to the upgraded members if the newest header is known only from an earlier release.
 // That does not tell whom it names, and its candidates would count one that is superseded.
-func (p *Plan) resume(c *copies) {
+func (p *Plan) resume(c *copies, wary bool) {
 	counts := func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) }
 	quorum := c.those(counts)
 	candidates := c.those(func(r replica) bool { return counts(r) && r.Namings != nil })
@@ -170,7 +170,7 @@ func (p *Plan) resume(c *copies) {
 		candidates = quorum
 	}
 	p.Resumed.Add(c.slot)
-	p.give(candidates, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot})
+	p.give(candidates, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot, Wary: wary})
 }
 
 // salvage merges every copy, so that the newest state of each register wins. Only
@@ -239,6 +239,8 @@ func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 	for i := range c.all {
 		if r := &c.all[i]; c.superseded(r) {
 			r.OnceTrusted, r.Trusted, r.Whole = false, false, false
+		} else if c.namingOf(r).Doubts(r.Incarnation, r.LastGrant, r.RanAs) {
+			r.Trusted, r.InDoubt = false, true
 		}
 	}
 	return c
@@ -246,12 +248,20 @@ func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 
 // superseded reports whether the newest header names a copy of a node's disk in its place.
 func (c *copies) superseded(r *replica) bool {
+	return r.OnceTrusted && c.namingOf(r).Supersedes(r.Incarnation, r.Grant, r.RanAs)
+}
+
+// namingOf goes by the node's own word if the newest header is known only from an earlier release.
+func (c *copies) namingOf(r *replica) engine.Naming {
+	if c.newest.Namings == nil {
+		return r.Naming
+	}
 	for set, namings := range c.newest.Namings[:min(len(c.newest.Namings), len(c.newest.Voters))] {
 		if i := slices.Index(c.newest.Voters[set], r.ID); i >= 0 && i < len(namings) {
-			return r.OnceTrusted && namings[i].Supersedes(r.Incarnation, r.Grant, r.RanAs)
+			return namings[i]
 		}
 	}
-	return r.Superseded
+	return engine.Naming{}
 }
 
 func (c *copies) those(match func(replica) bool) (voters []engine.Voter) {

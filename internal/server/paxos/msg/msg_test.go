@@ -30,7 +30,7 @@ func samples() []Body {
 	want := delta.Want{Key: key, Within: delta.AllIDs, Gap: ids, Held: []table.Ballot{ballot(1, 1), ballot(4, 7)}}
 	listing := delta.Listing{Span: span, Floor: ballot(4, 5), Entries: ballot(4, 6).Append(ballot(4, 7).Append(wire.AppendBytes(nil, key)))}
 	ranges := []table.Range{{To: 7, Digest: digest}, {To: table.End, Digest: digest}}
-	standing := Standing{true, true, math.MaxUint32, 1 << 63, ballot(5, 6), ballot(7, 8), []byte("header"), false, nil}
+	standing := Standing{true, true, math.MaxUint32, 1 << 63, ballot(5, 6), ballot(7, 8), []byte("header"), false, table.Ballot{}, nil}
 	answer, packet := BatchAnswer{1 << 40, []uint16{0, 200, keyslot.Count - 1}}, Packet{1 << 62, []byte("packet")}
 	patches := (&Patch{timed, want.Held}).Append((&Patch{Change: change}).Append(nil))
 	return []Body{
@@ -41,7 +41,7 @@ func samples() []Body {
 		&PreVote{}, &Verdict{standing}, &Prepare{6, true}, &Promise{standing}, &Survey{Ranges: ranges}, &Surveyed{Marks: delta.Marks{1, 0}},
 		&Survey{ranges, ballot(4, 5)}, &Surveyed{delta.Marks{1}, Copy{ballot(4, 6), ballot(5, 1), digest, patches}}, &Sweep{Ranges: ranges, Patches: patches},
 		&List{span}, &Listed{listing}, &Fetch{want}, &Fetched{Page{State{timed, timed.Append(nil)}, ids}},
-		&Verdict{Standing{OnceTrusted: true, Header: []byte("header"), InDoubt: true, RanAs: []uint64{1 << 63, 7}}}, &Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
+		&Verdict{Standing{OnceTrusted: true, Header: []byte("header"), InDoubt: true, LastGrant: table.Ballot{Epoch: 3, Seq: 2}, RanAs: []uint64{1 << 63, 7}}}, &Owns{1 << 63}, &Resign{1 << 62}, &Drop{300, []byte("header")},
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
 		&Reply{1 << 50, Interrupted, []byte("reply")}, &Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
 		&Note{true, 1 << 41}, &AskAgain{}, &Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},

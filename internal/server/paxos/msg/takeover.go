@@ -46,7 +46,12 @@ type Standing struct {
 	Header       []byte
 	// InDoubt says that the disk may have lost something since it was last trusted. There is then no Grant.
 	InDoubt bool
-	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them. Releases before release.V5 skip it.
+
+	// Releases before release.V5 skip the rest.
+
+	// LastGrant is the grant for whichever incarnation, until an upgrade is finished. It implies OnceTrusted.
+	LastGrant table.Ballot
+	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them.
 	RanAs []uint64
 }
 
@@ -61,6 +66,9 @@ func (m *Standing) Append(dst []byte) []byte {
 	}
 	dst = grant.Append(binary.LittleEndian.AppendUint64(dst, uint64(m.Owner)))
 	dst = wire.AppendBytes(m.HeaderBallot.Append(dst), m.Header)
+	if m.LastGrant.Epoch != 0 || len(m.RanAs) > 0 {
+		dst = m.LastGrant.Append(dst)
+	}
 	for _, incarnation := range m.RanAs {
 		dst = binary.LittleEndian.AppendUint64(dst, incarnation)
 	}
@@ -71,6 +79,9 @@ func (m *Standing) Read(r *wire.Reader) {
 	*m = Standing{
 		Agrees: r.Bool(), OnceTrusted: r.Bool(), Promise: r.Uint32(), Owner: quorum.NodeID(r.Uint64()),
 		Grant: table.ReadBallot(r), HeaderBallot: table.ReadBallot(r), Header: r.Bytes(),
+	}
+	if r.Len() > 0 {
+		m.LastGrant = table.ReadBallot(r)
 	}
 	for r.Len() > 0 {
 		m.RanAs = append(m.RanAs, r.Uint64())

@@ -1,0 +1,101 @@
+package paxos
+
+import (
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
+)
+
+func (c *cluster) leaveUnfinished() {
+	for _, n := range c.nodes[1:] {
+		n.Upgrading = true
+	}
+}
+
+// voters are the present incarnations of some nodes.
+func (c *cluster) voters(ids ...quorum.NodeID) (voters []Voter) {
+	for _, id := range ids {
+		voters = append(voters, Voter{id, c.nodes[id].self.Incarnation})
+	}
+	return voters
+}
+
+// nameAnOriginal has node 2 do as an earlier release, and name node 1's original before that has caught up. It then loses its links.
+func (c *cluster) nameAnOriginal() {
+	original := c.supersede()
+	owner := c.nodes[2]
+	owner.peers.Peer(1).Stalled = true // This keeps the catch-up from starting.
+	c.start(1, 1, original, false)
+	h := owner.slot().Header().Clone()
+	h.Members[0] = quorum.Member{Peer: h.Members[0].Peer, Incarnation: 1, Roles: quorum.InBoth}
+	owner.leader().proposeHeader(h)
+	c.run()
+	c.isolate(2)
+	c.leaveUnfinished()
+}
+
+func TestAnOriginalThatAnEarlierReleaseHasNamedIsInDoubt(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.nameAnOriginal()
+	c.expect(!c.campaign(1) && c.nodes[1].slot().Holding().Naming == c.nodes[3].slot().Header().Members[0].Naming(), "it does not learn of its naming")
+	c.nodes[3].Automatic = BareMajority
+	c.nodes[3].slot().EndGrace()
+	c.expect(!c.campaign(3), "it counts unasked")
+	c.nodes[3].Allow(Permit{Quorum: c.voters(1, 3), Wary: true})
+	c.expect(!c.campaign(3), "it counts with a wary permit")
+	c.nodes[3].Allow(Permit{Quorum: c.voters(1, 3)})
+	c.expect(c.campaign(3), "it does not count at the operator's risk")
+}
+
+func TestATakeoverLeavesAMemberInDoubtUntilItsGrant(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.nameAnOriginal()
+	c.reboot(2, c.nodes[2].disk).Upgrading = true
+	c.elect(2)
+	members := c.nodes[2].slot().Header().Members
+	c.expect(members[1].Named.Seq == quorum.CheckedSeq, "a sound member is in doubt")
+	c.expect(members[0].Named.Seq != quorum.CheckedSeq, "the original is not in doubt")
+}
+
+func TestATakeoverThatIsCutShortPutsNoMemberInDoubt(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	for id := range quorum.NodeID(3) {
+		c.isolate(id + 1)
+	}
+	for id := range quorum.NodeID(3) {
+		c.reboot(id+1, c.nodes[id+1].disk)
+	}
+	c.leaveUnfinished()
+	named := map[quorum.NodeID][]byte{}
+	c.onMail = func(r route, _ msg.Envelope, body msg.Body) {
+		if body.Kind() == msg.KindSweep && named[r.to] == nil {
+			named[r.to] = c.nodes[r.to].disk
+		}
+	}
+	c.elect(1)
+	c.isolate(1)
+	c.nodes[1] = nil
+	for _, id := range []quorum.NodeID{2, 3} {
+		n := c.reboot(id, named[id])
+		n.Upgrading = true
+		c.expect(n.slot().hard.grant.Less(n.slot().Header().Members[id-1].Named), "node %d has its grant", id)
+	}
+	c.nodes[2].Allow(Permit{Quorum: c.voters(2, 3), Wary: true})
+	c.expect(c.campaign(2), "the other two do not serve")
+}
+
+func TestEarlierReleasesThatNeedNoPermitCountOnlyAMemberThatHasBeenSwept(t *testing.T) {
+	for _, setting := range []Automatic{Strict, BareMajority} {
+		c := newCluster(t, 3, 3)
+		c.isolate(1)
+		c.nodes[1] = nil
+		c.start(2, 2, c.nodes[2].disk, false)
+		for _, n := range c.nodes[2:] {
+			n.Upgrading, n.Automatic = true, setting
+		}
+		c.expect(c.nodes[2].slot().standing(true).OnceTrusted == (setting == Strict), "with setting %d, a restarted member's answer is wrong", setting)
+		c.expect(c.nodes[3].slot().standing(true).OnceTrusted, "a current member hides its trust")
+		c.elect(3)
+	}
+}
