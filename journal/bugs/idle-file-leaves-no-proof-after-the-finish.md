@@ -8,4 +8,6 @@
 
 **Fix.** A clean stop raises the label first, if the upgrade is finished. **Cost.** One more sync, once.
 
+**What it broke.** It also relabelled a file of format 1 or 2 whose node had reached no majority, which `TestANodeThatIsUpgradedAloneLeavesItsFileAlone` caught in CI. Those are left alone.
+
 **Test.** `TestACleanStopLeavesProofThoughNoCommitFollowedTheUpgrade`, from formats 3 and 4.

@@ -32,7 +32,7 @@ func (d *Disk) stopFileID(flags int) FileID {
 
 // noteStop makes the proof. Earlier releases would not delete it.
 func (d *Disk) noteStop() error {
-	if max(d.label.version, d.wantedFormat()) < uint32(release.V5) {
+	if d.Outdated() || max(d.label.version, d.wantedFormat()) < uint32(release.V5) {
 		return nil
 	}
 	if !d.labelIsCurrent() { // No commit has followed the finish of the upgrade.
