@@ -29,7 +29,6 @@ Testers judged these changed tests less strict than before, and they have not be
 | Test | How |
 |---|---|
 | `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. |
-| The two `TestNoLockGoesByTheWallClock...`, and the simulator | They take the refusal of an overdue key, which that rule needs. The simulator does not check that a member is away. |
 | `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
 | `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |

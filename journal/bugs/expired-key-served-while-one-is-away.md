@@ -62,3 +62,4 @@ Testers judged both `TestNoLockGoesByTheWallClock...` looser for taking a refusa
 |---|---|
 | `...BeforeTheOwnerHasAsked` | It is as it was, and demands the value. Where some member has run on, an operation that would be refused as overdue waits while the owner asks about its key out of turn. |
 | `...WhileAMemberMayKnowItsAge` | It demands the refusal, since the value would be wrong in the history that looks the same, and the value within a second of the member's return. |
+| The simulator's seeds | They take a refusal only if some node has been out of touch within the key's term and a second, or in scenes, which freeze clocks. With every age taken as unknown, seed 1324 of `--faults=clock-jump` fails. |

@@ -216,7 +216,7 @@ func (a *attempt) finish() {
 	if wait := w.now - max(a.record.Call, a.conn.to.resumed); wait > answerTime+a.request.Hold && w.profile.timely() {
 		w.failf("%v took %v to answer %v", a.conn.to, wait, a.record)
 	}
-	answer, err := a.answer(w, &a.request, a.sentSettled)
+	answer, err := a.answer(w, &a.request, a.record.Call, a.sentSettled)
 	if err != nil {
 		w.failf("%s: %v: %v", a.key.name, a.record, err)
 	}

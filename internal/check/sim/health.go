@@ -123,9 +123,11 @@ func (w *world) ownerAilment(owner *process, running []*process) (err error) {
 	return err
 }
 
-// awaitHealth does not count a congestion as over while frames still wait in its queue.
+// awaitHealth does not count a congestion or a narrow route as mended while frames still wait in its queue.
 func (w *world) awaitHealth() {
-	drained := func() bool { return w.net.frameCost > 0 || w.now >= w.net.busyUntil }
+	drained := func() bool {
+		return (w.net.frameCost > 0 || w.now >= w.net.busyUntil) && (len(w.net.byteCost) > 0 || w.now >= w.net.narrowUntil)
+	}
 	if !w.runUntil(recoveryTime, 10*time.Millisecond, func() bool { return drained() && w.ailment() == nil }) {
 		w.stuck(w.ailment())
 	}

@@ -31,6 +31,8 @@ const (
 	// stands for it.
 	fields    = 7
 	fieldSize = 600
+	// longestTerm is that of a lease or an expiry.
+	longestTerm = time.Second
 )
 
 // key is one register, and everything that clients have seen of it.
@@ -96,7 +98,7 @@ func (k *key) draw(w *world, reads float64) history.Command {
 
 func (k *key) drawWrite(w *world) history.Command {
 	w.values++
-	ttl := w.between(20*time.Millisecond, time.Second).Truncate(time.Millisecond)
+	ttl := w.between(20*time.Millisecond, longestTerm).Truncate(time.Millisecond)
 	switch k.use {
 	case counter:
 		return history.Command{Kind: history.Add, Value: pick[int64](w.rng, 1, 2, 3, -1), Limit: k.limit}
@@ -216,7 +218,7 @@ var faultOutcomes = map[error]history.Outcome{
 }
 
 // answer reads a finished request. sentSettled says that the outcome was known before it was sent.
-func (o *operation) answer(w *world, r *engine.Request, sentSettled bool) (history.Answer, error) {
+func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sentSettled bool) (history.Answer, error) {
 	switch r.Status {
 	case engine.Unavailable, engine.Overloaded:
 		return history.Answer{Outcome: history.Refused}, nil
@@ -241,6 +243,9 @@ func (o *operation) answer(w *world, r *engine.Request, sentSettled bool) (histo
 		return history.Answer{Outcome: outcome}, nil
 	}
 	if o.key.use == setting && isOverdue(reply) {
+		if !w.anyAbsence(sent) {
+			return history.Answer{}, errOverdueBesideAll
+		}
 		return history.Answer{Outcome: history.Refused}, nil
 	}
 	if len(reply.Items) < 2 {

@@ -71,6 +71,7 @@ func (m *machine) boot() {
 	m.logf("%v starts with commits %d to %d; resumed %t, incarnation %x, run %x",
 		m, p.store.KeptFrom(), p.store.Last(), p.store.Resumed(), p.store.Incarnation(), p.store.Run())
 	m.process = p
+	m.noteAbsence(m.now)
 	m.brief(p)
 	m.observe(p)
 	p.after(confirmEvery, p.confirmSlots)

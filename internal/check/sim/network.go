@@ -53,6 +53,8 @@ type network struct {
 	lag map[route]time.Duration
 	// byteCost is the time that each byte takes on the routes that are narrow.
 	byteCost map[route]time.Duration
+	// narrowUntil is when the last frame that was sent on such a route arrives.
+	narrowUntil time.Duration
 	// frameCost, unless zero, is the time that each frame takes at a bottleneck which
 	// all routes share, and which is taken until busyUntil.
 	frameCost, busyUntil time.Duration
@@ -108,6 +110,7 @@ func (n *network) dial(p *process, id engine.NodeID) {
 
 func (n *network) connect(p, q *process) {
 	n.logf("link %v-%v", p, q)
+	n.noteAbsence(n.now)
 	near, far := &end{owner: p}, &end{owner: q}
 	near.other, far.other = far, near
 	for _, e := range []*end{near, far} {
@@ -126,6 +129,7 @@ func (n *network) close(e *end) {
 		return
 	}
 	e.closed = true
+	n.noteAbsence(n.now)
 	delete(e.owner.links, e.peer())
 	if !e.owner.dead {
 		n.logf("%v loses its link to %v", e.owner, e.other.owner)
@@ -172,6 +176,9 @@ func (n *network) transmit(e *end, data packet) {
 	if len(n.byteCost) > 0 {
 		n.trickle(e, len(data.frame))
 	}
+	if e.lastArrival-n.now > slowFrame {
+		n.noteAbsence(e.lastArrival)
+	}
 	n.after(e.lastArrival-n.now, func() { n.arrive(e, data) })
 }
 
@@ -179,6 +186,9 @@ func (n *network) transmit(e *end, data packet) {
 func (n *network) trickle(e *end, size int) {
 	from, to, began := e.owner, e.other.owner, e.lastArrival
 	e.lastArrival += time.Duration(size) * n.byteCost[route{from.machine, to.machine}]
+	if e.lastArrival > began {
+		n.narrowUntil = max(n.narrowUntil, e.lastArrival)
+	}
 	for at := began + trickleEvery; at < e.lastArrival; at += trickleEvery {
 		n.after(at-n.now, func() {
 			if !e.severed && !e.other.closed && !to.dead && !n.blocked(from, to) {
@@ -211,6 +221,7 @@ func (n *network) arrive(e *end, data packet) {
 // some time afterwards.
 func (n *network) mishandle(e *end, data packet) {
 	n.logf("a frame from %v to %v is mishandled", e.owner, e.other.owner)
+	n.noteAbsence(n.now)
 	late := n.between(n.profile.latency, 600*time.Millisecond)
 	if n.chance(0.3) {
 		n.transmit(e, packet{data.channel, bytes.Clone(data.frame)})
@@ -240,6 +251,7 @@ func (n *network) cut(routes []route) (heal func()) {
 				delete(n.cuts, r)
 			}
 		}
+		n.noteAbsence(n.now)
 		n.release()
 	}
 }

@@ -95,6 +95,8 @@ type world struct {
 	repairs []func()
 	// isolations end the cuts that a raid lifts when it splits the cluster.
 	isolations []func()
+	// absentUntil is when a node was last out of touch.
+	absentUntil time.Duration
 	// overwhelmed is set from the loss of a majority until it has been recovered from.
 	overwhelmed bool
 	// tenures says which run served under each epoch of each slot.
