@@ -17,8 +17,9 @@ import (
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-// This file has resume in a cluster of three, of which only n3 still runs release 4.
+// This file has outages in clusters of which some nodes still run release 4.
 
+// partlyUpgraded returns three nodes, of which only n3 does.
 func partlyUpgraded(t *testing.T) *local.Cluster {
 	t.Helper()
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)}).With(binary)
@@ -129,4 +130,29 @@ func TestResumeFindsAnUpgradedNode(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	expectPlanted(t, upgraded)
+}
+
+func TestAnUpgradedFormerMemberHoldsNoSlotUp(t *testing.T) {
+	t.Parallel()
+	old := previous.Binary(t, release.V4)
+	grid := layOut(t, local.Options{Nodes: 5, Binary: old, Flags: []string{"--repair-after", "3s"}})
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context(), "--replicas", "3"))
+	grid = grid.With(binary)
+	former := grid.Nodes[0]
+	restartOn(t, grid, former, binary)
+	heal(t, grid)
+	former.Kill()
+	eventually(t, "its slots are rebuilt", func() bool {
+		out, _ := grid.Run(t.Context(), "status")
+		return strings.Contains(string(out), "1 out") && strings.Contains(string(out), "16384 of 16384 serving, 0 degraded, 0 moving")
+	})
+	powerCut(t, grid)
+	start(t, grid.Nodes[:4]...)
+	awaitProblem(t, grid, "n5")
+	_, _ = grid.Run(t.Context(), "node", "remove", "n5", "--lost") // It may give up waiting first.
+	eventually(t, "every slot serves", func() bool {
+		st, err := cluster.StatusCall.Call(t.Context(), plain, former.Addr, patience, cluster.None{})
+		return err == nil && st.Slots.Serving == engine.Slots
+	})
 }

@@ -83,7 +83,9 @@ func (a *Agent) confirmSlots(ctx context.Context) {
 			continue
 		}
 		if survey, err := a.inspect(ctx, slotset.Of(waiting...)); err == nil {
-			a.applyPermits(survey.Confirm().Permits[a.self.ID])
+			plan := survey.Confirm()
+			a.applyPermits(plan.Permits[a.self.ID])
+			a.confirmForOthers(ctx, plan)
 		}
 		rest += lap(a.currentMap())
 	}
