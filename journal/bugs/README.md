@@ -23,6 +23,8 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Disks | A stall and a failed write in a row can cost a sound disk its vote. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. |
+| go-redis | A `TLSConfig` that is set after `ExactlyOnce` is ignored, as with any `Dialer`. Under `ContextTimeoutEnabled`, faults gave bare `EOF`s; by reading, only for commands that never ran. |
+| Python | An alarm that raises an `OSError` can [leave a cluster pipeline's guards in the pool](single-connection-shifts-replies.md), so that the next transaction there is refused. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced:
 

@@ -9,5 +9,6 @@
 - Comparing `CLUSTER MYID` on the two connections shows that the second proves nothing, but not whether the first is frozen. Leaving then would start every long count behind a balancer anew, again and again, and turn a slow `FLUSHALL` into `UNKNOWN`.
 - The other node could tell, but `CLUSTER NODES` has no health, and users may lack the right to it.
 - Counting on both connections would work for `DBSIZE`, at twice the work, with a third connection and a reader for two sockets in each language.
+- At an address that is not its node's listed one, a first `DBSIZE` could get the ordinary timeout, and a second the minute. Every long count behind a balancer or a host name would then be made twice.
 
 **Test.** `test/known/bugs/dbsize-behind-a-balancer.sh`.
