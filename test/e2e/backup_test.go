@@ -341,7 +341,11 @@ func expectNoRevival(t *testing.T, node *local.Node, writes chan []string) {
 func TestAnImportCountsOnlyOthersRegistersAsKept(t *testing.T) {
 	t.Parallel()
 	// Each write has run already, as if its first reply had been lost.
-	_, addr := tapped(t, func(node *local.Node, write []string) { _, _ = plain.Do(t.Context(), node.Addr, write...) })
+	_, addr := tapped(t, func(node *local.Node, write []string) {
+		if reply, err := plain.Do(t.Context(), node.Addr, write...); err != nil || len(reply.Elems) != 2 {
+			t.Errorf("the first attempt got %s, %v", text(reply), err)
+		}
+	})
 	// An application is just ahead of the import.
 	_, raced := tapped(t, func(node *local.Node, _ []string) { insist(t, node.Addr, "SET done newer", "OK") })
 	for _, c := range [][2]string{{addr, "restored 1 and kept 0"}, {addr, "restored 0 and kept 1"}, {raced, "restored 0 and kept 1"}} {

@@ -21,7 +21,7 @@ const (
 	DataFile    = "data"
 	DamagedFile = "data.damaged"
 	PulseFile   = "pulse"
-	stopFile    = "stopped"
+	stopFile    = "proof"
 	lockFile    = "lock"
 )
 

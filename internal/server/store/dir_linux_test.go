@@ -266,15 +266,14 @@ func TestAFileThatIsSetAsideGivesItsReserveBackAndReadsTheSame(t *testing.T) {
 	}
 }
 
-// A power cut would take it back to where it rested. A socket cannot be opened, just as if no descriptor were free.
-func TestAPulseThatCannotBeSyncedIsRemoved(t *testing.T) {
+// Without it a stall would be a sign. A socket cannot be opened, just as if no descriptor were free.
+func TestAPulseThatCannotBeOpenedStays(t *testing.T) {
 	dir := newDir(t)
 	d, _ := openDisk(t, store.OpenDir, dir)
 	pulse := filepath.Join(dir.Path, store.PulseFile)
 	must(t, os.Remove(pulse))
 	must(t, unix.Mknod(pulse, unix.S_IFSOCK|0o600, 0))
 	must(t, d.Commit([]byte("a"), 1))
-	if _, err := os.Stat(pulse); !errors.Is(err, os.ErrNotExist) {
-		t.Errorf("it is still there: %v", err)
-	}
+	_, err := os.Stat(pulse)
+	must(t, err)
 }

@@ -34,6 +34,8 @@ func (f osFile) Sync() error {
 	return f.call("fdatasync", unix.Fdatasync)
 }
 
+func syncFileSystem(of *os.File) error { return osFile{of}.call("syncfs", unix.Syncfs) }
+
 func (f osFile) Allocate(offset, length int64) error {
 	err := f.fallocate(0, offset, length)
 	if errors.Is(err, unix.EOPNOTSUPP) {

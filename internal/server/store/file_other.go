@@ -33,3 +33,5 @@ func BootID() (uint64, error) { return 0, errors.New("markers are kept only on L
 
 // NewAsyncWriter works only on Linux.
 func (d *Disk) NewAsyncWriter(int) (AsyncWriter, error) { return nil, errors.ErrUnsupported }
+
+func syncFileSystem(*os.File) error { return os.NewSyscallError("sync", unix.Sync()) }

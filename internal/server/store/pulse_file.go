@@ -59,8 +59,11 @@ func (d *Disk) SyncPulse() error {
 
 func (p *filePulse) Sync() error {
 	file, err := openIn(p.dir, PulseFile, os.O_RDONLY)
-	if err != nil {
-		return errors.Join(p.remove(), p.dir.Sync()) // It has been deleted, or no descriptor is free just now.
+	if errors.Is(err, fs.ErrNotExist) {
+		return p.dir.Sync()
+	}
+	if err != nil { // No descriptor is free just now.
+		return syncFileSystem(p.dir)
 	}
 	return errors.Join(file.Sync(), file.Close())
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // By its times, a file whose owner or mode has changed cannot be told from a copy that cp -a has written over it.
-// So a clean stop leaves proof: it makes an empty file, and names its inode and birth time in the run record. The next
-// run deletes it before any commit. No copy can bring those back, so a run record that still names the file is the last.
+// So each run makes an empty file, whose inode and birth time a clean stop names in the run record. The next run replaces
+// it before any commit. No copy can bring those back, so a run record that still names the file is the last.
 
 // provedLatest reports whether no commit has been made since the run record was written.
 func (s *Store) provedLatest(stopFile FileID) bool {
@@ -43,7 +43,7 @@ func (d *Disk) noteStop() error {
 			return err
 		}
 	}
-	d.Lend(func() { d.runRecord.stopFile = d.stopFileID(os.O_CREATE | os.O_EXCL) }) // A full XFS makes no file.
+	d.runRecord.stopFile = d.stopFileID(os.O_CREATE)
 	return d.syncRunRecord()
 }
 
@@ -53,10 +53,8 @@ func (d *Disk) Load(load func(payload []byte) error) error {
 		return err
 	}
 	err := os.NewSyscallError("unlink "+stopFile, unix.Unlinkat(int(d.dir.Fd()), stopFile, 0))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil {
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		d.stopFileID(os.O_CREATE) // By the stop the disk may be full, and XFS then makes no file.
 		err = d.dir.Sync()
 	}
 	if err != nil {

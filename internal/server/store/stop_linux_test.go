@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -82,5 +83,25 @@ func TestACleanStopLeavesProofThoughNoCommitFollowedTheUpgrade(t *testing.T) {
 		if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 || d.Last() != 1 {
 			t.Errorf("from format %d the sign is %q, the doubt %q, and the last commit %d", from, d.Old(), d.Doubt(), d.Last())
 		}
+	}
+}
+
+// A full disk may never give back what a stop has released, and the reserve would shrink with each restart.
+func TestACleanStopReleasesNoRoom(t *testing.T) {
+	dir := newDir(t)
+	d, _ := openDisk(t, store.OpenDir, dir)
+	d.SetFormat(release.V5)
+	for range 2 { // The first extent is then spare, and not blank.
+		must(t, d.Commit(bytes.Repeat([]byte("a"), store.DefaultExtentSize), d.Last()+1))
+	}
+	extents := func() []byte {
+		data, err := os.ReadFile(filepath.Join(dir.Path, store.DataFile))
+		must(t, err)
+		return data[2*store.BlockSize:]
+	}
+	before := extents()
+	must(t, d.Close())
+	if !bytes.Equal(extents(), before) {
+		t.Error("it has changed an extent")
 	}
 }

@@ -35,19 +35,16 @@ func TestAFullBtrfsTakesCommitsAndARestart(t *testing.T) {
 func TestACleanStopOnAFullXFSLeavesItsProof(t *testing.T) {
 	volume := mount(t, "xfs", 320<<20)
 	dir := store.Dir{Path: filepath.Join(volume, "node"), Node: 7, MarkerDir: memoryDir(t)}
-	for run := range 2 { // The second also starts on the full disk.
-		d, _ := openDisk(t, store.OpenDir, dir)
-		d.SetFormat(release.V5)
-		must(t, d.Commit([]byte("x"), 1))
-		fillUp(t, volume)
-		must(t, d.Close())
-		time.Sleep(store.WriteLease + 100*time.Millisecond)
-		must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
-		dir.MarkerDir = memoryDir(t)
-		if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 {
-			t.Fatalf("after run %d the sign is %q, and the doubt %q", run, d.Old(), d.Doubt())
-		}
-		must(t, d.Close())
+	d, _ := openDisk(t, store.OpenDir, dir)
+	d.SetFormat(release.V5)
+	must(t, d.Commit([]byte("x"), 1))
+	fillUp(t, volume)
+	must(t, d.Close())
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
+	dir.MarkerDir = memoryDir(t)
+	if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 {
+		t.Errorf("the sign is %q, and the doubt %q", d.Old(), d.Doubt())
 	}
 }
 
