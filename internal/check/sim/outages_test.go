@@ -98,8 +98,12 @@ func TestAnOutageThatAllHaveConfirmedStaysSettled(t *testing.T) {
 func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 	for _, c := range []struct {
 		slow    func(*world) *process
+		by      time.Duration
 		written bool
-	}{{(*world).owner, false}, {(*world).owner, true}, {(*world).follower, false}, {(*world).follower, true}} {
+	}{
+		{(*world).owner, time.Hour, false}, {(*world).owner, time.Hour, true}, {(*world).owner, outage / 2, true},
+		{(*world).follower, time.Hour, false}, {(*world).follower, time.Hour, true},
+	} {
 		tell(t, 3, 0, func(w *world) {
 			l := w.takeLocks()
 			w.cutPower()
@@ -107,7 +111,7 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 			w.runFor(time.Second)
 			away := w.follower().machine
 			away.kill(false)
-			c.slow(w).clock.skew = -time.Hour
+			c.slow(w).clock.skew = -c.by
 			if w.runFor(time.Second); c.written {
 				l.writeExpiries()
 			}

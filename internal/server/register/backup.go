@@ -46,15 +46,15 @@ func AppendSmallDump(reply []byte, s Stored, env Env) []byte {
 		return op.AppendNil(reply)
 	}
 	c := content{version: h.version, present: h.present, value: h.inline, expiry: h.expiry}
-	return c.appendDump(reply, env.Wall)
+	return c.appendDump(reply, &env)
 }
 
-func (c *content) appendDump(reply []byte, wall int64) []byte {
+func (c *content) appendDump(reply []byte, env *Env) []byte {
 	if !c.present {
 		return op.AppendNil(reply)
 	}
 	reply = op.AppendText(op.AppendInt(op.AppendArray(reply, 5), int64(c.version)), op.Bulk, c.value)
 	reply = op.AppendInt(reply, c.expiry.millisLeft())
-	reply = op.AppendInt(reply, c.expiry.unixMillis(wall)+c.expiry.shift)
+	reply = op.AppendInt(reply, c.expiry.backupMillis(env))
 	return op.AppendInt(reply, int64(c.expiry.token))
 }

@@ -42,7 +42,11 @@ func (e *expiry) weigh(s *Stored, env *Env) {
 	}
 	soonest, latest := e.byTimeOfDay(env)
 	if lost {
-		e.left, e.unsure = min(e.left, latest), env.ClocksDisagree() || e.spread > 0
+		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
+		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
+		if !e.unsure {
+			e.shift = e.shiftInForce(env)
+		}
 	}
 	e.disputed = e.unsure && e.left > soonest
 }

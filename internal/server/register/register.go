@@ -183,7 +183,7 @@ func (r *Register) Tidy() {
 		r.receipts.dropOld(packsPerTidy)
 		r.changed = true
 	}
-	r.changed = r.changed || r.expiry.mustBeStored(&r.env)
+	r.changed = r.changed || r.expiry.untilStored(&r.env) == 0
 }
 
 // Changed reports whether there is anything to seal.
@@ -225,6 +225,9 @@ func (r *Register) SoonestDue() time.Duration {
 	if !r.present && (r.receipts.empty() || r.env.NoRoom != 0) {
 		return 0
 	}
+	if r.env.OldIDs && (r.expiry.unsure || r.expiry.shift > 0) { // The head lacks a shift.
+		return 0
+	}
 	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))
 }
 
@@ -257,10 +260,7 @@ func Due(s Stored, env Env) time.Duration {
 			return 0
 		}
 	}
-	if h.expiry.mustBeStored(&env) {
-		return 0
-	}
-	return min(h.expiry.until(), l.untilTidy(&env))
+	return min(h.expiry.until(), h.expiry.untilStored(&env), l.untilTidy(&env))
 }
 
 // Expires returns the time until the value expires or is overdue, or Never.

@@ -46,7 +46,7 @@ func (r *Register) appendAfter(reply []byte, o *op.Op, out *outcome) []byte {
 	case op.DeadlineSeconds, op.DeadlineMillis:
 		return r.appendTime(reply, r.deadline(), o.Shape == op.DeadlineSeconds)
 	case op.Dump:
-		return r.appendDump(reply, r.env.Wall)
+		return r.appendDump(reply, &r.env)
 	case op.Stamp:
 		return op.AppendInt(reply, int64(r.stamp()))
 	case op.FloorAndIDs:

@@ -1,5 +1,7 @@
 package register
 
+import "time"
+
 // While no majority of clocks agrees, whatever needs the time of day is refused. An expiry after a given time does not need it
 // yet, so it gets the latest deadline that may be right, and a spread. Once the clocks agree, its countdown narrows that down.
 //
@@ -8,6 +10,9 @@ package register
 
 // undatedRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const undatedRefusal = "TRYAGAIN no majority of the nodes' clocks agrees on the time of day that this command needs"
+
+// toleranceMillis is by how much a countdown and a deadline may differ under right clocks.
+const toleranceMillis = deadlineSlackMillis + maxMarginMicros/1000
 
 // ClocksDisagree reports whether the time of day is too uncertain to go by.
 func (e *Env) ClocksDisagree() bool { return e.MayLead+e.MayLag > deadlineSlackMillis*1000 }
@@ -31,7 +36,6 @@ func (r *Register) deadline() int64 {
 
 // redate follows a countdown that is sure.
 func (e *expiry) redate(env *Env) {
-	const toleranceMillis = deadlineSlackMillis + maxMarginMicros/1000
 	if e.spread > 0 {
 		latest := (env.Wall + env.MayLag + e.left) / 1000
 		e.deadline, e.spread, e.redated = min(max(latest, e.deadline-e.spread), e.deadline), 0, true
@@ -50,5 +54,19 @@ func (e *expiry) shiftInForce(env *Env) int64 {
 	return e.shift
 }
 
-// mustBeStored reports whether the owner should seal the state for the sake of its deadline alone.
-func (e *expiry) mustBeStored(env *Env) bool { return e.redated && !env.OldIDs && env.NoRoom == 0 }
+// backupMillis is unixMillis with the shift.
+func (e *expiry) backupMillis(env *Env) int64 {
+	millis := e.unixMillis(env.Wall)
+	return max(millis, clampMillis(millis)+e.shiftInForce(env))
+}
+
+// untilStored returns when to seal the state for the sake of its deadline alone, or to see again if that can be done.
+func (e *expiry) untilStored(env *Env) time.Duration {
+	switch {
+	case !e.redated:
+		return Never
+	case env.OldIDs || env.NoRoom != 0:
+		return time.Second
+	}
+	return 0
+}

@@ -2,9 +2,13 @@ package register
 
 import (
 	"fmt"
+	"math"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/op"
 )
 
 // disagree has the owner hear one other clock, which is right. Its own is an hour fast or slow.
@@ -77,4 +81,47 @@ func TestABackupHasTheEndThatTheCountdownGives(t *testing.T) {
 			t.Errorf("after a step of %d ms the dump is %s, and should end in%s", step.by, got, want)
 		}
 	}
+}
+
+func TestABackupHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
+	for _, end := range []int64{startWall/1000 + 60_000, math.MaxInt64} {
+		o, hour := newOwner(t), time.Hour.Microseconds()
+		expectDump := func(least, most int64) {
+			fields := strings.Fields(o.do("REG.DUMP", "k"))
+			if got, _ := strconv.ParseInt(fields[3], 10, 64); got < least || got > most {
+				t.Errorf("a key that ends at %d is dumped as %v", end, fields)
+			}
+		}
+		o.expect(fmt.Sprint(`SET k a PXAT `, end, ` -> OK`))
+		o.env.Wall += hour
+		o.tidy()
+		expectDump(end, math.MaxInt64)
+		o.restart()
+		o.env.Wall -= hour
+		expectDump(end, end)
+	}
+}
+
+func TestAShiftThatCannotBeStoredYetIsLookedAtAgain(t *testing.T) {
+	for _, obstacle := range []Env{{OldIDs: true}, {NoRoom: op.DiskFull}} {
+		o := newOwner(t)
+		o.expect(`SET k a EX 3600 -> OK`)
+		o.env.Wall, o.env.OldIDs, o.env.NoRoom = o.env.Wall+2*time.Hour.Microseconds(), obstacle.OldIDs, obstacle.NoRoom
+		if wait := Due(o.stored(), o.env); wait <= 0 || wait > time.Second {
+			t.Errorf("under %+v the key is due in %v", obstacle, wait)
+		}
+	}
+}
+
+func TestAWriteKeepsTheOutageOpenWhileTheClocksDenyIt(t *testing.T) {
+	o, hour := newOwner(t), time.Hour.Microseconds()
+	o.expect(`SET k a EX 25 -> OK`)
+	o.restart()
+	o.env.Wall, o.env.Outage = o.env.Wall+12e6-hour, o.ballot
+	o.expect(`APPEND k b -> 2`)
+	o.env.Wall += hour
+	o.pass(13 * time.Second)
+	o.expect(`GET k -> "ab"`)
+	o.pass(time.Second)
+	o.expect(`GET k -> nil`)
 }
