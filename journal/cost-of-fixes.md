@@ -27,4 +27,17 @@ The next fixes put more on that path: receipts on each link, the backstop on the
 
 No cost shows.
 
+Then came stored outages, deadlines' shifts and detours round narrow links. 9c7d837 and 9570771 ran in turn, in the same way, and no answer was wrong.
+
+| In the order of the runs | 9c7d837 | 9570771 |
+|---|---|---|
+| p50, ms | 2.54, 2.30, 2.21 | 2.37, 1.86, 1.90 |
+| p99, ms | 7.20, 717, 7.13 | 5.70, 4.22, 3.63 |
+| Longest wait, ms | 18, 1,516, 55 | 13, 16, 11 |
+| Servers' CPU, µs an operation | 39.0, 40.3, 39.5 | 38.9, 39.2, 39.5 |
+| Largest node's peak, MB | 412, 401, 419 | 422, 377, 424 |
+| Stolen by the host | 6.8%, 9.3%, 4.3% | 5.8%, 1.3%, 1.1% |
+
+No cost shows in CPU or memory. The host was busier in the old build's runs, so the waits do not compare.
+
 The costs in availability and in round trips are in each [bug's file](bugs/README.md), and the [changelog](../CHANGELOG.md) sums them up.
