@@ -21,6 +21,8 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Part | Lead |
 |---|---|
 | Disks | A stall and a failed write in a row can cost a sound disk its vote. |
+| Upgrade | Under `--automatic on`, an old node may count [an upgraded original that ran on, cut off](old-node-counts-a-superseded-original.md#what-is-left), while its clone took over. |
+| Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. |
 | go-redis | A `TLSConfig` that is set after `ExactlyOnce` is ignored, as with any `Dialer`. Under `ContextTimeoutEnabled`, faults gave bare `EOF`s; by reading, only for commands that never ran. |
@@ -31,6 +33,7 @@ Testers judged these changed tests less strict than before, and they have not be
 | Test | How |
 |---|---|
 | `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. |
+| `TestMixedReleasesKeepEveryPromise` | Its operator takes the status from an upgraded node if one answers, so an old node's advice is not checked. |
 | `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
 | `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |

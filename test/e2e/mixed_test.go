@@ -17,12 +17,12 @@ import (
 	"github.com/regrid/regrid/internal/server/store"
 )
 
-// This file has outages in clusters of which some nodes still run release 4.
+// This file has outages in clusters of which some nodes still run an earlier release.
 
 // partlyUpgraded returns three nodes, of which only n3 does.
-func partlyUpgraded(t *testing.T) *local.Cluster {
+func partlyUpgraded(t *testing.T, from release.Version) *local.Cluster {
 	t.Helper()
-	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)}).With(binary)
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, from)}).With(binary)
 	for _, node := range grid.Nodes[:2] {
 		restartOn(t, grid, node, binary)
 	}
@@ -39,6 +39,18 @@ func resumeThrough(t *testing.T, node *local.Node) (r cluster.Recovery) {
 		return err == nil
 	})
 	return r
+}
+
+// expectNoResumeThrough first waits until the node gets n1's account, which its recover shows by missing only n2.
+func expectNoResumeThrough(t *testing.T, old *local.Node) {
+	t.Helper()
+	eventually(t, "release 4 hears n1", func() bool {
+		_, err := cluster.RecoverCall.Call(t.Context(), plain, old.Addr, patience, cluster.None{})
+		return err != nil && strings.Contains(err.Error(), "no answer from n2:")
+	})
+	if r := resumeThrough(t, old); !r.Resumed.IsZero() {
+		t.Errorf("release 4 resumes %d slots", r.Resumed.Len())
+	}
 }
 
 // bringBackAnOriginal moves n1 by a copy, which saves a write with n2. Then only the original and n3 run.
@@ -63,12 +75,10 @@ func bringBackAnOriginal(t *testing.T, grid *local.Cluster) (original, old *loca
 
 func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
 	t.Parallel()
-	grid := partlyUpgraded(t)
+	grid := partlyUpgraded(t, release.V4)
 	moved, old := bringBackAnOriginal(t, grid)
 	awaitProblem(t, grid, "n2")
-	if r := resumeThrough(t, old); !r.Resumed.IsZero() {
-		t.Errorf("release 4 resumes %d slots", r.Resumed.Len())
-	}
+	expectNoResumeThrough(t, old)
 	eventually(t, "the original has found that it is superseded", func() bool {
 		resumed := resumeThrough(t, moved).Resumed
 		say(t, plain, moved.Addr, "GET k") // A slot that is asked for campaigns first.
@@ -81,7 +91,7 @@ func TestNoResumeCountsAnUpgradedOriginal(t *testing.T) {
 
 func TestRelease4ResumesByItselfWithNoUpgradedOriginal(t *testing.T) {
 	t.Parallel()
-	grid := partlyUpgraded(t)
+	grid := partlyUpgraded(t, release.V4)
 	operate(t, grid, "resume", "--automatic", "on")
 	_, old := bringBackAnOriginal(t, grid)
 	for end := time.Now().Add(2 * engine.DefaultLimits().Grace); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
@@ -99,7 +109,7 @@ func TestRelease4ResumesByItselfWithNoUpgradedOriginal(t *testing.T) {
 
 func TestANodeOfRelease4CountsNoUpgradedDiskInDoubt(t *testing.T) {
 	t.Parallel()
-	grid := partlyUpgraded(t)
+	grid := partlyUpgraded(t, release.V4)
 	doubted, old := grid.Nodes[0], grid.Nodes[2]
 	plant(t, doubted)
 	powerCut(t, grid)
@@ -107,24 +117,28 @@ func TestANodeOfRelease4CountsNoUpgradedDiskInDoubt(t *testing.T) {
 	must(t, os.Chmod(filepath.Join(doubted.Dir, store.DataFile), 0o600))
 	start(t, doubted, old)
 	awaitProblem(t, grid, "regrid resume --accept-data-loss")
-	if r := resumeThrough(t, old); !r.Resumed.IsZero() {
-		t.Errorf("release 4 resumes %d slots", r.Resumed.Len())
-	}
+	expectNoResumeThrough(t, old)
 	operate(t, grid, "resume", "--accept-data-loss")
 	expectPlanted(t, doubted)
 }
 
 func TestResumeFindsAnUpgradedNode(t *testing.T) {
 	t.Parallel()
-	grid := partlyUpgraded(t)
+	t.Run("release 3", func(t *testing.T) { findAnUpgradedNode(t, release.V3, "give --addr an upgraded node") })
+	t.Run("release 4", func(t *testing.T) { findAnUpgradedNode(t, release.V4, "such as n2") })
+}
+
+func findAnUpgradedNode(t *testing.T, from release.Version, advice string) {
+	t.Parallel()
+	grid := partlyUpgraded(t, from)
 	upgraded, old := grid.Nodes[1], grid.Nodes[2]
 	plant(t, upgraded)
 	powerCut(t, grid)
 	start(t, upgraded, old)
 	awaitProblem(t, grid, "regrid resume")
-	eventually(t, "the command names an upgraded node", func() bool {
+	eventually(t, "the command asks for an upgraded node", func() bool {
 		out, err := regrid(t, nil, "resume", "--addr", old.Addr)
-		return err != nil && strings.Contains(out, "such as n2")
+		return err != nil && strings.Contains(out, advice)
 	})
 	if out, err := regrid(t, nil, "resume", "--addr", old.Addr+","+upgraded.Addr); err != nil {
 		t.Fatalf("%v: %s", err, out)
