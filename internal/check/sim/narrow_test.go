@@ -313,3 +313,35 @@ func TestNoNodeIsPassedOverIfAllLinksAreNarrow(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUplinkThatIsMendedButNotFastGetsItsSlotsBack(t *testing.T) {
+	for perValue, within := range map[time.Duration]time.Duration{150 * time.Millisecond: 20 * time.Second, 300 * time.Millisecond: 90 * time.Second} {
+		tellOfThreeOwners(t, func(w *world, n []*process) {
+			uplink := func(r route) bool { return r.from == n[0].machine }
+			w.narrow(time.Second, uplink)
+			w.setWithoutWaiting(n[1], 0, "large")
+			w.runFor(3 * time.Second)
+			w.narrow(perValue, uplink)
+			if owned(n[0]) > 0 || !w.runUntil(within, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
+				w.failf("at %v for a value it has not lost its slot and got it back", perValue)
+			}
+		})
+	}
+}
+
+// The round trip may be a true one, or a queue that a new link has had from its start.
+func TestALongNarrowLinkIsGoneRoundAtItsFirstSlowFrame(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		for _, r := range w.routesWhere(between(n[0], n[1])) {
+			w.net.lag[r] = 25 * time.Millisecond
+		}
+		w.net.abort(n[0].links[n[1].id])
+		w.runFor(10 * time.Second)
+		w.narrow(600*time.Millisecond, between(n[0], n[1]))
+		before := w.sum(relayed)
+		w.setWithoutWaiting(n[0], 0, "large")
+		if w.runFor(time.Second); w.sum(relayed) < before+20 {
+			w.failf("there is no detour")
+		}
+	})
+}

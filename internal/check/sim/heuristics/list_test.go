@@ -156,7 +156,7 @@ var ofReach = []heuristic{
 	missed("a detour round a narrow link", sim, "TestANarrowLinkIsGoneRound",
 		skip("engine/link/reach/reach.go", "ps.tickRace(l)")),
 	missed("a detour only if it wins the race", sim, "TestACatchUpOverANarrowLinkSendsEachValueOnce",
-		always("engine/link/reach/race.go", "took.Seconds()*float64(r.ahead) <= promptWithin.Seconds()*float64(r.size)")),
+		always("engine/link/reach/race.go", "took.Seconds()*float64(r.ahead) <= limit.Seconds()*float64(r.size)")),
 	missed("a narrower node is given no slots", sim, "TestANodeWithANarrowUplinkGetsNoSlotsUntilThatIsWide",
 		never("engine/link/link.go", "s.Paths.Narrower(p)")),
 	missed("and is told to give up its own", sim, "TestANodeWithANarrowUplinkGivesUpItsSlots",

@@ -41,8 +41,8 @@ func (pc *Pacer) Backlogged(p *quorum.Peer) bool {
 	return pc.clock.Awake-pc.Answered(p)-pc.Shortest(p) >= 3*timing.IdleTick
 }
 
-// Length returns the least round trip that the link has ever had.
-func (pc *Pacer) Length(p *quorum.Peer) time.Duration { return pc.of(p).shortest }
+// Length returns the least round trip that any link to the peer has had. A new one may have a queue from its first frame on.
+func (pc *Pacer) Length(p *quorum.Peer) time.Duration { return pc.of(p).length }
 
 // Shortest returns the least round trip that the link has had of late. Unlike RoundTrip, it takes a full queue for
 // the path only if that has not drained once in all that time.

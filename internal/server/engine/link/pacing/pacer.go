@@ -3,6 +3,7 @@
 package pacing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,6 +54,8 @@ type Pacer struct {
 type link struct {
 	path
 	receipts receipts
+	// length is for Length.
+	length time.Duration
 	// crowded says that the peer has asked for fewer frames.
 	crowded bool
 	// arrivedAt and sentAt are the times of the last frames, and nextFrame is when a paced link may send again.
@@ -75,7 +78,7 @@ func (pc *Pacer) of(p *quorum.Peer) *link { return pc.links.At(p.Index) }
 // Reset is for a new link to the peer. Only the path's length outlasts a link.
 func (pc *Pacer) Reset(p *quorum.Peer) {
 	l := pc.of(p)
-	*l = link{path: path{base: l.base}, arrivedAt: pc.clock.Awake, sentAt: l.sentAt}
+	*l = link{path: path{base: l.base}, length: l.length, arrivedAt: pc.clock.Awake, sentAt: l.sentAt}
 	l.receipts.answered = pc.clock.Awake
 }
 
@@ -97,6 +100,7 @@ func (pc *Pacer) Read(from *quorum.Peer, prefix *frame.Prefix) (trip, delay time
 	if trip == 0 {
 		return 0, 0
 	}
+	l.length = min(cmp.Or(l.length, trip), trip)
 	return trip, l.lateness
 }
 

@@ -21,13 +21,16 @@ import (
 //   - If neither wins, the narrow place is here, or everywhere.
 
 const (
-	// promptWithin is the time in which a winner would carry the frame, beyond two round trips.
+	// promptWithin is the time in which a winner would carry the frame, beyond two round trips. On the direct link
+	// it need only be too short to start a race.
 	promptWithin = liveness.UnheardAfter / 2
 	// The padding doubles from firstPadding until it takes measurable time, so that it clogs no link itself.
 	firstPadding = 4 << 10
 	measurable   = promptWithin / 4
 	// The rest between races doubles from timing.IdleTick up to longestRest.
 	longestRest = 16 * time.Second
+	// unprovenHalfLife is how fast a peer's debt shrinks. Its frame may have been large only because the link was narrow.
+	unprovenHalfLife = time.Minute
 	// wideningTrips is how many round trips TCP may take over a large frame, on a wide link that has been idle.
 	wideningTrips = 10
 )
@@ -37,7 +40,10 @@ type racing struct {
 	// rest precedes a race against a frame, and retrial one on the direct link.
 	rest, retrial spell
 	// unproven, unless zero, is the size of a frame that took too long from this peer, and would not have from another.
-	unproven int
+	// The peer's run had it at unprovenAt.
+	unproven    int
+	unprovenAt  time.Duration
+	unprovenRun uint64
 }
 
 // race is under way if from is set. The padding comes from that peer through via, which may be the same.
@@ -63,19 +69,22 @@ func (s *spell) begin(now, shortest, longest time.Duration) {
 }
 
 // Narrower reports whether a peer has been too slow to send a frame that another would have sent in time.
-func (ps *Paths) Narrower(p *quorum.Peer) bool { return ps.of(p).unproven > 0 && ps.Direct(p) }
+func (ps *Paths) Narrower(p *quorum.Peer) bool {
+	l := ps.of(p)
+	return l.unproven > 0 && l.unprovenRun == ps.parts.Outbox.RunOf(p) && ps.direct(l)
+}
 
-// overdue returns for how long a frame has been trickling in, beyond what the link's length explains, and its size.
-func (ps *Paths) overdue(l *path) (lasted time.Duration, ahead int) {
-	lasted, ahead = ps.parts.Liveness.Trickle(l.Peer)
-	return lasted - wideningTrips*ps.parts.Pacer.Length(l.Peer), ahead
+// overdue returns for how long a frame has been trickling in, beyond what the link's length explains.
+func (ps *Paths) overdue(l *path) time.Duration {
+	lasted, _ := ps.parts.Liveness.Trickle(l.Peer)
+	return lasted - wideningTrips*ps.parts.Pacer.Length(l.Peer)
 }
 
 // tickRace is for a direct link. It starts the race that is due, and ends one that is not answered.
 func (ps *Paths) tickRace(l *path) {
 	r, now := &l.race, ps.now()
-	lasted, ahead := ps.overdue(l)
-	if l.unproven > 0 && lasted >= timing.CutOffAfter-timing.IdleTick {
+	lasted, ahead := ps.parts.Liveness.Trickle(l.Peer)
+	if ps.Narrower(l.Peer) && ps.overdue(l) >= timing.CutOffAfter-timing.IdleTick {
 		ps.sendPacket(l, l, false, ps.beginPacket(clogs, 0))
 	}
 	switch {
@@ -98,8 +107,8 @@ func (ps *Paths) tickRetrial(l *path) {
 		if ps.parts.Pacer.Answered(l.Peer) > r.askedAt+liveness.UnheardAfter {
 			ps.endRace(l, true) // It has read the probe, so it runs release 4, and could never win.
 		}
-	case l.unproven > 0 && l.Heard() && ps.now() >= l.retrial.until:
-		ps.beginRace(l, l, l, l.unproven)
+	case ps.Narrower(l.Peer) && l.Heard() && ps.now() >= l.retrial.until:
+		ps.beginRace(l, l, l, l.unproven>>((ps.now()-l.unprovenAt)/unprovenHalfLife))
 	default:
 		*r = race{}
 	}
@@ -121,7 +130,11 @@ func (ps *Paths) onPadding(l *path) {
 	elapsed := ps.now() - r.askedAt
 	r.roundTrip = min(r.roundTrip, elapsed)
 	took := elapsed - 2*r.roundTrip
-	switch lasted, _ := ps.overdue(l); {
+	limit := promptWithin
+	if r.via == l {
+		limit = liveness.UnheardAfter
+	}
+	switch lasted, _ := ps.parts.Liveness.Trickle(l.Peer); {
 	case r.via != l && lasted < liveness.UnheardAfter: // The frame has won.
 		*r = race{}
 	case elapsed >= liveness.UnheardAfter+2*ps.parts.Pacer.Length(r.from.Peer):
@@ -129,7 +142,7 @@ func (ps *Paths) onPadding(l *path) {
 	case took < measurable && r.size < min(r.ahead, frame.Large):
 		ps.sendProbe(r, max(2*r.size, firstPadding))
 	default:
-		ps.endRace(l, took.Seconds()*float64(r.ahead) <= promptWithin.Seconds()*float64(r.size))
+		ps.endRace(l, took.Seconds()*float64(r.ahead) <= limit.Seconds()*float64(r.size))
 	}
 }
 
@@ -147,8 +160,8 @@ func (ps *Paths) endRace(l *path, won bool) {
 		l.rest.begin(ps.now(), timing.IdleTick, longestRest)
 		if r.from == l {
 			ps.proposeDetour(l, r.via)
-		} else if won {
-			l.unproven = max(l.unproven, r.ahead)
+		} else if won && ps.overdue(l) >= liveness.UnheardAfter {
+			l.unproven, l.unprovenAt, l.unprovenRun = r.ahead, ps.now(), ps.parts.Outbox.RunOf(l.Peer)
 		}
 	}
 }
