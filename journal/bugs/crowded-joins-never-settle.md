@@ -1,6 +1,6 @@
 # A cluster that many nodes join on crowded cores never settles
 
-Part of row 64, reported by testers (models) without a script. **Open; reproduced, and one attempt failed.**
+Part of row 64, reported by testers (models) without a script. **Open; reproduced, and two attempts failed.**
 
 **How it shows.** Five nodes on three cores are joined by 65 at once. The five then answer nothing, not even `status`, for the five minutes that were watched, and their clients wait for over a minute. 52,000 links ended.
 With 45 on one core, release 4 does the same. With 25 on three the cluster was healthy after 19 s, and none of 3,981 commands failed or took over 0.5 s.
@@ -11,4 +11,17 @@ With 65 peers a step then takes over the 2 s after which a silent link ends. The
 **What was tried.** To look at the vacant slots once in a step, and not once for each peer; and to leave out links that had ended before the engine got to them. The vacant slots' share fell from 52% to 12%,
 but the walks of `PeerSuspected`, `PeerRegained`, `PeerDisconnected` and the dater's took its place, and the cluster was still down after 95 s. So that was not kept.
 
-**What a fix needs.** A peer's coming and going must cost only the slots that it has a part in, which takes an index of the slots by peer, kept through every change of header, owner and campaign.
+**The second attempt** added an index of the slots by peer to both of those: a bit for each slot in which the peer has been owner, member or elector, which all the walks used, and the repair's too.
+The walks then took about a quarter of a founder's time. With 65 joining on three cores:
+
+| Build | Result, one run each |
+|---|---|
+| Unchanged | No write succeeded from 9 s on, and `status` got no answer. |
+| All three changes, on a quiet machine | Healthy after 50 s. At worst 28 of 50 writes succeeded. |
+| The same, on the same cores of a busy machine | After 74 s a founder had given up a fifth of its slots, and most writes failed. Another run had no result in 220 s. |
+| The index alone, or with only one of the others, on the busy machine | Not healthy in the 75 to 130 s that were watched. |
+
+So it moves the threshold, and does not remove it. It touches every failover, and was not kept.
+
+**What a fix needs.** That, and a bound on the newcomers that an owner works with at a time: the heartbeats of 65 neighbours take much of a founder's share by themselves.
+At rest, 70 nodes took 1.45 cores. So the 50 on one core of `test/known/bugs/crowded-joins-never-settle.sh` may be too many under any rule.
