@@ -12,14 +12,14 @@ With 65 peers a step then takes over the 2 s after which a silent link ends. The
 but the walks of `PeerSuspected`, `PeerRegained`, `PeerDisconnected` and the dater's took its place, and the cluster was still down after 95 s. So that was not kept.
 
 **The second attempt** added an index of the slots by peer to both of those: a bit for each slot in which the peer has been owner, member or elector, which all the walks used, and the repair's too.
-The walks then took about a quarter of a founder's time. With 65 joining on three cores:
+With 65 joining on three cores:
 
 | Build | Result, one run each |
 |---|---|
 | Unchanged | No write succeeded from 9 s on, and `status` got no answer. |
 | All three changes, on a quiet machine | Healthy after 50 s. At worst 28 of 50 writes succeeded. |
 | The same, on the same cores of a busy machine | After 74 s a founder had given up a fifth of its slots, and most writes failed. Another run had no result in 220 s. |
-| The index alone, or with only one of the others, on the busy machine | Not healthy in the 75 to 130 s that were watched. |
+| The index alone, or with only one of the others, on the busy machine | Not healthy in the 75 to 130 s that were watched. These runs, and the one of 74 s, may have overlapped with the remains of the run before, so they show little. |
 
 So it moves the threshold, and does not remove it. It touches every failover, and was not kept.
 
