@@ -39,5 +39,6 @@ Then came stored outages, deadlines' shifts and detours round narrow links. 9c7d
 | Stolen by the host | 6.8%, 9.3%, 4.3% | 5.8%, 1.3%, 1.1% |
 
 No cost shows in CPU or memory. The host was busier in the old build's runs, so the waits do not compare.
+A takeover now asks its members about outages, so 9c7d837 and f550e72 also ran with `--kill-at 5s`. The longest waits were 274, 186 and 71 ms before, and 78, 67 and 33 after, with 5 to 21% stolen and no error or wrong answer.
 
 The costs in availability and in round trips are in each [bug's file](bugs/README.md), and the [changelog](../CHANGELOG.md) sums them up.
