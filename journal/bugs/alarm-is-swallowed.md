@@ -13,4 +13,8 @@ To know the socket's errors by the module that raised them would fail with geven
 
 **Test.** `test_an_alarm_in_a_wait_reaches_the_caller` and `test_a_subscriber_goes_on_after_an_alarm` failed before.
 
-**What is left.** redis-py still swallows one that lands within its own few lines around a send or a pool's check, where nothing waits and nothing has been sent: about one in 15 of the alarms in calls of a millisecond, where it had been over a third.
+**A second round.** Another tester, also a model, showed that redis-py still swallowed a tenth of the alarms in a pipeline: in its `except OSError` around a send, and around a pool's check.
+After a `WATCH`, the alarm became a `WatchError`. A handler's error that redis-py has caught there is now raised again, and the pool's check does without the parser.
+`test_so_does_one_in_a_send_or_in_the_pools_check` failed before. The tester's script, which had lost 29 of 293, lost none of 1,423 in five runs.
+
+**What is left.** One of about 3,500 alarms at random moments was still lost. Python drops an error in a finalizer, and redis-py one in a socket's `close`; which it was is not known.

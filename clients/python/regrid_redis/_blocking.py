@@ -89,6 +89,15 @@ def _showing_interruptions() -> Iterator[None]:
         yield
     except _Interruption as interruption:
         raise interruption.args[0] from None
+    except (redis.ConnectionError, redis.TimeoutError) as error:
+        if (cause := error.__context__) and _was_caught_in_redis_py(cause) and is_from_a_handler(cause):
+            raise cause from None
+        raise
+
+
+def _was_caught_in_redis_py(error: BaseException) -> bool:
+    """One that the program itself is handling has reached it already."""
+    return error.__traceback__ is not None and error.__traceback__.tb_frame.f_globals is vars(redis.connection)
 
 
 class _Diverted(Guarded, redis.Connection):
@@ -99,6 +108,8 @@ class _Diverted(Guarded, redis.Connection):
 
     def connect_check_health(self, *args: Any, **options: Any) -> None:
         """redis-py would keep a connection whose greeting was interrupted, perhaps before its login."""
+        if (caught := sys.exception()) and _was_caught_in_redis_py(caught) and is_from_a_handler(caught):
+            raise caught  # which the pool has taken for the socket's
         if self._is_half_closed:
             self.disconnect()
         if self._sock:
@@ -137,8 +148,10 @@ class _Diverted(Guarded, redis.Connection):
     def can_read(self, *args: Any, **options: Any) -> Any:
         """The pool calls this for the caller that takes the connection."""
         self.hand_out()
-        if self._channel and not (args or options):  # a PubSub gives a timeout
-            self._channel.hand_out()
+        if (channel := self._channel) and not (args or options):  # a PubSub gives a timeout
+            channel.hand_out()
+            if not (channel.listens or channel.over):
+                return False  # without the parser, which would swallow an alarm
         with _showing_interruptions():
             return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
 
@@ -151,7 +164,7 @@ class _Diverted(Guarded, redis.Connection):
     def send_packed_command(self, *args: Any, **options: Any) -> None:
         if self._is_half_closed or self._is_abandoned(sys._getframe(1)):
             self.disconnect()
-        with self._keeping_guards():
+        with self._keeping_guards(), _showing_interruptions():
             super().send_packed_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **options: Any) -> Any:

@@ -189,6 +189,24 @@ class Interruptions(unittest.TestCase):
                         client.incr(self.key)
                     self.assertEqual(client.echo("next"), b"next")
 
+    def test_so_does_one_in_a_send_or_in_the_pools_check(self) -> None:
+        channel, client = regrid_redis._channel.Channel, self.connect()
+        for place in "accept", "hand_out":
+            with self.subTest(place):
+                client.ping()
+                with alarm_in(channel, place, too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+                    client.incr(self.key)
+        with client.pipeline() as pipeline:
+            pipeline.watch(self.key)
+            pipeline.multi()
+            with alarm_in(channel, "accept", too_slow), self.assertRaisesRegex(TimeoutError, "too slow"):
+                pipeline.incr(self.key).execute()
+        try:  # an alarm that the program is handling must not come again
+            with alarm_in(channel, "accept", too_slow):
+                client.incr(self.key)
+        except TimeoutError:
+            self.assertEqual(client.incr(self.key), 1)
+
     def test_a_handler_that_closes_the_client_lets_its_call_finish(self) -> None:
         for kind, close in (redis.Redis, redis.Redis.close), (redis.RedisCluster, redis.RedisCluster.disconnect_connection_pools):
             client, key = self.connect(kind), uuid.uuid4().hex

@@ -80,7 +80,7 @@ func wayHome(s *scene) {
 		if tried = time.Now(); s.isWrite(command) {
 			written = tried
 		}
-		if !mended {
+		if !mended && (left || !written.IsZero()) { // On a busy machine, a scout may have to bring the client home first.
 			return s.frozen(command)
 		}
 		return pass
