@@ -272,3 +272,23 @@ func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
 		})
 	}
 }
+
+// A rebooted member has measured no round trip yet, so it cannot tell that the first ones are unusually long.
+func TestAnAgeThatComesLateOnANewLinkMakesNoLockLate(t *testing.T) {
+	for at := time.Duration(0); at <= 6*oneWay; at += oneWay / 2 {
+		tell(t, 3, 0, func(w *world) {
+			l, rebooted := w.takeLocks(), w.owner().machine
+			rebooted.powerOff()
+			w.runFor(5 * time.Second)
+			rebooted.boot()
+			w.runFor(at)
+			rebooted.process.paused = true
+			w.runFor(2 * time.Second)
+			rebooted.process.resume()
+			w.awaitHealth()
+			w.runFor(2 * time.Second)
+			w.promote(rebooted)
+			l.expectOnTime()
+		})
+	}
+}

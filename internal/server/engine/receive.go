@@ -22,7 +22,7 @@ import (
 // groupSize is enough to keep the memory busy, and little enough to stay cached.
 const groupSize = 32
 
-// promptWithin is the longest delay of a frame whose states and ages are still exact.
+// promptWithin is the longest delay of a frame whose states and ages are still exact. With the usual round trip it may be twice that.
 const promptWithin = 250 * time.Millisecond
 
 // inbox is scratch space for one group.
@@ -165,7 +165,7 @@ func (n *Node) receive(in *frame.Inbound) error {
 	n.dispatch()
 	defer n.dispatch()
 	n.paxos.BeginFrame()
-	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin
+	n.paxos.Date.Exact = !in.Late && in.Delay < promptWithin && in.Delay+in.Usual < 2*promptWithin
 	for r := wire.NewReader(in.Messages); r.Len() > 0; {
 		group := n.readGroup(&r)
 		if r.Err() != nil {

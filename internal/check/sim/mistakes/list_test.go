@@ -360,6 +360,12 @@ var mistakes = []mistake{
 	{name: "a renewal that is dated as the grant", story: "TestAMemberThatRanOnShortensNoRenewal", edits: []edit{
 		{"register/lease.go", "r.expiry.unsure = false", ""},
 	}},
+	{name: "a slow answer that counts as none", story: "TestAnAnswerThatIsSlowToCome", edits: []edit{
+		{"engine/dating/dating.go", "theirs.Age.Exact && !held.When().Exact", "false"},
+	}},
+	{name: "a long first round trip that passes for usual", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
+		{"engine/receive.go", " && in.Delay+in.Usual < 2*promptWithin", ""},
+	}},
 	{name: "a wall clock in place of a member's answer", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/execute/workbench.go", " && !x.Dater.Doubtful(s)", ""},
 	}},
@@ -456,6 +462,6 @@ var mistakes = []mistake{
 		{"engine/receive.go", "!body.Answer && n.elsewhere(m.Slot)", "false"},
 	}},
 	{name: "a delayed accept that passes for exact", story: "TakenDuringAPause", edits: []edit{
-		{"engine/receive.go", "in.Delay < promptWithin", "true"},
+		{"engine/receive.go", " && in.Delay < promptWithin && in.Delay+in.Usual < 2*promptWithin", ""},
 	}},
 }

@@ -7,6 +7,8 @@
 package dating
 
 import (
+	"time"
+
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/server/engine/dense"
 	"github.com/regrid/regrid/internal/server/engine/limit"
@@ -19,6 +21,9 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
+
+// askAgainAfter keeps questions from filling a link whose answers are slow.
+const askAgainAfter = time.Second
 
 // Dater looks through one slot after another, a page at each tick. It repeats no question unasked:
 // an answer is lost only with its link, and the peer's return starts another look.
@@ -40,7 +45,9 @@ type standing struct {
 	doubtful bool
 	// due says that a new look is wanted, and queued that the slot is in the queue.
 	due, queued bool
-	look        look
+	// restsUntil, by the clock of dates, holds the next look back.
+	restsUntil time.Duration
+	look       look
 }
 
 // look is one pass through a slot.
@@ -145,7 +152,7 @@ func (d *Dater) Tick() {
 // ask goes on with a slot's look, or begins one that is due, and reports whether it has ended.
 func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 	st := d.standing(s)
-	if !st.look.underWay && !st.due {
+	if !st.look.underWay && (!st.due || d.node.Date.Stored < st.restsUntil) {
 		return true
 	}
 	peers, others, jammed := d.reachable(s)
@@ -230,6 +237,7 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		}
 		if theirs.Age.Exact && !held.When().Exact { // The member knows, but its word was slow to come.
 			d.Doubt(s)
+			d.standing(s).restsUntil = d.node.Date.Stored + askAgainAfter
 		}
 	}
 	if !m.Answer {

@@ -140,3 +140,16 @@ func TestAnOutageLiesAboveAllThatAnyMemberHasLoaded(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberWhoseAnswersAreSlowIsAskedAgainAfterARest(t *testing.T) {
+	r := newRig(t, 1)
+	for _, p := range r.others {
+		r.answer(p, r.questions(p)[0], table.Age{Exact: true}) // The rig's frames are not prompt.
+	}
+	if early := r.questions(r.others[0]); len(early) > 0 || !r.Doubtful(r.slot) {
+		t.Fatalf("%d questions follow at once, and the slot is doubtful: %t", len(early), r.Doubtful(r.slot))
+	}
+	if r.Node.Date.Stored += askAgainAfter; len(r.questions(r.others[0])) != 1 {
+		t.Error("the member is not asked again")
+	}
+}

@@ -53,8 +53,8 @@ func (s *Set) unpack(from *quorum.Peer, data []byte) (frame.Inbound, error) {
 		return in, err
 	}
 	trip, delay := s.Pacer.Read(from, &prefix)
-	if trip > 0 {
-		in.Delay = delay
+	if in.Usual = timing.Never; trip > 0 {
+		in.Delay, in.Usual = delay, s.Pacer.RoundTrip(from)
 		s.Time.Read(from, prefix.Wall, trip)
 	}
 	s.hear(from, prefix.Flags, in.Delay)

@@ -109,6 +109,8 @@ type Inbound struct {
 	Late bool
 	// Delay bounds how much longer than usual it took on its way here.
 	Delay time.Duration
+	// Usual is the round trip that counts as usual. On a new link it may be that of a frame which was itself held up.
+	Usual time.Duration
 }
 
 // Large is the size from which a frame takes no more large requests.
