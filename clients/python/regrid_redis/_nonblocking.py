@@ -125,7 +125,6 @@ class _Transaction(TransactionStrategy):
     def execute_command(self, *args: Any, **options: Any) -> Any:
         if (self._watching or args[0] in self.IMMEDIATE_EXECUTE_COMMANDS) and not self._explicit_transaction:
             return self._execute_now(*args, **options)
-        self._pipeline_slots = self._pipeline_slots or {0}  # the client is shown one node
         return AbstractStrategy.execute_command(self, *args, **options)
 
     async def _execute_now(self, *args: Any, **options: Any) -> Any:
@@ -133,6 +132,7 @@ class _Transaction(TransactionStrategy):
 
     async def execute(self, *args: Any, **options: Any) -> list[Any]:
         await self._pipe.cluster_client.initialize()
+        self._pipeline_slots = self._pipeline_slots or {0}  # the client is shown one node
         return await super().execute(*args, **options)
 
 

@@ -294,6 +294,16 @@ class EachFault(unittest.TestCase):
 
         self.assertEqual(asyncio.run(run()), [[1], 1])
 
+    def test_an_asyncio_clusters_transaction_may_watch_after_it_has_queued(self) -> None:
+        async def run() -> list:
+            stock = redis.asyncio.RedisCluster(host=HOST, port=self.rig.ports[0])
+            async with regrid_redis.asyncio.exactly_once(stock, timeout=60) as client:
+                pipeline = client.pipeline(transaction=True).incr("{a}" + self.key)
+                await pipeline.watch("{a}" + self.key)
+                return await pipeline.execute()
+
+        self.assertEqual(asyncio.run(run()), [1])
+
     def test_a_cancelled_watch_leaves_no_guard_in_the_pool(self) -> None:
         async def run() -> list:
             async with regrid_redis.asyncio.exactly_once(redis.asyncio.Redis(host=HOST, port=self.rig.ports[0])) as client:
