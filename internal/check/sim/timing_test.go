@@ -239,3 +239,26 @@ func TestNewLinksToACutOffNodeAreNoMajority(t *testing.T) {
 		w.expectWithin(time.Millisecond, history.Refused, w.readEvery(10*time.Millisecond, 300*time.Millisecond, alone)...)
 	})
 }
+
+// Whether the one asks the other for heartbeats depends on how its requests lie between those.
+func TestNodesWithoutCopiesAreAdriftAtAnyPhaseOfTheirTicks(t *testing.T) {
+	const slots = 8
+	for phase := time.Duration(0); phase < 50*time.Millisecond; phase += 5 * time.Millisecond {
+		tellWith(t, 5, 0, func(p *profile) { p.slots = slots }, func(w *world) {
+			w.addKeys(slots)
+			w.runFor(phase)
+			cutOff, rest := w.machines[:2], w.machines[2:]
+			for _, m := range rest {
+				w.block(m, cutOff...)
+			}
+			for _, m := range cutOff {
+				m.wipeFile()
+				w.block(m, rest...)
+				m.boot()
+			}
+			empty := cutOff[1].process
+			w.expect(history.Refused, w.readEvery(50*time.Millisecond, 1100*time.Millisecond, empty)...)
+			w.expectWithin(time.Millisecond, history.Refused, w.askOfEach(empty, w.keys, read)...)
+		})
+	}
+}

@@ -19,7 +19,9 @@ const newsLasts = 2 * timing.IdleTick
 func (d *Detector) ResetAdrift() { d.notAdriftAt = d.clock.Awake }
 
 func (d *Detector) tickAdrift() {
-	if d.Owner || !slices.ContainsFunc(d.watched, d.inTouch) {
+	// A peer that has just been heard asks for no heartbeats, so its frames alone may show that it needs this node.
+	involved := func(p *quorum.Peer) bool { return d.inTouch(p) || d.clock.Awake-d.of(p).arrivedAt < listeningLasts }
+	if d.Owner || !slices.ContainsFunc(d.watched, involved) {
 		d.ResetAdrift()
 	}
 }
