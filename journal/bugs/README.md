@@ -28,6 +28,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | go-redis | A `TLSConfig` that is set after `ExactlyOnce` is ignored, as with any `Dialer`. Under `ContextTimeoutEnabled`, faults gave bare `EOF`s; by reading, only for commands that never ran. |
 | Python | An alarm that raises an `OSError` can [leave a cluster pipeline's guards in the pool](single-connection-shifts-replies.md), so that the next transaction there is refused. |
 | Python | While another thread called the pool's `disconnect` every 5 ms, three blocking cluster pipelines ran in part, and raised `AttributeError` or `RedisClusterException` with no id. |
+| Python | One of about 3,500 alarms [was lost](alarm-is-swallowed.md), perhaps in a finalizer. |
 | Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. In asyncio it ends with its loop, so a program with an `asyncio.run` for each call may learn nothing. |
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
 
