@@ -84,7 +84,7 @@ func TestMembersWithoutAMajorityAreLeftAlone(t *testing.T) {
 			return false
 		}
 		w.expectWithin(200*time.Millisecond, history.Refused, w.pester(time.Second, strangers)...)
-		if w.net.tap = nil; frames > 6*crowdNodes {
+		if w.net.tap = nil; frames > 9*crowdNodes/2 {
 			t.Errorf("a member got %d frames in a second", frames)
 		}
 	})

@@ -188,7 +188,7 @@ var ofForwarding = []heuristic{
 		always("engine/forward/search.go", "rt.epoch != 0 || s.failed || searched >= askEvery")),
 	missed("a search in vain speaks for all slots", sim, "TestANodeThatIsCutOffRefusesSlotsOfMembersThatItNeverTried",
 		then("engine/forward/search.go", "searchedInVain() bool {", "return false")),
-	missed("a failed search keeps its members in view", sim, "TestNodesWithoutCopiesRefuseEverySlotAtOnce",
+	missed("a failed search keeps its members in view", sim, "TestNodesWithoutCopiesAreAdriftAtAnyPhaseOfTheirTicks",
 		never("engine/forward/search.go", "s.failed && r.Links.Paths.GridSize() == 0")),
 	missed("members that are adrift do not count", sim, "TestNodesWithoutCopiesRefuseEverySlotAtOnce",
 		always("engine/forward/search.go", "!r.Links.Liveness.Adrift(p)")),
