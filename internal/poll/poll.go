@@ -51,6 +51,9 @@ type watcher interface {
 
 // Poller watches a set of sockets for its workers. It is safe for concurrent use.
 type Poller struct {
+	// BetweenTurns, if set before any worker runs, is called by each while it holds no lock and no socket. It may block.
+	BetweenTurns func(now time.Time)
+
 	watcher watcher
 	started time.Time
 

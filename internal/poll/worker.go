@@ -77,6 +77,9 @@ func (w *Worker) look() {
 }
 
 func (w *Worker) yield() {
+	if f := w.poller.BetweenTurns; f != nil {
+		f(w.now)
+	}
 	if w.now.Sub(w.yielded) >= yieldEvery {
 		w.yielded = w.now
 		runtime.Gosched()

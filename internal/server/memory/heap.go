@@ -30,6 +30,8 @@ type Heap struct {
 	// Limit is for Go's runtime, for the next second. It is what the table will leave of the
 	// budget, but never so little that the collector would run all the time.
 	Limit int64
+	// Most is what the runtime may hold, garbage and all, before the node stops for a collection.
+	Most int64
 	// Spare is what that leaves for requests and frames on their way. It is a power of two, so that it changes seldom.
 	Spare int64
 	// Excess is what lasts beyond the heap's share, in whole MiB.
@@ -43,9 +45,11 @@ func (b Budget) Heap(u Use) Heap {
 	left := size - resident - min(u.Mapped+u.Table, s.Brim+s.Brim/4) + u.Table
 	share := max(size-resident-u.Mapped-mappedPerSecond, min(s.besideTable()+u.Table+b.beyondBase(), left))
 	// Requests end within the second, so they may have most of the room that the table has yet to take.
-	spare := max(max(share, left-size/8)-u.Live-u.Live/4, LeastSpare)
+	room := max(share, left-size/8)
+	spare := max(room-u.Live-u.Live/4, LeastSpare)
 	return Heap{
 		Limit:  max(share-overshoot, u.Lasting+u.Lasting/8),
+		Most:   room,
 		Spare:  1 << (bits.Len64(uint64(spare)) - 1),
 		Excess: max(u.Lasting-share, 0) >> 20 << 20,
 	}

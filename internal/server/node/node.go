@@ -70,6 +70,7 @@ type Node struct {
 	stopping, settled atomic.Bool
 	// dataLimit is the core's limit for values and receipts.
 	dataLimit atomic.Int64
+	collector collector
 }
 
 // New joins the parts, and starts nothing.
@@ -87,6 +88,7 @@ func New(config Config, data *Data) (*Node, error) {
 	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: commitSeconds}
+	n.collector.started, driver.poller.BetweenTurns = driver.started, n.collector.await
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
 	n.front.SetBufferLimit(data.budget.Shares().Clients)

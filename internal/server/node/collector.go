@@ -1,0 +1,46 @@
+package node
+
+import (
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// weighEvery is too short for the workers to allocate more than a few MiB.
+const weighEvery = 2 * time.Millisecond
+
+// collector makes the workers wait for a collection before garbage takes the process past its budget.
+// Go's limit does not: once collecting takes half the CPU, the runtime lets the heap grow.
+type collector struct {
+	started time.Time
+	// most is memory.Heap.Most, or zero until that is known.
+	most atomic.Int64
+	// weighedAt stays as it is during a collection, so that all workers come to mu.
+	weighedAt atomic.Int64
+
+	mu sync.Mutex
+	// least is the least that the runtime has held since the last wait.
+	least int64
+}
+
+// await is for a worker that holds no lock.
+func (c *collector) await(now time.Time) {
+	due := func() bool { return now.Sub(c.started)-time.Duration(c.weighedAt.Load()) >= weighEvery }
+	if !due() {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !due() {
+		return
+	}
+	held, most := runtimeBytes(), c.most.Load()
+	c.least = min(c.least, held)
+	// What a collection has left is no garbage, and to wait for it again would only stop the node.
+	if most > 0 && held > max(most, c.least+c.least/4) {
+		debug.FreeOSMemory()
+		c.least = runtimeBytes()
+	}
+	c.weighedAt.Store(int64(time.Since(c.started)))
+}
