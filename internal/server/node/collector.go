@@ -38,7 +38,7 @@ func (c *collector) await(now time.Time) {
 	held, most := runtimeBytes(), c.most.Load()
 	c.least = min(c.least, held)
 	// What a collection has left is no garbage, and to wait for it again would only stop the node.
-	if most > 0 && held > max(most, c.least+c.least/4) {
+	if most > 0 && held > max(most, c.least+c.least/8) {
 		debug.FreeOSMemory()
 		c.least = runtimeBytes()
 	}
