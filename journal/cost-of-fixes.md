@@ -41,4 +41,16 @@ Then came stored outages, deadlines' shifts and detours round narrow links. 9c7d
 No cost shows in CPU or memory. The host was busier in the old build's runs, so the waits do not compare.
 A takeover now asks its members about outages, so 9c7d837 and f550e72 also ran with `--kill-at 5s`. The longest waits were 274, 186 and 71 ms before, and 78, 67 and 33 after, with 5 to 21% stolen and no error or wrong answer.
 
+Workers then began to [weigh the heap between turns](bugs/garbage-outruns-the-collector.md). 9a35d90 and 39cc1c8 ran in turn, and no answer was wrong.
+
+| In the order of the runs | 9a35d90 | 39cc1c8 |
+|---|---|---|
+| p50, ms | 2.72, 2.42, 2.05 | 3.42, 2.13, 1.88 |
+| p99, ms | 7.46, 6.05, 4.51 | 10.30, 4.61, 3.26 |
+| Longest wait, ms | 48, 22, 11 | 23, 23, 16 |
+| Servers' CPU, µs an operation | 39.0, 39.1, 39.5 | 38.3, 39.9, 39.8 |
+| Stolen by the host | 6.9%, 5.2%, 2.4% | 11.5%, 2.4%, 0.6% |
+
+At the same stolen time, CPU differs by 1% and the p99 by 0.1 ms.
+
 The costs in availability and in round trips are in each [bug's file](bugs/README.md), and the [changelog](../CHANGELOG.md) sums them up.
