@@ -197,16 +197,16 @@ func (c *call) giveUp(text string) {
 	case c.doubt && c.kind == flush:
 		text = unknownFlush
 	case c.doubt && c.kind == write && c.lane != 0:
-		text = unknown + strings.Replace(c.id, "@", ":", 1) // no fence refuses an id in this spelling
+		text = unknown(strings.Replace(c.id, "@", ":", 1)) // no fence refuses an id in this spelling
 	case c.id != "" && c.lane == 0 && hasCode(text, barred...) && !hasCode(text, "IDREUSED"):
-		text = unknown + c.id + " (this try got " + text + ")"
+		text = unknown(c.id) + " (this try got " + text + ")"
 	case c.doubt && c.kind == write:
-		text = unknown + c.id
+		text = unknown(c.id)
 	case c.id != "" && c.lane == 0 && hasCode(cmp.Or(text, late), refused...):
 		// The caller may have sent its id before, and a refusal says nothing of that.
-		text = unknown + c.id
+		text = unknown(c.id)
 	case c.command.lower(0) == "reg.resolve":
-		text = unknown + c.command.word(2)
+		text = unknown(c.command.word(2))
 	case hasCode(text, "UNKNOWN") && c.kind == read:
 		text = "CLUSTERDOWN the read got no answer"
 	}

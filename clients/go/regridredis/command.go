@@ -115,6 +115,7 @@ type scripts struct {
 
 // spellOut turns EVALSHA into EVAL if it can. The two count as one command under an id.
 func (s *scripts) spellOut(c command) {
+	c = c.inner()
 	switch name := c.lower(0); {
 	case name == "eval" || name == "eval_ro":
 		s.remember(c.word(1))

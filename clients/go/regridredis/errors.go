@@ -2,6 +2,7 @@ package regridredis
 
 import (
 	"errors"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,8 +24,8 @@ var (
 	failed = []string{"ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"}
 )
 
-// unknown quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
-const unknown = "UNKNOWN the write may or may not have taken effect; resolve id="
+// unknownWrite quotes no other error unless the id is the caller's, since libraries act on words such as NOSCRIPT wherever they stand.
+const unknownWrite = "UNKNOWN the write may or may not have taken effect; resolve id="
 
 const unknownFlush = "UNKNOWN the flush may have deleted keys, or may yet"
 
@@ -55,11 +56,17 @@ func masked(text string) string {
 	return text
 }
 
+var respell = strings.NewReplacer("+", "%20", "%3A", ":", "%40", "@")
+
+// unknown names an id, which may have any bytes, in an error, which is text. All but the plainest are written as in a URL.
+func unknown(id string) string { return unknownWrite + respell.Replace(url.QueryEscape(id)) }
+
 // UnknownID returns the id of the write, for Registers.Resolve, if an error says that its outcome is unknown.
 func UnknownID(err error) (id string, ok bool) {
-	if reply, isReply := errors.AsType[redis.Error](err); isReply && strings.HasPrefix(reply.Error(), unknown) {
-		id, _, _ = strings.Cut(reply.Error()[len(unknown):], " (")
-		return id, true
+	if reply, isReply := errors.AsType[redis.Error](err); isReply && strings.HasPrefix(reply.Error(), unknownWrite) {
+		spelled, _, _ := strings.Cut(reply.Error()[len(unknownWrite):], " ")
+		id, err = url.PathUnescape(spelled)
+		return id, err == nil
 	}
 	return "", false
 }

@@ -58,6 +58,11 @@ export class Scripts {
 
   /** Turns EVALSHA into EVAL where it can. The two count as one command under an id. @param {Command} command */
   spellOut(command) {
+    return nameOf(command) === "once" ? command.slice(0, 2).concat(this.#withSource(command.slice(2))) : this.#withSource(command);
+  }
+
+  /** @param {Command} command */
+  #withSource(command) {
     const name = nameOf(command);
     if (name === "eval" || name === "eval_ro") this.#remember(command[1]);
     else if (name === "script" && nameOf(command, 1) === "load") this.#remember(command[2]);

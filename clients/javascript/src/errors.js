@@ -1,4 +1,5 @@
 // What an error says about the attempt that got it. Only its code counts: see clients/SPEC.md.
+import { isUtf8 } from "node:buffer";
 
 /** This attempt did not run. At these bare words a client would send its pipeline again, and that would get new ids. */
 export const REFUSED = ["TRYAGAIN", "CLUSTERDOWN"];
@@ -28,14 +29,26 @@ export const fenceOf = (error) => Number(/ (\d+)$/.exec(error)?.[1] ?? 0);
 /** @param {string} error */
 export const masked = (error) => (REFUSED.includes(error.split(" ", 1)[0]) ? `ERR ${error}` : error);
 
-/** @param {string} id */
-export const unknown = (id) => UNKNOWN + id;
+/** @param {string} byte */
+const escaped = (byte) => `%${Buffer.from(byte, "latin1").toString("hex").toUpperCase()}`;
+
+/** @param {string} escape */
+const unescaped = (escape) => Buffer.from(escape.slice(1), "hex").toString("latin1");
+
+/** An id may have any bytes, and an error is text. So all but the plainest are written as in a URL. @param {string} id */
+export const unknown = (id) => UNKNOWN + id.replace(/[^\w.~:@-]/g, escaped);
 
 /** @param {unknown} error */
 export const messageOf = (error) => (error instanceof Error ? error.message : String(error));
 
-/** Gives the id of the write if an error says that its outcome is unknown. @param {unknown} error */
+/**
+ * Gives the id of the write if an error says that its outcome is unknown. One that is not UTF-8 comes as a Buffer.
+ * @param {unknown} error
+ */
 export function unknownId(error) {
   const message = messageOf(error);
-  return message.startsWith(UNKNOWN) ? message.slice(UNKNOWN.length).split(" (", 1)[0] : undefined;
+  if (!message.startsWith(UNKNOWN)) return undefined;
+  const [spelled] = message.slice(UNKNOWN.length).split(" ", 1);
+  const id = Buffer.from(spelled.replace(/%[\dA-F]{2}/g, unescaped), "latin1");
+  return isUtf8(id) ? String(id) : id;
 }

@@ -69,9 +69,9 @@ class Waiter {
   #ticket = "";
   /** @type {Lease | null} */
   #lease = null;
-  /** @type {string | undefined} */
+  /** @type {string | Buffer | undefined} */
   #joinId;
-  /** @type {string | undefined} */
+  /** @type {string | Buffer | undefined} */
   #grantId;
   /** The ticket has been in the line. */
   #placed = false;
@@ -235,7 +235,7 @@ class Waiter {
     this.#ticket = "";
   }
 
-  /** Gives a write's reply, if it has one. @param {string} key @param {string} id */
+  /** Gives a write's reply, if it has one. @param {string} key @param {string | Buffer} id */
   #settle(key, id) {
     return this.#send(key, ["REG.RESOLVE", key, id]).catch((error) => {
       if (mayPass(error)) throw error;

@@ -108,7 +108,7 @@ export class Registers {
    * @returns {Promise<{ ran: boolean, reply: unknown }>} the reply as the node gave it, with strings as Buffers
    */
   async resolve(key, unknown) {
-    const id = typeof unknown === "string" ? unknown : unknownId(unknown);
+    const id = typeof unknown === "string" || Buffer.isBuffer(unknown) ? unknown : unknownId(unknown);
     if (!id) throw new TypeError(`the error names no write with an unknown outcome: ${unknown}`);
     try {
       return { ran: true, reply: await this.#call("REG.RESOLVE", key, id) };

@@ -78,6 +78,10 @@ class Scripts:
 
     def spell_out(self, command: Command) -> Command:
         """Turn EVALSHA into EVAL if possible. The two count as one command under an id."""
+        once = 2 if name_of(command) == b"once" else 0
+        return [*command[:once], *self._with_source(command[once:])]
+
+    def _with_source(self, command: Command) -> Command:
         name = name_of(command)
         if name in (b"eval", b"eval_ro"):
             self._remember(word(command, 1))

@@ -1,6 +1,7 @@
 """What an error says about the attempt that got it. Only its code counts: see clients/SPEC.md."""
 
 import re
+from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 # This attempt did not run. At these bare words redis-py would send its pipeline again, and that would get new ids.
 REFUSED = ("TRYAGAIN", "CLUSTERDOWN")
@@ -35,14 +36,18 @@ def masked(error: str) -> str:
 
 
 def unknown(operation: bytes) -> str:
-    return _UNKNOWN + operation.decode(errors="replace")
+    """An id may have any bytes, and an error is text. So all but the plainest are written as in a URL."""
+    return _UNKNOWN + quote_from_bytes(operation, safe=":@")
 
 
-def unknown_id(error: BaseException) -> str | None:
-    """Return the id of the write if an error says that its outcome is unknown.
+def unknown_id(error: BaseException) -> str | bytes | None:
+    """Return the id of the write if an error says that its outcome is unknown. One that is not ASCII comes as bytes.
 
     After any other error of the client it is known. A call that was cancelled, as by asyncio.timeout, has no id and may have run.
     """
     # A pipeline puts its own words around the error.
     found = re.findall(re.escape(_UNKNOWN) + r"""([^\s'"]+)""", str(error))
-    return found[-1] if found else None
+    if not found:
+        return None
+    operation = unquote_to_bytes(found[-1])
+    return operation.decode() if operation.isascii() else operation

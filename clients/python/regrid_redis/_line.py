@@ -112,8 +112,8 @@ class Waiter:
         # What it has started: a ticket, a grant, and the ids of a join and of a grant in doubt.
         self._ticket = b""
         self._hold: Hold | None = None
-        self._join_id: str | None = None
-        self._grant_id: str | None = None
+        self._join_id: Text | None = None
+        self._grant_id: Text | None = None
         self._placed = False  # the ticket has been in the line
         self._parting = b""  # the last argument of _LEAVE
 
@@ -256,7 +256,7 @@ class Waiter:
         self._ticket = b""
 
 
-async def _settle(send: Send, key: Text, operation: str) -> Any:
+async def _settle(send: Send, key: Text, operation: Text) -> Any:
     """Return a write's reply, if it has one."""
     try:
         return await send("REG.RESOLVE", key, operation)

@@ -45,8 +45,8 @@ def _options(ttl: float | None = None, **numbers: int | None) -> list[str | int]
     return [word for name, number in numbers.items() if number is not None for word in (name, number)]
 
 
-async def _resolve(send: Send, key: Text, unknown: BaseException | str) -> Outcome:
-    operation = unknown if isinstance(unknown, str) else unknown_id(unknown)
+async def _resolve(send: Send, key: Text, unknown: BaseException | Text) -> Outcome:
+    operation = unknown if isinstance(unknown, str | bytes) else unknown_id(unknown)
     if operation is None:
         raise ValueError(f"the error names no write with an unknown outcome: {unknown!r}")
     try:
@@ -116,7 +116,7 @@ class Registers:
     def delete(self, key: Text, *, if_version: int | None = None) -> Verdict:
         return _verdict(self._send("REG.DEL", key, *_options(IFVER=if_version)))
 
-    def resolve(self, key: Text, unknown: BaseException | str) -> Outcome:
+    def resolve(self, key: Text, unknown: BaseException | Text) -> Outcome:
         """Settle a write, given its UNKNOWN error or its id. If it has not run, it never will.
 
         This raises UNKNOWN again while the cluster is out of reach, IDEXPIRED after the retry window,
@@ -178,7 +178,7 @@ class AsyncRegisters:
     async def delete(self, key: Text, *, if_version: int | None = None) -> Verdict:
         return _verdict(await self._send("REG.DEL", key, *_options(IFVER=if_version)))
 
-    async def resolve(self, key: Text, unknown: BaseException | str) -> Outcome:
+    async def resolve(self, key: Text, unknown: BaseException | Text) -> Outcome:
         return await _resolve(self._send, key, unknown)
 
     async def acquire(self, key: Text, holder: Text, ttl: float) -> AsyncLease | None:

@@ -265,6 +265,15 @@ test("each fault on its own", async (t) => {
     await assert.rejects(client.incr(key), /UNKNOWN/);
   });
 
+  await check("an id of any bytes comes back in its error", async (_, key, t) => {
+    const { client, registers } = onIORedis(t, new IORedis(rig.ports[0], host, forIORedis.exactlyOnce({}, { timeout: 30_000 })));
+    const own = Buffer.from(`\xe1\x90\xff:${Date.now()}000`, "latin1");
+    const error = await client.call("ONCE", own, "EVALSHA", "0".repeat(40), 1, key).catch((error) => error);
+    assert.deepEqual(forIORedis.unknownId(error), own);
+    await client.call("ONCE", own, "INCR", key);
+    for (const name of [error, own]) assert.deepEqual(await registers.resolve(key, name), { ran: true, reply: 1 });
+  });
+
   await check("a cluster client sees one node", async (_, key, t) => {
     const roots = rig.ports.map((port) => ({ host, port }));
     const { client } = onIORedis(t, new IORedis.Cluster(roots, forIORedis.exactlyOnce()));

@@ -160,7 +160,7 @@ class Driven(redis.CredentialProvider):
 
 def result_of(value: object) -> dict[str, Any]:
     if isinstance(value, Exception):
-        return {"error": f"{type(value).__name__}: {value}", "id": regrid_redis.unknown_id(value) or ""}
+        return {"error": f"{type(value).__name__}: {value}", "id": os.fsdecode(regrid_redis.unknown_id(value) or "")}
     return {"value": value}
 
 

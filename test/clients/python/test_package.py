@@ -418,6 +418,16 @@ class EachFault(unittest.TestCase):
                                     client.pipeline(transaction=transaction).incr(key).execute()
                             self.assertEqual(client.get(key), b"1")
 
+    def test_an_id_of_any_bytes_is_resolved_by_its_error(self) -> None:
+        client = self.connect(self.rig.ports[0], timeout=30)
+        own = b"\xe1\x90\xff:%d" % (time.time_ns() // 1000)
+        with self.assertRaises(redis.ResponseError) as caught:
+            client.execute_command("ONCE", own, "EVALSHA", "0" * 40, 1, self.key)
+        self.assertEqual(regrid_redis.unknown_id(caught.exception), own)
+        client.execute_command("ONCE", own, "INCR", self.key)
+        for name in caught.exception, own:
+            self.assertEqual(regrid_redis.Registers(client).resolve(self.key, name), (True, 1))
+
     def test_an_unknown_write_is_not_retried(self) -> None:
         stock = redis.Redis(HOST, self.rig.proxy, retry_on_error=[redis.ResponseError])
         client = self.enterContext(regrid_redis.exactly_once(stock))

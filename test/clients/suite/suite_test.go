@@ -87,6 +87,8 @@ var cases = map[string]testCase{
 	"slow-upload":           {run: slowUpload},
 	"foreign-script":        {run: foreignScript, lacking: noWalks},
 	"given-id-barred":       {run: givenIDBarred},
+	"given-id-comes-back":   {run: givenIDComesBack},
+	"given-id-script":       {run: givenIDScript, lacking: noWalks},
 	"dead-socket":           {run: deadSocket},
 	"no-discovery":          {run: noDiscovery},
 	"address-map":           {run: addressMap, lacking: noMap},

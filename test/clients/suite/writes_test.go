@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"crypto/sha1"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -157,6 +158,33 @@ func givenIDBarred(s *scene) {
 	}
 	s.play(nil)
 	s.do(request{Op: "send", Commands: [][]string{write}})
+}
+
+// In givenIDComesBack an error that named any other id would have its write resolved as one that never ran.
+func givenIDComesBack(s *scene) {
+	s.open(request{})
+	s.inTurn(proxy.Refuse("OOM no"))
+	for _, lane := range []string{"zürich", "o'hare \"3\" (a+b)", "CORP\\till\r\n", "100%41"} {
+		id := fmt.Sprint(lane, ":", time.Now().UnixMicro())
+		if got := s.next(s.start(request{Op: "send", Commands: [][]string{append([]string{"ONCE", id}, s.add()...)}}))[0]; got.ID != id {
+			s.Errorf("%q got %+v", id, got)
+		}
+	}
+}
+
+// In givenIDScript no node has a script that is named by its digest.
+func givenIDScript(s *scene) {
+	s.open(request{})
+	s.play(func(_ *proxy.Conn, command proxy.Command) proxy.Action {
+		if s.isWrite(command) && command[2:].Is("EVALSHA") {
+			return proxy.Refuse("NOSCRIPT no")
+		}
+		return pass
+	})
+	source := "return redis.call('INCR', KEYS[1]) -- " + s.key
+	s.do(request{Op: "send", Commands: [][]string{s.given(0, []string{"EVAL", source, "1", s.key})}})
+	s.do(request{Op: "send", Commands: [][]string{s.given(1, []string{"EVALSHA", fmt.Sprintf("%x", sha1.Sum([]byte(source))), "1", s.key})}})
+	s.wantValue("2")
 }
 
 func scriptErrorResolved(s *scene) {
