@@ -35,7 +35,7 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 // store what is new in it. The version never falls.
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
-	n.paxos.Upgrading = n.cfg.Version < release.V5
+	n.paxos.Upgrading, n.paxos.FromRelease3 = n.cfg.Version < release.V5, n.cfg.Version < release.V4
 	n.router.OldIDs = n.cfg.Version < release.V5
 }
 

@@ -201,6 +201,7 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 	}
 	s.assert(!ballot.Less(s.hard.floor), "a sweep never lowers the floor")
 	s.hard.floor, s.through, s.highest, s.hard.pointer = ballot, ballot, ballot, nil
+	s.swept = true
 	s.registers.DropTombstones(ballot)
 	s.dropDraft()
 	if m.Grantee == s.node.self.Incarnation && s.grant().Less(m.Grant) {

@@ -62,7 +62,8 @@ type Node struct {
 	// Past has the last incarnations of the disk before this one, oldest first.
 	Past []uint64
 	// Upgrading says that the cluster's version is below release.V5, so that members may run an earlier release.
-	Upgrading bool
+	// FromRelease3 says that it is below release.V4 too.
+	Upgrading, FromRelease3 bool
 
 	Output Output
 	Stats  Stats

@@ -37,7 +37,9 @@ type Slot struct {
 	draftsEnded    uint32
 	// undated says that the event Undated has come.
 	undated bool
-	recall  msg.Recall
+	// swept says that this run has accepted a sweep.
+	swept  bool
+	recall msg.Recall
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
 }

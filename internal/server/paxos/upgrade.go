@@ -16,10 +16,20 @@ func (s *Slot) lastGrant() table.Ballot {
 	return s.hard.grant
 }
 
-// hidesTrust reports whether candidates of earlier releases must not count this member, since they would go on
-// with any majority and no permit. It need not once an owner has swept it. Other candidates go by its lastGrant.
+// hidesTrust reports whether candidates of earlier releases must not count this member, since they would take a
+// superseded original for a restarted member. Other candidates go by its lastGrant.
+//
+// Any disk may be an original until an owner has swept it. One that has run on while its copy took over cannot
+// tell. But a takeover byAssumption skips an epoch, so it hides from all but the next after its sweep.
 func (s *Slot) hidesTrust() bool {
-	return s.node.Upgrading && s.node.Automatic == BareMajority && s.through.Epoch == 0
+	return s.node.Upgrading && (!s.swept || s.hard.promise-s.hard.floor.Epoch > 1 && s.earlierReleasesAssume())
+}
+
+// earlierReleasesAssume reports whether they may go on byAssumption with no permit. Release 3 allows for one
+// old disk, which is too few from five members on. A later header than the one held may have that many.
+func (s *Slot) earlierReleasesAssume() bool {
+	n := s.node
+	return n.Automatic == BareMajority || n.FromRelease3 && max(n.Replicas, len(s.header.Members)) >= 5
 }
 
 // doubtedByHeader reports whether an elector would count, but for a naming that puts it in doubt.

@@ -85,7 +85,10 @@ func TestATakeoverThatIsCutShortPutsNoMemberInDoubt(t *testing.T) {
 	c.expect(c.campaign(2), "the other two do not serve")
 }
 
-func TestEarlierReleasesThatNeedNoPermitCountOnlyAMemberThatHasBeenSwept(t *testing.T) {
+// countsForEarlierReleases reads a member's answer as they do.
+func (n *node) countsForEarlierReleases() bool { return n.slot().standing(true).OnceTrusted }
+
+func TestEarlierReleasesCountOnlyAMemberThatHasBeenSwept(t *testing.T) {
 	for _, setting := range []Automatic{Strict, BareMajority} {
 		c := newCluster(t, 3, 3)
 		c.isolate(1)
@@ -94,8 +97,43 @@ func TestEarlierReleasesThatNeedNoPermitCountOnlyAMemberThatHasBeenSwept(t *test
 		for _, n := range c.nodes[2:] {
 			n.Upgrading, n.Automatic = true, setting
 		}
-		c.expect(c.nodes[2].slot().standing(true).OnceTrusted == (setting == Strict), "with setting %d, a restarted member's answer is wrong", setting)
-		c.expect(c.nodes[3].slot().standing(true).OnceTrusted, "a current member hides its trust")
+		c.expect(!c.nodes[2].countsForEarlierReleases(), "with setting %d, a restarted member counts", setting)
+		c.expect(c.nodes[3].countsForEarlierReleases(), "a current member hides its trust")
 		c.elect(3)
+		c.expect(c.nodes[2].countsForEarlierReleases(), "it hides its trust after a sweep")
+	}
+}
+
+func TestAMemberThatHasRunOnCountsForNoAssumptionOfAnEarlierRelease(t *testing.T) {
+	for _, test := range []struct {
+		members               int
+		setting               Automatic
+		fromRelease3, assumes bool
+	}{
+		{3, BareMajority, false, true},
+		{5, Strict, true, true},
+		{3, Strict, true, false},
+		{5, Strict, false, false},
+	} {
+		c := newCluster(t, test.members, test.members)
+		c.isolate(1)
+		c.nodes[1] = nil
+		for _, n := range c.nodes[2:] {
+			n.Upgrading, n.FromRelease3, n.Automatic = true, test.fromRelease3, test.setting
+		}
+		member, swept := c.nodes[2], c.nodes[2].slot().Promise()
+		counts := map[uint32]bool{}
+		c.onMail = func(_ route, e msg.Envelope, body msg.Body) {
+			if promise, ok := body.(*msg.Promise); ok {
+				counts[e.Epoch-swept] = promise.OnceTrusted
+			}
+		}
+		for _, epoch := range []uint32{swept + 1, swept + 2} { // The second is the least of a takeover byAssumption.
+			c.must(member.Step(member.peers.Peer(3), msg.Envelope{Kind: msg.KindPrepare, Epoch: epoch}, &msg.Prepare{}))
+			c.run()
+		}
+		c.expect(len(counts) == 2 && counts[1] && counts[2] != test.assumes, "%+v: by the epochs since its sweep, it counts in %v", test, counts)
+		c.elect(3)
+		c.expect(member.countsForEarlierReleases(), "%+v: it hides its trust after a sweep", test)
 	}
 }

@@ -41,7 +41,8 @@ func (n *Node) ReturnTable(to *Node) {
 func (n *Node) take(from *Slot) *Slot {
 	s := &Slot{
 		progress: from.progress, hard: from.hard, highestPromise: from.highestPromise, leeway: from.leeway,
-		copying: from.copying, draftsEnded: from.draftsEnded, undated: from.undated, recall: from.recall, wasThrough: from.wasThrough,
+		copying: from.copying, draftsEnded: from.draftsEnded, undated: from.undated, swept: from.swept,
+		recall: from.recall, wasThrough: from.wasThrough,
 	}
 	s.owner, s.unacked, s.isServed, s.served = nil, false, false, from.servedMillis()
 	from.registers.MoveTo(&s.registers)
