@@ -19,6 +19,7 @@ var smallWorlds = map[string]Bounds{
 	"an old permit":       {Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"an upgrade":          {Upgrading: true, Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"an erased past":      {Upgrading: true, NoPasts: true, Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
+	"a finished upgrade":  {NoPasts: true, Campaigns: 1, Rescues: 1, Copies: 1, Reboots: 1, Reconnections: 1, Cuts: 1, Writes: 1},
 	"a removal":           {Preemptions: 1, Writes: 2, Tidyings: 3, Campaigns: 1, Cuts: 1, Strays: 1},
 	"a full disk":         {Full: 1, Writes: 1, Campaigns: 2, Copies: 1, Reboots: 1, Cuts: 1},
 	"a recovery":          {Spares: 1, Moves: 1, Campaigns: 2, Rescues: 1, Cuts: 1, LostNodes: 2},

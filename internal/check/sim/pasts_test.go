@@ -19,6 +19,7 @@ func TestASupersededOriginalNeverCountsAgain(t *testing.T) {
 		for _, how := range []struct{ rebooted, cloned, sameMachine, upgrading, erased bool }{
 			{}, {rebooted: true}, {cloned: true}, {rebooted: true, cloned: true}, {rebooted: true, sameMachine: true},
 			{upgrading: true}, {rebooted: true, upgrading: true}, {rebooted: true, upgrading: true, erased: true},
+			{rebooted: true, erased: true},
 		} {
 			w := newWorld(1, nil)
 			if how.upgrading {

@@ -32,8 +32,8 @@ type Holding struct {
 	Namings [][]quorum.Naming `json:",omitempty"`
 	Grant   table.Ballot      `json:",omitzero"`
 	RanAs   []uint64          `json:",omitempty"`
-	// Until an upgrade is finished, LastGrant is the grant for whichever incarnation, and
-	// Naming the node's own, as its last campaign has found it.
+	// LastGrant is as in msg.Standing. Until an upgrade is finished, Naming is the node's own,
+	// as its last campaign has found it.
 	LastGrant table.Ballot  `json:",omitzero"`
 	Naming    quorum.Naming `json:",omitzero"`
 }

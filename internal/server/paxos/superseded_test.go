@@ -76,6 +76,9 @@ func TestAnOriginalIsSupersededDuringAnUpgradeToo(t *testing.T) {
 		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
 		c.expect(!c.campaign(3), "as incarnation %d, it counts", incarnation)
 		c.expect(!c.campaign(1) && c.nodes[1].slot().Holding().Naming[0] == 50, "as incarnation %d, it does not know", incarnation)
+		sound := c.nodes[3].slot().Holding()
+		c.expect(sound.Naming[0] == 3 && !sound.Naming.Supersedes(3, sound.Grant, sound.RanAs) && !sound.Naming.Doubts(3, sound.LastGrant, sound.RanAs),
+			"a sound member takes itself for superseded")
 	}
 }
 

@@ -5,12 +5,13 @@ import (
 	"github.com/regrid/regrid/internal/server/table"
 )
 
-// This file has the rules of trust that hold only until an upgrade is finished. They make up for members
-// of earlier releases, which know neither doubts nor supersession.
+// This file has the rules of trust that make up for earlier releases, which know neither doubts nor supersession.
+// They hold until an upgrade is finished, or for as long as a disk has a grant from before its past was erased.
 
-// lastGrant returns the grant for whichever incarnation, or none after the finish.
+// lastGrant returns the grant for whichever incarnation. After the finish it returns none, if the disk can
+// say as which it has run since. One that cannot may have been away, and so had no part in the finish.
 func (s *Slot) lastGrant() table.Ballot {
-	if !s.node.Upgrading {
+	if forgot := s.hasEarlierGrant() && s.ranAs() == nil; !forgot && !s.node.Upgrading {
 		return table.Ballot{}
 	}
 	return s.hard.grant

@@ -49,7 +49,8 @@ type Standing struct {
 
 	// Releases before release.V5 skip the rest.
 
-	// LastGrant is the grant for whichever incarnation, until an upgrade is finished. It implies OnceTrusted.
+	// LastGrant is the grant for whichever incarnation, until an upgrade is finished, or while RanAs
+	// is forgotten. It implies OnceTrusted.
 	LastGrant table.Ballot
 	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them.
 	RanAs []uint64
