@@ -109,3 +109,77 @@ func TestAFarNodeOwnsOnlyWhileNoNearOneCan(t *testing.T) {
 		}
 	})
 }
+
+// lengthen has the round trip of some routes grow to a second, in steps that no node takes for silence.
+func (w *world) lengthen(matches func(route) bool) {
+	for range 50 {
+		for _, r := range w.routesWhere(matches) {
+			w.net.lag[r] += 10 * time.Millisecond
+		}
+		w.runFor(100 * time.Millisecond)
+	}
+}
+
+func touching(p *process) func(route) bool {
+	return func(r route) bool { return r.from == p.machine || r.to == p.machine }
+}
+
+// expectOwnersToStay watches them for longer than it takes to find that a node is remote.
+func (w *world) expectOwnersToStay() {
+	owners := func() (counts []int) {
+		for _, p := range w.running() {
+			counts = append(counts, owned(p))
+		}
+		return counts
+	}
+	before := owners()
+	if w.runUntil(20*time.Second, time.Millisecond, func() bool { return !slices.Equal(owners(), before) }) {
+		w.failf("the nodes owned %v slots, and now %v", before, owners())
+	}
+}
+
+// The map does not call the node far in this story, as no call to the steward would get through.
+func TestANodeThatIsASecondAwayGivesUpItsSlotsUntilItIsNear(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.lengthen(touching(n[0]))
+		w.runFor(12 * time.Second)
+		w.expect(history.OK, w.askOfEach(n[1], w.keys, increment)...)
+		w.expectOwnersToStay()
+		w.setRoundTrip(time.Millisecond)
+		if !w.runUntil(10*time.Second, 10*time.Millisecond, func() bool { return owned(n[0]) == 1 }) {
+			w.failf("it has not got its slot back")
+		}
+	})
+}
+
+func TestNoSlotIsHandedToANodeThatIsASecondAway(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		for _, r := range w.routesWhere(touching(n[0])) {
+			w.net.lag[r] = 500 * time.Millisecond
+		}
+		w.runFor(12 * time.Second)
+		w.expectOwnersToStay()
+		w.setRoundTrip(time.Millisecond)
+	})
+}
+
+func TestOwnersStayIfNoNearerMajorityCouldServe(t *testing.T) {
+	for name, prepare := range map[string]func(n []*process) func(route) bool{
+		"all are far apart": func([]*process) func(route) bool { return func(route) bool { return true } },
+		"one link is long":  func(n []*process) func(route) bool { return between(n[0], n[1]) },
+		"the majority needs the far node": func(n []*process) func(route) bool {
+			n[2].kill(false)
+			return touching(n[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfThreeOwners(t, func(w *world, n []*process) {
+				long := prepare(n)
+				w.runFor(time.Second)
+				w.lengthen(long)
+				w.expectOwnersToStay()
+				w.setRoundTrip(time.Millisecond)
+			})
+		})
+	}
+}

@@ -44,6 +44,11 @@ func (d *Detector) Arriving(from *quorum.Peer, ahead int) {
 // Clogs takes a peer's word that this node's frames take that long, and another's would not.
 func (d *Detector) Clogs(to *quorum.Peer) { d.of(to).cloggedUntil = d.clock.Awake + shortestProbation }
 
+// Remote reports whether a neighbour's round trip is one that no request can wait for, and a majority's is not.
+func (d *Detector) Remote(p *quorum.Peer) bool {
+	return d.Neighbour(p) && d.pacer.Remote(p, d.Neighbours)
+}
+
 // Trickle returns for how long bytes have been coming from a peer with no frame, and how many that frame takes.
 // Both are zero if they have stopped.
 func (d *Detector) Trickle(p *quorum.Peer) (lasted time.Duration, ahead int) {
@@ -75,7 +80,7 @@ func (d *Detector) quiet(p *quorum.Peer) time.Duration {
 // Narrow reports whether a neighbour's frame has lately taken long to come in.
 func (d *Detector) Narrow() bool { return d.clock.Awake < d.narrowUntil }
 
-// Clogged reports whether only bytes have lately kept the links to most neighbours. The narrow place is then at this node.
+// Clogged reports whether frames have lately taken too long on the links to most neighbours. The narrow place is then at this node.
 func (d *Detector) Clogged(neighbours []*quorum.Peer) bool {
 	clogged := 0
 	for _, p := range neighbours {

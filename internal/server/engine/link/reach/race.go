@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/liveness"
+	"github.com/regrid/regrid/internal/server/engine/link/pacing"
 	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/wire"
@@ -44,6 +45,8 @@ type racing struct {
 	unproven    int
 	unprovenAt  time.Duration
 	unprovenRun uint64
+	// toldUntil is when the peer may next be told that it is remote.
+	toldUntil time.Duration
 }
 
 // race is under way if from is set. The padding comes from that peer through via, which may be the same.
@@ -84,9 +87,10 @@ func (ps *Paths) overdue(l *path) time.Duration {
 func (ps *Paths) tickRace(l *path) {
 	r, now := &l.race, ps.now()
 	lasted, ahead := ps.parts.Liveness.Trickle(l.Peer)
-	if ps.Narrower(l.Peer) && ps.overdue(l) >= timing.CutOffAfter-timing.IdleTick {
+	if ps.Narrower(l.Peer) && ps.overdue(l) >= pacing.TooLong {
 		ps.sendPacket(l, l, false, ps.beginPacket(clogs, 0))
 	}
+	ps.tellIfRemote(l)
 	switch {
 	case lasted < liveness.UnheardAfter:
 		ps.tickRetrial(l)
@@ -98,6 +102,15 @@ func (ps *Paths) tickRace(l *path) {
 		if relay := ps.nextNeighbour(l); relay != nil && relay != l {
 			ps.beginRace(l, l, relay, ahead)
 		}
+	}
+}
+
+// tellIfRemote is for a peer whose frames are small but late. That clogs its links no less, and the map cannot
+// call it far, since no connection can be made over such a round trip. Its link may be full, so it is told seldom.
+func (ps *Paths) tellIfRemote(l *path) {
+	if ps.now() >= l.toldUntil && ps.parts.Liveness.Remote(l.Peer) {
+		l.toldUntil = ps.now() + pacing.TooLong
+		ps.sendPacket(l, l, false, ps.beginPacket(clogs, 0))
 	}
 }
 
