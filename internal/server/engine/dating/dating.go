@@ -36,6 +36,7 @@ type Dater struct {
 
 	slots  dense.Map[standing]
 	queue  fifo.Queue[*paxos.Slot]
+	ahead  cursor
 	states []byte
 }
 
@@ -68,6 +69,8 @@ type look struct {
 // budget is what is left of a page.
 type budget struct{ records, bytes int }
 
+func (b *budget) spent() bool { return b.records <= 0 || b.bytes <= 0 }
+
 // New returns a dater with no doubts.
 func New(node *paxos.Node, outbox *frame.Outbox, jams *reach.Jams, disk *persist.Disk, limits *limit.Limits) *Dater {
 	return &Dater{node: node, outbox: outbox, jams: jams, disk: disk, limits: limits}
@@ -89,6 +92,7 @@ func (d *Dater) Doubt(s *paxos.Slot) {
 
 // PeerRegained asks again wherever the peer may know more.
 func (d *Dater) PeerRegained(p *quorum.Peer) {
+	d.ahead = cursor{}
 	for _, s := range d.node.Known() {
 		if d.Doubtful(s) && s.Header().Has(p) {
 			d.Doubt(s)
@@ -112,7 +116,11 @@ func fingerprint(h *quorum.Header) (sum quorum.NodeID) {
 
 // Elected asks about a slot out of turn, so that the answers are in when it is first served.
 // A write fixes the time that its register has left, by the age that is known then.
-func (d *Dater) Elected(s *paxos.Slot) { d.ask(s, d.page()) }
+func (d *Dater) Elected(s *paxos.Slot) {
+	if left := d.page(); !d.ask(s, left) {
+		d.askFree(s, 0, left)
+	}
+}
 
 // MayLearn reports whether a state has yet to be asked about, while some member has been running since before it.
 func (d *Dater) MayLearn(s *paxos.Slot, r table.Record) bool {
@@ -124,8 +132,13 @@ func (d *Dater) AskAbout(s *paxos.Slot, r table.Record) {
 	peers, _, _ := d.reachable(s)
 	l := &d.standing(s).look
 	d.states, l.unanswered = d.ageOf(r).Append(d.states[:0]), l.unanswered+len(peers)
+	d.send(peers, s, l.number)
+}
+
+// send asks about d.states.
+func (d *Dater) send(peers []*quorum.Peer, s *paxos.Slot, number uint32) {
 	for _, p := range peers {
-		d.outbox.Send(p, s.ID(), l.number, &msg.Ages{States: d.states})
+		d.outbox.Send(p, s.ID(), number, &msg.Ages{States: d.states})
 	}
 }
 
@@ -136,12 +149,14 @@ func (d *Dater) Busy() bool { return d.queue.Len() > 0 }
 
 // Tick asks about one page of records.
 func (d *Dater) Tick() {
-	for left := d.page(); left.records > 0 && left.bytes > 0 && d.Busy(); left.records-- {
+	for left := d.page(); !left.spent() && d.Busy(); left.records-- {
 		s := *d.queue.Nth(0)
 		if !d.ask(s, left) {
+			d.askAhead(left)
 			return
 		}
 		d.queue.Pop()
+		d.ahead.followPop()
 		st := d.standing(s)
 		if st.queued = st.due; st.queued {
 			d.queue.Push(s)
@@ -149,10 +164,15 @@ func (d *Dater) Tick() {
 	}
 }
 
+func (d *Dater) wantsAsking(s *paxos.Slot) bool {
+	st := d.standing(s)
+	return st.look.underWay || st.due && d.node.Date.Stored >= st.restsUntil
+}
+
 // ask goes on with a slot's look, or begins one that is due, and reports whether it has ended.
 func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 	st := d.standing(s)
-	if !st.look.underWay && (!st.due || d.node.Date.Stored < st.restsUntil) {
+	if !d.wantsAsking(s) {
 		return true
 	}
 	peers, others, jammed := d.reachable(s)
@@ -165,11 +185,9 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 	}
 	if len(peers) == 0 {
 		st.look.position, st.look.unanswered = table.End, st.look.unanswered+others
-	} else if d.list(s, &st.look, left); len(d.states) > 0 || st.look.position == table.End && d.mayShowOutage(s) {
+	} else if st.look.position = d.list(s, st.look.position, left); len(d.states) > 0 || st.look.position == table.End && d.mayShowOutage(s) {
 		st.look.unanswered += others
-		for _, p := range peers {
-			d.outbox.Send(p, s.ID(), st.look.number, &msg.Ages{States: d.states})
-		}
+		d.send(peers, s, st.look.number)
 	}
 	st.look.underWay = st.look.position != table.End
 	d.conclude(s)
@@ -198,10 +216,10 @@ func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jamm
 	return peers, others, jammed
 }
 
-// list puts the slot's next ages that are in question in d.states.
-func (d *Dater) list(s *paxos.Slot, l *look, left *budget) {
+// list puts the slot's next ages that are in question in d.states, and returns where to go on.
+func (d *Dater) list(s *paxos.Slot, from table.Position, left *budget) table.Position {
 	d.states = d.states[:0]
-	l.position = s.Registers().Walk(l.position, table.End, func(r table.Record) bool {
+	next := s.Registers().Walk(from, table.End, func(r table.Record) bool {
 		if s.AgeInQuestion(r) {
 			d.states = d.ageOf(r).Append(d.states)
 		}
@@ -209,6 +227,7 @@ func (d *Dater) list(s *paxos.Slot, l *look, left *budget) {
 		return left.records > 0 && len(d.states) < left.bytes
 	})
 	left.bytes -= len(d.states)
+	return next
 }
 
 func (d *Dater) ageOf(r table.Record) msg.StateAge {

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
+	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -151,5 +152,48 @@ func TestAMemberWhoseAnswersAreSlowIsAskedAgainAfterARest(t *testing.T) {
 	}
 	if r.Node.Date.Stored += askAgainAfter; len(r.questions(r.others[0])) != 1 {
 		t.Error("the member is not asked again")
+	}
+}
+
+func TestAJammedMemberHoldsUpNoQuestionToTheOthers(t *testing.T) {
+	r := newRig(t, 100)
+	free, jammed := r.others[0], r.others[1]
+	r.Limits.PageRecords = 20
+	r.Links.Jams.Set([]quorum.NodeID{jammed.ID})
+	for _, question := range r.questions(free) {
+		r.answer(free, question, table.Age{Duration: time.Minute})
+	}
+	for i := range 100 {
+		if age := r.ageOf(r.slot.Registers().Get(fmt.Append(nil, "u", i))).Age; age.Round(time.Second) != time.Minute {
+			t.Fatalf("lease %d has the age %+v", i, age)
+		}
+	}
+	if again, intoJam := len(r.questions(free)), len(r.questions(jammed)); again > 0 || intoJam > 0 {
+		t.Errorf("%d questions are repeated, and %d go into the jam", again, intoJam)
+	}
+	r.Disconnect(free)
+	free = r.Connect(2)
+	if r.PeerRegained(free.Peer); len(r.questions(free)) == 0 {
+		t.Error("a member that returns is not asked")
+	}
+}
+
+func TestAnAnswerToAQuestionAheadEndsNoDoubt(t *testing.T) {
+	r := newRig(t, 1)
+	free, jammed := r.others[0], r.others[1]
+	r.Links.Jams.Set([]quorum.NodeID{jammed.ID})
+	r.Elected(r.slot)
+	r.Links.Jams.Set(nil)
+	questions := r.questions(free)
+	if len(questions) != 2 {
+		t.Fatalf("there are %d questions, and should be the new owner's and the look's", len(questions))
+	}
+	for _, question := range questions {
+		if r.answer(free, question, table.Age{}); !r.Doubtful(r.slot) {
+			t.Fatal("the member that was jammed is taken to know nothing")
+		}
+	}
+	if r.answer(jammed, r.questions(jammed)[0], table.Age{}); r.Doubtful(r.slot) {
+		t.Error("the slot stays doubtful")
 	}
 }
