@@ -1,0 +1,18 @@
+# After a step of the clocks, a restore stops a shift's quota (open)
+
+**Found by** a tester, which was a model. By reading, it came with [the shift](corrected-clock-loses-live-keys.md).
+
+**How it shows.** A quota is booked with a fixed end, which is a `PXAT`. All clocks step forward by 2 s. After an export and an import, `PEXPIRETIME` is 2 s later, and each booking gets "the key counts a shift with another end". No count is lost, and none is wrong.
+
+**Cause.** A dump adds the shift to the deadline, and the import stores the sum as the deadline. The quota's script compares that with its end.
+
+**Why it is open.** No fix was built. Each of these was weighed:
+
+| Way | Why not |
+|---|---|
+| Leave the shift out of a dump | A key that got its `EX` under slow clocks would be lost in a restore again, which is worse. |
+| Leave it out only for `EXAT` | No bit in a head tells the two apart. That is the right fix, and changes the format. |
+| Carry the shift beside the deadline | It changes `REG.DUMP`, `REG.RESTORE` and the export's lines. |
+| Let the quota take a later end for its own | That check keeps a call for one shift out of the next one's count. |
+
+**Test.** `test/known/bugs/import-moves-a-quotas-end.sh`.
