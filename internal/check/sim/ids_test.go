@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,35 @@ func TestAnIDThatWasDroppedBeforeAnUpgradeDoesNotRunAfterIt(t *testing.T) {
 	tellIn(t, w, 3, 0, func(*profile) {}, func(w *world) {
 		w.payTwice(func() { w.runFor(w.upgrade.over() + time.Second - w.now) })
 	})
+}
+
+// Only another slot is written meanwhile, so the owner has no stuck write that would make it step down.
+func TestReceiptsAgeOnlyWhileAMajorityOfDisksWorks(t *testing.T) {
+	const window = 8 * time.Second
+	for stalled := 2; stalled <= 3; stalled++ {
+		tellWith(t, 5, 0, func(p *profile) { p.slots, p.window = 2, window }, func(w *world) {
+			fare := op.Op{ID: op.ID{Lane: 1, Time: epoch.Add(w.now).UnixMicro(), Form: op.Plain}, Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+			expired := func() bool {
+				return errors.Is(w.tryIn(0, w.owners(0)[0], "fare", engine.WriteOnce, fare).Err(), op.IDExpired)
+			}
+			expired()
+			others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.process == w.owners(0)[0] })[:stalled]
+			for _, m := range others {
+				m.stalls++
+			}
+			tip := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+			w.owners(1)[0].submit(&engine.Request{Slot: 1, Kind: engine.Write, Key: []byte{engine.UserSpace}, Op: tip.Append(nil), Context: func() {}})
+			w.runFor(3 * window)
+			for _, m := range others {
+				m.stalls--
+			}
+			w.runFor(2 * time.Second)
+			if got := expired(); got != (stalled == 2) {
+				w.failf("after %d of 5 disks have stalled, the id has expired: %t", stalled, got)
+			}
+			if w.runFor(2 * window); !expired() {
+				w.failf("the receipt does not age after the stall")
+			}
+		})
+	}
 }

@@ -50,6 +50,7 @@ type Node struct {
 	// retiring says that the node should own nothing, as far as its parts have been told.
 	retiring bool
 	noting   noting
+	stalls   stalls
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
 	membersChanged bool
 	neighboursAt   time.Duration
@@ -176,6 +177,7 @@ func (n *Node) tick() {
 	n.tickNotes()
 	n.tickNeighbours()
 	n.tickLinks()
+	n.tickStalls()
 	n.dispatch()
 	n.elections.Tick()
 	n.dispatch()

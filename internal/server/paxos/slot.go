@@ -64,10 +64,11 @@ type progress struct {
 	// highest is the highest ballot that has been accepted here.
 	highest table.Ballot
 	// served is the time for which the slot has had a working owner, in milliseconds.
-	// While isServed is set, Node.AwakeMillis must be added to it.
+	// While isServed is set, and not stalled, Node.AwakeMillis must be added to it.
 	served            int64
 	id                uint16
 	isServed, unacked bool
+	stalled           bool
 	// gone says that the slot has been yielded.
 	gone bool
 }
@@ -156,20 +157,6 @@ func (s *Slot) Prefetch() {
 func (s *Slot) PrefetchRoles() {
 	if s != nil {
 		prefetch.Value(&s.roles)
-	}
-}
-
-func (s *Slot) servedMillis() int64 {
-	if s.isServed {
-		return s.served + s.node.AwakeMillis
-	}
-	return s.served
-}
-
-func (s *Slot) setServed(served bool) {
-	s.served, s.isServed = s.servedMillis(), served
-	if served {
-		s.served -= s.node.AwakeMillis
 	}
 }
 

@@ -194,6 +194,9 @@ var mistakes = []mistake{
 	{name: "an acknowledged receipt dropped with no fence", aim: "--faults=crash,move", edits: []edit{
 		{"register/acks.go", "b.fences.cover(r.receipt)", ""},
 	}},
+	{name: "receipts that age while disks stall", story: "TestReceiptsAgeOnlyWhile", symptom: "the id has expired: true", edits: []edit{
+		{"paxos/served.go", " && !s.stalled", ""},
+	}},
 	{name: "a plain lane that acknowledges", story: "TestAPlainLaneThatGoesOn", edits: []edit{everyLaneAcknowledges}},
 	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},
 	{name: "an old fence that lets plain lanes pass", story: "TestAnIDThatWasDroppedBefore", edits: []edit{ignoreOldFence}},

@@ -52,8 +52,8 @@ type Board struct {
 
 	self *quorum.Peer
 	said dense.Map[frame.Flags]
-	// isolated says that most neighbours are not alive, and anyFull that one has no room.
-	isolated, anyFull bool
+	// isolated says that most neighbours are not alive, anyFull that one has no room, and anyStalled that one's disk takes no writes.
+	isolated, anyFull, anyStalled bool
 }
 
 // NewBoard returns a board on which all nodes are well.
@@ -92,7 +92,7 @@ func (b *Board) Read(from *quorum.Peer, flags frame.Flags) (changed bool) {
 // Survey is for each tick. It notes what the neighbours have in common.
 func (b *Board) Survey(neighbours []*quorum.Peer) {
 	known, alive := 0, 0
-	b.anyFull = false
+	b.anyFull, b.anyStalled = false, false
 	for _, p := range neighbours {
 		if !p.Decommissioned {
 			known++
@@ -100,10 +100,14 @@ func (b *Board) Survey(neighbours []*quorum.Peer) {
 		if p.Alive {
 			alive++
 			b.anyFull = b.anyFull || b.says(p, frame.DiskFull|frame.MemoryFull)
+			b.anyStalled = b.anyStalled || p.Stalled
 		}
 	}
 	b.isolated = 2*alive < known
 }
+
+// AnyStalled reports whether this node's disk, or a live neighbour's, takes no writes.
+func (b *Board) AnyStalled() bool { return b.Own.Stalled || b.anyStalled }
 
 // Retiring reports whether this node should own nothing.
 func (b *Board) Retiring() bool { return b.Own.Draining || b.Own.Stalled || b.Own.Disk >= ceiling.Full }
