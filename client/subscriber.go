@@ -40,7 +40,7 @@ func (c *Client) keepSubscribed() {
 				return
 			}
 		}
-		n, began := c.pick(rand.N[uint16](keyslot.Count), failed), time.Now()
+		n, began := c.pickForWatches(failed), time.Now()
 		s := &subscriber{channels: &c.channels, probe: make(chan struct{}, 1), retryFor: c.config.RetryFor}
 		s.patience, s.provedAt = probePatience+c.config.Silence, began
 		opening := probeAfter + s.patience
@@ -57,7 +57,7 @@ func (c *Client) keepSubscribed() {
 		c.channels.reset(err, lost, patience)
 		c.used.Store(true)
 		wait.Signal(c.stale)
-		failed = n
+		failed, n.leftAt = n, time.Now()
 		if time.Since(began) > lastRedial {
 			failures = 0
 		}
@@ -65,6 +65,17 @@ func (c *Client) keepSubscribed() {
 			return
 		}
 	}
+}
+
+// pickForWatches goes back to a node that has failed the watches only once each other that is up has done so since.
+func (c *Client) pickForWatches(failed *node) *node {
+	best, nodes := c.pick(rand.N[uint16](keyslot.Count), failed), c.routes.Load().nodes
+	for _, i := range rand.Perm(len(nodes)) {
+		if n := nodes[i]; n.leftAt.Before(best.leftAt) && n.usable() {
+			best = n
+		}
+	}
+	return best
 }
 
 // subscriber is the connection that carries a client's watches.

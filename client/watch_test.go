@@ -111,6 +111,26 @@ func TestWatchLeavesAFrozenNode(t *testing.T) {
 	}
 }
 
+func TestWatchTriesEveryNodeBeforeOneThatHasFailed(t *testing.T) {
+	const nodes = 8
+	refusal := subscribed("k") + "\r\n?" // ends the connection
+	f := startFakes(t, nodes, onSubscribe(inTurn(append(slices.Repeat([]string{refusal}, nodes-1), subscribed("k", "4 new"))...)))
+	f.setOwner(func(slot int) int { return slot / 256 % nodes })
+	c := f.dial(t, Config{RetryFor: time.Minute})
+	eventually(t, "the nodes are known", func() bool { return len(c.routes.Load().nodes) == nodes })
+	_, err := c.Wait(t.Context(), "k", 3)
+	must(t, err)
+	tried := map[int]bool{}
+	for _, r := range f.requests() {
+		if r.args[0] == "SUBSCRIBE" {
+			tried[r.node] = true
+		}
+	}
+	if len(tried) != nodes {
+		t.Errorf("the tries went to %v", tried)
+	}
+}
+
 func TestWatchFails(t *testing.T) {
 	for answer, want := range map[string]error{hangUp: ErrUnavailable, "-ERR TRYAGAIN full": ErrOverloaded, "-NOAUTH": ErrDenied} {
 		c := startFakes(t, 1, onSubscribe(inTurn(answer))).dial(t, Config{RetryFor: time.Millisecond})

@@ -27,14 +27,14 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
 | Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
 | Ids | With one fast clock in a bare majority, an id that is an hour ahead runs. On a full node that might make its slot refuse right ids. |
-| Watches | A Go `Watch` heard of a change 8.5 s late, under overlapping faults. |
+| Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. |
 | go-redis | A `TLSConfig` that is set after `ExactlyOnce` is ignored, as with any `Dialer`. Under `ContextTimeoutEnabled`, faults gave bare `EOF`s; by reading, only for commands that never ran. |
 | Python | An alarm that raises an `OSError` can [leave a cluster pipeline's guards in the pool](single-connection-shifts-replies.md), so that the next transaction there is refused. |
-| Python | While another thread called the pool's `disconnect` every 5 ms, three blocking cluster pipelines ran in part, and raised `AttributeError` or `RedisClusterException` with no id. |
-| Python | One of about 3,500 alarms [was lost](alarm-is-swallowed.md), perhaps in a finalizer. |
-| Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. In asyncio it ends with its loop, so a program with an `asyncio.run` for each call may learn nothing. |
+| Python | While another thread called the pool's `disconnect` every 5 ms, three blocking cluster pipelines ran in part, and raised `AttributeError` or `RedisClusterException` with no id. A later tester saw none in 7,500. |
+| Python | Of 11,000 alarms, 0.6% [were lost](alarm-is-swallowed.md). All 27 that were traced were lost in redis-py's own code. |
+| Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. |
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
 
 Testers judged these changed tests less strict than before, and they have not been replaced:
@@ -46,3 +46,4 @@ Testers judged these changed tests less strict than before, and they have not be
 | `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
 | `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |
+| `way-home` | The Go client no longer runs it, so nothing there checks that it returns to a mended node. One real error from another node turns the main check off. |

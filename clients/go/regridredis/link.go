@@ -37,6 +37,11 @@ type refusedGreeting string
 
 func (r refusedGreeting) Error() string { return "the login was refused: " + string(r) }
 
+// refusedDial is any failure of a dial but silence.
+type refusedDial struct{ error }
+
+func (r refusedDial) Unwrap() error { return r.error }
+
 func pauseAfter(attempt int) time.Duration {
 	pause := min(5*time.Millisecond<<min(attempt, 7), 500*time.Millisecond)
 	return pause/2 + rand.N(pause)
@@ -63,7 +68,16 @@ func (l *link) reach(check bool, p patience) error {
 	if addr == l.addr {
 		return l.greet(nil, check, p)
 	}
-	return l.open(addr, check, p)
+	// A dial that is refused takes no time, so the next node gets the same turn.
+	for until := p.until(0); ; {
+		err := l.open(addr, check, p)
+		if _, refused := errors.AsType[refusedDial](err); !refused || l.life.Err() != nil || !time.Now().Before(until) {
+			return err
+		}
+		if addr = l.nodes.insteadOf(addr, l.home); addr == "" {
+			return err
+		}
+	}
 }
 
 func (l *link) open(addr string, check bool, p patience) error {
@@ -78,8 +92,10 @@ func (l *link) open(addr string, check bool, p patience) error {
 	if l.hedges || !l.hearUntil.IsZero() {
 		dialling.silence = max(p.silence, time.Duration(l.nodes.dialTime.Load())*3/2)
 	}
-	if l.wire, err = openWire(l.life, l.dial, addr, dialling); err != nil {
+	if l.wire, err = openWire(l.life, l.dial, addr, dialling); isSilence(err) {
 		return err
+	} else if err != nil {
+		return refusedDial{err}
 	}
 	l.nodes.dialTime.Store(int64(time.Since(began)))
 	return l.greet(commands, check, p)
@@ -109,7 +125,7 @@ func (l *link) greet(greeting []command, check bool, p patience) error {
 	switch replies, err := l.receive(len(questions), 0, p); {
 	case err != nil || len(replies) == 0:
 		return err
-	case hasCode(errorOf(replies[0]), "NOAUTH"):
+	case hasCode(errorOf(replies[0]), "NOAUTH") && !l.nodes.needsNoLogin.Load():
 		return nil // the node will tell the client so
 	case errorOf(replies[0]) != "":
 		return errors.New(errorOf(replies[0]))
@@ -119,6 +135,7 @@ func (l *link) greet(greeting []command, check bool, p patience) error {
 		l.nodes.learn(replies[1], l.addr)
 	}
 	l.checked = true
+	l.nodes.needsNoLogin.CompareAndSwap(false, len(l.greeting.login) == 0)
 	return nil
 }
 

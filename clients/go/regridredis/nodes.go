@@ -24,6 +24,8 @@ type nodes struct {
 	scripts  scripts
 	discover bool
 	dialTime atomic.Int64 // how long the last dial took
+	// needsNoLogin is set once the cluster has given its id without one. A node that then asks may be another's.
+	needsNoLogin atomic.Bool
 
 	mu            sync.Mutex
 	seeds, listed []string
@@ -61,19 +63,31 @@ func (n *nodes) choose(home, current string) string {
 	if _, failed := n.avoidUntil[home]; !failed {
 		return home
 	}
+	if current != "" && current != home && !n.avoidUntil[current].After(time.Now()) {
+		return current
+	}
+	if addr := cmp.Or(n.another(home), current); addr != "" {
+		return addr
+	}
+	return slices.MinFunc(slices.Concat(n.seeds, n.listed), func(a, b string) int { return n.avoidUntil[a].Compare(n.avoidUntil[b]) })
+}
+
+// another returns any address but home that has not failed lately, or "". The caller holds mu.
+func (n *nodes) another(home string) string {
 	now := time.Now()
-	avoided := func(addr string) bool { return addr == home || n.avoidUntil[addr].After(now) }
-	if current != "" && !avoided(current) {
-		return current
+	good := slices.DeleteFunc(slices.Concat(n.seeds, n.listed), func(addr string) bool { return addr == home || n.avoidUntil[addr].After(now) })
+	if len(good) == 0 {
+		return ""
 	}
-	all := slices.Concat(n.seeds, n.listed)
-	switch good := slices.DeleteFunc(slices.Clone(all), avoided); {
-	case len(good) > 0:
-		return good[rand.IntN(len(good))]
-	case current != "":
-		return current
-	}
-	return slices.MinFunc(all, func(a, b string) int { return n.avoidUntil[a].Compare(n.avoidUntil[b]) })
+	return good[rand.IntN(len(good))]
+}
+
+// insteadOf notes that an address has failed, and returns another, or "".
+func (n *nodes) insteadOf(addr, home string) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.avoid(addr)
+	return n.another(home)
 }
 
 func (n *nodes) failed(addr string) {

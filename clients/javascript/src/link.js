@@ -75,12 +75,34 @@ export class Link {
     if (this.#nodes.isDue(this.#home)) this.#doubt(this.#home);
     this.#nodes.startVisits();
     const address = this.#astray && !this.#address ? this.#home : this.#nodes.choose(this.#home, this.#address);
-    if (address !== this.#address || this.wire?.broken) await this.#open(address, patience, check);
-    else await this.#greet([], patience, check);
+    if (address === this.#address && !this.wire?.broken) return this.#greet([], patience, check);
+    await this.#connectAny(address, patience);
+    await this.#greet(await this.#greeting.commands(), patience, check);
   }
 
-  /** @param {string} address @param {number} patience @param {boolean} check */
-  async #open(address, patience, check) {
+  /** A dial that is refused takes no time, so the next node gets the same turn. @param {string} address @param {number} patience */
+  async #connectAny(address, patience) {
+    for (const until = performance.now() + patience; ; ) {
+      try {
+        return await this.#connect(address, patience);
+      } catch (error) {
+        if (error instanceof Silence || this.closed || performance.now() >= until) throw error;
+        this.#nodes.failed(address);
+        const another = this.#nodes.another(this.#home);
+        if (!another) throw error;
+        address = another;
+      }
+    }
+  }
+
+  /** @param {string} address @param {number} patience */
+  async #open(address, patience) {
+    await this.#connect(address, patience);
+    await this.#greet(await this.#greeting.commands(), patience, true);
+  }
+
+  /** @param {string} address @param {number} patience */
+  async #connect(address, patience) {
     this.drop();
     [this.#address, this.#astray] = [address, !this.#nodes.isReachable(address)];
     this.openings++;
@@ -88,7 +110,6 @@ export class Link {
     this.wire = new Wire(this.#dial(address.slice(0, colon).replace(/^\[|\]$/g, ""), Number(address.slice(colon + 1))));
     await this.wire.connected(Math.max(patience, Math.min(1.5 * this.#nodes.dialTime, this.#end - began)));
     this.#nodes.dialTime = performance.now() - began;
-    await this.#greet(await this.#greeting.commands(), patience, check);
   }
 
   /** Takes one round trip at most. @param {Command[]} greeting @param {number} patience @param {boolean} check */
@@ -101,9 +122,10 @@ export class Link {
       if (error) throw new RefusedGreeting(`the login was refused: ${error}`, { cause: error });
     }
     const [id, list] = await this.receive(questions.length, patience);
-    if (!id || codeOf(errorOf(id)) === "NOAUTH") return; // the node will tell the client so
+    if (!id || (codeOf(errorOf(id)) === "NOAUTH" && !this.#nodes.needsNoLogin)) return; // the node will tell the client so
     if (errorOf(id) || !this.#nodes.isOurs(String(id))) throw new Error(errorOf(id) || "the node is of another cluster");
     this.#checked = true;
+    this.#nodes.needsNoLogin ||= this.#greeting.login.length === 0;
     if (list && this.#address) this.#nodes.learn(String(list), this.#address);
   }
 
@@ -173,7 +195,7 @@ export class Link {
   /** Tells whether a node that may hold a reply back for long still speaks on another connection. @param {string} address @param {number} patience */
   async #vouches(address, patience) {
     try {
-      await (this.wire ? this.ask([["PING"]], patience) : this.#open(address, patience, true));
+      await (this.wire ? this.ask([["PING"]], patience) : this.#open(address, patience));
       return true;
     } catch (error) {
       this.drop();
@@ -196,7 +218,7 @@ export class Link {
   /** @param {string} address */
   async #serves(address) {
     try {
-      await this.#open(address, patienceFor(0), true);
+      await this.#open(address, patienceFor(0));
       // A node that is cut off answers all else.
       const [reply] = this.key && this.#checked ? await this.ask([["EXISTS", this.key]], patienceFor(0)) : [];
       if (reply && REFUSED.includes(codeOf(errorOf(reply)))) throw new Error(errorOf(reply));

@@ -13,6 +13,8 @@ export class Nodes {
   scripts = new Scripts();
   /** The id of the cluster that was reached first. */
   cluster = "";
+  /** Whether it has given that id without one. A node that then asks may be another cluster's. */
+  needsNoLogin = false;
   /** How long the last dial took. */
   dialTime = 0;
   /** @type {string[]} */
@@ -58,8 +60,14 @@ export class Nodes {
     /** @param {string} address */
     const until = (address) => this.#avoidUntil.get(address) ?? 0;
     if (current !== undefined && current !== home && until(current) <= now) return current;
-    const good = this.all.filter((address) => address !== home && until(address) <= now);
-    return good[Math.floor(Math.random() * good.length)] ?? current ?? this.all.reduce((a, b) => (until(a) <= until(b) ? a : b));
+    return this.another(home) ?? current ?? this.all.reduce((a, b) => (until(a) <= until(b) ? a : b));
+  }
+
+  /** Gives any address but home that has not failed lately. @param {string} home @returns {string | undefined} */
+  another(home) {
+    const now = performance.now();
+    const good = this.all.filter((address) => address !== home && (this.#avoidUntil.get(address) ?? 0) <= now);
+    return good[Math.floor(Math.random() * good.length)];
   }
 
   /** @param {string} address */

@@ -1,6 +1,5 @@
 """Puts a channel in the place of each socket of a blocking client."""
 
-import _thread
 import contextlib
 import errno
 import io
@@ -19,6 +18,7 @@ from ._diverted import Guarded, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
 from ._retries import restrain
+from ._threads import start_thread
 from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
 
 _Client = TypeVar("_Client", bound=redis.Redis | redis.RedisCluster)
@@ -223,12 +223,7 @@ class _Wire:
         time.sleep(seconds)  # noqa: ASYNC251 - this wire blocks
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
-        try:
-            _thread.start_new_thread(run_blocking, (work,))  # in one step, which no handler can tear
-        except RuntimeError as error:  # the process is ending, or may have no more threads
-            if is_from_a_handler(error):
-                raise
-            work.close()
+        start_thread(work)
 
     def close(self) -> None:
         connected, self._socket = self._socket, None

@@ -96,18 +96,36 @@ class Link:
             self.wire.start(visit())
         address = self._home if self._astray and not self.address else self._nodes.choose(self._home, self.address)
         if address != self.address:
-            await self._open(address, patience, check)
+            await self._connect_any(address, patience)
+            await self._greet(await self._greeting.commands(), patience, check)
         else:
             await self._greet([], patience, check)
 
-    async def _open(self, address: Address, patience: float, check: bool) -> None:
+    async def _connect_any(self, address: Address, patience: float) -> None:
+        """A dial that is refused takes no time, so the next node gets the same turn."""
+        until = time.monotonic() + patience
+        while True:
+            try:
+                return await self._connect(address, patience)
+            except Trouble as error:
+                if isinstance(error, Silence) or self.closed or time.monotonic() >= until:
+                    raise
+                self._nodes.failed(address)
+                if not (another := self._nodes.another(self._home)):
+                    raise
+                address = another
+
+    async def _open(self, address: Address, patience: float) -> None:
+        await self._connect(address, patience)
+        await self._greet(await self._greeting.commands(), patience, check=True)
+
+    async def _connect(self, address: Address, patience: float) -> None:
         self.drop()
         self.address, self._input, self._astray = address, Splitter(), not self._nodes.is_reachable(address)
         self.openings += 1
         began = time.monotonic()
         await self.wire.open(address, max(patience, min(1.5 * self._nodes.dial_time, self._end - began)))
         self._nodes.dial_time = time.monotonic() - began
-        await self._greet(await self._greeting.commands(), patience, check)
 
     async def _greet(self, greeting: list[Command], patience: float, check: bool) -> None:
         """Take one round trip at most."""
@@ -121,11 +139,12 @@ class Link:
         if not subjects:
             return
         cluster, *listing = [await self.receive(patience) for _ in subjects]
-        if code_of(error_of(cluster)) == "NOAUTH":
+        if code_of(error_of(cluster)) == "NOAUTH" and not self._nodes.needs_no_login:
             return  # the node will tell the client so
         if error_of(cluster) or not self._nodes.is_ours(cluster):
             raise Trouble(error_of(cluster) or "the node is of another cluster")
         self._checked = True
+        self._nodes.needs_no_login |= not self._greeting.login
         if listing and self.address:
             self._nodes.learn(listing[0], self.address)
 
@@ -188,7 +207,7 @@ class Link:
     async def _vouches(self, address: Address, patience: float) -> bool:
         """Tell whether a node that may hold a reply back for long still speaks on another connection."""
         try:
-            await (self.ask([[b"PING"]], patience) if self.address else self._open(address, patience, check=True))
+            await (self.ask([[b"PING"]], patience) if self.address else self._open(address, patience))
         except Trouble as error:
             self.drop()
             return not isinstance(error, Silence)
@@ -211,7 +230,7 @@ class Link:
 
     async def _serves(self, address: Address) -> bool:
         try:
-            await self._open(address, patience_for(0), check=True)
+            await self._open(address, patience_for(0))
             if self.key and self._checked:  # a node that is cut off answers all else
                 (reply,) = await self.ask([[b"EXISTS", self.key]], patience_for(0))
                 if code_of(error_of(reply)) in REFUSED:

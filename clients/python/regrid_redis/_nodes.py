@@ -39,6 +39,7 @@ class Nodes:
         self.scripts = Scripts()
         self.routed = False  # whether the client is a cluster client
         self.entry: Address | None = None  # the one node that such a client is shown
+        self.needs_no_login = False  # whether the cluster has given its id without one. A node that then asks may be another's.
         self.dial_time = 0.0  # how long the last dial took
         self.seeds = {_parse(seed) for seed in seeds}
         self._discover = discover
@@ -78,8 +79,13 @@ class Nodes:
         now = time.monotonic()
         if current and current != home and self._until(current) <= now:
             return current
+        return self.another(home) or current or min(self.all, key=self._until)
+
+    def another(self, home: Address) -> Address | None:
+        """Return any address but home that has not failed lately."""
+        now = time.monotonic()
         good = [address for address in self.all if address != home and self._until(address) <= now]
-        return random.choice(good) if good else current or min(self.all, key=self._until)
+        return random.choice(good) if good else None
 
     def _until(self, address: Address) -> float:
         return self._avoid_until.get(address, -math.inf)

@@ -11,10 +11,12 @@ from typing import Any, TypeVar
 import redis.asyncio
 from redis.asyncio.cluster import AbstractStrategy, ClusterNode, NodesManager, TransactionStrategy
 
+from ._call import Call
 from ._channel import Channel
 from ._diverted import Guarded, refuse_unsafe
 from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
+from ._resp import error_of, words_of
 from ._retries import restrain
 from ._trouble import Trouble, trouble_from
 from ._waiting import start_task
@@ -113,10 +115,17 @@ class _Node(ClusterNode):
             except (redis.ConnectionError, redis.TimeoutError) as error:  # which come only before anything is sent
                 if time.monotonic() >= deadline or not isinstance(error, redis.MaxConnectionsError):
                     for command in commands:
-                        command.result = redis.ResponseError(f"TRYAGAIN the command found no connection: {error!r}")
+                        command.result = self._refuse(command.args, f"TRYAGAIN the command found no connection: {error!r}")
                     return True
             await asyncio.sleep(pause_after(attempt))
             attempt += 1
+
+    def _refuse(self, args: Iterable[Any], trouble: str) -> redis.ResponseError:
+        """Give the error that a connection would, since a write under the caller's own id may have run before."""
+        packed = self.connection_class(**self.connection_kwargs).pack_command(*args)
+        call = Call(words_of(b"".join(packed)))
+        call.give_up(trouble)
+        return redis.ResponseError(error_of(call.reply).removeprefix("ERR "))
 
 
 class _Transaction(TransactionStrategy):

@@ -428,6 +428,37 @@ class EachFault(unittest.TestCase):
         for name in caught.exception, own:
             self.assertEqual(regrid_redis.Registers(client).resolve(self.key, name), (True, 1))
 
+    def test_a_pipeline_with_no_connection_leaves_the_callers_id_in_doubt(self) -> None:
+        own = f"till:{time.time_ns() // 1000}"
+
+        async def run() -> list:
+            async with regrid_redis.asyncio.exactly_once(
+                redis.asyncio.RedisCluster(HOST, self.rig.ports[0]), timeout=30
+            ) as client:
+                pipeline = client.pipeline().execute_command("ONCE", own, "INCR", self.key).incr(self.key)
+                with unittest.mock.patch.object(
+                    redis.asyncio.cluster.ClusterNode, "execute_pipeline", side_effect=redis.ConnectionError
+                ):
+                    return await pipeline.execute(raise_on_error=False)
+
+        repeat, plain = asyncio.run(run())
+        self.assertEqual(regrid_redis.unknown_id(repeat), own)
+        self.assertRegex(str(plain), "^TRYAGAIN")
+
+    def test_a_fork_waits_for_scouts(self) -> None:
+        ended = []
+
+        async def visit() -> None:
+            await wire.sleep(0.3)
+            ended.append(True)
+
+        wire = regrid_redis._blocking._Wire(None)
+        with unittest.mock.patch.object(regrid_redis._threads, "_FORK_SECONDS", 60):
+            wire.start(visit())
+            if (child := os.fork()) == 0:
+                os._exit(0 if ended else 1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
     def test_an_unknown_write_is_not_retried(self) -> None:
         stock = redis.Redis(HOST, self.rig.proxy, retry_on_error=[redis.ResponseError])
         client = self.enterContext(regrid_redis.exactly_once(stock))

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"cmp"
 	"crypto/sha1"
 	"fmt"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/test/clients/proxy"
 )
 
@@ -42,9 +44,13 @@ func hastyCaller(s *scene) { s.hastyCallerLeaves(func(proxy.Command) bool { retu
 func hastyCallerCutOff(s *scene) { s.hastyCallerLeaves(s.concernsKey) }
 
 // openAtHome keeps a cluster client that reads the slots before it is wrapped from choosing another home than the first node.
-func (s *scene) openAtHome() {
+// If any addresses are given, they are the list of nodes.
+func (s *scene) openAtHome(listed ...string) {
 	_, port, _ := net.SplitHostPort(s.nodes[0])
 	s.play(func(_ *proxy.Conn, command proxy.Command) (a proxy.Action) {
+		if command.Is("CLUSTER", "NODES") && len(listed) > 0 {
+			a.Answer = string(resp.AppendBulk(nil, "n "+strings.Join(listed, "@0 master\nn ")+"@0 master\n"))
+		}
 		if command.Is("CLUSTER", "SLOTS") {
 			a.Answer = "*1\r\n*3\r\n:0\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:" + port + "\r\n$1\r\n0\r\n"
 		}
@@ -126,6 +132,31 @@ func namedHome(s *scene) {
 	quick := time.Since(began) < silence && time.Since(s.began) < 5*time.Second
 	if first := order[:min(len(order), 3)]; quick && slices.Contains(first, named) && slices.Contains(first, s.proxies[0]) {
 		s.Error("it took its own node for another")
+	}
+}
+
+// In deadNeighbours all the listed nodes but one refuse connections. A client that has spent its patience on them may go home.
+func deadNeighbours(s *scene) {
+	listed := []string{s.nodes[1]}
+	for range 20 {
+		dead := s.startProxy(s.nodes[2], s.act)
+		dead.Close()
+		listed = append(listed, dead.Addr)
+	}
+	s.openAtHome(listed...)
+	var failedAt time.Time
+	var wentBack bool
+	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
+		if !s.isWrite(command) || c.Proxy != s.proxies[0] {
+			return pass
+		}
+		wentBack = wentBack || time.Since(failedAt) < silence && s.proxies[1].Accepted() == 0
+		failedAt = cmp.Or(failedAt, time.Now())
+		return proxy.Refuse(down)
+	})
+	s.want(s.send(s.add()), "ok")
+	if locked(s, func() bool { return wentBack }) {
+		s.Error("it went back to its failed node before it had tried the live one")
 	}
 }
 

@@ -204,7 +204,12 @@ func duplicate(s *scene) {
 	}
 }
 
-func otherCluster(s *scene) {
+func otherCluster(s *scene) { s.takenOver("$6\r\nothers\r\n") }
+
+func otherClusterLocked(s *scene) { s.takenOver("-NOAUTH Authentication required.\r\n") }
+
+// takenOver has the client's node give that reply to CLUSTER ID.
+func (s *scene) takenOver(reply string) {
 	s.open(request{})
 	var taken *proxy.Proxy
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
@@ -218,7 +223,7 @@ func otherCluster(s *scene) {
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
 		switch {
 		case c.Proxy == taken && command.Is("CLUSTER", "ID"):
-			return proxy.Action{Answer: "$6\r\nothers\r\n"}
+			return proxy.Action{Answer: reply}
 		case c.Proxy == taken && s.concernsKey(command):
 			strayed = append(strayed, command)
 		}
