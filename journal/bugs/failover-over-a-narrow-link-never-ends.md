@@ -20,4 +20,4 @@ Owners whose accepts wait in that queue step down, and add their slots to it.
 Such a cluster would then take its idle slots over one at a time, and a failover that takes seconds could take minutes. Large fleets have suffered from changes to campaigns before, and A was not measured on one.
 It needs a window that follows what the link drains, as catch-ups have, and those measurements.
 
-**Test.** [`failover-over-a-narrow-link-never-ends.sh`](../../test/known/bugs/failover-over-a-narrow-link-never-ends.sh), which is expected to fail.
+**Test.** [`failover-over-a-narrow-link-never-ends.sh`](../../test/known/bugs/failover-over-a-narrow-link-never-ends.sh). It showed in every run, but in one the takeovers were more than half done when it looked, so it is marked as a race.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expected to fail.
+# A race.
 # Three nodes, an empty cluster. The link between n1 and n2 carries KBIT kbit/s (1000) each way, with a 60 ms buffer. Four clients write one-byte values, which takes a tenth of that. n3 is killed.
 # Its slots take about 1 MB, or 8 s, to take over. After WAIT s (45), n1 and n2 must serve. Needs root.
 # CONTROL=1: n3 is killed before the link is narrowed, so the same two serve the same load over the same link. IDLE=1: no load until then.
