@@ -122,10 +122,11 @@ func (c *candidate) mergePage() {
 }
 
 // fetchAll asks for the registers that a page has shown to be missing here, unless too many campaigns do so.
+// A member that hides its trust asks all the same, since the holder may be unable to count it.
 func (c *candidate) fetchAll(keys []string) {
 	n := c.slot.node
 	n.fetchers = slices.DeleteFunc(n.fetchers, func(f *candidate) bool { return f == c || f.slot.candidate != f || len(f.fetching) == 0 })
-	if holder := c.fetching[keys[0]]; len(n.fetchers) >= mostFetchers && c.header.Votes(holder) {
+	if holder := c.fetching[keys[0]]; len(n.fetchers) >= mostFetchers && c.header.Votes(holder) && !c.slot.hidesTrust() {
 		c.leaveTo(holder)
 		return
 	}

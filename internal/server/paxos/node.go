@@ -239,6 +239,7 @@ func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	n.sent.forget(p)
 	for s := range n.walk {
+		s.noteLostLink()
 		if s.owner == p {
 			s.vacate(nil, 0, OwnerLost)
 		}

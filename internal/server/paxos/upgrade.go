@@ -20,10 +20,17 @@ func (s *Slot) lastGrant() table.Ballot {
 // hidesTrust reports whether candidates of earlier releases must not count this member, since they would take a
 // superseded original for a restarted member. Other candidates go by its lastGrant.
 //
-// Any disk may be an original until an owner has swept it. One that has run on while its copy took over cannot
-// tell. But a takeover byAssumption skips an epoch, so it hides from all but the next after its sweep.
+// A member that has been away may be an original until an owner has swept it. So may one that has not noticed
+// its absence. But a takeover byAssumption skips an epoch, so it hides from all but the next after its sweep.
 func (s *Slot) hidesTrust() bool {
 	return s.node.Upgrading && (!s.swept || s.hard.promise-s.hard.floor.Epoch > 1 && s.earlierReleasesAssume())
+}
+
+// noteLostLink takes the member to be away once it has no links to a majority, which may name a copy without it.
+func (s *Slot) noteLostLink() {
+	if s.node.Upgrading && !s.header.Majority(func(m *quorum.Member) bool { return m.Peer.Alive }) {
+		s.swept = false
+	}
 }
 
 // earlierReleasesAssume reports whether they may go on byAssumption with no permit. Release 3 allows for one

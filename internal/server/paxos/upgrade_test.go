@@ -137,3 +137,35 @@ func TestAMemberThatHasRunOnCountsForNoAssumptionOfAnEarlierRelease(t *testing.T
 		c.expect(member.countsForEarlierReleases(), "%+v: it hides its trust after a sweep", test)
 	}
 }
+
+func TestEarlierReleasesCountNoMemberThatHasBeenCutOff(t *testing.T) {
+	c := newCluster(t, 3, 3)
+	c.leaveUnfinished()
+	c.isolate(3)
+	c.isolate(1)
+	c.link(2, 3)
+	c.expect(!c.nodes[3].countsForEarlierReleases(), "it counts after its return")
+	c.elect(2)
+	c.expect(c.nodes[3].countsForEarlierReleases(), "it hides its trust after a sweep")
+	c.rejoin(1)
+	c.isolate(2)
+	c.expect(c.nodes[3].countsForEarlierReleases(), "it hides its trust in a plain failover")
+}
+
+func TestAMemberThatHidesItsTrustDoesNotLeaveTheSlotToOthers(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		c := newCluster(t, 3, 3)
+		before := c.nodes[3].disk
+		c.isolate(3)
+		c.nodes[1].mustWrite("k", "v")
+		c.isolate(1)
+		c.nodes[1] = nil
+		n := c.start(3, 3, before, false)
+		n.Upgrading = upgrading
+		for range mostFetchers {
+			busy := &candidate{slot: new(Slot), merge: merge{fetching: map[string]*quorum.Peer{"k": nil}}}
+			busy.slot.candidate, n.fetchers = busy, append(n.fetchers, busy)
+		}
+		c.expect(c.campaign(3) == upgrading, "during an upgrade %t: the outcome is wrong", upgrading)
+	}
+}

@@ -407,6 +407,9 @@ var mistakes = []mistake{
 	{name: "a restarted original that earlier releases count", story: "TestEarlierReleasesCountOnly", in: "../../../server/paxos", symptom: "restarted member counts", edits: []edit{
 		{"paxos/upgrade.go", "(!s.swept || ", "("},
 	}},
+	{name: "a cut-off original that earlier releases count", story: "TestEarlierReleasesCountNo", in: "../../../server/paxos", symptom: "after its return", edits: []edit{
+		{"paxos/node.go", "s.noteLostLink()", ""},
+	}},
 	{name: "a paused original that earlier releases count", story: "TestAMemberThatHasRunOn", in: "../../../server/paxos", symptom: "it counts in", edits: []edit{
 		{"paxos/upgrade.go", "s.hard.floor.Epoch > 1", "s.hard.floor.Epoch > 2"},
 	}},
