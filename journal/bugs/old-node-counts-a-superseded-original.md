@@ -31,7 +31,7 @@ I first meant to hide the grant from the old node. Its `recover` would then have
 
 **Tests.** `TestNoResumeCountsAnUpgradedOriginal` and `TestResumeFindsAnUpgradedNode`, with the real release 4; three cases of `TestResumeTakesARiskOnlyIfToldTo`.
 
-Two more forms took fixes of their own: an old node [that needs no permit](old-node-resumes-by-itself-with-an-original.md), and one that [names the original too soon](old-node-names-an-original-too-soon.md).
+More forms took fixes of their own: an old node [that needs no permit](old-node-resumes-by-itself-with-an-original.md), one that [names the original too soon](old-node-names-an-original-too-soon.md), [several originals or a paused one](old-nodes-count-several-originals.md), and [a finish](finish-excuses-an-original.md).
 
 ## What is left
 
@@ -39,5 +39,3 @@ If the original and the rest of a majority run release 4, and the upgraded nodes
 the original's is from before the copy, and the other's has the header that names the copy, which release 4 ignores. So no fix is possible. `test/known` has this form.
 
 With an upgraded node in the majority, such an original is found only if it has not rebooted, and only by an upgraded candidate, since release 4 tells nobody of its grant from an earlier incarnation.
-
-Under `--automatic on`, an old node can also count an upgraded original that has run throughout, cut off, while a clone of its volume took over. By reading: until it has seen the header, it looks like any member that has just lost its owner.

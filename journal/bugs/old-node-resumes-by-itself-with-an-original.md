@@ -15,3 +15,5 @@
 **Cost.** Only in a mixed cluster with that setting. If a majority needs an upgraded member that has restarted or is behind, an upgraded one must take the slot over. With one upgraded node among three of five, which had missed writes in most slots, all served after 56 s and not 7 s; from release 3, after 85 s.
 
 **Tests.** `TestRelease4ResumesByItselfWithNoUpgradedOriginal`, with the real release 4; `TestEarlierReleasesThatNeedNoPermitCountOnlyAMemberThatHasBeenSwept`. The simulator and the search run no earlier release, so they show only that the rule harms no upgraded node.
+
+This rule [was too narrow](old-nodes-count-several-originals.md). A wider one has replaced it, and the second of those tests.
