@@ -9,6 +9,8 @@ The original starts on this release beside the third, and a plain `resume` serve
 
 **Fix.** That doubt goes by the disk too. A member whose past since its grant is forgotten tells its last grant whatever the version, and so is in doubt wherever the header has a later naming.
 
+I first asked only whether the disk tells no past. That hid the planted mistake of a disk which never tells one, so the rule now asks for the mark of an erased past itself.
+
 **Cost.** A sound disk that last had a grant before a reboot under an earlier release, and that fails between its next naming and its grant, is in doubt in those slots also after the finish.
 
 **Tests.** A case of `TestASupersededOriginalNeverCountsAgain` and the search's world "a finished upgrade". Both fail with the old rule, which is a planted mistake. The tester's script now gets "in doubt: n1", and loses nothing.

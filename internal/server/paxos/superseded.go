@@ -18,11 +18,19 @@ func (s *Slot) ranAs() []uint64 {
 	if !s.hasEarlierGrant() {
 		return nil
 	}
-	since := s.node.Past[slices.Index(s.node.Past, s.hard.grantee)+1:]
-	if slices.Contains(since, Forgotten) {
+	if s.forgotPast() {
 		return nil
 	}
-	return append([]uint64{s.hard.grantee}, since...)
+	return append([]uint64{s.hard.grantee}, s.sinceGrant()...)
+}
+
+func (s *Slot) sinceGrant() []uint64 {
+	return s.node.Past[slices.Index(s.node.Past, s.hard.grantee)+1:]
+}
+
+// forgotPast reports whether the disk may have run as incarnations since its grant that it cannot name.
+func (s *Slot) forgotPast() bool {
+	return s.hasEarlierGrant() && slices.Contains(s.sinceGrant(), Forgotten)
 }
 
 // superseded reports whether the header names a copy of the elector's disk in its place.

@@ -11,7 +11,7 @@ import (
 // lastGrant returns the grant for whichever incarnation. After the finish it returns none, if the disk can
 // say as which it has run since. One that cannot may have been away, and so had no part in the finish.
 func (s *Slot) lastGrant() table.Ballot {
-	if forgot := s.hasEarlierGrant() && s.ranAs() == nil; !forgot && !s.node.Upgrading {
+	if !s.node.Upgrading && !s.forgotPast() {
 		return table.Ballot{}
 	}
 	return s.hard.grant

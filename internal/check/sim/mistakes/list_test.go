@@ -58,7 +58,7 @@ var (
 	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if s != nil {"}
 	latePast    = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if !s.hasEarlierGrant() || s.node.Upgrading {"}
 	noRenaming  = edit{"paxos/quorum/doubt.go", "&& !checked", "&& !checked && false"}
-	earlyFinish = edit{"paxos/upgrade.go", "; !forgot && !s.node.Upgrading {", "; (forgot || true) && !s.node.Upgrading {"}
+	earlyFinish = edit{"paxos/upgrade.go", " && !s.forgotPast()", ""}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
 	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
 )
