@@ -27,6 +27,9 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
 | Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
 | Ids | With one fast clock in a bare majority, an id that is an hour ahead runs. On a full node that might make its slot refuse right ids. |
+| Leases | One that rivals asked for without a lull, over round trips of 40 ms, ended 4.3 s late after reboots, in one run of three. By reading, a short renewal during an outage keeps the inflated time. |
+| Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. |
+| Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
 | Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
 | JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. |
@@ -46,4 +49,5 @@ Testers judged these changed tests less strict than before, and they have not be
 | `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
 | `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |
+| `TestACleanStopOnAFullXFSLeavesItsProof` | It lost its start on a full disk, which is now a known issue. |
 | `way-home` | The Go client no longer runs it, so nothing there checks that it returns to a mended node. One real error from another node turns the main check off. |

@@ -11,5 +11,6 @@
 ## What is left
 
 The developer, a model too, looked for the same mistake elsewhere. If redis-py cannot open a connection for such a repeat, it raises its own `ConnectionError`, which has no id. That error is true of this try alone.
-By reading, the other libraries do the same. The package sits at the socket, and has not seen the command by then. A fix would have to wrap each library's ways to send one, and was not tried.
+By reading, the other libraries do the same. The package sits at the socket, and has not seen the command by then. We tried to let the connection seem to open, so that the command would come. redis-py's own greeting then failed first, with another `ConnectionError`.
+What is left to try is to wrap each library's ways to send a command. Until then, a caller that repeats an id must take a failure to connect as it takes `UNKNOWN`.
 The test is `test/known/bugs/own-id-gets-a-connection-error.sh`.

@@ -16,4 +16,11 @@
 
 **Test.** `TestReceiptsAgeOnlyWhileAMajorityOfDisksWorks`, with a planted mistake. The exhaustive search has no clocks, so it cannot show this. The script now gives 0 of 200.
 
-**Cost.** Receipts take their memory for as much longer as the stall lasts. The time until a stall is noticed still counts.
+**Cost.** Receipts take their memory for as much longer as the stall lasts.
+
+## What is left
+
+The first second of each commit still counts, since only then is a disk called stalled. Another tester, a model too, made three of five disks take 1.3 to 2.5 s for every commit. Nearly all writes failed,
+and 78 to 147 of 200 repeats then got `IDEXPIRED`, where 80ced39 gave 198. That is `test/known/bugs/slow-disks-use-up-the-window.sh`.
+
+No fix was built. Peers also hear that a disk is slow, but it is so after one commit of 40 ms, and a cluster on such disks would keep its receipts until its memory was full. A word between the two needs a new flag in each frame.

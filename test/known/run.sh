@@ -3,7 +3,7 @@
 #
 #   test/known/run.sh [NAME...]      (default: all of bugs/)
 #
-# A test exits with 1 if its bug shows, 0 if it does not, 2 if it could not run, and 3 if the kernel lacks its file system. Its second line says what is expected:
+# A test exits with 1 if its bug shows, 0 if it does not, 2 if it could not run, and 3 if the kernel lacks what it needs. Its second line says what is expected:
 #
 #   # Expected to fail.    This run fails unless the bug shows in one of three tries. Then delete the test's entry from the README.
 #   # A race.              It is run once, and only reported.
