@@ -13,6 +13,8 @@ I first meant to have consensus tell the store that it had been displaced, and t
 
 **Tests.** `TestNoCommitIsMadeBelowANoteOfACopy` fails without it. The simulator's `belowANote` is deleted. Without the excuse, 1 of 4,000 raids failed before the fix, and none of 17,000 after.
 
-**What is left, by reading.** If the owner has no note of the copy and another member's is still on its way, the window is that one trip. It costs a vote until the node is caught up, and never a write.
+**What is left.** If the owner has no note of the copy and another member's is still on its way, the window is that one trip. It costs a vote until the node is caught up, and never a write.
+The simulator's seed 909269157 shows it, at 9c7d837 too. The member with the note is cut off while the node is trusted again, and tells it after its last commit. The node reboots 34 ms later, beside a third disk with a sign of its own, so the slot stops.
+It was not reproduced on real processes. No fix was tried: a node cannot store a note that reaches it just before a power cut.
 
 **Cost.** One more sync, once, on a node that has replaced its copy.
