@@ -69,9 +69,9 @@ func (c *Client) keepSubscribed() {
 
 // pickForWatches goes back to a node that has failed the watches only once each other that is up has done so since.
 func (c *Client) pickForWatches(failed *node) *node {
-	best, nodes := c.pick(rand.N[uint16](keyslot.Count), failed), c.routes.Load().nodes
-	for _, i := range rand.Perm(len(nodes)) {
-		if n := nodes[i]; n.leftAt.Before(best.leftAt) && n.usable() {
+	best, r := c.pick(rand.N[uint16](keyslot.Count), failed), c.routes.Load()
+	for _, i := range rand.Perm(r.regular) {
+		if n := r.nodes[i]; n.leftAt.Before(best.leftAt) && n.usable() {
 			best = n
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/routing"
 )
 
 // subscribed is the answer to a SUBSCRIBE: its confirmation, and messages.
@@ -128,6 +130,16 @@ func TestWatchTriesEveryNodeBeforeOneThatHasFailed(t *testing.T) {
 	}
 	if len(tried) != nodes {
 		t.Errorf("the tries went to %v", tried)
+	}
+}
+
+// Such an address may be another name for the node that has just failed.
+func TestWatchTakesNoUnadvertisedAddressWhileANodeIsUp(t *testing.T) {
+	var c Client
+	failed, other := &node{leftAt: time.Now()}, &node{leftAt: time.Now().Add(-time.Hour)}
+	c.routes.Store(&routes{table: &routing.Table{}, nodes: []*node{failed, other, {}}, regular: 2})
+	if c.pickForWatches(failed) != other {
+		t.Error("it passes the other node over")
 	}
 }
 
