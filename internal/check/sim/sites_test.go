@@ -152,6 +152,18 @@ func TestANodeThatIsASecondAwayGivesUpItsSlotsUntilItIsNear(t *testing.T) {
 	})
 }
 
+func TestARemoteNodeBehindARelayGivesUpItsSlots(t *testing.T) {
+	tellOfThreeOwners(t, func(w *world, n []*process) {
+		w.cutBetween(n[0], n[2])
+		w.runFor(3 * time.Second)
+		w.lengthen(touching(n[0]))
+		w.runFor(12 * time.Second)
+		w.expect(history.OK, w.askOfEach(n[1], w.keys, increment)...)
+		w.expectOwnersToStay()
+		w.setRoundTrip(time.Millisecond)
+	})
+}
+
 func TestNoSlotIsHandedToANodeThatIsASecondAway(t *testing.T) {
 	tellOfThreeOwners(t, func(w *world, n []*process) {
 		for _, r := range w.routesWhere(touching(n[0])) {

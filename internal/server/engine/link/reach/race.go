@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -90,7 +91,6 @@ func (ps *Paths) tickRace(l *path) {
 	if ps.Narrower(l.Peer) && ps.overdue(l) >= pacing.TooLong {
 		ps.sendPacket(l, l, false, ps.beginPacket(clogs, 0))
 	}
-	ps.tellIfRemote(l)
 	switch {
 	case lasted < liveness.UnheardAfter:
 		ps.tickRetrial(l)
@@ -108,9 +108,9 @@ func (ps *Paths) tickRace(l *path) {
 // tellIfRemote is for a peer whose frames are small but late. That clogs its links no less, and the map cannot
 // call it far, since no connection can be made over such a round trip. Its link may be full, so it is told seldom.
 func (ps *Paths) tellIfRemote(l *path) {
-	if ps.now() >= l.toldUntil && ps.parts.Liveness.Remote(l.Peer) {
+	if ps.linked(l) && ps.now() >= l.toldUntil && ps.parts.Liveness.Remote(l.Peer) {
 		l.toldUntil = ps.now() + pacing.TooLong
-		ps.sendPacket(l, l, false, ps.beginPacket(clogs, 0))
+		ps.sendPacket(l, cmp.Or(l.via, l), l.nested, ps.beginPacket(clogs, 0))
 	}
 }
 

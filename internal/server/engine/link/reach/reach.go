@@ -145,7 +145,9 @@ func (ps *Paths) unlink(l *path) {
 
 // Improve is for each tick and each peer that is needed. It looks for a link if there is none, or for a better one.
 func (ps *Paths) Improve(p *quorum.Peer) {
-	switch l := ps.of(p); {
+	l := ps.of(p)
+	ps.tellIfRemote(l)
+	switch {
 	case !ps.linked(l):
 		ps.Seek(p)
 	case l.via != nil && ps.mayDial(l):
