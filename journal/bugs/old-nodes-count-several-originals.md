@@ -30,6 +30,17 @@ Now a member that hides its trust fetches regardless, and it takes 4 to 5 s.
 **Cost.** Until the finish only. If a majority needs an upgraded member that has been away, an upgraded one must take the slot over, and clients of old nodes get errors until it has. Its fetches are then not limited to two slots at a time, which can crowd a narrow link.
 Rolling upgrades from both releases and back, with three and five nodes and clients that do not retry, gave no error in 290,000 writes.
 
+A second tester, also a model, measured the cost with default settings, and lost no data in these runs:
+
+| With one node upgraded | Before | Now |
+|---|---|---|
+| Five nodes return from a power cut | no error | 4% of reads through an old node get `CLUSTERDOWN`, for 2.5 s; on starved cores for 4 to 10 s |
+| Three do | healthy after 2 to 5 s | after 18 s |
+| Four of five do, from release 3 | they serve after 6 s | they wait for `regrid resume` |
+| Of three, an old node is killed as the upgraded one restarts | 0 to 2 errors, within 0.8 s | 118 to 260, for 2.3 to 2.8 s |
+
+By reading, the old candidate finds no quorum and refuses at once, while the upgraded member takes the slots at the pace of idle ones. It might take an old node's pre-vote for a request; that has not been tried.
+
 **Tests.** `TestEarlierReleasesCountOnlyAMemberThatHasBeenSwept`, `TestEarlierReleasesCountNoMemberThatHasBeenCutOff` and `TestAMemberThatHasRunOnCountsForNoAssumptionOfAnEarlierRelease`, each with a planted mistake; `TestAMemberThatHidesItsTrustDoesNotLeaveTheSlotToOthers`.
 The first replaces a test that expected no hiding under the default setting. The simulator and the search run no earlier release, so they show only that the rules harm no upgraded node. The scripts of all four forms pass with the real releases.
 
