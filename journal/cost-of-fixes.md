@@ -53,4 +53,20 @@ Workers then began to [weigh the heap between turns](bugs/garbage-outruns-the-co
 
 At the same stolen time, CPU differs by 1% and the p99 by 0.1 ms.
 
+## In all
+
+80ced39 and 569a353 ran in turn, in the same way. No operation failed, and no answer was wrong.
+
+| In the order of the runs | 80ced39 | 569a353 |
+|---|---|---|
+| p50, ms | 5.73, 3.52, 3.89 | 4.29, 3.12, 3.82 |
+| p99, ms | 17.5, 10.2, 9.86 | 15.9, 7.78, 9.92 |
+| Longest wait, ms | 104, 33, 26 | 34, 22, 33 |
+| Servers' CPU, µs an operation | 37.2, 38.0, 37.7 | 37.6, 38.3, 38.0 |
+| Largest node's peak, MB | 327, 339, 347 | 415, 398, 446 |
+| Stolen by the host | 18.5%, 12.3%, 14.4% | 15.8%, 10.7%, 13.8% |
+
+CPU rose by 1%. One node took 60 to 100 MB more, and the others about 20; why was not looked into. The host was so busy that the waits show only that neither build is far worse.
+The quietest run of a late build is 39cc1c8's above, with a p99 of 3.26 ms.
+
 The costs in availability and in round trips are in each [bug's file](bugs/README.md), and the [changelog](../CHANGELOG.md) sums them up.
