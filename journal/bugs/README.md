@@ -21,6 +21,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Part | Lead |
 |---|---|
 | Disks | A stall and a failed write in a row can cost a sound disk its vote. So can [a reboot just after a late note of its twin](original-reboots-below-a-note.md), in one seed of the simulator. |
+| Disks | In one seed of the simulator, [40 reboots with no grant](rebooted-original-of-a-clone-counts.md#forty-reboots-in-the-simulator) cost two sound disks their votes, and their slot then needs `recover`. |
 | Upgrade | An old node may count [a majority of upgraded originals that never noticed their absence](old-nodes-count-several-originals.md#what-is-left). A finish may [end an original's doubt too early](finish-excuses-an-original.md#what-is-left). |
 | Links | A narrow uplink with a deep buffer, with shards, or after its node's restart gave other nodes' clients errors for 12 to 20 s, in one run each. So did a round trip that jumped to 100 ms under writes of 1 MiB, at 9c7d837 too. |
 | Links | A mended uplink with a round trip of 80 ms still had no slots after 40 s, in one run. A narrow one with a shallow buffer left 1,666 slots without an owner for 10 s, in one run of four. |

@@ -18,3 +18,10 @@ It has the last 40 that made a commit, since no other can be named as a voter. W
 
 **Tests.** The fourth case of `TestASupersededOriginalNeverCountsAgain`; `TestADiskThatRebootsBeforeItsGrantIsNotSuperseded`; `TestAFileRemembersItsLastIncarnationsThatMadeACommit`; a planted mistake, by story and by search.
 The rule covered for the mistake "a permit that outlasts its header", which the world "a permit and a move" catches.
+
+## Forty reboots, in the simulator
+
+Seed 909297882 ends with no progress for that cost. Two of three members are named, and each then starts over 40 times with no grant; the third is an old disk. Both pass for superseded, so the slot stays down, and no answer is wrong.
+No upgrade takes part, and the seed fails alike without the hiding of trust or the doubts of `upgrade.go`. `resume --accept-data-loss` does not free the slot, but `recover` does.
+
+The seed passes if a past that is full since the grant counts as erased, which makes a doubt of it. That was tried on this seed alone, and is not in the code. The fault has not been shown on real processes.
