@@ -78,6 +78,15 @@ func (c *Client) pickForWatches(failed *node) *node {
 	return best
 }
 
+// probeDownNodes has the watches know where they could go. Otherwise only calls find out that a node is back.
+func (c *Client) probeDownNodes(ctx context.Context) {
+	for wait.For(ctx, lastRedial) {
+		for _, n := range c.routes.Load().nodes {
+			n.usable()
+		}
+	}
+}
+
 // subscriber is the connection that carries a client's watches.
 type subscriber struct {
 	channels *channels
@@ -114,6 +123,7 @@ func (n *node) subscribe(s *subscriber, opening time.Duration) error {
 	}
 	s.openedAt, s.trip = time.Now(), time.Since(began)
 	writer.Go(func() { s.write(life) })
+	writer.Go(func() { n.client.probeDownNodes(life) })
 	for err == nil {
 		var reply resp.Value
 		s.partial = false

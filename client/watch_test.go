@@ -143,6 +143,23 @@ func TestWatchTakesNoUnadvertisedAddressWhileANodeIsUp(t *testing.T) {
 	}
 }
 
+// A client that makes no calls would otherwise have nowhere to go when its watches' node fails.
+func TestAWatchFindsOutThatNodesAreBack(t *testing.T) {
+	t.Parallel()
+	f := startFakes(t, 2, onSubscribe(func(request) string { return subscribed("k", "4 new") }))
+	c := f.dial(t, Config{Silence: time.Minute})
+	for _, err := range c.Watch(t.Context(), "k") {
+		must(t, err)
+		for _, n := range c.routes.Load().nodes {
+			n.lost()
+		}
+		eventually(t, "all nodes count as up", func() bool {
+			return !slices.ContainsFunc(c.routes.Load().nodes, func(n *node) bool { return n.down.Load() })
+		})
+		break
+	}
+}
+
 func TestWatchFails(t *testing.T) {
 	for answer, want := range map[string]error{hangUp: ErrUnavailable, "-ERR TRYAGAIN full": ErrOverloaded, "-NOAUTH": ErrDenied} {
 		c := startFakes(t, 1, onSubscribe(inTurn(answer))).dial(t, Config{RetryFor: time.Millisecond})
