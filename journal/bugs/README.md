@@ -39,6 +39,7 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Python | An alarm that raises an `OSError` can [leave a cluster pipeline's guards in the pool](single-connection-shifts-replies.md), so that the next transaction there is refused. |
 | Python | While another thread called the pool's `disconnect` every 5 ms, three blocking cluster pipelines ran in part, and raised `AttributeError` or `RedisClusterException` with no id. A later tester saw none in 7,500. |
 | Python | Of 11,000 alarms, 0.6% [were lost](alarm-is-swallowed.md). All 27 that were traced were lost in redis-py's own code. |
+| Scripts | A user with `+evalsha` but not `+eval` may get `NOPERM` for a package's `ONCE id EVALSHA`. |
 | Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. |
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |
 
