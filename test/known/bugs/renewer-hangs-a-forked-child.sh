@@ -32,7 +32,9 @@ workers = [os.fork() or worker() for _ in range(1)]
 print("up", flush=True)
 sys.exit(max(os.waitstatus_to_exitcode(os.waitpid(w, 0)[1]) for w in workers))
 PY
-redis_py <"$W/app.py" >"$W/app.out" 2>"$W/app.err" & app=$!
+# It has shown only with the system's Python, whose OpenSSL is 3.0.
+ln -s "$(redis_py <<<'import redis; print(redis.__path__[0])')" "$W/redis" || broken redis-py
+PYTHONPATH=$KNOWN/../../clients/python:$W timeout 200 python3 -B "$W/app.py" >"$W/app.out" 2>"$W/app.err" & app=$!
 until grep -qx up "$W/app.out"; do kill -0 $app || broken "the program"; sleep 0.1; done; sleep 3
-for ((end = SECONDS + ${DUR:-60}, i = 1; SECONDS < end; i = i % 3 + 1)); do stop n$i; start n$i $i; healthy $ALL --creds "$W/creds"; sleep 1; done
+for ((end = SECONDS + ${DUR:-100}, i = 1; SECONDS < end; i = i % 3 + 1)); do stop n$i; start n$i $i; healthy $ALL --creds "$W/creds"; sleep 1; done
 touch "$W/end"; sleep 16; grep -A1 '^Thread' "$W/app.err" | grep File | sort | uniq -c; wait $app; code=$?; tail -n 2 "$W/app.out"; verdict $code
