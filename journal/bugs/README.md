@@ -25,6 +25,9 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Upgrade | An old node may count [a majority of upgraded originals that never noticed their absence](old-nodes-count-several-originals.md#what-is-left). A finish may [end an original's doubt too early](finish-excuses-an-original.md#what-is-left). |
 | Links | A narrow uplink with a deep buffer, with shards, or after its node's restart gave other nodes' clients errors for 12 to 20 s, in one run each. So did a round trip that jumped to 100 ms under writes of 1 MiB, at 9c7d837 too. |
 | Links | A mended uplink with a round trip of 80 ms still had no slots after 40 s, in one run. A narrow one with a shallow buffer left 1,666 slots without an owner for 10 s, in one run of four. |
+| Upgrade | An upgraded member that loses three of its four peers, but keeps its owner, may hide its trust from old nodes until the next takeover. |
+| Links | With all nodes 500 ms apart, one gave up its slots for 10 s, in one run of two. |
+| Waits | In a record of 6 million commands under faults, 25 answers took 1.0 to 1.26 s. Two or three clusters shared five cores. |
 | Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
 | Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
 | Ids | With one fast clock in a bare majority, an id that is an hour ahead runs. On a full node that might make its slot refuse right ids. |
