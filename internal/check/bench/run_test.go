@@ -150,6 +150,12 @@ func TestLiesAreCaught(t *testing.T) {
 		}), []string{"refused without cause"}},
 		{"comparison ignored", "cas", func(f *fake, r request) []byte {
 			return f.run(r.args[:min(len(r.args), 3)]...)
+		}, []string{"did not rise together", "below the count of acknowledged adds"}}, // Once an add is lost, the second hides the first.
+		{"version that rises alone", "storm --registers 1 --writes 0.5", func(f *fake, r request) []byte {
+			if r.is("REG.GET") {
+				f.run("REG.ADD", r.args[1], "0")
+			}
+			return honest(f, r)
 		}, []string{"did not rise together"}},
 		{"lease granted twice", "rush --registers 4 --hot-share 0 --writes 1", func(f *fake, r request) []byte {
 			if r.is("LEASE.ACQUIRE") {
