@@ -30,34 +30,66 @@ func formatOf(data []byte) uint32 { return encoding.LittleEndian.Uint32(data[8:]
 // The directories were written by the released builds; see testdata/make-format.sh.
 func TestReleasedFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format := uint32(1); format <= 4; format++ {
-		grid := layOut(t, local.Options{Nodes: 1})
-		node := grid.Nodes[0]
-		node.PeerAdvertise = "n1.invalid:1" // as it was, so that the node does not look for an original
-		must(t, os.MkdirAll(node.Dir, 0o700))
-		must(t, exec.Command("tar", "-C", node.Dir, "-xzf", fmt.Sprintf("testdata/format-%d.tar.gz", format)).Run())
-		if got := formatOf(readData(t, node)); got != format {
-			t.Fatalf("the fixture of format %d has format %d", format, got)
+	for format := uint32(1); format < uint32(release.Current); format++ {
+		t.Run(fmt.Sprint("format-", format), func(t *testing.T) { openOneNode(t, format) })
+	}
+}
+
+func openOneNode(t *testing.T, format uint32) {
+	grid := layOut(t, local.Options{Nodes: 1})
+	node := grid.Nodes[0]
+	node.PeerAdvertise = "n1.invalid:1" // as it was, so that the node does not look for an original
+	must(t, os.MkdirAll(node.Dir, 0o700))
+	must(t, exec.Command("tar", "-C", node.Dir, "-xzf", fmt.Sprintf("testdata/format-%d.tar.gz", format)).Run())
+	if got := formatOf(readData(t, node)); got != format {
+		t.Fatalf("the fixture of format %d has format %d", format, got)
+	}
+	// The later starts read a file with commits of several formats.
+	for run, stop := range []func(){grid.Kill, func() { powerCut(t, grid) }, grid.Kill} {
+		heal(t, grid)
+		expectFixture(t, node.Addr, release.Version(format))
+		if run == 1 {
+			_, err := grid.Run(t.Context(), "upgrade", "finish")
+			must(t, err)
 		}
-		// The later starts read a file with commits of several formats.
-		for run, stop := range []func(){grid.Kill, func() { powerCut(t, grid) }, grid.Kill} {
-			heal(t, grid)
-			expectFixture(t, node.Addr)
-			if run == 1 {
-				_, err := grid.Run(t.Context(), "upgrade", "finish")
-				must(t, err)
-			}
-			expect(t, plain, node.Addr, "INCR runs", fmt.Sprint(run+1))
-			stop()
-			want := []release.Version{max(release.Version(format), release.Oldest), release.Current, release.Current}[run]
-			if got := formatOf(readData(t, node)); got != uint32(want) {
-				t.Errorf("after run %d, format %d has become %d, not %d", run+1, format, got, want)
-			}
+		expect(t, plain, node.Addr, "INCR runs", fmt.Sprint(run+1))
+		stop()
+		want := []release.Version{max(release.Version(format), release.Oldest), release.Current, release.Current}[run]
+		if got := formatOf(readData(t, node)); got != uint32(want) {
+			t.Errorf("after run %d, format %d has become %d, not %d", run+1, format, got, want)
 		}
 	}
 }
 
-func expectFixture(t *testing.T, addr string) {
+// The third node of each had missed the last writes.
+func TestReleasedClustersOpenWhole(t *testing.T) {
+	t.Parallel()
+	for format := release.V3; format < release.Current; format++ {
+		t.Run(fmt.Sprint("format-", format), func(t *testing.T) {
+			grid := layOut(t, local.Options{Nodes: 3})
+			first := grid.Nodes[0]
+			must(t, exec.Command("tar", "-C", filepath.Dir(first.Dir), "-xzf", fmt.Sprintf("testdata/cluster-%d.tar.gz", format)).Run())
+			must(t, grid.Start(t.Context()))
+			awaitProblem(t, grid, "the data on n1, n2, n3 is a copy")
+			operate(t, grid, "resume")
+			heal(t, grid)
+			expectFixture(t, first.Addr, format)
+			operate(t, grid, "upgrade", "finish")
+			expect(t, plain, first.Addr, "INCR runs", "1")
+			powerCut(t, grid)
+			heal(t, grid)
+			must(t, first.Stop())
+			expectFixture(t, grid.Nodes[2].Addr, format)
+			if got := formatOf(readData(t, first)); got != uint32(release.Current) {
+				t.Errorf("the data file has format %d", got)
+			}
+		})
+	}
+}
+
+const year = 365 * 24 * 3600
+
+func expectFixture(t *testing.T, addr string, format release.Version) {
 	t.Helper()
 	for i := 1; i <= 200; i++ {
 		expect(t, plain, addr, fmt.Sprint("GET key:", i), fmt.Sprint("value:", i))
@@ -72,14 +104,50 @@ func expectFixture(t *testing.T, addr string) {
 	} {
 		expect(t, plain, addr, step[0], step[1])
 	}
-	const year = 365 * 24 * 3600
-	if left, _ := strconv.Atoi(say(t, plain, addr, "TTL expiring")); left < 50*year || left > 101*year {
-		t.Errorf("an expiry of a century has %d s left", left)
+	expectCentury(t, addr, "expiring")
+	expectRenewal(t, addr, "lease", "token")
+	if format >= release.V5 {
+		expectFixtureOfFormat5(t, addr)
 	}
-	renewal, err := plain.Do(t.Context(), addr, "LEASE.RENEW", "lease", say(t, plain, addr, "GET token"), "1000")
+}
+
+func expectFixtureOfFormat5(t *testing.T, addr string) {
+	t.Helper()
+	ids := strings.Fields(say(t, plain, addr, "GET receipts:ids"))
+	for i, id := range ids {
+		expect(t, plain, addr, "ONCE "+id+" INCR receipts", fmt.Sprint(i+1))
+	}
+	micros := say(t, plain, addr, "GET micros")
+	for _, step := range [][2]string{
+		{"GET receipts", "74"}, {"ONCE closed@" + micros + " INCR receipts", "NOTAPPLIED"},
+		{"ONCE ack~c@" + micros + " INCR fenced", "1"}, {"GET fenced", "2"},
+		{"ONCE gone@" + micros + " DEL elsewhere", "1"}, {"GET elsewhere", "nil"},
+		{"GET deadline", "x"}, {"GET rewritten", "2"}, {"GET released", "nil"},
+		{"GET largest", strings.Repeat("abcdefgh", 1<<17)},
+	} {
+		expect(t, plain, addr, step[0], step[1])
+	}
+	if end, _ := strconv.Atoi(say(t, plain, addr, "EXPIRETIME deadline")); end < 4102444800-5 || end > 4102444800+5 {
+		t.Errorf("a deadline has moved to %d", end)
+	}
+	expectCentury(t, addr, "rewritten")
+	expectCentury(t, addr, "renewed")
+	expectRenewal(t, addr, "renewed", "renewed:token")
+}
+
+func expectCentury(t *testing.T, addr, key string) {
+	t.Helper()
+	if left, _ := strconv.Atoi(say(t, plain, addr, "TTL "+key)); left < 50*year || left > 101*year {
+		t.Errorf("%s, which was given a century, has %d s left", key, left)
+	}
+}
+
+func expectRenewal(t *testing.T, addr, lease, tokenKey string) {
+	t.Helper()
+	renewal, err := plain.Do(t.Context(), addr, "LEASE.RENEW", lease, say(t, plain, addr, "GET "+tokenKey), "1000")
 	must(t, err)
 	if renewal.Elems[0].Int != 1 {
-		t.Errorf("the lease's token was refused: %v", renewal)
+		t.Errorf("the token of %s was refused: %v", lease, renewal)
 	}
 }
 
