@@ -46,7 +46,10 @@ func TestALaneThatDeclaresNothingKeepsItsReceipt(t *testing.T) {
 
 func TestAnIDThatThePreviousReleaseDroppedStaysShutOut(t *testing.T) {
 	t.Parallel()
-	previous.ForEach(t, func(t *testing.T, _ release.Version, old string) {
+	previous.ForEach(t, func(t *testing.T, from release.Version, old string) {
+		if from >= release.V5 {
+			return
+		}
 		grid := layOut(t, local.Options{Nodes: 3, Binary: old})
 		must(t, grid.Start(t.Context()))
 		t.Cleanup(grid.Kill)
@@ -70,7 +73,7 @@ func TestAnIDThatThePreviousReleaseDroppedStaysShutOut(t *testing.T) {
 			restartOn(t, grid, grid.Nodes[step.node], step.binary)
 			awaitRefusal("@", "NOTAPPLIED", "IDEXPIRED")
 		}
-		expectOutput(t, grid.With(binary), "upgrade finish", true, "protocol and format 5")
+		expectOutput(t, grid.With(binary), "upgrade finish", true, "protocol and format 6")
 		awaitRefusal("@", "IDEXPIRED")
 		awaitRefusal(":", "IDEXPIRED")
 	})

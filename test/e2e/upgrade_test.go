@@ -90,7 +90,7 @@ func upgradeFrom(t *testing.T, from release.Version, old string) {
 		expectOutput(t, grid, "shard", false, "upgrade finish")
 	}
 	for range 2 {
-		expectOutput(t, grid, "upgrade finish", true, "protocol and format 5")
+		expectOutput(t, grid, "upgrade finish", true, "protocol and format 6")
 	}
 	expectOutput(t, grid, "shard", true, "sharded")
 	expectShards(t, grid, "4")
@@ -102,7 +102,7 @@ func upgradeFrom(t *testing.T, from release.Version, old string) {
 	}
 	last.Binary = old
 	must(t, last.Start())
-	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 3, and this release reads") {
+	if last.Wait() == nil || !strings.Contains(last.LogTail(1), "has format 4, and this release reads") {
 		t.Errorf("the previous release should refuse the directory, but said: %s", last.LogTail(1))
 	}
 	restartOn(t, grid, last, binary)

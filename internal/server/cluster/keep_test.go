@@ -129,7 +129,7 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	if version := s.stewardsMap().Version(); version != release.V4 {
 		t.Fatalf("the register has version %d", version)
 	}
-	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 3 ") {
+	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 4 ") {
 		t.Errorf("an older release would start on %.20q (%v)", stored, err)
 	}
 	st, err := s.steward.Status(t.Context())

@@ -15,9 +15,10 @@ const (
 	V3 Version = 3
 	V4 Version = 4
 	V5 Version = 5
+	V6 Version = 6
 
 	// Oldest is the first version whose clusters upgrade one node at a time.
 	Oldest = V3
 	// Current is the version of new clusters, and of those whose upgrade is finished.
-	Current = V5
+	Current = V6
 )

@@ -25,7 +25,7 @@ func TestNoFrameWithAFlippedBitIsPassedOn(t *testing.T) {
 func TestALinkIsSealedFromTheEndOfAnUpgrade(t *testing.T) {
 	a, b := newPair(t, nil)
 	cluster := a.config.Directory.(*directory)
-	cluster.behind.Store(1)
+	cluster.behind.Store(2)
 	connect(t, a, b)
 	for sent, want := range []uint64{headerSize + 1, sealSize + 2*(headerSize+1)} {
 		a.Send(2, []byte("x"))
