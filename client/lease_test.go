@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/lines"
 )
 
 var granted = array(integer(1), integer(9), bulk("me"))
@@ -93,7 +95,7 @@ func heldByAnother(scripts func(request) string) func(request) string {
 	ticket.Store("")
 	join := func(r request) string { ticket.Store(r.args[4]); return scripts(r) }
 	read := func(r request) string {
-		if r.args[1] == lineOf("k") {
+		if r.args[1] == lines.Of("k") {
 			return array(integer(5), bulk(".another"+ticket.Load().(string)))
 		}
 		return array(integer(5), bulk("other"))

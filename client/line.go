@@ -5,43 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"strings"
 	"time"
+
+	"github.com/regrid/regrid/internal/lines"
 )
 
-// Those who wait for a lease stand in a line: a register beside it, which lists their
-// tickets. The line only decides who asks first. The lease alone decides who holds it,
-// so a line that is lost or wrong costs order and nothing else.
-
-// joinLine keeps the last 4,096 tickets, for a day after the last came.
-const joinLine = `local line = (redis.call('GET', KEYS[1]) or '') .. ARGV[1]
-redis.call('SET', KEYS[1], line:sub(-4096 * #ARGV[1]), 'EX', 86400)`
-
-// returnToLine puts a ticket before all but those that have come back too.
-const returnToLine = `local line = redis.call('GET', KEYS[1]) or ''
-if #line >= 4096 * #ARGV[1] or line:find(ARGV[1]:sub(2), 1, true) then return end
-local at = line:find('[.!]') or #line + 1
-redis.call('SET', KEYS[1], line:sub(1, at - 1) .. ARGV[1] .. line:sub(at), 'EX', 86400)`
-
-const markTicket = `local line = redis.call('GET', KEYS[1]) or ''
-local at = line:find(ARGV[1]:sub(2), 1, true)
-if at then redis.call('SET', KEYS[1], line:sub(1, at - 2) .. '!' .. line:sub(at), 'KEEPTTL') end`
-
-// leaveLine removes a ticket. A winner also removes those before it, as they missed their
-// turn, and all marks. Another may name a ticket, up to which all but the first go, and the rest lose their extra time.
-const leaveLine = `local line = redis.call('GET', KEYS[1]) or ''
-local from, to = line:find(ARGV[1]:sub(2), 1, true)
-if not from then return end
-local before, behind = line:sub(1, from - 2), line:sub(to + 1)
-if ARGV[2] == 'won' then
-  before, behind = '', behind:gsub('!', '.')
-elseif ARGV[2] ~= '' then
-  local _, missed = before:find(ARGV[2], 9, true)
-  before = (before:sub(1, 8) .. before:sub((missed or 8) + 1)):gsub('[#$%%&*+]', '.')
-end
-line = before .. behind
-if line == '' then redis.call('DEL', KEYS[1]) else redis.call('SET', KEYS[1], line, 'KEEPTTL') end`
-
+// waiter is one call of Acquire, which stands in the lease's line.
 type waiter struct {
 	client      *Client
 	lease, line string
@@ -49,16 +18,8 @@ type waiter struct {
 	ticket, joinID string
 	// placed says that the ticket has been in the line.
 	placed bool
-	// parting is the last argument of leaveLine.
+	// parting is the last argument of lines.Leave.
 	parting string
-}
-
-// lineOf names a register in the lease's own slot.
-func lineOf(key string) string {
-	if strings.ContainsAny(key, "{}") {
-		return "regrid-line=" + key
-	}
-	return "regrid-line:{" + key + "}"
 }
 
 // Acquire is TryAcquire, but waits for as long as the lease is held. Callers of Acquire
@@ -73,7 +34,7 @@ func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Durat
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(c.errands.closing, stop)()
-	w := &waiter{client: c, lease: key, line: lineOf(key)}
+	w := &waiter{client: c, lease: key, line: lines.Of(key)}
 	lease, err := w.acquire(waiting, holder, ttl)
 	if failure, ok := errors.AsType[*Error](err); ok && waiting.Err() != nil && ctx.Err() == nil {
 		failure.Cause = ErrClosed
@@ -90,7 +51,7 @@ func (c *Client) Acquire(ctx context.Context, key, holder string, ttl time.Durat
 
 func (w *waiter) acquire(ctx context.Context, holder string, ttl time.Duration) (*Lease, error) {
 	c := w.client
-	// A key near the limit has no room for a line, and a user may have no right to it.
+	// A key near the limit has no room for a line, and a node of format 5 may deny it to a user with rights by prefix.
 	line, err := c.Get(ctx, w.line)
 	if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrDenied) {
 		return nil, notApplied(w.lease, causeOf(err))
@@ -130,9 +91,9 @@ func (w *waiter) awaitVacancy(ctx context.Context) error {
 
 // enter joins the line, or comes back to it. It never fails: without a place, the waiter asks whenever it can.
 func (w *waiter) enter(ctx context.Context) {
-	script := joinLine
+	script := lines.Join
 	if w.placed {
-		script, w.ticket = returnToLine, comeBack(w.ticket)
+		script, w.ticket = lines.Return, comeBack(w.ticket)
 	}
 	_, err := w.client.Eval(ctx, script, w.line, []string{w.ticket})
 	w.joinID, w.placed = idOf(err), w.placed || err == nil
@@ -181,7 +142,7 @@ func (w *waiter) awaitTurn(ctx context.Context) bool {
 			}
 		case timeUp && t.markedAt == 0:
 			t.markedAt = time.Since(began)
-			_, _ = w.client.Eval(ctx, markTicket, w.line, []string{w.ticket})
+			_, _ = w.client.Eval(ctx, lines.Mark, w.line, []string{w.ticket})
 		default:
 			return true
 		}
@@ -195,7 +156,7 @@ func (w *waiter) leave() {
 	if w.joinID != "" {
 		_, _ = c.Resolve(c.life, w.line, w.joinID) // so that the ticket cannot come after this
 	}
-	_, _ = c.Eval(c.life, leaveLine, w.line, []string{w.ticket, w.parting})
+	_, _ = c.Eval(c.life, lines.Leave, w.line, []string{w.ticket, w.parting})
 }
 
 // disown stops a grant that is in doubt, or releases it. It goes on through an outage for as long as that could last.

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/lines"
 )
 
 const hashOfP = "148de9c5a7a44d19e56cd9ae1a554bf67847afb0c58f6e12fa29ac7ddfca9940"
@@ -80,6 +82,32 @@ func TestKeyRights(t *testing.T) {
 		if parseOne(t, rules).MaySubscribe([]byte("a1")) != want {
 			t.Errorf("%s: subscribing should be %v", rules, want)
 		}
+	}
+}
+
+func TestTheRightToALeaseCoversItsLine(t *testing.T) {
+	u := parseOne(t, "~van:* ~{van}:* %R~bus:* &van:* +lease.acquire")
+	for key, want := range map[string]Access{
+		lines.Of("van:1"): ReadWrite, lines.Of("{van}:1"): ReadWrite, lines.Of("van:{1}"): ReadWrite, lines.Of("bus:1"): Read,
+		lines.Of("taxi:1"): 0, lines.Of(lines.Of("van:1")): 0, "regrid-line:{van:1": 0, "regrid-line:{van:1}x": 0,
+		"regrid-line:{van:}{taxi:1}": 0, "regrid-line=van:1": 0, "regrid-line:van:1": 0, "xregrid-line:{van:1}": 0,
+	} {
+		for _, needed := range []Access{Read, Write, ReadWrite} {
+			if u.MayUse([]byte(key), needed) != want.covers(needed) {
+				t.Errorf("%q: access %d should be %v", key, needed, want.covers(needed))
+			}
+		}
+	}
+	line, join := []byte(lines.Of("van:1")), []byte(lines.Join)
+	if !u.MaySubscribe(line) || u.MaySubscribe([]byte(lines.Of("bus:1"))) {
+		t.Error("a channel's pattern should cover just its own lines")
+	}
+	if !u.MayWaitWith(eval, join, line) {
+		t.Error("it may not join the line")
+	}
+	if u.MayWaitWith(eval, []byte("return 1"), line) || u.MayWaitWith(eval, join, []byte("van:1")) ||
+		u.MayWaitWith(Named("set"), join, line) || parseOne(t, "~* +get").MayWaitWith(eval, join, line) {
+		t.Error("it may do more than wait")
 	}
 }
 

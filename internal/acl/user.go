@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/regrid/regrid/internal/glob"
+	"github.com/regrid/regrid/internal/lines"
 )
 
 // Access is what may be done to a key, or what a command does to it.
@@ -59,8 +60,17 @@ func (p *pattern) matches(key []byte) bool {
 	return glob.Match(p.text, key)
 }
 
-// grants follows Valkey: one pattern must give all that is needed.
+// grants extends the right to a lease to its line.
 func grants(patterns []pattern, needed Access, key []byte) bool {
+	if anyGrants(patterns, needed, key) {
+		return true
+	}
+	lease, isLine := lines.LeaseOf(key)
+	return isLine && anyGrants(patterns, needed, lease)
+}
+
+// anyGrants follows Valkey: one pattern must give all that is needed.
+func anyGrants(patterns []pattern, needed Access, key []byte) bool {
 	for i := range patterns {
 		if p := &patterns[i]; p.access.covers(needed) && p.matches(key) {
 			return true
@@ -74,6 +84,15 @@ func (u *User) Name() string { return u.name }
 
 // MayRun reports whether the user may run a command, on the keys that MayUse allows.
 func (u *User) MayRun(c Command) bool { return u.usable[c] }
+
+var eval, acquire = Named("eval"), Named("lease.acquire")
+
+// MayWaitWith reports whether a command, with that first argument, runs one of a line's scripts on a line.
+// Whoever may acquire leases may do so, even if it may run no other script.
+func (u *User) MayWaitWith(c Command, source, key []byte) bool {
+	_, isLine := lines.LeaseOf(key)
+	return c == eval && u.usable[acquire] && isLine && lines.IsScript(source)
+}
 
 // MayUse reports whether the user has the access to a key.
 func (u *User) MayUse(key []byte, needed Access) bool {

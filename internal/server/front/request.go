@@ -35,7 +35,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		s.refuseUnknown(lower(args[2]), args[2])
 	case err != nil:
 		s.refuse(err.Error())
-	case !s.user.MayRun(parsed.Right):
+	case !s.user.MayRun(parsed.Right) && !s.waitsInLine(&parsed, args):
 		s.refuse(s.denial(parsed.Right))
 	case !s.user.MayUse(parsed.Key, parsed.Access):
 		s.refuse(errNoKeyRight)

@@ -3,6 +3,7 @@ package front
 import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
 )
 
 // Clients match on Valkey's texts.
@@ -18,6 +19,12 @@ var (
 )
 
 func (s *session) denial(right acl.Command) string { return "NOPERM " + s.user.Denial(right) }
+
+// waitsInLine reports whether a command is the user's step in a lease's line, which clients take under an id.
+func (s *session) waitsInLine(parsed *command.Parsed, args [][]byte) bool {
+	const source = 3 // after ONCE, the id and EVAL
+	return parsed.HasID && len(args) > source && s.user.MayWaitWith(parsed.Right, args[source], parsed.Key)
+}
 
 // userName is empty until the client has logged in.
 func (s *session) userName() string {
