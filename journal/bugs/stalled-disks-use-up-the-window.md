@@ -6,21 +6,40 @@
 
 **Cause.** Receipts age while their slot has an owner that is heard. An owner steps down once a write is stuck, and an idle slot has none.
 
-**Fix.** While a disk is stalled, each engine looks at its slots four times a second. Where no majority could store a write, the slot's served time stands still (`engine/stalls.go`).
+## The first fix: a case for stalls
 
-| Not built | Why |
+While a disk was stalled, each engine looked at its slots four times a second, and stopped the served time of those with no majority that could store a write. The script then gave 0 of 200.
+
+But a disk is called stalled only after a second, so the first second of every commit still counted. Another tester, a model too, made three of five disks take 1.3 to 2.5 s for every commit.
+Nearly all writes failed, and 78 to 147 of 200 repeats then got `IDEXPIRED`.
+
+## The rule that replaced it
+
+Served time passes while an owner is heard and a majority of members is not *lagging* (`paxos/served.go`). A member is lagging unless it is alive and its frames say that its disk is in time.
+A disk is *late* while one of its records has waited for as long as a request may, 0.8 s, and for 0.9 s after that. The extra time pays back the start of the wait, which had counted because nobody could tell yet.
+Slots are looked at when a member's state changes, and when their header does, so the timer went.
+
+Frames had no flag left, so `Late` is sent from version 6. Until then a peer's `Stalled` stands in for it, which is the first fix.
+
+| Option | Why not |
 |---|---|
+| Late after a *commit* of 0.5 s | Built first. With disks that froze for 0.7 s at a time, all 690 writes succeeded, and yet no receipt aged. A record's own wait tells that from commits of 0.7 s back to back, where it also waits for the one before, and most writes fail. It needs no threshold of its own either. |
+| Go by `Slow`, which frames already had | It is set by one commit of 40 ms. A working cluster on such disks would keep its receipts until its memory was full. |
+| Go by the requests that fail at the owner | That would cover narrow links too. But the other members need the count after a takeover, and one slot's trouble would stop all of its owner's slots. |
 | Have the owner step down | Idle slots would stop answering reads, and a short stall of shared storage would cost a takeover of every slot. |
 | Stop the node's clock for all slots | One hung disk would keep all receipts for good. |
 | Take the stalled time off afterwards | Served time would run backward, and ages are unsigned. |
 
-**Test.** `TestReceiptsAgeOnlyWhileAMajorityOfDisksWorks`, with a planted mistake. The exhaustive search has no clocks, so it cannot show this. The script now gives 0 of 200.
+Five real nodes with a window of 8 s, of which three had their file systems frozen again and again for 16 s; one run each:
 
-**Cost.** Receipts take their memory for as much longer as the stall lasts.
+| Each freeze | Other writes that succeeded | `IDEXPIRED` of 200, ed15fc2 | Now |
+|---|---|--:|--:|
+| 0.9 s | all, so there was no outage | 200 | 200 |
+| 1.3 s | 4 to 7% | 139 | 0 |
+| 2.5 s | 3% | not run | 0 |
 
-## What is left
+**Tests.** `TestReceiptsAgeOnlyWhileAMajorityOfDisksWorks` and `TestReceiptsAgeOnlyWhileAMajoritysCommitsAreInTime`, with four planted mistakes. The exhaustive search has no clocks, so it cannot show this.
 
-The first second of each commit still counts, since only then is a disk called stalled. Another tester, a model too, made three of five disks take 1.3 to 2.5 s for every commit. Nearly all writes failed,
-and 78 to 147 of 200 repeats then got `IDEXPIRED`, where 80ced39 gave 198. That is `test/known/bugs/slow-disks-use-up-the-window.sh`.
+**Cost.** Receipts take their memory for as much longer as the trouble lasts. A member that hears the owner but no majority counts nothing, so it keeps receipts for up to another window if it takes over.
 
-No fix was built. Peers also hear that a disk is slow, but it is so after one commit of 40 ms, and a cluster on such disks would keep its receipts until its memory was full. A word between the two needs a new flag in each frame.
+**What still counts.** Time in which requests fail though the disks and the members are sound, as under overload or behind a narrow link.

@@ -75,3 +75,54 @@ func TestReceiptsAgeOnlyWhileAMajorityOfDisksWorks(t *testing.T) {
 		})
 	}
 }
+
+// The disks finish every commit, but take long. Where writes still succeed, receipts must not pile up.
+func TestReceiptsAgeOnlyWhileAMajoritysCommitsAreInTime(t *testing.T) {
+	const window, ms = 8 * time.Second, time.Millisecond
+	for _, c := range []struct {
+		slow int
+		// The disks stall, and then work for a while. With no time for that, each finishes one commit.
+		stall, work time.Duration
+		ages        bool
+	}{
+		{3, 700 * ms, 0, false}, {3, 1300 * ms, 0, false}, {3, 1300 * ms, 50 * ms, false}, {5, 2500 * ms, 50 * ms, false},
+		{2, 1300 * ms, 0, true}, {5, 300 * ms, 0, true}, {5, 650 * ms, 100 * ms, true},
+	} {
+		tellWith(t, 5, 0, func(p *profile) { p.slots, p.window = 2, window }, func(w *world) {
+			fare := op.Op{ID: op.ID{Lane: 1, Time: epoch.Add(w.now).UnixMicro(), Form: op.Plain}, Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+			expired := func() bool {
+				return errors.Is(w.tryIn(0, w.owners(0)[0], "fare", engine.WriteOnce, fare).Err(), op.IDExpired)
+			}
+			expired()
+			writeFor := func(period time.Duration) {
+				for end := w.now + period; w.now < end; w.runFor(50 * ms) {
+					tip := op.Op{Code: op.Add, Shape: op.VerdictNumber, Number: 1}
+					w.machines[4].process.submit(&engine.Request{Slot: 1, Kind: engine.Write, Key: []byte{engine.UserSpace}, Op: tip.Append(nil), Context: func() {}})
+				}
+			}
+			slow := w.machines[:c.slow]
+			for end := w.now + 5*window; w.now < end; writeFor(c.work) {
+				for _, m := range slow {
+					m.stalls++
+				}
+				writeFor(c.stall)
+				for _, m := range slow {
+					m.stalls--
+					commit := m.process.commit
+					w.runUntil(time.Second, 10*time.Microsecond, func() bool { return commit == nil || m.process.commit != commit })
+					m.stalls++
+				}
+				for _, m := range slow {
+					m.stalls--
+				}
+			}
+			w.runFor(2 * time.Second)
+			if got := expired(); got != c.ages {
+				w.failf("after %d of 5 disks have stalled for %v at a time, the id has expired: %t", c.slow, c.stall, got)
+			}
+			if w.runFor(2 * window); !expired() {
+				w.failf("the receipt does not age once the disks are mended")
+			}
+		})
+	}
+}

@@ -36,6 +36,7 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.paxos.Upgrading, n.paxos.FromRelease3 = n.cfg.Version < release.V5, n.cfg.Version < release.V4
+	n.links.Health.TellsLate = n.cfg.Version >= release.V6
 	n.router.OldIDs = n.cfg.Version < release.V5
 }
 

@@ -50,7 +50,6 @@ type Node struct {
 	// retiring says that the node should own nothing, as far as its parts have been told.
 	retiring bool
 	noting   noting
-	stalls   stalls
 	// membersChanged says that the neighbours must be worked out again, at neighboursAt.
 	membersChanged bool
 	neighboursAt   time.Duration
@@ -177,7 +176,9 @@ func (n *Node) tick() {
 	n.tickNotes()
 	n.tickNeighbours()
 	n.tickLinks()
-	n.tickStalls()
+	if n.links.Health.NoteLagging(n.links.Liveness.Neighbours()) {
+		n.paxos.LaggingChanged()
+	}
 	n.dispatch()
 	n.elections.Tick()
 	n.dispatch()
@@ -212,7 +213,7 @@ func (n *Node) tickLinks() {
 func (n *Node) tickDisk() {
 	n.disk.Tick()
 	own := &n.links.Health.Own
-	own.Stalled, own.Slow = n.disk.Stalled(), n.disk.Slow()
+	own.Stalled, own.Late, own.Slow = n.disk.Stalled(), n.disk.Late(), n.disk.Slow()
 	n.noteRetiring()
 }
 

@@ -1,25 +1,28 @@
 package paxos
 
-// This file counts the time for which a slot has taken writes. Receipts age by it, so that no outage uses up the retry window.
+import "github.com/regrid/regrid/internal/server/paxos/quorum"
 
-// SetStalled says whether stalled disks leave the slot no majority. An idle owner keeps its slot through that.
-func (s *Slot) SetStalled(stalled bool) {
-	served := s.isServed
-	s.setServed(false)
-	s.stalled = stalled
-	s.setServed(served)
+// This file counts the time for which a slot could have taken a write. Receipts age by it, so that no outage uses up the retry window.
+// It passes while an owner is heard, and a majority of the members is not lagging. An owner alone shows too little: an idle one
+// keeps its slot whatever becomes of the disks.
+
+// LaggingChanged must follow a change of any peer's Lagging.
+func (n *Node) LaggingChanged() {
+	for s := range n.walk {
+		s.setServed(s.isServed)
+	}
 }
 
 func (s *Slot) setServed(served bool) {
 	total := s.servedMillis()
-	s.isServed = served
+	s.isServed, s.counting = served, served && s.header.Majority(func(m *quorum.Member) bool { return !m.Peer.Lagging })
 	s.served = total - s.runningMillis()
 }
 
 func (s *Slot) servedMillis() int64 { return s.served + s.runningMillis() }
 
 func (s *Slot) runningMillis() int64 {
-	if s.isServed && !s.stalled {
+	if s.counting {
 		return s.node.AwakeMillis
 	}
 	return 0

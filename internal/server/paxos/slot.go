@@ -63,12 +63,12 @@ type progress struct {
 	through table.Ballot
 	// highest is the highest ballot that has been accepted here.
 	highest table.Ballot
-	// served is the time for which the slot has had a working owner, in milliseconds.
-	// While isServed is set, and not stalled, Node.AwakeMillis must be added to it.
+	// served is the time for which the slot could have taken a write, in milliseconds.
+	// While counting is set, Node.AwakeMillis must be added to it.
 	served            int64
 	id                uint16
 	isServed, unacked bool
-	stalled           bool
+	counting          bool
 	// gone says that the slot has been yielded.
 	gone bool
 }
@@ -176,6 +176,7 @@ func (s *Slot) fallBehind() { s.through, s.wasThrough = table.Ballot{}, s.wasThr
 func (s *Slot) setHeader(h quorum.Header) {
 	s.node.Stats.HeldSlots += min(len(h.Members), 1) - min(len(s.header.Members), 1)
 	s.header = h
+	s.setServed(s.isServed)
 	s.emit(Event{Kind: HeaderChanged})
 }
 

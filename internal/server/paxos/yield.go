@@ -44,7 +44,7 @@ func (n *Node) take(from *Slot) *Slot {
 		copying: from.copying, draftsEnded: from.draftsEnded, undated: from.undated, swept: from.swept,
 		recall: from.recall, wasThrough: from.wasThrough,
 	}
-	s.owner, s.unacked, s.isServed, s.stalled, s.served = nil, false, false, false, from.servedMillis()
+	s.owner, s.unacked, s.isServed, s.counting, s.served = nil, false, false, false, from.servedMillis()
 	from.registers.MoveTo(&s.registers)
 	n.add(s)
 	h := from.header

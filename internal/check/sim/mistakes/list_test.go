@@ -195,7 +195,16 @@ var mistakes = []mistake{
 		{"register/acks.go", "b.fences.cover(r.receipt)", ""},
 	}},
 	{name: "receipts that age while disks stall", story: "TestReceiptsAgeOnlyWhile", symptom: "the id has expired: true", edits: []edit{
-		{"paxos/served.go", " && !s.stalled", ""},
+		{"paxos/served.go", "return !m.Peer.Lagging", "return true"},
+	}},
+	{name: "a late disk that tells no peer", story: "TestReceiptsAgeOnlyWhileAMajoritysCommits", symptom: "the id has expired: true", edits: []edit{
+		{"engine/link/health/health.go", "frame.Late|frame.Stalled", "frame.Stalled"},
+	}},
+	{name: "the start of a late commit that counts as served", story: "TestReceiptsAgeOnlyWhileAMajoritysCommits", symptom: "the id has expired: true", edits: []edit{
+		{"engine/persist/disk.go", "timing.AnswerWithin + 2*timing.IdleTick", "timing.IdleTick"},
+	}},
+	{name: "a wait behind another commit that counts as served", story: "TestReceiptsAgeOnlyWhileAMajoritysCommits", symptom: "the id has expired: true", edits: []edit{
+		{"engine/persist/disk.go", "d.queuedAt = d.neededAt", ""},
 	}},
 	{name: "a plain lane that acknowledges", story: "TestAPlainLaneThatGoesOn", edits: []edit{everyLaneAcknowledges}},
 	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},

@@ -301,11 +301,11 @@ func (e *Elections) Stuck(s *paxos.Slot) bool { return s.Vacant() && e.of(s).stu
 func (e *Elections) Hopeless(s *paxos.Slot) bool {
 	v, h := e.of(s), s.Header()
 	return s.Vacant() && v.open && e.clock.Awake-v.since >= timing.CutOffAfter &&
-		(v.stuck || !h.Majority((*quorum.Member).Present) && !h.Everyone(heard) || !h.Majority(e.CanPromise))
+		(v.stuck || !h.Majority((*quorum.Member).Present) && !h.Everyone(heard) || !h.Majority(e.canPromise))
 }
 
-// CanPromise reports whether a member is alive, with a disk that takes writes.
-func (e *Elections) CanPromise(m *quorum.Member) bool {
+// canPromise reports whether a member is alive, with a disk that takes writes.
+func (e *Elections) canPromise(m *quorum.Member) bool {
 	return m.Peer.Alive && !m.Peer.Stalled && (m.Peer != e.links.Self() || !e.links.Health.Own.Stalled)
 }
 

@@ -20,6 +20,9 @@ const (
 	stalledAfter = time.Second
 	// After a commit that takes slowCommit, the disk counts as slow for slowLasts.
 	slowCommit, slowLasts = 40 * time.Millisecond, time.Second
+	// The disk is late while a record has waited for longer than a request may, and for lateLasts after that.
+	// This makes up for the start of that wait, when nobody could tell.
+	lateLasts = timing.AnswerWithin + 2*timing.IdleTick
 	// readingEvery is the most time before a reboot that leases and expiries do not count.
 	readingEvery = time.Second
 )
@@ -34,8 +37,9 @@ type Disk struct {
 	file  *File
 	index int
 	view  view
-	// needed is the last commit with new records of this engine.
-	needed uint64
+	// needed is the last commit with new records of this engine, which got the first of them at neededAt.
+	needed   uint64
+	neededAt time.Duration
 	// held is the mail that awaits commits, oldest first.
 	held heldMail
 
@@ -44,6 +48,8 @@ type Disk struct {
 	storingAt time.Duration
 	stalled   bool
 	slowUntil time.Duration
+	// queuedAt is since when that commit's records have waited, behind the commit before it too.
+	queuedAt, lateUntil time.Duration
 	// storedAt is when the last commit was seen to be durable, on the monotonic clock.
 	storedAt time.Duration
 
@@ -112,6 +118,9 @@ func (d *Disk) BrimLevel() ceiling.Level {
 // Stalled reports whether the commit under way has taken far too long.
 func (d *Disk) Stalled() bool { return d.stalled }
 
+// Late reports whether a record has lately waited for longer than a request may.
+func (d *Disk) Late() bool { return d.clock.Awake < d.lateUntil }
+
 // Slow reports whether a commit has lately taken long.
 func (d *Disk) Slow() bool { return d.clock.Awake < d.slowUntil }
 
@@ -135,7 +144,10 @@ func (d *Disk) Advance(boot uint64) (date time.Duration) {
 
 func (d *Disk) noteStoring(storing bool) {
 	if storing && !d.storing {
-		d.storing, d.storingAt = true, d.clock.Awake
+		d.storing, d.storingAt, d.queuedAt = true, d.clock.Awake, d.clock.Awake
+		if d.Waiting() {
+			d.queuedAt = d.neededAt
+		}
 	}
 }
 
@@ -190,7 +202,9 @@ func (d *Disk) Flush() (more bool) {
 	var commit uint64
 	commit, *records = d.file.add(d.index, p)
 	if p.fresh > 0 {
-		d.needed = commit
+		if d.needed != commit {
+			d.needed, d.neededAt = commit, d.clock.Awake
+		}
 		d.noteStoring(true)
 		for i := len(d.held.letters) - 1; i >= 0 && d.held.letters[i].after == unjoined; i-- {
 			d.held.letters[i].after = commit
@@ -203,6 +217,9 @@ func (d *Disk) Flush() (more bool) {
 func (d *Disk) Tick() {
 	if waited := d.clock.Awake - d.storingAt; d.storing && waited >= slowCommit {
 		d.slowUntil, d.stalled = d.clock.Awake+slowLasts, waited >= stalledAfter
+	}
+	if d.storing && d.clock.Awake-d.queuedAt >= timing.AnswerWithin {
+		d.lateUntil = d.clock.Awake + lateLasts
 	}
 	d.limitRecords()
 	d.carrier.tick()

@@ -31,6 +31,8 @@ type Peer struct {
 	Suspect bool
 	// Stalled says that its disk takes no writes, so that it can promise nothing.
 	Stalled bool
+	// Lagging says that it is not known to store a write within the time that a request may wait.
+	Lagging bool
 	// MemoryFull says that it has no room for more registers, and DiskFull that its disk is down to its reserve.
 	MemoryFull, DiskFull bool
 	// Fuller says that its memory is at a higher level than this node's.

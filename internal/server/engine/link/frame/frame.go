@@ -20,6 +20,8 @@ const (
 	atWall      = atEcho + 4
 	// PrefixSize is the size of a heartbeat.
 	PrefixSize = atWall + 8
+	// atMoreFlags is the top byte of the wall clock, which no date needs.
+	atMoreFlags = PrefixSize - 1
 )
 
 // Prefix is what every frame says beside its messages.
@@ -37,19 +39,20 @@ func (p *Prefix) put(frame []byte) {
 	binary.LittleEndian.PutUint32(frame[atTimestamp:], p.Timestamp)
 	binary.LittleEndian.PutUint32(frame[atEcho:], p.Echo)
 	binary.LittleEndian.PutUint64(frame[atWall:], uint64(p.Wall))
+	frame[atMoreFlags] = byte(p.Flags >> 16)
 }
 
 func readPrefix(frame []byte) Prefix {
 	return Prefix{
-		Flags:     Flags(binary.LittleEndian.Uint16(frame[atFlags:])),
+		Flags:     Flags(binary.LittleEndian.Uint16(frame[atFlags:])) | Flags(frame[atMoreFlags])<<16,
 		Timestamp: binary.LittleEndian.Uint32(frame[atTimestamp:]),
 		Echo:      binary.LittleEndian.Uint32(frame[atEcho:]),
-		Wall:      int64(binary.LittleEndian.Uint64(frame[atWall:])),
+		Wall:      int64(binary.LittleEndian.Uint64(frame[atWall:]) << 8 >> 8),
 	}
 }
 
 // Flags say what condition the sender is in, and what it asks of the receiver.
-type Flags uint16
+type Flags uint32
 
 // Their values are part of the peer protocol.
 const (
@@ -82,6 +85,8 @@ const (
 	// Narrow and Narrower are a number of two bits, which is the higher the nearer the sender's disk is to its brim.
 	Narrow
 	Narrower
+	// Late says that the sender's commits take too long for a request. Flags from here on are not sent before version 6.
+	Late
 )
 
 // Has reports whether any of the given flags is set.

@@ -39,8 +39,8 @@ type Condition struct {
 	Room int
 	// Tight says that receipts take more memory than is still free.
 	Tight bool
-	// Stalled says that its disk takes no writes, and Slow that commits take long.
-	Stalled, Slow bool
+	// Stalled says that its disk takes no writes, Late that commits take too long for a request, and Slow that they take long.
+	Stalled, Late, Slow bool
 	// Narrow says that frames from some neighbour take long, and Clogged that those from most do.
 	Narrow, Clogged bool
 }
@@ -49,11 +49,13 @@ type Condition struct {
 type Board struct {
 	// Own is what the peers are told. The caller keeps it up to date.
 	Own Condition
+	// TellsLate says that all peers can read frame.Late.
+	TellsLate bool
 
 	self *quorum.Peer
 	said dense.Map[frame.Flags]
-	// isolated says that most neighbours are not alive, anyFull that one has no room, and anyStalled that one's disk takes no writes.
-	isolated, anyFull, anyStalled bool
+	// isolated says that most neighbours are not alive, and anyFull that one has no room.
+	isolated, anyFull bool
 }
 
 // NewBoard returns a board on which all nodes are well.
@@ -70,6 +72,7 @@ func (b *Board) Flags() frame.Flags {
 	fuller := max(own.Disk, own.Memory)
 	return frame.Unfit.If(!b.Fit(b.self) || b.isolated) |
 		frame.Stalled.If(own.Stalled) |
+		frame.Late.If(own.Late && b.TellsLate) |
 		frame.Slow.If(b.Slow(b.self)) |
 		frame.DiskFull.If(own.Disk >= ceiling.Full) |
 		frame.MemoryFull.If(own.Memory >= ceiling.Full) |
@@ -92,7 +95,7 @@ func (b *Board) Read(from *quorum.Peer, flags frame.Flags) (changed bool) {
 // Survey is for each tick. It notes what the neighbours have in common.
 func (b *Board) Survey(neighbours []*quorum.Peer) {
 	known, alive := 0, 0
-	b.anyFull, b.anyStalled = false, false
+	b.anyFull = false
 	for _, p := range neighbours {
 		if !p.Decommissioned {
 			known++
@@ -100,14 +103,20 @@ func (b *Board) Survey(neighbours []*quorum.Peer) {
 		if p.Alive {
 			alive++
 			b.anyFull = b.anyFull || b.says(p, frame.DiskFull|frame.MemoryFull)
-			b.anyStalled = b.anyStalled || p.Stalled
 		}
 	}
 	b.isolated = 2*alive < known
 }
 
-// AnyStalled reports whether this node's disk, or a live neighbour's, takes no writes.
-func (b *Board) AnyStalled() bool { return b.Own.Stalled || b.anyStalled }
+// NoteLagging is for each tick. It sets Lagging for this node and its neighbours, and reports whether that has changed for any.
+func (b *Board) NoteLagging(neighbours []*quorum.Peer) (changed bool) {
+	note := func(p *quorum.Peer, lagging bool) { changed, p.Lagging = changed || p.Lagging != lagging, lagging }
+	note(b.self, b.Own.Late)
+	for _, p := range neighbours {
+		note(p, !p.Alive || b.says(p, frame.Late|frame.Stalled))
+	}
+	return changed
+}
 
 // Retiring reports whether this node should own nothing.
 func (b *Board) Retiring() bool { return b.Own.Draining || b.Own.Stalled || b.Own.Disk >= ceiling.Full }
