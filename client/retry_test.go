@@ -218,7 +218,7 @@ func TestBadArgumentsAreNotSent(t *testing.T) {
 	for i, err := range []error{
 		second(c.Get(ctx, strings.Repeat("k", MaxKey+1))),
 		second(c.Set(ctx, "k", make([]byte, 5<<20))),
-		second(c.Eval(ctx, "return 1", "k", make([]string, 2000))),
+		second(c.Eval(ctx, "return 1", "k", make([]string, 20_000))),
 		second(c.Add(ctx, "k", 1, WithID(""))),
 		second(c.Quota("k", 5, 0).Take(ctx, -1)),
 		second(c.TryAcquire(ctx, "k", "me", 0)),

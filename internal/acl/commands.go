@@ -39,7 +39,7 @@ var groups = []struct {
 	{"read blocking", callable, "reg.wait"},
 	{"read bitmap fast", callable, "getbit"},
 	{"read bitmap", callable, "bitcount bitpos"},
-	{"read keyspace fast", callable, "exists type ttl pttl expiretime pexpiretime reg.floor"},
+	{"read keyspace fast", callable, "exists touch type ttl pttl expiretime pexpiretime reg.floor"},
 	{"read keyspace transaction fast", callable, "reg.stamp"}, // which the packages send for WATCH
 	{"read keyspace", callable, "reg.dump"},
 	{"read keyspace", ordinary, "scan"},
@@ -132,6 +132,11 @@ func (c Command) IsOpen() bool { return commands[c].trait == open }
 
 // IsCallable reports whether a script may call the command.
 func (c Command) IsCallable() bool { return commands[c].trait == callable }
+
+// Categories lists those that the command is in, but for @all.
+func (c Command) Categories() []string {
+	return slices.DeleteFunc(slices.Clone(commands[c].categories), func(category string) bool { return category == "all" })
+}
 
 func (c Command) in(category string) bool { return slices.Contains(commands[c].categories, category) }
 

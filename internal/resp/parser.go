@@ -4,14 +4,17 @@ import "fmt"
 
 // Limits of one command.
 const (
-	// MaxArgs is far above what any command for one key needs.
-	MaxArgs = 1024
+	// MaxArgs leaves room for 16,384 keys, and the words before them.
+	MaxArgs = 16_400
 	// MaxCommand leaves room for a compare-and-swap of the largest value, and
 	// for a value that is merely too large to get an ordinary error.
 	MaxCommand = 4 << 20
 	// MaxInline bounds a command that is typed as a line of words.
 	MaxInline = 64 << 10
 )
+
+// promptArgs is the length up to which a mistake in a partial command is reported as soon as it arrives.
+const promptArgs = 64
 
 // Parser splits a client's bytes into commands. The zero value is ready. It
 // keeps nothing of a partial command, so one Parser can serve many connections.
@@ -41,10 +44,14 @@ func (p *Parser) Parse(buf []byte) (args [][]byte, size int, err error) {
 		return nil, 0, ProtocolError(fmt.Sprintf("invalid multibulk length (at most %d arguments)", MaxArgs))
 	}
 	args = p.args[:0]
-	for range count {
+	for left := int(count); left > 0; left-- {
 		var arg []byte
-		if arg, size, err = parseArgument(buf, size); err != nil || size > len(buf) {
-			return nil, size, err
+		if arg, size, err = parseArgument(buf, size); err != nil {
+			return nil, 0, err
+		}
+		if size > len(buf) {
+			// Each call starts anew, so a long command must not ask for one with every argument.
+			return nil, size + max(left-promptArgs, 0)*len("$0\r\n\r\n"), nil
 		}
 		args = append(args, arg)
 	}

@@ -25,7 +25,7 @@ var commands = map[string]string{
 	"'a'b\r\n":                             "unbalanced quotes in request",
 	"*x\r\n":                               "invalid multibulk length",
 	"*1\n":                                 "invalid multibulk length",
-	"*1025\r\n":                            "invalid multibulk length (at most 1024 arguments)",
+	"*16401\r\n":                           "invalid multibulk length (at most 16400 arguments)",
 	"*1\r\n+":                              "expected '$', got '+'",
 	"*1\r\n$-1\r\n":                        "invalid bulk length",
 	"*1\r\n$" + strings.Repeat("9", 30):    "invalid bulk length",

@@ -22,7 +22,8 @@ const secret, otherSecret = "7310586", "4829174"
 // examples has a use of every command, on KEY if it takes one, and one more for each option that
 // bears on rights. Some guess that the value is secret. USED is an id that has run on the key.
 var examples = strings.FieldsFunc(`
-	get KEY; mget KEY; strlen KEY; getrange KEY 0 -1; substr KEY 0 -1; exists KEY; type KEY
+	get KEY; mget KEY; strlen KEY; getrange KEY 0 -1; substr KEY 0 -1; exists KEY; touch KEY; type KEY
+	mget OWN KEY; exists OWN KEY; touch KEY OWN; del OWN KEY; unlink KEY OWN
 	getbit KEY 7; bitcount KEY; bitpos KEY 1 6 7 BIT; ttl KEY; pttl KEY; expiretime KEY; pexpiretime KEY
 	reg.get KEY; reg.stamp KEY; reg.wait KEY 0 0; reg.dump KEY; reg.floor KEY
 	set KEY 1; set KEY 1 GET; set KEY 1 NX; set KEY 1 IFEQ 7310586; set KEY 1 IFNE 7310586; setnx KEY 1; setex KEY 99 1; psetex KEY 99000 1

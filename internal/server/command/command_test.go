@@ -54,9 +54,10 @@ var refusals = map[string]string{
 	"INCREX k UBOUND 1.5":                     "ERR value is not an integer",
 	"INCREX k BYFLOAT 1 LBOUND x":             "ERR value is not a valid float",
 	"SET k v IFDEQ 00":                        "ERR IFDEQ",
-	"DEL a b":                                 "ERR regrid is atomic",
-	"MSET a 1 b 2":                            "ERR regrid is atomic",
-	"EVAL return 2 a b":                       "ERR regrid is atomic",
+	"DEL a b":                                 "CROSSSLOT",
+	"MSET a 1 b 2":                            "CROSSSLOT",
+	"EVAL return 2 a b":                       "CROSSSLOT",
+	"MSET {a}1 1 {a}2 2":                      "ERR regrid is atomic",
 	"EVAL return 1":                           "ERR Number of keys",
 	"EVALSHA ffff 0":                          "NOSCRIPT",
 }

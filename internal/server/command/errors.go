@@ -7,9 +7,6 @@ import (
 	"github.com/regrid/regrid/internal/op"
 )
 
-// ErrSeveralKeys refuses what Redis would do atomically across keys.
-var ErrSeveralKeys = errors.New("ERR regrid is atomic for one key only: send one command, script or transaction for each key")
-
 // Clients match on Redis's texts, so those are kept to the letter.
 var (
 	errSyntax       = errors.New("ERR syntax error")
@@ -41,6 +38,9 @@ func errArity(name string) error {
 
 // ErrOtherKey refuses a script's command on a key that the script did not name.
 var ErrOtherKey = Unsupported{errors.New("ERR a script can use only the one key that it was given as KEYS[1]")}
+
+// ErrDatabase refuses SELECT of another database than the first.
+var ErrDatabase = errors.New("ERR DB index is out of range: there is only database 0")
 
 var (
 	errCallArity      = errors.New("ERR Wrong number of args calling command from script")

@@ -138,25 +138,21 @@ func (s *Scripts) resolve(form form, arg []byte) ([]byte, error) {
 // retry with an id may use either.
 func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
 	o, p := s.base, Parsed{Write: s.Write, HasID: id != op.ID{}, Right: s.right}
-	keys, err := parseInt(args[2])
+	keys, err := scriptKeys(args)
 	switch {
 	case err != nil:
 		return Parsed{}, err
-	case keys < 0:
-		return Parsed{}, errNegativeKeys
-	case keys > int64(len(args)-3):
-		return Parsed{}, errTooFewArgs
-	case keys > 1:
-		return Parsed{}, ErrSeveralKeys
-	case keys == 1:
-		p.Key = args[3]
+	case len(keys) > 1:
+		return Parsed{}, SeveralKeys(keys)
+	case len(keys) == 1:
+		p.Key = keys[0]
 	default:
 		o.Flags, p.Write = o.Flags|op.NoKey, p.HasID
 	}
 	// A script without a key needs no access, unless it leaves a receipt in the empty key.
 	if p.Write {
 		p.Access = acl.ReadWrite
-	} else if keys == 1 {
+	} else if len(keys) == 1 {
 		p.Access = acl.Read
 	}
 	if o.Value, err = scripts.resolve(s.form, args[1]); err != nil {
@@ -164,16 +160,37 @@ func (s *Spec) parseEval(id op.ID, args [][]byte, buf []byte, scripts *Scripts) 
 	}
 	var room [256]byte
 	o.ID, o.Items = id, room[:0]
-	for _, arg := range args[3+keys:] {
+	for _, arg := range args[3+len(keys):] {
 		o.Items = wire.AppendBytes(o.Items, arg)
 	}
 	p.Op = o.Append(buf)
 	return p, nil
 }
 
+func scriptKeys(args [][]byte) ([][]byte, error) {
+	switch count, err := parseInt(args[2]); {
+	case err != nil:
+		return nil, err
+	case count < 0:
+		return nil, errNegativeKeys
+	case count > int64(len(args)-3):
+		return nil, errTooFewArgs
+	default:
+		return args[3 : 3+count], nil
+	}
+}
+
 // Unsupported is a refusal of a script's command that Redis might have run. It ends the
 // script, which could otherwise catch it and go on to another result than in Redis.
 type Unsupported struct{ error }
+
+// CallSelect checks a script's SELECT, with which some begin.
+func CallSelect(args [][]byte) error {
+	if len(args) != 2 || string(args[1]) != "0" {
+		return Unsupported{ErrDatabase}
+	}
+	return nil
+}
 
 // ParseCall parses what a script passes to redis.call: a command, of which
 // args[0] is the name, on the script's own key.
@@ -193,7 +210,10 @@ func ParseCall(args [][]byte, buf, key []byte) (Parsed, error) {
 	if p.NeedsAdmin {
 		return Parsed{}, errCallNotAllowed
 	}
-	if errors.Is(err, ErrSeveralKeys) || errors.Is(err, op.TooLong) || errors.Is(err, errTooLarge) {
+	if errors.Is(err, errSeveralKeys) || errors.Is(err, errCrossSlot) {
+		return Parsed{}, ErrOtherKey
+	}
+	if errors.Is(err, op.TooLong) || errors.Is(err, errTooLarge) {
 		err = Unsupported{err}
 	}
 	return p, err

@@ -6,6 +6,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,12 +22,13 @@ type Spec struct {
 	Arity int
 	// Write is set if the command may change its register.
 	Write bool
-	// Flags are those that COMMAND lists.
-	Flags                      []string
+	// FirstKey is zero for a script, which says how many keys it has.
 	FirstKey, LastKey, KeyStep int
 
-	form  form
-	right acl.Command
+	form form
+	// splits is set if it runs key by key when it has several.
+	splits bool
+	right  acl.Command
 	// base is the operation before parse has filled in the arguments.
 	base  op.Op
 	parse parser
@@ -96,6 +98,11 @@ func Specs() []*Spec { return specs }
 // Native reports whether the command is one of regrid's own, which a stock client
 // never sends by itself.
 func (s *Spec) Native() bool { return s.form == formOnce || strings.IndexByte(s.Name, '.') >= 0 }
+
+// MayGrow reports whether the command can add data, and so may be refused for lack of room.
+func (s *Spec) MayGrow() bool {
+	return slices.Contains([]op.Code{op.Set, op.Patch, op.Add, op.AddFloat, op.SetBit, op.Acquire, op.Restore}, s.base.Code)
+}
 
 // Lookup finds a command in any case, or returns nil.
 func Lookup(name []byte) *Spec {
@@ -186,18 +193,6 @@ func (s *Spec) accessOf(o *op.Op) acl.Access {
 	}
 }
 
-func (s *Spec) checkOneKey(args [][]byte) error {
-	switch {
-	case s.LastKey >= 0:
-		return nil
-	case (len(args)-1)%s.KeyStep != 0:
-		return errArity(s.Name)
-	case len(args)-1 > s.KeyStep:
-		return ErrSeveralKeys
-	}
-	return nil
-}
-
 // named puts the command's name into the one error in which Redis has it.
 func (s *Spec) named(err error) error {
 	if errors.Is(err, errExpireTime) {
@@ -211,11 +206,20 @@ func parseOnce(args [][]byte, buf []byte, scripts *Scripts) (Parsed, error) {
 	if err != nil {
 		return Parsed{}, err
 	}
-	inner := Lookup(args[2])
-	if inner == nil || !inner.Write || inner.form == formOnce || inner.base.Code == op.Resolve {
-		return Parsed{}, fmt.Errorf("ERR ONCE needs a write command, and '%s' is not one", printable(args[2]))
+	inner, err := wrapped(args)
+	if err != nil {
+		return Parsed{}, err
 	}
 	return inner.parseWithID(id, args[2:], buf, scripts)
+}
+
+// wrapped returns the command that follows ONCE and its id.
+func wrapped(args [][]byte) (*Spec, error) {
+	inner := Lookup(args[2])
+	if inner == nil || !inner.Write || inner.form == formOnce || inner.base.Code == op.Resolve {
+		return nil, fmt.Errorf("ERR ONCE needs a write command, and '%s' is not one", printable(args[2]))
+	}
+	return inner, nil
 }
 
 // printable makes a client's word fit to quote in an error line.

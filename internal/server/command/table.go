@@ -14,7 +14,7 @@ var specs = []*Spec{
 	write("lease.acquire", 4, op.Op{Code: op.Acquire, Shape: op.VerdictValue}, parseAcquire),
 	write("lease.renew", 4, op.Op{Code: op.Renew}, parseRenew),
 	write("lease.release", 3, op.Op{Code: op.Release}, parseRelease),
-	{Name: "once", Arity: -4, Write: true, Flags: writeFlags, FirstKey: 3, LastKey: 3, KeyStep: 1, form: formOnce},
+	{Name: "once", Arity: -4, Write: true, FirstKey: 3, LastKey: 3, KeyStep: 1, form: formOnce},
 
 	read("reg.dump", 2, op.Dump),
 	write("reg.restore", -4, op.Op{Code: op.Restore, Expiry: op.NoExpiry}, parseRestore),
@@ -22,9 +22,10 @@ var specs = []*Spec{
 	write("reg.raisefloor", -3, op.Op{Code: op.RaiseFloor}, parseRaiseFloor),
 
 	read("get", 2, op.OldValue),
-	read("mget", -2, op.OldValueList).keysEvery(1),
+	read("mget", -2, op.OldValueList).keyByKey(),
 	read("strlen", 2, op.Length),
-	read("exists", -2, op.Applied).keysEvery(1),
+	read("exists", -2, op.Applied).keyByKey(),
+	read("touch", -2, op.Applied).keyByKey(),
 	read("type", 2, op.TypeName),
 	readWith("getrange", 4, op.GetRange, parseGetRange),
 	readWith("substr", 4, op.GetRange, parseGetRange),
@@ -51,8 +52,8 @@ var specs = []*Spec{
 	write("incrbyfloat", 3, op.Op{Code: op.AddFloat, Shape: op.Sum}, parseValue),
 	write("increx", -2, op.Op{Code: op.Add, Shape: op.SumAndStep}, parseIncrEx),
 
-	write("del", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keysEvery(1),
-	write("unlink", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keysEvery(1),
+	write("del", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keyByKey(),
+	write("unlink", -2, op.Op{Code: op.Delete, Shape: op.Applied}, nil).keyByKey(),
 	write("getdel", 2, op.Op{Code: op.Delete, Shape: op.OldValue}, nil),
 	write("delifeq", 3, op.Op{Code: op.Delete, Shape: op.Applied, If: op.IfEqual}, parseMatch),
 	write("delex", -2, op.Op{Code: op.Delete, Shape: op.Applied}, parseDelEx),
@@ -74,23 +75,19 @@ var specs = []*Spec{
 	eval("evalsha_ro", formEvalSHA, op.ReadOnly),
 }
 
-var (
-	readFlags  = []string{"readonly", "fast"}
-	writeFlags = []string{"write", "fast"}
-	expire     = op.Op{Code: op.Expire, Shape: op.Applied}
-)
+var expire = op.Op{Code: op.Expire, Shape: op.Applied}
 
 func set(condition op.Condition, shape op.Shape) op.Op {
 	return op.Op{Code: op.Set, If: condition, Shape: shape, Expiry: op.NoExpiry}
 }
 
 func write(name string, arity int, base op.Op, parse parser) *Spec {
-	return &Spec{Name: name, Arity: arity, Write: true, Flags: writeFlags, FirstKey: 1, LastKey: 1, KeyStep: 1, base: base, parse: parse}
+	return &Spec{Name: name, Arity: arity, Write: true, FirstKey: 1, LastKey: 1, KeyStep: 1, base: base, parse: parse}
 }
 
 func readWith(name string, arity int, code op.Code, parse parser) *Spec {
 	s := write(name, arity, op.Op{Code: code}, parse)
-	s.Write, s.Flags = false, readFlags
+	s.Write = false
 	return s
 }
 
@@ -101,15 +98,17 @@ func read(name string, arity int, shape op.Shape) *Spec {
 }
 
 func eval(name string, form form, flags op.Flags) *Spec {
-	s := &Spec{Name: name, Arity: -3, Write: true, Flags: []string{"noscript", "movablekeys"}, form: form, base: op.Op{Code: op.Eval, Flags: flags}}
-	if flags&op.ReadOnly != 0 {
-		s.Write, s.Flags = false, append(s.Flags, "readonly")
-	}
-	return s
+	return &Spec{Name: name, Arity: -3, Write: flags&op.ReadOnly == 0, form: form, base: op.Op{Code: op.Eval, Flags: flags}}
 }
 
-// keysEvery marks a command that takes several keys in Redis, and one here.
+// keysEvery marks a command that is atomic for several keys in Redis, and takes one here.
 func (s *Spec) keysEvery(step int) *Spec {
 	s.LastKey, s.KeyStep = -1, step
 	return s
+}
+
+// keyByKey marks a command all of whose arguments are keys.
+func (s *Spec) keyByKey() *Spec {
+	s.splits = true
+	return s.keysEvery(1)
 }

@@ -59,7 +59,7 @@ func (t *Transaction) Join() (Parsed, error) {
 	}
 	for _, guard := range t.Guards {
 		if !bytes.Equal(guard.Key, joined.Key) {
-			return Parsed{}, ErrSeveralKeys
+			return Parsed{}, SeveralKeys(t.keys())
 		}
 		joined.Access |= acl.Read
 		if o.If == op.Always || guard.Stamp < o.Version {
@@ -69,7 +69,7 @@ func (t *Transaction) Join() (Parsed, error) {
 	for _, step := range t.Steps {
 		switch {
 		case !bytes.Equal(step.Key, joined.Key):
-			return Parsed{}, ErrSeveralKeys
+			return Parsed{}, SeveralKeys(t.keys())
 		case step.HasID:
 			return Parsed{}, errIDInMulti
 		}
@@ -84,6 +84,16 @@ func (t *Transaction) Join() (Parsed, error) {
 		return Parsed{}, errTooLarge
 	}
 	return joined, nil
+}
+
+func (t *Transaction) keys() (keys [][]byte) {
+	for _, step := range t.Steps {
+		keys = append(keys, step.Key)
+	}
+	for _, guard := range t.Guards {
+		keys = append(keys, guard.Key)
+	}
+	return keys
 }
 
 func (t *Transaction) key() []byte {

@@ -27,6 +27,8 @@ type call struct {
 	expected int
 	// refusals is the number of commands right behind this one that were refused early.
 	refusals int
+	// partOf is set if the call is one of those of a command with several keys.
+	partOf *manyKeys
 	// shared is the reply of a call in the state sharedReply.
 	shared []byte
 	// room holds a short key, operation and reply, which then lie beside the request.
@@ -85,7 +87,7 @@ func newCall() *call {
 func (s *spareCalls) give(c *call) {
 	c.request.Op = giveBack(c.request.Op, keptCallBytes)
 	c.request.Reply = reuse(c.request.Reply, keptCallBytes)
-	c.session, c.nextFinished, c.shared = nil, nil, nil
+	c.session, c.nextFinished, c.partOf, c.shared = nil, nil, nil, nil
 	c.refusals, c.request.Joined = 0, 0
 	if s.length == chainLength {
 		spareChains.Put(s.first)

@@ -2,97 +2,63 @@ package front
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/catalog"
 )
 
-// COMMAND is how cluster-aware clients learn where a command's key is. COMMAND DOCS
-// is left out, so that redis-cli falls back on its own help.
+// COMMAND DOCS is left out, so that redis-cli falls back on its own help.
 var commandCommands = map[string]builtin{
 	"info":    {arity: -2, run: (*session).commandInfo},
-	"count":   {arity: 2, run: func(s *session, _ [][]byte) { s.replyInt(int64(len(catalog()))) }},
-	"list":    {arity: 2, run: func(s *session, _ [][]byte) { s.reply(resp.AppendCommand(s.scratch(), commandNames()...)) }},
+	"count":   {arity: 2, run: func(s *session, _ [][]byte) { s.replyInt(int64(len(allCommands().Names()))) }},
+	"list":    {arity: 2, run: func(s *session, _ [][]byte) { s.reply(resp.AppendCommand(s.scratch(), allCommands().Names()...)) }},
 	"getkeys": {arity: -3, run: (*session).commandKeys},
 }
 
-// catalog holds each command's entry in the reply to COMMAND.
-var catalog = sync.OnceValue(func() map[string][]byte {
-	entries := map[string][]byte{}
-	for _, spec := range command.Specs() {
-		entries[spec.Name] = encodeSpec(spec)
-	}
-	for name, b := range builtins {
-		spec := command.Spec{Name: name, Arity: b.arity, Flags: []string{"noscript"}}
-		if name == "watch" {
-			spec.FirstKey, spec.LastKey, spec.KeyStep = 1, -1, 1
-		}
-		entries[name] = encodeSpec(&spec)
-	}
-	return entries
-})
+var allCommands = sync.OnceValue(func() *catalog.Catalog { return catalog.New(listBuiltins("", builtins)) })
 
-func commandNames() []string { return slices.Sorted(maps.Keys(catalog())) }
-
-var wholeCatalog = sync.OnceValue(func() []byte {
-	b := resp.AppendArray(nil, len(catalog()))
-	for _, name := range commandNames() {
-		b = append(b, catalog()[name]...)
+func listBuiltins(prefix string, commands map[string]builtin) (list []catalog.Builtin) {
+	for name, b := range commands {
+		list = append(list, catalog.Builtin{Name: prefix + name, Arity: b.arity, Right: b.right, Subcommands: listBuiltins(name+"|", b.subcommands)})
 	}
-	return b
-})
-
-func encodeSpec(spec *command.Spec) []byte {
-	b := resp.AppendBulk(resp.AppendArray(nil, 10), spec.Name)
-	b = resp.AppendArray(resp.AppendInt(b, int64(spec.Arity)), len(spec.Flags))
-	for _, flag := range spec.Flags {
-		b = resp.AppendSimple(b, flag)
-	}
-	for _, n := range []int{spec.FirstKey, spec.LastKey, spec.KeyStep} {
-		b = resp.AppendInt(b, int64(n))
-	}
-	for range 4 { // ACL categories, tips, key specifications and subcommands
-		b = resp.AppendArray(b, 0)
-	}
-	return b
+	return list
 }
 
-func (s *session) commandInfo(names [][]byte) {
-	if len(names) == 0 {
-		s.replyShared(func(context.Context) ([]byte, error) { return wholeCatalog(), nil })
-		return
-	}
-	b := resp.AppendArray(s.scratch(), len(names))
-	for _, name := range names {
-		if entry, ok := catalog()[lower(name)]; ok {
-			b = append(b, entry...)
-		} else {
-			b = resp.AppendNull(b, s.resp3)
+// maxDescribed is more than there are commands. It bounds the reply.
+const maxDescribed = 1024
+
+func (s *session) commandInfo(args [][]byte) {
+	resp3 := s.resp3
+	switch {
+	case len(args) == 0:
+		s.replyShared(func(context.Context) ([]byte, error) { return allCommands().Whole(resp3), nil })
+	case len(args) > maxDescribed:
+		s.replyError(errArity("command|info"))
+	default:
+		names := make([]string, len(args))
+		for i, arg := range args {
+			names[i] = lower(arg)
 		}
+		s.reply(allCommands().Append(s.scratch(), names, resp3))
 	}
-	s.reply(b)
 }
 
 func (s *session) commandKeys(args [][]byte) {
-	const errNoKey = "ERR The command has no key arguments"
-	if command.Is(args[0], "watch") && len(args) > 1 {
-		s.reply(resp.AppendCommand(s.scratch(), args[1:]...))
-		return
+	var keys [][]byte
+	var err error
+	if spec := command.Lookup(args[0]); spec != nil {
+		keys, err = spec.Keys(args)
+	} else if command.Is(args[0], "watch") {
+		keys = args[1:]
 	}
-	spec := command.Lookup(args[0])
-	if spec == nil {
-		s.replyError(errNoKey)
-		return
-	}
-	switch parsed, err := spec.Parse(args, nil, &s.server.scripts); {
+	switch {
 	case err != nil:
 		s.replyError(err.Error())
-	case parsed.Key == nil:
-		s.replyError(errNoKey)
+	case len(keys) == 0:
+		s.replyError("ERR The command has no key arguments")
 	default:
-		s.reply(resp.AppendCommand(s.scratch(), parsed.Key))
+		s.reply(resp.AppendCommand(s.scratch(), keys...))
 	}
 }

@@ -184,7 +184,7 @@ var unsupported = []struct {
 		xadd xread xrange xreadgroup pfadd pfcount geoadd`)},
 	{"regrid is atomic for one key only", strings.Fields("rename renamenx copy move bitop lcs msetex")},
 	{"use SETBIT and GETBIT, or SETRANGE in a script (EVAL)", strings.Fields("bitfield bitfield_ro")},
-	{"a channel is a key: SUBSCRIBE to it by name, and write it to publish", strings.Fields("publish spublish psubscribe pubsub")},
+	{"a channel is a key: SUBSCRIBE to it by name, and write it to publish; there are no patterns or keyspace notifications", strings.Fields("publish spublish psubscribe pubsub")},
 	{"use SCAN, which lists the keys a page at a time", []string{"keys", "randomkey"}},
 	{"a write is on a majority of disks before it is answered", strings.Fields("wait waitaof save bgsave bgrewriteaof")},
 }

@@ -30,7 +30,7 @@ func (s *session) watchKey(keys [][]byte) {
 	}
 	for _, key := range keys {
 		if err == nil && !bytes.Equal(key, parsed.Key) {
-			err = command.ErrSeveralKeys
+			err = command.SeveralKeys(keys)
 		}
 	}
 	switch {

@@ -42,7 +42,7 @@ func TestWatchGuardsOneTransaction(t *testing.T) {
 	c := startGuardRig(t, Config{}).dial()
 	c.converse("WATCH k k -> OK\nWATCH k -> OK" + transactionOnK + "since 7 at 0" + transactionOnK + "unguarded at 0")
 	c.converse("WATCH k -> OK\nMULTI -> OK\nEXEC -> since 7 at 0")
-	c.converse("WATCH other -> OK" + transactionOnK + "-ERR regrid is atomic for one key only...")
+	c.converse("WATCH other -> OK" + transactionOnK + "-CROSSSLOT ...")
 	for _, end := range []string{"UNWATCH -> OK", "RESET -> RESET", "MULTI -> OK\nDISCARD -> OK"} {
 		c.converse("WATCH k -> OK\n" + end + transactionOnK + "unguarded at 0")
 	}
@@ -54,8 +54,8 @@ func TestAnyRefusedWatchFailsTheExec(t *testing.T) {
 	c := startGuardRig(t, Config{}).dial()
 	for watch, exec := range map[string]string{
 		"WATCH -> -ERR wrong number...":                                  "-EXECABORT ...",
-		"WATCH k other -> -ERR regrid is atomic...":                      "-EXECABORT ...",
-		"WATCH k -> OK\nWATCH other -> -ERR regrid is atomic...":         "-EXECABORT ...",
+		"WATCH k other -> -CROSSSLOT ...":                                "-EXECABORT ...",
+		"WATCH k -> OK\nWATCH other -> -CROSSSLOT ...":                   "-EXECABORT ...",
 		"WATCH " + strings.Repeat("k", 2000) + " -> -ERR key is long...": "-EXECABORT ...",
 		"WATCH down -> -ERR CLUSTERDOWN ...":                             "-EXECABORT ...",
 		"WATCH busy -> -ERR TRYAGAIN ...\nWATCH k -> OK":                 "-EXECABORT ...",
@@ -85,7 +85,7 @@ func TestTransactionWithAnID(t *testing.T) {
 		` + open + `ONCE a:5 EXEC -> unguarded at 5
 		` + open + `ONCE a:5 EXEC k 9 k 3 -> since 3 at 5
 		` + open + `ONCE a:5 EXEC k -> -ERR syntax error
-		` + open + `ONCE a:5 EXEC other 1 -> -ERR regrid is atomic...
+		` + open + `ONCE a:5 EXEC other 1 -> -CROSSSLOT ...
 		` + open + `ONCE a EXEC -> -ERR invalid operation id...`)
 	startGuardRig(t, withUsers(t)).dial().converse("AUTH r -> OK\nMULTI -> OK\nGET k -> QUEUED\nONCE a:5 EXEC -> -NOPERM ...")
 }

@@ -84,9 +84,17 @@ func (s *session) info(args [][]byte) {
 
 var configCommands = map[string]builtin{
 	"get": {arity: -3, run: (*session).getConfig},
-	"set": {arity: -2, run: func(s *session, _ [][]byte) {
+	"set": {arity: -2, run: (*session).setConfig},
+}
+
+const notifications = "notify-keyspace-events"
+
+func (s *session) setConfig(args [][]byte) {
+	if slices.ContainsFunc(args, func(arg []byte) bool { return lower(arg) == notifications }) {
+		s.replyError("ERR " + noNotifications)
+	} else {
 		s.replyError("ERR CONFIG SET is not supported: a node's settings are the flags of regrid serve")
-	}},
+	}
 }
 
 // settings are the Redis settings that tools ask about, with the values that come
@@ -100,6 +108,7 @@ func (s *Server) settings() [][2]string {
 		{"maxclients", strconv.Itoa(s.config.MaxClients)},
 		{"maxmemory", strconv.FormatInt(s.config.MaxMemory, 10)},
 		{"maxmemory-policy", "noeviction"},
+		{notifications, ""},
 		{"proto-max-bulk-len", strconv.Itoa(op.MaxValue)},
 		{"save", ""},
 		{"timeout", "0"},

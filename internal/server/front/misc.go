@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
 )
 
 // ping serves ECHO too.
@@ -24,7 +25,7 @@ func (s *session) selectDatabase(args [][]byte) {
 	if string(args[0]) == "0" {
 		s.replyOK()
 	} else {
-		s.replyError("ERR DB index is out of range: there is only database 0")
+		s.replyError(command.ErrDatabase.Error())
 	}
 }
 

@@ -111,6 +111,9 @@ func (s *session) encode(out []byte, c *call) []byte {
 	if c.request.Joined > 0 {
 		return s.encodeRun(out, c)
 	}
+	if c.partOf != nil {
+		return s.gather(out, c)
+	}
 	start := len(out)
 	if c.state == compactReply {
 		out = command.AppendRESP(out, c.request.Reply, c.resp3)

@@ -29,8 +29,11 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 		return
 	}
 	c := s.worker.calls.take()
-	parsed, err := spec.Parse(args, borrow(c.request.Op, s.arrivals.size), &s.server.scripts)
+	c.request.Op = borrow(c.request.Op, s.arrivals.size)
+	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
 	switch {
+	case err != nil && s.transaction == nil && spec.Splits(args):
+		s.startManyKeys(spec, args)
 	case err != nil && spec.Name == "once" && len(args) > 2 && isUnknown(args[2]):
 		s.refuseUnknown(lower(args[2]), args[2])
 	case err != nil:
@@ -53,13 +56,9 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 }
 
 func (s *session) startRequest(c *call, parsed command.Parsed) {
-	if kindOf(parsed) == engine.Write {
-		if !s.takesInput() { // The rest of its pipeline may be dropped, and the client will send it all again.
-			s.worker.calls.give(c)
-			s.leave()
-			return
-		}
-		s.unrepeatable, s.pipelines = true, s.pipelines || s.calls.length > 0 || s.arrivals.rest > 0
+	if !s.mayStart(&parsed) {
+		s.worker.calls.give(c)
+		return
 	}
 	waited := s.arrivals.waited(s.worker.now)
 	if refusal := s.admit(parsed, waited); refusal != "" {
@@ -72,10 +71,30 @@ func (s *session) startRequest(c *call, parsed command.Parsed) {
 		s.worker.calls.give(c)
 		return
 	}
-	s.prepare(c, parsed)
-	c.request.Queued = waited
+	s.launch(c, &parsed, waited)
+}
+
+// mayStart notes a write without an id. It ends the session instead if the rest of that
+// write's pipeline may be dropped, since the client would send it all again.
+func (s *session) mayStart(parsed *command.Parsed) bool {
+	if !parsed.Write || parsed.HasID {
+		return true
+	}
+	if !s.takesInput() {
+		s.leave()
+		return false
+	}
+	s.unrepeatable, s.pipelines = true, s.pipelines || s.calls.length > 0 || s.arrivals.rest > 0
+	return true
+}
+
+// launch gives an operation that has been admitted its place in the line of replies, and submits it.
+func (s *session) launch(c *call, parsed *command.Parsed, waited time.Duration) {
+	fill(&c.request, *parsed)
+	c.request.Session, c.request.Queued, c.joinable = s.id, waited, parsed.Joinable
+	s.enqueue(c, submitted)
 	c.expected = 0
-	if !leavesAtOnce(&parsed) {
+	if !leavesAtOnce(parsed) {
 		c.expected = max(s.replyGuess, 1)
 	}
 	s.count(c, 1)
@@ -112,12 +131,6 @@ func (s *session) admit(parsed command.Parsed, waited time.Duration) string {
 		return errOverloaded
 	}
 	return ""
-}
-
-func (s *session) prepare(c *call, parsed command.Parsed) {
-	fill(&c.request, parsed)
-	c.request.Session, c.joinable = s.id, parsed.Joinable
-	s.enqueue(c, submitted)
 }
 
 // fill makes req ask for an operation, and takes over parsed.Op.

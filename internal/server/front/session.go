@@ -75,6 +75,7 @@ type session struct {
 	deferred func()
 	wait     *wait
 	job      *job
+	many     *manyKeys
 
 	subscriber  *subscriber
 	transaction *transaction
@@ -94,7 +95,10 @@ func (s *session) open() {
 
 // stalled reports whether the next command must wait. Each reason ends with an event
 // of this session, so no other needs to wake it.
-func (s *session) stalled() bool {
+func (s *session) stalled() bool { return s.many != nil || s.lacksRoom() }
+
+// lacksRoom reports whether the next request must wait, even if its command has begun.
+func (s *session) lacksRoom() bool {
 	expected := s.reads * s.replyGuess
 	return s.waitsForItself() || s.job != nil || s.paced() && !s.refusesEarly() ||
 		max(s.calls.length, s.inFlight) >= maxPipeline || s.inFlight >= busyPipeline && s.requestQuota().halfSpent() ||
@@ -117,8 +121,8 @@ func (s *session) advance() {
 	if s.wait != nil {
 		s.continueWait()
 	}
-	for s.sendReplies(); s.hasCommand() && !s.stalled(); s.sendReplies() {
-		s.run(s.input)
+	for s.sendReplies(); s.runMore(); {
+		s.sendReplies()
 	}
 	s.sendMessages()
 	if s.job != nil {
@@ -142,6 +146,18 @@ func (s *session) advance() {
 	s.noteWaiting()
 }
 
+// runMore runs what has had to wait, and reports whether anything could.
+func (s *session) runMore() bool {
+	if s.many != nil {
+		return s.continueManyKeys()
+	}
+	if !s.hasCommand() || s.stalled() {
+		return false
+	}
+	s.run(s.input)
+	return true
+}
+
 func (s *session) account() {
 	held := cap(s.input) + s.unsent + s.socket.Held()
 	if s.transaction != nil {
@@ -149,6 +165,9 @@ func (s *session) account() {
 	}
 	if s.subscriber != nil {
 		held += s.subscriber.bytes
+	}
+	if s.many != nil {
+		held += s.many.waiting.Len()
 	}
 	s.hold(held)
 }
@@ -211,7 +230,7 @@ func (s *session) close() {
 	s.stopTimer()
 	s.cancelJob()
 	s.endWait()
-	s.deferred = nil
+	s.deferred, s.many = nil, nil
 	for s.calls.length > 0 {
 		s.calls.pop().next = nil // or one call in flight would keep all later ones
 	}

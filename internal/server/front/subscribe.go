@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,12 +54,26 @@ type subscription struct {
 	sentStamp         uint64
 }
 
+const noNotifications = "keyspace notifications are not supported: SUBSCRIBE to a key by its own name, which reports its changes, its deletion and its expiry"
+
+// isNotification reports whether Redis would itself publish on a channel.
+// Taken for a key, it would stay silent for ever.
+func isNotification(channel []byte) bool {
+	return slices.ContainsFunc([]string{"__keyspace@", "__keyevent@", "__redis__:invalidate"}, func(prefix string) bool {
+		return bytes.HasPrefix(channel, []byte(prefix))
+	})
+}
+
 func subscribeTo(f family) func(*session, [][]byte) {
 	return func(s *session, args [][]byte) {
 		keys := make([]string, len(args))
 		for i, arg := range args {
 			if len(arg) > op.MaxKey {
 				s.replyError(fmt.Sprintf("ERR a channel is a key, which has at most %d bytes", op.MaxKey))
+				return
+			}
+			if isNotification(arg) {
+				s.replyError("ERR " + noNotifications)
 				return
 			}
 			if !s.user.MaySubscribe(arg) {

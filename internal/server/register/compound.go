@@ -111,6 +111,10 @@ func (h *host) Call(args [][]byte) (reply []byte, work time.Duration, err error)
 		h.reply = op.AppendText(h.reply, op.Bulk, strconv.AppendInt(digits[:0], r.env.Wall%1e6, 10))
 		return h.reply, 0, nil
 	}
+	if command.Is(args[0], "select") {
+		h.reply = op.AppendOK(h.reply[:0])
+		return h.reply, 0, command.CallSelect(args)
+	}
 	var o op.Op
 	parsing := digitWork(command.ParsedDigits(args))
 	if err := h.parse(args, &o); err != nil {

@@ -225,7 +225,7 @@ func TestTransaction(t *testing.T) {
 	o, f := newOwner(t), strings.Fields
 	o.check("a failed step", o.multi(f("SET k a"), f("INCR k"), f("APPEND k b"), f("GET k")),
 		`[OK -ERR value is not an integer or out of range 2 "ab"]`)
-	o.check("two keys", o.multi(f("GET k"), f("GET j")), "-ERR regrid is atomic for one key only")
+	o.check("two keys", o.multi(f("GET k"), f("GET j")), "-CROSSSLOT")
 	o.check("a long reply", o.multi(f("SETRANGE k 1000000 x"), f("GET k"), f("GET k")), "-ERR the reply would be too long")
 	o.expect(`REG.GET k -> [2 "ab"]`)
 }

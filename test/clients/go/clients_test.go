@@ -80,7 +80,7 @@ func TestStringsAndCounters(t *testing.T) {
 		big := strings.Repeat("x", 1<<20)
 		expect(t, c.Set(ctx, key, big, 0), "OK")
 		expect(t, c.GetDel(ctx, key), big)
-		expect(t, c.MGet(ctx, "{a}1", "{a}2"), "ERR regrid is atomic for one key only")
+		expect(t, c.MSet(ctx, "{a}1", 1, "{a}2", 2), "ERR regrid is atomic for one key only")
 	})
 }
 

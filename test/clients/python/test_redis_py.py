@@ -26,7 +26,7 @@ class Alone(unittest.TestCase):
         self.assertGreater(self.client.ttl(self.key), 3000)
         self.assertEqual(self.client.getdel(self.key), b"5")
         with self.assertRaisesRegex(redis.ResponseError, "one key only"):
-            self.client.mget("{a}1", "{a}2")
+            self.client.mset({"{a}1": 1, "{a}2": 2})
 
     def test_once(self) -> None:
         op_id = f"py:{time.time_ns() // 1000}"

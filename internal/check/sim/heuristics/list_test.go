@@ -407,7 +407,7 @@ var ofTheFront = []heuristic{
 	missed("expected replies count", front, "TestClientThatDoesNotReadIsPushedBack",
 		instead("front/session.go", "s.reads * s.replyGuess", "0")),
 	missed("short ones do not", front, "TestWritesWithShortRepliesNeedNoRoomForValues",
-		always("front/request.go", "!leavesAtOnce(&parsed)")),
+		always("front/request.go", "!leavesAtOnce(parsed)")),
 	missed("a greedy connection is closed at once", front, "TestHeldMemoryIsBoundedHoweverSlowEvictionsAre",
 		never("front/budget.go", "q.used >= q.limit+q.limit/2")),
 }

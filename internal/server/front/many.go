@@ -1,0 +1,184 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file runs MGET, DEL and their like on several keys. Each key gets a call of its own, as if the client
+// had pipelined a command for it. So each keeps its place in the connection's order, and all limits on
+// pipelines hold. Their replies are joined as they reach the head of the line; see journal/many-keys.md.
+
+// maxJoinedReply bounds the reply. It must be below maxUnsentBytes, at which no further key would start.
+const maxJoinedReply = 16 << 20
+
+var errJoinedReply = fmt.Sprintf("ERR the reply would be longer than %d bytes: ask for fewer keys at a time", maxJoinedReply)
+
+// regrid's clients settle one of their own ids by asking its first key, which cannot speak for the others.
+const errOneLane = "ERR this client must delete one key at a time, or be upgraded"
+
+// manyKeys is one such command.
+type manyKeys struct {
+	each  command.Parsed
+	total int
+	lists bool
+	// waiting has the keys that have yet to start.
+	waiting wire.Reader
+	// since is when the command's wait began. If paused is set, the client itself has held it up.
+	since  time.Duration
+	paused bool
+	// end follows the keys' calls in the line, and stands for the joined reply.
+	end *call
+
+	list []byte
+	sum  int64
+	// failed counts the keys that got an error, and failure is the one to report.
+	failed  int
+	failure string
+	// mayHaveRun is set once a key has a result, or its outcome is unknown.
+	mayHaveRun bool
+}
+
+func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
+	split, err := spec.Split(args)
+	if err != nil {
+		s.replyError(err.Error())
+		return
+	}
+	if _, acks := op.AckingLane(split.Each.Op); acks && s.ownClient {
+		s.replyError(errOneLane)
+		return
+	}
+	if !s.user.MayRun(split.Each.Right) {
+		s.replyError(s.denial(split.Each.Right))
+		return
+	}
+	keys := make([]byte, 0, s.arrivals.size)
+	for _, key := range split.Keys {
+		if !s.user.MayUse(key, split.Each.Access) {
+			s.replyError(errNoKeyRight)
+			return
+		}
+		keys = wire.AppendBytes(keys, key)
+	}
+	if !s.mayStart(&split.Each) {
+		return
+	}
+	split.Each.Key = nil // it points into the input
+	s.many = &manyKeys{
+		each: split.Each, total: len(split.Keys), lists: split.Lists, waiting: wire.NewReader(keys),
+		since: s.worker.now - s.arrivals.waited(s.worker.now),
+	}
+	s.continueManyKeys()
+}
+
+// continueManyKeys starts keys while there is room, and reports whether it did anything.
+func (s *session) continueManyKeys() (advanced bool) {
+	m := s.many
+	if m.paused {
+		m.since = s.worker.now
+	}
+	for !m.allStarted() && !s.lacksRoom() && !s.paced() {
+		s.startKey(m, m.waiting.Bytes())
+		advanced = true
+	}
+	if m.paused = s.waitsForItself(); !m.allStarted() {
+		return advanced
+	}
+	s.many, m.waiting, m.end = nil, wire.Reader{}, s.worker.calls.take()
+	m.end.partOf = m
+	s.enqueue(m.end, encodedReply)
+	return true
+}
+
+// allStarted also holds for a read that has failed. A delete goes on, so that each try gets as far as it can.
+func (m *manyKeys) allStarted() bool { return m.waiting.Len() == 0 || m.failed > 0 && !m.each.Write }
+
+func (s *session) startKey(m *manyKeys, key []byte) {
+	parsed, waited := m.each, s.worker.now-m.since
+	if refusal := s.admit(parsed, waited); refusal != "" {
+		m.fail(refusal)
+		return
+	}
+	c := s.worker.calls.take()
+	c.partOf, parsed.Key, parsed.Op = m, key, append(c.request.Op[:0], parsed.Op...)
+	s.launch(c, &parsed, waited)
+}
+
+// gather takes the reply of one key's call, and gives the joined reply in place of the last call.
+func (s *session) gather(out []byte, c *call) []byte {
+	m := c.partOf
+	s.unsent -= len(m.list)
+	if c != m.end {
+		m.add(c)
+		s.unsent += len(m.list)
+		return out
+	}
+	switch start := len(out); {
+	case m.failed > 0:
+		return s.finishReply(resp.AppendError(out, m.errorText()), start, c)
+	case !m.lists:
+		return resp.AppendInt(out, m.sum)
+	}
+	out = resp.AppendArray(out, m.total)
+	if len(m.list) < writeSize {
+		return append(out, m.list...)
+	}
+	s.send(out, false)
+	s.send(m.list, false)
+	return out[:0]
+}
+
+func (m *manyKeys) add(c *call) {
+	if c.state == encodedReply {
+		m.fail(string(bytes.TrimSpace(c.request.Reply[1:])))
+		return
+	}
+	switch first, rest, _ := op.NextToken(c.request.Reply); {
+	case first.Kind == op.Error:
+		m.fail(string(first.Text))
+	case first.Kind == op.Int && !m.lists:
+		m.sum, m.mayHaveRun = m.sum+first.Int, true
+	case first.Kind != op.Array || first.Int != 1 || !m.lists:
+		m.fail(op.ErrBadReply.Error())
+	case m.failed == 0:
+		m.list = command.AppendRESP(m.list, rest, c.resp3)
+		if len(m.list) > maxJoinedReply {
+			m.fail(errJoinedReply)
+		}
+	}
+}
+
+// fail keeps the first error, unless that is NOTAPPLIED. That one promises more than the
+// others do, so it may speak for the command only if every key got it.
+func (m *manyKeys) fail(text string) {
+	if m.failed == 0 || codeOf(m.failure) == "NOTAPPLIED" {
+		m.failure = text
+	}
+	m.failed, m.mayHaveRun = m.failed+1, m.mayHaveRun || codeOf(text) == "UNKNOWN"
+}
+
+// errorText has the cause in lower case, since some clients act on a code wherever it stands.
+func (m *manyKeys) errorText() string {
+	if !m.each.Write || !m.mayHaveRun {
+		return m.failure
+	}
+	remedy := "read the keys, or send deletes as ONCE id DEL ... so that they can be repeated"
+	if m.each.HasID {
+		remedy = "repeat it with the same id, or with one key at a time to learn of each"
+	}
+	return fmt.Sprintf("UNKNOWN %d of the %d keys failed (%s), and some may have been deleted; %s",
+		m.failed, m.total, strings.ToLower(codeOf(m.failure)), remedy)
+}
+
+func codeOf(text string) string {
+	code, _, _ := strings.Cut(text, " ")
+	return code
+}
