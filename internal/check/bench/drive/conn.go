@@ -24,12 +24,15 @@ type conn struct {
 	index int
 	node  *node
 	// owed holds what each coming reply is for.
-	owed    fifo.Queue[attempt]
+	owed fifo.Queue[attempt]
+	// oldest is only a hint for Prefetch: the task that was sent when nothing was owed.
+	oldest  *task
 	decoder resp.Decoder
 	// partial is the start of a reply.
 	partial []byte
-	// out holds commands, of which the socket has taken out[:written].
+	// out holds commands, of which the socket has taken out[:written]. It lies in outBuf, unless it has outgrown that.
 	out     []byte
+	outBuf  [128]byte
 	written int
 	// full is set while the kernel takes no more. Tasks then wait unsent, and can still be given up.
 	full bool
@@ -45,6 +48,14 @@ type conn struct {
 	free, dirty  bool
 	needsBarrier bool
 	dropped      bool
+}
+
+func newConn(l *loop, n *node, socket *poll.Socket) *conn {
+	c := &conn{loop: l, node: n, socket: socket}
+	c.out = c.outBuf[:0]
+	c.owed.Push(attempt{}) // This makes the ring, so that it can always be prefetched.
+	c.owed.Pop()
+	return c
 }
 
 // attempt is a command in flight, or a barrier.
@@ -84,6 +95,9 @@ func (l *loop) expect(c *conn, a attempt) {
 	}
 	c.node.owed++
 	a.sent = l.now
+	if c.owed.Len() == 0 {
+		c.oldest = a.task
+	}
 	c.owed.Push(a)
 }
 
@@ -109,11 +123,21 @@ func (l *loop) flush() {
 	l.dirty = l.dirty[:0]
 }
 
+// Prefetch implements poll.Prefetcher. The kernel's work on thousands of sockets leaves nothing in the cache.
+func (c *conn) Prefetch() {
+	prefetch.Value(c)
+	prefetch.Value(c.oldest)
+	prefetch.Value(c.owed.Nth(0))
+}
+
 // Begin implements poll.Handler, as do the next four.
 func (c *conn) Begin(w *poll.Worker) { c.loop.unread = c.loop.away + w.Waited() }
 
 func (c *conn) Received(data []byte) {
 	l := c.loop
+	if c.oldest != nil {
+		l.source.Prefetch(&c.oldest.op)
+	}
 	l.now = Now()
 	l.hear(c.node)
 	l.noteWait(c)

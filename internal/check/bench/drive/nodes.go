@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/fifo"
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/routing"
 )
 
@@ -157,8 +158,19 @@ func (l *loop) connFor(n *node) *conn {
 		}
 		n.filling = n.free.Pop()
 		n.filling.free = false
+		n.prefetchNext()
 	}
 	return n.filling
+}
+
+// prefetchNext starts to load the third connection in line, and what the first, which has arrived by now, points to.
+func (n *node) prefetchNext() {
+	if n.free.Len() > 2 {
+		next := *n.free.Nth(0)
+		prefetch.Value(*n.free.Nth(2))
+		prefetch.Value(next.socket)
+		prefetch.Value(next.owed.Nth(0))
+	}
 }
 
 func (l *loop) hear(n *node) {
@@ -234,7 +246,7 @@ func (l *loop) replenish(n *node) {
 
 // adopt takes the result of a dial.
 func (l *loop) adopt(d dialed) {
-	n, c := d.node, &conn{loop: l, node: d.node, socket: d.socket}
+	n, c := d.node, newConn(l, d.node, d.socket)
 	n.dials--
 	if d.err == nil {
 		d.err = l.enlist(c)
