@@ -134,14 +134,17 @@ func (l *loop) chores(phases <-chan Phase) {
 
 // poll waits for replies, but not beyond the next thing to do.
 //
-// Under an open loop it first sleeps out the turn without watching the sockets. A reply
-// then wakes no one, which on loopback would be the server's work too.
+// Under an open loop it first sleeps out the turn without watching the sockets, and does not
+// block if an operation is due within the next. A reply then wakes no one, which on loopback
+// would be the server's work too.
 func (l *loop) poll() {
+	var turn time.Duration
 	if (l.phase.Rate > 0 || l.viaGoClients()) && !l.behind {
-		l.sleep(l.turnBegan + l.cfg.Gather - Now())
+		turn = l.cfg.Gather
+		l.sleep(l.turnBegan + turn - Now())
 	}
 	next := min(l.nextTick, l.nextWork())
-	if next <= Now() || l.viaGoClients() {
+	if next <= Now()+turn || l.viaGoClients() {
 		l.sockets.WantStep()
 	} else {
 		l.poller.WakeAt(clockZero.Add(next))

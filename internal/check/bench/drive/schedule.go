@@ -11,8 +11,9 @@ import (
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// maxBurst bounds the operations started in one turn of the loop.
-	maxBurst = 1024
+	// maxBurst bounds the operations started in one turn of the loop, and maxSends the connections
+	// that they fill. So many sends take about as long as a turn may read, and replies do not lie unread.
+	maxBurst, maxSends = 1024, 48
 	// lookAhead is how many operations have their memory loading at once.
 	lookAhead = 16
 	// maxOpen bounds a worker's unfinished operations. Those beyond it fail.
@@ -115,7 +116,7 @@ func (l *loop) nextWork() time.Duration {
 func (l *loop) generate() {
 	var batch [lookAhead]*task
 	var times [lookAhead]time.Duration
-	for range maxBurst / lookAhead {
+	for range min(maxBurst, maxSends*l.depth) / lookAhead {
 		n, due := 0, times[:l.takeDue(times[:])]
 		for _, at := range due {
 			if t := l.newTask(); l.fill(t) {
