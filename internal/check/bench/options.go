@@ -60,6 +60,7 @@ type Options struct {
 	Route     string         `group:"Connections" default:"owner" enum:"owner,direct,fixed" help:"owner: to each key's owner, or round one that is behind, as the Go client does. direct: never round it. fixed: each client keeps to one node."`
 	IDs       string         `group:"Connections" name:"ids" default:"acks" enum:"acks,lane,uuid,none" help:"Ids of writes: ${enum}."`
 	Gather    *time.Duration `group:"Connections" help:"Least time between a worker's turns in an open loop. Default: 100us, or 250us if pipelined." placeholder:"TIME"`
+	QuickAcks *bool          `group:"Connections" negatable:"" help:"Acknowledge replies as they arrive. On loopback that moves work from the generator to the nodes. Default: only if the workers need it."`
 	Silence   time.Duration  `group:"Connections" help:"Hedge once a node has been silent for this long. Default: as the Go client." placeholder:"TIME"`
 	Timeout   time.Duration  `group:"Connections" help:"Give an operation up this long after it was due. Default: 10s, or three times --impatient." placeholder:"TIME"`
 	Impatient time.Duration  `group:"Connections" help:"Repeat a command, with its id and with no budget, once it is unanswered for this long." placeholder:"TIME"`

@@ -28,6 +28,7 @@ type Result struct {
 	IDs          string       `json:"ids"`
 	TLS          bool         `json:"tls"`
 	Workers      int          `json:"workers"`
+	QuickAcks    bool         `json:"quick_acks,omitempty"`
 	Clients      int          `json:"go_clients,omitempty"`
 	Steps        []*Step      `json:"steps"`
 	// HighestRate is the best rate of a search whose p99 was within SearchLimit.

@@ -5,6 +5,7 @@ package bench
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	fullCores = 30
 	// workerRate is the unpipelined load that keeps a worker's core well short of full.
 	workerRate = 25_000
+	// quickAckRate is the most that it can send without drive.Config.QuickAcks, and keep its lag short.
+	quickAckRate = 45_000
 	// A pipelined run needs fewer workers, and batches better with few.
 	pipelinedRate, callersPerWorker = 250_000, 256
 	// pipelinedGather lets a batch form, as it would in a busy client. Without a
@@ -58,6 +61,14 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 	}
 	c.Gather = *cmp.Or(o.Gather, &c.Gather)
 	c.Workers = cmp.Or(o.Workers, o.workersFor(c, m))
+	needed := c.Pipeline == 1 && len(o.Rate) > 0 && slices.Max(o.Rate) > quickAckRate*float64(c.Workers)
+	if *cmp.Or(o.QuickAcks, &needed) {
+		err := drive.CheckQuickAcks()
+		if err != nil && o.QuickAcks != nil {
+			return c, fmt.Errorf("--quick-acks needs Linux 6.15: %w", err)
+		}
+		c.QuickAcks = err == nil
+	}
 	if o.Clients > 0 {
 		c.Workers = min(c.Workers, o.Clients)
 		c.Threads = m.workerCores / c.Workers

@@ -43,6 +43,11 @@ type Config struct {
 	// Gather is the least time between two turns of an open loop, in which operations
 	// and replies collect.
 	Gather time.Duration
+	// QuickAcks has the kernel acknowledge a reply as it arrives, and not in the worker's read. The packets
+	// are the same, but on loopback that work moves to the server's core, where both sockets are in the cache.
+	// A worker then takes a third less time and a node a little more, so it is only for loads that the
+	// workers could not offer otherwise. It needs Linux 6.15. See journal/load-generator.md.
+	QuickAcks bool
 	// Silence is how long a node may owe replies before its operations are hedged.
 	Silence time.Duration
 	// Impatience, unless 0, is how long an attempt is awaited. It is then repeated at once

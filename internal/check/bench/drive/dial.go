@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/remote"
@@ -17,10 +20,34 @@ import (
 // dialTimeout bounds connecting, and then the greeting.
 const dialTimeout = 2 * time.Second
 
+// quickAckAfter is the retransmission timeout of Config.QuickAcks. Linux acknowledges on arrival
+// what a connection gets after a longer rest. After 40 ms or less the ACK rides on the next command anyway.
+const quickAckAfter = 30 * time.Millisecond
+
+func askForQuickAcks(fd int) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(quickAckAfter.Microseconds()))
+}
+
+// CheckQuickAcks fails if the kernel cannot do what Config.QuickAcks asks.
+func CheckQuickAcks() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(askForQuickAcks(fd), unix.Close(fd))
+}
+
 // Dial returns a connection that the node has taken up and answered on. It
 // blocks, and so runs outside the event loop.
-func Dial(target remote.Target, addr string) (*poll.Socket, error) {
+func Dial(target remote.Target, addr string, quickAcks bool) (*poll.Socket, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	if quickAcks {
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
+			var refused error
+			err := raw.Control(func(fd uintptr) { refused = askForQuickAcks(int(fd)) })
+			return errors.Join(err, refused)
+		}
+	}
 	tcp, err := dialer.Dial("tcp", addr)
 	if err != nil {
 		return nil, err

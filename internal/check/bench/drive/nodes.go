@@ -237,7 +237,7 @@ func (l *loop) replenish(n *node) {
 		}
 		n.dials++
 		go func() {
-			socket, err := Dial(l.target, n.addr)
+			socket, err := Dial(l.target, n.addr, l.cfg.QuickAcks)
 			l.dialed <- dialed{n, socket, err}
 			l.poller.Wake()
 		}()

@@ -77,7 +77,7 @@ func (l *listener) prepare(report *Report) (err error) {
 }
 
 func (l *listener) subscribe(number int) (*conn, error) {
-	socket, err := drive.Dial(l.target, l.target.Addrs[number%len(l.target.Addrs)])
+	socket, err := drive.Dial(l.target, l.target.Addrs[number%len(l.target.Addrs)], false)
 	if err != nil {
 		return nil, err
 	}
