@@ -7,7 +7,7 @@ usage() {
 	cat >&2 <<-EOF
 		usage: scripts/figures.sh [-b BINARY] [-d SECONDS] [-r RATE] [-p PORT] [-o DIR] [-t] ROW...
 		  -b  the build that serves (default: this checkout's). The generator is \$REGRID, or else this checkout's
-		  -d  measured seconds (default 10)
+		  -d  measured seconds (default 10; 30 for the silent and peak rows, and 150 for the held ones)
 		  -r  operations a second, in place of an open loop's own. Several, with commas, run in turn
 		  -p  first of the loopback ports (default 7600); regrid also uses some 1000 and 2000 higher
 		  -o  directory for each run's full report (default: a new one)
@@ -18,11 +18,11 @@ usage() {
 	exit 2
 }
 
-server='' seconds=10 rate='' port=7600 out='' divisor=1
+server='' length='' rate='' port=7600 out='' divisor=1
 while getopts b:d:r:p:o:th option; do
 	case $option in
 	b) server=$(realpath "$OPTARG") ;;
-	d) seconds=$OPTARG ;;
+	d) length=$OPTARG ;;
 	r) rate=$OPTARG ;;
 	p) port=$OPTARG ;;
 	o) out=$OPTARG ;;
@@ -31,7 +31,7 @@ while getopts b:d:r:p:o:th option; do
 	esac
 done
 shift $((OPTIND - 1))
-[[ $# -gt 0 && $seconds,$port,${rate:-1} =~ ^[0-9]+(,[0-9]+){2,}$ ]] || usage
+[[ $# -gt 0 && ${length:-1},$port,${rate:-1} =~ ^[0-9]+(,[0-9]+){2,}$ ]] || usage
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 out=${out:-$(mktemp -d -t figures-XXXXXX)}
@@ -48,12 +48,12 @@ on() { if trying; then "${@:2}"; else taskset -c "$@"; fi; }
 sized() { echo $(($1 / divisor)); }
 at() { echo --rate "${rate:-$(sized "$1")}"; }
 
-# bench CORES FLAG... gives each of five nodes so many cores, and the generator the next eleven, or $generator_cores.
+# bench CORES FLAG... gives each of five nodes, or $nodes, so many cores, and the generator the next eleven, or $generator_cores.
 bench() {
 	local pinning=(--cores-per-node "$1")
 	! trying || pinning=(--no-pin)
-	on "0-$((5 * $1 + ${generator_cores:-11} - 1))" "${beside[@]}" "$REGRID" bench --json --binary "$server" --port "$port" --dir "$scratch" \
-		--duration "${seconds}s" "${pinning[@]}" "${@:2}"
+	on "0-$((${nodes:-5} * $1 + ${generator_cores:-11} - 1))" "${beside[@]}" "$REGRID" bench --json --binary "$server" --port "$port" --dir "$scratch" \
+		--nodes "${nodes:-5}" --duration "${seconds}s" "${pinning[@]}" "${@:2}"
 }
 
 noisy() {
@@ -62,6 +62,29 @@ noisy() {
 	go build -C "$root" -o "$scratch" ./scripts/noise
 	local beside=("$scratch/noise" --cpus "$cpus" --)
 	"$@"
+}
+
+# silence FLAG... runs at the peak's load for each surviving core, and freezes nodes for a third of the time.
+# shellcheck disable=SC2046
+silence() {
+	bench 4 $(at 450000) --registers "$(sized 6000000)" --conns "$(sized 40000)" --workers 11 \
+		--warmup 5s --freeze-at $((5 + seconds * 7 / 30))s --down-for $((seconds / 3))s "$@"
+}
+
+# flood FLAG... offers small nodes four times their capacity, and adds the report of light clients that run meanwhile.
+flood() {
+	local heavy
+	: >"$scratch/progress"
+	generator_cores=26 bench 1 spread --registers "$(sized 2000000)" --workers 24 --callers "$(sized 16384)" --overload 4 "$@" \
+		>"$scratch/heavy" 2>"$scratch/progress" &
+	heavy=$!
+	until grep -q '^open loop' "$scratch/progress" || ! kill -0 $heavy 2>/dev/null; do sleep 0.05; done
+	on 30 "$REGRID" bench counters --json --addr "127.0.0.1:$port" --prefix light --no-preload --registers 1000 --rate 1000 --conns 200 \
+		--duration "${seconds}s" >"$scratch/light" 2>"$scratch/light.log" || cat "$scratch/light.log" >&2
+	wait $heavy
+	local status=$?
+	cat "$scratch/progress" >&2
+	jq -s '.[1] as $light | .[0] | .steps[-1].light = $light.steps[0].all | .wrong += $light.wrong' "$scratch/heavy" "$scratch/light" && return $status
 }
 
 with_tls() {
@@ -120,12 +143,21 @@ restart() (
 # run_row NAME prints the generator's report. Each group of flags is meant to be split into words.
 # shellcheck disable=SC2046,SC2086
 run_row() {
+	local seconds=10
+	[[ $1 != silent* && $1 != peak* ]] || seconds=30
+	[[ $1 != *-held ]] || seconds=150
+	seconds=${length:-$seconds}
 	local beside=() registers rush deep="--conns 110 --pipeline 1024" midway=$((2 + seconds / 3))s
 	registers="--registers $(sized 2000000)"
 	rush="$(at 300000) --conns $(sized 40000) $registers"
 	case $1 in
+	peak) silence peak ;;
+	peak-fixed) silence peak --route fixed ;;
+	silent) silence rush --hot-share 0.3333 --victims 2 ;;
+	silent-fixed) silence rush --hot-share 0.3333 --victims 2 --route fixed ;;
 	rush-2) bench 2 $rush ;;
 	rush-4) bench 4 $rush ;;
+	rush-750) bench 4 $(at 750000) --conns $(sized 40000) $registers ;;
 	noise) noisy bench 4 $rush ;;
 	killed) bench 4 $rush --kill-at $midway ;;
 	frozen) bench 4 $rush --freeze-at $midway ;;
@@ -140,20 +172,32 @@ run_row() {
 	restart) restart $registers ;;
 	spread-4) bench 4 spread $registers $deep --callers $(sized 32768) ;;
 	spread-2) bench 2 spread $registers $deep --callers $(sized 16384) ;;
+	spread-1) bench 1 spread $registers $deep --callers $(sized 8192) ;;
+	reads-1) bench 1 spread $registers $deep --callers $(sized 8192) --writes 0 ;;
+	spread-held) length=$seconds run_row spread-4 ;;
+	alone-4) nodes=1 bench 4 spread $registers $deep --callers $(sized 32768) ;;
+	alone-8) nodes=1 bench 8 spread $registers $deep --callers $(sized 32768) ;;
+	alone-16) nodes=1 bench 16 spread $registers $deep --callers $(sized 32768) ;;
 	uuid) bench 4 spread $registers $deep --callers $(sized 16384) --ids uuid ;;
 	valkey) sharded_valkey ;;
+	valkey-held) sharded_valkey ;;
+	hot-2m) bench 4 hot $deep $(at 2000000) ;;
 	hot-open) bench 4 hot $deep $(at 1000000) ;;
 	hot-closed) bench 4 hot $deep --callers $(sized 8192) ;;
 	pipelined) bench 4 $registers $deep $(at 1000000) ;;
+	stepped) bench 4 $registers $deep --warmup 0s --rate "${rate:-$(for n in 3 6 10 15 20 25; do sized ${n}00000; done | paste -sd,)}" ;;
 	script) bench 2 script --callers $(sized 4096) ;;
 	single) bench 4 single ;;
+	idle) bench 4 single --rate 1 ;;
 	edit) bench 4 edit ;;
 	storm) bench 4 storm --kill-at $midway ;;
 	go-client) bench 4 spread $registers --clients 1 --callers $(sized 4096) ;;
 	overload-spread) generator_cores=26 bench 1 spread $registers --workers 24 --conns 120 --callers $(sized 16384) --overload 2,5 ;;
 	overload-script) bench 2 script --callers $(sized 4096) --overload 2,5 ;;
-	default-32) on 0-31 "$REGRID" bench --json --binary "$server" ;;
-	default-2) on 0-1 "$REGRID" bench --json --binary "$server" ;;
+	flood-deep) flood --conns 120 ;;
+	flood-wide) flood --conns $(sized 40000) --pipeline 4 ;;
+	default-32) on 0-31 "$REGRID" bench peak --json --binary "$server" ;;
+	default-2) on 0-1 "$REGRID" bench peak --json --binary "$server" ;;
 	*) echo "there is no row $1" >&2 && return 2 ;;
 	esac
 }
@@ -167,9 +211,12 @@ readonly line='
 	(.wrong as $wrong | .steps[]? | [
 		$row, field("rate"; .rate),
 		(.all | field("p50"; .p50_ms), field("p99"; .p99_ms), field("p99.9"; .p999_ms), field("max"; .max_ms), field("failed"; .failed)),
+		field("worst_p99"; select(.events).worst.p99_ms),
 		field("wrong"; $wrong), field("cpu_us"; .server_cpu_us_per_op), field("rss_mb"; .peak_rss_mb), field("disk_b"; .disk_bytes_per_write),
-		field("steal%"; .host.steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms),
+		field("steal%"; .host.steal * 100), field("lag"; .lag | select(.ops > 0).p99_ms), field("generator_us"; .generator_cpu_us_per_op),
+		field("idle_cores%"; select($row == "idle") | [.servers[].cores[]] | add / length * 100),
 		field("shards"; .shards | select(. > 1)), field("small_p99"; .small.p99_ms), field("refused"; .refusals.ops),
+		field("refusal_p99"; .refusals.p99_ms), (.light // empty | field("light_p99"; .p99_ms), field("light_failed"; .failed)),
 		field("peer_b"; select($row == "edit").peer_bytes_per_write), field("repairs"; select($row == "storm").counters.repair_writes),
 		field("takeovers"; select($row == "noise" or $row == "rush-4").counters.takeovers),
 		(.overload // empty | field("times"; .factor), field("of_peak%"; .share_of_peak * 100), field("recovery_s"; .recovery_s)),

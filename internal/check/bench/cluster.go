@@ -14,12 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/regrid/regrid/internal/check/bench/drive"
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/store"
-	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -57,6 +53,11 @@ func startCluster(ctx context.Context, o *Options, m machine) (*cluster, error) 
 	for i, cpus := range m.nodeCPUs {
 		nodes.Nodes[i].CPUs = cpus
 	}
+	for i, node := range nodes.Nodes {
+		if o.Zones > 0 {
+			node.Zone = zoneName(i % o.Zones)
+		}
+	}
 	c := &cluster{Cluster: nodes, dir: dir, markers: markers, scrapable: o.Creds == ""}
 	if err := c.found(ctx, o.Replicas); err != nil {
 		c.remove()
@@ -93,37 +94,6 @@ func (c *cluster) crashes() (err error) {
 		}
 	}
 	return err
-}
-
-// disturb kills or freezes the busiest nodes, and later brings them back.
-func (c *cluster) disturb(ctx context.Context, o *Options, start time.Duration, watch *monitor) (events []Event, err error) {
-	down, up := "killed", "restarted"
-	stop := func(n *local.Node) error { n.Kill(); return nil }
-	resume := (*local.Node).Start
-	if o.FreezeAt > 0 {
-		down, up = "frozen", "thawed"
-		stop = func(n *local.Node) error { n.Pause(); return nil }
-		resume = func(n *local.Node) error { n.Resume(); return nil }
-	}
-	if !wait.For(ctx, start+o.faultAt()-drive.Now()) {
-		return nil, context.Cause(ctx)
-	}
-	victims := watch.busiest()[:o.Victims]
-	act := func(what string, action func(*local.Node) error) error {
-		var together errgroup.Group
-		var names []string
-		at := drive.Now() - start
-		for _, i := range victims {
-			names = append(names, c.Nodes[i].Name)
-			together.Go(func() error { return action(c.Nodes[i]) })
-		}
-		events = append(events, Event{At: at.Seconds(), Node: strings.Join(names, ","), What: what})
-		return together.Wait()
-	}
-	err = act(down, stop)
-	wait.For(ctx, start+o.faultAt()+o.DownFor-drive.Now())
-	err = errors.Join(err, act(up, resume))
-	return events, err
 }
 
 // scrape is the counters of one run of a node.

@@ -32,6 +32,7 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 	phase.Start = drive.Now() + headStart
 	var writes int64
 	measured := drive.NewSecond(0, len(r.plan.Classes))
+	worst := newWorstFinder(r.plan.Classes, step.Seconds)
 	watch := newMonitor(servers, r.crew.workers, r.cpus)
 
 	group, running := errgroup.WithContext(ctx)
@@ -46,8 +47,9 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 		out, err := r.crew.run(running, phase, func(s *drive.Second) {
 			if s.Index >= step.Warmup && s.Index < step.Warmup+step.Seconds {
 				measured.Merge(s)
+				worst.add(s)
 			}
-			step.Series = append(step.Series, newPoint(s))
+			step.Series = append(step.Series, newPoint(s, r.plan.Classes))
 			fmt.Fprintln(r.progress, step.Series[s.Index].line(s.Index < step.Warmup))
 		})
 		if out.total != nil {
@@ -60,6 +62,7 @@ func (r *runner) load(ctx context.Context, phase drive.Phase) (*Step, error) {
 		return nil, err
 	}
 	step.summarise(r.plan.Classes, measured)
+	step.Worst = worst.result()
 	watch.summarise(step)
 	after := r.cluster.counters(ctx)
 	step.Counters = growth(before, after)

@@ -3,7 +3,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"io/fs"
 	"path/filepath"
@@ -101,19 +100,17 @@ func (m *monitor) sample() {
 	m.host = append(m.host, readHost(m.cpus))
 }
 
-// busiest orders the servers by their CPU use in the last second.
-func (m *monitor) busiest() []int {
+// lastCores returns the servers' CPU use in the last second.
+func (m *monitor) lastCores() []float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	order, cores := make([]int, len(m.usage)), make([]float64, len(m.usage))
+	cores := make([]float64, len(m.usage))
 	for i, u := range m.usage {
-		order[i] = i
 		if len(u.Cores) > 0 {
 			cores[i] = u.Cores[len(u.Cores)-1]
 		}
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(cores[b], cores[a]) })
-	return order
+	return cores
 }
 
 // summarise adds the samples to a step that has its counts, once run has returned.

@@ -35,12 +35,12 @@ type Options struct {
 	BurstFor   time.Duration `group:"Load" default:"100ms" help:"Length of a burst."`
 	BurstEvery time.Duration `group:"Load" default:"1s" help:"Time from one burst to the next."`
 	Bulk       float64       `group:"Load" help:"Add rewrites of large values, at this many MB a second of the first --rate." placeholder:"MB"`
-	Duration   time.Duration `group:"Load" default:"10s" help:"Measured time at each rate, in whole seconds."`
+	Duration   time.Duration `group:"Load" help:"Measured time at each rate, in whole seconds. Default: 10s, or 30s for the peak." placeholder:"TIME"`
 	Warmup     time.Duration `group:"Load" default:"2s" help:"Unmeasured time before that, in whole seconds."`
 	StartAt    int64         `group:"Load" help:"Unix time at which to start the load, to align several machines." placeholder:"SECONDS"`
 
 	Registers int           `group:"Keys" help:"Number of registers."`
-	HotShare  float64       `group:"Keys" default:"0.6667" help:"Share of a rush that goes to its ten hot registers."`
+	HotShare  *float64      `group:"Keys" help:"Share of the load that goes to hot registers. Default: two thirds of a rush, and up to a third of the peak." placeholder:"SHARE"`
 	Writes    *float64      `group:"Keys" help:"Share of operations that write." placeholder:"SHARE"`
 	ValueSize int           `group:"Keys" default:"65536" help:"Bytes in a large value."`
 	SmallSize work.Sizes    `group:"Keys" help:"Bytes in a small value. Default: 8." placeholder:"8-1024"`
@@ -68,18 +68,20 @@ type Options struct {
 	Clients   int            `group:"Connections" help:"Send the load through this many Go clients. One client is one process."`
 	Workers   int            `group:"Connections" help:"Worker processes. Default: as many as the load needs and the cores allow."`
 
-	Nodes        int           `group:"Local cluster" default:"5" help:"Node processes."`
-	Replicas     int           `group:"Local cluster" help:"Copies of each register. Default: as 'regrid init'."`
-	CoresPerNode int           `group:"Local cluster" help:"Pin each node to this many cores, and the generator to the rest. Default: two thirds of the cores, if that makes two each."`
-	NoPin        bool          `group:"Local cluster" help:"Let the nodes and the generator share all cores."`
-	Dir          string        `group:"Local cluster" help:"Where to make the temporary directory. It should be on a real disk." placeholder:"DIR"`
-	Port         int           `group:"Local cluster" help:"First client port. Default: free ones."`
-	Binary       string        `group:"Local cluster" type:"existingfile" help:"Run the nodes from this build of regrid, to compare builds. Default: this one." placeholder:"FILE"`
-	ServeFlag    []string      `group:"Local cluster" sep:"none" help:"A flag for 'regrid serve'. May be repeated." placeholder:"FLAG"`
-	KillAt       time.Duration `group:"Local cluster" help:"Kill the busiest node this long after the warm-up starts." placeholder:"TIME"`
-	FreezeAt     time.Duration `group:"Local cluster" help:"Freeze it instead." placeholder:"TIME"`
-	DownFor      time.Duration `group:"Local cluster" default:"3s" help:"Bring it back after this long."`
-	Victims      int           `group:"Local cluster" default:"1" help:"Number of nodes to kill or freeze."`
+	Nodes        int            `group:"Local cluster" default:"5" help:"Node processes."`
+	Replicas     int            `group:"Local cluster" help:"Copies of each register. Default: as 'regrid init'."`
+	Zones        int            `group:"Local cluster" help:"Deal the nodes into this many zones. Default: none, or three for the peak."`
+	CoresPerNode int            `group:"Local cluster" help:"Pin each node to this many cores, and the generator to the rest. Default: two thirds of the cores, if that makes two each."`
+	NoPin        bool           `group:"Local cluster" help:"Let the nodes and the generator share all cores."`
+	Dir          string         `group:"Local cluster" help:"Where to make the temporary directory. It should be on a real disk." placeholder:"DIR"`
+	Port         int            `group:"Local cluster" help:"First client port. Default: free ones."`
+	Binary       string         `group:"Local cluster" type:"existingfile" help:"Run the nodes from this build of regrid, to compare builds. Default: this one." placeholder:"FILE"`
+	ServeFlag    []string       `group:"Local cluster" sep:"none" help:"A flag for 'regrid serve'. May be repeated." placeholder:"FLAG"`
+	KillAt       time.Duration  `group:"Local cluster" help:"Kill the busiest node, or zone, this long after the warm-up starts." placeholder:"TIME"`
+	FreezeAt     time.Duration  `group:"Local cluster" help:"Freeze it instead. The peak does so unasked, after a quarter of the measured time." placeholder:"TIME"`
+	DownFor      *time.Duration `group:"Local cluster" help:"Bring it back after this long. Default: 3s, or a third of the peak's measured time." placeholder:"TIME"`
+	Victims      int            `group:"Local cluster" help:"Kill or freeze this many nodes, whatever their zones."`
+	NoFault      bool           `group:"Local cluster" help:"Run the peak with every node up."`
 
 	JSON  bool     `name:"json" help:"Print the result as JSON."`
 	Apart []string `help:"Report apart the slots that these hosts or addresses own at the start, to see what their failure costs." placeholder:"HOST"`
@@ -90,10 +92,31 @@ func (o *Options) local() bool { return len(o.Addr) == 0 }
 
 func (o *Options) faultAt() time.Duration { return max(o.KillAt, o.FreezeAt) }
 
+// fillTimes sets the defaults of a run's length and its fault, which differ for the peak.
+func (o *Options) fillTimes() {
+	const peakZones = 3
+	duration, downFor := 10*time.Second, 3*time.Second
+	if o.Workload == work.Peak {
+		duration = cmp.Or(o.Duration, worstSeconds*time.Second)
+		downFor = duration / 3
+	}
+	o.Duration, o.DownFor = cmp.Or(o.Duration, duration), cmp.Or(o.DownFor, &downFor)
+	if o.Workload != work.Peak || !o.local() {
+		return
+	}
+	o.Zones = cmp.Or(o.Zones, min(peakZones, o.Nodes))
+	survives := o.Zones >= peakZones && o.Replicas != 1
+	if survives && !o.NoFault && o.faultAt() == 0 && len(o.Overload) == 0 {
+		o.FreezeAt = o.Warmup + duration/4
+	}
+}
+
+// check also fills in the defaults that it needs.
 func (o *Options) check() error {
-	counts := []int{o.Callers, o.Registers, o.Conns, o.Pipeline, o.Workers, o.CoresPerNode, o.Clients, o.Replicas}
+	o.fillTimes()
+	counts := []int{o.Callers, o.Registers, o.Conns, o.Pipeline, o.Workers, o.CoresPerNode, o.Clients, o.Replicas, o.Zones, o.Victims}
 	switch {
-	case slices.Min(counts) < 0 || min(o.Search, o.Warmup, o.KillAt, o.FreezeAt, o.DownFor, o.Silence, o.Timeout, o.Impatient) < 0:
+	case slices.Min(counts) < 0 || min(o.Search, o.Warmup, o.KillAt, o.FreezeAt, *o.DownFor, o.Silence, o.Timeout, o.Impatient) < 0:
 		return errors.New("counts and times must not be negative")
 	case slices.ContainsFunc(o.Rate, func(r float64) bool { return !(r >= 1 && r <= maxRate) }):
 		return fmt.Errorf("--rate must be from 1 to %.0f", maxRate)
@@ -129,8 +152,8 @@ func (o *Options) checkShape() error {
 
 func (o *Options) checkCluster() error {
 	switch {
-	case !o.local() && (o.faultAt() > 0 || o.CoresPerNode > 0 || o.Replicas > 0 || len(o.ServeFlag) > 0 || o.Binary != ""):
-		return errors.New("--kill-at, --freeze-at, --cores-per-node, --replicas, --binary and --serve-flag are for a local cluster, not for --addr")
+	case !o.local() && (o.faultAt() > 0 || o.CoresPerNode > 0 || o.Replicas+o.Zones > 0 || len(o.ServeFlag) > 0 || o.Binary != ""):
+		return errors.New("--kill-at, --freeze-at, --cores-per-node, --replicas, --zones, --binary and --serve-flag are for a local cluster, not for --addr")
 	case len(o.Apart) > 0 && (o.Route == "fixed" || o.System != "regrid"):
 		return errors.New("--apart needs --route owner or direct, and regrid")
 	case o.local() && o.System != "regrid":
@@ -139,10 +162,12 @@ func (o *Options) checkCluster() error {
 		return errors.New("choose one of --no-pin and --cores-per-node")
 	case o.KillAt > 0 && o.FreezeAt > 0:
 		return errors.New("choose one of --kill-at and --freeze-at")
-	case o.faultAt() > 0 && o.faultAt()+o.DownFor > o.Warmup+o.Duration:
+	case o.faultAt() > 0 && o.faultAt()+*o.DownFor > o.Warmup+o.Duration:
 		return errors.New("the node must be back before the run ends: raise --duration or lower --down-for")
-	case o.Victims < 1 || o.Victims > o.Nodes:
-		return errors.New("--victims must be from 1 to --nodes")
+	case o.NoFault && o.faultAt() > 0:
+		return errors.New("--no-fault has no --kill-at or --freeze-at")
+	case o.Nodes < max(o.Victims, o.Zones, 1):
+		return errors.New("--nodes must be at least one, and no fewer than --victims or --zones")
 	}
 	return nil
 }

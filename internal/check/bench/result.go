@@ -56,6 +56,7 @@ type Step struct {
 	Rate    float64 `json:"rate"`
 	All     Waits   `json:"all"`
 	Classes []Waits `json:"classes"`
+	Worst   Worst   `json:"worst"`
 	// Detours counts the operations that went round an owner that was behind.
 	Detours int64 `json:"detours,omitempty"`
 	// Sides are the slots of --apart, and the rest.
@@ -99,23 +100,29 @@ type Waits struct {
 	Max    Millis `json:"max_ms"`
 }
 
+func (w Waits) empty() bool { return w.Ops+w.Failed == 0 }
+
 // Point is the operations that were due in one second. Completed counts those
 // answered during it instead.
 type Point struct {
 	Second    int   `json:"second"`
 	Completed int64 `json:"completed"`
 	Waits
-	Sides  []Waits          `json:"sides,omitempty"`
-	LagP99 Millis           `json:"lag_p99_ms"`
-	Errors map[string]int64 `json:"errors,omitempty"`
-	Wrong  int64            `json:"wrong,omitempty"`
+	// ClassP99 has the classes that had operations.
+	ClassP99 map[string]Millis `json:"class_p99_ms"`
+	Sides    []Waits           `json:"sides,omitempty"`
+	LagP99   Millis            `json:"lag_p99_ms"`
+	Errors   map[string]int64  `json:"errors,omitempty"`
+	Wrong    int64             `json:"wrong,omitempty"`
 }
 
 // Event is something done to a node, in seconds from the start of the warm-up.
 type Event struct {
 	At   float64 `json:"at_s"`
 	Node string  `json:"node"`
-	What string  `json:"what"`
+	// Zone is set if the nodes are all of one.
+	Zone string `json:"zone,omitempty"`
+	What string `json:"what"`
 }
 
 // Usage is a server's use of the machine in each second.
@@ -180,9 +187,15 @@ func newSides(s *drive.Second) []Waits {
 	return []Waits{newWaits("apart", &s.Apart), newWaits("the rest", &s.Rest)}
 }
 
-func newPoint(s *drive.Second) Point {
+func newPoint(s *drive.Second, classes []string) Point {
+	p99s := map[string]Millis{}
+	for i, name := range classes {
+		if w := newWaits(name, &s.Classes[i]); !w.empty() {
+			p99s[name] = w.P99
+		}
+	}
 	return Point{
-		Second: s.Index, Completed: s.Completed, Waits: newWaits("", s.All()), Sides: newSides(s),
+		Second: s.Index, Completed: s.Completed, Waits: newWaits("", s.All()), ClassP99: p99s, Sides: newSides(s),
 		LagP99: newWaits("", &s.Lag).P99, Errors: s.Errors, Wrong: s.Wrong,
 	}
 }
@@ -197,7 +210,7 @@ func (s *Step) summarise(classes []string, measured *drive.Second) {
 		if !strings.HasPrefix(name, work.LargeGroup) {
 			small.Merge(&measured.Classes[i])
 		}
-		if w := newWaits(name, &measured.Classes[i]); w.Ops+w.Failed > 0 {
+		if w := newWaits(name, &measured.Classes[i]); !w.empty() {
 			s.Classes = append(s.Classes, w)
 		}
 	}

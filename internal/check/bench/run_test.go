@@ -64,14 +64,14 @@ func pass(t *testing.T, f *fake, flags string) *Step {
 
 func TestHonestServerPassesEveryWorkload(t *testing.T) {
 	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
-	runs = append(runs, "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
+	runs = append(runs, "peak --callers 4", "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
 	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry"} {
 		runs = append(runs, name+" --clients 3")
 	}
 	for _, flags := range append(runs, work.Names()...) {
 		t.Run(flags, func(t *testing.T) {
 			t.Parallel()
-			if !strings.Contains(flags, "--rate") {
+			if !strings.Contains(flags, "--rate") && !strings.Contains(flags, "--callers") {
 				flags += " --rate 500"
 			}
 			pass(t, (&fake{behave: honest}).start(t, nil), "--registers 20 "+flags)
@@ -349,6 +349,8 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"--bulk 1e9":             "--bulk must",
 		"--hang-up":              "needs --impatient",
 		"--clients 1 --ids uuid": "--clients needs",
+		"peak --zones 3":         "local cluster",
+		"--victims 6":            "no fewer than",
 		"hot --search 10ms":      "--search needs",
 	} {
 		if _, err := try(t, &fake{addrs: []string{"127.0.0.1:0"}}, flags); err == nil || !strings.Contains(err.Error(), want) {

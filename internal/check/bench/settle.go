@@ -19,6 +19,8 @@ import (
 const (
 	// fullCores is the machine that carries a whole workload beside its cluster.
 	fullCores = 30
+	// The peak on such a machine gives each core of three surviving nodes the load that it has among ten.
+	localPeakRate, localPeakRegisters, localPeakConns = 450_000, 6_000_000, 40_000
 	// workerRate is the unpipelined load that keeps a worker's core well short of full.
 	workerRate = 25_000
 	// quickAckRate is the most that it can send without drive.Config.QuickAcks, and keep its lag short.
@@ -41,6 +43,9 @@ func (o *Options) settle(m machine) (drive.Config, error) {
 	w, err := work.Lookup(o.Workload)
 	if err != nil {
 		return drive.Config{}, err
+	}
+	if o.local() && o.Workload == work.Peak {
+		w.Rate, w.Registers, w.Conns = localPeakRate, localPeakRegisters, localPeakConns
 	}
 	if o.local() && w.Rate > 0 {
 		w = shrink(w, min(float64(m.cores)/fullCores, 1), m.files*o.Nodes)
@@ -135,7 +140,7 @@ func (o *Options) workOptions(w work.Workload) work.Options {
 	}
 	return work.Options{
 		KeySize: o.KeySize, SmallSize: o.SmallSize, MoveEvery: o.MoveEvery, LargeShare: largeShare,
-		Name: o.Workload, Registers: cmp.Or(o.Registers, w.Registers), HotShare: o.HotShare, Writes: *cmp.Or(o.Writes, &w.Writes),
+		Name: o.Workload, Registers: cmp.Or(o.Registers, w.Registers), HotShare: *cmp.Or(o.HotShare, &w.HotShare), Writes: *cmp.Or(o.Writes, &w.Writes),
 		ValueSize: o.ValueSize, Prefix: o.Prefix, Seed: *cmp.Or(o.Seed, &fresh),
 		Shared: o.Shared, Absent: o.NoPreload, Redis: o.System == "valkey",
 	}

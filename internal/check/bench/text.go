@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/regrid/regrid/internal/check/bench/work"
 )
 
 const progressHeader = "  second      ops/s   p50 ms   p99 ms   max ms   lag ms"
@@ -65,6 +67,9 @@ func (r *Result) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "\n%s on %s: %d nodes, %d registers, %s, seed %d\n", r.Workload.Name, r.System, r.Nodes, r.Workload.Registers, through, r.Workload.Seed)
 	for _, step := range r.Steps {
 		step.writeText(w)
+		if r.Workload.Name == work.Peak || len(step.Events) > 0 || step.Seconds > worstSeconds {
+			step.Worst.writeText(w)
+		}
 	}
 	if r.SearchLimit > 0 {
 		fmt.Fprintf(w, "\nhighest rate with p99 within %v ms: %.0f ops/s\n", r.SearchLimit, r.HighestRate)
@@ -88,7 +93,11 @@ func (s *Step) writeText(w io.Writer) {
 	}
 	_ = table.Flush()
 	for _, e := range s.Events {
-		fmt.Fprintf(w, "%s %s at %.2f s\n", e.Node, e.What, e.At)
+		who := e.Node
+		if e.Zone != "" {
+			who = fmt.Sprintf("zone %s (%s)", e.Zone, e.Node)
+		}
+		fmt.Fprintf(w, "%s %s at %.2f s\n", who, e.What, e.At)
 	}
 	if len(s.Errors) > 0 {
 		fmt.Fprintln(w, "failed attempts:", describeErrors(s.Errors, s.ErrorTexts))

@@ -35,6 +35,8 @@ type Node struct {
 	// PeerAdvertise, if set, is where others dial this node: a proxy, say.
 	PeerAdvertise string
 	Join          []string
+	// Zone, if set, is the node's failure domain.
+	Zone string
 	// CPUs, if set, pins the process. It is a list as taskset takes it: "0-3".
 	CPUs string
 	// share is how many cores the process should count on if it is not pinned.
@@ -86,6 +88,9 @@ func (n *Node) CommandLine() []string {
 		"--listen", n.Addr, "--peer-listen", n.PeerAddr, "--join", strings.Join(n.Join, ","))
 	if n.HTTPAddr != "" {
 		line = append(line, "--http", n.HTTPAddr)
+	}
+	if n.Zone != "" {
+		line = append(line, "--zone", n.Zone)
 	}
 	if n.PeerAdvertise != "" {
 		line = append(line, "--peer-advertise", n.PeerAdvertise)

@@ -57,10 +57,15 @@ func (t *Tally) bucket(number int) *int64 {
 func (t *Tally) Record(wait time.Duration) { *t.bucket(bucketOf(wait))++ }
 
 // Merge adds the operations of other.
-func (t *Tally) Merge(other *Tally) {
-	t.Failed += other.Failed
+func (t *Tally) Merge(other *Tally) { t.add(other, 1) }
+
+// Remove takes back the operations of other, which must be among those of t.
+func (t *Tally) Remove(other *Tally) { t.add(other, -1) }
+
+func (t *Tally) add(other *Tally, times int64) {
+	t.Failed += times * other.Failed
 	for i, count := range other.Buckets {
-		*t.bucket(other.First + i) += count
+		*t.bucket(other.First + i) += times * count
 	}
 }
 
@@ -91,6 +96,8 @@ func (t *Tally) Percentile(p float64) (time.Duration, bool) {
 type Second struct {
 	Index   int
 	Classes []Tally
+	// Refused repeats those of each class that succeeded only after an error reply.
+	Refused []Tally
 	// Completed counts the operations that succeeded during the second, whenever
 	// they were due. Only this shows the rate of a server that is falling behind.
 	Completed int64
@@ -119,13 +126,17 @@ type Second struct {
 
 // NewSecond returns an empty Second.
 func NewSecond(index, classes int) *Second {
-	return &Second{Index: index, Classes: make([]Tally, classes), Errors: map[string]int64{}, Texts: map[string]string{}, Examples: map[string]string{}}
+	return &Second{
+		Index: index, Classes: make([]Tally, classes), Refused: make([]Tally, classes),
+		Errors: map[string]int64{}, Texts: map[string]string{}, Examples: map[string]string{},
+	}
 }
 
 // Merge adds other's operations.
 func (s *Second) Merge(other *Second) {
 	for i := range other.Classes {
 		s.Classes[i].Merge(&other.Classes[i])
+		s.Refused[i].Merge(&other.Refused[i])
 	}
 	s.Completed += other.Completed
 	s.Detours += other.Detours
@@ -151,6 +162,14 @@ func (s *Second) All() *Tally {
 		all.Merge(&s.Classes[i])
 	}
 	return &all
+}
+
+// Strict returns a class in which an operation that met an error reply counts as failed, even if its retry succeeded.
+func (s *Second) Strict(class int) (strict Tally) {
+	strict.Merge(&s.Classes[class])
+	strict.Remove(&s.Refused[class])
+	strict.Failed += s.Refused[class].Answered()
+	return strict
 }
 
 func (s *Second) countError(prefix, text string, n int64) {

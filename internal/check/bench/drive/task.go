@@ -48,6 +48,8 @@ type task struct {
 	// avoid is the node of the last failed attempt.
 	avoid   *node
 	retried bool
+	// turnedAway says that a node has answered one of its attempts with an error.
+	turnedAway bool
 	// flying counts the awaited attempts. Raising round disowns them all.
 	flying uint8
 	round  uint32
@@ -229,6 +231,7 @@ func (l *loop) refused(t *task, n *node, line []byte) {
 		}
 		return
 	}
+	t.turnedAway = true
 	word, _, _ := bytes.Cut(line, []byte(" "))
 	switch prefix := text[:min(len(word), len(text))]; prefix {
 	case "TRYAGAIN":
@@ -270,6 +273,9 @@ func (l *loop) attemptFailed(t *task, n *node, prefix, text string) {
 func (l *loop) succeed(t *task) {
 	wait := l.now - t.due
 	t.second.Classes[t.op.Class].Record(wait)
+	if t.turnedAway {
+		t.second.Refused[t.op.Class].Record(wait)
+	}
 	if side := l.side(t); side != nil {
 		side.Record(wait)
 	}
@@ -327,6 +333,6 @@ func (l *loop) retire(t *task) {
 	}
 	t.second.open--
 	l.open--
-	t.begun, t.retried, t.pauses, t.avoid, t.lane, t.second = false, false, 0, nil, lanes.Lane{}, nil
+	t.begun, t.retried, t.turnedAway, t.pauses, t.avoid, t.lane, t.second = false, false, false, 0, nil, lanes.Lane{}, nil
 	l.idle = append(l.idle, t)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -68,6 +69,8 @@ type stream struct {
 	spread spread
 	groups []group
 	tagged bool
+	// each, unless 0, is the operations a second that each of its registers takes at any load. See Plan.mixAt.
+	each float64
 	// writesOnly sets Options.Writes aside.
 	writesOnly bool
 	// period is how long a moving stream stays on the same registers.
@@ -177,7 +180,7 @@ func (p *Plan) layOut(i int) error {
 // Keys of a chosen size are spelled tightly, so that they can be as short as 8 bytes.
 func (p *Plan) keyPrefix(i int) (prefix string, firstNumber uint64) {
 	s := &p.streams[i]
-	fresh := !p.Shared && (p.Absent || s.count <= hotRegisters)
+	fresh := !p.Shared && (p.Absent || s.count <= peakHotRegisters)
 	if p.KeySize != (Sizes{}) && !s.tagged {
 		if fresh {
 			firstNumber = mix(p.Seed) >> 34
@@ -194,20 +197,38 @@ func (p *Plan) keyPrefix(i int) (prefix string, firstNumber uint64) {
 	return name + ":", 0
 }
 
+// mixAt returns the streams as they are at a rate. Those whose registers have a rate of their own keep as
+// many as fit in HotShare, the first stream's first. The stream that follows them gives up that share.
+func (p *Plan) mixAt(rate float64) []stream {
+	const rounding = 1.001 // so that 0.3333 is a third
+	streams, taken := slices.Clone(p.streams), 0.0
+	for i := range streams {
+		s := &streams[i]
+		if s.each == 0 {
+			s.share = max(s.share-taken, 0)
+			break
+		}
+		s.count = min(s.count, int((p.HotShare*rounding-taken)*rate/s.each))
+		s.share = float64(s.count) * s.each / rate
+		taken += s.share
+	}
+	return streams
+}
+
 // choose draws a stream by its share.
-func (p *Plan) choose(rng *rand.Rand) *stream {
+func choose(streams []stream, rng *rand.Rand) *stream {
 	total := 0.0
-	for i := range p.streams {
-		total += p.streams[i].share
+	for i := range streams {
+		total += streams[i].share
 	}
 	u := rng.Float64() * total
-	for i := range p.streams {
-		u -= p.streams[i].share
+	for i := range streams {
+		u -= streams[i].share
 		if u < 0 {
-			return &p.streams[i]
+			return &streams[i]
 		}
 	}
-	return &p.streams[0]
+	return &streams[len(streams)-1]
 }
 
 // locate finds a register by its number in the whole plan.

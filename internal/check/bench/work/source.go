@@ -1,6 +1,7 @@
 package work
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -91,6 +92,7 @@ type kind interface {
 // for concurrent use. All times are on one clock that every worker shares.
 type Source struct {
 	plan     *Plan
+	streams  []stream // at the present rate
 	ledger   Ledger
 	rng      *rand.Rand
 	noise    []byte
@@ -102,12 +104,16 @@ type Source struct {
 // NewSource returns a Source whose random choices follow from the plan's seed
 // and the worker's number.
 func NewSource(p *Plan, l Ledger, worker int) *Source {
-	return &Source{plan: p, ledger: l, rng: rand.New(rand.NewPCG(p.Seed, uint64(worker))), noise: makeNoise(p.LargestValue)}
+	return &Source{plan: p, streams: p.mixAt(peakRate), ledger: l, rng: rand.New(rand.NewPCG(p.Seed, uint64(worker))), noise: makeNoise(p.LargestValue)}
 }
+
+// SetRate takes the operations a second of all workers together, on which the peak's mix depends. A closed
+// loop, whose rate is 0, has the mix of the full size.
+func (s *Source) SetRate(rate float64) { s.streams = s.plan.mixAt(cmp.Or(rate, peakRate)) }
 
 // Next fills op with the workload's next operation.
 func (s *Source) Next(op *Op, now time.Duration) {
-	st := s.plan.choose(s.rng)
+	st := choose(s.streams, s.rng)
 	p := toRead
 	if s.rng.Float64() < s.plan.Writes || st.writesOnly {
 		p = toWrite

@@ -43,6 +43,35 @@ func TestZipfMatchesItsDefinition(t *testing.T) {
 	}
 }
 
+func TestSmallerPeakHasFewerHotRegistersAtFullHeat(t *testing.T) {
+	const draws = 300_000
+	s := newSource(t, Peak, 100_000)
+	s.plan.HotShare = 0.3333
+	for rate, want := range map[float64]struct{ top, hot int }{3e6: {1, 20}, 1.5e6: {1, 20}, 450e3: {1, 2}, 200e3: {0, 3}, 50e3: {0, 0}} {
+		s.SetRate(rate)
+		var op Op
+		rates := map[int]float64{}
+		for range draws {
+			s.Next(&op, 0)
+			rates[op.register] += rate / draws
+		}
+		top, hot := 0, 0
+		for register, got := range rates {
+			switch {
+			case math.Abs(got/peakTopRate-1) < 0.1:
+				top++
+			case math.Abs(got/peakHotRate-1) < 0.1:
+				hot++
+			case got > 1000:
+				t.Errorf("at %.0f, register %d takes %.0f a second", rate, register, got)
+			}
+		}
+		if top != want.top || hot != want.hot {
+			t.Errorf("at %.0f there are %d top and %d hot registers, want %+v", rate, top, hot, want)
+		}
+	}
+}
+
 // These adds overlap, so that no order in real time can give the fault away.
 func TestConcurrentAdds(t *testing.T) {
 	cases := map[string]struct {

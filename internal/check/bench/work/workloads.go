@@ -24,8 +24,8 @@ type Workload struct {
 	// ConnUses closes a connection after that many commands. Zero means never.
 	ConnUses  int
 	Registers int
-	// Writes is the share of operations that write.
-	Writes float64
+	// Writes is the share of operations that write, and HotShare the most that go to hot registers.
+	Writes, HotShare float64
 	// streams divides the traffic.
 	streams func(Options) []stream
 }
@@ -42,6 +42,16 @@ const (
 	largeRegisters  = 1000
 )
 
+// The peak is the rush at five times its size. One register takes peakTopRate, and peakHotRegisters take peakHotRate each.
+const (
+	peakRegisters, peakRate, peakConns = 20_000_000, 1_500_000, 200_000
+	peakTopRate, peakHotRate           = 100_000, 20_000
+	peakHotRegisters                   = 20
+)
+
+// Peak names the workload that is the project's measure.
+const Peak = "peak"
+
 // LargeGroup starts the names of the classes of large values that run beside small ones.
 const LargeGroup = "large"
 
@@ -57,7 +67,22 @@ func large(o Options, share float64) stream {
 	return stream{share: share, count: largeRegisters, groups: []group{{LargeGroup, blob{sizes: Sizes{o.ValueSize, o.ValueSize}}}}}
 }
 
+// peak spreads the rest evenly, since the first registers of a Zipf law would be hotter than the hot ones.
+func peak(o Options) []stream {
+	others := kestrel(o)
+	others.share, others.spread = 1, uniform
+	return []stream{
+		{each: peakTopRate, count: 1, groups: []group{{"top", plain}}},
+		{each: peakHotRate, count: peakHotRegisters, groups: []group{{"hot", plain}}},
+		others,
+	}
+}
+
 var workloads = map[string]Workload{
+	Peak: {
+		About: "the rush at five times its size, with one counter at 100,000 a second and twenty at 20,000, while a zone goes silent",
+		Rate:  peakRate, Conns: peakConns, Pipeline: 1, Registers: peakRegisters, Writes: 0.5, HotShare: 1.0 / 3, streams: peak,
+	},
 	"rush": rush("ten hot counters, and Zipf traffic on surge multipliers, quotas, promo counters and leases", func(o Options) []stream {
 		return []stream{hot(o, hotRegisters, uniform), kestrel(o)}
 	}),
@@ -102,7 +127,7 @@ func Lookup(name string) (Workload, error) {
 }
 
 func rush(about string, streams func(Options) []stream) Workload {
-	return Workload{About: about, Rate: kestrelRate, Conns: kestrelConns, Pipeline: 1, Registers: kestrelRegisters, Writes: 0.5, streams: streams}
+	return Workload{About: about, Rate: kestrelRate, Conns: kestrelConns, Pipeline: 1, Registers: kestrelRegisters, Writes: 0.5, HotShare: 0.6667, streams: streams}
 }
 
 func values(about string, b blob) Workload {
