@@ -59,13 +59,6 @@ func readID(encoded []byte) ID {
 	return ID{binary.LittleEndian.Uint64(encoded[1:]), int64(binary.LittleEndian.Uint64(encoded[9:])), Form(idMark - encoded[0])}
 }
 
-// UseOldForm gives an encoded operation's id, if it has one, its form from before release.V5.
-func UseOldForm(encoded []byte) {
-	if hasID(encoded) {
-		encoded[0] = idMark - byte(readID(encoded).Form.Old())
-	}
-}
-
 // AppendWithID appends an encoded operation under the given id, in place of any that it has.
 func AppendWithID(dst []byte, id ID, encoded []byte) []byte {
 	return append(id.append(dst), Command(encoded)...)

@@ -29,17 +29,16 @@ type ID struct {
 // Form decides whether an id's receipt may be dropped early, and so which fence refuses it.
 type Form uint8
 
-// The forms. Those from Acking on are new in release.V5.
+// The forms.
 const (
 	// Lasting is a single-use id, or lane:micros in a lane that declares lanes.Prefix. No fence refuses it.
 	Lasting Form = iota
-	// OldAcking is lane@micros before release.V5, where every lane is taken to acknowledge.
+	// OldAcking is lane@micros in a receipt of format 4 or earlier, where every lane was taken to acknowledge.
 	OldAcking
 	// Acking is lane@micros in a lane that declares lanes.Prefix. It acknowledges its lane's
 	// earlier ids, on whatever key: no one awaits them any more.
 	Acking
-	// Plain is lane:micros, and PlainAt lane@micros, in any other lane. They acknowledge
-	// nothing, and differ only in what they are before release.V5.
+	// Plain is lane:micros, and PlainAt lane@micros, in any other lane. They acknowledge nothing.
 	Plain
 	PlainAt
 	formEnd
@@ -47,14 +46,6 @@ const (
 
 // Acks reports whether the id acknowledges its lane's earlier ones.
 func (id ID) Acks() bool { return id.Form == Acking || id.Form == OldAcking }
-
-// Old returns the form that stands for f before release.V5.
-func (f Form) Old() Form {
-	if f == Lasting || f == Plain {
-		return Lasting
-	}
-	return OldAcking
-}
 
 func formOf(lane []byte, mark byte) Form {
 	switch declares := bytes.HasPrefix(lane, []byte(lanes.Prefix)); {

@@ -78,22 +78,15 @@ func TestIDWithAcks(t *testing.T) {
 }
 
 func TestOnlyALaneThatDeclaresItAcknowledges(t *testing.T) {
-	// The marks are the first bytes of ids that release.V4 knows.
-	for text, want := range map[string]struct {
-		form Form
-		mark byte
-	}{
-		"ack~a@7": {Acking, 0xfe}, "ack~a:7": {Lasting, 0xff}, "a@7": {PlainAt, 0xfe}, "a:7": {Plain, 0xff},
-		"ack@7": {PlainAt, 0xfe}, "pay.ack~@7": {PlainAt, 0xfe}, "017f22e279b07cc398c4dc0c0c07398f": {Lasting, 0xff},
+	for text, want := range map[string]Form{
+		"ack~a@7": Acking, "ack~a:7": Lasting, "a@7": PlainAt, "a:7": Plain,
+		"ack@7": PlainAt, "pay.ack~@7": PlainAt, "017f22e279b07cc398c4dc0c0c07398f": Lasting,
 	} {
 		id, err := ParseID([]byte(text))
 		encoded := (&Op{Code: Resolve, ID: id}).Append(nil)
 		var got Op
-		if err != nil || id.Form != want.form || !got.Decode(encoded) || got.ID != id {
+		if err != nil || id.Form != want || !got.Decode(encoded) || got.ID != id {
 			t.Errorf("%s is %+v (%v), and decoded %+v", text, id, err, got.ID)
-		}
-		if UseOldForm(encoded); encoded[0] != want.mark {
-			t.Errorf("%s has the old mark %x", text, encoded[0])
 		}
 	}
 }

@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -44,37 +42,24 @@ func TestALaneThatDeclaresNothingKeepsItsReceipt(t *testing.T) {
 	}
 }
 
-func TestAnIDThatThePreviousReleaseDroppedStaysShutOut(t *testing.T) {
+func TestAnIDThatRelease4DroppedStaysShutOut(t *testing.T) {
 	t.Parallel()
-	previous.ForEach(t, func(t *testing.T, from release.Version, old string) {
-		if from >= release.V5 {
-			return
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)}).With(binary)
+	paid := payAndMoveOn(t, grid.Nodes[0].Addr, "fare")
+	expect(t, plain, grid.Nodes[0].Addr, fmt.Sprint("ONCE pay@", paid, " INCR fare"), "NOTAPPLIED")
+	must(t, grid.Stop())
+	for _, node := range grid.Nodes {
+		node.Binary = binary
+	}
+	heal(t, grid)
+	for _, finished := range []bool{false, true} {
+		if finished {
+			operate(t, grid, "upgrade", "finish")
 		}
-		grid := layOut(t, local.Options{Nodes: 3, Binary: old})
-		must(t, grid.Start(t.Context()))
-		t.Cleanup(grid.Kill)
-		must(t, grid.Init(t.Context()))
-		paid := payAndMoveOn(t, grid.Nodes[0].Addr, "fare")
-		awaitRefusal := func(mark string, codes ...string) {
-			for _, node := range grid.Nodes {
-				eventually(t, fmt.Sprint("a repeat gets ", codes), func() bool {
-					code, _, _ := strings.Cut(say(t, plain, node.Addr, fmt.Sprint("ONCE pay", mark, paid, " INCR fare")), " ")
-					if code == "2" {
-						t.Fatal("the id ran twice")
-					}
-					return slices.Contains(codes, code)
-				})
+		for _, node := range grid.Nodes {
+			for _, mark := range []string{"@", ":"} {
+				expect(t, plain, node.Addr, fmt.Sprint("ONCE pay", mark, paid, " INCR fare"), "IDEXPIRED")
 			}
 		}
-		for _, step := range []struct {
-			node   int
-			binary string
-		}{{0, binary}, {1, binary}, {2, binary}, {0, old}, {0, binary}} {
-			restartOn(t, grid, grid.Nodes[step.node], step.binary)
-			awaitRefusal("@", "NOTAPPLIED", "IDEXPIRED")
-		}
-		expectOutput(t, grid.With(binary), "upgrade finish", true, "protocol and format 6")
-		awaitRefusal("@", "IDEXPIRED")
-		awaitRefusal(":", "IDEXPIRED")
-	})
+	}
 }

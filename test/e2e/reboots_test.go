@@ -106,17 +106,6 @@ func TestASaferSettingMustReachEveryNode(t *testing.T) {
 	})
 }
 
-func TestOneUpgradedNodeMakesThoseOfRelease4Strict(t *testing.T) {
-	t.Parallel()
-	old := previous.Binary(t, release.V4)
-	grid := found(t, local.Options{Nodes: 3, Binary: old})
-	restartOn(t, grid, grid.Nodes[0], binary)
-	eventually(t, "a node of release 4 is strict", func() bool {
-		st, err := cluster.StatusCall.Call(t.Context(), plain, grid.Nodes[2].Addr, patience, cluster.None{})
-		return err == nil && st.Strict
-	})
-}
-
 // Other slots of the node stay down, so it never catches up in all.
 func TestARefilledDiskKeepsItsVoteThroughAPowerCut(t *testing.T) {
 	t.Parallel()

@@ -46,10 +46,7 @@ func expectOutput(t *testing.T, grid *local.Cluster, command string, succeeds bo
 
 func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
-	previous.ForEach(t, upgradeFrom)
-}
-
-func upgradeFrom(t *testing.T, from release.Version, old string) {
+	old := previous.Binary(t, release.V5)
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
@@ -86,9 +83,6 @@ func upgradeFrom(t *testing.T, from release.Version, old string) {
 	must(t, last.Stop())
 	expectOutput(t, grid, "upgrade finish", false, "the release of n3 is not known")
 	restartOn(t, grid, last, binary)
-	if from < release.V4 {
-		expectOutput(t, grid, "shard", false, "upgrade finish")
-	}
 	for range 2 {
 		expectOutput(t, grid, "upgrade finish", true, "protocol and format 6")
 	}

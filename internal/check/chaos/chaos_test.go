@@ -67,11 +67,9 @@ func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 	mustPass(t, config)
 }
 
-func TestMixedReleasesKeepEveryPromise(t *testing.T) { previous.ForEach(t, runMixedReleases) }
-
-func runMixedReleases(t *testing.T, _ release.Version, old string) {
+func TestMixedReleasesKeepEveryPromise(t *testing.T) {
 	config := testConfig(t)
-	config.PreviousBinary, config.FaultCount = old, stormSize/2
+	config.PreviousBinary, config.FaultCount = previous.Binary(t, release.V5), stormSize/2
 	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}
 	if report := mustPass(t, config); report.Episodes[finishUpgrade.name] == nil {
 		t.Error("the upgrade was not finished")

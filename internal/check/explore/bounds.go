@@ -18,7 +18,6 @@ type Bounds struct {
 	Assume      int  `default:"2" help:"The hidden old disks that a takeover allows for: 2 as by default, 1 as with four of five, 0 as with automatic resuming."`
 	AnySize     bool `help:"Let a move change the number of members, down to one."`
 	Doubts      bool `help:"Have an old disk that is revealed be only in doubt."`
-	Upgrading   bool `help:"Leave an upgrade unfinished."`
 	NoPasts     bool `help:"Have each disk's earlier incarnations erased, as an earlier release does."`
 
 	Writes        int `default:"1" help:"Writes, by any node that believes that it serves."`

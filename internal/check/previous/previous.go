@@ -15,13 +15,6 @@ import (
 // noHistory is the exit status of the script in a tree without the previous release's commit.
 const noHistory = 3
 
-// ForEach runs a subtest with the binary of each release that upgrades to this one a node at a time.
-func ForEach(t *testing.T, test func(t *testing.T, version release.Version, binary string)) {
-	for version := release.Oldest; version < release.Current; version++ {
-		t.Run(fmt.Sprint("release-", version), func(t *testing.T) { test(t, version, Binary(t, version)) })
-	}
-}
-
 // Binary builds an earlier release, or skips the test if the history that holds it is not there.
 func Binary(t testing.TB, version release.Version) string {
 	t.Helper()

@@ -30,8 +30,6 @@ type operation struct {
 	made   time.Duration
 	// settled is set once an attempt has told the outcome, or that it is too late to.
 	settled bool
-	// ran is set once an attempt has had its result.
-	ran bool
 	// doubtful is set once an attempt has ended without telling.
 	doubtful bool
 	// pending counts the attempts in flight.
@@ -81,8 +79,6 @@ type attempt struct {
 	setAside bool
 	// sentSettled says that the operation's outcome was known before this attempt.
 	sentSettled bool
-	// sentAfterRun says that it was known to have run.
-	sentAfterRun bool
 }
 
 // work sends a few commands now and then, for as long as the storm lasts.
@@ -173,16 +169,13 @@ func (c *client) spell(o *operation) {
 	switch {
 	case o.id.Form == op.Acking && o.doubtful && !o.settled && o.number%4 == 0:
 		o.id.Form, o.lane.ended = op.Lasting, true
-	case o.lane != nil && o.lane.form() == op.PlainAt && c.now >= c.upgrade.over():
+	case o.lane != nil && o.lane.form() == op.PlainAt:
 		o.id.Form = op.Plain + op.Form(c.conn.sent%2)
 	}
 }
 
 // acknowledged reports whether the operation's lane may have told an owner that no one awaits it.
-func (o *operation) acknowledged(w *world) bool {
-	form := o.lane.form()
-	return o.lane.latest != o && (form == op.Acking || form == op.PlainAt && o.made < w.upgrade.over())
-}
+func (o *operation) acknowledged() bool { return o.lane.latest != o && o.lane.form() == op.Acking }
 
 // send attempts an operation, or with resolve asks what became of it.
 func (c *client) send(o *operation, resolve bool) *attempt {
@@ -196,7 +189,7 @@ func (c *client) send(o *operation, resolve bool) *attempt {
 	o.pending++
 	o.key.inFlight++
 	c.inFlight++
-	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled, sentAfterRun: o.ran}
+	a := &attempt{operation: o, client: c, conn: conn, sentSettled: o.settled}
 	a.record = history.Op{Command: o.Command, Call: c.now, ID: o.number, Seq: conn.sent, Node: uint16(conn.to.id), Resolve: resolve}
 	a.request = o.request(c.world, resolve)
 	if a.request.Kind != engine.Watch { // A real connection sends nothing behind a watch.
@@ -259,7 +252,7 @@ func (a *attempt) end(answer history.Answer) {
 
 // conclude notes what an attempt's answer says about the operation.
 func (o *operation) conclude(answer history.Answer) {
-	o.doubtful, o.ran = o.doubtful || answer.Open(), o.ran || answer.Outcome == history.OK
+	o.doubtful = o.doubtful || answer.Open()
 	if o.settled || answer.Open() || answer.Outcome == history.Refused && o.number != 0 {
 		return
 	}
@@ -272,9 +265,6 @@ func (o *operation) conclude(answer history.Answer) {
 // mayExpire reports whether IDEXPIRED would be a lawful reply by now.
 func (a *attempt) mayExpire() bool {
 	w := a.client.world
-	if a.lane != nil && a.lane.form() != op.Acking && !a.sentAfterRun && a.made < w.upgrade.over() && w.now >= w.upgrade.finished {
-		return true // A fence from before the upgrade may have passed it. One that ran has its receipt, unless its lane has moved on.
-	}
 	return a.lane != nil && a.lane.latest != a.operation || w.profile.skewedClients || w.profile.outvoted() || !w.profile.timely() ||
 		float64(w.now-a.made) >= float64(w.profile.window)*(1-maxDrift)
 }

@@ -8,12 +8,11 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // payTwice has a plain lane add to a key and go on, beside another that writes the key. After the
 // owner's death the first id comes again, in both spellings.
-func (w *world) payTwice(between func()) {
+func (w *world) payTwice() {
 	add := func(key string, id op.ID, n int64) op.Reply {
 		return w.tryIn(0, w.owner(), key, engine.WriteOnce, op.Op{ID: id, Code: op.Add, Shape: op.VerdictNumber, Number: n})
 	}
@@ -23,7 +22,6 @@ func (w *world) payTwice(between func()) {
 	add("tip", op.ID{Lane: 1, Time: now(), Form: op.PlainAt}, 1)
 	w.runFor(time.Second)
 	add("fare", op.ID{Lane: 2, Time: now(), Form: op.Acking}, 0)
-	between()
 	w.owner().kill(false)
 	w.runFor(2 * time.Second)
 	for _, first.Form = range []op.Form{op.Plain, op.PlainAt} {
@@ -34,15 +32,7 @@ func (w *world) payTwice(between func()) {
 }
 
 func TestAPlainLaneThatGoesOnRunsNoIDTwice(t *testing.T) {
-	tell(t, 3, 0, func(w *world) { w.payTwice(func() {}) })
-}
-
-func TestAnIDThatWasDroppedBeforeAnUpgradeDoesNotRunAfterIt(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V4, finished: 20 * time.Second}
-	tellIn(t, w, 3, 0, func(*profile) {}, func(w *world) {
-		w.payTwice(func() { w.runFor(w.upgrade.over() + time.Second - w.now) })
-	})
+	tell(t, 3, 0, (*world).payTwice)
 }
 
 // Only another slot is written meanwhile, so the owner has no stuck write that would make it step down.

@@ -226,11 +226,11 @@ func (o *operation) answer(w *world, r *engine.Request, sent time.Duration, sent
 		return history.Answer{Outcome: history.Unknown}, nil
 	}
 	if _, fenced := op.Fenced(r.Reply); fenced {
-		if o.acknowledged(w) && !sentSettled {
+		if o.acknowledged() && !sentSettled {
 			// This very attempt may have run, if its node sent it to the owner twice.
 			return history.Answer{Outcome: history.Unknown}, nil
 		}
-		if o.acknowledged(w) {
+		if o.acknowledged() {
 			return history.Answer{Outcome: history.Expired}, nil // It says nothing of an id that was acknowledged.
 		}
 		return history.Answer{Outcome: history.NotApplied}, nil

@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine/link"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -29,11 +28,7 @@ func (w *world) expectUnseen(first *attempt) {
 // readAmidSpreading has a node that has spread its slots forward a read to an owner that has yet to.
 // That owner turns it away, and then moves, which keeps its epoch. The story goes on before the forwarder knows.
 func readAmidSpreading(t *testing.T, story func(c *client, owner *process, first *attempt)) {
-	readAmidSpreadingIn(t, newWorld(1, nil), story)
-}
-
-func readAmidSpreadingIn(t *testing.T, w *world, story func(c *client, owner *process, first *attempt)) {
-	tellIn(t, w, 3, 1, sharded(time.Hour), func(w *world) {
+	tellWith(t, 3, 1, sharded(time.Hour), func(w *world) {
 		const slot = 2*shard.Most - 2
 		owner, k := w.owners(slot)[0], w.keys[0]
 		k.slot = slot
@@ -61,13 +56,6 @@ func readAmidSpreadingIn(t *testing.T, w *world, story func(c *client, owner *pr
 
 func TestAReadThatReachesAShardBeforeItsSlotIsSentAgain(t *testing.T) {
 	readAmidSpreading(t, func(c *client, _ *process, first *attempt) { c.expect(history.OK, first) })
-}
-
-// A forwarder of release 4 would send it again behind a later write.
-func TestUntilAnUpgradeIsFinishedThatReadIsRefused(t *testing.T) {
-	w := newWorld(1, nil)
-	w.upgrade = upgrade{from: release.V4, finished: time.Hour}
-	readAmidSpreadingIn(t, w, func(c *client, _ *process, first *attempt) { c.expect(history.Refused, first) })
 }
 
 func TestAConnectionKeepsItsOrderWhenTheOwnerSpreadsBetweenItsRequests(t *testing.T) {

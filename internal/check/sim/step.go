@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -43,7 +42,7 @@ func (w *world) layout() shard.Layout {
 // spreads reports whether a node has heard that it should.
 func (w *world) spreads(id engine.NodeID) bool {
 	heard := w.profile.sharding.from == 0 || w.now >= w.profile.sharding.from+time.Duration(id%4)*70*time.Millisecond
-	return w.profile.sharding.shards > 1 && heard && w.upgrade.versionAt(w.now, id) >= release.V4
+	return w.profile.sharding.shards > 1 && heard
 }
 
 // whole is the shard of an input that needs all of them.

@@ -14,18 +14,14 @@ type upgrade struct {
 	finished, gossipHop time.Duration
 }
 
-// upgradeOf starts one seed in three at an older version. Its upgrade is finished within the
+// upgradeOf starts one seed in three at the previous version. Its upgrade is finished within the
 // first seconds, which some runs do not reach. It draws no random number, so it changes no other run.
 func upgradeOf(seed uint64) upgrade {
 	if seed%3 != 0 {
 		return upgrade{}
 	}
-	from := release.Oldest + release.Version(seed/3%uint64(release.Current-release.Oldest))
-	return upgrade{from: from, finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
+	return upgrade{from: release.V5, finished: time.Duration(1+seed%61) * 100 * time.Millisecond, gossipHop: time.Duration(seed%7) * 20 * time.Millisecond}
 }
-
-// over returns the time from which every node is at release.Current.
-func (u upgrade) over() time.Duration { return u.finished + 8*u.gossipHop }
 
 func (u upgrade) versionAt(now time.Duration, id engine.NodeID) release.Version {
 	if now < u.finished+time.Duration(id%8)*u.gossipHop {

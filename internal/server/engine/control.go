@@ -35,13 +35,8 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 // store what is new in it. The version never falls.
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
-	n.paxos.Upgrading, n.paxos.FromRelease3 = n.cfg.Version < release.V5, n.cfg.Version < release.V4
 	n.links.Health.TellsLate = n.cfg.Version >= release.V6
-	n.router.OldIDs = n.cfg.Version < release.V5
 }
-
-// awaits reports whether another engine of this node has yet to yield a slot to this one.
-func (n *Node) awaits(slot uint16) bool { return !n.cfg.Has(slot) && n.cfg.Home(slot) == n.cfg.Shard }
 
 // SetRetryWindow sets the served time for which receipts are kept.
 func (n *Node) SetRetryWindow(window time.Duration) { n.executor.RetryWindow = window }

@@ -101,7 +101,7 @@ func New(cfg Config) *Node {
 		Router: n.router, Repair: n.repair, Disk: n.disk, Dater: n.dater,
 		Clock: clock, Limits: limits, Random: random,
 	})
-	n.executor.RetryWindow, n.executor.Awaits = cfg.RetryWindow, n.awaits
+	n.executor.RetryWindow = cfg.RetryWindow
 	n.SetMemory(Memory{})
 	n.SetVersion(cfg.Version)
 	return n

@@ -3,7 +3,6 @@ package engine
 import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // This file lets neighbours reveal a data file that has been put back to an old copy. The
@@ -40,7 +39,7 @@ func (n *Node) tickNotes() {
 	if notes == nil {
 		return
 	}
-	if position := notes.Position(); position != n.noting.told && n.cfg.Version >= release.V4 {
+	if position := notes.Position(); position != n.noting.told {
 		n.noting.told = position
 		n.links.Outbox.SetPostscript(&msg.Note{Position: position})
 	}

@@ -201,7 +201,6 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 	}
 	s.assert(!ballot.Less(s.hard.floor), "a sweep never lowers the floor")
 	s.hard.floor, s.through, s.highest, s.hard.pointer = ballot, ballot, ballot, nil
-	s.swept = true
 	s.registers.DropTombstones(ballot)
 	s.dropDraft()
 	if m.Grantee == s.node.self.Incarnation && s.grant().Less(m.Grant) {
@@ -247,7 +246,7 @@ func (s *Slot) clear() {
 
 // standing describes this acceptor to a candidate.
 func (s *Slot) standing(agrees bool) msg.Standing {
-	m := msg.Standing{Agrees: agrees, OnceTrusted: s.OnceTrusted() && !s.hidesTrust(), Promise: s.hard.promise, Grant: s.grant()}
+	m := msg.Standing{Agrees: agrees, OnceTrusted: s.OnceTrusted(), Promise: s.hard.promise, Grant: s.grant()}
 	if owner := s.Owner(); owner != nil {
 		m.Owner = owner.ID
 	}

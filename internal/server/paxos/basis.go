@@ -62,8 +62,6 @@ type leeway struct {
 	permit     *Permit
 	// accounted says that the last campaign lacked only a Permit.
 	accounted bool
-	// naming is this node's, as that campaign found it during an upgrade.
-	naming quorum.Naming
 }
 
 // EndGrace stops campaigns waiting for missing members, until the slot has had an owner.

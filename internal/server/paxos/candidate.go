@@ -280,7 +280,6 @@ func (c *candidate) loseElector(p *quorum.Peer) {
 
 func (c *candidate) fail(why Reason) {
 	s := c.slot
-	c.noteOwnNaming()
 	c.abandon(nil)
 	if s.owner == s.node.self {
 		s.owner = nil
@@ -342,9 +341,7 @@ func (c *candidate) win() {
 	}
 	l.emit(Elected, nil, 0)
 	l.beBusy()
-	// A forwarder of the previous release keeps a connection's order only if an owner's word
-	// on an unfinished write is final, which it is not until the sweep is chosen.
-	if c.sweepWillSuffice() && !s.node.Upgrading {
+	if c.sweepWillSuffice() {
 		l.beginServing()
 	}
 }

@@ -62,18 +62,6 @@ func TestNoReplyLeavesBeforeATakeoversSweepIsChosen(t *testing.T) {
 	c.expect(read() && written(), "the replies never leave")
 }
 
-func TestNoOperationRunsBeforeTheSweepIsChosenDuringAnUpgrade(t *testing.T) {
-	c := newCluster(t, 3, 3)
-	c.isolate(1)
-	owner := c.nodes[2]
-	owner.Upgrading = true
-	owner.slot().Campaign(nil)
-	c.stopWhen(func() bool { return owner.leader() != nil }, 3)
-	c.expect(owner.leader() != nil && !owner.leader().Serves(), "it does not await its sweep")
-	c.unstick(3)
-	c.expect(owner.leader().Serves(), "it never serves")
-}
-
 func TestNoOperationRunsWhileAMajorityHasYetToBeCaughtUp(t *testing.T) {
 	c := staggered(t, 40<<10)
 	owner := c.nodes[2]
@@ -111,7 +99,7 @@ func TestASuspectThatIsHeardAgainIsFollowedAgain(t *testing.T) {
 	member, owner := c.nodes[3], c.nodes[3].peers.Peer(1)
 	owner.Suspect = true
 	member.PeerSuspected(owner)
-	member.Allow(Permit{Quorum: []Voter{{2, 2}, {3, 3}}})
+	member.Allow(Permit{Ballot: anyHeader, Quorum: []Voter{{2, 2}, {3, 3}}})
 	c.hold(2, 3)
 	c.campaign(3)
 	c.expect(member.slot().Campaigning() && member.slot().Permitted(), "no campaign is under way")
@@ -211,7 +199,7 @@ func TestRebootedMembersNeedAllOrTheGraceOrAPermit(t *testing.T) {
 			c.nodes[1].slot().EndGrace()
 		}
 		if test.permit {
-			c.nodes[1].Allow(Permit{Quorum: voters[:test.back]})
+			c.nodes[1].Allow(Permit{Ballot: anyHeader, Quorum: voters[:test.back]})
 		}
 		c.expect(c.campaign(1) == test.serves, "%+v does not hold", test)
 	}
@@ -221,11 +209,11 @@ func TestAPermitCountsOnlyForTheIncarnationsThatItNames(t *testing.T) {
 	c := foundCluster(t, 3, 3)
 	c.reboot(2, c.nodes[2].disk)
 	c.isolate(3)
-	c.nodes[1].Allow(Permit{Quorum: []Voter{{1, 1}, {2, 2}}})
+	c.nodes[1].Allow(Permit{Ballot: anyHeader, Quorum: []Voter{{1, 1}, {2, 2}}})
 	c.expect(!c.campaign(1), "the permit has outlasted a reboot")
 }
 
-// The permit is one of the previous release, from before the move, and node 2 has dropped the slot since.
+// The permit is for the members from before the move, and node 2 has dropped the slot since.
 func TestAPermitVouchesForNoMemberThatItDoesNotName(t *testing.T) {
 	c := newCluster(t, 4, 3)
 	snapshot := c.nodes[1].disk
@@ -234,7 +222,7 @@ func TestAPermitVouchesForNoMemberThatItDoesNotName(t *testing.T) {
 	c.nodes[1].mustWrite("k", "v")
 	c.reboot(1, snapshot)
 	c.isolate(4)
-	c.nodes[3].Allow(Permit{Quorum: []Voter{{2, 2}, {3, 3}}})
+	c.nodes[3].Allow(Permit{Ballot: anyHeader, Quorum: []Voter{{2, 2}, {3, 3}}})
 	c.link(2, 3)
 	c.expect(!c.campaign(3), "an old disk has counted")
 }

@@ -41,11 +41,7 @@ func (c *candidate) survey() {
 	c.electors = slices.DeleteFunc(c.electors, func(el elector) bool { return !el.agrees })
 	c.ranges = c.slot.registers.Ranges()
 	c.differ = make(delta.Marks, len(c.ranges))
-	question := msg.Survey{Ranges: c.ranges}
-	if !c.slot.node.Upgrading {
-		question.Through = c.slot.through
-	}
-	c.askElectors(&question)
+	c.askElectors(&msg.Survey{Ranges: c.ranges, Through: c.slot.through})
 }
 
 func (c *candidate) askElectors(question msg.Body) {
@@ -122,11 +118,10 @@ func (c *candidate) mergePage() {
 }
 
 // fetchAll asks for the registers that a page has shown to be missing here, unless too many campaigns do so.
-// A member that hides its trust asks all the same, since the holder may be unable to count it.
 func (c *candidate) fetchAll(keys []string) {
 	n := c.slot.node
 	n.fetchers = slices.DeleteFunc(n.fetchers, func(f *candidate) bool { return f == c || f.slot.candidate != f || len(f.fetching) == 0 })
-	if holder := c.fetching[keys[0]]; len(n.fetchers) >= mostFetchers && c.header.Votes(holder) && !c.slot.hidesTrust() {
+	if holder := c.fetching[keys[0]]; len(n.fetchers) >= mostFetchers && c.header.Votes(holder) {
 		c.leaveTo(holder)
 		return
 	}

@@ -61,9 +61,6 @@ type Node struct {
 	InDoubt bool
 	// Past has the last incarnations of the disk before this one, oldest first.
 	Past []uint64
-	// Upgrading says that the cluster's version is below release.V5, so that members may run an earlier release.
-	// FromRelease3 says that it is below release.V4 too.
-	Upgrading, FromRelease3 bool
 
 	Output Output
 	Stats  Stats
@@ -239,7 +236,6 @@ func (n *Node) Decommission(p *quorum.Peer) { p.Decommissioned = true }
 func (n *Node) PeerDisconnected(p *quorum.Peer) {
 	n.sent.forget(p)
 	for s := range n.walk {
-		s.noteLostLink()
 		if s.owner == p {
 			s.vacate(nil, 0, OwnerLost)
 		}

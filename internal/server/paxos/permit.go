@@ -24,7 +24,7 @@ type Holding struct {
 	// Held says that the node has some of the slot, Whole that it has once had all of
 	// it, and OnceTrusted that it counts in a takeover.
 	Held, Whole bool
-	OnceTrusted bool `json:"Witness"` // as the previous release calls it
+	OnceTrusted bool `json:"Witness"`
 	// Trusted goes by the header held. InDoubt says that the disk may have lost something since its grant.
 	Serving, Trusted, InDoubt bool `json:",omitempty"`
 	// Namings are those of the Voters. With the Grant that the node can quote, or else the
@@ -32,10 +32,8 @@ type Holding struct {
 	Namings [][]quorum.Naming `json:",omitempty"`
 	Grant   table.Ballot      `json:",omitzero"`
 	RanAs   []uint64          `json:",omitempty"`
-	// LastGrant is as in msg.Standing. Until an upgrade is finished, Naming is the node's own,
-	// as its last campaign has found it.
-	LastGrant table.Ballot  `json:",omitzero"`
-	Naming    quorum.Naming `json:",omitzero"`
+	// LastGrant is as in msg.Standing.
+	LastGrant table.Ballot `json:",omitzero"`
 }
 
 // Voter is one incarnation of a node.
@@ -63,8 +61,7 @@ type Permit struct {
 	Kind   PermitKind
 	Quorum []Voter
 	// Ballot is the highest that any node had for the header. A higher one shows
-	// that the slot has had an owner since, and voids the permit. The previous release
-	// leaves it out of a Resume.
+	// that the slot has had an owner since, and voids the permit.
 	Ballot table.Ballot
 	// Epoch is the first of a slot that is refounded.
 	Epoch uint32 `json:",omitempty"`
@@ -76,7 +73,7 @@ type Permit struct {
 // says nothing of a later header, by which other members or their copies may have chosen writes.
 func (c *candidate) permit() *Permit {
 	p := c.slot.leeway.permit
-	if p == nil || p.Ballot.Less(c.headerBallot) && (p.Kind != Resume || p.Ballot.Epoch != 0) {
+	if p == nil || p.Ballot.Less(c.headerBallot) {
 		return nil
 	}
 	return p
@@ -88,7 +85,7 @@ func (s *Slot) Holding() Holding {
 	h, _ := s.node.peers.ParseHeader(data) // Without one, there are no voters.
 	holding := Holding{
 		Slot: s.id, Promise: s.hard.promise, Ballot: ballot, Trusted: s.Trusted(), InDoubt: s.inDoubt(),
-		Grant: s.grant(), RanAs: s.ranAs(), LastGrant: s.lastGrant(), Naming: s.leeway.naming,
+		Grant: s.grant(), RanAs: s.ranAs(), LastGrant: s.lastGrant(),
 		Held: s.Held(), Whole: s.hard.floor.Epoch != 0, OnceTrusted: s.OnceTrusted(), Serving: s.leader.Serves(),
 	}
 	sets := []quorum.Roles{quorum.InOld}

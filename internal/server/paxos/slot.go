@@ -37,9 +37,7 @@ type Slot struct {
 	draftsEnded    uint32
 	// undated says that the event Undated has come.
 	undated bool
-	// swept says that a sweep has been accepted since this node was last away. See hidesTrust.
-	swept  bool
-	recall msg.Recall
+	recall  msg.Recall
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
 }

@@ -57,7 +57,7 @@ var stories = []story{
 		c.hold(1, 2)
 		c.nodes[1].mustWrite("k", "new")
 		c.isolate(1)
-		c.nodes[2].Upgrading = true
+		c.nodes[2].slot().through = table.Ballot{} // as after a restart
 	}, func(c *cluster) { c.elect(2) }},
 	{"hand-over", served, func(c *cluster) {
 		epoch := c.nodes[1].leader().Epoch()

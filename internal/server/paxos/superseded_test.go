@@ -36,7 +36,7 @@ func TestATakeoverDoesNotNameASupersededOriginal(t *testing.T) {
 	original := c.supersede()
 	voters := []Voter{{2, c.reboot(2, c.nodes[2].disk).self.Incarnation}, {3, c.reboot(3, c.nodes[3].disk).self.Incarnation}}
 	c.start(1, 1, original, false)
-	c.nodes[2].Allow(Permit{Quorum: voters})
+	c.nodes[2].Allow(Permit{Ballot: anyHeader, Quorum: voters})
 	c.expect(c.campaign(2), "the other two do not serve")
 	members := c.nodes[2].slot().Header().Members
 	c.expect(members[0].Named != members[1].Named, "it is named before it has caught up")
@@ -60,49 +60,34 @@ func TestADiskThatRebootsBeforeItsGrantIsNotSuperseded(t *testing.T) {
 		if erased {
 			c.nodes[2].Past = []uint64{Forgotten}
 		}
-		c.nodes[3].Allow(Permit{Quorum: voters})
+		c.nodes[3].Allow(Permit{Ballot: anyHeader, Quorum: voters})
 		c.expect(c.campaign(3), "with its past erased %t, it does not count", erased)
 	}
 }
 
-func TestAnOriginalIsSupersededDuringAnUpgradeToo(t *testing.T) {
-	for _, incarnation := range []uint64{1, 2} {
-		c := newCluster(t, 3, 3)
-		original := c.supersede()
-		c.nodes[2].peers.Peer(1).Stalled = true
-		c.start(1, incarnation, original, false).Upgrading = true
-		c.isolate(2)
-		c.nodes[3].Upgrading = true
-		c.nodes[3].Allow(Permit{Quorum: []Voter{{1, incarnation}, {3, 3}}})
-		c.expect(!c.campaign(3), "as incarnation %d, it counts", incarnation)
-		c.expect(!c.campaign(1) && c.nodes[1].slot().Holding().Naming[0] == 50, "as incarnation %d, it does not know", incarnation)
-		sound := c.nodes[3].slot().Holding()
-		c.expect(sound.Naming[0] == 3 && !sound.Naming.Supersedes(3, sound.Grant, sound.RanAs) && !sound.Naming.Doubts(3, sound.LastGrant, sound.RanAs),
-			"a sound member takes itself for superseded")
-	}
-}
-
-func TestDisksInDoubtServeTogetherDuringAnUpgrade(t *testing.T) {
+func TestDisksInDoubtServeTogether(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.isolate(1)
 	for _, n := range c.nodes[1:] {
 		n = c.reboot(n.id, n.disk)
-		n.InDoubt, n.Upgrading, n.Automatic = true, true, BareMajority
+		n.InDoubt, n.Past, n.Automatic = true, []uint64{Forgotten}, BareMajority
 	}
 	c.expect(c.campaign(1), "they do not")
 }
 
 func TestADiskInDoubtIsCountedOnNoAssumption(t *testing.T) {
-	for _, beforeV5 := range []bool{false, true} {
+	for _, erased := range []bool{false, true} {
 		for _, inDoubt := range []bool{false, true} {
 			c := newCluster(t, 3, 3)
 			c.isolate(1)
 			doubted := c.reboot(2, c.nodes[2].disk)
 			c.isolate(1)
-			doubted.InDoubt, doubted.Upgrading = inDoubt, beforeV5
+			if doubted.InDoubt = inDoubt; erased {
+				doubted.Past = []uint64{Forgotten}
+			}
 			doubted.Automatic, c.nodes[3].Automatic = BareMajority, BareMajority
 			c.nodes[3].slot().EndGrace()
-			c.expect(c.campaign(3) != inDoubt, "in doubt %t, before version 5 %t: the outcome is wrong", inDoubt, beforeV5)
+			c.expect(c.campaign(3) != inDoubt, "in doubt %t, with its past erased %t: the outcome is wrong", inDoubt, erased)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (n *Node) ReturnTable(to *Node) {
 func (n *Node) take(from *Slot) *Slot {
 	s := &Slot{
 		progress: from.progress, hard: from.hard, highestPromise: from.highestPromise, leeway: from.leeway,
-		copying: from.copying, draftsEnded: from.draftsEnded, undated: from.undated, swept: from.swept,
+		copying: from.copying, draftsEnded: from.draftsEnded, undated: from.undated,
 		recall: from.recall, wasThrough: from.wasThrough,
 	}
 	s.owner, s.unacked, s.isServed, s.counting, s.served = nil, false, false, false, from.servedMillis()

@@ -31,10 +31,9 @@ func (b *receipts) mayDrop(r *heldReceipt) bool {
 	return !r.dropped && b.pastGrace(b.env, r.time(), r.age.duration(), tailGrace) && b.env.successor(r.receipt) != nil
 }
 
-// successor returns the later id that acknowledges a receipt, or nil. From release.V5 on it takes
-// no word of a lane that may have declared nothing, so that the old fence stays before the upgrade.
+// successor returns the later id that acknowledges a receipt, or nil.
 func (e *Env) successor(r receipt) *laneEntry {
-	if !r.acks() || !r.declared() && !e.OldIDs {
+	if !r.acks() || !r.declared() {
 		return nil
 	}
 	if next := e.Lanes.find(r.lane()); next != nil && next.time > r.time() {

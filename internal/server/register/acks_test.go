@@ -221,11 +221,10 @@ type crowd struct {
 }
 
 func TestAcknowledgementsAgainstModel(t *testing.T) {
-	const seeds = 24
-	for seed := range uint64(seeds + seeds/2) {
+	for seed := range uint64(36) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := &crowd{owner: newOwner(t), random: rand.New(rand.NewPCG(seed, 1))}
-			c.env.Window, c.env.OldIDs = 20*time.Second, seed >= seeds
+			c.env.Window = 20 * time.Second
 			skews := [][]int64{{0}, {0, 0, 0, 4e6}, {-3e6, 0, 1e3, -2e5}}[seed%3]
 			for i := range []int{2, 9, 60, 900}[seed%4] {
 				c.callers = append(c.callers, &caller{name: fmt.Sprint(i, "/"), skew: skews[i%len(skews)]})
@@ -344,18 +343,6 @@ func TestAFenceLeavesNoReceiptWhereOnlyDeletesMayWrite(t *testing.T) {
 			t.Errorf("at level %d the register has changed: %t", level, o.register.Changed())
 		}
 	}
-}
-
-func TestTheOldFenceStaysBeforeTheUpgrade(t *testing.T) {
-	o := newOwner(t)
-	o.env.OldIDs = true
-	o.expect(fmt.Sprint(`ONCE fast@`, startWall+15_000_000, ` INCR k -> 1`))
-	o.elsewhere(fmt.Sprint("fast@", startWall+15_000_001))
-	o.env.OldIDs = false
-	o.pass(14 * time.Second)
-	lost := o.id("pay")
-	o.pass(2 * time.Second)
-	o.expect(`ONCE `+o.acking("b")+` INCR k -> 2`, `REG.RESOLVE k `+lost+` -> -NOTAPPLIED`)
 }
 
 func TestADeletedKeyLeavesItsFenceToTheSlotWhenRoomIsShort(t *testing.T) {

@@ -61,14 +61,3 @@ func TestAnExpiryIsComparedWithADisputedOneOnlyIfBothEndsAgree(t *testing.T) {
 	o.expect(`EXPIRE k 40 GT -> -TRYAGAIN`, `EXPIRE k 40 LT -> -TRYAGAIN`, `EVAL return(redis.call('EXPIRE',KEYS[1],40,'GT')) 1 k -> -TRYAGAIN`,
 		`EXPIRE k 10 GT -> 0`, `EXPIRE k 70 LT -> 0`, `PTTL k -> 20000`, `EXPIRE k 70 GT -> 1`)
 }
-
-func TestAChangeKeepsADisputeOnlyOnceAllNodesCanReadIt(t *testing.T) {
-	for _, upgrading := range []bool{false, true} {
-		o, _ := afterOutage(t)
-		o.env.OldIDs = upgrading
-		o.expect(`INCR k -> 2`)
-		if kept := o.stored().Head[0]&hasLease != 0; kept == upgrading {
-			t.Errorf("upgrading: %t, and the head has the mark: %t", upgrading, kept)
-		}
-	}
-}

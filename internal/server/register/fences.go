@@ -12,19 +12,13 @@ import (
 type fences struct {
 	// declared covers lanes that never go back to an id. So one that is still asked for has not run.
 	declared int64
-	// old covers ids from before release.V5, which may be of any lane.
+	// old was stored under format 4 or earlier, where it covered ids of any lane. It never rises.
 	old int64
 }
 
 func (f *fences) latest() int64 { return max(f.declared, f.old) }
 
-func (f *fences) cover(r receipt) {
-	if r.declared() {
-		f.declared = max(f.declared, r.time())
-	} else {
-		f.old = max(f.old, r.time())
-	}
-}
+func (f *fences) cover(r receipt) { f.declared = max(f.declared, r.time()) }
 
 // refusal returns the fault for an id that has no receipt, or zero if it may run. The slot's fence is a declared one.
 func (f *fences) refusal(id op.ID, slots int64) op.Fault {

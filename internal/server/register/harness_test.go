@@ -23,6 +23,8 @@ const (
 // owner drives the register "k" as a slot's owner does, on clocks of its own.
 // Every change also goes, encoded, to a follower that can take over.
 type owner struct {
+	// format4 gives ids the forms that they had up to that format.
+	format4        bool
 	tb             testing.TB
 	table          *table.Table
 	slot, follower *table.Slot
@@ -184,8 +186,8 @@ func (o *owner) parse(words ...string) (command.Parsed, error) {
 		return command.Parsed{}, errors.New("ERR unknown command")
 	}
 	p, err := spec.Parse(args, nil, &o.scripts)
-	if o.env.OldIDs {
-		op.UseOldForm(p.Op)
+	if o.format4 {
+		useFormOfFormat4(p.Op)
 	}
 	return p, err
 }

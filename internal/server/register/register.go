@@ -40,8 +40,6 @@ type Env struct {
 	BaseFence int64
 	// Outage is a ballot up to which no member can date any state.
 	Outage table.Ballot
-	// OldIDs is set until the cluster is at release.V5.
-	OldIDs bool
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
 	Lanes *Lanes
 	// ReceiptShare, unless zero, bounds the bytes of one register's receipts. See Share.
@@ -211,9 +209,6 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 		slices.SortFunc(c.Drop, table.Ballot.Compare)
 	}
 	h := head{version: r.version, present: r.present, expiry: r.expiry, inline: r.value, chain: r.chain}
-	if r.env.OldIDs { // Earlier releases would read these as a lease.
-		h.expiry.unsure, h.expiry.spread, h.expiry.shift = false, 0, 0
-	}
 	r.head = h.append(r.head[:0], &r.receipts.ledger)
 	c.Head, c.Timed, c.SameEnd = r.head, r.expiry.set, r.expiry.sameEnd
 }
@@ -223,9 +218,6 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 // they have room may then be due sooner, and can wait.
 func (r *Register) SoonestDue() time.Duration {
 	if !r.present && (r.receipts.empty() || r.env.NoRoom != 0) {
-		return 0
-	}
-	if r.env.OldIDs && (r.expiry.unsure || r.expiry.shift > 0) { // The head lacks a shift.
 		return 0
 	}
 	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))

@@ -65,7 +65,7 @@ func (e *expiry) untilStored(env *Env) time.Duration {
 	switch {
 	case !e.redated:
 		return Never
-	case env.OldIDs || env.NoRoom != 0:
+	case env.NoRoom != 0:
 		return time.Second
 	}
 	return 0

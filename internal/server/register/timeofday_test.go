@@ -103,13 +103,11 @@ func TestABackupHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
 }
 
 func TestAShiftThatCannotBeStoredYetIsLookedAtAgain(t *testing.T) {
-	for _, obstacle := range []Env{{OldIDs: true}, {NoRoom: op.DiskFull}} {
-		o := newOwner(t)
-		o.expect(`SET k a EX 3600 -> OK`)
-		o.env.Wall, o.env.OldIDs, o.env.NoRoom = o.env.Wall+2*time.Hour.Microseconds(), obstacle.OldIDs, obstacle.NoRoom
-		if wait := Due(o.stored(), o.env); wait <= 0 || wait > time.Second {
-			t.Errorf("under %+v the key is due in %v", obstacle, wait)
-		}
+	o := newOwner(t)
+	o.expect(`SET k a EX 3600 -> OK`)
+	o.env.Wall, o.env.NoRoom = o.env.Wall+2*time.Hour.Microseconds(), op.DiskFull
+	if wait := Due(o.stored(), o.env); wait <= 0 || wait > time.Second {
+		t.Errorf("the key is due in %v", wait)
 	}
 }
 

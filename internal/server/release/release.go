@@ -17,7 +17,7 @@ const (
 	V5 Version = 5
 	V6 Version = 6
 
-	// Oldest is the first version whose clusters upgrade one node at a time.
+	// Oldest is the first version that this build runs at. It opens the data of all earlier ones.
 	Oldest = V3
 	// Current is the version of new clusters, and of those whose upgrade is finished.
 	Current = V6

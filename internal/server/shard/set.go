@@ -234,7 +234,7 @@ func (s *Set) SubmitAny(requests []*engine.Request) {
 // The caller should then ask the File for a commit.
 func (s *Set) Flush(shard int) (ready *engine.Ready, notices []Notice) {
 	if shard >= s.InUse() {
-		return &s.resting, nil // It must send nothing: the previous release knows one channel.
+		return &s.resting, nil
 	}
 	e := s.engines[shard]
 	if shard == 0 {

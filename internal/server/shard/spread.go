@@ -79,7 +79,7 @@ type heldRequest struct {
 	since time.Duration
 }
 
-// Spread starts to give every shard its slots. It must wait until no node of the previous release is left.
+// Spread starts to give every shard its slots.
 func (s *Set) Spread() {
 	if s.stage == gathered {
 		s.drainingAt = s.mono

@@ -9,9 +9,8 @@ import (
 )
 
 // A frame follows a header of 32 bits, big-endian: its channel in the top three, and its length.
-// Release 3 knows only channel 0.
 //
-// From release.V5 on, a seal comes before the header: the same length under the channel sealed, and the
+// A seal comes before the header: the same length under the channel sealed, and the
 // CRC-32C of header and frame. TCP's own checksum is weak, and relays and network cards make it anew.
 const (
 	headerSize = 4
@@ -34,32 +33,25 @@ var (
 // framed is a frame as it lies in a link's input.
 type framed struct {
 	channel int
-	// size includes the header and the seal, if there is one.
+	// size includes the header and the seal.
 	size       int
 	seal, body []byte
 }
 
 // cutFrames passes the whole frames at the start of data to use, and returns the rest.
 func cutFrames(data []byte, use func(f framed) error) (rest []byte, err error) {
-	for len(data) >= headerSize {
-		first, at := binary.BigEndian.Uint32(data), 0
-		if first>>lengthBits == sealed {
-			at = sealSize
-		}
-		if len(data) < at+headerSize {
-			break
-		}
-		header := binary.BigEndian.Uint32(data[at:])
-		channel, end := int(header>>lengthBits), at+headerSize+int(header&MaxFrame)
+	for len(data) >= sealSize+headerSize {
+		first, header := binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[sealSize:])
+		channel, end := int(header>>lengthBits), sealSize+headerSize+int(header&MaxFrame)
 		switch {
-		case header&MaxFrame != first&MaxFrame:
+		case first != sealed<<lengthBits|header&MaxFrame:
 			return data, errDamaged
 		case channel >= shard.Channels:
 			return data, errChannel
 		case end > len(data):
 			return data, nil
 		}
-		if err := use(framed{channel, end, data[:at], data[at:end:end]}); err != nil {
+		if err := use(framed{channel, end, data[:sealSize], data[sealSize:end:end]}); err != nil {
 			return data, err
 		}
 		data = data[end:]
@@ -75,8 +67,7 @@ type shares [shard.Most]int
 // wholeFrames checks the whole frames at the start of the input, and returns their size and whose they are.
 func (l *link) wholeFrames() (size int, of shares, err error) {
 	rest, err := cutFrames(l.input.bytes, func(f framed) error {
-		l.peerSeals = l.peerSeals || len(f.seal) > 0
-		if l.peerSeals && (len(f.seal) == 0 || binary.BigEndian.Uint32(f.seal[headerSize:]) != crc32.Checksum(f.body, castagnoli)) {
+		if binary.BigEndian.Uint32(f.seal[headerSize:]) != crc32.Checksum(f.body, castagnoli) {
 			return errDamaged
 		}
 		of[shard.Reader(f.channel)] += f.size
@@ -95,17 +86,12 @@ func missingBytes(start []byte) int {
 }
 
 // appendFrame returns how many bytes it has added.
-func (b *buffer) appendFrame(channel int, frame []byte, seal bool) int {
-	var room [sealSize + headerSize]byte
-	front, start := room[sealSize:], len(b.bytes)
-	binary.BigEndian.PutUint32(front, uint32(channel<<lengthBits|len(frame)))
-	if seal {
-		front = room[:]
-		binary.BigEndian.PutUint32(front, sealed<<lengthBits|uint32(len(frame)))
-	}
-	b.append(front, frame)
-	if seal {
-		binary.BigEndian.PutUint32(b.bytes[start+headerSize:], crc32.Checksum(b.bytes[start+sealSize:], castagnoli))
-	}
+func (b *buffer) appendFrame(channel int, frame []byte) int {
+	var front [sealSize + headerSize]byte
+	binary.BigEndian.PutUint32(front[:], sealed<<lengthBits|uint32(len(frame)))
+	binary.BigEndian.PutUint32(front[sealSize:], uint32(channel<<lengthBits|len(frame)))
+	start := len(b.bytes)
+	b.append(front[:], frame)
+	binary.BigEndian.PutUint32(b.bytes[start+headerSize:], crc32.Checksum(b.bytes[start+sealSize:], castagnoli))
 	return len(b.bytes) - start
 }

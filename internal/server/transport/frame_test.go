@@ -5,14 +5,14 @@ import "testing"
 func sealedStream() []byte {
 	var b buffer
 	for channel, frame := range []string{"credit=100", "", "next"} {
-		b.appendFrame(channel, []byte(frame), true)
+		b.appendFrame(channel, []byte(frame))
 	}
 	return b.bytes
 }
 
 func TestNoFrameWithAFlippedBitIsPassedOn(t *testing.T) {
 	for bit := range 8 * len(sealedStream()) {
-		l := &link{transport: &Transport{}, peerSeals: true}
+		l := &link{transport: &Transport{}}
 		stream := sealedStream()
 		stream[bit/8] ^= 1 << (bit % 8)
 		l.Received(append(stream, make([]byte, 100)...))
@@ -22,17 +22,17 @@ func TestNoFrameWithAFlippedBitIsPassedOn(t *testing.T) {
 	}
 }
 
-func TestALinkIsSealedFromTheEndOfAnUpgrade(t *testing.T) {
+func TestALinkOutlastsTheEndOfAnUpgrade(t *testing.T) {
 	a, b := newPair(t, nil)
 	cluster := a.config.Directory.(*directory)
-	cluster.behind.Store(2)
+	cluster.behind.Store(1)
 	connect(t, a, b)
-	for sent, want := range []uint64{headerSize + 1, sealSize + 2*(headerSize+1)} {
+	for sent := range 2 {
 		a.Send(2, []byte("x"))
 		until(t, func() bool { return len(b.received) > sent }, a, b)
-		if got := b.Stats().ReceivedBytes; got != want || b.downs > 0 {
-			t.Errorf("%d bytes have come, not %d, and %d links have ended", got, want, b.downs)
-		}
 		cluster.behind.Store(0)
+	}
+	if b.downs > 0 {
+		t.Errorf("%d links have ended", b.downs)
 	}
 }

@@ -16,10 +16,10 @@ import (
 // FuzzFraming checks that the frames delivered are together the start of the stream,
 // and that memory follows bytes received, not bytes claimed.
 func FuzzFraming(f *testing.F) {
-	f.Add([]byte("\x00\x00\x00\x02hi\x00\x00\x00\x00\x00\x00\x00\x09part"), true)
-	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrame), false)
-	f.Add(binary.BigEndian.AppendUint32(nil, shard.Channels<<lengthBits), false)
-	f.Add(binary.BigEndian.AppendUint32(nil, 3<<lengthBits), false)
+	f.Add(slices.Concat(spell(0, []byte("hi")), spell(3, nil), spell(0, []byte("the first part"))[:20]), true)
+	f.Add([]byte("\x00\x00\x00\x09no seal!!"), false)
+	f.Add(binary.BigEndian.AppendUint32([]byte("\xff\xff\xff\xffseal"), MaxFrame), false)
+	f.Add(spell(shard.Channels, nil), false)
 	f.Add(sealedStream(), true)
 	f.Fuzz(func(t *testing.T, stream []byte, trickle bool) {
 		l, size := &link{transport: &Transport{}}, max(len(stream), 1)
@@ -27,10 +27,8 @@ func FuzzFraming(f *testing.F) {
 			size = 1
 		}
 		var rebuilt []byte
-		seals := false
 		rebuild := func(f framed) error {
-			seals = seals || len(f.seal) > 0
-			rebuilt = append(rebuilt, spell(f.channel, f.frame(), seals)...)
+			rebuilt = append(rebuilt, spell(f.channel, f.frame())...)
 			return nil
 		}
 		for piece := range slices.Chunk(stream, size) {
@@ -45,18 +43,15 @@ func FuzzFraming(f *testing.F) {
 			}
 		}
 		rest, isStart := bytes.CutPrefix(stream, rebuilt)
-		if !isStart || !seals && startsWithFrame(rest) || startsWithSealedFrame(rest) {
+		if !isStart || startsWithSealedFrame(rest) {
 			t.Fatalf("read %x from %x", rebuilt, stream)
 		}
 	})
 }
 
 // spell shares no code with the transport.
-func spell(channel int, frame []byte, seal bool) []byte {
+func spell(channel int, frame []byte) []byte {
 	plain := append(binary.BigEndian.AppendUint32(nil, uint32(channel<<29|len(frame))), frame...)
-	if !seal {
-		return plain
-	}
 	front := binary.BigEndian.AppendUint32(nil, 7<<29|uint32(len(frame)))
 	return append(binary.BigEndian.AppendUint32(front, crc32.Checksum(plain, crc32.MakeTable(crc32.Castagnoli))), plain...)
 }
@@ -66,7 +61,7 @@ func startsWithSealedFrame(data []byte) bool {
 		return false
 	}
 	header := binary.BigEndian.Uint32(data[sealSize:])
-	return bytes.HasPrefix(data, spell(int(header>>lengthBits), data[sealSize+headerSize:][:header&MaxFrame], true))
+	return bytes.HasPrefix(data, spell(int(header>>lengthBits), data[sealSize+headerSize:][:header&MaxFrame]))
 }
 
 func startsWithFrame(data []byte) bool {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -56,23 +55,19 @@ type link struct {
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
 	queued  buffer
 	largest int
-	// seals is set once the upgrade is finished, which a link outlasts.
-	seals bool
 
 	// The socket's lock guards the rest.
 	worker *poll.Worker
 	// input is the start of a frame. It grows only as bytes arrive, so that a claimed
 	// length costs nothing.
 	input buffer
-	// peerSeals is set once a frame without a seal can only be a damaged one.
-	peerSeals bool
 	// output.bytes[sent:] waits for the kernel.
 	output buffer
 	sent   int
 }
 
 func (t *Transport) newLink(c poll.Conn, peer hello, dialled bool) (l *link, err error) {
-	l = &link{transport: t, peer: peer, addr: c.RemoteAddr(), dialled: dialled, peerSeals: peer.version >= release.V5}
+	l = &link{transport: t, peer: peer, addr: c.RemoteAddr(), dialled: dialled}
 	l.socket, err = c.Detach(linkDescriptors())
 	return l, err
 }
@@ -93,8 +88,7 @@ func (l *link) send(channel int, frame []byte) error {
 		return errBacklog
 	}
 	l.silence.spoke.Store(true)
-	l.seals = l.seals || l.transport.config.Directory.Version() >= release.V5
-	size := l.queued.appendFrame(channel, frame, l.seals)
+	size := l.queued.appendFrame(channel, frame)
 	l.backlog.Add(int64(size))
 	l.transport.sentBytes.Add(uint64(size))
 	return nil

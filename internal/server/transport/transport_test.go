@@ -283,7 +283,7 @@ func TestAPortIsToldOfBytesThatAreNotForIt(t *testing.T) {
 func TestAPortKnowsTheSizeOfAFrameThatHasOnlyBegun(t *testing.T) {
 	const size = 1 << 20
 	var whole buffer
-	whole.appendFrame(0, make([]byte, size), true)
+	whole.appendFrame(0, make([]byte, size))
 	l := &link{transport: &Transport{}}
 	p := Port{announced: map[engine.NodeID]*link{1: l}}
 	l.Received(whole.bytes[:100])

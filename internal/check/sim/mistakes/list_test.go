@@ -56,9 +56,7 @@ var (
 		{"cluster/rescue/rescue.go", "; c.superseded(r) {", "; false {"},
 	}
 	noPast      = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if s != nil {"}
-	latePast    = edit{"paxos/superseded.go", "if !s.hasEarlierGrant() {", "if !s.hasEarlierGrant() || s.node.Upgrading {"}
 	noRenaming  = edit{"paxos/quorum/doubt.go", "&& !checked", "&& !checked && false"}
-	earlyFinish = edit{"paxos/upgrade.go", " && !s.forgotPast()", ""}
 	anySize     = edit{"paxos/quorum/header.go", "return voters < replicas-1", "return false"}
 	resumeDoubt = edit{"cluster/rescue/cases.go", " && !r.InDoubt }", " }"}
 )
@@ -208,7 +206,6 @@ var mistakes = []mistake{
 	}},
 	{name: "a plain lane that acknowledges", story: "TestAPlainLaneThatGoesOn", edits: []edit{everyLaneAcknowledges}},
 	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},
-	{name: "an old fence that lets plain lanes pass", story: "TestAnIDThatWasDroppedBefore", edits: []edit{ignoreOldFence}},
 	{name: "an old fence that lets plain lanes pass, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{ignoreOldFence}},
 	{name: "a fence's refusal without a receipt", story: "TestEveryOrderOfAttempts/a_declared_lane_that_ends", in: registers, edits: []edit{
 		{"register/once.go", "r.receipts.add(id, 0, closedReply)", ""},
@@ -408,20 +405,6 @@ var mistakes = []mistake{
 	}},
 	{name: "an original that a reboot excuses, by search", story: "TestSmallWorlds/an_old_permit", in: explorer, edits: []edit{noPast}},
 	{name: "a copy that counts in a bare majority", story: "TestACopyHasNoPart", edits: []edit{{"store/old.go", "return Twin", "return 0"}}},
-	{name: "an original that an upgrade excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{latePast, noRenaming}},
-	{name: "an original that an upgrade excuses, by search", story: "TestSmallWorlds/an_upgrade", in: explorer, edits: []edit{latePast, noRenaming}},
-	{name: "a past that is untold until the finish", story: "TestAnOriginalIsSupersededDuring", in: "../../../server/paxos", symptom: "it counts", edits: []edit{latePast}},
-	{name: "an original that the finish excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{earlyFinish}},
-	{name: "an original that the finish excuses, by search", story: "TestSmallWorlds/a_finished_upgrade", in: explorer, edits: []edit{earlyFinish}},
-	{name: "a restarted original that earlier releases count", story: "TestEarlierReleasesCountOnly", in: "../../../server/paxos", symptom: "restarted member counts", edits: []edit{
-		{"paxos/upgrade.go", "(!s.swept || ", "("},
-	}},
-	{name: "a cut-off original that earlier releases count", story: "TestEarlierReleasesCountNo", in: "../../../server/paxos", symptom: "after its return", edits: []edit{
-		{"paxos/node.go", "s.noteLostLink()", ""},
-	}},
-	{name: "a paused original that earlier releases count", story: "TestAMemberThatHasRunOn", in: "../../../server/paxos", symptom: "it counts in", edits: []edit{
-		{"paxos/upgrade.go", "s.hard.floor.Epoch > 1", "s.hard.floor.Epoch > 2"},
-	}},
 	{name: "an original that an erased past excuses", story: "TestASupersededOriginalNeverCountsAgain", edits: []edit{noRenaming}},
 	{name: "an original that an erased past excuses, by search", story: "TestSmallWorlds/an_erased_past", in: explorer, edits: []edit{noRenaming}},
 	{name: "a takeover that ends a doubt", story: "TestATakeoverLeaves", in: "../../../server/paxos", symptom: "is not in doubt", edits: []edit{

@@ -31,11 +31,7 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 	superseding.Namings = [][]quorum.Naming{{{5, 3, 2}, {}, {}}}
 	original := onceTrusted(2, three)
 	original.Grant = table.Ballot{Epoch: 2, Seq: 2}
-	upgraded := onceTrusted(2, three)
-	upgraded.Namings = [][]quorum.Naming{{{}, {}, {}}}
-	aware := upgraded
-	aware.Grant, aware.Naming = original.Grant, superseding.Namings[0][0]
-	renamed, renaming := upgraded, onceTrusted(3, three)
+	renamed, renaming := onceTrusted(2, three), onceTrusted(3, three)
 	renamed.LastGrant, renaming.Namings = original.Grant, [][]quorum.Naming{{{1, 3, 2}, {}, {}}}
 	alone := surveyOf(holdings{1: onceTrusted(2, ids{1})})
 	alone.Replicas = 3
@@ -56,15 +52,6 @@ func TestResumeTakesARiskOnlyIfToldTo(t *testing.T) {
 		"most copies show a loss": {damaged, "-", "-", "salvage[1 2 3] [1]", Case{Remedy: ResumeDamaged, Unfit: three}},
 		"an original is back": {
 			surveyOf(holdings{1: original, 3: superseding}, 2), "-", "-", "-", Case{Remedy: Await, Silent: ids{2}, Unfit: ids{1}},
-		},
-		"only an earlier release has the newest header": {
-			surveyOf(holdings{1: upgraded, 3: onceTrusted(3, three)}, 2), "-", "resume[3 1] [1]", "resume[3 1] [1]", Case{Silent: ids{2}},
-		},
-		"an upgraded node has it too": {
-			surveyOf(holdings{1: onceTrusted(2, three), 3: upgraded}, 2), "-", "resume[1 3] [1 3]", "resume[1 3] [1 3]", Case{Silent: ids{2}},
-		},
-		"an original has heard of it": {
-			surveyOf(holdings{1: aware, 3: onceTrusted(3, three)}, 2), "-", "-", "-", Case{Remedy: Await, Silent: ids{2}, Unfit: ids{1}},
 		},
 		"a member may have been named too soon": {
 			surveyOf(holdings{1: renamed, 3: renaming}, 2), "-", "-", "resume[3 1] [1 3]", Case{Remedy: ResumeInDoubt, Silent: ids{2}, InDoubt: ids{1}},

@@ -160,17 +160,10 @@ func (s Survey) bySlot() map[uint16][]replica {
 	return bySlot
 }
 
-// resume leaves it to the upgraded members if the newest header is known only from an earlier release.
-// That does not tell whom it names, and its candidates would count one that is superseded.
 func (p *Plan) resume(c *copies, wary bool) {
-	counts := func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) }
-	quorum := c.those(counts)
-	candidates := c.those(func(r replica) bool { return counts(r) && r.Namings != nil })
-	if c.newest.Namings != nil || len(candidates) == 0 {
-		candidates = quorum
-	}
+	quorum := c.those(func(r replica) bool { return r.OnceTrusted && c.votes(r.ID) })
 	p.Resumed.Add(c.slot)
-	p.give(candidates, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot, Wary: wary})
+	p.give(quorum, engine.Permit{Slot: c.slot, Kind: engine.Resume, Quorum: quorum, Ballot: c.newest.Ballot, Wary: wary})
 }
 
 // salvage merges every copy, so that the newest state of each register wins. Only
@@ -231,10 +224,8 @@ type copies struct {
 func copiesOf(slot uint16, bySlot map[uint16][]replica) copies {
 	c := copies{slot: slot, all: bySlot[slot]}
 	slices.SortStableFunc(c.all, newestFirst)
-	for i, r := range c.all {
-		if i == 0 || r.Ballot == c.newest.Ballot && c.newest.Namings == nil && r.Namings != nil {
-			c.newest = r.Holding
-		}
+	if len(c.all) > 0 {
+		c.newest = c.all[0].Holding
 	}
 	for i := range c.all {
 		if r := &c.all[i]; c.superseded(r) {
@@ -251,11 +242,7 @@ func (c *copies) superseded(r *replica) bool {
 	return r.OnceTrusted && c.namingOf(r).Supersedes(r.Incarnation, r.Grant, r.RanAs)
 }
 
-// namingOf goes by the node's own word if the newest header is known only from an earlier release.
 func (c *copies) namingOf(r *replica) engine.Naming {
-	if c.newest.Namings == nil {
-		return r.Naming
-	}
 	for set, namings := range c.newest.Namings[:min(len(c.newest.Namings), len(c.newest.Voters))] {
 		if i := slices.Index(c.newest.Voters[set], r.ID); i >= 0 && i < len(namings) {
 			return namings[i]

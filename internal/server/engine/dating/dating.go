@@ -61,9 +61,8 @@ type look struct {
 	unanswered int
 	// members is the fingerprint of the header's members when the look began.
 	members quorum.NodeID
-	// loaded is the highest msg.Recall.Loaded of the answers, and recalled says that all of them have one.
-	loaded   table.Ballot
-	recalled bool
+	// loaded is the highest msg.Recall.Loaded of the answers.
+	loaded table.Ballot
 }
 
 // budget is what is left of a page.
@@ -180,7 +179,7 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 		return false
 	}
 	if !st.look.underWay {
-		st.due, st.look = false, look{number: st.look.number + 1, underWay: true, members: fingerprint(s.Header()), recalled: !d.node.Upgrading}
+		st.due, st.look = false, look{number: st.look.number + 1, underWay: true, members: fingerprint(s.Header())}
 		s.ClearUndated()
 	}
 	if len(peers) == 0 {
@@ -235,7 +234,6 @@ func (d *Dater) ageOf(r table.Record) msg.StateAge {
 }
 
 // OnAges learns from an answer, and answers a question with the ages that are better known here.
-// Nodes of release.V3 do not return the look's number, so a slot with one stays doubtful.
 func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 	d.states = d.states[:0]
 	s := d.node.Slot(e.Slot)
@@ -260,7 +258,7 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 		}
 	}
 	if !m.Answer {
-		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states, HasRecall: !d.node.Upgrading, Recall: recall(s)})
+		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states, Recall: recall(s)})
 	} else if s != nil {
 		d.hear(s, m)
 		if st := d.standing(s); e.Epoch == st.look.number && !in.Late {

@@ -131,7 +131,7 @@ func TestAnOutageLiesAboveAllThatAnyMemberHasLoaded(t *testing.T) {
 	for loaded, outage := range map[table.Ballot]bool{before: true, write: false} {
 		r := newRig(t, 1)
 		for i, recall := range []msg.Recall{{Loaded: before, Dated: write}, {Loaded: loaded}} {
-			answer := &msg.Ages{Answer: true, HasRecall: true, Recall: recall}
+			answer := &msg.Ages{Answer: true, Recall: recall}
 			if err := r.OnAges(&frame.Inbound{From: r.others[i].Peer}, r.questions(r.others[i])[0].Envelope, answer); err != nil {
 				t.Fatal(err)
 			}

@@ -23,7 +23,6 @@ func recall(s *paxos.Slot) msg.Recall {
 // hear takes what came with an answer. An exact date is remembered beyond the look, since its member may leave.
 func (d *Dater) hear(s *paxos.Slot, m *msg.Ages) {
 	l := &d.standing(s).look
-	l.recalled = l.recalled && m.HasRecall
 	l.loaded = l.loaded.Max(m.Recall.Loaded)
 	s.Recall().Date(m.Recall.Dated)
 }
@@ -34,13 +33,13 @@ func (d *Dater) candidate(s *paxos.Slot) table.Ballot {
 
 // mayShowOutage reports whether the look needs every member's answer, even with no state to ask about.
 func (d *Dater) mayShowOutage(s *paxos.Slot) bool {
-	return !d.node.Upgrading && !s.Recall().Dates(d.candidate(s))
+	return !s.Recall().Dates(d.candidate(s))
 }
 
 // StoreOutage puts in the header what the last look has shown, if the slot is served here and all its members have answered.
 func (d *Dater) StoreOutage(s *paxos.Slot) {
 	st, l := d.standing(s), s.Leader()
-	if l.Serves() && !st.doubtful && st.look.recalled && st.look.members == fingerprint(s.Header()) && d.mayShowOutage(s) {
+	if l.Serves() && !st.doubtful && st.look.members == fingerprint(s.Header()) && d.mayShowOutage(s) {
 		l.Cover(quorum.Bases{Outage: d.candidate(s)})
 	}
 }

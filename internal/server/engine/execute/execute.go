@@ -47,8 +47,6 @@ type Stats struct{ Operations, Deferred, Rounds uint64 }
 // Executor is the owner's side of requests.
 type Executor struct {
 	Parts
-	// Awaits reports whether another engine of this node has yet to yield a slot to this one.
-	Awaits func(slot uint16) bool
 	// RetryWindow is the served time for which receipts are kept.
 	RetryWindow time.Duration
 	// MemoryLimit is the table's size from which growth is refused.
@@ -169,10 +167,6 @@ func (x *Executor) PrefetchReplies(events []paxos.Event) {
 // Execute runs an operation, if this node serves the epoch that it is meant for.
 func (x *Executor) Execute(o *forward.Operation) {
 	switch t := x.serving(o.Slot, o.Epoch); {
-	case t == nil && x.Node.Upgrading && x.Awaits(o.Slot):
-		// The slot keeps its epoch when it comes to this engine, so a later try may run. A
-		// forwarder of release 4 would send a misdirected one again behind that.
-		x.refuse(o.From)
 	case t == nil:
 		x.Router.Reply(o.From, msg.Misdirected, nil)
 	case o.Deadline <= x.Clock.Now || x.overtaken(t, o):

@@ -128,7 +128,7 @@ func (x *Executor) stored(s *paxos.Slot, key []byte, r table.Record) register.St
 func (x *Executor) env(l *paxos.Leader) register.Env {
 	h, env := l.Slot().Header(), x.timeOfDay()
 	x.tidier.awaitsClocks = x.tidier.awaitsClocks || env.ClocksDisagree()
-	env.Window, env.OldIDs, env.Lanes, env.ReceiptShare = x.RetryWindow, x.Router.OldIDs, &x.bench.lanes, x.receiptShare()
+	env.Window, env.Lanes, env.ReceiptShare = x.RetryWindow, &x.bench.lanes, x.receiptShare()
 	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
 	env.Fullness, env.NoRoom = x.fullness(l)
 	return env

@@ -38,9 +38,6 @@ func (r *Router) outgoing(req *Request) (Kind, []byte) {
 	}
 	t := &req.transit
 	r.withID = op.AppendWithID(r.withID[:0], op.ID{Lane: r.FirstLane + t.lane.Number, Time: t.lane.Time, Form: op.Acking}, req.Op)
-	if r.OldIDs {
-		op.UseOldForm(r.withID)
-	}
 	if t.doubtful {
 		return LentAgain, r.withID
 	}

@@ -46,8 +46,6 @@ type Router struct {
 	Parts
 	// Done are the requests that have ended. The caller empties it.
 	Done []*Request
-	// OldIDs is set until the cluster is at release.V5. Ids then have the forms that every owner knows.
-	OldIDs bool
 	// Forwards counts the tries that went to other nodes.
 	Forwards uint64
 
@@ -99,9 +97,6 @@ func (r *Router) Submit(req *Request, hash table.Hash) {
 		r.pending >= r.Limits.Pending || r.pendingBytes >= r.Limits.PendingBytes {
 		r.complete(req, Overloaded)
 		return
-	}
-	if r.OldIDs && req.Kind == WriteOnce {
-		req.useOldForms()
 	}
 	rt := r.route(req.Slot)
 	rt.slot = req.Slot

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -43,16 +42,6 @@ func Writes(run []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for r := wire.NewReader(run); r.Len() > 0 && yield(r.Bytes()); {
 		}
-	}
-}
-
-func (req *Request) useOldForms() {
-	if req.Joined == 0 {
-		op.UseOldForm(req.Op)
-		return
-	}
-	for write := range Writes(req.Op) {
-		op.UseOldForm(write)
 	}
 }
 

@@ -11,28 +11,26 @@ type Ages struct {
 	Answer bool
 	// States is a series of StateAge.
 	States []byte
-	// HasRecall is set in each answer, since release.V5.
-	HasRecall bool
-	Recall    Recall
+	// Recall comes with an answer.
+	Recall Recall
 }
 
-// answerWithRecall takes the place of the byte for Ages.Answer.
-const answerWithRecall = 2
+// The first byte says which it is.
+const agesQuestion, agesAnswer = 0, 2
 
 func (*Ages) Kind() Kind { return KindAges }
 
 func (m *Ages) Append(dst []byte) []byte {
-	if !m.HasRecall {
-		return append(wire.AppendBool(dst, m.Answer), m.States...)
+	if !m.Answer {
+		return append(append(dst, agesQuestion), m.States...)
 	}
-	return append(m.Recall.Dated.Append(m.Recall.Loaded.Append(append(dst, answerWithRecall))), m.States...)
+	return append(m.Recall.Dated.Append(m.Recall.Loaded.Append(append(dst, agesAnswer))), m.States...)
 }
 
 func (m *Ages) Read(r *wire.Reader) {
-	form := r.Below(answerWithRecall + 1)
-	*m = Ages{Answer: form != 0}
-	if form == answerWithRecall {
-		m.HasRecall, m.Recall = true, Recall{table.ReadBallot(r), table.ReadBallot(r)}
+	*m = Ages{Answer: r.Below(agesAnswer+1) != agesQuestion}
+	if m.Answer {
+		m.Recall = Recall{table.ReadBallot(r), table.ReadBallot(r)}
 	}
 	m.States = r.Take(r.Len())
 }

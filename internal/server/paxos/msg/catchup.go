@@ -19,7 +19,7 @@ type Sweep struct {
 	Grantee uint64
 	// Ranges let a member whose digest differs say where.
 	Ranges []table.Range
-	// Patches are states that the member is known to lack. They are new in release.V4.
+	// Patches are states that the member is known to lack.
 	Patches Patches
 }
 

@@ -85,7 +85,7 @@ type Who struct{ empty }
 
 func (*Who) Kind() Kind { return KindWho }
 
-// CutOff is how the previous release answers Who for a slot that has no majority. It is ignored.
+// CutOff is never sent. It keeps the later kinds at their numbers.
 type CutOff struct{ empty }
 
 func (*CutOff) Kind() Kind { return KindCutOff }

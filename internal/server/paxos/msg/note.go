@@ -7,7 +7,7 @@ import (
 )
 
 // Note gives the position of the sender's data file. As an Answer it gives a higher one that the
-// sender has noted of the receiver's. It is new in release.V4.
+// sender has noted of the receiver's.
 type Note struct {
 	Answer   bool
 	Position uint64

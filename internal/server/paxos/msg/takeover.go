@@ -46,17 +46,13 @@ type Standing struct {
 	Header       []byte
 	// InDoubt says that the disk may have lost something since it was last trusted. There is then no Grant.
 	InDoubt bool
-
-	// Releases before release.V5 skip the rest.
-
-	// LastGrant is the grant for whichever incarnation, until an upgrade is finished, or while RanAs
-	// is forgotten. It implies OnceTrusted.
+	// LastGrant is the grant for whichever incarnation, while RanAs is forgotten. It implies OnceTrusted.
 	LastGrant table.Ballot
 	// RanAs has the disk's earlier incarnations from its grant on, if that is for one of them.
 	RanAs []uint64
 }
 
-// doubtMark travels in a grant's place. It has no epoch, so earlier releases take it for none.
+// doubtMark travels in a grant's place. No grant is without an epoch.
 var doubtMark = table.Ballot{Seq: 1}
 
 func (m *Standing) Append(dst []byte) []byte {
@@ -106,7 +102,7 @@ func (*Promise) Kind() Kind { return KindPromise }
 type Survey struct {
 	Ranges []table.Range
 	// Through, unless zero, is the ballot at which the candidate's copy is exact, and asks for
-	// a Copy. It is new in release.V4.
+	// a Copy.
 	Through table.Ballot
 }
 

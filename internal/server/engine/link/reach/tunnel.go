@@ -22,18 +22,17 @@ import (
 type packetKind byte
 
 const (
-	knock   packetKind = iota // incarnation, run
-	welcome                   // incarnation, run
-	carry                     // number, frame
-	hangUp                    // nothing
-	broken                    // nothing, and no id: it is the relay's own word
-	// Release 4 ignores the rest.
-	coming   // nothing, and no id: it is the relay's word that a frame trickles in
-	probe    // size
-	padding  // as many bytes as the probe has asked for
-	clogs    // nothing, and no id
-	detour   // as knock
-	detoured // as welcome
+	knock    packetKind = iota // incarnation, run
+	welcome                    // incarnation, run
+	carry                      // number, frame
+	hangUp                     // nothing
+	broken                     // nothing, and no id: it is the relay's own word
+	coming                     // nothing, and no id: it is the relay's word that a frame trickles in
+	probe                      // size
+	padding                    // as many bytes as the probe has asked for
+	clogs                      // nothing, and no id
+	detour                     // as knock
+	detoured                   // as welcome
 )
 
 type tunnel struct {
