@@ -156,7 +156,7 @@ func (b *Board) Room(p *quorum.Peer) int {
 	if p == b.self {
 		return b.Own.Room
 	}
-	return leastRoom[b.Said(p)/frame.Narrow]
+	return leastRoom[int(b.Said(p)/frame.Narrow)%len(leastRoom)]
 }
 
 // MemoryLevel returns how full a peer's memory is.
