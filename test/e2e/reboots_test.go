@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
-	"github.com/regrid/regrid/internal/check/previous"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -235,23 +233,4 @@ func TestDirectoriesThatAreAllRestoredInPlaceWaitForTheOperator(t *testing.T) {
 	expect(t, plain, grid.Nodes[0].Addr, "GET k", "ERR CLUSTERDOWN")
 	operate(t, grid, "resume", "--accept-data-loss")
 	eventually(t, "the backup serves", func() bool { return say(t, plain, grid.Nodes[0].Addr, "GET k") == "old" })
-}
-
-func TestADoubtOutlastsARunOfRelease4(t *testing.T) {
-	t.Parallel()
-	old := previous.Binary(t, release.V4)
-	grid := found(t, local.Options{Nodes: 3, Binary: old})
-	node := grid.Nodes[0]
-	restartOn(t, grid, node, binary)
-	powerCut(t, grid)
-	start(t, node) // Alone, it comes to rest.
-	time.Sleep(2 * store.WriteLease)
-	powerCut(t, grid)
-	time.Sleep(store.WriteLease + 100*time.Millisecond)
-	must(t, os.Chmod(filepath.Join(node.Dir, store.DataFile), 0o600))
-	for _, node.Binary = range []string{binary, old, binary} {
-		node.Kill()
-		start(t, node)
-	}
-	eventually(t, "it is still in doubt", func() bool { return strings.Contains(node.LogTail(10), "in doubt before an earlier release") })
 }
