@@ -152,9 +152,9 @@ func (s *Slot) put(place table.Place, c *table.Change, when table.When) error {
 		}
 		s.setHeader(h)
 	}
+	s.highest, c.Ballot = s.highest.Max(c.Ballot), heldSince(c)
 	s.registers.PutAt(place, c, when)
 	s.noteDate(c, when)
-	s.highest = s.highest.Max(c.Ballot)
 	return nil
 }
 

@@ -44,6 +44,22 @@ func TestALateAcceptDoesNotReplaceANewerState(t *testing.T) {
 	member.expectValue("k", "new")
 }
 
+// A copy is kept under a lower ballot than it came with, in the epoch of its state and in a later one.
+func TestALateAcceptDoesNotReplaceACopy(t *testing.T) {
+	for _, laterEpochs := range []uint32{0, 1} {
+		c := newCluster(t, 3, 3)
+		owner, member := c.nodes[1], c.nodes[2]
+		epoch := owner.leader().Epoch()
+		copied := state("k", "new", table.Ballot{Epoch: epoch, Seq: 20})
+		copied.Ballot = table.Ballot{Epoch: epoch + laterEpochs, Seq: 30}
+		c.tell(1, 2, copied.Ballot.Epoch, &msg.Repair{Page: msg.Page{State: copied}})
+		c.tell(1, 2, epoch, &msg.Accept{State: state("k", "old", table.Ballot{Epoch: epoch, Seq: 10})})
+		member.expectValue("k", "new")
+		r := member.slot().Registers().Get(key("k"))
+		c.expect(r.Ballot().Epoch == copied.Ballot.Epoch && r.FirstBallot() == copied.FirstBallot, "it is kept as %v under %v", r.FirstBallot(), r.Ballot())
+	}
+}
+
 func TestALateAcceptDoesNotBringBackWhatASweepRemoved(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	owner, member := c.nodes[1], c.nodes[2]

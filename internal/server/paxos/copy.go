@@ -26,6 +26,16 @@ type copying struct {
 	gaveWay bool
 }
 
+// heldSince returns the ballot under which a state is kept: the earliest of its epoch at which the owner had it.
+// The owner had no other from then on, so this is above the ballot of every state that it replaces.
+// And the table can keep it in no more room than the original takes.
+func heldSince(c *table.Change) table.Ballot {
+	if c.Removed || c.Ballot == c.FirstBallot {
+		return c.Ballot
+	}
+	return c.FirstBallot.Max(table.Ballot{Epoch: c.Ballot.Epoch, Seq: adoptionSeq})
+}
+
 // onOffer compares a page of the owner's listing with what is held here. Keys that a
 // complete one does not list are absent at its ballot, and are accepted as such.
 func (s *Slot) onOffer(from *quorum.Peer, epoch uint32, m *msg.Offer) {
@@ -120,9 +130,10 @@ func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
 }
 
 func (s *Slot) installDraft(c *table.Change, when table.When) {
+	s.highest, c.Ballot = s.highest.Max(c.Ballot), heldSince(c)
 	s.registers.InstallDraft(c, when)
 	s.noteDate(c, when)
-	s.highest, s.copying = s.highest.Max(c.Ballot), copying{}
+	s.copying = copying{}
 	s.draftsEnded++
 }
 

@@ -16,7 +16,7 @@ import (
 // register, the state with the highest effective ballot.
 
 // adoptionSeq is the seq at which a new owner holds what it has found.
-const adoptionSeq = 1
+const adoptionSeq = table.AdoptionSeq
 
 // mostFetchers bounds a node's campaigns that await registers at a time. Nothing says how large those are,
 // and all else on their links waits behind them.

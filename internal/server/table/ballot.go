@@ -15,6 +15,9 @@ type Ballot struct {
 	Seq   uint64
 }
 
+// AdoptionSeq is the first seq of an epoch, at which its owner holds what it has found.
+const AdoptionSeq = 1
+
 // Less reports whether b comes before c.
 func (b Ballot) Less(c Ballot) bool {
 	return b.Epoch < c.Epoch || b.Epoch == c.Epoch && b.Seq < c.Seq

@@ -34,13 +34,17 @@ const (
 const (
 	hasReceipts    = 1 << (keyBits + headBits + iota) // two uint32: their count and bytes
 	hasParts                                          // uint64: their sum; uint32: their place
-	hasFirstBallot                                    // uint32, uint64; if not, the first ballot is the ballot
+	hasFirstBallot                                    // uint32, uint64; if not, the first ballot is the ballot, unless isAdopted
+	isAdopted                                         // the ballot's seq is AdoptionSeq, and fixed.seq has the first ballot instead
 	isRemoved
 	isExact
 	isTimed
 )
 
 const receiptsBytes, partsBytes, firstBallotBytes = 8, 12, 12
+
+// In an adopted record, the low seqBits of fixed.seq are the first ballot's seq. The rest say how many epochs earlier that was.
+const seqBits = 44
 
 // When is the moment at which this node stored a state. Only a timed state's date goes to disk.
 type When struct {
@@ -65,8 +69,19 @@ func shapeOf(c *Change, exact bool) shape {
 	}
 	return shape(len(c.Key)|len(c.Head)<<keyBits) |
 		flagIf(c.Receipts|c.ReceiptBytes != 0, hasReceipts) | flagIf(c.Sum != 0, hasParts) |
-		flagIf(c.FirstBallot != c.Ballot && !c.Removed, hasFirstBallot) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
+		ballotFlags(c) | flagIf(c.Removed, isRemoved) | flagIf(exact, isExact) |
 		flagIf(c.Timed, isTimed)
+}
+
+// ballotFlags lets a copy take no more room than its original, if its two ballots fit the room for one.
+func ballotFlags(c *Change) shape {
+	switch {
+	case c.Removed || c.FirstBallot == c.Ballot:
+		return 0
+	case c.Ballot.Seq == AdoptionSeq && c.FirstBallot.Seq < 1<<seqBits && c.Ballot.Epoch-c.FirstBallot.Epoch < 1<<(64-seqBits):
+		return isAdopted
+	}
+	return hasFirstBallot
 }
 
 func flagIf(set bool, flag shape) shape {
@@ -109,6 +124,9 @@ func (r Record) Ballot() Ballot {
 		return Ballot{}
 	}
 	f := r.fixed()
+	if f.shape&isAdopted != 0 {
+		return Ballot{f.epoch, AdoptionSeq}
+	}
 	return Ballot{f.epoch, f.seq}
 }
 
@@ -117,9 +135,12 @@ func (r Record) FirstBallot() Ballot {
 	if !r.Live() {
 		return Ballot{}
 	}
-	s := r.shape()
-	if s&hasFirstBallot == 0 {
-		return r.Ballot()
+	s, f := r.shape(), r.fixed()
+	switch {
+	case s&(isAdopted|hasFirstBallot) == 0:
+		return Ballot{f.epoch, f.seq}
+	case s&isAdopted != 0:
+		return Ballot{f.epoch - uint32(f.seq>>seqBits), f.seq % (1 << seqBits)}
 	}
 	firstBallot := r[s.atFirstBallot():]
 	return Ballot{le.Uint32(firstBallot), le.Uint64(firstBallot[4:])}
@@ -189,6 +210,9 @@ func (r Record) fill(s shape, c *Change, partsPlace uint32, when *When) {
 	if s&hasParts != 0 {
 		le.PutUint64(r[s.atParts():], c.Sum)
 		le.PutUint32(r[s.atParts()+8:], partsPlace)
+	}
+	if s&isAdopted != 0 {
+		f.seq = uint64(c.Ballot.Epoch-c.FirstBallot.Epoch)<<seqBits | c.FirstBallot.Seq
 	}
 	if s&hasFirstBallot != 0 {
 		le.PutUint32(r[s.atFirstBallot():], c.FirstBallot.Epoch)

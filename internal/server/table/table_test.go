@@ -46,7 +46,10 @@ func (m *modelled) write(number int, removed bool) {
 	if !removed {
 		c.FirstBallot, c.Head = ballot, m.bytes([]int{20, 20, 200, MaxHead}[random.IntN(4)])
 		if random.IntN(3) == 0 {
-			c.FirstBallot = Ballot{2, random.Uint64()}
+			c.FirstBallot = Ballot{random.Uint32() >> random.IntN(33), random.Uint64() >> random.IntN(64)}
+			if random.IntN(2) == 0 {
+				c.Ballot = Ballot{c.FirstBallot.Epoch + random.Uint32()>>random.IntN(33), AdoptionSeq}
+			}
 		}
 		if random.IntN(3) == 0 {
 			c.Receipts, c.ReceiptBytes = random.Uint32N(3), random.Uint32()
