@@ -49,7 +49,7 @@ func (l *ledger) dispensable(env *Env) (fence int64, ok bool) {
 	if l.empty() {
 		return 0, true
 	}
-	if env.NoRoom == 0 || l.packs.count > 0 || l.fences.old > l.horizon {
+	if !env.short() || l.packs.count > 0 || l.fences.old > l.horizon {
 		return 0, false
 	}
 	fence = l.fences.declared

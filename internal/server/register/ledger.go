@@ -70,7 +70,7 @@ func (l *ledger) age(madeAt ticks) time.Duration { return (l.clock - madeAt).dur
 // and for a mere tail only when all of it can go.
 func (l *ledger) untilTidy(env *Env) time.Duration {
 	keep := env.Window + windowMargin
-	if env.NoRoom == 0 {
+	if !env.short() {
 		keep += env.Window / 4
 	}
 	return l.untilAged(env, keep)

@@ -48,7 +48,11 @@ type Env struct {
 	// op.MemoryFull, with which operations are refused.
 	Fullness ceiling.Level
 	NoRoom   op.Fault
+	// Tight says that room is running short, so that receipts should go as soon as they may.
+	Tight bool
 }
+
+func (e *Env) short() bool { return e.Tight || e.NoRoom != 0 }
 
 // Stored is a register as a node holds it.
 type Stored struct {
@@ -217,7 +221,7 @@ func (r *Register) Seal(c *table.Change, nextID func() table.Ballot) {
 // state, even if the slot's members run out of room. Only a register that is deleted while
 // they have room may then be due sooner, and can wait.
 func (r *Register) SoonestDue() time.Duration {
-	if !r.present && (r.receipts.empty() || r.env.NoRoom != 0) {
+	if !r.present && (r.receipts.empty() || r.env.short()) {
 		return 0
 	}
 	return min(r.expiry.until(), r.receipts.untilAged(&r.env, r.env.Window+windowMargin))

@@ -122,6 +122,9 @@ var mistakes = []mistake{
 			}
 			c.ranges = c.slot.registers.Ranges()`},
 	}},
+	{name: "a copy that is kept from before its state was proposed", story: "TestALateAcceptDoesNotReplaceACopy", in: "../../../server/paxos", symptom: "holds", edits: []edit{
+		{"paxos/copy.go", "return c.FirstBallot.Max(table.Ballot{Epoch: c.Ballot.Epoch, Seq: adoptionSeq})", "return table.Ballot{Epoch: c.Ballot.Epoch, Seq: adoptionSeq}"},
+	}},
 	{name: "an accept below the effective ballot", story: "TestALateAcceptUndoesNoWrite", edits: []edit{
 		{"paxos/acceptor.go", "if !s.effective(place.Record()).Max(s.hard.droppedAt).Less(c.Ballot) {", "if false {"},
 	}},
@@ -354,6 +357,9 @@ var mistakes = []mistake{
 	{name: "an outage that a member has not confirmed", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/dating/outage.go", "!st.doubtful && ", ""},
 		{"engine/dating/dating.go", "; !st.doubtful {", "; true {"},
+	}},
+	{name: "writes that do not pay for their garbage", story: "TestCollectionKeepsUpThroughAFailover", symptom: "a node held", edits: []edit{
+		{"engine/execute/tidy.go", "if growth > 0 {", "if false {"},
 	}},
 	{name: "a deadline that waits for the next tidying", story: "TestOfTwoClocksThatDisagree", symptom: "TRYAGAIN", edits: []edit{
 		{"engine/execute/tidy.go", "x.tidyBy(t, x.Clock.Now)\n", ""},

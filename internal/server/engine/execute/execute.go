@@ -70,6 +70,7 @@ type Executor struct {
 	backlog backlog
 	watches watches
 	tidier  tidier
+	hauls   hauls
 	heat    heat
 }
 
@@ -114,7 +115,7 @@ func (x *Executor) Handle(e *paxos.Event) {
 	t := x.tenure(e.SlotID)
 	if e.Kind == paxos.Serving {
 		*t = tenure{leader: e.Leader, tidyAt: timing.Never}
-		x.tidyBy(t, x.Clock.Now+tidyRest)
+		x.tidyAfter(t, tidyLap)
 	}
 	if t.leader != e.Leader {
 		return
@@ -283,7 +284,7 @@ func (x *Executor) BeginBatch() {
 	x.backlog.worked, x.backlog.overdrawn = 0, 0
 }
 
-// EndBatch proposes what the batch has changed, and sets the barriers for its replies.
+// EndBatch proposes what the batch has changed, and sets the barriers for its replies. Then it collects garbage.
 func (x *Executor) EndBatch() {
 	x.sealAll()
 	x.runWokenWatches()
@@ -292,6 +293,7 @@ func (x *Executor) EndBatch() {
 		x.closeRound(t)
 	}
 	x.touched, x.ranAhead = x.touched[:0], nil
+	x.tidy()
 }
 
 // Unfinished reports whether EndBatch has work.
@@ -308,5 +310,5 @@ func (x *Executor) Tick() {
 
 // Busy reports whether some timer needs the finer tick.
 func (x *Executor) Busy() bool {
-	return x.tidier.passing || x.watches.count > 0 || x.backlog.turns.Len() > 0
+	return x.tidier.lapping && !x.tidier.early || x.watches.count > 0 || x.backlog.turns.Len() > 0
 }

@@ -131,6 +131,7 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	env.Window, env.Lanes, env.ReceiptShare = x.RetryWindow, &x.bench.lanes, x.receiptShare()
 	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
 	env.Fullness, env.NoRoom = x.fullness(l)
+	env.Tight = x.Health.AnyShort()
 	return env
 }
 
@@ -159,7 +160,9 @@ func (x *Executor) seal(o *opened) {
 		size += len(part.Data)
 	}
 	x.Repair.BeforeProposal(l, c, size)
+	before := l.Slot().Registers().Bytes()
 	l.Propose(c, o.hash)
+	x.tidier.pay(l.Slot().Registers().Bytes() - before)
 	if c.Reset(); !scratch.Keeps(size) {
 		*c = table.Change{}
 	}

@@ -50,7 +50,7 @@ type Limits struct {
 	Delay time.Duration
 	// Mesh is the largest cluster in which any node may forward straight to any other.
 	Mesh int
-	// TidyRecords bounds the records that the collection of garbage looks at in one tick.
+	// TidyRecords is how many records the collection of garbage looks at in one tick, beside those that writes pay for.
 	TidyRecords int
 	// BucketRecords is the unit in which large slots are stored and compared.
 	BucketRecords int

@@ -54,8 +54,8 @@ type Board struct {
 
 	self *quorum.Peer
 	said dense.Map[frame.Flags]
-	// isolated says that most neighbours are not alive, and anyFull that one has no room.
-	isolated, anyFull bool
+	// isolated says that most neighbours are not alive, anyFull that one has no room, and anyShort that one has little.
+	isolated, anyFull, anyShort bool
 }
 
 // NewBoard returns a board on which all nodes are well.
@@ -95,7 +95,7 @@ func (b *Board) Read(from *quorum.Peer, flags frame.Flags) (changed bool) {
 // Survey is for each tick. It notes what the neighbours have in common.
 func (b *Board) Survey(neighbours []*quorum.Peer) {
 	known, alive := 0, 0
-	b.anyFull = false
+	b.anyFull, b.anyShort = false, false
 	for _, p := range neighbours {
 		if !p.Decommissioned {
 			known++
@@ -103,6 +103,7 @@ func (b *Board) Survey(neighbours []*quorum.Peer) {
 		if p.Alive {
 			alive++
 			b.anyFull = b.anyFull || b.says(p, frame.DiskFull|frame.MemoryFull)
+			b.anyShort = b.anyShort || b.ShortOfRoom(p)
 		}
 	}
 	b.isolated = 2*alive < known
@@ -176,6 +177,9 @@ func (b *Board) level(p *quorum.Peer, full frame.Flags) ceiling.Level {
 	}
 	return ceiling.Full
 }
+
+// AnyShort reports whether this node or a neighbour is short of room.
+func (b *Board) AnyShort() bool { return b.Own.Tight || b.anyShort }
 
 // ShortOfRoom reports whether a peer, or one of its neighbours, has little room on disk or in memory.
 func (b *Board) ShortOfRoom(p *quorum.Peer) bool { return b.says(p, frame.Short) }

@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/lanes"
+	"github.com/regrid/regrid/internal/op"
+)
+
+// stream sends commands on new keys to the owners of many slots, a batch in each step.
+type stream struct {
+	*slotRig
+	slots int
+	keys  int
+	// peak is the most memory that the first node has used, and refused counts the writes that found no room.
+	peak    int64
+	refused int
+}
+
+func newStream(t *testing.T, slots int, window time.Duration) *stream {
+	s := &stream{slotRig: newSlotRig(t), slots: slots}
+	for _, n := range s.nodes {
+		n.SetRetryWindow(window)
+		n.cfg.Limits.TidyRecords = 16 // Far less than the writes need.
+	}
+	s.foundMore(uint16(slots))
+	return s
+}
+
+// send gives each of so many new keys the operations, with ids of the given form.
+func (s *stream) send(keys int, form string, ops ...op.Op) {
+	const batch = 8
+	for range keys / batch {
+		for lane := range batch {
+			s.keys++
+			for i, o := range ops {
+				s.submit(o, s.id(form, lane, i))
+			}
+		}
+		s.step()
+		s.peak = max(s.peak, s.nodes[0].Stats().Memory.Used)
+		for r := range s.done {
+			if r.Status != OK || lacksRoom(r.Reply) || op.IsFault(r.Reply, op.ReceiptsFull) {
+				s.refused++
+			}
+		}
+		clear(s.done)
+	}
+}
+
+func (s *stream) id(form string, lane, serial int) string {
+	now := testEpoch.Add(s.now)
+	switch form {
+	case "uuid":
+		return fmt.Sprintf("%012x70008%03x%012x", now.UnixMilli(), serial, s.keys)
+	case "ack":
+		return fmt.Sprint(lanes.Prefix, "lane", lane, "@", now.UnixMicro()+int64(serial))
+	}
+	return ""
+}
+
+func (s *stream) submit(o op.Op, idText string) {
+	r := &Request{Kind: Write, Slot: uint16(s.keys % s.slots), Key: fmt.Append(nil, "ukey", s.keys), Op: o.Append(nil)}
+	if idText != "" {
+		id, err := op.ParseID([]byte(idText))
+		if err != nil {
+			s.Fatal(err)
+		}
+		r.Kind, r.Op = WriteOnce, op.AppendWithID(nil, id, r.Op)
+	}
+	for _, n := range s.nodes {
+		if n.paxos.Slot(r.Slot).Leader().Serves() {
+			n.Submit(r)
+			return
+		}
+	}
+	s.Fatalf("slot %d has no owner", r.Slot)
+}
+
+func setting(size int, millis int64) op.Op {
+	o := op.Op{Code: op.Set, Value: []byte(strings.Repeat("v", size))}
+	if millis > 0 {
+		o.Expiry, o.Millis = op.ExpireIn, millis
+	}
+	return o
+}
+
+// Each load makes several times as much garbage as the memory has room for.
+func TestCollectionKeepsUpWithTheWrites(t *testing.T) {
+	brief, churn := []op.Op{setting(8, 100)}, []op.Op{setting(8, 0), {Code: op.Delete}}
+	for name, load := range map[string]struct {
+		slots, lasting int
+		ids            string
+		window         time.Duration
+		ops            []op.Op
+	}{
+		"expiries":                 {slots: 16, ops: brief},
+		"expiries in one slot":     {slots: 1, ops: brief},
+		"expiries of large values": {slots: 16, ops: []op.Op{setting(300, 100)}},
+		"beside keys that last":    {slots: 16, lasting: 200_000, ops: brief},
+		"deletes":                  {slots: 16, ops: churn},
+		"expiries with UUIDs":      {slots: 16, ids: "uuid", window: time.Second / 2, ops: brief},
+		"deletes with UUIDs":       {slots: 16, ids: "uuid", window: time.Second / 2, ops: churn},
+		"acknowledged expiries":    {slots: 16, ids: "ack", window: time.Hour, ops: brief},
+		"acknowledged deletes":     {slots: 16, ids: "ack", window: time.Hour, ops: churn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStream(t, load.slots, load.window)
+			s.send(load.lasting, "", setting(8, 0))
+			limit := s.peak + 3<<20
+			for _, n := range s.nodes {
+				n.SetMemory(Memory{Full: limit, Brim: 2 * limit})
+			}
+			s.send(120_000, load.ids, load.ops...)
+			t.Logf("the memory reached %d of %d", s.peak, limit)
+			if s.refused > 0 {
+				t.Errorf("%d writes were refused", s.refused)
+			}
+		})
+	}
+}
+
+func TestGarbageStaysAPartOfTheDataThoughThereIsRoom(t *testing.T) {
+	s := newStream(t, 16, time.Hour)
+	s.send(200_000, "", setting(8, 0))
+	lasting := s.peak
+	s.send(200_000, "", setting(8, 100))
+	if s.peak > lasting+lasting/3 {
+		t.Errorf("the memory went from %d to %d", lasting, s.peak)
+	}
+}
+
+func TestACopyTakesNoMoreMemoryThanItsOriginal(t *testing.T) {
+	s := newStream(t, 4, time.Hour)
+	s.send(20_000, "", setting(8, 0))
+	s.runFor(time.Second)
+	original := s.nodes[0].Stats().Memory.Used
+	expectSmall := func(when string) {
+		s.runFor(5 * time.Second)
+		for i, n := range s.nodes {
+			if got := n.Stats(); got.Records != s.nodes[0].Stats().Records || got.Memory.Used > original+original/20 { // How full the index is varies by chance.
+				t.Errorf("after %s, node %d has %d records in %d bytes, where the originals took %d", when, i, got.Records, got.Memory.Used, original)
+			}
+		}
+	}
+	for i := range s.nodes { // The owners go too, so that the copies are from later epochs.
+		s.nodes.kill(i)
+		s.disks[i], s.held[i], s.queued[i], s.reboots[i] = window{}, nil, [3][][]byte{}, 1
+		s.runFor(time.Second)
+		s.start(i)
+		expectSmall("a refill")
+	}
+	s.nodes.kill(1)
+	s.start(1)
+	expectSmall("a restart")
+}
