@@ -33,11 +33,7 @@ func failIfStuck(stuck *status.Status, err error) error {
 	if stuck == nil {
 		return err
 	}
-	message := "some slots still have no owner"
-	if stuck.FromOlderRelease() { // Release 3 does not tell which nodes are upgraded.
-		message += "; this node runs an earlier release, so give --addr an upgraded node if there is one"
-	}
-	return errors.Join(stuck.Render(os.Stdout, false), errors.New(message))
+	return errors.Join(stuck.Render(os.Stdout, false), errors.New("some slots still have no owner"))
 }
 
 func printRecovery(r cluster.Recovery) {

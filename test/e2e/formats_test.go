@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	encoding "encoding/binary"
 	"fmt"
 	"os"
@@ -10,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/regrid/regrid/internal/check/local"
 	"github.com/regrid/regrid/internal/server/release"
@@ -148,34 +145,5 @@ func expectRenewal(t *testing.T, addr, lease, tokenKey string) {
 	must(t, err)
 	if renewal.Elems[0].Int != 1 {
 		t.Errorf("the token of %s was refused: %v", lease, renewal)
-	}
-}
-
-func TestANodeThatIsUpgradedAloneLeavesItsFileAlone(t *testing.T) {
-	t.Parallel()
-	grid := found(t, local.Options{Nodes: 5})
-	plant(t, grid.Nodes[0])
-	grid.Kill()
-	before := map[*local.Node][]byte{}
-	for _, node := range grid.Nodes[:2] {
-		data := readData(t, node)
-		encoding.LittleEndian.PutUint32(data[8:], 2)
-		encoding.LittleEndian.PutUint64(data[56:], xxh3.HashSeed(data[:56], 0))
-		must(t, os.WriteFile(filepath.Join(node.Dir, store.DataFile), data, 0o600))
-		before[node] = data
-	}
-	start(t, grid.Nodes[:2]...)
-	awaitProblem(t, grid, "waiting for n3, n4, n5")
-	expect(t, plain, grid.Nodes[0].Addr, "REG.SET k v", "ERR CLUSTERDOWN")
-	must(t, grid.Stop())
-	for node, data := range before {
-		if after := readData(t, node); !bytes.Equal(after[:store.BlockSize], data[:store.BlockSize]) {
-			t.Errorf("%s has format %d", node.Name, formatOf(after))
-		}
-	}
-	heal(t, grid)
-	expectPlanted(t, grid.Nodes[0])
-	if got := formatOf(readData(t, grid.Nodes[0])); got != uint32(release.Current) {
-		t.Errorf("in an upgraded cluster it has format %d", got)
 	}
 }

@@ -46,7 +46,6 @@ func TestAnIDThatRelease4DroppedStaysShutOut(t *testing.T) {
 	t.Parallel()
 	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V4)}).With(binary)
 	paid := payAndMoveOn(t, grid.Nodes[0].Addr, "fare")
-	expect(t, plain, grid.Nodes[0].Addr, fmt.Sprint("ONCE pay@", paid, " INCR fare"), "NOTAPPLIED")
 	must(t, grid.Stop())
 	for _, node := range grid.Nodes {
 		node.Binary = binary

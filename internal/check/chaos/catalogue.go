@@ -54,8 +54,6 @@ const (
 	needsFive
 	needsDisks
 	needsClocks
-	// needsCurrent: the previous release does not survive it.
-	needsCurrent
 )
 
 func (k *kind) has(t trait) bool { return k.traits&t != 0 }
@@ -72,8 +70,8 @@ var catalogue = []*kind{
 	{"reboot-majority", majority, handles | distrusts | single, (*fault).reboot},
 	{"reboot-all", everyone, handles | distrusts | single, (*fault).reboot},
 	{"reboot-all-but-one", everyone, handles | distrusts | hides | long | needsFive, withFourOfFive((*fault).rebootAllButOne)},
-	{"reboot-on-two-snapshots", everyone, handles | distrusts | long | needsFive | needsCurrent, withFourOfFive((*fault).rebootOnTwoSnapshots)},
-	{"reboot-on-two-hidden-snapshots", everyone, handles | distrusts | long | needsFive | needsCurrent, (*fault).rebootOnTwoHiddenSnapshots},
+	{"reboot-on-two-snapshots", everyone, handles | distrusts | long | needsFive, withFourOfFive((*fault).rebootOnTwoSnapshots)},
+	{"reboot-on-two-hidden-snapshots", everyone, handles | distrusts | long | needsFive, (*fault).rebootOnTwoHiddenSnapshots},
 	{"reboot-bare-majority", everyone, handles | distrusts | vouches | long, (*fault).rebootBareMajority},
 
 	{"isolate", one, 0, (*fault).split},
@@ -130,8 +128,6 @@ func (c *Config) allows(k *kind) error {
 	switch {
 	case k.has(needsFive) && c.Replicas != 5:
 		return fmt.Errorf("the fault %s needs --replicas 5", k.name)
-	case k.has(needsCurrent) && c.PreviousBinary != "":
-		return fmt.Errorf("the fault %s cannot go with --previous-binary", k.name)
 	case k.has(needsDisks) && !c.OwnDisks:
 		return fmt.Errorf("the fault %s needs --own-disks", k.name)
 	case k.has(needsClocks) && !c.Load.WrongClocks:

@@ -110,9 +110,6 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	r.load = load.New(r.Load)
 	defer r.load.Close()
-	if r.PreviousBinary != "" {
-		r.load.AwaitUpgrade()
-	}
 	if len(r.Load.Target.Addrs) > 0 {
 		if _, err := r.Load.Target.Do(ctx, r.Load.Target.Addrs[0], "PING"); err != nil {
 			return nil, err
@@ -144,8 +141,8 @@ func (c *Config) validate() error {
 		return errors.New("--fault-notes needs --addr")
 	case len(c.Load.Target.Addrs) > 0 && c.TLS:
 		return errors.New("--tls is for a cluster that the run starts itself; with --addr, give --creds")
-	case c.FourOfFive && (len(c.Load.Target.Addrs) > 0 || c.PreviousBinary != ""):
-		return errors.New("--four-of-five is for a cluster that the run founds with this release")
+	case c.FourOfFive && len(c.Load.Target.Addrs) > 0:
+		return errors.New("--four-of-five is for a cluster that the run starts itself")
 	case c.Nodes < 3 || c.Nodes > maxNodes || (c.Replicas != 3 && c.Replicas != 5) || c.Replicas > c.Nodes:
 		return fmt.Errorf("a run needs 3 or 5 replicas, and from that many to %d nodes", maxNodes)
 	}

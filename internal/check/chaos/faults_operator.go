@@ -66,7 +66,7 @@ func (g *grid) attend(ctx context.Context, faults ...*fault) (stop func() error)
 		asks := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume") }
 		doubts := func(p status.Problem) bool { return strings.Contains(p.Action, "regrid resume --accept-data-loss") }
 		for err == nil && wait.For(ctx, attendInterval) {
-			if st := g.advice(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
+			if st, _ := g.status(ctx); st != nil && slices.ContainsFunc(st.Problems, asks) {
 				g.run.logf("the status asks for regrid resume")
 				err = g.try(ctx, "resume", fmt.Sprint("--accept-data-loss=", intact && slices.ContainsFunc(st.Problems, doubts)))
 			}
@@ -81,12 +81,7 @@ func (g *grid) attend(ctx context.Context, faults ...*fault) (stop func() error)
 
 // withFourOfFive runs a fault in a cluster that has chosen to let four of five go on by themselves.
 func withFourOfFive(inject func(*fault) error) func(*fault) error {
-	return func(f *fault) error {
-		if f.PreviousBinary != "" { // There is no such choice until the upgrade is finished.
-			return inject(f)
-		}
-		return f.under("four-of-five", inject)
-	}
+	return func(f *fault) error { return f.under("four-of-five", inject) }
 }
 
 // under runs a fault with a setting of `resume --automatic`, and then goes back to the run's own.
@@ -127,11 +122,7 @@ func (f *fault) rebootAllButOne() error {
 	if err := f.startAll(rest[1:]); err != nil {
 		return err
 	}
-	if f.PreviousBinary == "" {
-		return f.serveWithout(rest[:1])
-	}
-	stop := f.grid.attend(f.ctx, f) // They are strict, and outvote one old disk on the operator's word too.
-	return errors.Join(f.serveWithout(rest[:1]), stop())
+	return f.serveWithout(rest[:1])
 }
 
 // rebootOnTwoSnapshots reboots every machine. Two are back on snapshots that show no sign, two

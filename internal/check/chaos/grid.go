@@ -84,7 +84,7 @@ func (g *grid) found(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := g.awaitHealth(ctx); err != nil || g.upgrade != nil || g.run.Load.Seed%2 == 0 {
+	if err := g.awaitHealth(ctx); err != nil || g.run.Load.Seed%2 == 0 {
 		return err
 	}
 	// With an odd seed the cluster is sharded.
@@ -194,24 +194,6 @@ func (g *grid) status(ctx context.Context) (*status.Status, error) {
 	members := g.current()
 	asked := members[max(0, slices.IndexFunc(members, (*member).Running))]
 	return cluster.StatusCall.Call(ctx, g.run.Load.Target, asked.Addr, cluster.AdminTimeout, cluster.None{})
-}
-
-// advice is the status of an upgraded member, if one answers. An earlier release cannot say which disks are in doubt.
-func (g *grid) advice(ctx context.Context) *status.Status {
-	st, _ := g.status(ctx)
-	if st == nil || !st.FromOlderRelease() {
-		return st
-	}
-	for _, m := range g.current() {
-		if !m.Running() {
-			continue
-		}
-		other, err := cluster.StatusCall.Call(ctx, g.run.Load.Target, m.Addr, cluster.AdminTimeout, cluster.None{})
-		if err == nil && other.Cluster != "" && !other.FromOlderRelease() {
-			return other
-		}
-	}
-	return st
 }
 
 func (g *grid) close() {

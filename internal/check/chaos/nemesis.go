@@ -154,9 +154,8 @@ func (n *nemesis) attendance(faults []*fault) attendance {
 // leavesSilence reports whether its victim's id may never come back, and not be declared lost.
 func (f *fault) leavesSilence() bool { return f.has(unseats) && f.name != "replace-lost" }
 
-// mayTear reports whether it can leave a sound disk in doubt: by cutting a write short below the
-// node, or by killing a node that writes an earlier format.
-func (f *fault) mayTear() bool { return f.has(needsDisks) || f.PreviousBinary != "" }
+// mayTear reports whether it can leave a sound disk in doubt, by cutting a write short below the node.
+func (f *fault) mayTear() bool { return f.has(needsDisks) }
 
 // mayLeaveDoubt reports whether its victim may lose data, and come back with no more than a doubt.
 func (f *fault) mayLeaveDoubt() bool { return f.has(hides) || f.name == "old-disk-in-place" }

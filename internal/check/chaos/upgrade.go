@@ -58,9 +58,7 @@ func (f *fault) finishUpgrade() error {
 	if err := f.roll(); err != nil {
 		return err
 	}
-	return f.load.FinishUpgrade(func() error {
-		return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "upgrade", "finish") })
-	})
+	return f.insist(func(ctx context.Context) error { return f.grid.command(ctx, "upgrade", "finish") })
 }
 
 // upgradeDue reports whether an upgrade is unfinished, and half of the run is over.

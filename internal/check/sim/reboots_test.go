@@ -137,10 +137,10 @@ func TestOneOldDiskNeverDecides(t *testing.T) {
 }
 
 // A permit is held up on its way. Meanwhile the slot goes on without x, and y is put back.
-// The later header voids it. One from the previous release names no header, so only the incarnations do.
+// The later header voids it. Even if it did not, the incarnations would.
 func TestAPermitSaysNothingOfADiskThatIsPutBackLater(t *testing.T) {
 	holdUpAPermit(t, func(*engine.Permit) {})
-	holdUpAPermit(t, func(p *engine.Permit) { p.Ballot = table.Ballot{} })
+	holdUpAPermit(t, func(p *engine.Permit) { p.Ballot = table.Ballot{Epoch: 1 << 20} })
 }
 
 func holdUpAPermit(t *testing.T, edit func(*engine.Permit)) {

@@ -95,7 +95,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.spellOutStrict} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.raiseIfOutdated} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	kept := make(chan struct{})
@@ -112,9 +112,9 @@ func (a *Agent) Run(ctx context.Context) error {
 }
 
 // ClusterID is zero while the node must have no links: before it has a map,
-// and while another process may have its place.
+// while another process may have its place, and while its cluster is Outdated.
 func (a *Agent) ClusterID() uint64 {
-	if a.unvetted.Load() || !a.Founded() {
+	if a.unvetted.Load() || !a.Founded() || a.Outdated() {
 		return 0
 	}
 	return a.file.Record().Cluster

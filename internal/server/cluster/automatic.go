@@ -2,15 +2,11 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
-	"github.com/regrid/regrid/internal/wait"
 )
 
 // This file keeps the setting of who serves unasked after reboots. A candidate goes by the map on
@@ -24,8 +20,6 @@ func (a *Agent) setAutomatic(ctx context.Context, wanted engine.Automatic) (None
 		return None{}, errNotFounded
 	case wanted > engine.BareMajority:
 		return None{}, fmt.Errorf("there is no setting %d", wanted)
-	case wanted == engine.FourOfFive && a.Version() < release.V5:
-		return None{}, errors.New("earlier releases do not know this setting: run regrid upgrade finish first")
 	}
 	err := a.edit(ctx, func(d *clustermap.Editor) error {
 		d.SetAutomatic(wanted)
@@ -45,23 +39,7 @@ func (a *Agent) setAutomatic(ctx context.Context, wanted engine.Automatic) (None
 		})
 	case len(lacking) > 0 && (wanted == engine.Strict || wanted == engine.FourOfFive && m.OnUntil != 0):
 		return None{}, fmt.Errorf("the setting is not safe until every node has stored it, and %s did not say so: "+
-			"start or upgrade each, or give its disk room, and run the command again", strings.Join(lacking, ", "))
+			"start each, or give its disk room, and run the command again", strings.Join(lacking, ", "))
 	}
 	return None{}, nil
-}
-
-// spellOutStrict makes the nodes of release 4 strict too, while they wait for their upgrade.
-func (a *Agent) spellOutStrict(ctx context.Context) {
-	for rest := minRest; a.Version() < release.V5 && wait.For(ctx, rest); {
-		m := a.currentMap()
-		if m == nil {
-			continue
-		}
-		if rest = restingPoll + rand.N(lap(m)); m.StrictIsUnspoken() {
-			_ = a.edit(ctx, func(d *clustermap.Editor) error { // It is tried again.
-				d.SetAutomatic(d.Automatic())
-				return nil
-			})
-		}
-	}
 }

@@ -127,7 +127,7 @@ func (a *Agent) findTooOld(ctx context.Context, survey status.Survey) map[engine
 	}
 	return askEach(ctx, addrs, func(ctx context.Context, id engine.NodeID, addr string) bool {
 		hello, err := HelloCall.Call(ctx, a.peers, addr, callTimeout, None{})
-		return err == nil && hello.Node.ID == id && max(hello.NewestProtocol, release.V3) < survey.Map.Version()
+		return err == nil && hello.Node.ID == id && max(hello.NewestProtocol, release.FirstMap) < survey.Map.Version()
 	})
 }
 

@@ -42,6 +42,9 @@ func (a *Agent) claim(_ context.Context, founding *clustermap.Map) (None, error)
 	if founding == nil || founding.Number != 1 {
 		return None{}, errors.New("a claim needs a cluster's first map")
 	}
+	if founding.Version() < release.Oldest {
+		return None{}, errors.New("this command is from too old a release: found the cluster with the node's own binary")
+	}
 	if _, ok := founding.Node(a.self.ID); !ok {
 		return None{}, errors.New("the claim is for other nodes: this one has a new disk")
 	}

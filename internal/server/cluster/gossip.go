@@ -12,7 +12,6 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -34,13 +33,12 @@ const (
 // node once however many have offered it. If that node's map has the same
 // Base, only the overrides travel.
 type gossip struct {
-	Cluster  uint64              `json:"cluster,omitempty"`
-	Revision clustermap.Revision `json:"revision"`
-	Lost     []engine.NodeID     `json:"lost,omitempty"`
-	Contacts []contact           `json:"contacts,omitempty"`
-	From     string              `json:"from"`
-	Map      *clustermap.Map     `json:"map,omitempty"`
-	// Base and Overrides are new in release.V4.
+	Cluster   uint64                `json:"cluster,omitempty"`
+	Revision  clustermap.Revision   `json:"revision"`
+	Lost      []engine.NodeID       `json:"lost,omitempty"`
+	Contacts  []contact             `json:"contacts,omitempty"`
+	From      string                `json:"from"`
+	Map       *clustermap.Map       `json:"map,omitempty"`
 	Base      uint64                `json:"base,omitempty"`
 	Overrides *clustermap.Overrides `json:"overrides,omitempty"`
 }
@@ -53,12 +51,9 @@ type offer struct {
 
 func (a *Agent) tell() gossip {
 	r := a.file.Record()
-	g := gossip{Cluster: r.Cluster, Revision: r.Map.Revision(), Lost: r.Lost, From: a.self.PeerAddr}
+	g := gossip{Cluster: r.Cluster, Revision: r.Map.Revision(), Base: r.Map.Base(), Lost: r.Lost, From: a.self.PeerAddr}
 	if r.Map != nil {
 		g.Contacts, _ = a.contacts.unlisted(r.Map)
-	}
-	if r.Version() >= release.V4 {
-		g.Base = r.Map.Base()
 	}
 	if !a.unvetted.Load() {
 		g.Contacts = append(g.Contacts, contact{Node: a.self})

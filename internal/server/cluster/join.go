@@ -122,6 +122,9 @@ func (a *Agent) enrol(ctx context.Context) error {
 	if err := a.vet(ctx, m); err != nil {
 		return err
 	}
+	if a.Outdated() {
+		return errOutdated
+	}
 	next, err := callSteward(ctx, a, joinCall, editTimeout+2*callTimeout, a.self)
 	if err != nil || next == nil {
 		return err

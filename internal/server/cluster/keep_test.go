@@ -40,7 +40,7 @@ func (s *stage) hangDisk() (keeping *sync.WaitGroup, thaw func()) {
 
 func TestADiskThatHangsBetweenTheStepsOfAFinishHoldsUpNoMap(t *testing.T) {
 	s := upgrading(t)
-	_, err := s.steward.finishing(t.Context(), None{})
+	_, err := s.steward.finishing(t.Context(), finishing{release.Current})
 	must(t, err)
 	keeping, thaw := s.hangDisk()
 	defer thaw()
@@ -74,7 +74,7 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 		must(t, newcomer.try())
 		s.expectHolder(newcomer)
 	}
-	keeping.Go(func() { _, _ = s.steward.finishing(t.Context(), None{}) }) // It waits for the disk.
+	keeping.Go(func() { _, _ = s.steward.finishing(t.Context(), finishing{release.Current}) }) // It waits for the disk.
 	for deadline := time.Now().Add(time.Minute); s.steward.file.Record().Finishing == 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the first step of a finish holds up every change")
@@ -90,12 +90,12 @@ func TestAStewardWhoseDiskHangsStillFollowsAndChangesTheMap(t *testing.T) {
 	}
 }
 
-// upgrading is a stage whose cluster runs at release 4.
+// upgrading is a stage whose cluster runs at release 5.
 func upgrading(t *testing.T) *stage {
 	s := newStage(t)
 	s.idle = shard.New(shard.Config{Engine: engine.Config{ID: 2, Incarnation: 1, Run: 1}})
 	d := s.steward.currentMap().Edit()
-	d.Format = clustermap.FormatOf(release.V4)
+	d.Format = clustermap.FormatOf(release.V5)
 	m, err := d.Finish()
 	must(t, err)
 	must(t, s.steward.file.Update(func(r *identity.Record) error { r.Map = m; return nil }))
@@ -126,7 +126,7 @@ func TestFinishWritesNoMapUntilNoNodeCanGoBack(t *testing.T) {
 	if _, err := s.steward.finishUpgrade(t.Context(), None{}); err == nil || !strings.Contains(err.Error(), "n did not") {
 		t.Errorf("got %v", err)
 	}
-	if version := s.stewardsMap().Version(); version != release.V4 {
+	if version := s.stewardsMap().Version(); version != release.V5 {
 		t.Fatalf("the register has version %d", version)
 	}
 	if stored, err := os.ReadFile(filepath.Join(s.steward.dir, identity.FileName)); err != nil || !strings.HasPrefix(string(stored), "regrid identity 4 ") {

@@ -39,7 +39,7 @@ const (
 	loadCall      peerMethod[None, placement.Load]                = "load"
 	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
 	lostCall      peerMethod[[]engine.NodeID, None]               = "lost"
-	finishingCall peerMethod[None, None]                          = "finishing"
+	finishingCall peerMethod[finishing, None]                     = "finishing"
 	inspectCall   peerMethod[slotset.Set, inspection]             = "inspect"
 	allowCall     peerMethod[allowance, None]                     = "allow"
 	storeCall     peerMethod[*clustermap.Map, None]               = "store"
@@ -79,7 +79,7 @@ type addressed[In any] struct {
 
 func (m peerMethod[In, Out]) handle(a *Agent, h control.Handlers, f func(context.Context, In) (Out, error)) {
 	control.Method[addressed[In], Out](m).Handle(h, func(ctx context.Context, in addressed[In]) (out Out, err error) {
-		if !a.Founded() || in.Cluster != a.ClusterID() || in.To != a.self.ID {
+		if !a.Founded() || a.unvetted.Load() || in.Cluster != a.file.Record().Cluster || in.To != a.self.ID {
 			return out, errStranger
 		}
 		return f(ctx, in.Body)

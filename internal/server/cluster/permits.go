@@ -61,8 +61,17 @@ type Resumption struct {
 type inspection struct {
 	rescue.Answer
 	Revision clustermap.Revision `json:"revision"`
-	// Reserved are the slots that it only claims to serve; see reserve.go.
+	// Reserved are the slots that a node of release 5 says it serves, only to keep earlier releases from rescuing them.
 	Reserved slotset.Set `json:"reserved,omitzero"`
+}
+
+// unreserve takes that claim back.
+func (in *inspection) unreserve() {
+	for i := range in.Holdings {
+		if h := &in.Holdings[i]; in.Reserved.Has(h.Slot) {
+			h.Serving = false
+		}
+	}
 }
 
 // allowance is one node's part in a rescue.
@@ -83,9 +92,7 @@ func (a *Agent) confirmSlots(ctx context.Context) {
 			continue
 		}
 		if survey, err := a.inspect(ctx, slotset.Of(waiting...)); err == nil {
-			plan := survey.Confirm()
-			a.applyPermits(plan.Permits[a.self.ID])
-			a.confirmForOthers(ctx, plan)
+			a.applyPermits(survey.Confirm().Permits[a.self.ID])
 		}
 		rest += lap(a.currentMap())
 	}
@@ -177,7 +184,6 @@ func (a *Agent) answerInspection(_ context.Context, slots slotset.Set) (answer i
 			return answer, errStopping
 		}
 	}
-	answer.reserve()
 	return answer, nil
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/shard"
 )
 
 // probeTimeout leaves a probe time for its read, within the second that probes commonly allow.
@@ -78,37 +77,4 @@ func (a *Agent) surveySome(ctx context.Context, ids []engine.NodeID, timeout tim
 	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
 	s.Reports[a.self.ID] = own
 	return s, nil
-}
-
-// HearsMajority reports whether this node and those that it hears make a majority
-// of some slot. A node that has no map yet waits for nobody.
-func (a *Agent) HearsMajority() bool {
-	m := a.currentMap()
-	if m == nil {
-		return true
-	}
-	heard := map[engine.NodeID]bool{a.self.ID: true}
-	a.node.Do(func(core *shard.Set) {
-		for _, n := range m.Nodes {
-			heard[n.ID] = heard[n.ID] || core.Hears(n.ID)
-		}
-	})
-	var last []engine.NodeID
-	for slot := range uint16(engine.Slots) {
-		members := m.Members(slot)
-		if slices.Equal(members, last) {
-			continue
-		}
-		last = members
-		silent := 0
-		for _, id := range members {
-			if !heard[id] {
-				silent++
-			}
-		}
-		if 2*silent < len(members) {
-			return true
-		}
-	}
-	return false
 }

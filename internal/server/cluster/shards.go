@@ -2,12 +2,10 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // This file decides when a cluster's nodes begin to run several shards each.
@@ -50,7 +48,7 @@ func (s *strain) observe(now time.Time, cores int, effort Effort, stats engine.S
 // shardIfStrained follows each glance.
 func (a *Agent) shardIfStrained(ctx context.Context, s *strain, stats engine.Stats) {
 	m := a.currentMap()
-	if m == nil || m.Sharded || m.Version() < release.V4 {
+	if m == nil || m.Sharded {
 		return
 	}
 	if s.observe(time.Now(), a.config.Cores, a.node.Effort(), stats) {
@@ -67,9 +65,6 @@ func (a *Agent) shard(ctx context.Context, _ None) (None, error) {
 		return None{}, errNotFounded
 	}
 	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
-		if d.Version() < release.V4 {
-			return errors.New("the previous release has no shards: run 'regrid upgrade finish' first")
-		}
 		d.Sharded = true
 		return nil
 	})

@@ -9,7 +9,6 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/wait"
 )
@@ -36,7 +35,7 @@ type pulse struct {
 	// StandIn holds the slots that the node owns though the map prefers another.
 	StandIn slotset.Set         `json:"standIn,omitzero"`
 	Hot     []placement.HotSlot `json:"hot,omitempty"`
-	// Load comes with Hot, once the cluster's version is release.V4.
+	// Load comes with Hot.
 	Load *placement.Load `json:"load,omitempty"`
 	// Dead lists the neighbours that have been silent for Config.RepairAfter.
 	Dead []engine.NodeID `json:"dead,omitempty"`
@@ -87,7 +86,7 @@ func (a *Agent) watch(ctx context.Context) {
 		if a.Founded() && (w.due(stats) || distance != nil && !w.eventful) {
 			w.stats, p = stats, w.scan(a)
 			p.Distance = distance
-			if len(p.Hot) > 0 && a.Version() >= release.V4 {
+			if len(p.Hot) > 0 {
 				p.Load = new(a.meter.latest())
 			}
 			w.eventful = told || !p.empty() || len(w.silentSince) > 0

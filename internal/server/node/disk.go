@@ -42,8 +42,8 @@ type nodeDisk struct {
 	before time.Duration
 }
 
-// Commit leaves a file of format 1 or 2 alone until this node is part of a cluster that
-// runs a later one, so that an upgrade of one node can be taken back.
+// Commit leaves a file from before release.Oldest alone until all nodes run this release,
+// so that an upgrade of one node can be taken back.
 func (d *nodeDisk) Commit(payload []byte, keepFrom uint64) error {
 	d.changing.Lock()
 	defer d.unlock()
@@ -153,10 +153,9 @@ func (d *nodeDisk) recentCommit() time.Duration {
 	return d.took
 }
 
-// awaitCluster returns once this node has links to a majority of some slot. Nodes
-// link only if they run the same protocol, which goes with the format.
+// awaitCluster returns once the cluster has been raised to release.Oldest.
 func (n *Node) awaitCluster(ctx context.Context) error {
-	for !n.agent.HearsMajority() {
+	for n.agent.Outdated() {
 		if !wait.For(ctx, joinPoll) {
 			return ctx.Err()
 		}

@@ -120,7 +120,7 @@ type agentHost struct {
 
 func (h agentHost) Describe(r *status.Report) {
 	r.Credentials = h.node.credentialsReport()
-	r.Protocol, r.NewestProtocol = int(h.node.agent.Version()), int(release.Current)
+	r.Protocol, r.NewestProtocol = int(max(h.node.agent.Version(), release.Oldest)), int(release.Current)
 	r.Version, r.Disk = h.node.config.Front.Version, h.node.data.disk.report()
 	stats := h.node.coreStats()
 	r.Memory, r.Shards, r.SkewSeconds = h.node.memoryReport(stats), stats.Shards, stats.Skew.Seconds()

@@ -17,8 +17,10 @@ const (
 	V5 Version = 5
 	V6 Version = 6
 
-	// Oldest is the first version that this build runs at. It opens the data of all earlier ones.
-	Oldest = V3
+	// FirstMap is the version of the first cluster map and identity file, which formats 1 and 2 had too.
+	FirstMap = V3
+	// Oldest is the first version that this build runs at. A cluster of an earlier one is raised to it before it serves.
+	Oldest = V5
 	// Current is the version of new clusters, and of those whose upgrade is finished.
 	Current = V6
 )

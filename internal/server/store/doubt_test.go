@@ -136,17 +136,6 @@ func TestAFileRemembersItsLastIncarnationsThatMadeACommit(t *testing.T) {
 	}
 }
 
-// An owner of an earlier release names a member before that has stored anything.
-func TestUntilAnUpgradeIsFinishedAFileRemembersIdleIncarnationsToo(t *testing.T) {
-	m := newMachineAt(t, 1, release.V4)
-	m.mustCommit(1, 10, 9)
-	m.reboot()
-	idle := m.Incarnation()
-	if m.reboot(); !slices.Contains(m.Past(), idle) {
-		t.Errorf("%x is not among %x", idle, m.Past())
-	}
-}
-
 func TestAFileShowsThatAnEarlierReleaseHasErasedItsPast(t *testing.T) {
 	m := newMachine(t, 1)
 	m.mustCommit(1, 10, 9)

@@ -1,10 +1,6 @@
 package store
 
-import (
-	"slices"
-
-	"github.com/regrid/regrid/internal/server/release"
-)
+import "slices"
 
 // Mark is what a marker holds: the run that last used a node's id on this
 // machine, and the newest commit for which it may have vouched.
@@ -43,8 +39,10 @@ func (s *Store) markerVouches() bool {
 
 func (s *Store) chooseRun(keepIncarnation bool, random func() uint64) {
 	if !keepIncarnation {
-		// Only earlier releases name a voter before it has stored something.
-		if past := &s.runRecord.past; s.last != s.runRecord.drawnAt || s.label.version < uint32(release.V5) {
+		switch past := &s.runRecord.past; {
+		case s.Outdated(): // Its release may have named it in a copy's place, and none of its incarnations can show that.
+			*past = [maxPast]uint64{maxPast - 1: forgotten}
+		case s.last != s.runRecord.drawnAt:
 			copy(past[:], past[1:])
 			past[len(past)-1] = s.runRecord.incarnation
 		}

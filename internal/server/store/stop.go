@@ -6,8 +6,6 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // By its times, a file whose owner or mode has changed cannot be told from a copy that cp -a has written over it.
@@ -32,7 +30,7 @@ func (d *Disk) stopFileID(flags int) FileID {
 
 // noteStop makes the proof. Earlier releases would not delete it.
 func (d *Disk) noteStop() error {
-	if d.Outdated() || max(d.label.version, d.wantedFormat()) < uint32(release.V5) {
+	if d.Outdated() {
 		return nil
 	}
 	if !d.labelIsCurrent() { // No commit has followed the finish of the upgrade.

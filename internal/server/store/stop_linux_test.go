@@ -26,21 +26,18 @@ func needBirthTimes(t *testing.T) {
 func TestOnlyTheLastCleanStopExcusesAChange(t *testing.T) {
 	needBirthTimes(t)
 	for name, c := range map[string]struct {
-		format            release.Version
 		restored, crashed bool
 		want              store.Sign
 	}{
-		"chmod":                   {release.V5, false, false, 0},
-		"chmod in an upgrade":     {release.V4, false, false, store.Changed},
-		"a restore":               {release.V5, true, false, store.Changed},
-		"a restore after a crash": {release.V5, true, true, store.Changed},
+		"chmod":                   {false, false, 0},
+		"a restore":               {true, false, store.Changed},
+		"a restore after a crash": {true, true, store.Changed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir, backup := newDir(t), t.TempDir()
 			run := func() *store.Disk {
 				d, _ := openDisk(t, store.OpenDir, dir)
-				d.SetFormat(c.format)
 				must(t, d.Commit([]byte("a"), 1))
 				return d
 			}
@@ -70,19 +67,16 @@ func TestOnlyTheLastCleanStopExcusesAChange(t *testing.T) {
 
 func TestACleanStopLeavesProofThoughNoCommitFollowedTheUpgrade(t *testing.T) {
 	needBirthTimes(t)
-	for _, from := range []release.Version{release.V3, release.V4} {
-		dir := newDir(t)
-		d, _ := openDisk(t, store.OpenDir, dir)
-		d.SetFormat(from)
-		must(t, d.Commit([]byte("a"), 1))
-		d.SetFormat(release.V5)
-		must(t, d.Close())
-		time.Sleep(store.WriteLease + 100*time.Millisecond)
-		must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
-		dir.MarkerDir = memoryDir(t)
-		if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 || d.Last() != 1 {
-			t.Errorf("from format %d the sign is %q, the doubt %q, and the last commit %d", from, d.Old(), d.Doubt(), d.Last())
-		}
+	dir := newDir(t)
+	d, _ := openDisk(t, store.OpenDir, dir)
+	must(t, d.Commit([]byte("a"), 1))
+	d.SetFormat(release.Current)
+	must(t, d.Close())
+	time.Sleep(store.WriteLease + 100*time.Millisecond)
+	must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
+	dir.MarkerDir = memoryDir(t)
+	if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 || d.Last() != 1 {
+		t.Errorf("the sign is %q, the doubt %q, and the last commit %d", d.Old(), d.Doubt(), d.Last())
 	}
 }
 

@@ -10,6 +10,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -84,6 +85,8 @@ type Options struct {
 	IfEmpty Sign
 	// ExtentSize applies to a new file only. Zero means DefaultExtentSize.
 	ExtentSize int
+	// LeastFormat is that of a new file, and of any commit. Zero means release.Oldest; tests lower it to make old files.
+	LeastFormat release.Version
 	// Random makes the salt, incarnations and runs. Nil means crypto/rand.
 	Random func() uint64
 }
@@ -125,11 +128,12 @@ type Store struct {
 	chain          uint64
 	space          space
 	// filled is how much of the newest extent is taken, and unwritten says that the rest may have blank sectors.
-	filled    int
-	unwritten bool
-	layout    layout
-	buffer    []byte
-	failed    error
+	filled      int
+	unwritten   bool
+	layout      layout
+	leastFormat uint32
+	buffer      []byte
+	failed      error
 	// refused says that the file lacks some of the reserve that it last asked for.
 	refused bool
 	// unsynced says that something has been written since the last sync.
@@ -168,7 +172,7 @@ func Open(file File, opts Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{file: file, marker: opts.Marker, pulse: opts.Pulse, keptFrom: 1, failed: errNotLoaded}
-	s.notes.peers = map[uint64]note{}
+	s.notes.peers, s.leastFormat = map[uint64]note{}, uint32(cmp.Or(opts.LeastFormat, release.Oldest))
 	if size == 0 {
 		err = s.create(opts)
 	} else {
@@ -186,6 +190,7 @@ func Open(file File, opts Options) (*Store, error) {
 	kept := s.resumed && (s.runRecord.writesUntil == 0 || s.runRecord.file == id)
 	s.runRecord.sign, s.runRecord.doubt = s.findSign(id, late), s.findDoubt(kept, late)
 	s.runRecord.file, s.runRecord.stopFile = id, FileID{}
+	kept = kept && !s.Outdated()
 	s.chooseRun(kept, opts.Random)
 	if !kept && s.runRecord.held == 0 {
 		s.runRecord.held = s.position()
@@ -238,7 +243,7 @@ func (s *Store) distrust(err error) error {
 }
 
 func (s *Store) create(opts Options) error {
-	l := label{version: uint32(release.Oldest), extentSize: opts.ExtentSize, node: opts.Node}
+	l := label{version: s.leastFormat, extentSize: opts.ExtentSize, node: opts.Node}
 	if l.extentSize == 0 {
 		l.extentSize = DefaultExtentSize
 	}

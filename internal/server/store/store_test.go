@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -49,7 +50,7 @@ func newMachineAt(t testing.TB, seed uint64, format release.Version) *machine {
 // start opens the file, and checks that it hands back exactly the kept commits.
 func (m *machine) start() error {
 	s, err := store.Open(cmp.Or[store.File](m.disk, m.file), store.Options{
-		Node: 7, Marker: m.marker, Pulse: m.pulse, ExtentSize: extentSize, Random: m.rng.Uint64,
+		Node: 7, Marker: m.marker, Pulse: m.pulse, LeastFormat: min(m.format, release.Oldest), ExtentSize: extentSize, Random: m.rng.Uint64,
 	})
 	if err != nil {
 		return err
@@ -129,6 +130,25 @@ func TestAnOlderFileIsRelabelledOnlyByACommit(t *testing.T) {
 		check(m.file.ReadAt(label, 0))
 		if version := binary.LittleEndian.Uint32(label[8:]); version != want || m.Last() != uint64(5+commits) || m.Outdated() != (want == 1) {
 			t.Errorf("version %d, with %d commits", version, m.Last())
+		}
+	}
+}
+
+func TestAFileFromBeforeFormat5CannotSayAsWhichIncarnationsItHasRun(t *testing.T) {
+	for _, format := range []release.Version{release.V3, release.V4, release.V5} {
+		m := newMachineAt(t, 1, format)
+		m.mustCommit(5, 100, 5)
+		before := m.Incarnation()
+		m.format = release.Current
+		m.mustStart()
+		forgot := m.Incarnation() != before && slices.Equal(m.Past(), []uint64{math.MaxUint64})
+		if forgot != (format < release.V5) {
+			t.Errorf("format %d goes from incarnation %x to %x, with the past %x", format, before, m.Incarnation(), m.Past())
+		}
+		m.mustCommit(1, 100, 5)
+		raised := m.Incarnation()
+		if m.mustStart(); m.Incarnation() != raised {
+			t.Errorf("format %d loses its incarnation again", format)
 		}
 	}
 }

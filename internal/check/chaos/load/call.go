@@ -34,12 +34,8 @@ type request struct {
 	born time.Duration
 	// receipted is set on a repeat of a write that is known to have an outcome.
 	receipted bool
-	// ran is set if that outcome is a result.
-	ran bool
 	// acknowledged is set on a repeat whose lane may have said that no one awaits it.
 	acknowledged bool
-	// underOldRules is set on a repeat that an owner of an earlier release may answer. That does not name its fence for an id that has a closing receipt.
-	underOldRules bool
 }
 
 func (r *request) onLane() bool   { return r.id[len(r.id)-len("-0123456789ab")] != '-' }
@@ -182,7 +178,7 @@ func (r *request) parseError(text []byte, mayBeAhead bool) (history.Outcome, boo
 	case "UNKNOWN":
 		return history.Unknown, r.Kind != history.Get
 	case "NOTAPPLIED":
-		if _, fenced := lanes.FenceOf(string(text)); (fenced || r.underOldRules) && r.acknowledged {
+		if _, fenced := lanes.FenceOf(string(text)); fenced && r.acknowledged {
 			return history.Expired, true
 		}
 		return history.NotApplied, r.ID != 0

@@ -184,7 +184,7 @@ func (c *caller) exchange(reg *register, calls []*call, rival *call) {
 	}
 	c.replies.Wait()
 	for _, call := range calls {
-		call.MayExpire = call.ID != 0 && (c.config.mayExpire(call) || c.underOldFence(call))
+		call.MayExpire = call.ID != 0 && c.config.mayExpire(call)
 		if call.watch != 0 {
 			call.Conn = 0
 		}
@@ -242,8 +242,7 @@ func (c *caller) repeatOld(reg *register, alone bool) {
 	if !ok {
 		return
 	}
-	old.ran, old.underOldRules = old.Outcome == history.OK, !c.upgraded(c.Now())
-	old.acknowledged = strings.Contains(old.id, "@") && (old.declares() || c.beforeUpgrade(&old))
+	old.acknowledged = strings.Contains(old.id, "@") && old.declares()
 	isLast := alone && old.ID == reg.lastID && !old.acknowledged
 	old.Resolve, old.MayExpire, old.receipted = c.oneIn(3), old.onLane() && !isLast, true
 	c.exchange(reg, []*call{{request: old, done: &c.replies}}, nil)

@@ -59,7 +59,6 @@ type Load struct {
 	archive archive
 
 	endpoints             atomic.Pointer[[]*Endpoint]
-	upgrade               upgrade
 	nextID, nextKey       atomic.Uint64
 	nextConn, nextAddress atomic.Uint32
 }

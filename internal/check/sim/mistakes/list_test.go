@@ -244,7 +244,7 @@ var mistakes = []mistake{
 		{"paxos/basis.go", "c.vouchedFor(permit.Quorum, permit.Wary):", "c.survives(0, true):"},
 	}},
 	{name: "a permit that outlasts its header", story: "TestSmallWorlds/a_permit_and_a_move", in: explorer, edits: []edit{
-		{"paxos/permit.go", "(p.Kind != Resume || p.Ballot.Epoch != 0)", "p.Kind != Resume"},
+		{"paxos/permit.go", "p.Ballot.Less(c.headerBallot) {", "p.Ballot.Less(c.headerBallot) && p.Kind != Resume {"},
 	}},
 	{name: "a grace that assumes no old disk", story: "TestOneOldDiskNeverDecides", edits: []edit{
 		{"paxos/basis.go", "\treturn 1\n", "\treturn 0\n"},
@@ -352,7 +352,7 @@ var mistakes = []mistake{
 		{"engine/dating/outage.go", "s.Recall().Date(m.Recall.Dated)", ""},
 	}},
 	{name: "an outage that is put before a member's restart", story: "TestAnOutageLiesAbove", in: "../../../server/engine/dating", symptom: "an outage: true", edits: []edit{
-		{"engine/dating/outage.go", "l.loaded = l.loaded.Max(m.Recall.Loaded)", ""},
+		{"engine/dating/outage.go", "l.loaded = l.loaded.Max(m.Recall.Loaded)", "_ = l"},
 	}},
 	{name: "an outage that a member has not confirmed", story: "TestNoLockGoesByTheWallClock", edits: []edit{
 		{"engine/dating/outage.go", "!st.doubtful && ", ""},

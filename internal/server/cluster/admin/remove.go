@@ -79,7 +79,7 @@ func set[T any](ctx context.Context, c *Client, setting control.Method[T, cluste
 func rescue[T any](
 	ctx context.Context, c *Client, call control.Method[T, cluster.Recovery], word T, report func(cluster.Recovery),
 ) (stuck *status.Status, err error) {
-	addr, err := c.findRescuer(ctx)
+	addr, _, err := c.findNode(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -16,12 +16,9 @@ const spreadLimit = 5 * time.Minute
 // Shard has every node spread its slots over several engines, for good, and returns once every
 // node that answers has. It may be repeated.
 func (c *Client) Shard(ctx context.Context) error {
-	addr, st, err := c.findNode(ctx)
+	addr, _, err := c.findNode(ctx)
 	if err != nil {
 		return err
-	}
-	if st.FromOlderRelease() {
-		return fmt.Errorf("%s runs the previous release, which has no shards", addr)
 	}
 	if _, err := cluster.ShardCall.Call(ctx, c.Target, addr, cluster.AdminTimeout, cluster.None{}); err != nil {
 		return err

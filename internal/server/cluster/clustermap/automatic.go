@@ -2,7 +2,6 @@ package clustermap
 
 import (
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Automatic says who serves unasked after reboots. A map that does not say is strict. The other
@@ -18,17 +17,11 @@ func (c *Contents) Automatic() engine.Automatic {
 	return engine.Strict
 }
 
-// SetAutomatic changes that. FourOfFive needs release.V5.
+// SetAutomatic changes that.
 func (d *Editor) SetAutomatic(a engine.Automatic) {
-	if d.AutoResume && a != engine.BareMajority && d.Version() >= release.V5 {
+	if d.AutoResume && a != engine.BareMajority {
 		d.OnUntil = d.Number
 	}
 	d.AutoResume, d.FourOfFive = a == engine.BareMajority, a == engine.FourOfFive
-	d.Strict = a == engine.Strict && d.Version() == release.V4
-}
-
-// StrictIsUnspoken reports whether nodes of release 4 would take this strict map for four of five.
-// They are the only ones that read Strict.
-func (c *Contents) StrictIsUnspoken() bool {
-	return c.Version() == release.V4 && c.Automatic() == engine.Strict && !c.Strict
+	d.Strict = false
 }

@@ -10,13 +10,10 @@ import (
 func TestAMapOfAnEarlierReleaseIsStrictUnlessItChoseOn(t *testing.T) {
 	for _, version := range []release.Version{release.V3, release.V4} {
 		d := &Editor{Contents: Contents{Format: FormatOf(version)}}
-		if d.Automatic() != engine.Strict || d.StrictIsUnspoken() != (version == release.V4) {
+		if d.Automatic() != engine.Strict {
 			t.Errorf("version %d has the setting %d", version, d.Automatic())
 		}
-		if d.SetAutomatic(d.Automatic()); d.StrictIsUnspoken() {
-			t.Errorf("nodes of version %d are never told", version)
-		}
-		if d.AutoResume, d.Strict = true, false; d.Automatic() != engine.BareMajority || d.StrictIsUnspoken() {
+		if d.AutoResume, d.Strict = true, false; d.Automatic() != engine.BareMajority {
 			t.Errorf("version %d has lost its choice", version)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // maxLosses bounds the recoveries that a map remembers one by one.
@@ -20,7 +19,7 @@ type Loss struct {
 
 // NoteLoss remembers one. To make room it adds the oldest to the next, so that no slot is forgotten.
 func (d *Editor) NoteLoss(loss Loss) {
-	if loss.Salvaged.IsZero() && loss.Emptied.IsZero() || d.Version() < release.V5 {
+	if loss.Salvaged.IsZero() && loss.Emptied.IsZero() {
 		return
 	}
 	d.Losses = append(slices.Clone(d.Losses), loss)

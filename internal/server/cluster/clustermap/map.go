@@ -55,18 +55,18 @@ type Contents struct {
 	Replicas    int           `json:"replicas"`
 	RetryWindow time.Duration `json:"retryWindow"`
 	Nodes       []Node        `json:"nodes"`
-	// These three say who serves unasked after reboots; see Automatic.
+	// These say who serves unasked after reboots; see Automatic. Only release 4 read Strict, but maps still have it.
 	AutoResume bool `json:"autoResume,omitempty"`
 	Strict     bool `json:"strict,omitempty"`
 	FourOfFive bool `json:"fourOfFive,omitempty"`
-	// OnUntil is the last revision that had AutoResume, until every node has stored a later one. It needs release.V5.
+	// OnUntil is the last revision that had AutoResume, until every node has stored a later one.
 	OnUntil uint64 `json:"onUntil,omitempty"`
 	// Sharded says that each node spreads its slots over several engines. It is never cleared.
 	Sharded bool `json:"sharded,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
-	// Losses is what the latest recoveries have given up, oldest first. It needs release.V5.
+	// Losses is what the latest recoveries have given up, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
 	// PreferredZone is the operator's choice of where slots are owned. Within it, or
 	// without one, that goes by the Distances which nodes have measured.

@@ -261,7 +261,7 @@ func decodeCopy(framed []byte) (*Record, error) {
 	if _, err := fmt.Sscanf(string(header), headerLayout, &version, &sum); err != nil || sum != xxh3.HashSeed(body, uint64(version)) {
 		return nil, fmt.Errorf("%w: start the node on an empty directory, to be refilled from the others, and keep this one until the cluster is healthy", ErrDamaged)
 	}
-	if first, last := clustermap.FormatOf(release.Oldest), clustermap.FormatOf(release.Current); version < first || version > last {
+	if first, last := clustermap.FormatOf(release.FirstMap), clustermap.FormatOf(release.Current); version < first || version > last {
 		return nil, fmt.Errorf("the file has format %d, and this release reads %d to %d", version, first, last)
 	}
 	record := new(Record)

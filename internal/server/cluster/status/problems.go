@@ -70,6 +70,10 @@ func wholeDomains(all, some []Node, kind string, domain func(Node) string, names
 }
 
 func (s Survey) problems(st *Status) []Problem {
+	if st.outdated() { // All else that is wrong follows from this.
+		step, _ := st.NextUpgradeStep()
+		return []Problem{step}
+	}
 	p, stalls := s.causes(st), s.stalls(st)
 	restart, passes := "Start it again; an empty disk will do. To do without it: regrid node remove NAME", noAction
 	unexplained := "Nothing, unless this lasts. Then check the network between the peer addresses."
@@ -98,7 +102,7 @@ func (s Survey) problems(st *Status) []Problem {
 	}
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down && !outlived(n) }, "No answer from %s.", restart)
 	p.about(st.Nodes, func(n Node) bool { return n.State == Down && outlived(n) }, "No answer from the disk that replaced %s, whose earlier disk runs.",
-		"Keep the disk that runs: it takes its place back by itself, once every node has release 5.")
+		"Keep the disk that runs: it takes its place back by itself.")
 	p.about(st.Nodes, func(n Node) bool { return s.Slow[n.id] }, "Running, but no report in time: %s.",
 		"Ask again. If this lasts, look for a shortage of processor time or memory, a disk that hangs, or a bad network.")
 	p.about(st.Nodes, func(n Node) bool { return otherwiseWell(n) && n.Unreachable > 0 },

@@ -7,7 +7,6 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // header has a letter for each member: v votes, l learns, and b and a vote only before and after
@@ -46,8 +45,7 @@ func TestAnEmptyDiskIsAdvisedOnlyWhereNoSlotNeedsTheOldOne(t *testing.T) {
 	for name, spoil := range map[string]func(Survey){
 		"a slot has no owner just now": func(s Survey) { s.Reports[1].Serving = slotset.Set{} },
 		"an owner gave no report":      func(s Survey) { delete(s.Reports, 1); s.Slow[1] = true },
-		"the others are behind":        func(s Survey) { s.Reports[1].NewestProtocol = int(release.V5); s.Reports[1].Short.Add(0) },
-		"an older release cannot tell": func(s Survey) { s.Reports[1].Bare.Add(0) },
+		"the others are behind":        func(s Survey) { s.Reports[1].Short.Add(0) },
 		"a header is not chosen":       func(s Survey) { s.Reports[1].Shedding = true },
 	} {
 		s := surveyOf(m, m, 5)

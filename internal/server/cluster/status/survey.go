@@ -8,7 +8,6 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Survey is the answers of all nodes, taken at about one time.
@@ -99,12 +98,7 @@ func (s Survey) accountsForAll() bool {
 // sparesTheSilent reports whether every slot has a sound majority among the nodes that run.
 // Only then is it known that no other disk has the last copy of something.
 func (s Survey) sparesTheSilent() bool {
-	short := s.union(func(r *Report) slotset.Set {
-		if r.NewestProtocol < int(release.V5) {
-			return r.Bare
-		}
-		return r.Short
-	})
+	short := s.union(func(r *Report) slotset.Set { return r.Short })
 	return s.accountsForAll() && short.IsZero()
 }
 

@@ -10,13 +10,12 @@ import (
 
 const (
 	upgradeSteps = "Upgrade one node at a time, and wait in between: regrid status --wait 1m"
-	fullStop     = "Releases before 3 cannot run beside this one: stop every node, and then start all on the new release, with their disks."
+	fullStop     = "This release runs only beside release 5, and after its upgrade finish. " +
+		"Either stop every node, and start all on this release, or take the upgraded ones back, and go through release 5."
 )
 
-// needsFullStop reports whether a node runs a release that does not name its protocol, or names too old a one.
-func (n Node) needsFullStop() bool {
-	return n.Answers && n.State != Joining && n.Protocol < int(release.Oldest)
-}
+// outdated reports whether the cluster is at a version that this release does not speak.
+func (s *Status) outdated() bool { return s.Cluster != "" && s.Protocol < int(release.Oldest) }
 
 // upgrading reports whether nodes of the previous release can still be in the cluster.
 func (s *Status) upgrading() bool { return s.Cluster != "" && s.Protocol < int(release.Current) }
@@ -40,8 +39,15 @@ func (s *Status) NotUpgraded() (old, silent []string) {
 func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 	old, silent := s.NotUpgraded()
 	switch {
-	case slices.ContainsFunc(s.Nodes, Node.needsFullStop):
-		return Problem{fmt.Sprintf("An older release still runs on %s.", list(old)), fullStop}, false
+	case s.outdated() && len(old) > 0:
+		return Problem{fmt.Sprintf("Upgraded nodes serve nothing, since the cluster is from before protocol 5, and an older release still runs on %s.", list(old)), fullStop}, false
+	case s.outdated() && len(silent) > 0:
+		return Problem{
+			fmt.Sprintf("The cluster is from before protocol 5, and serves once every node runs this release. No answer from %s.", list(silent)),
+			"Start each on this release. If its disk is gone for good: regrid node remove NAME --lost",
+		}, false
+	case s.outdated():
+		return Problem{"The cluster is moving to protocol 5.", "Nothing, unless this lasts. Then see the nodes' logs."}, true
 	case len(old) > 0:
 		return Problem{fmt.Sprintf("The previous release still runs on %s.", list(old)), upgradeSteps}, false
 	case len(silent) > 0:
@@ -66,7 +72,7 @@ func (s *Status) NextUpgradeStep() (step Problem, mayFinish bool) {
 }
 
 func (s *Status) upgradeNotes() []Problem {
-	if !s.upgrading() {
+	if !s.upgrading() || s.outdated() {
 		return nil
 	}
 	step, _ := s.NextUpgradeStep()
@@ -85,7 +91,7 @@ func (s *Status) NoteOlderRelease() {
 		return
 	}
 	steps := upgradeSteps
-	if slices.ContainsFunc(s.Nodes, Node.needsFullStop) {
+	if s.outdated() {
 		steps = fullStop
 	}
 	s.Notes = append(s.Notes, Problem{"The node that answered runs an older release than this command.", steps})

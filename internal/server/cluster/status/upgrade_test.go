@@ -10,23 +10,23 @@ import (
 )
 
 func TestARollingUpgradeIsAdvisedOnlyFromReleasesThatAllowIt(t *testing.T) {
-	d := founded(t, 5).Edit()
-	d.Format = clustermap.FormatOf(release.Oldest)
-	m, err := d.Finish()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for protocol, want := range map[int]string{0: fullStop, 3: upgradeSteps} {
+	for version, want := range map[release.Version]string{release.V3: fullStop, release.V4: fullStop, release.V5: upgradeSteps} {
+		d := founded(t, 5).Edit()
+		d.Format = clustermap.FormatOf(version)
+		m, err := d.Finish()
+		if err != nil {
+			t.Fatal(err)
+		}
 		s := surveyOf(m, m)
 		for _, r := range s.Reports {
-			r.Protocol = protocol
+			r.Protocol, r.NewestProtocol = int(version), int(release.V5)
 		}
 		s.Reports[1].Protocol, s.Reports[1].NewestProtocol = int(release.Oldest), int(release.Current)
 		st := s.Status()
-		st.NewestProtocol = 0
+		st.NewestProtocol = int(release.V5)
 		st.NoteOlderRelease()
-		if notes := fmt.Sprint(st.Notes); strings.Count(notes, want) != 2 {
-			t.Errorf("beside protocol %d: %s", protocol, notes)
+		if said := fmt.Sprint(st.Problems, st.Notes); strings.Count(said, want) != 2 || st.Healthy != (version == release.V5) {
+			t.Errorf("at version %d: %s", version, said)
 		}
 	}
 }
