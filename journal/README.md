@@ -97,6 +97,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [credentials.md](credentials.md) | Changing passwords and certificates while a node runs | |
 | [users.md](users.md) | Users, and rights by key | |
 | [upgrades.md](upgrades.md) | Upgrading one node at a time, with a way back | |
+| [dropping-protocols.md](dropping-protocols.md) | Running only beside the last release, and raising older clusters once all their nodes are back | Raising by a majority, which left a lost write |
 | [import.md](import.md) | The ids and versions that an import must shut out | |
 
 ## Clients

@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-version=$(git describe --tags --always --dirty)
+version=$(go run -buildvcs=true ./cmd/regrid version | cut -d' ' -f2)
 [ $# -gt 0 ] || set -- amd64 arm64
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 type versionCmd struct{}
@@ -17,10 +19,21 @@ func versionLine() string {
 	return fmt.Sprintf("regrid %s %s %s/%s", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
-// version is the tag or commit that the Go tool stamped on this binary.
+// version is the release's name and, if the Go tool has stamped one on this binary, its commit.
 func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
+	info, _ := debug.ReadBuildInfo()
+	return versionOf(info.Settings)
+}
+
+func versionOf(settings []debug.BuildSetting) string {
+	var commit, changed string
+	for _, s := range settings {
+		switch {
+		case s.Key == "vcs.revision":
+			commit = fmt.Sprintf("+%.7s", s.Value)
+		case s.Key == "vcs.modified" && s.Value == "true":
+			changed = ".dirty"
+		}
 	}
-	return "unknown"
+	return release.Name + commit + changed
 }

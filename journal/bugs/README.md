@@ -5,7 +5,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, the test
 
 ## Open
 
-The README's [known issues](../../docs/known-issues.md) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
+The [known issues](../../docs/known-issues.md) are the open bugs that have been reproduced, each with its test. Every other file here tells of a bug that is mended, unless it says otherwise.
 
 Two were reproduced, and break no promise: [what floors and cursors tell](floors-and-cursors-tell-of-other-keys.md), and [Lua's last digits](lua-differs-in-last-digits.md).
 
@@ -22,10 +22,8 @@ Testers and developers left these leads, by reading or seen once. None has been 
 |---|---|
 | Disks | A stall and a failed write in a row can cost a sound disk its vote. So can [a reboot just after a late note of its twin](original-reboots-below-a-note.md), in one seed of the simulator. |
 | Disks | In one seed of the simulator, [40 reboots with no grant](rebooted-original-of-a-clone-counts.md#forty-reboots-in-the-simulator) cost two sound disks their votes, and their slot then needs `recover`. |
-| Upgrade | An old node may count [a majority of upgraded originals that never noticed their absence](old-nodes-count-several-originals.md#what-is-left). A finish may [end an original's doubt too early](finish-excuses-an-original.md#what-is-left). |
 | Links | A narrow uplink with a deep buffer, with shards, or after its node's restart gave other nodes' clients errors for 12 to 20 s, in one run each. So did a round trip that jumped to 100 ms under writes of 1 MiB, at 9c7d837 too. |
 | Links | A mended uplink with a round trip of 80 ms still had no slots after 40 s, in one run. A narrow one with a shallow buffer left 1,666 slots without an owner for 10 s, in one run of four. |
-| Upgrade | An upgraded member that loses three of its four peers, but keeps its owner, may hide its trust from old nodes until the next takeover. |
 | Links | With all nodes 500 ms apart, one gave up its slots for 10 s, in one run of two. |
 | Waits | In a record of 6 million commands under faults, 25 answers took 1.0 to 1.26 s. Two or three clusters shared five cores. |
 | Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
@@ -51,8 +49,6 @@ Testers judged these changed tests less strict than before, and they have not be
 | Test | How |
 |---|---|
 | `TestNothingThatAWriterDoesStopsBackups` | It gives `--after 0`, so one writer's `REG.RESTORE` stops an unattended import. |
-| `TestMixedReleasesKeepEveryPromise` | Its operator takes the status from an upgraded node if one answers, so an old node's advice is not checked. |
-| `TestALateChangeThatMayBeHarmless...` | It lost its case of a `chmod` in format 3. |
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
 | `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |
 | `TestACleanStopOnAFullXFSLeavesItsProof` | It lost its start on a full disk, which is now a known issue. |

@@ -20,3 +20,5 @@ The tester also judged two tests looser since the earlier fix. The mistake of a 
 ## What is left
 
 By reading, and not tried: an old owner names an original that has not rebooted, and it has still not caught up when that owner has been upgraded and the upgrade finished. Its doubt then ends too early.
+
+A cluster that comes straight from release 3 or 4 to 0.6.0 [keeps that doubt until the grant](../dropping-protocols.md#a-fifth-trap). One that goes through release 5 should be healthy before it finishes there, which the manual asks for.

@@ -1,6 +1,6 @@
 # During an upgrade, a node of release 4 counts a superseded original
 
-**Found by** a tester, which was a model. **Mended, but for [an original that itself runs an earlier release](#what-is-left).** It is release 4's own [fault](superseded-original-counts-again.md), and is in `test/known`.
+**Found by** a tester, which was a model. **Mended** in two steps: in release 5 but for [an original that itself ran an earlier release](#what-is-left), and then by [no longer running beside those](../dropping-protocols.md). It is release 4's own [fault](superseded-original-counts-again.md).
 
 **How it shows.** An upgraded node moves by a copy of its disk. The copy and another acknowledge a write, and die. The original starts beside a node that still runs release 4, and a plain `resume` through that one serves the old value.
 An original that had also rebooted [counted at upgraded nodes too](upgrade-names-an-original-too-soon.md).
@@ -36,6 +36,9 @@ More forms took fixes of their own: an old node [that needs no permit](old-node-
 ## What is left
 
 If the original and the rest of a majority run release 4, and the upgraded nodes are down, no code of this release runs at all. Nothing that it could have left in their files helps either:
-the original's is from before the copy, and the other's has the header that names the copy, which release 4 ignores. So no fix is possible. `test/known` has this form.
+the original's is from before the copy, and the other's has the header that names the copy, which release 4 ignores. So no fix was possible while the two ran side by side.
 
 With an upgraded node in the majority, such an original is found only if it has not rebooted, and only by an upgraded candidate, since release 4 tells nobody of its grant from an earlier incarnation.
+
+**Since 0.6.0** that state cannot arise. No write is taken until every member's directory refuses release 4, so the original finds no partner there, and this release does not link with it.
+`TestAnOriginalOfRelease4NeverCountsAgain` tells the story with the real release 4, and starts the original on both releases. The rules and tests above went with the old protocols.

@@ -47,3 +47,5 @@ The first replaces a test that expected no hiding under the default setting. The
 ## What is left
 
 By reading, and not reproduced: under the default setting, an old node still counts originals if they are a majority of the slot, and none of them has noticed its absence. A paused virtual machine might not, if a peer has died in silence meanwhile and another's link is new before that one's has timed out.
+
+That lead is gone: [no old node runs beside this release](../dropping-protocols.md).

@@ -7,6 +7,9 @@
 // while nodes run, it reaches them at slightly different times, and it never falls.
 package release
 
+// Name is what users call this release. It heads its section of the changelog, and its tag is that behind a v.
+const Name = "0.6.0"
+
 // Version is a version of the peer protocol, the stored format and the cluster map.
 type Version uint16
 
