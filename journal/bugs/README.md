@@ -35,10 +35,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
 | Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
 | Import | `resume --accept-data-loss` lists no slots for `import --slots`. |
-| JavaScript | Bundled ioredis clusters on one copy of `redisOptions` are not noticed if they are never connected at once. |
-| go-redis | A `TLSConfig` that is set after `ExactlyOnce` is ignored, as with any `Dialer`. Under `ContextTimeoutEnabled`, faults gave bare `EOF`s; by reading, only for commands that never ran. |
-| Python | An alarm that raises an `OSError` can [leave a cluster pipeline's guards in the pool](single-connection-shifts-replies.md), so that the next transaction there is refused. |
-| Python | While another thread called the pool's `disconnect` every 5 ms, three blocking cluster pipelines ran in part, and raised `AttributeError` or `RedisClusterException` with no id. A later tester saw none in 7,500. |
 | Python | Of 11,000 alarms, 0.6% [were lost](alarm-is-swallowed.md). All 27 that were traced were lost in redis-py's own code. |
 | Scripts | A user with `+evalsha` but not `+eval` may get `NOPERM` for a package's `ONCE id EVALSHA`. |
 | Scouts | One that a new connection sends has no key to read, so it takes a cut-off node for sound. |
@@ -52,4 +48,3 @@ Testers judged these changed tests less strict than before, and they have not be
 | `TestRewritesOfLargeValuesStayWithinTheBudget` | It runs alone, and passes with one write that succeeds. |
 | `TestNoSlotIsHandedToANodeWhileAFrameToItTakesLong` | It watches for 10 s and not 15, in a harder story. |
 | `TestACleanStopOnAFullXFSLeavesItsProof` | It lost its start on a full disk, which is now a known issue. |
-| `way-home` | The Go client no longer runs it, so nothing there checks that it returns to a mended node. One real error from another node turns the main check off. |

@@ -5,9 +5,13 @@
 **Cause.** In a bundle the package cannot reach ioredis's classes, so a `Cluster` gets its guards' owner from a getter in `redisOptions`. A spread of those reads the getter once, and all Clusters made from that copy share the result.
 One's `EXEC` then took the other's guards, whose own ran unguarded.
 
-**Fix.** A Cluster has one socket in use for an address. If an owner from the getter ever has two, it is shared, and every `WATCH` and `EXEC` gets an error that says what to do.
+**First fix.** A Cluster has one socket in use for an address. If an owner from the getter ever had two, every `WATCH` and `EXEC` got an error. That missed two Clusters that are never connected at once:
+one watches and disconnects, the other runs a transaction and disconnects, and the first's `EXEC` runs unguarded. A real bundle, made by esbuild, showed it.
 Keeping guards by socket was rejected: those of a closed socket must pass to the next, and nothing says whose that is.
 
-**Left, by reading.** Two such Clusters that are never connected at the same time are not noticed. That matters only if one is disconnected between its `WATCH` and its `EXEC`, while the other runs a transaction and disconnects.
+**Fix.** The cause is that the classes were out of reach, which also left [the caller's ids](own-id-gets-a-connection-error.md) and `duplicate` unprotected there. The package now has a `require` of ioredis in a `try`, which a bundler resolves to the program's copy.
+A client of a copy that it has still not reached refuses to connect. The getter and the first fix are gone.
 
-**Test.** "in a bundle such Clusters are refused transactions, and others are not", which loads a second copy of ioredis in place of a bundle.
+**Cost.** A package that npm has installed as a link cannot import ioredis, so a bundle needs `--install-links`.
+
+**Tests.** "in a bundle too, though they are never connected at once", and "a copy of ioredis that is out of the package's reach is refused".

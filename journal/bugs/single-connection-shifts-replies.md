@@ -27,4 +27,4 @@ the old package gave 1,252 wrong outcomes in about 9,400 calls, and the new one 
 
 **Cost.** A new connection after such an interruption.
 
-**What is left.** Three times in those runs, a cluster pipeline went back to its pool with its guards, and the next transaction there was refused. That refusal was true.
+Three times in those runs, a cluster pipeline [went back to its pool with its guards](alarm-leaves-guards-in-the-pool.md).

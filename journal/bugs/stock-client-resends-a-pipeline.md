@@ -1,6 +1,6 @@
 # A stock client that times out sends a pipeline again
 
-The first item of row 60, which the manual warned of. **Open, and no fix in the server is possible.**
+The first item of row 60, which the manual warned of. **No fix in the server is possible,** so it is one of the README's limits.
 
 **How it shows.** A stock client sends `INCR`s without ids, gives up on the connection (its own timeout, a crash of the node, a broken link), and sends them again on another. They count twice.
 

@@ -98,6 +98,17 @@ func (c command) setsUp() bool {
 	return name == "auth" || name == "reset" || name == "hello" && len(c) > 1
 }
 
+// greets reports whether go-redis sends such a command by itself, on a new connection that has had a HELLO or not.
+func (c command) greets(first bool) bool {
+	switch c.lower(0) {
+	case "hello":
+		return first
+	case "client":
+		return c.setsUp() || c.lower(1) == "maint_notifications"
+	}
+	return c.lower(0) == "readonly"
+}
+
 func (c command) isSubscription() bool {
 	return slices.Contains([]string{"subscribe", "ssubscribe", "unsubscribe", "sunsubscribe", "punsubscribe"}, c.lower(0))
 }

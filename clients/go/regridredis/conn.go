@@ -3,11 +3,13 @@ package regridredis
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -30,46 +32,51 @@ type conn struct {
 	subscriber *subscriber
 	replies    bytes.Buffer
 	// spent is set once the connection is over, and owes nothing. What is written after that never runs.
-	spent bool
+	spent atomic.Bool
 }
 
 func (g *grid) dialConn(ctx context.Context, _, home string) (net.Conn, error) {
 	life, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer context.AfterFunc(ctx, cancel)()
+	defer context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
+		}
+	})()
 	greeting, known := &greeting{provider: g.provider}, g.at(home)
 	newLink := func() *link { return &link{life: life, home: home, nodes: known, greeting: greeting, dial: g.dial} }
 	c := &conn{life: life, close: cancel, inbox: newInbox()}
 	c.session = &session{inbox: c.inbox, nodes: known, greeting: greeting}
 	if g.cluster {
-		c.session.entry = func() string { return g.entry(known.identity(), home) }
+		c.session.entry = func() string { return g.entryOf(known, home) }
 	}
 	c.courier, c.subscriber = &courier{link: newLink(), ids: newIDs()}, newSubscriber(newLink(), g.timeout)
 	c.courier.link.hedges = true
 	c.deadline.Store(new(time.Time))
-	if err := c.open(known.addSeed(home)); err != nil {
-		cancel()
-		return nil, err
+	c.local, c.remote = new(net.TCPAddr), new(net.TCPAddr)
+	deadline := time.Now().Add(defaultTimeout)
+	if given, ok := ctx.Deadline(); ok && given.Before(deadline) {
+		deadline = given
 	}
-	c.local, c.remote = c.courier.link.wire.LocalAddr(), c.courier.link.wire.RemoteAddr()
+	// A failure is left to the first command, since only its error can hold the caller's id.
+	if c.open(known.addSeed(home), deadline) {
+		c.local, c.remote = c.courier.link.wire.LocalAddr(), c.courier.link.wire.RemoteAddr()
+	}
 	return c, nil
 }
 
-// open gives each known node two tries, and fails as the last one did. The second is patient, since the network may be slow.
-func (c *conn) open(known int) error {
-	p := patienceFor(0, time.Now().Add(defaultTimeout))
-	for attempt := 0; ; attempt++ {
+// open gives each known node two tries. The second is patient, since the network may be slow.
+func (c *conn) open(known int, deadline time.Time) (reached bool) {
+	p := patienceFor(0, deadline)
+	for attempt := 0; attempt < 2*known && c.life.Err() == nil && time.Now().Before(deadline); attempt++ {
 		if attempt >= known {
-			p.silence = time.Until(p.deadline) / time.Duration(2*known-attempt)
+			p.silence = time.Until(deadline) / time.Duration(2*known-attempt)
 		}
-		err := c.courier.link.connect(p)
-		if err == nil {
-			return nil
+		if c.courier.link.connect(p) == nil {
+			return true
 		}
 		c.courier.link.leave()
-		if attempt+1 == 2*known || c.life.Err() != nil || time.Now().After(p.deadline) {
-			return err
-		}
 	}
+	return false
 }
 
 // Write does not fail for a connection that is over. go-redis would close it with replies unparsed, and send their commands again.
@@ -84,7 +91,7 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) Read(p []byte) (int, error) {
 	c.reading.Lock()
 	defer c.reading.Unlock()
-	if c.spent {
+	if c.spent.Load() {
 		return 0, io.EOF
 	}
 	for c.replies.Len() == 0 {
@@ -93,18 +100,25 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := c.replies.Read(p)
-	c.spent = c.over() && c.replies.Len() == 0 && c.inbox.peek() == nil
+	c.spent.Store(c.over() && c.replies.Len() == 0 && c.inbox.peek() == nil)
 	return n, err
 }
 
 // over reports whether the client should connect anew, which may also give it a newer password.
 func (c *conn) over() bool {
-	return c.session.over || c.courier.link.loginRefused || c.subscriber.link.loginRefused
+	return c.session.held() == "" && (c.session.over || c.loginRefused())
+}
+
+func (c *conn) loginRefused() bool {
+	return c.courier.link.loginRefused || c.subscriber.link.loginRefused
 }
 
 // work answers the next commands, or waits a while for a command or a message.
 func (c *conn) work(deadline time.Time) error {
 	switch head := c.inbox.peek(); {
+	case head.isSubscription() && c.session.held() != "":
+		c.spent.Store(true)
+		return errors.New(c.session.held()) // After a reply, go-redis would not subscribe again.
 	case head != nil:
 		c.answer(head, deadline)
 	case c.over():
@@ -146,8 +160,23 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 // a WATCH that was refused, and the refusal must not abort the next caller's transaction.
 func (c *conn) SetDeadline(t time.Time) error {
 	c.session.watchRefused.Store(false)
+	c.session.failure.Store(nil)
 	return c.SetReadDeadline(t)
 }
+
+// SyscallConn is how the pool checks a connection. One that is spent would give its next command a bare EOF.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
+	if c.spent.Load() {
+		return nil, io.EOF
+	}
+	return noDescriptor{}, nil
+}
+
+type noDescriptor struct{}
+
+func (noDescriptor) Control(func(uintptr)) error    { return errors.ErrUnsupported }
+func (noDescriptor) Read(func(uintptr) bool) error  { return nil }
+func (noDescriptor) Write(func(uintptr) bool) error { return errors.ErrUnsupported }
 
 func (c *conn) SetWriteDeadline(time.Time) error { return nil }
 func (c *conn) LocalAddr() net.Addr              { return c.local }

@@ -19,7 +19,7 @@ var (
 	// misdated: the register's clock does not fit the id.
 	misdated = []string{"IDEXPIRED", "IDAHEAD"}
 	// barred: this attempt did not run, and nothing is said of earlier ones.
-	barred = append([]string{"IDREUSED", "NOSCRIPT", "NOAUTH", "NOPERM", "OOM", "DAMAGED"}, misdated...)
+	barred = append([]string{"IDREUSED", "NOSCRIPT", "NOAUTH", "WRONGPASS", "NOPERM", "OOM", "DAMAGED"}, misdated...)
 	// failed: the command's own failure, which changed nothing.
 	failed = []string{"ERR", "WRONGTYPE", "CROSSSLOT", "EXECABORT"}
 )

@@ -46,3 +46,20 @@ func (g *grid) entry(cluster, addr string) string {
 	g.entries[cluster] = cmp.Or(g.entries[cluster], addr)
 	return g.entries[cluster]
 }
+
+// entryOf returns the one address that a cluster client is shown. It is "" until a node has told which cluster
+// it is of, but for the options' own addresses, which stand in for each other.
+func (g *grid) entryOf(known *nodes, home string) string {
+	const own = "own" // which is no cluster's id
+	cluster := known.identity()
+	switch {
+	case known == g.at(g.own[0]):
+		home = g.entry(own, home)
+	case cluster == "":
+		return ""
+	}
+	if cluster == "" {
+		return home
+	}
+	return g.entry(cluster, home)
+}

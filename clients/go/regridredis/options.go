@@ -10,7 +10,9 @@
 package regridredis
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"slices"
 	"strings"
@@ -47,13 +49,13 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 		if o.Network == "unix" || strings.HasPrefix(o.Addr, "/") {
 			panic("regridredis: Unix sockets are not supported")
 		}
-		o.Dialer = newGrid(o, settings, strings.Fields(o.Addr), false).dialConn
+		o.Dialer = newGrid(o, &o.TLSConfig, settings, strings.Fields(o.Addr), false).dialConn
 	case *redis.ClusterOptions:
 		settings.NoDiscovery = settings.NoDiscovery || o.ClusterSlots != nil // which is how a program maps addresses
 		g := newGrid(&redis.Options{
 			Dialer: o.Dialer, TLSConfig: o.TLSConfig, ReadTimeout: o.ReadTimeout, CredentialsProvider: o.CredentialsProvider,
 			CredentialsProviderContext: o.CredentialsProviderContext, StreamingCredentialsProvider: o.StreamingCredentialsProvider,
-		}, settings, o.Addrs, true)
+		}, &o.TLSConfig, settings, o.Addrs, true)
 		o.Dialer = g.dialConn
 		if o.ClusterSlots != nil {
 			o.ClusterSlots = g.oneNode(o.ClusterSlots)
@@ -62,18 +64,21 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 		if o.MasterName != "" {
 			panic("regridredis: Sentinel is not supported, so leave MasterName empty")
 		}
-		o.Dialer = newGrid(o.Simple(), settings, o.Addrs, true).dialConn
+		o.Dialer = newGrid(o.Simple(), &o.TLSConfig, settings, o.Addrs, true).dialConn
 	}
 	return &ours
 }
 
-func newGrid(o *redis.Options, settings Settings, own []string, cluster bool) *grid {
+// newGrid looks at laterTLS for each dial, since go-redis leaves TLS to a Dialer and would send its password in the clear.
+func newGrid(o *redis.Options, laterTLS **tls.Config, settings Settings, own []string, cluster bool) *grid {
 	g := &grid{
 		settings: settings, own: slices.Clone(own), cluster: cluster, dial: o.Dialer, provider: providerOf(o), timeout: defaultTimeout,
 		nodes: map[string]*nodes{}, entries: map[string]string{},
 	}
-	if g.dial == nil {
-		g.dial = redis.NewDialer(&redis.Options{TLSConfig: o.TLSConfig})
+	if firstTLS := o.TLSConfig; g.dial == nil {
+		g.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			return redis.NewDialer(&redis.Options{TLSConfig: cmp.Or(firstTLS, *laterTLS)})(ctx, network, addr)
+		}
 	}
 	if o.ReadTimeout > 0 {
 		g.timeout = o.ReadTimeout

@@ -15,7 +15,7 @@ import (
 
 const lastSlot = 16383
 
-// routes answers CLUSTER SLOTS or SHARDS, as soon as a node has told which cluster it is of.
+// routes answers CLUSTER SLOTS or SHARDS, as soon as the node to show is known.
 func (s *session) routes(c command) *call {
 	render := func() string {
 		host, port, _ := net.SplitHostPort(s.entry()) // it has been dialled
@@ -32,7 +32,7 @@ func (s *session) routes(c command) *call {
 		asked.reply = render()
 	}
 	asked.finish = func(reply string) string {
-		if errorOf(reply) != "" {
+		if s.entry() == "" {
 			return reply
 		}
 		return render()

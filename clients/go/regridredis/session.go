@@ -20,6 +20,11 @@ type session struct {
 	// over is set if the connection should close once it owes no reply.
 	over bool
 
+	// greeted is set from the first command that go-redis does not send by itself on a new connection.
+	greeted bool
+	// failure is that of go-redis's greeting, while it is held for the caller's command.
+	failure atomic.Pointer[string]
+
 	transaction  []command // MULTI and the steps so far
 	guards       command   // the keys and stamps of WATCH
 	watchRefused atomic.Bool
@@ -37,6 +42,7 @@ func (s *session) nextBatch() (batch []*call) {
 		if len(batch) > 0 && (size > maxBatchBytes || alone) {
 			break
 		}
+		s.greeted = s.greeted || !c.greets(len(s.greeting.settings) == 0)
 		s.nodes.scripts.spellOut(c)
 		batch = append(batch, s.translate(s.inbox.take()))
 		if alone {
@@ -44,7 +50,33 @@ func (s *session) nextBatch() (batch []*call) {
 		}
 	}
 	s.identify(batch)
+	s.passOnFailure(batch)
 	return batch
+}
+
+func (s *session) held() string {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return ""
+}
+
+// passOnFailure spares a batch the wait that its greeting has been through.
+func (s *session) passOnFailure(batch []*call) {
+	failure := s.held()
+	if failure == "" {
+		return
+	}
+	for _, c := range stillOpen(batch) {
+		if !s.greeted && c.command.lower(0) == "readonly" {
+			c.reply = "+OK\r\n"
+		} else {
+			c.giveUp(failure)
+		}
+	}
+	if s.greeted && s.transaction == nil {
+		s.failure.Store(nil)
+	}
 }
 
 // identify gives out the lanes.
@@ -95,14 +127,24 @@ func (s *session) translate(c command) *call {
 	return answered("+OK")
 }
 
+// setUp confirms a part of go-redis's greeting that has failed, and holds the failure. go-redis would give that to
+// its caller without having shown the command, which may have an id. The link sends the greeting before all else.
 func (s *session) setUp(c command) *call {
 	setting, undo := newCall(c), s.greeting.note(c)
 	setting.setsUp = true
 	setting.finish = func(reply string) string {
-		if errorOf(reply) != "" {
+		text := errorOf(reply)
+		if !s.greeted && (hasCode(text, refused...) || hasCode(text, "WRONGPASS")) {
+			s.failure.Store(&text)
+			if c.lower(0) == "hello" {
+				return "*2\r\n" + bulk("proto") + ":" + c.word(1) + "\r\n"
+			}
+			return "+OK\r\n"
+		}
+		if text != "" {
 			undo()
 		}
-		s.over = s.over || hasCode(errorOf(reply), refused...)
+		s.over = s.over || hasCode(text, refused...)
 		return reply
 	}
 	return setting

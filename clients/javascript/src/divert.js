@@ -74,12 +74,14 @@ const wrappers = new WeakSet();
  * that the program has loaded, which this package may not be able to import. Tells whether there is such a copy.
  * @param {RegExp} path of the module that exports the class
  * @param {string} name
- * @param {(self: any, method: (...args: unknown[]) => unknown, ...args: any[]) => unknown} around
+ * @param {(self: any, method: (...args: unknown[]) => any, ...args: any[]) => unknown} around
+ * @param {Record<string, any>} [more] the exports of modules that are not in the cache, by their paths
  */
-export function wrapMethod(path, name, around) {
-  const modules = Object.entries(createRequire(import.meta.url).cache).filter(([file]) => path.test(file.replaceAll("\\", "/")));
-  for (const [, module] of modules) {
-    const prototype = (module?.exports.default ?? module?.exports.RedisClientPool)?.prototype;
+export function wrapMethod(path, name, around, more = {}) {
+  const cached = Object.entries(createRequire(process.execPath).cache).map(([file, module]) => [file, module?.exports]);
+  const modules = [...cached, ...Object.entries(more)].filter(([file]) => path.test(file.replaceAll("\\", "/")));
+  for (const [, exports] of modules) {
+    const prototype = (exports.default ?? exports.RedisClientPool).prototype;
     if (wrappers.has(prototype[name])) continue;
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);

@@ -8,21 +8,14 @@ export class Estate {
   watchRefused = false;
   /** The session that made the last WATCH. @type {{ closed: boolean } | undefined} */
   watcher;
-  /** Whether it has turned out to be that of several clients, which could spend each other's guards. */
-  contested = false;
-  /** @type {Map<Duplex & { remoteAddress: string, remotePort: number }, Promise<unknown>>} */
+  /** @type {Map<Duplex, Promise<unknown>>} */
   #closings = new Map();
 
   unwatch() {
     [this.guards, this.watchRefused, this.watcher] = [[], false, undefined];
   }
 
-  /** Tells whether the library is using a socket to that address. @param {string} host @param {number} port */
-  isOpenAt(host, port) {
-    return [...this.#closings.keys()].some((socket) => socket.writable && socket.remoteAddress === host && socket.remotePort === port);
-  }
-
-  /** @param {Duplex & { remoteAddress: string, remotePort: number }} socket */
+  /** @param {Duplex} socket */
   add(socket) {
     const closing = new Promise((resolve) => socket.once("close", resolve));
     this.#closings.set(socket, closing.then(() => this.#closings.delete(socket)));

@@ -1,9 +1,11 @@
 import net from "node:net";
 import tls from "node:tls";
+import { bundled } from "./bundled.cjs";
 import { diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
 import { codeOf } from "./errors.js";
 import { Estate } from "./estate.js";
 import { Grid } from "./grid.js";
+import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 import { GridSocket } from "./socket.js";
 
@@ -16,6 +18,7 @@ export { LeaseLost } from "./leases.js";
 
 /** The longest time that a timer takes. */
 const NEVER = 2 ** 31 - 1;
+const UNREACHED = "regrid-redis cannot find this copy of ioredis: for a bundle, install regrid-redis with --install-links, or mark ioredis as external";
 
 /**
  * Gives options for `new Redis` or `new Cluster` with which every write runs once, through any node's failure.
@@ -39,29 +42,44 @@ function toJSON() {
   return { ...this, toJSON: undefined, scaleReads: LOST };
 }
 
+/** @param {string} module @param {string} name @param {Parameters<typeof wrapMethod>[2]} around */
+const wrap = (module, name, around) => wrapMethod(new RegExp(`/ioredis/built/${module}\\.js$`), name, around, bundled);
+
+/** The options of the clients whose classes the package has reached. @type {WeakSet<object>} */
+const reached = new WeakSet();
+
 function reachIntoClients() {
-  wrapMethod(/\/ioredis\/built\/Redis\.js$/, "sendCommand", limitWaiting);
+  wrap("Redis", "parseOptions", (client, parse, ...args) => {
+    parse(...args);
+    reached.add(client.options);
+  });
+  wrap("Redis", "sendCommand", (client, send, command, ...rest) => limitWaiting(client, send, keepInDoubt(client, command, command), ...rest));
+  wrap("cluster/index", "sendCommand", (cluster, send, command, ...rest) => send(keepInDoubt(cluster, command, command), ...rest));
+  wrap("Pipeline", "sendCommand", (pipeline, send, command) => {
+    keepInDoubt(pipeline.redis, command, pipeline);
+    return send(command);
+  });
   // A duplicate's options would replace ours.
-  wrapMethod(/\/ioredis\/built\/cluster\/index\.js$/, "duplicate", (original, duplicate, addresses, overrides) => {
+  wrap("cluster/index", "duplicate", (original, duplicate, addresses, overrides) => {
     const { redisOptions } = original.options;
     let grid = diversionOf(redisOptions?.family)?.grid;
     if (addresses?.length || overrides?.natMap) grid = grid?.elsewhere(overrides?.natMap);
     return duplicate(addresses, grid ? { ...overrides, ...forCluster({ ...redisOptions, ...overrides?.redisOptions }, grid) } : overrides);
   });
   // A Cluster asks one address at a time for the slots. The socket tells a frozen node from a slow network, if it knows the others.
-  wrapMethod(/\/ioredis\/built\/cluster\/index\.js$/, "refreshSlotsCache", (/** @type {Cluster} */ cluster, refresh, ...args) => {
+  wrap("cluster/index", "refreshSlotsCache", (/** @type {Cluster} */ cluster, refresh, ...args) => {
     const addresses = cluster.nodes().map(({ options }) => `${options.host}:${options.port}`);
     diversionOf(cluster.options.redisOptions?.family)?.grid.join(addresses);
     return refresh(...args);
   });
-  // Clusters that are made from one copy of redisOptions have one Connector, and must not spend each other's guards.
-  wrapMethod(/\/ioredis\/built\/cluster\/ConnectionPool\.js$/, "createRedisFromOptions", (pool, create, ...args) => {
+  // A Cluster replaces a node's client whose socket has closed, so it is the Cluster that has the guards.
+  wrap("cluster/ConnectionPool", "createRedisFromOptions", (pool, create, ...args) => {
     const node = /** @type {any} */ (create(...args));
     if (node.connector.estate) node.connector.estate = estateOf(pool);
     return node;
   });
   // A Cluster ignores its subscriber's errors, and the caller would take the silence to mean no change.
-  wrapMethod(/\/ioredis\/built\/cluster\/ClusterSubscriber\.js$/, "selectSubscriber", (owner, select, ...args) => {
+  wrap("cluster/ClusterSubscriber", "selectSubscriber", (owner, select, ...args) => {
     select(...args);
     const { subscriber } = owner;
     const { host, port, family } = subscriber?.options ?? {};
@@ -69,6 +87,22 @@ function reachIntoClients() {
     const report = (/** @type {Error} */ error) => owner.emitter.emit("node error", error, `${host}:${port}`);
     subscriber.on("error", report).on("connect", () => (subscriber.stream.report = report));
   });
+}
+
+/** The promises of the commands and pipelines whose errors hold the caller's id. @type {WeakSet<object>} */
+const doubting = new WeakSet();
+
+/**
+ * Has the errors of a command, or of its pipeline, hold any id that it has from the caller. A Cluster's own retries come first.
+ * @param {any} client @param {{ name: string, args: unknown[] }} command @param {any} target
+ */
+function keepInDoubt({ options }, { name, args }, target) {
+  const id = ownIdOf([name, args[0], args[1]]);
+  if (!id || doubting.has(target.promise) || !(options.Connector?.toJSON?.() === LOST || diversionOf(options.redisOptions?.family))) return target;
+  const { reject } = target;
+  doubting.add(target.promise);
+  target.reject = (/** @type {Error} */ error) => reject.call(target, errorFor(id, error, error.name === "ReplyError"));
+  return target;
 }
 
 /**
@@ -107,10 +141,7 @@ function forCluster(options, grid, outer) {
     ...safe,
     // A Cluster makes its subscriber from a few of these options. Connector is not among them, but family is.
     family: { [GRID]: { grid, family: familyOf(options), timeout: safe.regridTimeout?.millis } },
-    // A Cluster reads this once. It replaces a node's client whose socket has closed, so it is the Cluster that has the estate, in a bundle too.
-    get Connector() {
-      return connectorFor(grid, new Estate());
-    },
+    Connector: connectorFor(grid),
   };
   return { redisOptions, natMap: undefined, enableAutoPipelining: false, slotsRefreshTimeout: NEVER };
 }
@@ -121,20 +152,20 @@ const withoutRepeats = (own) => (/** @type {Error} */ error) => (codeOf(error.me
 /** @param {{ family?: number } | undefined} options */
 const familyOf = (options) => (diversionOf(options?.family) ?? options)?.family;
 
-/** @param {Grid} grid @param {Estate} [shared] */
-function connectorFor(grid, shared) {
+/** @param {Grid} grid */
+function connectorFor(grid) {
   return class {
     static toJSON = () => LOST;
 
     /** @type {GridSocket | undefined} */
     stream;
-    estate = shared ?? new Estate();
+    estate = new Estate();
 
     /** @param {RedisOptions & Kept} options the client's own, with whatever a duplicate has changed */
     constructor(options) {
       if (options.path || options.sentinels) throw new TypeError("regrid-redis supports neither Unix sockets nor Sentinel");
+      if (!reached.has(options)) throw new Error(UNREACHED);
       this.options = Object.assign(options, disarmed(options));
-      if (shared) Object.assign(options, { Connector: connectorFor(grid) }); // a duplicate of a node's client is a connection of its own
       const { reconnectOnError } = options;
       if (reconnectOnError) options.reconnectOnError = withoutRepeats(reconnectOnError);
       grid.at(`${options.host}:${options.port}`);
@@ -156,8 +187,6 @@ function connectorFor(grid, shared) {
       // A program changes its password by changing the options.
       const provider = () => this.options;
       const final = { provider, connectTimeout, timeout: regridTimeout?.millis, fromArrival: regridTimeout?.fromArrival };
-      // Only in a bundle does a Cluster's node keep the estate from its options. One Cluster has one such client for an address.
-      if (this.estate === shared) shared.contested ||= shared.isOpenAt(host, port);
       this.stream = new GridSocket(host, port, grid, dial, { ...final, estate: this.estate, report: (error) => emit("error", error) });
       return this.stream;
     }

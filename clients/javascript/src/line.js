@@ -49,8 +49,8 @@ const turnsFor = (tickets) => TURN_MS * (32 - Math.clz32(tickets));
 /** For those before a waiter that have come back. They are alive, and may be too far away for a turn. @param {string} before */
 const extraTime = (before) => Math.max(0, ...RETURNED.map((sign, level) => (before.includes(sign) ? 2 * TURN_MS * 2 ** level : 0)));
 
-/** Tells whether an error is that of an outage. @param {unknown} error */
-const mayPass = (error) => ["UNKNOWN", ...REFUSED].includes(codeOf(messageOf(error)));
+/** Tells whether an error is that of an outage, and not of a client that has closed. @param {any} error */
+const mayPass = (error) => ["UNKNOWN", ...REFUSED].includes(codeOf(messageOf(error?.cause ?? error)));
 
 /** @param {Send} send @param {string} key @param {string} holder @param {number} ttl @param {AbortSignal} [signal] */
 export async function takeInTurn(send, key, holder, ttl, signal) {

@@ -1,5 +1,6 @@
 import { connectFor, diversionOf, estateOf, GRID, LOST, wrapMethod } from "./divert.js";
 import { Grid } from "./grid.js";
+import { errorFor, ownIdOf } from "./own-ids.js";
 import { Registers } from "./registers.js";
 
 export { unknownId } from "./errors.js";
@@ -19,6 +20,8 @@ export { LeaseLost } from "./leases.js";
 /** @typedef {ClientOptions & { rootNodes?: ClientOptions[], defaults?: ClientOptions, nodeAddressMap?: AddressMap }} ClusterOptions */
 
 const CLIENT = /\/@redis\/client\/dist\/lib\/client\/index\.js$/;
+const CLUSTER = /\/@redis\/client\/dist\/lib\/cluster\/index\.js$/;
+const POOL = /\/@redis\/client\/dist\/lib\/client\/pool\.js$/;
 /** RESP's type of a string, for node-redis's typeMapping. */
 const BLOB_STRING = "$".charCodeAt(0);
 
@@ -32,6 +35,9 @@ const BLOB_STRING = "$".charCodeAt(0);
 export function exactlyOnce(options, settings = {}) {
   reachIntoDuplicates();
   keepGuards();
+  keepInDoubt(CLIENT, (client) => diversionOf(client.options?.socket));
+  keepInDoubt(CLUSTER, (cluster) => diversionOf(cluster._self._options?.defaults?.socket));
+  keepInDoubt(POOL, () => true); // whose options are private. Only regrid has commands with ids.
   const own = /** @type {ClusterOptions & Wrapped} */ (options ?? {});
   const regridMap = own.nodeAddressMap ?? own.regridMap;
   // The same options serve either sort of client.
@@ -45,7 +51,7 @@ function reachIntoDuplicates() {
     return duplicate(grid ? { ...overrides, ...forClient({ ...original.options, ...overrides }, grid) } : overrides);
   });
   if (!found) throw new Error("regrid-redis cannot find node-redis: import it before calling exactlyOnce, and keep it out of bundles");
-  wrapMethod(/\/@redis\/client\/dist\/lib\/cluster\/index\.js$/, "duplicate", (original, duplicate, overrides) => {
+  wrapMethod(CLUSTER, "duplicate", (original, duplicate, overrides) => {
     let grid = diversionOf(original._options?.defaults?.socket)?.grid;
     if (overrides?.rootNodes || overrides?.nodeAddressMap) grid = grid?.elsewhere(overrides.nodeAddressMap);
     return duplicate(grid ? { ...overrides, ...forCluster({ ...original._options, ...overrides }, grid) } : overrides);
@@ -56,7 +62,7 @@ function reachIntoDuplicates() {
 function keepGuards() {
   wrapMethod(CLIENT, "connect", (client, connect, ...args) => connectFor(client._self, () => connect(...args)));
   // No UNWATCH follows a WATCH that was refused, and that must not abort the next borrower's transaction.
-  wrapMethod(/\/@redis\/client\/dist\/lib\/client\/pool\.js$/, "execute", (_pool, execute, task) =>
+  wrapMethod(POOL, "execute", (_pool, execute, task) =>
     execute((/** @type {{ _self: object }} */ client) => {
       estateOf(client._self).watchRefused = false;
       return task(client);
@@ -72,6 +78,36 @@ function keepGuards() {
     }
   });
 }
+
+/** Has the errors of a class's commands and pipelines hold the caller's id. @param {RegExp} path @param {(client: any) => unknown} isOurs */
+function keepInDoubt(path, isOurs) {
+  const idAmong = (/** @type {unknown[]} */ args) => ownIdOf(args.find(Array.isArray) ?? []);
+  /** @param {string | undefined} id @param {Promise<unknown>} reply */
+  const doubting = (id, reply) => (id ? reply.catch((error) => Promise.reject(errorFor(id, error, isReply(error)))) : reply);
+  wrapMethod(path, "sendCommand", (client, send, ...args) => {
+    const id = idAmong(args);
+    return doubting(id && isOurs(client) ? id : undefined, send(...args));
+  });
+  wrapMethod(path, "MULTI", (client, make, ...args) => {
+    const multi = make(...args);
+    if (!isOurs(client)) return multi;
+    /** @type {string | undefined} */
+    let first;
+    for (const name of ["addCommand", "sendCommand"]) {
+      const queue = multi[name].bind(multi);
+      multi[name] = (/** @type {unknown[]} */ ...args) => {
+        first ??= idAmong(args);
+        return queue(...args);
+      };
+    }
+    const execute = multi.execAsPipeline.bind(multi);
+    multi.execAsPipeline = () => doubting(first, execute());
+    return multi;
+  });
+}
+
+/** @param {any} error */
+const isReply = (error) => ["SimpleError", "BlobError"].includes(error?.constructor.name);
 
 /** @param {ClientOptions} options @param {Grid} grid */
 function forClient(options, grid) {

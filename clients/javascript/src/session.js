@@ -10,7 +10,6 @@ import { bulk, errorOf, Splitter, wordOf, wordsOf } from "./resp.js";
 
 /** A batch is written whole before its replies are read, so it must fit in the socket's buffers. */
 const [MAX_BATCH, MAX_BATCH_BYTES] = [1024, 64 << 10];
-const CONTESTED = "Clusters in a bundle that share one copy of redisOptions cannot run transactions: call exactlyOnce for each";
 
 /** Commands share a batch, and so a deadline, if they came within this share of the timeout. */
 const TOGETHER = 0.1;
@@ -116,7 +115,7 @@ export class Session {
       this.#endTransaction();
       return Call.answered("+OK");
     }
-    if (name === "watch") return this.#estate.contested ? Call.answered(`-ERR ${CONTESTED}`) : this.#stamp(command);
+    if (name === "watch") return this.#stamp(command);
     if (this.#entry && name === "cluster" && nameOf(command, 1) === "slots") return this.#routes(this.#entry);
     if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command, this);
     if (name === "script" && nameOf(command, 1) === "exists") {
@@ -179,7 +178,6 @@ export class Session {
     const { guards, watchRefused } = this.#estate;
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
-    if (this.#estate.contested) return Call.answered(`-EXECABORT ${CONTESTED}`);
     if (watchRefused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
     return new Call([...command, ...guards], steps);
   }

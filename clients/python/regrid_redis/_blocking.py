@@ -2,8 +2,10 @@
 
 import contextlib
 import errno
+import functools
 import io
 import math
+import os
 import socket
 import sys
 import threading
@@ -12,11 +14,14 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 import redis
+from redis.cluster import ClusterPipeline, TransactionStrategy
 
 from ._channel import Channel
-from ._diverted import Guarded, refuse_unsafe
+from ._diverted import Guarded, pool_settings, refuse_unsafe
 from ._link import run_blocking
 from ._nodes import Address, Nodes, timeout_of
+from ._own_ids import cover_command, cover_pipeline
+from ._pipelines import drop_guards_at_reset, keep_results
 from ._retries import restrain
 from ._threads import start_thread
 from ._trouble import Trouble, is_from_a_handler, is_in_a_handler, trouble_from
@@ -31,6 +36,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     more addresses, as host:port, for when the client's own is down from the start. Without discover, no address is learned from
     the cluster. Call it before other threads use the client.
     """
+    _change_classes()
     if isinstance(client, redis.Redis):
         pool = client.connection_pool
         refuse_unsafe(pool, redis.Connection)
@@ -39,6 +45,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         manager: Any = client.nodes_manager
         known = Nodes(timeout_of(timeout, manager.connection_kwargs), nodes, discover)
         known.route(manager)
+        manager.is_regrids = True
         restrain(client)
         _route_watches(client.commands_parser)
         create = manager.create_redis_node
@@ -50,6 +57,23 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     else:
         raise TypeError(f"expected redis.Redis or redis.RedisCluster, not {type(client)}; see also regrid_redis.asyncio")
     return client
+
+
+@functools.cache
+def _change_classes() -> None:
+    def cluster_settings(client: Any) -> Any:
+        return client.nodes_manager.connection_kwargs if hasattr(client.nodes_manager, "is_regrids") else None
+
+    pipeline = redis.client.Pipeline
+    cover_command(redis.Redis, "execute_command", pool_settings)
+    cover_command(pipeline, "immediate_execute_command", pool_settings)
+    cover_pipeline(pipeline, lambda own: own.command_stack, pool_settings)
+    cover_command(redis.RedisCluster, "execute_command", cluster_settings)
+    cover_command(ClusterPipeline, "execute_command", cluster_settings)
+    cover_pipeline(ClusterPipeline, lambda own: own._execution_strategy.command_queue, cluster_settings)
+    keep_results(cluster_settings)
+    drop_guards_at_reset(pipeline, lambda own: (own.transaction or own.watching) and own.connection)
+    drop_guards_at_reset(TransactionStrategy, lambda own: own._transaction_connection)
 
 
 def _route_watches(parser: Any) -> None:
@@ -101,6 +125,30 @@ def _was_caught_in_redis_py(error: BaseException) -> bool:
 
 
 class _Diverted(Guarded, redis.Connection):
+    _user: int | None = None  # the thread that is connecting or sending
+    _close_waits = False  # whether another has asked for a disconnect meanwhile
+
+    @property
+    def _lock(self) -> threading.RLock:
+        """It is held while disconnecting. A fork gets its own, since that may leave it held."""
+        locks: dict[int, threading.RLock] = vars(self).setdefault("_locks", {})
+        return locks.get(pid := os.getpid()) or locks.setdefault(pid, threading.RLock())
+
+    @contextlib.contextmanager
+    def _in_use(self) -> Iterator[None]:
+        """redis-py's disconnect takes many steps. Another thread's must not go on into a socket that this one has opened since."""
+        nested = self._user == threading.get_ident()
+        try:
+            with self._lock:
+                self._user = threading.get_ident()
+            yield
+        finally:
+            if not nested:
+                self._user = None
+        if self._close_waits and not nested:
+            self._close_waits = False
+            self._close(None)
+
     @property
     def _is_half_closed(self) -> bool:
         """Whether a disconnect was interrupted."""
@@ -110,16 +158,17 @@ class _Diverted(Guarded, redis.Connection):
         """redis-py would keep a connection whose greeting was interrupted, perhaps before its login."""
         if (caught := sys.exception()) and _was_caught_in_redis_py(caught) and is_from_a_handler(caught):
             raise caught  # which the pool has taken for the socket's
-        if self._is_half_closed:
-            self.disconnect()
-        if self._sock:
-            return
-        try:
-            with _showing_interruptions():
-                super().connect_check_health(*args, **options)
-        except BaseException:
-            self.disconnect()
-            raise
+        with self._in_use():
+            if self._is_half_closed:
+                self.disconnect()
+            if self._sock:
+                return
+            try:
+                with _showing_interruptions():
+                    super().connect_check_health(*args, **options)
+            except BaseException:
+                self.disconnect()
+                raise
 
     def _connect(self) -> "_GridSocket":
         self.socket_timeout = None  # at which redis-py would drop the socket, and send the command again
@@ -152,7 +201,7 @@ class _Diverted(Guarded, redis.Connection):
             channel.hand_out()
             if not (channel.listens or channel.over):
                 return False  # without the parser, which would swallow an alarm
-        with _showing_interruptions():
+        with _showing_interruptions(), contextlib.nullcontext() if args or options else self._in_use():
             return super().can_read(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_command(self, *args: Any, **options: Any) -> None:
@@ -162,10 +211,11 @@ class _Diverted(Guarded, redis.Connection):
             super().send_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def send_packed_command(self, *args: Any, **options: Any) -> None:
-        if self._is_half_closed or self._is_abandoned(sys._getframe(1)):
-            self.disconnect()
-        with self._keeping_guards(), _showing_interruptions():
-            super().send_packed_command(*args, **options)  # type: ignore[no-untyped-call]
+        with self._in_use():
+            if self._is_half_closed or self._is_abandoned(sys._getframe(1)):
+                self.disconnect()
+            with self._keeping_guards(), _showing_interruptions():
+                super().send_packed_command(*args, **options)  # type: ignore[no-untyped-call]
 
     def read_response(self, *args: Any, **options: Any) -> Any:
         """A signal's handler can raise before the reply is read, so any other error leaves it owed."""
@@ -186,8 +236,14 @@ class _Diverted(Guarded, redis.Connection):
     def disconnect(self, *args: Any, **options: Any) -> None:
         """While another thread is owed replies, leave the closing to it. A signal's handler is like one to the call that it interrupts."""
         interrupts = self._channel and self._channel.owes and is_in_a_handler()
-        if self._lets_go(None if interrupts else threading.get_ident()):
-            super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
+        self._close(None if interrupts else threading.get_ident(), *args, **options)
+
+    def _close(self, closer: int | None, *args: Any, **options: Any) -> None:
+        with self._lock:
+            if self._user not in (None, threading.get_ident()):
+                self._close_waits = True
+            elif self._lets_go(closer):
+                super().disconnect(*args, **options)  # type: ignore[no-untyped-call]
 
 
 class _Wire:

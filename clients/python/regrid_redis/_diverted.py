@@ -23,6 +23,12 @@ def refuse_unsafe(pool: Any, plain: type) -> None:
         raise TypeError("regrid_redis supports neither Unix sockets nor Sentinel")
 
 
+def pool_settings(client: Any) -> Any:
+    """Return the settings of a client's connections, if they are this package's."""
+    pool = client.connection_pool
+    return pool.connection_kwargs if issubclass(pool.connection_class, Guarded) else None
+
+
 class Guarded:
     nodes: Nodes
     retry: Any = SafeRetry()
@@ -37,6 +43,12 @@ class Guarded:
     def hand_out(self) -> None:
         """redis-py sends no UNWATCH after a WATCH that was refused, and that must not abort the next caller's transaction."""
         self._watch.refused = False
+
+    def drop_guards(self) -> None:
+        """End a transaction. An EXEC that is still owed its reply must then never run."""
+        if (channel := self._channel) and channel.owes:
+            channel.abandon()
+        self._watch.clear()
 
     def _is_abandoned(self, sender: FrameType) -> bool:
         """Tell whether a new call would get the replies of one that was interrupted. It must then close the connection."""

@@ -3,20 +3,20 @@
 import asyncio
 import contextlib
 import copy
+import functools
 import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 import redis.asyncio
-from redis.asyncio.cluster import AbstractStrategy, ClusterNode, NodesManager, TransactionStrategy
+from redis.asyncio.cluster import AbstractStrategy, ClusterNode, ClusterPipeline, NodesManager, TransactionStrategy
 
-from ._call import Call
 from ._channel import Channel
-from ._diverted import Guarded, refuse_unsafe
+from ._diverted import Guarded, pool_settings, refuse_unsafe
 from ._link import pause_after
 from ._nodes import Address, Nodes, timeout_of
-from ._resp import error_of, words_of
+from ._own_ids import cover_command, cover_pipeline, error_for
 from ._retries import restrain
 from ._trouble import Trouble, trouble_from
 from ._waiting import start_task
@@ -33,6 +33,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
 
     The arguments are those of regrid_redis.exactly_once.
     """
+    _change_classes()
     if isinstance(client, redis.asyncio.Redis):
         pool: Any = client.connection_pool
         _require_unused(pool._available_connections or pool._in_use_connections)
@@ -55,6 +56,22 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
     else:
         raise TypeError(f"expected redis.asyncio.Redis or redis.asyncio.RedisCluster, not {type(client)}")
     return client
+
+
+@functools.cache
+def _change_classes() -> None:
+    def cluster_settings(client: Any) -> Any:
+        return client.connection_kwargs if isinstance(client.nodes_manager, _Manager) else None
+
+    pipeline = redis.asyncio.client.Pipeline
+    cover_command(redis.asyncio.Redis, "execute_command", pool_settings)
+    cover_command(pipeline, "immediate_execute_command", pool_settings)
+    cover_pipeline(pipeline, lambda own: own.command_stack, pool_settings)
+    cover_command(redis.asyncio.RedisCluster, "execute_command", cluster_settings)
+    cover_command(_Transaction, "_execute_now", lambda own: cluster_settings(own._pipe.cluster_client))
+    cover_pipeline(
+        ClusterPipeline, lambda own: own._execution_strategy._command_queue, lambda own: cluster_settings(own.cluster_client)
+    )
 
 
 def _require_unused(connections: object) -> None:
@@ -114,18 +131,12 @@ class _Node(ClusterNode):
                 return await super().execute_pipeline(commands)
             except (redis.ConnectionError, redis.TimeoutError) as error:  # which come only before anything is sent
                 if time.monotonic() >= deadline or not isinstance(error, redis.MaxConnectionsError):
+                    refusal = f"TRYAGAIN the command found no connection: {error!r}"
                     for command in commands:
-                        command.result = self._refuse(command.args, f"TRYAGAIN the command found no connection: {error!r}")
+                        command.result = error_for(command.args, redis.ResponseError(refusal), self.connection_kwargs)
                     return True
             await asyncio.sleep(pause_after(attempt))
             attempt += 1
-
-    def _refuse(self, args: Iterable[Any], trouble: str) -> redis.ResponseError:
-        """Give the error that a connection would, since a write under the caller's own id may have run before."""
-        packed = self.connection_class(**self.connection_kwargs).pack_command(*args)
-        call = Call(words_of(b"".join(packed)))
-        call.give_up(trouble)
-        return redis.ResponseError(error_of(call.reply).removeprefix("ERR "))
 
 
 class _Transaction(TransactionStrategy):

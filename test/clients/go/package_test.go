@@ -354,3 +354,53 @@ func TestAShortDialTimeoutStillReachesTheOtherNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestTLSMayBeSetOnTheWrappedOptions(t *testing.T) {
+	options := regridredis.ExactlyOnce(&redis.Options{Addr: "127.0.0.1:" + os.Getenv("SECURE_PORT"), Password: os.Getenv("SECURE_PASSWORD")})
+	options.TLSConfig = secureConfig(t)
+	c := redis.NewClient(options)
+	defer c.Close()
+	must(t, c.Ping(t.Context()).Err())
+}
+
+// In this test no node can be reached until the client has failed in each way. Its connections then serve.
+func TestAClientThatStartsInAnOutage(t *testing.T) {
+	for name, cluster := range map[string]bool{"plain": false, "cluster": true} {
+		t.Run(name, func(t *testing.T) {
+			var up atomic.Bool
+			c := redis.NewUniversalClient(regridredis.ExactlyOnce(&redis.UniversalOptions{
+				Addrs: []string{"127.0.0.1:" + os.Getenv("OPEN_PORT")}, IsClusterMode: cluster, ClientName: "till",
+				ReadTimeout: time.Second, ContextTimeoutEnabled: true, MaxRetries: -1,
+				Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+					if !up.Load() {
+						return nil, errors.New("no route")
+					}
+					return new(net.Dialer).DialContext(ctx, network, addr)
+				},
+			}))
+			defer c.Close()
+			ctx, key, id := t.Context(), rand.Text(), fmt.Sprint("till:", time.Now().UnixMicro())
+			repeat := c.Do(ctx, "ONCE", id, "INCR", key)
+			if got, _ := regridredis.UnknownID(repeat.Err()); got != id {
+				t.Error(repeat)
+			}
+			expect(t, c.Incr(ctx, key), "ERR CLUSTERDOWN no node answered: no route")
+			if _, err := c.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Incr(ctx, key).Err() }); !redis.HasErrorPrefix(err, "CLUSTERDOWN") {
+				t.Errorf("a transaction got %v", err)
+			}
+			up.Store(true)
+			for began := time.Now(); c.Do(ctx, "ONCE", id, "INCR", key).Err() != nil; {
+				if time.Since(began) > time.Minute {
+					t.Fatal("it never connected")
+				}
+			}
+			expect(t, c.Get(ctx, key), "1")
+		})
+	}
+}
+
+func TestASpentConnectionGivesNoBareEOF(t *testing.T) {
+	c := connect(t, redis.Options{Addr: "127.0.0.1:" + os.Getenv("OPEN_PORT"), PoolSize: 1, MaxRetries: -1})
+	must(t, c.Do(t.Context(), "QUIT").Err())
+	expect(t, c.Incr(t.Context(), rand.Text()), "1")
+}

@@ -9,12 +9,13 @@ const split = (address) => ({ host: address.split(":")[0], port: Number(address.
 const mapOf = (request) => Object.fromEntries(Object.entries(request.map ?? {}).map(([hidden, shown]) => [hidden, split(shown)]));
 const valueOf = (message) => message.split(" ")[1];
 
-function openIORedis({ kind, addr, password, timeout }, settings, natMap) {
+function openIORedis({ kind, addr, password, timeout, hasty }, settings, natMap) {
   const options = { password, commandTimeout: timeout };
+  const limits = hasty && { clusterRetryStrategy: () => null };
   const client =
     kind === "ioredis"
       ? new IORedis(forIORedis.exactlyOnce({ ...split(addr), ...options, natMap }, settings))
-      : new IORedis.Cluster([split(addr)], forIORedis.exactlyOnce({ natMap, redisOptions: options }, settings));
+      : new IORedis.Cluster([split(addr)], forIORedis.exactlyOnce({ natMap, redisOptions: options, ...limits }, settings));
   return driveIORedis(client);
 }
 
@@ -35,7 +36,7 @@ function driveIORedis(client) {
       await client.watch(key);
       return async () => (await client.multi().set(key, 1000).exec()) !== null;
     },
-    disconnect: () => client.disconnect(true),
+    disconnect: () => (client.status === "end" ? void client.connect().catch(() => {}) : client.disconnect(true)),
     async subscribe(keys, tell) {
       client.on("message", (key, message) => tell(key, message));
       await client.subscribe(...keys);
@@ -44,9 +45,9 @@ function driveIORedis(client) {
   };
 }
 
-async function openNodeRedis({ kind, addr, password, timeout }, settings, nodeAddressMap) {
+async function openNodeRedis({ kind, addr, password, timeout, hasty }, settings, nodeAddressMap) {
   const credentialsProvider = password && { type: "async-credentials-provider", credentials: async () => ({ password }) };
-  const [socket, limit] = [split(addr), { socketTimeout: timeout }];
+  const [socket, limit] = [split(addr), { socketTimeout: timeout, ...(hasty && { reconnectStrategy: false }) }];
   const client =
     kind === "node-redis"
       ? createClient(forNodeRedis.exactlyOnce({ socket: { ...socket, ...limit }, credentialsProvider, nodeAddressMap }, settings))
@@ -76,7 +77,7 @@ async function driveNodeRedis(client, isCluster) {
     },
     async disconnect() {
       const node = await connection();
-      closed = node.close().then(() => void node.connect().catch(() => {}));
+      closed = (node.isOpen ? node.close() : Promise.resolve()).then(() => void node.connect().catch(() => {}));
     },
     async send(commands) {
       await closed;

@@ -1,9 +1,13 @@
 // Tests what the package keeps true while a library opens and closes its sockets. ../run.sh runs it.
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { createRequire } from "node:module";
+import { tmpdir } from "node:os";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { build } from "esbuild";
 import IORedis from "ioredis";
 import { createClient, createClientPool, createCluster, WatchError } from "redis";
 import * as forIORedis from "regrid-redis/ioredis";
@@ -88,26 +92,51 @@ test("sockets", async (t) => {
     assert.equal(await one.multi().incr(key).exec(), null);
   });
 
-  await check("in a bundle such Clusters are refused transactions, and others are not", async (t, _, address, key) => {
-    // This copy of ioredis is out of the package's reach, as a bundle's is.
+  await check("in a bundle too, though they are never connected at once", async (_, __, address, key) => {
+    const program = `
+      import { Cluster } from "ioredis";
+      import { exactlyOnce, unknownId } from "regrid-redis/ioredis";
+      const options = exactlyOnce({ lazyConnect: true }, ${JSON.stringify(patient)});
+      const copy = { ...options, redisOptions: { ...options.redisOptions } };
+      const [one, other] = [1, 2].map(() => new Cluster([${JSON.stringify(address)}], copy));
+      const end = (client) => new Promise((resolve) => client.once("end", resolve).disconnect());
+      (async () => {
+        await one.watch("${key}");
+        await end(one);
+        await other.multi().incr("${key}").exec().catch(() => {});
+        await end(other);
+        await one.connect();
+        console.log(await one.multi().incr("${key}").exec(), await other.call("ONCE", "till:1", "INCR", "${key}").catch(unknownId));
+        await end(one);
+      })();`;
+    const stdin = { contents: program, resolveDir: import.meta.dirname };
+    const { outputFiles } = await build({ stdin, bundle: true, platform: "node", write: false });
+    const child = spawn(process.execPath, { cwd: tmpdir(), stdio: ["pipe", "pipe", "inherit"] });
+    child.stdin.end(outputFiles[0].text);
+    assert.equal(await text(child.stdout), "null till:1\n");
+  });
+
+  await check("a copy of ioredis that is out of the package's reach is refused", async (_, __, address) => {
     const require = createRequire(import.meta.url);
     const loaded = Object.entries(require.cache).filter(([file]) => file.includes("/ioredis/"));
     for (const [file] of loaded) delete require.cache[file];
-    const { Cluster } = require("ioredis");
+    const { Redis, Cluster } = require("ioredis");
     Object.assign(require.cache, Object.fromEntries(loaded));
-    const options = forIORedis.exactlyOnce({}, patient);
-    const copy = { ...options, redisOptions: { ...options.redisOptions } };
-    const one = closing(t, new Cluster([address], copy));
-    await one.watch(key);
-    await assert.rejects(closing(t, new Cluster([address], copy)).multi().incr(key).exec(), /call exactlyOnce for each/);
-    await assert.rejects(one.multi().incr(key).exec(), /call exactlyOnce for each/);
+    assert.throws(() => new Redis(forIORedis.exactlyOnce(address)), /--install-links/);
+    const cluster = new Cluster([address], forIORedis.exactlyOnce({ lazyConnect: true, clusterRetryStrategy: null }));
+    await assert.rejects(cluster.connect(), /--install-links/);
+  });
 
-    const [own, other] = [1, 2].map(() => closing(t, new Cluster([address], options)));
-    await own.watch(key);
-    own.disconnect();
-    await own.connect();
-    assert.deepEqual(await other.multi().incr(key).exec(), [[null, 1]]);
-    assert.equal(await own.multi().incr(key).exec(), null);
+  await check("node-redis's own errors hold the caller's id, in pipelines and pools too", async (_, __, address, key) => {
+    const [options, write] = [forNodeRedis.exactlyOnce({ socket: address, rootNodes: [{ socket: address }] }), ["ONCE", "tïll:1", "INCR", key]];
+    const [client, pool, cluster] = [createClient(options), createClientPool(options), createCluster(options)];
+    const calls = [
+      ...[client, pool].flatMap((one) => [one.sendCommand(write), one.multi().get(key).addCommand(write).execAsPipeline()]),
+      cluster.sendCommand(key, false, write),
+      cluster.multi().addCommand(key, false, write).execAsPipeline(),
+    ];
+    assert.deepEqual(await Promise.all(calls.map((call) => call.catch(forNodeRedis.unknownId))), Array(6).fill("tïll:1"));
+    await assert.rejects(client.incr(key), /^Error: The client is closed/);
   });
 
   await check("a refused WATCH does not outlast a return to node-redis's pool", async (t, _, address, key) => {

@@ -54,6 +54,8 @@ class Driven(redis.CredentialProvider):
         options = {"host": host, "port": port, "decode_responses": True}
         if "timeout" in request:
             options["socket_timeout"] = request["timeout"] / 1000
+        if request.get("hasty"):
+            options["retry"] = (redis.retry if self.blocking else redis.asyncio.retry).Retry(redis.backoff.NoBackoff(), 0)
         if self.secret:
             options["credential_provider"] = self
         if mapping := {split(hidden): split(shown) for hidden, shown in request.get("map", {}).items()}:

@@ -167,6 +167,15 @@ class Interruptions(unittest.TestCase):
                     self.assertEqual(self.other.get(self.key), b"newer", step)
                     pipelines[0].reset()
 
+    def test_an_alarm_as_a_transaction_ends_leaves_no_guard_in_the_pool(self) -> None:
+        client = self.connect(redis.RedisCluster)
+        pipeline = client.pipeline(transaction=True)
+        pipeline.watch(self.key)
+        self.other.set(self.key, "newer")
+        with alarm_in(regrid_redis._blocking._Diverted, "send_command", too_slow):
+            pipeline.reset()
+        self.assertEqual(client.pipeline(transaction=True).append(self.key, "!").execute(), [6])
+
     def test_a_program_may_send_ahead_on_a_connection(self) -> None:
         pool = self.other.connection_pool
         connection = pool.get_connection()

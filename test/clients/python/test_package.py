@@ -3,6 +3,7 @@
 import asyncio
 import os
 import subprocess
+import threading
 import time
 import unittest
 import unittest.mock
@@ -444,6 +445,67 @@ class EachFault(unittest.TestCase):
         repeat, plain = asyncio.run(run())
         self.assertEqual(regrid_redis.unknown_id(repeat), own)
         self.assertRegex(str(plain), "^TRYAGAIN")
+
+    def test_so_does_any_other_error_of_redis_pys_own(self) -> None:
+        own = f"tïll:{time.time_ns() // 1000}"
+        wrapped = regrid_redis.exactly_once(redis.Redis(HOST, self.rig.ports[0], max_connections=1, encoding="latin-1"))
+        on_its_pool, stock = (
+            redis.Redis(connection_pool=wrapped.connection_pool),
+            redis.Redis(HOST, self.rig.ports[0], max_connections=1),
+        )
+        with wrapped.client(), stock.client():  # which take the only connections
+            repeat, plain = (
+                on_its_pool.pipeline(transaction=False)
+                .execute_command("once", own, "INCR", self.key)
+                .incr(self.key)
+                .execute(False)
+            )
+            self.assertEqual(regrid_redis.unknown_id(repeat), own.encode("latin-1"))
+            self.assertIsInstance(plain, redis.ConnectionError)
+            with self.assertRaisesRegex(redis.ResponseError, "^UNKNOWN.*MaxConnectionsError"):
+                on_its_pool.pipeline(transaction=False).incr(self.key).execute_command("ONCE", own, "INCR", self.key).execute()
+            self.assertRaises(redis.ConnectionError, stock.execute_command, "ONCE", own, "INCR", self.key)
+
+    def test_a_cluster_pipeline_that_runs_in_part_gives_each_result(self) -> None:
+        client = self.enterContext(regrid_redis.exactly_once(redis.RedisCluster(HOST, self.rig.ports[0]), timeout=30))
+        client.incr(self.key)
+        send, writes = regrid_redis._blocking._GridSocket.sendall, []
+
+        def send_only_the_second(socket: object, data: bytes) -> None:
+            writes.append(b"INCR" in data)
+            if sum(writes) > 2 or (sum(writes) == 1 and writes[-1]):
+                raise ConnectionError("the connection was closed")
+            send(socket, data)
+
+        with unittest.mock.patch.object(regrid_redis._blocking._GridSocket, "sendall", send_only_the_second):
+            ran, refused = client.pipeline().incr(self.key).incr(self.key).execute(raise_on_error=False)
+        self.assertEqual((ran, client.get(self.key)), (2, b"2"))
+        self.assertIsInstance(refused, redis.ConnectionError)
+
+    def test_another_threads_disconnect_does_not_reach_a_later_call(self) -> None:
+        """Its steps are held up until the call has a reply, or is seen to wait for them."""
+        client = self.enterContext(
+            regrid_redis.exactly_once(redis.Redis(HOST, self.rig.ports[0], single_connection_client=True), timeout=30)
+        )
+        connection, closing, replied = client.connection, threading.Event(), threading.Event()
+        finish = connection._parser.on_disconnect
+
+        def on_disconnect() -> None:
+            if threading.current_thread() is closer:
+                closing.set()
+                replied.wait(1)
+            finish()
+
+        def let_it_finish(reply: int) -> int:
+            replied.set()
+            closer.join()
+            return reply
+
+        closer, connection._parser.on_disconnect = threading.Thread(target=connection.disconnect), on_disconnect
+        closer.start()
+        closing.wait()
+        connection.send_packed_command(connection.pack_commands([("INCR", self.key)] * 2))
+        self.assertEqual([let_it_finish(connection.read_response()) for _ in range(2)], [1, 2])
 
     def test_a_fork_waits_for_scouts(self) -> None:
         ended = []

@@ -40,6 +40,7 @@ type request struct {
 	NoDiscovery bool              `json:"noDiscovery,omitempty"`
 	OwnLogin    bool              `json:"ownLogin,omitempty"`  // the program sends AUTH itself, if the library has a place for that
 	Unawaited   bool              `json:"unawaited,omitempty"` // in ioredis, separate calls take the pipeline's place
+	Hasty       bool              `json:"hasty,omitempty"`     // the library soon gives up on connecting, and go-redis keeps no connection
 	Unguarded   bool              `json:"unguarded,omitempty"`
 	Commands    [][]string        `json:"commands,omitempty"`
 	Key         string            `json:"key,omitempty"`

@@ -71,17 +71,22 @@ func (s *scene) noteErrors(note func()) proxy.Action {
 	}}
 }
 
-// In wayHome a write may also come home because the other nodes have failed, on a busy machine.
+// In wayHome a write may also come home because the other nodes were slow, on a busy machine. Their refusals
+// are made ones at which a client stays. The Go client's own node is the key's owner, which it tries with writes.
 func wayHome(s *scene) {
 	s.openAtHome()
 	var tried, written time.Time
 	var left, mended, busy bool
+	home := s.proxies[0]
 	s.play(func(c *proxy.Conn, command proxy.Command) proxy.Action {
 		if !s.concernsKey(command) {
 			return pass
 		}
-		if c.Proxy != s.proxies[0] {
-			return s.noteErrors(func() { busy = true })
+		if s.kind == goClient && !left && written.IsZero() && s.isWrite(command) {
+			home = c.Proxy
+		}
+		if c.Proxy != home {
+			return proxy.Action{Edit: strings.NewReplacer("CLUSTERDOWN", "TRYAGAIN").Replace}
 		}
 		if tried = time.Now(); s.isWrite(command) {
 			written = tried
@@ -97,7 +102,7 @@ func wayHome(s *scene) {
 			s.want(s.send(s.add()), "ok")
 			time.Sleep(turn)
 			return locked(s, func() bool {
-				if left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
+				if s.kind != goClient && left && !mended && !busy && !written.IsZero() && written.Sub(began) < silence {
 					s.Error("a caller's write was the try at the failed node")
 				}
 				busy = busy || left && time.Since(began)-turn >= silence

@@ -147,6 +147,35 @@ func givenID(s *scene) {
 	s.want(s.next(s.start(request{Op: "send", Commands: [][]string{append([]string{"ONCE", id}, s.add()...)}})), "unknown")
 }
 
+// In givenIDUnconnected the library has to connect for each repeat. The nodes refuse its login, any greeting, and then the connection itself.
+func givenIDUnconnected(s *scene) {
+	s.requirePassword("old")
+	s.open(request{Timeout: brief.Milliseconds(), Password: "old", Hasty: true})
+	write := s.given(0, s.add())
+	s.eventually("it runs", func() bool { return s.next(s.start(request{Op: "send", Commands: [][]string{write}}))[0].Error == "" })
+	for _, outage := range []func(){
+		func() { s.requirePassword("new") },
+		func() { s.play(func(*proxy.Conn, proxy.Command) proxy.Action { return proxy.Refuse("ERR " + down) }) },
+		func() {
+			for _, p := range s.proxies {
+				p.Close()
+			}
+		},
+	} {
+		outage()
+		for _, repeat := range []request{
+			{Op: "send", Commands: [][]string{write}}, {Op: "send", Commands: [][]string{s.get(), write}}, {Op: "resolve", ID: write[1]},
+		} {
+			s.cutAll()
+			s.next(s.start(request{Op: "disconnect"}))
+			if got := s.next(s.start(repeat)); got[len(got)-1].ID != write[1] {
+				s.Errorf("%s of %d commands got %+v", repeat.Op, len(repeat.Commands), got)
+			}
+		}
+	}
+	s.wantValue("1")
+}
+
 func givenIDBarred(s *scene) {
 	s.open(request{})
 	write := s.given(0, s.add())

@@ -24,7 +24,7 @@ type request struct {
 	Timeout, TTL, Version, Wait, Hold                   int64
 	Pool                                                int
 	Map                                                 map[string]string
-	NoDiscovery, Stream, OwnLogin, Unguarded            bool
+	NoDiscovery, Stream, OwnLogin, Unguarded, Hasty     bool
 	Commands                                            [][]any
 }
 
@@ -72,6 +72,9 @@ func open(r request) *driven {
 	options := &redis.UniversalOptions{
 		Addrs: []string{r.Addr}, IsClusterMode: strings.HasSuffix(r.Kind, "cluster"), ReadTimeout: time.Duration(r.Timeout) * time.Millisecond,
 		PoolSize: r.Pool,
+	}
+	if r.Hasty {
+		options.ConnMaxLifetime = time.Nanosecond
 	}
 	if r.OwnLogin {
 		options.OnConnect = func(ctx context.Context, conn *redis.Conn) error {
