@@ -205,7 +205,7 @@ func waiterGivesUp(s *scene) {
 func TestEveryClientHasTheSameScriptsForTheLine(t *testing.T) {
 	script := regexp.MustCompile("(?s)(?:`|\"\"\")(local line = .*?)(?:`|\"\"\")")
 	var first []string
-	for _, path := range []string{"client/line.go", "clients/go/regridredis/line.go", "clients/javascript/src/line.js", "clients/python/regrid_redis/_line.py"} {
+	for _, path := range []string{"internal/lines/lines.go", "clients/go/regridredis/line.go", "clients/javascript/src/line.js", "clients/python/regrid_redis/_line.py"} {
 		source, err := os.ReadFile("../../../" + path)
 		must(t, err)
 		scripts := script.FindAllStringSubmatch(string(source), -1)
