@@ -34,7 +34,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [order.md](order.md) | A connection's order, whatever owners and links do | |
 | [large-values.md](large-values.md) | Sending an edit and not the whole value | |
 | [runs.md](runs.md) | A connection's run of writes to one key as one request | |
-| [time.md](time.md) | Leases and expiries through restarts and wrong clocks | |
+| [time.md](time.md) | Leases and expiries through restarts and wrong clocks | [expiry.md](expiry.md) |
+| [expiry.md](expiry.md) | An expiry that never changes, one question for a slot, and the head of format 6 | |
 | [scripts.md](scripts.md) | Scripts on gopher-lua | [interpreter.md](interpreter.md) |
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
 | [watches.md](watches.md) | Watching many keys on one connection | |

@@ -1,4 +1,4 @@
-# After a step of the clocks, a restore stops a shift's quota (open)
+# After a step of the clocks, a restore stops a shift's quota
 
 **Found by** a tester, which was a model. By reading, it came with [the shift](corrected-clock-loses-live-keys.md).
 
@@ -6,13 +6,14 @@
 
 **Cause.** A dump adds the shift to the deadline, and the import stores the sum as the deadline. The quota's script compares that with its end.
 
-**Why it is open.** No fix was built. Each of these was weighed:
+**Fix.** A head of format 6 says whether the client gave the deadline, and a dump then leaves the shift out. An imported key counts as such, so a second export is right too. These were weighed:
 
 | Way | Why not |
 |---|---|
 | Leave the shift out of a dump | A key that got its `EX` under slow clocks would be lost in a restore again, which is worse. |
-| Leave it out only for `EXAT` | No bit in a head tells the two apart. That is the right fix, and changes the format. |
 | Carry the shift beside the deadline | It changes `REG.DUMP`, `REG.RESTORE` and the export's lines. |
 | Let the quota take a later end for its own | That check keeps a call for one shift out of the next one's count. |
 
-**Test.** `test/known/bugs/import-moves-a-quotas-end.sh`.
+**Test.** `TestABackupHasTheDeadlineThatTheClientGave`. The tester's script passes. `TestABackupHasTheEndThatTheCountdownGives` demanded the shift for a `PXAT`, and now uses `PX`.
+
+**Cost.** A key whose `EXAT` was worked out from slow clocks is gone in a backup once true time has passed it, though the cluster still counts it down. A key that was set before `upgrade finish` lacks the bit, and keeps the fault.

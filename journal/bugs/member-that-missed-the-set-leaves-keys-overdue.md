@@ -1,4 +1,4 @@
-# A member that ran on, but missed the `SET`, leaves written keys overdue (open)
+# A member that ran on, but missed the `SET`, leaves written keys overdue
 
 **Found by** a tester, which was a model. 80ced39 serves those keys late.
 
@@ -6,7 +6,8 @@
 
 **Cause,** by reading. The writes marked the heads with a state that the third never held, so it cannot date them. But it has dated some earlier state of the slot, so the members do not count as [down together](settled-expiry-is-disputed-again.md), and no outage is stored. Nothing settles the marks.
 
-**Why it is open.** No fix was built. An outage is one ballot, and covers every state up to it. Here it would also cover the earlier states, which that member can date, and fast clocks would then end those keys early.
-It would have to be a range, above what the member held. That changes the header and the answers, and needs a new argument for its safety.
+**Why format 5 cannot mend it.** An outage is one ballot, and covers every state up to it. Here it would also cover the earlier states, which that member can date, and fast clocks would then end those keys early.
 
-**Test.** `test/known/bugs/member-that-missed-the-set-leaves-keys-overdue.sh`.
+**Fix.** In format 6 what is lost is [a range of one tenure's readings](../expiry.md#what-is-lost), above those that any member can date. It needs `upgrade finish`.
+
+**Test.** `TestAMemberThatMissedTheSetLeavesNoKeyOverdue`, which also has fast clocks leave the earlier key alone. The tester's script had all 20 gone.

@@ -26,4 +26,4 @@ No verdict of the wall clocks is stored, only that nobody knows better.
 
 **Cost.** Format and protocol 5 change: a ballot in the header, in a marked head and in each answer. After an outage of all members a written key now goes by the time of day like any other, so most clocks being fast ends it early, where it was refused.
 
-**What is left.** If the members were not all down together, [the one that ran on dates the written keys](refused-rival-makes-a-lease-late.md). But if all were down, and one restarted again before the last was back, no outage is stored. A key that was written while its age was unknown stays overdue until its countdown ends: `test/known/bugs/second-restart-leaves-keys-overdue.sh`. To mend that, each slot would have to store its two ballots for each boot.
+**What is left.** If the members were not all down together, [the one that ran on dates the written keys](refused-rival-makes-a-lease-late.md). But if all were down, and one restarted again before the last was back, no outage is stored. A key that was written while its age was unknown stays overdue until its countdown ends. That was `second-restart-leaves-keys-overdue`. [Format 6](../expiry.md) mends it, since a write no longer replaces what members date: `TestARestartBeforeTheLastMemberIsBackLeavesNoKeyOverdue`.

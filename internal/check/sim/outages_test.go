@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // These stories are about expiries whose countdown has missed a power cut.
@@ -59,7 +60,7 @@ func (l locks) expectExpiriesOnTime() {
 
 func TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue(t *testing.T) {
 	for _, skew := range []time.Duration{0, -time.Hour} {
-		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 			l, last := w.takeLocks(), w.follower().machine
 			w.cutPower(last)
 			w.setClocks(skew) // as before a time service has been reached
@@ -75,18 +76,14 @@ func TestWritesBeforeTheLastMemberIsBackMakeNoKeyOverdue(t *testing.T) {
 
 func TestAnOutageThatAllHaveConfirmedStaysSettled(t *testing.T) {
 	for _, written := range []bool{false, true} {
-		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 			l := w.takeLocks()
 			w.cutPower()
 			w.awaitHealth()
 			w.runFor(time.Second)
 			dead := w.follower().machine
 			dead.powerOff()
-			for _, p := range w.running() {
-				p.kill(false)
-				p.boot()
-			}
-			w.awaitOwner()
+			w.restartRunning()
 			if written {
 				l.writeExpiries()
 			}
@@ -104,13 +101,14 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 		{(*world).owner, time.Hour, false}, {(*world).owner, time.Hour, true}, {(*world).owner, outage / 2, true},
 		{(*world).follower, time.Hour, false}, {(*world).follower, time.Hour, true},
 	} {
-		tell(t, 3, 0, func(w *world) {
+		tellInBothFormats(t, 3, 0, usual, func(w *world) {
 			l := w.takeLocks()
 			w.cutPower()
 			w.awaitHealth()
 			w.runFor(time.Second)
 			away := w.follower().machine
 			away.kill(false)
+			w.restartRunning()
 			c.slow(w).clock.skew = -c.by
 			if w.runFor(time.Second); c.written {
 				l.writeExpiries()
@@ -127,7 +125,7 @@ func TestOneSlowClockOfTwoHidesNoDispute(t *testing.T) {
 // The slots take their turns at asking, but one that is elected must not wait for its own.
 func TestTheFirstReadAfterAPowerCutIsNotRefused(t *testing.T) {
 	const last = manySlots - 1
-	tellWith(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = manySlots, 2 }, func(w *world) {
+	tellInBothFormats(t, 3, 0, func(p *profile) { p.slots, p.limits.PageRecords = manySlots, 2 }, func(w *world) {
 		for slot := range uint16(manySlots) {
 			w.doIn(slot, w.running()[0], "quota", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: outage.Milliseconds() / 2})
 		}
@@ -160,7 +158,7 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 	}
 	for name, story := range afterwards {
 		t.Run(name, func(t *testing.T) {
-			tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 				l, witness := w.takeLocks(), w.follower()
 				w.doIn(0, w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Delete}) // All would learn its age.
 				w.runFor(time.Second)
@@ -171,7 +169,12 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 				w.awaitHealth()
 				story(w, witness.machine)
 				w.runFor(time.Second)
-				l.expectExpiriesRefused()
+				if w.upgrade.from == release.V5 { // A head does not say that the witness has dated it.
+					l.expectExpiriesRefused()
+				} else {
+					w.awaitHealth()
+					l.expectAt(w.now-l.end, false, true, true)
+				}
 				w.setClocks(0)
 				l.expectAt(-500*time.Millisecond, false, true, true)
 			})
@@ -183,7 +186,7 @@ func TestAMemberThatRanOnKeepsWrittenKeysFromTheWallClock(t *testing.T) {
 func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
 	const h = time.Hour
 	for _, skews := range [][]time.Duration{{-h, 0, 0}, {0, h, h}, {0, h, 0, 0}, {0, h, 0}, {0, -h, 0}} {
-		tell(t, 3, 0, func(w *world) {
+		tellInBothFormats(t, 3, 0, usual, func(w *world) {
 			w.setClocks(skews[0])
 			w.runFor(time.Second)
 			l := w.takeTimedLocks(0)
@@ -201,7 +204,7 @@ func TestStepsOfAllClocksBeforeAPowerCutMoveNoExpiry(t *testing.T) {
 }
 
 func TestAMemberThatRanOnDatesWhatWasWrittenWithoutIt(t *testing.T) {
-	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+	tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 		l, witness := w.takeLocks(), w.follower()
 		w.runFor(time.Second)
 		w.rebootBeside(witness, outage)
@@ -217,7 +220,7 @@ func TestAMemberThatRanOnDatesWhatWasWrittenWithoutIt(t *testing.T) {
 }
 
 func TestAMemberThatRanOnShortensNoRenewal(t *testing.T) {
-	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+	tellInBothFormats(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
 		l, witness := w.takeLocks(), w.follower()
 		w.runFor(time.Second)
 		w.rebootBeside(witness, outage)
@@ -251,7 +254,7 @@ func (l locks) refuseRival() {
 // A member gets the locks late, and then also the answers to its question about them. No machine has rebooted.
 func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
 	for between := time.Duration(0); between <= 3*oneWay; between += oneWay / 2 {
-		tell(t, 3, 0, func(w *world) {
+		tellInBothFormats(t, 3, 0, usual, func(w *world) {
 			slow := w.follower()
 			others := slices.DeleteFunc(w.running(), func(p *process) bool { return p == slow })
 			slow.paused = true
@@ -276,7 +279,7 @@ func TestAnAnswerThatIsSlowToComeLeavesNoKeyToTheWallClock(t *testing.T) {
 // A rebooted member has measured no round trip yet, so it cannot tell that the first ones are unusually long.
 func TestAnAgeThatComesLateOnANewLinkMakesNoLockLate(t *testing.T) {
 	for at := time.Duration(0); at <= 6*oneWay; at += oneWay / 2 {
-		tell(t, 3, 0, func(w *world) {
+		tellInBothFormats(t, 3, 0, usual, func(w *world) {
 			l, rebooted := w.takeLocks(), w.owner().machine
 			rebooted.powerOff()
 			w.runFor(5 * time.Second)

@@ -35,6 +35,7 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 // store what is new in it. The version never falls.
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
+	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
 	n.links.Health.TellsLate = n.cfg.Version >= release.V6
 }
 

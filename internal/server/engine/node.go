@@ -82,10 +82,10 @@ func New(cfg Config) *Node {
 	n.paxos = paxos.NewNode(self, &n.peers, paxos.Limits{Page: page, FetchPages: limits.FetchPages}, random)
 	n.paxos.Table.BucketRecords = limits.BucketRecords
 	n.paxos.Home, n.paxos.HasValue, n.paxos.Elapsed, n.paxos.Origin = cfg.Home, register.HasValue, register.Elapsed, register.Origin
-	n.paxos.Boot = uint32(cfg.Boot) | 1
+	n.paxos.Moments, n.paxos.Boot = register.Moments, uint32(cfg.Boot)|1
 	n.links = link.New(self, cfg.Run, &n.peers, clock, limits, random)
 	n.disk = persist.New(cfg.File, n.paxos, n.links.Outbox, clock, limits)
-	n.dater = dating.New(n.paxos, n.links.Outbox, n.links.Jams, n.disk, limits)
+	n.dater = dating.New(n.paxos, n.links.Outbox, n.links.Jams, n.disk, clock, limits)
 	n.elections = elect.New(n.links, clock, limits, random, placement)
 	n.repair = repair.New(n.links, clock, limits)
 	n.repair.Wanted = n.elections.Wanted

@@ -7,6 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -153,8 +154,8 @@ func (s *Slot) put(place table.Place, c *table.Change, when table.When) error {
 		s.setHeader(h)
 	}
 	s.highest, c.Ballot = s.highest.Max(c.Ballot), heldSince(c)
+	s.noteDate(c, place.Record(), when)
 	s.registers.PutAt(place, c, when)
-	s.noteDate(c, when)
 	return nil
 }
 
@@ -241,6 +242,7 @@ func (s *Slot) drop(ballot table.Ballot, pointer []byte) {
 func (s *Slot) clear() {
 	s.dropDraft()
 	s.registers.Clear()
+	s.dates = moment.Book{}
 	s.setHeader(quorum.Header{})
 }
 

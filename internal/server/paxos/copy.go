@@ -85,7 +85,7 @@ func (s *Slot) want(key []byte, epoch uint32) delta.Want {
 func (s *Slot) supply(w delta.Want, page *msg.Page) {
 	page.Left = w.Supply(&s.registers, &page.State.Change, s.node.limits.Page)
 	if c := &page.State.Change; c.Timed {
-		c.Age = s.registers.Get(c.Key).Age(s.node.Date.Stored)
+		c.Age = s.ageOf(s.registers.Get(c.Key))
 	}
 }
 
@@ -131,8 +131,8 @@ func (s *Slot) amendDraft(state *msg.State, when table.When) bool {
 
 func (s *Slot) installDraft(c *table.Change, when table.When) {
 	s.highest, c.Ballot = s.highest.Max(c.Ballot), heldSince(c)
+	s.noteDate(c, s.registers.Get(c.Key), when)
 	s.registers.InstallDraft(c, when)
-	s.noteDate(c, when)
 	s.copying = copying{}
 	s.draftsEnded++
 }

@@ -3,12 +3,13 @@ package paxos
 import (
 	"encoding/binary"
 
-	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// This file copies the dates of timed states into records and back. No rule of consensus looks at them.
+// This file keeps each slot's moment.Book in step with its states, and copies dates into records and back.
+// No rule of consensus looks at them.
 
 // date is a table.When as it is stored. An exact one names the boot in which it was
 // written, since the caller's clock loses time between boots.
@@ -50,8 +51,7 @@ const (
 	proposedNext
 )
 
-// dateOf returns the date for a state from a peer. A proposal may have been long on its way, and its owner may not have known
-// the age of the state before. So if it leaves a lease or an expiry as it was, its date makes that end no later than it did.
+// dateOf returns a date by which a state from a peer had begun to count its time.
 func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.When {
 	when := s.When()
 	// Round up. Otherwise each change of owner could count a step of served time that had not passed.
@@ -59,46 +59,59 @@ func (s *Slot) dateOf(c *table.Change, held table.Record, how arrival) table.Whe
 	if how == copied {
 		when = when.Before(c.Age)
 	}
-	if !c.Timed || !held.Timed() || s.node.Elapsed == nil {
+	if !c.Timed {
 		return when
 	}
-	origin := s.originOf(c.Head)
-	descends := origin.Epoch != 0 && (origin == held.FirstBallot() || origin == s.originOf(held.Head()))
-	if descends || how == proposedNext && c.SameEnd {
-		if elapsed, ok := s.node.Elapsed(held.Head(), c.Head); ok {
-			before := held.When()
-			if descends && (when.Stored-before.Stored-elapsed).Milliseconds() > worthTellingMillis {
-				s.noteUndated()
-			}
-			when.Stored, when.Exact = min(when.Stored, before.Stored+elapsed), when.Exact || before.Exact
-		}
+	latest, _ := s.momentsOf(true, c.Head)
+	if latest.IsZero() {
+		return s.dateByPredecessor(c, held, how, when)
+	}
+	s.dates.Prune(latest)
+	when.Exact = when.Exact && (how == copied || !c.SameEnd)
+	return when
+}
+
+// dateOwn is dateOf for this node's own proposal.
+func (s *Slot) dateOwn(c *table.Change) table.When {
+	when := s.When()
+	latest, _ := s.momentsOf(c.Timed, c.Head)
+	if when.Exact = latest.IsZero() || !c.SameEnd; !latest.IsZero() {
+		s.dates.Prune(latest)
 	}
 	return when
 }
 
-// worthTellingMillis is by how much a member must know a state to be older than its sender does, to tell the others.
-const worthTellingMillis = 250
-
-func (s *Slot) originOf(head []byte) table.Ballot {
-	if s.node.Origin == nil {
-		return table.Ballot{}
+func (s *Slot) momentsOf(timed bool, head []byte) (latest, prior moment.Moment) {
+	if !timed || s.node.Moments == nil {
+		return latest, prior
 	}
-	return s.node.Origin(head)
+	return s.node.Moments(head)
 }
 
-// AgeInQuestion reports whether members may know the age of a state differently.
-func (s *Slot) AgeInQuestion(r table.Record) bool {
-	return r.Timed() && (!r.When().Exact || s.originOf(r.Head()).Epoch != 0)
+// noteDate precedes the storing of a state in place of the one that is held. If its age is not known exactly,
+// the caller is told, so that it can ask.
+func (s *Slot) noteDate(c *table.Change, held table.Record, when table.When) {
+	if c.Timed {
+		s.holdMoments(c, when)
+	}
+	if held.Timed() {
+		latest, prior := s.momentsOf(true, held.Head())
+		s.dates.Release(latest)
+		s.dates.Release(prior)
+	}
 }
 
-// noteDate reports a timed state that was stored without an exact date, so that the caller can
-// ask for a better one.
-func (s *Slot) noteDate(c *table.Change, when table.When) {
-	switch {
-	case !c.Timed:
-	case when.Exact:
-		s.recall.Date(c.FirstBallot)
-	default:
+func (s *Slot) holdMoments(c *table.Change, when table.When) {
+	latest, prior := s.momentsOf(true, c.Head)
+	if latest.IsZero() {
+		s.noteOldDate(c, when)
+		return
+	}
+	exact := s.dates.Hold(latest, when)
+	if !prior.IsZero() {
+		exact = s.dates.Hold(prior, table.When{Stored: when.Stored}) && exact
+	}
+	if !exact && !s.undated && s.dates.InDoubt() {
 		s.noteUndated()
 	}
 }
@@ -110,26 +123,30 @@ func (s *Slot) noteUndated() {
 	}
 }
 
-// Recall returns how far back the slot's exact dates have gone. The caller adds what other members say.
-func (s *Slot) Recall() *msg.Recall { return &s.recall }
-
-// mergeDate reports whether the record's date has changed.
-func (s *Slot) mergeDate(r table.Record, when table.When) bool {
-	if when.Exact {
-		s.recall.Date(r.FirstBallot())
-	}
-	return r.Backdate(when)
-}
-
 // ClearUndated allows the event Undated to be emitted again.
 func (s *Slot) ClearUndated() { s.undated = false }
 
-// Backdate takes a peer's word for the age of a record that is held, and stores what that adds.
-func (s *Slot) Backdate(r table.Record, age table.Age) {
-	if s.mergeDate(r, s.When().Before(age)) {
-		record := r.FirstBallot().Append(wire.AppendBytes(s.beginRecord(recordDate), r.Key()))
-		s.node.Output.Records = s.node.appendDate(record, r.When())
+// ageOf returns the age that goes with a copy of a timed state.
+func (s *Slot) ageOf(r table.Record) table.Age {
+	if latest, _ := s.momentsOf(r.Timed(), r.Head()); !latest.IsZero() {
+		return s.dates.Age(latest, s.node.Date.Stored).Age
 	}
+	return r.Age(s.node.Date.Stored)
+}
+
+// Dates returns what is known here of the clocks that the slot's states go by. StoreDates must follow a change.
+func (s *Slot) Dates() *moment.Book { return &s.dates }
+
+// StoreDates puts those on the disk.
+func (s *Slot) StoreDates() { s.node.Output.Records = s.AppendDates(s.node.Output.Records) }
+
+// AppendDates appends a record of them, if there are any.
+func (s *Slot) AppendDates(dst []byte) []byte {
+	if s.dates.Empty() {
+		return dst
+	}
+	now := table.When{Stored: s.node.Date.Stored, Exact: true}
+	return s.node.appendDate(wire.AppendBytes(s.appendRecord(dst, recordDates), s.dates.Append(nil, now.Stored)), now)
 }
 
 // AppendNote appends a record that is the caller's own, and belongs to no slot.

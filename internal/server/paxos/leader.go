@@ -128,10 +128,9 @@ func (l *Leader) Propose(c *table.Change, hash table.Hash) {
 	c.Ballot = l.NextID()
 	c.FirstBallot = c.Ballot
 	s.assert(s.highest.Less(c.Ballot), "ballots rise")
-	when := s.When()
-	when.Exact = true
-	s.registers.ProposeAt(s.registers.Find(c.Key, hash), c, when)
-	s.noteDate(c, when)
+	place, when := s.registers.Find(c.Key, hash), s.dateOwn(c)
+	s.noteDate(c, place.Record(), when)
+	s.registers.ProposeAt(place, c, when)
 	s.highest, s.through = c.Ballot, c.Ballot
 
 	out := &n.Output

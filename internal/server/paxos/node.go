@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -50,7 +51,8 @@ type Node struct {
 	SystemSlotRoom int64
 	// HasValue, if it is set, tells from a register's head whether the state has a value.
 	HasValue func(head []byte) bool
-	// Elapsed and Origin may be nil.
+	// Moments, Elapsed and Origin may be nil.
+	Moments moment.Finder
 	Elapsed table.Elapsed
 	Origin  table.Origin
 	// Automatic is the operator's standing word on old disks.

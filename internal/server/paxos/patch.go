@@ -109,7 +109,7 @@ func (s *Slot) patchesSince(since table.Ballot, spans delta.Spans) (list msg.Pat
 func (s *Slot) describePatch(r table.Record, since table.Ballot, room int, p *msg.Patch) bool {
 	r.Describe(&p.Change)
 	if p.Timed {
-		p.Age = r.Age(s.node.Date.Stored)
+		p.Age = s.ageOf(r)
 	}
 	p.Kept, room = p.Kept[:0], room-len(p.Head)
 	s.registers.Parts(r).Ascend(table.Ballot{}, func(part table.Part) bool {

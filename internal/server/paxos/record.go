@@ -25,6 +25,7 @@ const (
 	recordInstall              // the same as recordChange, but the parts are the draft's
 	recordDate                 // key, first ballot, a better date for that state
 	recordNote                 // the caller's bytes
+	recordDates                // a moment.Book, and the date at which it was written; since release.V6
 )
 
 func (s *Slot) appendRecord(dst []byte, kind byte) []byte {
@@ -80,6 +81,7 @@ type Record struct {
 	kind   byte
 	change table.Change
 	date   date
+	dates  []byte
 	hard   hardState
 }
 
@@ -120,6 +122,8 @@ func (d *Record) Read(r *wire.Reader) {
 		d.Carried = r.Uvarint()
 	case recordDate:
 		d.change.Key, d.change.FirstBallot, d.date = delta.ReadKey(r), table.ReadBallot(r), readDate(r)
+	case recordDates:
+		d.dates, d.date = r.Bytes(), readDate(r)
 	case recordNote:
 		d.Note = r.Bytes()
 	case recordClear:
@@ -142,6 +146,8 @@ func (n *Node) Restore(d *Record) error {
 		if held := s.registers.Get(c.Key); held.Timed() && held.FirstBallot() == c.FirstBallot {
 			s.mergeDate(held, n.restoreDate(d.date))
 		}
+	case recordDates:
+		return s.dates.Restore(d.dates, n.restoreDate(d.date))
 	case recordHardState:
 		s.hard, s.hard.pointer = d.hard, bytes.Clone(d.hard.pointer)
 		s.highest = s.highest.Max(s.hard.floor).Max(s.hard.droppedAt)
@@ -186,7 +192,7 @@ func (s *Slot) start(old bool) error {
 		s.disownGrant()
 	}
 	s.recall.Loaded = s.highest
-	if s.undated {
+	if s.undated = s.undated || s.dates.InDoubt(); s.undated {
 		s.emit(Event{Kind: Undated})
 	}
 	if s.Held() {

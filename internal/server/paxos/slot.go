@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 // HeaderSpace is the first byte of the key of a slot's header, and of no other.
@@ -37,7 +38,10 @@ type Slot struct {
 	draftsEnded    uint32
 	// undated says that the event Undated has come.
 	undated bool
-	recall  msg.Recall
+	// oldTimed says that a timed state of a format before 6 has been held since the start.
+	oldTimed bool
+	dates    moment.Book
+	recall   msg.Recall
 	// wasThrough is the last value of through, or a guess of it. It only speeds up a catch-up.
 	wasThrough table.Ballot
 }

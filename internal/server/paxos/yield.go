@@ -6,6 +6,7 @@ import (
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 // This file passes a slot from one Node of a process to another. The acceptor goes on with all
@@ -42,7 +43,7 @@ func (n *Node) take(from *Slot) *Slot {
 	s := &Slot{
 		progress: from.progress, hard: from.hard, highestPromise: from.highestPromise, leeway: from.leeway,
 		copying: from.copying, draftsEnded: from.draftsEnded, undated: from.undated,
-		recall: from.recall, wasThrough: from.wasThrough,
+		recall: from.recall, oldTimed: from.oldTimed, dates: from.dates, wasThrough: from.wasThrough,
 	}
 	s.owner, s.unacked, s.isServed, s.counting, s.served = nil, false, false, false, from.servedMillis()
 	from.registers.MoveTo(&s.registers)
@@ -55,6 +56,7 @@ func (n *Node) take(from *Slot) *Slot {
 	s.setHeader(h)
 
 	from.registers, from.hard, from.leeway = from.node.Table.NewSlot(), hardState{}, leeway{}
+	from.dates = moment.Book{}
 	from.progress = progress{node: from.node, id: from.id, gone: true}
 	from.setHeader(quorum.Header{})
 	return s

@@ -16,7 +16,7 @@ func (r *Register) restore(o *op.Op) bool {
 	r.set(o)
 	r.version = max(r.version, o.Version)
 	if o.Token != 0 && r.present {
-		r.expiry = leaseExpiry(o.Token, o.Millis)
+		r.grant(o.Token, o.Millis)
 	}
 	return true
 }

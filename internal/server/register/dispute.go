@@ -4,15 +4,14 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 // After a reboot an expiry may have more time left by its countdown than by the time of day. Either the countdown has
 // missed the outage, or the wall clocks are wrong. While a member is away that might tell which, the expiry is disputed.
 // Between its two ends the key is then overdue: it is neither served nor ended, and commands that must know are refused.
 //
-// A change takes the place of the state that the absent member could have dated, so its head says that the countdown
-// is unsure, whatever the wall clocks say just then. That is settled if all members turn out to have been down together.
-// The head, also a lease's, names that state, so that a member who holds it can date the new one.
+// Once no member can tell, it goes by the time of day. But if the wall clocks have stepped since then, it again has two ends.
 
 // overdueRefusal is no Fault, since a node of an earlier release may have to pass it on.
 const overdueRefusal = "TRYAGAIN the key has expired by the time of day, but not by its countdown, which may have missed an outage"
@@ -30,43 +29,34 @@ func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
 	return left - env.MayLag - e.spread*1000, left + env.MayLead
 }
 
-// weigh takes a countdown that may have missed an outage, and compares it with the time of day, unless it is a lease's.
-func (e *expiry) weigh(s *Stored, env *Env) {
-	if !e.unsure {
-		e.unsure, e.since = true, s.FirstBallot
-	}
-	lost := s.AgeLost || !env.Outage.Less(e.since)
-	if e.token != 0 {
-		e.unsure = !lost
-		return
-	}
+// weigh takes a plain expiry's countdown that may have missed an outage, and compares it with the time of day.
+func (e *expiry) weigh(age moment.Age, env *Env) {
 	soonest, latest := e.byTimeOfDay(env)
-	if lost {
-		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
-		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
-		if !e.unsure {
-			e.shift = e.shiftInForce(env)
+	if age.Lost {
+		step := env.Wall - env.MayLead - age.FirstWall
+		if max(step, -step) <= deadlineSlackMillis*1000 {
+			step = 0
+		}
+		soonest, e.stepped = min(soonest, latest+step-e.spread*1000), max(step, 0)/1000
+		if e.left = min(e.left, latest+max(step, 0)); step == 0 && !env.ClocksDisagree() && e.spread == 0 {
+			return
 		}
 	}
-	e.disputed = e.unsure && e.left > soonest
+	e.disputed, e.soonest = e.left > soonest, soonest
 }
 
 // untilOverdue returns Never if there is no dispute.
-func (e *expiry) untilOverdue(env *Env) time.Duration {
-	if !e.disputed {
-		return Never
-	}
-	soonest, _ := e.byTimeOfDay(env)
-	return (&expiry{set: true, left: soonest}).until()
+func (e *expiry) untilOverdue() time.Duration {
+	return (&expiry{set: e.disputed, left: e.soonest}).until()
 }
 
 // Overdue reports whether nobody here knows if the register has expired.
 func Overdue(s Stored, env Env) bool {
 	var h head
-	return h.read(&s, &env) && !h.expired() && h.expiry.untilOverdue(&env) == 0
+	return h.read(&s, &env) && !h.expired() && h.expiry.untilOverdue() == 0
 }
 
-func (r *Register) overdue() bool { return r.expiry.untilOverdue(&r.env) == 0 }
+func (r *Register) overdue() bool { return r.expiry.disputed && r.expiry.soonest <= 0 }
 
 // rightEitherWay reports whether an operation may run on a key of which nobody knows if it has expired.
 func rightEitherWay(o *op.Op) bool {

@@ -5,31 +5,75 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
+	"github.com/regrid/regrid/internal/wire"
 )
 
-// expiry counts down on the monotonic clock: a head holds the time that was
-// left when it was sealed, and each node subtracts the head's age.
+// expiry counts down on monotonic clocks. Its term never changes: other writes copy it, and only a command sets another.
 type expiry struct {
 	set bool
-	// left is in microseconds.
-	left int64
+	// term is zero in a head of a format before 6; see oldexpiry.go. Prior is one that a lease must outlast too; see lease.go.
+	term, prior term
 	// deadline, in Unix milliseconds, stands in for the time that no member could
 	// count because all were rebooted. A lease has none, and so ends late instead.
 	deadline int64
-	// spread is how many milliseconds too late the deadline may be, and shift how many it is too early. Redated,
-	// which is not stored, says that the head has other values for these. See timeofday.go.
+	// absolute says that the client gave the deadline.
+	absolute bool
+	// spread is how many milliseconds too late the deadline may be, and shift how many it is too early. See timeofday.go.
 	spread, shift int64
-	redated       bool
 	// token is the fencing token of a lease, and zero for a plain expiry.
 	token uint64
-	// unsure says that left may have missed an outage, at the state whose first ballot is since. Disputed,
-	// which is not stored, says that the time of day then gives it less. See dispute.go.
-	unsure, disputed bool
-	since            table.Ballot
-	// margin is the part of left that clients are not shown. It is not stored.
-	margin int64
-	// sameEnd says that no command has set or renewed it since Open. It is not stored.
+
+	// The rest is as of Open, and is not stored beside a term.
+
+	// left is the microseconds after which it has surely ended, and margin the part of those that clients are not shown.
+	left, margin int64
+	// disputed says that it may end sooner, after soonest. See dispute.go.
+	disputed bool
+	soonest  int64
+	// stepped is how many milliseconds the wall clocks have gained since they told the length of an outage.
+	stepped int64
+	// outdated says that the head should be stored anew.
+	outdated bool
+	// sameEnd says that no command has set or renewed it since.
 	sameEnd bool
+	oldDoubt
+}
+
+// term is a length of time, in microseconds, from the moment at which an owner set it.
+type term struct {
+	from   moment.Moment
+	length int64
+}
+
+func (t term) isSet() bool { return !t.from.IsZero() }
+
+func (t term) append(dst []byte) []byte { return appendUvarints(t.from.Append(dst), t.length) }
+
+func readTerm(r *wire.Reader) term {
+	t := term{moment.Read(r), int64(r.Uvarint())}
+	if !t.isSet() {
+		r.Fail()
+	}
+	return t
+}
+
+// left returns the most microseconds that can be left.
+func (t term) left(env *Env) (_ int64, age moment.Age) {
+	if t.from.Epoch == env.Now.Epoch {
+		age.Age = table.Age{Duration: max(env.Now.Reading-t.from.Reading, 0), Exact: true}
+	} else {
+		age = env.Dates.Age(t.from, env.Now.Reading)
+	}
+	return t.length - age.Microseconds(), age
+}
+
+// begin starts a term of the time that is left.
+func (e *expiry) begin(env *Env) {
+	e.term, e.prior, e.sameEnd, e.oldDoubt = term{}, term{}, false, oldDoubt{}
+	if !env.OldExpiries {
+		e.term = term{env.Now, e.left}
+	}
 }
 
 const (
@@ -57,58 +101,52 @@ func requestedExpiry(o *op.Op, env *Env) expiry {
 			e.spread = (env.MayLead + env.MayLag) / 1000
 		}
 		if o.Millis > 0 {
-			e.margin = min(leaseExpiry(0, o.Millis).left-e.left, maxMarginMicros)
+			e.margin = min(leaseMicros(o.Millis)-e.left, maxMarginMicros)
 			e.left += e.margin
 		}
 		return e
 	case op.ExpireAt:
-		return expiry{set: true, left: clampMillis(o.Millis)*1000 - (env.Wall - env.MayLead), deadline: o.Millis}
+		return expiry{set: true, left: clampMillis(o.Millis)*1000 - (env.Wall - env.MayLead), deadline: o.Millis, absolute: true}
 	default:
 		return expiry{}
 	}
 }
 
-func leaseExpiry(token uint64, millis int64) expiry {
-	return expiry{set: true, token: token, left: clampMillis(millis)*leaseMicrosPerMilli + leaseSlackMicros}
+func leaseMicros(millis int64) int64 {
+	return clampMillis(millis)*leaseMicrosPerMilli + leaseSlackMicros
 }
 
+// age works out what is left now.
 func (e *expiry) age(s *Stored, env *Env) {
-	e.left, e.sameEnd = e.left-s.Age.Microseconds(), true
-	switch {
-	case e.unsure || s.AgeLost || s.AgeAwaited:
-		e.weigh(s, env)
-	case e.token == 0 && !env.ClocksDisagree():
+	if e.sameEnd = true; e.term.isSet() {
+		e.ageTerm(env)
+	} else {
+		e.ageOld(s, env)
+	}
+	if e.token != 0 || e.left <= 0 {
+		return
+	}
+	if e.disputed { // Of two ends, clients are shown the sooner.
+		e.margin = max(e.left-(e.soonest-deadlineSlackMillis*1000), 0)
+		return
+	}
+	// The margin is what lies beyond the deadline, so an expiry at a time of day has none.
+	beyond := e.left - (clampMillis(e.deadline)*1000 - (env.Wall + env.MayLag))
+	e.margin = min(max(beyond, 0), maxMarginMicros)
+}
+
+func (e *expiry) ageTerm(env *Env) {
+	var age moment.Age
+	switch e.left, age = e.term.left(env); {
+	case e.prior.isSet():
+		left, _ := e.prior.left(env)
+		e.left = max(e.left, left)
+	case e.token != 0:
+	case !age.Exact:
+		e.weigh(age, env)
+	case !env.ClocksDisagree():
 		e.redate(env)
 	}
-	if e.token == 0 && e.left > 0 {
-		// The margin is what lies beyond the deadline, so an expiry at a time of day has none.
-		beyond := e.left - (clampMillis(e.deadline)*1000 - (env.Wall + env.MayLag))
-		if e.disputed { // Of two ends, clients are shown the sooner.
-			beyond += (e.spread - e.shiftInForce(env)) * 1000
-		} else {
-			beyond = min(beyond, maxMarginMicros)
-		}
-		e.margin = max(beyond, 0)
-	}
-}
-
-// Elapsed is a table.Elapsed.
-func Elapsed(earlier, later []byte) (_ time.Duration, ok bool) {
-	var a, b head
-	if !Timed(earlier) || !Timed(later) || !a.readStored(earlier) || !b.readStored(later) {
-		return 0, false
-	}
-	elapsed := a.expiry.left - b.expiry.left
-	return time.Duration(elapsed) * time.Microsecond, elapsed >= 0 && elapsed < Never.Microseconds()/2
-}
-
-// Origin is a table.Origin.
-func Origin(encoded []byte) table.Ballot {
-	var h head
-	if len(encoded) == 0 || encoded[0]&hasDoubts != hasDoubts || !h.readStored(encoded) {
-		return table.Ballot{}
-	}
-	return h.expiry.since
 }
 
 func (e *expiry) until() time.Duration {
@@ -178,5 +216,8 @@ func (r *Register) setExpiry(o *op.Op) {
 		r.clear()
 	case o.Expiry == op.ExpireAt:
 		r.needTimeOfDay()
+		fallthrough
+	default:
+		e.begin(&r.env)
 	}
 }

@@ -1,23 +1,28 @@
 package register
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/regrid/regrid/internal/server/table"
 )
 
 func TestAnExpiryHasAMarginThatClientsDoNotSee(t *testing.T) {
-	for term, margin := range map[time.Duration]time.Duration{time.Second: 11 * time.Millisecond, time.Hour: 250 * time.Millisecond} {
-		o := newOwner(t)
-		o.expect(fmt.Sprint(`SET k a PX `, term.Milliseconds(), ` -> OK`), fmt.Sprint(`PTTL k -> `, term.Milliseconds()))
-		o.pass(term / 2)
-		o.expect(`APPEND k b -> 2`, fmt.Sprint(`PTTL k -> `, term.Milliseconds()/2))
-		o.pass(term/2 + margin - time.Microsecond)
-		o.expect(`GET k -> "ab"`, `PTTL k -> 1`)
-		o.pass(time.Microsecond)
-		o.expect(`GET k -> nil`)
-	}
+	inBothFormats(t, func(t *testing.T, newOwner func(testing.TB) *owner) {
+		for term, margin := range map[time.Duration]time.Duration{time.Second: 11 * time.Millisecond, time.Hour: 250 * time.Millisecond} {
+			o := newOwner(t)
+			o.expect(fmt.Sprint(`SET k a PX `, term.Milliseconds(), ` -> OK`), fmt.Sprint(`PTTL k -> `, term.Milliseconds()))
+			o.pass(term / 2)
+			o.expect(`APPEND k b -> 2`, fmt.Sprint(`PTTL k -> `, term.Milliseconds()/2))
+			o.pass(term/2 + margin - time.Microsecond)
+			o.expect(`GET k -> "ab"`, `PTTL k -> 1`)
+			o.pass(time.Microsecond)
+			o.expect(`GET k -> nil`)
+		}
+	})
 }
 
 func TestAnExpiryAtATimeOfDayHasNoMargin(t *testing.T) {
@@ -73,15 +78,21 @@ func TestOnlyAnExpiryThatWasLeftAloneCountsAsTheSame(t *testing.T) {
 		// The owner may overestimate what is left, and a member that knows better must still honour the renewal.
 		{`LEASE.ACQUIRE k ann 9000 -> [1 1 "ann"]`, `LEASE.RENEW k 1 5000 -> [1 2]`, 0, false},
 	} {
-		o := newOwner(t)
-		o.expect(c.first)
-		before := slices.Clone(o.stored().Head)
-		o.pass(time.Second)
-		o.env.Wall -= c.stepBack.Microseconds()
-		o.expect(c.second)
-		elapsed, ok := Elapsed(before, o.stored().Head)
-		if same := o.change.SameEnd; same != c.same || same && (!ok || elapsed != time.Second) {
+		play := func(o *owner) (before, after []byte, same bool) {
+			o.expect(c.first)
+			before = slices.Clone(o.stored().Head)
+			o.pass(time.Second)
+			o.env.Wall -= c.stepBack.Microseconds()
+			o.expect(c.second)
+			return before, o.stored().Head, o.change.SameEnd
+		}
+		before, after, same := play(newOldOwner(t))
+		if elapsed, ok := Elapsed(before, after); same != c.same || same && (!ok || elapsed != time.Second) {
 			t.Errorf("%+v: %v have elapsed, and it is the same: %t", c, elapsed, same)
+		}
+		before, after, same = play(newOwner(t))
+		if was, is := termOf(t, before), termOf(t, after); same != c.same || same != (was == is) {
+			t.Errorf("%+v: the term %v has become %v, and it is the same: %t", c, was, is, same)
 		}
 	}
 }
@@ -120,5 +131,47 @@ func TestASlowClockKeepsReceiptsOnlyWhileThereIsRoom(t *testing.T) {
 	o.tidy()
 	if o.receipts() > 64 {
 		t.Fatalf("%d receipts are held", o.receipts())
+	}
+}
+
+func termOf(t *testing.T, encoded []byte) term {
+	var h head
+	if !h.readStored(encoded) {
+		t.Fatalf("the head %x is malformed", encoded)
+	}
+	return h.expiry.term
+}
+
+// The lease seems to have 50 s left, but a member that is away knows of an outage.
+func TestAShortRenewalKeepsNoTimeThatAnOutageHasUsedUp(t *testing.T) {
+	for outage, left := range map[time.Duration]time.Duration{45 * time.Second: 10 * time.Second, 20 * time.Second: 30 * time.Second} {
+		o := newOwner(t)
+		o.expect(`LEASE.ACQUIRE k ann 50000 -> [1 1 "ann"]`)
+		granted := termOf(t, o.stored().Head).from
+		o.restart()
+		o.memberAway = true
+		o.expect(`LEASE.RENEW k 1 10000 -> [1 2]`, `LEASE.RENEW k 1 5000 -> [1 3]`, `PTTL k -> 50501`)
+		o.dates.Hold(granted, table.When{Stored: o.mono - outage, Exact: true})
+		o.pass(left)
+		o.expect(`GET k -> "ann"`)
+		o.pass(time.Second)
+		o.expect(`GET k -> nil`)
+	}
+}
+
+func TestAPlainCounterHasTheHeadOfFormat3(t *testing.T) {
+	o := newOwner(t)
+	o.expect(`INCR k -> 1`)
+	if got, want := o.stored().Head, []byte{isFormat3 | hasInline, 1, 1, '1'}; !slices.Equal(got, want) {
+		t.Errorf("got %x, want %x", got, want)
+	}
+}
+
+func TestAHeadWithATypeOrAFlagOfALaterFormatIsRefused(t *testing.T) {
+	for more, want := range map[uint64]string{0: `"1"`, 1 << 4: "-DAMAGED", 1 << 6: "-DAMAGED", 1 << 9: "-DAMAGED"} {
+		o := newOwner(t)
+		o.change.Head = append(binary.AppendUvarint([]byte{isFormat3 | hasMore}, more|hasInline), 1, 1, '1')
+		o.propose()
+		o.expect(`GET k -> ` + want)
 	}
 }

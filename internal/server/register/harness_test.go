@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -37,6 +38,8 @@ type owner struct {
 	ballot         table.Ballot
 	opened         table.When
 	memberAway     bool
+	// dates stands for those of the owner and of the follower.
+	dates moment.Book
 	// sent is the size of the last change on the wire.
 	sent int
 	// alone leaves the follower out, for benchmarks.
@@ -45,10 +48,30 @@ type owner struct {
 
 func newOwner(tb testing.TB) *owner {
 	t := &table.Table{BucketRecords: 32}
-	return &owner{
+	o := &owner{
 		tb: tb, table: t, key: []byte("uk"), slot: new(t.NewSlot()), follower: newSlot(),
 		env: Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, ballot: table.Ballot{Epoch: 1},
 	}
+	o.setClock()
+	return o
+}
+
+// setClock follows each change of the tenure or of its clock.
+func (o *owner) setClock() {
+	o.env.Now, o.env.Dates = moment.Moment{Epoch: o.ballot.Epoch, Reading: o.mono}, &o.dates
+}
+
+// newOldOwner is in a cluster that is not yet at release.V6.
+func newOldOwner(tb testing.TB) *owner {
+	o := newOwner(tb)
+	o.env.OldExpiries = true
+	return o
+}
+
+// inBothFormats runs a test before and after the finish of an upgrade to release.V6.
+func inBothFormats(t *testing.T, test func(t *testing.T, newOwner func(testing.TB) *owner)) {
+	t.Run("format 5", func(t *testing.T) { test(t, newOldOwner) })
+	t.Run("format 6", func(t *testing.T) { test(t, newOwner) })
 }
 
 // startOver is quicker than a new owner, since it keeps the tables.
@@ -56,6 +79,8 @@ func (o *owner) startOver() {
 	o.slot.Clear()
 	o.follower.Clear()
 	o.env, o.mono, o.served = Env{Wall: startWall, Window: window, Lanes: new(Lanes)}, 0, 0
+	o.dates = moment.Book{}
+	o.setClock()
 }
 
 func newSlot() *table.Slot { return new((&table.Table{BucketRecords: 32}).NewSlot()) }
@@ -68,6 +93,7 @@ func (o *owner) pass(d time.Duration) {
 func (o *owner) passUnserved(d time.Duration) {
 	o.mono += d
 	o.env.Wall += d.Microseconds()
+	o.setClock()
 }
 
 func (o *owner) when() table.When {
@@ -92,6 +118,9 @@ func (o *owner) nextID() table.Ballot {
 }
 
 func (o *owner) open() {
+	if !o.memberAway && !o.alone {
+		o.dates.Settle(o.mono, o.env.Wall-o.env.MayLead)
+	}
 	o.opened = o.when()
 	o.register.Open(o.stored(), o.env)
 }
@@ -122,6 +151,9 @@ func (o *owner) propose() {
 	c := &o.change
 	c.Key, c.Ballot = o.key, o.nextID()
 	c.FirstBallot = c.Ballot
+	if latest, _ := Moments(c.Head); c.Timed && !c.SameEnd && !latest.IsZero() {
+		o.dates.Hold(latest, o.opened)
+	}
 	o.slot.Propose(c, o.opened)
 	if o.alone {
 		return
@@ -142,10 +174,18 @@ func (o *owner) failOver() {
 	o.slot, o.follower = o.follower, o.slot
 	o.env.Lanes = new(Lanes)
 	o.ballot = table.Ballot{Epoch: o.ballot.Epoch + 1}
+	o.setClock()
 }
 
-// restart makes the state look as if it had just been read from disk.
+// restart makes the state look as if it had just been read from disk after a reboot of all members.
 func (o *owner) restart() {
+	o.ballot.Epoch++
+	o.setClock()
+	o.dates = moment.Book{}
+	if latest, prior := Moments(o.stored().Head); !latest.IsZero() {
+		o.dates.Hold(latest, table.When{Stored: o.mono})
+		o.dates.Hold(prior, table.When{Stored: o.mono})
+	}
 	if record := o.slot.Get(o.key); record.Live() {
 		var c table.Change
 		record.Describe(&c)

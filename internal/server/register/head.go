@@ -5,6 +5,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -38,8 +39,27 @@ const (
 	isFormat3
 )
 
-// hasDoubts is an expiry or a lease whose countdown is unsure, or a deadline with a spread or a shift, since release.V5.
-const hasDoubts = hasDeadline | hasLease
+// hasMore, since release.V6, says that a varint of further flags follows, and then the terms that those name.
+// A string without an expiry needs none.
+const hasMore = hasInline | hasChain
+
+// The further flags. A reader refuses those that it does not know. The first seven take one byte.
+const (
+	// moreValue has the place of hasInline and hasChain.
+	moreValue = hasInline | hasChain
+	// moreTerm says that the head has a term, in place of the time that it had left.
+	moreTerm = 1 << 0
+	// moreAbsolute says that the client gave the deadline, and not the term's length.
+	moreAbsolute = 1 << 3
+	// moreType is three bits for the value's type. Zero, the only one so far, is a string.
+	moreType = 7 << 4
+	// moreDoubts says that a spread and a shift follow the deadline.
+	moreDoubts = 1 << 7
+	// morePrior says that a lease has a second term.
+	morePrior = 1 << 8
+
+	moreKnown = (1<<9 - 1) &^ moreType
+)
 
 // The first byte of a part.
 const (
@@ -57,49 +77,123 @@ func idle(head []byte) bool {
 }
 
 // HasValue reports whether an encoded head has one, expired or not.
-func HasValue(head []byte) bool { return len(head) > 0 && head[0]&(hasInline|hasChain) != 0 }
+func HasValue(head []byte) bool {
+	if len(head) > 1 && head[0]&hasMore == hasMore {
+		return head[1]&moreValue != 0
+	}
+	return len(head) > 0 && head[0]&(hasInline|hasChain) != 0
+}
 
 // Timed reports whether an encoded head has a lease or an expiry.
 func Timed(head []byte) bool { return len(head) > 0 && head[0]&(hasDeadline|hasLease) != 0 }
 
+// Moments is a moment.Finder.
+func Moments(head []byte) (latest, prior moment.Moment) {
+	if len(head) == 0 || head[0]&hasMore != hasMore {
+		return latest, prior
+	}
+	r := wire.NewReader(head[1:])
+	current, earlier := readTerms(&r, r.Uvarint())
+	if r.Err() != nil {
+		return latest, prior
+	}
+	return current.from, earlier.from
+}
+
 func (h *head) append(dst []byte, l *ledger) []byte {
-	flags := isFormat3 | l.flags()
-	start := len(dst)
-	dst = binary.AppendUvarint(append(dst, 0), h.version)
+	var value byte
 	if h.chain.size > 0 {
-		flags |= hasChain
-		dst = h.chain.last.Append(appendUvarints(dst, h.chain.size, h.chain.splices, h.chain.debt))
+		value = hasChain
 	} else if h.present {
-		flags |= hasInline
+		value = hasInline
+	}
+	e, flags := &h.expiry, isFormat3|l.flags()|value
+	if e.set {
+		flags |= e.flags()
+	}
+	if e.term.isSet() {
+		dst = e.appendTerms(binary.AppendUvarint(append(dst, flags|hasMore), e.moreFlags()|uint64(value)))
+	} else {
+		dst = append(dst, flags)
+	}
+	dst = binary.AppendUvarint(dst, h.version)
+	switch value {
+	case hasChain:
+		dst = h.chain.last.Append(appendUvarints(dst, h.chain.size, h.chain.splices, h.chain.debt))
+	case hasInline:
 		dst = wire.AppendBytes(dst, h.inline)
 	}
-	switch e := &h.expiry; {
-	case e.unsure || e.spread > 0 || e.shift > 0:
-		flags |= hasDoubts
-		dst = e.appendWithDoubts(dst)
-	case e.token != 0:
-		flags |= hasLease
-		dst = appendUvarints(dst, e.left, int64(e.token))
-	case e.set:
-		flags |= hasDeadline
-		dst = appendUvarints(dst, e.left, e.deadline)
+	if e.set {
+		dst = e.append(dst)
 	}
-	dst[start] = flags
 	return l.append(dst)
 }
 
-func (e *expiry) appendWithDoubts(dst []byte) []byte {
-	dst = appendUvarints(dst, e.left, int64(e.token), e.deadline, e.spread, e.shift)
-	if dst = wire.AppendBool(dst, e.unsure); e.unsure {
-		return e.since.Append(dst)
+func (e *expiry) flags() byte {
+	switch {
+	case !e.term.isSet() && e.hasOldDoubts():
+		return hasOldDoubts
+	case e.token != 0:
+		return hasLease
+	}
+	return hasDeadline
+}
+
+func (e *expiry) moreFlags() uint64 {
+	more := uint64(moreTerm)
+	if e.absolute {
+		more |= moreAbsolute
+	}
+	if e.spread > 0 || e.shift > 0 {
+		more |= moreDoubts
+	}
+	if e.prior.isSet() {
+		more |= morePrior
+	}
+	return more
+}
+
+func (e *expiry) appendTerms(dst []byte) []byte {
+	if dst = e.term.append(dst); e.prior.isSet() {
+		return e.prior.append(dst)
 	}
 	return dst
 }
 
-func (e *expiry) readWithDoubts(r *wire.Reader) {
-	*e = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint(), deadline: int64(r.Uvarint()), spread: int64(r.Uvarint()), shift: int64(r.Uvarint())}
-	if e.unsure = r.Bool(); e.unsure {
-		e.since = table.ReadBallot(r)
+func readTerms(r *wire.Reader, more uint64) (current, prior term) {
+	if more&moreTerm != 0 {
+		current = readTerm(r)
+	}
+	if more&morePrior != 0 {
+		prior = readTerm(r)
+	}
+	return current, prior
+}
+
+// append adds what follows the value.
+func (e *expiry) append(dst []byte) []byte {
+	switch {
+	case !e.term.isSet():
+		return e.appendOld(dst)
+	case e.token != 0:
+		return binary.AppendUvarint(dst, e.token)
+	case e.moreFlags()&moreDoubts != 0:
+		return appendUvarints(dst, e.deadline, e.spread, e.shift)
+	}
+	return appendUvarints(dst, e.deadline)
+}
+
+func (e *expiry) read(r *wire.Reader, flags byte, more uint64) {
+	e.set, e.absolute = true, more&moreAbsolute != 0
+	switch {
+	case !e.term.isSet():
+		e.readOld(r, flags)
+	case flags&hasLease != 0:
+		e.token = r.Uvarint()
+	case more&moreDoubts != 0:
+		e.deadline, e.spread, e.shift = int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+	default:
+		e.deadline = int64(r.Uvarint())
 	}
 }
 
@@ -129,23 +223,26 @@ func (h *head) read(s *Stored, env *Env) bool {
 // readStored is read for a head that is not empty, with its clocks as they were sealed.
 func (h *head) readStored(encoded []byte) bool {
 	flags, r := encoded[0], wire.NewReader(encoded[1:])
+	value, more := flags&moreValue, uint64(0)
+	if value == hasMore {
+		if more = r.Uvarint(); more&^moreKnown != 0 {
+			r.Fail()
+		}
+		h.expiry.term, h.expiry.prior = readTerms(&r, more)
+		value = byte(more & moreValue)
+	}
 	h.version = r.Uvarint()
 	if flags&(hasHorizon|isFormat3) == hasHorizon {
 		h.oldHorizon = int64(r.Uint64())
 	}
-	if flags&hasChain != 0 {
+	if value&hasChain != 0 {
 		h.present = true
 		h.chain = chain{int(r.Below(op.MaxValue + 1)), int(r.Below(maxSplices + 1)), int(r.Uint32()), table.ReadBallot(&r)}
-	} else if flags&hasInline != 0 {
+	} else if value&hasInline != 0 {
 		h.present, h.inline = true, r.Bytes()
 	}
-	switch flags & hasDoubts {
-	case hasLease:
-		h.expiry = expiry{set: true, left: int64(r.Uvarint()), token: r.Uvarint()}
-	case hasDeadline:
-		h.expiry = expiry{set: true, left: int64(r.Uvarint()), deadline: int64(r.Uvarint())}
-	case hasDoubts:
-		h.expiry.readWithDoubts(&r)
+	if flags&(hasDeadline|hasLease) != 0 {
+		h.expiry.read(&r, flags, more)
 	}
 	h.flags, h.rest = flags, r.Rest()
 	if r.Err() != nil {

@@ -16,7 +16,7 @@ func (r *Register) acquire(o *op.Op) (bool, op.Fault) {
 	}
 	r.touch()
 	r.setValue(o.Value)
-	r.expiry = leaseExpiry(r.version, o.Millis)
+	r.grant(r.version, o.Millis)
 	return true, 0
 }
 
@@ -25,8 +25,31 @@ func (r *Register) renew(o *op.Op) bool {
 		return false
 	}
 	r.touch()
-	// Even if it seems to add nothing, it is a new end: a member may know that less was left.
-	r.expiry.left, r.expiry.sameEnd = max(r.expiry.left, leaseExpiry(o.Token, o.Millis).left), false
-	r.expiry.unsure = false
+	r.expiry.prolong(leaseMicros(o.Millis), &r.env)
 	return true
+}
+
+func (r *Register) grant(token uint64, millis int64) {
+	r.expiry = expiry{set: true, token: token, left: leaseMicros(millis)}
+	r.expiry.begin(&r.env)
+}
+
+// prolong begins a new term even if that seems to add nothing, since a member may know that less was left.
+// An earlier term that seems longer is then kept beside it, unless its age is known.
+func (e *expiry) prolong(micros int64, env *Env) {
+	length, prior := micros, term{}
+	for _, t := range [...]term{e.prior, e.term} {
+		if !t.isSet() {
+			continue
+		}
+		if left, age := t.left(env); left > micros && !age.Exact && !prior.isSet() {
+			prior = t
+		} else {
+			length = max(length, left)
+		}
+	}
+	e.left = max(e.left, micros)
+	if e.begin(env); prior.isSet() && e.term.isSet() {
+		e.term.length, e.prior = length, prior
+	}
 }

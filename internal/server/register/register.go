@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/server/ceiling"
 	"github.com/regrid/regrid/internal/server/script"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 // Never is the time until something that will not happen.
@@ -38,7 +39,12 @@ type Env struct {
 	BaseHorizon int64
 	// BaseFence covers the acknowledged receipts that were removed with their registers.
 	BaseFence int64
-	// Outage is a ballot up to which no member can date any state.
+	// Now is the reading of this tenure's clock, and Dates is what the owner knows of earlier tenures'.
+	Now   moment.Moment
+	Dates *moment.Book
+	// OldExpiries is set until the cluster is at release.V6.
+	OldExpiries bool
+	// Outage is a ballot up to which no member can date any state whose expiry is of a format before 6.
 	Outage table.Ballot
 	// Lanes is what the owner has seen of acknowledgements. Its registers share one.
 	Lanes *Lanes
@@ -61,7 +67,8 @@ type Stored struct {
 	// Head is nil if there is no record.
 	Head  []byte
 	Parts *table.Parts
-	// Age is a lower bound on the time since the head was sealed, by monotonic clocks.
+	// Age is a lower bound on the time since the head was sealed, by monotonic clocks. Only
+	// an expiry of a format before 6 goes by it, and by the next three.
 	Age time.Duration
 	// AgeLost says that the head may be far older, and that no member can tell, as after all have rebooted.
 	// AgeAwaited says the same, but that a member which has not answered might tell.
@@ -263,7 +270,7 @@ func Due(s Stored, env Env) time.Duration {
 func Expires(s Stored, env Env) time.Duration {
 	var h head
 	h.read(&s, &env)
-	return min(h.expiry.until(), h.expiry.untilOverdue(&env))
+	return min(h.expiry.until(), h.expiry.untilOverdue())
 }
 
 // Present reports whether the register has a value that has not expired.

@@ -118,15 +118,17 @@ func TestNewsLeavesOutAKnownValueAndOrdersAbsences(t *testing.T) {
 }
 
 func TestExpiryClocks(t *testing.T) {
-	o := newOwner(t)
-	o.expect(`SET k 1 EX 100 -> OK`)
-	o.pass(10 * time.Second)
-	o.env.Wall += time.Hour.Microseconds()
-	o.expect(`INCR k -> 2`, `TTL k -> 90`)
-	o.env.Wall -= time.Hour.Microseconds()
-	o.passUnserved(30 * time.Second)
-	o.restart()
-	o.expect(`PTTL k -> 60250`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60250`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
+	inBothFormats(t, func(t *testing.T, newOwner func(testing.TB) *owner) {
+		o := newOwner(t)
+		o.expect(`SET k 1 EX 100 -> OK`)
+		o.pass(10 * time.Second)
+		o.env.Wall += time.Hour.Microseconds()
+		o.expect(`INCR k -> 2`, `TTL k -> 90`)
+		o.env.Wall -= time.Hour.Microseconds()
+		o.passUnserved(30 * time.Second)
+		o.restart()
+		o.expect(`PTTL k -> 60250`, `REG.SET k 3 KEEPTTL -> [1 3]`, `PTTL k -> 60250`, `REG.SET k 3 -> [1 4]`, `TTL k -> -1`)
+	})
 }
 
 func TestAnExpiryOutlastsARebootOntoAClockThatIsALittleAhead(t *testing.T) {
@@ -168,12 +170,14 @@ func TestLease(t *testing.T) {
 }
 
 func TestLeaseIgnoresTheWallClock(t *testing.T) {
-	o := newOwner(t)
-	o.expect(`LEASE.ACQUIRE k ann 1000 -> [1 1 "ann"]`)
-	o.passUnserved(time.Hour)
-	o.restart()
-	o.pass(time.Second)
-	o.expect(`GET k -> "ann"`)
+	inBothFormats(t, func(t *testing.T, newOwner func(testing.TB) *owner) {
+		o := newOwner(t)
+		o.expect(`LEASE.ACQUIRE k ann 1000 -> [1 1 "ann"]`)
+		o.passUnserved(time.Hour)
+		o.restart()
+		o.pass(time.Second)
+		o.expect(`GET k -> "ann"`)
+	})
 }
 
 func TestDumpAndRestore(t *testing.T) {

@@ -55,7 +55,7 @@ func (r *Register) runIfRoom(o *op.Op, reply []byte, c claim) (_ []byte, ran boo
 		return op.AppendText(reply, op.Error, overdueRefusal), false
 	}
 	defer r.returnHost()
-	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.unsure {
+	if r.env.Fullness == ceiling.Roomy && (c == noClaim || r.withinShare(anyReceipt)) && !r.env.ClocksDisagree() && !r.expiry.disputed && r.expiry.spread == 0 {
 		return r.run(o, reply), true
 	}
 	start, before := len(reply), r.checkpoint()

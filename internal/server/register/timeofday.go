@@ -38,11 +38,11 @@ func (r *Register) deadline() int64 {
 func (e *expiry) redate(env *Env) {
 	if e.spread > 0 {
 		latest := (env.Wall + env.MayLag + e.left) / 1000
-		e.deadline, e.spread, e.redated = min(max(latest, e.deadline-e.spread), e.deadline), 0, true
+		e.deadline, e.spread, e.outdated = min(max(latest, e.deadline-e.spread), e.deadline), 0, true
 	}
 	shift := max((env.Wall+e.left)/1000-clampMillis(e.deadline), 0)
 	if max(shift-e.shift, e.shift-shift) > toleranceMillis {
-		e.shift, e.redated = clampMillis(shift), true
+		e.shift, e.outdated = clampMillis(shift), true
 	}
 }
 
@@ -54,16 +54,19 @@ func (e *expiry) shiftInForce(env *Env) int64 {
 	return e.shift
 }
 
-// backupMillis is unixMillis with the shift.
+// backupMillis is unixMillis, but keeps the time that is left through steps of the clocks, unless the client gave the deadline.
 func (e *expiry) backupMillis(env *Env) int64 {
 	millis := e.unixMillis(env.Wall)
-	return max(millis, clampMillis(millis)+e.shiftInForce(env))
+	if e.absolute {
+		return millis
+	}
+	return max(millis, clampMillis(millis)+e.shiftInForce(env)+e.stepped)
 }
 
-// untilStored returns when to seal the state for the sake of its deadline alone, or to see again if that can be done.
+// untilStored returns when to seal the state for the sake of its expiry alone, or to see again if that can be done.
 func (e *expiry) untilStored(env *Env) time.Duration {
 	switch {
-	case !e.redated:
+	case !e.outdated:
 		return Never
 	case env.NoRoom != 0:
 		return time.Second

@@ -35,45 +35,49 @@ func TestNoReplyGoesByATimeOfDayOnWhichClocksDisagree(t *testing.T) {
 }
 
 func TestADeadlineLosesTheErrorOfAWrongClock(t *testing.T) {
-	for _, skew := range anHourOff {
-		o, end := newOwner(t), startWall/1000+10_000
-		mend := o.disagree(skew)
-		o.expect(`SET k a EX 10 -> OK`, `PTTL k -> 10000`, `EXPIRETIME k -> -TRYAGAIN`, fmt.Sprint(`PEXPIREAT k `, end+5000, ` GT -> -TRYAGAIN`))
-		o.pass(time.Second)
-		mend()
-		o.tidy()
-		o.restart()
-		o.env.Wall += 8e6 // an outage
-		o.expect(`GET k -> "a"`, fmt.Sprint(`EXPIRETIME k -> `, end/1000))
-		o.pass(2 * time.Second)
-		o.expect(`GET k -> nil`)
-	}
+	inBothFormats(t, func(t *testing.T, newOwner func(testing.TB) *owner) {
+		for _, skew := range anHourOff {
+			o, end := newOwner(t), startWall/1000+10_000
+			mend := o.disagree(skew)
+			o.expect(`SET k a EX 10 -> OK`, `PTTL k -> 10000`, `EXPIRETIME k -> -TRYAGAIN`, fmt.Sprint(`PEXPIREAT k `, end+5000, ` GT -> -TRYAGAIN`))
+			o.pass(time.Second)
+			mend()
+			o.tidy()
+			o.restart()
+			o.env.Wall += 8e6 // an outage
+			o.expect(`GET k -> "a"`, fmt.Sprint(`EXPIRETIME k -> `, end/1000))
+			o.pass(2 * time.Second)
+			o.expect(`GET k -> nil`)
+		}
+	})
 }
 
 func TestADeadlineThatAPowerCutLeavesWideNeitherServesNorEndsAKey(t *testing.T) {
-	for _, skew := range anHourOff {
-		o := newOwner(t)
-		mend := o.disagree(skew)
-		o.expect(`SET k a EX 10 -> OK`)
-		mend()
-		o.restart()
-		o.env.Wall += 8e6
-		if o.pass(time.Second); !Present(o.stored(), o.env) {
-			t.Error("the key has ended early")
+	inBothFormats(t, func(t *testing.T, newOwner func(testing.TB) *owner) {
+		for _, skew := range anHourOff {
+			o := newOwner(t)
+			mend := o.disagree(skew)
+			o.expect(`SET k a EX 10 -> OK`)
+			mend()
+			o.restart()
+			o.env.Wall += 8e6
+			if o.pass(time.Second); !Present(o.stored(), o.env) {
+				t.Error("the key has ended early")
+			}
+			o.pass(2 * time.Second)
+			if got := o.do("GET", "k"); got == `"a"` {
+				t.Error("the key has outlasted its deadline")
+			}
+			o.pass(8 * time.Second)
+			o.expect(`GET k -> nil`)
 		}
-		o.pass(2 * time.Second)
-		if got := o.do("GET", "k"); got == `"a"` {
-			t.Error("the key has outlasted its deadline")
-		}
-		o.pass(8 * time.Second)
-		o.expect(`GET k -> nil`)
-	}
+	})
 }
 
 func TestABackupHasTheEndThatTheCountdownGives(t *testing.T) {
 	o, end := newOwner(t), int64(startWall/1000+60_000)
-	o.expect(fmt.Sprint(`SET k a PXAT `, end, ` -> OK`))
-	for _, step := range []struct{ by, shift int64 }{{3600e3, 3600e3}, {-3600e3, 0}, {-3600e3, 0}} {
+	o.expect(`SET k a PX 60000 -> OK`)
+	for _, step := range []struct{ by, shift int64 }{{3600e3, 3600e3 + 250}, {-3600e3, 250}, {-3600e3, 0}} {
 		o.env.Wall += step.by * 1000
 		o.tidy()
 		o.expect(fmt.Sprint(`PEXPIRETIME k -> `, end))
@@ -83,9 +87,17 @@ func TestABackupHasTheEndThatTheCountdownGives(t *testing.T) {
 	}
 }
 
+func TestABackupHasTheDeadlineThatTheClientGave(t *testing.T) {
+	o, end := newOwner(t), int64(startWall/1000+60_000)
+	o.expect(fmt.Sprint(`SET k 1 PXAT `, end, ` -> OK`))
+	o.env.Wall += 2e6
+	o.tidy()
+	o.expect(`INCR k -> 2`, fmt.Sprint(`REG.DUMP k -> [2 "2" 59750 `, end, ` 0]`))
+}
+
 func TestABackupHasNoShiftThatAPowerCutHasUndone(t *testing.T) {
 	for _, end := range []int64{startWall/1000 + 60_000, math.MaxInt64} {
-		o, hour := newOwner(t), time.Hour.Microseconds()
+		o, hour := newOldOwner(t), time.Hour.Microseconds()
 		expectDump := func(least, most int64) {
 			fields := strings.Fields(o.do("REG.DUMP", "k"))
 			if got, _ := strconv.ParseInt(fields[3], 10, 64); got < least || got > most {
@@ -109,17 +121,4 @@ func TestAShiftThatCannotBeStoredYetIsLookedAtAgain(t *testing.T) {
 	if wait := Due(o.stored(), o.env); wait <= 0 || wait > time.Second {
 		t.Errorf("the key is due in %v", wait)
 	}
-}
-
-func TestAWriteKeepsTheOutageOpenWhileTheClocksDenyIt(t *testing.T) {
-	o, hour := newOwner(t), time.Hour.Microseconds()
-	o.expect(`SET k a EX 25 -> OK`)
-	o.restart()
-	o.env.Wall, o.env.Outage = o.env.Wall+12e6-hour, o.ballot
-	o.expect(`APPEND k b -> 2`)
-	o.env.Wall += hour
-	o.pass(13 * time.Second)
-	o.expect(`GET k -> "ab"`)
-	o.pass(time.Second)
-	o.expect(`GET k -> nil`)
 }

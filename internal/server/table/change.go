@@ -27,7 +27,7 @@ type Change struct {
 	// encoding, and is set only for a state that was not proposed just now.
 	Timed bool
 	Age   Age
-	// SameEnd says that a proposal ends when the state from which it was derived does.
+	// SameEnd says that a proposal has the expiry of the state from which it was derived.
 	// Nodes before release.V5 neither set it nor look at it.
 	SameEnd bool
 

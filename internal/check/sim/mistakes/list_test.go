@@ -313,7 +313,7 @@ var mistakes = []mistake{
 		{"engine/persist/disk.go", "date.Truncate(time.Microsecond)", "date"},
 	}},
 	{name: "a late proposal that dates an expiry anew", story: "TestAPauseMakesNoLockLate", edits: []edit{
-		{"paxos/date.go", "how == proposedNext &&", "false &&"},
+		{"paxos/olddate.go", "how == proposedNext &&", "false &&"},
 	}},
 	{name: "an idle disk that does not learn the time", story: "TestALeaseCountsTheIdleTime", edits: []edit{
 		{"engine/persist/disk.go", "Usage().Timed > 0", "Usage().Timed < 0"},
@@ -334,16 +334,16 @@ var mistakes = []mistake{
 		{"engine/events.go", "n.dater.Doubt(s)", ""},
 	}},
 	{name: "an overdue key that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/dispute.go", "e.disputed = e.unsure && ", "_ = "},
+		{"register/oldexpiry.go", "e.unsure && e.left > soonest", "false"},
 	}},
 	{name: "a write that settles a disputed expiry", story: "TestNoExpiredKeyIsServed", edits: []edit{
-		{"register/head.go", "case e.unsure || ", "case "},
+		{"register/oldexpiry.go", "return e.unsure || ", "return "},
 	}},
 	{name: "a dispute by the slower of two clocks", story: "TestOneSlowClockOfTwo", edits: []edit{
 		{"register/dispute.go", "left - env.MayLag - ", "left - "},
 	}},
 	{name: "a write that settles an expiry while clocks disagree", story: "TestOneSlowClockOfTwo", edits: []edit{
-		{"register/dispute.go", "env.ClocksDisagree() || e.spread > 0", "e.spread > 0"},
+		{"register/oldexpiry.go", "env.ClocksDisagree() || e.spread > 0", "e.spread > 0"},
 	}},
 	{name: "an outage that is not stored", story: "TestAnOutageThatAllHaveConfirmed", symptom: "TRYAGAIN", edits: []edit{
 		{"paxos/quorum/header.go", "if h.Outage.Epoch != 0 {", "if false {"},
@@ -365,19 +365,19 @@ var mistakes = []mistake{
 		{"engine/execute/tidy.go", "x.tidyBy(t, x.Clock.Now)\n", ""},
 	}},
 	{name: "a deadline that stays behind a step of the clocks", story: "TestStepsOfAllClocks", edits: []edit{
-		{"register/timeofday.go", "e.shift, e.redated = clampMillis(shift), true", ""},
+		{"register/timeofday.go", "e.shift, e.outdated = clampMillis(shift), true", ""},
 	}},
 	{name: "a shift that outlasts its step", story: "TestStepsOfAllClocks", edits: []edit{
 		{"register/timeofday.go", "< e.shift/2 {", "< -maxMillis {"},
 	}},
 	{name: "a member that keeps a better date to itself", story: "TestAMemberThatRanOnDates", edits: []edit{
-		{"engine/dating/dating.go", "m.Answer || theirs.Age.Exact", "m.Answer"}, {"paxos/date.go", " || s.originOf(r.Head()).Epoch != 0", ""},
+		{"engine/dating/old.go", "m.Answer || theirs.Age.Exact", "m.Answer"}, {"paxos/olddate.go", " || s.originOf(r.Head()).Epoch != 0", ""},
 	}},
 	{name: "a renewal that is dated as the grant", story: "TestAMemberThatRanOnShortensNoRenewal", edits: []edit{
-		{"register/lease.go", "r.expiry.unsure = false", ""},
+		{"register/expiry.go", "false, oldDoubt{}", "false, e.oldDoubt"},
 	}},
 	{name: "a slow answer that counts as none", story: "TestAnAnswerThatIsSlowToCome", edits: []edit{
-		{"engine/dating/dating.go", "theirs.Age.Exact && !held.When().Exact", "false"},
+		{"engine/dating/old.go", "theirs.Age.Exact && !held.When().Exact", "false"},
 	}},
 	{name: "a long first round trip that passes for usual", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
 		{"engine/receive.go", " && in.Delay+in.Usual < 2*promptWithin", ""},
@@ -387,6 +387,54 @@ var mistakes = []mistake{
 	}},
 	{name: "a takeover that leaves its questions for later", story: "TestTheFirstReadAfterAPowerCut", symptom: "quota: TRYAGAIN", edits: []edit{
 		{"engine/events.go", "n.dater.Elected(s)", ""},
+	}},
+	{name: "a mark that dates later readings", story: "TestAClockThatHasStoodStill", edits: []edit{
+		{"table/moment/tenure.go", "if m.reading >= reading {", "if true {"},
+	}},
+	{name: "a mark that gives way to a worse one", story: "TestAClockThatHasStoodStill", edits: []edit{
+		{"table/moment/tenure.go", " && m.zero <= other.zero+nearEnough", ""},
+	}},
+	{name: "an overdue term that is served", story: "TestNoExpiredKeyIsServed", edits: []edit{
+		{"register/dispute.go", "= e.left > soonest,", "= false,"},
+	}},
+	{name: "a copied term that passes for new", story: "TestNoExpiredKeyIsServed", edits: []edit{
+		{"paxos/date.go", "(how == copied || !c.SameEnd)", "true"},
+	}},
+	{name: "an owner that takes a copied term for new", story: "TestNoExpiredKeyIsServed", edits: []edit{
+		{"paxos/date.go", "latest.IsZero() || !c.SameEnd;", "true;"},
+	}},
+	{name: "a loss that a member has not confirmed", story: "TestNoLockGoesByTheWallClock", edits: []edit{
+		{"engine/dating/dating.go", "left) {\n\t\t\tst.look.unanswered += others", "left) {\n\t\t\tst.look.unanswered += len(peers)"},
+	}},
+	{name: "a slow book that counts as none", story: "TestAnAgeThatComesLateOnANewLink", edits: []edit{
+		{"engine/dating/dating.go", "if lesson.Missed {", "if false {"},
+	}},
+	{name: "a lesson that is not stored", story: "TestLocksEndOnTimeThroughRollingReboots", edits: []edit{
+		{"engine/dating/dating.go", "if lesson.Gained {", "if false {"},
+	}},
+	{name: "a book that is not carried", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
+		{"engine/persist/carry.go", "s.AppendDates(s.AppendHardState(payload))", "s.AppendHardState(payload)"},
+	}},
+	{name: "a step that passes for an outage", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
+		{"register/dispute.go", "latest+max(step, 0)", "latest"},
+	}},
+	{name: "a step that another outage hides", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
+		{"table/moment/loss.go", "(now+t.loss.step)", "now"},
+	}},
+	{name: "a first time of day from before the vote", story: "TestOneWrongClockEndsNoLockEarly", symptom: "TRYAGAIN", edits: []edit{
+		{"engine/dating/wall.go", "d.wall.settling.Push(answered{s, d.node.Date.Stored})", "s.Dates().Settle(d.node.Date.Stored, d.clock.Earliest)\nst.settling = false"},
+	}},
+	{name: "a short renewal that drops the grant", story: "TestAShortRenewalDuringAnOutage", edits: []edit{
+		{"register/lease.go", "length, prior\n", "length, term{}\n"},
+	}},
+	{name: "a short renewal that keeps an outage", story: "TestAShortRenewalDuringAnOutage", edits: []edit{
+		{"register/lease.go", "!age.Exact &&", "age.Lost &&"},
+	}},
+	{name: "a finish that converts no expiry", story: "TestLocksEndOnTimeThroughTheFinish", edits: []edit{
+		{"engine/execute/workbench.go", "x.oldExpiries && !old", "false"},
+	}},
+	{name: "an absent clock without a vote", story: "TestOneWrongClockIsOutvoted", edits: []edit{
+		{"engine/link/timeofday/vote.go", "v.addAbsent(neighbours)\n", ""},
 	}},
 	{name: "a damaged commit that passes for torn", story: "TestDamageToTheLastCommitOfTwoDisks", edits: []edit{
 		{"store/old.go", "case s.damagedEnd:", "case false:"},

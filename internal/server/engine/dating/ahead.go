@@ -48,6 +48,12 @@ func (d *Dater) askFree(s *paxos.Slot, from table.Position, left *budget) table.
 	if peers = slices.DeleteFunc(peers, d.jams.Jammed); len(peers) == 0 {
 		return from
 	}
+	if from == 0 {
+		d.askForDates(peers, s, noLook, left)
+	}
+	if !s.HasOldTimed() {
+		return table.End
+	}
 	next := d.list(s, from, left)
 	if len(d.states) > 0 {
 		d.send(peers, s, noLook)

@@ -1,9 +1,9 @@
-// Package dating finds out how old a node's leases and expiries are, where it cannot
-// tell by itself: after a reboot, or when their states were slow to arrive. It asks the
-// other members. Any of them may answer at any time, since an age is a lower bound.
+// Package dating finds out how old a node's leases and expiries are, where it cannot tell by itself: after a reboot, or when
+// their states were slow to arrive. It asks the other members, with one question for a slot however many keys that has.
+// Any of them may answer at any time, since an age is a lower bound.
 //
 // It also knows when all have answered. Only then may an expiry go by the time of day.
-// If their answers show that all were down together, the slot's header keeps that; see outage.go.
+// The states of formats before 6 are asked about one by one; see old.go.
 package dating
 
 import (
@@ -15,15 +15,19 @@ import (
 	"github.com/regrid/regrid/internal/server/engine/link/frame"
 	"github.com/regrid/regrid/internal/server/engine/link/reach"
 	"github.com/regrid/regrid/internal/server/engine/persist"
+	"github.com/regrid/regrid/internal/server/engine/timing"
 	"github.com/regrid/regrid/internal/server/paxos"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/paxos/quorum"
 	"github.com/regrid/regrid/internal/server/table"
-	"github.com/regrid/regrid/internal/wire"
 )
 
-// askAgainAfter keeps questions from filling a link whose answers are slow.
-const askAgainAfter = time.Second
+const (
+	// askAgainAfter keeps questions from filling a link whose answers are slow.
+	askAgainAfter = time.Second
+	// questionCost is how many of a page's records a question about a slot counts as.
+	questionCost = 16
+)
 
 // Dater looks through one slot after another, a page at each tick. It repeats no question unasked:
 // an answer is lost only with its link, and the peer's return starts another look.
@@ -32,12 +36,14 @@ type Dater struct {
 	outbox *frame.Outbox
 	jams   *reach.Jams
 	disk   *persist.Disk
+	clock  *timing.Clock
 	limits *limit.Limits
 
 	slots  dense.Map[standing]
 	queue  fifo.Queue[*paxos.Slot]
 	ahead  cursor
 	states []byte
+	wall   wallWatch
 }
 
 // standing is a slot's.
@@ -46,6 +52,8 @@ type standing struct {
 	doubtful bool
 	// due says that a new look is wanted, and queued that the slot is in the queue.
 	due, queued bool
+	// settling says that all have answered, and that the slot awaits the time of day.
+	settling bool
 	// restsUntil, by the clock of dates, holds the next look back.
 	restsUntil time.Duration
 	look       look
@@ -71,14 +79,14 @@ type budget struct{ records, bytes int }
 func (b *budget) spent() bool { return b.records <= 0 || b.bytes <= 0 }
 
 // New returns a dater with no doubts.
-func New(node *paxos.Node, outbox *frame.Outbox, jams *reach.Jams, disk *persist.Disk, limits *limit.Limits) *Dater {
-	return &Dater{node: node, outbox: outbox, jams: jams, disk: disk, limits: limits}
+func New(node *paxos.Node, outbox *frame.Outbox, jams *reach.Jams, disk *persist.Disk, clock *timing.Clock, limits *limit.Limits) *Dater {
+	return &Dater{node: node, outbox: outbox, jams: jams, disk: disk, clock: clock, limits: limits}
 }
 
 func (d *Dater) standing(s *paxos.Slot) *standing { return d.slots.At(int(s.ID())) }
 
 // Doubtful reports whether another member might yet tell the age of one of the slot's states.
-func (d *Dater) Doubtful(s *paxos.Slot) bool { return d.standing(s).doubtful }
+func (d *Dater) Doubtful(s *paxos.Slot) bool { return d.standing(s).doubtful || d.standing(s).settling }
 
 // Doubt has a slot looked through.
 func (d *Dater) Doubt(s *paxos.Slot) {
@@ -101,7 +109,7 @@ func (d *Dater) PeerRegained(p *quorum.Peer) {
 
 // HeaderChanged asks again if the slot may be waiting for a node that is no longer a member.
 func (d *Dater) HeaderChanged(s *paxos.Slot) {
-	if st := d.standing(s); st.doubtful && st.look.members != fingerprint(s.Header()) {
+	if st := d.standing(s); d.Doubtful(s) && st.look.members != fingerprint(s.Header()) {
 		d.Doubt(s)
 	}
 }
@@ -121,34 +129,45 @@ func (d *Dater) Elected(s *paxos.Slot) {
 	}
 }
 
-// MayLearn reports whether a state has yet to be asked about, while some member has been running since before it.
+// MayLearn reports whether an answer is about to come that could tell a state's age.
 func (d *Dater) MayLearn(s *paxos.Slot, r table.Record) bool {
-	return d.standing(s).look.underWay && r.Timed() && !r.When().Exact && s.Recall().Dates(r.FirstBallot())
-}
-
-// AskAbout adds one state to the look that is under way, out of turn.
-func (d *Dater) AskAbout(s *paxos.Slot, r table.Record) {
-	peers, _, _ := d.reachable(s)
-	l := &d.standing(s).look
-	d.states, l.unanswered = d.ageOf(r).Append(d.states[:0]), l.unanswered+len(peers)
-	d.send(peers, s, l.number)
-}
-
-// send asks about d.states.
-func (d *Dater) send(peers []*quorum.Peer, s *paxos.Slot, number uint32) {
-	for _, p := range peers {
-		d.outbox.Send(p, s.ID(), number, &msg.Ages{States: d.states})
+	if s.OldTimed(r) {
+		return d.mayLearnOld(s, r)
 	}
+	peers, others, _ := d.reachable(s)
+	return r.Timed() && len(peers) == others && d.clocksAgree() && s.Dates().InDoubt()
+}
+
+// AskAbout asks for that age out of turn, unless the question is on its way.
+func (d *Dater) AskAbout(s *paxos.Slot, r table.Record) {
+	if s.OldTimed(r) {
+		d.askAboutOld(s, r)
+	} else {
+		d.ask(s, d.page())
+	}
+}
+
+// askForDates reports whether the slot's book needs a question, which it then sends.
+func (d *Dater) askForDates(peers []*quorum.Peer, s *paxos.Slot, number uint32, left *budget) bool {
+	if !s.Dates().InDoubt() {
+		return false
+	}
+	for _, p := range peers {
+		d.outbox.Send(p, s.ID(), number, &msg.Ages{Dated: true})
+	}
+	left.records -= questionCost
+	return true
 }
 
 func (d *Dater) page() *budget { return &budget{d.limits.PageRecords, d.limits.PageBytes} }
 
 // Busy reports whether Tick has work.
-func (d *Dater) Busy() bool { return d.queue.Len() > 0 }
+func (d *Dater) Busy() bool { return d.queue.Len() > 0 || d.wall.settling.Len() > 0 && d.clocksAgree() }
 
 // Tick asks about one page of records.
 func (d *Dater) Tick() {
-	for left := d.page(); !left.spent() && d.Busy(); left.records-- {
+	d.tickWall()
+	for left := d.page(); !left.spent() && d.queue.Len() > 0; left.records-- {
 		s := *d.queue.Nth(0)
 		if !d.ask(s, left) {
 			d.askAhead(left)
@@ -181,8 +200,13 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 	if !st.look.underWay {
 		st.due, st.look = false, look{number: st.look.number + 1, underWay: true, members: fingerprint(s.Header())}
 		s.ClearUndated()
+		if d.askForDates(peers, s, st.look.number, left) {
+			st.look.unanswered += others
+		}
 	}
-	if len(peers) == 0 {
+	if !s.HasOldTimed() {
+		st.look.position = table.End
+	} else if len(peers) == 0 {
 		st.look.position, st.look.unanswered = table.End, st.look.unanswered+others
 	} else if st.look.position = d.list(s, st.look.position, left); len(d.states) > 0 || st.look.position == table.End && d.mayShowOutage(s) {
 		st.look.unanswered += others
@@ -197,6 +221,7 @@ func (d *Dater) conclude(s *paxos.Slot) {
 	st := d.standing(s)
 	if st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0; !st.doubtful {
 		d.StoreOutage(s)
+		d.settleSoon(s)
 	}
 }
 
@@ -215,58 +240,45 @@ func (d *Dater) reachable(s *paxos.Slot) (peers []*quorum.Peer, others int, jamm
 	return peers, others, jammed
 }
 
-// list puts the slot's next ages that are in question in d.states, and returns where to go on.
-func (d *Dater) list(s *paxos.Slot, from table.Position, left *budget) table.Position {
-	d.states = d.states[:0]
-	next := s.Registers().Walk(from, table.End, func(r table.Record) bool {
-		if s.AgeInQuestion(r) {
-			d.states = d.ageOf(r).Append(d.states)
-		}
-		left.records--
-		return left.records > 0 && len(d.states) < left.bytes
-	})
-	left.bytes -= len(d.states)
-	return next
-}
-
-func (d *Dater) ageOf(r table.Record) msg.StateAge {
-	return msg.StateAge{Key: r.Key(), FirstBallot: r.FirstBallot(), Age: r.Age(d.node.Date.Stored)}
-}
-
-// OnAges learns from an answer, and answers a question with the ages that are better known here.
+// OnAges answers a question with all that is known here, and learns from an answer.
 func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
-	d.states = d.states[:0]
 	s := d.node.Slot(e.Slot)
-	for r := wire.NewReader(m.States); s != nil && r.Len() > 0; {
-		theirs := msg.ReadStateAge(&r)
-		if r.Err() != nil {
-			return r.Err()
+	switch {
+	case !m.Dated:
+		return d.onOldAges(in, e, m)
+	case !m.Answer:
+		if d.states = d.states[:0]; s != nil {
+			d.states = s.Dates().Append(d.states, d.node.Date.Stored)
 		}
-		held := s.Registers().Get(theirs.Key)
-		if !held.Timed() || held.FirstBallot() != theirs.FirstBallot {
-			continue
-		}
-		if ours := d.ageOf(held); !m.Answer && (ours.Age.Exact || ours.Age.Duration > theirs.Age.Duration) {
-			d.states = ours.Append(d.states)
-		}
-		if m.Answer || theirs.Age.Exact { // One who is sure asks only in order to tell.
-			s.Backdate(held, theirs.Age)
-		}
-		if theirs.Age.Exact && !held.When().Exact { // The member knows, but its word was slow to come.
-			d.Doubt(s)
-			d.standing(s).restsUntil = d.node.Date.Stored + askAgainAfter
-		}
+		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, Dated: true, Dates: d.states})
+		return nil
+	case s == nil:
+		return nil
 	}
-	if !m.Answer {
-		d.outbox.Send(in.From, e.Slot, e.Epoch, &msg.Ages{Answer: true, States: d.states, Recall: recall(s)})
-	} else if s != nil {
-		d.hear(s, m)
-		if st := d.standing(s); e.Epoch == st.look.number && !in.Late {
-			st.look.unanswered--
-			d.conclude(s)
-		}
+	lesson, err := s.Dates().Learn(m.Dates, d.node.Date)
+	if lesson.Gained {
+		s.StoreDates()
 	}
-	return nil
+	if lesson.Missed {
+		d.askAgainLater(s)
+	}
+	if err == nil {
+		d.countAnswer(in, e, s)
+	}
+	return err
+}
+
+// askAgainLater is for a member that knows, but whose word was slow to come.
+func (d *Dater) askAgainLater(s *paxos.Slot) {
+	d.Doubt(s)
+	d.standing(s).restsUntil = d.node.Date.Stored + askAgainAfter
+}
+
+func (d *Dater) countAnswer(in *frame.Inbound, e msg.Envelope, s *paxos.Slot) {
+	if st := d.standing(s); e.Epoch == st.look.number && !in.Late {
+		st.look.unanswered--
+		d.conclude(s)
+	}
 }
 
 // OnAskAgain starts another look, since a member could not answer this one.

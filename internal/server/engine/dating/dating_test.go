@@ -27,7 +27,7 @@ type rig struct {
 func newRig(t *testing.T, leases int) *rig {
 	r := &rig{Rig: parttest.New(t)}
 	disk := persist.New(persist.NewFile(r.Limits), r.Node, r.Links.Outbox, &r.Clock, &r.Limits)
-	r.Dater = New(r.Node, r.Links.Outbox, r.Links.Jams, disk, &r.Limits)
+	r.Dater = New(r.Node, r.Links.Outbox, r.Links.Jams, disk, &r.Clock, &r.Limits)
 	r.OnTick = r.Tick
 	r.OnEvent = func(e *paxos.Event) {
 		if e.Kind == paxos.Undated {

@@ -33,7 +33,7 @@ func (d *Dater) candidate(s *paxos.Slot) table.Ballot {
 
 // mayShowOutage reports whether the look needs every member's answer, even with no state to ask about.
 func (d *Dater) mayShowOutage(s *paxos.Slot) bool {
-	return !s.Recall().Dates(d.candidate(s))
+	return s.HasOldTimed() && !s.Recall().Dates(d.candidate(s))
 }
 
 // StoreOutage puts in the header what the last look has shown, if the slot is served here and all its members have answered.

@@ -59,6 +59,8 @@ type Executor struct {
 	Others Use
 	Stats  Stats
 
+	oldExpiries bool
+
 	tenures dense.Map[tenure]
 	// touched are the tenures with an open round.
 	touched []*tenure

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/register"
 	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/server/table/moment"
 )
 
 const (
@@ -130,9 +131,20 @@ func (x *Executor) env(l *paxos.Leader) register.Env {
 	x.tidier.awaitsClocks = x.tidier.awaitsClocks || env.ClocksDisagree()
 	env.Window, env.Lanes, env.ReceiptShare = x.RetryWindow, &x.bench.lanes, x.receiptShare()
 	env.BaseVersion, env.BaseHorizon, env.BaseFence, env.Outage = h.Version, h.Horizon, h.Fence, h.Outage
+	env.Now, env.Dates, env.OldExpiries = moment.Moment{Epoch: l.Epoch(), Reading: x.Node.Date.Stored}, l.Slot().Dates(), x.oldExpiries
 	env.Fullness, env.NoRoom = x.fullness(l)
 	env.Tight = x.Health.AnyShort()
 	return env
+}
+
+// SetOldExpiries says whether some node may be unable to read an expiry of format 6. When that ends, tidying converts those that are held.
+func (x *Executor) SetOldExpiries(old bool) {
+	if x.oldExpiries && !old {
+		for _, s := range x.Node.Known() {
+			x.TidySoon(s.ID())
+		}
+	}
+	x.oldExpiries = old
 }
 
 func (x *Executor) timeOfDay() register.Env {

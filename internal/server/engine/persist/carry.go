@@ -245,7 +245,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 		if draft := registers.Draft(); draft != nil {
 			c.cursor.key, c.cursor.draft = draft.Key, true
 		}
-		return s.AppendHardState(payload)
+		return s.AppendDates(s.AppendHardState(payload))
 	case at.key != nil:
 		c.cursor = cursor{position: at.position}
 		if at.draftsEnded != s.DraftsEnded() { // The register's parts may now be the draft's.

@@ -13,22 +13,36 @@ type Ages struct {
 	States []byte
 	// Recall comes with an answer.
 	Recall Recall
+	// Dated says that the question is about the slot's moment.Book, and no single state. Its answer has that as Dates.
+	// It is set only since release.V6.
+	Dated bool
+	Dates []byte
 }
 
 // The first byte says which it is.
-const agesQuestion, agesAnswer = 0, 2
+const agesQuestion, agesAnswer, datesQuestion, datesAnswer = 0, 2, 3, 4
 
 func (*Ages) Kind() Kind { return KindAges }
 
 func (m *Ages) Append(dst []byte) []byte {
-	if !m.Answer {
+	switch {
+	case m.Dated && m.Answer:
+		return append(append(dst, datesAnswer), m.Dates...)
+	case m.Dated:
+		return append(dst, datesQuestion)
+	case !m.Answer:
 		return append(append(dst, agesQuestion), m.States...)
 	}
 	return append(m.Recall.Dated.Append(m.Recall.Loaded.Append(append(dst, agesAnswer))), m.States...)
 }
 
 func (m *Ages) Read(r *wire.Reader) {
-	*m = Ages{Answer: r.Below(agesAnswer+1) != agesQuestion}
+	form := r.Below(datesAnswer + 1)
+	if form >= datesQuestion {
+		*m = Ages{Answer: form == datesAnswer, Dated: true, Dates: r.Take(r.Len())}
+		return
+	}
+	*m = Ages{Answer: form != agesQuestion}
 	if m.Answer {
 		m.Recall = Recall{table.ReadBallot(r), table.ReadBallot(r)}
 	}

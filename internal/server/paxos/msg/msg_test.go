@@ -45,7 +45,8 @@ func samples() []Body {
 		&Forward{Key: key, Op: []byte("op"), Ticket: 1 << 50, RequestKind: 2, ResentBy: 77, Micros: 800_000},
 		&Reply{1 << 50, Interrupted, []byte("reply")}, &Warning{5, 6, key, []byte("op")}, &Who{}, &CutOff{},
 		&Note{true, 1 << 41}, &AskAgain{}, &Relay{packet}, &Relayed{packet}, &Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil)},
-		&Ages{true, StateAge{key, ballot(8, 200), age}.Append(nil), Recall{ballot(7, 1), ballot(8, 200)}},
+		&Ages{Answer: true, States: StateAge{key, ballot(8, 200), age}.Append(nil), Recall: Recall{ballot(7, 1), ballot(8, 200)}},
+		&Ages{Dated: true, Dates: []byte{}}, &Ages{Answer: true, Dated: true, Dates: []byte{8, 0, 0}},
 	}
 }
 

@@ -16,7 +16,16 @@ import (
 type reading struct {
 	low, high int64
 	known     bool
+	// agreedAt is when, by the monotonic clock, a count last found it to keep the agreed time. It is zero if the last did not.
+	agreedAt time.Duration
 }
+
+const (
+	// closeMicros is by how much clocks that agree may differ.
+	closeMicros = 500_000
+	// driftDivisor allows for two clocks that NTP slews apart, each by 0.05%.
+	driftDivisor = 1000
+)
 
 // Vote works out the time of day from the neighbours' clocks.
 type Vote struct {
@@ -28,7 +37,9 @@ type Vote struct {
 	// held says that some neighbour has had a part.
 	held bool
 	// stale asks for a count before the next tick.
-	stale       bool
+	stale bool
+	// joinedAt is when a neighbour last joined or returned.
+	joinedAt    time.Duration
 	lows, highs []int64
 }
 
@@ -51,7 +62,7 @@ func (v *Vote) Read(p *quorum.Peer, wall int64, trip time.Duration) {
 		return
 	}
 	v.stale = v.stale || !r.known
-	*r = reading{low, high, true}
+	*r = reading{low: low, high: high, known: true}
 }
 
 // InheritBounds starts from the last count of another engine of this node.
@@ -65,7 +76,7 @@ func (v *Vote) InheritReading(ours *quorum.Peer, from *Vote, theirs *quorum.Peer
 }
 
 // VoterJoined notes that a neighbour is new, or is alive again.
-func (v *Vote) VoterJoined() { v.stale = true }
+func (v *Vote) VoterJoined() { v.stale, v.joinedAt = true, v.clock.Now }
 
 // Stale reports whether to count again before the next tick.
 func (v *Vote) Stale() bool { return v.stale }
@@ -82,13 +93,17 @@ func (v *Vote) Count(neighbours []*quorum.Peer) {
 		voters++
 		if r := v.readings.At(p.Index); p.Alive && r.known {
 			v.lows, v.highs = append(v.lows, r.low), append(v.highs, r.high)
+			v.noteAgreement(r)
 		}
 	}
-	heard := len(v.lows)
-	if heard == 0 {
+	if len(v.lows) == 0 {
 		v.held = v.held && voters > 1
 		return
 	}
+	if len(v.lows) >= voters/2 {
+		v.addAbsent(neighbours)
+	}
+	heard := len(v.lows)
 	// The two extremes leave room for this node's own clock at any place in the order.
 	v.lows, v.highs = append(v.lows, math.MinInt64, math.MaxInt64), append(v.highs, math.MinInt64, math.MaxInt64)
 	slices.Sort(v.lows)
@@ -97,6 +112,24 @@ func (v *Vote) Count(neighbours []*quorum.Peer) {
 	v.earliest = span{v.lows[heard+1-needed], v.lows[heard+2-needed]}
 	v.latest = span{v.highs[needed-1], v.highs[needed]}
 	v.held = true
+}
+
+func (v *Vote) noteAgreement(r *reading) {
+	c, mono := v.clock, v.clock.Now.Microseconds()
+	if r.agreedAt = 0; v.held && max(c.Latest, mono+r.high)-min(c.Earliest, mono+r.low) <= closeMicros {
+		r.agreedAt = c.Now
+	}
+}
+
+// addAbsent lets a neighbour that kept the agreed time go on voting for it, so that one wrong clock is still outvoted. That time
+// runs on by the monotonic clock here. So its vote ends when any neighbour returns: this machine may have been stopped, clock and all.
+func (v *Vote) addAbsent(neighbours []*quorum.Peer) {
+	for _, p := range neighbours {
+		if r := v.readings.At(p.Index); !p.Alive && !p.Decommissioned && r.agreedAt > v.joinedAt {
+			drift := (v.clock.Now - r.agreedAt).Microseconds() / driftDivisor
+			v.lows, v.highs = append(v.lows, r.low-drift), append(v.highs, r.high+drift)
+		}
+	}
 }
 
 // SetClock gives the clock its bounds on the time of day.

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// These stories hold only for expiries of format 6, whose terms never change.
+
+// Either the clocks were slow until the step, and the outage was short. Or they booted with the time at which they went down.
+func TestAStepOfTheClocksAfterAPowerCutNeitherEndsNorServesAKey(t *testing.T) {
+	afterwards := map[string]func(w *world){
+		"nothing":            func(*world) {},
+		"all restart":        func(w *world) { w.interrupt(kill, w.machines...) },
+		"all reboot in turn": (*world).rebootInTurn,
+		"another power cut":  func(w *world) { w.interrupt((*machine).powerOff, w.machines...) },
+		"the files turn over, and all restart": func(w *world) {
+			for i := range 400 {
+				w.doIn(0, w.owner(), "other", engine.Write, op.Op{Code: op.Set, Value: bytes.Repeat([]byte{byte(i)}, 64<<10)})
+			}
+			w.interrupt(kill, w.machines...)
+		},
+		"the slot moves": func(w *world) {
+			w.replace(func(engine.NodeID) bool { return true })
+			w.awaitHealth()
+		},
+	}
+	for name, story := range afterwards {
+		t.Run(name, func(t *testing.T) {
+			tellWith(t, 6, 0, replicas(3), func(w *world) {
+				w.setClocks(-time.Hour)
+				w.runFor(time.Second)
+				end := w.now + 3*term
+				w.doIn(0, w.owner(), "k", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: 3 * term.Milliseconds()})
+				w.interrupt((*machine).powerOff, w.machines...)
+				w.runFor(time.Second)
+				w.setClocks(0)
+				w.runFor(time.Second)
+				story(w)
+				w.runFor(end - 500*time.Millisecond - w.now)
+				if reply := w.tryIn(0, w.owner(), "k", engine.Read, versionedGet); !isOverdue(reply) {
+					w.failf("%w: nobody knows if the key has ended, and the reply is %v", ErrUnsafe, reply)
+				}
+				if w.runFor(1500 * time.Millisecond); w.holds("k") {
+					w.failf("%w: the key has outlasted both of its ends", ErrUnsafe)
+				}
+			})
+		})
+	}
+}
+
+func TestAStepOfTheClocksThatIsTakenBackLeavesNoKeyOverdue(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		tell(t, 3, 0, func(w *world) {
+			l := w.takeLocks()
+			w.cutPower()
+			w.awaitHealth()
+			w.runFor(time.Second)
+			w.setClocks(skew)
+			w.runFor(5 * time.Second)
+			w.setClocks(0)
+			l.expectExpiriesOnTime()
+		})
+	}
+}
+
+func TestAMemberThatMissedAChangeBeforeThePowerCutStillDatesALease(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, witness := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		witness.paused = true
+		w.runFor(2 * time.Second)
+		l.refuseRival()
+		l.writeExpiries()
+		w.rebootBeside(witness, outage)
+		witness.resume()
+		w.awaitHealth()
+		l.expectOnTime()
+	})
+}
+
+func TestAMemberThatMissedTheSetLeavesNoKeyOverdue(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		w.doIn(0, w.owner(), "earlier", engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireIn, Millis: time.Hour.Milliseconds()})
+		w.runFor(time.Second)
+		witness := w.follower()
+		witness.paused = true
+		w.runFor(2 * time.Second)
+		l := w.takeLocks()
+		w.rebootBeside(witness, outage)
+		l.writeExpiries()
+		witness.resume()
+		w.awaitHealth()
+		w.runFor(time.Second)
+		l.expectExpiriesOnTime()
+		if w.setClocks(2 * time.Hour); !w.holds("earlier") {
+			w.failf("%w: the key that the member could date has ended early", ErrUnsafe)
+		}
+	})
+}
+
+func TestARestartBeforeTheLastMemberIsBackLeavesNoKeyOverdue(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, last := w.takeLocks(), w.follower().machine
+		w.cutPower(last)
+		l.writeExpiries()
+		w.restartRunning()
+		last.boot()
+		w.awaitHealth()
+		l.expectExpiriesOnTime()
+	})
+}
+
+func TestRivalsWithoutALullMakeNoLeaseLate(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, witness := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		w.rebootBeside(witness, outage)
+		for start := w.now; w.now < l.end-time.Second; w.runFor(oneWay / 2) {
+			if witness.paused && w.now > start+time.Second {
+				witness.resume()
+			}
+			o := op.Op{Code: op.Acquire, Value: []byte("rival"), Millis: 1, ID: op.ID{Lane: 1, Time: epoch.Add(w.now).UnixMicro()}}
+			to := w.find(func(p *process) bool { return p != witness })
+			to.submit(&engine.Request{Kind: engine.WriteOnce, Key: append([]byte{engine.UserSpace}, lockNames[0]...), Op: o.Append(nil), Context: func() {}})
+		}
+		l.expectOnTime()
+	})
+}
+
+func TestAShortRenewalDuringAnOutageNeitherShortensNorLengthensALease(t *testing.T) {
+	tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+		l, witness := w.takeLocks(), w.follower()
+		w.runFor(time.Second)
+		w.rebootBeside(witness, outage/2)
+		w.doIn(0, w.owner(), lockNames[0], engine.Write, op.Op{Code: op.Renew, Token: 1, Millis: 1000})
+		witness.resume()
+		w.awaitHealth()
+		w.interrupt(kill, w.owner().machine)
+		l.expectOnTime()
+	})
+}
+
+// The owner's clock stands still for 3 s between two grants, and it keeps its slot.
+func TestAClockThatHasStoodStillMovesNoLock(t *testing.T) {
+	tellWith(t, 3, 0, unpaced, func(w *world) {
+		owner := w.owner()
+		w.doIn(0, owner, "earlier", engine.Write, op.Op{Code: op.Acquire, Millis: term.Milliseconds()})
+		owner.clock.frozen = true
+		for until := w.now + 3*time.Second; w.now < until; {
+			w.holds("earlier")
+		}
+		owner.clock.frozen = false
+		l := w.takeTimedLocks(0)
+		if w.owner() != owner {
+			w.failf("the slot has another owner")
+		}
+		owner.kill(false)
+		if w.runFor(l.end - 2*time.Second - w.now); w.holds("earlier") {
+			w.failf("%w: the earlier lease is late", ErrUnsafe)
+		}
+		l.expectAt(-500*time.Millisecond, true, true, false)
+	})
+}
+
+func TestLocksEndOnTimeThroughTheFinishOfAnUpgrade(t *testing.T) {
+	w := newWorld(1, nil)
+	w.upgrade = upgrade{from: release.V5, finished: term / 2, gossipHop: 100 * time.Millisecond}
+	tellIn(t, w, 5, 0, func(p *profile) { automatic(engine.FourOfFive)(p); p.limits.TidyRecords = 100 }, func(w *world) {
+		l := w.takeLocks()
+		w.runFor(w.upgrade.finished + 5*time.Second - w.now)
+		witness := w.follower()
+		witness.paused = true
+		w.runFor(2 * time.Second)
+		l.refuseRival()
+		w.rebootBeside(witness, 3*time.Second) // Only a converted lease can then be dated.
+		witness.resume()
+		l.expectOnTime()
+	})
+}
+
+// Asking for one key's age at each tick would take a quarter of a minute.
+func TestARebootTakesNoQuestionForEachKey(t *testing.T) {
+	const keys = 3000
+	tellWith(t, 3, 0, func(p *profile) { p.limits.PageRecords = 1 }, func(w *world) {
+		end := w.now + 3*term
+		for i := range keys {
+			w.doIn(0, w.owner(), fmt.Sprint("k", i), engine.Write, op.Op{Code: op.Set, Expiry: op.ExpireAt, Millis: epoch.Add(end).UnixMilli()})
+		}
+		w.reboot()
+		w.runFor(end + time.Second - w.now)
+		w.reboot(w.machines...)
+		w.awaitOwner()
+		for i := range 20 {
+			if w.holds(fmt.Sprint("k", i)) {
+				w.failf("%w: key %d has outlasted its deadline", ErrUnsafe, i)
+			}
+		}
+	})
+}
+
+// Without the third clock's vote, the keys would get the later of two deadlines, in a backup too.
+func TestOneWrongClockIsOutvotedBesideANodeThatHasGone(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for _, wrong := range []func(*world) *process{(*world).owner, (*world).follower} {
+			tellInBothFormats(t, 3, 0, usual, func(w *world) {
+				w.follower().powerOff()
+				wrong(w).clock.skew = skew
+				w.runFor(3 * time.Second)
+				l := w.takeTimedLocks(0)
+				dump := w.doIn(0, w.owner(), lockNames[1], engine.Read, op.Op{Code: op.Get, Shape: op.Dump})
+				if off := time.UnixMilli(dump.Items[3].Int).Sub(epoch.Add(l.end)); off.Abs() > time.Second {
+					w.failf("%w: a backup has a deadline that is %v off", ErrUnsafe, off)
+				}
+				w.doIn(0, w.owner(), lockNames[2], engine.Write, l.untilEnd())
+				w.reboot()
+				w.setClocks(0)
+				w.cutPower()
+				l.expectExpiriesOnTime()
+			})
+		}
+	}
+}

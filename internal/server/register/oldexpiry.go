@@ -1,0 +1,116 @@
+package register
+
+import (
+	"time"
+
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// This file has the expiries of formats before 6, which are written until the cluster is at release.V6. A head holds the time
+// that was left when it was sealed, and each node subtracts the head's age. See journal/expiry.md for when this can go.
+//
+// A change takes the place of the state that an absent member could have dated, so its head says that the countdown
+// is unsure, whatever the wall clocks say just then. That is settled if all members turn out to have been down together.
+// The head, also a lease's, names that state, so that a member who holds it can date the new one.
+
+// oldDoubt says that the time left may have missed an outage, at the state whose first ballot is since.
+type oldDoubt struct {
+	unsure bool
+	since  table.Ballot
+}
+
+// hasOldDoubts is an expiry or a lease whose countdown is unsure, or a deadline with a spread or a shift, in format 5.
+const hasOldDoubts = hasDeadline | hasLease
+
+func (e *expiry) hasOldDoubts() bool { return e.unsure || e.spread > 0 || e.shift > 0 }
+
+func (e *expiry) appendOld(dst []byte) []byte {
+	switch e.flags() {
+	case hasLease:
+		return appendUvarints(dst, e.left, int64(e.token))
+	case hasDeadline:
+		return appendUvarints(dst, e.left, e.deadline)
+	}
+	dst = appendUvarints(dst, e.left, int64(e.token), e.deadline, e.spread, e.shift)
+	if dst = wire.AppendBool(dst, e.unsure); e.unsure {
+		return e.since.Append(dst)
+	}
+	return dst
+}
+
+func (e *expiry) readOld(r *wire.Reader, flags byte) {
+	e.left = int64(r.Uvarint())
+	switch flags & hasOldDoubts {
+	case hasLease:
+		e.token = r.Uvarint()
+	case hasDeadline:
+		e.deadline = int64(r.Uvarint())
+	default:
+		e.token, e.deadline, e.spread, e.shift = r.Uvarint(), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())
+		if e.unsure = r.Bool(); e.unsure {
+			e.since = table.ReadBallot(r)
+		}
+	}
+}
+
+// ageOld also makes a term of what is left, once nobody could know that better. A term takes more room.
+func (e *expiry) ageOld(s *Stored, env *Env) {
+	e.left -= s.Age.Microseconds()
+	switch {
+	case e.unsure || s.AgeLost || s.AgeAwaited:
+		e.weighOld(s, env)
+	case e.token == 0 && !env.ClocksDisagree():
+		e.redate(env)
+	}
+	if !env.OldExpiries && !e.unsure {
+		if e.outdated = true; env.NoRoom == 0 {
+			e.begin(env)
+		}
+	}
+}
+
+// weighOld takes a countdown that may have missed an outage, and compares it with the time of day, unless it is a lease's.
+func (e *expiry) weighOld(s *Stored, env *Env) {
+	if !e.unsure {
+		e.unsure, e.since = true, s.FirstBallot
+	}
+	lost := s.AgeLost || !env.Outage.Less(e.since)
+	if e.token != 0 {
+		e.unsure = !lost
+		return
+	}
+	soonest, latest := e.byTimeOfDay(env)
+	if lost {
+		behind := latest-e.left > toleranceMillis*1000 // By such clocks the outage was shorter than none.
+		e.left, e.unsure = min(e.left, latest), behind || env.ClocksDisagree() || e.spread > 0
+		if !e.unsure {
+			e.shift = e.shiftInForce(env)
+		}
+	}
+	e.disputed, e.soonest = e.unsure && e.left > soonest, soonest
+}
+
+// readOldTimed reports whether a head has such an expiry, and reads it if so.
+func (h *head) readOldTimed(encoded []byte) bool {
+	return Timed(encoded) && encoded[0]&hasMore != hasMore && h.readStored(encoded)
+}
+
+// Elapsed is a table.Elapsed.
+func Elapsed(earlier, later []byte) (_ time.Duration, ok bool) {
+	var a, b head
+	if !a.readOldTimed(earlier) || !b.readOldTimed(later) {
+		return 0, false
+	}
+	elapsed := a.expiry.left - b.expiry.left
+	return time.Duration(elapsed) * time.Microsecond, elapsed >= 0 && elapsed < Never.Microseconds()/2
+}
+
+// Origin is a table.Origin.
+func Origin(encoded []byte) table.Ballot {
+	var h head
+	if len(encoded) == 0 || encoded[0]&hasOldDoubts != hasOldDoubts || !h.readOldTimed(encoded) {
+		return table.Ballot{}
+	}
+	return h.expiry.since
+}

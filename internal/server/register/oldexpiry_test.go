@@ -1,0 +1,47 @@
+package register
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/op"
+)
+
+func TestAWriteKeepsTheOutageOpenWhileTheClocksDenyIt(t *testing.T) {
+	o, hour := newOldOwner(t), time.Hour.Microseconds()
+	o.expect(`SET k a EX 25 -> OK`)
+	o.restart()
+	o.env.Wall, o.env.Outage = o.env.Wall+12e6-hour, o.ballot
+	o.expect(`APPEND k b -> 2`)
+	o.env.Wall += hour
+	o.pass(13 * time.Second)
+	o.expect(`GET k -> "ab"`)
+	o.pass(time.Second)
+	o.expect(`GET k -> nil`)
+}
+
+func TestAnOldExpiryGetsATermOnceItsAgeIsKnownAndThereIsRoom(t *testing.T) {
+	for _, set := range []string{`SET k ann PX 9841 -> OK`, `LEASE.ACQUIRE k ann 9841 -> [1 1 "ann"]`} {
+		o := newOldOwner(t)
+		expectTerm := func(want bool) {
+			t.Helper()
+			if o.tidy(); termOf(t, o.stored().Head).isSet() != want {
+				t.Fatalf("%s: the head is %x under %+v", set, o.stored().Head, o.env)
+			}
+		}
+		o.expect(set)
+		expectTerm(false)
+		o.restart()
+		o.env.OldExpiries, o.memberAway = false, true
+		expectTerm(false)
+		o.memberAway, o.env.NoRoom = false, op.MemoryFull
+		expectTerm(false)
+		o.pass(5 * time.Second)
+		o.env.NoRoom = 0
+		expectTerm(true)
+		o.pass(4900 * time.Millisecond)
+		o.expect(`REG.GET k -> [1 "ann"]`)
+		o.pass(50 * time.Millisecond)
+		o.expect(`GET k -> nil`)
+	}
+}

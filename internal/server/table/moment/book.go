@@ -1,0 +1,171 @@
+package moment
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/table"
+	"github.com/regrid/regrid/internal/wire"
+)
+
+// Book is what a member knows of the clocks of one slot's tenures. It has an entry for each that a state still names.
+// All that it holds are lower bounds on ages, which stay true whoever tells them and however late.
+type Book struct {
+	// tenures are in the order of their epochs.
+	tenures []tenure
+}
+
+func (b *Book) search(epoch uint32) (at int, found bool) {
+	if last := len(b.tenures) - 1; last >= 0 && b.tenures[last].epoch == epoch {
+		return last, true
+	}
+	return slices.BinarySearchFunc(b.tenures, epoch, func(t tenure, epoch uint32) int { return cmp.Compare(t.epoch, epoch) })
+}
+
+func (b *Book) find(epoch uint32) *tenure {
+	if at, found := b.search(epoch); found {
+		return &b.tenures[at]
+	}
+	return nil
+}
+
+func (b *Book) open(epoch uint32) *tenure {
+	at, found := b.search(epoch)
+	if !found {
+		b.tenures = slices.Insert(b.tenures, at, tenure{epoch: epoch})
+	}
+	return &b.tenures[at]
+}
+
+// Hold counts a state that names a moment, which had come by the given date. It reports whether its age is known exactly.
+func (b *Book) Hold(m Moment, when table.When) (exact bool) {
+	t := b.open(m.Epoch)
+	t.states++
+	t.learn(mark{m.Reading, when.Stored - m.Reading, when.Exact})
+	_, exact = t.date(m.Reading, when.Stored)
+	return exact
+}
+
+// Release undoes the count of Hold, unless the moment is zero.
+func (b *Book) Release(m Moment) {
+	if !m.IsZero() {
+		b.find(m.Epoch).states--
+	}
+}
+
+// Prune forgets the tenures that no state names, before the first state of a new one is held.
+func (b *Book) Prune(next Moment) {
+	if b.find(next.Epoch) == nil {
+		b.tenures = slices.DeleteFunc(b.tenures, func(t tenure) bool { return t.states == 0 })
+	}
+}
+
+// Age returns what is known of the time since a moment.
+func (b *Book) Age(m Moment, now time.Duration) (age Age) {
+	t := b.find(m.Epoch)
+	if t == nil {
+		return age
+	}
+	date, exact := t.date(m.Reading, now)
+	age.Age = table.Age{Duration: now - date, Exact: exact}
+	if l := t.loss; l != nil && !exact && l.from <= m.Reading && m.Reading < l.to {
+		age.Lost, age.FirstWall = true, l.wallAtZero+now.Microseconds()
+	}
+	return age
+}
+
+// InDoubt reports whether another member might know more about the age of a state that is held.
+func (b *Book) InDoubt() bool {
+	for i := range b.tenures {
+		if b.tenures[i].inDoubt() {
+			return true
+		}
+	}
+	return false
+}
+
+// Empty reports whether the book has nothing to say.
+func (b *Book) Empty() bool {
+	return !slices.ContainsFunc(b.tenures, func(t tenure) bool { return t.states > 0 })
+}
+
+// Append encodes the book as it stands now, in a form that needs no date.
+func (b *Book) Append(dst []byte, now time.Duration) []byte {
+	for i := range b.tenures {
+		t := &b.tenures[i]
+		if t.states == 0 {
+			continue
+		}
+		dst = append(binary.AppendUvarint(dst, uint64(t.epoch)), byte(len(t.marks)))
+		for _, m := range t.marks {
+			dst = table.Age{Duration: now - m.zero - m.reading, Exact: m.exact}.Append(appendSpan(dst, m.reading))
+		}
+		if dst = wire.AppendBool(dst, t.loss != nil); t.loss != nil {
+			dst = t.loss.append(dst, now)
+		}
+	}
+	return dst
+}
+
+// Lesson is what has come of another member's book.
+type Lesson struct {
+	// Gained says that this one has changed, and Missed that it would have been surer still had the other come promptly.
+	Gained, Missed bool
+}
+
+// Learn takes what another member's Append wrote by the given date, for the tenures that states here name.
+func (b *Book) Learn(encoded []byte, when table.When) (lesson Lesson, _ error) {
+	r := wire.NewReader(encoded)
+	for r.Len() > 0 {
+		theirs, sure := readTenure(&r, when)
+		t := b.find(theirs.epoch)
+		if r.Err() != nil || t == nil || t.states == 0 {
+			continue
+		}
+		for _, m := range theirs.marks {
+			if !m.exact { // No member has been asked about later readings, so they must not come to count as lost.
+				m.reading = min(m.reading, t.undated().to-time.Microsecond)
+			}
+			lesson.Gained = t.learn(m) || lesson.Gained
+		}
+		if t.loss != nil && theirs.loss != nil {
+			lesson.Gained = t.loss.merge(*theirs.loss) || lesson.Gained
+		} else if theirs.loss != nil {
+			t.loss, lesson.Gained = theirs.loss, true
+		}
+		lesson.Missed = lesson.Missed || sure && !when.Exact && t.inDoubt()
+	}
+	return lesson, r.Err()
+}
+
+// Restore takes what this member's Append wrote at the given date. The states may follow.
+func (b *Book) Restore(encoded []byte, when table.When) error {
+	r := wire.NewReader(encoded)
+	for r.Len() > 0 {
+		if stored, _ := readTenure(&r, when); r.Err() == nil {
+			t := b.open(stored.epoch)
+			for _, m := range stored.marks {
+				t.learn(m)
+			}
+			t.loss = stored.loss
+		}
+	}
+	return r.Err()
+}
+
+// readTenure also reports whether its writer knew anything exactly.
+func readTenure(r *wire.Reader, when table.When) (t tenure, sure bool) {
+	t.epoch = r.Uint32()
+	for range r.Below(mostMarks + 1) {
+		reading, age := readSpan(r), table.ReadAge(r)
+		date := when.Before(age)
+		t.marks, sure = append(t.marks, mark{reading, date.Stored - reading, date.Exact}), sure || age.Exact
+	}
+	if r.Bool() {
+		t.loss = new(readLoss(r, when.Stored))
+		t.loss.exact, sure = t.loss.exact && when.Exact, sure || t.loss.exact
+	}
+	return t, sure
+}

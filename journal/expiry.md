@@ -1,0 +1,66 @@
+# An expiry that never changes
+
+## The problem
+
+Up to format 5, each write stored the time that was left anew, and members dated each state ([time.md](time.md)). So they had to work out whether two states had the same end. Nine mended bugs and five open ones came from that.
+And a node that had rebooted asked every member about every timed key. Ten million of those turned a reboot into 6 to 25 s of errors.
+
+## What to name, and what to date
+
+Only the last was built. The others lost on paper.
+
+| Option | Why not, or why |
+|---|---|
+| The ballot that set the expiry, with a date in each record | It ends the bugs of "the same end". But ballots say nothing of time, so a reboot still takes a question for each key. |
+| The same, with a map from ballots to dates for each slot | A slot that is written once a second needs an entry for each key. |
+| One number for a reboot: how much the node's clock has missed | Each record would have to name its boot. A peer's age for one key cannot give that number, since the key's own date may be 0.5 s late, and others would then end early. |
+| A reading of the owner's clock, named by its boot | Fewest things to date. But it needs messages, storage and collection for the whole node, shared by its engines, and "all members have answered" is a fact about a slot. |
+| **A reading of the owner's clock, named by its epoch** | An epoch has one owner and one process, and takes a byte or two. One mark dates all that a tenure has set. Questions, records, moves and the carry are all by slot already. |
+
+time.md had rejected a clock for each slot, since a takeover merges states of several epochs. That was the wrong guess: each state can keep its own epoch's clock, and nothing need be merged.
+
+## Marks
+
+A mark dates the readings up to its own. My first sketch also let it date later ones, with an allowance for drift, so that a member who had missed a `SET` could date it. That ends a lock early if the owner's clock has stood still, as in a paused virtual machine.
+The old rules were safe against that, so it went. `TestAClockThatHasStoodStillMovesNoLock` catches it as a planted mistake.
+
+One mark for a tenure is not enough either. A late proposal would replace an exact mark by an inexact one, and a stopped clock would make older keys late. So a mark stays unless a later one is as sure, and within 100 ms. That is one or two marks, and eight at most.
+
+A tenure is forgotten when no state names it. That is counted at each write. A walk would have stalled a large slot, and a time limit would keep a tenure for a deleted key's whole term.
+
+## What is lost
+
+Once all members have answered, the readings above the last exact mark are lost. That can never become untrue, so it needs no consensus, and members pass it on with their marks. The header's single ballot could not say "above this, and up to that".
+
+With it goes the time of day as it first stood, for [steps after a power cut](bugs/wrong-clocks-that-are-left.md#step-after-a-cut-ends-keys).
+
+| Option | Why not, or why |
+|---|---|
+| Write every key anew once all have answered | Ten million writes after each power cut, and fast clocks at the boot become final. |
+| Each node remembers its own first time of day | A rolling reboot forgets it. |
+| Keep it in the header | A second power cut replaces it, unless keys were rewritten at the step. |
+| Ignore a first time by which the outage was shorter than none | It spares refusals after a boot in 1970. But keys that were set under fast clocks look the same, and a wrong step would end them. |
+| **Keep it with the lost range, with the last step seen** | No key is written. After another outage, the step gives it again. |
+
+The first version took the time of day in the batch that had the last answer. `TestOneWrongClockEndsNoLockEarly` failed, since the vote had not yet counted that member's clock. It now waits for the next batch, and for clocks that agree.
+
+The shift and the spread stay in the head. A tenure could carry those too, and a step of the clocks would then rewrite no key. That was not tried.
+
+## The head
+
+All eight flags were taken, and no head had both "value in the head" and "value in parts". Those two together now announce a varint of more flags, whose first byte has the term, "the client gave the deadline" and three bits of type.
+A transaction's undo and a key that is bound to a lease can take flags from 512 on. Terms come first, so an acceptor finds them without reading the value. A string without an expiry has the same bytes as in format 3.
+
+## What can go after this release
+
+Until `upgrade finish` a mixed cluster must give ed15fc2's guarantees, and those rest on every special case of the old dating. So none could be deleted yet. They were moved aside, and no term passes through them:
+
+| Goes | What |
+|---|---|
+| `paxos/olddate.go`, `Elapsed`, `Origin`, `Record.Backdate` | Dating a state by the one before |
+| `engine/dating/old.go`, `outage.go` and the pages of a look; `msg.StateAge`, `msg.Recall` | Questions about single keys, and the proof of an outage |
+| Most of `register/oldexpiry.go`; `Env.Outage`, `Env.OldExpiries`, `Stored.AgeLost` and `AgeAwaited` | Writing and weighing the old heads |
+| The simulator's stories "in format 5", and their planted mistakes | |
+
+Old heads must open for ever. For that, keep `readOld`, skip records of kind 8 and the header's outage ballot, and convert a head by its record's date, or by its deadline if that date is not exact.
+Owners convert all keys after the finish, so that will serve only data that was never run at version 6.
