@@ -52,6 +52,7 @@ type Agent struct {
 	surveys chan struct{} // one for each survey under way
 	news    chan struct{} // there is something to tell the neighbours
 	review  chan struct{} // the map may no longer describe this node
+	rebased chan struct{} // the map has changed in more than its overrides
 	unsaved chan struct{} // the identity may have news for the disk
 	offers  chan offer
 	edits   chan edit
@@ -69,6 +70,7 @@ func New(config Config, file *identity.File, node Node) *Agent {
 		surveys: make(chan struct{}, maxSurveys),
 		news:    make(chan struct{}, 1),
 		review:  make(chan struct{}, 1),
+		rebased: make(chan struct{}, 1),
 		unsaved: make(chan struct{}, 1),
 		offers:  make(chan offer, maxOffers),
 		edits:   make(chan edit, clustermap.MaxNodes),
@@ -95,7 +97,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return control.Serve(ctx, a.node.ControlListener(), a.local, a.config.Log) })
 	group.Go(func() error { return a.belong(ctx) })
-	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.confirmSlots, a.balance, a.raiseIfOutdated} {
+	for _, loop := range []func(context.Context){a.announce, a.fetch, a.writeEdits, a.watch, a.steward, a.releaseHolds, a.confirmSlots, a.balance, a.raiseIfOutdated} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	kept := make(chan struct{})
@@ -180,6 +182,7 @@ func (a *Agent) advise(before *identity.Record) {
 	var roster []engine.NodeID
 	if rebased {
 		roster = now.Map.Roster() // sorted here, so that the core does not wait for it
+		wait.Signal(a.rebased)
 	}
 	a.node.SetVersion(now.Version())
 	a.node.Do(func(core *shard.Set) {

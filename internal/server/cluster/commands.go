@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
@@ -26,6 +26,7 @@ const (
 	FoundCall         control.Method[uint64, None]             = "found"
 	StatusCall        control.Method[None, *status.Status]     = "status"
 	RemoveCall        control.Method[Removal, []engine.NodeID] = "remove"
+	CancelRemovalCall control.Method[string, None]             = "cancel-removal"
 	RecoverCall       control.Method[None, Recovery]           = "recover"
 	ResumeCall        control.Method[Resumption, Recovery]     = "resume"
 	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
@@ -55,6 +56,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	FoundCall.Handle(h, a.found)
 	StatusCall.Handle(h, func(ctx context.Context, _ None) (*status.Status, error) { return a.Status(ctx) })
 	RemoveCall.Handle(h, a.remove)
+	CancelRemovalCall.Handle(h, a.cancelRemoval)
 	RecoverCall.Handle(h, a.recover)
 	ResumeCall.Handle(h, a.resume)
 	AutomaticCall.Handle(h, a.setAutomatic)
@@ -153,11 +155,17 @@ func askEach[T any](ctx context.Context, nodes map[engine.NodeID]T, ask func(con
 	return yes
 }
 
+func surveyTimeout(m *clustermap.Map) time.Duration {
+	return reportTimeout + reportTimePerNode*time.Duration(len(m.Nodes))
+}
+
 func (a *Agent) survey(ctx context.Context) status.Survey {
 	r := a.file.Record()
-	timeout := reportTimeout + reportTimePerNode*time.Duration(len(r.Map.Nodes))
-	s := status.Survey{Map: r.Map, Lost: r.Lost, Reports: reportCall.broadcast(ctx, a, timeout, None{})}
+	s := status.Survey{Map: r.Map, Lost: r.Lost, Reports: reportCall.broadcast(ctx, a, surveyTimeout(r.Map), None{})}
 	maps.DeleteFunc(s.Reports, func(_ engine.NodeID, r *status.Report) bool { return r == nil })
+	if len(r.Map.Holds) > 0 {
+		s.Room = room.Reckon(r.Map, a.accounts(ctx, slices.Collect(maps.Keys(s.Reports))))
+	}
 	if _, ok := r.Map.Node(a.self.ID); !ok && !r.Map.WasRemoved(a.self.ID) {
 		s.Joining = []clustermap.Node{a.self}
 	}
@@ -176,43 +184,4 @@ func (a *Agent) report(context.Context, None) (*status.Report, error) {
 	report.Finishing = a.file.Record().Finishing > m.Version()
 	_, report.Joining = a.contacts.unlisted(m)
 	return report, err
-}
-
-// Removal asks for a node to be taken out of the cluster.
-type Removal struct {
-	// Name is the node's name or its id.
-	Name string `json:"name"`
-	// Lost declares that its disk will never come back.
-	Lost bool `json:"lost,omitempty"`
-	// Force allows fewer nodes than replicas to be left.
-	Force bool `json:"force,omitempty"`
-}
-
-// remove starts a removal, and returns the ids that it concerns: a name may have
-// had several disks.
-func (a *Agent) remove(ctx context.Context, r Removal) ([]engine.NodeID, error) {
-	if !a.Founded() {
-		return nil, errNotFounded
-	}
-	_, _ = a.readMap(ctx) // a declared loss must not depend on the map's slot
-	var ids []engine.NodeID
-	for _, n := range a.currentMap().Nodes {
-		if n.Name == r.Name || clustermap.FormatID(n.ID) == r.Name {
-			ids = append(ids, n.ID)
-		}
-	}
-	if len(ids) == 0 {
-		return nil, fmt.Errorf("no node is named %.140q: 'regrid status' lists them", r.Name)
-	}
-	if r.Lost {
-		return a.declareLost(ctx, r.Name, ids)
-	}
-	return ids, a.edit(ctx, func(d *clustermap.Editor) error {
-		for _, id := range ids {
-			if err := d.Remove(id, r.Force); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }

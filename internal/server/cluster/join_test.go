@@ -14,6 +14,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
@@ -99,6 +100,8 @@ func (p *actor) Describe(r *status.Report) {
 }
 
 func (*actor) Effort() Effort { return Effort{} }
+
+func (*actor) Limits() room.Size { return room.Size{} }
 
 func (*actor) SetVersion(release.Version) {}
 

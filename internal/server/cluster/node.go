@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/release"
@@ -34,6 +35,8 @@ type Node interface {
 	// Describe adds what the process knows of itself and its machine.
 	Describe(*status.Report)
 	Effort() Effort
+	// Limits returns the sizes of data from which the node refuses growth.
+	Limits() room.Size
 	// ControlListener yields the connections that peers make with DialControl.
 	ControlListener() net.Listener
 	DialControl(ctx context.Context, peerAddr string) (net.Conn, error)

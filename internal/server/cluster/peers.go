@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/control"
 	"github.com/regrid/regrid/internal/server/cluster/placement"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -35,6 +36,7 @@ const (
 	gossipCall    control.Method[gossip, gossip]                  = "gossip"
 	joinCall      peerMethod[clustermap.Node, *clustermap.Map]    = "join"
 	reportCall    peerMethod[None, *status.Report]                = "report"
+	roomCall      peerMethod[None, *room.Account]                 = "room"
 	pulseCall     peerMethod[pulse, None]                         = "pulse"
 	loadCall      peerMethod[None, placement.Load]                = "load"
 	standInsCall  peerMethod[None, map[engine.NodeID]slotset.Set] = "stand-ins"
@@ -55,6 +57,7 @@ func (a *Agent) peerHandlers() control.Handlers {
 	gossipCall.Handle(h, a.answerGossip)
 	joinCall.handle(a, h, a.admit)
 	reportCall.handle(a, h, a.report)
+	roomCall.handle(a, h, a.account)
 	pulseCall.handle(a, h, a.board.post)
 	loadCall.handle(a, h, a.meter.answer)
 	standInsCall.handle(a, h, a.board.standIns)

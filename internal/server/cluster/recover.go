@@ -34,13 +34,14 @@ func (a *Agent) recover(ctx context.Context, _ None) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
-	survey.Placement = next.Members
+	survey.Placement = next.Planned
 	plan := survey.Recover()
 	// Without its disks in doubt a slot has a minority, and the operator must hear of it as such.
 	plan.Salvaged.AddAll(plan.Doubted)
 	plan.Resumed = plan.Resumed.Without(plan.Doubted)
 	// The lists reach each node's disk with its permits, since the answer may not reach the operator.
 	editor := a.currentMap().Edit()
+	editor.Release(state.Unserved()) // They start anew on their planned members.
 	editor.NoteLoss(clustermap.Loss{At: time.Now().Unix(), Salvaged: plan.Salvaged, Emptied: plan.Emptied})
 	if _, err := a.overtake(editor); err != nil {
 		return Recovery{}, err

@@ -73,8 +73,9 @@ func (a *Agent) hasChores(m *clustermap.Map, dead []engine.NodeID) bool {
 	return len(dead) > 0 && len(m.Layout.Ring) > m.Replicas || !a.allAdmitted(m.Layout.Ring) || hasDeparting(m)
 }
 
+// hasDeparting leaves out the nodes that cannot depart yet, since the map holds slots at them.
 func hasDeparting(m *clustermap.Map) bool {
-	return slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.State.Departing() })
+	return slices.ContainsFunc(m.Nodes, func(n clustermap.Node) bool { return n.State.Departing() && !m.HoldsAt(n.ID) })
 }
 
 // isSteward reports whether this node is a candidate, and none before it answers.

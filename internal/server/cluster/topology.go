@@ -53,7 +53,7 @@ func (a *Agent) Topology() *front.Topology {
 	if c.madeFrom == m && time.Since(c.madeAt) < topologyLife {
 		return c.snapshot
 	}
-	holdsAll := len(m.Layout.Ring) <= m.Replicas && slices.Contains(m.Layout.Ring, a.self.ID)
+	holdsAll := len(m.Layout.Ring) <= m.Replicas && len(m.Holds) == 0 && slices.Contains(m.Layout.Ring, a.self.ID)
 	if !holdsAll && time.Since(c.askedAt) > max(standInsLife, lap(m)) {
 		c.askedAt = time.Now()
 		a.askForStandIns()

@@ -195,6 +195,8 @@ type SlotReport struct {
 	// Operations counts those run in this tenure.
 	Operations uint64
 	Members    []MemberReport
+	// Registers tells the slot's size.
+	Registers *table.Slot
 }
 
 // MemberReport is one member's standing in a slot.

@@ -87,7 +87,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 	h, l := s.Header(), s.Leader()
 	*report = SlotReport{
 		Slot: s.ID(), Epoch: s.Promise(), Serving: l.Serves(), Stuck: n.elections.Stuck(s),
-		Trusted: s.Trusted(), OnceTrusted: s.OnceTrusted(), Members: report.Members[:0],
+		Trusted: s.Trusted(), OnceTrusted: s.OnceTrusted(), Members: report.Members[:0], Registers: s.Registers(),
 	}
 	if s.Served() {
 		report.Owner = s.Owner().ID

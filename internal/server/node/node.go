@@ -21,6 +21,7 @@ import (
 
 	"github.com/regrid/regrid/internal/creds"
 	"github.com/regrid/regrid/internal/server/cluster"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
@@ -131,6 +132,10 @@ func (h agentHost) Effort() cluster.Effort {
 		Busy: h.poller.Busy() / time.Duration(h.node.config.Workers), Behind: time.Duration(h.width.behindFor.Load()),
 		Refused: h.node.front.Stats().Errors["TRYAGAIN"],
 	}
+}
+
+func (h agentHost) Limits() room.Size {
+	return room.Size{room.Memory: h.node.dataLimit.Load(), room.Disk: h.node.data.disk.LiveCapacity()}
 }
 
 // SetVersion tells the disk first, so that no new kind of record is stored under an old label.

@@ -8,8 +8,21 @@ func (s *Store) LiveLimit() int64 {
 	if !s.Full() {
 		return 0
 	}
+	return s.liveIn(s.allocated.Load() - extentOffset)
+}
+
+// LiveCapacity is the size of live data from which the disk would be Full, or zero if that is
+// not known. Any goroutine may call it.
+func (s *Store) LiveCapacity() int64 {
+	if capacity := s.Capacity(); capacity > 0 && !s.Full() {
+		return s.liveIn(capacity)
+	}
+	return s.LiveLimit()
+}
+
+func (s *Store) liveIn(bytes int64) int64 {
 	size := s.space.extentSize
-	extents := int((s.allocated.Load() - extentOffset) / size)
+	extents := int(bytes / size)
 	live := sort.Search(extents, func(live int) bool { return 3*live+minMargin+2*live/marginShare > extents })
 	return max(int64(live)*size, 1)
 }

@@ -26,6 +26,14 @@ type Slot struct {
 // Bytes returns the slot's part of Table.Bytes.
 func (s *Slot) Bytes() int64 { return s.bytes }
 
+// Records counts the slot's records.
+func (s *Slot) Records() (count int64) {
+	for i := range s.buckets {
+		count += int64(s.buckets[i].count)
+	}
+	return count
+}
+
 // reweigh ends a change of the slot, given Table.Bytes as it began.
 func (s *Slot) reweigh(before int64) { s.bytes += s.table.Bytes - before }
 

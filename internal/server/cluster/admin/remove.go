@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,13 +14,13 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// stuckAfter is how long the same number of slots may be without an owner before
+// stuckAfter is how long slots may be without an owner, or without room, before
 // a command stops waiting for them. It is far longer than a failover.
 const stuckAfter = 5 * time.Second
 
 // Remove takes a node out of the cluster, and waits until no slot needs it. If
-// some slots stay without an owner, it returns the status that says why; the
-// removal then ends by itself once they have one.
+// some slots stay without an owner, or have no room to go to, it returns the status
+// that says why; the removal then ends by itself once that is mended.
 func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *status.Status, err error) {
 	addr, _, err := c.findNode(ctx)
 	if err != nil {
@@ -29,22 +30,61 @@ func (c *Client) Remove(ctx context.Context, removal cluster.Removal) (stuck *st
 	if err != nil {
 		return nil, err
 	}
+	w := departure{ids: ids, roomAt: time.Now()}
 	stuck, err = c.awaitUnlessStuck(ctx, func(st *status.Status) bool {
-		listed, slots := false, 0
-		for _, n := range st.Nodes {
-			if slices.ContainsFunc(ids, func(id engine.NodeID) bool { return clustermap.FormatID(id) == n.ID }) {
-				listed, slots = true, slots+n.Slots
-			}
-		}
+		slots, over := w.observe(st, time.Now())
 		if slots > 0 {
 			c.say("%s is still a member of %d slots", removal.Name, slots)
 		}
-		return !listed
+		return over
 	})
-	if err != nil {
-		err = fmt.Errorf("stopped waiting, but the removal goes on: %w", err)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("stopped waiting, but the removal goes on: %w", err)
+	case w.cancelled:
+		return nil, fmt.Errorf("the removal of %s has been cancelled", removal.Name)
 	}
-	return stuck, err
+	return cmp.Or(stuck, w.noRoom), nil
+}
+
+// departure follows the disks that are being removed.
+type departure struct {
+	ids []engine.NodeID
+	// roomAt is when their slots last had room to go to.
+	roomAt time.Time
+	// leavingIn is the latest revision of the map in which they were seen to leave.
+	leavingIn uint64
+
+	cancelled bool
+	noRoom    *status.Status
+}
+
+// observe returns the slots that still need them, and whether there is no point in waiting any longer.
+func (d *departure) observe(st *status.Status, now time.Time) (slots int, over bool) {
+	listed, stuck := false, 0
+	for _, n := range st.Nodes {
+		if !slices.ContainsFunc(d.ids, func(id engine.NodeID) bool { return clustermap.FormatID(id) == n.ID }) {
+			continue
+		}
+		listed, slots, stuck = true, slots+n.Slots, stuck+n.Stuck
+		switch n.State {
+		case string(clustermap.Leaving):
+			d.leavingIn = max(d.leavingIn, st.MapRevision)
+		case status.Up, status.Down, status.Slow:
+			d.cancelled = d.leavingIn != 0 && st.MapRevision > d.leavingIn
+		}
+	}
+	if stuck == 0 {
+		d.roomAt = now
+	} else if now.Sub(d.roomAt) > stuckAfter {
+		d.noRoom = st
+	}
+	return slots, !listed || d.cancelled || d.noRoom != nil
+}
+
+// CancelRemoval takes back a removal that has not ended.
+func (c *Client) CancelRemoval(ctx context.Context, name string) error {
+	return set(ctx, c, cluster.CancelRemovalCall, name)
 }
 
 // Recover lets slots that have lost their majority go on with what is left. It

@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/placement"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
 )
 
 // Editor collects changes to a map, so that many cost one plan and one write. A
@@ -32,10 +33,14 @@ func (d *Editor) Finish() (*Map, error) {
 	if !d.changed() {
 		return d.base, nil
 	}
-	if active := d.active(); !slices.Equal(active, d.base.active()) {
-		d.Layout = placement.Plan(d.Layout, active, d.Replicas)
+	if !slices.Equal(d.active(), d.base.active()) {
+		next := d.plan()
+		if d.Version() >= release.V6 {
+			d.Holds = d.holdFor(next)
+		}
+		d.Layout = next
 	}
-	natural := placement.NewTable(d.Layout, d.sites())
+	_, natural := d.tables()
 	maps.DeleteFunc(d.Owners, func(slot uint16, owner engine.NodeID) bool {
 		return !natural.Eligible(slot, owner) || natural.Members(slot)[0] == owner
 	})
@@ -45,6 +50,9 @@ func (d *Editor) Finish() (*Map, error) {
 	d.Number++
 	return d.seal()
 }
+
+// Base is that of the map that is being edited.
+func (d *Editor) Base() uint64 { return d.base.Base() }
 
 func (d *Editor) changed() bool { return !reflect.DeepEqual(d.Contents, d.base.Contents) }
 
@@ -116,7 +124,7 @@ func (d *Editor) Join(n, silent Node) error {
 	}
 	if taken {
 		d.find(holder.ID).State = Replaced
-		d.Layout = d.Layout.Replace(holder.ID, n.ID)
+		d.replace(holder.ID, n.ID)
 		d.SetDistance(n.ID, d.Distances[holder.ID])
 	}
 	return nil
@@ -139,6 +147,31 @@ func (d *Editor) Remove(id engine.NodeID, force bool) error {
 		}
 	}
 	entry.State = Leaving
+	return nil
+}
+
+// Latest returns, of several disks that have had one name, the one that has not been replaced.
+func (c *Contents) Latest(ids []engine.NodeID) engine.NodeID {
+	for _, id := range slices.Backward(ids) {
+		if entry := c.find(id); entry != nil && entry.State != Replaced {
+			return id
+		}
+	}
+	return ids[len(ids)-1]
+}
+
+// Keep takes back a removal that has not ended.
+func (d *Editor) Keep(id engine.NodeID) error {
+	entry := d.find(id)
+	if entry == nil {
+		return errors.New("the removal has ended: to use the node again, start it on an empty directory")
+	}
+	if holder, taken := d.Holder(*entry); taken {
+		return fmt.Errorf("the name %s has passed to the node at %s", entry.Name, holder.ClientAddr)
+	}
+	if entry.State == Leaving {
+		entry.State = Active
+	}
 	return nil
 }
 

@@ -66,6 +66,8 @@ type Contents struct {
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
+	// Holds keeps slots from their places in Layout until there is room. It needs release.V6.
+	Holds []Hold `json:"holds,omitempty"`
 	// Losses is what the latest recoveries have given up, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
 	// PreferredZone is the operator's choice of where slots are owned. Within it, or
@@ -85,8 +87,8 @@ type Map struct {
 	hash    uint64
 	index   map[engine.NodeID]int
 	base    func() uint64
-	// natural is the table without the overrides.
-	natural, table *placement.Table
+	// natural is the table without the overrides, and planned that without the holds too.
+	planned, natural, table *placement.Table
 }
 
 // Found returns a new cluster's first map. Its cluster id follows from its
@@ -124,11 +126,11 @@ func Decode(data []byte) (*Map, error) {
 	for i, n := range m.Nodes {
 		m.index[n.ID] = i
 	}
-	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateOverrides()); err != nil {
+	if err := errors.Join(m.validateRoster(), m.validateLayout(), m.validateHolds(), m.validateOverrides()); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
 	}
-	m.base, m.natural = baseOf(m.Contents), placement.NewTable(m.Layout, m.sites())
-	m.table = m.natural.With(m.Owners, m.Heirs)
+	m.planned, m.natural = m.tables()
+	m.base, m.table = baseOf(m.Contents), m.natural.With(m.Owners, m.Heirs)
 	return m, nil
 }
 

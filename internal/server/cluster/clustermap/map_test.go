@@ -36,7 +36,18 @@ func founded(t testing.TB, n int) *Map {
 	return m
 }
 
+// edited is the map after a change, for which there has been room.
 func edited(t *testing.T, m *Map, change func(*Editor) error) *Map {
+	t.Helper()
+	return released(t, holding(t, m, change), slotset.Set{}.Complement())
+}
+
+func released(t *testing.T, m *Map, slots slotset.Set) *Map {
+	t.Helper()
+	return holding(t, m, func(d *Editor) error { d.Release(slots); return nil })
+}
+
+func holding(t *testing.T, m *Map, change func(*Editor) error) *Map {
 	t.Helper()
 	d := m.Edit()
 	if err := change(d); err != nil {
@@ -169,7 +180,7 @@ func TestAnHeirGoesWithItsNode(t *testing.T) {
 }
 
 func TestAThousandNodesFitInARegister(t *testing.T) {
-	m := edited(t, founded(t, 5), func(d *Editor) error {
+	m := holding(t, founded(t, 5), func(d *Editor) error {
 		for _, n := range nodes(1000) {
 			if err := d.Join(n, Node{}); err != nil {
 				return err

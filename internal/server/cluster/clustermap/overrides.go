@@ -78,7 +78,7 @@ func (m *Map) With(o *Overrides) (*Map, error) {
 		return nil, errors.New("cluster map: the overrides are for another map")
 	}
 	if !maps.Equal(m.Distances, o.Distances) {
-		next.natural = placement.NewTable(next.Layout, next.sites())
+		next.planned, next.natural = next.tables()
 	}
 	next.table = next.natural.With(o.Owners, o.Heirs)
 	return &next, nil

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/regrid/regrid/internal/server/engine"
@@ -54,6 +55,15 @@ func (t *Table) With(owners, heirs map[uint16]engine.NodeID) *Table {
 	next := &Table{slices.Clip(t.lists), t.listOf}
 	next.promote(owners, 0)
 	next.promote(heirs, 1)
+	return next
+}
+
+// Keeping returns the table in which some slots are as in an earlier one.
+func (t *Table) Keeping(earlier *Table, slots iter.Seq[uint16]) *Table {
+	next := &Table{slices.Concat(t.lists, earlier.lists), t.listOf}
+	for slot := range slots {
+		next.listOf[slot] = uint16(len(t.lists)) + earlier.listOf[slot]
+	}
 	return next
 }
 

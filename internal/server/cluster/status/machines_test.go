@@ -80,10 +80,7 @@ func TestThreeCopiesOfFiveAreNotCalledHealthy(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	m, err := editor.Finish()
-	if err != nil {
-		t.Fatal(err)
-	}
+	m := released(t, finished(t, editor))
 	if out := expect(t, surveyOf(m, m), true, "3 copies of 5, and survives the loss of one node"); strings.Contains(out, "Healthy") {
 		t.Error(out)
 	}

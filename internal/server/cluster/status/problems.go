@@ -113,6 +113,8 @@ func (s Survey) problems(st *Status) []Problem {
 	p.about(st.Nodes, func(n Node) bool { return s.TooOld[n.id] }, "Cannot join, since the release is older than the cluster's: %s.",
 		"Start it on the new release, or stop it.")
 	p.about(st.Nodes, func(n Node) bool { return n.State == Joining && !s.TooOld[n.id] }, "Waiting to join: %s.", passes)
+	p = append(p, s.noRoom(st)...)
+	p.add(st.Slots.Held-st.Slots.NoRoom, count(st.Slots.Held-st.Slots.NoRoom, "slot waits", "slots wait")+" to move.", passes)
 	p.add(st.Slots.Moving, count(st.Slots.Moving, "slot is", "slots are")+" moving to other nodes.", passes)
 	p.add(st.Slots.HandingOver, count(st.Slots.HandingOver, "slot is", "slots are")+" changing owners.", passes)
 	p.add(s.outOfStep(), "A change to the cluster map has not reached every node yet.", noAction)

@@ -22,10 +22,11 @@ func share(m *clustermap.Map, id engine.NodeID) (slots slotset.Set) {
 
 // Trusted returns nil if, by its own report, a node has a vote in all of its share.
 func (r *Report) Trusted(m *clustermap.Map, self engine.NodeID) error {
-	if entry, ok := m.Node(self); !ok || entry.State != clustermap.Active {
+	slots := share(m, self)
+	if slots.IsZero() {
 		return errors.New("this node has no share of the slots")
 	}
-	return lacking(share(m, self).Without(r.Held).Len()+r.Untrusted, "not copied or not trusted here yet")
+	return lacking(slots.Without(r.Held).Len()+r.Untrusted, "not copied or not trusted here yet")
 }
 
 // CaughtUp returns nil if the owners of a node's slots say that it has stored all of them.

@@ -57,6 +57,9 @@ func (s *Status) ShortOfCopies() bool { return 0 < s.Copies && s.Copies < s.Repl
 
 func (s Slots) String() string {
 	text := fmt.Sprintf("%d of %d serving, %d degraded, %d moving", s.Serving, s.Total, s.Degraded, s.Moving)
+	if s.Held > 0 {
+		text += fmt.Sprintf(", %d held back", s.Held)
+	}
 	if s.Stalled > 0 {
 		text += fmt.Sprintf(", %d too slow for writes", s.Stalled)
 	}

@@ -49,6 +49,9 @@ type Slots struct {
 	Degraded int `json:"degraded"`
 	// Moving slots do not have the members that the map wants yet.
 	Moving int `json:"moving"`
+	// Held slots are to move, but no room has been set aside for them yet. For NoRoom of them there is none.
+	Held   int `json:"held,omitempty"`
+	NoRoom int `json:"noRoom,omitempty"`
 	// HandingOver slots are about to go back to their preferred owner.
 	HandingOver int         `json:"handingOver"`
 	Ownerless   slotset.Set `json:"ownerless"`
@@ -79,6 +82,8 @@ type Node struct {
 	Owns     int    `json:"owns"`
 	// Holds counts the slots that it says it has, or if it does not answer, that it should have.
 	Holds int `json:"holds"`
+	// Stuck counts those that cannot leave it for want of room elsewhere.
+	Stuck int `json:"stuck,omitempty"`
 	// The fields from Protocol to SkewSeconds are its own word.
 	Protocol       int         `json:"protocol,omitempty"`
 	NewestProtocol int         `json:"newestProtocol,omitempty"`
@@ -174,6 +179,8 @@ func (s Survey) slots() Slots {
 		Stalled:     s.stalled().Len(),
 		Degraded:    degraded.Len(),
 		Moving:      moving.Len(),
+		Held:        s.Map.Held().Len(),
+		NoRoom:      s.Room.NoRoom.Len(),
 		HandingOver: standIn.Without(degraded).Without(moving).Len(),
 		Ownerless:   serving.Complement().Without(unreported),
 		Unreported:  unreported.Len(),
@@ -191,10 +198,10 @@ func (s Survey) nodes() []Node {
 		}
 	}
 	var lines []Node
-	slowTogether := s.slowTogether()
+	slowTogether, stuck := s.slowTogether(), s.stuckAt()
 	for _, n := range s.Map.Nodes {
 		line := newNode(n)
-		line.Member, line.State = members[n.ID], cmp.Or(string(n.State), Down)
+		line.Member, line.Stuck, line.State = members[n.ID], stuck[n.ID], cmp.Or(string(n.State), Down)
 		line.Holds, line.holdsUpSlots = max(line.Slots, shares[n.ID]), slowTogether[n.ID]
 		line.DistanceMillis, line.Far = int(s.Map.Distances[n.ID]), far[n.ID] && !preferred[n.ID]
 		if r := s.Reports[n.ID]; r != nil {

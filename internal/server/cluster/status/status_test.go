@@ -28,6 +28,22 @@ func founded(t *testing.T, n int) *clustermap.Map {
 	return m
 }
 
+func finished(t *testing.T, d *clustermap.Editor) *clustermap.Map {
+	t.Helper()
+	m, err := d.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func released(t *testing.T, m *clustermap.Map) *clustermap.Map {
+	t.Helper()
+	d := m.Edit()
+	d.Release(m.Held())
+	return finished(t, d)
+}
+
 // surveyOf is the survey of a cluster whose slots are where actual puts them,
 // whose nodes have heard of the map heard, and of which some are down.
 func surveyOf(actual, heard *clustermap.Map, down ...engine.NodeID) Survey {
@@ -128,10 +144,9 @@ func TestAChangeIsPendingFromTheMomentThatTheMapHasIt(t *testing.T) {
 	if err := d.Remove(6, false); err != nil {
 		t.Fatal(err)
 	}
-	after, err := d.Finish()
-	if err != nil {
-		t.Fatal(err)
-	}
+	held := finished(t, d)
+	expect(t, surveyOf(before, held), false, "slots wait to move")
+	after := released(t, held)
 	unheard := surveyOf(before, before)
 	unheard.Map = after
 	unmoved, done := surveyOf(before, after), surveyOf(after, after)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/rescue"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -22,6 +23,8 @@ type Survey struct {
 	TooOld map[engine.NodeID]bool
 	// Cases is a dry run of a rescue for the slots that are Stuck.
 	Cases []rescue.Case
+	// Room says which of the slots that the map holds back have no room to go to.
+	Room room.Verdict
 	// Joining holds the surveyor, if the map lacks it.
 	Joining []clustermap.Node
 }
@@ -69,7 +72,7 @@ func (s Survey) Settled() bool {
 			return false
 		}
 	}
-	return s.outOfStep() == 0 && s.serving().Len() == engine.Slots
+	return s.outOfStep() == 0 && s.Room.Fit.IsZero() && s.serving().Len() == engine.Slots
 }
 
 // LargeOutage reports whether more than one node in outageShare is silent. That is a
@@ -111,7 +114,7 @@ func (s Survey) Drained() []engine.NodeID {
 	members := s.members()
 	var drained []engine.NodeID
 	for _, n := range s.Map.Nodes {
-		if n.State.Departing() && members[n.ID].Slots == 0 {
+		if n.State.Departing() && members[n.ID].Slots == 0 && !s.Map.HoldsAt(n.ID) {
 			drained = append(drained, n.ID)
 		}
 	}

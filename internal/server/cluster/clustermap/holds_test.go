@@ -1,0 +1,84 @@
+package clustermap
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+func firstSlots(count int) (slots slotset.Set) {
+	for slot := range uint16(count) {
+		slots.Add(slot)
+	}
+	return slots
+}
+
+func TestOnlyAReleaseGivesASlotOtherMembers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 5 {
+		m := founded(t, 8)
+		for step := range maxHolds {
+			someone := m.Layout.Ring[random.IntN(len(m.Layout.Ring))]
+			next := holding(t, m, []func(*Editor) error{
+				func(d *Editor) error { return d.Join(node(20+step), Node{}) },
+				func(d *Editor) error { return d.Remove(someone, true) },
+				func(d *Editor) error { d.Evict(someone); return nil },
+			}[random.IntN(3)])
+			free := firstSlots(random.IntN(engine.Slots))
+			after, held := released(t, next, free), next.Held()
+			for slot := range uint16(engine.Slots) {
+				want := m.Members(slot)
+				if !sameNodes(next.Members(slot), want) || held.Has(slot) == sameNodes(next.Planned(slot), want) {
+					t.Fatalf("slot %d had %v, has %v, and is planned for %v", slot, want, next.Members(slot), next.Planned(slot))
+				}
+				if free.Has(slot) {
+					want = next.Planned(slot)
+				}
+				if !sameNodes(after.Members(slot), want) {
+					t.Fatalf("after a release, slot %d has %v, want %v", slot, after.Members(slot), want)
+				}
+			}
+			m = after
+		}
+	}
+}
+
+func TestACancelledRemovalMovesBackOnlyWhatHadLeft(t *testing.T) {
+	before, id, left := founded(t, 9), node(4).ID, firstSlots(9000)
+	m := released(t, holding(t, before, func(d *Editor) error { return d.Remove(id, false) }), left)
+	m = holding(t, m, func(d *Editor) error { return d.Keep(id) })
+	if !reflect.DeepEqual(m.Layout, before.Layout) || m.Held().IsZero() || !m.Held().Without(left).IsZero() {
+		t.Errorf("the ring was %v and is %v; slots %v are to move", before.Layout.Ring, m.Layout.Ring, m.Held())
+	}
+}
+
+func TestARemovalIsNotCancelledOnceTheNameHasPassedOrTheNodeIsForgotten(t *testing.T) {
+	gone, namesake := node(4), node(4)
+	namesake.ID = 99
+	m := edited(t, founded(t, 9), func(d *Editor) error { return d.Remove(gone.ID, false) })
+	wantError(t, edited(t, m, func(d *Editor) error { return d.Join(namesake, Node{}) }).Edit().Keep(gone.ID), "has passed")
+	wantError(t, edited(t, m, func(d *Editor) error { d.Forget(gone.ID); return nil }).Edit().Keep(gone.ID), "has ended")
+}
+
+func TestAnEmptyDiskTakesTheHeldPlacesToo(t *testing.T) {
+	old, heir := node(3), node(3)
+	heir.ID = 99
+	m := holding(t, founded(t, 6), func(d *Editor) error { return d.Remove(node(2).ID, false) })
+	next := holding(t, m, func(d *Editor) error { return d.Join(heir, old) })
+	if next.HoldsAt(old.ID) || !next.HoldsAt(heir.ID) || !m.HoldsAt(old.ID) || next.Held().Len() != m.Held().Len() {
+		t.Errorf("%d slots are held, and %d were", next.Held().Len(), m.Held().Len())
+	}
+}
+
+// A node of the previous release would drop the holds, and move the slots.
+func TestNothingIsHeldUntilTheUpgradeIsFinished(t *testing.T) {
+	m := holding(t, founded(t, 6), func(d *Editor) error { d.Format = FormatOf(release.V5); return d.Remove(node(2).ID, false) })
+	if len(m.Holds) > 0 || slices.Contains(m.Members(6000), node(2).ID) {
+		t.Errorf("slots %v are held", m.Held())
+	}
+}

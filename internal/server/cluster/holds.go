@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/room"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/shard"
+	"github.com/regrid/regrid/internal/wait"
+)
+
+// lastHoldRest is the longest pause between two looks for room, in a small cluster.
+const lastHoldRest = 5 * time.Second
+
+// releaseHolds has the steward let held slots move as soon as they fit.
+func (a *Agent) releaseHolds(ctx context.Context) {
+	var silentSince map[engine.NodeID]time.Time
+	for rest := firstRetry; ; rest = min(2*rest, lastHoldRest) {
+		var again <-chan time.Time
+		m := a.currentMap()
+		if m == nil || len(m.Holds) == 0 {
+			silentSince = nil
+		} else if again = time.After(rest); a.isSteward(ctx, m) {
+			accounts := a.accounts(ctx, everyNode(m))
+			a.release(ctx, m, accounts)
+			silentSince = a.reportSilent(m, accounts, silentSince)
+			wait.For(ctx, lap(m))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-again:
+		case <-a.rebased:
+			rest = firstRetry
+		}
+	}
+}
+
+func (a *Agent) release(ctx context.Context, m *clustermap.Map, accounts map[engine.NodeID]*room.Account) {
+	verdict := room.Reckon(m, accounts)
+	if verdict.Fit.IsZero() {
+		return
+	}
+	err := a.edit(ctx, func(d *clustermap.Editor) error {
+		if d.Base() != m.Base() {
+			return errMapChanged
+		}
+		d.Release(verdict.Fit)
+		return nil
+	})
+	a.config.Log.Info("letting slots move", "slots", verdict.Fit.Len(), "without_room", verdict.NoRoom.Len(), "error", err)
+}
+
+// reportSilent tells the board of planned members that stay silent. One that
+// died as it joined is given no slot, so no owner would ever miss it.
+func (a *Agent) reportSilent(
+	m *clustermap.Map, accounts map[engine.NodeID]*room.Account, since map[engine.NodeID]time.Time,
+) map[engine.NodeID]time.Time {
+	now, silent := time.Now(), map[engine.NodeID]time.Time{}
+	var dead []engine.NodeID
+	for _, id := range m.Layout.Ring {
+		if accounts[id] != nil {
+			continue
+		}
+		if silent[id] = cmp.Or(since[id], now); a.config.RepairAfter > 0 && now.Sub(silent[id]) >= a.config.RepairAfter {
+			dead = append(dead, id)
+		}
+	}
+	// The pulse is from no node, so that it does not replace the steward's own.
+	_, _ = a.board.post(context.Background(), pulse{Dead: dead, Gap: lastHoldRest + lap(m)})
+	return silent
+}
+
+func (a *Agent) accounts(ctx context.Context, ids []engine.NodeID) map[engine.NodeID]*room.Account {
+	return roomCall.multicast(ctx, a, ids, surveyTimeout(a.currentMap()), None{})
+}
+
+func (a *Agent) account(context.Context, None) (*room.Account, error) {
+	tally := room.NewTally(a.self.ID)
+	shard.ReportInSteps(a.doGently, tally.Add)
+	var stats engine.Stats
+	err := errStopping
+	a.node.Do(func(core *shard.Set) { stats, err = core.Stats(), nil })
+	return tally.Account(room.Size{room.Memory: stats.Memory.Used, room.Disk: stats.LiveBytes}, a.node.Limits()), err
+}

@@ -1,0 +1,187 @@
+// Package room decides which of the slots that the map holds back may move. It does no I/O.
+//
+// A node that is full stops the growth of all its slots. So a move is counted against its receivers
+// before it starts, and may fill one only so far:
+//
+//   - up to Mark, if the node's whole share fits below that, or the slot lacks a copy;
+//   - otherwise until it is as full as the slot's present members, which costs clients nothing.
+//
+// See journal/room.md.
+package room
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// Mark is the share of a node's limit that moves may fill. The rest is for what clients write meanwhile.
+const Mark = 0.9
+
+// Verdict is what can be done about the held slots.
+type Verdict struct {
+	// Fit has those that may move now, all together.
+	Fit slotset.Set
+	// NoRoom has those that a node of Short cannot take. The rest wait for other moves, or for an answer.
+	NoRoom slotset.Set
+	// Short has the nodes whose planned share does not fit, the tightest first.
+	Short []Shortage
+}
+
+// Shortage is the share of one of its limits that a node would use with all its planned slots.
+type Shortage struct {
+	Node     engine.NodeID
+	Resource Resource
+	Share    float64
+}
+
+// ledger is one node's room.
+type ledger struct {
+	*Account
+	// promised is its use once the slots that are on their way have come, and before any has gone.
+	// planned is that once every slot is in its place.
+	promised, planned Size
+}
+
+type reckoning struct {
+	m       *clustermap.Map
+	ledgers map[engine.NodeID]*ledger
+	sizes   map[uint16]Size
+	gone    map[engine.NodeID]bool
+}
+
+// Reckon goes by the accounts of the nodes that have answered.
+func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account) (v Verdict) {
+	r := newReckoning(m, accounts)
+	short := map[engine.NodeID]Shortage{}
+	for _, slot := range r.neediestFirst() {
+		size, sized := r.sizes[slot]
+		receivers := slices.DeleteFunc(slices.Clone(m.Planned(slot)), func(id engine.NodeID) bool { return r.has(id, slot) })
+		fits := sized || len(receivers) == 0
+		for _, id := range receivers {
+			l := r.ledgers[id]
+			if l != nil && r.takes(l, slot, size) {
+				continue
+			}
+			if fits = false; l != nil && !l.shareFits() {
+				resource, share := l.tightest(l.planned)
+				short[id] = Shortage{id, resource, share}
+				v.NoRoom.Add(slot)
+			}
+		}
+		if fits {
+			v.Fit.Add(slot)
+			for _, id := range receivers {
+				r.ledgers[id].promised.add(size, 1)
+			}
+		}
+	}
+	v.Short = slices.SortedFunc(maps.Values(short), func(a, b Shortage) int {
+		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Node, b.Node))
+	})
+	return v
+}
+
+func newReckoning(m *clustermap.Map, accounts map[engine.NodeID]*Account) *reckoning {
+	r := &reckoning{m, map[engine.NodeID]*ledger{}, map[uint16]Size{}, map[engine.NodeID]bool{}}
+	for id, a := range accounts {
+		if a == nil {
+			continue
+		}
+		r.ledgers[id] = &ledger{a, a.Used, a.Used}
+		maps.Copy(r.sizes, a.Sizes)
+		for _, member := range a.Unreachable {
+			n, _ := m.Node(member)
+			r.gone[member] = n.State != clustermap.Active
+		}
+	}
+	size := r.sizeOrMean()
+	for slot := range uint16(engine.Slots) {
+		for _, id := range m.Members(slot) {
+			if l := r.ledgers[id]; l != nil && !l.Has.Has(slot) {
+				l.promised.add(size(slot), 1)
+			}
+		}
+		for _, id := range m.Planned(slot) {
+			if l := r.ledgers[id]; l != nil {
+				l.planned.add(size(slot), 1)
+			}
+		}
+	}
+	for _, l := range r.ledgers {
+		for slot := range l.Has.All() {
+			l.planned.add(size(slot), -1)
+		}
+	}
+	return r
+}
+
+// sizeOrMean takes a slot whose owner has not answered to be like the others.
+func (r *reckoning) sizeOrMean() func(uint16) Size {
+	var mean Size
+	for _, size := range r.sizes {
+		mean.add(size, 1)
+	}
+	for resource := range mean {
+		mean[resource] /= int64(max(len(r.sizes), 1))
+	}
+	return func(slot uint16) Size { return cmp.Or(r.sizes[slot], mean) }
+}
+
+// has reports whether a slot would take no more of a node's room than is counted already.
+func (r *reckoning) has(id engine.NodeID, slot uint16) bool {
+	l := r.ledgers[id]
+	return slices.Contains(r.m.Members(slot), id) || l != nil && l.Has.Has(slot)
+}
+
+func (r *reckoning) neediestFirst() []uint16 {
+	return slices.SortedStableFunc(r.m.Held().All(), func(a, b uint16) int { return cmp.Compare(r.lacks(b), r.lacks(a)) })
+}
+
+// lacks counts the copies that a slot would gain. A member that is down, but not given up, is expected back.
+func (r *reckoning) lacks(slot uint16) int {
+	copies := 0
+	for _, id := range r.m.Members(slot) {
+		if !r.gone[id] {
+			copies++
+		}
+	}
+	return max(len(r.m.Planned(slot))-copies, 0)
+}
+
+func (r *reckoning) takes(l *ledger, slot uint16, size Size) bool {
+	after := l.promised
+	after.add(size, 1)
+	for resource := range resources {
+		share := l.share(after, resource)
+		upToMark := l.share(l.planned, resource) <= Mark || r.lacks(slot) > 0
+		if (!upToMark || share > Mark) && share > r.level(slot, resource) {
+			return false
+		}
+	}
+	return true
+}
+
+// level is how full most of a slot's members are. One small node among them says nothing of the others.
+func (r *reckoning) level(slot uint16, resource Resource) float64 {
+	var shares []float64
+	for _, id := range r.m.Members(slot) {
+		if l := r.ledgers[id]; l != nil {
+			shares = append(shares, l.share(l.Used, resource))
+		}
+	}
+	if len(shares) == 0 {
+		return 0
+	}
+	slices.Sort(shares)
+	return min(shares[len(shares)/2], 1)
+}
+
+func (l *ledger) shareFits() bool {
+	_, share := l.tightest(l.planned)
+	return share <= Mark
+}

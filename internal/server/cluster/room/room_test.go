@@ -1,0 +1,219 @@
+package room
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/slotset"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+const limit = 1 << 40
+
+// world is a cluster with three replicas, whose slots move when a test says so.
+type world struct {
+	*testing.T
+	// m is the map, and moved the one by which the slots lie.
+	m, moved *clustermap.Map
+	sizes    [engine.Slots]Size
+	limits   map[engine.NodeID]Size
+	down     []engine.NodeID
+}
+
+func node(id engine.NodeID, zone rune) clustermap.Node {
+	name := fmt.Sprint("n", id)
+	return clustermap.Node{ID: id, Name: name, Host: name, Zone: string(zone), ClientAddr: "a:1", PeerAddr: "a:2"}
+}
+
+// newWorld has a node for each letter, in that zone. On average they use a share of one resource.
+func newWorld(t *testing.T, zones string, resource Resource, share float64) *world {
+	var nodes []clustermap.Node
+	for i, zone := range zones {
+		nodes = append(nodes, node(engine.NodeID(i+1), zone))
+	}
+	m, err := clustermap.Found(nodes, 3, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{T: t, m: m, moved: m, limits: map[engine.NodeID]Size{}}
+	for slot := range w.sizes {
+		w.sizes[slot][resource] = int64(share * limit * float64(len(nodes)) / 3 / engine.Slots)
+	}
+	return w
+}
+
+func (w *world) edit(change func(*clustermap.Editor) error) {
+	d := w.m.Edit()
+	err := change(d)
+	if err == nil {
+		w.m, err = d.Finish()
+	}
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) join(id engine.NodeID, zone rune) {
+	w.edit(func(d *clustermap.Editor) error { return d.Join(node(id, zone), clustermap.Node{}) })
+}
+
+func (w *world) remove(id engine.NodeID) {
+	w.edit(func(d *clustermap.Editor) error { return d.Remove(id, true) })
+}
+
+func (w *world) accounts() map[engine.NodeID]*Account {
+	accounts := map[engine.NodeID]*Account{}
+	for _, n := range w.m.Nodes {
+		if !slices.Contains(w.down, n.ID) {
+			accounts[n.ID] = &Account{Limit: Size{limit, limit}, Sizes: map[uint16]Size{}, Unreachable: w.down}
+		}
+	}
+	for id, own := range w.limits {
+		accounts[id].Limit = own
+	}
+	for slot := range uint16(engine.Slots) {
+		owned := false
+		for _, id := range w.moved.Members(slot) {
+			if a := accounts[id]; a != nil {
+				a.Has.Add(slot)
+				if a.Used.add(w.sizes[slot], 1); !owned {
+					a.Sizes[slot], owned = w.sizes[slot], true
+				}
+			}
+		}
+	}
+	return accounts
+}
+
+func (w *world) look() Verdict {
+	v := Reckon(w.m, w.accounts())
+	w.edit(func(d *clustermap.Editor) error { d.Release(v.Fit); return nil })
+	return v
+}
+
+// settle moves what fits until nothing does. It returns the last verdict, and the fullest
+// that a receiver has been if each got all its new slots before it lost any.
+func (w *world) settle() (last Verdict, peak float64) {
+	for range 100 {
+		before := w.accounts()
+		w.look()
+		if last = w.look(); !last.Fit.IsZero() {
+			w.Fatalf("room was given out twice, for slots %v", last.Fit)
+		}
+		if w.moved == w.m {
+			return last, peak
+		}
+		w.moved = w.m
+		for id, a := range w.accounts() {
+			gained := before[id].Used
+			for slot := range a.Has.Without(before[id].Has).All() {
+				gained.add(w.sizes[slot], 1)
+			}
+			if _, share := a.tightest(gained); gained != before[id].Used {
+				peak = max(peak, share)
+			}
+		}
+	}
+	w.Fatal("the moves do not end")
+	return last, peak
+}
+
+func (w *world) expect(held bool, most float64) Verdict {
+	w.Helper()
+	v, peak := w.settle()
+	if left := w.m.Held().Len(); (left > 0) != held || v.NoRoom.Len() != left || peak > most {
+		w.Fatalf("%d slots are held, %d of them for room, and a node was filled to %.3f", left, v.NoRoom.Len(), peak)
+	}
+	return v
+}
+
+func TestARemovalThatDoesNotFitFillsNobodyAndGoesOnOnceItDoes(t *testing.T) {
+	for resource := range resources {
+		w := newWorld(t, "aaaa", resource, 0.78)
+		w.remove(4)
+		if v := w.expect(true, 0.79); len(v.Short) != 3 || v.Short[0].Resource != resource || int(100*v.Short[0].Share+0.5) != 104 {
+			t.Errorf("short of %v are %+v", resource, v.Short)
+		}
+		w.join(5, 'a')
+		w.expect(false, Mark)
+	}
+}
+
+func TestARemovalThatFitsMovesAtOnce(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.66)
+	w.remove(4)
+	if w.look(); !w.m.Held().IsZero() {
+		t.Errorf("slots %v are held", w.m.Held())
+	}
+}
+
+func TestOneLargeSlotCountsWhereItGoes(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.4)
+	w.remove(4)
+	large := slices.Collect(w.m.Held().All())[0]
+	w.sizes[large][Memory] = limit * 4 / 10
+	w.expect(true, Mark)
+}
+
+func TestOneFullMemberIsNoReasonToFillTheOthers(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.78)
+	w.limits[4] = Size{limit / 2, limit}
+	w.remove(4)
+	w.expect(true, 0.79)
+}
+
+func TestANewZoneGetsNoMoreThanItsNodesCanTake(t *testing.T) {
+	w := newWorld(t, "aaabbb", Memory, 0.57)
+	w.join(7, 'c')
+	if v := w.expect(true, 0.65); len(v.Short) != 1 || v.Short[0].Node != 7 {
+		t.Errorf("short are %+v", v.Short)
+	}
+	w.join(8, 'c')
+	w.expect(false, Mark)
+}
+
+func TestARepairGoesAsFarAsItFitsAndFirstWhereMostIsLacking(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.78)
+	w.down = []engine.NodeID{4}
+	w.remove(4)
+	lacking := w.m.Held().Len()
+	if w.expect(true, Mark); w.m.Held().Len() > lacking*6/10 {
+		t.Errorf("%d of %d slots still lack a copy", w.m.Held().Len(), lacking)
+	}
+
+	w = newWorld(t, "aaaaaaa", Memory, 0.78)
+	w.down = []engine.NodeID{3, 4}
+	w.remove(3)
+	w.remove(4)
+	var lastCopies slotset.Set
+	for slot := range w.m.Held().All() {
+		if members := w.m.Members(slot); slices.Contains(members, 3) && slices.Contains(members, 4) {
+			lastCopies.Add(slot)
+		}
+	}
+	if fit := w.look().Fit; fit.Without(lastCopies).Len() > fit.Len()/2 {
+		t.Errorf("of %d slots that move, %d have two copies", fit.Len(), fit.Without(lastCopies).Len())
+	}
+}
+
+func TestNewNodesRelieveAFullCluster(t *testing.T) {
+	for _, zones := range []string{"aaa", "aaaaa", "abcabcabcabc"} {
+		w := newWorld(t, zones, Memory, 1)
+		for i, zone := range zones[:min(len(zones)/3, 3)] {
+			w.join(engine.NodeID(20+i), zone)
+		}
+		w.expect(false, 1)
+	}
+}
+
+func TestNothingMovesTowardANodeThatHasNotAnswered(t *testing.T) {
+	w := newWorld(t, "aaa", Memory, 0.1)
+	w.join(4, 'a')
+	w.down = []engine.NodeID{4}
+	if v := w.look(); !v.Fit.IsZero() || !v.NoRoom.IsZero() {
+		t.Errorf("slots %v fit, and %v have no room", v.Fit, v.NoRoom)
+	}
+}
