@@ -89,7 +89,7 @@ func (c *serveCmd) serve(ctx context.Context, log *slog.Logger) error {
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	signal.Ignore(syscall.SIGPIPE)
-	budget := c.budget()
+	limits := memory.ReadLimits(c.MaxMemory)
 	ports, err := c.Ports.resolve(c.Creds != "" || c.Insecure)
 	if err != nil {
 		return err
@@ -101,13 +101,13 @@ func (c *serveCmd) serve(ctx context.Context, log *slog.Logger) error {
 	if config.Creds != nil {
 		go config.Creds.Run(ctx, hangUps)
 	}
-	config.Workers = node.TuneRuntime()
+	config.Workers, config.Budget = node.TuneRuntime(), limits.Budget
 	if stopKeeper, err := keeper.Start(); err != nil {
 		log.Warn("if this process is killed, its peers will notice some tens of milliseconds later", "error", err)
 	} else {
 		defer stopKeeper()
 	}
-	data, err := node.Load(c.Dir, c.MarkerDir, budget, log)
+	data, err := node.Load(c.Dir, c.MarkerDir, limits.Budget(), log)
 	if err != nil {
 		return err
 	}
@@ -128,20 +128,13 @@ func (c *serveCmd) serve(ctx context.Context, log *slog.Logger) error {
 		log.Warn("--insecure: no port has TLS or a password")
 	}
 	log.Info("serving", "clients", config.Cluster.ClientAddr, "peers", config.Cluster.PeerAddr,
-		"http", c.Ports.HTTP, "tls", c.Creds != "", "version", version())
+		"http", c.Ports.HTTP, "tls", c.Creds != "", "workers", config.Workers, "version", version())
 	if err := n.Run(ctx); err != nil {
 		log.Error("stopped after a failure", "error", err)
 		return err
 	}
 	log.Info("stopped")
 	return nil
-}
-
-func (c *serveCmd) budget() memory.Budget {
-	if c.MaxMemory == 0 {
-		return memory.Default()
-	}
-	return memory.Budget{Size: c.MaxMemory, Source: "--max-memory"}
 }
 
 func (c *serveCmd) logger(out io.Writer) *slog.Logger {

@@ -63,6 +63,10 @@ func (n *Node) SetMemory(m Memory) {
 	if m == (Memory{}) {
 		m = Memory{Full: math.MaxInt64, Brim: math.MaxInt64, Cache: math.MaxInt64}
 	}
+	if l, bytes := &n.nodeLimits, int(m.Queue); bytes > 0 {
+		l.PendingBytes, l.WaitingBytes, l.DeferredBytes = bytes, bytes, bytes
+		n.Share(n.engines, n.executor.Others)
+	}
 	n.memory = m
 	n.shareMemory()
 }

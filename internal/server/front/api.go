@@ -69,8 +69,8 @@ type Config struct {
 	AllowFlush bool
 	// MaxClients bounds open connections. Zero means DefaultMaxClients.
 	MaxClients int
-	// MaxMemory is the node's budget, for CONFIG GET.
-	MaxMemory int64
+	// MaxMemory, unless nil, returns the node's budget, for CONFIG GET.
+	MaxMemory func() int64
 	// Handshakes is how many TLS handshakes may compute at once. Zero means one.
 	Handshakes int
 	// Version is the product's version, for INFO.

@@ -106,7 +106,7 @@ func (s *Server) settings() [][2]string {
 		{"cluster-enabled", "yes"},
 		{"databases", "1"},
 		{"maxclients", strconv.Itoa(s.config.MaxClients)},
-		{"maxmemory", strconv.FormatInt(s.config.MaxMemory, 10)},
+		{"maxmemory", strconv.FormatInt(s.config.MaxMemory(), 10)},
 		{"maxmemory-policy", "noeviction"},
 		{notifications, ""},
 		{"proto-max-bulk-len", strconv.Itoa(op.MaxValue)},

@@ -99,6 +99,9 @@ func (c Config) withDefaults() Config {
 	if c.MaxClients <= 0 {
 		c.MaxClients = DefaultMaxClients
 	}
+	if c.MaxMemory == nil {
+		c.MaxMemory = func() int64 { return 0 }
+	}
 	if c.subscriberPatience == 0 {
 		c.subscriberPatience = subscriberPatience
 	}

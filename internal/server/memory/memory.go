@@ -45,26 +45,46 @@ type Budget struct {
 	Excess int64
 }
 
-// Default returns the tightest of the limits on this process. Call it at the start,
-// before anything has changed Go's memory limit.
-func Default() Budget {
-	// A limit that cannot be read is as good as none, and comes as zero.
-	machine, _ := memlimit.FromSystem()
-	cgroup, _ := memlimit.FromCgroup()
-	return tightest(machine, cgroup, uint64(debug.SetMemoryLimit(-1)), freeAddressSpace())
+// Limits are what bounds this process's memory. Only the cgroup's can change while it runs.
+type Limits struct {
+	// chosen is --max-memory, or zero. So is each of the others that cannot be read.
+	chosen                                 Size
+	machine, cgroup, goLimit, addressSpace uint64
 }
 
-func tightest(machine, cgroup, goLimit, addressSpace uint64) Budget {
-	least := Budget{Size: math.MaxInt64, Source: "nothing"}
-	for _, b := range []Budget{
+// ReadLimits takes the operator's choice, or zero. Call it at the start, before anything has changed Go's memory limit.
+func ReadLimits(chosen Size) *Limits {
+	machine, _ := memlimit.FromSystem()
+	return &Limits{chosen: chosen, machine: machine, goLimit: uint64(debug.SetMemoryLimit(-1)), addressSpace: freeAddressSpace()}
+}
+
+// Budget reads the cgroup again. If that fails, as it does while no descriptor is free, its last limit stands.
+func (l *Limits) Budget() Budget {
+	if limit, err := cgroupLimit(); err == nil {
+		l.cgroup = max(limit, 1)
+	}
+	return l.tightest()
+}
+
+func (l *Limits) tightest() Budget {
+	// A cgroup also counts the kernel's buffers for the process's sockets.
+	cgroup := Budget{Size: Size(l.cgroup - l.cgroup/10), Source: "the cgroup"}
+	bounds := []Budget{
 		// The rest is for the system and other programs.
-		{Size: Size(machine / 4 * 3), Source: "the machine"},
-		// A cgroup also counts the kernel's buffers for the process's sockets.
-		{Size: Size(cgroup / 10 * 9), Source: "the cgroup"},
-		{Size: Size(goLimit), Source: "GOMEMLIMIT"},
+		{Size: Size(l.machine / 4 * 3), Source: "the machine"},
+		cgroup,
+		{Size: Size(l.goLimit), Source: "GOMEMLIMIT"},
 		// Go's heap and the table each keep all the addresses that they have ever needed.
-		{Size: Size(addressSpace / 2), Source: "ulimit -v"},
-	} {
+		{Size: Size(l.addressSpace / 2), Source: "ulimit -v"},
+	}
+	if l.chosen > 0 {
+		// The operator may go right up to the cgroup's limit, but the kernel lets no one go beyond.
+		if bounds = []Budget{{Size: l.chosen, Source: "--max-memory"}}; uint64(l.chosen) > l.cgroup {
+			bounds = append(bounds, cgroup)
+		}
+	}
+	least := Budget{Size: math.MaxInt64, Source: "nothing"}
+	for _, b := range bounds {
 		if b.Size > 0 && b.Size < least.Size {
 			least = b
 		}

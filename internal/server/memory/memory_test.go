@@ -21,14 +21,17 @@ func TestSizesAreReadOrRefused(t *testing.T) {
 
 func TestTheTightestLimitCounts(t *testing.T) {
 	const unset = math.MaxInt64
-	for want, limits := range map[Budget][4]uint64{
-		{Size: 12e9, Source: "the machine"}: {16e9, 64e9, unset, 0},
-		{Size: 9e8, Source: "the cgroup"}:   {16e9, 1e9, 2e9, 0},
-		{Size: 5e8, Source: "GOMEMLIMIT"}:   {16e9, 1e9, 5e8, 0},
-		{Size: 6e8, Source: "ulimit -v"}:    {16e9, 0, unset, 12e8},
-		{Size: Least, Source: "the cgroup"}: {16e9, 5e7, unset, 0},
+	for want, limits := range map[Budget]Limits{
+		{Size: 12e9, Source: "the machine"}: {0, 16e9, 64e9, unset, 0},
+		{Size: 9e8, Source: "the cgroup"}:   {0, 16e9, 1e9, 2e9, 0},
+		{Size: 5e8, Source: "GOMEMLIMIT"}:   {0, 16e9, 1e9, 5e8, 0},
+		{Size: 6e8, Source: "ulimit -v"}:    {0, 16e9, 0, unset, 12e8},
+		{Size: Least, Source: "the cgroup"}: {0, 16e9, 5e7, unset, 0},
+		{Size: 2e9, Source: "--max-memory"}: {2e9, 1e9, 2e9, 5e8, 0},
+		{Size: 3e9, Source: "--max-memory"}: {3e9, 16e9, 0, unset, 0},
+		{Size: 18e8, Source: "the cgroup"}:  {3e9, 16e9, 2e9, unset, 0},
 	} {
-		if got := tightest(limits[0], limits[1], limits[2], limits[3]); got != want {
+		if got := limits.tightest(); got != want {
 			t.Errorf("%v gives %v, want %v", limits, got, want)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/memory"
+	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/table"
 )
@@ -67,7 +68,7 @@ func (w *memoryWatch) glance() {
 			w.tend(stats)
 		}
 	}
-	live, budget := liveHeap(), w.data.budget
+	live, budget := liveHeap(), memory.Budget{Size: memory.Size(w.budget.Load())}
 	w.least = min(w.least, live)
 	budget.Connections = w.connections
 	w.heap = budget.Heap(memory.Use{
@@ -109,12 +110,30 @@ func (w *memoryWatch) tend(stats engine.Stats) {
 			"used", memory.Size(m.UsedBytes), "limit", memory.Size(m.LimitBytes), "max_memory", memory.Size(m.BudgetBytes))
 	}
 	w.trimmer.look(stats)
+	w.followBudget()
+}
+
+func (w *memoryWatch) followBudget() {
+	if w.config.Budget == nil {
+		return
+	}
+	if now := w.config.Budget(); int64(now.Size) != w.budget.Load() {
+		w.config.Cluster.Log.Info("the memory budget has changed", "max_memory", now.Size, "set_by", now.Source)
+		w.setBudget(now)
+	}
+}
+
+// setBudget sets the shares that go by the budget alone. Each glance sets the others.
+func (n *Node) setBudget(budget memory.Budget) {
+	n.budget.Store(int64(budget.Size))
+	n.front.SetBufferLimit(budget.Shares().Clients)
+	scratch.SetLimit(budget.Shares().Scratch)
 }
 
 func liveHeap() int64 { return runtimeGauge("/gc/heap/live:bytes") }
 
 func coreMemory(s memory.Shares) engine.Memory {
-	return engine.Memory{Full: s.Full, Brim: s.Brim, Cache: s.Cache}
+	return engine.Memory{Full: s.Full, Brim: s.Brim, Cache: s.Cache, Queue: s.Queue}
 }
 
 // trimmer gives back what a burst or deletions have left in Go's heap. An idle node
@@ -151,14 +170,14 @@ func runtimeGauge(name string) int64 {
 
 func (n *Node) memoryReport(s engine.Stats) status.Memory {
 	return status.Memory{
-		BudgetBytes: int64(n.data.budget.Size), LimitBytes: n.dataLimit.Load(), UsedBytes: s.Memory.Used, ReceiptBytes: s.ReceiptBytes,
+		BudgetBytes: n.budget.Load(), LimitBytes: n.dataLimit.Load(), UsedBytes: s.Memory.Used, ReceiptBytes: s.ReceiptBytes,
 	}
 }
 
 func (n *Node) collectMemory(out metrics) {
 	s := n.coreStats()
 	m := n.memoryReport(s)
-	gauge(out, "memory_budget_bytes", m.BudgetBytes, "What the whole process may take: --max-memory.")
+	gauge(out, "memory_budget_bytes", m.BudgetBytes, "What the whole process may take: --max-memory, or what the cgroup allows.")
 	gauge(out, "memory_held_bytes", s.Memory.Mapped+runtimeBytes(), "What the whole process takes.")
 	gauge(out, "memory_limit_bytes", m.LimitBytes, "What values and receipts may take before growth is refused.")
 	gauge(out, "memory_used_bytes", m.UsedBytes, "What values and receipts take, with their index.")

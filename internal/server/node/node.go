@@ -25,8 +25,8 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/server/release"
-	"github.com/regrid/regrid/internal/server/scratch"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/transport"
 )
@@ -51,6 +51,8 @@ type Config struct {
 	Front   front.Config
 	// Workers comes from TuneRuntime.
 	Workers int
+	// Budget, unless nil, returns the memory that the node may take now. One goroutine calls it, each second.
+	Budget func() memory.Budget
 	// Creds is nil for plain TCP between nodes.
 	Creds *creds.Reloader
 	// Clients and Peers are plain TCP listeners, which Run closes.
@@ -69,9 +71,9 @@ type Node struct {
 	commitSeconds prometheus.Histogram
 	// settled is set once this run has done its full part in the cluster.
 	stopping, settled atomic.Bool
-	// dataLimit is the core's limit for values and receipts.
-	dataLimit atomic.Int64
-	collector collector
+	// budget is for the whole process, and dataLimit is the core's limit for values and receipts.
+	budget, dataLimit atomic.Int64
+	collector         collector
 }
 
 // New joins the parts, and starts nothing.
@@ -85,16 +87,15 @@ func New(config Config, data *Data) (*Node, error) {
 		config.Cluster.Log.Info("no asynchronous writes: commits will take a little longer", "reason", err)
 	}
 	config.Cluster.Cores = config.Workers
-	config.Front.MaxMemory = int64(data.budget.Size)
 	config.Front.Handshakes = (config.Workers + 1) / 2 // the other workers serve clients that are connected
 	config.Front.MaxClients = fitClients(config.Front.MaxClients, config.Cluster.Log)
 	n := &Node{config: config, data: data, driver: driver, commitSeconds: commitSeconds}
+	config.Front.MaxMemory = n.budget.Load
 	n.collector.started, driver.poller.BetweenTurns = driver.started, n.collector.await
 	n.agent = cluster.New(config.Cluster, data.identity, agentHost{n.driver, n})
 	n.front = front.New(config.Front, backend{n.driver, n.agent}, driver.poller)
-	n.front.SetBufferLimit(data.budget.Shares().Clients)
+	n.setBudget(data.budget)
 	n.dataLimit.Store(data.budget.Shares().Full)
-	scratch.SetLimit(data.budget.Shares().Scratch)
 	var peerTLS func() *tls.Config
 	if config.Creds != nil {
 		peerTLS = config.Creds.PeerTLS

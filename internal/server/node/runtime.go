@@ -1,7 +1,10 @@
 package node
 
 import (
+	"math"
 	"runtime"
+
+	"go.uber.org/automaxprocs/maxprocs"
 
 	"github.com/regrid/regrid/internal/poll"
 )
@@ -11,10 +14,13 @@ import (
 const spareProcessors = 2
 
 // TuneRuntime returns the number of workers for a node, and makes room for them in the Go
-// runtime. Call it once. There is one for each core that Go counts on, which follows the
-// process's CPU affinity, its CPU quota and GOMAXPROCS.
+// runtime. Call it once. There is one for each core that the process's CPU affinity, its CPU
+// quota and GOMAXPROCS allow.
 func TuneRuntime() (workers int) {
 	cores := runtime.GOMAXPROCS(0)
+	// Go takes any quota for at least two cores. One that cannot be read is as good as none.
+	_, _ = maxprocs.Set(maxprocs.RoundQuotaFunc(func(quota float64) int { return int(math.Ceil(quota)) }))
+	cores = min(cores, runtime.GOMAXPROCS(0))
 	workers = min(cores, poll.MaxWorkers)
 	runtime.GOMAXPROCS(max(cores, workers+spareProcessors))
 	return workers

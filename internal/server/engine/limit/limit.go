@@ -104,6 +104,8 @@ type Memory struct {
 	// From Brim on, it also takes no growth from a catch-up or takeover, and is given no
 	// slot to own. It then stays behind until there is room.
 	Brim int64
+	// Queue, unless zero, takes the place of PendingBytes, WaitingBytes and DeferredBytes.
+	Queue int64
 	// Cache is Table.CacheBytes.
 	Cache int64
 	// Window, unless zero, is what may await majorities in all engines before costly operations are put off.
