@@ -39,8 +39,10 @@ metadata:
 spec:
   serviceName: regrid-nodes
   replicas: 5
-  # No node is ready alone, before `regrid init` or after a power cut. Updates still go one at a time.
+  # No node is ready alone, before `regrid init` or after a power cut.
   podManagementPolicy: Parallel
+  # A rolling update would delete a pod even while the majority needs it. Run rollout.sh after a change instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: regrid}
   template:

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -36,5 +38,36 @@ func TestDeployedNodesThatLostTheirVolumesFindTheSurvivor(t *testing.T) {
 			})
 		}
 		grid.Kill()
+	}
+}
+
+// kubectl plays five pods of an old template, of which $UNREADY are not ready. It ends the rollout at its first eviction or second look.
+// test/containers/rollout.sh has a real control plane.
+const kubectl = `#!/bin/sh
+case $2 in
+statefulset) mkdir "$0.asked" && echo test,5,2,2,new ;;
+pods) for i in 0 1 2 3 4; do case $UNREADY in *$i*) ready=False ;; *) ready=True ;; esac; echo "regrid-$i,uid$i,old,$ready,"; done ;;
+*) echo "evicted $3"; exit 1 ;;
+esac`
+
+func TestARolloutTakesAPodOnlyWhileAllOthersAreReady(t *testing.T) {
+	t.Parallel()
+	// Any other strategy deletes pods by itself, whatever the state of those with lower numbers.
+	if !strings.Contains(readFile(t, "../../deploy", "kubernetes.yml"), "\n  updateStrategy: {type: OnDelete}\n") {
+		t.Error("Kubernetes replaces the pods by itself")
+	}
+	for unready, want := range map[string]string{
+		"":   "evicted /api/v1/namespaces/test/pods/regrid-4/eviction\n",
+		"1":  "evicted /api/v1/namespaces/test/pods/regrid-1/eviction\n",
+		"01": "waiting until ready: regrid-0 regrid-1\n",
+		"04": "waiting until ready: regrid-0 regrid-4\n",
+	} {
+		dir := t.TempDir()
+		must(t, os.WriteFile(filepath.Join(dir, "kubectl"), []byte(kubectl), 0o700))
+		rollout := exec.CommandContext(t.Context(), "../../deploy/rollout.sh")
+		rollout.Env = append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"), "UNREADY="+unready)
+		if out, _ := rollout.CombinedOutput(); !strings.HasPrefix(string(out), want) {
+			t.Errorf("with pods %q not ready: %s", unready, out)
+		}
 	}
 }
