@@ -9,6 +9,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Run regrid status."
 
+      # Discovery drops the target of a pod that is gone, and then there is no "up" that could be 0.
+      - alert: RegridNoNodes
+        expr: absent(up{job="regrid"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus finds no node to scrape. Check that the pods exist and can be scheduled."
+
       - alert: RegridSlotsWithoutOwner
         expr: regrid_slots_ownerless > 0
         for: 15s
@@ -114,7 +122,7 @@ groups:
           summary: "The wall clock of {{ $labels.instance }} is off by {{ $value | humanize }} s. Check NTP."
 
       - alert: RegridOwnersFlapping
-        expr: sum(increase(regrid_takeovers_total[5m])) > 0
+        expr: sum(increase(regrid_unplanned_takeovers_total[5m])) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

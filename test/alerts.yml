@@ -29,3 +29,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: n1}
             exp_annotations: {summary: "n1 has waited 1m 30s for its disk, so its slots are a member short."}
+
+  - name: every pod vanishes from discovery in minute 3
+    interval: 1m
+    input_series:
+      - {series: 'up{job="regrid", instance="n1"}', values: 1x2 stale}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: RegridNoNodes}
+      - eval_time: 5m
+        alertname: RegridNoNodes
+        exp_alerts:
+          - exp_labels: {severity: critical, job: regrid}
+            exp_annotations: {summary: "Prometheus finds no node to scrape. Check that the pods exist and can be scheduled."}
+
+  - name: hot slots are handed over all the time, and from minute 40 owners keep failing too
+    interval: 1m
+    input_series:
+      - {series: 'regrid_takeovers_total{instance="n1"}', values: 0+2x80}
+      - {series: 'regrid_unplanned_takeovers_total{instance="n1"}', values: 0x39 1+1x40}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: RegridOwnersFlapping}
+      - eval_time: 75m
+        alertname: RegridOwnersFlapping
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Slots keep changing owner. Look for a bad link or a stalling disk."}

@@ -219,5 +219,7 @@ type Takeover struct {
 	// Former is their last owner, or zero if this node knew of none.
 	Former NodeID
 	Reason string
-	Slots  int
+	// Planned says that no fault was behind it.
+	Planned bool
+	Slots   int
 }

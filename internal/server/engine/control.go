@@ -36,6 +36,7 @@ func (n *Node) SetRoster(ids []NodeID) { n.links.SetRoster(ids) }
 func (n *Node) SetVersion(version release.Version) {
 	n.cfg.Version = max(n.cfg.Version, version)
 	n.executor.SetOldExpiries(n.cfg.Version < release.V6)
+	n.elections.Striped = n.cfg.Version >= release.V6
 	n.links.Health.TellsLate = n.cfg.Version >= release.V6
 }
 

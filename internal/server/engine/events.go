@@ -153,7 +153,7 @@ func (n *Node) countTakeover(cause elect.Cause) {
 // TakeTakeovers returns the takeovers since the last call, by their reasons.
 func (n *Node) TakeTakeovers() (list []Takeover) {
 	for cause, slots := range n.takeovers {
-		list = append(list, Takeover{cause.Former, cause.String(), slots})
+		list = append(list, Takeover{cause.Former, cause.String(), cause.Planned, slots})
 	}
 	clear(n.takeovers)
 	return list

@@ -59,6 +59,7 @@ func (n *Node) collectCore(out metrics) {
 	counter(out, "register_accepts_total", s.Accepts, "Register states that this acceptor stored.")
 	counter(out, "repair_writes_total", s.RepairWrites, "Registers that this node had to finish as a new owner.")
 	counter(out, "takeovers_total", s.Takeovers, "Slots that this node took over.")
+	counter(out, "unplanned_takeovers_total", n.unplannedTakeovers.Load(), "Slots that it took over because their owner had failed or was slow.")
 	counter(out, "handovers_total", s.Handovers, "Slots that this node handed over.")
 	counter(out, "catch_ups_total", s.CatchUps, "States sent to lagging members.")
 	counter(out, "rounds_total", s.Rounds, "Rounds that this node began as owner.")

@@ -72,8 +72,9 @@ type Node struct {
 	// settled is set once this run has done its full part in the cluster.
 	stopping, settled atomic.Bool
 	// budget is for the whole process, and dataLimit is the core's limit for values and receipts.
-	budget, dataLimit atomic.Int64
-	collector         collector
+	budget, dataLimit  atomic.Int64
+	unplannedTakeovers atomic.Uint64
+	collector          collector
 }
 
 // New joins the parts, and starts nothing.

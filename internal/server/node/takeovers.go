@@ -10,14 +10,17 @@ import (
 	"github.com/regrid/regrid/internal/wait"
 )
 
-// logTakeovers says once a second which slots this node has taken over, and why. A line
-// for each would be thousands.
+// logTakeovers says once a second which slots this node has taken over, and why, and counts
+// those that a fault caused. A line for each would be thousands.
 func (n *Node) logTakeovers(ctx context.Context) {
 	for wait.For(ctx, time.Second) {
 		var takeovers []engine.Takeover
 		n.driver.Do(func(core *shard.Set) { takeovers = core.TakeTakeovers() })
 		for _, t := range takeovers {
 			n.config.Cluster.Log.Info("took slots over", "slots", t.Slots, "from", n.nameOf(t.Former), "why", t.Reason)
+			if !t.Planned {
+				n.unplannedTakeovers.Add(uint64(t.Slots))
+			}
 		}
 	}
 }

@@ -137,7 +137,9 @@ func (s Survey) notes(st *Status) []Problem {
 	p.about(st.Nodes, func(n Node) bool { return n.State == string(clustermap.Out) },
 		"Dead for too long, and given no slots: %s.",
 		"Start it again to bring it back, or forget it: regrid node remove NAME")
-	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 }, "Given no slots while the disk or a link is slow: %s.", checkDisk)
+	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 && n.Disk.CommitSeconds >= slowCommit }, "Given no slots while the disk is slow: %s.", checkDisk)
+	p.about(st.Nodes, func(n Node) bool { return n.Withheld > 0 && n.Disk.CommitSeconds < slowCommit },
+		"Given no slots after slow answers, though the latest commit was quick: %s.", "If this lasts, look for lost packets or a narrow link.")
 	if s.Map.PreferredZone != "" {
 		p.add(1, fmt.Sprintf("Zone %s is preferred, so its nodes own the slots that they hold.", s.Map.PreferredZone), "To end that: regrid prefer --none")
 	} else {

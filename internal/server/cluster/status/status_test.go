@@ -212,5 +212,9 @@ func TestASlowDiskIsANoteAndASparedMemberNoProblem(t *testing.T) {
 		tally.Add(&r)
 	}
 	s.Reports[1], s.Reports[2] = tally.Report(nil), NewTally(m, 2).Report(nil)
-	expect(t, s, true, "Given no slots while the disk or a link is slow: n2.")
+	if out := expect(t, s, true, "Given no slots after slow answers, though the latest commit was quick: n2.", "lost packets"); strings.Contains(out, "check the disk") {
+		t.Error(out)
+	}
+	s.Reports[2].Disk.CommitSeconds = 2 * slowCommit
+	expect(t, s, true, "Given no slots while the disk is slow: n2.", "check the disk")
 }

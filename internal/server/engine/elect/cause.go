@@ -10,6 +10,17 @@ type Cause struct {
 	// Former is zero if this node knew of none.
 	Former quorum.NodeID
 	Reason paxos.Reason
+	// Planned says that a sound owner handed the slot over: to balance, to stop, or to give it back.
+	Planned bool
+}
+
+func (e *Elections) causeOf(event *paxos.Event) Cause {
+	c := Cause{Former: event.Former, Reason: event.Reason}
+	if c.Reason == paxos.Resigned && c.Former != 0 {
+		former := e.links.Peer(c.Former)
+		c.Planned = event.Peer != nil && !former.Stalled && !e.links.Slower(former)
+	}
+	return c
 }
 
 // Cause returns why the slot's present vacancy began.
@@ -19,7 +30,10 @@ func (e *Elections) Cause(s *paxos.Slot) Cause { return e.of(s).cause }
 func (c Cause) String() string {
 	switch c.Reason {
 	case paxos.Resigned:
-		return "the owner handed them over or stepped down"
+		if c.Planned {
+			return "the owner handed them over"
+		}
+		return "the owner stepped down, or its disk or link was slow"
 	case paxos.OwnerLost:
 		return "the owner's link ended"
 	case paxos.OwnerSilent:

@@ -67,6 +67,8 @@ type vacantSlot struct {
 type Elections struct {
 	// Tier is the map's advice, beside the placement.
 	Tier func(slot uint16, id quorum.NodeID) Tier
+	// Striped says that no member ranks by a hash of each slot, as those before release.V6 do.
+	Striped bool
 
 	links     *link.Set
 	clock     *timing.Clock
@@ -145,7 +147,7 @@ func (e *Elections) count(s *paxos.Slot) {
 func (e *Elections) vacated(s *paxos.Slot, event *paxos.Event) {
 	v := e.of(s)
 	if !v.open {
-		v.cause = Cause{event.Former, event.Reason}
+		v.cause = e.causeOf(event)
 	}
 	if s.Campaigning() {
 		return // Its suspect owner has turned out to be lost.

@@ -58,11 +58,15 @@ func (e *Elections) betterClaims(s *paxos.Slot) (count int) {
 }
 
 // Claim orders the members as owners: those that are fit, those that have not restarted,
-// those of a better tier, the preferred owner, its heir, and then by a hash that spreads the rest.
+// those of a better tier, the preferred owner, its heir, and then the rest in an order that spreads the slots over them.
 func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
-	score := (uint64(m.Peer.ID) ^ uint64(s.ID())*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	score = (score ^ score>>32) * 0x94d049bb133111eb >> 6
-	if place := slices.Index(e.placement(s.ID()), m.Peer.ID); place == 0 || place == 1 {
+	wanted := e.placement(s.ID())
+	place := slices.Index(wanted, m.Peer.ID)
+	score := scatter(m.Peer.ID, s.ID())
+	if e.Striped {
+		score = inTurn(m.Peer.ID, s.ID()/stripe, place-2, len(wanted)-2)
+	}
+	if place == 0 || place == 1 {
 		score |= 1 << (59 - place)
 	}
 	score |= uint64(LastTier-e.Tier(s.ID(), m.Peer.ID)) << 60
@@ -73,4 +77,27 @@ func (e *Elections) Claim(s *paxos.Slot, m *quorum.Member) uint64 {
 		score |= 1 << 63
 	}
 	return score
+}
+
+// stripe is how many slots in a row go to one member when their owner and its heir are both gone.
+// Every cluster client asks for the owners just then, and each run of slots adds 100 bytes to the reply.
+const stripe = 64
+
+// inTurn ranks one of so many members, in 58 bits. From stripe to stripe each comes first in turn, and
+// after each round the order is reversed, so that it is even if one of three is missing too.
+// A member that has no place among them comes last.
+func inTurn(id quorum.NodeID, stripe uint16, place, members int) uint64 {
+	if place < 0 {
+		return scatter(id, stripe) >> 8
+	}
+	if int(stripe)/members%2 == 1 {
+		place = members - 1 - place
+	}
+	return uint64(1+(place+int(stripe))%members) << 50
+}
+
+// scatter ranks a member by a hash, in 58 bits.
+func scatter(id quorum.NodeID, salt uint16) uint64 {
+	score := (uint64(id) ^ uint64(salt)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	return (score ^ score>>32) * 0x94d049bb133111eb >> 6
 }
