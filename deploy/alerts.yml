@@ -11,7 +11,7 @@ groups:
 
       # Discovery drops the target of a pod that is gone, and then there is no "up" that could be 0.
       - alert: RegridNoNodes
-        expr: absent(up{job="regrid"})
+        expr: absent({job="regrid", __name__=~"up|regrid_.+"})
         for: 1m
         labels: {severity: critical}
         annotations:
