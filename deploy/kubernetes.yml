@@ -90,6 +90,7 @@ spec:
             - {name: REGRID_JOIN, value: "regrid-0.regrid-nodes:8400,regrid-1.regrid-nodes:8400,regrid-2.regrid-nodes:8400,regrid-3.regrid-nodes:8400,regrid-4.regrid-nodes:8400"}
             - {name: REGRID_CREDS, value: /creds}
             - {name: REGRID_MARKER_DIR, value: /markers}
+            - {name: REGRID_GENERATION, value: /machine}
             - {name: REGRID_LOG_FORMAT, value: json}
           ports:
             - {name: clients, containerPort: 7400}
@@ -120,12 +121,16 @@ spec:
             - {name: data, mountPath: /data}
             - {name: creds, mountPath: /creds, readOnly: true}
             - {name: markers, mountPath: /markers}
+            - {name: sys, mountPath: /machine/sys, readOnly: true}
       volumes:
         - name: creds
           secret: {secretName: regrid-creds, defaultMode: 288} # 0440
         # The machine's tmpfs, so that the marker outlives the pod but not a reboot.
         - name: markers
           hostPath: {path: /dev/shm, type: Directory}
+        # Under QEMU this tells that the machine was put back to a snapshot. A container's own /sys/firmware is empty.
+        - name: sys
+          hostPath: {path: /sys, type: Directory}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -50,6 +50,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [storage.md](storage.md) | A moving window of packed commits, against fixed cells and bbolt | [carry.md](carry.md), [full-disk.md](full-disk.md) |
 | [carry.md](carry.md) | Writing fewer unchanged states again | |
 | [full-disk.md](full-disk.md) | The room that lets deletes work on a full disk | |
+| [reverts.md](reverts.md) | Noticing a virtual machine that is put back with its memory | |
 | [old-copies.md](old-copies.md) | What a disk can show of being an old copy | |
 
 ## Threads, latency and overload

@@ -20,6 +20,7 @@ import (
 	"github.com/regrid/regrid/internal/logqueue"
 	"github.com/regrid/regrid/internal/server/cluster"
 	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/server/node"
 	"github.com/regrid/regrid/internal/server/web"
@@ -42,6 +43,7 @@ type serveCmd struct {
 	MaxMemory   memory.Size   `placeholder:"SIZE" help:"Memory for the whole process, such as 8GiB. Near it, writes that add data are refused. Default: what the cgroup, GOMEMLIMIT, ulimit -v and the machine allow."`
 	RepairAfter time.Duration `default:"${repairAfter}" help:"Rebuild a dead node's slots elsewhere after this long; 0 for never."`
 	MarkerDir   string        `default:"/dev/shm" help:"A tmpfs, for the marker that tells a process restart from a reboot."`
+	Generation  string        `default:"auto" placeholder:"SOURCE" help:"How to notice that this virtual machine is put back to a snapshot with its memory: auto, vmclock, qemu-event, qemu-id, kernel-log, none, or a path."`
 	LogLevel    slog.Level    `default:"info" help:"debug, info, warn or error."`
 	LogFormat   string        `default:"text" enum:"text,json" help:"text or json."`
 }
@@ -74,17 +76,51 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	lines := logqueue.New()
 	log := c.logger(lines)
 	go lines.Run(os.Stderr, func(dropped int) { log.Warn("the log was not read, so lines were dropped", "lines", dropped) })
-	err := c.serve(ctx, log)
+	guard, err := generation.Open(c.Generation)
+	if err != nil {
+		return fmt.Errorf("--generation: %w", err)
+	}
+	reverted, err := c.serveUntilReverted(ctx, guard, log)
 	flushing, cancel := context.WithTimeout(context.WithoutCancel(ctx), logPatience)
 	defer cancel()
 	if err != nil { // The caller prints it, which may wait for ever too.
 		time.AfterFunc(logPatience, func() { os.Exit(1) })
 	}
 	lines.Close(flushing)
+	if reverted && ctx.Err() == nil {
+		return startAnew()
+	}
 	return err
 }
 
-func (c *serveCmd) serve(ctx context.Context, log *slog.Logger) error {
+// serveUntilReverted abandons a reverted node, as a crash would. A clean stop would write from a memory that is out of date.
+func (c *serveCmd) serveUntilReverted(ctx context.Context, guard *generation.Guard, log *slog.Logger) (reverted bool, err error) {
+	if stopKeeper, err := keeper.Start(); err != nil {
+		log.Warn("if this process is killed, its peers will notice some tens of milliseconds later", "error", err)
+	} else {
+		defer stopKeeper()
+	}
+	served := make(chan error, 1)
+	go func() { served <- c.serve(ctx, guard, log) }()
+	select {
+	case err := <-served:
+		return false, err
+	case <-guard.Changed():
+		log.Warn("this machine may have been put back to a snapshot: starting anew, as after a reboot", "reason", guard.Check(guard.Now()))
+		return true, nil
+	}
+}
+
+// startAnew replaces the process, so that a node outlasts a live migration without anything to restart it.
+func startAnew() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError("exec", syscall.Exec(program, os.Args, os.Environ()))
+}
+
+func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog.Logger) error {
 	// A node outlives its terminal, and whatever reads its log.
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
@@ -102,12 +138,7 @@ func (c *serveCmd) serve(ctx context.Context, log *slog.Logger) error {
 		go config.Creds.Run(ctx, hangUps)
 	}
 	config.Workers, config.Budget = node.TuneRuntime(), limits.Budget
-	if stopKeeper, err := keeper.Start(); err != nil {
-		log.Warn("if this process is killed, its peers will notice some tens of milliseconds later", "error", err)
-	} else {
-		defer stopKeeper()
-	}
-	data, err := node.Load(c.Dir, c.MarkerDir, limits.Budget(), log)
+	data, err := node.Load(c.Dir, c.MarkerDir, guard, limits.Budget(), log)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ A disk is *late* while one of its records has waited for as long as a request ma
 Slots are looked at when a member's state changes, and when their header does, so the timer went.
 
 Frames had no flag left, so `Late` is sent from version 6. Until then a peer's `Stalled` stands in for it, which is the first fix.
+The new flag lay above two that were read as a number by a division, and a peer that set it crashed the node. The stories and the default seeds passed; seed 642 showed it. I had not looked for other readers of the top bits.
 
 | Option | Why not |
 |---|---|

@@ -11,7 +11,7 @@ cd "$(dirname "$script")/../.."
 if [ $# = 0 ]; then
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
-	mkdir -p "$work"/image/{data,creds,markers,proc,etc}
+	mkdir -p "$work"/image/{data,creds,markers,machine,proc,etc}
 	CGO_ENABLED=0 go build -trimpath -o "$work/image/regrid" ./cmd/regrid
 	unshare --net --mount --pid --fork --mount-proc --kill-child "$script" "$work"
 	exit

@@ -21,12 +21,13 @@ func kernelClock() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// kernelClockID is the same for processes that read the same kernelClock, or else zero.
-func kernelClockID() uint64 {
+// kernelClockID is the same for processes that read the same kernelClock, or else zero. A revert sets that clock
+// back, so each store.Disk.Era has its own.
+func kernelClockID(era uint64) uint64 {
 	boot, err := store.BootID()
 	if err != nil {
 		return 0
 	}
 	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // A kernel without the file has no time namespaces.
-	return xxh3.HashSeed(offsets, boot)
+	return xxh3.HashSeed(offsets, boot^era)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/memory"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
@@ -22,21 +23,22 @@ type Data struct {
 	disk     *nodeDisk
 	core     *shard.Set
 	budget   memory.Budget
+	guard    *generation.Guard
 	// lacked says that the data file was known to be out of date when it was loaded.
 	lacked bool
 }
 
 // Load opens a data directory, which may be new. A damaged data file is set aside, to be
 // refilled from other nodes, unless there are no other copies. For markerDir see store.Dir.
-func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data, error) {
+func Load(path, markerDir string, guard *generation.Guard, budget memory.Budget, log *slog.Logger) (*Data, error) {
 	began := time.Now()
 	id, err := identity.Load(path)
 	if err != nil {
 		return nil, err
 	}
-	d := &Data{identity: id, budget: budget}
+	d := &Data{identity: id, budget: budget, guard: guard}
 	// A node gets a cluster only while it runs, and so after it has made its data file.
-	dir := store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir, Used: id.Record().Cluster != 0}
+	dir := store.Dir{Path: path, Node: uint64(id.NodeID()), MarkerDir: markerDir, Generation: guard.ID(), Used: id.Record().Cluster != 0}
 	switch err = d.load(store.OpenDir, dir); {
 	case errors.Is(err, store.ErrUnreadable):
 		return nil, fmt.Errorf("%w; if this lasts, replace the disk, or move %s away to have it refilled by other nodes", err, filepath.Join(path, store.DataFile))
@@ -74,7 +76,7 @@ func Load(path, markerDir string, budget memory.Budget, log *slog.Logger) (*Data
 	}
 	log.Info("loaded the data directory", "dir", path, "id", fmt.Sprintf("%016x", dir.Node),
 		"records", d.core.Stats().Records, "max_memory", budget.Size, "set_by", budget.Source,
-		"resumed", d.disk.Resumed(), "took", time.Since(began).Round(time.Millisecond))
+		"generation", guard.Source().Name, "resumed", d.disk.Resumed(), "took", time.Since(began).Round(time.Millisecond))
 	return d, nil
 }
 
@@ -97,7 +99,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 	disk.SetFormat(version)
 	core := shard.New(shard.Config{Spread: d.identity.Record().Sharded(), Engine: engine.Config{
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
-		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: kernelClockID(),
+		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: kernelClockID(disk.Era),
 		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
 		InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	}})

@@ -103,7 +103,7 @@ func New(config Config, data *Data) (*Node, error) {
 	}
 	n.peers = transport.New(transport.Config{
 		ID: data.identity.NodeID(), Incarnation: data.disk.Incarnation(), Run: data.disk.Run(),
-		Directory: n.agent, TLS: peerTLS, Poller: driver.poller, Log: config.Cluster.Log,
+		Directory: n.agent, TLS: peerTLS, Guard: data.guard, Poller: driver.poller, Log: config.Cluster.Log,
 	}, config.Peers)
 	n.driver.connect(n.peers, n.front.Complete)
 	return n, nil
@@ -122,7 +122,7 @@ type agentHost struct {
 }
 
 func (h agentHost) Describe(r *status.Report) {
-	r.Credentials = h.node.credentialsReport()
+	r.Credentials, r.Generation = h.node.credentialsReport(), h.node.data.guard.Source()
 	r.Protocol, r.NewestProtocol = int(max(h.node.agent.Version(), release.Oldest)), int(release.Current)
 	r.Version, r.Disk = h.node.config.Front.Version, h.node.data.disk.report()
 	stats := h.node.coreStats()

@@ -39,6 +39,8 @@ type Dir struct {
 	// MarkerDir is where the marker goes. It counts only on a tmpfs and outside
 	// Path. Empty means DefaultMarkerDir.
 	MarkerDir string
+	// Generation is that of the virtual machine, or zero. A marker that was written in another counts for nothing.
+	Generation uint64
 	// Used says that the node has had a data file, so that a missing one is a loss.
 	Used bool
 }
@@ -48,7 +50,9 @@ type Disk struct {
 	*Store
 	// NoMarker says why this run has no marker, if it has none. The node is then
 	// safe, but starts untrusted now and next time.
-	NoMarker  error
+	NoMarker error
+	// Era is zero at a boot, and new whenever the marker has been found to be of another generation.
+	Era       uint64
 	path      string
 	dir       *os.File
 	data      osFile
@@ -112,12 +116,12 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 
 	d.openMarker = func() (*fileMarker, error) {
-		return openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Path, dir.Node)
+		return openMarker(cmp.Or(dir.MarkerDir, DefaultMarkerDir), dir.Path, dir.Node, dir.Generation)
 	}
 	marker, err := d.openMarker()
 	d.NoMarker = err
 	if err == nil {
-		opts.Marker = marker
+		opts.Marker, d.Era = marker, marker.era
 		d.open = append(d.open, marker)
 	}
 	d.Store, err = Open(file, opts)
@@ -135,6 +139,7 @@ func (d *Disk) RenewMarker() (renewed bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	marker.era = d.Era
 	if err := marker.Write(d.mark()); err != nil {
 		marker.Delete()
 		return false, errors.Join(err, marker.Close())

@@ -277,3 +277,24 @@ func TestAPulseThatCannotBeOpenedStays(t *testing.T) {
 	_, err := os.Stat(pulse)
 	must(t, err)
 }
+
+func TestAMarkerCountsOnlyInItsGeneration(t *testing.T) {
+	dir := newDir(t)
+	last, _ := openDisk(t, store.OpenDir, dir)
+	for _, start := range []struct {
+		generation uint64
+		reverted   bool
+	}{{5, false}, {5, false}, {7, true}, {7, false}, {0, true}, {0, false}} {
+		must(t, os.RemoveAll(filepath.Join(dir.MarkerDir, fmt.Sprint("regrid-", os.Geteuid()))))
+		if renewed, err := last.RenewMarker(); !renewed {
+			t.Fatalf("the marker was not written again: %v", err)
+		}
+		must(t, last.Close())
+		dir.Generation = start.generation
+		next, _ := openDisk(t, store.OpenDir, dir)
+		if (next.Incarnation() != last.Incarnation()) != start.reverted || (next.Era != last.Era) != start.reverted || next.Old() != 0 || next.Doubt() != 0 {
+			t.Errorf("%+v: resumed %t, era %d after %d, sign %q, doubt %q", start, next.Resumed(), next.Era, last.Era, next.Old(), next.Doubt())
+		}
+		last = next
+	}
+}

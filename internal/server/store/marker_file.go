@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -17,20 +18,22 @@ import (
 // DefaultMarkerDir is a tmpfs on Linux.
 const DefaultMarkerDir = "/dev/shm"
 
-// A marker file holds five words: the commit, the node, the run, the boot and the next run.
-// Earlier releases know only the first four.
-const markerSize = 40
+// A marker file holds seven words: the commit, the node, the run, the boot, the next run, the generation and the era.
+// Earlier releases leave the last ones alone.
+const markerSize = 56
 
 // fileMarker is a Marker in a mapped file. It is locked for as long as it is
 // open, so that a copy of a node cannot touch the marker of its live original.
 type fileMarker struct {
 	file *os.File
 	// boot keeps a marker from outliving the machine even if its directory does.
-	boot   uint64
-	mapped []byte
+	boot uint64
+	// generation does so when the machine is reverted with its memory. For era see Disk.Era.
+	generation, era uint64
+	mapped          []byte
 }
 
-func openMarker(parent, dataDir string, node uint64) (*fileMarker, error) {
+func openMarker(parent, dataDir string, node, generation uint64) (*fileMarker, error) {
 	boot, err := BootID()
 	if err != nil {
 		return nil, err
@@ -49,7 +52,13 @@ func openMarker(parent, dataDir string, node uint64) (*fileMarker, error) {
 	if err := takeRoom(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &fileMarker{file: file, boot: boot}, nil
+	m := &fileMarker{file: file, boot: boot, generation: generation}
+	if b, thisBoot := m.content(); thisBoot {
+		if m.era = le.Uint64(b[48:]); m.reverted(b) {
+			m.era = rand.Uint64()
+		}
+	}
+	return m, nil
 }
 
 // takeRoom fills the file up with zeros, so that a full tmpfs is a reason to go without a marker, and no failed write.
@@ -107,19 +116,31 @@ func makePrivateDir(dir string) error {
 	return nil
 }
 
+func (m *fileMarker) content() (b []byte, thisBoot bool) {
+	b = make([]byte, markerSize)
+	_, err := m.file.ReadAt(b, 0)
+	return b, err == nil && le.Uint64(b[24:]) == m.boot
+}
+
+// reverted is false after a run that read no generation, so that an upgrade costs no vote.
+func (m *fileMarker) reverted(content []byte) bool {
+	was := le.Uint64(content[40:])
+	return was != 0 && was != m.generation
+}
+
 func (m *fileMarker) Read() Mark {
-	var b [markerSize]byte
-	if _, err := m.file.ReadAt(b[:], 0); err != nil || le.Uint64(b[24:]) != m.boot {
+	b, thisBoot := m.content()
+	if !thisBoot || m.reverted(b) {
 		return Mark{}
 	}
-	return Mark{Commit: le.Uint64(b[:]), Node: le.Uint64(b[8:]), Run: le.Uint64(b[16:]), Next: le.Uint64(b[32:])}
+	return Mark{Commit: le.Uint64(b), Node: le.Uint64(b[8:]), Run: le.Uint64(b[16:]), Next: le.Uint64(b[32:])}
 }
 
 // Write goes through the file before mapping it, so that a full tmpfs is an
 // error here and not a signal in Advance.
 func (m *fileMarker) Write(mark Mark) error {
 	var b []byte
-	for _, word := range []uint64{mark.Commit, mark.Node, mark.Run, m.boot, mark.Next} {
+	for _, word := range []uint64{mark.Commit, mark.Node, mark.Run, m.boot, mark.Next, m.generation, m.era} {
 		b = le.AppendUint64(b, word)
 	}
 	_, err := m.file.WriteAt(b, 0)

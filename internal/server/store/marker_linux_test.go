@@ -13,7 +13,7 @@ func TestAMappingThatIsLeftDoesNotLockTheMarker(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	killed, err := openMarker(memory, t.TempDir(), 7)
+	killed, err := openMarker(memory, t.TempDir(), 7, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -22,11 +22,11 @@ func TestAMappingThatIsLeftDoesNotLockTheMarker(t *testing.T) {
 		t.Fatal(err)
 	}
 	killed.Advance(5)
-	if _, err := openMarker(memory, t.TempDir(), 7); !errors.Is(err, ErrLocked) {
+	if _, err := openMarker(memory, t.TempDir(), 7, 0); !errors.Is(err, ErrLocked) {
 		t.Fatalf("a marker in use gave %v", err)
 	}
 	killed.file.Close()
-	next, err := openMarker(memory, t.TempDir(), 7)
+	next, err := openMarker(memory, t.TempDir(), 7, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func TestAMarkerTakesItsRoomWhenItIsOpened(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	marker, err := openMarker(memory, t.TempDir(), 7)
+	marker, err := openMarker(memory, t.TempDir(), 7, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,7 +32,9 @@ func (t *Transport) wrap(conn net.Conn, side func(net.Conn, *tls.Config) *tls.Co
 	if t.config.TLS != nil {
 		config = t.config.TLS()
 	}
-	return poll.Wrap(conn, side, config), conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	c := poll.Wrap(conn, side, config)
+	c.Conn = guarded{c.Conn, t.config.Guard}
+	return c, conn.SetDeadline(time.Now().Add(handshakeTimeout))
 }
 
 func (t *Transport) acceptAll() {
@@ -96,6 +98,9 @@ func (t *Transport) answer(c poll.Conn) error {
 
 func (t *Transport) admit(l *link) error {
 	self, v := t.helloTo(l.peer.id), t.judge(l.peer)
+	if err := t.config.Guard.Check(t.config.Guard.Now()); err != nil {
+		return err
+	}
 
 	// The verdict is sent under the lock, so that it precedes the core's first frame.
 	t.mu.Lock()

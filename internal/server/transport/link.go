@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/regrid/regrid/internal/poll"
+	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -55,6 +56,8 @@ type link struct {
 	// queued is the frames that no worker has taken yet. largest is the largest since there was no backlog.
 	queued  buffer
 	largest int
+	// made is when the last of them was queued.
+	made generation.Stamp
 
 	// The socket's lock guards the rest.
 	worker *poll.Worker
@@ -88,6 +91,7 @@ func (l *link) send(channel int, frame []byte) error {
 		return errBacklog
 	}
 	l.silence.spoke.Store(true)
+	l.made = l.transport.config.Guard.Now()
 	size := l.queued.appendFrame(channel, frame)
 	l.backlog.Add(int64(size))
 	l.transport.sentBytes.Add(uint64(size))
@@ -144,7 +148,13 @@ func (l *link) write() {
 	if len(l.output.bytes) == 0 {
 		l.mu.Lock()
 		l.output, l.queued = l.queued, buffer{}
+		made := l.made
 		l.mu.Unlock()
+		if err := l.transport.config.Guard.Check(made); err != nil {
+			l.output.release()
+			l.fail(err)
+			return
+		}
 	}
 	rest := l.output.bytes[l.sent:]
 	n, full, err := l.socket.Write(rest[:min(len(rest), maxWrite)])

@@ -23,6 +23,7 @@ import (
 
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
@@ -61,6 +62,8 @@ type Config struct {
 	Directory        Directory
 	// TLS is called for each connection, dialled or accepted. Nil means plain TCP.
 	TLS func() *tls.Config
+	// Guard is asked before any bytes leave for a peer.
+	Guard *generation.Guard
 	// Poller serves the links, and is woken when Take has something new.
 	Poller *poll.Poller
 	Log    *slog.Logger

@@ -18,7 +18,9 @@ func (s *Status) Render(w io.Writer, all bool) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if s.Cluster != "" {
 		fmt.Fprintf(out, "Cluster %s: %s, retry window %s, map revision %d\n", s.Cluster, count(s.Replicas, "replica", "replicas"), s.RetryWindow, s.MapRevision)
-		fmt.Fprintf(out, "Nodes: %s\nSlots: %s\n\n", s.nodeCounts(), s.Slots)
+		fmt.Fprintf(out, "Nodes: %s\nSlots: %s\n", s.nodeCounts(), s.Slots)
+		s.renderReverts(out, all)
+		fmt.Fprintln(out)
 		s.renderNodes(out, all)
 	}
 	if len(s.HotKeys) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/generation"
 )
 
 // maxHotKeys bounds the busy registers of a report, and of a status.
@@ -26,6 +27,8 @@ type Report struct {
 	Disk           Disk        `json:"disk,omitzero"`
 	Memory         Memory      `json:"memory,omitzero"`
 	Credentials    Credentials `json:"credentials,omitzero"`
+	// Generation is how it would notice a revert with memory. Releases before 6 leave it out.
+	Generation generation.Source `json:"generation,omitzero"`
 	// Finishing says that an upgrade finish has begun here, so that the node cannot go back.
 	Finishing bool `json:"finishing,omitempty"`
 	// Shards is the number of engines over which all its slots are spread.

@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/generation"
 	"github.com/regrid/regrid/internal/server/release"
 )
 
@@ -85,15 +86,16 @@ type Node struct {
 	// Stuck counts those that cannot leave it for want of room elsewhere.
 	Stuck int `json:"stuck,omitempty"`
 	// The fields from Protocol to SkewSeconds are its own word.
-	Protocol       int         `json:"protocol,omitempty"`
-	NewestProtocol int         `json:"newestProtocol,omitempty"`
-	Finishing      bool        `json:"finishing,omitempty"`
-	Version        string      `json:"version,omitempty"`
-	Disk           Disk        `json:"disk,omitzero"`
-	Memory         Memory      `json:"memory,omitzero"`
-	Credentials    Credentials `json:"credentials,omitzero"`
-	Shards         int         `json:"shards,omitempty"`
-	SkewSeconds    float64     `json:"skewSeconds,omitempty"`
+	Protocol       int               `json:"protocol,omitempty"`
+	NewestProtocol int               `json:"newestProtocol,omitempty"`
+	Finishing      bool              `json:"finishing,omitempty"`
+	Version        string            `json:"version,omitempty"`
+	Disk           Disk              `json:"disk,omitzero"`
+	Memory         Memory            `json:"memory,omitzero"`
+	Credentials    Credentials       `json:"credentials,omitzero"`
+	Generation     generation.Source `json:"generation,omitzero"`
+	Shards         int               `json:"shards,omitempty"`
+	SkewSeconds    float64           `json:"skewSeconds,omitempty"`
 	// DistanceMillis is the round trip to its majority, as the map has it. Far says
 	// that nearer members are therefore given its slots.
 	DistanceMillis int  `json:"distanceMillis,omitempty"`
@@ -208,6 +210,7 @@ func (s Survey) nodes() []Node {
 			line.Holds, line.Protocol, line.Version, line.Disk = r.Held.Len(), r.Protocol, r.Version, r.Disk
 			line.NewestProtocol, line.Finishing = r.NewestProtocol, r.Finishing
 			line.Memory, line.Credentials, line.Shards, line.SkewSeconds = r.Memory, r.Credentials, r.Shards, r.SkewSeconds
+			line.Generation = r.Generation
 			line.Answers, line.Owns, line.State = true, r.Serving.Len(), cmp.Or(string(n.State), Up)
 			line.Untrusted = max(line.Untrusted, r.Untrusted)
 		} else if s.Slow[n.ID] {
