@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Upgrades five nodes one at a time under the rush, takes one back and forward again, and
+# Upgrades five nodes one at a time under the rush, takes all back and forward again, and
 # finishes. It prints each step with its second, and then the load generator's report.
 #
 #   scripts/upgrade-under-load.sh OLD-BINARY NEW-BINARY [flags for regrid bench]
 #
 # Each node gets CORES (4) of the CPUs from FIRST_CPU (0) on, and the generator GENERATOR_CPUS.
 # The nodes use the ports from PORT (7400) to PORT + 15. The load lasts DURATION (150s).
+# With SHARDED=1 the old release shards the cluster first.
 set -euo pipefail
 old=$(realpath "$1") new=$(realpath "$2")
 shift 2
@@ -38,14 +39,15 @@ restart() {
 
 for n in 1 2 3 4 5; do start $n "$old"; done
 "$old" init --addr "$clients" >/dev/null 2>&1
+[ -z "${SHARDED:-}" ] || "$old" shard --addr "$clients" >/dev/null 2>&1
 began=$(($(date +%s) + 20)) # by when the registers are loaded
 operator bench --start-at "$began" --duration "${DURATION:-150s}" "$@" >"$dir/report" 2>"$dir/progress" &
 pids[load]=$!
 sleep $((began + 6 - $(date +%s)))
 
-for n in 1 2 3 4 5; do restart $n "$new"; done
-restart 1 "$old"
-restart 1 "$new"
+for binary in "$new" "$old" "$new"; do
+	for n in 1 2 3 4 5; do restart $n "$binary"; done
+done
 say "finishing"
 operator upgrade finish
 operator status --wait 2m >/dev/null

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -46,13 +47,39 @@ func expectOutput(t *testing.T, grid *local.Cluster, command string, succeeds bo
 
 func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
+	t.Run("unsharded", func(t *testing.T) { upgradeAndGoBack(t, false) })
+	t.Run("sharded", func(t *testing.T) { upgradeAndGoBack(t, true) })
+}
+
+// plantTimed stores a key and a lease that last for a century, and returns a check of both.
+func plantTimed(t *testing.T, node *local.Node, name string) (check func()) {
+	t.Helper()
+	century, lease := fmt.Sprint(100*year*1000), name+":lease"
+	eventually(t, "a key is set", func() bool { return say(t, plain, node.Addr, "SET "+name+" 1 PX "+century) == "OK" })
+	grant, err := plain.Do(t.Context(), node.Addr, "LEASE.ACQUIRE", lease, "me", century)
+	must(t, err)
+	expect(t, plain, node.Addr, fmt.Sprint("SET ", name, ":token ", grant.Elems[1].Int), "OK")
+	return func() {
+		t.Helper()
+		expect(t, plain, node.Addr, "INCRBY "+name+" 0", "1")
+		expectRenewal(t, node.Addr, lease, name+":token")
+		expectCentury(t, node.Addr, name)
+		expectCentury(t, node.Addr, lease)
+	}
+}
+
+func upgradeAndGoBack(t *testing.T, sharded bool) {
 	old := previous.Binary(t, release.V5)
 	grid := layOut(t, local.Options{Nodes: 3, Binary: old}).With(binary)
 	must(t, grid.Start(t.Context()))
 	t.Cleanup(grid.Kill)
 	expectOutput(t, grid, "init", false, "runs an older release")
 	must(t, grid.With(old).Init(t.Context()))
+	if sharded {
+		operate(t, grid.With(old), "shard")
+	}
 	plant(t, grid.Nodes[0])
+	checkEarlier := plantTimed(t, grid.Nodes[0], "earlier")
 	load := startLoad(t, func(lane int) func(string) (int64, bool) { return retryingCaller(t, grid.Addrs(), lane) })
 	expectOutput(t, grid, "status --wait 1m", true, "runs an older release than this command")
 	expectOutput(t, grid, "upgrade finish", false, "still runs the previous release")
@@ -66,6 +93,8 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	}
 	load.awaitProgress()
 	awaitStep(t, grid, "for good: regrid upgrade finish")
+	checkEarlier()
+	checkLater := plantTimed(t, grid.Nodes[0], "later")
 
 	// All go back at once, so what they serve was stored by the new release.
 	must(t, grid.Stop())
@@ -75,6 +104,8 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	heal(t, grid)
 	load.awaitProgress()
 	expectPlanted(t, grid.Nodes[0])
+	checkEarlier()
+	checkLater()
 
 	for _, node := range grid.Nodes[:2] {
 		restartOn(t, grid, node, binary)
@@ -86,8 +117,6 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	for range 2 {
 		expectOutput(t, grid, "upgrade finish", true, "protocol and format 6")
 	}
-	expectOutput(t, grid, "shard", true, "sharded")
-	expectShards(t, grid, "4")
 	load.awaitProgress()
 
 	must(t, last.Stop())
@@ -102,4 +131,6 @@ func TestAnUpgradeGoesOneNodeAtATimeAndCanGoBackUntilItIsFinished(t *testing.T) 
 	restartOn(t, grid, last, binary)
 	load.verify(last.Addr)
 	expectPlanted(t, last)
+	checkEarlier()
+	checkLater()
 }

@@ -68,7 +68,14 @@ func TestAFormerMemberThatComesBackDoesNoHarm(t *testing.T) {
 }
 
 func TestMixedReleasesKeepEveryPromise(t *testing.T) {
+	t.Run("unsharded", func(t *testing.T) { runMixedReleases(t, 0) })
+	t.Run("sharded", func(t *testing.T) { runMixedReleases(t, 1) })
+}
+
+// runMixedReleases has a sharded cluster if the seed's parity is 1.
+func runMixedReleases(t *testing.T, parity uint64) {
 	config := testConfig(t)
+	config.Load.Seed += (config.Load.Seed ^ parity) & 1
 	config.PreviousBinary, config.FaultCount = previous.Binary(t, release.V5), stormSize/2
 	config.Faults = []string{"kill", "kill-minority", "reboot", "reboot-all", "pause", "isolate", "partial", "old-disk", "replace"}
 	if report := mustPass(t, config); report.Episodes[finishUpgrade.name] == nil {
