@@ -28,7 +28,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Waits | In a record of 6 million commands under faults, 25 answers took 1.0 to 1.26 s. Two or three clusters shared five cores. |
 | Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
 | Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
-| Ids | With one fast clock in a bare majority, an id that is an hour ahead runs. On a full node that might make its slot refuse right ids. |
 | Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. Under heavy scripts on starved cores, light clients waited up to 10 s. |
 | Slow disks | With three of five slow, `status` once showed two nodes untrusted in about 3,900 slots each. |
 | Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |

@@ -45,7 +45,12 @@ func (e *Env) successor(r receipt) *laneEntry {
 // dispensable reports whether the receipts may go with an absent register's record, and the fence
 // that must then pass to the slot. A deleted key takes no write that would drop them, so without
 // this, deletes would fill the room. But that fence binds every key, so it rises only while room is short.
+//
+// Nor may the slot take a time that has not surely come. An id from a fast clock then shuts right ids out of one key at most.
 func (l *ledger) dispensable(env *Env) (fence int64, ok bool) {
+	if l.horizon > env.earliest() {
+		return 0, false
+	}
 	if l.empty() {
 		return 0, true
 	}
@@ -59,7 +64,7 @@ func (l *ledger) dispensable(env *Env) (fence int64, ok bool) {
 		}
 		fence = max(fence, r.time())
 	}
-	return fence, true
+	return fence, fence <= env.earliest()
 }
 
 // dropAcknowledged looks at the tail, and at the next few packs.

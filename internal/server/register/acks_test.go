@@ -345,6 +345,38 @@ func TestAFenceLeavesNoReceiptWhereOnlyDeletesMayWrite(t *testing.T) {
 	}
 }
 
+// On a full node a fast machine's receipts go, since the other clock may be the slow one.
+func TestAFastMachineShutsOutNoIDOfOtherKeysOnAFullNode(t *testing.T) {
+	for name, id := range map[string]func(*owner) string{
+		"by a fence":   func(o *owner) string { return o.acking("fast") },
+		"by a horizon": func(o *owner) string { return o.id("fast") },
+	} {
+		o := newOwner(t)
+		o.expect(`SET k 1 -> OK`)
+		mend := o.disagree(time.Hour)
+		remove := `ONCE ` + id(o) + ` DEL k`
+		o.expect(remove + ` -> 1`)
+		o.fill(ceiling.Full)
+		for _, wait := range []time.Duration{time.Second, 2 * window} {
+			o.pass(wait)
+			o.elsewhere(o.acking("fast"))
+			o.tidy()
+		}
+		o.expectReceipts(0)
+		mend()
+		if o.tidy(); max(o.env.BaseFence, o.env.BaseHorizon) > o.env.Wall {
+			t.Errorf("%s, the slot refuses right ids for %d s", name, (max(o.env.BaseFence, o.env.BaseHorizon)-o.env.Wall)/1e6)
+		} else if due := Due(o.stored(), o.env); due > window {
+			t.Errorf("%s, the record is looked at again in %v", name, due)
+		}
+		o.pass(time.Hour)
+		if o.tidy(); o.stored().Head != nil {
+			t.Errorf("%s, the record outlasts its ids", name)
+		}
+		o.expect(remove + ` -> -IDEXPIRED`)
+	}
+}
+
 func TestADeletedKeyLeavesItsFenceToTheSlotWhenRoomIsShort(t *testing.T) {
 	o := newOwner(t)
 	remove, unknown := `ONCE `+o.acking("a")+` DEL k -> `, o.id(lanes.Prefix+"lost")

@@ -96,8 +96,11 @@ func (l *ledger) now(env *Env) int64 {
 	if env.NoRoom != 0 || 2*int64(l.packs.bytes) > cmp.Or(env.ReceiptShare, largestShare) {
 		return env.Wall + env.MayLag
 	}
-	return env.Wall - env.MayLead
+	return env.earliest()
 }
+
+// earliest returns a time of day that has surely come.
+func (e *Env) earliest() int64 { return e.Wall - e.MayLead }
 
 // untilWindowEnds returns how long it is at least until an id's time is a window ago. Its receipt stays
 // until then, or an id from a fast clock would lift the horizon over others that are still in their window.

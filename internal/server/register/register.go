@@ -262,6 +262,9 @@ func Due(s Stored, env Env) time.Duration {
 		if _, ok := l.dispensable(&env); ok {
 			return 0
 		}
+		if l.empty() { // It waits for its horizon's time, which a mended clock may bring sooner.
+			return time.Duration(min(l.horizon-env.earliest(), env.Window.Microseconds())) * time.Microsecond
+		}
 	}
 	return min(h.expiry.until(), h.expiry.untilStored(&env), l.untilTidy(&env))
 }
