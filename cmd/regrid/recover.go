@@ -46,7 +46,7 @@ func printRecovery(r cluster.Recovery) {
 		printLoss(fmt.Sprintf("earlier, by %s: ", time.Unix(loss.At, 0).UTC().Format(time.RFC3339)), loss.Salvaged, loss.Emptied)
 	}
 	if nothing && len(r.Earlier) == 0 {
-		fmt.Println("what was recovered before 'regrid upgrade finish' is listed only in the log of the node that did it")
+		fmt.Println("what was recovered before protocol 5 is listed only in the log of the node that did it")
 	} else {
 		fmt.Println("to restore just their keys from a backup, pass a list to: regrid import --slots")
 	}

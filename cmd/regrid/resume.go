@@ -63,6 +63,12 @@ func (c *resumeCmd) print(r cluster.Recovery) {
 	if len(cases) > maxCases {
 		fmt.Printf("%d more groups of slots are no worse off\n", len(cases)-maxCases)
 	}
+	if c.AcceptDataLoss {
+		atRisk := r.InDoubt()
+		if atRisk.AddAll(r.Salvaged); !atRisk.IsZero() {
+			fmt.Printf("to restore just the slots that may lack writes from a backup: regrid import --slots %s\n", atRisk)
+		}
+	}
 	if r.Unconfirmed > 0 {
 		fmt.Printf("%d nodes did not confirm: run resume again\n", r.Unconfirmed)
 	}

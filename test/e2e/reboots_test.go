@@ -193,7 +193,10 @@ func TestResumeCountsADiskInDoubtOnlyIfToldTo(t *testing.T) {
 			t.Errorf("resume should fail with %q, but gave %v", words, err)
 		}
 	}
-	operate(t, grid, "resume", "--accept-data-loss")
+	if out := operate(t, grid, "resume", "--accept-data-loss"); !strings.Contains(out, "regrid import --slots 0-16383\n") {
+		t.Errorf("the slots at risk are not listed: %s", out)
+	}
+	awaitLog(t, grid.Nodes[0], "in_doubt=0-16383 accept_data_loss=true")
 	expectPlanted(t, grid.Nodes[1])
 }
 

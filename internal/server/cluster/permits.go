@@ -45,6 +45,16 @@ type Recovery struct {
 	Nodes map[engine.NodeID]Witness `json:"nodes,omitempty"`
 }
 
+// InDoubt returns the slots that resume only with a disk in doubt, and may then lack saved writes.
+func (r Recovery) InDoubt() (slots slotset.Set) {
+	for _, k := range r.Cases {
+		if k.Remedy == rescue.ResumeInDoubt {
+			slots.AddAll(k.Slots)
+		}
+	}
+	return slots
+}
+
 // Witness is a node, and what it says against its data file.
 type Witness struct {
 	Name  string `json:"name"`
@@ -121,7 +131,7 @@ func (a *Agent) resume(ctx context.Context, word Resumption) (Recovery, error) {
 		recovery.Nodes[n.ID] = witness
 	}
 	a.config.Log.Warn("resumed slots on the operator's word", "resumed", recovery.Resumed.String(), "from_copies", recovery.Salvaged.String(),
-		"accept_data_loss", word.AcceptDataLoss)
+		"in_doubt", recovery.InDoubt().String(), "accept_data_loss", word.AcceptDataLoss)
 	return recovery, nil
 }
 
