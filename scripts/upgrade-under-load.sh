@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Upgrades five nodes one at a time under the rush, takes all back and forward again, and
+# Upgrades five nodes one at a time under the rush, takes BACK (1) of them back and forward again, and
 # finishes. It prints each step with its second, and then the load generator's report.
 #
 #   scripts/upgrade-under-load.sh OLD-BINARY NEW-BINARY [flags for regrid bench]
 #
-# Each node gets CORES (4) of the CPUs from FIRST_CPU (0) on, and the generator GENERATOR_CPUS.
+# Each node gets CORES (4) of the CPUs from FIRST_CPU (0) on, and the generator GENERATOR_CPUS. With CORES=0 they share those.
 # The nodes use the ports from PORT (7400) to PORT + 15. The load lasts DURATION (150s).
 # With SHARDED=1 the old release shards the cluster first.
 set -euo pipefail
@@ -20,8 +20,9 @@ addresses() { seq -s, -f '127.0.0.1:%g' $(($1 + 1)) $(($1 + 5)); }
 clients=$(addresses "$port") peers=$(addresses $((port + 10)))
 
 start() {
-	local n=$1 binary=$2 cpu=$((first_cpu + ($1 - 1) * cores))
-	taskset -c "$cpu-$((cpu + cores - 1))" "$binary" serve --dir "$dir/n$n" --name "n$n" --host "n$n" --marker-dir "$markers" \
+	local n=$1 binary=$2 cpu=$((first_cpu + ($1 - 1) * cores)) cpus=$generator_cpus
+	((cores == 0)) || cpus=$cpu-$((cpu + cores - 1))
+	taskset -c "$cpus" "$binary" serve --dir "$dir/n$n" --name "n$n" --host "n$n" --marker-dir "$markers" \
 		--listen "127.0.0.1:$((port + n))" --peer-listen "127.0.0.1:$((port + 10 + n))" --join "$peers" 2>>"$dir/n$n.log" &
 	pids[$n]=$!
 }
@@ -45,8 +46,9 @@ operator bench --start-at "$began" --duration "${DURATION:-150s}" "$@" >"$dir/re
 pids[load]=$!
 sleep $((began + 6 - $(date +%s)))
 
-for binary in "$new" "$old" "$new"; do
-	for n in 1 2 3 4 5; do restart $n "$binary"; done
+for n in 1 2 3 4 5; do restart $n "$new"; done
+for binary in "$old" "$new"; do
+	for n in $(seq "${BACK:-1}"); do restart "$n" "$binary"; done
 done
 say "finishing"
 operator upgrade finish

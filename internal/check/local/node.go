@@ -20,8 +20,8 @@ import (
 
 const (
 	pollInterval = 10 * time.Millisecond
-	// stopGrace is well above the time that a node spends handing over.
-	stopGrace = 15 * time.Second
+	// stopGrace is that of deploy/regrid.service. A node may hand over for 5 s, and then wait 20 s for a pipeline's end.
+	stopGrace = 30 * time.Second
 )
 
 // Node is one `regrid serve` process. Its fields may be changed before any
