@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
@@ -195,7 +195,7 @@ func (p *process) finishCommit() {
 		p.failf("%v offers commit %d, where %d is next", p, p.commit.Number, want)
 	}
 	// Most commits are replaced before any start reads them.
-	if _, err := engine.Divide(p.commit.Payload, [][]byte{nil}, math.MaxInt, func(uint16) int { return 0 }); err != nil {
+	if err := persist.Check(p.commit.Payload); err != nil {
 		p.failf("%w: %v writes commit %d, which it could not read: %w", ErrUnsafe, p, p.commit.Number, err)
 	}
 	err := p.store.Commit(p.commit.Payload, p.commit.KeepFrom)

@@ -104,7 +104,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 		InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	}})
 	core.SetMemory(coreMemory(shares))
-	if err := loadCore(disk, core); err != nil {
+	if err := loadCore(disk, core, int(shares.Queue)); err != nil {
 		return errors.Join(err, disk.Close())
 	}
 	if err := core.Start(disk.Last(), disk.KeptFrom()); err != nil {

@@ -135,6 +135,21 @@ func (d *Record) Read(r *wire.Reader) {
 	}
 }
 
+// Skip passes over the next record, and returns its slot. It uses d as scratch space, and may overlook what Read would refuse.
+func (d *Record) Skip(r *wire.Reader) (slot uint16) {
+	if rest := r.Rest(); len(rest) > 0 && rest[0] == recordChange {
+		id, idSize := binary.Uvarint(rest[1:])
+		if size, timed := table.PlainSize(rest[1+max(idSize, 0):]); size > 0 && idSize > 0 && id < keyslot.Count {
+			if r.Take(1 + idSize + size); timed {
+				readDate(r)
+			}
+			return uint16(id)
+		}
+	}
+	d.Read(r)
+	return d.Slot
+}
+
 // Restore applies a record from the disk. Call it for each, oldest first, and then Start.
 func (n *Node) Restore(d *Record) error {
 	s, c := n.open(d.Slot), &d.change

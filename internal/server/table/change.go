@@ -126,6 +126,43 @@ func (c *Change) addedBytes() (size int) {
 	return size
 }
 
+// PlainSize returns the size of the change with which data begins, if that has a head and no parts, as most do. Otherwise
+// it returns zero. It takes a third of the time of Read, and checks less.
+func PlainSize(data []byte) (size int, timed bool) {
+	if len(data) == 0 || data[0]&(changeRemoved|changeHasParts) != 0 {
+		return 0, false
+	}
+	at := skipUvarints(data, skipBytes(data, 1), 2) // the key and the ballot
+	if data[0]&changeReproposed != 0 {
+		at = skipUvarints(data, at, 2)
+	}
+	if at = skipUvarints(data, skipBytes(data, at), 2); at > len(data) { // the head and its receipts
+		return 0, false
+	}
+	return at, data[0]&changeTimed != 0
+}
+
+// skipUvarints returns where so many end that begin at an offset. Like skipBytes it returns more than len(data) if they do not.
+func skipUvarints(data []byte, at, count int) int {
+	for ; count > 0; count, at = count-1, at+1 {
+		for at < len(data) && data[at] >= 0x80 {
+			at++
+		}
+	}
+	return at
+}
+
+// skipBytes is for a key or a head, whose length takes at most two bytes.
+func skipBytes(data []byte, at int) int {
+	switch {
+	case at+1 >= len(data):
+		return len(data) + 1
+	case data[at] < 0x80:
+		return at + 1 + int(data[at])
+	}
+	return at + 2 + int(data[at]&0x7f) + int(data[at+1])<<7
+}
+
 // Read decodes a change, whose bytes then share the reader's memory.
 func (c *Change) Read(r *wire.Reader) {
 	c.Reset()

@@ -328,3 +328,24 @@ func TestGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestPlainSizeAgreesWithRead(t *testing.T) {
+	m := newModelled(t, 2, 1, 64)
+	for number := range 3000 {
+		m.write(number, number%9 == 0)
+	}
+	for key, st := range m.models[0] {
+		c := st.change
+		c.Key, c.Timed = bytes.Repeat([]byte(key), 1+len(c.Head)%25), !c.Removed && len(c.Head)%2 == 0
+		encoded, plain := c.Append(nil), !c.Removed && c.Sum == 0
+		size, timed := PlainSize(append(encoded, 0xff, 0xff))
+		if plain && (size != len(encoded) || timed != c.Timed) || !plain && size != 0 {
+			t.Fatalf("%+v takes %d bytes, and not %d", c, len(encoded), size)
+		}
+		for cut := range encoded {
+			if size, _ := PlainSize(encoded[:cut]); size != 0 {
+				t.Fatalf("%+v seems whole after %d of %d bytes", c, cut, len(encoded))
+			}
+		}
+	}
+}

@@ -29,12 +29,21 @@ func Divide(records []byte, parts [][]byte, size int, partOf func(slot uint16) i
 	r := wire.NewReader(records)
 	for full := false; r.Len() > 0 && !full; {
 		rest := r.Rest()
-		record.Read(&r)
-		part := &parts[partOf(record.Slot)]
+		part := &parts[partOf(record.Skip(&r))]
 		*part = append(*part, rest[:len(rest)-r.Len()]...)
 		full = len(*part) >= size
 	}
 	return r.Rest(), r.Err()
+}
+
+// Check reads all of a commit's records, and returns the error if one is malformed.
+func Check(records []byte) error {
+	var record paxos.Record
+	r := wire.NewReader(records)
+	for r.Len() > 0 {
+		record.Read(&r)
+	}
+	return r.Err()
 }
 
 // Load takes in the engine's records, oldest first. Several engines may load at once.
@@ -77,6 +86,7 @@ func (l *loader) readGroup(r *wire.Reader) []paxos.Record {
 		if key := record.Key(); key != nil {
 			record.Hash = table.HashOf(key)
 			if s := l.node.Slot(record.Slot); s != nil {
+				s.Prefetch()
 				l.targets = append(l.targets, table.Target{Slot: s.Registers(), Hash: record.Hash})
 			}
 		}
