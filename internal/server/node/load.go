@@ -3,12 +3,13 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/engine/persist"
 	"github.com/regrid/regrid/internal/server/shard"
 	"github.com/regrid/regrid/internal/server/store"
 )
@@ -21,26 +22,25 @@ import (
 type loader struct {
 	core    *shard.Set
 	loading errgroup.Group
-	// A batch has a piece for each core. A piece is whole commits, and is full from pieceBytes on.
-	batch      [][]byte
-	piece      int
+	// A batch is whole commits, and has a piece of about pieceBytes for each core. cuts has where the pieces end.
+	batch      []byte
+	cuts       []int
 	pieceBytes int
 	// next takes that batch, and last has the one before.
-	next, last sorted
+	next, last *sortedBatch
 }
 
-// sorted has the records of each piece of a batch, by their stripes.
-type sorted [][][]byte
+type sortedBatch struct {
+	records []byte
+	pieces  []persist.Sorter
+}
 
 // loadCore takes about the given room beside the table, since a node that is full must still start within its memory.
 func loadCore(disk *store.Disk, core *shard.Set, room int) error {
-	const copies = 4 // the batch, and two sorted ones with their slack
+	const copies = 4 // the batch, two sorted ones, and the sorters' lists
 	cores := min(runtime.GOMAXPROCS(0), core.Len())
-	l := &loader{core: core, batch: make([][]byte, cores), pieceBytes: room / copies / cores}
-	for range cores {
-		stripes := engine.Slots >> core.Layout().StripeBits
-		l.next, l.last = append(l.next, make([][]byte, stripes)), append(l.last, make([][]byte, stripes))
-	}
+	pieces := slices.Repeat([]persist.Sorter{{StripeBits: core.Layout().StripeBits}}, cores)
+	l := &loader{core: core, pieceBytes: room / copies / cores, next: &sortedBatch{pieces: pieces}, last: &sortedBatch{pieces: slices.Clone(pieces)}}
 	if err := disk.Load(l.add); err != nil {
 		_ = l.loading.Wait() // The first error says enough.
 		return err
@@ -53,56 +53,46 @@ func loadCore(disk *store.Disk, core *shard.Set, room int) error {
 
 func (l *loader) add(payload []byte) error {
 	l.core.File.Count(payload)
-	if l.batch[l.piece] = append(l.batch[l.piece], payload...); len(l.batch[l.piece]) >= l.pieceBytes {
-		l.piece++
+	if len(l.batch)+len(payload) > cap(l.batch) {
+		if err := l.endBatch(); err != nil {
+			return err
+		}
+		l.batch = slices.Grow(l.batch, max(len(payload), len(l.next.pieces)*l.pieceBytes))
 	}
-	if l.piece < len(l.batch) {
-		return nil
+	if len(l.batch) >= (len(l.cuts)+1)*l.pieceBytes && len(l.cuts)+1 < len(l.next.pieces) {
+		l.cuts = append(l.cuts, len(l.batch))
 	}
-	return l.endBatch()
+	l.batch = append(l.batch, payload...)
+	return nil
 }
 
 // endBatch sorts the batch that has been read, waits for the one before, and begins to load it.
 func (l *loader) endBatch() error {
-	if err := cmp.Or(inParallel(len(l.batch), l.sort), l.loading.Wait()); err != nil {
+	next := l.next
+	if len(next.records) < cap(l.batch) {
+		next.records = make([]byte, cap(l.batch))
+	}
+	cuts := slices.Concat([]int{0}, l.cuts, slices.Repeat([]int{len(l.batch)}, len(next.pieces)))
+	sort := func(i int) error { return next.pieces[i].Sort(next.records[cuts[i]:], l.batch[cuts[i]:cuts[i+1]]) }
+	if err := cmp.Or(inParallel(len(next.pieces), sort), l.loading.Wait()); err != nil {
 		return err
 	}
-	l.next, l.last, l.piece = l.last, l.next, 0
+	l.batch, l.cuts, l.next, l.last = l.batch[:0], l.cuts[:0], l.last, next
 	l.loading.Go(func() error { return inParallel(l.core.Len(), l.load) })
 	return nil
 }
 
-// sort empties a piece into stripes.
-func (l *loader) sort(piece int) error {
-	bits := l.core.Layout().StripeBits
-	_, err := engine.Divide(l.batch[piece], l.next[piece], math.MaxInt, func(slot uint16) int { return int(slot >> bits) })
-	l.batch[piece] = emptied(l.batch[piece], 2*l.pieceBytes)
-	return err
-}
-
-// load empties a shard's stripes into it.
+// load gives a shard its stripes of the last batch.
 func (l *loader) load(shard int) error {
-	layout, count := l.core.Layout(), len(l.last[0])
-	for stripe := range count {
-		if layout.Of(uint16(stripe<<layout.StripeBits)) != shard {
-			continue
-		}
-		for _, stripes := range l.last {
-			if err := l.core.Load(shard, stripes[stripe]); err != nil {
+	layout := l.core.Layout()
+	for slot := uint16(0); slot < engine.Slots; slot += 1 << layout.StripeBits {
+		for i := 0; i < len(l.last.pieces) && layout.Of(slot) == shard; i++ {
+			if err := l.core.Load(shard, l.last.pieces[i].Stripe(slot)); err != nil {
 				return err
 			}
-			stripes[stripe] = emptied(stripes[stripe], 2*l.pieceBytes/count)
 		}
 	}
 	return nil
-}
-
-// emptied keeps a buffer's memory unless that is more than its share.
-func emptied(buffer []byte, share int) []byte {
-	if cap(buffer) > share {
-		return nil
-	}
-	return buffer[:0]
 }
 
 func inParallel(count int, do func(i int) error) error {
