@@ -12,6 +12,7 @@ spec:
     - {name: clients, port: 7400}
     - {name: peers, port: 8400}
     - {name: https, port: 9400}
+    - {name: cluster-clients, port: 10400}
 ---
 apiVersion: v1
 kind: Service
@@ -96,6 +97,7 @@ spec:
             - {name: clients, containerPort: 7400}
             - {name: peers, containerPort: 8400}
             - {name: https, containerPort: 9400}
+            - {name: cluster-clients, containerPort: 10400}
           # The ports open once the data is loaded, for which this allows half an hour.
           startupProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}

@@ -19,7 +19,7 @@ const devStartLimit = 2 * time.Minute
 type devCmd struct {
 	Nodes int      `default:"5" help:"Number of node processes."`
 	Dir   string   `env:"-" default:"regrid-data" help:"Directory for the nodes' data and logs."`
-	Port  int      `default:"7400" help:"First client port. Peer ports are 1000 higher, and HTTP ports 2000. 0 picks free ones."`
+	Port  int      `default:"7400" help:"First client port. Peer ports are 1000 higher, HTTP ports 2000, and cluster ports 3000. 0 picks free ones."`
 	Creds string   `placeholder:"DIR" help:"Directory from 'regrid creds', to try TLS and passwords."`
 	Serve []string `arg:"" optional:"" help:"Flags for each 'regrid serve', after --."`
 }

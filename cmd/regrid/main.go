@@ -14,22 +14,23 @@ import (
 // cli lists the subcommands. Each has a Run method, which may ask for a
 // context.Context that ends at the first SIGINT or SIGTERM.
 type cli struct {
-	Dev     devCmd     `cmd:"" help:"Run a cluster on this machine, to try things out."`
-	Serve   serveCmd   `cmd:"" help:"Run one node."`
-	Export  exportCmd  `cmd:"" help:"Write all registers as JSON Lines."`
-	Import  importCmd  `cmd:"" help:"Restore registers from an export."`
-	Init    initCmd    `cmd:"" help:"Found a cluster from waiting nodes."`
-	Status  statusCmd  `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
-	Node    nodeCmd    `cmd:"" help:"Change the membership."`
-	Upgrade upgradeCmd `cmd:"" help:"End an upgrade that was made one node at a time."`
-	Shard   shardCmd   `cmd:"" help:"Run consensus on several cores of each node from now on, and not only once the load needs that."`
-	Prefer  preferCmd  `cmd:"" help:"Have one zone's nodes own the slots."`
-	Resume  resumeCmd  `cmd:"" help:"Let a bare majority serve after reboots, if no volume was put back to an earlier state."`
-	Recover recoverCmd `cmd:"" help:"Go on after a majority of disks is gone for good. May lose data."`
-	Creds   credsCmd   `cmd:"" help:"Make a cluster's certificates and passwords."`
-	Chaos   chaosCmd   `cmd:"" help:"Run a cluster under faults, and check every answer."`
-	Bench   benchCmd   `cmd:"" help:"Generate load, check every answer and report the waits."`
-	Version versionCmd `cmd:"" help:"Print the version."`
+	Dev       devCmd       `cmd:"" help:"Run a cluster on this machine, to try things out."`
+	Serve     serveCmd     `cmd:"" help:"Run one node."`
+	Export    exportCmd    `cmd:"" help:"Write all registers as JSON Lines."`
+	Import    importCmd    `cmd:"" help:"Restore registers from an export."`
+	Init      initCmd      `cmd:"" help:"Found a cluster from waiting nodes."`
+	Status    statusCmd    `cmd:"" help:"Show nodes, slots and moves, and what to do about any trouble."`
+	Node      nodeCmd      `cmd:"" help:"Change the membership."`
+	Upgrade   upgradeCmd   `cmd:"" help:"End an upgrade that was made one node at a time."`
+	Shard     shardCmd     `cmd:"" help:"Run consensus on several cores of each node from now on, and not only once the load needs that."`
+	Prefer    preferCmd    `cmd:"" help:"Have one zone's nodes own the slots."`
+	Configure configureCmd `cmd:"" help:"Change a setting of the whole cluster."`
+	Resume    resumeCmd    `cmd:"" help:"Let a bare majority serve after reboots, if no volume was put back to an earlier state."`
+	Recover   recoverCmd   `cmd:"" help:"Go on after a majority of disks is gone for good. May lose data."`
+	Creds     credsCmd     `cmd:"" help:"Make a cluster's certificates and passwords."`
+	Chaos     chaosCmd     `cmd:"" help:"Run a cluster under faults, and check every answer."`
+	Bench     benchCmd     `cmd:"" help:"Generate load, check every answer and report the waits."`
+	Version   versionCmd   `cmd:"" help:"Print the version."`
 
 	BenchWorker  benchWorkerCmd  `cmd:"" hidden:""`
 	BenchWatcher benchWatcherCmd `cmd:"" hidden:""`

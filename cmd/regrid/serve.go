@@ -144,10 +144,13 @@ func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog
 	}
 	defer data.Close()
 	// The ports open only now, so that clients fail over and do not wait for the load.
-	if err := ports.listen(); err != nil {
+	if err := ports.listen(log); err != nil {
 		return err
 	}
 	config.Clients, config.Peers = ports.clients.listener, ports.peers.listener
+	if config.ClusterClients = ports.cluster.listener; config.ClusterClients == nil {
+		config.Cluster.ClusterAddr = ""
+	}
 	n, err := node.New(config, data)
 	if err != nil {
 		return err
@@ -159,7 +162,7 @@ func (c *serveCmd) serve(ctx context.Context, guard *generation.Guard, log *slog
 		log.Warn("--insecure: no port has TLS or a password")
 	}
 	log.Info("serving", "clients", config.Cluster.ClientAddr, "peers", config.Cluster.PeerAddr,
-		"http", c.Ports.HTTP, "tls", c.Creds != "", "workers", config.Workers, "version", version())
+		"cluster_port", config.Cluster.ClusterAddr, "http", c.Ports.HTTP, "tls", c.Creds != "", "workers", config.Workers, "version", version())
 	if err := n.Run(ctx); err != nil {
 		log.Error("stopped after a failure", "error", err)
 		return err
@@ -187,6 +190,9 @@ func (c *serveCmd) configs(ports *ports, log *slog.Logger) (node.Config, web.Con
 		Front: front.Config{
 			RequireIDs: c.RequireIDs, AllowFlush: c.EnableFlush, MaxClients: c.MaxClients, Version: version(), Log: log,
 		},
+	}
+	if ports.cluster.addr != nil {
+		config.Cluster.ClusterAddr = ports.cluster.advertised(c.Ports.Join)
 	}
 	webConfig := web.Config{LoopbackOnly: c.Creds == "" && !c.Insecure, Version: version(), Log: log}
 	if err := config.Cluster.Validate(); err != nil || c.Creds == "" {

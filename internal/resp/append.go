@@ -96,3 +96,11 @@ func AppendCommand[T Text](dst []byte, args ...T) []byte {
 	}
 	return dst
 }
+
+// AppendField appends a map's entry whose value is a text.
+func AppendField(b []byte, name, value string) []byte { return AppendBulk(AppendBulk(b, name), value) }
+
+// AppendIntField appends a map's entry whose value is a number.
+func AppendIntField(b []byte, name string, value int64) []byte {
+	return AppendInt(AppendBulk(b, name), value)
+}

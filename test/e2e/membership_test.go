@@ -121,11 +121,13 @@ func addNode(t *testing.T, grid *local.Cluster) *local.Node {
 	return node
 }
 
-// ownerAddrs returns each slot's owner as one node's CLUSTER SLOTS has it.
+// ownerAddrs returns each slot's owner as one node's CLUSTER SLOTS has it. After CLUSTER ID, that names client ports.
 func ownerAddrs(t *testing.T, node *local.Node) []string {
 	t.Helper()
-	reply, err := plain.Do(t.Context(), node.Addr, "CLUSTER", "SLOTS")
-	must(t, err)
+	c := talkTo(t, "tcp", node.Addr)
+	defer c.conn.Close()
+	reply := c.pipeline("CLUSTER ID", "CLUSTER SLOTS")[1]
+	must(t, reply.Err())
 	owners := make([]string, keyslot.Count)
 	for _, run := range reply.Elems {
 		for slot := run.Elems[0].Int; slot <= run.Elems[1].Int; slot++ {

@@ -16,10 +16,11 @@ import (
 	"time"
 )
 
-// A node's peer and HTTP ports lie this far above its client port.
+// A node's other ports lie this far above its client port. That of the cluster port is also the default of `regrid serve`.
 const (
-	PeerPortOffset = 1000
-	HTTPPortOffset = 2000
+	PeerPortOffset    = 1000
+	HTTPPortOffset    = 2000
+	ClusterPortOffset = 3000
 )
 
 // maxSeeds keeps the command lines of a large cluster short.
@@ -52,7 +53,7 @@ func New(options Options) (*Cluster, error) {
 	if options.Nodes < 1 || options.Nodes > PeerPortOffset {
 		return nil, fmt.Errorf("the number of nodes must be from 1 to %d", PeerPortOffset)
 	}
-	if last := 65536 - HTTPPortOffset - options.Nodes; options.Port < 0 || options.Port > last {
+	if last := 65536 - ClusterPortOffset - options.Nodes; options.Port < 0 || options.Port > last {
 		return nil, fmt.Errorf("the first port must be from 1 to %d", last)
 	}
 	var err error

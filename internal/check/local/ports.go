@@ -10,7 +10,7 @@ import (
 // connections can fill.
 const (
 	firstFreePort = 20000
-	freePorts     = 10000
+	freePorts     = 9000
 	maxPortTries  = 1000
 )
 
@@ -37,7 +37,7 @@ func ReservePorts(nodes int) (first int, ports Reservation, err error) {
 }
 
 func reserveFrom(first, nodes int) (ports Reservation, err error) {
-	for _, offset := range []int{0, PeerPortOffset, HTTPPortOffset} {
+	for _, offset := range []int{0, PeerPortOffset, HTTPPortOffset, ClusterPortOffset} {
 		for i := range nodes {
 			port, err := reserve(first + offset + i)
 			if err != nil {

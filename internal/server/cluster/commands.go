@@ -32,6 +32,7 @@ const (
 	AutomaticCall     control.Method[engine.Automatic, None]   = "automatic"
 	PreferZoneCall    control.Method[string, None]             = "prefer-zone"
 	ShardCall         control.Method[None, None]               = "shard"
+	ClusterPortsCall  control.Method[bool, None]               = "cluster-ports"
 	FinishUpgradeCall control.Method[None, None]               = "finish-upgrade"
 )
 
@@ -62,6 +63,7 @@ func (a *Agent) adminHandlers() control.Handlers {
 	AutomaticCall.Handle(h, a.setAutomatic)
 	PreferZoneCall.Handle(h, a.preferZone)
 	ShardCall.Handle(h, a.shard)
+	ClusterPortsCall.Handle(h, a.setClusterPorts)
 	FinishUpgradeCall.Handle(h, a.finishUpgrade)
 	return h
 }

@@ -47,6 +47,8 @@ type Config struct {
 	Name, Host, Zone string
 	// ClientAddr and PeerAddr are the addresses that others dial.
 	ClientAddr, PeerAddr string
+	// ClusterAddr is that of the cluster port, if the node has one.
+	ClusterAddr string
 	// Join lists peer addresses at which to look for the cluster.
 	Join []string
 	// RepairAfter is how long a neighbour may stay dead before its slots are
@@ -61,5 +63,5 @@ type Config struct {
 func (c Config) Validate() error { return c.describe(1).Validate() }
 
 func (c Config) describe(id engine.NodeID) clustermap.Node {
-	return clustermap.Node{ID: id, Name: c.Name, Host: c.Host, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr}
+	return clustermap.Node{ID: id, Name: c.Name, Host: c.Host, Zone: c.Zone, ClientAddr: c.ClientAddr, PeerAddr: c.PeerAddr, ClusterAddr: c.ClusterAddr}
 }

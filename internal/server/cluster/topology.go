@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,7 +11,8 @@ import (
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/front/topology"
+	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -25,7 +28,7 @@ const (
 
 type topologyCache struct {
 	mu       sync.Mutex
-	snapshot *front.Topology
+	snapshot *topology.Topology
 	madeFrom *clustermap.Map
 	madeAt   time.Time
 	askedAt  time.Time
@@ -43,7 +46,7 @@ type standIns struct {
 
 // Topology says who owns each slot, as well as this node can tell without delay.
 // It is worked out only when asked for, and is nil until the node has a map.
-func (a *Agent) Topology() *front.Topology {
+func (a *Agent) Topology() *topology.Topology {
 	c, m := &a.topology, a.currentMap()
 	if m == nil {
 		return nil
@@ -59,9 +62,9 @@ func (a *Agent) Topology() *front.Topology {
 		a.askForStandIns()
 	}
 	a.findOwners(m, &c.owners)
-	nodes := a.clientNodes(m)
+	nodes := a.clientNodes(m, a.findSilent(m, &c.owners))
 	if c.madeFrom != m || c.snapshot.Owners != c.owners || !slices.Equal(c.snapshot.Nodes, nodes) {
-		c.snapshot = &front.Topology{Cluster: m.Cluster, Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
+		c.snapshot = &topology.Topology{Cluster: m.Cluster, Self: a.self.ID, Nodes: nodes, Owners: c.owners, Members: m.Members, Epoch: m.Number}
 	}
 	c.madeFrom, c.madeAt = m, time.Now()
 	return c.snapshot
@@ -113,11 +116,36 @@ func (a *Agent) findOwners(m *clustermap.Map, owners *[engine.Slots]engine.NodeI
 	}
 }
 
+// findSilent returns the nodes that have lost all their slots, and that this one does not hear. Of nodes
+// that share no slot with it, which it never hears, only those count that the map wants to own some.
+func (a *Agent) findSilent(m *clustermap.Map, owners *[engine.Slots]engine.NodeID) map[engine.NodeID]bool {
+	silent := map[engine.NodeID]bool{}
+	for _, id := range m.Layout.Group(a.self.ID) {
+		silent[id] = true
+	}
+	for slot, owner := range owners {
+		if preferred := m.Members(uint16(slot))[0]; preferred != owner {
+			silent[preferred] = true
+		}
+	}
+	maps.DeleteFunc(silent, func(id engine.NodeID, _ bool) bool { return id == a.self.ID || slices.Contains(owners[:], id) })
+	if len(silent) > 0 {
+		a.node.Do(func(core *shard.Set) {
+			maps.DeleteFunc(silent, func(id engine.NodeID, _ bool) bool { return core.Hears(id) })
+		})
+	}
+	return silent
+}
+
 // clientNodes always includes this node, which serves even if the map lacks it.
-func (a *Agent) clientNodes(m *clustermap.Map) []front.Node {
-	nodes := make([]front.Node, 0, len(m.Nodes)+1)
+func (a *Agent) clientNodes(m *clustermap.Map, silent map[engine.NodeID]bool) []topology.Node {
+	nodes := make([]topology.Node, 0, len(m.Nodes)+1)
 	add := func(n clustermap.Node) {
-		nodes = append(nodes, front.Node{ID: n.ID, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out})
+		node := topology.Node{ID: n.ID, Zone: n.Zone, Addr: n.ClientAddr, Down: n.State == clustermap.Out || silent[n.ID]}
+		if m.ClusterPorts {
+			node.ClusterAddr = n.ClusterAddr
+		}
+		nodes = append(nodes, node)
 	}
 	for _, entry := range m.Nodes {
 		if n, _ := a.locate(entry.ID); n.ID == a.self.ID {
@@ -130,4 +158,15 @@ func (a *Agent) clientNodes(m *clustermap.Map) []front.Node {
 		add(a.self)
 	}
 	return nodes
+}
+
+// setClusterPorts says whether stock cluster clients are sent to the cluster ports.
+func (a *Agent) setClusterPorts(ctx context.Context, on bool) (None, error) {
+	return None{}, a.edit(ctx, func(d *clustermap.Editor) error {
+		if d.Version() < release.V6 {
+			return errors.New("finish the upgrade first: regrid upgrade finish")
+		}
+		d.ClusterPorts = on
+		return nil
+	})
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/acl"
-	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 // Backend is the node behind a Server. Its methods are called from any goroutine.
@@ -26,35 +26,9 @@ type Backend interface {
 	Distance() time.Duration
 	// Topology returns the same pointer for as long as nothing has changed. It may
 	// wait for the engine, so no worker calls it.
-	Topology() *Topology
+	Topology() *topology.Topology
 	// Admin runs the command REGRID verb body. An error becomes an ERR reply.
 	Admin(ctx context.Context, verb string, body []byte) ([]byte, error)
-}
-
-// Topology is an immutable snapshot of who owns what, as advice for clients. It
-// is nil or has no nodes until the cluster is founded.
-type Topology struct {
-	// Cluster tells this cluster from every other.
-	Cluster uint64
-	Self    engine.NodeID
-	Nodes   []Node
-	// Owners has each slot's owner. A slot whose owner is not among Nodes is
-	// reported as Self's, since any node serves any key.
-	Owners [keyslot.Count]engine.NodeID
-	// Members returns the nodes that should hold a slot.
-	Members func(slot uint16) []engine.NodeID
-	// Epoch is the version of the cluster map.
-	Epoch uint64
-}
-
-// Node is a member of the cluster, as clients see it.
-type Node struct {
-	ID   engine.NodeID
-	Zone string
-	// Addr is the host and port that clients dial.
-	Addr string
-	// Down is set if the node is known not to answer.
-	Down bool
 }
 
 // Config sets up a Server. The zero value serves plain text to anyone.

@@ -22,6 +22,10 @@ type census struct {
 }
 
 func (s *session) dbSize([][]byte) {
+	if s.onClusterPort {
+		s.replyInt(0)
+		return
+	}
 	server := s.server
 	s.replySlowly(func(ctx context.Context) ([]byte, error) {
 		return server.census.share(ctx, server.limited(server.countKeys))

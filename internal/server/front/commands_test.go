@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 func TestBuiltins(t *testing.T) {
@@ -155,8 +156,8 @@ func TestTransactions(t *testing.T) {
 }
 
 // scattered gives slots 0 and 1 to node 1, and deals the rest to nodes 1 and 2 and to no one.
-func scattered() *Topology {
-	t := &Topology{Self: 1, Nodes: []Node{{ID: 1, Addr: "127.0.0.1:7001"}, {ID: 2, Addr: "[::1]:7002", Down: true}}}
+func scattered() *topology.Topology {
+	t := &topology.Topology{Self: 1, Nodes: []topology.Node{{ID: 1, Addr: "127.0.0.1:7001"}, {ID: 2, Addr: "[::1]:7002", Down: true}}}
 	for slot := range t.Owners {
 		t.Owners[slot] = engine.NodeID(slot % 3)
 	}
@@ -167,13 +168,13 @@ func scattered() *Topology {
 func TestClusterCommands(t *testing.T) {
 	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		r.topology.Store(scattered())
-		c, one, two := r.dial(), redisID(1), redisID(2)
+		c, one, two := r.dial(), topology.RedisID(1), topology.RedisID(2)
 		slots := fmt.Sprintf(`CLUSTER SLOTS -> [[0 1 ["127.0.0.1" 7001 %q]] [2 2 ["::1" 7002 %q]] [3 4 ...`, one, two)
 		c.converse(strings.Repeat(slots+"\nGET a -> \"a\"\n", 12) + fmt.Sprintf(`CLUSTER MYID -> %q
 			CLUSTER NODES  -> "%[1]s 127.0.0.1:7001@0 myself,master - 0 0 0 connected 0-1 3-4 ...
 			CLUSTER SHARDS -> [["slots" [0 1 3 4 ...
-			CLUSTER INFO   -> "cluster_state:ok...`, one))
-		r.topology.Store(&Topology{Self: 2, Nodes: scattered().Nodes})
+			CLUSTER INFO   -> "cluster_state:ok\r\ncluster_slots_assigned:16384\r\ncluster_slots_ok:16384\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:0...`, one))
+		r.topology.Store(&topology.Topology{Self: 2, Nodes: scattered().Nodes})
 		c.converse(fmt.Sprintf(`CLUSTER SLOTS -> [[0 %d ["::1" 7002 %q]]]`, keyslot.Count-1, two))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 // Whatever a client sends, it gets one well-formed reply for each command.
@@ -15,13 +16,14 @@ func FuzzSession(f *testing.F) {
 		"AUTH a\nMULTI\nINCR k\nSET k 1 EX 5\nEXEC\nDISCARD\nREG.WAIT k 0 1\n",
 		"AUTH a\nSCAN 0 MATCH [a-\\ COUNT 5 ENDSLOT 3\nCONFIG GET *a?\nINFO all\nREGRID status {}\nSELECT 0\n",
 		"AUTH w\nCOMMAND GETKEYS EVAL return 1 k\nCOMMAND INFO get\nCLUSTER KEYSLOT a\nCLUSTER SHARDS\nSCRIPT EXISTS a\n",
+		"AUTH w\nMGET a b a\nONCE a:1 DEL a b\nMSET a 1 b 2\nCOMMAND GETKEYS ONCE a:1 EXEC k 1\n",
 		"AUTH promo p\nACL WHOAMI\nGET promo:1\nMULTI\nDEL k\nEXEC\nACL LIST\n",
 		encode("AUTH r") + encode("ONCE a:1799152840123456 REG.ADD k 1") + "*1\r\n$5\r\nPING\r\n",
 	} {
 		f.Add([]byte(seed), uint16(7))
 	}
 	r := startRig(f, withUsers(f, promo))
-	r.topology.Store(&Topology{Self: 1, Nodes: scattered().Nodes, Members: scattered().Members})
+	r.topology.Store(&topology.Topology{Self: 1, Nodes: scattered().Nodes, Members: scattered().Members})
 
 	defer func() { r.t = f }()
 	f.Fuzz(func(t *testing.T, input []byte, cut uint16) {

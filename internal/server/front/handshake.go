@@ -20,13 +20,13 @@ var (
 )
 
 // admitTLS shakes hands off the workers, since that takes as long as thirty commands.
-func (s *Server) admitTLS(id uint64, conn net.Conn) {
+func (s *Server) admitTLS(id uint64, port Port, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(s.closing, handshakeTimeout)
 	defer cancel()
 	secure, err := s.shakeHands(ctx, conn)
 	s.returnFootprint(awaitingFootprint)
 	if err == nil {
-		s.attach(id, secure)
+		s.attach(id, port, secure)
 		return
 	}
 	s.config.Log.Debug("a client's TLS handshake failed", "client", conn.RemoteAddr(), "error", err)

@@ -23,6 +23,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -31,7 +32,7 @@ const patience = 30 * time.Second
 // fakeBackend answers each request with its key, unless a test says otherwise.
 type fakeBackend struct {
 	server   *Server
-	topology atomic.Pointer[Topology]
+	topology atomic.Pointer[topology.Topology]
 
 	mu     sync.Mutex
 	answer func(*engine.Request)
@@ -67,7 +68,7 @@ func (b *fakeBackend) complete(reqs []*engine.Request) {
 	b.server.poller.Wake()
 }
 
-func (b *fakeBackend) Topology() *Topology { return b.topology.Load() }
+func (b *fakeBackend) Topology() *topology.Topology { return b.topology.Load() }
 
 func (*fakeBackend) Distance() time.Duration { return 0 }
 
@@ -163,7 +164,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 		poller.Close()
 	})
 	served := make(chan error)
-	go func() { served <- r.server.Serve(listener) }()
+	go func() { served <- r.server.Serve(listener, ClientPort) }()
 	t.Cleanup(func() {
 		r.release()
 		ctx, cancel := context.WithTimeout(context.Background(), patience)

@@ -126,7 +126,7 @@ func (s *session) getConfig(args [][]byte) {
 	})
 	b := resp.AppendMap(s.scratch(), len(settings), s.resp3)
 	for _, setting := range settings {
-		b = appendField(b, setting[0], setting[1])
+		b = resp.AppendField(b, setting[0], setting[1])
 	}
 	s.reply(b)
 }

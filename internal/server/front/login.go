@@ -159,12 +159,12 @@ func (s *session) hello(args [][]byte) {
 	}
 	s.resp3, s.profile.name = g.resp3, g.name
 	b := resp.AppendMap(s.scratch(), 7, s.resp3)
-	b = appendField(b, "server", "regrid")
-	b = appendField(b, "version", redisVersion)
-	b = appendIntField(b, "proto", s.protocol())
-	b = appendIntField(b, "id", int64(s.id))
-	b = appendField(b, "mode", "cluster")
-	b = appendField(b, "role", "master")
+	b = resp.AppendField(b, "server", "regrid")
+	b = resp.AppendField(b, "version", redisVersion)
+	b = resp.AppendIntField(b, "proto", s.protocol())
+	b = resp.AppendIntField(b, "id", int64(s.id))
+	b = resp.AppendField(b, "mode", "cluster")
+	b = resp.AppendField(b, "role", "master")
 	s.reply(resp.AppendArray(resp.AppendBulk(b, "modules"), 0))
 }
 
@@ -173,14 +173,6 @@ func (s *session) protocol() int64 {
 		return 3
 	}
 	return 2
-}
-
-func appendField(b []byte, name, value string) []byte {
-	return resp.AppendBulk(resp.AppendBulk(b, name), value)
-}
-
-func appendIntField(b []byte, name string, value int64) []byte {
-	return resp.AppendInt(resp.AppendBulk(b, name), value)
 }
 
 func (s *session) quit([][]byte) {

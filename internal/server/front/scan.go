@@ -29,8 +29,10 @@ const (
 type scan struct {
 	at      position
 	endSlot int
-	count   int
-	pattern []byte
+	// namesSlots is set by ENDSLOT.
+	namesSlots bool
+	count      int
+	pattern    []byte
 	// noMatch is set if TYPE names anything but strings.
 	noMatch bool
 	detail  engine.ScanDetail
@@ -51,6 +53,9 @@ func (s *session) scan(args [][]byte) {
 	if sc.detail == engine.ScanDumps && !s.user.MayRun(dumpRight) {
 		s.replyError(s.denial(dumpRight))
 		return
+	}
+	if s.onClusterPort && sc.isForEveryNode() {
+		sc.endSlot = 0
 	}
 	server := s.server
 	sc.resp3, sc.user = s.resp3, s.user
@@ -85,11 +90,20 @@ func (sc *scan) setOption(name string, value []byte) bool {
 	case name == "count" && isNumber && n > 0:
 		sc.count = int(min(n, maxScanCount))
 	case name == "endslot" && isNumber && n >= 0 && n <= keyslot.Count:
-		sc.endSlot = int(n)
+		sc.endSlot, sc.namesSlots = int(n), true
 	default:
 		return false
 	}
 	return true
+}
+
+// isForEveryNode reports whether a cluster client would send the command to all nodes. It would not if it goes on
+// with a scan, or names the slots. If the pattern has a hash tag, some clients ask only that slot's owner.
+func (sc *scan) isForEveryNode() bool {
+	_, rest, _ := bytes.Cut(sc.pattern, []byte("{"))
+	tag, _, closed := bytes.Cut(rest, []byte("}"))
+	tagged := closed && len(tag) > 0 && !bytes.ContainsAny(tag, "*?[")
+	return sc.at == position{} && !sc.namesSlots && !tagged
 }
 
 func (sc *scan) satisfied() bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
 // acceptPause is the wait after a failed accept, which mostly means that the
@@ -35,8 +36,7 @@ type Server struct {
 	sessions     sessionSet
 	started      time.Time
 	scripts      command.Scripts
-	view         atomic.Pointer[clusterView]
-	viewMu       sync.Mutex
+	views        topology.Cache
 	jobs         chan struct{} // holds a token for each running job
 	compiler     chan struct{} // holds a token while a job compiles
 	handshakes   handshakeGate
@@ -53,13 +53,12 @@ type Server struct {
 
 	clients                     atomic.Int64
 	accepted, rejected, evicted atomic.Uint64
-	// open counts the accept loop and the connections, for Shutdown.
+	// open counts the accept loops and the connections, for Shutdown.
 	open sync.WaitGroup
 
 	closing      context.Context
 	beginClosing context.CancelFunc
-	mu           sync.Mutex // orders Serve and Shutdown
-	used         bool
+	mu           sync.Mutex   // orders Serve and Shutdown
 	reached      atomic.Int32 // a phase
 }
 
@@ -116,9 +115,20 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
+// Port says what a listener is for.
+type Port uint8
+
+const (
+	// ClientPort is the one that users know. It answers for the whole cluster.
+	ClientPort Port = iota
+	// ClusterPort is where CLUSTER SLOTS sends stock clients. It serves every key too, but
+	// leaves the listing and counting of keys to the one node that they know by its ClientPort.
+	ClusterPort
+)
+
 // Serve accepts clients from a TCP listener until Shutdown, and then returns
-// ErrClosed. It closes the listener, and may be called once.
-func (s *Server) Serve(listener net.Listener) error {
+// ErrClosed. It closes the listener.
+func (s *Server) Serve(listener net.Listener, port Port) error {
 	defer listener.Close()
 	if err := s.start(); err != nil {
 		return err
@@ -129,7 +139,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.admit(conn)
+			s.admit(conn, port)
 		case s.closing.Err() != nil:
 			return ErrClosed
 		case errors.Is(err, net.ErrClosed):
@@ -147,15 +157,11 @@ func (s *Server) start() error {
 	if s.closing.Err() != nil {
 		return ErrClosed
 	}
-	if s.used {
-		return errors.New("the server is already serving")
-	}
-	s.used = true
 	s.open.Add(1)
 	return nil
 }
 
-func (s *Server) admit(conn net.Conn) {
+func (s *Server) admit(conn net.Conn, port Port) {
 	if s.clients.Load() >= int64(s.config.MaxClients) {
 		s.rejected.Add(1)
 		refuseConn(conn, "ERR max number of clients reached")
@@ -168,13 +174,13 @@ func (s *Server) admit(conn net.Conn) {
 	}
 	id := s.count()
 	if s.config.TLS == nil {
-		s.attach(id, poll.Wrap(conn, nil, nil))
+		s.attach(id, port, poll.Wrap(conn, nil, nil))
 	} else {
-		go s.admitTLS(id, conn)
+		go s.admitTLS(id, port, conn)
 	}
 }
 
-func (s *Server) attach(id uint64, c poll.Conn) {
+func (s *Server) attach(id uint64, port Port, c poll.Conn) {
 	addr := c.RemoteAddr()
 	socket, err := c.Detach(0)
 	if err != nil {
@@ -182,7 +188,7 @@ func (s *Server) attach(id uint64, c poll.Conn) {
 		s.leave()
 		return
 	}
-	session := &session{server: s, socket: socket, id: id, addr: addr}
+	session := &session{server: s, socket: socket, id: id, addr: addr, onClusterPort: port == ClusterPort}
 	if err := s.poller.Add(socket, session); err != nil {
 		s.config.Log.Warn("cannot serve a client", "error", err)
 		socket.Close()

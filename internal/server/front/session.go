@@ -52,7 +52,9 @@ type session struct {
 	native bool
 	// ownClient is set by CLUSTER ID, with which regrid's clients greet a node. They repeat a command only under its id.
 	ownClient bool
-	opened    bool
+	// onClusterPort is set if a stock client has come through the ClusterPort.
+	onClusterPort bool
+	opened        bool
 	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
 	// pipelines is set once such a write has been on its way together with another command.

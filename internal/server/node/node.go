@@ -57,6 +57,8 @@ type Config struct {
 	Creds *creds.Reloader
 	// Clients and Peers are plain TCP listeners, which Run closes.
 	Clients, Peers net.Listener
+	// ClusterClients is another, for the cluster port. It may be nil.
+	ClusterClients net.Listener
 }
 
 // Node is one member of a cluster. Its methods are safe for concurrent use.
@@ -178,7 +180,12 @@ func (n *Node) Run(ctx context.Context) error {
 	parts.Go(func() error { n.logTakeovers(alive); return nil })
 	parts.Go(func() error { return ignore(n.driver.committer.run(alive), context.Canceled) })
 	parts.Go(func() error { return ignore(n.agent.Run(alive), context.Canceled, net.ErrClosed) })
-	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients), front.ErrClosed) })
+	parts.Go(func() error { return ignore(n.front.Serve(n.config.Clients, front.ClientPort), front.ErrClosed) })
+	if n.config.ClusterClients != nil {
+		parts.Go(func() error {
+			return ignore(n.front.Serve(n.config.ClusterClients, front.ClusterPort), front.ErrClosed)
+		})
+	}
 	parts.Go(func() error {
 		<-alive.Done()
 		n.driver.stop()

@@ -28,6 +28,14 @@ class Alone(unittest.TestCase):
         with self.assertRaisesRegex(redis.ResponseError, "one key only"):
             self.client.mset({"{a}1": 1, "{a}2": 2})
 
+    def test_each_key_comes_once(self) -> None:
+        keys = sorted(f"{self.key}:{i}".encode() for i in range(100))
+        for key in keys:
+            self.client.set(key, 1)
+        self.assertEqual(sorted(self.client.scan_iter(f"{self.key}:*", count=1000)), keys)
+        self.assertGreaterEqual(self.client.dbsize(), 100)
+        self.assertEqual(self.client.delete(*keys), 100)
+
     def test_once(self) -> None:
         op_id = f"py:{time.time_ns() // 1000}"
         replies = [self.client.execute_command("ONCE", op_id, "REG.ADD", self.key, 7) for _ in range(2)]
@@ -83,6 +91,12 @@ class Secure(Alone):
 class Cluster(Alone):
     def connect(self) -> redis.RedisCluster:
         return redis.RedisCluster(HOST, int(os.environ["OPEN_PORT"]))
+
+    def test_sizes_add_up(self) -> None:
+        self.client.set(self.key, 1)
+        with redis.Redis(HOST, int(os.environ["OPEN_PORT"])) as plain:
+            before, counted, after = plain.dbsize(), self.client.dbsize(target_nodes="primaries"), plain.dbsize()
+        self.assertTrue(before >= counted >= after, (before, counted, after))  # other tests' keys may expire
 
 
 if __name__ == "__main__":

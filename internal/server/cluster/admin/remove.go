@@ -103,6 +103,11 @@ func (c *Client) SetAutomatic(ctx context.Context, setting engine.Automatic) err
 	return set(ctx, c, cluster.AutomaticCall, setting)
 }
 
+// SetClusterPorts says whether stock cluster clients are sent to the nodes' cluster ports.
+func (c *Client) SetClusterPorts(ctx context.Context, on bool) error {
+	return set(ctx, c, cluster.ClusterPortsCall, on)
+}
+
 // PreferZone has a zone's nodes own the slots. The empty name ends that.
 func (c *Client) PreferZone(ctx context.Context, zone string) error {
 	return set(ctx, c, cluster.PreferZoneCall, zone)

@@ -99,6 +99,7 @@ func (d *Editor) Join(n, silent Node) error {
 	if err := n.Validate(); err != nil {
 		return err
 	}
+	n = d.EntryFor(n)
 	entry := d.find(n.ID)
 	holder, taken := d.Holder(n)
 	isSilent := func(other Node) bool { return other.ID == silent.ID && other.PeerAddr == silent.PeerAddr }
@@ -109,7 +110,7 @@ func (d *Editor) Join(n, silent Node) error {
 		return fmt.Errorf("this node's id belongs to the process at %s", entry.ClientAddr)
 	case entry != nil && entry.State == Replaced && taken && isSilent(holder): // It takes its name back.
 	case entry != nil && entry.State.Departing():
-		entry.ClientAddr, entry.PeerAddr = n.ClientAddr, n.PeerAddr
+		entry.ClientAddr, entry.PeerAddr, entry.ClusterAddr = n.ClientAddr, n.PeerAddr, n.ClusterAddr
 		return nil
 	case taken && (!isSilent(holder) || entry != nil):
 		return fmt.Errorf("the name %s belongs to the node at %s", n.Name, holder.ClientAddr)

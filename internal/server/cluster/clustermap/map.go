@@ -63,6 +63,8 @@ type Contents struct {
 	OnUntil uint64 `json:"onUntil,omitempty"`
 	// Sharded says that each node spreads its slots over several engines. It is never cleared.
 	Sharded bool `json:"sharded,omitempty"`
+	// ClusterPorts says that stock cluster clients are sent to the nodes' cluster ports. It needs release.V6.
+	ClusterPorts bool `json:"clusterPorts,omitempty"`
 	// Removed keeps nodes that the operator has removed from joining again.
 	Removed []engine.NodeID  `json:"removed,omitempty"`
 	Layout  placement.Layout `json:"layout"`
@@ -97,7 +99,7 @@ func Found(nodes []Node, replicas int, retryWindow time.Duration) (*Map, error) 
 	if len(nodes) < max(replicas, 1) {
 		return nil, fmt.Errorf("%d replicas need at least %[1]d nodes, not %d", replicas, len(nodes))
 	}
-	c := Contents{Format: formats[release.Current], Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes)}
+	c := Contents{Format: formats[release.Current], Number: 1, Replicas: replicas, RetryWindow: retryWindow, Nodes: slices.Clone(nodes), ClusterPorts: true}
 	slices.SortFunc(c.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
 	seed := fmt.Append(nil, replicas, retryWindow)
 	for i, n := range c.Nodes {

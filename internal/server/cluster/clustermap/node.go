@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -35,7 +36,9 @@ type Node struct {
 	Zone       string        `json:"zone,omitempty"`
 	ClientAddr string        `json:"client"`
 	PeerAddr   string        `json:"peer"`
-	State      State         `json:"state,omitempty"`
+	// ClusterAddr is that of the node's cluster port, if it has one. It needs release.V6.
+	ClusterAddr string `json:"clusterAddr,omitempty"`
+	State       State  `json:"state,omitempty"`
 }
 
 // Labels appear in commands that status tells the operator to type, so they
@@ -56,7 +59,7 @@ func (n Node) Validate() error {
 			return fmt.Errorf("%s %.140q must be 1 to 128 letters, digits and _.:@/+-, starting with a letter or digit", label[0], label[1])
 		}
 	}
-	for _, addr := range []string{n.ClientAddr, n.PeerAddr} {
+	for _, addr := range []string{n.ClientAddr, n.PeerAddr, cmp.Or(n.ClusterAddr, n.ClientAddr)} {
 		if _, _, err := net.SplitHostPort(addr); err != nil || !addressPattern.MatchString(addr) {
 			return fmt.Errorf("address %.140q is not host:port", addr)
 		}

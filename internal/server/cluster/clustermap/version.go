@@ -32,3 +32,11 @@ func (m *Map) AtLeast(version release.Version) (*Map, error) {
 
 // FinishUpgrade moves the cluster to release.Current, which shuts older releases out.
 func (d *Editor) FinishUpgrade() { d.Format = formats[release.Current] }
+
+// EntryFor returns as much of a node's description as the map can hold at its version.
+func (c *Contents) EntryFor(n Node) Node {
+	if c.Version() < release.V6 {
+		n.ClusterAddr = ""
+	}
+	return n
+}

@@ -76,11 +76,13 @@ type Node struct {
 	Name     string `json:"name"`
 	Addr     string `json:"addr"`
 	PeerAddr string `json:"peerAddr"`
-	Host     string `json:"host"`
-	Zone     string `json:"zone"`
-	State    string `json:"state"`
-	Answers  bool   `json:"answers"`
-	Owns     int    `json:"owns"`
+	// ClusterAddr is that of the cluster port, if the node has one.
+	ClusterAddr string `json:"clusterAddr,omitempty"`
+	Host        string `json:"host"`
+	Zone        string `json:"zone"`
+	State       string `json:"state"`
+	Answers     bool   `json:"answers"`
+	Owns        int    `json:"owns"`
 	// Holds counts the slots that it says it has, or if it does not answer, that it should have.
 	Holds int `json:"holds"`
 	// Stuck counts those that cannot leave it for want of room elsewhere.
@@ -131,7 +133,7 @@ func Unfounded(self clustermap.Node) *Status {
 }
 
 func newNode(n clustermap.Node) Node {
-	return Node{id: n.ID, ID: clustermap.FormatID(n.ID), Name: n.Name, Addr: n.ClientAddr, PeerAddr: n.PeerAddr, Host: n.Host, Zone: n.Zone}
+	return Node{id: n.ID, ID: clustermap.FormatID(n.ID), Name: n.Name, Addr: n.ClientAddr, PeerAddr: n.PeerAddr, ClusterAddr: n.ClusterAddr, Host: n.Host, Zone: n.Zone}
 }
 
 // Status sums the survey up.
@@ -157,6 +159,7 @@ func (s Survey) Status() *Status {
 	}
 	st.HotKeys = hottest(st.HotKeys)
 	st.Problems, st.Notes = s.problems(st), append(s.notes(st), st.upgradeNotes()...)
+	st.Notes = append(st.Notes, s.portNotes(st)...)
 	st.Healthy = len(st.Problems) == 0
 	return st
 }

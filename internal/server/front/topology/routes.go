@@ -1,33 +1,16 @@
-package front
+package topology
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/regrid/regrid/internal/keyslot"
-	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/routing"
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// clusterRoutes is CLUSTER SLOTS for regrid's own clients. It adds each slot's
+// renderRoutes is renderSlots for regrid's own clients. It adds each slot's
 // members, which stock clients would take for replicas to read from.
-func (s *session) clusterRoutes(args [][]byte) {
-	if len(args) > 1 {
-		s.replyError(errSyntax)
-		return
-	}
-	known := string(bytes.Join(args, nil))
-	fromView(func(v *clusterView, resp3 bool) []byte {
-		reply, tag := v.routes()
-		if known == tag {
-			return resp.AppendNull(nil, resp3)
-		}
-		return reply
-	}).run(s, nil)
-}
-
-func (v *clusterView) renderRoutes() (reply []byte, tag string) {
+func (v *View) renderRoutes() (reply []byte, tag string) {
 	var t routing.Table
 	index := make(map[engine.NodeID]int, len(v.nodes))
 	for i, n := range v.nodes {

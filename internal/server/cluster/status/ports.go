@@ -1,0 +1,32 @@
+package status
+
+import (
+	"fmt"
+
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// portNotes says what keeps stock cluster clients from seeing each key once.
+func (s Survey) portNotes(st *Status) []Problem {
+	const harm = "Stock cluster clients get each key several times from SCAN and DBSIZE"
+	var lacking []string
+	for _, n := range st.Nodes {
+		if n.State == Up && n.ClusterAddr == "" {
+			lacking = append(lacking, n.Name)
+		}
+	}
+	switch {
+	case s.Map.Version() < release.V6 || len(s.Map.Layout.Ring) < 2:
+	case !s.Map.ClusterPorts:
+		return []Problem{{
+			harm + ", since they are not sent to the cluster ports.",
+			"Let clients reach each node's cluster port, by default 3000 above its client port. Then: regrid configure --cluster-ports on",
+		}}
+	case len(lacking) > 1: // One node is known by its client port anyway.
+		return []Problem{{
+			fmt.Sprintf("%s, for lack of a cluster port on %s.", harm, list(lacking)),
+			"Start each with --cluster-listen, and with --cluster-advertise if its ports are mapped.",
+		}}
+	}
+	return nil
+}

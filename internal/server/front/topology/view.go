@@ -1,0 +1,176 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/regrid/regrid/internal/keyslot"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/engine"
+)
+
+// View presents a Topology as a Redis Cluster in which every node is a
+// primary without replicas. Where ownership is scattered a reply can take over a
+// megabyte, so each is rendered once, when first asked for, and shared by all clients.
+type View struct {
+	topology *Topology
+	nodes    []*nodeView
+	runs     []slotRun
+
+	// These give the replies to the subcommands of CLUSTER.
+	Slots         func() []byte
+	Routes        func() (reply []byte, tag string)
+	Nodes, Shards func(resp3 bool) []byte
+}
+
+type nodeView struct {
+	Node
+	id, host string
+	port     int64
+	runs     []slotRun
+	// encoded is the node as CLUSTER SLOTS gives it.
+	encoded []byte
+}
+
+// slotRun is a range of slots with one owner.
+type slotRun struct {
+	first, last int64
+	owner       *nodeView
+}
+
+// renderOnce renders a reply at most once for each version of RESP.
+func renderOnce(render func(resp3 bool) []byte) func(resp3 bool) []byte {
+	in2, in3 := sync.OnceValue(func() []byte { return render(false) }), sync.OnceValue(func() []byte { return render(true) })
+	return func(resp3 bool) []byte {
+		if resp3 {
+			return in3()
+		}
+		return in2()
+	}
+}
+
+func newView(t *Topology, stock bool) *View {
+	v := &View{topology: t}
+	v.Slots, v.Nodes, v.Shards = sync.OnceValue(v.renderSlots), renderOnce(v.renderNodes), renderOnce(v.renderShards)
+	v.Routes = sync.OnceValues(v.renderRoutes)
+	byID := make(map[engine.NodeID]*nodeView, len(t.Nodes))
+	for _, node := range t.Nodes {
+		byID[node.ID] = &nodeView{Node: node, id: RedisID(node.ID)}
+		v.nodes = append(v.nodes, byID[node.ID])
+	}
+	fallback := cmp.Or(byID[t.Self], v.nodes[0])
+	for slot, id := range &t.Owners {
+		owner := cmp.Or(byID[id], fallback)
+		if last := len(v.runs) - 1; last >= 0 && v.runs[last].owner == owner {
+			v.runs[last].last++
+		} else {
+			v.runs = append(v.runs, slotRun{int64(slot), int64(slot), owner})
+		}
+	}
+	for _, run := range v.runs {
+		run.owner.runs = append(run.owner.runs, run)
+	}
+	counter := v.counter()
+	for _, n := range v.nodes {
+		if stock && n != counter {
+			n.placeAt(cmp.Or(n.ClusterAddr, n.Addr))
+		} else {
+			n.placeAt(n.Addr)
+		}
+	}
+	return v
+}
+
+// counter returns the node that a stock client is to know by its client port. Such a client sends SCAN
+// and DBSIZE to every owner, and adds the replies up. A client port answers them for the whole cluster, and a
+// cluster port for nothing, so the sum is right however old the client's view is. See journal/cluster-port.md.
+//
+// It is the owner of the first slot, which some clients ask alone, unless another has no cluster port.
+func (v *View) counter() *nodeView {
+	lacking := slices.IndexFunc(v.runs, func(run slotRun) bool { return run.owner.ClusterAddr == "" })
+	return v.runs[max(lacking, 0)].owner
+}
+
+func (n *nodeView) placeAt(addr string) {
+	// A bad address leaves the host empty and the port 0, which is how Redis
+	// reports an unknown one.
+	host, port, _ := net.SplitHostPort(addr)
+	n.host = host
+	n.port, _ = strconv.ParseInt(port, 10, 32)
+	n.encoded = resp.AppendBulk(resp.AppendInt(resp.AppendBulk(resp.AppendArray(nil, 3), n.host), n.port), n.id)
+}
+
+// RedisID pads a node's id to the 40 digits that Redis tools expect.
+func RedisID(id engine.NodeID) string { return fmt.Sprintf("%016x%024d", uint64(id), 0) }
+
+func (v *View) renderSlots() []byte {
+	const rangeSize = len("*3\r\n:16383\r\n:16383\r\n")
+	b := resp.AppendArray(make([]byte, 0, (len(v.runs)+1)*(rangeSize+len(v.nodes[0].encoded))), len(v.runs))
+	for _, run := range v.runs {
+		b = resp.AppendInt(resp.AppendInt(resp.AppendArray(b, 3), run.first), run.last)
+		b = append(b, run.owner.encoded...)
+	}
+	return b
+}
+
+func (v *View) renderNodes(resp3 bool) []byte {
+	var text []byte
+	for _, n := range v.nodes {
+		flags, link := "master", "connected"
+		if n.ID == v.topology.Self {
+			flags = "myself,master"
+		} else if n.Down {
+			flags, link = "master,fail", "disconnected"
+		}
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d %s", n.id, n.host, n.port, flags, v.topology.Epoch, link)
+		for _, run := range n.runs {
+			text = strconv.AppendInt(append(text, ' '), run.first, 10)
+			if run.last > run.first {
+				text = strconv.AppendInt(append(text, '-'), run.last, 10)
+			}
+		}
+		text = append(text, '\n')
+	}
+	return resp.AppendVerbatim(nil, string(text), resp3)
+}
+
+func (v *View) renderShards(resp3 bool) []byte {
+	b := resp.AppendArray(nil, len(v.nodes))
+	for _, n := range v.nodes {
+		b = resp.AppendArray(resp.AppendBulk(resp.AppendMap(b, 2, resp3), "slots"), 2*len(n.runs))
+		for _, run := range n.runs {
+			b = resp.AppendInt(resp.AppendInt(b, run.first), run.last)
+		}
+		b = n.appendShardNode(resp.AppendArray(resp.AppendBulk(b, "nodes"), 1), resp3)
+	}
+	return b
+}
+
+func (n *nodeView) appendShardNode(b []byte, resp3 bool) []byte {
+	health := "online"
+	if n.Down {
+		health = "failed"
+	}
+	b = resp.AppendField(resp.AppendMap(b, 7, resp3), "id", n.id)
+	b = resp.AppendIntField(b, "port", n.port)
+	b = resp.AppendField(b, "ip", n.host)
+	b = resp.AppendField(b, "endpoint", n.host)
+	b = resp.AppendField(b, "role", "master")
+	b = resp.AppendIntField(b, "replication-offset", 0)
+	return resp.AppendField(b, "health", health)
+}
+
+// Info returns the lines of CLUSTER INFO. They say only whether the cluster is founded, which a nil View is not,
+// because clients stop using every slot when the state is not ok. Health is for regrid status to tell.
+func (v *View) Info() string {
+	state, slots, nodes, epoch := "fail", 0, 1, uint64(0)
+	if v != nil {
+		state, slots, nodes, epoch = "ok", keyslot.Count, len(v.nodes), v.topology.Epoch
+	}
+	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%[2]d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:0\r\n"+
+		"cluster_known_nodes:%d\r\ncluster_size:%[3]d\r\ncluster_current_epoch:%d\r\ncluster_my_epoch:%[4]d\r\n", state, slots, nodes, epoch)
+}

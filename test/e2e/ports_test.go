@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/check/previous"
+	"github.com/regrid/regrid/internal/server/release"
+)
+
+// primaries returns the addresses to which a stock cluster client would send SCAN and DBSIZE.
+func primaries(t *testing.T, node *local.Node) (addrs []string) {
+	reply, err := plain.Do(t.Context(), node.Addr, "CLUSTER", "SLOTS")
+	must(t, err)
+	for _, run := range reply.Elems {
+		addrs = append(addrs, fmt.Sprintf("%s:%d", run.Elems[2].Elems[0].Bytes, run.Elems[2].Elems[1].Int))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addrs)))
+}
+
+// countAt adds up what DBSIZE and SCAN give at each address.
+func countAt(t *testing.T, addrs []string) (counted, listed int) {
+	for _, addr := range addrs {
+		c := talkTo(t, "tcp", addr)
+		counted += int(c.pipeline("DBSIZE")[0].Int)
+		for cursor := ""; cursor != "0"; {
+			page := c.pipeline("SCAN " + cmp.Or(cursor, "0") + " COUNT 100")[0]
+			must(t, page.Err())
+			cursor, listed = text(page.Elems[0]), listed+len(page.Elems[1].Elems)
+		}
+	}
+	return counted, listed
+}
+
+func expectEachKeyOnce(t *testing.T, addrs ...string) {
+	t.Helper()
+	if counted, listed := countAt(t, addrs); counted != plantedKeys || listed != plantedKeys {
+		t.Errorf("%s count %d keys and list %d, of %d", addrs, counted, listed, plantedKeys)
+	}
+}
+
+// Stock clients seldom ask for the slots again, so one that asked while a node was down never learns of it.
+func TestClusterClientsGetEachKeyOnceHoweverOldTheirView(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	plant(t, grid.Nodes[0])
+	views := [][]string{primaries(t, grid.Nodes[0])}
+	for i, node := range grid.Nodes {
+		other := grid.Nodes[(i+1)%3]
+		node.Kill()
+		eventually(t, "the dead node is flagged", func() bool { return strings.Contains(say(t, plain, other.Addr, "CLUSTER NODES"), ",fail ") })
+		views = append(views, primaries(t, other))
+		heal(t, grid)
+		eventually(t, "it is not flagged", func() bool { return !strings.Contains(say(t, plain, other.Addr, "CLUSTER NODES"), "fail") })
+		expectEachKeyOnce(t, node.Addr)
+	}
+	for _, view := range views {
+		expectEachKeyOnce(t, view...)
+	}
+}
+
+func TestAnUpgradedClusterNamesItsClusterPortsOnlyWhenTold(t *testing.T) {
+	t.Parallel()
+	const step = "regrid configure --cluster-ports on"
+	grid := found(t, local.Options{Nodes: 3, Binary: previous.Binary(t, release.V5)}).With(binary)
+	plant(t, grid.Nodes[0])
+	for _, node := range grid.Nodes {
+		restartOn(t, grid, node, binary)
+	}
+	expectOutput(t, grid, "configure --cluster-ports on", false, "finish the upgrade first")
+	expectOutput(t, grid, "upgrade finish", true, "")
+	heal(t, grid)
+	awaitStep(t, grid, step)
+	if named := primaries(t, grid.Nodes[1]); slices.ContainsFunc(named, func(addr string) bool { return !slices.Contains(grid.Addrs(), addr) }) {
+		t.Errorf("clients are sent to %s", named)
+	}
+	expectOutput(t, grid, "configure --cluster-ports on", true, "are on")
+	eventually(t, "a cluster client counts each key once", func() bool {
+		counted, _ := countAt(t, primaries(t, grid.Nodes[1]))
+		return counted == plantedKeys
+	})
+	if out, _ := grid.Run(t.Context(), "status"); strings.Contains(string(out), step) {
+		t.Errorf("status still asks:\n%s", out)
+	}
+}
+
+func TestNodesStartThoughTheirDefaultClusterPortsAreTaken(t *testing.T) {
+	t.Parallel()
+	grid := layOut(t, local.Options{Nodes: 3})
+	for _, node := range grid.Nodes[1:] {
+		addr, err := net.ResolveTCPAddr("tcp", node.Addr)
+		must(t, err)
+		addr.Port += local.ClusterPortOffset
+		other, err := net.ListenTCP("tcp", addr)
+		must(t, err)
+		t.Cleanup(func() { other.Close() })
+	}
+	must(t, grid.Start(t.Context()))
+	must(t, grid.Init(t.Context()))
+	awaitStep(t, grid, "for lack of a cluster port on n2, n3")
+}
