@@ -15,8 +15,11 @@ async function checkEachKeyComesOnce(t, client, nodes) {
   const keys = Array.from({ length: 100 }, (_, i) => `${prefix}:${i}`).sort();
   await Promise.all(keys.map((key) => client.set(key, "1")));
   assert.equal(nodes.length, 3);
-  const pages = await Promise.all(nodes.map((node) => Array.fromAsync(node.scan(`${prefix}:*`))));
-  assert.deepEqual(pages.flat(2).sort(), keys);
+  const listed = [];
+  for (const node of nodes) {
+    for await (const page of node.scan(`${prefix}:*`)) listed.push(...page);
+  }
+  assert.deepEqual(listed.sort(), keys);
   const before = await plain.dbsize();
   const counted = (await Promise.all(nodes.map((node) => node.size()))).reduce((a, b) => a + b);
   assert.ok(counted <= before && counted >= (await plain.dbsize()), `${counted} of ${before}`);
