@@ -9,7 +9,7 @@ usage() {
 		  -b  the build that serves (default: this checkout's). The generator is \$REGRID, or else this checkout's
 		  -d  measured seconds (default 10; 30 for the silent and peak rows, and 150 for the held ones)
 		  -r  operations a second, in place of an open loop's own. Several, with commas, run in turn
-		  -p  first of the loopback ports (default 7600); regrid also uses some 1000 and 2000 higher
+		  -p  first of the loopback ports (default 7600); regrid also uses some 1000, 2000 and 3000 higher
 		  -o  directory for each run's full report (default: a new one)
 		  -t  only try the rows, unpinned and at a hundredth of their size
 		rows: $(sed -n '/^run_row/,/^}/s/^\t\([a-z0-9-]*\)) .*/\1/p' "$0" | xargs)
@@ -190,6 +190,7 @@ run_row() {
 	single) bench 4 single ;;
 	idle) bench 4 single --rate 1 ;;
 	edit) bench 4 edit ;;
+	zones) bench 4 zones ;;
 	storm) bench 4 storm --kill-at $midway ;;
 	go-client) bench 4 spread $registers --clients 1 --callers $(sized 4096) ;;
 	overload-spread) generator_cores=26 bench 1 spread $registers --workers 24 --conns 120 --callers $(sized 16384) --overload 2,5 ;;

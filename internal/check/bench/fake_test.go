@@ -148,6 +148,13 @@ func (f *fake) routes() []byte {
 
 // run applies a command and returns its true reply.
 func (f *fake) run(args ...string) []byte {
+	if args[0] == "MGET" {
+		reply := resp.AppendArray(nil, len(args)-1)
+		for _, key := range args[1:] {
+			reply = append(reply, f.run("GET", key)...)
+		}
+		return reply
+	}
 	var words [][]byte
 	for _, arg := range args {
 		words = append(words, []byte(arg))

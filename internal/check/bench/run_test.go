@@ -124,6 +124,7 @@ func TestLiesAreCaught(t *testing.T) {
 		caught      []string
 	}{
 		{"stale read", "storm --registers 1 --writes 0.5", replay("REG.GET"), []string{"version is older"}},
+		{"stale read of many keys", "zones --registers 3 --writes 0.5", replay("MGET"), []string{"below the count of acknowledged adds"}},
 		{"add acknowledged and not applied", "hot", replay("REG.ADD"), []string{"version is older", "one version"}},
 		{"add applied twice", "hot", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"add applied twice, through the Go client", "hot --clients 1", lie("REG.ADD", twice), []string{"above the count of adds"}},

@@ -34,6 +34,9 @@ return n`
 // Append appends op's current command, under ONCE if id is not empty. It gives
 // the same bytes for every retry.
 func (s *Source) Append(dst []byte, op *Op, id []byte) []byte {
+	if op.whole != nil {
+		return append(dst, op.whole.command...)
+	}
 	if s.unversioned(op) {
 		return s.appendRedis(dst, op, id)
 	}

@@ -18,6 +18,9 @@ type Caller struct {
 // Call runs op's current command, and returns the result as the reply that Check takes,
 // which lasts until the next call. It only reads s, so many Callers may share one.
 func (k *Caller) Call(ctx context.Context, c *client.Client, s *Source, op *Op) (resp.Value, error) {
+	if op.whole != nil {
+		return toReply(c.Query(ctx, "MGET", op.whole.keys...))
+	}
 	key := string(op.key)
 	switch op.verb {
 	case get:

@@ -71,6 +71,8 @@ type stream struct {
 	tagged bool
 	// each, unless 0, is the operations a second that each of its registers takes at any load. See Plan.mixAt.
 	each float64
+	// readWhole makes each read one of all the registers, which are counters. A workload has one such stream at most.
+	readWhole bool
 	// writesOnly sets Options.Writes aside.
 	writesOnly bool
 	// period is how long a moving stream stays on the same registers.

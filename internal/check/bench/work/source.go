@@ -47,6 +47,9 @@ type Op struct {
 	version uint64
 	// before is what was known when the current command was first sent.
 	before known
+	// whole is set for a read of many counters, and acked is then what was known of each.
+	whole *wholeRead
+	acked []int64
 }
 
 // known is a cell as it stood at one time.
@@ -99,6 +102,7 @@ type Source struct {
 	expiries []expiry
 	now      time.Duration
 	burst    burst
+	whole    *wholeRead
 }
 
 // NewSource returns a Source whose random choices follow from the plan's seed
@@ -120,6 +124,9 @@ func (s *Source) Next(op *Op, now time.Duration) {
 	}
 	s.now = now
 	s.aim(op, st, st.pick(s.rng, now), p)
+	if st.readWhole && p == toRead {
+		s.aimAtAll(op, st)
+	}
 }
 
 // Preload fills op with the operation that puts register n, below Plan.Total,
@@ -148,6 +155,7 @@ func (s *Source) Audit(op *Op, n int) bool {
 func (s *Source) aim(op *Op, st *stream, index int, p purpose) {
 	g := index % len(st.groups)
 	op.purpose, op.step, op.kind, op.register = p, 0, st.groups[g].kind, st.firstCell+index
+	op.whole = nil
 	prefetch.Line(&s.ledger.cells[op.register])
 	op.Class = st.firstClass + 2*g
 	if p == toWrite || p == toPreload {
@@ -169,6 +177,10 @@ func (s *Source) Prefetch(op *Op) {
 // Begin fixes op's next command. Call it once, before that command is first sent.
 func (s *Source) Begin(op *Op, now time.Duration) {
 	s.now = now
+	if op.whole != nil {
+		s.beginWhole(op)
+		return
+	}
 	if s.continueBurst(op, now) {
 		return
 	}
@@ -185,6 +197,9 @@ func (s *Source) Begin(op *Op, now time.Duration) {
 // true, the operation goes on with another Begin. An error is the rule that a wrong
 // answer broke.
 func (s *Source) Check(op *Op, reply resp.Value, now time.Duration) (more bool, err error) {
+	if op.whole != nil {
+		return false, s.checkWhole(op, reply)
+	}
 	a, err := s.decode(op, reply)
 	if err != nil {
 		return false, err

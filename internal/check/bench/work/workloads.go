@@ -111,6 +111,7 @@ var workloads = map[string]Workload{
 		return []stream{{share: 1, count: o.Registers, tagged: true, groups: []group{{"counter", plain}}}}
 	}},
 	"vanish": {About: "clients that connect, send three commands and reset the connection", Rate: 15_000, Conns: 200, Pipeline: 1, ConnUses: 3, Registers: 100_000, Writes: 0.5, streams: only("counter", plain)},
+	"zones":  zonesWorkload,
 	"storm":  {About: "100,000 reads a second on counters that are being written", Rate: 110_000, Conns: 64, Pipeline: 256, Registers: 1000, Writes: 1.0 / 11, streams: only("counter", plain)},
 }
 

@@ -143,6 +143,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 		s.caller = l.newCaller(ctx, "s", i)
 		others.Go(func() { s.run(stop) })
 	}
+	for i := range sweepers {
+		others.Go(func() { l.newCaller(ctx, "m", i).sweep(stop) })
+	}
 	l.each(ctx, "r", l.config.Callers, repeat((*caller).visit))
 	others.Wait()
 }

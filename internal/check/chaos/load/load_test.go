@@ -64,7 +64,27 @@ func (f *fake) run(args ...string) []byte {
 		}
 		return f.apply((&regcommand.Transaction{Steps: steps}).Join())
 	}
+	switch {
+	case args[0] == "MGET" && len(args) > 2:
+		reply := resp.AppendArray(nil, len(args)-1)
+		for _, key := range args[1:] {
+			reply = append(reply, f.run("GET", key)...)
+		}
+		return reply
+	case len(args) > 4 && args[2] == "DEL":
+		return f.deleteEach(args[:3], args[3:])
+	}
 	return f.apply(f.parse(args))
+}
+
+func (f *fake) deleteEach(command, keys []string) []byte {
+	var deleted int64
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+		if string(f.run(append(slices.Clone(command), key)...)) == ":1\r\n" {
+			deleted++
+		}
+	}
+	return resp.AppendInt(nil, deleted)
 }
 
 // scan lists everything for the first part of the slots, and nothing for the rest.
@@ -190,7 +210,7 @@ func (f *fake) serve(conn net.Conn) {
 }
 
 // exercise loads a fake until it has seen a breach, or that many commands and two
-// listings of each kind.
+// listings of each kind, and two sweeps.
 func exercise(t *testing.T, f *fake, commands int64) Totals {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -212,7 +232,7 @@ func exercise(t *testing.T, f *fake, commands int64) Totals {
 	defer l.Close()
 	stop, cancel := context.WithCancel(t.Context())
 	go func() {
-		for (l.sent.Load() < commands || min(l.scans.Load(), l.exports.Load()) < 2) && l.Totals().Breached == 0 {
+		for (l.sent.Load() < commands || min(l.scans.Load(), l.exports.Load(), l.sweeps.Load()) < 2) && l.Totals().Breached == 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
 		cancel()

@@ -52,8 +52,8 @@ type Tally struct {
 	sampled  [len(troubleNames)]atomic.Int32
 	phase    atomic.Pointer[Phase]
 
-	sent, checked, undecided, unread, registers    atomic.Int64
-	scans, exports, unlisted, spelled, whileCutOff atomic.Int64
+	sent, checked, undecided, unread, registers            atomic.Int64
+	scans, exports, sweeps, unlisted, spelled, whileCutOff atomic.Int64
 
 	mu       sync.Mutex
 	phases   []*Phase
@@ -113,9 +113,11 @@ type Totals struct {
 	Spelled, WhileCutOff int64
 	// Scans and Exports count those that were checked; Unlisted, those that gave up.
 	Scans, Exports, Unlisted int64
-	Breached                 int
-	Breaches                 []string
-	Phases                   []PhaseReport
+	// Sweeps counts the deletes of many keys that were checked.
+	Sweeps   int64
+	Breached int
+	Breaches []string
+	Phases   []PhaseReport
 }
 
 func newTally(config Config) *Tally {
@@ -259,7 +261,7 @@ func (t *Tally) Totals() Totals {
 		Sent: t.sent.Load(), Checked: t.checked.Load(), Undecided: t.undecided.Load(),
 		ReadBack: t.registers.Load(), Unread: t.unread.Load(),
 		Spelled: t.spelled.Load(), WhileCutOff: t.whileCutOff.Load(),
-		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(),
+		Scans: t.scans.Load(), Exports: t.exports.Load(), Unlisted: t.unlisted.Load(), Sweeps: t.sweeps.Load(),
 		Breached: t.breached, Breaches: slices.Clone(t.breaches),
 	}
 	for _, p := range t.phases {
