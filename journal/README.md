@@ -39,6 +39,8 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [scripts.md](scripts.md) | Scripts on gopher-lua | [interpreter.md](interpreter.md) |
 | [interpreter.md](interpreter.md) | A Lua interpreter of our own | |
 | [watches.md](watches.md) | Watching many keys on one connection | |
+| [many-keys.md](many-keys.md) | `MGET` and `DEL` across slots, as a pipeline inside one command | |
+| [cluster-port.md](cluster-port.md) | Each key once from `SCAN` and `DBSIZE`, for plain and cluster clients | |
 | [recipes.md](recipes.md) | A line for leases, a promo, and a shift's end | |
 
 ## Memory and disk
