@@ -25,7 +25,7 @@ func TestAStockClusterClientGetsEachKeyOnce(t *testing.T) {
 	var listed atomic.Int64
 	must(t, c.ForEachMaster(ctx, func(ctx context.Context, node *redis.Client) error {
 		pages := node.Scan(ctx, 0, prefix+"*", 1000).Iterator()
-		for pages.Next(ctx) {
+		for range pages.Vals(ctx) {
 			listed.Add(1)
 		}
 		return pages.Err()
