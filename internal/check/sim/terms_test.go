@@ -55,6 +55,35 @@ func TestAStepOfTheClocksAfterAPowerCutNeitherEndsNorServesAKey(t *testing.T) {
 	}
 }
 
+// The clocks are an hour off when four of five come back, and right when the last does.
+func TestAStepOfTheClocksBeforeTheLastMemberIsBackEndsNoKey(t *testing.T) {
+	for _, c := range []struct{ atSet, atBoot time.Duration }{{-time.Hour, -time.Hour}, {0, time.Hour}} {
+		tellWith(t, 5, 0, automatic(engine.FourOfFive), func(w *world) {
+			w.setClocks(c.atSet)
+			w.runFor(time.Second)
+			l, last := w.takeTimedLocks(0), w.follower().machine
+			w.reboot()
+			w.setClocks(c.atBoot)
+			w.cutPower(last)
+			w.runFor(time.Second)
+			w.setClocks(0)
+			w.runFor(time.Second)
+			dump := w.doIn(0, w.owner(), lockNames[1], engine.Read, op.Op{Code: op.Get, Shape: op.Dump})
+			if off := time.UnixMilli(dump.Items[3].Int).Sub(epoch.Add(l.end)); off.Abs() > time.Second {
+				w.failf("%w: a backup has a deadline that is %v off", ErrUnsafe, off)
+			}
+			last.boot()
+			w.awaitHealth()
+			w.runFor(l.end - 500*time.Millisecond - w.now)
+			reply := w.tryIn(0, w.owner(), lockNames[1], engine.Read, versionedGet)
+			if unknown := c.atSet != 0; isOverdue(reply) != unknown || !unknown && reply.Items[0].Int == 0 {
+				w.failf("%w: under %+v the reply is %v", ErrUnsafe, c, reply)
+			}
+			l.expectAt(time.Second, true, false, false)
+		})
+	}
+}
+
 func TestAStepOfTheClocksThatIsTakenBackLeavesNoKeyOverdue(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		tell(t, 3, 0, func(w *world) {

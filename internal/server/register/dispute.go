@@ -32,13 +32,13 @@ func (e *expiry) byTimeOfDay(env *Env) (soonest, latest int64) {
 // weigh takes a plain expiry's countdown that may have missed an outage, and compares it with the time of day.
 func (e *expiry) weigh(age moment.Age, env *Env) {
 	soonest, latest := e.byTimeOfDay(env)
-	if age.Lost {
-		step := env.Wall - env.MayLead - age.FirstWall
-		if max(step, -step) <= deadlineSlackMillis*1000 {
-			step = 0
-		}
-		soonest, e.stepped = min(soonest, latest+step-e.spread*1000), max(step, 0)/1000
-		if e.left = min(e.left, latest+max(step, 0)); step == 0 && !env.ClocksDisagree() && e.spread == 0 {
+	step := env.Wall - env.MayLead - age.FirstWall
+	if age.FirstWall == 0 || max(step, -step) <= deadlineSlackMillis*1000 {
+		step = 0
+	}
+	if e.stepped = max(step, 0) / 1000; age.Lost {
+		soonest, e.left = min(soonest, latest+step-e.spread*1000), min(e.left, latest+max(step, 0))
+		if step == 0 && !env.ClocksDisagree() && e.spread == 0 {
 			return
 		}
 	}

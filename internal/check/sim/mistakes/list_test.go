@@ -418,11 +418,14 @@ var mistakes = []mistake{
 	{name: "a step that passes for an outage", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
 		{"register/dispute.go", "latest+max(step, 0)", "latest"},
 	}},
+	{name: "a step that an absent member hides", story: "TestAStepOfTheClocksBeforeTheLastMember", edits: []edit{
+		{"engine/dating/dating.go", "l.books >= len(s.Header().Members)/2", "false"},
+	}},
 	{name: "a step that another outage hides", story: "TestAStepOfTheClocksAfterAPowerCut", edits: []edit{
 		{"table/moment/loss.go", "(now+t.loss.step)", "now"},
 	}},
 	{name: "a first time of day from before the vote", story: "TestOneWrongClockEndsNoLockEarly", symptom: "TRYAGAIN", edits: []edit{
-		{"engine/dating/wall.go", "d.wall.settling.Push(answered{s, d.node.Date.Stored})", "s.Dates().Settle(d.node.Date.Stored, d.clock.Earliest)\nst.settling = false"},
+		{"engine/dating/wall.go", "d.wall.settling.Push(s)", "s.Dates().Presume(d.node.Date.Stored, d.clock.Earliest)\nd.wall.settling.Push(s)"},
 	}},
 	{name: "a short renewal that drops the grant", story: "TestAShortRenewalDuringAnOutage", edits: []edit{
 		{"register/lease.go", "length, prior\n", "length, term{}\n"},

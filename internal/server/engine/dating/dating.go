@@ -25,7 +25,7 @@ import (
 const (
 	// askAgainAfter keeps questions from filling a link whose answers are slow.
 	askAgainAfter = time.Second
-	// questionCost is how many of a page's records a question about a slot counts as.
+	// questionCost is how many of a page's records a question about a slot counts as, beside one for each tenure.
 	questionCost = 16
 )
 
@@ -52,8 +52,9 @@ type standing struct {
 	doubtful bool
 	// due says that a new look is wanted, and queued that the slot is in the queue.
 	due, queued bool
-	// settling says that all have answered, and that the slot awaits the time of day.
-	settling bool
+	// settling says that the slot awaits the time of day. By any date after answeredAt, the vote has counted the clocks of those who answered.
+	settling   bool
+	answeredAt time.Duration
 	// restsUntil, by the clock of dates, holds the next look back.
 	restsUntil time.Duration
 	look       look
@@ -67,6 +68,8 @@ type look struct {
 	position table.Position
 	// unanswered counts a question for each page and other member, whether it could be sent or not.
 	unanswered int
+	// books counts the members that have sent theirs.
+	books int
 	// members is the fingerprint of the header's members when the look began.
 	members quorum.NodeID
 	// loaded is the highest msg.Recall.Loaded of the answers.
@@ -155,7 +158,7 @@ func (d *Dater) askForDates(peers []*quorum.Peer, s *paxos.Slot, number uint32, 
 	for _, p := range peers {
 		d.outbox.Send(p, s.ID(), number, &msg.Ages{Dated: true})
 	}
-	left.records -= questionCost
+	left.records -= questionCost + s.Dates().Len()
 	return true
 }
 
@@ -262,10 +265,16 @@ func (d *Dater) OnAges(in *frame.Inbound, e msg.Envelope, m *msg.Ages) error {
 	if lesson.Missed {
 		d.askAgainLater(s)
 	}
-	if err == nil {
-		d.countAnswer(in, e, s)
+	if err != nil {
+		return err
 	}
-	return err
+	if l := &d.standing(s).look; e.Epoch == l.number {
+		if l.books++; l.books >= len(s.Header().Members)/2 {
+			d.settleSoon(s)
+		}
+	}
+	d.countAnswer(in, e, s)
+	return nil
 }
 
 // askAgainLater is for a member that knows, but whose word was slow to come.

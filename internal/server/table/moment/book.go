@@ -70,8 +70,8 @@ func (b *Book) Age(m Moment, now time.Duration) (age Age) {
 	}
 	date, exact := t.date(m.Reading, now)
 	age.Age = table.Age{Duration: now - date, Exact: exact}
-	if l := t.loss; l != nil && !exact && l.from <= m.Reading && m.Reading < l.to {
-		age.Lost, age.FirstWall = true, l.wallAtZero+now.Microseconds()
+	if l := t.loss; l != nil && !exact {
+		age.Lost, age.FirstWall = l.from <= m.Reading && m.Reading < l.to, l.wallAtZero+now.Microseconds()
 	}
 	return age
 }
@@ -85,6 +85,9 @@ func (b *Book) InDoubt() bool {
 	}
 	return false
 }
+
+// Len returns how many tenures the book has.
+func (b *Book) Len() int { return len(b.tenures) }
 
 // Empty reports whether the book has nothing to say.
 func (b *Book) Empty() bool {
@@ -133,7 +136,9 @@ func (b *Book) Learn(encoded []byte, when table.When) (lesson Lesson, _ error) {
 		if t.loss != nil && theirs.loss != nil {
 			lesson.Gained = t.loss.merge(*theirs.loss) || lesson.Gained
 		} else if theirs.loss != nil {
-			t.loss, lesson.Gained = theirs.loss, true
+			t.loss = theirs.loss
+			t.dropNeedlessLoss()
+			lesson.Gained = lesson.Gained || t.loss != nil
 		}
 		lesson.Missed = lesson.Missed || sure && !when.Exact && t.inDoubt()
 	}

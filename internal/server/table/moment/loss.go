@@ -9,7 +9,8 @@ import (
 
 // Once every member has said that it cannot date some readings exactly, none ever will. Only the time of day can then tell the
 // length of the outage. If the wall clocks step afterwards, nobody knows whether they were right before or are right now. So
-// members keep the time of day as it first stood running on their monotonic clocks, and pass it on like an age.
+// members keep the time of day as it first stood running on their monotonic clocks, and pass it on like an age. They
+// begin that as soon as a majority is back, since the clocks may step before the last member is.
 
 // leastStep is the least difference between two times of day that counts. Right clocks and the network's delay stay below it.
 const leastStep = 750 * time.Millisecond
@@ -18,9 +19,19 @@ const leastStep = 750 * time.Millisecond
 type span struct{ from, to time.Duration }
 
 // join loses nothing, since it is always a tenure's first readings that can be dated, and they only get fewer.
-func (s span) join(other span) span { return span{min(s.from, other.from), max(s.to, other.to)} }
+func (s span) join(other span) span {
+	switch {
+	case other.empty():
+		return s
+	case s.empty():
+		return other
+	}
+	return span{min(s.from, other.from), max(s.to, other.to)}
+}
 
-// loss is the readings of a tenure's clock that no member can date.
+func (s span) empty() bool { return s.from >= s.to }
+
+// loss is the readings of a tenure's clock that no member can date. It is empty while one has yet to answer.
 type loss struct {
 	span
 	// wallAtZero is the first time of day less the date, in microseconds. Unless it is exact, it has missed another outage.
@@ -43,6 +54,26 @@ func (l *loss) merge(other loss) bool {
 	return *l != before
 }
 
+// Presume takes the time of day for the readings that may turn out to be lost. It reports whether that changes anything.
+func (b *Book) Presume(now time.Duration, wall int64) (changed bool) {
+	for i := range b.tenures {
+		if t := &b.tenures[i]; t.inDoubt() && (t.loss == nil || !t.loss.exact) {
+			t.presume(now, wall)
+			changed = true
+		}
+	}
+	return changed
+}
+
+func (t *tenure) presume(now time.Duration, wall int64) {
+	if t.loss == nil {
+		t.loss = new(loss)
+	}
+	if !t.loss.exact {
+		t.loss.wallAtZero, t.loss.exact = wall-(now+t.loss.step).Microseconds(), true
+	}
+}
+
 // Settle takes note that every other member has said all that it knows. It reports whether that changes anything.
 func (b *Book) Settle(now time.Duration, wall int64) (changed bool) {
 	for i := range b.tenures {
@@ -50,15 +81,19 @@ func (b *Book) Settle(now time.Duration, wall int64) (changed bool) {
 		if !t.inDoubt() {
 			continue
 		}
-		if changed = true; t.loss == nil {
-			t.loss = &loss{span: t.undated()}
+		if t.presume(now, wall); t.loss.empty() { // No key has gone by it yet, so clocks that were fast leave no trace.
+			t.loss.wallAtZero = min(t.loss.wallAtZero, wall-now.Microseconds())
 		}
-		t.loss.span = t.loss.join(t.undated())
-		if !t.loss.exact {
-			t.loss.wallAtZero, t.loss.exact = wall-(now+t.loss.step).Microseconds(), true
-		}
+		t.loss.span, changed = t.loss.join(t.undated()), true
 	}
 	return changed
+}
+
+// dropNeedlessLoss is for a tenure that some member could date after all.
+func (t *tenure) dropNeedlessLoss() {
+	if t.loss != nil && t.loss.empty() && t.undated().empty() {
+		t.loss = nil
+	}
 }
 
 // FollowWall takes the time of day after it has stepped, and reports whether that changes anything.

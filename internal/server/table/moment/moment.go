@@ -39,7 +39,8 @@ type Age struct {
 	table.Age
 	// Lost says that no member knows it exactly, or ever will, as after all have rebooted.
 	Lost bool
-	// FirstWall, if it is lost, is the time of day in Unix microseconds by the wall clocks as they stood when that came out.
+	// FirstWall is the time of day in Unix microseconds, by the wall clocks as they first stood after the outage.
+	// It may be zero unless the age is lost.
 	FirstWall int64
 }
 

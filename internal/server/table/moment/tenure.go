@@ -45,6 +45,7 @@ func (t *tenure) learn(m mark) bool {
 	if len(t.marks) > mostMarks {
 		t.dropCovered()
 	}
+	t.dropNeedlessLoss()
 	return true
 }
 
@@ -82,5 +83,5 @@ func (t *tenure) undated() (s span) {
 // inDoubt reports whether another member might know more.
 func (t *tenure) inDoubt() bool {
 	s := t.undated()
-	return t.states > 0 && s.from < s.to && (t.loss == nil || !t.loss.exact || t.loss.join(s) != t.loss.span)
+	return t.states > 0 && !s.empty() && (t.loss == nil || !t.loss.exact || t.loss.join(s) != t.loss.span)
 }
