@@ -49,6 +49,8 @@ type use struct {
 	keyed, runs bool
 	// keepsParts says that it is an accept which adds and drops none.
 	keepsParts bool
+	// timed says that it is an accept with a lease or an expiry.
+	timed bool
 }
 
 // message is one whose envelope has been read. So has its body, if it is an accept, as most are.
@@ -110,6 +112,9 @@ func (n *Node) prefetch(uses []use) {
 		s.Prefetch()
 		if u.keyed {
 			targets = append(targets, table.Target{Slot: s.Registers(), Hash: u.hash, KeepsParts: u.keepsParts})
+		}
+		if u.timed {
+			s.PrefetchDates()
 		}
 		if u.runs {
 			s.PrefetchRoles()
@@ -205,7 +210,7 @@ func (n *Node) readGroup(frame *wire.Reader) []message {
 func (m *message) use() use {
 	if m.Kind == msg.KindAccept {
 		c := &m.accept.State.Change
-		return use{slot: m.Slot, hash: table.HashOf(c.Key), keyed: true, keepsParts: c.Sum != 0 && len(c.Add)+len(c.Drop) == 0}
+		return use{slot: m.Slot, hash: table.HashOf(c.Key), keyed: true, keepsParts: c.Sum != 0 && len(c.Add)+len(c.Drop) == 0, timed: c.Timed}
 	}
 	u := use{slot: m.Slot, runs: m.Kind == msg.KindForward}
 	if key := msg.PeekKey(m.Kind, m.body); key != nil {

@@ -162,6 +162,9 @@ func (s *Slot) PrefetchRoles() {
 	}
 }
 
+// PrefetchDates starts to load what a timed state will need.
+func (s *Slot) PrefetchDates() { s.dates.Prefetch() }
+
 // effective returns the ballot at which a register, held or not, counts as accepted.
 func (s *Slot) effective(r table.Record) table.Ballot { return r.Ballot().Max(s.hard.floor) }
 

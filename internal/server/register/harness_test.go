@@ -184,7 +184,9 @@ func (o *owner) restart() {
 	o.dates = moment.Book{}
 	if latest, prior := Moments(o.stored().Head); !latest.IsZero() {
 		o.dates.Hold(latest, table.When{Stored: o.mono})
-		o.dates.Hold(prior, table.When{Stored: o.mono})
+		if !prior.IsZero() {
+			o.dates.Hold(prior, table.When{Stored: o.mono})
+		}
 	}
 	if record := o.slot.Get(o.key); record.Live() {
 		var c table.Change

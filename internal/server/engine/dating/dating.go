@@ -44,6 +44,8 @@ type Dater struct {
 	ahead  cursor
 	states []byte
 	wall   wallWatch
+	// doubts counts the flags doubtful and settling that are set, so that a request seldom looks its slot up.
+	doubts int
 }
 
 // standing is a slot's.
@@ -89,7 +91,19 @@ func New(node *paxos.Node, outbox *frame.Outbox, jams *reach.Jams, disk *persist
 func (d *Dater) standing(s *paxos.Slot) *standing { return d.slots.At(int(s.ID())) }
 
 // Doubtful reports whether another member might yet tell the age of one of the slot's states.
-func (d *Dater) Doubtful(s *paxos.Slot) bool { return d.standing(s).doubtful || d.standing(s).settling }
+func (d *Dater) Doubtful(s *paxos.Slot) bool {
+	return d.doubts > 0 && (d.standing(s).doubtful || d.standing(s).settling)
+}
+
+// mark sets a slot's doubtful or settling.
+func (d *Dater) mark(flag *bool, to bool) {
+	if *flag {
+		d.doubts--
+	}
+	if *flag = to; to {
+		d.doubts++
+	}
+}
 
 // Doubt has a slot looked through.
 func (d *Dater) Doubt(s *paxos.Slot) {
@@ -97,7 +111,8 @@ func (d *Dater) Doubt(s *paxos.Slot) {
 	if !st.queued {
 		d.queue.Push(s)
 	}
-	st.doubtful, st.due, st.queued = true, true, true
+	st.due, st.queued = true, true
+	d.mark(&st.doubtful, true)
 }
 
 // PeerRegained asks again wherever the peer may know more.
@@ -222,7 +237,7 @@ func (d *Dater) ask(s *paxos.Slot, left *budget) (ended bool) {
 
 func (d *Dater) conclude(s *paxos.Slot) {
 	st := d.standing(s)
-	if st.doubtful = st.due || st.look.underWay || st.look.unanswered > 0; !st.doubtful {
+	if d.mark(&st.doubtful, st.due || st.look.underWay || st.look.unanswered > 0); !st.doubtful {
 		d.StoreOutage(s)
 		d.settleSoon(s)
 	}

@@ -37,15 +37,19 @@ func newRig(t *testing.T, leases int) *rig {
 	r.others = [2]*parttest.Peer{r.Connect(2), r.Connect(3)}
 	r.slot = r.Found(0, 1, 2, 3)
 	r.Node.Date.Stored = time.Hour
+	r.take(leases)
+	return r
+}
+
+func (r *rig) take(leases int) {
 	for i := range leases {
 		ballot := table.Ballot{Epoch: 2, Seq: uint64(i + 1)}
 		state := table.Change{Key: fmt.Append(nil, "u", i), Ballot: ballot, FirstBallot: ballot, Head: []byte("lease"), Timed: true}
 		if err := r.Node.Step(r.others[0].Peer, msg.Envelope{Epoch: 2}, &msg.Repair{Page: msg.Page{State: msg.State{Change: state}}}); err != nil {
-			t.Fatal(err)
+			r.Fatal(err)
 		}
 	}
 	r.Dispatch()
-	return r
 }
 
 func (r *rig) questions(p *parttest.Peer) []parttest.Message {

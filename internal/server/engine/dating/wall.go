@@ -23,7 +23,7 @@ func (d *Dater) clocksAgree() bool { return d.clock.Latest-d.clock.Earliest <= c
 func (d *Dater) settleSoon(s *paxos.Slot) {
 	st := d.standing(s)
 	if st.answeredAt = d.node.Date.Stored; !st.settling && s.Dates().InDoubt() {
-		st.settling = true
+		d.mark(&st.settling, true)
 		d.wall.settling.Push(s)
 	}
 }
@@ -36,7 +36,7 @@ func (d *Dater) tickWall() {
 	for w.settling.Len() > 0 && d.standing(*w.settling.Nth(0)).answeredAt < now {
 		s := w.settling.Pop()
 		st, take := d.standing(s), s.Dates().Settle
-		if st.settling = false; st.doubtful {
+		if d.mark(&st.settling, false); st.doubtful {
 			take = s.Dates().Presume
 		}
 		if take(now, wall) {

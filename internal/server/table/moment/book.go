@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/table"
 	"github.com/regrid/regrid/internal/wire"
 )
@@ -13,31 +14,54 @@ import (
 // Book is what a member knows of the clocks of one slot's tenures. It has an entry for each that a state still names.
 // All that it holds are lower bounds on ages, which stay true whoever tells them and however late.
 type Book struct {
-	// tenures are in the order of their epochs.
-	tenures []tenure
+	// newest lies in the slot itself, since nearly every write needs it. The earlier are in the order of their epochs.
+	newest  tenure
+	earlier []tenure
+}
+
+func (b *Book) tenures(yield func(*tenure) bool) {
+	for i := range b.earlier {
+		if !yield(&b.earlier[i]) {
+			return
+		}
+	}
+	if b.newest.epoch != 0 {
+		yield(&b.newest)
+	}
 }
 
 func (b *Book) search(epoch uint32) (at int, found bool) {
-	if last := len(b.tenures) - 1; last >= 0 && b.tenures[last].epoch == epoch {
-		return last, true
-	}
-	return slices.BinarySearchFunc(b.tenures, epoch, func(t tenure, epoch uint32) int { return cmp.Compare(t.epoch, epoch) })
+	return slices.BinarySearchFunc(b.earlier, epoch, func(t tenure, epoch uint32) int { return cmp.Compare(t.epoch, epoch) })
 }
 
 func (b *Book) find(epoch uint32) *tenure {
+	if epoch == b.newest.epoch {
+		return &b.newest
+	}
 	if at, found := b.search(epoch); found {
-		return &b.tenures[at]
+		return &b.earlier[at]
 	}
 	return nil
 }
 
 func (b *Book) open(epoch uint32) *tenure {
-	at, found := b.search(epoch)
-	if !found {
-		b.tenures = slices.Insert(b.tenures, at, tenure{epoch: epoch})
+	if t := b.find(epoch); t != nil {
+		return t
 	}
-	return &b.tenures[at]
+	if epoch < b.newest.epoch {
+		at, _ := b.search(epoch)
+		b.earlier = slices.Insert(b.earlier, at, newTenure(epoch))
+		return &b.earlier[at]
+	}
+	if b.newest.epoch != 0 {
+		b.earlier = append(b.earlier, b.newest)
+	}
+	b.newest = newTenure(epoch)
+	return &b.newest
 }
+
+// Prefetch starts to load what most writes need.
+func (b *Book) Prefetch() { prefetch.Value(&b.newest) }
 
 // Hold counts a state that names a moment, which had come by the given date. It reports whether its age is known exactly.
 func (b *Book) Hold(m Moment, when table.When) (exact bool) {
@@ -55,10 +79,10 @@ func (b *Book) Release(m Moment) {
 	}
 }
 
-// Prune forgets the tenures that no state names, before the first state of a new one is held.
+// Prune forgets the earlier tenures that no state names, before the first state of a new one is held.
 func (b *Book) Prune(next Moment) {
 	if b.find(next.Epoch) == nil {
-		b.tenures = slices.DeleteFunc(b.tenures, func(t tenure) bool { return t.states == 0 })
+		b.earlier = slices.DeleteFunc(b.earlier, func(t tenure) bool { return t.states == 0 })
 	}
 }
 
@@ -76,33 +100,36 @@ func (b *Book) Age(m Moment, now time.Duration) (age Age) {
 	return age
 }
 
-// InDoubt reports whether another member might know more about the age of a state that is held.
-func (b *Book) InDoubt() bool {
-	for i := range b.tenures {
-		if b.tenures[i].inDoubt() {
+func (b *Book) hasTenure(such func(*tenure) bool) bool {
+	for t := range b.tenures {
+		if such(t) {
 			return true
 		}
 	}
 	return false
 }
 
-// Len returns how many tenures the book has.
-func (b *Book) Len() int { return len(b.tenures) }
+// InDoubt reports whether another member might know more about the age of a state that is held.
+func (b *Book) InDoubt() bool {
+	return b.hasTenure((*tenure).inDoubt)
+}
+
+// Len returns about how many tenures the book has.
+func (b *Book) Len() int { return len(b.earlier) + 1 }
 
 // Empty reports whether the book has nothing to say.
 func (b *Book) Empty() bool {
-	return !slices.ContainsFunc(b.tenures, func(t tenure) bool { return t.states > 0 })
+	return !b.hasTenure(func(t *tenure) bool { return t.states > 0 })
 }
 
 // Append encodes the book as it stands now, in a form that needs no date.
 func (b *Book) Append(dst []byte, now time.Duration) []byte {
-	for i := range b.tenures {
-		t := &b.tenures[i]
+	for t := range b.tenures {
 		if t.states == 0 {
 			continue
 		}
-		dst = append(binary.AppendUvarint(dst, uint64(t.epoch)), byte(len(t.marks)))
-		for _, m := range t.marks {
+		dst = append(binary.AppendUvarint(dst, uint64(t.epoch)), byte(len(t.earlier)+1))
+		for m := range t.marks {
 			dst = table.Age{Duration: now - m.zero - m.reading, Exact: m.exact}.Append(appendSpan(dst, m.reading))
 		}
 		if dst = wire.AppendBool(dst, t.loss != nil); t.loss != nil {
@@ -160,9 +187,18 @@ func (b *Book) Restore(encoded []byte, when table.When) error {
 	return r.Err()
 }
 
+// entry is a tenure as it is told or stored.
+type entry struct {
+	epoch uint32
+	marks []mark
+	loss  *loss
+}
+
 // readTenure also reports whether its writer knew anything exactly.
-func readTenure(r *wire.Reader, when table.When) (t tenure, sure bool) {
-	t.epoch = r.Uint32()
+func readTenure(r *wire.Reader, when table.When) (t entry, sure bool) {
+	if t.epoch = r.Uint32(); t.epoch == 0 {
+		r.Fail()
+	}
 	for range r.Below(mostMarks + 1) {
 		reading, age := readSpan(r), table.ReadAge(r)
 		date := when.Before(age)

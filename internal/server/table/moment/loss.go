@@ -56,8 +56,8 @@ func (l *loss) merge(other loss) bool {
 
 // Presume takes the time of day for the readings that may turn out to be lost. It reports whether that changes anything.
 func (b *Book) Presume(now time.Duration, wall int64) (changed bool) {
-	for i := range b.tenures {
-		if t := &b.tenures[i]; t.inDoubt() && (t.loss == nil || !t.loss.exact) {
+	for t := range b.tenures {
+		if t.inDoubt() && (t.loss == nil || !t.loss.exact) {
 			t.presume(now, wall)
 			changed = true
 		}
@@ -76,8 +76,7 @@ func (t *tenure) presume(now time.Duration, wall int64) {
 
 // Settle takes note that every other member has said all that it knows. It reports whether that changes anything.
 func (b *Book) Settle(now time.Duration, wall int64) (changed bool) {
-	for i := range b.tenures {
-		t := &b.tenures[i]
+	for t := range b.tenures {
 		if !t.inDoubt() {
 			continue
 		}
@@ -98,8 +97,8 @@ func (t *tenure) dropNeedlessLoss() {
 
 // FollowWall takes the time of day after it has stepped, and reports whether that changes anything.
 func (b *Book) FollowWall(now time.Duration, wall int64) (changed bool) {
-	for i := range b.tenures {
-		if l := b.tenures[i].loss; l != nil && l.exact {
+	for t := range b.tenures {
+		if l := t.loss; l != nil && l.exact {
 			ahead := min(max(wall-now.Microseconds()-l.wallAtZero, 0), longestSpan.Microseconds())
 			if step := time.Duration(ahead) * time.Microsecond; (step - l.step).Abs() > leastStep {
 				l.step, changed = step, true

@@ -1,6 +1,7 @@
 package moment
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -31,18 +32,39 @@ type tenure struct {
 	epoch uint32
 	// states counts those held that name the epoch. A tenure without any only saves an allocation.
 	states int32
-	// marks are in the order in which they came.
-	marks []mark
-	loss  *loss
+	// Its marks are in the order in which they came. Mostly there is only the last.
+	last    mark
+	earlier []mark
+	loss    *loss
+}
+
+// newTenure returns one whose mark covers no reading, and gives way to any other.
+func newTenure(epoch uint32) tenure {
+	return tenure{epoch: epoch, last: mark{reading: -time.Microsecond, zero: math.MaxInt64 / 2}}
+}
+
+func (t *tenure) marks(yield func(mark) bool) {
+	for _, m := range t.earlier {
+		if !yield(m) {
+			return
+		}
+	}
+	yield(t.last)
+}
+
+func (t *tenure) hasMark(such func(mark) bool) bool {
+	return such(t.last) || slices.ContainsFunc(t.earlier, such)
 }
 
 // learn reports whether the mark adds anything.
 func (t *tenure) learn(m mark) bool {
-	if slices.ContainsFunc(t.marks, func(held mark) bool { return held.replaces(m) }) {
+	if t.hasMark(func(held mark) bool { return held.replaces(m) }) {
 		return false
 	}
-	t.marks = append(slices.DeleteFunc(t.marks, m.replaces), m)
-	if len(t.marks) > mostMarks {
+	if t.earlier = slices.DeleteFunc(t.earlier, m.replaces); !m.replaces(t.last) {
+		t.earlier = append(t.earlier, t.last)
+	}
+	if t.last = m; len(t.earlier) == mostMarks {
 		t.dropCovered()
 	}
 	t.dropNeedlessLoss()
@@ -51,9 +73,9 @@ func (t *tenure) learn(m mark) bool {
 
 // dropCovered can only make some expiries later.
 func (t *tenure) dropCovered() {
-	for i, m := range t.marks {
-		if slices.ContainsFunc(t.marks, func(other mark) bool { return other != m && other.covers(m) }) {
-			t.marks = slices.Delete(t.marks, i, i+1)
+	for i, m := range t.earlier {
+		if t.hasMark(func(other mark) bool { return other != m && other.covers(m) }) {
+			t.earlier = slices.Delete(t.earlier, i, i+1)
 			return
 		}
 	}
@@ -62,7 +84,7 @@ func (t *tenure) dropCovered() {
 // date returns a date by which the clock had reached a reading, which is now if nothing else is known.
 func (t *tenure) date(reading, now time.Duration) (date time.Duration, exact bool) {
 	date = now
-	for _, m := range t.marks {
+	for m := range t.marks {
 		if m.reading >= reading {
 			date, exact = min(date, m.zero+reading), exact || m.exact
 		}
@@ -72,7 +94,7 @@ func (t *tenure) date(reading, now time.Duration) (date time.Duration, exact boo
 
 // undated returns the readings that have marks, but no exact ones.
 func (t *tenure) undated() (s span) {
-	for _, m := range t.marks {
+	for m := range t.marks {
 		if s.to = max(s.to, m.reading+time.Microsecond); m.exact {
 			s.from = max(s.from, m.reading+time.Microsecond)
 		}
