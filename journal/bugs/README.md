@@ -20,8 +20,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 
 | Part | Lead |
 |---|---|
-| Disks | A stall and a failed write in a row can cost a sound disk its vote. So can [a reboot just after a late note of its twin](original-reboots-below-a-note.md), in one seed of the simulator. |
-| Disks | In one seed of the simulator, [40 reboots with no grant](rebooted-original-of-a-clone-counts.md#forty-reboots-in-the-simulator) cost two sound disks their votes, and their slot then needs `recover`. |
 | Links | A narrow uplink with a deep buffer, with shards, or after its node's restart gave other nodes' clients errors for 12 to 20 s, in one run each. So did a round trip that jumped to 100 ms under writes of 1 MiB, at 9c7d837 too. |
 | Links | A mended uplink with a round trip of 80 ms still had no slots after 40 s, in one run. A narrow one with a shallow buffer left 1,666 slots without an owner for 10 s, in one run of four. |
 | Links | With all nodes 500 ms apart, one gave up its slots for 10 s, in one run of two. |
@@ -29,7 +27,6 @@ Testers and developers left these leads, by reading or seen once. None has been 
 | Starved cores | Three sharded nodes on one core, under writes of 1 MiB, gave a tester a median of 27 errors in 20 s where 9c7d837 gave 2. Four more runs of each gave 0 to 10, and 0 to 7. |
 | Campaigns | Where thousands of slots keep failing, those late in the queue seldom get a turn unless a request asks for them. |
 | Scripts | Behind 600 pipelined endless scripts on shared cores, a light `INCR` got `UNKNOWN`, in one run of two. Under heavy scripts on starved cores, light clients waited up to 10 s. |
-| Slow disks | With three of five slow, `status` once showed two nodes untrusted in about 3,900 slots each. |
 | Reboots | Beside a narrow member and on shared cores, 659 slots had no owner at the end of one run in five. |
 | Watches | Behind a balancer, and without `NoDiscovery`, a Go `Watch` took over 20 s to start. |
 | JavaScript | Behind a balancer, node-redis's cluster client waited out a 4 s freeze of one node, before the scouts too. |

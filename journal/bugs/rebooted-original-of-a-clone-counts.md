@@ -14,14 +14,19 @@ with their exception for one replica, and an incarnation has 64 fresh bits again
 **What it broke.** The list had the last 16 of all incarnations. In two seeds (903899, 901184189) a disk was named, and rebooted that often before its grant, so it passed for superseded and the slot stayed down.
 It has the last 40 that made a commit, since no other can be named as a voter. Where an earlier release has erased the list, a mark says so, and nothing is concluded from it.
 
-**Cost.** 8 bytes or more in each answer of a rebooted member. A disk that is named, and then commits under 40 more incarnations without a grant, loses its vote until it is refilled. At first the rule [waited for `upgrade finish`](upgrade-names-an-original-too-soon.md).
+**Cost.** 8 bytes or more in each answer of a rebooted member. A disk that is named, and then commits under 40 more incarnations without a grant, is in doubt until it has one. At first the rule [waited for `upgrade finish`](upgrade-names-an-original-too-soon.md).
 
 **Tests.** The fourth case of `TestASupersededOriginalNeverCountsAgain`; `TestADiskThatRebootsBeforeItsGrantIsNotSuperseded`; `TestAFileRemembersItsLastIncarnationsThatMadeACommit`; a planted mistake, by story and by search.
 The rule covered for the mistake "a permit that outlasts its header", which the world "a permit and a move" catches.
 
 ## Forty reboots, in the simulator
 
-Seed 909297882 ends with no progress for that cost. Two of three members are named, and each then starts over 40 times with no grant; the third is an old disk. Both pass for superseded, so the slot stays down, and no answer is wrong.
+At ed15fc2, seed 909297882 ended with no progress. Two of three members are named, and each then starts over 40 times with no grant; the third is an old disk. Both pass for superseded, so the slot stays down, and no answer is wrong.
 No upgrade takes part, and the seed fails alike without the hiding of trust or the doubts of `upgrade.go`. `resume --accept-data-loss` does not free the slot, but `recover` does.
 
-The seed passes if a past that is full since the grant counts as erased, which makes a doubt of it. That was tried on this seed alone, and is not in the code. The fault has not been shown on real processes.
+**Cause.** The list dropped its oldest entry in silence, so "I have never run as that" was said by a disk that could not know.
+
+**Fix.** A list that has lost an entry begins with the mark for an erased past. If the mark lies after the disk's grant, a later naming is a doubt and no supersession, so the slot goes on with all its members.
+The price is that a real original which then reboots 40 times is only in doubt too. It still counts in no bare majority. A longer list would only move the number.
+
+**Test.** `TestDisksThatRebootVeryOftenBeforeTheirGrantsAreNotSuperseded`, with a planted mistake. Its first version passed without the fix: one of the two disks that it rebooted was the candidate, which had granted itself.

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/paxos/msg"
 	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
@@ -157,5 +159,99 @@ func TestASlotOfOneMemberResumesOnTheOperatorsWord(t *testing.T) {
 		w.profile.latency = oneWay
 		w.machines[0].orderResume()
 		w.expectAfter(2*time.Second, history.OK)
+	})
+}
+
+// All three are named, and only the candidate gets its grant. The other two then reboot more often than a disk can remember, and commit each time.
+func TestDisksThatRebootVeryOftenBeforeTheirGrantsAreNotSuperseded(t *testing.T) {
+	tell(t, 3, 1, func(w *world) {
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+		w.takeTimedLocks(0) // Beside these a node commits a reading of its clock each second.
+		w.net.tap = func(_ *end, frame []byte) bool { return ofKind(msg.KindSweep).in(frame) }
+		w.reboot(w.machines...)
+		w.runFor(time.Second)
+		ungranted := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.process.seen[0].trusted })
+		for range 45 {
+			w.reboot(ungranted...)
+			w.runFor(1200 * time.Millisecond)
+		}
+		w.net.tap = nil
+		w.reboot(w.machines...)
+		w.expectAfter(2*time.Second, history.OK)
+	})
+}
+
+// expectNoSign follows a reboot. A sign would last only until the node is trusted again.
+func (m *machine) expectNoSign() {
+	p := m.process
+	if m.runUntil(time.Second, 10*time.Microsecond, func() bool { return p.store.Old() != 0 || p.seen[0].trusted }); p.store.Old() != 0 {
+		m.failf("%v was trusted, yet %v", p, p.store.Old())
+	}
+}
+
+// The clone's position has leapt above the original's. The peers' word of that reaches the original only after a reboot.
+func TestAnOriginalThatHasReplacedItsCloneShowsNoSignAfterAReboot(t *testing.T) {
+	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
+		x := w.machines[0]
+		x.kill(false)
+		original, marker := x.file, x.marker
+		x.file, x.marker, w.everImpaired[x.id] = original.Clone(), &fakedisk.Marker{}, true
+		x.boot()
+		w.awaitHealth()
+		w.runFor(time.Second)
+
+		x.kill(false)
+		x.file, x.marker = original, marker
+		w.net.tap = func(_ *end, frame []byte) bool {
+			return messageTest(func(body msg.Body) bool { note, ok := body.(*msg.Note); return ok && note.Answer }).in(frame)
+		}
+		x.boot()
+		w.runFor(time.Second)
+		w.awaitHealth()
+		x.powerOff()
+		w.net.tap = nil
+		x.boot()
+		x.expectNoSign()
+	})
+}
+
+// The original still runs, beside one member, and hears that its clone has got further. It must not answer that with a leap of its own.
+func TestAReplacedOriginalDoesNotCostItsCloneTheVote(t *testing.T) {
+	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
+		x, y, z := w.machines[0], w.machines[1], w.machines[2]
+		x.kill(false)
+		original, marker := x.file, x.marker
+		x.file, x.marker, w.everImpaired[x.id] = original.Clone(), &fakedisk.Marker{}, true
+		x.boot()
+		w.awaitHealth()
+		w.runFor(time.Second)
+
+		x.powerOff()
+		y.kill(false)
+		z.kill(false)
+		clone := x.file
+		x.file, x.marker = original, marker
+		x.boot()
+		z.boot()
+		w.runFor(2 * time.Second)
+		x.powerOff()
+		x.file = clone
+		x.boot()
+		if w.runFor(time.Second); x.process.store.Old() != 0 {
+			w.failf("the clone has lost nothing, yet %v", x.process.store.Old())
+		}
+	})
+}
+
+// A copy with a fast clock has left a note above any leap that the time of day would give.
+func TestADiskThatHasItsPlaceGoesAboveANoteOfIt(t *testing.T) {
+	tellWith(t, 3, 1, func(p *profile) { p.notes = true }, func(w *world) {
+		x := w.machines[0]
+		w.machines[1].process.store.Notes().Note(uint64(x.id), 2*x.process.store.Notes().Position())
+		w.expect(history.OK, w.ask(w.owner(), w.keys[0], increment))
+		w.runFor(time.Second)
+		x.powerOff()
+		x.boot()
+		x.expectNoSign()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/check/history"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/paxos/msg"
 )
 
@@ -71,5 +72,29 @@ func TestASlowDiskStillWinsIfNoOtherMemberCan(t *testing.T) {
 		if !hub.seen[0].serving {
 			t.Error("the hub does not serve")
 		}
+	})
+}
+
+// A new owner has had no answer from it, which says nothing against its vote.
+func TestAMemberWhoseDiskStallsThroughATakeoverIsNotReportedAsUntrusted(t *testing.T) {
+	tell(t, 5, 1, func(w *world) {
+		slow, rebooted := w.follower(), w.owner().machine
+		slow.stalls++
+		rebooted.powerOff()
+		w.awaitOwner()
+		rebooted.boot()
+		rebooted.stalls++
+		w.runFor(100 * time.Millisecond)
+		untrusted := map[engine.NodeID]bool{}
+		w.owner().core.Report(func(r *engine.SlotReport) {
+			for _, m := range r.Members {
+				untrusted[m.ID] = !m.Trusted && !m.Awaited
+			}
+		})
+		if len(untrusted) != 5 || untrusted[slow.id] || !untrusted[rebooted.id] {
+			w.failf("%v is slow and %v has rebooted, and the untrusted are %v", slow, rebooted, untrusted)
+		}
+		slow.stalls--
+		rebooted.stalls--
 	})
 }

@@ -81,6 +81,8 @@ type Config struct {
 	Incarnation uint64
 	// Past has the disk's last incarnations before that, oldest first.
 	Past []uint64
+	// Position may be nil.
+	Position Position
 	// Run is new at every start of the process, and never zero. It also seeds
 	// the jitter of retries.
 	Run uint64
@@ -207,6 +209,8 @@ type MemberReport struct {
 	Voter, Reachable, Trusted, CaughtUp bool
 	// A move needs a majority of the voters before it, and one of those after it.
 	OnlyBefore, OnlyAfter bool
+	// Awaited is set if the owner has had no answer from it yet, and it has not rebooted. That says nothing against its vote.
+	Awaited bool
 	// Spared is set if it lags only because it has just been left out of a large change.
 	Spared bool
 	// Slow is set if its disk or link is slow and the owner's is not. Ready says that it

@@ -23,6 +23,9 @@ func (n *Node) Gather(other *Node) {
 // Start ends the loading of the commits keptFrom to lastCommit.
 func (n *Node) Start(lastCommit, keptFrom uint64) error {
 	n.paxos.InDoubt, n.paxos.Past, n.paxos.Replicas = n.cfg.InDoubt, n.cfg.Past, n.cfg.Replicas
+	if n.cfg.Position != nil {
+		n.paxos.Regranted = n.cfg.Position.Outrun
+	}
 	if err := n.paxos.Start(n.cfg.Old); err != nil {
 		return err
 	}

@@ -182,6 +182,7 @@ func (n *Node) tick() {
 	n.dispatch()
 	n.elections.Tick()
 	n.dispatch()
+	n.tickPosition()
 	n.repair.Tick()
 	n.dispatch()
 	n.balancer.Tick(n.executor.Stats.Operations)

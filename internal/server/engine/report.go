@@ -98,6 +98,7 @@ func (n *Node) describe(s *paxos.Slot, report *SlotReport) {
 		if l != nil {
 			f := l.Follower(m.Peer)
 			member.Trusted, member.CaughtUp = f.Trusted, f.State == paxos.Current && f.Stored > 0
+			member.Awaited = f.Stored == 0 && m.Incarnation == m.Peer.Incarnation
 			member.Spared = n.repair.Excused(l, m.Peer) && f.Stored > 0
 			member.Slow, member.Ready = n.links.Slower(m.Peer), n.links.MayGiveTo(m.Peer)
 		}

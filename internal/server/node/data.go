@@ -101,7 +101,7 @@ func (d *Data) load(open func(store.Dir) (*store.Disk, error), dir store.Dir) er
 		Limits: engine.DefaultLimits().WithQueues(int(shares.Queue)),
 		ID:     d.identity.NodeID(), Incarnation: disk.Incarnation(), Past: disk.Past(), Run: disk.Run(), Boot: kernelClockID(disk.Era),
 		RetryWindow: d.retryWindow(), Version: version, Notes: notes, Old: notes != nil && notes.Old(),
-		InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
+		Position: disk.Notes(), InDoubt: notes != nil && disk.Doubt() != 0, Replicas: d.replicas(),
 	}})
 	core.SetMemory(coreMemory(shares))
 	if err := loadCore(disk, core, int(shares.Queue)); err != nil {

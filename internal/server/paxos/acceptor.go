@@ -205,6 +205,9 @@ func (s *Slot) acceptSweep(epoch uint32, m *msg.Sweep) bool {
 	s.registers.DropTombstones(ballot)
 	s.dropDraft()
 	if m.Grantee == s.node.self.Incarnation && s.grant().Less(m.Grant) {
+		if s.grant().Epoch != 0 && s.node.Regranted != nil {
+			s.node.Regranted()
+		}
 		s.hard.grant, s.hard.grantee = m.Grant, m.Grantee
 	}
 	s.storeHardState()

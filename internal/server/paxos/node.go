@@ -63,6 +63,8 @@ type Node struct {
 	InDoubt bool
 	// Past has the last incarnations of the disk before this one, oldest first.
 	Past []uint64
+	// Regranted, if set, is called before an incarnation stores a second grant for a slot. A copy of the disk has then had its place.
+	Regranted func()
 
 	Output Output
 	Stats  Stats

@@ -10,7 +10,7 @@ import (
 // This file keeps a disk from counting once a copy of it has taken its place. The copy was named by a
 // majority without it, so every majority with it has a header that names an incarnation which it never had.
 
-// Forgotten stands in Node.Past for the incarnations of which an earlier release has erased the record.
+// Forgotten stands in Node.Past for the incarnations that the disk has no room for, or of which an earlier release has erased the record.
 const Forgotten uint64 = math.MaxUint64
 
 // ranAs returns the earlier incarnations of this disk from its grant on, if that is for one of them and none is forgotten.

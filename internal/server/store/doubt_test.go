@@ -130,7 +130,11 @@ func TestAFileRemembersItsLastIncarnationsThatMadeACommit(t *testing.T) {
 		past = append(past, m.Incarnation())
 		m.reboot()
 		m.reboot()
-		if m.mustStart(); !slices.Equal(m.Past(), past[max(len(past)-40, 0):]) {
+		want := past
+		if len(past) > 40 {
+			want = append([]uint64{paxos.Forgotten}, past[len(past)-39:]...)
+		}
+		if m.mustStart(); !slices.Equal(m.Past(), want) {
 			t.Fatalf("after %x it has %x", past, m.Past())
 		}
 	}

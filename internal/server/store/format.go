@@ -41,10 +41,9 @@ const (
 	runRecordTailSize = 32 + 8*maxPast + 8
 	headerSize        = 88
 
-	// maxPast is how many earlier incarnations a file remembers. One that a header has named just
-	// before a reboot, and that so many more have followed, passes for that of a copy.
+	// maxPast is how many earlier incarnations a file remembers.
 	maxPast = 40
-	// forgotten stands for those of which an earlier release has erased the record. It is paxos.Forgotten.
+	// forgotten stands for those that no longer fit, or of which an earlier release has erased the record. It is paxos.Forgotten.
 	forgotten = math.MaxUint64
 
 	// checkedFlag is set in the size of a fragment whose layout is checked.

@@ -43,7 +43,10 @@ func (s *Store) chooseRun(keepIncarnation bool, random func() uint64) {
 		case s.Outdated(): // Its release may have named it in a copy's place, and none of its incarnations can show that.
 			*past = [maxPast]uint64{maxPast - 1: forgotten}
 		case s.last != s.runRecord.drawnAt:
-			copy(past[:], past[1:])
+			full := past[0] != 0
+			if copy(past[:], past[1:]); full { // A header may name the one that goes, which must not pass for a copy's.
+				past[0] = forgotten
+			}
 			past[len(past)-1] = s.runRecord.incarnation
 		}
 		s.runRecord.incarnation, s.runRecord.drawnAt = nonZero(random), s.last

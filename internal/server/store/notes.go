@@ -30,6 +30,8 @@ const (
 type Notes struct {
 	own atomic.Uint64
 	old atomic.Uint32
+	// outrun is set from Outrun until the leap.
+	outrun atomic.Bool
 
 	mu sync.Mutex
 	// held says that the position is still the one that was loaded.
@@ -89,6 +91,10 @@ func (n *Notes) Contradict(position uint64) {
 	}
 }
 
+// Outrun has the position leap before the next commit, or the next Tend. Call it if the file has its place back
+// from a copy, which has leapt later than it did. A held position waits for Heed.
+func (n *Notes) Outrun() { n.outrun.Store(true) }
+
 // Old reports whether the file is known to be an old copy, and may still have grants from before.
 func (n *Notes) Old() bool { return n.sign() != 0 }
 
@@ -100,8 +106,8 @@ func (n *Notes) highestClaim() uint64 {
 	return n.claimed
 }
 
-// contradicted reports that a peer has noted a higher position, over which the file has yet to leap.
-func (n *Notes) contradicted() bool { return n.highestClaim() > n.Position() }
+// Contradicted reports that a peer has noted a higher position, over which the file has yet to leap.
+func (n *Notes) Contradicted() bool { return n.highestClaim() > n.Position() }
 
 func (n *Notes) unsaved() bool {
 	n.mu.Lock()
@@ -190,6 +196,7 @@ func (s *Store) publishSigns() {
 }
 
 func (s *Store) leap() error {
+	s.notes.outrun.Store(false)
 	now := uint64(max(s.file.Now(), 0) / int64(time.Microsecond))
 	s.runRecord.base = max(now, s.position(), s.notes.highestClaim()) - s.last
 	if err := s.syncRunRecord(); err != nil {

@@ -8,10 +8,11 @@ import (
 	"github.com/regrid/regrid/internal/server/store/fakedisk"
 )
 
-// meet is what the engines do: the node tells the peer its position, and is told of a higher note.
+// meet is what the engines do: the node tells the peer its position, and is told of a higher note. It has its place.
 func (m *machine) meet(peer *machine) {
 	if highest := peer.Notes().Note(7, m.Notes().Position()); highest > m.Notes().Position() {
 		m.Notes().Contradict(highest)
+		m.Notes().Outrun()
 	}
 	m.mustTend()
 	peer.mustTend()
@@ -104,6 +105,7 @@ func TestNoCommitIsMadeBelowANoteOfACopy(t *testing.T) {
 	m, peer := newMachine(t, 1), newMachine(t, 2)
 	m.catchUp()
 	m.Notes().Contradict(peer.Notes().Note(7, 5*m.Notes().Position()))
+	m.Notes().Outrun()
 	m.mustCommit(1, 10, 9)
 	m.reboot()
 	m.meet(peer)

@@ -181,9 +181,9 @@ func (s *Store) Tend() error {
 	return s.beat()
 }
 
-// mustLeap reports that a copy of the file has been further. A commit may hold a grant, after which
+// mustLeap reports that a copy of the file may have been further. A commit may hold a grant, after which
 // the node counts as sound, so it waits for the leap: a reboot must not then find that note above it.
-func (s *Store) mustLeap() bool { return s.runRecord.held == 0 && s.notes.contradicted() }
+func (s *Store) mustLeap() bool { return s.runRecord.held == 0 && s.notes.outrun.Load() }
 
 func (s *Store) tendRunRecord() error {
 	idle := s.last == s.tended

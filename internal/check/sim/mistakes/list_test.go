@@ -207,6 +207,18 @@ var mistakes = []mistake{
 	{name: "a wait behind another commit that counts as served", story: "TestReceiptsAgeOnlyWhileAMajoritysCommits", symptom: "the id has expired: true", edits: []edit{
 		{"engine/persist/disk.go", "d.queuedAt = d.neededAt", ""},
 	}},
+	{name: "a past that drops an incarnation in silence", story: "TestDisksThatRebootVeryOften", symptom: "FAIL: TestDisksThatRebootVeryOften", edits: []edit{
+		{"store/marker.go", "past[0] = forgotten", ""},
+	}},
+	{name: "an original that stays below its clone's position", story: "TestAnOriginalThatHasReplacedItsClone", symptom: "was trusted, yet", edits: []edit{
+		{"paxos/acceptor.go", "s.node.Regranted()", ""},
+	}},
+	{name: "a replaced original that leaps above its clone", story: "TestAReplacedOriginalDoesNotCost", symptom: "the clone has lost nothing, yet", edits: []edit{
+		{"engine/outrun.go", "s.Trusted() && s.Served()", "true"},
+	}},
+	{name: "a disk that stays below a note", story: "TestADiskThatHasItsPlaceGoesAbove", symptom: "was trusted, yet", edits: []edit{
+		{"engine/outrun.go", "s.Trusted() && s.Served()", "false"},
+	}},
 	{name: "a plain lane that acknowledges", story: "TestAPlainLaneThatGoesOn", edits: []edit{everyLaneAcknowledges}},
 	{name: "a plain lane that acknowledges, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane_", in: registers, edits: []edit{everyLaneAcknowledges}},
 	{name: "an old fence that lets plain lanes pass, in every order", story: "TestEveryOrderOfAttempts/a_plain_lane,_upgraded", in: registers, edits: []edit{ignoreOldFence}},

@@ -85,3 +85,12 @@ func TestANodeIsNotDrainedUntilTheHeadersWithoutItAreChosen(t *testing.T) {
 		t.Error("it may be stopped, though a crash would make it count again")
 	}
 }
+
+func TestAMemberThatHasYetToAnswerANewOwnerIsBehind(t *testing.T) {
+	tally, slot := NewTally(founded(t, 5), 1), header("VVVvv")
+	slot.Members[3].Awaited = true
+	tally.Add(slot)
+	if got := tally.Report(nil).Members; *got[4] != (Member{Slots: 1, Behind: 1}) || *got[5] != (Member{Slots: 1, Untrusted: 1}) {
+		t.Errorf("got %+v and %+v", got[4], got[5])
+	}
+}

@@ -185,7 +185,7 @@ func (m *Member) count(r engine.MemberReport) bool {
 	switch {
 	case !r.Reachable:
 		m.Unreachable++
-	case !r.Trusted:
+	case !r.Trusted && !r.Awaited:
 		m.Untrusted++
 	case !r.CaughtUp && !r.Spared:
 		m.Behind++
