@@ -4,7 +4,7 @@
 #
 #   scripts/upgrade-under-load.sh OLD-BINARY NEW-BINARY [flags for regrid bench]
 #
-# Each node gets CORES (4) of the CPUs from FIRST_CPU (0) on, and the generator GENERATOR_CPUS. With CORES=0 they share those.
+# Each node gets CORES (4) of the CPUs from FIRST_CPU (0) on, or all share NODE_CPUS. The generator gets GENERATOR_CPUS.
 # The nodes use the ports from PORT (7400) to PORT + 15. The load lasts DURATION (150s).
 # With SHARDED=1 the old release shards the cluster first.
 set -euo pipefail
@@ -20,9 +20,8 @@ addresses() { seq -s, -f '127.0.0.1:%g' $(($1 + 1)) $(($1 + 5)); }
 clients=$(addresses "$port") peers=$(addresses $((port + 10)))
 
 start() {
-	local n=$1 binary=$2 cpu=$((first_cpu + ($1 - 1) * cores)) cpus=$generator_cpus
-	((cores == 0)) || cpus=$cpu-$((cpu + cores - 1))
-	taskset -c "$cpus" "$binary" serve --dir "$dir/n$n" --name "n$n" --host "n$n" --marker-dir "$markers" \
+	local n=$1 binary=$2 cpu=$((first_cpu + ($1 - 1) * cores))
+	taskset -c "${NODE_CPUS:-$cpu-$((cpu + cores - 1))}" "$binary" serve --dir "$dir/n$n" --name "n$n" --host "n$n" --marker-dir "$markers" \
 		--listen "127.0.0.1:$((port + n))" --peer-listen "127.0.0.1:$((port + 10 + n))" --join "$peers" 2>>"$dir/n$n.log" &
 	pids[$n]=$!
 }

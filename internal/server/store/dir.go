@@ -93,7 +93,7 @@ func (d *Disk) start(dir Dir, reset bool) error {
 	}
 	d.pulseFile.dir, d.open = d.dir, append(d.open, d.dir)
 
-	opts := Options{Node: dir.Node, Pulse: &d.pulseFile, StopFile: d.stopFileID(os.O_RDONLY)}
+	opts := Options{Node: dir.Node, Pulse: &d.pulseFile, StopFile: d.stopFileID()}
 	if dir.Used {
 		opts.IfEmpty = Missing
 	}

@@ -27,9 +27,8 @@ func (p *filePulse) Changed() (at int64, exists bool) {
 func (p *filePulse) Touch() error {
 	err := unix.UtimesNanoAt(int(p.dir.Fd()), PulseFile, nil, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		var file *os.File
-		if file, err = openIn(p.dir, PulseFile, os.O_CREATE); err == nil {
-			err = file.Close()
+		if err = makeEmpty(p.dir, PulseFile); err == nil { // A rename need not date a spare anew.
+			err = unix.UtimesNanoAt(int(p.dir.Fd()), PulseFile, nil, 0)
 		}
 	}
 	if err != nil { // Without a pulse, any late write is a sign.

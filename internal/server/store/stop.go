@@ -18,8 +18,8 @@ func (s *Store) provedLatest(stopFile FileID) bool {
 }
 
 // stopFileID returns zero if the file cannot be opened, which costs only the proof.
-func (d *Disk) stopFileID(flags int) FileID {
-	file, err := openIn(d.dir, stopFile, flags)
+func (d *Disk) stopFileID() FileID {
+	file, err := openIn(d.dir, stopFile, os.O_RDONLY)
 	if err != nil {
 		return FileID{}
 	}
@@ -41,7 +41,8 @@ func (d *Disk) noteStop() error {
 			return err
 		}
 	}
-	d.runRecord.stopFile = d.stopFileID(os.O_CREATE)
+	_ = makeEmpty(d.dir, stopFile) // Without it, there is only no proof.
+	d.runRecord.stopFile = d.stopFileID()
 	return d.syncRunRecord()
 }
 
@@ -52,7 +53,8 @@ func (d *Disk) Load(load func(payload []byte) error) error {
 	}
 	err := os.NewSyscallError("unlink "+stopFile, unix.Unlinkat(int(d.dir.Fd()), stopFile, 0))
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		d.stopFileID(os.O_CREATE) // By the stop the disk may be full, and XFS then makes no file.
+		_ = makeEmpty(d.dir, stopFile) // The stop tries again.
+		stockSpares(d.dir)
 		err = d.dir.Sync()
 	}
 	if err != nil {

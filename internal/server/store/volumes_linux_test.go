@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/regrid/regrid/internal/server/release"
 	"github.com/regrid/regrid/internal/server/store"
 )
 
@@ -32,19 +31,48 @@ func TestAFullBtrfsTakesCommitsAndARestart(t *testing.T) {
 	}
 }
 
+// The second and later runs start on the full disk too.
 func TestACleanStopOnAFullXFSLeavesItsProof(t *testing.T) {
 	volume := mount(t, "xfs", 320<<20)
 	dir := store.Dir{Path: filepath.Join(volume, "node"), Node: 7, MarkerDir: memoryDir(t)}
 	d, _ := openDisk(t, store.OpenDir, dir)
-	d.SetFormat(release.V5)
-	must(t, d.Commit([]byte("x"), 1))
-	fillUp(t, volume)
-	must(t, d.Close())
+	for run := range 3 {
+		must(t, d.Commit([]byte("x"), 1))
+		if _, err := os.Stat(filepath.Join(dir.Path, store.PulseFile)); err != nil {
+			t.Errorf("run %d has no pulse: %v", run, err)
+		}
+		fillUp(t, volume)
+		must(t, d.Close())
+		fillUp(t, volume)
+		time.Sleep(store.WriteLease + 100*time.Millisecond)
+		must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
+		dir.MarkerDir = memoryDir(t)
+		if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 {
+			t.Fatalf("after run %d the sign is %q, and the doubt %q", run, d.Old(), d.Doubt())
+		}
+	}
+}
+
+// A spare that had been a proof would bring that proof back.
+func TestARestoreInPlaceOnAFullXFSShows(t *testing.T) {
+	volume := mount(t, "xfs", 320<<20)
+	dir := store.Dir{Path: filepath.Join(volume, "node"), Node: 7, MarkerDir: memoryDir(t)}
+	var old []byte
+	for run := range 4 {
+		d, _ := openDisk(t, store.OpenDir, dir)
+		must(t, d.Commit([]byte("x"), 1))
+		fillUp(t, volume)
+		must(t, d.Close())
+		if run == 1 {
+			old, _ = os.ReadFile(filepath.Join(dir.Path, store.DataFile))
+		}
+	}
 	time.Sleep(store.WriteLease + 100*time.Millisecond)
-	must(t, os.Chmod(filepath.Join(dir.Path, store.DataFile), 0o600))
+	must(t, os.Remove(filepath.Join(volume, "hog")))
+	must(t, os.WriteFile(filepath.Join(dir.Path, store.DataFile), old, 0o600))
 	dir.MarkerDir = memoryDir(t)
-	if d, _ = openDisk(t, store.OpenDir, dir); d.Old() != 0 || d.Doubt() != 0 {
-		t.Errorf("the sign is %q, and the doubt %q", d.Old(), d.Doubt())
+	if d, _ := openDisk(t, store.OpenDir, dir); d.Old() != store.Changed || d.Last() != 2 {
+		t.Errorf("the sign is %q, with %d commits", d.Old(), d.Last())
 	}
 }
 
