@@ -49,6 +49,7 @@ func (s *Slot) InstallDraft(c *Change, when When) {
 	spot := s.locate(c.Key)
 	s.freeParts(spot.Record().partsPlace())
 	s.store(spot, c, s.draft.place, &when)
+	s.Get(c.Key).SetCommit(when.Commit, false)
 	s.draft = nil
 }
 

@@ -54,7 +54,7 @@ type When struct {
 	Served uint32
 	// Exact says that the state had only just been proposed at that time.
 	Exact bool
-	// Commit is the low bits of the number of the commit that last held the record.
+	// Commit is the low bits of the number of a commit from which on the disk has all of the record, with its parts.
 	Commit uint32
 }
 
@@ -152,8 +152,14 @@ func (r Record) When() When {
 	return When{Stored: f.stored, Served: f.served, Exact: f.shape&isExact != 0, Commit: f.commit}
 }
 
-// SetCommit changes the Commit of the record's When.
-func (r Record) SetCommit(commit uint32) { r.fixed().commit = commit }
+// SetCommit notes that the record has gone into a commit. If that is not with all its parts, it counts as
+// written half of all numbers ago.
+func (r Record) SetCommit(commit uint32, whole bool) {
+	if !whole {
+		commit -= 1 << 31
+	}
+	r.fixed().commit = commit
+}
 
 // Receipts returns how many the state holds.
 func (r Record) Receipts() uint32 {

@@ -34,6 +34,11 @@ func (s *Slot) Records() (count int64) {
 	return count
 }
 
+// BytesOf returns a record's part of that.
+func (s *Slot) BytesOf(r Record) int64 {
+	return int64(r.shape().atReceipts() - atKey + recordOverhead + s.Parts(r).Bytes())
+}
+
 // reweigh ends a change of the slot, given Table.Bytes as it began.
 func (s *Slot) reweigh(before int64) { s.bytes += s.table.Bytes - before }
 
@@ -196,6 +201,9 @@ func (s *Slot) store(p Place, c *Change, partsPlace uint32, when *When) {
 	t.Receipts += int64(c.Receipts)
 	t.ReceiptBytes += int64(c.ReceiptBytes)
 
+	if c.Sum != 0 && held != nil && (len(c.Add) == 0 || len(c.Add) < s.partsAt(partsPlace).Len()) {
+		when.Commit = held.When().Commit // The parts that stay are no newer.
+	}
 	shape := shapeOf(c, when.Exact)
 	t.Timed += int64(flagIf(shape&isTimed != 0, 1))
 	if keepsCell(len(held), shape) {

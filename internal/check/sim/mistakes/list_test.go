@@ -370,6 +370,9 @@ var mistakes = []mistake{
 		{"engine/dating/outage.go", "!st.doubtful && ", ""},
 		{"engine/dating/dating.go", "; !st.doubtful {", "; true {"},
 	}},
+	{name: "a register that counts as stored anew with only its newest part", story: "TestAPartIsCarriedThough", in: "../../../server/engine/persist", symptom: "lacks parts", edits: []edit{
+		{"table/slot.go", "when.Commit = held.When().Commit", "_ = held"},
+	}},
 	{name: "writes that do not pay for their garbage", story: "TestCollectionKeepsUpThroughAFailover", symptom: "a node held", edits: []edit{
 		{"engine/execute/tidy.go", "if growth > 0 {", "if false {"},
 	}},

@@ -35,6 +35,8 @@ type carrier struct {
 	// underWay is the watermark of the first slot's turn, once that has begun.
 	underWay mark
 	cursor   cursor
+	// saved is holdings.saved, and saving that of the turn under way.
+	saved, saving int64
 
 	// credit is the bytes that may be carried; a large part overdraws it.
 	credit int
@@ -53,6 +55,8 @@ type carrier struct {
 type turn struct {
 	slot *paxos.Slot
 	mark
+	// saved is its part of holdings.saved.
+	saved int64
 }
 
 // cursor says how far a turn has come.
@@ -88,7 +92,7 @@ func (h holdings) size() int64 { return h.bytes + h.slots*hardStateBytes }
 func (c *carrier) start(f *File, carried map[uint16]uint64) {
 	var turns []turn
 	for _, s := range c.node.Known() {
-		turns = append(turns, turn{s, f.loaded(carried[s.ID()])})
+		turns = append(turns, turn{slot: s, mark: f.loaded(carried[s.ID()])})
 	}
 	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.commit, b.commit) })
 	for _, t := range turns {
@@ -105,7 +109,7 @@ func (c *carrier) ordinal(commit uint64) uint32 { return uint32(commit + 1 - c.f
 // first has the oldest commit.
 func (c *carrier) part() part {
 	held := c.node.Tables.Usage()
-	p := part{holdings: holdings{slots: int64(c.turns.Len()), records: held.Records, bytes: held.Bytes, receiptBytes: held.ReceiptBytes}, keepFrom: needsNothing}
+	p := part{holdings: holdings{slots: int64(c.turns.Len()), records: held.Records, bytes: held.Bytes, receiptBytes: held.ReceiptBytes, saved: c.saved}, keepFrom: needsNothing}
 	if p.largest = p.live(); c.stages != nil {
 		p.stages, p.largest = c.stages, c.largest
 	}
@@ -134,8 +138,9 @@ func (c *carrier) keptBytes() int64 {
 // writes alone might never mend.
 func (c *carrier) tick() {
 	total := c.file.total
+	total.saved = 0
 	expected := 3*total.size() + 2*lag(total, c.file.full) + total.records*skipCost
-	c.shrinking = c.keptBytes() > expected+4*c.limits.KeptBytes+2*shrinkStep
+	c.shrinking = c.file.window > expected+4*c.limits.KeptBytes+2*shrinkStep
 }
 
 // add appends the engine's share of unchanged states to a step's new records. It reports
@@ -170,7 +175,7 @@ func (c *carrier) add(payload []byte) (_ []byte, more bool) {
 // queue later, with an earlier one.
 func (c *carrier) enlist() {
 	for _, s := range c.node.Known()[c.enlisted:] {
-		c.turns.Push(turn{s, c.newest(c.file.watermark)})
+		c.turns.Push(turn{slot: s, mark: c.newest(c.file.watermark)})
 		c.enlisted++
 	}
 }
@@ -241,7 +246,7 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	end := len(payload) + c.credit
 	switch {
 	case c.underWay.commit == 0:
-		c.underWay, c.cursor = c.file.watermark, cursor{draftsEnded: s.DraftsEnded()}
+		c.underWay, c.cursor, c.saving = c.file.watermark, cursor{draftsEnded: s.DraftsEnded()}, 0
 		if draft := registers.Draft(); draft != nil {
 			c.cursor.key, c.cursor.draft = draft.Key, true
 		}
@@ -260,8 +265,9 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 		return payload
 	case at.position < table.End:
 		position := registers.Walk(at.position, table.End, func(r table.Record) bool {
-			if c.writtenSinceWatermark(r) && registers.Parts(r) == nil {
+			if c.writtenSinceWatermark(r) && !registers.Draft().For(r.Key()) {
 				c.credit, end = c.credit-skipCost, end-skipCost
+				c.saving += max(2*registers.BytesOf(r)-skipCost, 0) // as many new bytes would have gone with it
 			} else {
 				payload = c.carryRecord(payload, s, r, table.Ballot{}, end)
 			}
@@ -273,14 +279,14 @@ func (c *carrier) goOn(payload []byte, s *paxos.Slot) []byte {
 	if c.underWay.commit < c.newest(mark{}).commit {
 		panic("persist: the turns are out of order, so a commit that is needed could be freed")
 	}
-	c.turns.Pop()
-	c.turns.Push(turn{s, c.underWay})
+	c.saved += c.saving - c.turns.Pop().saved
+	c.turns.Push(turn{s, c.underWay, c.saving})
 	payload = s.AppendCarried(payload, c.underWay.commit)
 	c.underWay = mark{}
 	return payload
 }
 
-// writtenSinceWatermark reports whether a record is in a commit that will be kept. It compares
+// writtenSinceWatermark reports whether all of a record is in commits that will be kept. It compares
 // distances from the present commit, which stay right when the 32-bit ordinals wrap around.
 func (c *carrier) writtenSinceWatermark(r table.Record) bool {
 	return c.underWay.commit >= c.first && uint64(c.ordinal(c.file.open)-r.When().Commit) <= c.file.open-c.underWay.commit
@@ -289,8 +295,8 @@ func (c *carrier) writtenSinceWatermark(r table.Record) bool {
 // carryRecord appends a record with its parts from the given one on.
 func (c *carrier) carryRecord(payload []byte, s *paxos.Slot, r table.Record, from table.Ballot, end int) []byte {
 	r.Describe(&c.change)
-	r.SetCommit(c.ordinal(c.file.open))
 	cut := c.takeParts(s, s.Registers().Parts(r), from, end-len(payload))
+	r.SetCommit(c.ordinal(c.file.open), !cut && from == table.Ballot{})
 	payload = s.AppendChange(payload, &c.change, r.When())
 	if !cut && s.Registers().Draft().For(r.Key()) {
 		payload = c.carryDraft(payload, s, table.Ballot{}, end)
@@ -331,7 +337,7 @@ func (c *carrier) inherit(from *carrier) {
 	for i := range from.turns.Len() {
 		t := from.turns.Nth(i)
 		if s := c.node.Slot(t.slot.ID()); s != nil {
-			c.turns.Push(turn{s, t.mark})
+			c.turns.Push(turn{s, t.mark, 0})
 		}
 	}
 	c.enlisted, c.counted = len(c.node.Known()), from.counted
@@ -342,6 +348,8 @@ func (c *carrier) forgetYielded() {
 	for range c.turns.Len() {
 		if t := c.turns.Pop(); !t.slot.Gone() {
 			c.turns.Push(t)
+		} else {
+			c.saved -= t.saved
 		}
 	}
 	c.underWay, c.stages = mark{}, nil

@@ -81,6 +81,8 @@ type holdings struct {
 	slots, records, bytes, receiptBytes int64
 	// largest bounds the turns that are under way at once, one in each engine.
 	largest int64
+	// saved is by how much skipped records have made the slots' last turns shorter, in bytes of the file.
+	saved int64
 }
 
 // part is an engine's interest in the file.
@@ -121,9 +123,10 @@ type view struct {
 	// wasteable is how much of a turn each engine may commit, and leave room for a restart to begin it again.
 	wasteable int64
 
-	written, earned int64
-	watermark       mark
-	total           holdings
+	// window is the size of the commits that are kept.
+	written, window, earned int64
+	watermark               mark
+	total                   holdings
 }
 
 // NewFile returns a file with no commits and no engines.
@@ -174,7 +177,7 @@ func (f *File) look(engine int, boot uint64, mono time.Duration) (view, time.Dur
 	v := view{
 		open: f.number, stored: f.number - 1, full: f.full, brim: f.brim(total),
 		room: f.grant(engine, total), passUntil: f.pass.until, order: f.order(total), wasteable: f.slackInPass(total) / int64(len(f.parts)),
-		written: f.written, earned: f.earned, watermark: f.watermark, total: total,
+		written: f.written, window: f.written - f.keeping.offset, earned: f.earned, watermark: f.watermark, total: total,
 	}
 	if f.storing {
 		v.stored--
@@ -194,7 +197,7 @@ func (f *File) appendReading(dst []byte) []byte {
 
 func (f *File) total() (sum holdings) {
 	for _, p := range f.parts {
-		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes, sum.receiptBytes + p.receiptBytes, sum.largest + p.largest}
+		sum = holdings{sum.slots + p.slots, sum.records + p.records, sum.bytes + p.bytes, sum.receiptBytes + p.receiptBytes, sum.largest + p.largest, sum.saved + p.saved}
 	}
 	return sum
 }
@@ -268,12 +271,13 @@ func (f *File) oldestNeeded() mark {
 	return oldest
 }
 
-// lag is how far the watermark stays behind the end of the file.
+// lag is how far the watermark stays behind the end of the file. The file is that and one round of turns. So it
+// can lag by as much more as skipping has shortened a round, which lets the next skip still more.
 func lag(total holdings, full bool) int64 {
 	if full {
 		return 0
 	}
-	return total.records * lagPerRecord
+	return total.records*lagPerRecord + min(total.saved, total.bytes*3/2)
 }
 
 func (f *File) moveWatermark(lag int64) {
