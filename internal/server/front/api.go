@@ -11,7 +11,6 @@ import (
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/feed"
 	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
@@ -61,44 +60,3 @@ const DefaultMaxClients = 100_000
 
 // ErrClosed is returned by Serve after Shutdown.
 var ErrClosed = errors.New("the server is shut down")
-
-// LatencyBounds are the upper bounds of the buckets of a Histogram. They double
-// from 64 µs to about 2 s.
-var LatencyBounds = func() (bounds [latencyBuckets]time.Duration) {
-	for i := range bounds {
-		bounds[i] = firstLatencyBound << i
-	}
-	return bounds
-}()
-
-const (
-	latencyBuckets    = 16
-	firstLatencyBound = 64 * time.Microsecond
-)
-
-// Histogram counts the time from reading a command to having its reply.
-type Histogram struct {
-	// Buckets are not cumulative. The last counts what exceeds every bound.
-	Buckets [latencyBuckets + 1]uint64
-	Count   uint64
-	Sum     time.Duration
-}
-
-// Stats are a Server's counters and gauges.
-type Stats struct {
-	Clients       int
-	InFlight      int   // requests that the backend holds
-	BufferedBytes int64 // partial commands, requests and unsent replies
-	Watched       feed.Stats
-
-	Accepted, Rejected   uint64 // connections
-	Evicted              uint64 // connections closed for holding memory, stalling, or watching a key that cannot be read
-	Commands             uint64
-	Messages             uint64 // sent to subscribers
-	BytesRead, BytesSent uint64
-	// Errors counts error replies by prefix, such as TRYAGAIN. The set of keys is
-	// fixed: any other prefix counts as ERR.
-	Errors map[string]uint64
-	// Reads and Writes leave out REG.WAIT.
-	Reads, Writes Histogram
-}

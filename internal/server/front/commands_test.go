@@ -89,17 +89,6 @@ func TestStatusesBecomeErrors(t *testing.T) {
 	}
 }
 
-func TestLatencyBuckets(t *testing.T) {
-	for i, bound := range LatencyBounds {
-		var c counters
-		c.observe(engine.Read, bound, 1)
-		c.observe(engine.Read, bound+1, 1)
-		if c.reads.Buckets[i] != 1 || c.reads.Buckets[i+1] != 1 {
-			t.Errorf("around %v: %v", bound, c.reads.Buckets)
-		}
-	}
-}
-
 func TestHelloAffectsOnlyLaterReplies(t *testing.T) {
 	r := startRig(t, Config{})
 	r.answerWith(func(req *engine.Request) { req.Reply = op.AppendNil(req.Reply) })

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 func TestConnectionsStayWithinTheirMemory(t *testing.T) {
@@ -18,7 +20,7 @@ func TestConnectionsStayWithinTheirMemory(t *testing.T) {
 	first.converse("PING -> PONG")
 	r.dial().expect("-ERR max number of clients reached: --max-memory has no room for more")
 	first.Close()
-	r.await("a free place", func(s Stats) bool { return s.Clients == 0 })
+	r.await("a free place", func(s stats.Stats) bool { return s.Clients == 0 })
 	r.dial().converse("PING -> PONG")
 }
 
@@ -32,10 +34,10 @@ func TestTheBufferOfALongTLSRecordCounts(t *testing.T) {
 	r.server.SetConnectionLimit(2*tlsFootprint + 1)
 	second.converse("PING -> PONG")
 	_, _ = second.Write([]byte("ECHO " + long + "\r\n")) // It may be closed between two records.
-	r.await("the second to be closed", func(s Stats) bool { return s.Clients == 1 })
+	r.await("the second to be closed", func(s stats.Stats) bool { return s.Clients == 1 })
 	first.converse("PING -> PONG")
 	first.Close()
-	r.await("all memory to be back", func(Stats) bool { return r.server.ConnectionBytes() == 0 })
+	r.await("all memory to be back", func(stats.Stats) bool { return r.server.ConnectionBytes() == 0 })
 }
 
 // tlsRecord has a header that claims so many bytes, and what there is of them.
@@ -66,11 +68,11 @@ func TestUnfinishedHandshakesCount(t *testing.T) {
 	hello := longHello(2)
 	r.server.SetConnectionLimit(int64(2 * len(hello)))
 	first := r.sendUnderTLS(r.dial(), hello)
-	r.await("the hello to count", func(Stats) bool { return r.server.ConnectionBytes() > int64(2*len(hello)) })
+	r.await("the hello to count", func(stats.Stats) bool { return r.server.ConnectionBytes() > int64(2*len(hello)) })
 	r.sendUnderTLS(r.dial(), hello)
-	r.await("the second to be refused", func(s Stats) bool { return s.Rejected >= 1 })
+	r.await("the second to be refused", func(s stats.Stats) bool { return s.Rejected >= 1 })
 	first.Close()
-	r.await("all memory to be back", func(Stats) bool { return r.server.ConnectionBytes() == 0 })
+	r.await("all memory to be back", func(stats.Stats) bool { return r.server.ConnectionBytes() == 0 })
 }
 
 func TestAHandshakeHasALimit(t *testing.T) {
@@ -97,7 +99,7 @@ func TestTheRoomThatATLSRecordClaimsCounts(t *testing.T) {
 	r := variants[1].start(t, Config{})
 	c := r.dial()
 	c.converse("PING -> PONG")
-	r.await("an ordinary connection's footprint", func(Stats) bool { return r.server.ConnectionBytes() == tlsFootprint })
+	r.await("an ordinary connection's footprint", func(stats.Stats) bool { return r.server.ConnectionBytes() == tlsFootprint })
 	r.sendUnderTLS(c, tlsRecord(applicationData, claimed, nil))
-	r.await("the room to count", func(Stats) bool { return r.server.ConnectionBytes() > tlsFootprint+claimed })
+	r.await("the room to count", func(stats.Stats) bool { return r.server.ConnectionBytes() > tlsFootprint+claimed })
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/front/stats"
 	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
@@ -33,12 +34,12 @@ func FuzzSession(f *testing.F) {
 		must(t, conn.SetLinger(0)) // or a long run uses up the ports
 		_, err := conn.Write(input[:at])
 		must(t, err)
-		r.await("the first part", func(s Stats) bool { return s.BytesRead >= start.BytesRead+uint64(at) })
+		r.await("the first part", func(s stats.Stats) bool { return s.BytesRead >= start.BytesRead+uint64(at) })
 		_, _ = conn.Write(input[at:]) // the session may have ended
 		_ = conn.CloseWrite()
 		output, err := io.ReadAll(conn)
 		must(t, err)
-		r.await("the session to end", func(s Stats) bool { return s.Clients == 0 })
+		r.await("the session to end", func(s stats.Stats) bool { return s.Clients == 0 })
 		commands, replies := r.server.Stats().Commands-before, splitReplies(t, output)
 		if n := uint64(len(replies)); n != commands && (n != commands+1 || replies[commands].Kind != resp.Error) {
 			t.Fatalf("%d commands got %v", commands, replies)

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // guard is what WATCH leaves for the next EXEC. Some clients never look at the
@@ -51,7 +52,7 @@ func (s *session) refuseWatch(text string) {
 	s.refuse(text)
 }
 
-func (s *Server) readStamp(g *guard, parsed command.Parsed) work {
+func (s *Server) readStamp(g *guard, parsed command.Parsed) builtin.Work {
 	req := new(engine.Request)
 	fill(req, parsed)
 	return func(ctx context.Context) ([]byte, error) {

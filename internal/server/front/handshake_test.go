@@ -4,11 +4,13 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 func (r *rig) awaitHandshakesInLine(n int) {
 	r.t.Helper()
-	r.await("handshakes in line", func(Stats) bool {
+	r.await("handshakes in line", func(stats.Stats) bool {
 		g := &r.server.handshakes
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -39,7 +41,7 @@ func TestHandshakesGoNewestFirstAndSkipThoseWhoLeft(t *testing.T) {
 			t.Errorf("%s had the turn of %s", addr, c.LocalAddr())
 		}
 	}
-	r.await("the one that left to be forgotten", func(s Stats) bool { return s.Clients == 2 })
+	r.await("the one that left to be forgotten", func(s stats.Stats) bool { return s.Clients == 2 })
 }
 
 func TestSlowHandshakeHoldsUpNoOther(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 	"github.com/regrid/regrid/internal/server/front/topology"
 )
 
@@ -173,7 +174,7 @@ func (v variant) start(t testing.TB, config Config) *rig {
 		if err := <-served; !errors.Is(err, ErrClosed) {
 			t.Errorf("Serve returned %v", err)
 		}
-		r.await("all memory to be returned", func(s Stats) bool { return s.Clients == 0 && (s.BufferedBytes == 0 || s.InFlight > 0) })
+		r.await("all memory to be returned", func(s stats.Stats) bool { return s.Clients == 0 && (s.BufferedBytes == 0 || s.InFlight > 0) })
 	})
 	return r
 }
@@ -200,7 +201,7 @@ func must(t testing.TB, err error) {
 }
 
 // await polls the server's counters until they satisfy ok.
-func (r *rig) await(what string, ok func(Stats) bool) {
+func (r *rig) await(what string, ok func(stats.Stats) bool) {
 	r.t.Helper()
 	for deadline := time.Now().Add(patience); !ok(r.server.Stats()); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -211,7 +212,7 @@ func (r *rig) await(what string, ok func(Stats) bool) {
 
 func (r *rig) awaitHeld(n int) {
 	r.t.Helper()
-	r.await(fmt.Sprint(n, " held requests"), func(Stats) bool { return r.heldCount() == n })
+	r.await(fmt.Sprint(n, " held requests"), func(stats.Stats) bool { return r.heldCount() == n })
 }
 
 type testClient struct {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 const beyondTheKernel = 16 * op.MaxValue
@@ -16,10 +17,10 @@ func TestValuesThatStalledSubscribersKeepCountOnceEach(t *testing.T) {
 	stall := func() {
 		sent := r.server.Stats().Messages
 		r.dial().sendRaw("SUBSCRIBE k\r\n")
-		r.await("the message", func(s Stats) bool { return s.Messages > sent })
+		r.await("the message", func(s stats.Stats) bool { return s.Messages > sent })
 	}
-	holds := func(values int64) func(Stats) bool {
-		return func(s Stats) bool { return s.BufferedBytes/beyondTheKernel == values }
+	holds := func(values int64) func(stats.Stats) bool {
+		return func(s stats.Stats) bool { return s.BufferedBytes/beyondTheKernel == values }
 	}
 	for range subscribers {
 		stall()
@@ -31,12 +32,12 @@ func TestValuesThatStalledSubscribersKeepCountOnceEach(t *testing.T) {
 	r.await("two values to count", holds(2))
 
 	r.server.SetBufferLimit(heldPart * (beyondTheKernel + op.MaxValue))
-	r.await("the one that shares with no other to be closed", func(s Stats) bool { return s.Evicted == 1 && holds(1)(s) })
+	r.await("the one that shares with no other to be closed", func(s stats.Stats) bool { return s.Evicted == 1 && holds(1)(s) })
 }
 
 func TestATransactionsStepsCountAtTheirRealSize(t *testing.T) {
 	r := startRig(t, Config{})
 	r.dial().converse("MULTI -> OK" + strings.Repeat("\nGET k -> QUEUED", op.MaxSteps))
 	const twoSlices = 2 * 24
-	r.await("the steps to count", func(s Stats) bool { return s.BufferedBytes > op.MaxSteps*twoSlices })
+	r.await("the steps to count", func(s stats.Stats) bool { return s.BufferedBytes > op.MaxSteps*twoSlices })
 }

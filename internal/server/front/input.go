@@ -9,7 +9,7 @@ import (
 // Received runs the commands that data completes. Mostly it holds whole ones, which
 // are parsed where they lie.
 func (s *session) Received(data []byte) {
-	s.worker.counters.bytesRead += uint64(len(data))
+	s.worker.counters.BytesRead += uint64(len(data))
 	s.countTLSBuffers()
 	if !s.takesInput() || len(data) == 0 {
 		return
@@ -81,7 +81,7 @@ func (s *session) isStranger() bool { return s.user == nil && !s.withdrawn }
 // refuseInput answers a command that cannot be parsed, and returns what follows its
 // header. The connection goes on if the command is merely too large.
 func (s *session) refuseInput(input []byte, text string) []byte {
-	s.worker.counters.commands++
+	s.worker.counters.Commands++
 	header := s.skipper.Start(input)
 	switch {
 	case header == 0 || s.isStranger():

@@ -2,16 +2,19 @@ package front
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // job is a command that takes too long for a worker, and so runs on a goroutine of
 // its own. It starts when the connection's earlier commands have their replies, so
 // that it sees what they did.
 type job struct {
-	work   work
+	work   builtin.Work
 	call   *call
 	cancel context.CancelFunc // nil until it starts
 	// shared is set if the reply is one that many clients get, and that never changes.
@@ -26,31 +29,11 @@ type job struct {
 // waitingSince is the key under which the context of a job that is not slow has the time from which its deadline counts.
 type waitingSince struct{}
 
-// work returns an encoded reply, or an error whose text is the error reply. It
-// must not touch the session.
-type work func(ctx context.Context) ([]byte, error)
-
-// refusal is the text of an error reply, prefix included.
-type refusal string
-
-func (r refusal) Error() string { return string(r) }
-
 // replyLater answers the current command with the outcome of w.
-func (s *session) replyLater(w work) {
+func (s *session) replyLater(w builtin.Work) *job {
 	s.job = &job{work: w, call: s.worker.calls.take(), command: arrival{s.arrivals.position(), s.arrivals.arrivedAt(s.worker.now)}}
 	s.enqueue(s.job.call, awaitingJob)
-}
-
-// replySlowly is replyLater for work that has no deadline.
-func (s *session) replySlowly(w work) {
-	s.replyLater(w)
-	s.job.slow = true
-}
-
-// replyShared is replyLater for a large reply that is not to be copied.
-func (s *session) replyShared(w work) {
-	s.replyLater(w)
-	s.job.shared = true
+	return s.job
 }
 
 func (s *session) startJob() {
@@ -92,15 +75,28 @@ func (s *session) cancelJob() {
 	s.job = nil
 }
 
-// limited makes w take its turn among the jobs that load the cluster.
-func (s *Server) limited(w work) work {
-	return func(ctx context.Context) ([]byte, error) {
-		select {
-		case s.jobs <- struct{}{}:
-			defer func() { <-s.jobs }()
-			return w(ctx)
-		case <-time.After(jobWait):
-			return nil, refusal(errOverloaded)
+// execute runs a job's requests at once, and returns how many of the first ones
+// succeeded. The backend answers each within a second, so there is no timeout.
+func (s *Server) execute(ctx context.Context, reqs []*engine.Request) (succeeded int, err error) {
+	if err := ctx.Err(); err != nil {
+		return 0, err // the client has gone
+	}
+	var waited time.Duration
+	if since, ok := ctx.Value(waitingSince{}).(time.Duration); ok {
+		waited = s.clock(time.Now()) - since
+	}
+	var pending sync.WaitGroup
+	pending.Add(len(reqs))
+	for _, req := range reqs {
+		req.Context, req.Queued = &pending, waited
+	}
+	s.backend.Submit(reqs)
+	s.poller.Wake()
+	pending.Wait()
+	for i, req := range reqs {
+		if req.Status != engine.OK {
+			return i, builtin.Refusal(failure(req.Status, req.Kind))
 		}
 	}
+	return len(reqs), nil
 }

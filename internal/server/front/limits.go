@@ -36,11 +36,8 @@ const (
 	largeReply    = 16 << 10
 	replyByteTime = 250 * time.Nanosecond
 
-	maxNameBytes = 256
-
 	// A client that has not logged in gets little room and time.
 	maxGuestBytes     = 16 << 10
-	maxLoginFailures  = 8
 	loginTimeout      = time.Minute
 	handshakeTimeout  = 10 * time.Second
 	maxHandshakeBytes = 16 << 10
@@ -52,10 +49,8 @@ const (
 
 // Limits of the whole server. budget.go has those on memory.
 const (
-	// maxJobs bounds the scans and admin commands that run at once. Others wait for
-	// up to jobWait, and then get TRYAGAIN.
+	// maxJobs bounds the scans and admin commands that run at once.
 	maxJobs = 64
-	jobWait = 500 * time.Millisecond
 
 	// maxBatch is how many requests a worker gathers before the backend and the other
 	// workers learn of them.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // dialWarm returns a client whose replies the server expects to be small.
@@ -34,7 +35,7 @@ func TestClientThatDoesNotReadIsPushedBack(t *testing.T) {
 		r.answerWith(answerBig)
 		slow, other := r.dial(), r.dial()
 		slow.sendRaw(strings.Repeat("GET big\r\n", gets))
-		r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
+		r.await("a backlog", func(s stats.Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
 		for range 20 {
 			other.converse(`GET a -> "a"`)
 		}
@@ -63,7 +64,7 @@ func TestCrowdAskingForLargeValuesIsPaced(t *testing.T) {
 	modest.sendRaw(strings.Repeat("GET a\r\n", 100))
 	r.awaitHeld(2*16 + crowd - 2 + 100)
 	r.release()
-	r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= DefaultBufferLimit/heldPart/2 && s.InFlight == 0 })
+	r.await("a backlog", func(s stats.Stats) bool { return s.BufferedBytes >= DefaultBufferLimit/heldPart/2 && s.InFlight == 0 })
 	if s := r.server.Stats(); s.Evicted > 0 {
 		t.Errorf("stats: %+v", s)
 	}
@@ -145,7 +146,7 @@ func TestLargestHolderOfMemoryIsEvicted(t *testing.T) {
 		modest, greedy := r.dial(), r.dial()
 		modest.sendRaw("*2\r\n$3\r\nGET\r\n$1\r\n")
 		_, _ = io.WriteString(greedy, "*1\r\n$3000000\r\n"+megabyte+megabyte) // it may be cut off already
-		r.await("an eviction", func(s Stats) bool { return s.Evicted == 1 })
+		r.await("an eviction", func(s stats.Stats) bool { return s.Evicted == 1 })
 		if _, err := greedy.reader.Read(); err == nil {
 			t.Error("the greedy client got a reply")
 		}
@@ -162,7 +163,7 @@ func TestHeldMemoryIsBoundedHoweverSlowEvictionsAre(t *testing.T) {
 	for range senders {
 		_, _ = io.WriteString(r.dial(), "*1\r\n$3000000\r\n"+megabyte) // it may be cut off already
 	}
-	r.await("the evictions", func(s Stats) bool { return s.Evicted >= senders-2 })
+	r.await("the evictions", func(s stats.Stats) bool { return s.Evicted >= senders-2 })
 	if held := r.server.BufferedBytes(); held > 3*limit {
 		t.Errorf("%d bytes are held", held)
 	}
@@ -174,7 +175,7 @@ func TestHeldMemoryIsBoundedHoweverSlowEvictionsAre(t *testing.T) {
 func TestClaimedLengthReservesNothing(t *testing.T) {
 	r := startRig(t, Config{})
 	r.dial().sendRaw("*1\r\n$4000000\r\nabc")
-	r.await("the input", func(s Stats) bool { return s.BytesRead > 0 })
+	r.await("the input", func(s stats.Stats) bool { return s.BytesRead > 0 })
 	if held := r.server.Stats().BufferedBytes; held > keptInputBytes {
 		t.Errorf("holds %d bytes", held)
 	}
@@ -186,6 +187,6 @@ func TestMaxClients(t *testing.T) {
 	first.converse("PING -> PONG")
 	r.dial().expect("-ERR max number of clients reached")
 	first.Close()
-	r.await("a free place", func(s Stats) bool { return s.Clients == 0 })
+	r.await("a free place", func(s stats.Stats) bool { return s.Clients == 0 })
 	r.dial().converse("PING -> PONG")
 }

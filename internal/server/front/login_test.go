@@ -11,7 +11,8 @@ import (
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/command"
-	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/login"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // usersOf gives the roles the passwords m, r, w and a.
@@ -69,7 +70,7 @@ func TestGuestsCanOnlyLogIn(t *testing.T) {
 	}
 	r := startRig(t, withUsers(t))
 	guesser, hog := r.dial(), r.dial()
-	guesser.converse(strings.Repeat("AUTH x -> -WRONGPASS ...\n", maxLoginFailures))
+	guesser.converse(strings.Repeat("AUTH x -> -WRONGPASS ...\n", login.MaxFailures))
 	guesser.expectEnd()
 	hog.sendRaw("*1\r\n$100000\r\n")
 	hog.expect("-ERR Protocol error: unauthenticated...")
@@ -83,12 +84,12 @@ func TestEveryRightIsACommandOfTheServer(t *testing.T) {
 			names = append(names, spec.Name)
 		}
 	}
-	for _, b := range builtins {
-		if b.run != nil {
-			names = append(names, b.right.String())
+	for _, b := range New(Config{}, new(fakeBackend), nil).builtins {
+		if b.Run != nil {
+			names = append(names, b.Right.String())
 		}
-		for _, sub := range b.subcommands {
-			names = append(names, sub.right.String())
+		for _, sub := range b.Subcommands {
+			names = append(names, sub.Right.String())
 		}
 	}
 	expectKeys(t, names, acl.Names())
@@ -135,12 +136,6 @@ func TestScanPassesOverOthersKeysWithoutATrace(t *testing.T) {
 	c.converse("AUTH few p -> OK")
 	got, _ := c.scanFrom("0", "COUNT 1")
 	expectKeys(t, got, strings.Fields("key10 key11 key12 key13 key14 key15 key16 key17 key18 key19"))
-
-	sc := &scan{user: usersOf(t, promo).Listed()[0], pattern: []byte("*"), count: 1, endSlot: 2}
-	sc.take([]engine.ScanPage{{Keys: [][]byte{[]byte("lease:1")}}})
-	if sc.satisfied() {
-		t.Error("a key that the user may not read ended the page, so the cursor shows its slot")
-	}
 }
 
 func TestWithdrawalEndsOnlyTheConnectionsThatLoseSomething(t *testing.T) {
@@ -198,7 +193,7 @@ func TestWithdrawalAnswersTheRestOfAPipelineOfWrites(t *testing.T) {
 	r.hold()
 	c.sendRaw("INCR promo:1\r\nINCR promo:2\r\nSUBSCRIBE promo:1\r\nINCR promo:3\r\n")
 	r.awaitHeld(2)
-	r.await("the subscription to wait", func(s Stats) bool { return s.Commands == 4 })
+	r.await("the subscription to wait", func(s stats.Stats) bool { return s.Commands == 4 })
 	config.Users.Replace(usersOf(t))
 	c.sendRaw(encode("SET promo:4 " + strings.Repeat("v", 2*maxGuestBytes)))
 	r.release()

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 	"github.com/regrid/regrid/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 		s.replyError(err.Error())
 		return
 	}
-	if _, acks := op.AckingLane(split.Each.Op); acks && s.ownClient {
+	if _, acks := op.AckingLane(split.Each.Op); acks && s.origin == builtin.Own {
 		s.replyError(errOneLane)
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // answerByName answers as a key's name says. Any other key is present, with its name for its value.
@@ -153,7 +154,7 @@ func TestJoinedReplyIsBounded(t *testing.T) {
 		t.Errorf("got %d values", len(got))
 	}
 	c.converse("MGET" + strings.Repeat(" big", 5000) + " -> -ERR the reply would be longer than...\nMGET a b -> [\"a\" \"b\"]")
-	r.await("the memory to be returned", func(s Stats) bool { return s.BufferedBytes < 1<<20 })
+	r.await("the memory to be returned", func(s stats.Stats) bool { return s.BufferedBytes < 1<<20 })
 	if reads := r.server.Stats().Reads.Count; reads > 100 {
 		t.Errorf("%d values were fetched", reads)
 	}
@@ -175,7 +176,7 @@ func TestClientThatReadsLateGetsAllItsKeys(t *testing.T) {
 	r := startNamesRig(t, Config{})
 	c := r.dial()
 	c.sendRaw(strings.Repeat(encode("MGET"+strings.Repeat(" big", 15)), commands))
-	r.await("a backlog", func(s Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
+	r.await("a backlog", func(s stats.Stats) bool { return s.BufferedBytes >= maxUnsentBytes && s.InFlight == 0 })
 	r.server.eachSession(func(s *session) {
 		if s.many != nil {
 			s.many.since -= time.Hour

@@ -5,6 +5,7 @@ import (
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // ping serves ECHO too.
@@ -17,7 +18,7 @@ func (s *session) ping(args [][]byte) {
 	case n == 1:
 		s.reply(resp.AppendBulk(s.scratch(), args[0]))
 	default:
-		s.replyError(errArity("ping"))
+		s.replyError(builtin.ErrArity("ping"))
 	}
 }
 

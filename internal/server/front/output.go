@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // chunk is a stretch of encoded replies that waits for room in the socket.
@@ -18,7 +19,7 @@ type chunk struct {
 // enqueue gives c the next place in the line of replies.
 func (s *session) enqueue(c *call, state callState) {
 	c.session, c.state, c.resp3, c.started = s, state, s.resp3, s.worker.now
-	c.bare = s.native && s.ownClient
+	c.bare = s.native && s.origin == builtin.Own
 	s.calls.push(c)
 }
 
@@ -60,8 +61,6 @@ func (s *session) scratch() []byte { return s.worker.output[:0] }
 
 func (s *session) replyError(text string)  { s.reply(resp.AppendError(s.scratch(), text)) }
 func (s *session) replySimple(text string) { s.reply(resp.AppendSimple(s.scratch(), text)) }
-func (s *session) replyBulk(text string)   { s.reply(resp.AppendBulk(s.scratch(), text)) }
-func (s *session) replyInt(n int64)        { s.reply(resp.AppendInt(s.scratch(), n)) }
 func (s *session) replyOK()                { s.replySimple("OK") }
 
 // sendReplies sends the replies at the head of the line, in one write if they fit.
@@ -92,9 +91,9 @@ func (s *session) sendReplies() {
 // sendRefusals adds the early refusals that follow c's reply to out, and sends it whenever it is full.
 func (s *session) sendRefusals(out []byte, c *call) []byte {
 	s.unsent -= c.refusals * len(earlyRefusal)
-	s.worker.counters.countErrors([]byte(errRefusedEarly), c.refusals)
+	s.worker.counters.CountErrors([]byte(errRefusedEarly), c.refusals)
 	refusal := earlyRefusal
-	if s.ownClient {
+	if s.origin == builtin.Own {
 		refusal = bareRefusal
 	}
 	for range c.refusals {
@@ -126,7 +125,7 @@ func (s *session) encode(out []byte, c *call) []byte {
 // finishReply counts and masks the reply at out[start:], if it is an error.
 func (s *session) finishReply(out []byte, start int, c *call) []byte {
 	if len(out) > start && resp.Kind(out[start]) == resp.Error {
-		s.worker.counters.countErrors(out[start+1:], 1)
+		s.worker.counters.CountErrors(out[start+1:], 1)
 		if !c.bare && resp.InvitesRetry(out[start+1:]) {
 			out = slices.Insert(out, start+1, []byte(resp.Mask)...)
 		}
@@ -159,7 +158,7 @@ func (s *session) write(p []byte) int {
 		return 0
 	}
 	n, full, err := s.socket.Write(p)
-	s.worker.counters.bytesSent += uint64(n)
+	s.worker.counters.BytesSent += uint64(n)
 	s.full = full
 	if err != nil {
 		s.close()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // run gives the pacer a stretch of time at a steady rate, with the backlog that
@@ -106,7 +107,7 @@ func TestFloodFillsOnlyTheWindow(t *testing.T) {
 		c.sendRaw(strings.Repeat("GET a\r\n", maxPipeline))
 	}
 	light.sendRaw("GET b\r\n")
-	r.await("all input", func(s Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
+	r.await("all input", func(s stats.Stats) bool { return s.BytesRead == before+7*(floods*maxPipeline+1) })
 	if n := r.heldCount(); n > calmWindow*5/4+floods*busyPipeline+maxBatch {
 		t.Errorf("%d requests are in flight", n)
 	}
@@ -126,7 +127,7 @@ func TestLargeWritesFillTheWindowSooner(t *testing.T) {
 	r.hold()
 	var writer sync.WaitGroup
 	writer.Go(func() { c.sendRaw(strings.Repeat(encode("SET a "+megabyte), 2*fit)) })
-	r.await("reading to stop", func(Stats) (stopped bool) {
+	r.await("reading to stop", func(stats.Stats) (stopped bool) {
 		r.server.eachSession(func(s *session) { stopped = !s.reading })
 		return stopped
 	})
@@ -152,7 +153,7 @@ func (r *rig) age(by time.Duration) {
 // awaitArrival waits until the only connection has stopped reading, and it or the kernel has so many bytes.
 func (r *rig) awaitArrival(bytes int) {
 	r.t.Helper()
-	r.await("the input to arrive", func(Stats) (arrived bool) {
+	r.await("the input to arrive", func(stats.Stats) (arrived bool) {
 		r.server.eachSession(func(s *session) { arrived = !s.reading && int(s.arrivals.received)+s.socket.Unread() == bytes })
 		return arrived
 	})
@@ -171,7 +172,7 @@ func TestTimeHeldBackCountsTowardTheDeadline(t *testing.T) {
 	r.awaitHeld(16)
 	r.age(40 * time.Second)
 	c.sendRaw("REG.GET newer\r\n")
-	r.await("the input", func(s Stats) bool { return s.BytesRead == 16*7+13+15 })
+	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == 16*7+13+15 })
 	r.age(21 * time.Second)
 	r.release()
 	for range 16 {
@@ -217,7 +218,7 @@ func TestAPauseInReadingDuringAnOutageCountsTowardTheDeadline(t *testing.T) {
 	c := r.dial()
 	command := "GET " + strings.Repeat("k", 1018) + "\r\n"
 	c.sendRaw(strings.Repeat(command, 16+maxReadAhead/1024))
-	r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+	r.await("reading to stop", func(s stats.Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
 	var writer sync.WaitGroup
 	writer.Go(func() { c.sendRaw(strings.Repeat(command, commands-16-maxReadAhead/1024)) })
 	r.awaitArrival(commands * len(command))
@@ -243,7 +244,7 @@ func TestABulkLoadThatMovesIsNeverRefused(t *testing.T) {
 		c := r.dial()
 		var writer sync.WaitGroup
 		writer.Go(func() { c.sendRaw(strings.Repeat(name+" "+strings.Repeat("k", 1014)+"\r\n", commands)) })
-		r.await("reading to stop", func(s Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
+		r.await("reading to stop", func(s stats.Stats) bool { return s.BytesRead >= 16<<10+maxReadAhead })
 		r.age(2 * time.Minute)
 		r.release()
 		for range 16 {
@@ -268,7 +269,7 @@ func TestAPlainCommandWaitsNoLongerThanTheDeadlineFromTheLastSuccess(t *testing.
 		c := r.dial()
 		pipeline := strings.Repeat("SET a 1\r\n", commands)
 		c.sendRaw(pipeline)
-		r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+		r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
 		r.age(2 * time.Minute)
 		r.locked(func() { r.complete(r.held[:1]); r.held = r.held[1:] })
 		c.expect(`"a"`)
@@ -318,7 +319,7 @@ func TestAPlainCommandAmongRegridsOwnIsNoBulkLoad(t *testing.T) {
 		r.hold()
 		before := r.server.Stats().BytesRead
 		c.sendRaw(test.pipeline)
-		r.await("the input", func(s Stats) bool { return s.BytesRead == before+uint64(len(test.pipeline)) })
+		r.await("the input", func(s stats.Stats) bool { return s.BytesRead == before+uint64(len(test.pipeline)) })
 		r.age(held)
 		r.release()
 		for range 18 {
@@ -341,7 +342,7 @@ func TestRegridsOwnCommandsAgeBehindALargeWriteThatStopsTheReading(t *testing.T)
 	r.awaitArrival(len(ahead))
 	const last = "REG.GET last\r\n"
 	c.sendRaw(last)
-	r.await("it to be dated", func(Stats) (dated bool) {
+	r.await("it to be dated", func(stats.Stats) (dated bool) {
 		r.server.eachSession(func(s *session) {
 			dated = int(s.arrivals.dates[len(s.arrivals.dates)-1].end) == len(ahead)+len(last)
 		})
@@ -369,7 +370,7 @@ func TestAJobAndTheCommandsBehindItKeepTheirDeadlines(t *testing.T) {
 		c := r.dial()
 		pipeline := "GET a\r\n" + job + "\r\nREG.GET b\r\n"
 		c.sendRaw(pipeline)
-		r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+		r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
 		r.age(held)
 		r.release()
 		for range 3 {
@@ -392,7 +393,7 @@ func TestWritesWithShortRepliesNeedNoRoomForValues(t *testing.T) {
 	c := r.dial()
 	pipeline := strings.Repeat("ONCE x:1 SET a 1\r\nONCE x:2 DEL b\r\n", each) + strings.Repeat("ONCE x:3 GETSET c 1\r\n", each)
 	c.sendRaw(pipeline)
-	r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
 	if n := r.heldCount(); n != 2*each+16 {
 		t.Errorf("%d requests are in flight", n)
 	}
@@ -405,7 +406,7 @@ func TestABulkLoadWithoutIDsStartsSlowly(t *testing.T) {
 	c := r.dial()
 	pipeline := strings.Repeat("SET a 1\r\n", 100)
 	c.sendRaw(pipeline)
-	r.await("the input", func(s Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
+	r.await("the input", func(s stats.Stats) bool { return s.BytesRead == uint64(len(pipeline)) })
 	r.awaitHeld(16)
 }
 
@@ -467,7 +468,7 @@ func TestOverloadRefusesOnlyWhatExceedsAShareAndIsRetried(t *testing.T) {
 	before := r.server.Stats().Commands
 	for _, sent := range []uint64{commands / 2, commands} { // a read that fills its buffer is refused whole
 		flood.sendRaw(strings.Repeat("REG.GET a\r\n", commands/2))
-		r.await("the flood to be read", func(s Stats) bool { return s.Commands == before+sent })
+		r.await("the flood to be read", func(s stats.Stats) bool { return s.Commands == before+sent })
 	}
 	r.awaitHeld(window)
 	light.sendRaw(strings.Repeat("REG.GET b\r\n", 3))
@@ -523,13 +524,13 @@ func TestCommandsOfAClientThatGaveUpDoNotRun(t *testing.T) {
 	c.sendRaw(strings.Repeat("REG.GET a\r\n", 16) + "REG.ADD abandoned 1\r\nINCR bulk\r\n")
 	r.awaitHeld(16)
 	must(t, c.Conn.(*net.TCPConn).CloseWrite())
-	r.await("the end of the input", func(Stats) (ended bool) {
+	r.await("the end of the input", func(stats.Stats) (ended bool) {
 		r.server.eachSession(func(s *session) { ended = s.inputEnded })
 		return ended
 	})
 	r.age(time.Second)
 	r.release()
-	r.await("the session to end", func(s Stats) bool { return s.Clients == 0 })
+	r.await("the session to end", func(s stats.Stats) bool { return s.Clients == 0 })
 	r.locked(func() {
 		if ran["abandoned"] != 0 || ran["bulk"] != 1 {
 			t.Errorf("these ran: %v", ran)

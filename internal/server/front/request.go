@@ -10,11 +10,12 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 const (
 	errClusterDown = "CLUSTERDOWN no majority of the key's replicas can be reached, so the command did not take effect; regrid status tells why"
-	errOverloaded  = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
+	errOverloaded  = builtin.ErrOverloaded
 	errUnknown     = "UNKNOWN the write may or may not have taken effect; read the key, or send writes as ONCE id command ... so that they can be repeated"
 	errUnknownOnce = "UNKNOWN the write may or may not have taken effect; repeat it with the same id to find out"
 	errNeedsID     = "ERR this node requires an id on every write: use one of the packages in clients/, or send ONCE id command ..."
@@ -34,8 +35,8 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	switch {
 	case err != nil && s.transaction == nil && spec.Splits(args):
 		s.startManyKeys(spec, args)
-	case err != nil && spec.Name == "once" && len(args) > 2 && isUnknown(args[2]):
-		s.refuseUnknown(lower(args[2]), args[2])
+	case err != nil && spec.Name == "once" && len(args) > 2 && s.isUnknown(args[2]):
+		s.refuseUnknown(builtin.Lower(args[2]), args[2])
 	case err != nil:
 		s.refuse(err.Error())
 	case !s.user.MayRun(parsed.Right) && !s.waitsInLine(&parsed, args):
@@ -159,7 +160,7 @@ func (s *session) completed(c *call) {
 	s.count(c, -1)
 	w.change.finished += c.commands()
 	w.change.delay += (w.now - c.started) * time.Duration(c.commands())
-	w.counters.observe(req.Kind, w.now-c.started, c.commands())
+	w.counters.Observe(req.Kind, w.now-c.started, c.commands())
 	s.answerRequest(c)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/engine/forward"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // answerWithNumbers gives each add its own number, or for zero an error.
@@ -51,7 +52,7 @@ func TestOnlyConsecutiveCheapWritesWithIDsAreJoined(t *testing.T) {
 			}
 		}
 	})
-	r.await("every write to count as in flight", func(s Stats) bool { return s.InFlight == maxRun+10 })
+	r.await("every write to count as in flight", func(s stats.Stats) bool { return s.InFlight == maxRun+10 })
 	r.release()
 	c.expect("[1]", "-IDREUSED ...", "[3]", "[4]", "[5]", "[6]", "PONG", "[7]", "[8]")
 	for n := range maxRun + 2 {
@@ -77,7 +78,9 @@ func TestRunsCountTowardThePipelinesLimit(t *testing.T) {
 	r.hold()
 	before, commands := r.server.Stats().BytesRead, strings.Repeat(onceAdd("a", 1), maxPipeline+100)
 	c.sendRaw(commands)
-	r.await("all input", func(s Stats) bool { return s.BytesRead == before+uint64(len(commands)) && s.InFlight == maxPipeline })
+	r.await("all input", func(s stats.Stats) bool {
+		return s.BytesRead == before+uint64(len(commands)) && s.InFlight == maxPipeline
+	})
 	r.release()
 	for range maxPipeline + 100 {
 		c.expect("[1]")

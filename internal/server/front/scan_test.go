@@ -6,9 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -16,16 +14,16 @@ import (
 	"github.com/regrid/regrid/internal/wire"
 )
 
-// keyspace answers scans with pages of three keys, and takes any write for a delete.
-type keyspace struct {
+// fakeKeys answers scans with pages of three keys, and takes any write for a delete.
+type fakeKeys struct {
 	slots    map[uint16][]string
 	deleted  map[string]bool
 	downSlot int
 }
 
 // newKeyspace has 200 scattered keys, and 20 that share a slot.
-func newKeyspace(r *rig) (k *keyspace, keys []string) {
-	k = &keyspace{slots: map[uint16][]string{}, deleted: map[string]bool{}, downSlot: -1}
+func newKeyspace(r *rig) (k *fakeKeys, keys []string) {
+	k = &fakeKeys{slots: map[uint16][]string{}, deleted: map[string]bool{}, downSlot: -1}
 	for i := range 220 {
 		key := fmt.Sprint("key", i)
 		if i >= 200 {
@@ -38,7 +36,7 @@ func newKeyspace(r *rig) (k *keyspace, keys []string) {
 	return k, slices.Sorted(slices.Values(keys))
 }
 
-func (k *keyspace) answer(req *engine.Request) {
+func (k *fakeKeys) answer(req *engine.Request) {
 	switch {
 	case int(req.Slot) == k.downSlot:
 		req.Status = engine.Unavailable
@@ -80,20 +78,6 @@ func expectKeys(t *testing.T, got, want []string) {
 	slices.Sort(got)
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-// A node that is paused as a scan begins must not hand back the cursor 0, which means the end.
-func TestAScanThatIsOutOfTimeStillMovesOn(t *testing.T) {
-	r := startRig(t, Config{})
-	newKeyspace(r)
-	sc, err := parseScan([][]byte{[]byte("0")})
-	must(t, err)
-	sc.user = acl.Anyone
-	_, err = sc.run(t.Context(), r.server, time.Now().Add(-time.Second))
-	must(t, err)
-	if sc.at.cursor() == 0 {
-		t.Error("the scan has ended without a key")
 	}
 }
 

@@ -11,12 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/feed"
-	"github.com/regrid/regrid/internal/server/front/topology"
+	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/front/login"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // acceptPause is the wait after a failed accept, which mostly means that the
@@ -36,14 +37,12 @@ type Server struct {
 	sessions     sessionSet
 	started      time.Time
 	scripts      command.Scripts
-	views        topology.Cache
-	jobs         chan struct{} // holds a token for each running job
-	compiler     chan struct{} // holds a token while a job compiles
+	builtins     builtin.Table
+	jobs         builtin.Turns
 	handshakes   handshakeGate
-	census       census
 	footprints   footprints
 	feeds        *feed.Hub
-	logins       *acl.LoginLog
+	gate         *login.Gate
 
 	load                                 sharedLoad
 	pacing                               pacing
@@ -74,13 +73,13 @@ func New(config Config, backend Backend, poller *poll.Poller) *Server {
 		pipelineTime: PipelineTime,
 		maxWait:      maxWait,
 		started:      time.Now(),
-		jobs:         make(chan struct{}, maxJobs),
-		compiler:     make(chan struct{}, 1),
+		jobs:         make(builtin.Turns, maxJobs),
 	}
 	s.closing, s.beginClosing = context.WithCancel(context.Background())
 	s.shared.byStart = map[*byte]*sharedValue{}
 	s.feeds = feed.New(feedHost{s})
-	s.logins = acl.NewLoginLog(s.config.Log)
+	s.gate = login.NewGate(config.Users, s.config.Log)
+	s.builtins = s.gatherBuiltins()
 	if config.Users != nil {
 		config.Users.OnReplace(s.wakeSessions)
 	}
@@ -188,7 +187,10 @@ func (s *Server) attach(id uint64, port Port, c poll.Conn) {
 		s.leave()
 		return
 	}
-	session := &session{server: s, socket: socket, id: id, addr: addr, onClusterPort: port == ClusterPort}
+	session := &session{server: s, socket: socket, id: id, addr: addr}
+	if port == ClusterPort {
+		session.origin = builtin.StockOnClusterPort
+	}
 	if err := s.poller.Add(socket, session); err != nil {
 		s.config.Log.Warn("cannot serve a client", "error", err)
 		socket.Close()
@@ -212,6 +214,26 @@ func (s *Server) count() uint64 {
 func (s *Server) leave() {
 	s.clients.Add(-1)
 	s.open.Done()
+}
+
+// Stats returns the counters. It waits for each worker to finish with its connection,
+// so it is not for workers.
+func (s *Server) Stats() stats.Stats {
+	sum := stats.Stats{
+		Clients:  int(s.clients.Load()),
+		Accepted: s.accepted.Load(),
+		Rejected: s.rejected.Load(),
+		Evicted:  s.evicted.Load(),
+		Watched:  s.feeds.Stats(),
+		Errors:   map[string]uint64{},
+	}
+	for _, w := range s.workers {
+		w.mu.Lock()
+		w.counters.AddTo(&sum)
+		w.mu.Unlock()
+	}
+	sum.InFlight, sum.BufferedBytes = int(s.load.inFlight.Load()), s.BufferedBytes()
+	return sum
 }
 
 // clock turns a time into one since the server's start.

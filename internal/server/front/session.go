@@ -10,6 +10,8 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/poll"
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/front/login"
 )
 
 // session is one client's connection, and its poll.Handler. Its socket's lock guards it.
@@ -50,11 +52,8 @@ type session struct {
 	resp3        bool
 	// native is set while one of regrid's own commands runs.
 	native bool
-	// ownClient is set by CLUSTER ID, with which regrid's clients greet a node. They repeat a command only under its id.
-	ownClient bool
-	// onClusterPort is set if a stock client has come through the ClusterPort.
-	onClusterPort bool
-	opened        bool
+	origin builtin.Origin
+	opened bool
 	// unrepeatable is set by the first write without an id.
 	unrepeatable bool
 	// pipelines is set once such a write has been on its way together with another command.
@@ -84,13 +83,13 @@ type session struct {
 	guard       *guard
 	timer       *time.Timer
 	addr        net.Addr
-	profile     profile
-	login       login
+	connected   time.Duration
+	profile     login.Profile
 }
 
 // open is called by the first worker that serves the session.
 func (s *session) open() {
-	s.opened, s.reading, s.replyGuess, s.profile.connected = true, true, firstReplyGuess, s.worker.now
+	s.opened, s.reading, s.replyGuess, s.connected = true, true, firstReplyGuess, s.worker.now
 	s.server.sessions.add(s)
 	s.logOut()
 }

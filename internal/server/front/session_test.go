@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 func TestRepliesKeepTheirOrder(t *testing.T) {
@@ -102,7 +103,7 @@ func TestClientThatVanishesLeavesNothing(t *testing.T) {
 		r.awaitHeld(2)
 		c.Close()
 		r.release()
-		r.await("the client to be forgotten", func(s Stats) bool { return s.Clients+s.InFlight == 0 && s.BufferedBytes == 0 })
+		r.await("the client to be forgotten", func(s stats.Stats) bool { return s.Clients+s.InFlight == 0 && s.BufferedBytes == 0 })
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
@@ -29,7 +30,7 @@ func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 		r.server.enter(closing)
 		read := r.server.Stats().BytesRead
 		busy.sendRaw("INCR c\r\n")
-		r.await("the last command", func(s Stats) bool { return s.BytesRead > read })
+		r.await("the last command", func(s stats.Stats) bool { return s.BytesRead > read })
 		r.release()
 		busy.expect(`"a"`, `"b"`)
 		busy.expectEnd()
@@ -59,7 +60,7 @@ func TestShutdownDoesNotCutAPipelineOfWrites(t *testing.T) {
 	eachVariant(t, Config{}, func(t *testing.T, r *rig) {
 		c := r.dial()
 		c.sendRaw(pipeline[:1000])
-		r.await("the first part", func(s Stats) bool { return s.BytesRead == 1000 })
+		r.await("the first part", func(s stats.Stats) bool { return s.BytesRead == 1000 })
 		r.server.enter(closing)
 		for piece := range strings.SplitAfterSeq(pipeline[1000:], "*") { // never ends between commands
 			c.sendRaw(piece)
@@ -93,7 +94,7 @@ func (r *rig) sendSlowly(c *testClient, line string, times int) {
 	for range times {
 		before := r.server.Stats().Commands
 		c.sendRaw(encode(line))
-		r.await("the command to run", func(s Stats) bool { return s.Commands > before && s.InFlight == 0 })
+		r.await("the command to run", func(s stats.Stats) bool { return s.Commands > before && s.InFlight == 0 })
 	}
 }
 
@@ -177,7 +178,7 @@ func TestHalfATLSRecordIsNoEndOfAPipeline(t *testing.T) {
 	c.converse(`INCR a -> "a"`)
 	link.on = true
 	c.sendRaw(encode("SET b " + strings.Repeat("v", 10_000)))
-	r.await("the record to be read", func(Stats) bool { return r.server.ConnectionBytes() > tlsFootprint })
+	r.await("the record to be read", func(stats.Stats) bool { return r.server.ConnectionBytes() > tlsFootprint })
 	r.server.enter(closing)
 	r.fallQuiet()
 	r.server.eachSession(func(s *session) {

@@ -12,6 +12,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/feed"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // This file holds SUBSCRIBE and the related commands. Each key is a channel, whose messages are its states.
@@ -54,8 +55,6 @@ type subscription struct {
 	sentStamp         uint64
 }
 
-const noNotifications = "keyspace notifications are not supported: SUBSCRIBE to a key by its own name, which reports its changes, its deletion and its expiry"
-
 // isNotification reports whether Redis would itself publish on a channel.
 // Taken for a key, it would stay silent for ever.
 func isNotification(channel []byte) bool {
@@ -73,7 +72,7 @@ func subscribeTo(f family) func(*session, [][]byte) {
 				return
 			}
 			if isNotification(arg) {
-				s.replyError("ERR " + noNotifications)
+				s.replyError(builtin.ErrNoNotifications)
 				return
 			}
 			if !s.user.MaySubscribe(arg) {
@@ -206,7 +205,7 @@ func (s *session) onlyListens() bool { return s.subscriber != nil && !s.resp3 }
 var listenersCommands = strings.Fields("subscribe ssubscribe unsubscribe sunsubscribe punsubscribe ping quit reset")
 
 func errOnlyListens(name []byte) string {
-	return fmt.Sprintf("ERR Can't execute '%s': only (S)SUBSCRIBE / (S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", printable(name))
+	return fmt.Sprintf("ERR Can't execute '%s': only (S)SUBSCRIBE / (S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", builtin.Printable(name))
 }
 
 // pong is how a connection that only listens answers PING.
@@ -251,7 +250,7 @@ func (c *subscription) isNews(state *feed.State) bool {
 // It sends a large value from where it is, so that slow readers share it.
 func (s *session) appendMessage(out []byte, c *subscription, state *feed.State) []byte {
 	c.told, c.sentStamp, c.sentPresent = true, state.Stamp, state.Present
-	s.worker.counters.messages++
+	s.worker.counters.Messages++
 	var room [24]byte
 	head := strconv.AppendUint(room[:0], state.Stamp, 10)
 	if state.Present {

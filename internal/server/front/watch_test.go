@@ -10,6 +10,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // watched is a backend whose keys all have one state, and which holds watches until told.
@@ -81,7 +82,7 @@ func (w *watched) set(stamp uint64, value string) {
 
 func (w *watched) awaitWatches(n int) {
 	w.t.Helper()
-	w.await(fmt.Sprint(n, " held watches"), func(Stats) (ok bool) {
+	w.await(fmt.Sprint(n, " held watches"), func(stats.Stats) (ok bool) {
 		w.locked(func() { ok = len(w.watches) == n })
 		return ok
 	})
@@ -89,7 +90,7 @@ func (w *watched) awaitWatches(n int) {
 
 func (w *watched) awaitWatchers(n int) {
 	w.t.Helper()
-	w.await(fmt.Sprint(n, " watchers"), func(s Stats) bool { return s.Watched.Watchers == n })
+	w.await(fmt.Sprint(n, " watchers"), func(s stats.Stats) bool { return s.Watched.Watchers == n })
 }
 
 func TestSubscriberGetsThePresentStateAndThenNewerOnes(t *testing.T) {
@@ -160,7 +161,7 @@ func TestWatchersShareOneWatchAndOneValue(t *testing.T) {
 		subscribers[i].Close()
 	}
 	w.awaitWatchers(0)
-	r.await("the feed to end", func(s Stats) bool {
+	r.await("the feed to end", func(s stats.Stats) bool {
 		w.change(func() {})
 		return s.Watched.Keys == 0 && s.Watched.Bytes == 0
 	})
@@ -194,7 +195,7 @@ func TestSlowSubscriberCostsOneValue(t *testing.T) {
 		w.set(stamp, large)
 		prompt.do(fmt.Sprintf("REG.WAIT k %d 3600000", stamp-1)) // so the node has each version
 	}
-	r.await("one value to be buffered at most", func(s Stats) bool { return s.BufferedBytes < op.MaxValue+largeReply })
+	r.await("one value to be buffered at most", func(s stats.Stats) bool { return s.BufferedBytes < op.MaxValue+largeReply })
 	messages := 0
 	for last := 0; last < changes; messages++ {
 		stamp, value, _ := strings.Cut(string(slow.read().Elems[2].Bytes), " ")
@@ -245,7 +246,7 @@ func TestWaitEndsWithItsClient(t *testing.T) {
 		c.sendRaw("REG.WAIT k 7 3600000\r\nPING\r\n")
 		w.awaitWatchers(1)
 		c.Close()
-		r.await("the wait to end", func(s Stats) bool { return s.Clients == 0 && s.Watched.Watchers == 0 })
+		r.await("the wait to end", func(s stats.Stats) bool { return s.Clients == 0 && s.Watched.Watchers == 0 })
 	})
 }
 
@@ -298,7 +299,7 @@ func TestASubscriberThatIsClosedGetsTheRepliesThatItIsOwed(t *testing.T) {
 		}
 	})
 	c.sendRaw("INCR other\r\n")
-	r.await("the write", func(Stats) (taken bool) {
+	r.await("the write", func(stats.Stats) (taken bool) {
 		r.locked(func() { taken = len(write) == 1 })
 		return taken
 	})

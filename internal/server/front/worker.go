@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // worker is what a poll.Worker lends to the session that it is serving. The scratch space
@@ -26,7 +27,7 @@ type worker struct {
 
 	// mu is held while a session is served, for the sake of Stats.
 	mu       sync.Mutex
-	counters counters
+	counters stats.Counters
 }
 
 // Prefetch makes a session a poll.Prefetcher.

@@ -7,7 +7,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // readyProbes is how many slots Serving tries, so that one slot's trouble does not
@@ -57,4 +57,4 @@ func (n *Node) Name() string { return n.config.Cluster.Name }
 func (n *Node) Status(ctx context.Context) (*status.Status, error) { return n.agent.Status(ctx) }
 
 // ClientStats returns the counters of this node's client connections.
-func (n *Node) ClientStats() front.Stats { return n.front.Stats() }
+func (n *Node) ClientStats() stats.Stats { return n.front.Stats() }

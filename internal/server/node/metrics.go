@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/regrid/regrid/internal/server/engine"
-	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/front/stats"
 	"github.com/regrid/regrid/internal/server/shard"
 )
 
@@ -153,9 +153,9 @@ func (n *Node) collectClients(out metrics) {
 	out <- latency("write", s.Writes)
 }
 
-func latency(kind string, h front.Histogram) prometheus.Metric {
+func latency(kind string, h stats.Histogram) prometheus.Metric {
 	buckets, total := map[float64]uint64{}, uint64(0)
-	for i, bound := range front.LatencyBounds {
+	for i, bound := range stats.LatencyBounds {
 		total += h.Buckets[i]
 		buckets[bound.Seconds()] = total
 	}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 // windowStep makes an open page show the last 10 to 20 seconds.
@@ -13,7 +13,7 @@ const windowStep = 10 * time.Second
 
 type sample struct {
 	at    time.Time
-	stats front.Stats
+	stats stats.Stats
 }
 
 // window turns counters into recent figures. It is sampled only when the page
@@ -50,7 +50,7 @@ func (w *window) advance(now sample) traffic {
 	}}
 }
 
-func newLatencyRow(kind string, h, before front.Histogram, span time.Duration) latencyRow {
+func newLatencyRow(kind string, h, before stats.Histogram, span time.Duration) latencyRow {
 	h.Count -= before.Count
 	for i := range h.Buckets {
 		h.Buckets[i] -= before.Buckets[i]
@@ -59,18 +59,18 @@ func newLatencyRow(kind string, h, before front.Histogram, span time.Duration) l
 }
 
 // quantile names the bound of the bucket that q falls in.
-func quantile(h front.Histogram, q float64) string {
+func quantile(h stats.Histogram, q float64) string {
 	if h.Count == 0 {
 		return "–"
 	}
 	rank, seen := uint64(math.Ceil(q*float64(h.Count))), uint64(0)
-	for i, bound := range front.LatencyBounds {
+	for i, bound := range stats.LatencyBounds {
 		seen += h.Buckets[i]
 		if seen >= rank {
 			return "≤ " + milliseconds(bound)
 		}
 	}
-	return "> " + milliseconds(front.LatencyBounds[len(front.LatencyBounds)-1])
+	return "> " + milliseconds(stats.LatencyBounds[len(stats.LatencyBounds)-1])
 }
 
 func milliseconds(d time.Duration) string {

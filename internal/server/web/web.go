@@ -19,7 +19,7 @@ import (
 
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/server/cluster/status"
-	"github.com/regrid/regrid/internal/server/front"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 const (
@@ -41,7 +41,7 @@ type Node interface {
 	Ready(context.Context) error
 	Serving(context.Context) error
 	Status(context.Context) (*status.Status, error)
-	ClientStats() front.Stats
+	ClientStats() stats.Stats
 }
 
 // Config says who may use the port.

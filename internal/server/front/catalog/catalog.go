@@ -12,20 +12,11 @@ import (
 	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
-// Builtin is a command that a node answers by itself.
-type Builtin struct {
-	// Name is in lower case. That of a subcommand is like client|id.
-	Name  string
-	Arity int
-	// Right is zero if it only has subcommands.
-	Right       acl.Command
-	Subcommands []Builtin
-}
-
-// Catalog describes every command. It never changes.
-type Catalog struct {
+// catalog describes every command. It never changes.
+type catalog struct {
 	entries      map[string]*entry
 	names        []string
 	resp2, resp3 func() []byte
@@ -39,14 +30,14 @@ type entry struct {
 	subcommands       []*entry
 }
 
-// New returns the catalog of these commands, and of those on registers.
-func New(builtins []Builtin) *Catalog {
-	c := &Catalog{entries: map[string]*entry{}}
+// newCatalog returns the catalog of these commands, and of those on registers.
+func newCatalog(builtins builtin.Table) *catalog {
+	c := &catalog{entries: map[string]*entry{}}
 	for _, spec := range command.Specs() {
 		c.entries[spec.Name] = describeSpec(spec)
 	}
-	for _, b := range builtins {
-		c.entries[b.Name] = describeBuiltin(b)
+	for name, b := range builtins {
+		c.entries[name] = describeBuiltin(name, b)
 	}
 	c.names = slices.Sorted(maps.Keys(c.entries))
 	for _, name := range c.names {
@@ -54,8 +45,8 @@ func New(builtins []Builtin) *Catalog {
 			c.entries[sub.name] = sub
 		}
 	}
-	c.resp2 = sync.OnceValue(func() []byte { return c.Append(nil, c.names, false) })
-	c.resp3 = sync.OnceValue(func() []byte { return c.Append(nil, c.names, true) })
+	c.resp2 = sync.OnceValue(func() []byte { return c.append(nil, c.names, false) })
+	c.resp3 = sync.OnceValue(func() []byte { return c.append(nil, c.names, true) })
 	return c
 }
 
@@ -78,13 +69,13 @@ func describeSpec(spec *command.Spec) *entry {
 	return e
 }
 
-func describeBuiltin(b Builtin) *entry {
-	e := &entry{name: b.Name, arity: b.Arity, keys: builtinKeys[b.Name]}
+func describeBuiltin(name string, b builtin.Command) *entry {
+	e := &entry{name: name, arity: b.Arity, keys: builtinKeys[name]}
 	if b.Right != 0 {
 		e.describeRight(b.Right)
 	}
-	for _, sub := range b.Subcommands {
-		e.subcommands = append(e.subcommands, describeBuiltin(sub))
+	for word, sub := range b.Subcommands {
+		e.subcommands = append(e.subcommands, describeBuiltin(name+"|"+word, sub))
 	}
 	slices.SortFunc(e.subcommands, func(a, b *entry) int { return strings.Compare(a.name, b.name) })
 	return e
@@ -108,22 +99,19 @@ func (e *entry) describeRight(right acl.Command) {
 	}
 }
 
-// Names lists the commands, without their subcommands. The caller must not change the slice.
-func (c *Catalog) Names() []string { return c.names }
-
-// Whole returns the reply that describes them all. The caller must not change it.
-func (c *Catalog) Whole(resp3 bool) []byte {
+// whole returns the reply that describes them all. The caller must not change it.
+func (all *catalog) whole(resp3 bool) []byte {
 	if resp3 {
-		return c.resp3()
+		return all.resp3()
 	}
-	return c.resp2()
+	return all.resp2()
 }
 
-// Append appends the reply that describes some commands, whose names are in lower case.
-func (c *Catalog) Append(b []byte, names []string, resp3 bool) []byte {
+// append appends the reply that describes some commands, whose names are in lower case.
+func (all *catalog) append(b []byte, names []string, resp3 bool) []byte {
 	b = resp.AppendArray(b, len(names))
 	for _, name := range names {
-		if e := c.entries[name]; e != nil {
+		if e := all.entries[name]; e != nil {
 			b = e.append(b, resp3)
 		} else {
 			b = resp.AppendNull(b, resp3)

@@ -5,21 +5,21 @@ import (
 	"sync/atomic"
 )
 
-// Views are the ways in which one Topology is shown.
-type Views struct {
+// viewPair is the two ways in which one Topology is shown.
+type viewPair struct {
 	*Topology
-	// Own is for regrid's clients, and names every node's client port. Stock is for all others.
-	Own, Stock func() *View
+	// own is for regrid's clients, and names every node's client port. stock is for all others.
+	own, stock func() *view
 }
 
-// Cache keeps the views of the latest Topology. The zero value is ready, and it is safe for concurrent use.
-type Cache struct {
+// cache keeps the views of the latest Topology. The zero value is ready, and it is safe for concurrent use.
+type cache struct {
 	mu     sync.Mutex // so that a crowd makes one view
-	latest atomic.Pointer[Views]
+	latest atomic.Pointer[viewPair]
 }
 
-// Of returns nil until the cluster is founded.
-func (c *Cache) Of(t *Topology) *Views {
+// of returns nil until the cluster is founded.
+func (c *cache) of(t *Topology) *viewPair {
 	if t == nil || len(t.Nodes) == 0 {
 		return nil
 	}
@@ -27,11 +27,8 @@ func (c *Cache) Of(t *Topology) *Views {
 	defer c.mu.Unlock()
 	views := c.latest.Load()
 	if views == nil || views.Topology != t {
-		views = &Views{t, sync.OnceValue(func() *View { return newView(t, false) }), sync.OnceValue(func() *View { return newView(t, true) })}
+		views = &viewPair{t, sync.OnceValue(func() *view { return newView(t, false) }), sync.OnceValue(func() *view { return newView(t, true) })}
 		c.latest.Store(views)
 	}
 	return views
 }
-
-// Latest returns what Of last did, or nil. It never waits.
-func (c *Cache) Latest() *Views { return c.latest.Load() }

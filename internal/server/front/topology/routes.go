@@ -10,7 +10,7 @@ import (
 
 // renderRoutes is renderSlots for regrid's own clients. It adds each slot's
 // members, which stock clients would take for replicas to read from.
-func (v *View) renderRoutes() (reply []byte, tag string) {
+func (v *view) renderRoutes() (reply []byte, tag string) {
 	var t routing.Table
 	index := make(map[engine.NodeID]int, len(v.nodes))
 	for i, n := range v.nodes {

@@ -13,18 +13,18 @@ import (
 	"github.com/regrid/regrid/internal/server/engine"
 )
 
-// View presents a Topology as a Redis Cluster in which every node is a
+// view presents a Topology as a Redis Cluster in which every node is a
 // primary without replicas. Where ownership is scattered a reply can take over a
 // megabyte, so each is rendered once, when first asked for, and shared by all clients.
-type View struct {
+type view struct {
 	topology *Topology
 	nodes    []*nodeView
 	runs     []slotRun
 
 	// These give the replies to the subcommands of CLUSTER.
-	Slots         func() []byte
-	Routes        func() (reply []byte, tag string)
-	Nodes, Shards func(resp3 bool) []byte
+	slots             func() []byte
+	routes            func() (reply []byte, tag string)
+	nodeLines, shards func(resp3 bool) []byte
 }
 
 type nodeView struct {
@@ -53,10 +53,10 @@ func renderOnce(render func(resp3 bool) []byte) func(resp3 bool) []byte {
 	}
 }
 
-func newView(t *Topology, stock bool) *View {
-	v := &View{topology: t}
-	v.Slots, v.Nodes, v.Shards = sync.OnceValue(v.renderSlots), renderOnce(v.renderNodes), renderOnce(v.renderShards)
-	v.Routes = sync.OnceValues(v.renderRoutes)
+func newView(t *Topology, stock bool) *view {
+	v := &view{topology: t}
+	v.slots, v.nodeLines, v.shards = sync.OnceValue(v.renderSlots), renderOnce(v.renderNodes), renderOnce(v.renderShards)
+	v.routes = sync.OnceValues(v.renderRoutes)
 	byID := make(map[engine.NodeID]*nodeView, len(t.Nodes))
 	for _, node := range t.Nodes {
 		byID[node.ID] = &nodeView{Node: node, id: RedisID(node.ID)}
@@ -90,7 +90,7 @@ func newView(t *Topology, stock bool) *View {
 // cluster port for nothing, so the sum is right however old the client's view is. See journal/cluster-port.md.
 //
 // It is the owner of the first slot, which some clients ask alone, unless another has no cluster port.
-func (v *View) counter() *nodeView {
+func (v *view) counter() *nodeView {
 	lacking := slices.IndexFunc(v.runs, func(run slotRun) bool { return run.owner.ClusterAddr == "" })
 	return v.runs[max(lacking, 0)].owner
 }
@@ -107,7 +107,7 @@ func (n *nodeView) placeAt(addr string) {
 // RedisID pads a node's id to the 40 digits that Redis tools expect.
 func RedisID(id engine.NodeID) string { return fmt.Sprintf("%016x%024d", uint64(id), 0) }
 
-func (v *View) renderSlots() []byte {
+func (v *view) renderSlots() []byte {
 	const rangeSize = len("*3\r\n:16383\r\n:16383\r\n")
 	b := resp.AppendArray(make([]byte, 0, (len(v.runs)+1)*(rangeSize+len(v.nodes[0].encoded))), len(v.runs))
 	for _, run := range v.runs {
@@ -117,7 +117,7 @@ func (v *View) renderSlots() []byte {
 	return b
 }
 
-func (v *View) renderNodes(resp3 bool) []byte {
+func (v *view) renderNodes(resp3 bool) []byte {
 	var text []byte
 	for _, n := range v.nodes {
 		flags, link := "master", "connected"
@@ -138,7 +138,7 @@ func (v *View) renderNodes(resp3 bool) []byte {
 	return resp.AppendVerbatim(nil, string(text), resp3)
 }
 
-func (v *View) renderShards(resp3 bool) []byte {
+func (v *view) renderShards(resp3 bool) []byte {
 	b := resp.AppendArray(nil, len(v.nodes))
 	for _, n := range v.nodes {
 		b = resp.AppendArray(resp.AppendBulk(resp.AppendMap(b, 2, resp3), "slots"), 2*len(n.runs))
@@ -164,9 +164,9 @@ func (n *nodeView) appendShardNode(b []byte, resp3 bool) []byte {
 	return resp.AppendField(b, "health", health)
 }
 
-// Info returns the lines of CLUSTER INFO. They say only whether the cluster is founded, which a nil View is not,
+// info returns the lines of CLUSTER INFO. They say only whether the cluster is founded, which a nil view is not,
 // because clients stop using every slot when the state is not ok. Health is for regrid status to tell.
-func (v *View) Info() string {
+func (v *view) info() string {
 	state, slots, nodes, epoch := "fail", 0, 1, uint64(0)
 	if v != nil {
 		state, slots, nodes, epoch = "ok", keyslot.Count, len(v.nodes), v.topology.Epoch

@@ -1,4 +1,4 @@
-package front
+package keyspace
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 // census lets all DBSIZE commands that wait share the next count, which asks
@@ -21,18 +22,17 @@ type census struct {
 	err   error
 }
 
-func (s *session) dbSize([][]byte) {
-	if s.onClusterPort {
-		s.replyInt(0)
+func (k *Keyspace) dbSize(c builtin.Client, _ [][]byte) {
+	if c.Origin() == builtin.StockOnClusterPort {
+		builtin.Int(c, 0)
 		return
 	}
-	server := s.server
-	s.replySlowly(func(ctx context.Context) ([]byte, error) {
-		return server.census.share(ctx, server.limited(server.countKeys))
+	c.ReplySlowly(func(ctx context.Context) ([]byte, error) {
+		return k.census.share(ctx, k.Turns.Limit(k.countKeys))
 	})
 }
 
-func (c *census) share(ctx context.Context, count work) ([]byte, error) {
+func (c *census) share(ctx context.Context, count builtin.Work) ([]byte, error) {
 	missed := c.begun.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -43,9 +43,9 @@ func (c *census) share(ctx context.Context, count work) ([]byte, error) {
 	return append([]byte(nil), c.reply...), c.err
 }
 
-func (s *Server) countKeys(ctx context.Context) ([]byte, error) {
+func (k *Keyspace) countKeys(ctx context.Context) ([]byte, error) {
 	var total int64
-	err := s.walk(ctx, maxWave, engine.ScanCount, func(pages []engine.ScanPage) error {
+	err := k.walk(ctx, maxWave, engine.ScanCount, func(pages []engine.ScanPage) error {
 		for _, page := range pages {
 			total += int64(page.Count)
 		}

@@ -1,4 +1,4 @@
-package front
+package keyspace
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/command"
 	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	// keyWave bounds a wave of pages that bring keys, where maxWave could bring too many.
 	keyWave = 256
 )
+
+// dumpRight is needed for WITH DUMPS too.
+var dumpRight = acl.Named("reg.dump")
 
 // scan is one SCAN command.
 type scan struct {
@@ -44,35 +48,34 @@ type scan struct {
 	keys              []byte // those that matched, encoded
 }
 
-func (s *session) scan(args [][]byte) {
+func (k *Keyspace) scan(c builtin.Client, args [][]byte) {
 	sc, err := parseScan(args)
 	if err != nil {
-		s.replyError(err.Error())
+		builtin.Error(c, err.Error())
 		return
 	}
-	if sc.detail == engine.ScanDumps && !s.user.MayRun(dumpRight) {
-		s.replyError(s.denial(dumpRight))
+	if sc.detail == engine.ScanDumps && !c.User().MayRun(dumpRight) {
+		builtin.Error(c, builtin.Denial(c.User(), dumpRight))
 		return
 	}
-	if s.onClusterPort && sc.isForEveryNode() {
+	if c.Origin() == builtin.StockOnClusterPort && sc.isForEveryNode() {
 		sc.endSlot = 0
 	}
-	server := s.server
-	sc.resp3, sc.user = s.resp3, s.user
-	s.replyLater(server.limited(func(ctx context.Context) ([]byte, error) {
-		return sc.run(ctx, server, time.Now().Add(maxScanTime))
+	sc.resp3, sc.user = c.RESP3(), c.User()
+	c.ReplyLater(k.Turns.Limit(func(ctx context.Context) ([]byte, error) {
+		return sc.run(ctx, k, time.Now().Add(maxScanTime))
 	}))
 }
 
 func parseScan(args [][]byte) (*scan, error) {
 	cursor, ok := resp.ParseInt(args[0])
 	if !ok || cursor < 0 || cursor>>32 >= keyslot.Count {
-		return nil, refusal("ERR invalid cursor")
+		return nil, builtin.Refusal("ERR invalid cursor")
 	}
 	sc := &scan{at: position{int(cursor >> 32), uint32(cursor)}, endSlot: keyslot.Count, count: defaultScanCount, pattern: []byte("*")}
 	for pair := range slices.Chunk(args[1:], 2) {
-		if len(pair) < 2 || !sc.setOption(lower(pair[0]), pair[1]) {
-			return nil, refusal(errSyntax)
+		if len(pair) < 2 || !sc.setOption(builtin.Lower(pair[0]), pair[1]) {
+			return nil, builtin.Refusal(builtin.ErrSyntax)
 		}
 	}
 	return sc, nil
@@ -84,8 +87,8 @@ func (sc *scan) setOption(name string, value []byte) bool {
 	case name == "match" && len(value) <= op.MaxKey:
 		sc.pattern = bytes.Clone(value)
 	case name == "type":
-		sc.noMatch = lower(value) != "string"
-	case name == "with" && lower(value) == "dumps":
+		sc.noMatch = builtin.Lower(value) != "string"
+	case name == "with" && builtin.Lower(value) == "dumps":
 		sc.detail = engine.ScanDumps
 	case name == "count" && isNumber && n > 0:
 		sc.count = int(min(n, maxScanCount))
@@ -113,10 +116,10 @@ func (sc *scan) satisfied() bool {
 // run asks more slots at once for as long as they turn out to hold few keys, so
 // that a sparse keyspace takes few round trips and a dense one wastes few pages.
 // It takes one page however late it is, since the cursor 0 would say that the scan has ended.
-func (sc *scan) run(ctx context.Context, server *Server, deadline time.Time) ([]byte, error) {
+func (sc *scan) run(ctx context.Context, k *Keyspace, deadline time.Time) ([]byte, error) {
 	start := sc.at
 	for width := 1; !sc.satisfied() && (sc.at == start || time.Now().Before(deadline)); {
-		pages, err := server.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail)
+		pages, err := k.fetchPages(ctx, wave(sc.at, width, sc.endSlot), sc.detail)
 		sc.take(pages)
 		if err != nil && sc.at == start {
 			return nil, err

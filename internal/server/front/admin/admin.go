@@ -1,0 +1,49 @@
+// Package admin serves the commands by which operators and their tools look at a node, or act on the cluster.
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/front/stats"
+)
+
+// Node is what those commands see. Its fields do not change once Commands has been called.
+type Node struct {
+	// Call runs REGRID verb body.
+	Call func(ctx context.Context, verb string, body []byte) ([]byte, error)
+	// Stats may wait for the workers.
+	Stats func() stats.Stats
+	// Turns limits the commands that run at once.
+	Turns   builtin.Turns
+	Scripts *command.Scripts
+	// Users is nil if the node has no credentials.
+	Users *acl.Directory
+	Log   *slog.Logger
+
+	Version    string
+	Started    time.Time
+	MaxClients int
+	MaxMemory  func() int64
+
+	// compiler lets one job compile at a time, so that they take one processor at most.
+	compiler builtin.Turns
+}
+
+// Commands returns the commands.
+func (n *Node) Commands() builtin.Table {
+	n.compiler = make(builtin.Turns, 1)
+	return builtin.Table{
+		"regrid": {Arity: -2, Right: acl.Status, Run: n.regrid},
+		"info":   {Arity: -1, Run: n.info},
+		"config": {Arity: -2, Subcommands: builtin.Table{"get": {Arity: -3, Run: n.getConfig}, "set": {Arity: -2, Run: setConfig}}},
+		"acl":    {Arity: -2, Subcommands: n.aclCommands()},
+		"script": {Arity: -2, Subcommands: n.scriptCommands()},
+		// No function is ever loaded.
+		"function": {Arity: -2, Subcommands: builtin.Table{"flush": builtin.NothingToDo(-2)}},
+	}
+}

@@ -1,0 +1,32 @@
+// Package keyspace serves the commands that visit every slot: SCAN, DBSIZE and FLUSHALL.
+package keyspace
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
+)
+
+// Keyspace is all the keys of a cluster. It is safe for concurrent use.
+type Keyspace struct {
+	// Execute runs requests at once, and returns how many of the first ones succeeded.
+	Execute func(ctx context.Context, reqs []*engine.Request) (succeeded int, err error)
+	// Turns limits the commands that run at once.
+	Turns      builtin.Turns
+	AllowFlush bool
+	Log        *slog.Logger
+
+	census census
+}
+
+// Commands returns its commands.
+func (k *Keyspace) Commands() builtin.Table {
+	return builtin.Table{
+		"scan":     {Arity: -2, Run: k.scan},
+		"dbsize":   {Arity: 1, Run: k.dbSize},
+		"flushall": {Arity: -1, Run: k.flush},
+		"flushdb":  {Arity: -1, Run: k.flush},
+	}
+}

@@ -1,0 +1,42 @@
+package keyspace
+
+import (
+	"context"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/table"
+)
+
+// A node that is paused as a scan begins must not hand back the cursor 0, which means the end.
+func TestAScanThatIsOutOfTimeStillMovesOn(t *testing.T) {
+	empty := &Keyspace{Execute: func(_ context.Context, reqs []*engine.Request) (int, error) {
+		for _, req := range reqs {
+			req.Reply = append(binary.AppendUvarint(nil, uint64(table.End)), 0)
+		}
+		return len(reqs), nil
+	}}
+	sc, err := parseScan([][]byte{[]byte("0")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc.user = acl.Anyone
+	if _, err = sc.run(t.Context(), empty, time.Now().Add(-time.Second)); err != nil || sc.at.cursor() == 0 {
+		t.Errorf("the scan has ended without a key: %v", err)
+	}
+}
+
+func TestHiddenKeysDoNotEndAPage(t *testing.T) {
+	users, err := acl.Parse([]string{"user promo on >p ~promo:* +@all"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sc := &scan{user: users[0], pattern: []byte("*"), count: 1, endSlot: 2}
+	sc.take([]engine.ScanPage{{Keys: [][]byte{[]byte("lease:1")}}})
+	if sc.satisfied() {
+		t.Error("a key that the user may not read ended the page, so the cursor shows its slot")
+	}
+}
