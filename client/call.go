@@ -49,6 +49,8 @@ type call struct {
 	givenID bool
 	// unfitting is set if it was given an option that it does not take.
 	unfitting bool
+	// keywise is set for a write that may run for some of its keys and not for others. No one register speaks for it.
+	keywise bool
 	// script is set if the command runs one.
 	script bool
 	body   []byte // the command's words, encoded

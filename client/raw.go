@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
 // Eval runs a Lua script on one register at its owner, at most once. The script
 // sees KEYS[1] and ARGV, as in Redis, and changes nothing if it fails. It takes
@@ -14,14 +17,17 @@ func (c *Client) Eval(ctx context.Context, script, key string, args []string, op
 }
 
 // Exec runs any write command whose first argument is its key, at most once.
-// The reply is as for Eval.
+// The reply is as for Eval. After ErrUnknown from a DEL of several keys, its ID
+// can be resolved for each of them.
 func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (any, error) {
 	return c.ExecWith(ctx, name, key, args)
 }
 
 // ExecWith is Exec, and takes WithID.
 func (c *Client) ExecWith(ctx context.Context, name, key string, args []string, options ...Option) (any, error) {
-	return do(ctx, c, command(once, name, key).all(args).withIDOnly(options), decodeAny)
+	call := command(once, name, key).all(args)
+	call.keywise = len(args) > 0 && (strings.EqualFold(name, "DEL") || strings.EqualFold(name, "UNLINK"))
+	return do(ctx, c, call.withIDOnly(options), decodeAny)
 }
 
 // Query runs any command that is harmless to repeat and does not block, such as

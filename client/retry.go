@@ -46,9 +46,11 @@ func (c *Client) run(ctx context.Context, call *call, decode func() bool) error 
 	if cause == nil && !decode() {
 		op.doubt, cause = call.form != plain, fmt.Errorf("unexpected reply %.100s", call.reply)
 	}
-	if op.ownID && !op.doubt {
+	switch {
+	case !op.ownID || op.keywise: // whose lane has ended already
+	case !op.doubt:
 		c.ids.give(op.lane)
-	} else if op.ownID {
+	default:
 		// The lane ends, since its next id would erase the only record of the outcome.
 		op.id = lanes.Lasting(op.id)
 	}
@@ -169,7 +171,7 @@ func (op *operation) judgeRefusal(ctx context.Context, n *node, refusal ServerEr
 	case routing.Barred:
 		return false
 	case routing.Failed:
-		op.doubt = false
+		op.doubt = op.doubt && op.keywise
 		return false
 	default:
 		return op.judgeUnfamiliar(refusal)
@@ -190,7 +192,7 @@ func (op *operation) judgeUnfamiliar(refusal ServerError) (again bool) {
 // settleFirst turns from repeating a write in doubt to resolving it. Should the
 // refusals last, the caller then learns "not applied" rather than "unknown".
 func (op *operation) settleFirst() {
-	if op.doubt && op.ownID {
+	if op.doubt && op.ownID && !op.keywise {
 		op.form = resolve
 	}
 }
@@ -210,6 +212,9 @@ func (op *operation) renewID(refusal ServerError) bool {
 
 func (op *operation) useID(l lanes.Lane) {
 	op.lane, op.id, op.form = l, l.Append(op.id[:0], *op.client.ids.name.Load()), once
+	if op.keywise { // A fence could refuse the id for just some keys, which would then need another.
+		op.id = lanes.Lasting(op.id)
+	}
 }
 
 // followClock dates ids by the time that the register judges them by, after it found one too

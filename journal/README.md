@@ -114,6 +114,7 @@ For the rebuild, start with [core.md](core.md), [rounds.md](rounds.md) and [work
 | [detours.md](detours.md) | Going round an owner that is behind | |
 | [update.md](update.md) | Compare-and-swap under contention | |
 | [stock-clients.md](stock-clients.md) | Errors, `WATCH` and the packages for Redis clients | |
+| [many-keys-in-clients.md](many-keys-in-clients.md) | How the clients learn commands, and delete many keys once | |
 | [client-specification.md](client-specification.md) | One specification and one suite for all clients | |
 
 ## Checking and measuring

@@ -3,9 +3,9 @@
 # an open cluster and one with TLS and passwords. Then its package of clients/, installed as a user would:
 # through the kills and freezes of rig/, and through the cases of clients/SPEC.md, which suite/ holds.
 #
-#   test/clients/run.sh [tools] [go] [node] [python]      (default: all)
+#   test/clients/run.sh [tools] [go] [node] [python] [ruby]      (default: all)
 #
-# Needs Go, npm and micromamba.
+# Needs Go, npm, micromamba, and Debian's ruby-activesupport and ruby-redis.
 set -euo pipefail
 cd "$(dirname "$0")"
 source ../../.ci/retry.sh
@@ -41,7 +41,13 @@ with_clusters() (
 )
 
 # The cases mostly wait, so many run at once.
-cases() { "$work/suite" -test.run ^TestCases -test.parallel 8 -server "$work/regrid" -marker-dir "$markers" "$@"; }
+cases_on() { "$work/suite" -server "$work/$1" -test.run "^TestCases/.*/$2" -test.parallel 8 -marker-dir "$markers" "${@:3}"; }
+
+# A package learns its commands from the nodes, which during an upgrade are of the previous release.
+cases() {
+	cases_on regrid . "$@"
+	[ ! -x "$work/previous" ] || cases_on previous '^(lost-reply|reads-in-place|given-id-script|lost-guard|line-keeps-order)$' "$@"
+}
 
 test_tools() { PATH=$tools/bin:$PATH with_clusters ./tools.sh; }
 
@@ -87,9 +93,12 @@ test_python() {
 	cases -driver "$tools/bin/python -B python/driver.py" -clients redis-py,redis-py-cluster,asyncio,asyncio-cluster
 }
 
-[ $# -gt 0 ] || set -- tools go node python
+test_ruby() { with_clusters ruby ruby/test_rails.rb; }
+
+[ $# -gt 0 ] || set -- tools go node python ruby
 [[ $* != *tools* && $* != *python* ]] || install_tools
 (cd ../.. && go build -o "$work/" ./cmd/regrid ./test/clients/rig && go test -c -o "$work/suite" ./test/clients/suite)
+../../scripts/build-previous-release.sh "$work/previous" || [ $? = 3 ] # which says that the history is missing
 "$work/regrid" creds --out "$work/creds" >/dev/null
 SECURE_PASSWORD=$(cat "$work/creds/writer.password")
 export RIG=$work/rig RIG_MARKERS=$markers SECURE_CREDS=$work/creds SECURE_CA=$work/creds/ca.pem SECURE_PASSWORD

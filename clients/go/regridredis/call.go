@@ -21,7 +21,9 @@ type call struct {
 	// opening is nil, or MULTI and the steps. The command is then EXEC, with any guards.
 	opening []command
 	kind    kind
-	key     string
+	// keywise is set for such a write. No one register speaks for it, so it cannot be resolved. It is only repeated.
+	keywise bool
+	keys    []string
 	hold    time.Duration
 	id      string
 	// lane counts from 1 if the call gets its id from the package.
@@ -47,30 +49,43 @@ type call struct {
 	doubtBefore, resolving, redated bool
 }
 
-func newCall(c command) *call {
-	inner := c.inner()
-	made := &call{command: inner, kind: c.kind(), key: inner.key(), hold: c.hold(), trouble: late}
-	if len(inner) < len(c) {
+func (k *catalog) newCall(c command) *call {
+	made := &call{command: c.inner(), hold: c.hold(), trouble: late}
+	made.kind, made.keys = k.describe(made.command)
+	made.keywise = made.kind == keywise
+	if len(made.command) < len(c) {
 		made.id = c[1]
+	}
+	if made.keywise || c.lower(0) == "once" {
+		made.kind = write
 	}
 	return made
 }
 
-func newTransaction(opening []command, exec command) *call {
-	c := newCall(exec)
+func (k *catalog) newTransaction(opening []command, exec command) *call {
+	c := k.newCall(exec)
 	c.opening, c.kind = opening, read
-	if len(opening) > 1 {
-		c.key = opening[1].key()
+	for _, step := range opening[1:] {
+		kind, keys := k.describe(step)
+		if c.keys = append(c.keys, keys...); kind == write || kind == keywise {
+			c.kind = write
+		}
 	}
-	if len(exec) > 1 || slices.ContainsFunc(opening[1:], func(step command) bool { return step.kind() == write }) {
+	for guard := range slices.Chunk(c.command[1:], 2) {
+		c.keys = append(c.keys, guard[0])
+	}
+	if len(exec) > 1 {
 		c.kind = write
 	}
 	return c
 }
 
+// key returns the one to which its id belongs.
+func (c *call) key() string { return command(c.keys).word(0) }
+
 // newWait leaves a malformed REG.WAIT as it is, for the node to refuse.
-func newWait(c command) *call {
-	wait := newCall(c)
+func (k *catalog) newWait(c command) *call {
+	wait := k.newCall(c)
 	version, badVersion := strconv.ParseUint(c.word(2), 10, 63)
 	millis, badMillis := strconv.ParseUint(c.word(3), 10, 63)
 	if len(c) == 4 && badVersion == nil && badMillis == nil {
@@ -102,14 +117,16 @@ func (c *call) identify(lane int) {
 
 // attempt returns the commands of one more attempt. A new id has that name and time.
 func (c *call) attempt(resolving bool, name string, micros int64) []command {
-	if c.lane != 0 && c.id == "" {
+	if c.lane != 0 && c.id == "" && c.keywise {
+		c.id = lastingID(name, c.lane, micros)
+	} else if c.lane != 0 && c.id == "" {
 		c.id = name + "." + strconv.Itoa(c.lane) + "@" + strconv.FormatInt(micros, 10)
 	}
 	c.resolving, c.doubtBefore, c.doubt = resolving, c.doubt, c.id != "" || c.kind == flush
 	last := c.command
 	switch {
 	case resolving:
-		return []command{{"REG.RESOLVE", c.key, c.id}}
+		return []command{{"REG.RESOLVE", c.key(), c.id}}
 	case c.id != "":
 		last = slices.Concat(command{"ONCE", c.id}, last)
 	case c.unchanged != "":
@@ -157,13 +174,16 @@ func (c *call) renew(text string) {
 
 func (c *call) judgeFailure(reply, text string) {
 	switch {
-	case c.resolving && hasCode(text, barred...):
+	case c.resolving && hasCode(text, barred...) || c.keywise && (c.doubt || c.lane == 0):
 		c.giveUp(text)
 	case c.resolving || hasCode(text, failed...) && !c.doubt:
 		c.serve(reply)
 	case c.doubt || !hasCode(text, barred...):
 		// Only the register can tell an error that it has saved from one of this attempt alone.
 		c.doubt, c.stopped, c.trouble = true, text, text
+		if c.keywise {
+			c.giveUp(text)
+		}
 	case hasCode(text, misdated...) && c.lane != 0 && !c.redated:
 		c.id, c.trouble, c.misdated, c.redated = "", text, true, true
 	default:
@@ -198,7 +218,7 @@ func (c *call) giveUp(text string) {
 		text = unknownFlush
 	case c.doubt && c.kind == write && c.lane != 0:
 		text = unknown(strings.Replace(c.id, "@", ":", 1)) // no fence refuses an id in this spelling
-	case c.id != "" && c.lane == 0 && hasCode(text, barred...) && !hasCode(text, "IDREUSED"):
+	case c.id != "" && c.lane == 0 && (hasCode(text, barred...) && !hasCode(text, "IDREUSED") || c.keywise && hasCode(text, failed...)):
 		text = unknown(c.id) + " (this try got " + text + ")"
 	case c.doubt && c.kind == write:
 		text = unknown(c.id)

@@ -12,30 +12,6 @@ import (
 // command is a command's words. Its methods say what must be known to send it again safely.
 type command []string
 
-type kind uint8
-
-const (
-	write kind = iota // also any unfamiliar command, which is the safe mistake
-	read
-	repeatable
-	flush // which can carry no id, and so is sent only once
-)
-
-var kinds = func() map[string]kind {
-	byName := map[string]kind{}
-	for name := range strings.FieldsSeq(`get mget strlen getrange substr exists type ttl pttl expiretime pexpiretime
-		getbit bitcount bitpos bitfield_ro eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor`) {
-		byName[name] = read
-	}
-	for name := range strings.FieldsSeq(`hello auth quit reset ping echo select time info exec discard scan dbsize
-		acl regrid client cluster config script command function asking readonly readwrite pubsub
-		psubscribe reg.wait reg.resolve reg.raisefloor`) {
-		byName[name] = repeatable
-	}
-	byName["flushall"], byName["flushdb"] = flush, flush
-	return byName
-}()
-
 const (
 	// walkTime is how long the commands that visit every slot may take.
 	walkTime   = time.Minute
@@ -60,20 +36,6 @@ func (c command) inner() command {
 }
 
 func (c command) isScript() bool { return strings.HasPrefix(c.lower(0), "eval") }
-
-func (c command) kind() kind {
-	if c.isScript() && c.word(2) == "0" {
-		return repeatable
-	}
-	return kinds[c.lower(0)]
-}
-
-func (c command) key() string {
-	if c.isScript() {
-		return c.word(3)
-	}
-	return c.word(1)
-}
 
 // hold returns how long a healthy node may hold the reply back.
 func (c command) hold() time.Duration {

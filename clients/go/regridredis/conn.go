@@ -142,10 +142,25 @@ func (c *conn) answer(head command, deadline time.Time) {
 		c.replies.WriteString(c.subscriber.run(c.inbox.take()))
 		return
 	}
+	if c.session.lacks(head) {
+		c.learn(deadline)
+	}
 	batch := c.session.nextBatch()
 	c.courier.deliver(batch, deadline)
 	for _, call := range batch {
 		c.replies.WriteString(call.reply)
+	}
+}
+
+// learn asks for the catalog.
+func (c *conn) learn(deadline time.Time) {
+	catalog := &c.session.nodes.catalog
+	question := catalog.newCall(command{"COMMAND"})
+	c.courier.deliver([]*call{question}, deadline)
+	if text := errorOf(question.reply); text != "" {
+		c.session.failure.Store(&text)
+	} else {
+		catalog.learn(question.reply)
 	}
 }
 

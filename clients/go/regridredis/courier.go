@@ -119,7 +119,7 @@ func (c *courier) prepare(calls []*call, p patience) error {
 		ready = c.link.connect
 	}
 	if calls[0].kind == read || calls[0].kind == write {
-		c.link.key = calls[0].key
+		c.link.key = calls[0].key()
 	}
 	if calls[0].kind == flush {
 		c.link.checked = false // it has one try, so the node must answer first
@@ -133,7 +133,7 @@ func (c *courier) prepare(calls []*call, p patience) error {
 		c.ids.rename()
 	}
 	if i := slices.IndexFunc(calls, func(c *call) bool { return c.misdated }); i >= 0 {
-		if err := c.followClock(calls[i].key, p); err != nil {
+		if err := c.followClock(calls[i].key(), p); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package regridredis
 
 import (
 	"crypto/rand"
+	"fmt"
 	"strings"
 	"time"
 )
@@ -44,4 +45,9 @@ func (s *ids) date(passes int) int64 {
 	lead := int64(grace)<<min(max(passes-1, 0), 5) - grace
 	s.last = max(s.last+1, s.monotonic()+s.offset+lead)
 	return s.last
+}
+
+// lastingID makes an id that no fence refuses, in a lane of its own, so that it can stay the same for all of a command's keys.
+func lastingID(name string, lane int, micros int64) string {
+	return fmt.Sprintf("%s.%d:%d", strings.TrimPrefix(name, prefix), lane, micros)
 }

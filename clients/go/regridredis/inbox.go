@@ -1,7 +1,6 @@
 package regridredis
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -12,7 +11,7 @@ type inbox struct {
 	news chan struct{}
 
 	mu    sync.Mutex
-	input bytes.Buffer
+	input splitter
 	head  command
 }
 
@@ -50,7 +49,7 @@ func (in *inbox) peek() command {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.head == nil {
-		in.head = wordsOf(nextValue(&in.input))
+		in.head = wordsOf(in.input.next())
 	}
 	return in.head
 }

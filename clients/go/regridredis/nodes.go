@@ -22,6 +22,7 @@ const (
 // nodes is what all the connections of one client know about the cluster.
 type nodes struct {
 	scripts  scripts
+	catalog  catalog
 	discover bool
 	dialTime atomic.Int64 // how long the last dial took
 	// needsNoLogin is set once the cluster has given its id without one. A node that then asks may be another's.

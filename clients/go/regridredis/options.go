@@ -56,7 +56,7 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 			Dialer: o.Dialer, TLSConfig: o.TLSConfig, ReadTimeout: o.ReadTimeout, CredentialsProvider: o.CredentialsProvider,
 			CredentialsProviderContext: o.CredentialsProviderContext, StreamingCredentialsProvider: o.StreamingCredentialsProvider,
 		}, &o.TLSConfig, settings, o.Addrs, true)
-		o.Dialer = g.dialConn
+		o.Dialer, o.CommandMetadata = g.dialConn, keptWhole(o.CommandMetadata)
 		if o.ClusterSlots != nil {
 			o.ClusterSlots = g.oneNode(o.ClusterSlots)
 		}
@@ -65,6 +65,7 @@ func ExactlyOnceWith[T Options](options *T, settings Settings) *T {
 			panic("regridredis: Sentinel is not supported, so leave MasterName empty")
 		}
 		o.Dialer = newGrid(o.Simple(), &o.TLSConfig, settings, o.Addrs, true).dialConn
+		o.CommandMetadata = keptWhole(o.CommandMetadata)
 	}
 	return &ours
 }

@@ -9,31 +9,47 @@ const overtaken = "TRYAGAIN a later command on the key went first, so this one d
 // smallReply is the most that a register is asked to keep of a read.
 const smallReply = 1 << 10
 
+type keySet map[string]bool
+
+func (s keySet) meets(c *call) bool {
+	return len(s) > 0 && slices.ContainsFunc(c.keys, func(key string) bool { return s[key] })
+}
+
+func (s keySet) add(c *call) {
+	for _, key := range c.keys {
+		s[key] = true
+	}
+}
+
 // due returns the open calls that need not wait for an earlier one of their key.
 //
-// A call under the caller's own id goes alone. If it were in doubt beside another, only resolving could keep their
-// order, and that would close an id for which there is no other.
+// A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
+// could keep their order, and that would close an id for which there is no other.
 //
 // A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
 // takes an id instead, which makes the register keep its reply.
 func due(batch []*call) (calls []*call) {
 	type lookup struct{ key, name string }
-	small, busy, reading, shut := map[lookup]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
+	small, busy, reading, shut := map[lookup]bool{}, keySet{}, keySet{}, keySet{}
 	for _, c := range batch {
-		given, like := c.id != "" && c.lane == 0, lookup{c.key, c.command.lower(0)}
+		alone, like := c.keywise || c.id != "" && c.lane == 0, lookup{c.key(), c.command.lower(0)}
 		switch {
 		case !c.open():
 			small[like] = c.served && len(c.reply) <= smallReply
 		case c.kind == repeatable || c.kind == flush:
 			calls = append(calls, c)
-		case shut[c.key] || given && busy[c.key] || c.kind == write && reading[c.key]:
-			shut[c.key] = true
+		case shut.meets(c) || alone && busy.meets(c) || c.kind == write && reading.meets(c):
+			shut.add(c)
 		default:
-			if c.spareLane != 0 && !c.ordered() && small[like] && !reading[c.key] {
+			if c.spareLane != 0 && !c.ordered() && small[like] && !reading.meets(c) {
 				c.identify(c.spareLane)
 			}
 			calls = append(calls, c)
-			busy[c.key], shut[c.key], reading[c.key] = true, given, reading[c.key] || !c.ordered()
+			if busy.add(c); alone {
+				shut.add(c)
+			} else if !c.ordered() {
+				reading.add(c)
+			}
 		}
 	}
 	return calls
@@ -47,42 +63,53 @@ func plan(calls []*call) (resolve, run []*call) {
 	if !slices.ContainsFunc(calls, func(c *call) bool { return c.doubt }) {
 		return nil, calls
 	}
-	ordered, held := map[string]int{}, map[string]bool{}
+	ordered, shared, held := keySet{}, keySet{}, keySet{}
 	for _, c := range calls {
-		if c.ordered() {
-			ordered[c.key]++
+		if !c.ordered() {
+			continue
 		}
+		for _, key := range c.keys {
+			shared[key] = ordered[key]
+		}
+		ordered.add(c)
 	}
 	for _, c := range slices.Backward(calls) {
-		if c.doubt && (c.stopped != "" || ordered[c.key] > 1) {
-			resolve, held[c.key] = append(resolve, c), true
+		if c.doubt && (c.stopped != "" || shared.meets(c)) {
+			resolve = append(resolve, c)
+			held.add(c)
 		}
 	}
-	return resolve, slices.DeleteFunc(slices.Clone(calls), func(c *call) bool { return held[c.key] })
+	for _, c := range calls {
+		if held.meets(c) || c.doubt && c.stopped != "" {
+			held.add(c)
+		} else {
+			run = append(run, c)
+		}
+	}
+	return resolve, run
 }
 
 // keepOrder stops a call that must be sent again from running after a later one of
 // its key, and has a later read asked again.
 func keepOrder(batch []*call) {
-	fixed, unsettled := map[string]bool{}, map[string]bool{}
+	fixed, unsettled := keySet{}, keySet{}
 	for _, c := range slices.Backward(batch) {
 		switch {
 		case c.kind == repeatable:
 		case c.kind == flush && c.open() && c.doubt:
 			c.giveUp(c.trouble)
-		case c.open() && fixed[c.key]:
+		case c.open() && fixed.meets(c):
 			c.stop(overtaken)
 		case !c.open() && c.ordered() && (c.served || c.doubt):
-			fixed[c.key] = true
+			fixed.add(c)
 		}
 	}
 	for _, c := range batch {
-		switch {
-		case c.kind == repeatable:
-		case c.open():
-			unsettled[c.key] = true
-		case c.served && !c.ordered() && unsettled[c.key]:
+		if c.served && !c.ordered() && unsettled.meets(c) {
 			c.reply, c.served, c.trouble = "", false, "TRYAGAIN an earlier command on the key was held up"
+		}
+		if c.open() {
+			unsettled.add(c)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package regridredis
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -27,7 +29,7 @@ func (s *session) routes(c command) *call {
 			bulk("role") + bulk("master") + bulk("health") + bulk("online")
 		return fmt.Sprintf("*1\r\n*4\r\n%s*2\r\n:0\r\n:%d\r\n%s*1\r\n%s", bulk("slots"), lastSlot, bulk("nodes"), node)
 	}
-	asked := newCall(command{"CLUSTER", "ID"})
+	asked := s.nodes.catalog.newCall(command{"CLUSTER", "ID"})
 	if s.nodes.identity() != "" {
 		asked.reply = render()
 	}
@@ -40,7 +42,22 @@ func (s *session) routes(c command) *call {
 	return asked
 }
 
-// oneNode does the same to a program's own map of slots, whose addresses are then the ones to fail over to.
+// keptWhole has a cluster client route commands on several keys by their first. It would split them by slot,
+// an MSET too, and give one part's error for all.
+func keptWhole(own *redis.CommandMetadataConfig) *redis.CommandMetadataConfig {
+	config := *cmp.Or(own, new(redis.CommandMetadataConfig))
+	overrides := map[string]*redis.CommandInfo{}
+	for name, flag := range map[string]string{"mget": "readonly", "exists": "readonly", "touch": "readonly", "del": "write", "unlink": "write", "mset": "write"} {
+		overrides[name] = &redis.CommandInfo{
+			Name: name, Arity: -2, Flags: []string{flag}, ReadOnly: flag == "readonly", FirstKeyPos: 1, LastKeyPos: 1, StepCount: 1,
+		}
+	}
+	maps.Copy(overrides, config.Overrides)
+	config.Overrides = overrides
+	return &config
+}
+
+// oneNode shows one node in a program's own map of slots, whose addresses are then the ones to fail over to.
 func (g *grid) oneNode(own func(context.Context) ([]redis.ClusterSlot, error)) func(context.Context) ([]redis.ClusterSlot, error) {
 	return func(ctx context.Context) ([]redis.ClusterSlot, error) {
 		slots, err := own(ctx)

@@ -22,7 +22,7 @@ type session struct {
 
 	// greeted is set from the first command that go-redis does not send by itself on a new connection.
 	greeted bool
-	// failure is that of go-redis's greeting, while it is held for the caller's command.
+	// failure is that of go-redis's greeting or of the request for the catalog, while it is held for the caller's command.
 	failure atomic.Pointer[string]
 
 	transaction  []command // MULTI and the steps so far
@@ -39,7 +39,7 @@ func (s *session) nextBatch() (batch []*call) {
 			size += len(word)
 		}
 		alone := c.standsAlone()
-		if len(batch) > 0 && (size > maxBatchBytes || alone) {
+		if len(batch) > 0 && (size > maxBatchBytes || alone || s.lacks(c)) {
 			break
 		}
 		s.greeted = s.greeted || !c.greets(len(s.greeting.settings) == 0)
@@ -54,6 +54,9 @@ func (s *session) nextBatch() (batch []*call) {
 	return batch
 }
 
+// lacks reports whether the catalog must be asked for before a command.
+func (s *session) lacks(c command) bool { return s.held() == "" && s.nodes.catalog.lacks(c) }
+
 func (s *session) held() string {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
@@ -61,7 +64,7 @@ func (s *session) held() string {
 	return ""
 }
 
-// passOnFailure spares a batch the wait that its greeting has been through.
+// passOnFailure spares a batch the wait that led to the held failure.
 func (s *session) passOnFailure(batch []*call) {
 	failure := s.held()
 	if failure == "" {
@@ -81,15 +84,17 @@ func (s *session) passOnFailure(batch []*call) {
 
 // identify gives out the lanes.
 func (s *session) identify(batch []*call) {
-	written, lane := map[string]bool{}, 0
+	written, lane := keySet{}, 0
 	for _, c := range slices.Backward(batch) {
-		written[c.key] = written[c.key] || c.kind == write
+		if c.kind == write {
+			written.add(c)
+		}
 		switch {
-		case c.id != "" || !written[c.key]:
+		case c.id != "":
 		case c.kind == write:
 			lane++
 			c.identify(lane)
-		case c.kind == read:
+		case c.kind == read && len(c.keys) == 1 && written.meets(c):
 			lane++
 			c.spareLane = lane
 		}
@@ -112,9 +117,9 @@ func (s *session) translate(c command) *call {
 	case name == "watch":
 		return s.watch(c)
 	case name == "reg.wait":
-		return newWait(c)
+		return s.nodes.catalog.newWait(c)
 	case name == "script" && c.lower(1) == "exists":
-		question := newCall(c)
+		question := s.nodes.catalog.newCall(c)
 		question.finish = func(reply string) string { return s.nodes.scripts.vouch(c[2:], reply) }
 		return question
 	case c.setsUp():
@@ -122,7 +127,7 @@ func (s *session) translate(c command) *call {
 	case s.entry != nil && c.asksForRoutes():
 		return s.routes(c)
 	default:
-		return newCall(c)
+		return s.nodes.catalog.newCall(c)
 	}
 	return answered("+OK")
 }
@@ -130,7 +135,7 @@ func (s *session) translate(c command) *call {
 // setUp confirms a part of go-redis's greeting that has failed, and holds the failure. go-redis would give that to
 // its caller without having shown the command, which may have an id. The link sends the greeting before all else.
 func (s *session) setUp(c command) *call {
-	setting, undo := newCall(c), s.greeting.note(c)
+	setting, undo := s.nodes.catalog.newCall(c), s.greeting.note(c)
 	setting.setsUp = true
 	setting.finish = func(reply string) string {
 		text := errorOf(reply)
@@ -152,13 +157,16 @@ func (s *session) setUp(c command) *call {
 
 // watch asks for a stamp, which unlike a WATCH outlives the connection.
 func (s *session) watch(c command) *call {
-	stamp := newCall(slices.Concat(command{"REG.STAMP"}, slices.Compact(slices.Clone(c[1:]))))
+	keys := slices.Compact(slices.Clone(c[1:]))
+	stamp := s.nodes.catalog.newCall(slices.Concat(command{"REG.STAMP"}, keys))
 	stamp.finish = func(reply string) string {
 		if errorOf(reply) != "" {
 			s.watchRefused.Store(true)
 			return reply
 		}
-		s.guards = append(s.guards, c.word(1), strings.Trim(reply, ":\r\n"))
+		for i, number := range strings.Split(reply, ":")[1:] {
+			s.guards = append(s.guards, keys.word(i), strings.TrimSpace(number))
+		}
 		return "+OK\r\n"
 	}
 	return stamp
@@ -180,7 +188,7 @@ func (s *session) queue(c command) *call {
 	case s.watchRefused.Load():
 		return answered("-EXECABORT Transaction discarded because its WATCH was refused.")
 	}
-	return newTransaction(s.transaction, slices.Concat(c, s.guards))
+	return s.nodes.catalog.newTransaction(s.transaction, slices.Concat(c, s.guards))
 }
 
 func (s *session) endTransaction() {

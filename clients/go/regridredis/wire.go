@@ -1,7 +1,6 @@
 package regridredis
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -11,7 +10,7 @@ import (
 // wire is a socket to one node.
 type wire struct {
 	net.Conn
-	input bytes.Buffer
+	input splitter
 	// forget keeps the end of the client's connection from closing this one.
 	forget func() bool
 }
@@ -69,7 +68,7 @@ func (w *wire) send(commands []command, p patience) error {
 
 func (w *wire) receive(hold time.Duration, p patience) (string, error) {
 	for {
-		if reply := nextValue(&w.input); reply != "" {
+		if reply := w.input.next(); reply != "" {
 			return reply, nil
 		}
 		if err := w.fill(p.until(hold)); err != nil {

@@ -1,10 +1,15 @@
-import { holdOf, keyOf, kindOf, nameOf } from "./commands.js";
+import { Catalog } from "./catalog.js";
+import { holdOf, nameOf } from "./commands.js";
 import { BARRED, codeOf, FAILED, fenceOf, masked, MISDATED, REFUSED, unknown, UNKNOWN_FLUSH } from "./errors.js";
+import { lastingId } from "./ids.js";
 import { errorOf, errorReply } from "./resp.js";
 
 /** @import { Command } from "./resp.js" */
 
 const LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect";
+const NO_ANSWER = BARRED.filter((code) => code !== "IDREUSED");
+const NO_ANSWER_FOR_ALL = [...NO_ANSWER, ...FAILED]; // as a node of format 5 gives
+const NO_CATALOG = new Catalog();
 
 /** One command or transaction, through all its attempts. */
 export class Call {
@@ -40,9 +45,10 @@ export class Call {
 
   /**
    * @param {Command} command
+   * @param {Catalog} [catalog]
    * @param {Command[]} [steps] makes it a transaction. The command is then EXEC, with any guards.
    */
-  constructor(command, steps) {
+  constructor(command, catalog = NO_CATALOG, steps = undefined) {
     const hasID = nameOf(command) === "once";
     this.id = hasID ? (command[1] ?? "") : "";
     this.#command = hasID ? command.slice(2) : command;
@@ -51,9 +57,18 @@ export class Call {
     /** Whether its id is the caller's own. */
     this.given = this.id !== "";
     this.hold = holdOf(command);
-    this.key = keyOf(steps?.[0] ?? command);
-    const writes = steps?.some((step) => kindOf(step) === "write") || this.#command.length > 1;
-    this.kind = steps === undefined ? kindOf(command) : writes || hasID ? "write" : "read";
+    let { kind, keys } = catalog.describe(this.#command);
+    if (steps) {
+      const described = steps.map((step) => catalog.describe(step));
+      keys = [...described.flatMap((step) => step.keys), ...this.#command.filter((_, at) => at % 2 === 1)];
+      kind = command.length > 1 || described.some((step) => step.kind === "write" || step.kind === "keywise") ? "write" : "read";
+    }
+    /** No one register speaks for such a write, so it cannot be resolved. It is only repeated. */
+    this.keywise = kind === "keywise";
+    this.kind = this.keywise || hasID ? "write" : kind;
+    this.keys = keys;
+    /** The one to which its id belongs. */
+    this.key = keys[0] ?? "";
   }
 
   /** Makes a call that needs no node. @param {string} line */
@@ -87,7 +102,7 @@ export class Call {
    * @param {boolean} resolving @param {string} name @param {number} micros @returns {Command[]}
    */
   attempt(resolving, name, micros) {
-    if (this.#lane !== undefined) this.id ||= `${name}.${this.#lane}@${micros}`;
+    if (this.#lane !== undefined) this.id ||= this.keywise ? lastingId(name, this.#lane, micros) : `${name}.${this.#lane}@${micros}`;
     [this.#resolving, this.#doubtBefore, this.doubt] = [resolving, this.doubt, this.id !== "" || this.kind === "flush"];
     if (resolving) return [["REG.RESOLVE", this.key, this.id]];
     const last = this.id ? ["ONCE", this.id, ...this.#command] : this.#command;
@@ -121,13 +136,14 @@ export class Call {
 
   /** @param {Buffer} reply @param {string} error @param {string} code */
   #judgeFailure(reply, error, code) {
-    if (this.#resolving && BARRED.includes(code)) {
+    if ((this.#resolving && BARRED.includes(code)) || (this.keywise && (this.doubt || this.given))) {
       this.giveUp(error);
     } else if (this.#resolving || (FAILED.includes(code) && !this.doubt)) {
       this.#serve(reply);
     } else if (this.doubt || !BARRED.includes(code)) {
       // Only the register can tell an error that it has saved from one of this attempt alone.
       [this.doubt, this.stopped, this.trouble] = [true, error, error];
+      if (this.keywise) this.giveUp(error);
     } else if (MISDATED.includes(code) && this.#lane !== undefined && !this.#redated) {
       [this.id, this.trouble, this.misdated, this.#redated] = ["", error, true, true];
     } else {
@@ -157,7 +173,7 @@ export class Call {
     const repeat = this.given && REFUSED.includes(codeOf(error));
     if (this.doubt && this.kind === "flush") {
       error = UNKNOWN_FLUSH;
-    } else if (this.given && this.kind === "write" && BARRED.includes(codeOf(error)) && codeOf(error) !== "IDREUSED") {
+    } else if (this.given && this.kind === "write" && (this.keywise ? NO_ANSWER_FOR_ALL : NO_ANSWER).includes(codeOf(error))) {
       error = `${unknown(this.id)} (this try got ${error})`;
     } else if ((this.doubt || repeat) && this.kind === "write") {
       // No fence refuses an id in this spelling.

@@ -3,36 +3,12 @@ import { createHash } from "node:crypto";
 
 /** @import { Command } from "./resp.js" */
 
-const READS = new Set(
-  `get mget strlen getrange substr exists type ttl pttl expiretime pexpiretime getbit bitcount bitpos bitfield_ro
-  eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor`.split(/\s+/),
-);
-
-const REPEATABLE = new Set(
-  `hello auth quit reset ping echo select time info exec discard scan dbsize acl regrid client cluster config
-  script command function asking readonly readwrite pubsub psubscribe reg.wait reg.resolve reg.raisefloor`.split(/\s+/),
-);
-
 /** How long the commands that visit every slot may take. */
 const WALK_MS = 60_000;
 const MAX_SCRIPTS = 1024;
 
 /** @param {Command} command */
 export const nameOf = (command, position = 0) => (command[position] ?? "").toLowerCase();
-
-/** Takes a command that it does not know for a write, which is the safe mistake. @param {Command} command */
-export function kindOf(command) {
-  const name = nameOf(command);
-  if (name === "flushall" || name === "flushdb") return "flush"; // which can carry no id, and so is sent only once
-  if (REPEATABLE.has(name) || (name.startsWith("eval") && command[2] === "0")) return "repeatable";
-  return READS.has(name) ? "read" : "write";
-}
-
-/** @param {Command} command @returns {string} */
-export function keyOf(command) {
-  const name = nameOf(command);
-  return name === "once" ? keyOf(command.slice(2)) : (command[name.startsWith("eval") ? 3 : 1] ?? "");
-}
 
 /** Gives the milliseconds for which a healthy node may hold the reply back. @param {Command} command */
 export const holdOf = (command) => (["dbsize", "flushall", "flushdb", "regrid"].includes(nameOf(command)) ? WALK_MS : 0);

@@ -82,7 +82,7 @@ export function wrapMethod(path, name, around, more = {}) {
   const modules = [...cached, ...Object.entries(more)].filter(([file]) => path.test(file.replaceAll("\\", "/")));
   for (const [, exports] of modules) {
     const prototype = (exports.default ?? exports.RedisClientPool).prototype;
-    if (wrappers.has(prototype[name])) continue;
+    if (!prototype[name] || wrappers.has(prototype[name])) continue; // another library may have brought an older copy
     prototype[name] = new Proxy(prototype[name], { apply: (method, self, args) => around(self, method.bind(self), ...args) });
     wrappers.add(prototype[name]);
   }

@@ -43,3 +43,9 @@ export class Ids {
     return this.#last;
   }
 }
+
+/**
+ * Makes an id that no fence refuses, in a lane of its own, so that it can stay the same for all of a command's keys.
+ * @param {string} name @param {number} lane @param {number} micros
+ */
+export const lastingId = (name, lane, micros) => `${name.slice(PREFIX.length)}.${lane}:${micros}`;

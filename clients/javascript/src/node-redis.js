@@ -35,8 +35,9 @@ const BLOB_STRING = "$".charCodeAt(0);
 export function exactlyOnce(options, settings = {}) {
   reachIntoDuplicates();
   keepGuards();
+  keepCommandsWhole();
   keepInDoubt(CLIENT, (client) => diversionOf(client.options?.socket));
-  keepInDoubt(CLUSTER, (cluster) => diversionOf(cluster._self._options?.defaults?.socket));
+  keepInDoubt(CLUSTER, isOurCluster);
   keepInDoubt(POOL, () => true); // whose options are private. Only regrid has commands with ids.
   const own = /** @type {ClusterOptions & Wrapped} */ (options ?? {});
   const regridMap = own.nodeAddressMap ?? own.regridMap;
@@ -77,6 +78,18 @@ function keepGuards() {
       throw error;
     }
   });
+}
+
+/** @param {any} cluster */
+const isOurCluster = (cluster) => diversionOf(cluster._self._options?.defaults?.socket);
+
+/** A cluster would split a command by slot, an MSET too, and give one part's error for all. The one node takes any keys together. */
+function keepCommandsWhole() {
+  wrapMethod(CLUSTER, "_executeWithPolicies", (cluster, execute, parser, isReadonly, options, prepare) =>
+    isOurCluster(cluster) && cluster._policyResolver.resolvePolicy(parser.commandIdentifier).value?.request === "multi_shard"
+      ? cluster._execute(parser, isReadonly, options, prepare(parser))
+      : execute(parser, isReadonly, options, prepare),
+  );
 }
 
 /** Has the errors of a class's commands and pipelines hold the caller's id. @param {RegExp} path @param {(client: any) => unknown} isOurs */

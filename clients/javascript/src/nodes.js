@@ -1,3 +1,4 @@
+import { Catalog } from "./catalog.js";
 import { Scripts } from "./commands.js";
 
 /** How long a node that failed is left alone, and how often the list of nodes is read. */
@@ -11,6 +12,7 @@ const VISIT_MS = 500;
 /** What the connections to one address know about its cluster. */
 export class Nodes {
   scripts = new Scripts();
+  catalog = new Catalog();
   /** The id of the cluster that was reached first. */
   cluster = "";
   /** Whether it has given that id without one. A node that then asks may be another cluster's. */

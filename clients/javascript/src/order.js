@@ -7,11 +7,17 @@ const OVERTAKEN = "TRYAGAIN a later command on the key went first, so this one d
 /** The most that a register is asked to keep of a read. */
 const SMALL_REPLY = 1 << 10;
 
+/** @param {Set<string>} some @param {Call} call */
+const meet = (some, call) => some.size > 0 && call.keys.some((key) => some.has(key));
+
+/** @param {Set<string>} some @param {Call} call */
+const addKeys = (some, call) => call.keys.forEach((key) => some.add(key));
+
 /**
  * Gives the open calls that need not wait for an earlier one of their key.
  *
- * A call under the caller's own id goes alone. If it were in doubt beside another, only resolving could keep their
- * order, and that would close an id for which there is no other.
+ * A keywise write, or a call under the caller's own id, goes alone. If it were in doubt beside another, only resolving
+ * could keep their order, and that would close an id for which there is no other.
  *
  * A write waits for the reads before it, which would see it if they were sent again. A read that is known to be small
  * takes an id instead, which makes the register keep its reply.
@@ -20,18 +26,18 @@ const SMALL_REPLY = 1 << 10;
 export function due(batch) {
   const [small, busy, reading, shut] = [new Map(), new Set(), new Set(), new Set()];
   return batch.filter((call) => {
-    const { key, kind, given } = call;
+    const [{ key, kind }, alone] = [call, call.given || call.keywise];
     if (call.reply) {
       small.set(`${call.name} ${key}`, call.served && call.reply.length <= SMALL_REPLY);
       return false;
     }
     if (kind === "repeatable" || kind === "flush") return true;
-    const waits = shut.has(key) || (given && busy.has(key)) || (kind === "write" && reading.has(key));
-    if (waits || given) shut.add(key);
+    const waits = meet(shut, call) || (alone && meet(busy, call)) || (kind === "write" && meet(reading, call));
+    if (waits || alone) addKeys(shut, call);
     if (waits) return false;
     if (call.spareLane !== undefined && !call.ordered && !reading.has(key) && small.get(`${call.name} ${key}`)) call.identify(call.spareLane);
-    if (!call.ordered) reading.add(key);
-    busy.add(key);
+    if (!call.ordered) addKeys(reading, call);
+    addKeys(busy, call);
     return true;
   });
 }
@@ -44,12 +50,17 @@ export function due(batch) {
  * @param {Call[]} calls
  */
 export function plan(calls) {
+  if (!calls.some((call) => call.doubt)) return calls.map((call) => ({ call, resolving: false }));
   /** @type {Map<string, number>} */
   const ordered = new Map();
-  for (const call of calls) if (call.ordered) ordered.set(call.key, (ordered.get(call.key) ?? 0) + 1);
-  const doubted = calls.filter((call) => call.doubt && (call.stopped || ordered.get(call.key) !== 1)).reverse();
-  const held = new Set(doubted.map((call) => call.key));
-  const free = calls.filter((call) => !held.has(call.key));
+  for (const call of calls) if (call.ordered) for (const key of new Set(call.keys)) ordered.set(key, (ordered.get(key) ?? 0) + 1);
+  const doubted = calls.filter((call) => call.doubt && (call.stopped || call.keys.some((key) => ordered.get(key) !== 1))).reverse();
+  const held = new Set(doubted.flatMap((call) => call.keys));
+  const free = calls.filter((call) => {
+    const waits = meet(held, call) || (call.doubt && call.stopped);
+    if (waits) addKeys(held, call);
+    return !waits;
+  });
   return [...doubted.map((call) => ({ call, resolving: true })), ...free.map((call) => ({ call, resolving: false }))];
 }
 
@@ -62,11 +73,11 @@ export function keepOrder(batch) {
   const [fixed, unsettled] = [new Set(), new Set()];
   for (const call of keyed.toReversed()) {
     if (!call.reply && call.kind === "flush" && call.doubt) call.giveUp(call.trouble);
-    else if (!call.reply && fixed.has(call.key)) call.stop(OVERTAKEN);
-    else if (call.reply && call.ordered && (call.served || call.doubt)) fixed.add(call.key);
+    else if (!call.reply && meet(fixed, call)) call.stop(OVERTAKEN);
+    else if (call.reply && call.ordered && (call.served || call.doubt)) addKeys(fixed, call);
   }
   for (const call of keyed) {
-    if (!call.reply) unsettled.add(call.key);
-    else if (call.served && !call.ordered && unsettled.has(call.key)) call.reopen();
+    if (call.served && !call.ordered && meet(unsettled, call)) call.reopen();
+    if (!call.reply) addKeys(unsettled, call);
   }
 }

@@ -26,37 +26,41 @@ export const errorOf = (reply) => (reply[0] === 0x2d ? reply.toString("utf8", 1,
 
 /** Collects bytes, and hands them out as whole values. */
 export class Splitter {
-  /** @type {Buffer[]} */
-  #chunks = [];
+  /** Its first #length bytes are held, and the rest is room. What has been handed out is never overwritten. @type {Buffer} */
+  #buffer = Buffer.alloc(0);
+  #length = 0;
+  /** How far the first value has been read, and how many values it lacks there. */
+  #at = 0;
+  #left = 1;
 
   /** @param {Buffer} chunk */
   add(chunk) {
-    this.#chunks.push(chunk);
+    const length = this.#length + chunk.length;
+    if (this.#length === 0) this.#buffer = chunk;
+    else if (length > this.#buffer.length) this.#buffer = Buffer.concat([this.#buffer.subarray(0, this.#length), chunk], 2 * length);
+    else chunk.copy(this.#buffer, this.#length);
+    this.#length = length;
   }
 
-  /** @returns {Buffer | undefined} */
+  /** Gives nothing if the first value is not whole yet. @returns {Buffer | undefined} */
   next() {
-    const bytes = this.#chunks.length === 1 ? this.#chunks[0] : Buffer.concat(this.#chunks);
-    const end = valueEnd(bytes);
-    this.#chunks = end === bytes.length ? [] : [bytes.subarray(end)];
-    return end === 0 ? undefined : bytes.subarray(0, end);
+    const bytes = this.#buffer;
+    while (this.#left > 0) {
+      const lineEnd = this.#at < this.#length ? bytes.indexOf(0x0a, this.#at) : -1; // the room holds zeros
+      if (lineEnd < 0) return undefined;
+      const kind = String.fromCharCode(bytes[this.#at]);
+      const count = "$=*~%>".includes(kind) ? Number(bytes.toString("latin1", this.#at + 1, lineEnd - 1)) : -1;
+      this.#at = lineEnd + 1;
+      this.#left--;
+      if (count < 0) continue;
+      if (kind === "$" || kind === "=") this.#at += count + 2;
+      else this.#left += kind === "%" ? 2 * count : count;
+    }
+    const end = this.#at;
+    if (end > this.#length) return undefined;
+    [this.#buffer, this.#length, this.#at, this.#left] = [bytes.subarray(end), this.#length - end, 0, 1];
+    return bytes.subarray(0, end);
   }
-}
-
-/** Gives 0 if the first value is not whole yet. @param {Buffer} bytes */
-function valueEnd(bytes) {
-  let at = 0;
-  for (let left = 1; left > 0; left--) {
-    const lineEnd = bytes.indexOf(0x0a, at);
-    if (lineEnd < 0) return 0;
-    const kind = String.fromCharCode(bytes[at]);
-    const count = "$=*~%>".includes(kind) ? Number(bytes.toString("latin1", at + 1, lineEnd - 1)) : -1;
-    at = lineEnd + 1;
-    if (count < 0) continue;
-    if (kind === "$" || kind === "=") at += count + 2;
-    else left += kind === "%" ? 2 * count : count;
-  }
-  return at <= bytes.length ? at : 0;
 }
 
 /** Gives the words of a whole command. @param {Buffer} bytes @returns {Command} */
@@ -69,4 +73,17 @@ export function wordsOf(bytes) {
     at = end + 2;
   }
   return words;
+}
+
+/** Gives a reply that has no line ends within its words. Maps are arrays. @param {Buffer} bytes @returns {any} */
+export function decode(bytes) {
+  const lines = bytes.toString("latin1").split("\r\n").values();
+  /** @returns {unknown} */
+  const following = () => {
+    const line = lines.next().value ?? "";
+    const [kind, rest] = [line[0], line.slice(1)];
+    if ("*~%".includes(kind)) return Array.from({ length: Number(rest) * (kind === "%" ? 2 : 1) }, following);
+    return kind === ":" ? Number(rest) : kind === "$" && rest !== "-1" ? lines.next().value : rest;
+  };
+  return following();
 }

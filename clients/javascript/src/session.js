@@ -68,21 +68,25 @@ export class Session {
     if (2 * ++this.#first >= this.#commands.length) [this.#commands, this.#first] = [this.#commands.slice(this.#first), 0];
   }
 
-  /** Gives the calls to send together. The last batch must be settled, since this one uses its lanes again. @param {number} since @param {number} timeout */
-  nextBatch(since, timeout) {
+  /**
+   * Gives the calls to send together. The last batch must be settled, since this one uses its lanes again.
+   * @param {number} since @param {number} timeout @param {string} failure that of the request for the catalog, which they then get
+   */
+  nextBatch(since, timeout, failure) {
     /** @type {Call[]} */
     const batch = [];
     let size = 0;
     for (let command = this.peek(); command && batch.length < MAX_BATCH; command = this.peek()) {
       size += command.reduce((sum, word) => sum + word.length, 0);
       const alone = standsAlone(command);
-      const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout;
+      const apart = size > MAX_BATCH_BYTES || alone || this.arrived > since + TOGETHER * timeout || (!failure && this.#nodes.catalog.lacks(command));
       if (batch.length > 0 && apart) break;
       batch.push(this.#translate(this.#nodes.scripts.spellOut(command)));
       this.skip();
       if (alone) break;
     }
     this.#identify(batch);
+    if (failure) for (const call of batch) if (!call.reply) call.giveUp(failure);
     return batch;
   }
 
@@ -91,10 +95,10 @@ export class Session {
     const written = new Set();
     let lane = 0;
     for (const call of batch.toReversed()) {
-      if (call.kind === "write") written.add(call.key);
-      if (call.id || !written.has(call.key)) continue;
+      if (call.kind === "write") for (const key of call.keys) written.add(key);
+      if (call.id) continue;
       if (call.kind === "write") call.identify(lane++);
-      else if (call.kind === "read") call.spareLane = lane++;
+      else if (call.kind === "read" && call.keys.length === 1 && written.has(call.key)) call.spareLane = lane++;
     }
   }
 
@@ -119,9 +123,9 @@ export class Session {
     if (this.#entry && name === "cluster" && nameOf(command, 1) === "slots") return this.#routes(this.#entry);
     if (name === "reg.wait" && command.length === 4 && command.slice(2).every((word) => /^\d{1,18}$/.test(word))) return new Wait(command, this);
     if (name === "script" && nameOf(command, 1) === "exists") {
-      return Object.assign(new Call(command), { finish: (/** @type {Buffer} */ reply) => this.#nodes.scripts.vouch(command.slice(2), reply) });
+      return Object.assign(new Call(command, this.#nodes.catalog), { finish: (/** @type {Buffer} */ reply) => this.#nodes.scripts.vouch(command.slice(2), reply) });
     }
-    return setsUp(command) ? this.#setUp(command) : new Call(command);
+    return setsUp(command) ? this.#setUp(command) : new Call(command, this.#nodes.catalog);
   }
 
   /** @param {Command} command */
@@ -155,13 +159,14 @@ export class Session {
 
   /** A stamp, unlike a WATCH, outlives the connection. @param {Command} command */
   #stamp(command) {
-    const call = new Call(["REG.STAMP", ...new Set(command.slice(1))]);
+    const keys = [...new Set(command.slice(1))];
+    const call = new Call(["REG.STAMP", ...keys], this.#nodes.catalog);
     call.finish = (reply) => {
       if (this.closed) return reply; // the caller has the library's error, or the library sends it again
       this.#estate.watcher = this;
       this.#estate.watchRefused ||= errorOf(reply) !== "";
       if (errorOf(reply)) return reply;
-      this.#estate.guards.push(command[1], String(reply).slice(1, -2));
+      for (const [at, [, stamp]] of [...String(reply).matchAll(/:(\d+)/g)].entries()) this.#estate.guards.push(keys[at], stamp);
       return Buffer.from("+OK\r\n");
     };
     return call;
@@ -179,7 +184,7 @@ export class Session {
     this.#endTransaction();
     if (name === "discard") return Call.answered("+OK");
     if (watchRefused) return Call.answered("-EXECABORT Transaction discarded because its WATCH was refused.");
-    return new Call([...command, ...guards], steps);
+    return new Call([...command, ...guards], this.#nodes.catalog, steps);
   }
 
   #endTransaction() {

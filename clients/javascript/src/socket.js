@@ -1,9 +1,11 @@
 import { Duplex } from "node:stream";
+import { Call } from "./call.js";
 import { isSubscription, nameOf } from "./commands.js";
 import { Courier } from "./courier.js";
 import { Estate } from "./estate.js";
 import { Greeting } from "./greeting.js";
 import { Link, patienceFor } from "./link.js";
+import { errorOf } from "./resp.js";
 import { Session } from "./session.js";
 import { Subscriber } from "./subscriber.js";
 
@@ -29,6 +31,7 @@ export class GridSocket extends Duplex {
   /** Gets the error when no node serves the subscriptions. The socket stays open, since a library forgets much at a close. */
   report;
   #estate;
+  #catalog;
   #session;
   #link;
   #listeningLink;
@@ -53,6 +56,7 @@ export class GridSocket extends Duplex {
     this.#fromArrival = fromArrival;
     const home = `${host}:${port}`;
     const nodes = grid.at(home);
+    this.#catalog = nodes.catalog;
     const greeting = new Greeting(provider);
     /** @type {Dial} */
     const dialLikeThis = (...address) => (this.#referenced ? dial(...address) : dial(...address).unref());
@@ -139,7 +143,7 @@ export class GridSocket extends Duplex {
         await this.#subscriber.run(head);
         if (this.#subscriber.active) this.#link.drop();
       } else {
-        await this.#deliver();
+        await this.#deliver(head);
       }
     }
     if (this.#session.inTransaction && !this.#session.over) {
@@ -152,12 +156,22 @@ export class GridSocket extends Duplex {
     }
   }
 
-  async #deliver() {
+  /** @param {string[]} head */
+  async #deliver(head) {
     const since = Math.max(this.#session.arrived, this.#fromArrival ? 0 : this.#servedAt);
-    const batch = this.#session.nextBatch(since, this.#timeout);
+    const batch = this.#session.nextBatch(since, this.#timeout, this.#catalog.lacks(head) ? await this.#learn(since) : "");
     const needsNode = batch.some((call) => !call.reply);
     if ((await this.#courier.deliver(batch, since, this.#fromArrival)) && needsNode) this.#servedAt = performance.now();
     this.#tell(Buffer.concat(batch.flatMap((call) => call.reply ?? [])));
+  }
+
+  /** Asks for the catalog, and gives any error. @param {number} since */
+  async #learn(since) {
+    const question = new Call(["COMMAND"]);
+    await this.#courier.deliver([question], since, true);
+    const reply = /** @type {Buffer} */ (question.reply);
+    if (!errorOf(reply)) this.#catalog.learn(reply);
+    return errorOf(reply);
   }
 
   ref() {

@@ -47,7 +47,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         known.route(manager)
         manager.is_regrids = True
         restrain(client)
-        _route_watches(client.commands_parser)
+        _route_by_first_key(client)
         create = manager.create_redis_node
         manager.create_redis_node = lambda *args, **kwargs: _divert(create(*args, **kwargs), known)
         for node in [*manager.startup_nodes.values(), *manager.nodes_cache.values()]:
@@ -76,10 +76,16 @@ def _change_classes() -> None:
     drop_guards_at_reset(TransactionStrategy, lambda own: own._transaction_connection)
 
 
-def _route_watches(parser: Any) -> None:
-    """Nodes of the previous release list WATCH without keys, and redis-py keeps that list."""
-    get_keys = parser.get_keys
-    parser.get_keys = lambda node, name, *words: list(words) if name == "WATCH" else get_keys(node, name, *words)
+def _route_by_first_key(client: Any) -> None:
+    """The one node takes any keys together. redis-py would refuse them, or split a DEL and report on only a part of it.
+
+    Nodes of format 4 list WATCH without keys, and redis-py keeps that list.
+    """
+    get_keys, split = client.commands_parser.get_keys, client._split_command_across_slots
+    client.commands_parser.get_keys = lambda node, name, *words: (
+        words if name == "WATCH" else get_keys(node, name, *words) or ()
+    )[:1]
+    client._split_command_across_slots = lambda name, *keys: client.execute_command(name, *keys) if keys else split(name)
 
 
 def _divert(client: redis.Redis, nodes: Nodes) -> redis.Redis:

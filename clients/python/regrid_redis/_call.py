@@ -3,15 +3,21 @@
 import time
 from collections.abc import Callable
 
-from ._commands import Kind, hold_of, key_of, kind_of, name_of, word
+from ._catalog import Catalog, Kind
+from ._commands import hold_of, name_of, word
 from ._errors import BARRED, FAILED, MISDATED, REFUSED, UNKNOWN_FLUSH, code_of, fence_of, masked, unknown
+from ._ids import lasting_id
 from ._resp import Command, error_of, error_reply
 
 _LATE = "TRYAGAIN the command did not reach its register in time, and did not take effect"
 
+_NO_ANSWER = tuple(code for code in BARRED if code != "IDREUSED")
+_NO_ANSWER_FOR_ALL = (*_NO_ANSWER, *FAILED)  # as a node of format 5 gives
+_NO_CATALOG = Catalog()
+
 
 class Call:
-    def __init__(self, command: Command, steps: list[Command] | None = None) -> None:
+    def __init__(self, command: Command, catalog: Catalog = _NO_CATALOG, steps: list[Command] | None = None) -> None:
         """With steps it is a transaction, and the command is EXEC with any guards."""
         has_id = name_of(command) == b"once"
         self.id = word(command, 1) if has_id else b""
@@ -21,11 +27,17 @@ class Call:
         self.given = bool(self.id)  # whether its id is the caller's own
         self.spare_lane: int | None = None  # for a read that may need an id, since a write of its key follows
         self.hold = hold_of(command)
-        self.key = key_of(steps[0] if steps else command)
-        self.kind = kind_of(command)
+        self.kind, self.keys = catalog.describe(self._command)
         if steps is not None:
-            writes = len(command) > 1 or any(kind_of(step) is Kind.WRITE for step in steps)
+            described = [catalog.describe(step) for step in steps]
+            self.keys = [key for _, keys in described for key in keys] + self._command[1::2]
+            writes = len(command) > 1 or any(kind in (Kind.WRITE, Kind.KEYWISE) for kind, _ in described)
             self.kind = Kind.WRITE if writes else Kind.READ
+        # No one register speaks for such a write, so it cannot be resolved. It is only repeated.
+        self.keywise = self.kind is Kind.KEYWISE
+        if self.keywise or has_id:
+            self.kind = Kind.WRITE
+        self.key = self.keys[0] if self.keys else b""  # to which its id belongs
 
         self.reply = b""  # what the client gets, once that is settled
         self.finish: Callable[[bytes], bytes] = lambda reply: reply  # sees the reply before the client does
@@ -66,7 +78,7 @@ class Call:
     def attempt(self, resolving: bool, name: bytes, micros: int) -> list[Command]:
         """Return the commands of one more attempt. A new id has that name and time."""
         if self._lane is not None and not self.id:
-            self.id = b"%b.%d@%d" % (name, self._lane, micros)
+            self.id = lasting_id(name, self._lane, micros) if self.keywise else b"%b.%d@%d" % (name, self._lane, micros)
         self._resolving, self._doubt_before, self.doubt = resolving, self.doubt, bool(self.id) or self.kind is Kind.FLUSH
         if resolving:
             return [[b"REG.RESOLVE", self.key, self.id]]
@@ -100,7 +112,7 @@ class Call:
             self.id, self.trouble, self.fence = b"", _LATE, fence_of(error)
 
     def _judge_failure(self, reply: bytes, error: str, code: str) -> None:
-        if self._resolving and code in BARRED:
+        if (self._resolving and code in BARRED) or (self.keywise and (self.doubt or self.given)):
             self.give_up(error)
         elif self._resolving or (code in FAILED and not self.doubt):
             self._serve(reply)
@@ -108,6 +120,8 @@ class Call:
             # Only the register can tell an error that it has saved from one of this attempt alone.
             self.doubt = True
             self.stopped = self.trouble = error
+            if self.keywise:
+                self.give_up(error)
         elif code in MISDATED and self._lane is not None and not self._redated:
             self.id, self.trouble, self.misdated, self._redated = b"", error, True, True
         else:
@@ -132,7 +146,7 @@ class Call:
         repeat = self.given and code_of(error) in REFUSED
         if self.doubt and self.kind is Kind.FLUSH:
             error = UNKNOWN_FLUSH
-        elif self.given and self.kind is Kind.WRITE and code_of(error) in BARRED and code_of(error) != "IDREUSED":
+        elif self.given and self.kind is Kind.WRITE and code_of(error) in (_NO_ANSWER_FOR_ALL if self.keywise else _NO_ANSWER):
             error = f"{unknown(self.id)} (this try got {error})"
         elif (self.doubt or repeat) and self.kind is Kind.WRITE:
             # No fence refuses an id in this spelling.

@@ -8,10 +8,12 @@ from collections.abc import Callable
 
 import redis
 
+from ._call import Call
 from ._courier import Courier
 from ._greeting import Credentials, Greeting
 from ._link import Link, Wire, patience_for
 from ._nodes import Address, Nodes
+from ._resp import error_of
 from ._session import Session
 from ._subscriber import Subscriber
 from ._trouble import Trouble
@@ -90,10 +92,18 @@ class Channel:
             replies = await self._subscriber.run(command)
             self._session.commands.popleft()  # only now, since a subscriber goes on after a signal's handler has raised
             return replies
-        batch = self._session.next_batch()
+        batch = self._session.next_batch(await self._learn() if self._nodes.catalog.lacks(self._session.commands[0]) else "")
         if await self._courier.deliver(batch, self._waiting_since):
             self._waiting_since = time.monotonic()
         return b"".join(call.reply for call in batch)
+
+    async def _learn(self) -> str:
+        """Ask for the catalog, and return any error."""
+        question = Call([b"COMMAND"])
+        await self._courier.deliver([question], self._waiting_since)
+        if not (error := error_of(question.reply)):
+            self._nodes.catalog.learn(question.reply)
+        return error
 
     def held_news(self) -> bytes:
         return self._subscriber.held_news()

@@ -1,28 +1,11 @@
 """What must be known of a command to send it again safely."""
 
-import enum
 import hashlib
 
 from ._resp import Command
 
-_READS = frozenset(
-    b"""get mget strlen getrange substr exists type ttl pttl expiretime pexpiretime getbit bitcount bitpos bitfield_ro
-    eval_ro evalsha_ro reg.get reg.stamp reg.dump reg.floor""".split()
-)
-_REPEATABLE = frozenset(
-    b"""hello auth quit reset ping echo select time info exec discard scan dbsize acl regrid client cluster
-    config script command function asking readonly readwrite pubsub psubscribe reg.wait reg.resolve
-    reg.raisefloor""".split()
-)
 _WALK_SECONDS = 60.0  # how long the commands that visit every slot may take
 _MAX_SCRIPTS = 1024
-
-
-class Kind(enum.Enum):
-    REPEATABLE = enum.auto()
-    READ = enum.auto()
-    WRITE = enum.auto()
-    FLUSH = enum.auto()  # which can carry no id, and so is sent only once
 
 
 def word(command: Command, position: int) -> bytes:
@@ -31,21 +14,6 @@ def word(command: Command, position: int) -> bytes:
 
 def name_of(command: Command, position: int = 0) -> bytes:
     return word(command, position).lower()
-
-
-def kind_of(command: Command) -> Kind:
-    """Take an unfamiliar command for a write, which is the safe mistake."""
-    name = name_of(command)
-    if name in (b"flushall", b"flushdb"):
-        return Kind.FLUSH
-    if name in _REPEATABLE or (name.startswith(b"eval") and word(command, 2) == b"0"):
-        return Kind.REPEATABLE
-    return Kind.READ if name in _READS else Kind.WRITE
-
-
-def key_of(command: Command) -> bytes:
-    name = name_of(command)
-    return key_of(command[2:]) if name == b"once" else word(command, 3 if name.startswith(b"eval") else 1)
 
 
 def hold_of(command: Command) -> float:

@@ -4,7 +4,7 @@ import re
 import time
 
 from ._call import Call
-from ._commands import Kind
+from ._catalog import Kind
 from ._errors import code_of
 from ._ids import Ids
 from ._link import Link, RefusedGreeting, patience_for, pause_after

@@ -7,6 +7,11 @@ _PREFIX = b"ack~"  # declares that a lane never goes back to an earlier id, so t
 _GRACE = 100_000  # how far a register's fence stays behind the cluster's time, in microseconds
 
 
+def lasting_id(name: bytes, lane: int, micros: int) -> bytes:
+    """Make an id that no fence refuses, in a lane of its own, so that it can stay the same for all of a command's keys."""
+    return b"%b.%d:%d" % (name.removeprefix(_PREFIX), lane, micros)
+
+
 def _monotonic() -> int:
     return time.monotonic_ns() // 1000
 

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from typing import Any
 
+from ._catalog import Catalog
 from ._commands import Scripts
 
 Address = tuple[str, int]
@@ -36,7 +37,7 @@ class Nodes:
         if not timeout > 0:
             raise ValueError(f"timeout must be a positive number of seconds, not {timeout!r}")
         self.timeout = timeout
-        self.scripts = Scripts()
+        self.scripts, self.catalog = Scripts(), Catalog()
         self.routed = False  # whether the client is a cluster client
         self.entry: Address | None = None  # the one node that such a client is shown
         self.needs_no_login = False  # whether the cluster has given its id without one. A node that then asks may be another's.

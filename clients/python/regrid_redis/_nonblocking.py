@@ -46,7 +46,7 @@ def exactly_once(client: _Client, *, timeout: float | None = None, nodes: Iterab
         known = Nodes(timeout_of(timeout, client.connection_kwargs), nodes, discover)
         known.route(manager)
         restrain(client)
-        _route_watches(client.commands_parser)
+        _route_by_first_key(client)
         _keep_transactions_in_the_loop(client)
         diverted = _diverted(client.connection_kwargs["connection_class"], known)
         client.connection_kwargs["connection_class"] = diverted
@@ -79,14 +79,15 @@ def _require_unused(connections: object) -> None:
         raise ValueError("call exactly_once before the client's first command")
 
 
-def _route_watches(parser: Any) -> None:
-    """Nodes of the previous release list WATCH without keys, and redis-py keeps that list."""
-    get_keys = parser.get_keys
+def _route_by_first_key(client: Any) -> None:
+    """As for a blocking client."""
+    get_keys, split = client.commands_parser.get_keys, client._split_command_across_slots
 
-    async def keys_of(name: str, *words: Any) -> Any:
-        return words if name == "WATCH" else await get_keys(name, *words)
+    async def first_key(name: str, *words: Any) -> Any:
+        return (words if name == "WATCH" else await get_keys(name, *words) or ())[:1]
 
-    parser.get_keys = keys_of
+    client.commands_parser.get_keys = first_key
+    client._split_command_across_slots = lambda name, *keys: client.execute_command(name, *keys) if keys else split(name)
 
 
 def _keep_transactions_in_the_loop(client: Any) -> None:

@@ -1,9 +1,11 @@
 """Turns one connection's commands into calls that any node can run, and keeps the state that a node would."""
 
+import re
 from collections import deque
 
 from ._call import Call, Wait
-from ._commands import Kind, is_subscription, name_of, sets_up, stands_alone
+from ._catalog import Kind
+from ._commands import is_subscription, name_of, sets_up, stands_alone
 from ._errors import REFUSED, code_of
 from ._greeting import Greeting
 from ._nodes import Address, Nodes
@@ -40,32 +42,39 @@ class Session:
         wanted = is_subscription(head) or (subscribed and name_of(head) == b"ping")
         return head if wanted and self._transaction is None else None
 
-    def next_batch(self) -> list[Call]:
-        """Return the calls to send together. The last batch must be settled, since this one uses its lanes again."""
+    def next_batch(self, failure: str) -> list[Call]:
+        """Return the calls to send together. The last batch must be settled, since this one uses its lanes again.
+
+        They get any failure that the request for the catalog has had.
+        """
         batch: list[Call] = []
         size = 0
         while self.commands and len(batch) < _MAX_BATCH:
             size += sum(map(len, self.commands[0]))
             alone = stands_alone(self.commands[0])
-            if batch and (size > _MAX_BATCH_BYTES or alone):
+            if batch and (size > _MAX_BATCH_BYTES or alone or (not failure and self._nodes.catalog.lacks(self.commands[0]))):
                 break
             batch.append(self._translate(self._nodes.scripts.spell_out(self.commands.popleft())))
             if alone:
                 break
         self._identify(batch)
+        for call in batch if failure else ():
+            if not call.reply:
+                call.give_up(failure)
         return batch
 
     def _identify(self, batch: list[Call]) -> None:
         """Give out the lanes."""
-        written, lane = set(), 0
+        written: set[bytes] = set()
+        lane = 0
         for call in reversed(batch):
             if call.kind is Kind.WRITE:
-                written.add(call.key)
-            if call.id or call.key not in written:
+                written.update(call.keys)
+            if call.id or (call.kind is not Kind.WRITE and call.key not in written):
                 continue
             if call.kind is Kind.WRITE:
                 call.identify(lane)
-            elif call.kind is Kind.READ:
+            elif call.kind is Kind.READ and len(call.keys) == 1:
                 call.spare_lane = lane
             lane += 1
 
@@ -91,10 +100,10 @@ class Session:
         if name == b"reg.wait" and len(command) == 4 and all(word.isdigit() and len(word) < 19 for word in command[2:]):
             return Wait(command)
         if name == b"script" and name_of(command, 1) == b"exists":
-            call = Call(command)
+            call = Call(command, self._nodes.catalog)
             call.finish = lambda reply: self._nodes.scripts.vouch(command[2:], reply)
             return call
-        return self._set_up(command) if sets_up(command) else Call(command)
+        return self._set_up(command) if sets_up(command) else Call(command, self._nodes.catalog)
 
     def _set_up(self, command: Command) -> Call:
         undo = self._greeting.note(command)
@@ -127,15 +136,16 @@ class Session:
 
     def _stamp(self, command: Command) -> Call:
         """A stamp, unlike a WATCH, outlives the connection."""
+        keys = list(dict.fromkeys(command[1:]))
 
         def finish(reply: bytes) -> bytes:
             if error_of(reply):
                 self._watch.refused = True
                 return reply
-            self._watch.guards += [command[1], reply[1:-2]]
+            self._watch.guards += [word for guard in zip(keys, re.findall(rb":(\d+)", reply), strict=True) for word in guard]
             return b"+OK\r\n"
 
-        call = Call([b"REG.STAMP", *dict.fromkeys(command[1:])])
+        call = Call([b"REG.STAMP", *keys], self._nodes.catalog)
         call.finish = finish
         return call
 
@@ -152,7 +162,7 @@ class Session:
             return Call.answered(b"+OK")
         if refused:
             return Call.answered(b"-EXECABORT Transaction discarded because its WATCH was refused.")
-        return Call(command + guards, steps)
+        return Call(command + guards, self._nodes.catalog, steps)
 
     def _end_transaction(self) -> None:
         self._transaction = None

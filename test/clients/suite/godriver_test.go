@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -107,8 +108,11 @@ func (c *driven) open(ctx context.Context, r request) (err error) {
 }
 
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
-	if command[0] == "REG.GET" {
-		return c.Query(ctx, command[0], command[1])
+	if slices.Contains([]string{"REG.GET", "MGET", "EXISTS", "TOUCH"}, command[0]) {
+		return c.Query(ctx, command[0], command[1:]...)
+	}
+	if command[0] == "ONCE" && command[2] == "DEL" {
+		return c.ExecWith(ctx, command[2], command[3], command[4:], client.WithID(command[1]))
 	}
 	if command[0] == "ONCE" && command[2] == "REG.SET" {
 		return c.Set(ctx, command[3], []byte(command[4]), client.WithID(command[1]))

@@ -42,6 +42,7 @@ const (
 	noWalks         = "^go$"
 	noHome          = "^go$"
 	noReconnect     = "^go"
+	noBareMulti     = "^go$|cluster|^redis-py|^asyncio"
 	// noPool is for the libraries that share one connection, on which a refused WATCH lasts until EXEC or UNWATCH.
 	noPool = "^ioredis|^node-redis"
 )
@@ -62,6 +63,12 @@ var cases = map[string]testCase{
 	"overtaken":             {run: overtaken},
 	"late-attempt":          {run: lateAttempt},
 	"reads-in-place":        {run: readsInPlace},
+	"several-keys":          {run: severalKeys},
+	"delete-in-part":        {run: deleteInPart},
+	"delete-meets-old-node": {run: deleteMeetsAnOldNode},
+	"several-keys-in-place": {run: severalKeysInPlace},
+	"new-command":           {run: newCommand, lacking: noWalks},
+	"several-guards":        {run: severalGuards, lacking: noBareMulti},
 	"flush-once":            {run: flushOnce, lacking: noWalks},
 	"frozen-walk":           {run: frozenWalk, lacking: noWalks},
 	"large-reads":           {run: largeReads},

@@ -1,0 +1,158 @@
+package regridredis
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+type kind uint8
+
+const (
+	write kind = iota
+	read
+	repeatable
+	keywise // a write that may run for some of its keys and not for others, as DEL does
+	flush   // which can carry no id, and so is sent only once
+)
+
+// freshTime is for how long a name that the nodes lack is not asked for again.
+const freshTime = time.Second
+
+// ownKinds has the commands that may come before the login or are answered here, or of which COMMAND does not tell how to repeat them.
+var ownKinds = func() map[string]kind {
+	byName := map[string]kind{"flushall": flush, "flushdb": flush}
+	for name := range strings.FieldsSeq(`hello auth quit reset ping client cluster command readonly multi exec discard unwatch
+		reg.wait reg.resolve reg.raisefloor`) {
+		byName[name] = repeatable
+	}
+	return byName
+}()
+
+// catalog learns from COMMAND where each command has its keys, and whether it writes.
+type catalog struct {
+	mu        sync.RWMutex
+	entries   map[string]entry
+	learnedAt time.Time
+}
+
+type entry struct {
+	write, readOnly, isParent bool
+	spans                     []span
+}
+
+// unfamiliar is the safe mistake.
+var unfamiliar = entry{write: true, spans: []span{{first: 1, last: 1, step: 1}}}
+
+// span gives the positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
+type span struct{ first, last, step, counter int }
+
+func (s span) appendKeys(keys []string, c command) []string {
+	end := s.last + 1
+	if s.counter != 0 {
+		number, _ := strconv.ParseInt(c.word(s.counter), 10, 24) // the node refuses a bad one
+		end = s.first + s.step*int(number)
+	} else if s.last < 0 {
+		end += len(c)
+	}
+	for at := s.first; at < min(end, len(c)); at += max(s.step, 1) {
+		keys = append(keys, c[at])
+	}
+	return keys
+}
+
+// lacks reports whether to ask before the command is sent. The nodes may have been upgraded since the last time.
+func (k *catalog) lacks(c command) bool {
+	name := c.inner().lower(0)
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	if _, known := k.entries[name]; known {
+		return false
+	}
+	_, own := ownKinds[name]
+	return !own && time.Since(k.learnedAt) > freshTime
+}
+
+func (k *catalog) learn(reply string) {
+	whole, _ := decode(reply)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.entries == nil {
+		k.entries = map[string]entry{}
+	}
+	k.add(whole.elems)
+	k.learnedAt = time.Now()
+}
+
+func (k *catalog) add(descriptions []value) {
+	for _, d := range descriptions {
+		flags, subcommands := d.at(2), d.at(9).elems
+		k.entries[strings.Clone(d.at(0).text)] = entry{flags.has("write"), flags.has("readonly"), len(subcommands) > 0, spansOf(d)}
+		k.add(subcommands)
+	}
+}
+
+func spansOf(description value) (spans []span) {
+	if !description.at(2).has("movablekeys") {
+		if first := description.at(3).number(); first != 0 {
+			spans = []span{{first: first, last: description.at(4).number(), step: description.at(5).number()}}
+		}
+		return spans
+	}
+	for _, spec := range description.at(8).elems {
+		at, find := spec.field("begin_search").field("spec").field("index").number(), spec.field("find_keys").field("spec")
+		s := span{first: at + find.field("firstkey").number(), last: find.field("lastkey").number(), step: find.field("keystep").number()}
+		if find.has("keynumidx") {
+			s.counter = at + find.field("keynumidx").number()
+		} else if s.last >= 0 {
+			s.last += at
+		}
+		if at != 0 && s.step != 0 {
+			spans = append(spans, s)
+		}
+	}
+	if spans == nil { // Nodes of format 5 give no specification for scripts.
+		return []span{{first: 3, step: 1, counter: 2}}
+	}
+	return spans
+}
+
+func (k *catalog) entryOf(name string, c command) entry {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	e, known := k.entries[name]
+	if !known {
+		return unfamiliar
+	}
+	if e.isParent {
+		if sub, known := k.entries[name+"|"+c.lower(1)]; known {
+			return sub
+		}
+	}
+	return e
+}
+
+// describe returns the kind and the keys of a command that has no id.
+func (k *catalog) describe(c command) (_ kind, keys []string) {
+	name := c.lower(0)
+	if own, ok := ownKinds[name]; ok {
+		return own, nil
+	}
+	e := k.entryOf(name, c)
+	for _, s := range e.spans {
+		keys = s.appendKeys(keys, c)
+	}
+	switch {
+	case !e.write && len(keys) == 0:
+		return repeatable, nil
+	case e.readOnly:
+		return read, keys
+	case len(e.spans) == 0:
+		return flush, nil
+	case len(keys) > 1 && slices.Equal(e.spans, []span{{first: 1, last: -1, step: 1}}):
+		return keywise, keys
+	}
+	return write, keys
+}

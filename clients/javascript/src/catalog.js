@@ -1,0 +1,88 @@
+// Learns from COMMAND where each command has its keys, and whether it writes.
+import { nameOf } from "./commands.js";
+import { decode } from "./resp.js";
+
+/** @import { Command } from "./resp.js" */
+/**
+ * A keywise write may run for some of its keys and not for others, as DEL does. A flush can carry no id, and so is sent only once.
+ * @typedef {"repeatable" | "read" | "write" | "keywise" | "flush"} Kind
+ */
+/**
+ * The positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number.
+ * @typedef {{ first: number, last: number, step: number, counter?: number }} Span
+ */
+/** @typedef {{ flags: string[], spans: Span[], isParent?: boolean }} Entry */
+
+/** For how long a name that the nodes lack is not asked for again. */
+const FRESH_MS = 1000;
+
+/** These may come before the login or are answered here, or else COMMAND does not tell how to repeat them. @type {Map<string, Kind>} */
+const OWN = new Map([["flushall", "flush"], ["flushdb", "flush"]]);
+for (const name of "hello auth quit reset ping client cluster command readonly multi exec discard unwatch reg.wait reg.resolve reg.raisefloor".split(" ")) {
+  OWN.set(name, "repeatable");
+}
+
+/** It is the safe mistake. @type {Entry} */
+const UNFAMILIAR = { flags: ["write"], spans: [{ first: 1, last: 1, step: 1 }] };
+
+/** @param {any[]} pairs */
+const fields = (pairs) => Object.fromEntries(pairs.flatMap((name, at) => (at % 2 ? [] : [[name, pairs[at + 1]]])));
+
+/** @param {any[]} description @returns {Span[]} */
+function spansOf([, , flags, first, last, step, , , specs]) {
+  if (!flags.includes("movablekeys")) return first ? [{ first, last, step }] : [];
+  const spans = [];
+  for (const spec of specs.map(fields)) {
+    const [{ index }, { keynumidx, firstkey, lastkey, keystep }] = [spec.begin_search, spec.find_keys].map((part) => fields(fields(part).spec));
+    if (index && keynumidx !== undefined) spans.push({ first: index + firstkey, last: 0, step: keystep, counter: index + keynumidx });
+    else if (index && lastkey !== undefined) spans.push({ first: index, last: lastkey < 0 ? lastkey : index + lastkey, step: keystep });
+  }
+  return spans.length > 0 ? spans : [{ first: 3, last: 0, step: 1, counter: 2 }]; // Nodes of format 5 give no specification for scripts.
+}
+
+/** @param {Command} command @param {Span[]} spans */
+function keysOf(command, spans) {
+  const keys = [];
+  for (const { first, last, step, counter } of spans) {
+    const end = counter ? first + step * Number(command[counter]) : last + 1 + (last < 0 ? command.length : 0);
+    for (let at = first; at < Math.min(end, command.length); at += step) keys.push(command[at]);
+  }
+  return keys;
+}
+
+export class Catalog {
+  /** @type {Map<string, Entry>} */
+  #entries = new Map();
+  #learnedAt = -Infinity;
+
+  /** Tells whether to ask before the command is sent. The nodes may have been upgraded since the last time. @param {Command} command */
+  lacks(command) {
+    const name = nameOf(command, nameOf(command) === "once" ? 2 : 0);
+    return !this.#entries.has(name) && !OWN.has(name) && performance.now() > this.#learnedAt + FRESH_MS;
+  }
+
+  /** @param {Buffer} reply */
+  learn(reply) {
+    const descriptions = decode(reply);
+    for (const description of descriptions) {
+      const subcommands = description[9];
+      this.#entries.set(description[0], { flags: description[2], spans: spansOf(description), isParent: subcommands.length > 0 });
+      descriptions.push(...subcommands);
+    }
+    this.#learnedAt = performance.now();
+  }
+
+  /** Gives the kind and the keys of a command that has no id. @param {Command} command @returns {{ kind: Kind, keys: string[] }} */
+  describe(command) {
+    const name = nameOf(command);
+    const own = OWN.get(name);
+    if (own) return { kind: own, keys: [] };
+    const entry = this.#entries.get(name) ?? UNFAMILIAR;
+    const { flags, spans } = (entry.isParent && this.#entries.get(`${name}|${nameOf(command, 1)}`)) || entry;
+    const keys = keysOf(command, spans);
+    if (!flags.includes("write")) return { kind: keys.length === 0 ? "repeatable" : flags.includes("readonly") ? "read" : "write", keys };
+    if (spans.length === 0) return { kind: "flush", keys };
+    const [{ first, last, step }] = spans;
+    return { kind: keys.length > 1 && first === 1 && last === -1 && step === 1 ? "keywise" : "write", keys };
+  }
+}

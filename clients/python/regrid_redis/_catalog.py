@@ -1,0 +1,104 @@
+"""Learns from COMMAND where each command has its keys, and whether it writes."""
+
+import enum
+import math
+import time
+from typing import Any, NamedTuple
+
+from ._commands import name_of, word
+from ._resp import Command, decode
+
+_FRESH_SECONDS = 1.0  # for how long a name that the nodes lack is not asked for again
+
+
+class Kind(enum.Enum):
+    REPEATABLE = enum.auto()
+    READ = enum.auto()
+    WRITE = enum.auto()
+    KEYWISE = enum.auto()  # a write that may run for some of its keys and not for others, as DEL does
+    FLUSH = enum.auto()  # which can carry no id, and so is sent only once
+
+
+# These may come before the login or are answered here, or else COMMAND does not tell how to repeat them.
+_OWN = dict.fromkeys(
+    b"hello auth quit reset ping client cluster command readonly multi exec discard unwatch reg.wait reg.resolve reg.raisefloor".split(),
+    Kind.REPEATABLE,
+) | dict.fromkeys([b"flushall", b"flushdb"], Kind.FLUSH)
+
+
+class _Span(NamedTuple):
+    """The positions of some keys. last counts from the end if it is negative. If counter is set, the word there gives their number."""
+
+    first: int
+    last: int
+    step: int
+    counter: int = 0
+
+    def keys_of(self, command: Command) -> Command:
+        if not self.counter:
+            return command[self.first : self.last + 1 or None : self.step]
+        number = word(command, self.counter)[:9]
+        return command[self.first : self.first + self.step * int(number) : self.step] if number.isdigit() else []
+
+
+class _Entry(NamedTuple):
+    flags: frozenset[bytes]
+    spans: list[_Span]
+
+
+_ALL_ARGUMENTS = [_Span(1, -1, 1)]
+_UNFAMILIAR = _Entry(frozenset([b"write"]), [_Span(1, 1, 1)])  # which is the safe mistake
+
+
+def _fields(pairs: list[Any]) -> dict[bytes, Any]:
+    return dict(zip(pairs[::2], pairs[1::2], strict=True))
+
+
+def _spans_of(description: list[Any]) -> list[_Span]:
+    _, _, flags, first, last, step, _, _, specs, *_ = description
+    if b"movablekeys" not in flags:
+        return [_Span(first, last, step)] if first else []
+    spans = []
+    for spec in map(_fields, specs):
+        begin, find = (_fields(_fields(spec[part])[b"spec"]) for part in (b"begin_search", b"find_keys"))
+        if (at := begin.get(b"index")) and b"keynumidx" in find:
+            spans.append(_Span(at + find[b"firstkey"], 0, find[b"keystep"], at + find[b"keynumidx"]))
+        elif at and b"lastkey" in find:
+            spans.append(_Span(at, find[b"lastkey"] + (at if find[b"lastkey"] >= 0 else 0), find[b"keystep"]))
+    return spans or [_Span(3, 0, 1, 2)]  # Nodes of format 5 give no specification for scripts.
+
+
+class Catalog:
+    def __init__(self) -> None:
+        self._entries: dict[bytes, _Entry] = {}
+        self._parents: set[bytes] = set()
+        self._learned_at = -math.inf
+
+    def lacks(self, command: Command) -> bool:
+        """Tell whether to ask before the command is sent. The nodes may have been upgraded since the last time."""
+        name = name_of(command, 2 if name_of(command) == b"once" else 0)
+        return name not in self._entries and name not in _OWN and time.monotonic() > self._learned_at + _FRESH_SECONDS
+
+    def learn(self, reply: bytes) -> None:
+        entries = {}
+        for description in (descriptions := decode(reply)):
+            entries[description[0]] = _Entry(frozenset(description[2]), _spans_of(description))
+            if subcommands := description[9]:
+                self._parents.add(description[0])
+                descriptions += subcommands
+        self._entries.update(entries)  # in one step, since threads share it
+        self._learned_at = time.monotonic()
+
+    def describe(self, command: Command) -> tuple[Kind, Command]:
+        """Return the kind and the keys of a command that has no id."""
+        if kind := _OWN.get(name := name_of(command)):
+            return kind, []
+        entry = self._entries.get(name, _UNFAMILIAR)
+        if name in self._parents:
+            entry = self._entries.get(name + b"|" + name_of(command, 1), entry)
+        keys = [key for span in entry.spans for key in span.keys_of(command)]
+        if b"write" not in entry.flags:
+            return Kind.REPEATABLE if not keys else Kind.READ if b"readonly" in entry.flags else Kind.WRITE, keys
+        if not entry.spans:
+            return Kind.FLUSH, keys
+        return Kind.KEYWISE if len(keys) > 1 and entry.spans == _ALL_ARGUMENTS else Kind.WRITE, keys

@@ -1,0 +1,61 @@
+// Tests libraries that name several keys in a command, or select a database in a script. ../run.sh starts the clusters and runs it.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import KeyvRedis from "@keyv/redis";
+import { Redlock } from "@sesamecare-oss/redlock";
+import { RedisStore } from "connect-redis";
+import IORedis from "ioredis";
+import Keyv from "keyv";
+import { createClient, createCluster } from "redis";
+import * as forIORedis from "regrid-redis/ioredis";
+import * as forNodeRedis from "regrid-redis/node-redis";
+
+const address = { host: "127.0.0.1", port: Number(process.env.OPEN_PORT) };
+const url = `redis://${address.host}:${address.port}`;
+const patient = { timeout: 60_000 };
+const names = Array.from({ length: 300 }, (_, i) => `n${i}`);
+
+for (const [mode, connect] of Object.entries({
+  stock: () => new IORedis(address),
+  wrapped: () => new IORedis(forIORedis.exactlyOnce(address, patient)),
+  "wrapped cluster": () => new IORedis.Cluster([address], forIORedis.exactlyOnce({}, patient)),
+})) {
+  test(`redlock on ${mode} ioredis`, async (t) => {
+    const [client, key] = [connect(), randomUUID()];
+    t.after(() => client.disconnect());
+    const redlock = new Redlock([client], { retryCount: 0 });
+    const lock = await redlock.acquire([key], 600_000);
+    await assert.rejects(redlock.acquire([key], 600_000), { name: "ExecutionError" });
+    await (await lock.extend(900_000)).release();
+    assert.equal(await redlock.using([key], 600_000, () => client.exists(key, "absent")), 1);
+    assert.deepEqual(await client.mget(key, "absent"), [null, null]);
+  });
+}
+
+test("keyv reads and clears many keys", async (t) => {
+  const [own, other] = [1, 2].map(() => new Keyv(new KeyvRedis(url), { namespace: randomUUID(), throwOnErrors: true }));
+  t.after(() => Promise.all([own.disconnect(), other.disconnect()]));
+  for (const name of names) await own.set(name, { name });
+  await other.set("n0", "kept");
+  assert.deepEqual(await own.getMany([...names, "absent"]), [...names.map((name) => ({ name })), undefined]);
+  await own.clear();
+  assert.deepEqual(await own.getMany(names), names.map(() => undefined));
+  assert.equal(await other.get("n0"), "kept");
+});
+
+for (const [mode, create] of Object.entries({
+  stock: () => createClient({ url }),
+  wrapped: () => createClient(forNodeRedis.exactlyOnce({ url }, patient)),
+  "wrapped cluster": () => createCluster(forNodeRedis.exactlyOnce({ rootNodes: [{ url }] }, patient)),
+})) {
+  test(`connect-redis lists and clears sessions on ${mode} node-redis`, async (t) => {
+    const client = await create().connect();
+    t.after(() => client.destroy());
+    const store = new RedisStore({ client, prefix: `${randomUUID()}:`, scanCount: 1000 });
+    await Promise.all(names.map((name) => store.set(name, { cookie: {}, name })));
+    assert.deepEqual((await store.all()).map((session) => session.name).sort(), names.toSorted());
+    await store.clear();
+    assert.equal(await store.length(), 0);
+  });
+}

@@ -1,0 +1,22 @@
+# Tests Rails's cache, which takes an error for a miss unless it is told otherwise. ../run.sh starts the clusters and runs it.
+require "active_support"
+require "active_support/cache"
+require "minitest/autorun"
+require "securerandom"
+
+class RailsCache < Minitest::Test
+  def test_many_keys
+    cache = ActiveSupport::Cache.lookup_store(
+      :redis_cache_store, url: "redis://127.0.0.1:#{ENV.fetch("OPEN_PORT")}", namespace: SecureRandom.hex, read_timeout: 60,
+      error_handler: ->(exception:, **) { raise exception }
+    )
+    values = (1..300).to_h { |number| ["n#{number}", number] }
+    values.each { |key, value| cache.write(key, value) }
+    assert_equal values, cache.read_multi(*values.keys, "absent")
+    assert_equal 2, cache.delete_multi(%w[n1 n2 absent])
+    cache.delete_matched("n1*")
+    assert_equal values.reject { |key, _| key == "n2" || key.start_with?("n1") }, cache.read_multi(*values.keys)
+    cache.clear
+    assert_empty cache.read_multi(*values.keys)
+  end
+end
