@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -149,4 +150,71 @@ func (load contention) measure(b *testing.B, call operationFunc) {
 	for unit, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
 		b.ReportMetric(waits[int(share*float64(len(waits)-1))].Seconds()*1000, unit)
 	}
+}
+
+// BenchmarkBatches has goroutines add to a million keys through one client, a batch at a time, and checks the sum.
+func BenchmarkBatches(b *testing.B) {
+	const registers = 1 << 20
+	for _, load := range []struct{ callers, size int }{{4096, 0}, {1, 1}, {1, 4096}, {256, 16}, {16, 256}, {16, 1024}} {
+		b.Run(fmt.Sprintf("%dx%d", load.callers, load.size), func(b *testing.B) {
+			c, prefix, keys := dialCluster(b), "bench:"+rand.Text()[:8], make([]string, registers)
+			for i := range keys {
+				keys[i] = prefix + strconv.Itoa(i)
+			}
+			var begun, added atomic.Int64
+			b.ReportAllocs()
+			b.ResetTimer()
+			used := cpuTime(b)
+			parallel(load.callers, func(int) {
+				var batch Batch
+				for size := max(load.size, 1); begun.Add(int64(size)) <= int64(b.N); added.Add(int64(size)) {
+					if err := addToRandomKeys(b.Context(), c, &batch, keys, load.size); err != nil {
+						b.Error(err)
+						return
+					}
+				}
+			})
+			b.StopTimer()
+			b.ReportMetric(float64(added.Load())/b.Elapsed().Seconds(), "calls/s")
+			b.ReportMetric(float64(cpuTime(b)-used)/float64(b.N), "cpu-ns/op")
+			if added.Load() > registers/64 {
+				checkAndDelete(b, c, keys, added.Load())
+			}
+		})
+	}
+}
+
+// addToRandomKeys makes one call with no batch if size is 0.
+func addToRandomKeys(ctx context.Context, c *Client, batch *Batch, keys []string, size int) error {
+	if size == 0 {
+		return add(ctx, c, keys[mathrand.N(len(keys))])
+	}
+	for range size {
+		batch.Add(keys[mathrand.N(len(keys))], 1)
+	}
+	_, err := c.Run(ctx, batch)
+	return err
+}
+
+func checkAndDelete(b *testing.B, c *Client, keys []string, sum int64) {
+	var batch Batch
+	for _, key := range keys {
+		batch.Exec("GETDEL", key, nil)
+	}
+	replies, err := c.Run(b.Context(), &batch)
+	must(b, err)
+	for _, r := range replies {
+		text, _ := r.Other.(string) // an absent key counts as 0
+		count, _ := strconv.ParseInt(text, 10, 64)
+		sum -= count
+	}
+	if sum != 0 {
+		b.Fatalf("the counts lack %d", sum)
+	}
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -63,6 +63,8 @@ type call struct {
 	deadline time.Duration
 	// silences counts the earlier attempts that were withdrawn from silent nodes.
 	silences int
+	// alarm, if set, is signalled too when the attempt is overdue.
+	alarm chan struct{}
 	// ctx, if set, lets the connection take over the watching of it.
 	ctx context.Context
 

@@ -106,12 +106,12 @@ type limit struct {
 	most  int64
 }
 
-func (l *limit) enter() error {
-	if l.users.Add(1) > l.most {
-		l.leave()
+func (l *limit) enter(users int) error {
+	if l.users.Add(int64(users)) > l.most {
+		l.leave(users)
 		return fmt.Errorf("%w: this client has %d such calls in progress", ErrOverloaded, l.most)
 	}
 	return nil
 }
 
-func (l *limit) leave() { l.users.Add(-1) }
+func (l *limit) leave(users int) { l.users.Add(-int64(users)) }

@@ -98,6 +98,25 @@ func (c *conn) submit(call *call) {
 	}
 }
 
+// submitAll starts many attempts, whose contexts the connection does not watch.
+func (c *conn) submitAll(calls []*call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure != nil {
+		for _, call := range calls {
+			call.finish(c.failure)
+		}
+		return
+	}
+	if !c.watchdog.running {
+		c.startWatchdog()
+	}
+	for _, call := range calls {
+		call.pending, call.place = true, c.unsent.Push(call)
+	}
+	wait.Signal(c.wake)
+}
+
 // enqueue reports whether it has taken c.writing for the caller.
 func (c *conn) enqueue(call *call) (direct bool) {
 	c.mu.Lock()

@@ -17,6 +17,7 @@
 //   - [Client.Watch] follows any number of registers as they change.
 //   - [Client.Get], [Client.Set], [Client.CompareAndSwap], [Client.Patch],
 //     [Client.Delete] and [Client.Wait] are the plain operations.
+//   - [Client.Run] makes a [Batch] of calls, for bulk work.
 //
 // Every write carries an operation id, and is sent again through another node,
 // with the same id, until it has an answer. So a call takes effect at most

@@ -7,17 +7,24 @@ import (
 	"github.com/regrid/regrid/internal/routing"
 )
 
-// attempt sends the call to n, and to another node as well if n goes silent. It leaves
+// attempt sends the call to a node, and to another as well if that goes silent. It leaves
 // the reply or the failure in the call, and returns the node that gave it.
-func (op *operation) attempt(ctx context.Context, n *node) *node {
-	if op.toOwner = false; op.avoid == nil {
-		n = op.client.goRound(op.call, n)
+func (op *operation) attempt(ctx context.Context) *node {
+	first := op.opened
+	if first == nil {
+		n := op.client.pick(op.slot, op.avoid)
+		if op.toOwner = false; op.avoid == nil {
+			n = op.client.goRound(op.call, n)
+		}
+		first = n.connect()
+		op.mayHedge, op.ctx = true, ctx
+		first.submit(op.call)
 	}
-	first := n.connect()
-	op.mayHedge, op.ctx = true, ctx
-	first.submit(op.call)
-	if first.await(ctx, op.call) == ended {
-		return n
+	if !op.heard {
+		op.news = first.await(ctx, op.call)
+	}
+	if op.opened, op.heard = nil, false; op.news == ended {
+		return first.node
 	}
 	return op.race(ctx, first)
 }

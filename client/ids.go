@@ -45,6 +45,15 @@ func (s *ids) take() lanes.Lane {
 	return s.pool.Take(now)
 }
 
+func (s *ids) takeMany(taken []lanes.Lane, count int) []lanes.Lane {
+	now := s.lock()
+	defer s.mu.Unlock()
+	for range count {
+		taken = append(taken, s.pool.Take(now))
+	}
+	return taken
+}
+
 func (s *ids) next(l lanes.Lane) lanes.Lane {
 	now := s.lock()
 	defer s.mu.Unlock()
@@ -63,8 +72,10 @@ func (s *ids) setClock(micros int64) {
 	s.pool.SetClock(micros, now)
 }
 
-func (s *ids) give(l lanes.Lane) {
+func (s *ids) give(settled ...lanes.Lane) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pool.Give(l)
+	for _, l := range settled {
+		s.pool.Give(l)
+	}
 }

@@ -11,9 +11,13 @@ import (
 //
 // The reply is nil, an int64, a string or a []any of these.
 func (c *Client) Eval(ctx context.Context, script, key string, args []string, options ...Option) (any, error) {
+	return do(ctx, c, evalCall(script, key, args).withIDOnly(options), decodeAny)
+}
+
+func evalCall(script, key string, args []string) *call {
 	call := newCall(once, key).word("EVAL").word(script).number(1).word(key).all(args)
 	call.script = true
-	return do(ctx, c, call.withIDOnly(options), decodeAny)
+	return call
 }
 
 // Exec runs any write command whose first argument is its key, at most once.
@@ -25,9 +29,13 @@ func (c *Client) Exec(ctx context.Context, name, key string, args ...string) (an
 
 // ExecWith is Exec, and takes WithID.
 func (c *Client) ExecWith(ctx context.Context, name, key string, args []string, options ...Option) (any, error) {
+	return do(ctx, c, execCall(name, key, args).withIDOnly(options), decodeAny)
+}
+
+func execCall(name, key string, args []string) *call {
 	call := command(once, name, key).all(args)
 	call.keywise = len(args) > 0 && (strings.EqualFold(name, "DEL") || strings.EqualFold(name, "UNLINK"))
-	return do(ctx, c, call.withIDOnly(options), decodeAny)
+	return call
 }
 
 // Query runs any command that is harmless to repeat and does not block, such as

@@ -17,6 +17,12 @@ import (
 type operation struct {
 	*call
 	client *Client
+	// retryUntil counts from the client's birth.
+	retryUntil time.Duration
+	// opened is set if a batch has made the next attempt, and heard if it has taken that news of it.
+	opened *conn
+	heard  bool
+	news   news
 	// ownID is set for a write whose id the client makes, in lane.
 	ownID bool
 	lane  lanes.Lane
@@ -34,22 +40,36 @@ type operation struct {
 // run makes attempts until the call has a reply that is not an error, and has that
 // decoded. It fails with an *Error.
 func (c *Client) run(ctx context.Context, call *call, decode func() bool) error {
-	op := operation{call: call, client: c, doubt: call.givenID, ownID: call.form == once && !call.givenID}
-	if err := c.admit(ctx, call); err != nil {
+	op := c.newOperation(call, time.Since(c.born))
+	if err := call.check(); err != nil {
 		return op.failed(err)
 	}
-	defer c.calls.leave()
+	if err := c.admit(ctx, 1); err != nil {
+		return op.failed(err)
+	}
+	defer c.calls.leave(1)
 	if op.ownID {
 		op.useID(c.ids.take())
 	}
+	return op.complete(ctx, decode)
+}
+
+func (c *Client) newOperation(call *call, began time.Duration) operation {
+	retryUntil := began + min(c.config.RetryFor, math.MaxInt64/2)
+	call.deadline = max(retryUntil, began+c.config.Silence)
+	return operation{call: call, client: c, retryUntil: retryUntil, doubt: call.givenID, ownID: call.form == once && !call.givenID}
+}
+
+// complete takes an operation that has its id to its outcome.
+func (op *operation) complete(ctx context.Context, decode func() bool) error {
 	cause := op.persist(ctx)
 	if cause == nil && !decode() {
-		op.doubt, cause = call.form != plain, fmt.Errorf("unexpected reply %.100s", call.reply)
+		op.doubt, cause = op.form != plain, fmt.Errorf("unexpected reply %.100s", op.reply)
 	}
 	switch {
 	case !op.ownID || op.keywise: // whose lane has ended already
 	case !op.doubt:
-		c.ids.give(op.lane)
+		op.client.ids.give(op.lane)
 	default:
 		// The lane ends, since its next id would erase the only record of the outcome.
 		op.id = lanes.Lasting(op.id)
@@ -67,23 +87,20 @@ func (op *operation) failed(cause error) *Error {
 	return notApplied(op.key, cause)
 }
 
-func (c *Client) admit(ctx context.Context, call *call) error {
-	if err := errors.Join(call.check(), ctx.Err()); err != nil {
+func (c *Client) admit(ctx context.Context, calls int) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if !c.used.Load() {
 		c.used.Store(true)
 	}
-	return c.calls.enter()
+	return c.calls.enter(calls)
 }
 
 func (op *operation) persist(ctx context.Context) error {
 	var last error
-	config, began := &op.client.config, time.Since(op.client.born)
-	retryUntil := began + min(config.RetryFor, math.MaxInt64/2)
-	op.deadline = max(retryUntil, began+config.Silence)
 	for attempt := 0; ; attempt++ {
-		n := op.attempt(ctx, op.client.pick(op.slot, op.avoid))
+		n := op.attempt(ctx)
 		passes := op.lane.Passes
 		again, cause := op.judge(ctx, n)
 		if !again {
@@ -96,7 +113,7 @@ func (op *operation) persist(ctx context.Context) error {
 		// The first retry goes at once, unless the trouble is load. So does an id that
 		// is dated to pass a fence, which a pause would let the fence overtake.
 		atOnce := attempt == 0 && !errors.Is(cause, ErrOverloaded) || passes < op.lane.Passes && passes < lanes.MaxPasses
-		switch allowed, err := op.awaitTurn(ctx, atOnce, retryUntil); {
+		switch allowed, err := op.awaitTurn(ctx, atOnce, op.retryUntil); {
 		case err != nil:
 			return interrupted(err, last)
 		case !allowed:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/routing"
+	"github.com/regrid/regrid/internal/wait"
 )
 
 const (
@@ -146,6 +147,7 @@ func (c *conn) hedge() {
 			}
 			call.overdue = true
 			call.done <- overdue
+			wait.Signal(call.alarm)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (w *watcher) start(ctx context.Context, keys []string) error {
 		if err := checkKey(key); err != nil {
 			return notApplied(key, err)
 		}
-		if err := w.client.waits.enter(); err != nil {
+		if err := w.client.waits.enter(1); err != nil {
 			return notApplied(key, err)
 		}
 		w.interests = append(w.interests, &interest{watcher: w, key: key})
@@ -86,7 +86,7 @@ func (w *watcher) start(ctx context.Context, keys []string) error {
 func (w *watcher) stop() {
 	w.client.channels.remove(w.interests)
 	for range w.interests {
-		w.client.waits.leave()
+		w.client.waits.leave(1)
 	}
 }
 

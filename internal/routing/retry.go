@@ -54,11 +54,14 @@ type Budget struct {
 }
 
 // Earn notes a success.
-func (b *Budget) Earn() {
-	if b.retries.spent.Load() > 0 {
-		b.retries.spent.Add(-1)
+func (b *Budget) Earn() { b.EarnFor(1) }
+
+// EarnFor is Earn for many calls.
+func (b *Budget) EarnFor(calls int) {
+	if spent := b.retries.spent.Load(); spent > 0 {
+		b.retries.spent.Add(-min(spent, int64(calls)))
 	}
-	b.hedges.spent.Add(-1)
+	b.hedges.spent.Add(-int64(calls))
 }
 
 // Spend reports whether a retry may go. The caller chooses the clock's zero.

@@ -58,6 +58,7 @@ test_go() {
 	go build -o "$work/driver" ./driver
 	with_clusters go test -count=1 .
 	cases
+	cases_on regrid . -batches
 	cases -driver "$work/driver" -clients go-redis,go-redis-cluster
 }
 

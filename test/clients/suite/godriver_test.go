@@ -54,6 +54,10 @@ func (d *goDriver) serve(r request) {
 	case "send":
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(r.Wait)*time.Millisecond, time.Hour))
 		defer cancel()
+		if *inBatches && !slices.ContainsFunc(r.Commands, isQuery) {
+			tell(c.sendBatch(ctx, r.Commands)...)
+			return
+		}
 		var results []result
 		for _, command := range r.Commands {
 			results = append(results, resultOf(c.send(ctx, command)))
@@ -107,8 +111,35 @@ func (c *driven) open(ctx context.Context, r request) (err error) {
 	return err
 }
 
+// isQuery reports whether a command is a read for which a Batch has no call.
+func isQuery(command []string) bool {
+	return slices.Contains([]string{"MGET", "EXISTS", "TOUCH"}, command[0])
+}
+
+func (c *driven) sendBatch(ctx context.Context, commands [][]string) (results []result) {
+	var batch client.Batch
+	for _, command := range commands {
+		switch command[0] {
+		case "REG.GET":
+			batch.Get(command[1])
+		case "ONCE":
+			batch.Exec(command[2], command[3], command[4:], client.WithID(command[1]))
+		default:
+			batch.Exec(command[0], command[1], command[2:])
+		}
+	}
+	replies, _ := c.Run(ctx, &batch) // each has its own error
+	for i, reply := range replies {
+		if commands[i][0] == "REG.GET" {
+			reply.Other = []any{reply.Version, string(reply.Data)}
+		}
+		results = append(results, resultOf(reply.Other, reply.Err))
+	}
+	return results
+}
+
 func (c *driven) send(ctx context.Context, command []string) (any, error) {
-	if slices.Contains([]string{"REG.GET", "MGET", "EXISTS", "TOUCH"}, command[0]) {
+	if command[0] == "REG.GET" || isQuery(command) {
 		return c.Query(ctx, command[0], command[1:]...)
 	}
 	if command[0] == "ONCE" && command[2] == "DEL" {

@@ -21,6 +21,7 @@ var (
 	server        = flag.String("server", "", "the regrid binary")
 	markers       = flag.String("marker-dir", "", "for the nodes")
 	driverCommand = flag.String("driver", "", "the command that starts a driver; without it, the Go client is tested")
+	inBatches     = flag.Bool("batches", false, "the Go client sends each pipeline as a Batch")
 	clientKinds   = flag.String("clients", goClient, "the driver's kinds of client, with commas between")
 )
 
