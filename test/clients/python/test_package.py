@@ -245,6 +245,7 @@ class EachFault(unittest.TestCase):
 
     def test_nothing_is_first_sent_after_its_deadline(self) -> None:
         client = self.connect(self.rig.ports[0], timeout=3)
+        client.get(self.key)  # so that it has learned the commands, and sends the first write
         for node in range(3):
             self.rig.cause(f"freeze {node}")
         large = "x" * (40 << 10)  # so that each has a batch of its own
