@@ -61,6 +61,16 @@ A slow source cannot be skipped without a race, but it can be shared. Each link 
 
 The kernel skips to an offset with one port read for each byte, but reads the rest with `rep insb`, which KVM serves in one exit. Emulation has no exits, so it cannot show that gain. **Nothing was measured under KVM.**
 
+To see what sharing leaves of that, a build's source spun for 15 µs at each reading. Three nodes and the generator shared three cores, with data on a tmpfs. Three runs of 4 s each, in turn:
+
+| | No source | 15 µs a reading |
+|---|---|---|
+| The rush at 20,000 a second: µs of the nodes' CPU an operation | 79, 83, 82 | 85, 88, 88 |
+| Its p50, in ms | 0.97, 0.87, 0.82 | 0.87, 0.96, 1.01 |
+| One caller: p50, in ms | 0.31, 0.29, 0.29 | 0.30, 0.28, 0.32 |
+
+So it takes about 7% more CPU at a rate so low that steps are small. With no source, a frame costs two atomic loads. The full rush was not timed.
+
 ## Trials
 
 `scripts/revert-under-qemu.sh`: QEMU 7.2 with emulation, and Linux 6.12. One run of each.
