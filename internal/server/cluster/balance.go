@@ -126,7 +126,7 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	c, d := decision{owners: moves}, m.Edit()
 	c.apply(d)
 	if moved, err := d.Finish(); err == nil {
-		c.heirs = placement.Heirs(gather(moved, pulses), moved.Members)
+		c.heirs = placement.Heirs(gather(moved, pulses), moved.Members, moved.Zone)
 	}
 	return c
 }
@@ -219,7 +219,7 @@ func (b *balancer) bequeath(now time.Time, m *clustermap.Map, hot []placement.Ho
 	if now.Before(b.heirsStayUntil) {
 		return nil
 	}
-	heirs := placement.Heirs(hot, m.Members)
+	heirs := placement.Heirs(hot, m.Members, m.Zone)
 	if len(heirs) > 0 {
 		b.heirsStayUntil = now.Add(max(firstStay, lapsApart*lap(m)))
 	}

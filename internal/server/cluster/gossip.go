@@ -170,7 +170,7 @@ func (a *Agent) announce(ctx context.Context) {
 // once. So overrides, which change often and can come late, skip all neighbours but one.
 func (a *Agent) audience(before, now *identity.Record) []string {
 	if now.Map.Base() == before.Map.Base() && len(now.Lost) == len(before.Lost) {
-		return append(a.addresses(a.successor(now.Map)), a.strangers(farPeers)...)
+		return append(a.addresses(a.heardSuccessor(now.Map)), a.strangers(farPeers)...)
 	}
 	return append(a.neighbours(), a.strangers(farPeers)...)
 }
@@ -179,6 +179,24 @@ func (a *Agent) audience(before, now *identity.Record) []string {
 func (a *Agent) successor(m *clustermap.Map) engine.NodeID {
 	ring := m.Layout.Ring
 	return ring[(slices.Index(ring, a.self.ID)+1)%len(ring)]
+}
+
+// heardSuccessor passes over silent nodes, at which news would otherwise stop on its way round the ring.
+func (a *Agent) heardSuccessor(m *clustermap.Map) engine.NodeID {
+	heard := a.successor(m)
+	a.node.Do(func(core *shard.Set) { heard = firstHeard(m, heard, core.Hears) })
+	return heard
+}
+
+// firstHeard looks along the ring for as far as nodes are sure to have links. If it finds none, it returns from.
+func firstHeard(m *clustermap.Map, from engine.NodeID, hears func(engine.NodeID) bool) engine.NodeID {
+	ring := m.Layout.Ring
+	for step, first := 0, slices.Index(ring, from); step < min(m.Replicas, len(ring))-1; step++ {
+		if id := ring[(first+step)%len(ring)]; hears(id) {
+			return id
+		}
+	}
+	return from
 }
 
 // fetch takes up offers one at a time.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
 )
 
@@ -112,5 +113,16 @@ func TestOverridesAreToldToOneNeighbourAndOtherNewsToAll(t *testing.T) {
 	setting := edited(t, hot, func(d *clustermap.Editor) { d.RetryWindow = time.Hour })
 	if told, all := audience(setting), len(first.Layout.Neighbours(p.self.ID)); told != all {
 		t.Errorf("%d of %d neighbours are told of a setting", told, all)
+	}
+}
+
+func TestOverridesGoRoundTheRingPastSilentNodes(t *testing.T) {
+	m := testMap(t, 9)
+	ring := m.Layout.Ring
+	for silent, want := range []engine.NodeID{ring[7], ring[8], ring[0], ring[1], ring[7]} {
+		hears := func(id engine.NodeID) bool { return (slices.Index(ring, id)+2)%9 >= silent }
+		if got := firstHeard(m, ring[7], hears); got != want {
+			t.Errorf("with %d silent, node %d is told, not %d", silent, got, want)
+		}
 	}
 }

@@ -84,7 +84,7 @@ func (a *Agent) isSteward(ctx context.Context, m *clustermap.Map) bool {
 	rank := slices.Index(ids, a.self.ID)
 	return rank >= 0 && !slices.ContainsFunc(ids[:rank], func(id engine.NodeID) bool {
 		addr, ok := a.PeerAddr(id)
-		return ok && a.runsElsewhere(ctx, id, addr)
+		return ok && !a.stewards.passedOver(id) && a.runsElsewhere(ctx, id, addr)
 	})
 }
 

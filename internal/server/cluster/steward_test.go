@@ -77,3 +77,17 @@ func TestTheLatestContactWins(t *testing.T) {
 		t.Errorf("a node that is back where the map has it is unlisted: %v %v", moved, joining)
 	}
 }
+
+// A call to a frozen node lasts until its timeout, for which hot slots would wait.
+func TestAStewardThatHasJustBeenPassedOverIsNotAskedAgain(t *testing.T) {
+	s := newStage(t)
+	next := s.start("n", "n:1", t.TempDir())
+	must(t, next.try())
+	if next.isSteward(t.Context(), next.currentMap()) {
+		t.Error("there are two stewards")
+	}
+	next.stewards.passOver(s.steward.self.ID)
+	if !next.isSteward(t.Context(), next.currentMap()) {
+		t.Error("the first is still waited for")
+	}
+}

@@ -214,6 +214,12 @@ func (m *Map) Node(id engine.NodeID) (Node, bool) {
 	return m.Nodes[i], true
 }
 
+// Zone returns a node's zone.
+func (m *Map) Zone(id engine.NodeID) string {
+	n, _ := m.Node(id)
+	return n.Zone
+}
+
 // Members returns where a slot should be, the preferred owner first and its heir second.
 func (m *Map) Members(slot uint16) []engine.NodeID { return m.table.Members(slot) }
 

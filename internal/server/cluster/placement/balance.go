@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -31,30 +32,59 @@ type HotSlot struct {
 // lowers the sum of the squares of the nodes' loads, so steady loads come to rest.
 func Balance(hot []HotSlot) map[uint16]engine.NodeID { return level(weigh(hot)) }
 
-// Heirs returns new heirs for the slots that would pile up on one node if their owner
-// failed. Balance would spread them too, but only after seconds of overload.
-func Heirs(hot []HotSlot, members func(slot uint16) []engine.NodeID) map[uint16]engine.NodeID {
+// Heirs returns new heirs for the slots that would pile up on one node if their owner failed, alone
+// or with its zone. Balance would spread them too, but only after seconds of overload.
+func Heirs(hot []HotSlot, members func(slot uint16) []engine.NodeID, zone func(engine.NodeID) string) map[uint16]engine.NodeID {
 	hot, load := weigh(hot)
-	estates := map[engine.NodeID][]HotSlot{}
+	estates, together := map[engine.NodeID][]HotSlot{}, map[engine.NodeID]bool{}
 	for _, h := range hot {
-		if line := members(h.Slot); len(line) > 1 && slices.Contains(h.Takers, line[1]) {
-			estates[h.Owner] = append(estates[h.Owner], h)
+		line := members(h.Slot)
+		if len(line) < 2 || !slices.Contains(h.Takers, line[1]) {
+			continue
 		}
+		elsewhere := slices.DeleteFunc(slices.Clone(h.Takers), func(id engine.NodeID) bool { return zone(id) == zone(h.Owner) })
+		if 2*len(elsewhere) > len(line) { // The slot would outlive the zone.
+			h.Takers, together[h.Owner] = elsewhere, true
+		}
+		estates[h.Owner] = append(estates[h.Owner], h)
 	}
-	heirs := map[uint16]engine.NodeID{}
-	for _, estate := range estates {
-		after := map[engine.NodeID]float64{}
-		for _, h := range estate {
+	type bequest struct {
+		fromZone string
+		to       engine.NodeID
+	}
+	heirs, inherited := map[uint16]engine.NodeID{}, map[bequest]float64{}
+	for _, owner := range slices.Sorted(maps.Keys(estates)) {
+		// What its zone's other owners leave to a node counts half, since each may also fail alone.
+		before := map[engine.NodeID]float64{}
+		for _, h := range estates[owner] {
 			for _, id := range h.Takers {
-				after[id] = load[id]
+				before[id] = load[id] + inherited[bequest{zone(owner), id}]/2
 			}
 		}
-		for i, h := range estate {
-			estate[i].Owner = members(h.Slot)[1]
-			after[estate[i].Owner] += h.PerSecond
+		after := maps.Clone(before)
+		maps.Copy(heirs, divide(estates[owner], members, after))
+		for id := range after {
+			if together[owner] {
+				inherited[bequest{zone(owner), id}] += after[id] - before[id]
+			}
 		}
-		maps.Copy(heirs, level(estate, after))
 	}
+	return heirs
+}
+
+// divide returns new heirs for one owner's slots, and adds what each node inherits to its load.
+func divide(estate []HotSlot, members func(slot uint16) []engine.NodeID, load map[engine.NodeID]float64) map[uint16]engine.NodeID {
+	heirs := map[uint16]engine.NodeID{}
+	for i, h := range estate {
+		heir := members(h.Slot)[1]
+		if !slices.Contains(h.Takers, heir) {
+			heir = slices.MinFunc(h.Takers, func(a, b engine.NodeID) int { return cmp.Compare(load[a], load[b]) })
+			heirs[h.Slot] = heir
+		}
+		estate[i].Owner = heir
+		load[heir] += h.PerSecond
+	}
+	maps.Copy(heirs, level(estate, load))
 	return heirs
 }
 
