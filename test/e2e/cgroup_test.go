@@ -11,24 +11,29 @@ import (
 	"github.com/regrid/regrid/internal/check/local"
 )
 
-// inCgroup has a node see a cgroup that is made of plain files, and returns a way to write those. Nothing enforces them.
-func inCgroup(t *testing.T, node *local.Node) (set func(file, text string)) {
+// withMounts has a node start in a mount namespace of its own, after some shell commands.
+func withMounts(t *testing.T, node *local.Node, commands string) {
 	t.Helper()
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
 		t.Skip("needs a mount namespace: ", err)
 	}
+	script := fmt.Sprintf("#!/bin/sh\nexec unshare --mount sh -ec '%s; exec \"$@\"' - %s \"$@\"\n", commands, node.Binary)
+	node.Binary = filepath.Join(t.TempDir(), "enter")
+	must(t, os.WriteFile(node.Binary, []byte(script), 0o700))
+}
+
+// inCgroup has a node see a cgroup that is made of plain files, and returns a way to write those. Nothing enforces them.
+func inCgroup(t *testing.T, node *local.Node) (set func(file, text string)) {
+	t.Helper()
 	dir := t.TempDir()
 	set = func(file, text string) {
-		must(t, os.WriteFile(filepath.Join(dir, "next"), []byte(text+"\n"), 0o700))
+		must(t, os.WriteFile(filepath.Join(dir, "next"), []byte(text+"\n"), 0o600))
 		must(t, os.Rename(filepath.Join(dir, "next"), filepath.Join(dir, file)))
 	}
 	set("cgroup", "0::/")
 	set("mountinfo", "30 1 0:26 / /sys/fs/cgroup rw - cgroup2 cgroup2 rw")
-	set("enter", fmt.Sprintf(`#!/bin/sh
-exec unshare --mount sh -ec 'mount --bind %[1]s /sys/fs/cgroup
-for file in cgroup mountinfo; do mount --bind %[1]s/$file /proc/$$/$file; done
-exec env -u GOMAXPROCS "$@"' - %[2]s "$@"`, dir, node.Binary))
-	node.Binary = filepath.Join(dir, "enter")
+	withMounts(t, node, fmt.Sprintf(`unset GOMAXPROCS; mount --bind %[1]s /sys/fs/cgroup
+for file in cgroup mountinfo; do mount --bind %[1]s/$file /proc/$$/$file; done`, dir))
 	return set
 }
 

@@ -100,6 +100,20 @@ func TestANewZoneWaitsForEnoughNodes(t *testing.T) {
 	expectPlanted(t, grid.Nodes[7])
 }
 
+func TestANewNodeGetsNoMoreThanItsDiskTakes(t *testing.T) {
+	t.Parallel()
+	grid := filledCluster(t, "aaa", 0.5)
+	small := addNode(t, grid)
+	place(small, 'a')
+	withMounts(t, small, fmt.Sprintf("mkdir -p %[1]s; mount -t tmpfs -o size=48m,mode=700 none %[1]s", small.Dir))
+	start(t, small)
+	awaitHeldBack(t, grid, 0.6)
+	awaitProblem(t, grid, "of its disk")
+	if gaugeOf(t, small, "disk_full") != 0 {
+		t.Error("its disk is full")
+	}
+}
+
 func TestARepairWithoutRoomForAllRebuildsWhatFits(t *testing.T) {
 	t.Parallel()
 	grid := filledCluster(t, "aaaa", 0.78, "--repair-after", "2s")

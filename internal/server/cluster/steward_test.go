@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
+	"github.com/regrid/regrid/internal/server/cluster/room"
 	"github.com/regrid/regrid/internal/server/cluster/slotset"
 	"github.com/regrid/regrid/internal/server/cluster/status"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -89,5 +90,21 @@ func TestAStewardThatHasJustBeenPassedOverIsNotAskedAgain(t *testing.T) {
 	next.stewards.passOver(s.steward.self.ID)
 	if !next.isSteward(t.Context(), next.currentMap()) {
 		t.Error("the first is still waited for")
+	}
+}
+
+func TestANodeThatDiedBeforeItGotASlotIsReportedDead(t *testing.T) {
+	s := newStage(t)
+	a := s.steward
+	a.config.RepairAfter = time.Minute
+	m := edited(t, a.currentMap(), func(d *clustermap.Editor) {
+		must(t, d.Join(clustermap.Node{ID: 7, Name: "dead", ClientAddr: "a:1", PeerAddr: "a:2"}, clustermap.Node{}))
+	})
+	accounts := map[engine.NodeID]*room.Account{a.self.ID: {}}
+	since := a.reportSilent(m, accounts, nil)
+	early := a.reportedDead()
+	since[7] = since[7].Add(-time.Minute)
+	if a.reportSilent(m, accounts, since); len(early) > 0 || !slices.Equal(a.reportedDead(), []engine.NodeID{7}) {
+		t.Errorf("dead are %v at first, and %v after a minute", early, a.reportedDead())
 	}
 }

@@ -22,6 +22,10 @@ import (
 // Mark is the share of a node's limit that moves may fill. The rest is for what clients write meanwhile.
 const Mark = 0.9
 
+// maxSkips is how many of an owner's slots a node may refuse and still be given later ones. So one large slot
+// holds up no others, but the slots do not fall into thousands of runs, each of which every client must learn.
+const maxSkips = 4
+
 // Verdict is what can be done about the held slots.
 type Verdict struct {
 	// Fit has those that may move now, all together.
@@ -57,16 +61,17 @@ type reckoning struct {
 // Reckon goes by the accounts of the nodes that have answered.
 func Reckon(m *clustermap.Map, accounts map[engine.NodeID]*Account) (v Verdict) {
 	r := newReckoning(m, accounts)
-	short := map[engine.NodeID]Shortage{}
+	short, skips := map[engine.NodeID]Shortage{}, map[[2]engine.NodeID]int{}
 	for _, slot := range r.neediestFirst() {
 		size, sized := r.sizes[slot]
 		receivers := slices.DeleteFunc(slices.Clone(m.Planned(slot)), func(id engine.NodeID) bool { return r.has(id, slot) })
 		fits := sized || len(receivers) == 0
 		for _, id := range receivers {
-			l := r.ledgers[id]
-			if l != nil && r.takes(l, slot, size) {
+			l, way := r.ledgers[id], [2]engine.NodeID{m.Members(slot)[0], id}
+			if l != nil && skips[way] <= maxSkips && r.takes(l, slot, size) {
 				continue
 			}
+			skips[way]++
 			if fits = false; l != nil && !l.shareFits() {
 				resource, share := l.tightest(l.planned)
 				short[id] = Shortage{id, resource, share}

@@ -3,6 +3,7 @@ package room
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -215,5 +216,21 @@ func TestNothingMovesTowardANodeThatHasNotAnswered(t *testing.T) {
 	w.down = []engine.NodeID{4}
 	if v := w.look(); !v.Fit.IsZero() || !v.NoRoom.IsZero() {
 		t.Errorf("slots %v fit, and %v have no room", v.Fit, v.NoRoom)
+	}
+}
+
+// Each run of slots adds to the map, and to every client's CLUSTER SLOTS.
+func TestSmallSlotsAreNotPickedOutFromAmongLargeOnes(t *testing.T) {
+	w := newWorld(t, "aaaa", Memory, 0.78)
+	for slot := range w.sizes {
+		if w.sizes[slot][Memory] *= 16; slot%16 != 0 {
+			w.sizes[slot][Memory] = 100
+		}
+	}
+	w.down = []engine.NodeID{4}
+	w.remove(4)
+	w.expect(true, Mark)
+	if runs := strings.Count(w.m.Held().String(), ",") + 1; runs > 30 {
+		t.Errorf("the held slots lie in %d runs", runs)
 	}
 }
