@@ -9,8 +9,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrid/regrid/internal/check/local"
+	"github.com/regrid/regrid/internal/keyslot"
 )
 
 func TestMetricsCountAndMatchTheirDocumentation(t *testing.T) {
@@ -106,4 +108,26 @@ func TestStatusPageInABrowser(t *testing.T) {
 			t.Errorf("the page does not show %q:\n%s", want, shown)
 		}
 	}
+}
+
+func TestOnlyAFaultCountsAsAnUnplannedTakeover(t *testing.T) {
+	t.Parallel()
+	grid := found(t, local.Options{Nodes: 3})
+	awaitNodes(t, grid, 3)
+	first, second := grid.Nodes[0], grid.Nodes[1]
+	sum := func(name string) float64 { return gaugeOf(t, first, name) + gaugeOf(t, second, name) }
+	// A node counts once a second, as it logs. A busy machine may add real failovers, so one clean stop of several is enough.
+	eventually(t, "a clean stop counts for nothing", func() bool {
+		heal(t, grid)
+		time.Sleep(2 * time.Second)
+		before := sum("unplanned_takeovers_total")
+		must(t, grid.Nodes[2].Stop())
+		eventually(t, "all slots are owned", func() bool { return sum("slots_owned") == keyslot.Count })
+		time.Sleep(2 * time.Second)
+		return sum("unplanned_takeovers_total") == before
+	})
+	heal(t, grid)
+	before := sum("unplanned_takeovers_total")
+	grid.Nodes[2].Kill()
+	eventually(t, "a kill counts", func() bool { return sum("unplanned_takeovers_total") >= before+keyslot.Count/4 })
 }
