@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/regrid/regrid/internal/server/cluster/clustermap"
-	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/cluster/identity"
+	"github.com/regrid/regrid/internal/server/engine"
 )
 
 func edited(tb testing.TB, m *clustermap.Map, change func(*clustermap.Editor)) *clustermap.Map {
