@@ -66,6 +66,7 @@ type Options struct {
 	Impatient time.Duration  `group:"Connections" help:"Repeat a command, with its id and with no budget, once it is unanswered for this long." placeholder:"TIME"`
 	HangUp    bool           `group:"Connections" help:"Impatient clients also close the connection."`
 	Clients   int            `group:"Connections" help:"Send the load through this many Go clients. One client is one process."`
+	Batch     int            `group:"Connections" help:"Give the Go clients up to this many operations in one call."`
 	Workers   int            `group:"Connections" help:"Worker processes. Default: as many as the load needs and the cores allow."`
 
 	Nodes        int            `group:"Local cluster" default:"5" help:"Node processes."`
@@ -114,7 +115,7 @@ func (o *Options) fillTimes() {
 // check also fills in the defaults that it needs.
 func (o *Options) check() error {
 	o.fillTimes()
-	counts := []int{o.Callers, o.Registers, o.Conns, o.Pipeline, o.Workers, o.CoresPerNode, o.Clients, o.Replicas, o.Zones, o.Victims}
+	counts := []int{o.Callers, o.Registers, o.Conns, o.Pipeline, o.Workers, o.CoresPerNode, o.Clients, o.Batch, o.Replicas, o.Zones, o.Victims}
 	switch {
 	case slices.Min(counts) < 0 || min(o.Search, o.Warmup, o.KillAt, o.FreezeAt, *o.DownFor, o.Silence, o.Timeout, o.Impatient) < 0:
 		return errors.New("counts and times must not be negative")
@@ -144,6 +145,8 @@ func (o *Options) checkShape() error {
 		return errors.New("--overload sets its own rates, and has no --rate, --search, --burst or fault")
 	case o.HangUp && !impatient:
 		return errors.New("--hang-up needs --impatient or --overload")
+	case o.Batch > 0 && o.Clients == 0:
+		return errors.New("--batch needs --clients")
 	case o.Clients > 0 && (impatient || o.System != "regrid" || o.IDs != drive.IDsAcks):
 		return errors.New("--clients needs regrid, and leaves ids and retries to the Go client")
 	}

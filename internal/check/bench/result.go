@@ -30,6 +30,7 @@ type Result struct {
 	Workers      int          `json:"workers"`
 	QuickAcks    bool         `json:"quick_acks,omitempty"`
 	Clients      int          `json:"go_clients,omitempty"`
+	Batch        int          `json:"batch,omitempty"`
 	Steps        []*Step      `json:"steps"`
 	// HighestRate is the best rate of a search whose p99 was within SearchLimit.
 	HighestRate float64 `json:"highest_rate,omitempty"`

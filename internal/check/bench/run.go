@@ -152,7 +152,7 @@ func (r *runner) connect(ctx context.Context) error {
 	}
 	r.result = &Result{
 		System: r.System, Workload: c.Work, Nodes: len(c.Remote.Addr), CoresPerNode: r.CoresPerNode, Conns: out.conns,
-		Pipeline: c.Pipeline, Route: r.Route, IDs: c.IDs, TLS: r.Creds != "" || r.CA != "", Workers: c.Workers, Clients: c.Clients, QuickAcks: c.QuickAcks,
+		Pipeline: c.Pipeline, Route: r.Route, IDs: c.IDs, TLS: r.Creds != "" || r.CA != "", Workers: c.Workers, Clients: c.Clients, Batch: c.Batch, QuickAcks: c.QuickAcks,
 	}
 	if c.Sharded && len(c.Remote.Addr) > 1 {
 		r.result.System = fmt.Sprintf("%s in %d shards", r.System, len(c.Remote.Addr))

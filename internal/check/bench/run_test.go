@@ -66,7 +66,7 @@ func TestHonestServerPassesEveryWorkload(t *testing.T) {
 	runs := []string{"rush --ids uuid --route fixed", "rush --no-preload", "patch --no-preload --writes 0.5", "rewrite --value-size 1048576 --writes 0.5 --rate 20"}
 	runs = append(runs, "peak --callers 4", "rush --prefix b --key-size 8-200 --small-size 8-1024 --burst 3 --bulk 0.1", "moving --move-every 100ms")
 	for _, name := range []string{"rush", "cas", "script", "patch", "churn", "expiry"} {
-		runs = append(runs, name+" --clients 3")
+		runs = append(runs, name+" --clients 3", name+" --clients 2 --batch 4 --gather 5ms")
 	}
 	for _, flags := range append(runs, work.Names()...) {
 		t.Run(flags, func(t *testing.T) {
@@ -128,6 +128,7 @@ func TestLiesAreCaught(t *testing.T) {
 		{"add acknowledged and not applied", "hot", replay("REG.ADD"), []string{"version is older", "one version"}},
 		{"add applied twice", "hot", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"add applied twice, through the Go client", "hot --clients 1", lie("REG.ADD", twice), []string{"above the count of adds"}},
+		{"add applied twice, in a batch", "hot --clients 1 --batch 8", lie("REG.ADD", twice), []string{"above the count of adds"}},
 		{"script applied twice", "script", lie("EVAL", twice), []string{"above the count of adds"}},
 		{"set applied twice", "rewrite --registers 1 --no-preload", func(f *fake, r request) []byte {
 			defer f.run(r.args...)
@@ -348,6 +349,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"--overload 2 --rate 5":  "its own rates",
 		"hot --burst 2":          "need a --rate",
 		"--bulk 1e9":             "--bulk must",
+		"--batch 8":              "needs --clients",
 		"--hang-up":              "needs --impatient",
 		"--clients 1 --ids uuid": "--clients needs",
 		"peak --zones 3":         "local cluster",

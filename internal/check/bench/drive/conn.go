@@ -103,6 +103,9 @@ func (l *loop) expect(c *conn, a attempt) {
 
 // flush sends each connection's batch with one system call.
 func (l *loop) flush() {
+	if l.goClients != nil {
+		l.goClients.flush()
+	}
 	// A failure sends tasks elsewhere, which adds to the list.
 	for i := 0; i < len(l.dirty); i++ {
 		c := l.dirty[i]

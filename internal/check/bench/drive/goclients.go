@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrid/regrid/client"
 	"github.com/regrid/regrid/internal/check/bench/work"
+	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/remote"
 	"github.com/regrid/regrid/internal/resp"
 )
@@ -22,13 +23,17 @@ type goClients struct {
 	clients []*client.Client
 	source  *work.Source
 	turn    int
+	// gathered are the tasks of the next batch, which has batchSize at most.
+	gathered  []*task
+	batchSize int
+	batches   sync.Pool
 
 	mu sync.Mutex
 	// ended are the calls that the loop has yet to collect. It swaps spare in for them.
 	ended, spare []*task
 }
 
-// caller is a goroutine of an application, which makes the calls of one task.
+// caller makes the calls of one task. Unless they go in batches, it is a goroutine of an application.
 type caller struct {
 	work.Caller
 	next chan *client.Client
@@ -39,7 +44,8 @@ type caller struct {
 }
 
 func dialGoClients(cfg *Config, target remote.Target, count int, source *work.Source) (*goClients, error) {
-	g := &goClients{clients: make([]*client.Client, count), source: source}
+	g := &goClients{clients: make([]*client.Client, count), source: source, batchSize: cfg.Batch}
+	g.batches.New = func() any { return new(client.Batch) }
 	config := client.Config{
 		Addrs: target.Addrs, NoDiscovery: !cfg.ToOwner, NoDetours: cfg.NoDetours, TLS: target.TLS, Username: target.User, Password: target.Password,
 		RetryFor: cfg.Timeout, Silence: cfg.Silence,
@@ -55,14 +61,57 @@ func dialGoClients(cfg *Config, target remote.Target, count int, source *work.So
 	return g, dials.Wait()
 }
 
+func (g *goClients) nextClient() *client.Client {
+	g.turn = (g.turn + 1) % len(g.clients)
+	return g.clients[g.turn]
+}
+
 // call gives a task's command to the clients in turn.
 func (g *goClients) call(t *task) {
 	if t.caller == nil {
-		t.caller = &caller{next: make(chan *client.Client, 1)}
+		t.caller = new(caller)
+	}
+	if g.batchSize > 0 && t.op.Batchable() {
+		if g.gathered = append(g.gathered, t); len(g.gathered) == g.batchSize {
+			g.flush()
+		}
+		return
+	}
+	if t.caller.next == nil {
+		t.caller.next = make(chan *client.Client, 1)
 		go g.serve(t)
 	}
-	g.turn = (g.turn + 1) % len(g.clients)
-	t.caller.next <- g.clients[g.turn]
+	t.caller.next <- g.nextClient()
+}
+
+// flush starts the batch that has gathered, if any.
+func (g *goClients) flush() {
+	if len(g.gathered) > 0 {
+		go g.runBatch(g.nextClient(), g.gathered)
+		g.gathered = make([]*task, 0, len(g.gathered))
+	}
+}
+
+func (g *goClients) runBatch(c *client.Client, tasks []*task) {
+	b := g.batches.Get().(*client.Batch)
+	defer g.batches.Put(b)
+	for _, t := range tasks {
+		t.caller.Enlist(b, g.source, &t.op)
+	}
+	replies, _ := c.Run(context.Background(), b) // Each reply has its own error.
+	now := Now()
+	for i, t := range tasks {
+		k := t.caller
+		k.reply, k.err = k.Reply(g.source, &t.op, &replies[i])
+		k.at = now
+	}
+	g.end(tasks...)
+}
+
+func (g *goClients) end(tasks ...*task) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.ended = append(g.ended, tasks...)
 }
 
 // serve lasts as long as the worker, as tasks do.
@@ -71,9 +120,7 @@ func (g *goClients) serve(t *task) {
 	for c := range k.next {
 		k.reply, k.err = k.Call(context.Background(), c, g.source, &t.op)
 		k.at = Now()
-		g.mu.Lock()
-		g.ended = append(g.ended, t)
-		g.mu.Unlock()
+		g.end(t)
 	}
 }
 
@@ -87,12 +134,24 @@ func (g *goClients) collect() []*task {
 // viaGoClients is false while preloading and reading back, which are not measured.
 func (l *loop) viaGoClients() bool { return l.goClients != nil && l.phase.Stage == Load }
 
+// prefetchEnded starts to load later tasks, which other threads had last, and their parts of the ledger.
+func (l *loop) prefetchEnded(tasks []*task) {
+	if len(tasks) > lookAhead {
+		prefetch.Value(tasks[lookAhead])
+		soon := tasks[lookAhead/2]
+		prefetch.Value(soon.caller)
+		l.source.Prefetch(&soon.op)
+	}
+}
+
 // collectCalls judges the calls that have ended, each as of the time at which it did.
 func (l *loop) collectCalls() {
 	if l.goClients == nil {
 		return
 	}
-	for _, t := range l.goClients.collect() {
+	ended := l.goClients.collect()
+	for i, t := range ended {
+		l.prefetchEnded(ended[i:])
 		l.now = t.caller.at
 		switch err := t.caller.err; {
 		case err == nil:

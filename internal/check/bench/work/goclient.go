@@ -24,13 +24,10 @@ func (k *Caller) Call(ctx context.Context, c *client.Client, s *Source, op *Op) 
 	key := string(op.key)
 	switch op.verb {
 	case get:
-		return k.get(ctx, c, s, op, key)
+		value, err := c.Get(ctx, key)
+		return k.read(s, op, value), err
 	case add:
-		var options []client.Option
-		if limit := op.kind.(counter).limit; limit > 0 {
-			options = []client.Option{client.Max(limit)}
-		}
-		count, err := c.Add(ctx, key, 1, options...)
+		count, err := c.Add(ctx, key, 1, op.options()...)
 		return k.array(applied(count.Result), integer(count.Version), integer(count.Number)), err
 	case swap:
 		return k.result(c.CompareAndSwap(ctx, key, op.version, strconv.AppendInt(k.value[:0], op.value, 10)))
@@ -42,39 +39,47 @@ func (k *Caller) Call(ctx context.Context, c *client.Client, s *Source, op *Op) 
 	case patch:
 		return k.result(c.Patch(ctx, key, 0, stampText(op.value)))
 	case create:
-		if op.version > 0 {
-			return k.result(c.Set(ctx, key, stampText(op.value), client.TTL(time.Duration(op.version)*time.Millisecond)))
-		}
-		return k.result(c.Set(ctx, key, stampText(op.value)))
+		return k.result(c.Set(ctx, key, stampText(op.value), op.options()...))
 	case remove:
 		return k.result(c.Delete(ctx, key))
 	default:
-		return callLease(ctx, c, op, key)
+		name, args := op.leaseCommand()
+		return toReply(c.Exec(ctx, name, key, args...))
 	}
 }
 
-func (k *Caller) get(ctx context.Context, c *client.Client, s *Source, op *Op, key string) (resp.Value, error) {
-	value, err := c.Get(ctx, key)
+// options are those of an add or a create.
+func (op *Op) options() []client.Option {
+	switch k, _ := op.kind.(counter); {
+	case op.verb == add && k.limit > 0:
+		return []client.Option{client.Max(k.limit)}
+	case op.verb == create && op.version > 0:
+		return []client.Option{client.TTL(time.Duration(op.version) * time.Millisecond)}
+	}
+	return nil
+}
+
+func (k *Caller) read(s *Source, op *Op, value client.Value) resp.Value {
 	data := resp.Value{Kind: resp.Null}
 	if value.Exists() {
 		data = resp.Value{Kind: resp.Bulk, Bytes: value.Data}
 	}
 	if s.unversioned(op) {
-		return data, err
+		return data
 	}
-	return k.array(integer(value.Version), data), err
+	return k.array(integer(value.Version), data)
 }
 
-// callLease leaves the client's own Lease aside, which would renew itself.
-func callLease(ctx context.Context, c *client.Client, op *Op, key string) (resp.Value, error) {
+// leaseCommand leaves the client's own Lease aside, which would renew itself.
+func (op *Op) leaseCommand() (name string, args []string) {
 	ttl, token := strconv.FormatInt(leaseTime.Milliseconds(), 10), strconv.FormatUint(op.version, 10)
 	switch op.verb {
 	case acquire:
-		return toReply(c.Exec(ctx, "LEASE.ACQUIRE", key, string(stampText(op.value)), ttl))
+		return "LEASE.ACQUIRE", []string{string(stampText(op.value)), ttl}
 	case renew:
-		return toReply(c.Exec(ctx, "LEASE.RENEW", key, token, ttl))
+		return "LEASE.RENEW", []string{token, ttl}
 	default:
-		return toReply(c.Exec(ctx, "LEASE.RELEASE", key, token))
+		return "LEASE.RELEASE", []string{token}
 	}
 }
 
