@@ -66,6 +66,71 @@ delayed, so it never rides on the next command. Real clients send it too. Tried 
 Under overload the paused tasks were in a heap, and refusals were retried without a budget. The generator then used 4.7 cores to offer
 800,000 operations a second. With the client's budget and a timing wheel it takes 3.3 for 760,000.
 
+## The lag of 44 ms, and 750,000 a second
+
+On 40,000 connections, eleven workers fell behind between 500,000 and 600,000 a second, and their lag then had a p99 of 44 to 48 ms, almost whatever the rate.
+A constant lag looked like a limit other than CPU. **That guess was wrong: it was CPU, and the constant came from how the generator got out of it.**
+
+A late worker sent 1,024 commands for each half millisecond that it read, so replies lay unread. After 40 ms, and a tick or two of 4, the kernel's timer acknowledges such a reply. That timer runs on the core
+that delivered it, which on loopback is the server's. The read then has no ACK to send, and the worker is a quarter cheaper. So its lag grew to just there, and stayed. `nstat` showed it: 0.9 and 1.3 million
+`TcpExtDelayedACKs` in the two runs that had that lag at 600,000, and 1,022 in the one that kept up.
+
+### The roofline
+
+750,000 on eleven cores leaves 14.7 µs an operation. A C program that only sends and reads, on one worker's 3,636 connections at 60,000 a second, took this long in runs of 1.5 s on a shared machine:
+
+| | µs an operation | Its server's |
+|---|---|---|
+| 100 connections, which stay in the cache and need no separate ACK | 7.3, 6.9, 7.1 | |
+| epoll, `recv` and `send` | 10.9, 12.5, 14.4, 11.7, 14.5, 15.2 | 12.0, 10.8, 10.9 |
+| One thread, so that the kernel need not count uses of a file | 13.8, 13.2, 14.2 | |
+| io_uring, with fixed files and a standing read | 11.1, 15.8, 15.3 | |
+| Reno in place of BBR | 12.8, 11.7, 12.6 | |
+| The ACK is always left to the timer | 10.3, 10.3, 8.4 | The timer's part was not timed |
+| **The ACK leaves as the reply arrives** | **8.9, 8.9, 10.3** | 11.8, 13.6, 14.4 |
+
+So no change to the Go code could do it: the bare system calls use the whole allowance. They are a chain of cache misses in two sockets, which no batch of calls overlaps.
+Only the ACK can move. Sent from the read, it fetches both sockets from the server's core. Sent on arrival, it finds them in that core's cache.
+
+Linux acknowledges on arrival after a rest that is longer than the retransmission timeout, and since 6.15 a socket can lower that. *Quick ACKs* set it to 30 ms. The packets are the same, and
+**the server's task gets harder, never easier**: it pays 1 to 2 µs more, for an ACK that on a real network it would have to receive anyway. A command that waits for over 30 ms may also be sent twice by TCP.
+So they are on only above 45,000 a second for each worker, and the report says so. Using fewer connections in turn would have let the ACK ride on the next command, but that is an easier load.
+
+### What each change gained
+
+Two workers at 90,000 a second, one run each on a busy machine. Each row includes those above it.
+
+| | µs an operation | Share of the cores outside the kernel | Lag p99, ms |
+|---|--:|--:|--:|
+| ed15fc2 | 20.2 | 18% | 46 |
+| Prefetch a connection, its queue and its task (7f95e2c4) | 21.1 | 18% | 87 |
+| At most 48 sends between reads; no blocking if an operation is due within the turn (3adf99ed) | 19.3 | 12% | 17 |
+| Quick ACKs (40055a98) | 15.1 | 10.5% | 2.2 |
+
+The first two are within the noise for CPU. The second takes the false comfort away: a worker that is short of CPU now falls behind without bound, and its lag says so.
+At full size on a quiet machine, against ed15fc2's nodes, three runs of 2 or 3 s in turn:
+
+| Eleven workers | µs an operation | Lag p99, ms |
+|---|---|---|
+| ed15fc2 at 450,000 (the first run had 10% of steal) | 22.8, 19.4, 21.1 | 46, 0.6, 0.8 |
+| Now, at 450,000, which has no quick ACKs | 21.9, 21.6, 20.8 | 1.6, 1.2, 1.2 |
+| ed15fc2 at 600,000 | 19.8, 17.7, 18.8 | 59, 21, 51 |
+| Now, at 600,000, with `--no-quick-acks` | 21.7, 20.0, 19.7 | 598, 305, 240 |
+| **Now, at 600,000** | **15.6, 16.5, 16.3** | **0.8, 10.9, 1.5** |
+| **Seven workers, each with the load and the connections of 750,000 on eleven** (the first run had 8% of steal) | 15.6, **13.8, 14.4** | 225, **1.3, 5.1** |
+
+Seven were used since those nodes cannot take 750,000. Offered that, they answer 640,000 to 680,000, and so late that the workers pay for retransmissions and the nodes' own timers, and fall behind too.
+**So a worker can offer its share of 750,000, with nothing to spare:** it ended at 69,000 to 75,000 a second. Its lag is then too large a part of 5 ms. To judge a p99 at that rate, give the generator a machine of its own.
+
+Huge pages for the ledger and the heap (14.2 and 14.5 µs against 13.8 and 14.4), and Reno as well (13.7 and 14.5), gained nothing and were not kept.
+
+## The peak's mix
+
+- The rest is spread evenly. Under the rush's Zipf law its first register would take 57,000 a second, nearly three times a hot one.
+- The hot registers follow each step's rate, and not the run's. Otherwise a search or a list of rates would cool them.
+- The worst span counts a refused operation as endless, though its retry succeeds. The other figures count it by its whole wait, as before, since that is what a caller of the Go client sees.
+- Of five nodes in three zones, the one that is frozen has two. The busiest zone could be the lone node with the top register, whose loss is the easier test.
+
 ## Mistakes in measuring
 
 - Counting operations by the second in which they were due showed "49,943 ops/s answered" for a cluster that was
