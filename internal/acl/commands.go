@@ -43,6 +43,7 @@ var groups = []struct {
 	{"read keyspace transaction fast", callable, "reg.stamp"}, // which the packages send for WATCH
 	{"read keyspace", callable, "reg.dump"},
 	{"read keyspace", ordinary, "scan"},
+	{"read", ordinary, "memory|usage"},
 	{"read keyspace fast", readsAll, "dbsize"},
 
 	{"write string fast", callable, `setnx getset append incr decr incrby decrby incrbyfloat increx getdel delifeq delex getex
@@ -67,7 +68,9 @@ var groups = []struct {
 	{"fast", ordinary, "time"},
 	{"", ordinary, "cluster|slots cluster|nodes cluster|shards cluster|myid cluster|info cluster|keyslot acl|whoami regrid|status regrid|metrics"},
 	{"dangerous", ordinary, "info"},
-	{"admin dangerous", ordinary, "config|get config|set"},
+	{"admin dangerous", ordinary, "config|get config|set slowlog|len slowlog|reset"},
+	{"admin dangerous fast", ordinary, "role"},
+	{"admin dangerous", readsAll, "slowlog|get"},
 	{"admin dangerous connection", changesAll, "client|list client|kill"},
 	{"admin dangerous", changesAll, "regrid|admin acl|list acl|users acl|setuser acl|deluser acl|load"},
 }

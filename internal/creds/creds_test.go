@@ -173,6 +173,7 @@ func TestLoadRefusesBrokenDirectories(t *testing.T) {
 		"U+200B":                       {WriterFile: "secret\u200b"},
 		"U+0000":                       {WriterFile: "s\x00e\x00"},
 		"U+FFFD":                       {UsersFile: "user a on >caf\xe9"},
+		"users.acl is empty":           {UsersFile: " \n"},
 		"users.acl: line 2":            {UsersFile: "\nuser a on secret"},
 		"has a password of role:admin": {AdminFile: "secret", UsersFile: "user a on >secret"},
 		"no PEM":                       {CAFile: "text"},

@@ -49,6 +49,9 @@ func loadUsers(dir string) (*acl.Users, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if err == nil && strings.TrimSpace(strings.Join(lines, "")) == "" { // as after a copy that failed, or on a full disk
+		return nil, fmt.Errorf("%s is empty: if there are to be no users, delete it or leave a comment in it", file)
+	}
 	listed, err := acl.Parse(lines)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", file, err)

@@ -41,7 +41,7 @@ var examples = strings.FieldsFunc(`
 	script load return; script exists SHA; script flush; function flush
 	auth nobody wrong; hello 2; quit; reset; ping; echo hi; select 0; time; info; asking; readonly; readwrite
 	client id; client getname; client setname a; client setinfo lib-name a; client info; client tracking off; client caching no
-	client list; client kill id 0; config get save; config set save no
+	memory usage KEY; role; slowlog len; slowlog reset; slowlog get; client list; client kill id 0; config get save; config set save no
 	command; command info get; command count; command list; command getkeys get KEY
 	cluster slots; cluster nodes; cluster shards; cluster myid; cluster id; cluster routes; cluster info; cluster keyslot KEY
 	acl whoami; acl users; acl list; acl setuser a; acl deluser a; acl load; regrid status; regrid hello {}`, func(c rune) bool { return c == ';' || c == '\n' })
@@ -184,7 +184,7 @@ var checks = map[string]func(p *prober, commands string) (fault string){
 
 // isSteady is false if the reply differs from call to call, or from slot to slot, whatever the key holds.
 func isSteady(commands string) bool {
-	unsteady := []string{"reg.floor", "keyslot", "hello", "time;", "info", "client id", "regrid status"}
+	unsteady := []string{"reg.floor", "keyslot", "hello", "time;", "info", "client id", "slowlog", "regrid status"}
 	return !slices.ContainsFunc(unsteady, func(words string) bool { return strings.Contains(" "+commands+";", " "+words) })
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	MaxClients int
 	// MaxMemory, unless nil, returns the node's budget, for CONFIG GET.
 	MaxMemory func() int64
+	// Memory, unless nil, returns the bytes that registers take, and that the whole process does. It may wait for the engine.
+	Memory func() (data, all int64)
 	// Handshakes is how many TLS handshakes may compute at once. Zero means one.
 	Handshakes int
 	// Version is the product's version, for INFO.

@@ -22,6 +22,7 @@ func (s *Server) gatherBuiltins() builtin.Table {
 	operator := &admin.Node{
 		Call: s.backend.Admin, Stats: s.Stats, Turns: s.jobs, Scripts: &s.scripts, Users: s.config.Users, Log: s.config.Log,
 		Version: s.config.Version, Started: s.started, MaxClients: s.config.MaxClients, MaxMemory: s.config.MaxMemory,
+		Memory: s.config.Memory, Size: keys.Size, SlowLog: &s.slowLog,
 	}
 	for _, table := range []builtin.Table{s.gate.Commands(), keys.Commands(), operator.Commands(), topology.Commands(s.backend.Topology)} {
 		maps.Copy(all, table)

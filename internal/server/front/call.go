@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrid/regrid/internal/acl"
 	"github.com/regrid/regrid/internal/prefetch"
 	"github.com/regrid/regrid/internal/server/engine"
 )
@@ -19,9 +20,10 @@ type call struct {
 	// nextFinished links the calls of a finishedCalls.
 	nextFinished *call
 	state        callState
-	resp3        bool // a later HELLO must not change this reply
-	bare         bool // its errors get no resp.Mask
-	joinable     bool // a write to which others may be joined
+	resp3        bool        // a later HELLO must not change this reply
+	bare         bool        // its errors get no resp.Mask
+	joinable     bool        // a write to which others may be joined
+	name         acl.Command // of a command on a register
 	started      time.Duration
 	// expected counts toward the server's expectedBytes. It is zero if the reply holds no value.
 	expected int

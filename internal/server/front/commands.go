@@ -32,6 +32,7 @@ func (s *session) execute(args [][]byte) {
 	case s.native && command.IsOnceExec(args) && !s.user.MayRun(execRight):
 		s.refuseEnd(s.denial(execRight))
 	case s.native && command.IsOnceExec(args):
+		s.worker.counters.ByCommand[execRight].Calls++
 		s.finishTransaction(args)
 	default:
 		s.runRegisterCommand(spec, args)
@@ -66,6 +67,7 @@ func (s *session) runBuiltin(name string, args [][]byte) {
 	case s.transaction != nil && !b.InMulti:
 		refuse(errNotInMulti(name))
 	default:
+		s.worker.counters.ByCommand[b.Right].Calls++
 		b.Run(client{s}, rest)
 	}
 }

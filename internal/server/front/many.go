@@ -27,6 +27,7 @@ const errOneLane = "ERR this client must delete one key at a time, or be upgrade
 
 // manyKeys is one such command.
 type manyKeys struct {
+	// each is the operation, with the first key.
 	each  command.Parsed
 	total int
 	lists bool
@@ -72,7 +73,8 @@ func (s *session) startManyKeys(spec *command.Spec, args [][]byte) {
 	if !s.mayStart(&split.Each) {
 		return
 	}
-	split.Each.Key = nil // it points into the input
+	s.worker.counters.ByCommand[split.Each.Right].Calls++
+	split.Each.Key = bytes.Clone(split.Each.Key)
 	s.many = &manyKeys{
 		each: split.Each, total: len(split.Keys), lists: split.Lists, waiting: wire.NewReader(keys),
 		since: s.worker.now - s.arrivals.waited(s.worker.now),
@@ -122,6 +124,7 @@ func (s *session) gather(out []byte, c *call) []byte {
 		s.unsent += len(m.list)
 		return out
 	}
+	s.timed(m.each.Right, m.each.Key, s.worker.now-m.since, 1)
 	switch start := len(out); {
 	case m.failed > 0:
 		return s.finishReply(resp.AppendError(out, m.errorText()), start, c)

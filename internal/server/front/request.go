@@ -32,6 +32,7 @@ func (s *session) runRegisterCommand(spec *command.Spec, args [][]byte) {
 	c := s.worker.calls.take()
 	c.request.Op = borrow(c.request.Op, s.arrivals.size)
 	parsed, err := spec.Parse(args, c.request.Op, &s.server.scripts)
+	s.worker.counters.ByCommand[parsed.Right].Calls++
 	switch {
 	case err != nil && s.transaction == nil && spec.Splits(args):
 		s.startManyKeys(spec, args)
@@ -92,7 +93,7 @@ func (s *session) mayStart(parsed *command.Parsed) bool {
 // launch gives an operation that has been admitted its place in the line of replies, and submits it.
 func (s *session) launch(c *call, parsed *command.Parsed, waited time.Duration) {
 	fill(&c.request, *parsed)
-	c.request.Session, c.request.Queued, c.joinable = s.id, waited, parsed.Joinable
+	c.request.Session, c.request.Queued, c.joinable, c.name = s.id, waited, parsed.Joinable, parsed.Right
 	s.enqueue(c, submitted)
 	c.expected = 0
 	if !leavesAtOnce(parsed) {
@@ -161,6 +162,9 @@ func (s *session) completed(c *call) {
 	w.change.finished += c.commands()
 	w.change.delay += (w.now - c.started) * time.Duration(c.commands())
 	w.counters.Observe(req.Kind, w.now-c.started, c.commands())
+	if c.partOf == nil {
+		s.timed(c.name, req.Key[1:], w.now-c.started, c.commands())
+	}
 	s.answerRequest(c)
 }
 

@@ -8,7 +8,7 @@ import (
 
 // Clients match on Valkey's texts.
 const (
-	errNoKeyRight     = "NOPERM No permissions to access a key"
+	errNoKeyRight     = builtin.ErrNoKeyRight
 	errNoChannelRight = "NOPERM No permissions to access a channel"
 )
 

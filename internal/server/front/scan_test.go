@@ -47,6 +47,9 @@ func (k *fakeKeys) answer(req *engine.Request) {
 			page, next = page[:3], from+3
 		}
 		req.Reply = binary.AppendUvarint(binary.AppendUvarint(req.Reply, next), uint64(len(page)))
+		if engine.ScanDetail(req.Op[len(req.Op)-1]) == engine.ScanCount {
+			page = nil
+		}
 		for _, key := range page {
 			req.Reply = wire.AppendBytes(req.Reply, []byte(key))
 		}

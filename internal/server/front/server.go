@@ -40,6 +40,7 @@ type Server struct {
 	builtins     builtin.Table
 	jobs         builtin.Turns
 	handshakes   handshakeGate
+	slowLog      stats.SlowLog
 	footprints   footprints
 	feeds        *feed.Hub
 	gate         *login.Gate

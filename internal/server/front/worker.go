@@ -20,6 +20,9 @@ type worker struct {
 	batch  []*engine.Request
 	change load
 
+	// nextSlow is when it may next add to the slow log.
+	nextSlow time.Duration
+
 	calls  spareCalls
 	parser resp.Parser
 	joined []byte

@@ -58,3 +58,9 @@ func (n *Node) Status(ctx context.Context) (*status.Status, error) { return n.ag
 
 // ClientStats returns the counters of this node's client connections.
 func (n *Node) ClientStats() stats.Stats { return n.front.Stats() }
+
+// memoryInUse returns what registers take, and what the whole process does.
+func (n *Node) memoryInUse() (data, all int64) {
+	m := n.coreStats().Memory
+	return m.Used, m.Mapped + runtimeBytes()
+}

@@ -18,6 +18,8 @@ type ScanPage struct {
 	// Dumps has each key's compact reply to REG.DUMP, or a nil reply if its value is large.
 	Dumps [][]byte
 	Count int
+	// Timed is how many of those have a lease or an expiry. It is for a ScanCount, from release.V6 on.
+	Timed int
 	// Next is the cursor of the next page, if there is More.
 	Next uint32
 	More bool
@@ -43,6 +45,9 @@ func ParseScanReply(reply []byte, detail ScanDetail) (ScanPage, error) {
 	r := wire.NewReader(reply)
 	next := table.Position(r.Uvarint())
 	page := ScanPage{Count: int(r.Uint32()), Next: uint32(next), More: next < table.End}
+	if detail == ScanCount && r.Len() > 0 {
+		page.Timed = int(r.Uint32())
+	}
 	for r.Len() > 0 {
 		page.Keys = append(page.Keys, r.Bytes())
 		if detail == ScanDumps {
@@ -58,7 +63,7 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 	cursor, detail := table.Position(request.Uint32()), ScanDetail(request.Byte())
 	var keys, dump []byte
 	var expired [][]byte
-	env, seen, count := x.env(t.leader), 0, 0
+	env, seen, count, timed := x.env(t.leader), 0, 0, uint64(0)
 	next := s.Registers().Walk(cursor, table.End, func(r table.Record) bool {
 		switch key := r.Key(); {
 		case key[0] != forward.UserSpace || !r.Live() || !register.HasValue(r.Head()):
@@ -66,6 +71,9 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 			expired = append(expired, bytes.Clone(key))
 		default:
 			count++
+			if register.Timed(r.Head()) {
+				timed++
+			}
 			if detail != ScanCount {
 				keys = wire.AppendBytes(keys, key[1:])
 			}
@@ -77,6 +85,9 @@ func (x *Executor) scan(t *tenure, o *forward.Operation) {
 		seen++
 		return seen < x.Limits.PageRecords && len(keys) < x.Limits.PageBytes
 	})
+	if detail == ScanCount && timed > 0 && !env.OldExpiries {
+		keys = binary.AppendUvarint(keys, timed)
+	}
 	// An end must be chosen before it is seen, or a later owner could serve the key again.
 	for _, key := range expired {
 		x.openKey(t, key)

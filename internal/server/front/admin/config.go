@@ -8,6 +8,7 @@ import (
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/front/builtin"
+	"github.com/regrid/regrid/internal/server/front/stats"
 )
 
 const notifications = "notify-keyspace-events"
@@ -34,6 +35,8 @@ func (n *Node) settings() [][2]string {
 		{notifications, ""},
 		{"proto-max-bulk-len", strconv.Itoa(op.MaxValue)},
 		{"save", ""},
+		{"slowlog-log-slower-than", strconv.FormatInt(stats.SlowAfter.Microseconds(), 10)},
+		{"slowlog-max-len", strconv.Itoa(stats.SlowKept)},
 		{"timeout", "0"},
 	}
 }

@@ -103,6 +103,7 @@ func Refuse(arity int, text string) Command {
 const (
 	ErrSyntax          = "ERR syntax error"
 	ErrNoNotifications = "ERR keyspace notifications are not supported: SUBSCRIBE to a key by its own name, which reports its changes, its deletion and its expiry"
+	ErrNoKeyRight      = "NOPERM No permissions to access a key"
 	ErrOverloaded      = "TRYAGAIN the cluster is overloaded or at a limit, so the command did not take effect"
 )
 

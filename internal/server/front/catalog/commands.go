@@ -48,6 +48,8 @@ func getKeys(c builtin.Client, args [][]byte) {
 		keys, err = spec.Keys(args)
 	} else if command.Is(args[0], "watch") {
 		keys = args[1:]
+	} else if len(args) > 2 && command.Is(args[0], "memory") {
+		keys = args[2:3]
 	}
 	switch {
 	case err != nil:

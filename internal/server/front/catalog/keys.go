@@ -16,13 +16,14 @@ type keySpec struct {
 
 var builtinKeys = map[string]keySpec{
 	"watch":        {first: 1, last: -1, step: 1},
+	"memory|usage": {first: 2, last: 2, step: 1},
 	"ssubscribe":   {first: 1, last: -1, step: 1},
 	"sunsubscribe": {first: 1, last: -1, step: 1},
 }
 
 // useOfKeys says what each command does with its keys, in Redis's words.
 var useOfKeys = byCommand(map[string]string{
-	"RO": "strlen exists touch type reg.stamp reg.floor watch",
+	"RO": "strlen exists touch type reg.stamp reg.floor watch memory|usage",
 	"RO access": `get mget getrange substr getbit bitcount bitpos ttl pttl expiretime pexpiretime
 		reg.get reg.wait reg.dump eval_ro evalsha_ro`,
 	"OW insert":        "setnx msetnx",

@@ -44,12 +44,16 @@ func (c *census) share(ctx context.Context, count builtin.Work) ([]byte, error) 
 }
 
 func (k *Keyspace) countKeys(ctx context.Context) ([]byte, error) {
-	var total int64
-	err := k.walk(ctx, maxWave, engine.ScanCount, func(pages []engine.ScanPage) error {
+	size, err := k.count(ctx)
+	return resp.AppendInt(nil, size.Keys), err
+}
+
+func (k *Keyspace) count(ctx context.Context) (size Size, err error) {
+	err = k.walk(ctx, maxWave, engine.ScanCount, func(pages []engine.ScanPage) error {
 		for _, page := range pages {
-			total += int64(page.Count)
+			size.Keys, size.Expiring = size.Keys+int64(page.Count), size.Expiring+int64(page.Timed)
 		}
 		return nil
 	})
-	return resp.AppendInt(nil, total), err
+	return size, err
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/op"
 	"github.com/regrid/regrid/internal/resp"
 	"github.com/regrid/regrid/internal/server/engine"
@@ -43,7 +42,7 @@ func (k *Keyspace) deleteKeys(ctx context.Context, keys [][]byte) error {
 	for batch := range slices.Chunk(keys, maxWave) {
 		reqs := make([]*engine.Request, len(batch))
 		for i, key := range batch {
-			reqs[i] = &engine.Request{Slot: keyslot.Of(key), Kind: engine.Write, Key: append([]byte{engine.UserSpace}, key...), Op: del}
+			reqs[i] = newRequest(engine.Write, key, del)
 		}
 		if _, err := k.Execute(ctx, reqs); err != nil {
 			return err

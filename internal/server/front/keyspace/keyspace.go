@@ -1,10 +1,11 @@
-// Package keyspace serves the commands that visit every slot: SCAN, DBSIZE and FLUSHALL.
+// Package keyspace serves the commands that survey the keys: SCAN, DBSIZE, FLUSHALL and MEMORY USAGE.
 package keyspace
 
 import (
 	"context"
 	"log/slog"
 
+	"github.com/regrid/regrid/internal/keyslot"
 	"github.com/regrid/regrid/internal/server/engine"
 	"github.com/regrid/regrid/internal/server/front/builtin"
 )
@@ -19,6 +20,7 @@ type Keyspace struct {
 	Log        *slog.Logger
 
 	census census
+	sizer  sizer
 }
 
 // Commands returns its commands.
@@ -28,5 +30,11 @@ func (k *Keyspace) Commands() builtin.Table {
 		"dbsize":   {Arity: 1, Run: k.dbSize},
 		"flushall": {Arity: -1, Run: k.flush},
 		"flushdb":  {Arity: -1, Run: k.flush},
+		"memory":   {Arity: -2, Subcommands: builtin.Table{"usage": {Arity: -3, Run: k.memoryUsage}}},
 	}
+}
+
+// newRequest copies the key.
+func newRequest(kind engine.Kind, key, operation []byte) *engine.Request {
+	return &engine.Request{Slot: keyslot.Of(key), Kind: kind, Key: append([]byte{engine.UserSpace}, key...), Op: operation}
 }

@@ -49,12 +49,20 @@ type Stats struct {
 	Errors map[string]uint64
 	// Reads and Writes leave out REG.WAIT.
 	Reads, Writes Histogram
+	ByCommand     ByCommand
+}
+
+// ByCommand is indexed by acl.Command. ONCE counts as the command that it wraps.
+type ByCommand [1 << 8]struct {
+	Calls uint64
+	// Time is the sum of their waits. It is zero for a command that names no register.
+	Time time.Duration
 }
 
 // ErrorPrefixes are the keys of Stats.Errors. The first stands for all others too,
 // since a script can make up prefixes without end.
 var ErrorPrefixes = [...]string{
-	"ERR", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "DAMAGED",
+	"ERR", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWN", "NOTAPPLIED", "IDEXPIRED", "IDREUSED", "DAMAGED", "OOM",
 	"WRONGTYPE", "NOAUTH", "WRONGPASS", "NOPERM", "NOSCRIPT", "CROSSSLOT", "EXECABORT",
 }
 
@@ -64,6 +72,7 @@ type Counters struct {
 	BytesRead, BytesSent uint64
 	errors               [len(ErrorPrefixes)]uint64
 	reads, writes        Histogram
+	ByCommand            ByCommand
 }
 
 // CountErrors counts n replies that are this error.
@@ -105,6 +114,10 @@ func (c *Counters) AddTo(stats *Stats) {
 	stats.Messages += c.Messages
 	stats.BytesRead += c.BytesRead
 	stats.BytesSent += c.BytesSent
+	for i, each := range &c.ByCommand {
+		stats.ByCommand[i].Calls += each.Calls
+		stats.ByCommand[i].Time += each.Time
+	}
 	stats.Reads.add(&c.reads)
 	stats.Writes.add(&c.writes)
 	for i, prefix := range ErrorPrefixes {

@@ -1,0 +1,63 @@
+package keyspace
+
+import (
+	"context"
+
+	"github.com/regrid/regrid/internal/acl"
+	"github.com/regrid/regrid/internal/op"
+	"github.com/regrid/regrid/internal/resp"
+	"github.com/regrid/regrid/internal/server/command"
+	"github.com/regrid/regrid/internal/server/engine"
+	"github.com/regrid/regrid/internal/server/front/builtin"
+)
+
+// A register takes about recordBytes beside its key and value, and a value of over inlineBytes an eighth
+// more than its size. docs/operations.md has the measurements.
+const recordBytes, inlineBytes = 80, 256
+
+// memoryUsage serves MEMORY USAGE key [SAMPLES count]. It estimates what one replica takes, without receipts.
+func (k *Keyspace) memoryUsage(c builtin.Client, args [][]byte) {
+	read, err := presenceAndLength(args[0])
+	switch {
+	case len(args) != 1 && (len(args) != 3 || builtin.Lower(args[1]) != "samples"):
+		builtin.Error(c, builtin.ErrSyntax)
+	case err != nil:
+		builtin.Error(c, err.Error())
+	case !c.User().MayUse(read.Key, acl.Read):
+		builtin.Error(c, builtin.ErrNoKeyRight)
+	default:
+		req, keySize, resp3 := newRequest(engine.Read, read.Key, read.Op), int64(len(read.Key)), c.RESP3()
+		c.ReplyLater(func(ctx context.Context) ([]byte, error) {
+			if _, err := k.Execute(ctx, []*engine.Request{req}); err != nil {
+				return nil, err
+			}
+			switch reply, _ := op.ParseReply(req.Reply); {
+			case len(reply.Items) != 2:
+				return command.AppendRESP(nil, req.Reply, resp3), nil
+			case reply.Items[0].Int == 0:
+				return resp.AppendNull(nil, resp3), nil
+			default:
+				return resp.AppendInt(nil, usage(keySize, reply.Items[1].Int)), nil
+			}
+		})
+	}
+}
+
+func presenceAndLength(key []byte) (command.Parsed, error) {
+	var both command.Transaction
+	for _, name := range [][]byte{[]byte("exists"), []byte("strlen")} {
+		step, err := command.Lookup(name).Parse([][]byte{name, key}, nil, nil)
+		if err != nil {
+			return step, err
+		}
+		both.Steps = append(both.Steps, step)
+	}
+	return both.Join()
+}
+
+func usage(key, value int64) int64 {
+	if value > inlineBytes {
+		value += value / 8
+	}
+	return recordBytes + key + value
+}
