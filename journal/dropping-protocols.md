@@ -27,7 +27,7 @@ A model that reviewed the design deleted the code once as a trial, and met four 
 | By a command | A stop of all nodes is an outage already, and would last until someone had read the status. |
 | **Once every node has stored that it cannot go back** | A node that is down holds the cluster up, until it is started or declared lost. |
 
-I first chose the majority, and saw the hole only when I wrote the known issue's story as a test. The last option is the first step of `upgrade finish`, so it cost little code. The map is then raised past its register,
+I first chose the majority, and saw the hole only on going through the known issue's story. A trial build with that rule then served the old value, with the real release 4. The last option is the first step of `upgrade finish`, so it cost little code. The map is then raised past its register,
 as `recover` does, since that register cannot be read until nodes link. It goes to 5 and not to 6, so that every path ends with the same `upgrade finish`, and with a way back to release 5.
 
 While it waits, a node tells the others that it runs at protocol 5. Their status then says that versions differ. If it told its map's version, they would blame the network.
@@ -39,6 +39,17 @@ A cluster that comes straight from release 4 skips the first phase. An original 
 
 So the store treats each start on a file from before format 5 as a reboot that has erased its past. That turns the case into the one which is handled already, and the doubt ends slot by slot with the next grant, and not
 at a finish. It also closes [the lead](bugs/finish-excuses-an-original.md#what-is-left) that a finish may end a doubt too early, for clusters that come this way. It costs nothing new: all nodes must be there anyway, and all members serve unasked after a reboot.
+
+## Measured
+
+`BACK=5 scripts/upgrade-under-load.sh` took five nodes of release 5 forward, all back, forward again, and finished, at 10,000 operations a second. The nodes shared three cores of a busy machine, and each row is one run.
+
+| Cluster | The 15 restarts and the finish ended at | Failed | Wrong | p99 | Longest wait |
+|---|--:|--:|--:|--:|--:|
+| Unsharded | 80 s | 0 of 1.1 million | 0 | 17 ms | 162 ms |
+| Sharded | 72 s | 0 of 1.1 million | 0 | 20 ms | 177 ms |
+
+At twice the rate, with the generator on the nodes' cores, it was starved and fell 20 to 36 s behind. One of those two runs had 13,566 timeouts, and neither had a wrong answer.
 
 ## What went
 

@@ -28,7 +28,7 @@ const (
 	faultEnd
 )
 
-// Clients act on an error's code, as clients/SPEC.md says. Those of the previous release
+// Clients act on an error's code, as clients/SPEC.md says. Those before release 5
 // know IDAhead by its first six words, so its code comes last.
 var faultTexts = [faultEnd][]byte{
 	NotInteger:   []byte("ERR value is not an integer or out of range"),

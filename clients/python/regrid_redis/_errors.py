@@ -18,7 +18,7 @@ UNKNOWN_FLUSH = "UNKNOWN the flush may have deleted keys, or may yet"
 
 
 def code_of(error: str) -> str:
-    # Nodes of the previous release give only the sentence.
+    # Nodes before release 5 give only the sentence.
     if error.endswith(" (IDAHEAD)") or error.startswith("ERR the operation id is dated "):
         return "IDAHEAD"
     first, second, *_ = *error.split(" ", 2), ""

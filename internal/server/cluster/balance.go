@@ -131,8 +131,7 @@ func (b *balancer) decide(now time.Time, m *clustermap.Map, pulses []posted) dec
 	return c
 }
 
-// plan returns the slots to move, and whether one of them leaves a strained node. Nodes
-// of release.V3 tell only rates.
+// plan returns the slots to move, and whether one of them leaves a strained node.
 func (b *balancer) plan(hot []placement.HotSlot, pulses []posted) (moves map[uint16]engine.NodeID, urgent bool) {
 	loads := pulsedLoads(pulses)
 	if len(loads) == 0 {
