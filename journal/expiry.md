@@ -44,12 +44,45 @@ With it goes the time of day as it first stood, for [steps after a power cut](bu
 
 The first version took the time of day in the batch that had the last answer. `TestOneWrongClockEndsNoLockEarly` failed, since the vote had not yet counted that member's clock. It now waits for the next batch, and for clocks that agree.
 
+It also took that time only when the last member was back. A step before then still ended keys, which I saw on reading it again. It is now taken once a majority has answered, and dropped if a member can date the readings after all.
+If the clocks have gone back by the time that all have answered, the later reading wins, so a boot with fast clocks leaves no trace.
+
 The shift and the spread stay in the head. A tenure could carry those too, and a step of the clocks would then rewrite no key. That was not tried.
 
 ## The head
 
 All eight flags were taken, and no head had both "value in the head" and "value in parts". Those two together now announce a varint of more flags, whose first byte has the term, "the client gave the deadline" and three bits of type.
 A transaction's undo and a key that is bound to a lease can take flags from 512 on. Terms come first, so an acceptor finds them without reading the value. A string without an expiry has the same bytes as in format 3.
+
+## What it gains and costs
+
+Five nodes with a core each, and keys that expire in an hour. The machine was shared with other work. Errors count from when the rebooted nodes listened.
+
+| Rebooted | Keys | Load | ed15fc2, one run | Now |
+|---|--:|--:|---|---|
+| One | 10 million | 50,000 a second | 5,793 errors in 9 s, and medians of up to 470 ms | No error in two runs; the longest wait was 77 ms |
+| All | 5 million | 500 a second | 4,524 errors, and still failing after 12 s | No error; 381 ms |
+| All | 10 million | 500 a second | Not run again; 25 s of errors before | 38 errors in the first 3 s, and none after; 423 ms |
+
+All three also passed with the five nodes on three cores. The last then had 179 commands unsent in its first 3 s.
+
+| Cost | Before | After |
+|---|---|---|
+| A plain counter: bytes to disk and to peers, in the engine's `spread` | 329.7 and 274.6 | The same |
+| A plain counter: open, add and seal; best and median of eight | 275 and 307 ns | 242 and 298 ns |
+| The same for `SET` with `PX` | 267 and 294 ns | 295 and 323 ns |
+| A write to a key with an expiry: bytes to five disks, and to four peers | 415 and 319 | 451 and 340 |
+| Dating's share of the engine's time in that load | 3.4% | 4.6 to 4.8% |
+| Memory of a key with an expiry | | About 8 bytes more |
+
+That share was 13% at first. The book was a list of tenures, each with a list of marks, and so three cache misses in a row for each accept. The newest tenure and its last mark now lie in the slot, and are prefetched with it.
+
+Three nodes on three cores converted three million keys in about 25 s after the finish, beside 20,000 commands a second and with no error. The p99 of 4 ms rose to 17 ms at times, and once to 50.
+
+A tenure takes 64 bytes of Go's heap, and about 16 in each turn of the carry. Neither is counted among a node's data. A slot has at most one for each of its timed keys, and usually a few.
+Owners that change hundreds of times within the life of their keys would make that matter, and the newest could then take the old terms over. That was not built.
+
+`TestLocksKeepTheirEndsThroughRandomFaults` holds long locks to their ends through restarts, reboots, moves, pauses, power cuts and steps of all clocks. It passed 600 seeds. The simulator has 17 new planted mistakes, and plays each older story of time in both formats.
 
 ## What can go after this release
 
